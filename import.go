@@ -32,8 +32,8 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	}
 	result := ImportResult{
 		Root: w.Root.String(), Records: w.Lines, Unchecked: w.Unchecked, Removed: w.Removed, NotRemoved: w.NotRemoved,
-		TakenAsCorrected: w.TakenAsCorrected,
-		ImportCounts:     &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested},
+		TakenAsCorrected: w.TakenAsCorrected, NotMended: w.NotMended,
+		ImportCounts: &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested},
 	}
 	if o.DryRun {
 		head, err := p.core.DB.Resolve(ctx, "")

@@ -248,6 +248,9 @@ type ImportResult struct {
 	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
 	// NotRemoved counts such records that were out of reach. The next import of the file with a station in reach removes them.
 	NotRemoved int64 `json:"not_removed,omitempty"`
+	// NotMended counts the unchanged rows that keep an earlier build's reading, as their records have been edited or are
+	// out of reach. Corrects writes them too.
+	NotMended int64 `json:"not_mended,omitempty"`
 	// Preview comes with the dry run of an update.
 	Preview *CorrectionResult `json:"preview,omitempty"`
 	// Unwritten comes with an update that has left such cells.

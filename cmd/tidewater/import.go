@@ -164,6 +164,10 @@ func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) strin
 		text += fmt.Sprintf("\nThe file is taken for a correction: it replaces %s that you imported with the same ids and other observations. "+
 			"If it is another table, it needs --id-prefix, and `tidewater revert` undoes an import.", count(r.TakenAsCorrected, "record"))
 	}
+	if r.NotMended > 0 {
+		text += fmt.Sprintf("\nThis version reads %s otherwise, but left them, as they have been edited or are out of reach. "+
+			"--corrects writes them, and any edits become conflicts.", count(r.NotMended, "record"))
+	}
 	if r.Removed > 0 {
 		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before, which deletes %s.", count(r.Removed, "record"))
 	}

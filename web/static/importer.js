@@ -195,6 +195,7 @@ function describe(r) {
     parts.push(`${r.contested} that you have edited or others have written to, where differences become conflicts`);
   if (r.unchecked) parts.push(`${r.unchecked} can't be compared with the atlas until a station is in reach`);
   if (r.removed) parts.push(`and ${r.removed} deleted, as the file has fewer copies of them`);
+  if (r.not_mended) parts.push(`${r.not_mended} that are edited or out of reach stay as an earlier version read them`);
   if (r.not_removed) parts.push(`and ${r.not_removed} spare copies stay until the file is imported again in port`);
   const doubt = r.taken_as_corrected
     ? ` The file is taken for a correction: it replaces ${count(r.taken_as_corrected, 'record')} that you imported` +

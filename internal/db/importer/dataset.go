@@ -155,12 +155,17 @@ type label struct {
 	Numbered bool `json:"numbered,omitempty"`
 	// Lineage is set by every build that gives rows their higher events. A row that then lacks them had none in its file.
 	Lineage bool `json:"lineage,omitempty"`
+	// Reading is readingNow, or less if an earlier build read the file.
+	Reading int `json:"reading,omitempty"`
 	// Scope is the name that its ids were made under, if it has no Dataset.
 	Scope string `json:"scope,omitempty"`
 }
 
+// readingNow is the folder version of the last build that changed how files are read.
+const readingNow = 9
+
 func (p *plan) label() label {
-	l := label{Table: p.Table, Numbered: p.numbered, Lineage: true}
+	l := label{Table: p.Table, Numbered: p.numbered, Lineage: true, Reading: readingNow}
 	if l.Dataset == "" && len(p.scopes) > 0 {
 		l.Scope = Table{Dataset: p.scopes[0].Name}.bounded().Dataset
 	}

@@ -21,6 +21,13 @@ func (p *plan) leavesOut(r *row) bool {
 	return !p.Replace && !r.surplus && !r.rewritten && r.isLastOf(&r.past)
 }
 
+// spares reports whether a row that an earlier build misread is left out, as to mend it may cover an edit or a deletion.
+func (p *plan) spares(r *row) bool {
+	edited := r.contested || r.unchecked && r.replaced == nil || !r.unchecked && !r.live
+	return edited && !p.Replace && !p.Corrects && !r.surplus && !r.isLastOf(&r.past) && r.wasMisread(&r.past) &&
+		len(r.past.wrote) > 0 && r.past.wrote[0].label.Reading < readingNow
+}
+
 // isOnlySeen reports whether a row's record shows it, and will go on doing so whatever else is undone or given up.
 // A row that is too large for one edit can't be written beside others' values.
 func (r *row) isOnlySeen() bool {
@@ -29,7 +36,7 @@ func (r *row) isOnlySeen() bool {
 
 // refusal returns why a row that has been looked up stops the import, if it does.
 func (p *plan) refusal(r *row) error {
-	if p.Replace || p.leavesOut(r) {
+	if p.Replace || p.leavesOut(r) || p.spares(r) {
 		return nil
 	}
 	dropped := r.surplus && r.past.old != nil && r.past.old.spare() // by an import that has passed this check
@@ -98,6 +105,9 @@ func (p *plan) decide(r *row) error {
 	switch p.compare(r); {
 	case r.surplus:
 		return p.decideCopy(r)
+	case p.spares(r):
+		p.result.Unchanged, p.result.NotMended = p.result.Unchanged+1, p.result.NotMended+1
+		return p.amender.Drop(r.line)
 	case p.leavesOut(r):
 		if p.result.Unchanged++; !p.relabels(r) {
 			return p.amender.Drop(r.line)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
@@ -85,24 +86,28 @@ func (p *plan) eachNewRow(ctx context.Context, s Scope, f func(*row)) (others bo
 }
 
 // namesToSearch returns a scope's own name, then its others, then those of the last imports.
-func (p *plan) namesToSearch(s Scope) ([]string, error) {
-	names := append([]string{s.Name}, s.Others...)
+func (p *plan) namesToSearch(ctx context.Context, s Scope) ([]string, error) {
+	names, unlabelled := append([]string{s.Name}, s.Others...), !p.ledger.old.Tree.IsZero()
 	for n := p.ledger.count() - 1; n >= max(p.ledger.count()-sampledImports, 0); n-- {
 		c, err := p.ledger.note(n)
 		if err != nil {
 			return nil, err
 		}
 		l := decodeLabel(c.Table)
+		unlabelled = unlabelled || c.Kind != history.Revert && l.Reading == 0
 		if name := cmp.Or(l.Scope, l.Dataset); name != "" && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
+	}
+	if unlabelled { // earlier builds noted no name
+		names = p.reader.appendNames(ctx, names, s.Prefix)
 	}
 	return names, nil
 }
 
 // takeSamples returns those of the likeliest imports: of a file with this one's name, and then the latest.
 func (p *plan) takeSamples(ctx context.Context, s Scope) (samples []*sample, _ error) {
-	names, err := p.namesToSearch(s)
+	names, err := p.namesToSearch(ctx, s)
 	for i := 0; i < len(names) && err == nil; i++ {
 		most, byImport := p.idsToRead(), map[int]*sample{}
 		if i > 0 {

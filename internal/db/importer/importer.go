@@ -55,6 +55,7 @@ type Result struct {
 	Contested               int64 // changed, and the record has values that no import of this member wrote
 	Removed                 int64 // copies that the input no longer has
 	NotRemoved              int64 // those that were out of reach
+	NotMended               int64 // unchanged rows that keep an earlier build's reading
 	TakenAsCorrected        int64 // written over rows that may be another table's
 }
 

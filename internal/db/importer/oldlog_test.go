@@ -207,9 +207,9 @@ func TestOldLog(t *testing.T) {
 		h.call(h.a)
 		h.edit(Remove("h"))
 		h.leavesOut(under("h"))
-		// Another option corrects that row, and a new event above it corrects one that this build imported.
+		// Any other reading of that row leaves it deleted, and a new event above it corrects one that this build imported.
 		h.bring(h.a, plain, Doc("h9", v1))
-		if w := h.bring(h.a, plain, importer.WasPrefix+`{"n":1},`+Doc("h", v2)[1:], under("h9")); w.Unchanged != 0 {
+		if w := h.bring(h.a, plain, importer.WasPrefix+`{"n":1},`+Doc("h", v2)[1:], under("h9")); w.Unchanged != 1 || w.NotMended != 1 {
 			h.Errorf("it reports %+v", w)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/record"
 )
 
 // A row replaces what its member has imported under its id, so the input is refused if it may be another table. Two
@@ -58,10 +59,22 @@ func (p *plan) compareFields(l *likeness, r *row) {
 	is := provenance{r.print.names(), p.Table}
 	for was := range r.lastRows() {
 		renamed := is.File != 0 && was.File != 0 && is.File != was.File
-		if !isUnique(r.id()) && !is.sharesName(was.provenance) && (renamed || !is.sharesIdentifier(was.provenance)) {
+		named := is.sharesName(was.provenance) || !renamed && is.sharesIdentifier(was.provenance)
+		if !isUnique(r.id()) && (!named || p.hasOtherCode(r, was)) {
 			l.add(r, was, renamed)
 		}
 	}
+}
+
+var codeColumns = []column{columnOf(record.NameOf("eventID")), columnOf(record.NameOf("catalogNumber")), columnOf(record.NameOf("id"))}
+
+// hasOtherCode reports whether a workbook's row has another code than the one with its made id. That is made of the
+// number that a cell stores, which is 1 for both 23-001 and 24-001.
+func (p *plan) hasOtherCode(r *row, was earlierRow) (differs bool) {
+	if p.Table.Sheet != "" && len(p.scopes) > 0 && len(r.was) > 0 {
+		r.print.sketch().compare(was.sketch, func(cell) {}, func(c cell) { differs = differs || slices.Contains(codeColumns, c.column()) })
+	}
+	return differs
 }
 
 // checkComparisons refuses an input that seems to be another table than one whose ids it has.

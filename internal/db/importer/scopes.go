@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"tidewater/internal/model/history"
@@ -98,3 +99,28 @@ func (h *idHistory) lastImport() entry {
 
 // stands reports whether an id has an import that is not undone.
 func (h *idHistory) stands() bool { return h.digest != 0 || len(h.last) > 0 }
+
+// appendNames adds some of the names that stand between a prefix and a colon in the ledger's ids. It passes over the
+// rest of the ids with each, and leaves a failure to those who read them.
+func (r *ledgerReader) appendNames(ctx context.Context, names []string, prefix string) []string {
+	const mostNames, mostIDs = 256, 64 << 10
+	for _, tree := range []*cursor{&r.tree, &r.oldTree} {
+		span, read := prolly.Span{Lo: []byte(prefix), Hi: []byte(prefix + "\xff")}, 0
+		next := func(id, _ []byte) error {
+			name, _, made := strings.Cut(strings.TrimPrefix(string(id), prefix), ":")
+			if !span.Contains(id) {
+				return nil
+			} else if read++; !made && read < mostIDs {
+				return nil
+			}
+			if span.Lo = []byte(prefix + name + ";"); made && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+			return errEnough
+		}
+		for err := errEnough; errors.Is(err, errEnough) && read < mostIDs && len(names) < mostNames; {
+			err = tree.store.Steadily(func() error { return prolly.Scan(ctx, tree.store, history.Tree(tree.root), prolly.Spans{span}, next) })
+		}
+	}
+	return names
+}

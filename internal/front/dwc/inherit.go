@@ -19,7 +19,8 @@ func inherit(o, from object, ancestor bool) object {
 	taken := o.values()
 	for _, f := range from {
 		g, _ := groupOf(f.name)
-		assumed := f.name == datum.Field && !datum.IsOther(plain(f.value)) // of any position that names none
+		// A datum without coordinates is that of all those below it, and WGS 84 is assumed of any that name none.
+		assumed := f.name == datum.Field && (!from.states(placeGroup) || !datum.IsOther(plain(f.value)))
 		if handsDown(f.name, ancestor) && (takes[g] || assumed) && taken(f.name) == "" {
 			o = append(o, f)
 		}
@@ -78,6 +79,12 @@ func (r *row) inheritFrom(lineage []event, sum *Summary) {
 			sum.noteRead(overruled, r.at, f.name, plain(f.value), r.fields.get(f.name))
 		} else {
 			r.fields = r.fields.set(f.name, f.value)
+		}
+	}
+	for _, e := range lineage {
+		if name := e.fields.text(datum.Field); name != "" && !r.fields.has(datum.Field) {
+			sum.noteAt(datumNotInherited, r.at, datum.Field, name)
+			break
 		}
 	}
 }

@@ -39,14 +39,16 @@ func TestInherit(t *testing.T) {
 		return givenCSV("occurrenceID,eventID,"+columns+"\na,"+cells+"\n").with(events, "").gives(details)
 	}
 	wantOutcomes(t, map[string]outcome{
-		"repeated":              {row("eventDate,"+position, "station,2021-03-04,35.00,139.5"), `["10:30Z","Tokyo",1500,50]`},
-		"repeated_twice":        {row("eventDate,"+position, "haul,2021-03-04,35,139.5"), `["10:30Z","Tokyo",1500,50]`},
-		"time_alone":            {row("eventDate", "timed,2021-03-04"), `["11:00Z","Tokyo",1500,50]`},
-		"other_day":             {row("eventDate", "haul,2021-03-05"), `["Tokyo",1500,50]`},
-		"own_time":              {row("eventDate", "timed,2021-03-04T12:00Z"), `["Tokyo",1500,50]`},
-		"other_place":           {row(position, "haul,35,139.6"), `["10:30Z",50]`},
-		"same_on_other_datum":   {row(position+",geodeticDatum", "station,35,139.5,WGS84"), `["10:30Z","WGS84",50]`},
-		"datum_without_place":   {row("geodeticDatum", "station,WGS84"), `["10:30Z","Tokyo",1500,50]`},
+		"repeated":            {row("eventDate,"+position, "station,2021-03-04,35.00,139.5"), `["10:30Z","Tokyo",1500,50]`},
+		"repeated_twice":      {row("eventDate,"+position, "haul,2021-03-04,35,139.5"), `["10:30Z","Tokyo",1500,50]`},
+		"time_alone":          {row("eventDate", "timed,2021-03-04"), `["11:00Z","Tokyo",1500,50]`},
+		"other_day":           {row("eventDate", "haul,2021-03-05"), `["Tokyo",1500,50]`},
+		"own_time":            {row("eventDate", "timed,2021-03-04T12:00Z"), `["Tokyo",1500,50]`},
+		"other_place":         {row(position, "haul,35,139.6"), `["10:30Z",50]`},
+		"same_on_other_datum": {row(position+",geodeticDatum", "station,35,139.5,WGS84"), `["10:30Z","WGS84",50]`},
+		"datum_without_place": {row("geodeticDatum", "station,WGS84"), `["10:30Z","Tokyo",1500,50]`},
+		"datum_of_a_cruise": {givenCSV("occurrenceID,eventID,"+position+"\na,c,55,3\n").
+			with("eventID,geodeticDatum,footprintWKT\nc,ED50,POINT(2 54)\n", "").gives("0.[geodeticDatum,footprintWKT]"), `["ED50"]`},
 		"datum_further_up":      {row("geodeticDatum", "haul,WGS84"), `["10:30Z","Tokyo",1500,50]`},
 		"too_certain":           {row("coordinateUncertaintyInMeters", "station,10"), `["10:30Z","Tokyo",1500,50]`},
 		"less_certain":          {row("coordinateUncertaintyInMeters", "station,4000"), `["10:30Z","Tokyo",4000,50]`},

@@ -204,6 +204,7 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 		rw.line = append(appendQuoted(rw.line, toUTF8(rw.ids.options.IDPrefix+former)), ',')
 	}
 	differences := r.literalDifferences().without(idField)
+	lately := r.changedLately(differences)
 	if r.higherEvents != "" { // which builds up to folder version 5 left out
 		if len(differences) > 0 {
 			was(object{{index.HigherEventsField, "null"}})
@@ -219,9 +220,29 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 		}
 		was(differences)
 	}
+	for _, fields := range lately {
+		was(fields)
+	}
 	if oldestID != "" {
 		was(object{{idField, quoted(toUTF8(oldestID))}})
 	}
+}
+
+// changedLately returns the readings that folder versions 7 and 8 may have had of a row, where the literal one's marks
+// don't cover them. Those builds listed higher events, and respelt the numbers, dates and names in its cells.
+func (r *row) changedLately(literal object) (readings []object) {
+	now := r.fields.values()
+	late := slices.DeleteFunc(slices.Clone(literal), func(f field) bool {
+		k, is := kindOf(f.name), now(f.name)
+		return f.value != "null" && is != "" && k != textual && k != structure && (f.value[0] == '"' || is[0] != '"')
+	})
+	if len(late) > 0 && len(late) < len(literal) {
+		readings = append(readings, late)
+	}
+	if len(literal) > 0 && r.higherEvents != "" {
+		readings = append(readings, slices.Clone(literal))
+	}
+	return readings
 }
 
 // restorable reports whether a record that is too large for one edit could have been merged from several.

@@ -137,3 +137,21 @@ func TestARowThatWasMisreadIsMended(t *testing.T) {
 		t.Errorf("got %+v, %v", res.ImportCounts, err)
 	}
 }
+
+func TestARowCarriesTheReadingOfFolderVersion8(t *testing.T) {
+	events := writeFile(t, "e.csv", "eventID,parentEventID,eventDate,eventTime\nh,s,2021-03-14,10:30\ns,c,,\n")
+	line := importedLines(t, writeFile(t, "o.csv", "occurrenceID,eventID,eventDate\na,h,14/03/2021\n"), Options{Events: events})[0]
+	if !strings.Contains(line, `"_was":{"eventTime":null}`) {
+		t.Errorf("the line is %s", line)
+	}
+}
+
+func TestCodesThatDifferOnlyInTheirFormat(t *testing.T) {
+	p := newPeer(t)
+	for i, year := range []string{"23", "24"} {
+		book := zipped(t, bookWith("eventID", "1", `"`+year+`-"000`, "styles.xml"))
+		if _, err := (attempt{"cruise" + year + ".xlsx", book, Options{Dataset: "skua"}}).into(t, p); errors.Is(err, tidewater.ErrBadInput) != (i > 0) {
+			t.Errorf("haul %s-001 gives %v", year, err)
+		}
+	}
+}

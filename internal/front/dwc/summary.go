@@ -63,6 +63,7 @@ const (
 	unknownEvent
 	unknownParent
 	overruled
+	datumNotInherited
 	noAcceptedName
 	eventsElsewhere
 	repeatedID
@@ -89,29 +90,30 @@ const (
 
 func (o oddity) describe() (kind, meaning string) {
 	text := [...][2]string{
-		noPlace:         {"no_place", "No usable place, so no search by area finds them"},
-		noDate:          {"no_date", "No usable date, so no search by time finds them"},
-		unwritten:       {"unwritten", "Cells that differ from their records, and were not written (--edited COLUMNS writes those that were taken for a program's work)"},
-		eventDiffers:    {"event_differs", "Values in an export's table of events that its occurrences don't have, not written; correct the occurrences"},
-		pointElsewhere:  {"point_elsewhere", "Points that are not at their record's decimalLatitude and decimalLongitude, which were taken"},
-		notData:         {"not_data", "Lines that are no records, such as titles, comments, units and totals, skipped"},
-		otherDatum:      {"other_datum", "Positions on another datum than WGS 84, imported as they are. Searches by area compare them unshifted"},
-		respeltNumber:   {"respelled_number", "Numbers in a local spelling, converted"},
-		respeltDate:     {"respelled_date", "Dates in another spelling than ISO 8601, converted"},
-		respeltName:     {"respelled_name", "Texts with no-break or invisible spaces, or loose accents, spelled plainly"},
-		flawed:          {"flaw", "Values that can't be right, imported as they are (`tidewater flaws` lists them)"},
-		unusedEvent:     {"unused_event", "Events left out, as no occurrence is under them (--event-records imports them, with their measurements)"},
-		unusedRow:       {"unused_row", "Measurements or other extension rows left out, as they belong to no record"},
-		repeatedEvent:   {"repeated_event", "Events left out, as an earlier row has the same id"},
-		partOutline:     {"part_outline", "Too many parent events to keep each as it came. Some will be exported with their fields in their children"},
-		unknownEvent:    {"unknown_event", "Occurrences whose event is not in the table of events"},
-		unknownParent:   {"unknown_parent", "Events whose parent is not in the table of events, so that they inherit nothing"},
-		overruled:       {"overruled", "Datums and uncertainties of rows without coordinates, replaced by those that came with their event's"},
-		noAcceptedName:  {"no_name", "No scientificName, and no one accepted identification, so no search by name finds them"},
-		eventsElsewhere: {"events_elsewhere", "Occurrences with an eventID but no place or date; if the events are in another file, add --events FILE"},
-		repeatedID:      {"repeated_id", "Ids that an earlier row has too, numbered so that both are kept"},
-		replacedID:      {"replaced_id", "Ids that an earlier line has too; the later record replaces it"},
-		madeID:          {"made_id", "No occurrenceID, so one was made from the data set's name (--dataset) and the row's key"},
+		noPlace:           {"no_place", "No usable place, so no search by area finds them"},
+		noDate:            {"no_date", "No usable date, so no search by time finds them"},
+		unwritten:         {"unwritten", "Cells that differ from their records, and were not written (--edited COLUMNS writes those that were taken for a program's work)"},
+		eventDiffers:      {"event_differs", "Values in an export's table of events that its occurrences don't have, not written; correct the occurrences"},
+		pointElsewhere:    {"point_elsewhere", "Points that are not at their record's decimalLatitude and decimalLongitude, which were taken"},
+		notData:           {"not_data", "Lines that are no records, such as titles, comments, units and totals, skipped"},
+		otherDatum:        {"other_datum", "Positions on another datum than WGS 84, imported as they are. Searches by area compare them unshifted"},
+		respeltNumber:     {"respelled_number", "Numbers in a local spelling, converted"},
+		respeltDate:       {"respelled_date", "Dates in another spelling than ISO 8601, converted"},
+		respeltName:       {"respelled_name", "Texts with no-break or invisible spaces, or loose accents, spelled plainly"},
+		flawed:            {"flaw", "Values that can't be right, imported as they are (`tidewater flaws` lists them)"},
+		unusedEvent:       {"unused_event", "Events left out, as no occurrence is under them (--event-records imports them, with their measurements)"},
+		unusedRow:         {"unused_row", "Measurements or other extension rows left out, as they belong to no record"},
+		repeatedEvent:     {"repeated_event", "Events left out, as an earlier row has the same id"},
+		partOutline:       {"part_outline", "Too many parent events to keep each as it came. Some will be exported with their fields in their children"},
+		unknownEvent:      {"unknown_event", "Occurrences whose event is not in the table of events"},
+		unknownParent:     {"unknown_parent", "Events whose parent is not in the table of events, so that they inherit nothing"},
+		overruled:         {"overruled", "Datums and uncertainties of rows without coordinates, replaced by those that came with their event's"},
+		datumNotInherited: {"datum_not_inherited", "Positions that name no datum and are taken for WGS 84, though their event has another position on another datum"},
+		noAcceptedName:    {"no_name", "No scientificName, and no one accepted identification, so no search by name finds them"},
+		eventsElsewhere:   {"events_elsewhere", "Occurrences with an eventID but no place or date; if the events are in another file, add --events FILE"},
+		repeatedID:        {"repeated_id", "Ids that an earlier row has too, numbered so that both are kept"},
+		replacedID:        {"replaced_id", "Ids that an earlier line has too; the later record replaces it"},
+		madeID:            {"made_id", "No occurrenceID, so one was made from the data set's name (--dataset) and the row's key"},
 		hashedID: {"hashed_id", "No occurrenceID, so one was made from the data set's name (--dataset), the species and the event. " +
 			"Correcting those makes a new record, unless --id-columns names a steadier key"},
 		madeDate:      {"made_date", "No eventDate, so one was made from year, month and day"},
