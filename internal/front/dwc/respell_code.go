@@ -38,6 +38,11 @@ func (s *respeller) isCode(r *row, c cell) (bool, error) {
 	return of.column == "measurementValue" && strings.IndexAny(c.text, "Ee") > 1, nil // a number has one digit there
 }
 
+// mayMarkAGap reports whether a number may stand for a missing code, as -9, 0 and 9999 do.
+func mayMarkAGap(text string) bool {
+	return strings.HasPrefix(text, "-") || text == "0" || strings.Trim(text, "9.") == ""
+}
+
 // surveySeries notes which series have codes, and which have numbers.
 func (s *respeller) surveySeries() error {
 	s.series = map[series]cellForm{}
@@ -46,7 +51,7 @@ func (s *respeller) surveySeries() error {
 		r.takeShown()
 		for i, f := range r.fields {
 			text := plain(f.value)
-			if kindOf(f.name) != quantity || bareExponent().MatchString(text) {
+			if kindOf(f.name) != quantity || bareExponent().MatchString(text) || mayMarkAGap(text) {
 				continue
 			}
 			of, form := seriesOf(&r, cell{field: i}), formNumber

@@ -56,7 +56,7 @@ var (
 	// plural matches the end of "Latitude(s)". After a space or an abbreviation, or as a capital, the letter is the south.
 	plural = lazyRegexp(`(\pL{4})\(s\)`)
 	// loneWord matches a word in brackets, which is where a column's own unit stands.
-	loneWord = lazyRegexp(`[(\[] *(?i:(?:in|en) )?(\pL+|["'″′])\.? *[)\]]`)
+	loneWord = lazyRegexp(`[(\[<] *(?i:(?:in|en) )?(\pL+|["'″′])\.? *[)\]>]`)
 	// qualifier matches the words that stand there to say which length it is.
 	qualifier = lazyRegexp(`^(s|(min|max)(imum)?|mean|avg|average|median|start|end|stop|from|to|top|bottom|upper|lower|shallow|deep|mid|` +
 		`set|shot|haul|tow|out|net|gear|trawl|sample|station|water|seabed|seafloor|surface|ctd|gps|sonar|(echo)?sounder|sensor|chart|` +
@@ -105,6 +105,9 @@ const unclearSign = -2
 
 // lengthOf returns the metres in a column's unit, or 0 if it names none.
 func lengthOf(c column, cols []column) float64 {
+	if hasOutgoingTwin(c, cols) {
+		c.heading, c.units = wordIn().ReplaceAllString(c.heading, "out"), wordIn().ReplaceAllString(c.units, "out")
+	}
 	under, above := cmp.Or(unitLength(strings.ToLower(strings.TrimSuffix(c.units, "."))), lengthIn(c.units)), lengthIn(c.heading)
 	if under == unclearLength && strings.Contains(c.units, " ") && above != 0 { // a description may have anything in brackets
 		under = 0
@@ -121,10 +124,23 @@ func lengthOf(c column, cols []column) float64 {
 	return cmp.Or(under, above)
 }
 
+var wordIn, wordOut = lazyRegexp(`(?i)\bin\b`), lazyRegexp(`(?i)^out$|[(\[<] *out *[)\]>]`)
+
+// hasOutgoingTwin reports whether "in" says how the gear went, as another column has "out" in the place of a unit.
+func hasOutgoingTwin(c column, cols []column) bool {
+	return wordIn().MatchString(c.heading+" "+c.units) &&
+		slices.ContainsFunc(cols, func(other column) bool {
+			return wordOut().MatchString(other.heading) || wordOut().MatchString(other.units)
+		})
+}
+
 // lengthIn returns the metres in the unit that a heading gives its column, or 0.
 func lengthIn(heading string) (unknown float64) {
+	inches := 0.0
 	for _, m := range loneWord().FindAllStringSubmatch(heading, -1) {
-		if word := strings.ToLower(m[1]); unitLength(word) != 0 {
+		if word := strings.ToLower(m[1]); word == "in" { // any other unit goes first
+			inches = unitLength(word)
+		} else if unitLength(word) != 0 {
 			return unitLength(word)
 		} else if !qualifier().MatchString(word) {
 			unknown = unclearLength
@@ -136,7 +152,7 @@ func lengthIn(heading string) (unknown float64) {
 			unknown = unclearLength
 		}
 	}
-	return cmp.Or(firstLength(countedLength().ReplaceAllString(heading, " ")), unknown)
+	return cmp.Or(firstLength(countedLength().ReplaceAllString(heading, " ")), inches, unknown)
 }
 
 func firstLength(text string) float64 {

@@ -114,6 +114,7 @@ func TestRespellNumbers(t *testing.T) {
 		{name: "counts with fractions", rows: "individualCount," + lat + "|12.345,56.5|4.5,56.5", want: "12.345 4.5"},
 		{name: "rectangles", rows: "measurementValue,measurementType|37E9,area|25E3,cells|37F1,area|120,cells", want: `"37E9" 25E3 "37F1" 120`},
 		{name: "only western rectangles", rows: "measurementValue|37E9|40E8", want: `"37E9" "40E8"`},
+		{name: "a missing rectangle", rows: "measurementValue|37E9|-9", want: `"37E9" -9`},
 		{name: "short codes", rows: "measurementValue|4E9|4F1", want: `"4E9" "4F1"`},
 		{name: "exponents", rows: "measurementValue|1e5|1.5E3|37E+9", want: "1e5 1.5E3 37E+9"},
 		{name: "months", rows: "month|March|okt.|3|Ju", want: `3 10 3 "Ju"`},
@@ -289,9 +290,10 @@ func TestRespellWorkbook(t *testing.T) {
 func TestUnitsInHeadings(t *testing.T) {
 	for want, headings := range map[string][]string{
 		"0.762": {"Depth (in)", "Depth [in.]", "Depth in inches"},
-		"9.144": {"Depth at 3 nm (ft)", "Depth at start in feet", "depth2_ft", "Depth 2 (ft)", "Depth (max) ft", "Profondeur (pieds)"},
-		"30":    {"Depth at 3 nm", "depth_at_3nm", "Depth @ 500 ft", "Depth within 12 nmi", "Depth at km 12", "Depth (in m)", "Depth (bottom)"},
-		"":      {"Depth (brazas)", "Depth [dbar]", "depth_in", "Depth 3 nm"},
+		"9.144": {"Depth at 3 nm (ft)", "Depth at start in feet", "depth2_ft", "Depth 2 (ft)", "Depth (max) ft", "Profondeur (pieds)", "Depth <ft>"},
+		"30": {"Depth at 3 nm", "depth_at_3nm", "Depth @ 500 ft", "Depth within 12 nmi", "Depth at km 12", "Depth (in m)", "Depth (bottom)",
+			"Depth (in) (m)", "Depth m (in)"},
+		"": {"Depth (brazas)", "Depth [dbar]", "depth_in", "Depth 3 nm"},
 	} {
 		for _, heading := range headings {
 			text, o := "occurrenceID,"+heading+"\na,30\n", Options{Map: map[string]string{heading: "maximumDepthInMeters"}}
@@ -300,6 +302,14 @@ func TestUnitsInHeadings(t *testing.T) {
 			} else if got, _ := converted(t, writeFile(t, "a.csv", text), o); columnOf(got, "maximumDepthInMeters") != want {
 				t.Errorf("30 under %q gives %s, want %s", heading, got, want)
 			}
+		}
+	}
+}
+
+func TestUnitsInHeadings_inBesideOut(t *testing.T) {
+	for heading, lines := range map[string]string{"Depth (in)": "Depth (in),Depth (out)", "Depth": "Depth,Depth2\n,in,out"} {
+		if got, err := givenCSV("occurrenceID,"+lines+"\na,40,45\n", heading+"=minimumDepthInMeters").gives("0.minimumDepthInMeters")(t); got != "40" {
+			t.Errorf("40 under %q is %s, %v", lines, got, err)
 		}
 	}
 }

@@ -145,8 +145,12 @@ func (p preview) values(name string) map[string]int {
 	return values
 }
 
-// mayBeCatches reports whether a table of events may say, under unknown headings, what was seen at them.
+// mayBeCatches reports whether a table of events may say what was seen at them.
 func (p preview) mayBeCatches(main preview) bool {
+	if hasColumn(p.cols, "individualCount", "organismQuantity", "sex", "lifeStage", "vernacularName", "verbatimIdentification", "genus") ||
+		p.namesSpecies(main) {
+		return true
+	}
 	repeats := 4*len(p.values("eventID")) < 3*len(p.rows)
 	return (repeats || main.cols != nil && !hasColumn(main.cols, "eventID")) && slices.ContainsFunc(p.cols, isNoTerm)
 }

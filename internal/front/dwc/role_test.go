@@ -29,6 +29,7 @@ func TestOtherTables(t *testing.T) {
 		"one_known_heading":  {"scientificName|Anzahl/Leng|4", true},
 		"names_and_places":   {"scientificName|station name/Leng|Kiel", true},
 		"catches_of_events":  {"eventID|Art|Anzahl/e|Leng|4/e|Dorsch|2", true},
+		"bycatch":            {"eventID|vernacularName|sex/e|porpoise|female/f|seal|male", true},
 		"places_like_labels": {"Gebiet|Art|Anzahl/Area A|Leng|4/Area B|Dorsch|2", true},
 		"names_with_authors": {"Art|Anzahl/Abra alba (W. Wood 1802)|4/Nephtys hombergii Savigny in Lamarck|2", true},
 		"diary_of_species":   {"2021-03-04|Gadus morhua/2021-03-05|Molva molva", true},

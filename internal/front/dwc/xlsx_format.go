@@ -28,13 +28,14 @@ type numberFormat struct {
 
 // A numberMask is one section of a format.
 type numberMask struct {
-	whole    []string // up to the decimal point: a placeholder "0" or "#", or else a quote and literal text
-	decimals int      // that are shown even if they are zeros
-	suffix   string
-	zeros    int // in whole
-	percent  bool
-	amount   bool // it has thousands, an exponent or a fraction, as no code has
-	applies  func(float64) bool
+	whole     []string // up to the decimal point: a placeholder "0" or "#", or else a quote and literal text
+	decimals  int      // that are shown even if they are zeros
+	suffix    string
+	zeros     int // in whole
+	thousands int // how often the number is divided by 1000: once for each comma after its last place
+	percent   bool
+	amount    bool // it has thousands, an exponent or a fraction, as no code has
+	applies   func(float64) bool
 }
 
 // standardFormat returns the code of one of the standard's own formats, or of one that means the same here.
@@ -92,11 +93,14 @@ func parseNumberFormat(code string) (f numberFormat) {
 func maskOf(tokens []nfp.Token) (m numberMask) {
 	pointed := false
 	for _, token := range tokens {
+		if strings.Trim(token.TValue, ",") == "" && m.whole != nil && m.suffix == "" {
+			m.thousands, token.TType = m.thousands+len(token.TValue), nfp.TokenTypeThousandsSeparator
+		}
 		switch token.TType {
 		case nfp.TokenTypeGeneral:
 			m.addPlaces("#")
 		case nfp.TokenTypeZeroPlaceHolder, nfp.TokenTypeHashPlaceHolder, nfp.TokenTypeDigitalPlaceHolder:
-			if pointed {
+			if m.thousands = 0; pointed {
 				m.decimals += strings.Count(token.TValue, "0")
 			} else {
 				m.addPlaces(strings.ReplaceAll(token.TValue, "?", "#"))
@@ -153,12 +157,15 @@ func (f numberFormat) show(n float64, c column) string {
 	}
 	switch shown := strings.TrimSpace(m.fill(n, minus)); {
 	case c.kind.axis() != "":
+		if words := headingWord().FindAllString(m.suffix, -1); words != nil && c.kind.axis().Hemisphere(words[len(words)-1]) == "" {
+			shown = strings.TrimSuffix(shown, strings.TrimRight(m.suffix, " ")) // such as "degs"
+		}
 		if angle := c.kind.axis().Read(shown); angle.Degrees != "" && !sameAngle(angle.Degrees, n, shown) {
 			return shown
 		}
 	case c.isLength():
 		if unit := strings.ToLower(strings.Trim(m.suffix, " .")); unitLength(unit) != 0 && unitLength(unit) != 1 {
-			return inMetres(n, unitLength(unit))
+			return inMetres(n/math.Pow10(3*m.thousands), unitLength(unit))
 		}
 	case c.kind.isNumeric(), c.kind.isQuantity() && c.name != "measurementValue", m.amount, n < 0:
 	case m.isCode():
@@ -175,7 +182,7 @@ func sameAngle(degrees string, stored float64, shown string) bool {
 // isCode reports whether a mask adds leading zeros, or more before its last digit than a currency's sign.
 func (m numberMask) isCode() bool {
 	for i, place := range m.whole {
-		if text, ok := strings.CutPrefix(place, `"`); ok && m.decimals == 0 && (i > 0 && filled(text) || letters(text) != "" || hasDigit(text)) {
+		if text, ok := strings.CutPrefix(place, `"`); ok && m.decimals == 0 && (i > 0 && filled(strings.Trim(text, "'’")) || letters(text) != "" || hasDigit(text)) {
 			return true
 		}
 	}
