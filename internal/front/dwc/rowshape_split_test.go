@@ -11,6 +11,7 @@ func TestSplitRows_amongShortOnes(t *testing.T) {
 	for _, split := range []string{
 		"h5,Cod,net torn\nthen mended,2020-05-05,55.2,2,Oban\n",
 		"h5,Cod,net torn\nthen mended,2020-05-05,55.2\n",
+		"h5\nagain,Cod,calm,2020-05-05,55.2,2,Oban\n",
 		"h5,Cod,net\ntorn\nthen mended,2020-05-05,55.2,2,Oban\n",
 		"h5,Cod,,2020-05-05,55.2,2,North of\nOban\n",
 	} {
@@ -21,4 +22,9 @@ func TestSplitRows_amongShortOnes(t *testing.T) {
 			t.Errorf("%q gave %q", short, got)
 		}
 	}
+}
+
+func TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords(t *testing.T) {
+	const table = "scientificName,locality,recordedBy\nCod,Oban,Ann\nLing,Mull\nCod,Oban,Ann\nHake,Mull\nCod,Oban,Ann\nSole,North\nUist,Ann\n"
+	expectBugs(t, map[string]fileCase{"only_names": {got: givenCSV(table).gives("#"), want: "6", wrong: "7", mayRefuse: true}})
 }
