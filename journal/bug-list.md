@@ -307,6 +307,7 @@ Each group has its worst first.
 | `pending-line-loses-its-scope` | A line of `pending` could delete more than its edit had | edits | [Fixed](bugs/pending-line-loses-its-scope.md) | `TestPending_ListsNoLineThatDeletesMoreThanItsEdit` |
 | `update-removes-fields-unasked` | An update removed other members' fields without asking | edits | [Fixed](bugs/update-removes-fields-unasked.md) | `TestUpdate_AsksBeforeRemovingOthersFields` |
 | `redo-leaves-fields-unlisted` | A redo beside a narrower row leaves fields undone, and lists nothing | the oracle | [Fixed](bugs/redo-leaves-fields-unlisted.md) | `TestSequences` |
+| `revert-at-sea-empties-classification` | A revert of a classification at sea removes nearly all of it | fixes | [Fixed](bugs/revert-at-sea-empties-classification.md) | `TestTaxaAreRevertedWholeOrNotAtAll` |
 | `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | [Fixed](bugs/one-of-two-reverts-vanishes.md) | `TestListedHistories` |
 | `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | [Fixed](bugs/import-between-two-deletes.md) | `TestListedHistories` |
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |

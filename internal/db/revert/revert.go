@@ -145,6 +145,9 @@ func (r *reverter) record(id []byte, v verdict) error {
 		r.result.Left, r.result.LeftCount = append(r.result.Left, Left{string(id), slices.Clone(v.left)}), r.result.LeftCount+1
 	}
 	if slices.Equal(v.left, waitsForPort.left) {
+		if record.IsTaxon(id) { // the entries of two editions make no classification
+			return errAtSea
+		}
 		r.result.OutOfReach++
 	}
 	if v.deletesOthers {
