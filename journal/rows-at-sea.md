@@ -11,7 +11,7 @@ So whatever the unseen record is, the result must not lie in a kept area.
 ## The design
 | | Rule |
 |---|---|
-| A commit | Asks no station. If the record is aboard it edits all of it. Otherwise it edits the row and, if that is a corrected one, whatever this folder's last 64 writers wrote (scope flag `08`) |
+| A commit | Asks no station. If the record is aboard it edits all of it. Otherwise it edits the row and, if that is a corrected one, whatever this folder's last 64 writers wrote (scope flag `08`). An update in bulk leaves those, as a conflict |
 | A corrected row in a kept area | Its delete displaces it for good (scope flag `04`). If another's edit keeps the record alive, that shows no field of the row, and all are listed as conflicts. A revert of the delete brings them back |
 | A query | Applies the pending edits to no record. If the row is undone and has removed nothing, the base shows as it did. If it is deleted, the query needs the base only if the row would match. In any other doubt it needs the base |
 | A swap, or a commit on an older root | Counts such a row among the records that must be aboard if a kept query would match it |
@@ -35,6 +35,7 @@ so roots converge. The random tests of `record`, `settle` and `atlas` now draw b
 ## Wrong guesses
 - **That an import which lists a settled writer has a settled row.** Writers are listed whole, so a row that was imported and corrected on one voyage passed for one.
 - **That a withdraw always cancels its import.** Beside a record with no stamp, which the import had not seen, the undone row counts. `TestRandomHistories` of `atlas` found that, once it drew other edits.
+- **That an update in bulk may replace its author's own hidden values too.** It must end no conflict that it hasn't shown. The oracle's seed 4194 said so.
 
 ## What it costs
 - A patch or delete of a corrected row that is not aboard has 12 more bytes for each of the folder's settled writers, before compression. The head's note has those writers too.
@@ -47,5 +48,5 @@ so roots converge. The random tests of `record`, `settle` and `atlas` now draw b
 - A query takes an undone row to leave the base as it showed. That can be wrong, until the sync, if the base's record under that id has no value at all, or is itself an edit of an undone row.
 
 ## Tests that were changed
-`test/editcheck` now lets an edit of a corrected row replace its own author's values, and a delete also those that were in the record when its author last edited that.
+`test/editcheck` now lets a patch or delete of a corrected row replace its own author's values, and a delete also those that were in the record when its author last edited that.
 `TestRevertAtSea` and one of the oracle's sequences asserted that the undo of a new row's edit waits for port.

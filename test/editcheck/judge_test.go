@@ -100,7 +100,7 @@ func (t trial) replacesOwn(a, earlier *act, field string) bool {
 	imports := t.where(func(o *act) bool { return o.imports() && a.follows(o) })
 	corrected := imports.any(func(o *act) bool { return imports.any(func(p *act) bool { return p.boat == o.boat && o.follows(p) }) })
 	return corrected && a.verb != revert && !a.givesRow() && t.where(a.follows).any(func(own *act) bool {
-		return own.boat == a.boat && (own == earlier && (a.deletes() || a.names(field)) ||
+		return own.boat == a.boat && (own == earlier && (a.deletes() || a.verb == patch && a.names(field)) ||
 			a.deletes() && !own.imports() && own.follows(earlier) && own.then.has(field, earlier.wrote()[field]))
 	})
 }

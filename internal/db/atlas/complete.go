@@ -58,7 +58,8 @@ func (v *view) rowsAlone(ctx context.Context, keys prolly.Keys) (map[string]cove
 
 // withinRow returns a patch or a delete that acts only on the sources of a row, and on nothing that lies under it. Under a
 // corrected row lies its own record, so there it also acts on what this folder wrote. kept says that the row may be in a kept area.
-func (v *view) withinRow(e record.Edit, row coverage, kept bool, eachShare func(func(record.Share) error) error) (record.Edit, error) {
+func (f *editFolder) withinRow(v *view, e record.Edit, row coverage, kept bool,
+	eachShare func(func(record.Share) error) error) (record.Edit, error) {
 	if e.Op == record.Restore || len(e.Scope().Origins) > 0 {
 		return e, nil
 	}
@@ -72,7 +73,7 @@ func (v *view) withinRow(e record.Edit, row coverage, kept bool, eachShare func(
 	})
 	scope := record.ScopeOf(origins...)
 	scope.Undoes = !row.replaces // or another's patch of the row that it replaced would be left as a record by itself
-	if row.replaces {
+	if row.replaces && (e.Op == record.Delete || !f.inBulk) { // an update ends no conflict that it has not shown
 		s, _ := v.db.snapshot()
 		scope.Writers, scope.Hides = slices.DeleteFunc(s.ownWriters(), func(w record.Writer) bool { return !v.mayBeSettled(w) }), kept
 	}

@@ -220,7 +220,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 			e, bad = f.lineages.complete(e, state)
 		}
 		if row, alone := rows[string(keys[i])]; alone && e.Op != record.Put && failed == nil {
-			e, failed = v.withinRow(e, row, isKept(e.ID, state), v.eachShareOf(ctx, keys[i], state))
+			e, failed = f.withinRow(v, e, row, isKept(e.ID, state), v.eachShareOf(ctx, keys[i], state))
 		}
 		if failed == nil && state.HasConflict() {
 			e, failed = v.sparing(ctx, e, f.chosen(edits[i].Edit), state)

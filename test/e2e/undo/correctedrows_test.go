@@ -1,6 +1,7 @@
 package undo_test
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"slices"
@@ -78,5 +79,14 @@ func TestCorrectedRow_DeletedInAKeptArea(t *testing.T) {
 	}
 	if v.undoes(Patient, root, 1, "[]"); !slices.Equal(v.inTheWest(), corrected) {
 		t.Error("the revert has not brought the row back")
+	}
+}
+
+func TestCorrectedRow_UpdateSparesTheBoatsOwnHiddenValue(t *testing.T) {
+	v := correctedAtSea(t, true, `"y":2,"decimalLongitude":1,"decimalLatitude":1`)
+	Must(v.Update(aboard, Update{Selection: Selection{Filter: West}, Set: map[string]json.RawMessage{"y": []byte("3")}}))
+	v.fleet.CutOff(false)
+	if v.MustSync(); !sightOf(v.Peer).inConflict("a", "y") {
+		t.Error("the update has ended a conflict that it never showed")
 	}
 }
