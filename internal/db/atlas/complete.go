@@ -72,7 +72,7 @@ func (f *editFolder) withinRow(v *view, e record.Edit, row coverage, kept bool,
 		return nil
 	})
 	scope := record.ScopeOf(origins...)
-	scope.Undoes = !row.replaces // or another's patch of the row that it replaced would be left as a record by itself
+	scope.Undoes = !row.replaces                              // or another's patch of the row that it replaced would be left as a record by itself
 	if row.replaces && (e.Op == record.Delete || !f.inBulk) { // an update ends no conflict that it has not shown
 		s, _ := v.db.snapshot()
 		scope.Writers, scope.Hides = slices.DeleteFunc(s.ownWriters(), func(w record.Writer) bool { return !v.mayBeSettled(w) }), kept
