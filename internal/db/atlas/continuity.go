@@ -68,8 +68,11 @@ func (c *continuity) create(path string) {
 // The folder has then been put back or copied since the machine started. Otherwise it returns "".
 func (db *DB) LaterImport() string {
 	before, _ := db.snapshot()
-	notes, _ := os.ReadDir(db.continuity.dir)
 	last := before.Imports.Tip
+	if _, err := os.Stat(db.continuity.path(last)); err == nil || last.Seq == 0 {
+		return ""
+	}
+	notes, _ := os.ReadDir(db.continuity.dir)
 	if now, _ := db.snapshot(); now.Imports.Tip != last {
 		return ""
 	}
