@@ -136,7 +136,7 @@ func (s *service) start(dir string, f serveFlags, web api.Options) error {
 		}
 	}
 	if web.Log = s.log; f.api != "" {
-		web.Atlas = s.peer.Atlas()
+		web.Atlas, web.Reader = s.peer.Atlas(), role == "reader"
 		if err := s.serveHTTP("api", f.api, api.Handler(s.peer, web)); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -67,6 +68,8 @@ func (s *server) guard(next http.Handler) http.Handler {
 		case r.Header.Get(atlasHeader) != "" && r.Header.Get(atlasHeader) != s.Atlas:
 			refuse(w, http.StatusPreconditionFailed, "other_atlas",
 				"another atlas is served at this address, so nothing was read or saved; serve the first one here again to go on")
+		case s.Reader && r.Method == http.MethodPost && slices.Contains([]string{"/api/commit", "/api/resolve", "/api/revert"}, r.URL.Path):
+			refuse(w, http.StatusBadRequest, "bad_input", "this peer is a reader, and can't write")
 		default:
 			w.Header().Set(atlasHeader, s.Atlas)
 			next.ServeHTTP(w, r)

@@ -29,3 +29,14 @@ func TestBodyOfTinyItems(t *testing.T) {
 		}
 	}
 }
+
+func TestBodyOfAReadersCommitIsNotRead(t *testing.T) {
+	t.Parallel()
+	body := strings.NewReader(`{"edits":[{"op":"put","doc":{"occurrenceID":"a"}}]}`)
+	request, answer := httptest.NewRequest("POST", "http://localhost/api/commit", body), httptest.NewRecorder()
+	request.Header.Set("Content-Type", "application/json")
+	Handler(newStation(t, 1), Options{Reader: true}).ServeHTTP(answer, request)
+	if answer.Code != 400 || int64(body.Len()) < body.Size() {
+		t.Errorf("the answer is %d, with %d bytes unread", answer.Code, body.Len())
+	}
+}

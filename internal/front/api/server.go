@@ -33,7 +33,9 @@ type Options struct {
 	Token string
 	// Atlas is the id of the atlas that is served. Answers name it, and a request that names another is refused.
 	Atlas string
-	Log   *slog.Logger
+	// Reader says that the peer can't write, so that the body of a commit need not be read.
+	Reader bool
+	Log    *slog.Logger
 }
 
 const minToken = 16
