@@ -19,7 +19,7 @@ import (
 
 // A record's state is in every index as well as in the documents. A boat keeps
 // leaves of an index, so it finds a record by id through a locator: the index
-// key of each record that it keeps, or has pinned. The locator is only a hint;
+// key of each record that it keeps, has fetched or has pinned. The locator is only a hint;
 // states are always read from verified leaves of the root asked for.
 
 // A lookup asks for so many records, or the records of so many bytes of edits, at once.
@@ -149,12 +149,14 @@ func (db *DB) hints(ctx context.Context, base history.Root, keys prolly.Keys) (p
 	return hints, err
 }
 
-// located returns the index keys of those of the documents that are kept or pinned. If a full disk has no room for the locator, it searches for them.
+// located returns the index keys of those of the documents that are kept, fetched or pinned.
+// If a full disk has no room for the locator, it searches for them.
 func (db *DB) located(ctx context.Context, base history.Root, keys prolly.Keys) (places prolly.Keys, err error) {
 	kept, err := db.Kept()
 	if err != nil {
 		return nil, err
 	}
+	kept = append(kept, db.fetched()...)
 	pins, _, err := history.ReadMeta[[]chunk.Hash](db.store, pinsKey)
 	if err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func (p *Prefetch) Foreseen() *index.Selection {
 	return nil
 }
 
-// FetchHead is Fetch at the settled root under the head.
+// FetchHead is Fetch at the settled root under the head. Its records can then be read by id too.
 func (p *Prefetch) FetchHead(ctx context.Context) error {
 	head, release := p.db.HoldHead()
 	defer release()
@@ -47,7 +47,10 @@ func (p *Prefetch) FetchHead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return p.Fetch(ctx, base)
+	if err := p.Fetch(ctx, base); err != nil || p.selection.Range == 0 {
+		return err
+	}
+	return p.db.noteFetched(ctx, p.selection)
 }
 
 // Fetch makes the store hold the query's data as it is in root.

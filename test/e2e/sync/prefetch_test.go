@@ -118,6 +118,19 @@ func TestASyncFetchesACachedAreaBesideAKeptOne(t *testing.T) {
 	answersOffline(f, boat, East, Must(boat.Sync(Patient, SyncOptions{Filter: &East})).Root)
 }
 
+func TestFetchedRecordsAreReadByIDAtSea(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	f.Load(prefetchRecords)
+	boat := f.Join("boat")
+	Must(boat.Sync(Patient, SyncOptions{Filter: &East}))
+	want := Must(f.Stations[0].Get(Patient, IDOf(15), ""))
+	f.CutOff(true)
+	if got := Must(boat.Get(Hasty, IDOf(15), "")); !slices.Equal(got.Doc, want.Doc) {
+		t.Errorf("got %s, want %s", got.Doc, want.Doc)
+	}
+}
+
 func TestAPrefetchOutlivesACutLink(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 8)
