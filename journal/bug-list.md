@@ -301,27 +301,27 @@ All were found by the tests of the page, at `d98252e2`.
 | P3 | Correct all ends a conflict whose other value it never showed | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | P4 | At sea, a preview with one new row doesn't count the changed ones | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
 | P5 | A save goes to another atlas that is served at the same address | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | Open | `web/test/known-writing.test.js`: the Undo that was offered at sea is refused |
+| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](rows-at-sea.md) | `web/test/corrections.test.js` |
 | P7 | Cancel closes Correct all, and the records change all the same | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
 | P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | [Fixed](bugs/page-rounds-typed-degrees.md) | `web/test/searches.test.js` |
 | P9 | Correct all takes a value of only spaces | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
-| P10 | A file that has changed since its preview gives "Tidewater is not answering" | Open | `web/test/known-writing.test.js`: a file that has changed is blamed on the peer |
+| P10 | A file that has changed since its preview gives "Tidewater is not answering" | [Fixed](bugs/changed-file-blames-the-peer.md) | `web/test/importer.test.js` |
 | P11 | A save after a lost answer closes the form without a word | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
-| P12 | The undone value of a bulk change that raced another edit stays on show | [Fixed](exact-edits.md) | `web/test/known-writing.test.js` |
+| P12 | The undone value of a bulk change that raced another edit stays on show | [Fixed](exact-edits.md) | `web/test/corrections.test.js` |
 | P13 | After Reset at sea, the old box's count, map, table and download pass for "Anywhere" | [Fixed](bugs/reset-at-sea-keeps-the-old-search.md) | `web/test/searches.test.js` |
-| P14 | A paused station stays "Online" for over a minute, and Save freezes | Open | `web/test/known-writing.test.js`: a paused peer stays green |
-| P15 | After a date is changed, the old answer stays under the new form, and Download saves it | Open | `web/test/known-reading.test.js`: the old answer can be downloaded under a new date |
-| P16 | The condition `depth > 50` gives "0 records", with no warning that there is no such field | Open | `web/test/known-reading.test.js`: nothing says that no record has the field |
-| P17 | A search for a data set by the title or id that Reports shows finds nothing | Open | `web/test/known-reading.test.js`: a data set is not found by its title |
-| P18 | A map whose data is out of reach is nearly empty, and not marked as incomplete | Open | `web/test/known-reading.test.js`: a map that is out of reach is not marked |
+| P14 | A paused station stays "Online" for over a minute, and Save freezes | [Fixed](bugs/paused-peer-stays-green.md) | `web/test/link.test.js` |
+| P15 | After a date is changed, the old answer stays under the new form, and Download saves it | [Fixed](bugs/old-answer-under-a-new-form.md) | `web/test/searches.test.js` |
+| P16 | The condition `depth > 50` gives "0 records", with no warning that there is no such field | [Fixed](bugs/page-doubts-no-field.md) | `web/test/searches.test.js` |
+| P17 | A search for a data set by the title or id that Reports shows finds nothing | [Fixed](bugs/data-set-not-found-by-its-title.md) | `web/test/searches.test.js` |
+| P18 | A map whose data is out of reach is nearly empty, and not marked as incomplete | [Fixed](bugs/map-out-of-reach-is-unmarked.md) | `web/test/link.test.js` |
 | P19 | After a sort has failed, its arrow stands over unsorted rows | [Fixed](bugs/failed-sort-keeps-its-arrow.md) | `web/test/searches.test.js` |
-| P20 | After "Sync and fetch this search", rows that are in the table are "Not aboard" at sea | Open | `web/test/known-reading.test.js`: a row of a fetched search is not aboard |
+| P20 | After "Sync and fetch this search", rows that are in the table are "Not aboard" at sea | [Fixed](bugs/fetched-rows-are-not-aboard.md) | `TestFetchedRecordsAreReadByIDAtSea`, `web/test/link.test.js` |
 | P21 | With a station down, Members gives an older last call | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
 | P22 | Show more during a change of search leaves a script error, and an earlier download still arrives | [Fixed](bugs/show-more-during-a-search.md) | `web/test/searches.test.js` |
-| P23 | Offline, a download or keep of a search that isn't aboard gives no sign for up to 32 s | Open | `web/test/known-reading.test.js`: a keep out of reach gives no sign |
+| P23 | Offline, a download or keep of a search that isn't aboard gives no sign for up to 32 s | [Fixed](bugs/keep-at-sea-gives-no-sign.md) | `web/test/link.test.js` |
 | P24 | A link with a range of depths traps the Back button | [Fixed](bugs/link-traps-the-back-button.md) | `web/test/searches.test.js` |
-| P25 | "No station is in reach" stays after coming into port, and a revoked boat's notice is garbled | Open | `web/test/known-reading.test.js`: no station is said to be in reach in port |
-| P26 | Revoke is offered without an API token, and then refused | Open | `web/test/known-writing.test.js`: Revoke is offered without a token |
+| P25 | "No station is in reach" stays after coming into port, and a revoked boat's notice is garbled | [Fixed](bugs/notice-outlives-its-cause.md) | `web/test/link.test.js` |
+| P26 | Revoke is offered without an API token, and then refused | [Fixed](bugs/revoke-is-offered-without-a-token.md) | `web/test/manager.test.js` |
 | P27 | A box that ends on 180° has two counts, by the copy of the world that it is drawn on | [Fixed](bugs/box-on-180-has-two-counts.md) | `web/test/searches.test.js` |
 
 ## From the documents, the journal and the tests

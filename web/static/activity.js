@@ -102,12 +102,13 @@ export class Activity {
     return panel('Members', async () => {
       const answer = await api.get('members', { partial: true });
       const ashore = this.status.role === 'station';
+      const manages = ashore && answer.has_token;
       const row = m => [
         `${m.name || 'No name'}${m.yours ? ' (you)' : ''}`,
         m.revoked ? `${m.role}, revoked` : m.role,
         m.called ? when(m.called) : '',
         m.peer.slice(0, 12),
-        ashore && !m.revoked && !m.yours ? action('Revoke', () => this.#revoke(m)) : '',
+        manages && !m.revoked && !m.yours ? action('Revoke', () => this.#revoke(m)) : '',
       ];
       return [
         unseen(answer),
@@ -115,9 +116,10 @@ export class Activity {
         el(
           'p',
           {},
-          ...(ashore
+          ...(manages
             ? ['boat', 'reader'].flatMap(role => [action(`Invite a ${role}`, () => this.#invite(role)), ' '])
             : []),
+          ashore && !manages ? 'To invite or revoke, use the command line, or serve this page with --api-token-file.' : '',
         ),
       ];
     });

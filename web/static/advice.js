@@ -5,7 +5,7 @@ import { isAllTaxa } from './filter.js';
 const unasked = 20_000; // records, some 2 MB, that may be read without the user asking
 const timeout = '2s';
 const day = 86_400_000;
-const without = (filter, ...names) => Object.fromEntries(Object.entries(filter).filter(([name]) => !names.includes(name)));
+export const without = (filter, ...names) => Object.fromEntries(Object.entries(filter).filter(([name]) => !names.includes(name)));
 
 /** Returns the search to open on: what is sure to be aboard, or else everything if that is little, or else the newest records. */
 export async function opening(kept, signal) {
@@ -41,11 +41,11 @@ export async function* alternatives(filter, knownNames, signal) {
   const typed = [...species, ...taxon].filter(name => !knownNames.includes(name));
   const alike = knownNames.filter(name => typed.some(other => distance(name.toLowerCase(), other.toLowerCase()) <= 2)).slice(0, 3);
   const nearby = [
-    ...alike.map(name => [`Spelled “${name}”`, { ...without(filter, 'taxon'), species: [name] }]),
+    ...alike.map(name => [`Spelled “${name}”`, { ...without(filter, 'taxon', 'stated_only'), species: [name] }]),
     species.length && !taxon.length && ['As a group, in any case and with any author', { ...without(filter, 'species'), taxon: species }],
     filter.absences !== 'include' && [filter.absences === 'only' ? 'With presences' : 'With absences', { ...filter, absences: 'include' }],
     ...[['At any date', 'from', 'to'], ['Anywhere', 'bbox', 'wkt'], ['Without the conditions', 'where'],
-      ['In any data set', 'dataset'], ['Of any event', 'event'], ['Of any species', 'species', 'taxon']]
+      ['In any data set', 'dataset'], ['Of any event', 'event'], ['Of any species', 'species', 'taxon', 'stated_only']]
       .map(([text, ...names]) => names.some(name => filter[name]) && [text, without(filter, ...names)]),
   ];
   for (const [text, other] of nearby.filter(Boolean)) {

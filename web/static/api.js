@@ -1,8 +1,19 @@
 // The peer's HTTP API, as /api/openapi.json describes it.
 import { ask } from './dom.js';
 import { parse, stringify } from './exact.js';
+import { giveUpAfter, Heartbeat } from './heartbeat.js';
 import { inPageTerms } from './wording.js';
 
+export const notAnswering = 'Tidewater is not answering. Is "tidewater serve" still running?';
+export const notAboard = 'That needs records which are not aboard, and no station that has them is in reach.';
+const shutOut = 'That needs records which are not aboard, and the stations refuse this member.';
+
+// These wait for a station, which at sea doesn't help. Other reads answer from what is aboard, unless they name a timeout.
+const readsOfRecords = ['map', 'query', 'record', 'measure', 'checklist', 'summary', 'flaws', 'credits'];
+const writes = ['commit', 'resolve', 'revert', 'tag', 'revoke', 'taxa/import']; // whose callers can't find out what became of them
+
+export const heartbeat = new Heartbeat();
+let link = { online: true }; // as the last status had it
 let asking; // the one question for a token, however many requests want it
 let atlas; // that first answered this page. The peer refuses a request for another than its own
 
@@ -17,25 +28,71 @@ export function queryString(params) {
   return query.toString();
 }
 
+export const outOfReach = () => link.refused ? shutOut : notAboard;
+
+/** Says what a request for records is waiting for. */
+export const waitingFor = what => link.online ? `Preparing ${what}…` : 'No station is in reach. Looking for these records aboard…';
+
+/** Resolves to the headers and the whole body of an answer, unless the peer goes silent or the body stalls. */
+const exchange = (url, init) => heartbeat.watch(async silence => {
+  const stall = new AbortController();
+  let deadline;
+  const progress = () => {
+    heartbeat.heard();
+    clearTimeout(deadline);
+    deadline = setTimeout(() => stall.abort(), giveUpAfter);
+  };
+  const transform = (bytes, out) => {
+    progress();
+    out.enqueue(bytes);
+  };
+  try {
+    const signal = AbortSignal.any([silence, stall.signal, init.signal].filter(Boolean));
+    const { ok, status, statusText, headers, body } = await fetch(url, { ...init, signal, cache: 'no-store' });
+    progress();
+    return { ok, status, statusText, headers, blob: await new Response(body.pipeThrough(new TransformStream({ transform })), { headers }).blob() };
+  } finally {
+    clearTimeout(deadline);
+  }
+});
+
+/** Says why a request got no answer. A browser refuses to read a file that has changed since it was chosen. */
+async function failureToSend(path, { body }) {
+  if (body instanceof File && await body.slice(0, 1).arrayBuffer().then(() => false, () => true)) {
+    return Object.assign(new Error('The file has changed or moved since you chose it. Choose it again.'), { code: 'file_changed' });
+  }
+  unanswered++;
+  return new Error(notAnswering + (writes.includes(path) ? ' The change may have been saved.' : ''));
+}
+
+async function refusal({ blob, statusText }) {
+  const failure = await blob.text().then(JSON.parse).catch(() => ({ description: statusText }));
+  // Being out of reach is normal, and the peer's account of what it dialled is for its operator.
+  const message = failure.code !== 'unreachable' ? inPageTerms(failure.description) : outOfReach();
+  return Object.assign(new Error(message), failure);
+}
+
 async function send(path, params, init) {
   const token = localStorage.getItem('token');
   const headers = { ...init.headers, ...token && { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(token))}` } }; // a header is bytes
   if (atlas && path !== 'status') headers['Tidewater-Atlas'] = atlas; // the status tells the page to reload
-  const response = await fetch(`api/${path}?${queryString(params)}`, { ...init, headers }).catch(error => {
-    if (error.name === 'AbortError') throw error;
-    unanswered++;
-    throw new Error('Tidewater is not answering. Is "tidewater serve" still running?');
+  const timeout = params.timeout ?? (!link.online && readsOfRecords.includes(path) ? '2s' : undefined);
+  const answer = await exchange(`api/${path}?${queryString({ ...params, timeout })}`, { ...init, headers }).catch(async () => {
+    init.signal?.throwIfAborted();
+    throw await failureToSend(path, init);
   });
-  atlas ??= response.headers.get('Tidewater-Atlas');
-  if (response.status === 401 && await (asking ??= askForToken(token))) {
+  atlas ??= answer.headers.get('Tidewater-Atlas');
+  if (answer.status === 401 && await (asking ??= askForToken(token))) {
     return send(path, params, init);
   }
-  if (!response.ok) {
-    const failure = await response.json().catch(() => ({ description: response.statusText }));
-    // Being out of reach is normal, and the peer's account of what it dialled is for its operator.
-    throw Object.assign(new Error(failure.code === 'unreachable' ? 'That needs records which are not aboard, and no station that has them is in reach.' : inPageTerms(failure.description)), failure);
-  }
-  return response;
+  if (!answer.ok) throw await refusal(answer);
+  return answer;
+}
+
+async function call(path, params, init) {
+  const text = await (await send(path, params, init)).blob.text();
+  init.signal?.throwIfAborted();
+  return parse(text);
 }
 
 async function askForToken(refused) {
@@ -48,12 +105,12 @@ async function askForToken(refused) {
   return token;
 }
 
-export const get = async (path, params = {}, signal) => parse(await (await send(path, params, { signal })).text());
+export const get = (path, params = {}, signal) => call(path, params, { signal });
 
-export async function post(path, body = {}) {
-  const init = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: stringify(body) };
-  return parse(await (await send(path, {}, init)).text());
-}
+export const status = async () => link = await get('status');
+
+export const post = (path, body = {}) =>
+  call(path, {}, { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: stringify(body) });
 
 /**
  * Calls write({ ask: true }), and write({}) if the peer says that it would replace much of others' work and the user agrees.
@@ -66,12 +123,11 @@ export const askingFirst = (verb, write, agreed) => write({ ask: true }).catch(a
   return error.parent ? write({ parent: error.parent }) : askingFirst(verb, write, error.message);
 });
 
-export async function upload(path, params, body, signal) {
-  return parse(await (await send(path, params, { method: 'POST', headers: { 'Content-Type': 'application/octet-stream' }, body, signal })).text());
-}
+export const upload = (path, params, body, signal) =>
+  call(path, params, { method: 'POST', headers: { 'Content-Type': 'application/octet-stream' }, body, signal });
 
 /** Fetches an export. It resolves only once every byte has arrived. */
 export async function file(params, path = 'query') {
-  const response = await send(path, params, {});
-  return { name: response.headers.get('Content-Disposition')?.match(/filename="(.*)"/)[1], blob: await response.blob() };
+  const { headers, blob } = await send(path, params, {});
+  return { name: headers.get('Content-Disposition')?.match(/filename="(.*)"/)[1], blob };
 }

@@ -8,8 +8,13 @@ export const nearest = (lon, to) => lon + 360 * Math.round((to - lon) / 360);
 
 const upTo = (limit, x) => Math.max(-limit, Math.min(limit, x));
 
-/** The edges that the peer reads in a box's text, which stop at the antimeridian and at the poles. */
-const edges = text => text.split(',').map((x, i) => upTo(i % 2 ? 90 : 180, Number(x)));
+/** The edges that the peer reads in a box's text, which come back beyond the antimeridian, and stop at the poles. */
+function edges(text) {
+  const [w, s, e, n] = text.split(',').map(Number);
+  const back = lon => wrap(lon) === lon ? lon : Number(wrap(lon).toFixed(9));
+  const [west, east] = e - w >= 360 ? [-180, 180] : [back(w), back(e)];
+  return [west, upTo(90, s), east, upTo(90, n)];
+}
 
 export function parseBox(text) {
   const [w, s, e, n] = edges(text);

@@ -10,6 +10,7 @@ const complain = complainIn('#conflicts .error');
 
 export class Conflicts {
   onResolved = () => {};
+  mayWrite = true;
   #latest = 0; // of the requests, which may be answered out of order
   #latestList = 0; // of those that redraw the dialog
   #skip = 0; // conflicts before the page that is shown
@@ -157,7 +158,7 @@ export class Conflicts {
   }
 
   #button(verb, resolution) {
-    const choose = el('button', { className: 'primary' }, verb);
+    const choose = el('button', { className: 'primary', hidden: !this.mayWrite }, verb);
     choose.onclick = busy(
       choose,
       async () => {

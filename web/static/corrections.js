@@ -49,6 +49,7 @@ export class Corrections {
     if (how === 'unset') body.unset = [name];
     if (how === 'set' && !value.trim()) throw new Error('The value is only spaces. To empty the field, choose “Remove a field”.');
     if (how !== 'delete' && !name) throw new Error('Name the field.');
+    $('#correction').replaceChildren(api.waitingFor('the preview'));
     if (how === 'set') body.set = { [name]: await this.#typed(name, value.trim()) };
     const { root, records, changed, conflicted, sample } = await api.post(path, { ...body, dry_run: true });
     const flaws = sample?.[0]?.after ? await newFlaws(sample[0].before, sample[0].after) : [];

@@ -20,11 +20,31 @@ export const when = time => `${new Date(time).toISOString().slice(0, 19).replace
 
 /** Shows a message at the foot of the page, over any dialog. Bad news stays until it is clicked or replaced. */
 export function notify(text, bad = false) {
+  const notice = showNotice(text, bad);
+  if (!bad) setTimeout(notice.onclick, 6000);
+}
+
+/** Shows a message for as long as some work takes. */
+export const saying = (text, work) => work().finally(showNotice(text, false).onclick);
+
+function showNotice(text, bad) {
   const notice = el('p', { id: 'notice', role: 'status', popover: 'manual', className: bad ? 'bad' : '' }, text);
   notice.onclick = () => { notice.hidden = true; };
   $('#notice').replaceWith(notice);
   raiseNotice();
-  if (!bad) setTimeout(notice.onclick, 6000);
+  document.body.style.setProperty('--notice', `${notice.offsetHeight}px`); // for a dialog to keep clear of
+  return notice;
+}
+
+/**
+ * Takes back a claim that has ceased to be true. A notice goes if it is one of `whole`.
+ * Any other message also tells what was left undone, so it stays, with the claim put in the past.
+ */
+export function retract(whole, claim, past) {
+  if (whole.includes($('#notice').textContent)) $('#notice').hidden = true;
+  for (const { firstChild: text } of document.querySelectorAll('#notice, .error, .advice')) {
+    if (text instanceof Text) text.data = text.data.replace(claim, past);
+  }
 }
 
 // While a dialog is open, only what is inside it can be clicked.

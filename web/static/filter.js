@@ -30,6 +30,7 @@ export class FilterForm {
   onReset = () => {};
   names = []; // that this browser has met, the latest first
   onSearch = () => {};
+  onEdit = () => {};
   onFirstTyping = () => {};
   #filter = {};
   #drawing;
@@ -46,7 +47,9 @@ export class FilterForm {
     $('#search').addEventListener('input', () => this.onFirstTyping(), { once: true });
     $('#clear-area').onclick = () => this.#change({ bbox: '' });
     $('#draw').onclick = () => this.#draw();
-    for (const name of ['from', 'to']) $(`#${name}`).onchange = ({ target }) => { this.#filter[name] = target.value; };
+    for (const name of ['from', 'to']) $(`#${name}`).oninput = ({ target }) => { this.#filter[name] = target.value; };
+    // A date that is half typed causes no input event.
+    for (const type of ['input', 'keyup', 'focusout']) $('#search').addEventListener(type, () => this.onEdit());
     addEventListener('keydown', event => event.key === 'Escape' && this.#drawing?.abort());
   }
 
@@ -63,6 +66,12 @@ export class FilterForm {
   get scope() {
     const { absences, ...scope } = this.filter;
     return scope;
+  }
+
+  /** Tells whether the form spells out just this filter. */
+  says(filter) {
+    const spelling = f => JSON.stringify(f, Object.keys(f).sort());
+    return !$('#search :invalid') && spelling(this.filter) === spelling(filter);
   }
 
   /** Points out a date that is half typed or doesn't exist, which would otherwise read as no date. */
@@ -115,5 +124,6 @@ export class FilterForm {
       chip(part === 'dataset' ? `data set ${text}` : text, { [part]: f[part].filter(other => other !== text) }))));
     for (const name of ['from', 'to']) $(`#${name}`).value = f[name] ? `${f[name]}-01-01`.slice(0, 10) : ''; // "2020" is 2020-01-01
     this.chart.show({ area: f.bbox });
+    this.onEdit();
   }
 }

@@ -15,6 +15,8 @@ const previewed = [
   'individualCount',
 ];
 
+const joiningTables = 'Or put one table of occurrences in a zip with its events and measurements, and import that here.';
+
 export class Importer {
   onImported = () => {};
   onUndo = () => {};
@@ -109,8 +111,10 @@ export class Importer {
 
   #complain(error) {
     if (error.code === 'bad_input' && error.message !== error.description) $('#importer details').open = true;
+    if (error.code === 'file_changed') [this.#form.file.value, this.#go.hidden] = ['', true]; // so that the same name counts as a change
     $('#preview').replaceChildren(
       el('p', { className: 'error', role: 'alert' }, error.message),
+      /--events/.test(error.description) ? el('p', { className: 'advice' }, joiningTables) : '',
       this.#suggest(error.suggested_map),
     );
     $('#preview').scrollIntoView({ block: 'nearest' });
@@ -146,7 +150,7 @@ export class Importer {
       );
     [this.#upload, $('#importing').textContent] = [undefined, ''];
     if (upload.cancelled) return void this.#account(upload, 'was cancelled');
-    if (error && !['bad_input', 'unreachable'].includes(error.code))
+    if (error && !['bad_input', 'unreachable', 'file_changed'].includes(error.code))
       return void this.#account(upload, `did not finish (${error.message})`, true);
     upload.forget();
     if (error)
@@ -182,8 +186,6 @@ export class Importer {
     }
   }
 }
-
-const labelOf = ({ labels: [label] }) => (label.querySelector('.label') ?? label).textContent;
 
 // The summary is also the command's, and says in brackets which of its flags would help.
 const withoutFlags = text => text.replace(/ \([-`][^)]*\)|, unless --.*/g, '');

@@ -72,11 +72,15 @@ offerTaxaImport(refresh);
 peer.nextSearch = () => results.dueNext();
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
+peer.onSilent = () => stations.showSilence();
+peer.onBack = () => results.filter ? results.retry() : form.says({ absences: 'exclude' }) && form.onReset();
+
 let atlas, head, online, missed;
 peer.onStatus = status => {
   if (!atlas) editor.start(atlas = status.atlas);
   if (status.atlas !== atlas) return location.reload(); // another is served at this address, and nothing here is of that one
   [activity.status, results.online] = [status, status.online];
+  conflicts.mayWrite = status.role !== 'reader';
   stations.show(status);
   handOver.show(status);
   if (!head && !results.filter) followAddress();

@@ -1,40 +1,79 @@
 // The peer's state: its link, pending edits, sync, and what it keeps.
 import * as api from './api.js';
-import { $, ask, busy, bytes, count, el, explainStale, notify } from './dom.js';
+import { $, ask, busy, bytes, count, el, explainStale, notify, retract, saying } from './dom.js';
 import { describeFilter } from './filter.js';
+import { giveUpAfter } from './heartbeat.js';
 import { describeFleet } from './stations.js';
+import { inPageTerms, needsStatedOnly } from './wording.js';
+
+const lateAfter = 8000; // ms for a status, which may itself wait some seconds for a silent station
+const notSynced = 'The sync did not finish, as no station could be reached in time. Your edits are safe on this computer.';
 
 export class Peer {
   onStatus = () => {};
+  onSilent = () => {};
+  onBack = () => {}; // the peer answers again, or a station has come into reach
   onSynced = () => {};
   nextSearch = async () => {}; // gives the filter that a plain sync should fetch
   onShowKept = () => {};
   #activity; // what this page has the peer doing
   #timer;
+  #asked = 0; // readings of the status, which may be answered out of order
+  #answered = 0;
+  #overdue; // the timer of the oldest reading that has had no answer
+  #silent = false;
+  #online;
   #kept; // as last drawn
 
   constructor(chart, form) {
     this.chart = chart;
-    const syncs = (button, work) => button.onclick = busy(button, work, error => notify(!$('#refused').hidden ? 'The stations refuse this member, so nothing was synced.' : error.code === 'unreachable'
-      ? 'The sync did not finish, as no station could be reached in time. Your edits are safe on this computer.' : error.message, true));
+    api.heartbeat.onSilent = () => {
+      this.#showSilence('Tidewater is not answering');
+      if (!$('#notice.bad:not([hidden])')) notify(api.notAnswering, true); // the top bar may be out of sight
+    };
+    // The search's own answer offers the way on from a group that no classification has.
+    const reporting = describe => error => needsStatedOnly(error) ? form.search(form.filter) : notify(describe(error), true);
+    const syncs = (button, work) => button.onclick = busy(button, work, reporting(error =>
+      !$('#refused').hidden ? 'The stations refuse this member, so nothing was synced.' : error.code === 'unreachable' ? notSynced : error.message));
     syncs($('#sync'), () => this.#syncNow());
     syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
     syncs($('#hand-over'), () => this.#handOver());
-    $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope));
+    $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope), reporting(error => error.message));
   }
 
   /** Reads the status now, and again and again from then on. */
   async poll() {
-    let status;
-    try {
-      status = await api.get('status');
-      this.#render(status);
-      this.onStatus(status);
-    } catch (error) {
-      state($('#link'), false, error.code === 'unauthorized' ? 'No token: reload the page' : 'Tidewater is not running');
-    }
     clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.poll(), giveUpAfter); // in case this one's connection is dead
+    this.#overdue ??= setTimeout(() => this.#showSilence('Tidewater is not answering'), lateAfter);
+    const turn = ++this.#asked;
+    const [status, error] = await api.status().then(status => [status], error => [undefined, error]);
+    if (turn < this.#answered) return;
+    this.#answered = turn;
+    [this.#timer, this.#overdue].forEach(clearTimeout);
+    this.#overdue = undefined;
     this.#timer = setTimeout(() => this.poll(), this.#activity || status?.syncing ? 300 : 2000);
+    if (error) return this.#showSilence(describeFailure(error));
+    this.#render(status);
+    this.onStatus(status);
+    this.#noteReturn(status);
+  }
+
+  /** Shows nothing as up, safe or under way, as none of that is known. */
+  #showSilence(text) {
+    this.#silent = true;
+    state($('#link'), false, text);
+    state($('#pending'), false, 'Pending edits unknown');
+    $('#progress').hidden = true;
+    this.onSilent();
+  }
+
+  #noteReturn({ online }) {
+    const [answers, inReach] = [this.#silent, online && this.#online === false];
+    [this.#silent, this.#online] = [false, online];
+    if (answers) retract([api.notAnswering], api.notAnswering, 'Tidewater did not answer, but is back now.');
+    if (inReach) retract([api.notAboard, notSynced], /(no station(?: that has them)?) is in reach/i, '$1 was in reach');
+    if (answers || inReach) this.onBack();
   }
 
   #render(status) {
@@ -87,7 +126,7 @@ export class Peer {
       result.conflicts ? `${count(result.conflicts, 'record')} now in conflict.` : '',
       result.conflicts === null ? 'Whether your edits met conflicts could not be read; the next sync tells.' : '',
       result.fresh ? '' : 'Some stations were out of reach or restored, so the newest records may be missing.',
-      result.prefetch_error ? `The search could not be fetched whole: ${result.prefetch_error}.` : '',
+      result.prefetch_error ? `The search could not be fetched whole: ${inPageTerms(result.prefetch_error)}.` : '',
       ...warnings.map(text => `Warning: ${text}.`)].join(' '), warnings.length > 0);
   }
 
@@ -108,7 +147,8 @@ export class Peer {
   }
 
   async #keep(filter) {
-    const size = await api.get('measure', filter);
+    const size = await saying(api.waitingFor('to keep this search'), () => api.get('measure', filter));
+    if (!size.aboard && !this.#online) throw new Error(api.outOfReach());
     const cost = size.aboard ? `about ${bytes(size.bytes)}, all downloaded already` : `about ${bytes(size.bytes)} to download`;
     const age = size.stale ? ` ${explainStale(size.stale)}` : '';
     const taxa = size.taxa_bytes ? ` The classification is downloaded too: up to ${bytes(size.taxa_bytes)}.` : '';
@@ -122,6 +162,11 @@ export class Peer {
     await api.post('release', filter);
     await this.poll();
   }
+}
+
+function describeFailure({ code, message }) {
+  if (code === 'unauthorized') return 'No token: reload the page';
+  return code ? `Tidewater can't tell its state: ${message}` : 'Tidewater is not answering';
 }
 
 function describeLink(status) {

@@ -50,7 +50,7 @@ const checklist = (search, byYear) => panel(byYear ? 'Checklist by year' : 'Chec
   ...await pagedTable(headings, pagesOf(rows, pageSize), row => row)];
 });
 
-const summary = (search, by) => panel('Summary', async () => {
+export const summary = (search, by) => panel('Summary', async () => {
   const input = el('input', { value: by, required: true, autocapitalize: 'off', spellcheck: false });
   const onsubmit = event => {
     event.preventDefault();

@@ -2,16 +2,16 @@
 // first names that one's root, so the count, the map, each page and a download
 // are all of one snapshot.
 import * as api from './api.js';
-import { alternatives } from './advice.js';
 import { formatBox, parseBox, within } from './box.js';
-import { $, ask, busy, bytes, count, describeStale, el, link, notify, onEnter, save } from './dom.js';
+import { $, ask, busy, bytes, count, describeStale, el, link, notify, onEnter } from './dom.js';
+import { download } from './download.js';
 import { plain } from './exact.js';
-import { publish } from './publish.js';
+import { explainNothing } from './nothing.js';
 import { reports } from './reports.js';
+import { needsStatedOnly, statedOnly } from './wording.js';
 
 const pageSize = 100;
 const askAbove = 100_000; // records, some 10 MB, that a search may read unasked
-const timeout = '5s'; // without progress; at sea, waiting longer doesn't help
 const fields = 'occurrenceID,scientificName,eventDate,decimalLatitude,decimalLongitude,minimumDepthInMeters,maximumDepthInMeters,individualCount';
 
 export class Results {
@@ -25,7 +25,8 @@ export class Results {
 
   constructor(chart, form) {
     [this.chart, this.form] = [chart, form];
-    chart.onMove = () => this.#refine().catch(error => error.name === 'AbortError' || notify(error.message, true));
+    chart.onMove = () => this.#refine();
+    form.onEdit = () => this.#mark();
     $('#more-rows').onclick = busy($('#more-rows'), () => this.#addPage(this.#shown));
     $('#refresh').onclick = () => this.refresh();
     $('#correct').onclick = () => this.onCorrect(this.#shown.filter);
@@ -36,6 +37,9 @@ export class Results {
       button.onclick = busy(button, () => this.#sortBy(heading));
     }
   }
+
+  /** How long a read may make no progress. */
+  get #timeout() { return this.online ? '5s' : undefined; }
 
   /** Searches, which fetches only a map and a page of rows. `note` says why, if the page chose the search. */
   async search(filter, { again = false, note } = {}) {
@@ -48,19 +52,19 @@ export class Results {
     $('#more-rows').hidden = true;
     try {
       if (!again && filter.bbox) this.chart.fit(parseBox(filter.bbox));
-      const overview = await api.get('map', { ...filter, cell: this.chart.view.cell, timeout: this.online ? timeout : '2s' }, signal);
+      const overview = await api.get('map', { ...filter, cell: this.chart.view.cell, timeout: this.#timeout }, signal);
       const shown = { filter, root: overview.root, overview, signal, note };
       if (this.#sort && !again && !await this.#affordable(shown)) this.#setSort(undefined);
       await this.#addPage(shown);
       this.#present(shown, !again && !filter.bbox);
-      if (!overview.count) await this.#explain(shown);
+      if (!overview.count) this.#explain(shown).catch(() => {}); // the answer stands without advice
     } catch (error) {
       if (signal.aborted) return;
-      this.#clear(error.code === 'unreachable'
+      this.#clear(error.message === api.notAboard
         ? 'Part of this search is not aboard, and no station is in reach. Search within a kept area, or open your pending edits in the top bar.' : error.message);
       $('#summary').className = error.code === 'unreachable' ? 'advice' : 'error';
-      if (error.message.includes('--stated-only')) {
-        $('#advice').replaceChildren(el('p', {}, link('Show only the records that name the group', () => this.form.search({ ...filter, stated_only: true }))));
+      if (needsStatedOnly(error)) {
+        $('#advice').replaceChildren(el('p', {}, link(statedOnly, () => this.form.search({ ...filter, stated_only: true }))));
       }
       if (!again) $('#summary').scrollIntoView({ block: 'nearest' });
     }
@@ -68,6 +72,12 @@ export class Results {
 
   /** Repeats the last search, if there was one. One that was declined or failed is asked about again. */
   refresh() { return this.filter && this.search(this.filter, { again: Boolean(this.#shown) }); }
+
+  /** Asks again for whatever of the search has failed. */
+  retry() {
+    if (this.#shown) this.#refine();
+    else this.refresh();
+  }
 
   /** Returns what a refresh would download without asking, if anything, so that a sync can bring it on the way. */
   async dueNext() {
@@ -85,6 +95,7 @@ export class Results {
 
   /** Asks before the whole of the search that is shown is read, if that would download much. */
   async #affordable({ filter, signal } = this.#shown) {
+    if (!this.online) return true;
     // Only a search that isn't aboard needs a station to be measured. If the link is merely slow, the search itself may do better.
     const size = await api.get('measure', { ...filter, timeout: '2s' }, signal).catch(error => {
       if (error.code !== 'unreachable') throw error;
@@ -93,14 +104,10 @@ export class Results {
       ask(`This reads up to ${count(size.records, 'record')}, and may download ${bytes(size.bytes)}.`, 'Go on');
   }
 
-  async #explain({ filter, signal }) {
-    const intro = el('p', {}, 'No record meets every part of this search.');
-    $('#advice').replaceChildren(intro);
-    for await (const [text, other, n] of alternatives(filter, this.form.names, signal)) {
-      $('#advice').append(el('p', {}, link(text, () => this.form.search(other)), `: ${count(n, 'record')}`));
+  async #explain(shown) {
+    for await (const paragraph of explainNothing(shown, this.form)) {
+      if (shown === this.#shown) $('#advice').append(paragraph);
     }
-    if (filter.species) intro.append(' A species must be spelled exactly, with its author if the records give one.');
-    if (filter.taxon) intro.append(' Until a classification is imported, a family or a higher group finds only the records that name it.');
   }
 
   #setSort(sort) {
@@ -138,15 +145,24 @@ export class Results {
       unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '',
       overview.other_datums ? `${overview.other_datums.toLocaleString('en')} not on WGS 84, and not shifted · ` : '', `root ${overview.root.slice(0, 10)}`,
       overview.stale ? ` · ${describeStale(overview.stale)}` : ''));
-    $('#download').disabled = $('#reports').disabled = $('#correct').disabled = false;
     this.chart.onMove();
   }
 
   #say(...content) {
     $('#summary').className = '';
     $('#summary').replaceChildren(...content);
-    $('#refresh').hidden = $('#download').disabled = $('#reports').disabled = $('#correct').disabled = true;
+    $('#refresh').hidden = true;
     $('#advice').replaceChildren();
+    $('#map-note').textContent = '';
+    this.#mark();
+  }
+
+  /** Dims what is on show, and offers nothing to be done with it, unless it answers what the form says. */
+  #mark() {
+    const current = Boolean(this.#shown) && this.form.says(this.#shown.filter);
+    $('#uses').disabled = !current;
+    $('#outdated').hidden = current || !this.#shown;
+    $('#results').classList.toggle('old', !current);
   }
 
   /** Ends the search, so that no refresh brings it back. */
@@ -168,6 +184,7 @@ export class Results {
   // Density is drawn anew for what is in sight, down to single points.
   async #refine() {
     this.#zoom.abort();
+    $('#map-note').textContent = '';
     if (!this.#shown?.overview.cells.length) return;
     const { filter, root, overview } = this.#shown;
     const { box, cell } = this.chart.view;
@@ -177,17 +194,18 @@ export class Results {
     const part = filter.bbox ? within(parseBox(filter.bbox), margin) : margin;
     if (!part) return;
     const bbox = formatBox(part, 9);
-    const records = await api.get('map', { ...filter, root, cell, bbox, timeout }, signal).catch(error => {
-      if (error.code !== 'bad_input' || !filter.taxon) throw error;
-      return overview; // the record that told an author from a species is out of view
-    });
-    this.chart.show({ records });
+    $('#map-note').textContent = 'Loading this part of the map…';
+    const records = await api.get('map', { ...filter, root, cell, bbox, timeout: this.#timeout }, signal).catch(error => ({ error }));
+    if (signal.aborted) return;
+    this.chart.show({ records: records.error ? overview : records });
+    $('#map-note').textContent = records.error
+      ? `Only a coarse overview: the detail ${records.error.code === 'unreachable' ? 'is not aboard' : 'could not be read'}.` : '';
   }
 
   async #addPage(shown) {
     const { filter, root, next: after, signal } = shown;
     const sort = this.#sort;
-    const page = await api.get('query', { ...filter, root, after, fields, limit: pageSize, sort, timeout }, signal);
+    const page = await api.get('query', { ...filter, root, after, fields, limit: pageSize, sort, timeout: this.#timeout }, signal);
     if (sort !== this.#sort) return this.#addPage(Object.assign(shown, { next: undefined }));
     if (after && after !== shown.next) return; // the list has begun again meanwhile
     if (!after) $('#scroller').scrollTop = 0;
@@ -214,19 +232,8 @@ export class Results {
   }
 
   async #download() {
-    const format = $('#download').value;
+    const [format, shown] = [$('#download').value, this.#shown];
     $('#download').value = '';
-    const params = { ...this.#shown.filter, root: this.#shown.root, format };
-    if (!await this.#affordable()) return;
-    await (format === 'publish' ? publish(metadata => this.#save({ ...params, ...metadata, format: 'dwca' })) : this.#save(params));
-  }
-
-  async #save(params) {
-    const file = await api.file(params).catch(async error => {
-      if (error.code !== 'unreachable') throw error;
-      const uncredited = await api.file({ ...params, partial: true }); // which fails too if records are out of reach
-      return await ask('No station is in reach, so the file may lack a data set\'s licence and citation.', 'Download anyway') && uncredited;
-    });
-    if (file) save(file.name, file.blob);
+    if (await this.#affordable()) await download(shown, format);
   }
 }

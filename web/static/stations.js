@@ -16,6 +16,10 @@ export class Stations {
     $('#show-fleet').onclick = () => panel('Fleet', () => [this.#view]);
   }
 
+  showSilence() {
+    this.#view.replaceChildren(el('p', { className: 'error' }, 'This station is not answering, so the state of the fleet is unknown.'));
+  }
+
   show(status) {
     $('#show-fleet').hidden = status.role !== 'station';
     const next = el('div', {}, ...describe(status));

@@ -34,6 +34,20 @@ test('groups of records', { skip }, async t => {
     await picture(page, 'summary');
   });
 
+  await t.test('that no classification has are kept by the way that the refusal names', async () => {
+    const page = await open(station.url, laptop);
+    await shows(page, '#summary', /^3 records/);
+    await page.fill('#taxon', 'Mollusca');
+    await press(page, 'Keep this search');
+    await press(page, 'Keep');
+    await shows(page, '#summary', /with “Show only the records that name the group”$/);
+    await picture(page, 'unclassified');
+    await press(page, 'Show only the records that name the group');
+    await press(page, 'Keep this search');
+    await press(page, 'Keep');
+    await shows(page, '#kept', 'only records that name the group');
+  });
+
   await t.test('are found by a classification', async () => {
     const page = await open(`${station.url}#taxon=Mollusca`, laptop);
     await shows(page, '#summary', /could miss records that state no phylum/);

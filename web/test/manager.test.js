@@ -180,3 +180,15 @@ test("errors name the page's own controls", { skip }, async t => {
   await page.locator('#question .primary').click();
   await shows(page, '#panel .error', 'record "run sync --sheet" is in doubt; press “Sync now”, or find it under “Changes”');
 });
+
+test('Members without a token offers neither to invite nor to revoke', { skip }, async t => {
+  const { station, open, boat } = await shore(t);
+  await station.serve();
+  await boat('Tern');
+  const page = await open(station.url, laptop);
+  await shows(page, '#role', 'station');
+  await press(page, 'Members');
+  await shows(page, '#panel tr', 'Tern');
+  assert.equal(await page.getByRole('button', { name: /Revoke|Invite/ }).count(), 0);
+  await shows(page, '#panel', '--api-token-file');
+});

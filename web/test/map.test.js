@@ -43,10 +43,10 @@ test('the map', { skip }, async t => {
     assert.match(decodeURIComponent(page.url()), /bbox=-180,[-\d.]+,180,/);
   });
 
-  await t.test('says that a box in the address stops at 180°, as the search does', async () => {
+  await t.test('says that a box in the address goes on beyond 180°, as the search does', async () => {
     const page = await open(`${skua.url}#bbox=170,-5,190,5`, laptop);
-    await shows(page, '#summary', /^1 record/);
-    await shows(page, '#area', '170°E to 180°E');
+    await shows(page, '#summary', /^2 records/);
+    await shows(page, '#area', '170°E to 170°W');
   });
 
   await t.test('leaves names as text, in the list and in a saved checklist', async () => {

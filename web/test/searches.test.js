@@ -3,8 +3,8 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { formatBox } from '../static/box.js';
 import { degrees } from '../static/degrees.js';
-import { laptop, press, shows } from './fleet.js';
-import { holding, refusing, shore, skip, survey } from './scenes.js';
+import { laptop, picture, press, shows } from './fleet.js';
+import { cod, holding, put, refusing, shore, skip, survey } from './scenes.js';
 
 test('decimal degrees keep their digits', () => {
   const typed = ['003.1234567', '55.1234567N', 'S 0,12345678', '+4.50', 'S 0', '00.0000001', '55°30.2\'N'];
@@ -71,5 +71,54 @@ test('a search', { skip }, async t => {
     await page.unroute(/api\/measure/);
     await press(page, 'Sync now');
     await shows(page, '#summary', /^3,000 records/);
+  });
+});
+
+test('the form', { skip }, async t => {
+  const { station, open } = await shore(t);
+  station.commit(put('a', { minimumDepthInMeters: 60 }));
+  station.run(['import', '-', '--title', 'Cod survey'], JSON.stringify({ occurrenceID: 'b', datasetID: 'cs-1', ...cod }));
+  await station.serve();
+  const opened = async () => {
+    const page = await open(station.url, laptop);
+    await shows(page, '#summary', /^2 records/);
+    return page;
+  };
+
+  for (const [what, edit] of Object.entries({
+    'a date': page => page.fill('#from', '2021-01-01'),
+    'a species': page => page.fill('#species', 'Molva molva'),
+    'half a date': page => page.locator('#to').pressSequentially('03'),
+    'absences beside half a date': page => page.locator('#to').pressSequentially('03').then(() => page.selectOption('#absences', 'only')),
+  })) {
+    await t.test(`marks the answer as old after ${what}`, async () => {
+      const page = await opened();
+      await edit(page);
+      await shows(page, '#outdated', 'earlier answer');
+      assert.equal(await page.locator(':is(#download, #reports, #correct):disabled').count(), 3);
+      await picture(page, 'outdated');
+      await press(page, 'Reset');
+      await page.locator('#download:enabled').waitFor();
+      assert.ok(await page.locator('#outdated').isHidden());
+    });
+  }
+
+  await t.test('doubts a field that is not standard, and offers that of a heading', async () => {
+    const page = await opened();
+    await page.fill('#where', 'depth > 50');
+    await press(page, 'Show the new one');
+    await shows(page, '#advice', '"depth" is not a standard field');
+    await picture(page, 'doubted');
+    await press(page, 'minimumDepthInMeters > 50');
+    await shows(page, '#summary', /^1 record/);
+  });
+
+  await t.test('says how a data set is found, and lists their names', async () => {
+    const page = await opened();
+    await page.fill('#dataset', 'Cod survey');
+    await press(page, 'Search');
+    await shows(page, '#advice', 'datasetName');
+    await press(page, 'List the data sets');
+    await shows(page, '#panel td', 'cs-1');
   });
 });

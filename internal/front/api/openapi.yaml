@@ -433,7 +433,8 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [members]
-                properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}, unseen: *unseen}
+                properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}, unseen: *unseen,
+                  has_token: {type: boolean, description: "The API has a token, without which it neither invites nor revokes."}}
         default: *error
   /api/measure:
     get:
@@ -1041,6 +1042,7 @@ components:
         cell: *number
         cells: {type: array, items: {type: array, description: "West, south, count.", minItems: 3, maxItems: 3, items: *number}}
         species: {type: array, description: "Up to 2,000 of the names met, commonest first.", items: *string}
+        doubts: {type: array, description: "If nothing matches, what may be a slip in the filter.", items: *string}
     Links:
       type: array
       items: {type: object, required: [href, rel, type], properties: {href: *string, rel: *string, type: *string}}

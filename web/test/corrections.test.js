@@ -1,9 +1,7 @@
-// The page's open bugs in writing, and in what it says of the peer.
+// Undoing what Correct all has done.
 import assert from 'node:assert/strict';
-import { utimesSync, writeFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { laptop, press, shows } from './fleet.js';
-import { appears, knownBug } from './knownbug.js';
 import { cod, put, shore, skip } from './scenes.js';
 
 async function correctAll(page, value) {
@@ -39,48 +37,13 @@ test('undoing a correction', { skip }, async t => {
     assert.doesNotMatch(tern.run(['get', 'a']) + tern.run(['conflicts']), /":777/);
   });
 
-  await knownBug(t, 'the Undo that was offered at sea is refused', async reason => {
+  await t.test('of rows that were imported at sea works there', async () => {
     skua.run(['keep', '--species', 'Molva molva']);
     await station.stop();
     skua.run(['import', '-', '--timeout', '1s'], JSON.stringify({ occurrenceID: 'new', ...cod, scientificName: 'Molva molva' }));
     const page = await open(`${skua.url}#species=Molva+molva`, laptop);
     await correctAll(page, '777');
-    if (!(await page.locator('#notice').textContent()).includes('can undo it.')) return;
     await undoCorrection(page);
-    assert.equal(JSON.parse(skua.run(['query', '--species', 'Molva molva'])).individualCount, undefined, reason);
-  });
-});
-
-test("a station's page", { skip }, async t => {
-  const { station, open, boat } = await shore(t);
-  await station.serve();
-  await boat('Tern');
-
-  await knownBug(t, 'a file that has changed is blamed on the peer', async reason => {
-    const [page, path] = [await open(station.url, laptop), `${station.dir}.csv`];
-    writeFileSync(path, 'occurrenceID,scientificName\nx1,Molva\n');
-    await press(page, 'Import');
-    await page.locator('#importer [type=file]').setInputFiles(path);
-    await shows(page, '#preview', 'Molva');
-    writeFileSync(path, 'occurrenceID,scientificName\nx1,Molva molva\n');
-    utimesSync(path, 1e9, 1e9);
-    await press(page, 'Import these records');
-    await appears(page.locator('#importer').getByText(/file has changed/i), reason);
-  });
-
-  await knownBug(t, 'Revoke is offered without a token', async reason => {
-    const page = await open(station.url, laptop);
-    await shows(page, '#role', 'station');
-    await press(page, 'Members');
-    await shows(page, '#panel tr', 'Tern');
-    assert.equal(await page.getByRole('button', { name: 'Revoke' }).count(), 0, reason);
-  });
-
-  await knownBug(t, 'a paused peer stays green', async reason => {
-    const page = await open(station.url, laptop, page => page.clock.install());
-    await page.locator('#link.good').waitFor();
-    station.process.kill('SIGSTOP');
-    await page.clock.runFor(60_000);
-    await appears(page.locator('#link:not(.good)'), reason);
+    assert.equal(JSON.parse(skua.run(['query', '--species', 'Molva molva'])).individualCount, undefined);
   });
 });

@@ -1,0 +1,32 @@
+// Why a search may have found nothing, and what to try in its place.
+import { alternatives, without } from './advice.js';
+import { count, el, link } from './dom.js';
+import { summary } from './reports.js';
+
+/** Yields paragraphs about an empty answer. Their links search with `form`. */
+export async function* explainNothing({ filter, root, overview: { doubts = [] }, signal }, form) {
+  yield el('p', {}, 'No record meets every part of this search.',
+    filter.species ? ' A species must be spelled exactly, with its author if the records give one.' : '');
+  for (const doubt of doubts) yield el('p', { className: 'advice' }, `${doubt[0].toUpperCase()}${doubt.slice(1)}.`);
+  const where = filter.where?.map(withField);
+  if (String(where) !== String(filter.where)) {
+    yield el('p', {}, 'The table\'s headings are not the names of its fields. Try ',
+      link(where.join(' and '), () => form.search({ ...filter, where })));
+  }
+  if (filter.dataset) {
+    yield el('p', { className: 'advice' }, 'A data set is found by the exact datasetName, datasetID or datasetKey in its records. ',
+      'The title in its credit, and the start of its ids, may differ from those, and some records have none. ',
+      link('List the data sets', () => summary({ ...without(filter, 'dataset'), root }, 'datasetName,datasetID,datasetKey')));
+  }
+  for await (const [text, other, n] of alternatives(filter, form.names, signal)) {
+    yield el('p', {}, link(text, () => form.search(other)), `: ${count(n, 'record')}`);
+  }
+}
+
+/** Puts the field in the place of a heading of the table, with which a condition starts. */
+function withField(condition) {
+  const name = condition.match(/^[^<>=!~]*/)[0].trim();
+  const firstWord = text => text.split(/[ ,]/)[0].toLowerCase();
+  const heading = [...document.querySelectorAll('[data-sort]')].find(th => firstWord(th.textContent) === firstWord(name));
+  return heading ? condition.replace(name, heading.dataset.sort) : condition;
+}
