@@ -117,7 +117,7 @@ Each group has its worst first.
 | `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
 | `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | [Fixed](bugs/haul-takes-wrong-hemisphere-column.md) | `TestHemisphereColumns` |
 | `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | [Fixed](bugs/unknown-hemisphere-is-north-east.md) | `TestHemisphereColumns` |
-| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
+| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | [Partly fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes`, `TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords` |
 | `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | [Fixed](bugs/depth-in-inches-is-metres.md) | `TestUnitsInHeadings` |
 | `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
 | `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | [Fixed](bugs/percent-cell-is-a-hundredth.md) | `TestNumberFormats` |
@@ -182,13 +182,13 @@ Each group has its worst first.
 |---|---|---|---|---|
 | `lag-never-ends` | After a late vote, an idle station's checkpoint lag grows although it has all its copies | review | [Fixed](bugs/lag-never-ends.md) | `TestLag` |
 | `crash-exits-2` | A station that crashes exits 2, and the packaged service then never restarts it | review | [Fixed](bugs/crash-exits-2.md) | `TestACrashIsNotTakenForBadInput`, `TestACrashIsNotTakenForBadInput` |
-| `sequencer-hoards-small-calls` | While the checkpoint lags, the sequencer keeps the rows of every small call in memory, and passes 700 MiB | stress | Open | None |
+| `sequencer-hoards-small-calls` | While the checkpoint lags, the sequencer keeps the rows of every small call in memory, and passes 700 MiB | stress | [Fixed](bugs/sequencer-hoards-small-calls.md) | `TestScenarios/inline-rows` of `sequencer` |
 | `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | [Fixed](bugs/few-open-files-crash-serve.md) | `TestTable_AnOpeningThatMayBeCompactingIsClosedInOrder` |
 | `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | [Fixed](bugs/closed-log-kills-serve.md) | `TestServeOutlivesTheReaderOfItsLog`, `TestServeOutlivesTheReaderOfItsLog` |
 | `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | [Fixed](bugs/full-tmpdir-hangs-a-large-import.md) | `TestScratch_FailsIfItCannotFlush` |
 | `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | `TestKnownBugABoatIsNotFoundOnALANThatComesUpLater` (15 s; needs root, else skips) |
 | `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | `TestKnownBugAStationListsTheAddressOfAnInterfaceThatIsDown` |
-| `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | Open | `TestKnownBugAJobLosesTheRowsThatItHasBorrowed` |
+| `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | [Fixed](bugs/unwritable-stdout-hides-a-commit.md) | `TestAWriteWhoseRootCannotBePrintedSaysThatItIsSaved` |
 | `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | [Fixed](bugs/restart-of-serve-exits-1.md) | `TestAQueryWhosePeerStopsExits3` |
 | `log-gets-second-timeout` | At sea beside another boat, `log` takes "no station answered" for progress, and exits 3 s late | recorder | Open | `TestKnownBugALogBesideAnotherBoatGetsASecondTimeout` |
@@ -253,6 +253,22 @@ Each group has its worst first.
 | `revert-of-a-side-revives-replaced-value` | Reverting one side of a conflict brings back the value from before it, if someone ends the conflict meanwhile | fixes | [Fixed](bugs/revert-of-a-side-revives-replaced-value.md) | `TestUndo/one_side_while_another_chooses_the_other` |
 | `revert-undoes-tail-of-rescued-import` | `revert` of one import that was rescued with a filter undoes only its last parts, and lists nothing | clients | [Fixed](bugs/revert-undoes-tail-of-rescued-import.md) | `TestRescue_OfPartsWithAGapIsUndoneWhole` |
 | `reverted-large-import-is-refused` | After a revert, the same file is refused if it has a record over 4 MiB | clients | [Fixed](bugs/reverted-large-import-is-refused.md) | `TestLargeRowComesAgainAfterItsRevert` |
+| `sheets-event-undoes-later-move` | A sheet that changes an `eventID` overwrites a later edit of `parentEventID`, with no conflict | clients | [Fixed](bugs/sheets-event-undoes-later-move.md) | `TestUpdateOfEvents/after_a_later_move` |
+| `renumbered-hauls-change-cruise` | A file that renumbers hauls moves their records to other stations and cruises | clients | [Fixed](bugs/renumbered-hauls-change-cruise.md) | `TestUpdateOfEvents/renumbered` and `TestMovesOfOneCommit` |
+| `renamed-haul-merges-into-other-cruise` | A renamed haul and a concurrent move merge to a place that neither member meant | clients | [Fixed](bugs/renamed-haul-merges-into-other-cruise.md) | `TestARenamedEvent` |
+| `move-at-sea-keeps-old-cruise` | At sea, a record that is moved to another haul stays in its old cruise | clients | [Fixed](bugs/move-at-sea-keeps-old-cruise.md) | `TestAMoveAtSea` and `TestAMoveAtSeaOfALoneRecordIsInDoubt` |
+| `sheet-cannot-rename-a-station` | `import --update` refuses a corrected `parentEventID`, and asks for `higherEventIDs`, which the file has | clients | [Fixed](bugs/sheet-cannot-rename-a-station.md) | `TestUpdateOfEvents/station_renamed` |
+| `sheet-overrides-reverts-removal` | A sheet writes over a field that a revert has removed since the export | clients | [Fixed](bugs/sheet-overrides-reverts-removal.md) | `TestUpdateMeetsLaterEdits` |
+| `same-sheet-again-covers-correction` | The same sheet, imported again, is shown over a later correction | clients | [Fixed](bugs/same-sheet-again-covers-correction.md) | `TestUpdateAgain/after_it_has_only_agreed` and `TestSheet/of_a_root_ahead_of_the_head` |
+| `contested-cell-spreads-to-its-row` | One contested cell puts the other changed cells of its row in conflict with their own exported values | clients | [Fixed](bugs/contested-cell-spreads-to-its-row.md) | `TestUpdateMeetsLaterEdits/in_a_row_that_was_written_again` |
+| `open-range-becomes-negative-depth` | A depth `20-` or a count `(5)` in a sheet is stored as -20 or -5 | clients | [Fixed](bugs/open-range-becomes-negative-depth.md) | `TestUpdateColumn/open_ranges` |
+| `edited-code-is-rewritten-as-date` | A `catalogNumber` that is corrected from `2021-15` to `2021-5` is stored as `2021-05` | clients | [Fixed](bugs/edited-code-is-rewritten-as-date.md) | `TestUpdateColumn/codes_like_months` |
+| `swapped-code-is-taken-for-a-date` | Corrections of codes such as `21-03-05` to `21-05-03`, or `OCT101` to `OCT201`, are not written | clients | [Fixed](bugs/swapped-code-is-taken-for-a-date.md) | `TestUpdateColumn/codes_swapped` and `TestUpdateColumn/codes_with_months` |
+| `pandas-comma-adds-point-zero-to-code` | A station that is corrected to 99 in pandas is stored as the text `99.0` | clients | [Fixed](bugs/pandas-comma-adds-point-zero-to-code.md) | `TestUpdateColumn/pandas_with_commas` |
+| `gdal-csv-adds-x-y-and-text-booleans` | An export that GDAL saves as CSV gives every record the fields `X` and `Y`, and an edited `false` becomes text | clients | [Fixed](bugs/gdal-csv-adds-x-y-and-text-booleans.md) | `TestMovedPoint/saved_as_X_and_Y` and `TestUpdateColumn/bits` |
+| `sheet-mishandles-edited-lists` | A list that is reordered in a sheet is dropped unlisted, and one that is typed into an empty cell becomes text | clients | [Fixed](bugs/sheet-mishandles-edited-lists.md) | `TestUpdateColumn/a_list_reordered` and `TestUpdateColumn/a_new_list` |
+| `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
+| `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
 | `rsync-backup-revives-deleted-notes` | In a backup that is refreshed without `--delete`, deleted tags and released areas come back when the index is rebuilt | operations | [Fixed](bugs/rsync-backup-revives-deleted-notes.md) | `TestBackup_withRemovedPacksRevivesNoNote` |
 | `same-sheet-revives-removed-field` | Importing a sheet again brings back a field that was removed since its first import, with no conflict | fixes | [Fixed](bugs/same-sheet-revives-removed-field.md) | `TestUpdateAgain/filled_in` |
@@ -357,7 +373,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | [Fixed](bugs/table-in-another-folder-left-out.md) | `TestOtherTables`, `TestContainers` |
 | K27 | See `statistics-become-records` | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
 | K28 | See `descriptions-become-a-record` | [Fixed](bugs/descriptions-become-a-record.md) | `TestDescriptions` |
-| K29 | See `split-row-becomes-two-records` | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
+| K29 | See `split-row-becomes-two-records` | [Partly fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes`, `TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords` |
 | K30 | See `depth-at-3-nm-is-converted` | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
 | K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | [Fixed](bugs/count-with-a-point-is-a-fraction.md) | `TestRespellNumbers` |
 | K32 | See `geojson-line-is-dropped` | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
@@ -369,9 +385,9 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K38 | Needless conflicts: after importing over an undone put or an undone rescued copy; after two members import different columns; after import, `--replace`, revert and redo, when the same file overrides a later patch and revives a deleted record | [Partly fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
 | K39 | Undoing your own edit by an earlier version has an unchanged row imported again, or the file refused (oracle seeds 5172, 5231, 92216) | [Fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
 | K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | Open | `TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownToTheLedger` |
-| K41 | Rows that another member imported with folder version 1 are doubled, if their ids were made of their event's date | [Partly fixed](bugs/anothers-old-rows-are-doubled.md) | `TestOldID_OfAnotherMembersImport`, `TestKnownBugAnothersRowsOfFolderVersion1AreDoubledAtSea` |
+| K41 | Rows that another member imported with folder version 1 are doubled, if their ids were made of their event's date | [Fixed](bugs/anothers-old-rows-are-doubled.md) | `TestOldID_OfAnotherMembersImport`, `TestOldID_OutOfReach` |
 | K42 | A value remembers only 256 writers that imported over it | [Fixed: it is a conflict](exact-edits.md) | `TestImportBeyondTheHidersIsAConflict` |
-| K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | Open | None |
+| K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | [Fixed](bugs/archive-leaves-in-another-shape.md) | `TestOutline` |
 | K44 | A commit that exited 1 on a failing disk is there after a reboot | Open | `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` |
 | K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | Open, and as promised | `TestAClaimThatIsCutShortIsReportedAndMadeByTheNextSync` |
 | K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | Open | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
@@ -410,7 +426,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K79 | While a segment is lost for good, a large call that doesn't need it waits behind those that do, 20 s for each half, and may exit 3 | Open | None |
 | K80 | Among hundreds of one-core stations, a fault in a burst doubles the calls' time | Open | `TestKnownBugABusyStationAmongHundredsIsReplaced` |
 | K81 | 250 stations settle about 90 large calls a minute, and more pile up without end | Open | None |
-| K82 | See `borrowed-rows-are-closed` | Open | `TestKnownBugAJobLosesTheRowsThatItHasBorrowed` |
+| K82 | See `borrowed-rows-are-closed` | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | K83 | A witness's machine was lost during `verify --all-copies` on 250 stations, perhaps for want of memory | Open | None |
 | K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | Open | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
 | K85 | A builder with faulty memory gets a hash wrong | Open | None |

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,16 +28,17 @@ const (
 // A plan is what an import is to do with each of its rows. It must be closed.
 type plan struct {
 	Options
-	head     history.Version
-	in       atlas.Input
-	ledger   *ledger
-	reader   *ledgerReader
-	records  *records
-	currency currency
-	renaming renaming
-	scopes   []Scope
-	oldHash  uint32 // of the table, as the old log has it
-	probe    []byte // a buffer of leftOver's
+	head         history.Version
+	in           atlas.Input
+	ledger       *ledger
+	reader       *ledgerReader
+	records      *records
+	currency     currency
+	renaming     renaming
+	scopes       []Scope
+	oldIDsUnread atomic.Bool // some were out of reach
+	oldHash      uint32      // of the table, as the old log has it
+	probe        []byte      // a buffer of leftOver's
 
 	entries  *extsort.Set // id → its entry in the ledger
 	removals *extsort.Set // id → the edit that removes a surplus copy
@@ -70,6 +72,9 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 		}
 	}
 	p.records = openRecords(ctx, db, head, o.Message)
+	if outline := in.outline.Load(); outline != nil {
+		p.records.outline = *outline
+	}
 	p.records.input, p.columns.inputFields = &in.fields, &in.fields
 	defer p.records.close()
 	p.currency = im.currencyOf(ctx, p)
@@ -85,7 +90,7 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 		})
 	})
 	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
-	err = cmp.Or(err, p.columns.check(), p.checkComparisons(), p.columns.checkKnown())
+	err = cmp.Or(err, p.columns.check(), p.checkComparisons(), p.columns.checkKnown(), p.checkOldIDsRead())
 	p.result.TakenAsCorrected = p.takenAsCorrected()
 	for i := 0; i < len(p.scopes) && err == nil && p.renaming.from == nil; i++ {
 		err = p.checkDoubles(ctx, p.scopes[i])
@@ -162,10 +167,17 @@ func (p *plan) eachBatch(ctx context.Context, check func([]row)) error {
 func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values [][]byte) (_ []row, err error) {
 	slices.SortFunc(values, bytes.Compare)
 	first := -1
-	key, renamed := p.renaming.of(key)
-	for _, value := range values {
+	under, renamed := key, false
+	for i, value := range values {
 		r := readRow(key, value)
-		r.moved = renamed
+		if i == 0 {
+			if under, renamed, err = p.earlierKey(ctx, key, r); err != nil {
+				return nil, err
+			}
+		}
+		if r.moved = renamed; renamed {
+			r.key = slices.Concat(under, r.key[len(key):])
+		}
 		if r.past, err = p.reader.history(ctx, r.id()); err != nil {
 			return nil, err
 		}
@@ -183,7 +195,7 @@ func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values []
 			}
 		}
 	}
-	return p.withEarlierIDs(ctx, key, group)
+	return p.withEarlierIDs(ctx, under, group)
 }
 
 // supersede puts a later line in the place of one with the same id, unless they are of different data sets.
@@ -214,7 +226,7 @@ func (p *plan) check(ctx context.Context, rows []row) error {
 	if err := p.records.lookUp(ctx, unsure, p.Replace); err != nil {
 		return err
 	}
-	if err := p.checkOldIDs(ctx, unsure); err != nil {
+	if err := cmp.Or(p.checkOldIDs(ctx, unsure), p.checkFormerIDs(ctx, unsure)); err != nil {
 		return err
 	}
 	for _, r := range unsure {

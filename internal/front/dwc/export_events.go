@@ -13,10 +13,13 @@ import (
 )
 
 // An import copies each event into its records. An eventSurvey finds the events again: one has the fields, and the
-// rows of extensions, on which all the records under it agree. The occurrences keep all their own fields even so.
+// rows of extensions, on which all the records under it agree. The import's outline adds its parents'.
+// The occurrences keep all their fields even so.
 type eventSurvey struct {
-	mu       sync.Mutex // guards memory once all records are added
+	*catalogue
+	mu       sync.Mutex // guards the next two once all records are added
 	memory   *scratch
+	outlined outlinedEvents
 	nested   bool   // some event has a parent, or a record of its own
 	obstacle string // why the records can't be put under events
 }
@@ -34,7 +37,7 @@ const (
 
 // hasTraces reports whether a record is an event, names the events above its parent, or has rows that are copies of an
 // event's. A flat table may have any eventID and parentEventID, and an occurrence's own rows may all name its event.
-func hasTraces(record object, lists []itemList) bool {
+func (c *catalogue) hasTraces(record object, lists []itemList) bool {
 	lineage := lineageOf(record)
 	if len(lineage) == 0 {
 		return false
@@ -42,7 +45,7 @@ func hasTraces(record object, lists []itemList) bool {
 	return isEventRecord(record) || len(lineage) > 2 || slices.ContainsFunc(lists, func(l itemList) bool {
 		return slices.ContainsFunc(l.rows, func(row object) bool {
 			event := row.text("eventID")
-			return event != l.rows[0].text("eventID") || event != "" && !sameEvent(event, plain(lineage[0]))
+			return event != l.rows[0].text("eventID") || event != "" && (c.ofEvents[l.field] || !sameEvent(event, plain(lineage[0])))
 		})
 	})
 }
@@ -86,6 +89,7 @@ func (s *eventSurvey) add(record object, lists []itemList) error {
 			s.link(event, noParent)
 		}
 		s.agreeOnItems(event, record.get(idField), rows)
+		s.outlined.compare(event, record)
 	}
 	if s.agreeOnFields(lineage[0], record); s.obstacle != "" {
 		return errEnough
@@ -113,6 +117,9 @@ func (s *eventSurvey) link(event, parent string) {
 	}
 }
 
+// eventRecordField has, in an exported event, the id of the record that left as just that event.
+const eventRecordField = "eventRecordID"
+
 // asEvent returns the row of a record that is an event.
 func asEvent(record object) object {
 	return slices.Clone(record).without(idField).without("basisOfRecord").without(index.HigherEventsField)
@@ -123,7 +130,7 @@ func (s *eventSurvey) agreeOnFields(event string, record object) {
 		s.memory.set(recordKey+event, record.get(idField))
 		s.memory.set(rowKey+event, string(asEvent(record).appendJSON(nil)))
 	}
-	fields := slices.DeleteFunc(slices.Clone(record), func(f field) bool { return !eventTerms()[f.name] })
+	fields := slices.DeleteFunc(slices.Clone(record), func(f field) bool { return !eventTerms()[f.name] && !s.eventFields[f.name] })
 	if fields.has("decimalLatitude") != fields.has("decimalLongitude") {
 		fields = fields.withoutWholes(func(name string) bool { return name == "decimalLatitude" })
 	}
@@ -159,22 +166,26 @@ func (s *eventSurvey) withhold(record object) error {
 // split is the splitFunc of a core of events. Its caller must check the memory's err in the end.
 func (s *eventSurvey) split(record object, lists []itemList, emit rowFunc) {
 	id, lineage := record.get(idField), lineageOf(record)
-	for _, event := range slices.Backward(lineage) {
-		if s.get(firstKey+event) != id {
-			continue
-		}
-		row := s.rowOf(event)
-		if parent := s.get(parentKey + event); parent != "" && parent != noParent {
-			row = row.set("parentEventID", parent)
-		}
-		emit(eventType, event, row)
-	}
 	labels, owns := s.splitItems(record, lists, lineage, emit)
 	if labels != nil {
 		record = record.set(labelsField, quoted(strings.Join(labels, " ")))
 	}
-	if owns || !isEventRecord(record) || s.get(recordKey+lineage[0]) != id || len(s.rowOf(lineage[0])) < len(asEvent(record)) {
+	onlyEvent := !owns && isEventRecord(record) && s.get(recordKey+lineage[0]) == id && len(s.rowOf(lineage[0])) == len(asEvent(record))
+	if !onlyEvent {
 		emit(occurrenceType, lineage[0], record)
+	}
+	for i, event := range slices.Backward(lineage) {
+		if cmp.Or(s.get(recordKey+event), s.get(firstKey+event)) != id {
+			continue
+		}
+		row := s.withoutInherited(s.rowOf(event), lineage[i+1:])
+		if parent := s.get(parentKey + event); parent != "" && parent != noParent {
+			row = row.set("parentEventID", parent)
+		}
+		if i == 0 && onlyEvent {
+			row = row.set(eventRecordField, id)
+		}
+		emit(eventType, event, row)
 	}
 }
 
@@ -184,6 +195,27 @@ func (s *eventSurvey) get(key string) string {
 	return s.memory.get(key)
 }
 
+// rowOf returns an event's fields. A parent's are those of its outline, as far as its own records agree.
 func (s *eventSurvey) rowOf(event string) object {
-	return parseObject(nil, cmp.Or(s.get(rowKey+event), s.get(agreedKey+event), "{}"))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if text := s.memory.get(rowKey + event); text != "" {
+		return parseObject(nil, text)
+	}
+	text := s.memory.get(agreedKey + event)
+	agreed := parseObject(nil, text)
+	if row, found := s.outlined.rowOf(event); found {
+		return row.withoutWholes(func(name string) bool { return text != "" && row.has(name) && row.get(name) != agreed.get(name) })
+	}
+	return slices.DeleteFunc(agreed, func(f field) bool { g, _ := groupOf(f.name); return !s.eventFields[f.name] && !s.eventGroups[g] })
+}
+
+// withoutInherited takes from an event's fields those that its ancestors' rows give it, unless its file repeated them.
+func (s *eventSurvey) withoutInherited(row object, ancestors []string) object {
+	var above object
+	for _, event := range ancestors {
+		above = inherit(above, s.rowOf(event), true)
+	}
+	spare := redundant(row, above, s.repeated).values()
+	return slices.DeleteFunc(row, func(f field) bool { return spare(f.name) != "" })
 }

@@ -29,7 +29,8 @@ func inherit(o, from object, ancestor bool) object {
 
 // handsDown is false for the fields that identify a record, or an event above its own.
 func handsDown(name string, ancestor bool) bool {
-	return name != idField && name != "id" && !(ancestor && slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, name))
+	return name != idField && name != "id" && name != eventRecordField &&
+		!(ancestor && slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, name))
 }
 
 // sharesGroup reports whether o has no value of its own in a group, or repeats its event's, or that has none.
@@ -118,4 +119,19 @@ func datePart(date string, i int) (n int, known bool) {
 func endsOnItsDay(start, end string) bool {
 	day, _, _ := strings.Cut(strings.Replace(start, " ", "T", 1), "T")
 	return strings.HasPrefix(end, day) || strings.Index(end, ":") == len("15")
+}
+
+// redundant returns the fields that an event could leave out, as it would inherit the same. It must have those in kept.
+func redundant(event, above object, kept map[string]bool) object {
+	handed := above.values()
+	var own [groups]bool
+	for _, f := range event {
+		if g, _ := groupOf(f.name); g != noGroup && (kept[f.name] || handed(f.name) != f.value) {
+			own[g] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(event), func(f field) bool {
+		g, _ := groupOf(f.name)
+		return own[g] || kept[f.name] || handed(f.name) != f.value
+	})
 }
