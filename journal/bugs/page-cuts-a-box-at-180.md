@@ -8,4 +8,4 @@
 
 **Fix.** It wraps longitudes too.
 
-**Test.** `web/test/map.test.js`, which had asserted the earlier rule: one record, and now two.
+**Test.** `web/test/map.test.js` and `parts.test.js`, which had asserted the earlier rule.

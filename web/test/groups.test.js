@@ -51,7 +51,7 @@ test('groups of records', { skip }, async t => {
   await t.test('are found by a classification', async () => {
     const page = await open(`${station.url}#taxon=Mollusca`, laptop);
     await shows(page, '#summary', /could miss records that state no phylum/);
-    await page.getByText('Show only the records that name the group').click();
+    await press(page, 'Show only the records that name the group');
     await shows(page, '#summary', /^0 records/);
     await page.getByText('only records that name the group ×').click();
     await shows(page, '#summary', /could miss records/);

@@ -13,7 +13,7 @@ test('JSON keeps every digit', () => {
 test('boxes cross the antimeridian', () => {
   assert.equal(formatBox([170, -95, 190, 5]), '170,-90,-170,5');
   assert.equal(formatBox([9.6, 0, 369.55, 5], 0), '-180,0,180,5');
-  assert.deepEqual(parseBox('170,0,190,95'), [170, 0, 180, 90]); // as the peer reads it
+  assert.deepEqual(parseBox('170,0,190,95'), [170, 0, 190, 90]); // as the peer reads it
   assert.equal(formatBox([-200, 0, 200, 5]), '-180,0,180,5');
   assert.equal(formatBox(within(parseBox('170,-10,-170,10'), [-175, 0, -100, 20])), '-175,0,-170,10');
   assert.equal(formatBox(within(parseBox('-180,-10,180,10'), [175, 0, 185, 20])), '-180,0,180,10');
