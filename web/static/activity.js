@@ -60,12 +60,13 @@ export class Activity {
         author(c),
         size(c),
         c.message?.split('\n')[0] ?? '',
+        el('span', { className: 'id' }, c.root.slice(0, 10)),
         undoable(c) ? action('Undo', () => this.#revert(c)) : '',
       ];
       return [
         unseen(answer),
         age(answer),
-        ...(await pagedTable(['When', 'By', 'Size', 'Message', ''], pages, row)),
+        ...(await pagedTable(['When', 'By', 'Size', 'Message', 'Commit', ''], pages, row)),
         el(
           'p',
           {},

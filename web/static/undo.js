@@ -35,7 +35,7 @@ export class Undo {
   async #refused(root, error) {
     const done = error.code === 'unreachable' && (await writeBack(root));
     // The peer's own words say what else can be done at sea.
-    if (!done) throw new Error(inPageTerms(error.description ?? error.message).replace(root, 'that commit'));
+    if (!done) throw new Error(inPageTerms((error.description ?? error.message).replace(root, 'that commit')));
     this.onUndone();
     await panel('Undone at sea', () => [el('p', {}, done)]);
   }

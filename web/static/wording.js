@@ -21,14 +21,21 @@ const controls = new Map([
 ]);
 const quoted = String.raw`"(?:[^"\\]|\\.)*"`; // a user's own text, which is left alone
 const flag = String.raw`(?<=^|[ (])--([a-z][a-z-]*)(?: NAME| "([^"]*)")?`;
+const revert = String.raw`\brevert ([0-9a-f]{64})\b`;
 const whole = words => String.raw`(?<!\w)${words.replace(/[()]/g, '\\$&')}(?!\w)`;
-const term = new RegExp([quoted, ...[...controls.keys()].map(whole), flag].join('|'), 'g');
+const term = new RegExp([quoted, ...[...controls.keys()].map(whole), flag, revert].join('|'), 'g');
 
 const labelOf = ({ labels: [label] }) => (label.querySelector('.label') ?? label).textContent;
 
-export const inPageTerms = message =>
-  message.replace(term, (text, flag, value) => {
+export function inPageTerms(message) {
+  let last = {}; // a flag that is repeated for a list of values is named once
+  return message.replace(term, (text, flag, value, root, at) => {
+    if (root) return `undo the commit ${root.slice(0, 10)} under “Changes”`;
     if (!flag) return controls.get(text) ?? text;
     const option = $('#importer form').elements.namedItem(flag.replaceAll('-', '_'));
-    return option ? `“${labelOf(option)}”${value ? ` ${value}` : ''}` : `the command line's ${text}`;
+    if (!option) return `the command line's ${text}`;
+    const repeated = flag === last.flag && /^( [^\s,;]+)? $/.test(message.slice(last.end, at));
+    last = { flag, end: at + text.length };
+    return `${repeated ? 'and' : `“${labelOf(option)}”`}${value ? ` ${value}` : ''}`;
   });
+}

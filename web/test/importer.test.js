@@ -29,6 +29,24 @@ test('an import', { skip }, async t => {
     await shows(page, '#rows', 'Molva molva');
   });
 
+  await t.test('of a logbook names the options that its refusals ask for', async () => {
+    const logbook = 'scientificName,date,lat,lon\nAbra alba,2020-01-01,55,3\nAbra alba,2020-01-02,55,4\nAbra alba,2020-01-03,55,5\n';
+    let page = await previewing(logbook);
+    await shows(page, '#preview', 'a line” lat=decimalLatitude and lon=decimalLongitude and date=eventDate');
+    await press(page, 'Use these columns');
+    await press(page, 'Import these records');
+    await shows(page, '#notice', 'Imported 3 records');
+    page = await previewing(logbook);
+    await press(page, 'Use these columns');
+    await page.getByLabel('Name for the ids').fill('other');
+    await page.keyboard.press('Tab');
+    await shows(page, '#preview', /give “Name for the ids that are made” station; .* undo the commit \w{10} under “Changes”/);
+    const [, commit] = (await page.textContent('#preview')).match(/the commit (\w+)/);
+    await press(page, 'Cancel');
+    await press(page, 'Changes');
+    await shows(page, '#panel td', commit);
+  });
+
   await t.test('that fails has its notice clear of Cancel', async () => {
     const page = await previewing('occurrenceID,scientificName\nx2,Molva\n');
     await shows(page, '#preview', 'Molva');
