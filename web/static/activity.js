@@ -60,7 +60,7 @@ export class Activity {
         author(c),
         size(c),
         c.message?.split('\n')[0] ?? '',
-        el('span', { className: 'id' }, c.root.slice(0, 10)),
+        el('span', { className: 'id' }, c.root?.slice(0, 10) ?? ''),
         undoable(c) ? action('Undo', () => this.#revert(c)) : '',
       ];
       return [

@@ -71,7 +71,7 @@ export class Peer {
   #noteReturn({ online }) {
     const [answers, inReach] = [this.#silent, online && this.#online === false];
     [this.#silent, this.#online] = [false, online];
-    if (answers) retract([api.notAnswering], api.notAnswering, 'Tidewater did not answer, but is back now.');
+    if (answers) retract([api.notAnswering], api.notAnswering, 'Tidewater did not answer, so that did not finish. It is back now.');
     if (inReach) retract([api.notAboard, notSynced], /(no station(?: that has them)?) is in reach/i, '$1 was in reach');
     if (answers || inReach) this.onBack();
   }
