@@ -37,7 +37,8 @@ test('an import', { skip }, async t => {
     await press(page, 'Import these records');
     await shows(page, '#notice', 'Imported 3 records');
     page = await previewing(logbook);
-    await press(page, 'Use these columns');
+    await shows(page, '#preview', 'under other ids');
+    await page.getByLabel('Rename columns').fill('lat=decimalLatitude\nlon=decimalLongitude\ndate=eventDate');
     await page.getByLabel('Name for the ids').fill('other');
     await page.keyboard.press('Tab');
     await shows(page, '#preview', /give “Name for the ids that are made” station; .* undo the commit \w{10} under “Changes”/);
