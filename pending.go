@@ -122,7 +122,7 @@ func (p *Peer) PendingEdits(ctx context.Context, f Filter, w io.Writer) error {
 	ctx = fetch.ForReading(op.Begin(ctx))
 	match, err := p.pendingMatcher(ctx, f)
 	if err == nil {
-		err = rescue.Write(ctx, p.core.DB, rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo, Match: match}, w)
+		err = rescue.WriteOn(ctx, p.core.DB, p.core.JudgeBase(ctx), rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo, Match: match}, w)
 	}
 	if errors.Is(err, op.ErrUnreachable) {
 		if _, stranded := recovery.Stranded(ctx, p.core.DB); stranded {

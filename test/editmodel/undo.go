@@ -11,15 +11,21 @@ func (c cell) isRemoval() bool { return c.flagged && c.value == "" }
 // counting returns what a revert compares: the active cells, with the null of each whole write beside a field's values.
 // A removal with no value beside it is as good as none, and a deleted record has no undone row.
 func (r Record) counting() Record {
-	live := r.live()
-	r = where(r.active(), func(v cell) bool { return live || !v.undone })
+	active := r.active()
+	r = r.held()
 	all := Record(where(r, func(v cell) bool { return r.cellsOf(v.field).any(func(o cell) bool { return !o.isRemoval() }) }))
 	for _, field := range where(all.fields(), isField) {
-		for _, origin := range r.omitters(field) {
+		for _, origin := range active.omitters(field) {
 			all = append(all, cell{field: field, origin: origin, flagged: true})
 		}
 	}
 	return all
+}
+
+// held returns the active cells, less the undone rows of a deleted record.
+func (r Record) held() Record {
+	live := r.live()
+	return where(r.active(), func(v cell) bool { return live || !v.undone })
 }
 
 // spares returns the values that are idle behind a rival.
@@ -93,6 +99,12 @@ type states struct {
 // no trace of a field that it removes. If no value that the target left remains, there may have been such a put.
 func (s states) writtenSince() []string {
 	since := disagreeing(s.after, s.now)
+	for _, v := range where(s.whole[2].held(), cell.isRemoval) { // by a revert, from the row that the target has replaced
+		isRow := func(o cell) bool { return o.origin == v.origin }
+		if s.whole[0].held().any(isRow) && !s.whole[1].held().any(isRow) && s.before.cellsOf(v.field) != nil && s.after.cellsOf(v.field) == nil {
+			since = distinct(since, []string{v.field})
+		}
+	}
 	remains := s.after.any(func(v cell) bool {
 		id := v.identity()
 		id.displaced = s.after.displaces(v)
@@ -161,6 +173,12 @@ func (s states) undo() Undoing {
 		u.Edit = s.deletion()
 	case since == nil:
 		u.Edit = s.restoring(distinct(changed, disagreeing(s.whole[0].spares().unhidden(), s.whole[1].spares().unhidden())), nil)
+	case !exists(s.before) && !isBlank(s.before) && !exists(s.now) && !isSince(stamp) && s.stands(stamp):
+		u.Edit = s.restoring(untouched, since)
+		u.Edit.restored[Mark] = nil
+		for _, v := range s.now.cellsOf(Mark) {
+			u.Edit.restore(again(v, false, nil))
+		}
 	case !exists(s.before), exists(s.after) && !exists(s.now):
 	case !exists(s.after), isSince(Mark), isSince(stamp), slices.ContainsFunc(since, s.stands), slices.ContainsFunc(changed, s.omittedBesideRival):
 		u.Edit = s.takeBack(changed, since)
@@ -215,6 +233,9 @@ func (s states) deletion() Edit {
 func (s states) undoRow(changed []string) Edit {
 	replaced := s.before.lackedBy(s.after).any(isValue)
 	isDeleted := isBlank(s.before) && !exists(s.now)
+	if exists(s.before) && len(s.before.cellsOf(Mark)) == len(s.before) {
+		return Edit{}
+	}
 	if !s.stands(stamp) || !isDeleted && (!exists(s.now) || exists(s.before) && replaced || !exists(s.before) && s.rival(stamp).field == "") {
 		return Edit{}
 	}
@@ -229,6 +250,12 @@ func (s states) undoRow(changed []string) Edit {
 		mark.value, mark.pinned = Deleted, s.pin
 	}
 	e.restore(mark)
+	for _, v := range s.before.cellsOf(Mark).lackedBy(s.now) {
+		if !isDeleted && v.value != Live && s.whole[0].any(func(o cell) bool { return o.undone && o.origin == v.origin }) {
+			v.value = withdrawn
+			e.restore(again(v, false, nil))
+		}
+	}
 	e.Scope, e.Undoes = s.scope(changed...), true
 	return e
 }
@@ -250,7 +277,7 @@ func (s states) restoring(fields, since []string) Edit {
 	for _, v := range where(s.before, func(v cell) bool { return v.field == Mark || isNamed(v) }) {
 		e.restore(again(v, s.pin, since))
 	}
-	e.restore(s.removals(fields, slices.Contains(fields, stamp))...)
+	e.restore(s.removals(fields)...)
 	for _, row := range e.restored[stamp] { // another member may have undone it while the target had replaced it
 		takesBack := func(v cell) bool { return v.field == Mark && v.value != Live && v.origin == row.origin }
 		if !s.whole[1].any(takesBack) {
@@ -261,16 +288,16 @@ func (s states) restoring(fields, since []string) Edit {
 	return e
 }
 
-// removals returns a null for each of the fields that the record lacked before, unless its row comes back with those.
-func (s states) removals(fields []string, withStamps bool) (nulls []cell) {
-	row, live := cell{origin: s.origin}, s.whole[0].live()
-	for i, v := range where(s.whole[0].active(), func(v cell) bool { return live || !v.undone }) {
+// removals returns a null for each of the fields that the record lacked before.
+func (s states) removals(fields []string) (nulls []cell) {
+	row := cell{origin: s.origin}
+	for i, v := range s.whole[0].held() {
 		if i == 0 || v.field == stamp && !s.before.displaces(v) {
 			row = v
 		}
 	}
 	for _, field := range where(fields, isField) {
-		if s.before.cellsOf(field) == nil && !(withStamps && row.field == stamp && len(row.answered) == 0) {
+		if s.before.cellsOf(field) == nil {
 			nulls = append(nulls, cell{field: field, origin: row.origin, flagged: true})
 		}
 	}
@@ -309,7 +336,7 @@ func (s states) takeBack(changed, since []string) Edit {
 			e.restore(again(v, false, nil))
 		}
 	}
-	e.restore(s.removals(where(taken, func(field string) bool { return !slices.Contains(since, field) }), isTaken(stamp))...)
+	e.restore(s.removals(where(taken, func(field string) bool { return !slices.Contains(since, field) }))...)
 	if exists(s.now) {
 		e.restore(cell{field: Mark, value: Live})
 	}
@@ -346,7 +373,7 @@ func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bo
 	case !exists(s.after) && exists(s.now):
 		return nil, s.stands(Mark) && field == Mark
 	case !exists(s.after):
-		if behind = s.rival(Mark).origin; s.whole[2].any(func(v cell) bool { return v.undone && v.origin == behind }) {
+		if behind = s.rival(Mark).origin; field != Mark || s.whole[2].any(func(v cell) bool { return v.undone && v.origin == behind }) {
 			behind = nil // that mark is no delete of this row
 		}
 		return behind, s.stands(Mark) && (field == Mark || rival.field == "")

@@ -16,6 +16,8 @@ const (
 	unsentPlaceKey = "unsent-place"
 	// leftBehindPrefix, a writer and a commit's number hold a part that has settled, until a sync has taken it up.
 	leftBehindPrefix = "left-behind/"
+	// ownWriterPrefix lists this member's writers of which a station has dropped a run.
+	ownWriterPrefix = "own-writer/"
 	// authorPrefix lists the credential of each writer's member, once it has been seen, to have it at sea.
 	authorPrefix = "author/"
 	// wantedAuthorPrefix and a writer hold one of its dots in a kept record, until its member is known.
@@ -26,6 +28,8 @@ const (
 	outgrownPrefix = "outgrown/"
 	// parentPrefix lists the roots that a boat has committed on, and whose records it can't vouch for.
 	parentPrefix = "parent/"
+	// onCollectedPrefix lists the runs that reached this station after it had collected their base.
+	onCollectedPrefix = "on-collected/"
 	// underForkPrefix and the hash of a root that joins two branches of a writer hold the roots that it was merged
 	// from, and shares its other segments with.
 	underForkPrefix = "under-fork/"

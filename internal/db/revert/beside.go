@@ -45,6 +45,9 @@ func (u undoing) undoRow(changed names) *record.Restoration {
 	if u.stands(stampField) && u.before.blank() && !u.now.live() { // its values would come back with any other row of that id
 		return u.undone(changed, record.Source{Mark: record.MarkWithdrawn})
 	}
+	if u.before.live() && u.before.hasOnlyMarks() { // an undone row would count beside a live mark alone
+		return nil
+	}
 	if !u.stands(stampField) || !u.now.live() || !u.before.live() && !hasRival || u.before.live() && slices.ContainsFunc(changed, replaced) {
 		return nil
 	}
@@ -61,6 +64,11 @@ func (u undoing) undoRow(changed names) *record.Restoration {
 		mark.Mark, mark.Pinned = record.MarkDeleted, u.pin
 	}
 	r := u.undone(changed, mark)
+	undone := u.before.undone() // the target may have removed the marks that took those rows back, and another revert may restore one
+	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() && undone[c.origin] && !u.now.has(c) }) {
+		s.Mark = record.MarkWithdrawn
+		r.Shares = append(r.Shares, s)
+	}
 	staysLive := func(s record.Share) bool { return s.Mark == record.MarkLive && !r.Scope.Has(s.Origin) }
 	if u.before.live() && !slices.ContainsFunc(u.after.shares, staysLive) { // a later commit of the target has patched the row
 		r.Shares = append(r.Shares, record.Share{Source: record.Source{Mark: record.MarkLive}})
@@ -126,7 +134,7 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 			r.Shares = append(r.Shares, s)
 		}
 	}
-	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }), r.Stamps)...)
+	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }))...)
 	if u.now.live() {
 		r.Shares = slices.Insert(r.Shares, 0, record.Share{Source: record.Source{Mark: record.MarkLive}})
 	}
@@ -164,7 +172,8 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 	rowStands := len(u.after.lackedBy(u.now, stampField)) == 0
 	switch {
 	case !u.after.live():
-		if rival, _ = u.rival(markField); u.now.live() || u.now.undone()[rival.origin] { // that is no delete of this row
+		// Only the mark waits for another delete of this row. Values that did would be missing once that was undone.
+		if rival, _ = u.rival(markField); !isMark(name) || u.now.live() || u.now.undone()[rival.origin] {
 			rival = cell{}
 		}
 		return rival.origin, u.stands(markField) && (rowStands || hasRow) && (isMark(name) || !u.now.live() && !hasRival)
