@@ -69,3 +69,15 @@ func TestGDAL_PassesTheSpeciesOn(t *testing.T) {
 		t.Errorf("GDAL finds %d cod, and names them in %d requests", len(cod), filtered.Load())
 	}
 }
+
+func TestGDAL_FindsANameWithAPlus(t *testing.T) {
+	t.Parallel()
+	needs(t, "ogr2ogr")
+	names := []string{`"Paracalanus + Pseudocalanus"`, `"Para+Pseudocalanus"`, `"Paracalanus"`}
+	for i, name := range names {
+		found := throughGDAL(t, "scientificName", names, "-where", "scientificName = "+strings.ReplaceAll(name, `"`, "'"))
+		if len(found) != 1 || found[fmt.Sprintf("r%04d", i)] == nil {
+			t.Errorf("%s finds %v", name, found)
+		}
+	}
+}

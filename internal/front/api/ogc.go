@@ -156,13 +156,14 @@ func (s *server) describeCollection(r *http.Request, c collection) map[string]an
 // layerQuery returns the query for the features of a request's collection.
 func layerQuery(r *http.Request) (tidewater.Query, error) {
 	c := collectionOf(r)
-	q, err := featureQuery(r.URL.Query(), c)
+	q, err := featureQuery(r, c)
 	q.Where = append(q.Where, c.condition)
 	return q, err
 }
 
 // featureQuery adds the standard's parameters to our own.
-func featureQuery(p url.Values, c collection) (tidewater.Query, error) {
+func featureQuery(r *http.Request, c collection) (tidewater.Query, error) {
+	p := r.URL.Query()
 	if root, after, ok := strings.Cut(p.Get("after"), "."); ok { // as items wrote it
 		p.Set("root", root)
 		p.Set("after", after)
@@ -172,12 +173,10 @@ func featureQuery(p url.Values, c collection) (tidewater.Query, error) {
 		return q, err
 	}
 	q.Limit = min(q.Limit, maxPage)
-	for _, name := range p["scientificName"] {
-		if len(p["species"]) == 0 {
-			q.Species = append(q.Species, name)
-		} else {
-			q.Where = append(q.Where, `scientificName="`+name+`"`)
-		}
+	if names := wantedNames(r.URL.RawQuery); len(p["species"]) == 0 {
+		q.Species = names
+	} else if names != nil {
+		q.Where = append(q.Where, `scientificName="`+names[0]+`"`)
 	}
 	if p.Has("datetime") {
 		from, to, err := parseDatetime(p.Get("datetime"))
@@ -192,6 +191,24 @@ func featureQuery(p url.Values, c collection) (tidewater.Query, error) {
 	}
 	q.Filter = tidewater.Filter(index.Filter(q.Filter).BoxOnWGS84()) // the standard compares it with the geometry
 	return q, err
+}
+
+// wantedNames returns the readings of the parameter scientificName, the likelier first. A form writes a space as +,
+// while GDAL writes it as %20, and leaves a + as it is.
+func wantedNames(rawQuery string) []string {
+	for param := range strings.SplitSeq(rawQuery, "&") {
+		key, value, _ := strings.Cut(param, "=")
+		if name, _ := url.QueryUnescape(key); name != "scientificName" { // checkParams has parsed it
+			continue
+		}
+		ofForm, _ := url.QueryUnescape(value)
+		ofGDAL, _ := url.PathUnescape(value)
+		if strings.Contains(value, "%20") || ofForm == ofGDAL {
+			return []string{ofGDAL}
+		}
+		return []string{ofForm, ofGDAL}
+	}
+	return nil
 }
 
 // standardBox drops a box's heights, and respells its edges as the doubles that
@@ -333,7 +350,7 @@ func (s *server) aroundID(r *http.Request, q tidewater.Query, id string) (tidewa
 
 // item finds a record under either collection, so that a link to it outlasts a correction of its position.
 func (s *server) item(out *reply, r *http.Request) error {
-	q, err := featureQuery(r.URL.Query(), collectionOf(r))
+	q, err := featureQuery(r, collectionOf(r))
 	if err != nil {
 		return err
 	}
