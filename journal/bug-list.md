@@ -303,7 +303,7 @@ Each group has its worst first.
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
-| `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
+| `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | Open | None |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
 | `redone-record-has-only-its-id` | Redoing a put left a record with only its id | edits | [Fixed](bugs/redone-record-has-only-its-id.md) | `TestRedo_BringsTheValuesBack` |
 | `two-restorations-empty-the-record` | A record that two members removed and brought back had only its id | edits | [Fixed](bugs/two-restorations-empty-the-record.md) | `TestRedo_BringsTheValuesBack` |
@@ -311,6 +311,7 @@ Each group has its worst first.
 | `pending-line-loses-its-scope` | A line of `pending` could delete more than its edit had | edits | [Fixed](bugs/pending-line-loses-its-scope.md) | `TestPending_ListsNoLineThatDeletesMoreThanItsEdit` |
 | `update-removes-fields-unasked` | An update removed other members' fields without asking | edits | [Fixed](bugs/update-removes-fields-unasked.md) | `TestUpdate_AsksBeforeRemovingOthersFields` |
 | `redo-leaves-fields-unlisted` | A redo beside a narrower row leaves fields undone, and lists nothing | the oracle | [Fixed](bugs/redo-leaves-fields-unlisted.md) | `TestSequences` |
+| `revert-at-sea-empties-classification` | A revert of a classification at sea removes nearly all of it | fixes | [Fixed](bugs/revert-at-sea-empties-classification.md) | `TestTaxaAreRevertedWholeOrNotAtAll` |
 | `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | [Fixed](bugs/one-of-two-reverts-vanishes.md) | `TestListedHistories` |
 | `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | [Fixed](bugs/import-between-two-deletes.md) | `TestListedHistories` |
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |
@@ -327,27 +328,28 @@ All were found by the tests of the page, at `d98252e2`.
 | P3 | Correct all ends a conflict whose other value it never showed | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | P4 | At sea, a preview with one new row doesn't count the changed ones | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
 | P5 | A save goes to another atlas that is served at the same address | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `web/test/known-writing.test.js` |
+| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](rows-at-sea.md) | `web/test/corrections.test.js` |
+| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `web/test/corrections.test.js` |
 | P7 | Cancel closes Correct all, and the records change all the same | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
 | P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | [Fixed](bugs/page-rounds-typed-degrees.md) | `web/test/searches.test.js` |
 | P9 | Correct all takes a value of only spaces | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
-| P10 | A file that has changed since its preview gives "Tidewater is not answering" | Open | `web/test/known-writing.test.js`: a file that has changed is blamed on the peer |
+| P10 | A file that has changed since its preview gives "Tidewater is not answering" | [Fixed](bugs/changed-file-blames-the-peer.md) | `web/test/importer.test.js` |
 | P11 | A save after a lost answer closes the form without a word | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
-| P12 | The undone value of a bulk change that raced another edit stays on show | [Fixed](exact-edits.md) | `web/test/known-writing.test.js` |
+| P12 | The undone value of a bulk change that raced another edit stays on show | [Fixed](exact-edits.md) | `web/test/corrections.test.js` |
 | P13 | After Reset at sea, the old box's count, map, table and download pass for "Anywhere" | [Fixed](bugs/reset-at-sea-keeps-the-old-search.md) | `web/test/searches.test.js` |
-| P14 | A paused station stays "Online" for over a minute, and Save freezes | Open | `web/test/known-writing.test.js`: a paused peer stays green |
-| P15 | After a date is changed, the old answer stays under the new form, and Download saves it | Open | `web/test/known-reading.test.js`: the old answer can be downloaded under a new date |
-| P16 | The condition `depth > 50` gives "0 records", with no warning that there is no such field | Open | `web/test/known-reading.test.js`: nothing says that no record has the field |
-| P17 | A search for a data set by the title or id that Reports shows finds nothing | Open | `web/test/known-reading.test.js`: a data set is not found by its title |
-| P18 | A map whose data is out of reach is nearly empty, and not marked as incomplete | Open | `web/test/known-reading.test.js`: a map that is out of reach is not marked |
+| P14 | A paused station stays "Online" for over a minute, and Save freezes | [Fixed](bugs/paused-peer-stays-green.md) | `web/test/link.test.js` |
+| P15 | After a date is changed, the old answer stays under the new form, and Download saves it | [Fixed](bugs/old-answer-under-a-new-form.md) | `web/test/searches.test.js` |
+| P16 | The condition `depth > 50` gives "0 records", with no warning that there is no such field | [Fixed](bugs/page-doubts-no-field.md) | `web/test/searches.test.js` |
+| P17 | A search for a data set by the title or id that Reports shows finds nothing | [Fixed](bugs/data-set-not-found-by-its-title.md) | `web/test/searches.test.js` |
+| P18 | A map whose data is out of reach is nearly empty, and not marked as incomplete | [Fixed](bugs/map-out-of-reach-is-unmarked.md) | `web/test/link.test.js` |
 | P19 | After a sort has failed, its arrow stands over unsorted rows | [Fixed](bugs/failed-sort-keeps-its-arrow.md) | `web/test/searches.test.js` |
-| P20 | After "Sync and fetch this search", rows that are in the table are "Not aboard" at sea | Open | `web/test/known-reading.test.js`: a row of a fetched search is not aboard |
+| P20 | After "Sync and fetch this search", rows that are in the table are "Not aboard" at sea | [Fixed](bugs/fetched-rows-are-not-aboard.md) | `TestFetchedRecordsAreReadByIDAtSea`, `web/test/link.test.js` |
 | P21 | With a station down, Members gives an older last call | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
 | P22 | Show more during a change of search leaves a script error, and an earlier download still arrives | [Fixed](bugs/show-more-during-a-search.md) | `web/test/searches.test.js` |
-| P23 | Offline, a download or keep of a search that isn't aboard gives no sign for up to 32 s | Open | `web/test/known-reading.test.js`: a keep out of reach gives no sign |
+| P23 | Offline, a download or keep of a search that isn't aboard gives no sign for up to 32 s | [Fixed](bugs/keep-at-sea-gives-no-sign.md) | `web/test/link.test.js` |
 | P24 | A link with a range of depths traps the Back button | [Fixed](bugs/link-traps-the-back-button.md) | `web/test/searches.test.js` |
-| P25 | "No station is in reach" stays after coming into port, and a revoked boat's notice is garbled | Open | `web/test/known-reading.test.js`: no station is said to be in reach in port |
-| P26 | Revoke is offered without an API token, and then refused | Open | `web/test/known-writing.test.js`: Revoke is offered without a token |
+| P25 | "No station is in reach" stays after coming into port, and a revoked boat's notice is garbled | [Fixed](bugs/notice-outlives-its-cause.md) | `web/test/link.test.js` |
+| P26 | Revoke is offered without an API token, and then refused | [Fixed](bugs/revoke-is-offered-without-a-token.md) | `web/test/manager.test.js` |
 | P27 | A box that ends on 180° has two counts, by the copy of the world that it is drawn on | [Fixed](bugs/box-on-180-has-two-counts.md) | `web/test/searches.test.js` |
 
 ## From the documents, the journal and the tests
@@ -465,7 +467,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | [Partly fixed](bugs/new-name-ends-a-search-by-taxon.md) | `TestAKeptTaxonPlacesANewName`, `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea` |
 | K109 | At sea an edit of a new record can't be undone | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `TestRevertAtSea_EditsOfANewRecord` |
 | K110 | See `revert-lists-only-1000` | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
-| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow` |
+| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow`, `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`, `TestKnownBugALargeEditedRowIsRefusedAfterARestore` |
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
 | K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | Open | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
 | K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | Open | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
