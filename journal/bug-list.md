@@ -264,12 +264,15 @@ Each group has its worst first.
 | `contested-cell-spreads-to-its-row` | One contested cell puts the other changed cells of its row in conflict with their own exported values | clients | [Fixed](bugs/contested-cell-spreads-to-its-row.md) | `TestUpdateMeetsLaterEdits/in_a_row_that_was_written_again` |
 | `open-range-becomes-negative-depth` | A depth `20-` or a count `(5)` in a sheet is stored as -20 or -5 | clients | [Fixed](bugs/open-range-becomes-negative-depth.md) | `TestUpdateColumn/open_ranges` |
 | `edited-code-is-rewritten-as-date` | A `catalogNumber` that is corrected from `2021-15` to `2021-5` is stored as `2021-05` | clients | [Fixed](bugs/edited-code-is-rewritten-as-date.md) | `TestUpdateColumn/codes_like_months` |
+| `filtered-rescue-misses-settled-patch` | A shut-out boat's filtered file left out settled records that were patched to match | fixes | [Fixed](bugs/filtered-rescue-misses-settled-patch.md) | `TestRescue_AFilterTakesASettledPatchThatItCannotTest` |
 | `swapped-code-is-taken-for-a-date` | Corrections of codes such as `21-03-05` to `21-05-03`, or `OCT101` to `OCT201`, are not written | clients | [Fixed](bugs/swapped-code-is-taken-for-a-date.md) | `TestUpdateColumn/codes_swapped` and `TestUpdateColumn/codes_with_months` |
 | `pandas-comma-adds-point-zero-to-code` | A station that is corrected to 99 in pandas is stored as the text `99.0` | clients | [Fixed](bugs/pandas-comma-adds-point-zero-to-code.md) | `TestUpdateColumn/pandas_with_commas` |
 | `gdal-csv-adds-x-y-and-text-booleans` | An export that GDAL saves as CSV gives every record the fields `X` and `Y`, and an edited `false` becomes text | clients | [Fixed](bugs/gdal-csv-adds-x-y-and-text-booleans.md) | `TestMovedPoint/saved_as_X_and_Y` and `TestUpdateColumn/bits` |
 | `sheet-mishandles-edited-lists` | A list that is reordered in a sheet is dropped unlisted, and one that is typed into an empty cell becomes text | clients | [Fixed](bugs/sheet-mishandles-edited-lists.md) | `TestUpdateColumn/a_list_reordered` and `TestUpdateColumn/a_new_list` |
 | `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
 | `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
+| `rescue-revives-field-if-author-patched-later` | A correction stayed a conflict if the record's author had patched it later | fixes | [Fixed](bugs/rescue-revives-field-if-author-patched-later.md) | `TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack` |
+| `revert-of-reordered-rescue-deletes-anothers-record` | Reverting a rescue whose copies had been made again deleted another's record | fixes | [Fixed](bugs/revert-of-reordered-rescue-deletes-anothers-record.md) | `TestRevert_OfACopyThatWasMadeAgainLeavesItsRecord` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
 | `revoked-station-rescue-is-empty` | A revoked station's own commits that settled only on its side of a split can't be rescued | operations | [Fixed](bugs/revoked-station-rescue-is-empty.md) | `TestRescue_OfWhatSettledAtRevokedStations` |
 | `revoked-write-settles-by-a-boats-base` | A commit made after its author's revocation settles, unlisted, by way of a revoked station's root | operations | [Fixed](bugs/revoked-write-settles-by-a-boats-base.md) | `TestRevoke_ABoatsBaseBringsNoRevokedCommitUnsaid` |
@@ -285,6 +288,7 @@ Each group has its worst first.
 | `stale-head-copy-drops-commits` | A leftover `head.copy` silently drops a boat's confirmed commits at an upgrade | fixes | [Fixed](bugs/stale-head-copy-drops-commits.md) | `TestClaim_dropsTheCopyOfAnotherHead` |
 | `swap-drops-commits-on-read-error` | A swap, or `sync --from-file`, exits 0 and drops the commits, if a read of the disk fails meanwhile | recorder | [Fixed](bugs/swap-drops-commits-on-read-error.md) | `TestUnpack_FailsIfACommitCannotBeChecked` |
 | `tag-list-needs-every-station` | After all stations reboot, `tag` lists not even a station's own tags while one of three stays down | fixes | Open, as the cost of a fix | None |
+| `two-boats-block-each-others-way-back` | Two boats that had patched each other's records could not take the way back | fixes | [Fixed](bugs/two-boats-block-each-others-way-back.md) | `TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack` |
 | `two-failed-sorts-keep-an-arrow` | If two sorts overlap and fail, the page shows "Date ▲" over unsorted rows | fixes | [Fixed](bugs/two-failed-sorts-keep-an-arrow.md) | `web/test/searches.test.js` |
 | `two-undos-wake-replaced-values` | Two reverts, of different fields, put long-replaced values in conflict with a later correction | fixes | [Fixed](bugs/two-undos-wake-replaced-values.md) | `TestUndo/two_fields_beside_a_later_correction` |
 | `unchanged-import-hides-licence` | After an import that reports all rows unchanged, exports lack the data set's licence until the next sync | fixes | [Fixed](bugs/unchanged-import-hides-licence.md) | `TestPendingImportThatAgreesKeepsTheCredit` |

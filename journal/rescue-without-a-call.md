@@ -30,7 +30,7 @@ Settled commits name their past by base and not by tip, so they are ordered by h
 Only edits of records that the missed commits edit are repeated (`recovery/early.go`). Two guards came from trying to break it:
 
 - A second copy must not build on the first. A put would take the first's values, and being kept alike, lose its own.
-- A record is left alone once another edit has seen its copies. If that was a revert, the second copy would remove the earlier values and have none itself.
+- A record is left alone once a revert may have seen its copies. The second copy would remove the earlier values and have none itself.
 
 A boat's file now has the lost commits that it carried for other members too, as its way back had: their own boat may be gone. A station's doesn't, or it would undo `--back-to`.
 
@@ -40,5 +40,5 @@ Looking for this showed that a replay missed a member's copies of its own import
 
 ## What is left
 - A revoked peer that has met nobody since doesn't know it. A random run with real processes met that, so `pending --edits` now asks for 0.8 s if its base was never fresh, and prints steps in any case. Out of reach, it still has only what is pending.
-- A correction whose first copy was replaced before its past arrived leaves that past as a conflict.
+- A record that another member has ever reverted may keep such conflicts.
 - A station prints none of its commits that it has dropped as other stations' to keep.

@@ -29,9 +29,10 @@ type earlyFinder struct {
 	repeatable map[int]bool
 	pasts      map[history.Tip]*history.Past // of stand-ins
 	// blind has the commits whose copies have missed some of their past outside the script, and missed the ids that this edits.
-	blind  map[int]bool
-	missed *extsort.Members
-	batch  []earlyRecord
+	blind   map[int]bool
+	missed  *extsort.Members
+	batch   []earlyRecord
+	reverts map[history.Tip]bool // by writer and number, for the runs that have been read
 }
 
 // An earlyRecord is one record's edits in the script.
@@ -48,7 +49,7 @@ type scriptEdit struct {
 }
 
 func (h *held) findEarly(ctx context.Context) (err error) {
-	f := earlyFinder{held: h, pasts: map[history.Tip]*history.Past{}, blind: map[int]bool{}}
+	f := earlyFinder{held: h, pasts: map[history.Tip]*history.Past{}, blind: map[int]bool{}, reverts: map[history.Tip]bool{}}
 	if f.repeatable, err = h.repeatable(ctx); err != nil || len(f.repeatable) == 0 {
 		return err
 	}
@@ -114,7 +115,7 @@ func (f *earlyFinder) judgeAll(ctx context.Context, byID *extsort.Set) (err erro
 			f.batch = append(f.batch, r)
 		}
 		if err == nil && (len(f.batch) == batch || len(f.batch) > 0 && !more) {
-			err = f.addUntouched(ctx)
+			err = f.addUnreverted(ctx)
 		}
 	}
 	return cmp.Or(err, it.Err())
@@ -143,10 +144,8 @@ func (f *earlyFinder) judge(ctx context.Context, r *earlyRecord, e scriptEdit) (
 	return err
 }
 
-// addUntouched empties the batch. It leaves a record as it is, with its conflicts, if another edit has seen the copies.
-// That may be a revert, which would not bring back what a second copy replaced. A patch that still has all its fields
-// has not been reverted.
-func (f *earlyFinder) addUntouched(ctx context.Context) error {
+// addUnreverted empties the batch.
+func (f *earlyFinder) addUnreverted(ctx context.Context) error {
 	head, err := f.db.Snapshot(ctx, f.head, atlas.SnapshotOptions{})
 	if err != nil {
 		return err
@@ -158,27 +157,61 @@ func (f *earlyFinder) addUntouched(ctx context.Context) error {
 	}
 	err = head.Visit(ctx, settle.SortKeys(keys), func(int, record.State) {}) // which fetches them together
 	for _, r := range f.batch {
-		untouched, intact := false, map[int]bool{}
+		var reverted bool
 		if err == nil {
-			err = head.EachShare(ctx, index.DocKey(nil, r.id), func(s record.Share) error {
-				isIts := func(c standIn) bool { return c.tip.Writer == s.Dot.Writer && c.tip.Seq == s.Dot.Seq }
-				untouched = untouched || s.Mark.Stands() && len(s.Hiders) == 0 && slices.ContainsFunc(f.commits[r.lastHeld], isIts)
-				for _, i := range r.early {
-					if s.Stamp == 0 && len(s.Fields) > 0 && len(s.Lost)+len(s.Hiders) == 0 && !s.Undone && slices.ContainsFunc(f.commits[i], isIts) {
-						intact[i] = f.script.commits[i].Kind == history.Edit
-					}
-				}
-				return nil
-			})
+			reverted, err = f.mayBeReverted(ctx, head, r)
 		}
-		for _, i := range r.early {
-			if err == nil && (untouched || intact[i]) {
-				err = f.early.Add(editAt(i, r.id))
-			}
+		for i := 0; !reverted && i < len(r.early) && err == nil; i++ {
+			err = f.early.Add(editAt(r.early[i], r.id))
 		}
 	}
 	f.batch = f.batch[:0]
 	return err
+}
+
+// mayBeReverted reports whether a revert that is not the script's may have seen a record's copies. That record stays as
+// it is, with its conflicts, as the revert would not bring back what a second copy replaced.
+func (f *earlyFinder) mayBeReverted(ctx context.Context, head *atlas.Snapshot, r earlyRecord) (bool, error) {
+	var others []record.Dot
+	untouched, undone, ownRevert := false, false, false
+	err := head.EachShare(ctx, index.DocKey(nil, r.id), func(s record.Share) error {
+		isIts := func(c standIn) bool { return c.tip.Writer == s.Dot.Writer && c.tip.Seq == s.Dot.Seq }
+		untouched = untouched || s.Mark.Stands() && len(s.Hiders) == 0 && slices.ContainsFunc(f.commits[r.lastHeld], isIts)
+		if i, scripted := f.origins[s.Kin().Commit]; scripted {
+			undone, ownRevert = undone || s.Undone, ownRevert || f.script.commits[i].Kind == history.Revert
+		} else {
+			others = append(others, s.Dot)
+		}
+		return nil
+	})
+	if untouched || err != nil || undone && !ownRevert {
+		return !untouched, err
+	}
+	for _, d := range others {
+		if is, err := f.isRevert(ctx, d); is || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func (f *earlyFinder) isRevert(ctx context.Context, d record.Dot) (bool, error) {
+	commit := history.Tip{Writer: d.Writer, Seq: d.Seq}
+	if is, known := f.reverts[commit]; known {
+		return is, nil
+	}
+	runs, err := findRuns(ctx, f.db, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+	for _, info := range runs {
+		run, err := f.db.LoadRun(ctx, info)
+		if err != nil {
+			return false, err
+		}
+		for k, c := range run.Commits {
+			at := history.Tip{Writer: info.Writer, Seq: run.First + uint64(k)}
+			f.reverts[at] = f.reverts[at] || c.Kind == history.Revert
+		}
+	}
+	return f.reverts[commit], err
 }
 
 // sortByID writes a row for each edit that acts on a record. It has a value if the head has that edit.

@@ -20,6 +20,8 @@ type ReplayOptions struct {
 	LostSettled bool
 	// Reorder copies again the edits whose copies came before their past. It reads records, so not in a transaction.
 	Reorder bool
+	// Waiting has the ids whose edits are not to be copied yet.
+	Waiting map[string]bool
 	// Note is put before each copy's message, if there is room for it.
 	Note string
 }
@@ -71,7 +73,7 @@ func planReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Versi
 	r := &Replay{db: db, script: s, held: h, plans: make([]plan, s.Len())}
 	lacked := func(from, to int, f func(int, record.Edit) error) error {
 		return s.EachEdit(from, to, func(i int, e record.Edit) error {
-			if o.LostSettled && e.Op == record.Seen && s.commits[i].Kind == history.Import {
+			if o.LostSettled && e.Op == record.Seen && s.commits[i].Kind == history.Import || o.Waiting[string(e.ID)] {
 				return nil
 			}
 			if needed, err := h.needsCopy(i, e); !needed || err != nil {

@@ -115,9 +115,13 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	if err != nil {
 		return Result{}, err
 	}
+	o := recovery.ReplayOptions{LostSettled: f.baseLost || replaced, Reorder: true, Note: c.options.Message}
+	if c.back != nil {
+		o.Waiting, c.back.copied = c.back.waiting, f.script.Stretches()
+	}
 	head, err := c.joinedHead(ctx)
 	if err == nil {
-		err = f.check(ctx, c.db, head, f.baseLost || replaced)
+		err = f.check(ctx, c.db, head, o.LostSettled, o.Waiting)
 	}
 	if err == nil {
 		err = c.db.Confirm(ctx, head, f.lastEdits, f.byID.Rows())
@@ -125,10 +129,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	if err != nil {
 		return Result{}, err
 	}
-	if c.back != nil {
-		c.back.copied = f.script.Stretches()
-	}
-	return c.replay(ctx, f.script, recovery.ReplayOptions{LostSettled: f.baseLost || replaced, Reorder: true, Note: c.options.Message})
+	return c.replay(ctx, f.script, o)
 }
 
 // resolveNewest has the head take in the stations' newest root, if the file needs that. A replay skips only what the head

@@ -131,11 +131,9 @@ func (s selection) testKept(ctx context.Context, head *atlas.Snapshot, keys prol
 		var wasPut, doubted bool
 		if id := index.ID(keys[i]); held[i] {
 			err = s.testValues(keys[i], states[i])
-		} else if wasPut, err = put.Has(id); wasPut || err != nil {
-			continue
-		} else if doubted, err = s.doubted.Has(id); doubted {
-			err = s.matching.Add(id)
-		} else {
+		} else if doubted, err = s.doubted.Has(id); doubted || err != nil {
+			err = cmp.Or(err, s.matching.Add(id))
+		} else if wasPut, err = put.Has(id); !wasPut {
 			lacked = append(lacked, keys[i])
 		}
 	}

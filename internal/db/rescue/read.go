@@ -227,7 +227,8 @@ func (f *file) takeEnd(line []byte) error {
 // A numbered is an edit, and its line.
 type numbered struct {
 	record.Edit
-	line uint64
+	line       uint64
+	afterWhole bool // it, or an earlier edit, writes the whole record
 }
 
 // eachRecord passes f the first and the last edit of each record, leaving out those that only say what an import saw.
@@ -243,7 +244,7 @@ func (f *file) eachRecord(visit func(first, last numbered) error) error {
 		if err != nil {
 			return err
 		}
-		n := numbered{e, binary.BigEndian.Uint64(it.Value())}
+		n := numbered{e, binary.BigEndian.Uint64(it.Value()), e.Op.Whole() || last.afterWhole && bytes.Equal(e.ID, last.ID)}
 		if bytes.Equal(key, it.Key()) {
 			return op.BadInput("line %d: its commit has another edit of record %q, on line %d", max(line, n.line), e.ID, min(line, n.line))
 		}
@@ -272,8 +273,9 @@ func (f *file) lastEdits(pass func(record.Edit) error) error {
 }
 
 // check refuses a file in which a commit edits a record twice. If a person has changed it, or settled commits are lost,
-// it also refuses a patch that has no record at a version, and would make one of just its fields.
-func (f *file) check(ctx context.Context, db *atlas.DB, at history.Version, lostSettled bool) error {
+// it also refuses a patch that has no record at a version, and would make one of just its fields. If waiting isn't nil,
+// such records are added to that instead.
+func (f *file) check(ctx context.Context, db *atlas.DB, at history.Version, lostSettled bool, waiting map[string]bool) error {
 	if !f.changed && !lostSettled {
 		return f.eachRecord(func(_, _ numbered) error { return nil }) // a sum is no proof
 	}
@@ -284,20 +286,20 @@ func (f *file) check(ctx context.Context, db *atlas.DB, at history.Version, lost
 	defer snapshot.Close()
 	const batch = 16 << 10
 	lines := map[string]uint64{}
-	err = f.eachRecord(func(first, _ numbered) error {
-		if first.Op == record.Patch {
+	err = f.eachRecord(func(first, last numbered) error {
+		if first.Op == record.Patch && (waiting == nil || !last.afterWhole) {
 			lines[string(first.ID)] = first.line
 		}
 		if len(lines) < batch {
 			return nil
 		}
-		return checkPatched(ctx, snapshot, lines)
+		return checkPatched(ctx, snapshot, lines, waiting)
 	})
-	return cmp.Or(err, checkPatched(ctx, snapshot, lines))
+	return cmp.Or(err, checkPatched(ctx, snapshot, lines, waiting))
 }
 
 // checkPatched empties lines, or fails for a record that was never written.
-func checkPatched(ctx context.Context, snapshot *atlas.Snapshot, lines map[string]uint64) error {
+func checkPatched(ctx context.Context, snapshot *atlas.Snapshot, lines map[string]uint64, waiting map[string]bool) error {
 	var keys prolly.Keys
 	for id := range lines {
 		keys = append(keys, index.DocKey(nil, []byte(id)))
@@ -305,9 +307,12 @@ func checkPatched(ctx context.Context, snapshot *atlas.Snapshot, lines map[strin
 	keys = settle.SortKeys(keys)
 	err := snapshot.Visit(ctx, keys, func(i int, _ record.State) { delete(lines, string(index.ID(keys[i]))) })
 	for _, key := range keys {
-		if line, absent := lines[string(index.ID(key))]; absent && err == nil {
+		if line, absent := lines[string(index.ID(key))]; absent && waiting != nil {
+			waiting[string(index.ID(key))] = true
+			delete(lines, string(index.ID(key)))
+		} else if absent && err == nil {
 			err = op.BadInput("line %d: there is no record %q to patch; if another member made it, commit that member's edits first, "+
-				"and otherwise take this line out", line, index.ID(key))
+				"and otherwise take this line out. If each file needs the other, commit one without such lines, and again whole at the end", line, index.ID(key))
 		}
 	}
 	return err

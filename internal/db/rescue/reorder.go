@@ -24,8 +24,9 @@ const (
 // A leftBase describes a way back that has been taken.
 type leftBase struct {
 	Lacks, Copied []history.Stretch
-	Time          int64  // Unix seconds
-	Arrivals      uint64 // by [recovery.CountArrivals], at the last replay
+	Waiting       []string // the ids of patched records that were not ashore
+	Time          int64    // Unix seconds
+	Arrivals      uint64   // by [recovery.CountArrivals], at the last replay
 }
 
 // Reorder puts the copies of each way back after those of their past that the head has gained. It reports whether it
@@ -78,7 +79,24 @@ func (l leftBase) replay(ctx context.Context, db *atlas.DB) (wrote bool, err err
 	if err = cmp.Or(err, script.Seal()); err != nil {
 		return false, err
 	}
+	waiting, err := l.stillWaiting(ctx, db)
+	if err != nil {
+		return false, err
+	}
 	c := committer{db: db, options: Options{Message: "Corrections put after what they correct"}, onlyCopies: true}
-	result, err := c.replay(ctx, script, recovery.ReplayOptions{LostSettled: true, Reorder: true})
+	result, err := c.replay(ctx, script, recovery.ReplayOptions{LostSettled: true, Reorder: true, Waiting: waiting})
 	return result.Replayed, err
+}
+
+func (l leftBase) stillWaiting(ctx context.Context, db *atlas.DB) (map[string]bool, error) {
+	head, err := db.Snapshot(ctx, db.Head(), atlas.SnapshotOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer head.Close()
+	lines, waiting := map[string]uint64{}, map[string]bool{}
+	for _, id := range l.Waiting {
+		lines[id] = 0
+	}
+	return waiting, checkPatched(ctx, head, lines, waiting)
 }

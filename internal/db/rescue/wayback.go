@@ -3,7 +3,9 @@ package rescue
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 
@@ -21,7 +23,8 @@ type wayBack struct {
 	from          atlas.Holdings
 	to            history.Root
 	lacks, copied []history.Stretch
-	revoked       []history.Tip // the last commits aboard of revoked members that only the lost base has
+	waiting       map[string]bool // the patched records that have yet to arrive
+	revoked       []history.Tip   // the last commits aboard of revoked members that only the lost base has
 }
 
 var errWrittenMeanwhile = errors.New("the head has changed since its commits were read")
@@ -46,7 +49,7 @@ func leaveOnce(ctx context.Context, db *atlas.DB, newest chunk.Hash) error {
 	if err != nil {
 		return err
 	}
-	back := &wayBack{from: db.Holdings(), to: to}
+	back := &wayBack{from: db.Holdings(), to: to, waiting: map[string]bool{}}
 	if back.lacks, err = db.LostBase(back.from.Head); err != nil {
 		return err
 	}
@@ -71,7 +74,10 @@ func leaveOnce(ctx context.Context, db *atlas.DB, newest chunk.Hash) error {
 	if hasCommits, err := in.startsFile(); err != nil {
 		return err
 	} else if hasCommits {
-		_, err = c.commitFile(ctx, in)
+		if _, err = c.commitFile(ctx, in); err == nil && len(back.waiting) > 0 {
+			db.Store().NoteLoss(fmt.Sprintf("this peer has patched records that only revoked stations had (%d, such as %q); "+
+				"a sync commits those patches if the records arrive within a year", len(back.waiting), slices.Min(slices.Collect(maps.Keys(back.waiting)))))
+		}
 		return err
 	}
 	return c.moveBack(ctx)
@@ -99,7 +105,7 @@ func (w *wayBack) take(db *atlas.DB, tx *atlas.Tx) error {
 	}
 	tx.SetHoldings(atlas.Holdings{Head: history.Settled(w.to.Hash), Carried: was.Carried})
 	if tx.KeepAside(w.revoked); len(w.copied) > 0 {
-		left := leftBase{Lacks: w.lacks, Copied: w.copied, Time: db.Config().Now().Unix()}
+		left := leftBase{Lacks: w.lacks, Copied: w.copied, Waiting: slices.Sorted(maps.Keys(w.waiting)), Time: db.Config().Now().Unix()}
 		tx.Batch.Set(leftPrefix+was.Head.Bases[0].String(), history.Marshal(left))
 	}
 	history.Names{Store: db.Store()}.AddRoot(tx.Batch, w.to.Hash)

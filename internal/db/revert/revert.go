@@ -82,13 +82,14 @@ func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Resu
 
 // A reverter works out one revert's edits, on one head.
 type reverter struct {
-	db      *atlas.DB
-	target  *target
-	options Options
-	head    history.Version
-	reader  *reader
-	authors *atlas.Authors
-	rivals  *rivals
+	db       *atlas.DB
+	target   *target
+	options  Options
+	head     history.Version
+	reader   *reader
+	authors  *atlas.Authors
+	rivals   *rivals
+	recopies recopies
 
 	edits   *extsort.Set // by id
 	writer  *extsort.Writer

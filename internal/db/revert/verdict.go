@@ -80,6 +80,12 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading,
 }
 
 func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
+	switch recopied, err := r.recopies.isIn(ctx, r.db, r.target, read.stored[now]); {
+	case atlas.NotAboard(ctx, err):
+		return waitsForPort, nil
+	case recopied || err != nil:
+		return verdict{left: []string{record.DeletedField}}, err
+	}
 	u, err := r.reader.states(ctx, key, read, room)
 	if err != nil {
 		return verdict{}, err

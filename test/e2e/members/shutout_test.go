@@ -103,3 +103,19 @@ func TestRescue_OfABoatWhoseCommitsHaveAllSettled(t *testing.T) {
 	tern.MustSync()
 	holds(tern, 2)
 }
+
+func TestRescue_AFilterTakesASettledPatchThatItCannotTest(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(3000)
+	lost := f.Join("boat")
+	lost.MustCommit(PutA(`"scientificName":"Unknown"`))
+	lost.MustCommit(`{"op":"patch","id":"a","set":{"scientificName":"Gadus"}}`)
+	lost.MustSync()
+	revoke(f, lost)
+	_, refusal := lost.Sync(Patient, SyncOptions{})
+	var file strings.Builder
+	if Check(t, lost.PendingEdits(Patient, Filter{Species: []string{"Gadus"}}, &file)); strings.Count(file.String(), `{"op":`) != 2 {
+		t.Errorf("after %v, the file is %s", refusal, &file)
+	}
+}

@@ -120,8 +120,8 @@ func TestRevoke_TheWayBackKeepsTheOrderOfCorrections(t *testing.T) {
 	}
 }
 
-func TestRevoke_ARevertedCorrectionIsNotPutInOrder(t *testing.T) {
-	t.Parallel()
+// earlyCopy has one boat's put take the way back before the other's put that it replaced. It returns the first copy.
+func earlyCopy(t *testing.T) (_, _ *TestPeer, root string) {
 	tern, skua, there, heal := lostBase(t)
 	skua.MustCommit(PutA(`"locality":"bay"`))
 	skua.SyncWith(there)
@@ -132,6 +132,12 @@ func TestRevoke_ARevertedCorrectionIsNotPutInOrder(t *testing.T) {
 	db := tern.Core().DB
 	copied := Must(db.LogTips(Patient, db.Head()))[0].Hash.String() // the only commit
 	skua.SyncWith(here)
+	return tern, skua, copied
+}
+
+func TestRevoke_ARevertedCorrectionIsNotPutInOrder(t *testing.T) {
+	t.Parallel()
+	tern, skua, copied := earlyCopy(t)
 	Must(skua.Revert(Patient, RevertOptions{Root: copied}))
 	skua.MustSync()
 	tern.MustSync()
@@ -172,4 +178,38 @@ func TestRevoke_ABoatsBaseBringsNoRevokedCommitUnsaid(t *testing.T) {
 			holds(idle, 1)
 		})
 	}
+}
+
+func TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack(t *testing.T) {
+	t.Parallel()
+	tern, skua, there, heal := lostBase(t)
+	for i, edits := range [][]string{
+		{Put(2), PutA(`"locality":"secret","n":1`)},
+		{Put(3), Patch(2, `"seen":1`), PutA(`"n":1`)},
+		{Patch(3, `"seen":2`), `{"op":"patch","id":"a","set":{"n":2}}`},
+	} {
+		p := []*TestPeer{skua, tern}[i%2]
+		p.SyncWith(there)
+		p.MustCommit(edits...)
+		p.SyncWith(there)
+	}
+	want := slices.DeleteFunc(skua.All(""), func(doc string) bool { return strings.Contains(doc, IDOf(1)) })
+	here := heal().Addr()
+	if r := tern.SyncWith(here); len(r.Lost) != 1 || tern.Has(IDOf(2)) {
+		t.Errorf("a patch has not waited for its record, or has done so unsaid: %+v", r)
+	}
+	for _, p := range []*TestPeer{skua, tern, skua} {
+		p.SyncWith(here)
+	}
+	showsWithoutConflict(skua, want)
+}
+
+func TestRevert_OfACopyThatWasMadeAgainLeavesItsRecord(t *testing.T) {
+	t.Parallel()
+	tern, _, copied := earlyCopy(t)
+	tern.MustSync()
+	if r := Must(tern.Revert(Patient, RevertOptions{Root: copied})); r.LeftAloneCount != 1 {
+		t.Errorf("the revert gives %+v", r)
+	}
+	showsWithoutConflict(tern, []string{DocA(`"n":1`) + "\n"})
 }
