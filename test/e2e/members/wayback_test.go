@@ -195,7 +195,7 @@ func TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack(t *testing.T) {
 	}
 	want := slices.DeleteFunc(skua.All(""), func(doc string) bool { return strings.Contains(doc, IDOf(1)) })
 	here := heal().Addr()
-	if r := tern.SyncWith(here); len(r.Lost) != 1 || tern.Has(IDOf(2)) {
+	if r := tern.SyncWith(here); !strings.Contains(strings.Join(r.Lost, " "), IDOf(2)) || tern.Has(IDOf(2)) {
 		t.Errorf("a patch has not waited for its record, or has done so unsaid: %+v", r)
 	}
 	for _, p := range []*TestPeer{skua, tern, skua} {
