@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"strconv"
@@ -49,7 +50,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 	} else {
 		if tcp, ok := l.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
 			if err := p.Node.Announce(p.Ctx, tcp.Port); err != nil {
-				p.Log.Warn("other boats won't find this one by themselves", "error", err)
+				p.Log.Warn("other boats can't find this one by themselves yet", "error", err)
 			}
 		}
 		p.Background.Go(func() { p.attend(o.ManualSync) })
@@ -66,45 +67,64 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 }
 
 // ownAddr returns the address to list a station at that was given none. On a machine that has none yet, as
-// at boot, that is the one which it is listed at already, or else loopback. later then gives the first that comes.
+// at boot, that is the one which it is listed at already, or else loopback. later gives each that it moves to.
 func (p *Peer) ownAddr(listening net.Addr) (addr string, later <-chan string) {
 	tcp, ok := listening.(*net.TCPAddr)
 	if !ok || !tcp.IP.IsUnspecified() {
 		return listening.String(), nil
 	}
-	port := strconv.Itoa(tcp.Port)
-	if host := reachableHost(); host != "" {
-		return net.JoinHostPort(host, port), nil
-	}
-	found := make(chan string, 1)
+	port, first, found := strconv.Itoa(tcp.Port), reachableHost(""), make(chan string)
 	p.Background.Go(func() {
-		for op.Sleep(p.Ctx, time.Second) == nil {
-			if host := reachableHost(); host != "" {
-				found <- net.JoinHostPort(host, port)
-				return
+		for last := first; op.Sleep(p.Ctx, time.Second) == nil; {
+			if host := reachableHost(first); host != "" && host != last {
+				select {
+				case found <- net.JoinHostPort(host, port):
+					last = host
+				case <-p.Ctx.Done():
+				}
 			}
 		}
 	})
-	if listed, _ := p.Rosters.Roster().Station(p.Self.ID()); strings.HasSuffix(listed.Addr, ":"+port) {
+	if listed, _ := p.Rosters.Roster().Station(p.Self.ID()); first == "" && strings.HasSuffix(listed.Addr, ":"+port) {
 		return listed.Addr, found
 	}
-	return net.JoinHostPort("127.0.0.1", port), found
+	return net.JoinHostPort(cmp.Or(first, "127.0.0.1"), port), found
 }
 
-var InterfaceAddrs = net.InterfaceAddrs // tests replace it
+var InterfaceAddrs = addrsThatAreUp // tests replace it
 
-// reachableHost returns an address of this machine that others may be able to dial, or "".
-func reachableHost() string {
-	addrs, _ := InterfaceAddrs()
-	for _, a := range addrs {
-		if ip, ok := a.(*net.IPNet); ok && ip.IP.IsGlobalUnicast() && ip.IP.To4() != nil {
-			return ip.IP.String()
+// addrsThatAreUp puts those of interfaces with no carrier last.
+func addrsThatAreUp() ([]net.Addr, error) {
+	var running, idle []net.Addr
+	all, err := net.Interfaces()
+	for _, i := range all {
+		if addrs, _ := i.Addrs(); i.Flags&net.FlagRunning != 0 { // one that has just gone has none
+			running = append(running, addrs...)
+		} else if i.Flags&net.FlagUp != 0 {
+			idle = append(idle, addrs...)
 		}
 	}
-	return ""
+	return append(running, idle...), err
 }
 
-// stayListed renews this station's entry if a merge brings back an older one that it had forgotten, or it gets an address.
+// reachableHost returns an address of this machine that others may be able to dial, or "". It takes IPv4 if it can, and
+// of those addresses the preferred one.
+func reachableHost(preferred string) string {
+	var v4, v6 string
+	addrs, _ := InterfaceAddrs()
+	for _, a := range addrs {
+		switch ip, ok := a.(*net.IPNet); {
+		case !ok || !ip.IP.IsGlobalUnicast():
+		case ip.IP.To4() == nil:
+			v6 = cmp.Or(v6, ip.IP.String())
+		case v4 == "" || ip.IP.String() == preferred:
+			v4 = ip.IP.String()
+		}
+	}
+	return cmp.Or(v4, v6)
+}
+
+// stayListed renews this station's entry if a merge brings back an older one that it had forgotten, or its address changes.
 func (p *Peer) stayListed(o ServeOptions, addr <-chan string) {
 	for {
 		changed := p.Rosters.Changed()

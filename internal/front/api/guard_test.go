@@ -74,3 +74,11 @@ func TestAnotherAtlasIsRefused(t *testing.T) {
 	}
 	s.do(http.StatusOK, "POST", "/api/commit", edits, atlasHeader, station.Atlas())
 }
+
+func TestCheckAddress_AFailedLookupIsNoBadInput(t *testing.T) {
+	for addr, bad := range map[string]bool{"no..name:1": false, "127.0.0.1:noport": true} { // neither asks a resolver
+		if err := (Options{}).CheckAddress(addr); err == nil || errors.Is(err, tidewater.ErrBadInput) != bad {
+			t.Errorf("%s gives %v", addr, err)
+		}
+	}
+}

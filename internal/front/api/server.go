@@ -44,7 +44,10 @@ func (o Options) CheckAddress(addr string) error {
 		return op.BadInput("the API token has %d characters, and needs at least %d", len(o.Token), minToken)
 	}
 	at, err := net.ResolveTCPAddr("tcp", addr)
-	if err != nil {
+	host, _, _ := net.SplitHostPort(addr)
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok && lookup.Name == host { // as at boot, when it is worth trying again
+		return fmt.Errorf("--api: %w", err)
+	} else if err != nil {
 		return op.BadInput("--api: %w", err)
 	}
 	if o.Token == "" && !at.IP.IsLoopback() {

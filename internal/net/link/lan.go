@@ -22,6 +22,7 @@ const (
 	lanService   = "_tidewater._tcp"
 	lanListening = time.Second
 	lanQueries   = 3
+	lanWatch     = 2 * time.Second // between looks for networks that have come or gone
 
 	// Anyone can answer a query, any number of times. So many claims are noted from one address, and from so many addresses.
 	maxClaims  = 32
@@ -68,46 +69,70 @@ func localNetworks() []lan {
 	return findLANs(net.FlagLoopback)
 }
 
-// Announce tells the local networks by mDNS that this node serves on a port. It
-// returns at once, and goes on answering until ctx ends or the node closes.
+// Announce tells the local networks by mDNS that this node serves on a port. It returns at once, and goes on answering
+// until ctx ends or the node closes, on whatever networks come up. Its error says that it answers on none for now.
 func (n *Node) Announce(ctx context.Context, port int) error {
-	failure, announced := errors.New("there is no network interface"), false
-	for _, l := range localNetworks() {
-		if err := n.announceOn(ctx, l, port); err != nil {
-			failure = err
+	a := announcer{n, port, map[string]*mdns.Server{}}
+	err := a.moveTo(localNetworks())
+	started := n.spawn(func() {
+		defer a.moveTo(nil)
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-n.ctx.Done():
+				return
+			case <-time.After(lanWatch):
+				_ = a.moveTo(localNetworks()) // it tries again
+			}
+		}
+	})
+	if !started {
+		_ = a.moveTo(nil)
+		return ErrClosed
+	}
+	return err
+}
+
+// An announcer has a server for each network that it answers on.
+type announcer struct {
+	node    *Node
+	port    int
+	servers map[string]*mdns.Server // by interface and address
+}
+
+// moveTo answers on just some networks, and fails if that leaves none.
+func (a *announcer) moveTo(lans []lan) error {
+	failure, left := errors.New("there is no network interface"), a.servers
+	a.servers = map[string]*mdns.Server{}
+	for _, l := range lans {
+		key := fmt.Sprint(l.Index, l.IP)
+		if server := left[key]; server != nil {
+			a.servers[key] = server
+			delete(left, key)
+		} else if server, err := a.node.announceOn(l, a.port); err == nil {
+			a.servers[key] = server
 		} else {
-			announced = true
+			failure = err
 		}
 	}
-	if !announced {
+	for _, server := range left {
+		server.Shutdown()
+	}
+	if len(a.servers) == 0 {
 		return fmt.Errorf("cannot announce this peer on the local network: %w", failure)
 	}
 	return nil
 }
 
-func (n *Node) announceOn(ctx context.Context, l lan, port int) error {
+func (n *Node) announceOn(l lan, port int) (*mdns.Server, error) {
 	name := n.self.ID().String()
 	service, err := mdns.NewMDNSService(name, lanService, "", name+".local.", port, []net.IP{l.IP},
 		[]string{n.lanAtlas(), "id=" + n.self.ID().Hex()})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	server, err := mdns.NewServer(&mdns.Config{Zone: service, Iface: &l.Interface, Logger: n.debugLog()})
-	if err != nil {
-		return err
-	}
-	started := n.spawn(func() {
-		select {
-		case <-ctx.Done():
-		case <-n.ctx.Done():
-		}
-		server.Shutdown()
-	})
-	if !started {
-		server.Shutdown()
-		return ErrClosed
-	}
-	return nil
+	return mdns.NewServer(&mdns.Config{Zone: service, Iface: &l.Interface, Logger: n.debugLog()})
 }
 
 // Neighbours listens for a second, and returns the other members that announce themselves

@@ -152,8 +152,9 @@ func (everywhere) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero, Port: 
 
 func TestAStationThatStartsBeforeItsNetworkIsNotListedAtLoopback(t *testing.T) {
 	var host atomic.Value
+	usual := peer.InterfaceAddrs
 	peer.InterfaceAddrs = func() ([]net.Addr, error) { return []net.Addr{&net.IPNet{IP: net.ParseIP(host.Load().(string))}}, nil }
-	t.Cleanup(func() { peer.InterfaceAddrs = net.InterfaceAddrs })
+	t.Cleanup(func() { peer.InterfaceAddrs = usual })
 	s := &TestPeer{T: t, Dir: t.TempDir()}
 	s.Adopt(Init(s.Dir, 4, s.Options()))
 	listed := func() string { return s.Core().Rosters.Roster().Stations()[0].Addr }
