@@ -306,6 +306,13 @@ Each group has its worst first.
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |
 | `original-shows-beside-a-pending-put` | A rescued row's original shows beside a pending put, until that settles | the oracle | Open | `TestKnownBugARescuedRowsOriginalShowsBesideAPendingPut` |
 | `revert-deletes-an-old-record-with-no-fields` | A revert deletes an earlier build's record that has only its id | the oracle | Open | `TestKnownBugARevertDeletesAnOldRecordWithNoFields` |
+| `dry-run-downloads-the-atlas` | With one custodian up, a dry run downloads the atlas | fixes | [Fixed](bugs/dry-run-downloads-the-atlas.md) | `TestADryRunFetchesNoRecordsFromALoneCustodian` |
+| `date-range-equals-every-range-of-its-start` | An interval equals every date with its start | fixes | [Fixed](bugs/date-range-equals-every-range-of-its-start.md) | `TestCondition_equality` |
+| `upgraded-polygon-gives-a-part` | A polygon kept by an earlier build gives a part | fixes | [Fixed](bugs/upgraded-polygon-gives-a-part.md) | `TestAreaKeptWithoutMargin` |
+| `placeholder-family-gives-a-part` | A placeholder passes for a family | fixes | [Fixed](bugs/placeholder-family-gives-a-part.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `stale-rank-makes-a-genus-a-family` | A stale `taxonRank` makes a genus a family | fixes | [Fixed](bugs/stale-rank-makes-a-genus-a-family.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `genus-is-refused-as-a-higher-taxon` | The genus Pimephales is refused as an order | fixes | [Fixed](bugs/genus-is-refused-as-a-higher-taxon.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `filled-down-kingdom-makes-a-cycle` | A kingdom that is filled down to the root makes a cycle | fixes | [Fixed](bugs/filled-down-kingdom-makes-a-cycle.md) | `TestRead_rows_without_parents` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

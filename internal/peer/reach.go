@@ -85,7 +85,7 @@ func Unseen(err error, what string) error {
 // Explain says so if a read failed because the stations have collected its root, or because a boat is at sea.
 func (p *Peer) Explain(ctx context.Context, err error, versions ...history.Version) error {
 	switch {
-	case errors.Is(err, atlas.ErrPartial):
+	case errors.Is(err, atlas.ErrPartial), errors.Is(err, atlas.ErrNoMargin):
 	case err != nil && p.Online() && !atlas.IsOffline(ctx):
 		if op.Timeout(ctx) > 0 { // which the read has spent
 			var cancel context.CancelFunc

@@ -2,22 +2,30 @@ package atlas
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/datum"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 )
 
-// asKept takes the margin off a search's area if that is held only without one, as an earlier build kept it. So a boat
-// that is upgraded at sea can go on searching it. The next refresh brings the margin.
-func (db *DB) asKept(ctx context.Context, version history.Version, f index.Filter) index.Filter {
-	bare, hadMargin := f.WithoutMargin()
-	if !hadMargin || !slices.Equal(version.Bases, db.Head().Bases) {
-		return f
+// An area that an earlier build kept, or that was kept at sea, lacks its margin until the next refresh.
+
+// ErrNoMargin ends a search at sea that may need that margin.
+var ErrNoMargin = op.Unreachable("this area has records on another datum than WGS 84, and those just beyond its edge, which may " +
+	"lie in it, are not aboard; sync in port, or search without them with --where _margin=none")
+
+// lackingMargin returns the head's base and a kept range that holds a filter's area, but only without its margin.
+func (db *DB) lackingMargin(ctx context.Context, version history.Version, f index.Filter) (base history.Root, _ index.Range, lacks bool) {
+	if _, hasMargin := f.WithoutMargin(); !hasMargin || !slices.Equal(version.Bases, db.Head().Bases) {
+		return base, 0, false
 	}
 	base, err := db.Base(Offline(ctx), version)
 	if err != nil {
-		return f
+		return base, 0, false
 	}
 	lacksOnlyMargin := func(r index.Range, f index.Filter) bool {
 		bare, _ := f.WithoutMargin()
@@ -27,17 +35,40 @@ func (db *DB) asKept(ctx context.Context, version history.Version, f index.Filte
 	kept, _ := db.Kept() // or the margin is fetched
 	for _, k := range kept {
 		if k.Filter.BBox+k.Filter.WKT != "" && lacksOnlyMargin(k.Range, f) && lacksOnlyMargin(k.Range, k.Filter.Scope()) {
-			return bare
+			return base, k.Range, true
 		}
 	}
-	return f
+	return base, 0, false
 }
 
-// asKeptWhole is asKept for a filter whose margin is needed even if its area is a plain box.
+// asKept fetches the margin of a search's area if that is kept without one. At sea it takes the margin off the search,
+// unless the area shows that it matters.
+func (db *DB) asKept(ctx context.Context, version history.Version, f index.Filter) (index.Filter, error) {
+	base, r, lacks := db.lackingMargin(ctx, version, f)
+	if !lacks {
+		return f, nil
+	}
+	whole := []index.Selection{{Range: r, Filter: f}}
+	if db.fetchPieces(op.Within(ctx, LookupTimeout), base, whole, false) == nil {
+		return f, nil
+	}
+	bare, _ := f.WithoutMargin()
+	err := db.scanHeld(ctx, base, index.Selection{Range: r, Filter: bare}, func(_, state []byte) error {
+		if s := record.State(state); s.Live() && datum.ShiftOf(s) != nil {
+			return ErrNoMargin
+		}
+		return nil
+	})
+	if errors.Is(err, ErrNoMargin) && db.fetchPieces(ctx, base, whole, false) == nil { // the link was only slow
+		return f, nil
+	}
+	return bare, err
+}
+
+// asKeptWhole takes the margin off a filter whose area is kept without one, even if that is a plain box.
 func (db *DB) asKeptWhole(ctx context.Context, f index.Filter) index.Filter {
-	whole := f.BoxOnWGS84()
-	if kept := db.asKept(ctx, db.Head(), whole); !slices.Equal(kept.Where, whole.Where) {
-		return kept
+	if _, _, lacks := db.lackingMargin(ctx, db.Head(), f.BoxOnWGS84()); lacks {
+		f, _ = f.BoxOnWGS84().WithoutMargin()
 	}
 	return f
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
+	"tidewater/internal/store/prolly"
 )
 
 // A Cost bounds what it takes to search for a filter, or to keep it.
@@ -105,7 +107,15 @@ func (db *DB) piecesToMeasure(ctx context.Context, base history.Root, filter ind
 		if err != nil {
 			return nil, err
 		} else if isNarrowed(s) && (len(partsOf(s)) > 1 || !db.holdsAll(ctx, base, partsOf(s))) {
-			return db.piecesAt(ctx, base, s)
+			var pieces []index.Selection
+			for _, part := range needsOf(s) {
+				spans, err := db.boundLeaves(ctx, base, part)
+				if err != nil {
+					return nil, err
+				}
+				pieces = append(pieces, piecesOf(part, spans, pieceSpans)...)
+			}
+			return pieces, nil
 		}
 	}
 	candidates, err := db.candidates(filter, m)
@@ -119,4 +129,27 @@ func (db *DB) piecesToMeasure(ctx context.Context, base history.Root, filter ind
 		r, _, err = db.smallest(ctx, base, filter, ranges)
 	}
 	return []index.Selection{{Range: r, Filter: filter}}, err
+}
+
+// boundLeaves returns spans that hold a selection's matches, and fetches no records. A segment on which the shore gives
+// no word counts whole, as a search would fetch it.
+func (db *DB) boundLeaves(ctx context.Context, base history.Root, s index.Selection) (prolly.Spans, error) {
+	f := finding{Top: base.Top, Select: s}
+	if a, found := db.leavesOf(f); found {
+		return a.Spans, nil
+	}
+	a, found, err := db.findHeldLeaves(ctx, base, s)
+	var o sift.Outcome
+	if err == nil && !found {
+		o, err = db.askShore(ctx, base, &sift.Question{Select: s})
+		a = sift.Join(o.Answers)
+	}
+	if err == nil && len(o.Unanswered) == 0 {
+		_ = db.remember(ctx, f, a) // or the shore is asked again
+	}
+	var unanswered prolly.Spans
+	for _, segment := range o.Unanswered {
+		unanswered = unanswered.Append(segment.Span)
+	}
+	return a.Spans.Union(unanswered), err
 }

@@ -121,20 +121,27 @@ func (db *DB) piecesAt(ctx context.Context, root history.Root, s index.Selection
 
 // findLeaves finds the leaves of a selection's matches. It asks nobody if they are known to be aboard.
 func (db *DB) findLeaves(ctx context.Context, root history.Root, s index.Selection) (sift.Answer, error) {
+	if a, found, err := db.findHeldLeaves(ctx, root, s); found || err != nil {
+		return a, err
+	}
+	o, err := db.ask(ctx, root, sift.Question{Select: s})
+	return sift.Join(o.Answers), err
+}
+
+func (db *DB) findHeldLeaves(ctx context.Context, root history.Root, s index.Selection) (_ sift.Answer, found bool, _ error) {
 	q := sift.Question{Select: s}
 	asks, err := db.asksShore(ctx, root, s)
 	if wider := db.recall(ctx, root, s); err != nil || wider != nil && len(wider.Spans) == 0 {
-		return sift.Answer{}, err
+		return sift.Answer{}, err == nil, err
 	} else if wider != nil {
 		q.Select.Spans, asks = wider.Spans, false
 	}
 	if !asks {
 		if o, err := db.ask(Offline(ctx), root, q); err == nil {
-			return sift.Join(o.Answers), nil
+			return sift.Join(o.Answers), true, nil
 		}
 	}
-	o, err := db.ask(ctx, root, sift.Question{Select: s})
-	return sift.Join(o.Answers), err
+	return sift.Answer{}, false, nil
 }
 
 // hold makes the store hold all that a query of a selection reads of a root.

@@ -36,8 +36,8 @@ func (db *DB) asksShore(ctx context.Context, base history.Root, s index.Selectio
 	return !held && err == nil, err
 }
 
-// ask answers a question about base. This peer reads the segments on which the shore gives no word.
-func (db *DB) ask(ctx context.Context, base history.Root, q sift.Question) (o sift.Outcome, err error) {
+// askShore makes q a question about base. It returns the shore's word on that, and the segments on which it gives none.
+func (db *DB) askShore(ctx context.Context, base history.Root, q *sift.Question) (o sift.Outcome, err error) {
 	if q.Top = base.Top; len(q.Select.Filter.Taxon) > 0 {
 		if q.Classified, err = base.MayHaveTaxa(ctx, db.reader); err != nil {
 			return o, err
@@ -47,8 +47,14 @@ func (db *DB) ask(ctx context.Context, base history.Root, q sift.Question) (o si
 		o.Unanswered, err = q.Segments(ctx, db.reader)
 		o.Segments = len(o.Unanswered)
 	} else {
-		err = askPeers(ctx, func() (err error) { o, err = db.cfg.Shore.Ask(ctx, db.reader, q); return err })
+		err = askPeers(ctx, func() (err error) { o, err = db.cfg.Shore.Ask(ctx, db.reader, *q); return err })
 	}
+	return o, err
+}
+
+// ask answers a question about base. This peer reads the segments on which the shore gives no word.
+func (db *DB) ask(ctx context.Context, base history.Root, q sift.Question) (sift.Outcome, error) {
+	o, err := db.askShore(ctx, base, &q)
 	if err != nil || len(o.Unanswered) == 0 {
 		return o, err
 	}

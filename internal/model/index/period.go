@@ -30,14 +30,37 @@ func readPeriod(value record.Text, scratch *textBuffer) (period, bool) {
 		return period{}, false
 	}
 	first, second, interval := bytes.Cut(value.Unescaped(scratch[:]), []byte("/"))
+	if !interval {
+		return parsePeriod(first)
+	}
+	p, _ := parseInterval(first, second)
+	return p, true
+}
+
+// sameEnd reports whether two dates are both no intervals, or are intervals that end together.
+func sameEnd(a, b []byte) bool {
+	firstA, secondA, intervalA := bytes.Cut(a, []byte("/"))
+	firstB, secondB, intervalB := bytes.Cut(b, []byte("/"))
+	if !intervalA || !intervalB {
+		return intervalA == intervalB
+	}
+	p, okA := parseInterval(bytes.Clone(firstA), bytes.Clone(secondA)) // so that a can stay on the stack
+	q, okB := parseInterval(firstB, secondB)
+	if !okA || !okB {
+		return okA == okB && bytes.Equal(secondA, secondB)
+	}
+	return p.end.compare(q.end) == 0 && p.closed == q.closed
+}
+
+// parseInterval reads the parts of an interval. If the second makes no sense, it returns the first and false.
+func parseInterval(first, second []byte) (period, bool) {
 	p, _ := parsePeriod(first)
 	switch {
-	case !interval:
 	case len(second) == 0 || string(second) == "..":
-		p.end = instant{second: math.MaxInt64}
+		return period{start: p.start, end: instant{second: math.MaxInt64}}, true
 	case second[0] == 'P':
 		if end, ok := addDuration(p.start, second); ok {
-			p.end, p.closed = end, false
+			return period{start: p.start, end: end}, true
 		}
 	default:
 		for _, text := range wholeEnds(first, second) {
@@ -46,7 +69,7 @@ func readPeriod(value record.Text, scratch *textBuffer) (period, bool) {
 			}
 		}
 	}
-	return p, true
+	return p, false
 }
 
 // parsePeriod reads a date or a time.

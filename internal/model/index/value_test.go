@@ -36,6 +36,10 @@ func TestCondition_equality(t *testing.T) {
 		`eventDate="2020-03-04"|20200304`: false, "hauled=2020-03-04T10:00Z|2020-03-04T12:00:00+02:00": true,
 		"catalogNumber=2020|2020-001": false, "fieldNumber=2020-03-04/1|2020-03-04/2": false, "fieldNumber=2020-03-04|2020-03-04/2": false,
 		"eventID=2020-03-04|2020-03-04T00:00": false,
+
+		"eventDate=2020-03-04/09|2020-03-04/2020-03-09": true, "eventDate=2020-03-04/2021-03-09|2020-03-04/2020-03-09": false,
+		"eventDate=2020-03-04/09|2020-03-04": false, "eventDate=2020-03-04|2020-03-04/09": false, "eventDate!=2020/2021|2020/2022": true,
+		"eventDate=2020-03-04/01|2020-03-04/02": false, "eventDate=2020-03-04/01|2020-03-04/01": true, "eventDate=2020/|2020/..": true,
 	} {
 		text, value, _ := strings.Cut(pair, "|")
 		if c, err := parseCondition(text); err != nil || c.holdsOf([]byte(value), true) != want {

@@ -12,7 +12,7 @@ import (
 
 // A condition compares a field with a value. A record that lacks the field meets none, not even !=.
 //
-// For = and !=, a string must equal the text, a date must have its first instant, and
+// For = and !=, a string must equal the text, a date must have its first instant, an interval its end too, and
 // anything else must have its value: so the catalogue number "007" is
 // not 7. The other operators order numbers, dates, or quoted text, as the value is.
 type condition struct {
@@ -166,7 +166,7 @@ func (c *condition) equals(text []byte, isString bool) bool {
 	}
 	if c.date != nil && (c.ofDates || plainDate.MatchString(string(text))) {
 		order, ok := c.compareDate(text, isString)
-		return ok && order == 0
+		return ok && order == 0 && sameEnd(text, c.text)
 	}
 	if !isString && isNested(text) && isNested(c.text) {
 		return bytes.Equal(AppendValue(nil, record.Text{Bytes: bytes.Clone(text)}), AppendValue(nil, record.Text{Bytes: c.text}))

@@ -44,7 +44,7 @@ func (t *Table) checkLinks() error {
 }
 
 // adoptOrphans puts each taxon without a link under the lowest that its columns of ranks name, of those that the table
-// has just once.
+// has just once. One that would so lie under itself stays at the top.
 func (t *Table) adoptOrphans() {
 	named := map[string][]int32{}
 	for _, above := range t.orphans {
@@ -63,6 +63,18 @@ func (t *Table) adoptOrphans() {
 				t.rows[orphan].parent = rows[0]
 				break
 			}
+		}
+	}
+	for _, start := range t.circles(func(r *row) int32 { return r.parent }) {
+		var adopted []int32
+		for at, more := start, true; more; more = at != start {
+			if t.orphans[at] != "" {
+				adopted = append(adopted, at)
+			}
+			at = t.rows[at].parent
+		}
+		if len(adopted) == 1 { // or the columns contradict each other
+			t.rows[adopted[0]].parent = none
 		}
 	}
 	t.orphans = nil

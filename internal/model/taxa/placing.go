@@ -2,6 +2,7 @@ package taxa
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,7 +20,10 @@ type Placing struct {
 var (
 	rankField = record.NameOf("taxonRank")
 	// noNames are the first words with which people say that they know none.
-	noNames = strings.Fields("- ? na n/a none not null unknown unassigned unclassified unidentified incertae indet.")
+	noNames = regexp.MustCompile(`^\PL*$|^#|^\PL*(x|n\PL?[ad]|nan|nil|no|none|not|null|blank|empty|missing|other|tbd|unk|incertae|` +
+		`indet|indeterminate|undet|un(known|assigned|classified|cultured|defined|determined|identified|specified))(\PL|$)`)
+	// stages follow the name of a taxon of any rank, and look like epithets.
+	stages = strings.Fields("adult adults egg eggs juvenile juveniles larva larvae megalopa nauplii nauplius zoea")
 )
 
 // A Placer reads placings. It remembers some, as many records have the same names. The zero value is ready.
@@ -47,34 +51,56 @@ func (r *Placer) Of(s record.State) Placing {
 func placingOf(lineage []index.Ranked, stated Rank) (p Placing) {
 	isSpecies := false
 	for _, n := range lineage {
-		if keys := index.NameKeys(n.Name); len(keys) > 0 && !slices.Contains(noNames, keys[len(keys)-1]) {
+		if keys := index.NameKeys(n.Name); len(keys) > 0 && !noNames.MatchString(keys[len(keys)-1]) {
 			at := max(slices.Index(fieldRanks, n.Field), 0)
-			p.Names[at], isSpecies = keys[len(keys)-1], isSpecies || at == 0 && index.HasEpithet(n.Name)
+			p.Names[at], isSpecies = keys[len(keys)-1], isSpecies || at == 0 && index.HasEpithet(n.Name) && !hasStage(keys)
 		}
 	}
 	byField := Rank(2 * (1 + slices.IndexFunc(p.Names[1:], func(name string) bool { return name != "" && name == p.Lowest() })))
-	if isSpecies && mayBeGenus(p.Names[0]) {
-		p.Rank = cmp.Or(byField, stated, Genus)
-	} else {
-		p.Rank = cmp.Or(byField, RankByName(p.Names[0]), stated)
-	}
+	p.Rank = cmp.Or(byField, ownRank(p.Names[0], isSpecies, stated))
 	p.state(p.Rank, p.Names[0])
 	return p
+}
+
+// hasStage reports whether the second word of a name with these keys is a stage of life.
+func hasStage(keys []string) bool {
+	_, second, _ := strings.Cut(keys[max(len(keys)-2, 0)], " ")
+	return slices.Contains(stages, second)
+}
+
+// ownRank returns the rank of a scientificName's first word. A taxonRank that doesn't fit the name counts for nothing,
+// as it is often left from an earlier identification.
+func ownRank(key string, isSpecies bool, stated Rank) Rank {
+	byName := RankByName(key)
+	switch {
+	case mayBeGenus(key) && (stated == Genus || isSpecies && min(byName, stated) == UnknownRank):
+		return Genus
+	case key != "" && !fitsRank(key, stated):
+		return byName
+	}
+	return cmp.Or(byName, stated)
+}
+
+// fitsRank reports whether a key may name a taxon of a rank. In every code of nomenclature a family ends in -ae.
+func fitsRank(key string, r Rank) bool {
+	return key != "" && (r != family || strings.HasSuffix(key, "ae"))
 }
 
 // Lowest returns the lowest of the names, which is empty if there are none.
 func (p Placing) Lowest() string { return cmp.Or(p.Names[:]...) }
 
-// state gives p a name at a rank, unless it has one.
+// state gives p a name at a rank, unless it states one.
 func (p *Placing) state(r Rank, name string) {
-	if r.Field() != "" {
-		p.Names[r/2] = cmp.Or(p.Names[r/2], name)
+	if r.Field() != "" && !p.states(r) && fitsRank(name, r) {
+		p.Names[r/2] = name
 	}
 }
 
+func (p Placing) states(r Rank) bool { return r.Field() != "" && fitsRank(p.Names[r/2], r) }
+
 // LeavesOpen reports whether the record is identified to below a rank, and doesn't state that.
 func (p Placing) LeavesOpen(r Rank) bool {
-	return p.Lowest() != "" && p.Rank < r && (r.Field() == "" || p.Names[r/2] == "")
+	return p.Lowest() != "" && p.Rank < r && !p.states(r)
 }
 
 // rankOf returns the highest rank at which p has a name, and whether it has that name at all.

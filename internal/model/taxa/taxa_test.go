@@ -112,6 +112,9 @@ func TestRead_rows_without_parents(t *testing.T) {
 		"gadiformes": `{"taxonID":"1","scientificName":"Gadiformes","order":"Gadiformes","class":"Teleostei"}
 			{"taxonID":"2","scientificName":"Gadus","genus":"Gadus","family":"Gadidae","order":"Gadiformes"}
 			{"taxonID":"3","scientificName":"Gadus morhua","parentNameUsageID":"2"}`,
+		"biota": `{"taxonID":"1","scientificName":"Biota","kingdom":"Animalia"}
+			{"taxonID":"2","scientificName":"Animalia","parentNameUsageID":"1","kingdom":"Animalia"}
+			{"taxonID":"3","scientificName":"Gadus","parentNameUsageID":"2","kingdom":"Animalia"}`,
 		"gadus callarias": `{"taxonID":"1","scientificName":"Gadus morhua"}
 			{"taxonID":"2","scientificName":"Gadus callarias","acceptedNameUsageID":"1"}`,
 	} {

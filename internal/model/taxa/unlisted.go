@@ -7,6 +7,8 @@ import "cmp"
 type Unlisted struct {
 	key     string
 	rank    Rank               // the highest at which a record has it
+	isGenus bool               // some record shows that it is one
+	isAbove bool               // some record has it in the field of a higher rank, above another name
 	members [7]map[string]bool // the names of the records that have it, as in a Placing
 	kin     map[string]Placing // what records state above each name
 }
@@ -26,9 +28,10 @@ func (u *Unlisted) Learn(placings []Placing) {
 		rank, isMember := p.rankOf(u.key)
 		if isMember {
 			u.rank = max(u.rank, rank)
+			u.isGenus, u.isAbove = u.isGenus || rank == Genus, u.isAbove || rank > Genus && p.Names[0] != u.key
 		}
 		for i, name := range p.Names {
-			if name == "" {
+			if !fitsRank(name, Rank(2*i)) {
 				continue
 			} else if isMember {
 				u.members[i][name] = true
@@ -42,8 +45,14 @@ func (u *Unlisted) Learn(placings []Placing) {
 	}
 }
 
-// Rank returns the taxon's rank as those records have it, or else as its name shows it.
-func (u *Unlisted) Rank() Rank { return cmp.Or(u.rank, RankByName(u.key)) }
+// Rank returns the taxon's rank as those records have it, or else as its name shows it. That one of them shows a
+// genus outweighs an ending, and another's taxonRank.
+func (u *Unlisted) Rank() Rank {
+	if u.isGenus && !u.isAbove && wellKnown[u.key] == UnknownRank && mayBeGenus(u.key) {
+		return Genus
+	}
+	return cmp.Or(u.rank, RankByName(u.key))
+}
 
 // Missed returns those of some placings that lack the taxon's name, and may lie in it all the same. Any that surely do
 // come first.
@@ -74,7 +83,7 @@ func (u *Unlisted) hasKinInside(p Placing) bool {
 func (u *Unlisted) liesElsewhere(p Placing) bool {
 	for i := range p.Names {
 		name := p.Names[i]
-		if Rank(2*i) > u.Rank() && name != "" && len(u.members[i]) > 0 && !u.members[i][name] {
+		if Rank(2*i) > u.Rank() && fitsRank(name, Rank(2*i)) && len(u.members[i]) > 0 && !u.members[i][name] {
 			return true
 		}
 		for j, above := range u.kin[name].Names {

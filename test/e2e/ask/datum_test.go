@@ -1,29 +1,72 @@
 package ask_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	. "tidewater"
 	. "tidewater/test/harness"
 )
 
-// The box ends just short of a line of the index's grid, at 140.01229°E. Many leaves lie just beyond that, and among
-// them is a record on the Tokyo datum, which puts it 0.003° further west.
-func TestAreasOnWGS84(t *testing.T) {
-	t.Parallel()
-	const box, polygon = "139,35,140.012,36", "POLYGON((139 35,140.012 35,140.012 36,139 36,139 35))"
+// The box ends just short of a line of the index's grid, at 140.01229°E.
+const tokyoBox, tokyoPolygon = "139,35,140.012,36", "POLYGON((139 35,140.012 35,140.012 36,139 36,139 35))"
+
+// The Tokyo datum puts a record 0.003° further west.
+var (
+	enters = placed("m1000-enters", 140.013, 35.5, "Tokyo")
+	leaves = placed("leaves", 139.001, 35.5, "Tokyo")
+	stays  = placed("stays", 139, 35, "WGS 84")
+)
+
+// fleetOffTokyo settles some edits, and many leaves of records just beyond the box. It returns their writer too.
+func fleetOffTokyo(t *testing.T, edits ...string) (*Fleet, *TestPeer) {
 	f := NewFleet(t, 1, 4)
 	writer := f.Join("boat")
-	edits := []string{placed("m1000-enters", 140.013, 35.5, "Tokyo"), placed("leaves", 139.001, 35.5, "Tokyo"), placed("stays", 139, 35, "WGS 84")}
 	for i := range 2000 {
 		edits = append(edits, placed(fmt.Sprintf("m%04d", i), 140.013, 35+float64(i)/2000, "WGS84"))
 	}
 	writer.MustCommit(edits...)
 	writer.MustSync()
-	filters, want := []Filter{{WKT: polygon}, {BBox: box, Where: []string{"_bbox=WGS84"}}}, []string{"m1000-enters", "stays"}
+	return f, writer
+}
+
+// keeperWithoutMargin returns a boat that keeps the box as earlier builds did. It leaves the fleet cut off.
+func keeperWithoutMargin(f *Fleet) *TestPeer {
+	boat := f.Join("boat")
+	Must(boat.Ask(Patient, Query{Filter: Filter{BBox: tokyoBox}, Credits: true}))
+	f.CutOff(true)
+	Must(boat.Keep(Hasty, Filter{BBox: tokyoBox}))
+	return boat
+}
+
+func TestAreaKeptWithoutMargin(t *testing.T) {
+	t.Parallel()
+	q := Query{Filter: Filter{WKT: tokyoPolygon}}
+	t.Run("among_other_datums", func(t *testing.T) {
+		f, _ := fleetOffTokyo(t, enters, leaves, stays)
+		boat := keeperWithoutMargin(f)
+		if lines, err := boat.Ask(Hasty, q); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "_margin=none") {
+			t.Errorf("at sea it finds %q, %v", idsOf(lines), err)
+		}
+		f.CutOff(false)
+		finds(t, boat, q, "m1000-enters", "stays")
+	})
+	t.Run("all_on_WGS_84", func(t *testing.T) {
+		f, _ := fleetOffTokyo(t, stays)
+		if lines, err := keeperWithoutMargin(f).Ask(Hasty, q); err != nil || len(lines) != 1 {
+			t.Errorf("at sea it finds %q, %v", idsOf(lines), err)
+		}
+	})
+}
+
+func TestAreasOnWGS84(t *testing.T) {
+	t.Parallel()
+	f, writer := fleetOffTokyo(t, enters, leaves, stays)
+	filters, want := []Filter{{WKT: tokyoPolygon}, {BBox: tokyoBox, Where: []string{"_bbox=WGS84"}}}, []string{"m1000-enters", "stays"}
 
 	for _, filter := range filters {
 		cold := f.Join("reader")
@@ -32,14 +75,11 @@ func TestAreasOnWGS84(t *testing.T) {
 		}
 		finds(t, cold, Query{Filter: filter}, want...)
 	}
-	finds(t, writer, Query{Filter: Filter{BBox: box}}, "leaves", "stays")
+	finds(t, writer, Query{Filter: Filter{BBox: tokyoBox}}, "leaves", "stays")
 
 	// One boat keeps the box at sea, without its margin, and gains that at its next sync. The other keeps it in port.
-	early, late := f.Join("boat"), f.Join("boat")
-	Must(early.Ask(Patient, Query{Filter: Filter{BBox: box}, Credits: true}))
-	f.CutOff(true)
-	Must(early.Keep(Hasty, Filter{BBox: box}))
-	for _, filter := range []Filter{{BBox: box}, {WKT: polygon}} {
+	late, early := f.Join("boat"), keeperWithoutMargin(f)
+	for _, filter := range []Filter{{BBox: tokyoBox}, {WKT: tokyoPolygon, Where: []string{"_margin=none"}}} {
 		if _, err := early.Ask(Hasty, Query{Filter: filter}); err != nil || !Must(early.Measure(Hasty, filter)).Aboard {
 			t.Errorf("without its margin, %+v is not aboard: %v", filter, err)
 		}
@@ -49,7 +89,7 @@ func TestAreasOnWGS84(t *testing.T) {
 	writer.MustSync()
 	early.MustSync()
 	late.MustSync()
-	Must(late.Keep(Patient, Filter{BBox: box}))
+	Must(late.Keep(Patient, Filter{BBox: tokyoBox}))
 	f.CutOff(true)
 	for i, boat := range []*TestPeer{early, late} {
 		dropCache(boat)

@@ -44,6 +44,24 @@ func TestADryRunBoundsTheDownload(t *testing.T) {
 	}
 }
 
+func TestADryRunFetchesNoRecordsFromALoneCustodian(t *testing.T) {
+	t.Parallel()
+	const others = 2000
+	f := NewFleet(t, 2, 8)
+	settleDataSet(f, "ours", 20, NoiseBytes)
+	settleDataSet(f, "theirs", others, NoiseBytes)
+	f.AwaitAllCopies()
+	boat, ours := callsOnly(f, f.Stations[0]), Filter{Dataset: []string{"ours"}}
+	Stop(f.Stations[1])
+	var size Size
+	if got := boat.Received(func() { size = Must(boat.Measure(Patient, ours)) }); got > others*NoiseBytes/4 || size.Aboard {
+		t.Errorf("the dry run received %d bytes, and said %+v", got, size)
+	}
+	if got := boat.Received(func() { Must(boat.Ask(Patient, Query{Filter: ours})) }); got > size.Bytes {
+		t.Errorf("the dry run said %+v, and the boat received %d bytes", size, got)
+	}
+}
+
 func TestADryRunCountsTheClassificationOfAKeptTaxon(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 8)

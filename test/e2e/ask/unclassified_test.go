@@ -15,6 +15,7 @@ import (
 const (
 	bareCod   = `"scientificName":"Gadus morhua"`
 	placedCod = bareCod + `,"family":"Gadidae","phylum":"Chordata"`
+	staleRank = `,"taxonRank":"family"`
 )
 
 func refusesAPart(err error) bool {
@@ -29,24 +30,32 @@ func TestUnclassifiedTaxon_isWholeOrRefused(t *testing.T) {
 		want    int
 		records []string
 	}{
-		"species":            {"Gadus morhua", 2, []string{placedCod, bareCod}},
-		"genus":              {"gadus", 2, []string{placedCod, bareCod}},
-		"absent_genus":       {"Molva", 0, []string{bareCod}},
-		"genus_like_a_class": {"Ctenophora", 1, []string{bareCod, `"scientificName":"Ctenophora pulchella"`}},
-		"all_state_a_family": {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea","family":"Soleidae"`, `"sex":"f"`}},
-		"kin_state_another":  {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea"`, `"genus":"Solea","family":"Soleidae"`}},
-		"another_phylum":     {"Gadidae", 1, []string{placedCod, `"scientificName":"Abra alba","phylum":"Mollusca"`}},
-		"coarser_records":    {"Gadidae", 1, []string{placedCod, `"scientificName":"Soleidae"`, `"scientificName":"Aus","taxonRank":"Suborder"`}},
-		"same_species":       {"Gadidae", refused, []string{placedCod, bareCod}},
-		"with_an_author":     {"gadidae rafinesque, 1810", refused, []string{placedCod, bareCod}},
-		"empty_family":       {"Gadidae", refused, []string{placedCod, bareCod + `,"family":" "`}},
-		"unknown_family":     {"Gadidae", refused, []string{placedCod, bareCod + `,"family":"NA"`}},
-		"another_genus":      {"Gadidae", refused, []string{placedCod, `"scientificName":"Pollachius virens"`}},
-		"nobody_names_it":    {"Gadiformes", refused, []string{placedCod}},
-		"rank_without_field": {"Crustacea", refused, []string{`"scientificName":"Crustacea"`, `"scientificName":"Cancer pagurus"`}},
-		"stage_of_life":      {"Gadidae", refused, []string{`"scientificName":"Gadidae larvae"`, bareCod}},
-		"rank_by_field":      {"Mytilida", refused, []string{`"order":"Mytilida"`, `"scientificName":"Mytilus edulis"`}},
-		"rank_shown_outside": {"Mytilida", refused, []string{`"order":"Mytilida","occurrenceStatus":"absent"`, `"scientificName":"Mytilus edulis"`}},
+		"species":             {"Gadus morhua", 2, []string{placedCod, bareCod}},
+		"genus":               {"gadus", 2, []string{placedCod, bareCod}},
+		"absent_genus":        {"Molva", 0, []string{bareCod}},
+		"genus_like_a_class":  {"Ctenophora", 1, []string{bareCod, `"scientificName":"Ctenophora pulchella"`}},
+		"all_state_a_family":  {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea","family":"Soleidae"`, `"sex":"f"`}},
+		"kin_state_another":   {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea"`, `"genus":"Solea","family":"Soleidae"`}},
+		"another_phylum":      {"Gadidae", 1, []string{placedCod, `"scientificName":"Abra alba","phylum":"Mollusca"`}},
+		"coarser_records":     {"Gadidae", 1, []string{placedCod, `"scientificName":"Soleidae"`, `"scientificName":"Aus","taxonRank":"Suborder"`}},
+		"same_species":        {"Gadidae", refused, []string{placedCod, bareCod}},
+		"with_an_author":      {"gadidae rafinesque, 1810", refused, []string{placedCod, bareCod}},
+		"empty_family":        {"Gadidae", refused, []string{placedCod, bareCod + `,"family":" "`}},
+		"unknown_family":      {"Gadidae", refused, []string{placedCod, bareCod + `,"family":"NA"`}},
+		"another_genus":       {"Gadidae", refused, []string{placedCod, `"scientificName":"Pollachius virens"`}},
+		"nobody_names_it":     {"Gadiformes", refused, []string{placedCod}},
+		"rank_without_field":  {"Crustacea", refused, []string{`"scientificName":"Crustacea"`, `"scientificName":"Cancer pagurus"`}},
+		"stage_of_life":       {"Gadidae", refused, []string{`"scientificName":"Gadidae larvae"`, bareCod}},
+		"failed_lookup":       {"Gadidae", refused, []string{placedCod, bareCod + `,"family":"#N/A"`}},
+		"foreign_placeholder": {"Gadidae", refused, []string{placedCod, `"scientificName":"Pollachius virens","family":"ukjent"`}},
+		"placeholder_phylum":  {"Chordata", refused, []string{placedCod, bareCod + `,"phylum":"NaN"`}},
+		"genus_like_an_order": {"Pimephales", 2, []string{bareCod, `"scientificName":"Pimephales promelas"`, `"scientificName":"Pimephales sp."`}},
+		"genus_and_subphylum": {"Vertebrata", refused, []string{bareCod, `"scientificName":"Vertebrata lanosa"`}},
+		"stale_rank_genus":    {"Gadus", 2, []string{bareCod + staleRank, `"scientificName":"Gadus"` + staleRank, `"scientificName":"Solea solea"`}},
+		"stale_rank_family":   {"Gadidae", refused, []string{placedCod, bareCod + staleRank}},
+		"ranked_larvae":       {"Natantia", refused, []string{bareCod, `"scientificName":"Natantia larvae","taxonRank":"suborder"`}},
+		"rank_by_field":       {"Mytilida", refused, []string{`"order":"Mytilida"`, `"scientificName":"Mytilus edulis"`}},
+		"rank_shown_outside":  {"Mytilida", refused, []string{`"order":"Mytilida","occurrenceStatus":"absent"`, `"scientificName":"Mytilus edulis"`}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := NewFleet(t, 1, 4)
