@@ -22,7 +22,7 @@ Each group has its worst first.
 | `lost-lock-loses-commits` | If `store/LOCK` is lost while a command runs, a second one opens the folder too, and confirmed commits vanish | disks | [Fixed](bugs/lost-lock-loses-commits.md) | `TestOpen_hasOneWriter`, `TestDeletedFolder_takesNoWritesFromItsOldUser` |
 | `symlink-opens-a-folder-twice` | `tidewater.Open` through a symbolic link opens a folder twice, and confirmed commits are lost | leads | [Fixed](bugs/symlink-opens-a-folder-twice.md) | `TestOpen_hasOneWriter` |
 | `power-cut-replays-an-old-journal` | After a power cut, edits of an earlier, settled journal are committed anew, and silently overwrite later corrections | disks | [Fixed](bugs/power-cut-replays-an-old-journal.md) | `TestJournal_ignoresBlocksOfAnEarlierOne`, `TestOwnEntries` |
-| `back-to-drops-a-stations-pending-commit` | The guide's way to save a station's pending commits before `repair --back-to` loses them, without `--drop-pending` | operations | [Partly fixed](bugs/back-to-drops-a-stations-pending-commit.md) | `TestGoBack_keepsOwnCommitsThatStandOnTheRoot`, `TestGoBack_hasOwnCommitsOnALaterRootSavedFirst` |
+| `back-to-drops-a-stations-pending-commit` | The guide's way to save a station's pending commits before `repair --back-to` loses them, without `--drop-pending` | operations | [Fixed](bugs/back-to-drops-a-stations-pending-commit.md) | `TestGoBack_tellsOfOwnCommitsThatWereDroppedAsSurplus`, `test/e2e/restore` |
 | `revoked-station-cannot-be-rescued` | The pending commits of a revoked station can't be rescued once it has rebooted, or from a copy of its folder | operations | [Fixed](bugs/revoked-station-cannot-be-rescued.md) | `TestPendingEdits_ofAStationThatCannotCatchUp`, `test/e2e/repair` |
 | `damaged-identity-strands-commits` | Damage to a boat's `identity` leaves no command that can get its intact pending commits out | disks | [Fixed](bugs/damaged-identity-strands-commits.md) | `TestLostIdentity_strandsNoCommit`, `test/e2e/repair` |
 | `sharing-a-tag-moves-it` | `tag --share NAME` silently moves the peer's own tag NAME to the head, for good, and the tagged root is collected | guards | [Fixed](bugs/sharing-a-tag-moves-it.md) | `TestTag_is_not_moved/by_sharing_it`, `test/e2e/tags` |
@@ -243,6 +243,7 @@ Each group has its worst first.
 | `refused-tag-moves-all-the-same` | A `tag NAME ROOT` that is refused has moved the tag all the same, and the root that it held is collected | operations | [Fixed](bugs/refused-tag-moves-all-the-same.md) | `TestTag_is_not_moved/to_a_collected_root`, `test/e2e/tags` |
 | `renamed-edited-column-becomes-new-field` | If most cells of a column whose heading a program has changed are edited, they go to a new field and the old values stay | fixes | [Fixed](bugs/renamed-edited-column-becomes-new-field.md) | `TestARenamedColumnThatIsEditedThroughout` |
 | `repair-gives-up-sent-commit-after-restore` | After a restore in place, `repair` gives up a commit that has left, without `--give-up`, and a deleted record comes back | operations | [Fixed](bugs/repair-gives-up-sent-commit-after-restore.md) | `TestRestore_overABoatTakesNoCommitForUnsent`, `test/e2e/restore` |
+| `rescue-after-restore-omits-settled` | After a restore that undoes a revocation, the boat's rescue leaves out all that it synced since the backup | operations | [Fixed](bugs/rescue-after-restore-omits-settled.md) | `TestRestore_ofBeforeARevocationLosesNoSyncedCommit` |
 | `rescue-of-old-put-adds-conflicts` | Rescuing a put of d98252e2 with the new build adds conflicts that the put itself doesn't have, and they stay when it arrives | fixes | [Fixed](bugs/rescue-of-old-put-adds-conflicts.md) | `TestEditsOfFolder7/are_rescued_with_the_same_conflicts` |
 | `resolve-drops-unlisted-latitude` | `resolve` of a longitude drops a latitude that came after the conflict was listed | clients | [Fixed](bugs/resolve-drops-unlisted-latitude.md) | `TestResolveRefusesWhatHasComeSince` |
 | `resolve-of-event-leaves-its-conflict` | `resolve ID eventID=...` exits 0 and leaves `eventID` in conflict | fixes | [Fixed](bugs/resolve-of-event-leaves-its-conflict.md) | `TestAChoiceOfEventEndsTheConflictsAboveIt` |
@@ -270,6 +271,8 @@ Each group has its worst first.
 | `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
 | `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
+| `revoked-station-rescue-is-empty` | A revoked station's own commits that settled only on its side of a split can't be rescued | operations | [Fixed](bugs/revoked-station-rescue-is-empty.md) | `TestRescue_OfWhatSettledAtRevokedStations` |
+| `revoked-write-settles-by-a-boats-base` | A commit made after its author's revocation settles, unlisted, by way of a revoked station's root | operations | [Fixed](bugs/revoked-write-settles-by-a-boats-base.md) | `TestRevoke_ABoatsBaseBringsNoRevokedCommitUnsaid` |
 | `rsync-backup-revives-deleted-notes` | In a backup that is refreshed without `--delete`, deleted tags and released areas come back when the index is rebuilt | operations | [Fixed](bugs/rsync-backup-revives-deleted-notes.md) | `TestBackup_withRemovedPacksRevivesNoNote` |
 | `same-sheet-revives-removed-field` | Importing a sheet again brings back a field that was removed since its first import, with no conflict | fixes | [Fixed](bugs/same-sheet-revives-removed-field.md) | `TestUpdateAgain/filled_in` |
 | `second-sheet-undoes-other-coordinate` | A second sheet that corrects a longitude puts back the latitude that the first had corrected, even with `--untouched decimalLatitude` | fixes | [Fixed](bugs/second-sheet-undoes-other-coordinate.md) | `TestUpdateAgain/the_other_coordinate` |
@@ -294,18 +297,25 @@ Each group has its worst first.
 | `way-back-after-a-restore` | After a restore, revoking a lost station makes a boat's head shrink, and undoes its settled corrections | fixes | [Fixed](bugs/way-back-after-a-restore.md) | `TestRevoke_OfAStationThatARestoreLacksMovesNoHead` |
 | `way-back-doubles-commits` | After the way back, originals settle beside their copies: a deleted record and a removed field come back, the field with no conflict | fixes | [Fixed](bugs/way-back-doubles-commits.md) | `TestRevoke_OriginalsSettleAfterTheWayBack` |
 | `way-back-drops-swapped-commits` | The way back from a revoked station's root silently drops a current member's commits that the boat carried ashore | fixes | [Fixed](bugs/way-back-drops-swapped-commits.md) | `TestRevoke_ABoatLeavesTheRootOfStationsThatDidNotKnow` |
-| `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Partly fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_ACorrectionThatComesBackFirstIsAListedConflict` |
+| `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
+| `way-back-undoes-own-corrections` | A boat's corrections of its own work are undone if a boat that it swapped with takes the way back first | fixes | [Fixed](bugs/way-back-undoes-own-corrections.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | `TestKnownBugACommitsRootIsCollectedWithItsOlderBase` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
-| `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | Open | `TestKnownBugOneOfTwoRevertsVanishesBesideAPatch` |
-| `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | Open | `TestKnownBugAnImportBetweenTwoDeletesIsNotUndone` |
+| `redone-record-has-only-its-id` | Redoing a put left a record with only its id | edits | [Fixed](bugs/redone-record-has-only-its-id.md) | `TestRedo_BringsTheValuesBack` |
+| `two-restorations-empty-the-record` | A record that two members removed and brought back had only its id | edits | [Fixed](bugs/two-restorations-empty-the-record.md) | `TestRedo_BringsTheValuesBack` |
+| `undone-put-revives-reverted-edit` | Undoing a put brought back a field that another member had reverted | edits | [Partly fixed](bugs/undone-put-revives-reverted-edit.md) | `TestListedHistories`, `TestKnownBugUndoingAPutBringsBackAnUndoneOne` |
+| `pending-line-loses-its-scope` | A line of `pending` could delete more than its edit had | edits | [Fixed](bugs/pending-line-loses-its-scope.md) | `TestPending_ListsNoLineThatDeletesMoreThanItsEdit` |
+| `update-removes-fields-unasked` | An update removed other members' fields without asking | edits | [Fixed](bugs/update-removes-fields-unasked.md) | `TestUpdate_AsksBeforeRemovingOthersFields` |
+| `redo-leaves-fields-unlisted` | A redo beside a narrower row leaves fields undone, and lists nothing | the oracle | [Fixed](bugs/redo-leaves-fields-unlisted.md) | `TestSequences` |
+| `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | [Fixed](bugs/one-of-two-reverts-vanishes.md) | `TestListedHistories` |
+| `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | [Fixed](bugs/import-between-two-deletes.md) | `TestListedHistories` |
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |
-| `original-shows-beside-a-pending-put` | A rescued row's original shows beside a pending put, until that settles | the oracle | Open | `TestKnownBugARescuedRowsOriginalShowsBesideAPendingPut` |
-| `revert-deletes-an-old-record-with-no-fields` | A revert deletes an earlier build's record that has only its id | the oracle | Open | `TestKnownBugARevertDeletesAnOldRecordWithNoFields` |
+| `original-shows-beside-a-pending-put` | A rescued row's original shows beside a pending put, until that settles | the oracle | [Fixed](bugs/original-shows-beside-a-pending-put.md) | `TestSequences` |
+| `revert-deletes-an-old-record-with-no-fields` | A revert deletes an earlier build's record that has only its id | the oracle | [Fixed](bugs/revert-deletes-an-old-record-with-no-fields.md) | `TestSequences` |
 | `dry-run-downloads-the-atlas` | With one custodian up, a dry run downloads the atlas | fixes | [Fixed](bugs/dry-run-downloads-the-atlas.md) | `TestADryRunFetchesNoRecordsFromALoneCustodian` |
 | `date-range-equals-every-range-of-its-start` | An interval equals every date with its start | fixes | [Fixed](bugs/date-range-equals-every-range-of-its-start.md) | `TestCondition_equality` |
 | `upgraded-polygon-gives-a-part` | A polygon kept by an earlier build gives a part | fixes | [Fixed](bugs/upgraded-polygon-gives-a-part.md) | `TestAreaKeptWithoutMargin` |
@@ -324,7 +334,7 @@ All were found by the tests of the page, at `d98252e2`.
 | P3 | Correct all ends a conflict whose other value it never showed | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | P4 | At sea, a preview with one new row doesn't count the changed ones | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
 | P5 | A save goes to another atlas that is served at the same address | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | Open | `web/test/known-writing.test.js`: the Undo that was offered at sea is refused |
+| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `web/test/known-writing.test.js` |
 | P7 | Cancel closes Correct all, and the records change all the same | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
 | P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | [Fixed](bugs/page-rounds-typed-degrees.md) | `web/test/searches.test.js` |
 | P9 | Correct all takes a value of only spaces | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
@@ -474,7 +484,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | Open | None |
 | K121 | With two custodians down, a new segment that the stand-in misses stays on one disk | Open | None |
 | K122 | The last copy on a manual boat is not found after its link has broken without a reset, until its next command | Open | None |
-| K123 | Committing a file of `pending --edits` moves the head, with `--sync manual` too | Open | `TestKnownBugARescueMovesAManualBoatsHead` |
+| K123 | Committing a file of `pending --edits` moves the head, with `--sync manual` too | [Fixed](bugs/rescue-moves-a-manual-head.md) | `TestManualSync_RescueBringsInNoOtherCommits` |
 | K124 | A station that was deaf to some peers for 5 s was still benched two minutes later | Open | None |
 | K125 | Every search for a lost segment reaches every calling boat: about 4 MB each in an outage of 45 s | Open | `TestKnownBugEverySearchForALostSegmentReachesEveryBoat` |
 | K126 | After a station returns with a head that the others have collected, a read of that root exits 3, and not 1, until its next look | Open | None |
