@@ -1,11 +1,15 @@
 package rescue
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
+	"slices"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -34,6 +38,7 @@ type selection struct {
 	use      purpose
 	matching *extsort.Members
 	doubted  *extsort.Members // edited by a settled commit, so that they match if no value can be found
+	written  *extsort.Writer  // a shut-out peer's puts and patches: id → time, number, edit
 }
 
 // selectIDs adds those ids to matching, and seals it.
@@ -43,7 +48,9 @@ func selectIDs(ctx context.Context, db *atlas.DB, f Filter, use purpose, matchin
 		return err
 	}
 	space := db.Config().Space
-	s := selection{db, version, f, use, matching, space.NewMembers()}
+	written := space.NewSet()
+	defer written.Close()
+	s := selection{db: db, version: version, filter: f, use: use, matching: matching, doubted: space.NewMembers()}
 	defer s.doubted.Close()
 	live, put, others := space.NewMembers(), space.NewMembers(), space.NewSet()
 	defer live.Close()
@@ -53,7 +60,10 @@ func selectIDs(ctx context.Context, db *atlas.DB, f Filter, use purpose, matchin
 		return err
 	}
 	w := others.NewWriter()
-	if err := cmp.Or(s.testPuts(ctx, live, put, w), w.Close(), put.Seal(), s.doubted.Seal()); err != nil {
+	s.written = written.NewWriter()
+	if err := cmp.Or(s.testPuts(ctx, live, put, w), w.Close(), s.written.Close(), put.Seal(), s.doubted.Seal()); err != nil {
+		return err
+	} else if err := s.testPatchedPuts(written); err != nil {
 		return err
 	}
 	head, err := db.Snapshot(ctx, version, atlas.SnapshotOptions{Tombstones: true})
@@ -111,6 +121,8 @@ func (s selection) testPuts(ctx context.Context, live, put *extsort.Members, oth
 		switch tested, err := live.Has(e.ID); {
 		case err != nil, tested, !s.filter.HasID(e.ID), record.IsTaxon(e.ID), e.Op == record.Seen:
 			return false, err
+		case e.Op.Whole() && s.use == forShutOut:
+			return false, cmp.Or(put.Add(e.ID), s.noteWritten(d, e))
 		case e.Op.Whole():
 			return false, cmp.Or(put.Add(e.ID), s.testPut(e))
 		case s.use == forShutOut && settled.Has(d):
@@ -118,9 +130,59 @@ func (s selection) testPuts(ctx context.Context, live, put *extsort.Members, oth
 				return false, err
 			}
 		}
+		if e.Op == record.Patch && s.use == forShutOut {
+			if err := s.noteWritten(d, e); err != nil {
+				return false, err
+			}
+		}
 		return false, others.Add(index.DocKey(nil, e.ID), nil)
 	}, s.use)
 	return err
+}
+
+const writtenHead = 8 + 8
+
+func (s selection) noteWritten(d record.Dot, e record.Edit) error {
+	head := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(d.Time)), d.Seq)
+	return s.written.Add(e.ID, record.Edit{Op: e.Op, ID: e.ID, Fields: e.Plain()}.Append(head))
+}
+
+// testPatchedPuts tests each put as the patches after it leave it. Settled edits are in no pending record that would tell.
+func (s selection) testPatchedPuts(written *extsort.Set) error {
+	it := written.Read(nil, nil)
+	defer it.Close()
+	groups := settle.NewGroups(it)
+	for _, ok := groups.Peek(); ok; _, ok = groups.Peek() {
+		_, edits := groups.Take()
+		slices.SortFunc(edits, bytes.Compare)
+		if err := s.testInTurn(edits); err != nil {
+			return err
+		}
+	}
+	return it.Err()
+}
+
+// testInTurn takes the edits of one record. One that has grown too large to test matches.
+func (s selection) testInTurn(edits [][]byte) error {
+	var puts []record.Edit
+	for _, value := range edits {
+		e, err := record.DecodeEdit(value[writtenHead:])
+		if last := len(puts) - 1; err != nil {
+			return err
+		} else if e.Op.Whole() {
+			puts = append(puts, e)
+		} else if last < 0 {
+			continue
+		} else if puts[last], err = record.Fold(puts[last], e); err != nil {
+			return s.matching.Add(e.ID)
+		}
+	}
+	for _, put := range puts {
+		if err := s.testPut(put); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // testKept tests records by the values that the head has of them. It fails for one of which none can be found.

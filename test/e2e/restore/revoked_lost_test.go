@@ -82,3 +82,22 @@ func TestRestore_ofBeforeARevocationLosesNoSyncedCommit(t *testing.T) {
 	}
 	heir.Shows("", []string{Sighting(2) + "\n", Sighting(4) + "\n"})
 }
+
+func TestRescue_FiltersSettledRecordsAsTheyWerePatched(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	f.Load(3000)
+	boat := f.Join("boat")
+	boat.MustCommit(Put(5001), Put(5002))
+	boat.MustCommit(Patch(5001, `"scientificName":"Gadus morhua"`), Patch(5002, `"scientificName":"Molva molva"`))
+	boat.MustSync()
+	Check(t, f.Stations[0].Revoke(Patient, boat.Core().Self.ID().String()))
+	if _, err := boat.Sync(Patient, SyncOptions{}); err == nil {
+		t.Fatal("the revoked boat has synced")
+	}
+	var file strings.Builder
+	Check(t, boat.PendingEdits(Patient, Filter{Species: []string{"Gadus morhua"}}, &file))
+	if strings.Count(file.String(), `"op"`) != 2 || strings.Contains(file.String(), "Molva") {
+		t.Errorf("the file is\n%s", &file)
+	}
+}
