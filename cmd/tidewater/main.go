@@ -10,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -92,7 +94,7 @@ were unreachable within --timeout, so that any answer is only a part.`, exitDone
 	root.MarkPersistentFlagDirname("dir")
 
 	a.addGroup(root, "Setting up", a.initCommand(), a.inviteCommand(), a.joinCommand(), a.serveCommand())
-	a.addGroup(root, "Writing", a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.updateCommand(), a.deleteCommand(), a.resolveCommand(), a.revertCommand(), a.taxaCommand())
+	a.addGroup(root, writing, a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.updateCommand(), a.deleteCommand(), a.resolveCommand(), a.revertCommand(), a.taxaCommand())
 	a.addGroup(root, "Reading", a.queryCommand(), a.exportCommand(), a.checklistCommand(), a.summaryCommand(), a.creditsCommand(), a.flawsCommand(), a.getCommand(), a.historyCommand(), a.conflictsCommand())
 	a.addGroup(root, "Roots", a.logCommand(), a.diffCommand(), a.tagCommand(), a.mergeCommand())
 	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.pendingCommand(), a.syncCommand(), a.statusCommand())
@@ -103,6 +105,8 @@ were unreachable within --timeout, so that any answer is only a part.`, exitDone
 	return root
 }
 
+const writing = "Writing"
+
 // addGroup lists commands under a heading of the help, and has each note when
 // it begins: whatever cobra refuses before that is a usage error.
 func (a *app) addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
@@ -111,6 +115,9 @@ func (a *app) addGroup(root *cobra.Command, title string, commands ...*cobra.Com
 		work := cmd.RunE
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			a.began = true
+			if title == writing && !cmd.Flags().Changed("dry-run") || cmd.Name() == "tag" && len(args) > 0 {
+				signal.Ignore(syscall.SIGPIPE) // which would hide that the write is saved
+			}
 			return work(cmd, args)
 		}
 		cmd.GroupID = title

@@ -5,10 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os/signal"
 	"strconv"
 	"strings"
-	"syscall"
 	"unicode"
 
 	"github.com/dustin/go-humanize"
@@ -33,7 +31,6 @@ func (a *app) reportLine(v any, format string, args ...any) error {
 
 // reportSaved prints the root of a write. If it can't, it only warns, as an exit status of 1 would say that nothing was saved.
 func (a *app) reportSaved(v any, root string) error {
-	signal.Ignore(syscall.SIGPIPE)
 	if err := a.reportLine(v, "%s", root); err != nil {
 		a.note("tidewater: warning: this is saved, but its root %s could not be printed: %v", root, err)
 	}

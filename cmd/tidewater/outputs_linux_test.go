@@ -46,3 +46,14 @@ func TestAWriteWhoseRootCannotBePrintedSaysThatItIsSaved(t *testing.T) {
 		t.Errorf("the put ended with %v: %s", err, &stderr)
 	}
 }
+
+func TestAWriteOutlivesTheReaderOfItsNotes(t *testing.T) {
+	t.Parallel()
+	r, w, err := os.Pipe()
+	harness.Check(t, err)
+	defer w.Close()
+	harness.Check(t, r.Close())
+	cmd := newFolder(t, t.TempDir()).command(`{"occurrenceID":"a"}`, "import", "-")
+	cmd.Stdout, cmd.Stderr = w, w
+	harness.Check(t, cmd.Run())
+}
