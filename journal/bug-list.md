@@ -324,6 +324,12 @@ Each group has its worst first.
 | `stale-rank-makes-a-genus-a-family` | A stale `taxonRank` makes a genus a family | fixes | [Fixed](bugs/stale-rank-makes-a-genus-a-family.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
 | `genus-is-refused-as-a-higher-taxon` | The genus Pimephales is refused as an order | fixes | [Fixed](bugs/genus-is-refused-as-a-higher-taxon.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
 | `filled-down-kingdom-makes-a-cycle` | A kingdom that is filled down to the root makes a cycle | fixes | [Fixed](bugs/filled-down-kingdom-makes-a-cycle.md) | `TestRead_rows_without_parents` |
+| `classification-without-genera-gives-a-part` | A classification that ends at families gives a part | fixes | [Fixed](bugs/classification-without-genera-gives-a-part.md) | `TestClassification_withoutGenera` |
+| `later-classification-of-old-build-is-ignored` | An earlier build's classification loses to an older one | fixes | [Open](bugs/later-classification-of-old-build-is-ignored.md) | `TestKnownBugAnEarlierBuildsLaterClassificationLoses` |
+| `unranked-name-passes-for-a-genus` | A higher name whose rank nothing shows passes for a genus | fixes | [Open](whole-taxa.md#what-is-left) | `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
+| `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Open](bugs/upgraded-polygon-gives-a-part.md) | `TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord` |
+| `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Open](short-answers.md#areas-and-datums) | `TestKnownBugAnAreaMissesARecordOnAnUnknownDatum` |
+| `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

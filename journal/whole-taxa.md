@@ -22,8 +22,10 @@ It is apart from `atlas.DB.Query`, so that a refresh of what is kept can't fail 
 **Costs,** not timed. A classified name costs a cold boat a sign of life from a station and a lookup. A genus that is not classified is counted before it is read. A higher
 taxon has the stations read all that the other filters select, once for each segment. At sea, a boat that isn't serving may take two seconds to find that out.
 
-**What is left.** A name such as Natantia, with no telling ending, that no record has in a field of its rank, passes for a genus, with the warning.
-A classification that lists a name is believed about what lies under it.
+### What is left
+A name such as Natantia, with no telling ending, that no record has in a field of its rank, passes for a genus, with the warning.
+A record of just "Natantia" looks like one of just "Gadus", so to refuse it would refuse every genus of which no species is recorded.
+A classification that lists a name is believed about what lies under it, [unless it has no genera](bugs/classification-without-genera-gives-a-part.md).
 
 ## Editions
 An import wrote only the entries that differed from the head's, so two concurrent ones mixed.

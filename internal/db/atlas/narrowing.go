@@ -69,6 +69,10 @@ func (db *DB) isInNarrowed(f index.Filter) bool {
 
 // holdToKeep makes the store hold what is kept of a query that was just read in s.Range, and selects that.
 func (db *DB) holdToKeep(ctx context.Context, root history.Root, s index.Selection) (_ index.Selection, err error) {
+	lacksOnlyMargin := func(r index.Range) bool { // which can come with the next refresh
+		bare, _ := s.Filter.WithoutMargin()
+		return errors.Is(err, op.ErrUnreachable) && db.holdsAll(ctx, root, []index.Selection{{Range: r, Filter: bare}})
+	}
 	if !keepsScope(s.Filter) {
 		s, err = db.narrowIfLarge(ctx, root, s)
 	} else if len(partsOf(s)) > 1 || !db.holdsAll(ctx, root, partsOf(s)) { // a finding may have led to any range
@@ -77,15 +81,16 @@ func (db *DB) holdToKeep(ctx context.Context, root history.Root, s index.Selecti
 		s.Range, _, err = db.smallest(ctx, root, s.Filter, worthwhileRanges(s.Filter, m))
 		if errors.Is(err, op.ErrUnreachable) && db.isInNarrowed(s.Filter) { // at sea, its matches are all that there is
 			s.Range, s.Spans, err = read, prolly.Spans{{}}, nil
+		} else if lacksOnlyMargin(read) && len(partsOf(index.Selection{Range: read, Filter: s.Filter})) == 1 {
+			s.Range, err = read, nil
 		}
 	}
 	if err != nil {
 		return s, err
 	}
 	err = db.holdKept(ctx, root, s, false)
-	bare, _ := s.Filter.WithoutMargin()
-	if errors.Is(err, op.ErrUnreachable) && !isNarrowed(s) && db.holdsAll(ctx, root, []index.Selection{{Range: s.Range, Filter: bare}}) {
-		return s, nil // an area's margin can come with the next refresh
+	if !isNarrowed(s) && lacksOnlyMargin(s.Range) {
+		return s, nil
 	}
 	return s, err
 }

@@ -26,8 +26,8 @@ type TaxonCheck struct {
 // ErrUnchecked matches a search by a taxon that no classification has, if the records that it may miss are out of reach.
 var ErrUnchecked = errors.New("the records that don't name the taxon could not be checked, which --stated-only does without")
 
-// CheckTaxa refuses a search by a taxon above a genus that no classification has, if a record that doesn't name it may
-// lie in it. At sea it passes one that is kept.
+// CheckTaxa refuses a search by a taxon above a genus that no classification with genera has, if a record that it
+// doesn't find may lie in it. At sea it passes one that is kept.
 func (db *DB) CheckTaxa(ctx context.Context, c TaxonCheck) error {
 	if len(c.Filter.Taxon) == 0 && c.Filter.StatedOnly {
 		return op.BadInput("--stated-only says how --taxon matches; give a taxon too, or leave it out")
@@ -73,15 +73,65 @@ func (c taxonCheck) run(ctx context.Context) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	unlisted := keys
+	unlisted, ends := keys, make([]taxa.Rank, len(keys))
 	err := c.withClassification(ctx, func(lookup taxa.Lookup) (err error) {
 		unlisted, err = taxa.Lacked(keys, lookup) // none if their entries are not aboard: then no record aboard has them
+		for i := 0; i < len(keys) && err == nil; i++ {
+			ends[i], err = taxa.EndsAt(keys[i], lookup)
+		}
 		return err
 	})
 	for i := 0; i < len(unlisted) && err == nil; i++ {
 		err = c.checkUnlisted(ctx, unlisted[i])
 	}
+	for i := 0; i < len(keys) && err == nil; i++ {
+		if ends[i] != taxa.UnknownRank {
+			err = c.checkShallow(ctx, keys[i], ends[i])
+		}
+	}
 	return err
+}
+
+// checkShallow checks a taxon of a classification that ends at a rank above the genera.
+func (c taxonCheck) checkShallow(ctx context.Context, key string, ends taxa.Rank) error {
+	open, err := c.searched(ctx, ends)
+	if err != nil || len(open) == 0 {
+		return unchecked(err)
+	}
+	kin, err := c.kinOf(ctx, open)
+	if err != nil {
+		return unchecked(err)
+	}
+	err = c.db.readTaxa(ctx, c.Version, func(lookup taxa.Lookup) (err error) {
+		open, err = taxa.Unplaced(open, kin, key, ends, lookup)
+		return err
+	})
+	if err != nil || len(open) == 0 {
+		return unchecked(err)
+	}
+	return op.BadInput("the classification has no genera, so a search by %s could miss records that state no %s, such as those of %s; "+
+		"import one that has them with `taxa import`, "+orStatedOnly, quoteName(key), ends.Field(), quoteName(open[0].Lowest()))
+}
+
+const orStatedOnly = "or ask for only the records that name it with --stated-only (over HTTP, stated_only=true)"
+
+func unchecked(err error) error {
+	if errors.Is(err, op.ErrUnreachable) {
+		return fmt.Errorf("%w: %w", ErrUnchecked, err)
+	}
+	return err
+}
+
+// kinOf returns the placings of the records that share a lowest name with some others, unless those are too many.
+func (c taxonCheck) kinOf(ctx context.Context, open []taxa.Placing) ([]taxa.Placing, error) {
+	if len(open) == 0 || len(open) > maxKin {
+		return nil, nil
+	}
+	var names []string
+	for _, p := range open {
+		names = append(names, p.Lowest())
+	}
+	return c.naming(ctx, names...)
 }
 
 // withClassification calls read if there is one. At sea it is no failure that read lacks some of it.
@@ -102,30 +152,23 @@ func (c taxonCheck) checkUnlisted(ctx context.Context, key string) error {
 		return err
 	}
 	open, err := c.searched(ctx, u.Rank())
-	if errors.Is(err, op.ErrUnreachable) {
-		return fmt.Errorf("%w: %w", ErrUnchecked, err)
-	} else if open = u.Missed(open); err != nil || len(open) == 0 {
-		return err
+	if open = u.Missed(open); err != nil || len(open) == 0 {
+		return unchecked(err)
 	}
 	if err := c.withClassification(ctx, func(lookup taxa.Lookup) error { return taxa.Classify(open, lookup) }); err != nil {
 		return err
 	}
-	if open = u.Missed(open); len(open) > 0 && len(open) <= maxKin {
-		var names []string
-		for _, p := range open {
-			names = append(names, p.Lowest())
-		}
-		kin, err := c.naming(ctx, names...)
-		if err != nil {
-			return err
-		}
-		u.Learn(kin)
+	open = u.Missed(open)
+	kin, err := c.kinOf(ctx, open)
+	if err != nil {
+		return err
 	}
+	u.Learn(kin)
 	if open = u.Missed(open); len(open) == 0 {
 		return nil
 	}
 	return op.BadInput("no classification has the taxon %s, so this search could miss records that state no %s, such as those of %s; "+
-		"import one that has it with `taxa import`, or ask for only the records that name it with --stated-only (over HTTP, stated_only=true)",
+		"import one that has it with `taxa import`, "+orStatedOnly,
 		quoteName(key), cmp.Or(u.Rank().Field(), "taxon of that rank"), quoteName(open[0].Lowest()))
 }
 

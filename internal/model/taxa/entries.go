@@ -44,10 +44,11 @@ type listing struct {
 	order     []int32
 	isHomonym []bool
 	also      map[int32][]string // the names that are only synonyms, by the row that they stand for
+	ends      string
 }
 
 func (t *Table) list() *listing {
-	l := &listing{t.rows, make([]int32, len(t.rows)), make([]bool, len(t.rows)), map[int32][]string{}}
+	l := &listing{t.rows, make([]int32, len(t.rows)), make([]bool, len(t.rows)), map[int32][]string{}, t.endsAt().Field()}
 	for i := range l.order {
 		l.order[i] = int32(i)
 	}
@@ -104,7 +105,7 @@ func (l *listing) names() iter.Seq[[]int32] {
 }
 
 func (l *listing) usage(i int32) usage {
-	u := usage{ID: l.idIfHomonym(i), Also: l.also[i]}
+	u := usage{ID: l.idIfHomonym(i), Also: l.also[i], Ends: l.ends}
 	if l.isHomonym[i] {
 		u.Rank = fieldRanks[l.rows[i].rank]
 	}

@@ -24,6 +24,8 @@ type usage struct {
 	UpID string `json:"upID,omitempty"`
 	// Also has the keys of the synonyms that stand for it in a filter.
 	Also []string `json:"also,omitempty"`
+	// Ends is the lowest rank of the whole table, if that has no genus or species.
+	Ends string `json:"ends,omitempty"`
 }
 
 func docKey(name string) []byte { return index.DocKey(nil, []byte(record.TaxonPrefix+name)) }

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	. "tidewater"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func TestClassifiedFamily_withADoubtfulAuthor(t *testing.T) {
@@ -80,7 +83,7 @@ func TestConcurrentTaxa_makeNoCycle(t *testing.T) {
 
 func TestConcurrentTaxa_laterDropsAName(t *testing.T) {
 	t.Parallel()
-	boat, _ := classifyApart(t, gadiformes("5|3||Molva"), gadiformes())
+	boat, _ := classifyApart(t, gadiformes("5|3||Molva"), gadiformes("5|2||Gadus"))
 	if got := taxaOfTheLing(boat); len(got) > 0 {
 		t.Errorf("the ling is in %v, though the later classification lacks its genus", got)
 	}
@@ -164,4 +167,27 @@ func TestTaxa_entriesDoNotGrowWithEachImport(t *testing.T) {
 	if sizes[9] > sizes[2] {
 		t.Errorf("the entries take %v bytes", sizes)
 	}
+}
+
+func TestKnownBugAnEarlierBuildsLaterClassificationLoses(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `the ling is in \[Gadiformes Gadidae\]`, func(t *testing.T) {
+		f := NewFleet(t, 1, 4)
+		station, boat := f.Stations[0], f.Join("boat")
+		boat.MustCommit(seen("ling", "Molva molva", 1))
+		Must(station.ImportTaxa(Patient, taxaOf(gadiformes("5|2||Molva")...), TaxaOptions{}))
+		station.MustSync()
+		db, usages := boat.Core().DB, record.Text{Bytes: []byte(`[{"up":"lotidae"}]`)}
+		Must(db.Write(Patient, atlas.Command{ // as folder version 8 wrote it, with no edition
+			Parent: db.Head(), Writer: atlas.TaxaWriter, Header: history.Header{Kind: history.Edit},
+			Edits: func(f func(record.Edit) error) error {
+				fields := record.AppendField(nil, record.NameOf("usages"), usages)
+				return f(record.Edit{Op: record.Put, ID: []byte(record.TaxonPrefix + "molva"), Fields: fields})
+			},
+		}))
+		boat.MustSync()
+		if got := taxaOfTheLing(boat); !slices.Contains(got, "Lotidae") {
+			t.Errorf("the ling is in %v", got)
+		}
+	})
 }

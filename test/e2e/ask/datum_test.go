@@ -10,6 +10,7 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 // The box ends just short of a line of the index's grid, at 140.01229°E.
@@ -57,7 +58,9 @@ func TestAreaKeptWithoutMargin(t *testing.T) {
 	})
 	t.Run("all_on_WGS_84", func(t *testing.T) {
 		f, _ := fleetOffTokyo(t, stays)
-		if lines, err := keeperWithoutMargin(f).Ask(Hasty, q); err != nil || len(lines) != 1 {
+		boat := keeperWithoutMargin(f)
+		Must(boat.Keep(Hasty, q.Filter))
+		if lines, err := boat.Ask(Hasty, q); err != nil || len(lines) != 1 {
 			t.Errorf("at sea it finds %q, %v", idsOf(lines), err)
 		}
 	})
@@ -99,4 +102,21 @@ func TestAreasOnWGS84(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `finds \["stays"\], <nil>`, func(t *testing.T) {
+		f, _ := fleetOffTokyo(t, enters, stays)
+		findsAtSea(t, "without its margin", keeperWithoutMargin(f), Filter{WKT: tokyoPolygon}, "m1000-enters", "stays")
+	})
+}
+
+func TestKnownBugAnAreaMissesARecordOnAnUnknownDatum(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `finds \[\], want \["a"\]`, func(t *testing.T) {
+		station := NewFleet(t, 1, 4).Stations[0]
+		station.MustCommit(placed("a", 140.013, 35.5, "as on the harbour chart")) // which is on the Tokyo datum
+		finds(t, station, Query{Filter: Filter{WKT: tokyoPolygon}}, "a")
+	})
 }

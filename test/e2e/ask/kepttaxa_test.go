@@ -110,3 +110,15 @@ func TestKnownBugANewNameEndsASearchByTaxonInAKeptArea(t *testing.T) {
 		findsAtSea(t, "with a new name", boat, Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}, "mussel", "new")
 	})
 }
+
+func TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "with its own taxa, the kept search is out of reach", func(t *testing.T) {
+		f := NewFleet(t, 1, 6)
+		f.Load(2000)
+		boat := keeperOfAMussel(t, f, animals, ofTaxon("Mollusca"))
+		f.CutOff(true)
+		Must(boat.ImportTaxa(Patient, taxaOf(append(slices.Clone(animals), "10|7||Solea")...), TaxaOptions{}))
+		findsAtSea(t, "with its own taxa", boat, ofTaxon("Mollusca"), "mussel")
+	})
+}

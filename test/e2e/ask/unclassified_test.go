@@ -10,6 +10,7 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 const (
@@ -24,7 +25,6 @@ func refusesAPart(err error) bool {
 
 func TestUnclassifiedTaxon_isWholeOrRefused(t *testing.T) {
 	t.Parallel()
-	const refused = -1
 	for name, c := range map[string]struct {
 		taxon   string
 		want    int
@@ -58,17 +58,7 @@ func TestUnclassifiedTaxon_isWholeOrRefused(t *testing.T) {
 		"rank_shown_outside":  {"Mytilida", refused, []string{`"order":"Mytilida","occurrenceStatus":"absent"`, `"scientificName":"Mytilus edulis"`}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := NewFleet(t, 1, 4)
-			for i, fields := range c.records {
-				f.Stations[0].MustCommit(putOf(fmt.Sprint(i), fields))
-			}
-			f.Stations[0].MustSync()
-			boat := f.Join("boat")
-			boat.MustSync()
-			lines, err := boat.Ask(Patient, Query{Filter: Filter{Taxon: []string{c.taxon}, Where: []string{"_absent=false"}}})
-			if c.want == refused && !refusesAPart(err) || c.want != refused && (err != nil || len(lines) != c.want) {
-				t.Errorf("it finds %d records, %v; want %d", len(lines), err, c.want)
-			}
+			checkWholeOrRefused(t, NewFleet(t, 1, 4), c.taxon, c.want, c.records)
 		})
 	}
 }
@@ -143,5 +133,51 @@ func TestUnclassifiedTaxon_keptWorksAtSea(t *testing.T) {
 				t.Errorf("at sea it finds %q, %v", idsOf(lines), err)
 			}
 		})
+	}
+}
+
+func TestClassification_withoutGenera(t *testing.T) {
+	t.Parallel()
+	const sole = `"scientificName":"Solea solea"`
+	for name, c := range map[string]struct {
+		taxon   string
+		want    int
+		records []string
+	}{
+		"family":             {"Gadidae", refused, []string{placedCod, bareCod}},
+		"order":              {"Gadiformes", refused, []string{bareCod}},
+		"all_state_a_family": {"Gadiformes", 1, []string{placedCod, sole + `,"family":"Soleidae"`, `"scientificName":"Pisces"`}},
+		"states_the_order":   {"Gadiformes", 2, []string{placedCod, bareCod + `,"order":"Gadiformes"`}},
+		"kin_state_another":  {"Gadiformes", 1, []string{placedCod, sole, sole + `,"family":"Soleidae"`}},
+		"genus":              {"Gadus", 2, []string{placedCod, bareCod, sole}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := NewFleet(t, 1, 4)
+			Must(f.Stations[0].ImportTaxa(Patient, taxaOf(gadiformes()...), TaxaOptions{}))
+			checkWholeOrRefused(t, f, c.taxon, c.want, c.records)
+		})
+	}
+}
+
+func TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it finds 1 records, <nil>", func(t *testing.T) {
+		checkWholeOrRefused(t, NewFleet(t, 1, 4), "Natantia", refused, []string{`"scientificName":"Natantia"`, `"scientificName":"Crangon crangon"`})
+	})
+}
+
+const refused = -1
+
+// checkWholeOrRefused settles some records, and has a new boat search them for a taxon.
+func checkWholeOrRefused(t *testing.T, f *Fleet, taxon string, want int, records []string) {
+	for i, fields := range records {
+		f.Stations[0].MustCommit(putOf(fmt.Sprint(i), fields))
+	}
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	boat.MustSync()
+	lines, err := boat.Ask(Patient, Query{Filter: Filter{Taxon: []string{taxon}, Where: []string{"_absent=false"}}})
+	if want == refused && !refusesAPart(err) || want != refused && (err != nil || len(lines) != want) {
+		t.Errorf("it finds %d records, %v; want %d", len(lines), err, want)
 	}
 }
