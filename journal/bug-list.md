@@ -186,8 +186,8 @@ Each group has its worst first.
 | `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | [Fixed](bugs/few-open-files-crash-serve.md) | `TestTable_AnOpeningThatMayBeCompactingIsClosedInOrder` |
 | `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | [Fixed](bugs/closed-log-kills-serve.md) | `TestServeOutlivesTheReaderOfItsLog`, `TestServeOutlivesTheReaderOfItsLog` |
 | `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | [Fixed](bugs/full-tmpdir-hangs-a-large-import.md) | `TestScratch_FailsIfItCannotFlush` |
-| `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | `TestKnownBugABoatIsNotFoundOnALANThatComesUpLater` (15 s; needs root, else skips) |
-| `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | `TestKnownBugAStationListsTheAddressOfAnInterfaceThatIsDown` |
+| `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | [Fixed](bugs/lan-after-serve.md) | `TestServe_AnswersOnALANThatComesUpLater` (needs root, else skips) |
+| `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | [Fixed](bugs/lists-dead-address.md) | `TestServe_ListsAnAddressThatIsUp` |
 | `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | [Fixed](bugs/unwritable-stdout-hides-a-commit.md) | `TestAWriteWhoseRootCannotBePrintedSaysThatItIsSaved` |
 | `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | [Fixed](bugs/restart-of-serve-exits-1.md) | `TestAQueryWhosePeerStopsExits3` |
@@ -264,7 +264,7 @@ Each group has its worst first.
 | `contested-cell-spreads-to-its-row` | One contested cell puts the other changed cells of its row in conflict with their own exported values | clients | [Fixed](bugs/contested-cell-spreads-to-its-row.md) | `TestUpdateMeetsLaterEdits/in_a_row_that_was_written_again` |
 | `open-range-becomes-negative-depth` | A depth `20-` or a count `(5)` in a sheet is stored as -20 or -5 | clients | [Fixed](bugs/open-range-becomes-negative-depth.md) | `TestUpdateColumn/open_ranges` |
 | `edited-code-is-rewritten-as-date` | A `catalogNumber` that is corrected from `2021-15` to `2021-5` is stored as `2021-05` | clients | [Fixed](bugs/edited-code-is-rewritten-as-date.md) | `TestUpdateColumn/codes_like_months` |
-| `filtered-rescue-misses-settled-patch` | A shut-out boat's filtered file left out settled records that were patched to match | fixes | [Fixed](bugs/filtered-rescue-misses-settled-patch.md) | `TestRescue_AFilterTakesASettledPatchThatItCannotTest` |
+| `filtered-rescue-misses-settled-patch` | A shut-out boat's filtered file left out settled records that were patched to match | fixes | [Fixed](bugs/filtered-rescue-misses-settled-patch.md) | `TestRescue_FiltersSettledRecordsAsTheyWerePatched` |
 | `swapped-code-is-taken-for-a-date` | Corrections of codes such as `21-03-05` to `21-05-03`, or `OCT101` to `OCT201`, are not written | clients | [Fixed](bugs/swapped-code-is-taken-for-a-date.md) | `TestUpdateColumn/codes_swapped` and `TestUpdateColumn/codes_with_months` |
 | `pandas-comma-adds-point-zero-to-code` | A station that is corrected to 99 in pandas is stored as the text `99.0` | clients | [Fixed](bugs/pandas-comma-adds-point-zero-to-code.md) | `TestUpdateColumn/pandas_with_commas` |
 | `gdal-csv-adds-x-y-and-text-booleans` | An export that GDAL saves as CSV gives every record the fields `X` and `Y`, and an edited `false` becomes text | clients | [Fixed](bugs/gdal-csv-adds-x-y-and-text-booleans.md) | `TestMovedPoint/saved_as_X_and_Y` and `TestUpdateColumn/bits` |
@@ -321,6 +321,19 @@ Each group has its worst first.
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |
 | `original-shows-beside-a-pending-put` | A rescued row's original shows beside a pending put, until that settles | the oracle | [Fixed](bugs/original-shows-beside-a-pending-put.md) | `TestSequences` |
 | `revert-deletes-an-old-record-with-no-fields` | A revert deletes an earlier build's record that has only its id | the oracle | [Fixed](bugs/revert-deletes-an-old-record-with-no-fields.md) | `TestSequences` |
+| `dry-run-downloads-the-atlas` | With one custodian up, a dry run downloads the atlas | fixes | [Fixed](bugs/dry-run-downloads-the-atlas.md) | `TestADryRunFetchesNoRecordsFromALoneCustodian` |
+| `date-range-equals-every-range-of-its-start` | An interval equals every date with its start | fixes | [Fixed](bugs/date-range-equals-every-range-of-its-start.md) | `TestCondition_equality` |
+| `upgraded-polygon-gives-a-part` | A polygon kept by an earlier build gives a part | fixes | [Fixed](bugs/upgraded-polygon-gives-a-part.md) | `TestAreaKeptWithoutMargin` |
+| `placeholder-family-gives-a-part` | A placeholder passes for a family | fixes | [Fixed](bugs/placeholder-family-gives-a-part.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `stale-rank-makes-a-genus-a-family` | A stale `taxonRank` makes a genus a family | fixes | [Fixed](bugs/stale-rank-makes-a-genus-a-family.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `genus-is-refused-as-a-higher-taxon` | The genus Pimephales is refused as an order | fixes | [Fixed](bugs/genus-is-refused-as-a-higher-taxon.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `filled-down-kingdom-makes-a-cycle` | A kingdom that is filled down to the root makes a cycle | fixes | [Fixed](bugs/filled-down-kingdom-makes-a-cycle.md) | `TestRead_rows_without_parents` |
+| `classification-without-genera-gives-a-part` | A classification that ends at families gives a part | fixes | [Fixed](bugs/classification-without-genera-gives-a-part.md) | `TestClassification_withoutGenera` |
+| `later-classification-of-old-build-is-ignored` | An earlier build's classification loses to an older one | fixes | [Open](bugs/later-classification-of-old-build-is-ignored.md) | `TestKnownBugAnEarlierBuildsLaterClassificationLoses` |
+| `unranked-name-passes-for-a-genus` | A higher name whose rank nothing shows passes for a genus | fixes | [Open](whole-taxa.md#what-is-left) | `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
+| `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Open](bugs/upgraded-polygon-gives-a-part.md) | `TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord` |
+| `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Open](short-answers.md#areas-and-datums) | `TestKnownBugAnAreaMissesARecordOnAnUnknownDatum` |
+| `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

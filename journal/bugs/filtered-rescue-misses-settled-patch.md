@@ -1,11 +1,11 @@
-# A shut-out boat's filtered file left out settled records that were patched to match
+# A shut-out boat's filter missed settled records that it had patched
 
-**Found by** the attack on [rescues without a call](../rescue-without-a-call.md).
+**Found by** a tester of the fixes to rescues.
 
-**How it showed.** `--species Gadus` printed nothing.
+**How it showed.** A record was put as Unknown, patched to Gadus and synced. After the boat's revocation, `pending --edits --species Gadus` printed nothing, with exit 0.
 
-**Cause.** A record that was not aboard was judged by its put alone.
+**Cause.** A settled record that is not aboard was tested by its put alone.
 
-**Fix.** A settled patch that can't be tested is taken, whether or not the record was put.
+**Fix.** Each put is tested with the peer's later patches folded in, in the order of their times. To take every patched record, as is done where there is no put, would have printed other species too. It costs a sort of those edits.
 
-**Test.** `TestRescue_AFilterTakesASettledPatchThatItCannotTest`.
+**Test.** `TestRescue_FiltersSettledRecordsAsTheyWerePatched`.

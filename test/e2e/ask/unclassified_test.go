@@ -10,11 +10,13 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 const (
 	bareCod   = `"scientificName":"Gadus morhua"`
 	placedCod = bareCod + `,"family":"Gadidae","phylum":"Chordata"`
+	staleRank = `,"taxonRank":"family"`
 )
 
 func refusesAPart(err error) bool {
@@ -23,43 +25,40 @@ func refusesAPart(err error) bool {
 
 func TestUnclassifiedTaxon_isWholeOrRefused(t *testing.T) {
 	t.Parallel()
-	const refused = -1
 	for name, c := range map[string]struct {
 		taxon   string
 		want    int
 		records []string
 	}{
-		"species":            {"Gadus morhua", 2, []string{placedCod, bareCod}},
-		"genus":              {"gadus", 2, []string{placedCod, bareCod}},
-		"absent_genus":       {"Molva", 0, []string{bareCod}},
-		"genus_like_a_class": {"Ctenophora", 1, []string{bareCod, `"scientificName":"Ctenophora pulchella"`}},
-		"all_state_a_family": {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea","family":"Soleidae"`, `"sex":"f"`}},
-		"kin_state_another":  {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea"`, `"genus":"Solea","family":"Soleidae"`}},
-		"another_phylum":     {"Gadidae", 1, []string{placedCod, `"scientificName":"Abra alba","phylum":"Mollusca"`}},
-		"coarser_records":    {"Gadidae", 1, []string{placedCod, `"scientificName":"Soleidae"`, `"scientificName":"Aus","taxonRank":"Suborder"`}},
-		"same_species":       {"Gadidae", refused, []string{placedCod, bareCod}},
-		"with_an_author":     {"gadidae rafinesque, 1810", refused, []string{placedCod, bareCod}},
-		"empty_family":       {"Gadidae", refused, []string{placedCod, bareCod + `,"family":" "`}},
-		"unknown_family":     {"Gadidae", refused, []string{placedCod, bareCod + `,"family":"NA"`}},
-		"another_genus":      {"Gadidae", refused, []string{placedCod, `"scientificName":"Pollachius virens"`}},
-		"nobody_names_it":    {"Gadiformes", refused, []string{placedCod}},
-		"rank_without_field": {"Crustacea", refused, []string{`"scientificName":"Crustacea"`, `"scientificName":"Cancer pagurus"`}},
-		"stage_of_life":      {"Gadidae", refused, []string{`"scientificName":"Gadidae larvae"`, bareCod}},
-		"rank_by_field":      {"Mytilida", refused, []string{`"order":"Mytilida"`, `"scientificName":"Mytilus edulis"`}},
-		"rank_shown_outside": {"Mytilida", refused, []string{`"order":"Mytilida","occurrenceStatus":"absent"`, `"scientificName":"Mytilus edulis"`}},
+		"species":             {"Gadus morhua", 2, []string{placedCod, bareCod}},
+		"genus":               {"gadus", 2, []string{placedCod, bareCod}},
+		"absent_genus":        {"Molva", 0, []string{bareCod}},
+		"genus_like_a_class":  {"Ctenophora", 1, []string{bareCod, `"scientificName":"Ctenophora pulchella"`}},
+		"all_state_a_family":  {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea","family":"Soleidae"`, `"sex":"f"`}},
+		"kin_state_another":   {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea"`, `"genus":"Solea","family":"Soleidae"`}},
+		"another_phylum":      {"Gadidae", 1, []string{placedCod, `"scientificName":"Abra alba","phylum":"Mollusca"`}},
+		"coarser_records":     {"Gadidae", 1, []string{placedCod, `"scientificName":"Soleidae"`, `"scientificName":"Aus","taxonRank":"Suborder"`}},
+		"same_species":        {"Gadidae", refused, []string{placedCod, bareCod}},
+		"with_an_author":      {"gadidae rafinesque, 1810", refused, []string{placedCod, bareCod}},
+		"empty_family":        {"Gadidae", refused, []string{placedCod, bareCod + `,"family":" "`}},
+		"unknown_family":      {"Gadidae", refused, []string{placedCod, bareCod + `,"family":"NA"`}},
+		"another_genus":       {"Gadidae", refused, []string{placedCod, `"scientificName":"Pollachius virens"`}},
+		"nobody_names_it":     {"Gadiformes", refused, []string{placedCod}},
+		"rank_without_field":  {"Crustacea", refused, []string{`"scientificName":"Crustacea"`, `"scientificName":"Cancer pagurus"`}},
+		"stage_of_life":       {"Gadidae", refused, []string{`"scientificName":"Gadidae larvae"`, bareCod}},
+		"failed_lookup":       {"Gadidae", refused, []string{placedCod, bareCod + `,"family":"#N/A"`}},
+		"foreign_placeholder": {"Gadidae", refused, []string{placedCod, `"scientificName":"Pollachius virens","family":"ukjent"`}},
+		"placeholder_phylum":  {"Chordata", refused, []string{placedCod, bareCod + `,"phylum":"NaN"`}},
+		"genus_like_an_order": {"Pimephales", 2, []string{bareCod, `"scientificName":"Pimephales promelas"`, `"scientificName":"Pimephales sp."`}},
+		"genus_and_subphylum": {"Vertebrata", refused, []string{bareCod, `"scientificName":"Vertebrata lanosa"`}},
+		"stale_rank_genus":    {"Gadus", 2, []string{bareCod + staleRank, `"scientificName":"Gadus"` + staleRank, `"scientificName":"Solea solea"`}},
+		"stale_rank_family":   {"Gadidae", refused, []string{placedCod, bareCod + staleRank}},
+		"ranked_larvae":       {"Natantia", refused, []string{bareCod, `"scientificName":"Natantia larvae","taxonRank":"suborder"`}},
+		"rank_by_field":       {"Mytilida", refused, []string{`"order":"Mytilida"`, `"scientificName":"Mytilus edulis"`}},
+		"rank_shown_outside":  {"Mytilida", refused, []string{`"order":"Mytilida","occurrenceStatus":"absent"`, `"scientificName":"Mytilus edulis"`}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := NewFleet(t, 1, 4)
-			for i, fields := range c.records {
-				f.Stations[0].MustCommit(putOf(fmt.Sprint(i), fields))
-			}
-			f.Stations[0].MustSync()
-			boat := f.Join("boat")
-			boat.MustSync()
-			lines, err := boat.Ask(Patient, Query{Filter: Filter{Taxon: []string{c.taxon}, Where: []string{"_absent=false"}}})
-			if c.want == refused && !refusesAPart(err) || c.want != refused && (err != nil || len(lines) != c.want) {
-				t.Errorf("it finds %d records, %v; want %d", len(lines), err, c.want)
-			}
+			checkWholeOrRefused(t, NewFleet(t, 1, 4), c.taxon, c.want, c.records)
 		})
 	}
 }
@@ -134,5 +133,51 @@ func TestUnclassifiedTaxon_keptWorksAtSea(t *testing.T) {
 				t.Errorf("at sea it finds %q, %v", idsOf(lines), err)
 			}
 		})
+	}
+}
+
+func TestClassification_withoutGenera(t *testing.T) {
+	t.Parallel()
+	const sole = `"scientificName":"Solea solea"`
+	for name, c := range map[string]struct {
+		taxon   string
+		want    int
+		records []string
+	}{
+		"family":             {"Gadidae", refused, []string{placedCod, bareCod}},
+		"order":              {"Gadiformes", refused, []string{bareCod}},
+		"all_state_a_family": {"Gadiformes", 1, []string{placedCod, sole + `,"family":"Soleidae"`, `"scientificName":"Pisces"`}},
+		"states_the_order":   {"Gadiformes", 2, []string{placedCod, bareCod + `,"order":"Gadiformes"`}},
+		"kin_state_another":  {"Gadiformes", 1, []string{placedCod, sole, sole + `,"family":"Soleidae"`}},
+		"genus":              {"Gadus", 2, []string{placedCod, bareCod, sole}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := NewFleet(t, 1, 4)
+			Must(f.Stations[0].ImportTaxa(Patient, taxaOf(gadiformes()...), TaxaOptions{}))
+			checkWholeOrRefused(t, f, c.taxon, c.want, c.records)
+		})
+	}
+}
+
+func TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it finds 1 records, <nil>", func(t *testing.T) {
+		checkWholeOrRefused(t, NewFleet(t, 1, 4), "Natantia", refused, []string{`"scientificName":"Natantia"`, `"scientificName":"Crangon crangon"`})
+	})
+}
+
+const refused = -1
+
+// checkWholeOrRefused settles some records, and has a new boat search them for a taxon.
+func checkWholeOrRefused(t *testing.T, f *Fleet, taxon string, want int, records []string) {
+	for i, fields := range records {
+		f.Stations[0].MustCommit(putOf(fmt.Sprint(i), fields))
+	}
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	boat.MustSync()
+	lines, err := boat.Ask(Patient, Query{Filter: Filter{Taxon: []string{taxon}, Where: []string{"_absent=false"}}})
+	if want == refused && !refusesAPart(err) || want != refused && (err != nil || len(lines) != want) {
+		t.Errorf("it finds %d records, %v; want %d", len(lines), err, want)
 	}
 }
