@@ -14,6 +14,12 @@ The testers were models. A find counts only if it repeats on the unchanged progr
 | The fixes to sheets | 14 | Untouched exports in five formats, also by `d98252e2`; 150,000 shuffled rows |
 | The second fixes to edits and sheets | 10 | Roots never differed in two random runs. In 18 runs that reverted every edit, all that was not restored was listed |
 | The fixes to merged roots, tags and the page | 3 | Nested, expired and repeated merges; shared tags after a restore; sorted pages; Back, Reset and Undo |
+| The core by recorded runs, at `8c1e1ecc` | 5 | The runs below |
+| Go, HTTP and corrections, at `8c1e1ecc` | 14 | 6,700 concurrent writes in Go, half of them cancelled, under kills and pauses; 199 commands that were signalled at random; 900 histories of three boats |
+| The operator's tools, at `8c1e1ecc` | 7 | 62 wipes, restores, retirements and deleted packs, from 34 stations on, under light load; revocations during swaps |
+| The fixes to files | 10 | 128 real zips and workbooks; 40 random archives of events through round trips |
+| The fixes to searches and kept queries | 9 | Concurrent classifications and their reverts; 14 kept filters at sea. Its checklists were generated, not real |
+| The fixes to rows at sea, moves and rescues | 7 | Kept queries at sea matched those in port, in 40 random runs |
 
 **Most finds in the fixes were caused by them,** though each fix had passed its reproductions, its own tests and a random check. The cheapest moment to find them was before the new format was fixed for good: several changed it. **The fixes to the last two rows' finds have had no tester.**
 Four came from one fix, [the way back](revocation.md) from a revoked station's root.
@@ -57,7 +63,57 @@ No run had a wrong record, two roots for the same commits, a stale `fresh` root,
   A stricter form demands such commits of the next waiting sync and of the final root. It has had no second reader.
 - That judge also takes any exit 3 of a `put` for a need of a link (promise 76), though a paused serving peer gives it too, and rightly.
 
-No fleet had over eight stations, delayed links, wrong clocks or hostile members. Some 70 promises can't be judged from such a record at all. **The fixes have not yet been through these runs.**
+No fleet had over eight stations, delayed links, wrong clocks or hostile members. Some 70 promises can't be judged from such a record at all.
+
+## The recorded runs of `8c1e1ecc`
+35 new seeds: 102,729 calls and 1,470 faults, with 2,761 reverts, 1,877 imports, 265 rescues and 121 revocations. None was run again or dropped. Seeds 940300 to 940303 ran a build that traces timeouts.
+`delay` means round trips of 50 to 300 ms. The machine's load was 40 to 95 on 32 cores.
+
+| Seed | Profile | Stations | Calls | Faults | Unjudged | Reported |
+|---|---|---|---|---|---|---|
+| 940100 | mixed | 6 | 2433 | 37 | 69 | `1/11/70:saved-commits-lost` ×2, `11:handed-over-but-stranded-by-revocation` ×1, `14:late` ×2, `16:no-one-root-after-healing` ×1 |
+| 940101 | mixed | 6 | 2944 | 50 | 32 | `14:late` ×2 |
+| 940102 | mixed | 6 | 2611 | 33 | 34 | `14:late` ×2 |
+| 940198 | mixed, delay | 6 | 1792 | 36 | 20 | `14:late` ×4 |
+| 940199 | roster, stations revoked | 6 | 4158 | 62 | 50 | passed |
+| 940200 | retention, short retention, leaky | 6 | 2688 | 36 | 16 | `14:late` ×5 |
+| 940201 | upkeep, leaky | 6 | 4223 | 57 | 38 | `14:late` ×4 |
+| 940202 | large | 6 | 1460 | 32 | 32 | passed |
+| 940203 | split | 6 | 2343 | 33 | 51 | `14:late` ×11 |
+| 940204 | iofault | 6 | 5341 | 58 | 75 | `14:late` ×4, `74:exit-1` ×123 |
+| 940205 | loss | 6 | 2292 | 32 | 28 | `14:late` ×6 |
+| 940206 | roster, short retention, delay | 6 | 1389 | 25 | 15 | `14:late` ×5 |
+| 940207 | mixed, leaky | 6 | 4178 | 55 | 45 | `14:late` ×2 |
+| 940208 | upkeep, short retention, delay | 6 | 1585 | 37 | 13 | `14:late` ×10 |
+| 940209 | split, delay | 4 | 1612 | 18 | 18 | `14:late` ×13, `77:old-head-not-marked-stale` ×3 |
+| 940210 | roster, leaky | 6 | 3987 | 54 | 44 | `14:late` ×3 |
+| 940211 | mixed | 30 | 6769 | 30 | 127 | `14:late` ×2, `77:old-head-not-marked-stale` ×1 |
+| 940300 | split | 6 | 2610 | 20 | 29 | `14:late` ×4 |
+| 940301 | retention, short retention, leaky | 6 | 3116 | 54 | 23 | `14:late` ×2 |
+| 940302 | split | 6 | 2164 | 24 | 33 | `14:late` ×8 |
+| 940303 | upkeep, delay, leaky | 6 | 1814 | 54 | 16 | `14:late` ×9 |
+| 940400 | roster, leaky, stations revoked | 6 | 4199 | 56 | 45 | passed |
+| 940401 | roster, short retention, stations revoked | 6 | 2099 | 43 | 20 | `14:late` ×3 |
+| 940402 | upkeep, short retention, leaky | 6 | 2553 | 57 | 89 | `14:late` ×6, `80:both-copy-and-original-settled-by-another-boat` ×1 |
+| 940403 | mixed, leaky | 3 | 2639 | 53 | 8 | `14:late` ×1, `15:at-sea-with-stations-in-reach` ×1 |
+| 940404 | iofault | 4 | 4124 | 47 | 24 | `74:exit-1` ×103 |
+| 940405 | upkeep, leaky | 6 | 4109 | 61 | 58 | `14:late` ×2 |
+| 940511 | split | 6 | 2436 | 21 | 38 | `14:late` ×15 |
+| 940512 | iofault | 6 | 5893 | 55 | 85 | `74:exit-1` ×173 |
+| 940513 | loss | 6 | 1662 | 34 | 29 | `14:late` ×16 |
+| 940514 | roster, short retention, delay | 6 | 1546 | 33 | 14 | `14:late` ×15 |
+| 940515 | mixed, leaky | 6 | 3414 | 54 | 30 | `14:late` ×3 |
+| 940516 | upkeep, short retention, delay | 6 | 1583 | 44 | 21 | `14:late` ×10 |
+| 940517 | split, delay | 4 | 1418 | 18 | 22 | `14:late` ×10, `74:exit-1-of-a-write-to-a-paused-peer` ×2 |
+| 940518 | roster, leaky | 6 | 3545 | 57 | 27 | passed |
+
+In 4.2 million records and 272,905 conflicts, none differed from the model. But the model's revert is a port of the product's, so that doesn't vouch for its design: three finds came from searching the model itself.
+
+- 940100's reports have one cause: a revoked boat's commits settled during the last round of syncs, and the last root has them.
+- `77` is [a station that has just healed](bugs/healed-station-is-unmarked-until-merged.md). All 399 of `74:exit-1` name an injected disk error.
+- Of 179 late exits, 21 were traced, each to a renewed timeout: 9 by new chunks or a first answer, 5 by custodians' steps in a count, and 7 by `Working` notices for a sync that never settled. Those last break promise 14, and could not be scripted.
+- `15` is not explained: with two of three stations cut off, `conflicts` said that none was in reach.
+- Not in the traffic: reverts of rescues, filtered rescues, and the way back from two revoked stations. **The fixes of folder 9 have not been through these runs.**
 
 ## Leads
 These were seen once, or only read in the code. None has a reproduction.
@@ -75,15 +131,10 @@ These were seen once, or only read in the code. None has a reproduction.
 - `TestTopNodes/lost_with_the_sequencer` once failed in its set-up, under load. It may assume that the first station stays the sequencer.
 - After read errors, `pending` once left out a record's author.
 
-**Edits**
-- The `edits` of plain `pending` lose a delete's scope.
-- `update … sex==f` writes `=f`. `--where 'n!='` and `'n!=5,6'` are not refused as slips.
-- `/api/update` with `ask` removes others' fields without asking. A `revert` at a terminal compares only the text of its count.
-- The oracle's seed 239 fails. It shrinks to the revert of a put beside an import and its delete, where the check seems too strict.
-- The command line rounds `55.1234567N` to six decimals.
-- A polygon with its hole first, or a second ring outside the first, is taken.
-
-**Sheets**
-- A narrow sheet with UUIDs and one full new row probably strips fields.
+**Edits and files**
+- A `revert` at a terminal compares only the text of its count.
+- An `occurrenceID` of `1.0` stays `1.0`, without a word.
+- A zip of 5,000 small texts without extensions takes 23 s to refuse.
+- In the model, undone or replaced values can come back beside a rescue's copy.
 
 **Not tried:** Excel itself, Parquet that another program wrote, QGIS, real power cuts on the salted journals, an upgrade that is cut short, and roll calls on slow links.
