@@ -36,20 +36,21 @@ func withSteps(ctx context.Context, db *atlas.DB, head history.Version, others [
 }
 
 // ownSettled returns this member's commits in the head's base, as far as they can be read here and are not among the
-// given parts. No damage to them may keep the pending ones aboard.
+// given parts. Those that a boat has carried count as its own, as their boat may be gone.
+// No damage to them may keep the pending ones aboard.
 func ownSettled(ctx context.Context, db *atlas.DB, head history.Version, given []history.Part) (parts []history.Part, err error) {
 	ctx = atlas.Offline(ctx)
 	base, err := history.LoadRoot(ctx, db.Store(), head.Bases[0])
 	if err != nil {
 		return nil, nil
 	}
-	isOwn := map[record.Writer]bool{}
+	isOwn, isBoat := map[record.Writer]bool{}, !db.Config().Ashore && !db.Config().Salvage
 	err = history.RunIndex{Store: db.Store()}.EachInParts(func(run history.Info) error {
 		if _, known := isOwn[run.Writer]; known {
 			return nil
 		}
 		if own := recovery.IsOwn(ctx, db, run) || db.HasWrittenAs(run.Writer); own || recovery.IsAnothers(ctx, db, run) {
-			isOwn[run.Writer] = own
+			isOwn[run.Writer] = own || isBoat && !db.IsRevoked(ctx, run)
 		}
 		return context.Cause(ctx)
 	})

@@ -103,3 +103,23 @@ func TestRescue_OfABoatWhoseCommitsHaveAllSettled(t *testing.T) {
 	tern.MustSync()
 	holds(tern, 2)
 }
+
+func TestRescue_OfWhatAShutOutBoatHadCarried(t *testing.T) {
+	t.Parallel()
+	sunk, skua, there, heal := lostBase(t)
+	sunk.SyncWith(there)
+	sunk.MustCommit(Put(2))
+	byFile(sunk, skua)
+	skua.MustCommit(Patch(2, `"seen":1`), Put(3))
+	skua.SyncWith(there)
+	id := skua.Core().Self.ID().String()
+	Stop(sunk, skua)
+	founder := heal()
+	Eventually(t, "the revocation had spread", func() bool { return founder.Revoke(Patient, id) == nil })
+	skua.OpenAtRest()
+	if _, err := skua.Sync(Patient, SyncOptions{Peer: founder.Addr()}); err == nil {
+		t.Fatal("the revoked boat has synced")
+	}
+	adopt(skua, founder, Filter{})
+	holds(founder, 2, 3)
+}
