@@ -12,11 +12,11 @@ import (
 )
 
 // IsStale reports whether the others may be settling without this station: it is revoked, or out of touch with most
-// witnesses, or has failed to take in a root since its heads last moved.
+// witnesses, or has the root of a split's other side yet to merge, or has failed to take in a root since its heads last moved.
 func (s *Station) IsStale() bool {
 	inTouch := func(id member.ID) bool { return !s.x.Health.Down(id) || s.x.Node.Connected(id) }
 	missed := s.heads.missed.Load()
-	return s.x.Node.Revoked() || !peers.IsMajority(s.x, inTouch) || s.heads.stuck.Load() ||
+	return s.x.Node.Revoked() || !peers.IsMajority(s.x, inTouch) || s.heads.stuck.Load() || len(s.heads.list()) > 1 ||
 		missed != nil && slices.Equal(*missed, s.heads.list())
 }
 
