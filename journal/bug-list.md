@@ -268,6 +268,7 @@ Each group has its worst first.
 | `swapped-code-is-taken-for-a-date` | Corrections of codes such as `21-03-05` to `21-05-03`, or `OCT101` to `OCT201`, are not written | clients | [Fixed](bugs/swapped-code-is-taken-for-a-date.md) | `TestUpdateColumn/codes_swapped` and `TestUpdateColumn/codes_with_months` |
 | `pandas-comma-adds-point-zero-to-code` | A station that is corrected to 99 in pandas is stored as the text `99.0` | clients | [Fixed](bugs/pandas-comma-adds-point-zero-to-code.md) | `TestUpdateColumn/pandas_with_commas` |
 | `gdal-csv-adds-x-y-and-text-booleans` | An export that GDAL saves as CSV gives every record the fields `X` and `Y`, and an edited `false` becomes text | clients | [Fixed](bugs/gdal-csv-adds-x-y-and-text-booleans.md) | `TestMovedPoint/saved_as_X_and_Y` and `TestUpdateColumn/bits` |
+| `healed-station-is-unmarked-until-merged` | As a split healed, a minority station's old answers lost their stale mark | recorder | [Partly fixed](bugs/healed-station-is-unmarked-until-merged.md) | `TestStale_WhileAnotherHeadIsUnmerged` |
 | `sheet-mishandles-edited-lists` | A list that is reordered in a sheet is dropped unlisted, and one that is typed into an empty cell becomes text | clients | [Fixed](bugs/sheet-mishandles-edited-lists.md) | `TestUpdateColumn/a_list_reordered` and `TestUpdateColumn/a_new_list` |
 | `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
 | `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
