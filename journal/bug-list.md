@@ -273,6 +273,7 @@ Each group has its worst first.
 | `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
 | `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
 | `rescue-revives-field-if-author-patched-later` | A correction stayed a conflict if the record's author had patched it later | fixes | [Fixed](bugs/rescue-revives-field-if-author-patched-later.md) | `TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack` |
+| `retire-fails-beside-own-writes` | `retire` exited 3 if anything was written on that station meanwhile | operations | [Partly fixed](bugs/retire-fails-beside-own-writes.md) | `TestRetire_SettlesWhatIsWrittenMeanwhile` |
 | `revert-of-reordered-rescue-deletes-anothers-record` | Reverting a rescue whose copies had been made again deleted another's record | fixes | [Fixed](bugs/revert-of-reordered-rescue-deletes-anothers-record.md) | `TestRevert_OfACopyThatWasMadeAgainLeavesItsRecord` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
 | `revoked-station-rescue-is-empty` | A revoked station's own commits that settled only on its side of a split can't be rescued | operations | [Fixed](bugs/revoked-station-rescue-is-empty.md) | `TestRescue_OfWhatSettledAtRevokedStations` |

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/station"
 )
@@ -13,6 +14,7 @@ import (
 // handOn waits until the other stations hold all that this retired one does. Custody knows only of the commits
 // that were handed over. Those that this peer carries may settle only now that it is in touch with the others.
 func (p *Peer) handOn(ctx context.Context, s *station.Station) error {
+	defer p.settleMeanwhile()()
 	carries := func() bool { return len(p.DB.Holdings().Carried) > 0 }
 	for {
 		carried := carries() // they may settle meanwhile, after custody has looked
@@ -30,4 +32,20 @@ func (p *Peer) handOn(ctx context.Context, s *station.Station) error {
 				"run retire again later, or save them with `sync --to-file` before you switch it off", err)
 		}
 	}
+}
+
+// settleMeanwhile settles what is written on a station that syncs by hand, until stop is called. Custody waits for those
+// commits too.
+func (p *Peer) settleMeanwhile() (stop func()) {
+	ctx, cancel := context.WithCancel(p.Ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for op.Sleep(ctx, upkeepInterval) == nil {
+			if len(p.DB.Head().Tips) > 0 {
+				_ = p.Settle(ctx) // or else retire says that the others lack them
+			}
+		}
+	}()
+	return func() { cancel(); <-ended }
 }

@@ -264,3 +264,28 @@ func TestRetire_SettlesTheCommitsThatItCarries(t *testing.T) {
 		t.Error("the carried commit is lost")
 	}
 }
+
+func TestRetire_SettlesWhatIsWrittenMeanwhile(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 4, 5)
+	f.Load(20)
+	f.AwaitAllCopies()
+	away, leaving := f.Stations[2], f.Stations[3]
+	Stop(leaving)
+	leaving.OpenAtRest()
+	leaving.MustServe(ServeOptions{ManualSync: true})
+	f.AwaitAllCopies()
+	Stop(away) // so that retire waits
+	ended := make(chan error, 1)
+	go func() { ended <- leaving.Retire(Patient, "") }()
+	Eventually(t, "the station had left the roster", func() bool {
+		return len(ended) > 0 || leaving.Core().WorkingStation().Custody().Retired()
+	})
+	leaving.MustCommit(Put(100))
+	Start(away)
+	Check(t, <-ended)
+	f.Drop(leaving)
+	if f.Stations[0].MustSync(); !f.Stations[0].Has(IDOf(100)) {
+		t.Error("the commit has gone with its station")
+	}
+}
