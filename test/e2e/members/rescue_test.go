@@ -167,6 +167,21 @@ func TestRescue_FiltersWhatIsSetAsideAsItsAuthorWould(t *testing.T) {
 	}
 }
 
+func TestRescue_ByAHolderThatHasNotSyncedCopiesNothingSettled(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	wreck, tern := f.Join("boat"), f.Join("boat")
+	wreck.MustCommit(Put(1), Put(2))
+	byFile(wreck, tern)
+	wreck.MustSync()
+	f.Stations[0].MustCommit(Remove(1))
+	f.Stations[0].MustSync()
+	revoke(f, wreck)
+	tern.MustCommit(editsOf(tern, Filter{}))
+	tern.MustSync()
+	showsWithoutConflict(tern, []string{Sighting(2) + "\n"})
+}
+
 func TestRescue_ThenTheHandedOverOriginalSettles(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 2, 4)
