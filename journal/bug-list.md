@@ -264,12 +264,15 @@ Each group has its worst first.
 | `contested-cell-spreads-to-its-row` | One contested cell puts the other changed cells of its row in conflict with their own exported values | clients | [Fixed](bugs/contested-cell-spreads-to-its-row.md) | `TestUpdateMeetsLaterEdits/in_a_row_that_was_written_again` |
 | `open-range-becomes-negative-depth` | A depth `20-` or a count `(5)` in a sheet is stored as -20 or -5 | clients | [Fixed](bugs/open-range-becomes-negative-depth.md) | `TestUpdateColumn/open_ranges` |
 | `edited-code-is-rewritten-as-date` | A `catalogNumber` that is corrected from `2021-15` to `2021-5` is stored as `2021-05` | clients | [Fixed](bugs/edited-code-is-rewritten-as-date.md) | `TestUpdateColumn/codes_like_months` |
+| `filtered-rescue-misses-settled-patch` | A shut-out boat's filtered file left out settled records that were patched to match | fixes | [Fixed](bugs/filtered-rescue-misses-settled-patch.md) | `TestRescue_FiltersSettledRecordsAsTheyWerePatched` |
 | `swapped-code-is-taken-for-a-date` | Corrections of codes such as `21-03-05` to `21-05-03`, or `OCT101` to `OCT201`, are not written | clients | [Fixed](bugs/swapped-code-is-taken-for-a-date.md) | `TestUpdateColumn/codes_swapped` and `TestUpdateColumn/codes_with_months` |
 | `pandas-comma-adds-point-zero-to-code` | A station that is corrected to 99 in pandas is stored as the text `99.0` | clients | [Fixed](bugs/pandas-comma-adds-point-zero-to-code.md) | `TestUpdateColumn/pandas_with_commas` |
 | `gdal-csv-adds-x-y-and-text-booleans` | An export that GDAL saves as CSV gives every record the fields `X` and `Y`, and an edited `false` becomes text | clients | [Fixed](bugs/gdal-csv-adds-x-y-and-text-booleans.md) | `TestMovedPoint/saved_as_X_and_Y` and `TestUpdateColumn/bits` |
 | `sheet-mishandles-edited-lists` | A list that is reordered in a sheet is dropped unlisted, and one that is typed into an empty cell becomes text | clients | [Fixed](bugs/sheet-mishandles-edited-lists.md) | `TestUpdateColumn/a_list_reordered` and `TestUpdateColumn/a_new_list` |
 | `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
 | `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
+| `rescue-revives-field-if-author-patched-later` | A correction stayed a conflict if the record's author had patched it later | fixes | [Fixed](bugs/rescue-revives-field-if-author-patched-later.md) | `TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack` |
+| `revert-of-reordered-rescue-deletes-anothers-record` | Reverting a rescue whose copies had been made again deleted another's record | fixes | [Fixed](bugs/revert-of-reordered-rescue-deletes-anothers-record.md) | `TestRevert_OfACopyThatWasMadeAgainLeavesItsRecord` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
 | `revoked-station-rescue-is-empty` | A revoked station's own commits that settled only on its side of a split can't be rescued | operations | [Fixed](bugs/revoked-station-rescue-is-empty.md) | `TestRescue_OfWhatSettledAtRevokedStations` |
 | `revoked-write-settles-by-a-boats-base` | A commit made after its author's revocation settles, unlisted, by way of a revoked station's root | operations | [Fixed](bugs/revoked-write-settles-by-a-boats-base.md) | `TestRevoke_ABoatsBaseBringsNoRevokedCommitUnsaid` |
@@ -279,12 +282,14 @@ Each group has its worst first.
 | `second-undo-leaves-a-silent-stump` | A row that is imported and undone twice leaves another member's patch as a record by itself, with no conflict | fixes | [Partly fixed](bugs/second-undo-leaves-a-silent-stump.md) | `TestUndo/two_creations_beside_an_edit_of_the_first` |
 | `sheet-cannot-mend-flaws` | A hand-made sheet that mends unusable dates, coordinates or padded ids writes nothing, with exit 0, and some cells not even with `--edited` | fixes | [Fixed](bugs/sheet-cannot-mend-flaws.md) | `TestASheetThatIsTypedMendsSpellings` |
 | `sheet-that-moves-event-is-refused-again` | A sheet that has moved a record to another event is refused when it comes again, for a cell that nobody changed | fixes | [Fixed](bugs/sheet-that-moves-event-is-refused-again.md) | `TestUpdateAgain/moved_to_another_event` |
+| `shut-out-boat-omits-carried-commits` | A shut-out boat's rescue left out what it had brought ashore for another | fixes | [Fixed](bugs/shut-out-boat-omits-carried-commits.md) | `TestRescue_OfWhatAShutOutBoatHadCarried` |
 | `slow-link-delete-comes-back` | A record that is deleted in port comes back after the sync, if the station takes over a second to answer | fixes | [Fixed](bugs/slow-link-delete-comes-back.md) | `TestCorrectedRow_EditReplacesTheBoatsOwnPatch` |
 | `slow-link-query-misses-record` | One root has two answers in port: a query omits a record, with exit 0, if the station takes over a second | fixes | [Fixed](bugs/slow-link-query-misses-record.md) | `TestCorrectedRow_QueryHasOneAnswer` |
 | `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | [Fixed](bugs/sorted-page-holds-whole-records.md) | `TestSortedPage_HoldsNoWholeRecords` |
 | `stale-head-copy-drops-commits` | A leftover `head.copy` silently drops a boat's confirmed commits at an upgrade | fixes | [Fixed](bugs/stale-head-copy-drops-commits.md) | `TestClaim_dropsTheCopyOfAnotherHead` |
 | `swap-drops-commits-on-read-error` | A swap, or `sync --from-file`, exits 0 and drops the commits, if a read of the disk fails meanwhile | recorder | [Fixed](bugs/swap-drops-commits-on-read-error.md) | `TestUnpack_FailsIfACommitCannotBeChecked` |
 | `tag-list-needs-every-station` | After all stations reboot, `tag` lists not even a station's own tags while one of three stays down | fixes | Open, as the cost of a fix | None |
+| `two-boats-block-each-others-way-back` | Two boats that had patched each other's records could not take the way back | fixes | [Partly fixed](bugs/two-boats-block-each-others-way-back.md) | `TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack` |
 | `two-failed-sorts-keep-an-arrow` | If two sorts overlap and fail, the page shows "Date ▲" over unsorted rows | fixes | [Fixed](bugs/two-failed-sorts-keep-an-arrow.md) | `web/test/searches.test.js` |
 | `two-undos-wake-replaced-values` | Two reverts, of different fields, put long-replaced values in conflict with a later correction | fixes | [Fixed](bugs/two-undos-wake-replaced-values.md) | `TestUndo/two_fields_beside_a_later_correction` |
 | `unchanged-import-hides-licence` | After an import that reports all rows unchanged, exports lack the data set's licence until the next sync | fixes | [Fixed](bugs/unchanged-import-hides-licence.md) | `TestPendingImportThatAgreesKeepsTheCredit` |
@@ -300,6 +305,7 @@ Each group has its worst first.
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `way-back-undoes-own-corrections` | A boat's corrections of its own work are undone if a boat that it swapped with takes the way back first | fixes | [Fixed](bugs/way-back-undoes-own-corrections.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
+| `young-swap-root-is-collected` | The head that a swap made is collected with its older base | fixes | [Open](bugs/young-swap-root-is-collected.md) | `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
@@ -380,10 +386,10 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | Partly fixed | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
 | K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
 | K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | Open | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
-| K11 | A disk image, or a folder copied before folder version 3, passes for the original | Open | `TestKnownBugADiskImageRemovesItsOriginalsTag` |
+| K11 | A disk image, or a folder copied before folder version 3, passes for the original | [Partly fixed](bugs/disk-image-removes-a-tag.md) | `TestTag_OutlastsItsRemovalByAnImageOnceBothHaveCalled`, `TestKnownBugADiskImageRemovesItsOriginalsTag` |
 | K12 | See `merge-root-needs-its-station` | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
-| K13 | A `merge` of both branches of a fork needs the peer that made it, even if it is tagged | Open | `TestKnownBugATaggedMergeOfAForkNeedsThePeerThatMadeIt` |
-| K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | Open | `TestKnownBugATaggedRootThatARestoreHasLostIsNotMadeAgain` |
+| K13 | A `merge` of both branches of a fork needs the peer that made it, even if it is tagged | [Fixed](bugs/merge-of-a-fork-needs-its-peer.md) | `TestMerge_OfAForkOutlivesThePeerThatMadeIt` |
+| K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | [Partly fixed](bugs/restore-leaves-dead-tags.md) | `TestRestore_aTaggedRootIsMadeAgain`, `TestKnownBugALostTaggedRootWithManyEditsIsNotMadeAgain` |
 | K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_OnAFullDiskCostsNoKeptData` |
 | K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_ASecondOneCostsNoNewerData` |
 | K17 | A backup from before folder version 4 doesn't learn of the imports that such a build made later | [Partly fixed](bugs/old-backup-misses-an-edited-import.md) | `TestOldLogInPort` |
