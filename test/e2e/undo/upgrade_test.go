@@ -1,0 +1,50 @@
+package undo_test
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+// upgradedAtSea returns a boat that has deleted a corrected row of its kept area as folder version 8 did, and has then
+// been upgraded. The station has patched that record.
+func upgradedAtSea(t *testing.T) trip {
+	v := correctedAtSea(t, false, `"x":0,"decimalLongitude":1,"decimalLatitude":1`)
+	db := v.Core().DB
+	var origins []record.Dot
+	Must(db.Get(aboard, db.Head(), "a")).Sources(func(s record.Source) { origins = append(origins, s.Origin) })
+	Must(db.Write(aboard, atlas.Command{Parent: db.Head(), Edits: func(add func(record.Edit) error) error {
+		return add(record.Edit{Op: record.Delete, ID: []byte("a")}.Within(record.ScopeOf(origins...)))
+	}}))
+	var b chunk.Batch
+	b.Delete("migrated")
+	Check(t, db.Store().Apply(&b))
+	v.Restart()
+	return v
+}
+
+func TestUpgradeAtSea_KeptQueriesStillWork(t *testing.T) {
+	v := upgradedAtSea(t)
+	v.has()
+	v.fleet.CutOff(false)
+	v.MustSync()
+	if seen := sightOf(v.Peer); !seen.inConflict("a", "_deleted") {
+		t.Errorf("the conflicts are %v", seen.conflicts)
+	}
+}
+
+func TestKnownBugAnInheritedDeleteHidesAContestedRowAtSea(t *testing.T) {
+	knownbug.Expect(t, "one root has", func(t *testing.T) {
+		v := upgradedAtSea(t)
+		atSea := v.inTheWest()
+		v.fleet.CutOff(false)
+		if v.MustSync(); !slices.Equal(atSea, v.inTheWest()) {
+			t.Errorf("one root has %d records, and then %d", len(atSea), len(v.inTheWest()))
+		}
+	})
+}
