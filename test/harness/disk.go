@@ -53,10 +53,9 @@ func (p *TestPeer) Corrupt(chunks map[chunk.Hash]bool) {
 		// It is changed in place, as the peer may be appending to it.
 		data, pack := Must(os.ReadFile(path)), Must(os.OpenFile(path, os.O_WRONLY, 0))
 		for h, doomed := range chunks {
-			for at := frameIn(data, h); doomed && at >= 0; at = frameIn(data, h) { // a slow peer may have written it twice
+			if at := frameIn(data, h); doomed && at >= 0 {
 				at += len(h) + 2
-				data[at] ^= 6 // one bit would be repaired
-				Must(pack.WriteAt(data[at:at+1], int64(at)))
+				Must(pack.WriteAt([]byte{data[at] ^ 6}, int64(at))) // one bit would be repaired
 			}
 		}
 		Check(p.T, pack.Close())
