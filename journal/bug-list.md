@@ -313,6 +313,7 @@ Each group has its worst first.
 | `redo-leaves-fields-unlisted` | A redo beside a narrower row leaves fields undone, and lists nothing | the oracle | [Fixed](bugs/redo-leaves-fields-unlisted.md) | `TestSequences` |
 | `revert-at-sea-empties-classification` | A revert of a classification at sea removes nearly all of it | fixes | [Fixed](bugs/revert-at-sea-empties-classification.md) | `TestTaxaAreRevertedWholeOrNotAtAll` |
 | `upgrade-at-sea-ends-kept-queries` | After an upgrade at sea, a kept query exits 3 if the delete of a corrected row is pending | fixes | [Fixed](bugs/upgrade-at-sea-ends-kept-queries.md) | `TestUpgradeAtSea_KeptQueriesStillWork` |
+| `revert-of-reordered-rescue-deletes-anothers-record` | The revert of a rescue that was committed again deletes a record that it had only corrected | fixes | [Fixed](bugs/revert-of-reordered-rescue-deletes-anothers-record.md) | `TestRevert_LeavesWhatASecondCopyHasReplaced` |
 | `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | [Fixed](bugs/one-of-two-reverts-vanishes.md) | `TestListedHistories` |
 | `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | [Fixed](bugs/import-between-two-deletes.md) | `TestListedHistories` |
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |

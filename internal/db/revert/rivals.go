@@ -27,10 +27,25 @@ type rivals struct {
 	head    history.Version
 	authors *atlas.Authors
 	pasts   sync.Map // record.Dot → func() (*history.Past, error)
+	parents sync.Map // record.Dot → func() (*history.Version, error)
 }
 
 // pastOf returns nil for a commit that the head lacks, as it may the original of a copy.
 func (r *rivals) pastOf(ctx context.Context, d record.Dot) (*history.Past, error) {
+	parent, err := r.parentOf(ctx, d)
+	if parent == nil {
+		return nil, err
+	}
+	return history.NewPast(ctx, r.db.Reader(), *parent), nil
+}
+
+// parentOf returns the parent of a commit's run, or nil as pastOf does.
+func (r *rivals) parentOf(ctx context.Context, d record.Dot) (*history.Version, error) {
+	find, _ := r.parents.LoadOrStore(d, sync.OnceValues(func() (*history.Version, error) { return r.findParent(ctx, d) }))
+	return find.(func() (*history.Version, error))()
+}
+
+func (r *rivals) findParent(ctx context.Context, d record.Dot) (*history.Version, error) {
 	if held := history.NewPast(ctx, r.db.Reader(), r.head); !held.Has(d) {
 		return nil, held.Err()
 	}
@@ -44,7 +59,7 @@ func (r *rivals) pastOf(ctx context.Context, d record.Dot) (*history.Past, error
 	if err != nil || len(runs) == 0 {
 		return nil, cmp.Or(err, op.Unreachable("no peer in reach has commit %d of writer %s", d.Seq, d.Writer))
 	}
-	return history.NewPast(ctx, r.db.Reader(), runs[0].Parent), nil
+	return &runs[0].Parent, nil
 }
 
 // A recordSight is the sight of one record's rivals. Its answers count only if err is nil afterwards.

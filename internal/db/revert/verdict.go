@@ -84,6 +84,11 @@ func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read 
 	if err != nil {
 		return verdict{}, err
 	}
+	if replaced, err := r.replacedByLaterCopy(ctx, index.ID(key), u); atlas.NotAboard(ctx, err) {
+		return waitsForPort, nil
+	} else if err != nil || len(replaced) > 0 {
+		return verdict{left: replaced.strings()}, err
+	}
 	sight := &recordSight{rivals: r.rivals, ctx: ctx}
 	u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
 	if v := r.restore(ctx, index.ID(key), u, read.whole); !atlas.NotAboard(ctx, sight.err) {
