@@ -110,8 +110,11 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 	for _, d := range where(h.Commits(c.Past), func(d *Commit) bool { return d.Original == target.Original }) {
 		kin = kin.With(d)
 	}
-	if comesOrGoes && is.Shown == nil && before.Shown == nil && !h.Without(c.Past, kin, id).live() {
-		rivals = nil // they have left no record either, and only the target has kept theirs from being deleted
+	if comesOrGoes && is.Shown == nil && !h.Without(c.Past, kin, id).live() {
+		if before.Shown == nil {
+			rivals = nil // they have left no record either, and only the target has kept theirs from being deleted
+		}
+		before = View{} // any record that the target found has been taken away since
 	}
 	for _, field := range where(distinct(h.Root(target.Past)[id].fields(), h.Root(c.Past)[id].fields()), isField) {
 		changed := comesOrGoes || !slices.Equal(was.values(field), is.values(field)) // and not just which is hidden

@@ -61,6 +61,9 @@ func (w *world) swap(f *folder, s step) {
 	}
 	both, unsettled := f.aboard().Union(other.aboard()), f.aboard().Minus(f.Settled).Union(other.aboard().Minus(other.Settled))
 	f.givenUp, other.givenUp = f.givenUp.Minus(both), other.givenUp.Minus(both)
+	for _, boat := range []*folder{f, other} { // what one has stranded is of use to another that has its past
+		both = both.Union(w.setOf(boat, history.Version{Tips: boat.Core().DB.Holdings().Carried}))
+	}
 	f.SyncWith(other.Addr())
 	for _, boat := range []*folder{f, other} {
 		had := boat.Head
