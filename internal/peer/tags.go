@@ -26,6 +26,9 @@ const (
 	// for, after automaticRenewal at the others, and otherwise after renewInterval.
 	automaticRenewal = time.Minute
 	renewInterval    = 24 * time.Hour
+
+	// mostRedrawn is well within the withdrawals that stations remember of a member.
+	mostRedrawn = 1 << 10
 )
 
 type claimed struct {
@@ -260,7 +263,7 @@ func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
 	// A root that is not claimed is collected, so what earlier steps have lost doesn't count.
 	ctx = op.Afresh(ctx)
 	_ = p.DB.AdoptTags() // until that works, they are claimed under the ids that they came with
-	for range 2 {        // a tag that a copy has withdrawn gets a new id, to be claimed at once
+	for range 2 {        // a tag that a copy has withdrawn, or whose root is made again, gets a new id, to be claimed at once
 		claim, _, due := p.unclaimedFor(interval)
 		interval = renewInterval
 		local := p.WorkingStation() != nil
@@ -276,8 +279,18 @@ func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
 			p.Log.Debug("the stations don't know of the tags yet", "error", err)
 			return
 		}
-		p.Note(lateKey, append(answer.Late, p.lostAshore(answer)...))
+		lost := slices.DeleteFunc(p.lostAshore(answer), func(h chunk.Hash) bool {
+			remade, err := p.DB.RemakeTagged(ctx, h)
+			if err != nil {
+				p.Log.Debug("a tagged root that the stations have lost was not made again", "error", err)
+			}
+			return remade
+		})
+		p.Note(lateKey, append(answer.Late, lost...))
 		p.Note(claimedKey, claimed{IDs: slices.Sorted(maps.Keys(claim.Tags)), Time: time.Now()})
+		if len(claim.Tags) <= mostRedrawn && p.DB.RoomForNote() == nil {
+			_ = p.DB.RedrawTags() // they stay claimed under their old ids
+		}
 	}
 }
 

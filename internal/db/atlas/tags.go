@@ -24,7 +24,37 @@ type tag struct {
 }
 
 func (db *DB) newTag(root history.Named) []byte {
-	return history.Marshal(tag{root, rand.Text(), db.cfg.Place})
+	return history.Marshal(tag{root, db.newTagID(), db.cfg.Place})
+}
+
+func (db *DB) newTagID() string {
+	id := rand.Text()
+	db.continuity.create(db.continuity.tagPath(id))
+	return id
+}
+
+// RedrawTags gives a new id to each tag from before the last boot, and withdraws the old. An image of this disk has the
+// same place and ids, and could otherwise withdraw them.
+func (db *DB) RedrawTags() error {
+	db.tagMu.Lock()
+	defer db.tagMu.Unlock()
+	var b chunk.Batch
+	some, notes := false, db.continuity
+	err := history.ScanMeta(db.store, tagPrefix, func(key string, t tag) error {
+		if db.isInherited(t) || notes.has(notes.tagPath(t.ID)) {
+			return nil
+		}
+		if id := db.newTagID(); notes.has(notes.tagPath(id)) { // or boots can't be told apart here
+			b.Set(withdrawnPrefix+t.ID, history.Marshal(t.ID))
+			b.Set(key, history.Marshal(tag{t.Named, id, db.cfg.Place}))
+			some = true
+		}
+		return nil
+	})
+	if err != nil || !some {
+		return err
+	}
+	return db.persist(&b)
 }
 
 // isInherited reports whether a tag came with a copy of another folder, which may still have it.
@@ -140,6 +170,11 @@ func (db *DB) Tag(name string, root history.Named) error {
 	}
 	db.tagMu.Lock()
 	defer db.tagMu.Unlock()
+	return db.setTag(name, root)
+}
+
+// setTag needs tagMu.
+func (db *DB) setTag(name string, root history.Named) error {
 	var b chunk.Batch
 	if _, err := db.withdraw(&b, name); err != nil {
 		return err
@@ -148,11 +183,21 @@ func (db *DB) Tag(name string, root history.Named) error {
 	return db.persist(&b)
 }
 
+// retag gives a tag another way of writing its root, unless it has been moved or removed.
+func (db *DB) retag(name string, root history.Named) error {
+	db.tagMu.Lock()
+	defer db.tagMu.Unlock()
+	if old, _, err := history.ReadMeta[tag](db.store, tagPrefix+name); err != nil || old.Hash != root.Hash {
+		return err
+	}
+	return db.setTag(name, root)
+}
+
 // MergeAgain makes a merged root here that only another peer has, and returns this peer's name for it. No station keeps such a
 // root, so a tag can hold only one that is made here. It leaves any other root as it is.
 func (db *DB) MergeAgain(ctx context.Context, named history.Named) (history.Named, error) {
 	switch known, listed, err := db.names.Get(named.Hash); {
-	case err != nil || listed && (known.MadeOf == nil || !known.Collected):
+	case err != nil || listed && (!known.MergedHere() || !known.Collected):
 		return named, err
 	case named.MadeOf == nil:
 		return named, db.refuseMergedFork(ctx, named)
@@ -161,7 +206,11 @@ func (db *DB) MergeAgain(ctx context.Context, named history.Named) (history.Name
 	if err != nil {
 		return named, err
 	}
-	root, err := db.Merge(ctx, v)
+	versions := []history.Version{v}
+	for _, t := range named.Branches {
+		versions = append(versions, history.Version{Tips: []history.Tip{t}})
+	}
+	root, err := db.Merge(ctx, versions...)
 	if err != nil {
 		return named, err
 	} else if root.Hash != named.Hash {

@@ -80,14 +80,15 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading,
 }
 
 func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
+	switch recopied, err := r.recopies.isIn(ctx, r.db, r.target, read.stored[now]); {
+	case atlas.NotAboard(ctx, err):
+		return waitsForPort, nil
+	case recopied || err != nil:
+		return verdict{left: []string{record.DeletedField}}, err
+	}
 	u, err := r.reader.states(ctx, key, read, room)
 	if err != nil {
 		return verdict{}, err
-	}
-	if replaced, err := r.replacedByLaterCopy(ctx, index.ID(key), u); atlas.NotAboard(ctx, err) {
-		return waitsForPort, nil
-	} else if err != nil || len(replaced) > 0 {
-		return verdict{left: replaced.strings()}, err
 	}
 	sight := &recordSight{rivals: r.rivals, ctx: ctx}
 	u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
