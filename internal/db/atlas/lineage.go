@@ -272,7 +272,7 @@ func (l *Lineages) above(m move) (_ []string, ok bool) {
 		return told[0], true
 	case len(told) == 1 && m.rank == 1:
 		return nil, true
-	case m.isSide || len(m.above) == 0:
+	case m.isSide || len(m.above) == 0 || m.above[0] == "":
 		return m.above, true
 	case len(told) > 0: // several events have that name, and it may be the one beside the record's own
 		return m.above, m.rank == 0 && told.agreeing(m.above) >= 0

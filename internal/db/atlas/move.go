@@ -53,7 +53,7 @@ func moveOf(e record.Edit, state record.State) (m move, ok bool) {
 	if side := sideOf(state, patched, rank); side != nil {
 		m.above, m.isSide = index.EventsOf(side)[rank+1:], true
 	}
-	return m, m.isSide || !slices.Equal(was[:2], is[:2]) && (rank == 1 || is[0] != "" && was[1] != "")
+	return m, m.isSide || !slices.Equal(was[:2], is[:2]) && (rank == 1 || is[0] != "")
 }
 
 // sideOf returns the record with the events above, as they were written with a value in conflict that a patch chooses.

@@ -99,7 +99,7 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 		behind[string(name)], ok = u.mayTakeBack(name, since)
 		return ok
 	}).withoutLoneCoordinate(changed, since)
-	if len(taken) == 0 {
+	if taken = u.withoutLoneEvent(taken); len(taken) == 0 {
 		return nil
 	}
 	r := &record.Restoration{Stamps: taken.has(stampField), Scope: u.scope(taken, []record.Dot{u.origin})}

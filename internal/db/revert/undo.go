@@ -79,7 +79,7 @@ func (u undoing) restoration(changed, since names) *record.Restoration {
 		return u.takeBack(changed, since)
 	}
 	restored := changed.where(func(name record.Name) bool { return !since.has(name) }).withoutLoneCoordinate(changed, since)
-	if len(restored) == 0 { // a mark alone would only contest a concurrent delete
+	if restored = u.withoutLoneEvent(restored); len(restored) == 0 { // a mark alone would only contest a concurrent delete
 		return nil
 	}
 	return u.restoring(restored, since)

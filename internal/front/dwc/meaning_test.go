@@ -76,10 +76,12 @@ func TestAPositionThatNoAreaFindsIsAFlaw(t *testing.T) {
 // On import, the first of two columns that spell one term gets its name.
 func TestOneMisspeltFieldDoesNotTakeTheNameOfTheOthersInAnExport(t *testing.T) {
 	db := newPeer(t, `{"occurrenceID":"a","occurrenceStatus":"absent"}`, `{"occurrenceID":"b","OccurrenceStatus":"present","dwc:occurrenceStatus":"x"}`)
-	for _, format := range []Format{CSV, Archive} {
+	const renamed = `{"occurrenceID":"b","occurrenceStatus_2":"present","occurrenceStatus_3":"x"}`
+	const exact = `{"occurrenceID":"b","OccurrenceStatus":"present","dwc:occurrenceStatus":"x"}`
+	for format, second := range map[Format]string{CSV: renamed, Archive: renamed, GeoParquet: exact} {
 		content, _ := exported(t, db, tidewater.Query{}, format, Layout{RootColumn: true})
 		got, _ := converted(t, writeFile(t, "out"+format.Extension(), content), Options{})
-		wantRecords(t, got, `{"occurrenceID":"a","occurrenceStatus":"absent"}`, `{"occurrenceID":"b","occurrenceStatus_2":"present","occurrenceStatus_3":"x"}`)
+		wantRecords(t, got, `{"occurrenceID":"a","occurrenceStatus":"absent"}`, second)
 	}
 }
 

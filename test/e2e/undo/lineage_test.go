@@ -11,6 +11,7 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func haul(id, dataset, event, parent, higher string) string {
@@ -141,6 +142,12 @@ func TestARenamedEvent(t *testing.T) {
 	})
 }
 
+func TestARecordWithNoParentGetsThatOfItsNewEvent(t *testing.T) {
+	d := newDesk(t)
+	d.on(d.bring("", `{"occurrenceID":"a","datasetName":"survey","eventID":"test"}`, hauls[1]), SetA(`"eventID":"haul2"`))
+	d.wantEvents("a", `["haul2","st2","real","2021"]`)
+}
+
 func TestMovesOfOneCommit(t *testing.T) {
 	for name, c := range map[string]struct{ b, want string }{
 		"renumbered":            {`"eventID":"haul9"`, `["haul2","st1","test","2020"]`},
@@ -187,4 +194,22 @@ func TestAMoveAtSeaOfALoneRecordIsInDoubt(t *testing.T) {
 	}
 	Must(boat.Commit(Hasty, strings.NewReader(SetA(`"eventID":"new","parentEventID":"st1"`)), CommitOptions{}))
 	desk{boat.Peer, t}.wantEvents("a", `["new","st1","test","2020"]`)
+}
+
+func TestRevertOfAMove_LeavesAnEventUnderItsParent(t *testing.T) {
+	d := newDesk(t)
+	move := d.on(d.bring("", hauls...), SetA(`"eventID":"haul2"`))
+	d.on(move, SetA(`"parentEventID":"st9","higherEventIDs":["c9"]`))
+	Must(d.Revert(Patient, RevertOptions{Root: move}))
+	d.wantEvents("a", `["haul2","st9","c9"]`)
+}
+
+func TestKnownBugARenameBlocksTheRevertOfAMove(t *testing.T) {
+	knownbug.Expect(t, `the events of a are \["new","st2"`, func(t *testing.T) {
+		d := newDesk(t)
+		move := d.on(d.bring("", hauls...), SetA(`"parentEventID":"st2"`))
+		d.on(move, SetA(`"eventID":"new"`))
+		Must(d.Revert(Patient, RevertOptions{Root: move}))
+		d.wantEvents("a", `["new","st1","test","2020"]`)
+	})
 }
