@@ -36,7 +36,7 @@ Each group has its worst first.
 | `one-survivor-lets-boats-onto-an-unreadable-head` | If one station was not restored, boats are moved to the unreadable head of backups of different times | operations | [Fixed](bugs/one-survivor-lets-boats-onto-an-unreadable-head.md) | `TestRestore_ofMostStationsMovesNoBoatToAnUnreadableHead`, `test/e2e/restore` |
 | `join-gets-an-unreadable-head` | `join` puts a new member on the unreadable head of stations that were all restored, while they refuse it to every `sync` | operations | [Fixed](bugs/join-gets-an-unreadable-head.md) | `test/e2e/restore/loss_test.go` |
 | `merge-root-needs-its-station` | The root that `merge` printed can't be read while that one station is down | K12 | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
-| `commit-on-collected-root-unreadable` | A commit with `--root` on a collected root prints a root that other peers call collected | K106 | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
+| `commit-on-collected-root-unreadable` | A commit with `--root` on a collected root prints a root that other peers call collected | K106 | [Partly fixed](bugs/commit-on-collected-root-unreadable.md) | `TestCommitOnACollectedRoot_IsReadElsewhere`, `TestKnownBugACommitOnACollectedRootCannotBeReverted` |
 | `collected-merge-exits-3` | Once a root that `merge` printed is collected, reads of it exit 3 for ever, and blame stations that are up | recorder | [Fixed](bugs/collected-merge-exits-3.md) | `TestMerge_IsCollectedOnEveryPeer` |
 | `back-to-refuses-a-tag` | `repair --back-to` refuses a tag, which is what the guide suggests for it | operations | [Fixed](bugs/back-to-refuses-a-tag.md) | `TestGoBack_toATag`, `test/e2e/restore` |
 
@@ -186,8 +186,8 @@ Each group has its worst first.
 | `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | [Fixed](bugs/few-open-files-crash-serve.md) | `TestTable_AnOpeningThatMayBeCompactingIsClosedInOrder` |
 | `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | [Fixed](bugs/closed-log-kills-serve.md) | `TestServeOutlivesTheReaderOfItsLog`, `TestServeOutlivesTheReaderOfItsLog` |
 | `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | [Fixed](bugs/full-tmpdir-hangs-a-large-import.md) | `TestScratch_FailsIfItCannotFlush` |
-| `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | `TestKnownBugABoatIsNotFoundOnALANThatComesUpLater` (15 s; needs root, else skips) |
-| `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | `TestKnownBugAStationListsTheAddressOfAnInterfaceThatIsDown` |
+| `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | [Fixed](bugs/lan-after-serve.md) | `TestServe_AnswersOnALANThatComesUpLater` (needs root, else skips) |
+| `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | [Fixed](bugs/lists-dead-address.md) | `TestServe_ListsAnAddressThatIsUp` |
 | `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | [Fixed](bugs/unwritable-stdout-hides-a-commit.md) | `TestAWriteWhoseRootCannotBePrintedSaysThatItIsSaved` |
 | `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | [Fixed](bugs/restart-of-serve-exits-1.md) | `TestAQueryWhosePeerStopsExits3` |
@@ -291,7 +291,7 @@ Each group has its worst first.
 | `unchanged-import-overrides-corrections` | An import that reports "0 changed, 3 unchanged" revives a deleted record and overrides a correction | fixes | [Partly fixed](bugs/unchanged-import-overrides-corrections.md) | `TestImportThatAgreesWithAnOldHead` |
 | `undoing-every-edit-loses-the-field` | After three concurrent edits of a field are all reverted, its first value is gone, with no conflict | fixes | [Fixed](bugs/undoing-every-edit-loses-the-field.md) | `TestUndo/removal_by_a_put_and_both_later_values` |
 | `undone-import-returns-without-conflict` | An undone import's row comes back, with no conflict, after every write to the record has been undone | fixes | [Fixed](bugs/undone-import-returns-without-conflict.md) | `TestUndo/put_over_a_row_that_was_undone_meanwhile` |
-| `untagged-merge-has-no-grace` | A tagged root of `merge` is called collected the moment that its tag is deleted | fixes | Open | `TestKnownBugAnOldMergeGoesWithItsTag` |
+| `untagged-merge-has-no-grace` | A tagged root of `merge` is called collected the moment that its tag is deleted | fixes | [Fixed](bugs/untagged-merge-has-no-grace.md) | `TestMerge_OutlastsItsTag` |
 | `update-puts-agreed-fields-in-conflict` | `update` or a sheet that touches one conflicted field puts all its other fields in conflict too | fixes | [Fixed](bugs/update-puts-agreed-fields-in-conflict.md) | `TestUpdateOfSeveralFieldsLeavesOnlyTheDisputedOneInConflict` |
 | `upgraded-no-wait-undoes-removal` | After an upgrade, `sync --no-wait` of a pending corrected import brings back a field that another member removed, with no conflict | operations | [Fixed](bugs/upgraded-no-wait-undoes-removal.md) | `TestNoWaitChecksAnOldImport` |
 | `way-back-after-a-restore` | After a restore, revoking a lost station makes a boat's head shrink, and undoes its settled corrections | fixes | [Fixed](bugs/way-back-after-a-restore.md) | `TestRevoke_OfAStationThatARestoreLacksMovesNoHead` |
@@ -300,10 +300,10 @@ Each group has its worst first.
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `way-back-undoes-own-corrections` | A boat's corrections of its own work are undone if a boat that it swapped with takes the way back first | fixes | [Fixed](bugs/way-back-undoes-own-corrections.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
-| `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | `TestKnownBugACommitsRootIsCollectedWithItsOlderBase` |
+| `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
-| `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
+| `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | Open | None |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
 | `redone-record-has-only-its-id` | Redoing a put left a record with only its id | edits | [Fixed](bugs/redone-record-has-only-its-id.md) | `TestRedo_BringsTheValuesBack` |
 | `two-restorations-empty-the-record` | A record that two members removed and brought back had only its id | edits | [Fixed](bugs/two-restorations-empty-the-record.md) | `TestRedo_BringsTheValuesBack` |
@@ -311,11 +311,25 @@ Each group has its worst first.
 | `pending-line-loses-its-scope` | A line of `pending` could delete more than its edit had | edits | [Fixed](bugs/pending-line-loses-its-scope.md) | `TestPending_ListsNoLineThatDeletesMoreThanItsEdit` |
 | `update-removes-fields-unasked` | An update removed other members' fields without asking | edits | [Fixed](bugs/update-removes-fields-unasked.md) | `TestUpdate_AsksBeforeRemovingOthersFields` |
 | `redo-leaves-fields-unlisted` | A redo beside a narrower row leaves fields undone, and lists nothing | the oracle | [Fixed](bugs/redo-leaves-fields-unlisted.md) | `TestSequences` |
+| `revert-at-sea-empties-classification` | A revert of a classification at sea removes nearly all of it | fixes | [Fixed](bugs/revert-at-sea-empties-classification.md) | `TestTaxaAreRevertedWholeOrNotAtAll` |
 | `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | [Fixed](bugs/one-of-two-reverts-vanishes.md) | `TestListedHistories` |
 | `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | [Fixed](bugs/import-between-two-deletes.md) | `TestListedHistories` |
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |
 | `original-shows-beside-a-pending-put` | A rescued row's original shows beside a pending put, until that settles | the oracle | [Fixed](bugs/original-shows-beside-a-pending-put.md) | `TestSequences` |
 | `revert-deletes-an-old-record-with-no-fields` | A revert deletes an earlier build's record that has only its id | the oracle | [Fixed](bugs/revert-deletes-an-old-record-with-no-fields.md) | `TestSequences` |
+| `dry-run-downloads-the-atlas` | With one custodian up, a dry run downloads the atlas | fixes | [Fixed](bugs/dry-run-downloads-the-atlas.md) | `TestADryRunFetchesNoRecordsFromALoneCustodian` |
+| `date-range-equals-every-range-of-its-start` | An interval equals every date with its start | fixes | [Fixed](bugs/date-range-equals-every-range-of-its-start.md) | `TestCondition_equality` |
+| `upgraded-polygon-gives-a-part` | A polygon kept by an earlier build gives a part | fixes | [Fixed](bugs/upgraded-polygon-gives-a-part.md) | `TestAreaKeptWithoutMargin` |
+| `placeholder-family-gives-a-part` | A placeholder passes for a family | fixes | [Fixed](bugs/placeholder-family-gives-a-part.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `stale-rank-makes-a-genus-a-family` | A stale `taxonRank` makes a genus a family | fixes | [Fixed](bugs/stale-rank-makes-a-genus-a-family.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `genus-is-refused-as-a-higher-taxon` | The genus Pimephales is refused as an order | fixes | [Fixed](bugs/genus-is-refused-as-a-higher-taxon.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `filled-down-kingdom-makes-a-cycle` | A kingdom that is filled down to the root makes a cycle | fixes | [Fixed](bugs/filled-down-kingdom-makes-a-cycle.md) | `TestRead_rows_without_parents` |
+| `classification-without-genera-gives-a-part` | A classification that ends at families gives a part | fixes | [Fixed](bugs/classification-without-genera-gives-a-part.md) | `TestClassification_withoutGenera` |
+| `later-classification-of-old-build-is-ignored` | An earlier build's classification loses to an older one | fixes | [Open](bugs/later-classification-of-old-build-is-ignored.md) | `TestKnownBugAnEarlierBuildsLaterClassificationLoses` |
+| `unranked-name-passes-for-a-genus` | A higher name whose rank nothing shows passes for a genus | fixes | [Open](whole-taxa.md#what-is-left) | `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
+| `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Open](bugs/upgraded-polygon-gives-a-part.md) | `TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord` |
+| `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Open](short-answers.md#areas-and-datums) | `TestKnownBugAnAreaMissesARecordOnAnUnknownDatum` |
+| `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
@@ -327,27 +341,28 @@ All were found by the tests of the page, at `d98252e2`.
 | P3 | Correct all ends a conflict whose other value it never showed | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | P4 | At sea, a preview with one new row doesn't count the changed ones | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
 | P5 | A save goes to another atlas that is served at the same address | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `web/test/known-writing.test.js` |
+| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](rows-at-sea.md) | `web/test/corrections.test.js` |
+| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `web/test/corrections.test.js` |
 | P7 | Cancel closes Correct all, and the records change all the same | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
 | P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | [Fixed](bugs/page-rounds-typed-degrees.md) | `web/test/searches.test.js` |
 | P9 | Correct all takes a value of only spaces | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
-| P10 | A file that has changed since its preview gives "Tidewater is not answering" | Open | `web/test/known-writing.test.js`: a file that has changed is blamed on the peer |
+| P10 | A file that has changed since its preview gives "Tidewater is not answering" | [Fixed](bugs/changed-file-blames-the-peer.md) | `web/test/importer.test.js` |
 | P11 | A save after a lost answer closes the form without a word | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
-| P12 | The undone value of a bulk change that raced another edit stays on show | [Fixed](exact-edits.md) | `web/test/known-writing.test.js` |
+| P12 | The undone value of a bulk change that raced another edit stays on show | [Fixed](exact-edits.md) | `web/test/corrections.test.js` |
 | P13 | After Reset at sea, the old box's count, map, table and download pass for "Anywhere" | [Fixed](bugs/reset-at-sea-keeps-the-old-search.md) | `web/test/searches.test.js` |
-| P14 | A paused station stays "Online" for over a minute, and Save freezes | Open | `web/test/known-writing.test.js`: a paused peer stays green |
-| P15 | After a date is changed, the old answer stays under the new form, and Download saves it | Open | `web/test/known-reading.test.js`: the old answer can be downloaded under a new date |
-| P16 | The condition `depth > 50` gives "0 records", with no warning that there is no such field | Open | `web/test/known-reading.test.js`: nothing says that no record has the field |
-| P17 | A search for a data set by the title or id that Reports shows finds nothing | Open | `web/test/known-reading.test.js`: a data set is not found by its title |
-| P18 | A map whose data is out of reach is nearly empty, and not marked as incomplete | Open | `web/test/known-reading.test.js`: a map that is out of reach is not marked |
+| P14 | A paused station stays "Online" for over a minute, and Save freezes | [Fixed](bugs/paused-peer-stays-green.md) | `web/test/link.test.js` |
+| P15 | After a date is changed, the old answer stays under the new form, and Download saves it | [Fixed](bugs/old-answer-under-a-new-form.md) | `web/test/searches.test.js` |
+| P16 | The condition `depth > 50` gives "0 records", with no warning that there is no such field | [Fixed](bugs/page-doubts-no-field.md) | `web/test/searches.test.js` |
+| P17 | A search for a data set by the title or id that Reports shows finds nothing | [Fixed](bugs/data-set-not-found-by-its-title.md) | `web/test/searches.test.js` |
+| P18 | A map whose data is out of reach is nearly empty, and not marked as incomplete | [Fixed](bugs/map-out-of-reach-is-unmarked.md) | `web/test/link.test.js` |
 | P19 | After a sort has failed, its arrow stands over unsorted rows | [Fixed](bugs/failed-sort-keeps-its-arrow.md) | `web/test/searches.test.js` |
-| P20 | After "Sync and fetch this search", rows that are in the table are "Not aboard" at sea | Open | `web/test/known-reading.test.js`: a row of a fetched search is not aboard |
+| P20 | After "Sync and fetch this search", rows that are in the table are "Not aboard" at sea | [Fixed](bugs/fetched-rows-are-not-aboard.md) | `TestFetchedRecordsAreReadByIDAtSea`, `web/test/link.test.js` |
 | P21 | With a station down, Members gives an older last call | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
 | P22 | Show more during a change of search leaves a script error, and an earlier download still arrives | [Fixed](bugs/show-more-during-a-search.md) | `web/test/searches.test.js` |
-| P23 | Offline, a download or keep of a search that isn't aboard gives no sign for up to 32 s | Open | `web/test/known-reading.test.js`: a keep out of reach gives no sign |
+| P23 | Offline, a download or keep of a search that isn't aboard gives no sign for up to 32 s | [Fixed](bugs/keep-at-sea-gives-no-sign.md) | `web/test/link.test.js` |
 | P24 | A link with a range of depths traps the Back button | [Fixed](bugs/link-traps-the-back-button.md) | `web/test/searches.test.js` |
-| P25 | "No station is in reach" stays after coming into port, and a revoked boat's notice is garbled | Open | `web/test/known-reading.test.js`: no station is said to be in reach in port |
-| P26 | Revoke is offered without an API token, and then refused | Open | `web/test/known-writing.test.js`: Revoke is offered without a token |
+| P25 | "No station is in reach" stays after coming into port, and a revoked boat's notice is garbled | [Fixed](bugs/notice-outlives-its-cause.md) | `web/test/link.test.js` |
+| P26 | Revoke is offered without an API token, and then refused | [Fixed](bugs/revoke-is-offered-without-a-token.md) | `web/test/manager.test.js` |
 | P27 | A box that ends on 180° has two counts, by the copy of the world that it is drawn on | [Fixed](bugs/box-on-180-has-two-counts.md) | `web/test/searches.test.js` |
 
 ## From the documents, the journal and the tests
@@ -369,8 +384,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K12 | See `merge-root-needs-its-station` | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
 | K13 | A `merge` of both branches of a fork needs the peer that made it, even if it is tagged | Open | `TestKnownBugATaggedMergeOfAForkNeedsThePeerThatMadeIt` |
 | K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | Open | `TestKnownBugATaggedRootThatARestoreHasLostIsNotMadeAgain` |
-| K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | Open | `TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt` |
-| K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | Open | `TestKnownBugASecondBadSectorCostsTheNewerDataUnderIt` |
+| K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_OnAFullDiskCostsNoKeptData` |
+| K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_ASecondOneCostsNoNewerData` |
 | K17 | A backup from before folder version 4 doesn't learn of the imports that such a build made later | [Partly fixed](bugs/old-backup-misses-an-edited-import.md) | `TestOldLogInPort` |
 | K18 | See `revert-ends-conflict-with-null` | [Fixed](bugs/revert-ends-conflict-with-null.md) | `test/editcheck`, `TestUndo/choice_against_a_puts_removal` |
 | K19 | Of two names that are given to a member apart, the later can lose in silence. The same for tags is fixed | Partly fixed | `TestOfManyThatShareOneNameAtOnceJustOneGetsIt` |
@@ -460,7 +475,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K103 | After one failed epoch, a `sync` may exit 3 just before its commits settle | Open | None |
 | K104 | A write exits 1, and not 3, if the peer that serves its folder is paused | Open | `TestKnownBugAWriteToAStoppedPeerExits1` |
 | K105 | With one of five stations paused, every query at a collected root that a boat still kept exited 1, in two fleets | Open | None |
-| K106 | See `commit-on-collected-root-unreadable` | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
+| K106 | See `commit-on-collected-root-unreadable` | [Partly fixed](bugs/commit-on-collected-root-unreadable.md) | `TestCommitOnACollectedRoot_IsReadElsewhere`, `TestKnownBugACommitOnACollectedRootCannotBeReverted` |
 | K107 | See `search-within-kept-one-fails` | [Partly fixed](bugs/search-within-kept-one-fails.md) | `TestAHaulThatIsNewToAKeptCruiseIsFoundAtSea`, `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea` |
 | K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | [Partly fixed](bugs/new-name-ends-a-search-by-taxon.md) | `TestAKeptTaxonPlacesANewName`, `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea` |
 | K109 | At sea an edit of a new record can't be undone | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `TestRevertAtSea_EditsOfANewRecord` |

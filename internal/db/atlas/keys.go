@@ -28,12 +28,16 @@ const (
 	outgrownPrefix = "outgrown/"
 	// parentPrefix lists the roots that a boat has committed on, and whose records it can't vouch for.
 	parentPrefix = "parent/"
+	// onCollectedPrefix lists the runs that reached this station after it had collected their base.
+	onCollectedPrefix = "on-collected/"
 	// underForkPrefix and the hash of a root that joins two branches of a writer hold the roots that it was merged
 	// from, and shares its other segments with.
 	underForkPrefix = "under-fork/"
 
 	// keepPrefix lists the kept queries.
 	keepPrefix = "keep/"
+	// fetchedKey holds the selections that the latest syncs have fetched, newest first.
+	fetchedKey = "fetched"
 	// findingPrefix lists the findings, and foundLeavesPrefix their leaves. Both go on with a root's top, and then
 	// the hash of a selection.
 	findingPrefix     = "finding/"

@@ -69,6 +69,10 @@ func (db *DB) isInNarrowed(f index.Filter) bool {
 
 // holdToKeep makes the store hold what is kept of a query that was just read in s.Range, and selects that.
 func (db *DB) holdToKeep(ctx context.Context, root history.Root, s index.Selection) (_ index.Selection, err error) {
+	lacksOnlyMargin := func(r index.Range) bool { // which can come with the next refresh
+		bare, _ := s.Filter.WithoutMargin()
+		return errors.Is(err, op.ErrUnreachable) && db.holdsAll(ctx, root, []index.Selection{{Range: r, Filter: bare}})
+	}
 	if !keepsScope(s.Filter) {
 		s, err = db.narrowIfLarge(ctx, root, s)
 	} else if len(partsOf(s)) > 1 || !db.holdsAll(ctx, root, partsOf(s)) { // a finding may have led to any range
@@ -77,15 +81,16 @@ func (db *DB) holdToKeep(ctx context.Context, root history.Root, s index.Selecti
 		s.Range, _, err = db.smallest(ctx, root, s.Filter, worthwhileRanges(s.Filter, m))
 		if errors.Is(err, op.ErrUnreachable) && db.isInNarrowed(s.Filter) { // at sea, its matches are all that there is
 			s.Range, s.Spans, err = read, prolly.Spans{{}}, nil
+		} else if lacksOnlyMargin(read) && len(partsOf(index.Selection{Range: read, Filter: s.Filter})) == 1 {
+			s.Range, err = read, nil
 		}
 	}
 	if err != nil {
 		return s, err
 	}
 	err = db.holdKept(ctx, root, s, false)
-	bare, _ := s.Filter.WithoutMargin()
-	if errors.Is(err, op.ErrUnreachable) && !isNarrowed(s) && db.holdsAll(ctx, root, []index.Selection{{Range: s.Range, Filter: bare}}) {
-		return s, nil // an area's margin can come with the next refresh
+	if !isNarrowed(s) && lacksOnlyMargin(s.Range) {
+		return s, nil
 	}
 	return s, err
 }
@@ -121,20 +126,27 @@ func (db *DB) piecesAt(ctx context.Context, root history.Root, s index.Selection
 
 // findLeaves finds the leaves of a selection's matches. It asks nobody if they are known to be aboard.
 func (db *DB) findLeaves(ctx context.Context, root history.Root, s index.Selection) (sift.Answer, error) {
+	if a, found, err := db.findHeldLeaves(ctx, root, s); found || err != nil {
+		return a, err
+	}
+	o, err := db.ask(ctx, root, sift.Question{Select: s})
+	return sift.Join(o.Answers), err
+}
+
+func (db *DB) findHeldLeaves(ctx context.Context, root history.Root, s index.Selection) (_ sift.Answer, found bool, _ error) {
 	q := sift.Question{Select: s}
 	asks, err := db.asksShore(ctx, root, s)
 	if wider := db.recall(ctx, root, s); err != nil || wider != nil && len(wider.Spans) == 0 {
-		return sift.Answer{}, err
+		return sift.Answer{}, err == nil, err
 	} else if wider != nil {
 		q.Select.Spans, asks = wider.Spans, false
 	}
 	if !asks {
 		if o, err := db.ask(Offline(ctx), root, q); err == nil {
-			return sift.Join(o.Answers), nil
+			return sift.Join(o.Answers), true, nil
 		}
 	}
-	o, err := db.ask(ctx, root, sift.Question{Select: s})
-	return sift.Join(o.Answers), err
+	return sift.Answer{}, false, nil
 }
 
 // hold makes the store hold all that a query of a selection reads of a root.
