@@ -8,4 +8,4 @@
 
 **Fix.** One that is due waits only for the last one that was due.
 
-**Test.** `TestAllCopies_ComesWhileAStationKeepsCollecting`.
+**Test.** `TestInventory_ThatIsDueWaitsForNoCollection`. `TestAllCopies_ComesWhileAStationKeepsCollecting` passes without the fix too.

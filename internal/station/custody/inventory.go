@@ -160,6 +160,15 @@ func (c *repairState) wantsInventory(u urgency) bool {
 	return c.inventoryDue >= u
 }
 
+// isTooSoon reports whether an inventory must wait for a gap after the last. A collection's doesn't stand for one that is due.
+func (s *inventoryState) isTooSoon(u urgency, gap time.Duration) bool {
+	last := s.last.Load()
+	if u == soon {
+		last = s.needed.Load()
+	}
+	return last != nil && time.Since(*last) < gap
+}
+
 func (p *pass) takeInventoryIfDue(ctx context.Context) error {
 	c := &p.state
 	c.mu.Lock()
@@ -177,11 +186,7 @@ func (p *pass) takeInventoryIfDue(ctx context.Context) error {
 	case u == soon:
 		gap = inventoryGap
 	}
-	last := p.inventory.last.Load()
-	if u == soon { // a collection's inventory doesn't stand for one that is due
-		last = p.inventory.needed.Load()
-	}
-	if last != nil && time.Since(*last) < gap {
+	if p.inventory.isTooSoon(u, gap) {
 		return nil
 	}
 	if len(p.gaps) > 0 { // that the others list their roots must not renew the search for what is lost
