@@ -341,7 +341,6 @@ All were found by the tests of the page, at `d98252e2`.
 | P3 | Correct all ends a conflict whose other value it never showed | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | P4 | At sea, a preview with one new row doesn't count the changed ones | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
 | P5 | A save goes to another atlas that is served at the same address | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](rows-at-sea.md) | `web/test/corrections.test.js` |
 | P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `web/test/corrections.test.js` |
 | P7 | Cancel closes Correct all, and the records change all the same | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
 | P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | [Fixed](bugs/page-rounds-typed-degrees.md) | `web/test/searches.test.js` |

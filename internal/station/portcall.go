@@ -109,6 +109,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 			return err
 		}
 	}
+	if len(c.hello.Runs) > 0 {
+		s.custody.SettledOver(c.hello.Bases)
+	}
 	s.lease(result.Root, stream.Peer())
 	if err := c.sendLog(ctx, result.Root); err != nil {
 		return err

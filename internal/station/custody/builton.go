@@ -26,15 +26,29 @@ func retentionSlack(retention time.Duration) time.Duration {
 	return (retention / 100).Truncate(time.Second)
 }
 
-func (cu *Custodian) noteBuiltOn(b *chunk.Batch, run history.Info) {
+// SettledOver tells the station that a caller's commits have settled, which it had read over these bases.
+// After a swap, those may be newer than any that the commits were made on.
+func (cu *Custodian) SettledOver(bases []chunk.Hash) {
+	var b chunk.Batch
+	if !cu.noteBuiltOn(&b, bases) {
+		return
+	}
+	if err := cu.store.Apply(&b); err != nil { // the commits are safe, so the call goes on
+		cu.log.Debug("a caller's base was not noted", "error", err)
+	}
+}
+
+func (cu *Custodian) noteBuiltOn(b *chunk.Batch, bases []chunk.Hash) (noted bool) {
 	now := time.Now().Unix()
-	for _, h := range run.Parent.Bases {
+	for _, h := range bases {
 		named, known, _ := history.Names{Store: cu.store}.Get(h)
 		if known && !named.Collected && named.Time < now {
 			was, _, _ := history.ReadMeta[builtOn](cu.store, builtOnPrefix+h.String())
 			b.Set(builtOnPrefix+h.String(), history.Marshal(builtOn{now, max(was.Lag, now-named.Time)}))
+			noted = true
 		}
 	}
+	return noted
 }
 
 // maxBuiltOn keeps a report within a message, and a batch small. It is many times the voyages of all boats in a month.

@@ -72,7 +72,7 @@ const editBytes = 64
 
 // Settled tells the station that a run which it holds is in its head. What it notes is part of b.
 func (cu *Custodian) Settled(b *chunk.Batch, run history.Info) {
-	cu.noteBuiltOn(b, run)
+	cu.noteBuiltOn(b, run.Parent.Bases)
 	if !cu.InCustody(run.Key()) {
 		cu.collector.surplus.Add(int64(run.Edits) * editBytes)
 	}

@@ -25,12 +25,62 @@ func TestRetention_StartsAgainWhenARootIsBuiltOn(t *testing.T) {
 	want := boat.All(root)
 	boat.MustSync()
 	Stop(boat)
-	Eventually(t, "no work needed the base", func() bool {
+	collectOnceUnneeded(station, base)
+	station.Shows(root, want)
+}
+
+// collectOnceUnneeded collects with a retention of an hour.
+func collectOnceUnneeded(station *TestPeer, base chunk.Hash) {
+	Eventually(station.T, "no work needed the base", func() bool {
 		needed := append(Must(station.Core().DB.InUse(Patient)), station.Core().WorkingStation().Custody().Checkpoint()...)
 		return !slices.Contains(needed, base) && Must(station.Status(Patient)).Unsettled == 0
 	})
 	station.CollectWith(time.Hour)
-	station.Shows(root, want)
+}
+
+func TestRetention_StartsAgainForTheBaseOfASwap(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	f.Load(5)
+	station, writer, carrier := f.Stations[0], f.Join("boat").MustServe(ServeOptions{ManualSync: true}), f.Join("boat")
+	writer.MustSync()
+	writer.MustCommit(Put(100))
+	station.Rewrite(5, 1)
+	base := Must(chunk.ParseHash(carrier.MustSync().Root))
+	station.Rewrite(5, 2)
+	f.AwaitCheckpoint()
+	station.LastHeadAt(base, time.Now().Add(-2*time.Hour))
+	carrier.SyncWith(writer.Addr())
+	carrier.MustSync()
+	Stop(writer)
+	Stop(carrier)
+	if collectOnceUnneeded(station, base); station.HasGivenUp(base.String()) {
+		t.Error("the root that the swap was read over has been collected")
+	}
+}
+
+func TestKnownBugRetireForgetsWhichRootsWereBuiltOn(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the young commit's base has been collected", func(t *testing.T) {
+		f := NewFleet(t, 1, 5)
+		f.Load(5)
+		station, boat := f.Stations[0], f.Join("boat")
+		base := Must(chunk.ParseHash(boat.MustSync().Root))
+		station.Rewrite(5, 1)
+		f.AwaitCheckpoint()
+		station.LastHeadAt(base, time.Now().Add(-2*time.Hour))
+		boat.MustCommit(Put(100))
+		boat.MustSync()
+		Stop(boat)
+		heir := f.Join("station").MustServe(ServeOptions{})
+		f.Stations = append(f.Stations, heir)
+		f.AwaitAllCopies()
+		Check(t, station.Retire(Patient, ""))
+		Stop(station)
+		if collectOnceUnneeded(heir, base); heir.HasGivenUp(base.String()) {
+			t.Error("the young commit's base has been collected")
+		}
+	})
 }
 
 func TestKnownBugACommitOnACollectedRootCannotBeReverted(t *testing.T) {
