@@ -17,12 +17,14 @@ export class Draft {
    * `doc` and its `conflicts` were read at `root`, which a new record lacks. If it may have others, `unlisted` says
    * whether an edit has those 'spared' or 'replaced'. The rest is as `stored` gives it.
    */
-  constructor({ doc, root, conflicts = [], unlisted, deleted = false, changes = [], overtaken = [] }) {
+  constructor({ doc, root, conflicts = [], unlisted, deleted = false, changes = [], overtaken = [], unsure = [] }) {
     Object.assign(this, { doc, root, conflicts, unlisted, deleted });
     /** By field, { text } for what was typed, or { value } for what needs no reading. A value of null unsets. */
     this.changes = new Map(changes);
     /** The changed fields that have got another value since the user began. */
     this.overtaken = new Set(overtaken);
+    /** The fields that a save with no answer may have written since the reading. Their old value is then a change too. */
+    this.unsure = new Set(unsure);
   }
 
   get stored() {
@@ -32,6 +34,7 @@ export class Draft {
       deleted: this.deleted,
       changes: [...this.changes],
       overtaken: [...this.overtaken],
+      unsure: [...this.unsure],
     };
   }
   get id() {
@@ -58,10 +61,10 @@ export class Draft {
   }
 
   type(name, text) {
-    this.#change(name, text !== asInput(this.old(name)) && { text });
+    this.#change(name, (this.unsure.has(name) || text !== asInput(this.old(name))) && { text });
   }
   set(name, value) {
-    this.#change(name, !same(value, this.old(name)) && { value });
+    this.#change(name, (this.unsure.has(name) || !same(value, this.old(name))) && { value });
   }
 
   #change(name, change) {
@@ -88,6 +91,8 @@ export class Draft {
       this.overtaken.delete(name);
       this.#change(name, undefined);
     }
+    for (const name of this.unsure) if (this.#holds(name)) this.#change(name, undefined);
+    this.unsure.clear();
     return differing;
   }
 

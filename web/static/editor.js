@@ -295,7 +295,7 @@ export class Editor {
     const idle = () => draft.root && !draft.dirty;
     const question = async () => (idle() ? [] : [...replaced(draft), ...(await shortcomings(draft))]);
     if (!(await this.#agreed(draft, question, 'Save anyway'))) return;
-    if (idle()) return draft === this.#sent ? this.#saved(draft, 'Saved.') : this.#close();
+    if (idle()) return this.#nothingToSend(draft);
     if (draft.adds) return this.#commit(draft, { edits: [draft.edit], message: 'Added on the map', add: true });
     return this.#commit(draft, { edits: [draft.edit], message: 'Corrected on the map', parent: draft.root });
   }
@@ -308,7 +308,7 @@ export class Editor {
         ? []
         : ['Delete this record? Its history stays.', ...changed(), ...describeConflicts(draft)];
     if (!(await this.#agreed(draft, question, 'Delete'))) return;
-    if (draft.deleted) return draft === this.#sent ? this.#saved(draft, 'Saved.') : this.#close();
+    if (draft.deleted) return this.#nothingToSend(draft);
     await this.#commit(draft, {
       edits: [{ op: 'delete', id: draft.id }],
       message: 'Deleted on the map',
@@ -316,9 +316,20 @@ export class Editor {
     });
   }
 
+  /** Closes the form. If an earlier try got no answer, that takes a reading which shows what became of it. */
+  #nothingToSend(draft) {
+    if (draft !== this.#sent) return this.#close();
+    if (this.#doubt) throw new Error(this.#doubt);
+    this.#saved(draft, draft.deleted ? 'The record has been deleted.' : 'Saved.');
+  }
+
   async #commit(draft, request) {
     [this.#maybeSaved, this.#sent] = [true, draft];
-    const { root } = await api.post('commit', request);
+    const { root } = await api.post('commit', request).catch(error => {
+      for (const name of draft.changes.keys()) draft.unsure.add(name);
+      if (draft === this.#draft && draft.dirty) this.#store();
+      throw error;
+    });
     this.#saved(draft, `Saved, as commit ${root.slice(0, 10)}.`);
   }
 

@@ -107,3 +107,38 @@ test('a correction is made once', { skip }, async t => {
     assert.equal(await commits(), 5);
   });
 });
+
+test('a slip whose answer was lost is taken back', { skip }, async t => {
+  const { station, open } = await shore(t);
+  station.commit(put('a', { individualCount: 5 }));
+  await station.serve();
+  const edit = page => row(page, 'a').then(() => press(page, 'Edit'));
+  const add = page => press(page, 'Add a record').then(() => fill(page, { Species: 'Molva molva', Latitude: '55', Longitude: '3' }));
+
+  for (const [what, begin, count] of [['a correction', edit, 5], ['a new record', add, undefined]]) {
+    await t.test(`in ${what}`, async () => {
+      const page = await open(station.url, laptop);
+      await shows(page, '#summary', /^1 record/);
+      await begin(page);
+      const id = await page.textContent('#editor-id');
+      let down = false;
+      await page.route(/api\//, route => (down ? route.abort() : route.fallback()));
+      await page.route(/api\/commit/, route => {
+        down = true;
+        return route.fetch().then(() => route.abort());
+      }, { times: 1 });
+      await fill(page, { Count: '7' });
+      await press(page, 'Save');
+      await shows(page, '#editor-error', 'may have been saved');
+      await fill(page, { Count: String(count ?? '') });
+      await press(page, 'Save');
+      await shows(page, '#editor-error', /still running\?$/);
+      down = false;
+      await press(page, 'Save');
+      await shows(page, '#question', 'has become “7”');
+      await press(page, 'Save anyway');
+      await shows(page, '#notice', 'Saved, as commit');
+      assert.equal(JSON.parse(station.run(['get', id])).individualCount, count);
+    });
+  }
+});
