@@ -5,10 +5,10 @@ The test of an open bug is expected to fail. [The known issues](../docs/known-is
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Reproduced at `d98252e2` | 86 | 6 | 60 |
-| Found since | 70 | 8 | 16 |
-| The page | 16 | 0 | 11 |
-| From the documents, and not above | 8 | 9 | 94 |
+| Reproduced at `d98252e2` | 144 | 7 | 1 |
+| Found since | 143 | 9 | 11 |
+| The page | 27 | 0 | 0 |
+| From the documents, and not above | 20 | 12 | 79 |
 
 ## Reproduced at `d98252e2`
 Each group has its worst first.
@@ -339,6 +339,26 @@ Each group has its worst first.
 | `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Open](bugs/upgraded-polygon-gives-a-part.md) | `TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord` |
 | `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Open](short-answers.md#areas-and-datums) | `TestKnownBugAnAreaMissesARecordOnAnUnknownDatum` |
 | `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
+| `bycatch-sheet-is-joined-as-events` | A workbook's later sheet of catches is joined as events: a herring gets a porpoise's sex and count, and the porpoise is no record | fixes | [Fixed](bugs/bycatch-sheet-is-joined-as-events.md) | `TestOtherTables` |
+| `closed-stderr-hides-a-commit` | A write with 2>&1 into a pipe that has closed dies of SIGPIPE (141) after its commit is saved (minor) | fixes | [Fixed](bugs/closed-stderr-hides-a-commit.md) | `TestAWriteOutlivesTheReaderOfItsNotes` |
+| `collections-starve-all-copies` | Among over 24 stations with a short retention, `all_copies` stays false for minutes of calm, with every copy in place | operations | [Fixed](bugs/collections-starve-all-copies.md) | `TestInventory_ThatIsDueWaitsForNoCollection`, `TestAllCopies_ComesWhileAStationKeepsCollecting` |
+| `cruise-01-is-taken-for-haul-1` | A parentEventID 01 that has no row of its own is relinked to the unrelated event 1, whose position, remarks and measurements spread to other hauls | fixes | [Fixed](bugs/cruise-01-is-taken-for-haul-1.md) | `TestLinks` |
+| `cruise-outline-stops-its-datum` | A cruise's datum ED50 no longer reaches its hauls if the cruise has a footprint, so their positions pass for WGS 84 | fixes | [Fixed](bugs/cruise-outline-stops-its-datum.md) | `TestInherit/datum_of_a_cruise` |
+| `depth-in-beside-depth-out-is-inches` | `Depth (in)` beside `Depth (out)` is read as inches: 40 m becomes 1.016, also under `Depth (in) (m)`; and `Depth <ft>` is no longer converted | fixes | [Fixed](bugs/depth-in-beside-depth-out-is-inches.md) | `TestUnitsInHeadings`, `TestUnitsInHeadings_inBesideOut` |
+| `doubles-check-misses-older-imports` | A renamed file doubles its records with exit 0 if an older build had imported it, though the new build refuses its own such doubles | fixes | [Fixed](bugs/doubles-check-misses-older-imports.md) | `TestDoubles_OfAnEarlierBuildsImport` |
+| `formatted-codes-share-made-ids` | Haul 24-001 of a second workbook replaces the records of haul 23-001, with exit 0, as made ids go by the stored number | fixes | [Fixed](bugs/formatted-codes-share-made-ids.md) | `TestCodesThatDifferOnlyInTheirFormat` |
+| `formatted-event-id-loses-its-event` | An eventID 1 that only one of two tables shows as H001 no longer finds its event, so records lose their place and date | fixes | [Fixed](bugs/formatted-event-id-loses-its-event.md) | `TestLinks` |
+| `gdal-name-filter-gives-a-part` | GDAL's -where "scientificName='…'" now misses names with a + or in another case, with exit 0, and fails for '' (regression) | fixes | [Fixed](bugs/gdal-name-filter-gives-a-part.md) | `TestGDAL_FindsANameWithAPlus` |
+| `metres-shown-as-km-are-multiplied` | A workbook's 1500 m that is shown as `1.5 km` is imported as 1,500,000 m; and a latitude shown as `55.50 degs` becomes text | fixes | [Fixed](bugs/metres-shown-as-km-are-multiplied.md) | `TestNumberFormats` |
+| `one-missing-mark-makes-rectangles-numbers` | One -9 among ICES rectangles turns 37E9 into the number 37000000000 again | fixes | [Fixed](bugs/one-missing-mark-makes-rectangles-numbers.md) | `TestRespellNumbers` |
+| `page-says-saved-and-sends-nothing` | After a save whose answer was lost, typing the old value back and pressing Save says "Saved." and writes nothing | fixes | [Fixed](bugs/page-says-saved-and-sends-nothing.md) | `web/test/unshown.test.js` |
+| `parentless-record-misses-its-new-cruise` | A record that has no parent event, and is moved into a haul, gets no station or cruise: `--event CRUISE` misses it, with exit 0 | fixes | [Fixed](bugs/parentless-record-misses-its-new-cruise.md) | `TestARecordWithNoParentGetsThatOfItsNewEvent` |
+| `read-that-waits-loses-its-stale-mark` | A `get` that waits for the link to come back answers from the old head, with no stale mark | the recorded check | [Fixed](bugs/read-that-waits-loses-its-stale-mark.md) | `TestStale_IsOfTheHeadThatWasRead` |
+| `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Partly fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_LeavesAnEventUnderItsParent`, `TestKnownBugARenameBlocksTheRevertOfAMove` |
+| `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Open](bugs/retire-forgets-built-on.md) | `TestKnownBugRetireForgetsWhichRootsWereBuiltOn` |
+| `same-archive-after-upgrade-undoes-corrections` | After the upgrade, importing the very same archive brings back deleted records and covers corrected names and positions | fixes | [Fixed](bugs/same-archive-after-upgrade-undoes-corrections.md) | `TestMending`, `TestARowCarriesTheReadingOfFolderVersion8` |
+| `stale-rescuer-doubles-settled-commits` | A rescue by a boat that had swapped with the revoked one copies commits that have long settled: deleted records and reverted values come back (regression) | fixes | [Fixed](bugs/stale-rescuer-doubles-settled-commits.md) | `TestRescue_ByAHolderThatHasNotSyncedCopiesNothingSettled` |
+| `stalled-log-stops-the-fleet` | If the reader of the sequencer's log stalls, nothing settles anywhere, nobody takes over, and every `sync` ignores its `--timeout` | operations | [Fixed](bugs/stalled-log-stops-the-fleet.md) | `TestServeLog_DoesNotWaitForItsReader` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
@@ -350,7 +370,6 @@ All were found by the tests of the page, at `d98252e2`.
 | P3 | Correct all ends a conflict whose other value it never showed | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | P4 | At sea, a preview with one new row doesn't count the changed ones | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
 | P5 | A save goes to another atlas that is served at the same address | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](rows-at-sea.md) | `web/test/corrections.test.js` |
 | P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `web/test/corrections.test.js` |
 | P7 | Cancel closes Correct all, and the records change all the same | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
 | P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | [Fixed](bugs/page-rounds-typed-degrees.md) | `web/test/searches.test.js` |
