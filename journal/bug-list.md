@@ -307,7 +307,7 @@ Each group has its worst first.
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `way-back-undoes-own-corrections` | A boat's corrections of its own work are undone if a boat that it swapped with takes the way back first | fixes | [Fixed](bugs/way-back-undoes-own-corrections.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
-| `young-swap-root-is-collected` | The head that a swap made is collected with its older base | fixes | [Open](bugs/young-swap-root-is-collected.md) | `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` |
+| `young-swap-root-is-collected` | The head that a swap made is collected with its older base | fixes | [Partly fixed](bugs/young-swap-root-is-collected.md) | `TestRetention_StartsAgainForTheBaseOfASwap` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
@@ -341,7 +341,7 @@ Each group has its worst first.
 | `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
 | `bycatch-sheet-is-joined-as-events` | A workbook's later sheet of catches is joined as events: a herring gets a porpoise's sex and count, and the porpoise is no record | fixes | [Fixed](bugs/bycatch-sheet-is-joined-as-events.md) | `TestOtherTables` |
 | `closed-stderr-hides-a-commit` | A write with 2>&1 into a pipe that has closed dies of SIGPIPE (141) after its commit is saved (minor) | fixes | [Fixed](bugs/closed-stderr-hides-a-commit.md) | `TestAWriteOutlivesTheReaderOfItsNotes` |
-| `collections-starve-all-copies` | Among over 24 stations with a short retention, `all_copies` stays false for minutes of calm, with every copy in place | operations | [Fixed](bugs/collections-starve-all-copies.md) | `TestInventory_ThatIsDueWaitsForNoCollection`, `TestAllCopies_ComesWhileAStationKeepsCollecting` |
+| `collections-starve-all-copies` | Among over 24 stations with a short retention, `all_copies` stays false for minutes of calm, with every copy in place | operations | [Fixed](bugs/collections-starve-all-copies.md) | `TestInventory_ThatIsDueWaitsForNoCollection` |
 | `cruise-01-is-taken-for-haul-1` | A parentEventID 01 that has no row of its own is relinked to the unrelated event 1, whose position, remarks and measurements spread to other hauls | fixes | [Fixed](bugs/cruise-01-is-taken-for-haul-1.md) | `TestLinks` |
 | `cruise-outline-stops-its-datum` | A cruise's datum ED50 no longer reaches its hauls if the cruise has a footprint, so their positions pass for WGS 84 | fixes | [Fixed](bugs/cruise-outline-stops-its-datum.md) | `TestInherit/datum_of_a_cruise` |
 | `depth-in-beside-depth-out-is-inches` | `Depth (in)` beside `Depth (out)` is read as inches: 40 m becomes 1.016, also under `Depth (in) (m)`; and `Depth <ft>` is no longer converted | fixes | [Fixed](bugs/depth-in-beside-depth-out-is-inches.md) | `TestUnitsInHeadings`, `TestUnitsInHeadings_inBesideOut` |

@@ -8,4 +8,4 @@
 
 **Fix.** One that is due waits only for the last one that was due.
 
-**Test.** `TestInventory_ThatIsDueWaitsForNoCollection`. `TestAllCopies_ComesWhileAStationKeepsCollecting` passes without the fix too.
+**Test.** `TestInventory_ThatIsDueWaitsForNoCollection`. A test with 25 stations passed without the fix too, and was dropped.
