@@ -6,6 +6,6 @@
 
 **Cause.** Nothing watched for the end of a cause, and `wording.js` knew flags but not commands with a flag.
 
-**Fix.** When the peer or a station is back, a failed search is asked again, and the notice goes. A message that also tells what was left undone stays, in the past tense. `pending --edits` is named by its button.
+**Fix.** When the peer or a station is back, a failed search is asked again, and the notice of silence goes. A message that also tells what was left undone stays, in the past tense. `pending --edits` is named by its button.
 
 **Test.** `web/test/link.test.js`.

@@ -36,12 +36,8 @@ function showNotice(text, bad) {
   return notice;
 }
 
-/**
- * Takes back a claim that has ceased to be true. A notice goes if it is one of `whole`.
- * Any other message also tells what was left undone, so it stays, with the claim put in the past.
- */
-export function retract(whole, claim, past) {
-  if (whole.includes($('#notice').textContent)) $('#notice').hidden = true;
+/** Puts a claim that has ceased to be true in the past. Its message stays, as it also tells that something was left undone. */
+export function retract(claim, past) {
   for (const { firstChild: text } of document.querySelectorAll('#notice, .error, .advice')) {
     if (text instanceof Text) text.data = text.data.replace(claim, past);
   }

@@ -7,6 +7,7 @@ import { describeFleet } from './stations.js';
 import { inPageTerms, needsStatedOnly } from './wording.js';
 
 const lateAfter = 8000; // ms for a status, which may itself wait some seconds for a silent station
+const waiting = 'Tidewater is not answering. The page is waiting for it.'; // of no failure, so it goes with its cause
 const notSynced = 'The sync did not finish, as no station could be reached in time. Your edits are safe on this computer.';
 
 export class Peer {
@@ -29,7 +30,7 @@ export class Peer {
     this.chart = chart;
     api.heartbeat.onSilent = () => {
       this.#showSilence('Tidewater is not answering');
-      if (!$('#notice.bad:not([hidden])')) notify(api.notAnswering, true); // the top bar may be out of sight
+      if (!$('#notice.bad:not([hidden])')) notify(waiting, true); // the top bar may be out of sight
     };
     // The search's own answer offers the way on from a group that no classification has.
     const reporting = describe => error => needsStatedOnly(error) ? form.search(form.filter) : notify(describe(error), true);
@@ -71,8 +72,9 @@ export class Peer {
   #noteReturn({ online }) {
     const [answers, inReach] = [this.#silent, online && this.#online === false];
     [this.#silent, this.#online] = [false, online];
-    if (answers) retract([api.notAnswering], api.notAnswering, 'Tidewater did not answer, so that did not finish. It is back now.');
-    if (inReach) retract([api.notAboard, notSynced], /(no station(?: that has them)?) is in reach/i, '$1 was in reach');
+    if ($('#notice').textContent === waiting) $('#notice').hidden = true;
+    if (answers) retract(api.notAnswering, 'Tidewater did not answer, so that did not finish. It is back now.');
+    if (inReach) retract(/(no station(?: that has them)?) is in reach/i, '$1 was in reach');
     if (answers || inReach) this.onBack();
   }
 
@@ -127,7 +129,7 @@ export class Peer {
       result.conflicts === null ? 'Whether your edits met conflicts could not be read; the next sync tells.' : '',
       result.fresh ? '' : 'Some stations were out of reach or restored, so the newest records may be missing.',
       result.prefetch_error ? `The search could not be fetched whole: ${inPageTerms(result.prefetch_error)}.` : '',
-      ...warnings.map(text => `Warning: ${text}.`)].join(' '), warnings.length > 0);
+      ...warnings.map(text => `Warning: ${text}.`)].join(' '), warnings.length > 0 || Boolean(result.prefetch_error));
   }
 
   async #syncNow() {

@@ -85,13 +85,22 @@ test('a search that is not kept', { skip }, async t => {
     }
   });
 
-  await t.test('is answered in port, where its notices go', async () => {
+  await t.test('is answered in port, where its notices are put in the past', async () => {
     const page = await open(`${tern.url}#species=Gadus+morhua`, laptop);
     await shows(page, '#summary', 'no station is in reach');
     await station.serve();
     tern.run(['sync']);
     await shows(page, '#summary', /^6,000 records/);
-    for (const notice of ['#notice', '#map-note']) await unkept.locator(notice).waitFor({ state: 'hidden' });
+    await unkept.locator('#map-note').waitFor({ state: 'hidden' });
+    await shows(unkept, '#notice', 'was in reach');
+  });
+
+  await t.test('is still said not to have been fetched once the peer is back', async () => {
+    await unkept.route(/api\//, route => route.abort());
+    await press(unkept, 'Sync and fetch this search');
+    await shows(unkept, '#notice', 'not answering');
+    await unkept.unroute(/api\//);
+    await shows(unkept, '#notice', 'did not finish');
   });
 
   await t.test('is refused to a revoked boat, in the words of the page', async () => {

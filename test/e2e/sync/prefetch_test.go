@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 // syncHolding makes two runs of commits and syncs, but holds the second back until meanwhile has returned.
@@ -129,6 +130,23 @@ func TestFetchedRecordsAreReadByIDAtSea(t *testing.T) {
 	if got := Must(boat.Get(Hasty, IDOf(15), "")); !slices.Equal(got.Doc, want.Doc) {
 		t.Errorf("got %s, want %s", got.Doc, want.Doc)
 	}
+}
+
+func TestKnownBugLaterFetchesHideAFetchedRecord(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a fetched record is not read by id", func(t *testing.T) {
+		f := NewFleet(t, 1, 8)
+		f.Load(prefetchRecords)
+		boat := f.Join("boat")
+		Must(boat.Sync(Patient, SyncOptions{Filter: &East}))
+		for i := range 8 {
+			Must(boat.Sync(Patient, SyncOptions{Filter: &Filter{Species: []string{IDOf(i)}}}))
+		}
+		f.CutOff(true)
+		if _, err := boat.Get(Hasty, IDOf(15), ""); err != nil {
+			t.Errorf("a fetched record is not read by id: %v", err)
+		}
+	})
 }
 
 func TestAPrefetchOutlivesACutLink(t *testing.T) {
