@@ -598,3 +598,20 @@ A second reader found it as strict as at `d98252e2`. Passes stay patient after t
 ## A retry in the oracle that was taken out again
 The oracle's seed 202 resolves one field twice without listing it again, which is now refused. The oracle was made to list and retry after that refusal.
 A second reader saw that this would also excuse a wrong refusal of a first `resolve`, so it is undone, and seed 202 fails. The oracle must first remember which fields a folder has resolved.
+
+## A second reading of the tests that changed after `8c1e1ecc`
+The reader had written none of these changes. Most unmark a known bug, or assert the outcome that its fix gives, and are as strict as before.
+
+| Test | Verdict |
+|---|---|
+| `test/editcheck`'s `replacesOwn` | It excused a lost value in port too. Now only at sea. The default seeds pass; no others were run |
+| The oracle's listing before a second `resolve` | It did so for any field of the record. Now only for the same field |
+| `TestOneMisspeltFieldDoesNotTakeTheNameOfTheOthersInAnExport` | It had dropped GeoParquet, which is back, with the exact names |
+| The known bugs of files, whose cases were rewritten | The old cases were run again. All pass but one, whose fixture no longer links its second sheet. `role_test.go` has that sheet |
+| `TestWaitingForSilentCustodiansStaysOnTheClock/boat` | Its fault is milder by one station, as a boat no longer takes the word of one. Its assertions are the same |
+| `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` | Stricter at its end. It no longer checks that the conflicts in between are listed |
+| `TestSecondTable`, `TestOldLog` and the searches with `StatedOnly` | Their inputs follow new refusals, which other cases assert |
+| The oracle's revert at sea | It asks the product whether a record is whole aboard, so it can't see a fault in that answer |
+| The page's `undo.test.js` | It follows the fix, and left the message of `writeback.js` without a test |
+
+The models' new rules of undoing restate the product's. No fault was planted, and tests that changed with the last fixes were not read.

@@ -94,12 +94,12 @@ func (a *act) replaces(earlier *act, field, value string) bool {
 	return (a.deletes() || a.names(field)) && a.saw.has(field, value)
 }
 
-// replacesOwn reports whether an act edits a row that has been corrected, and does away with a value that its author wrote.
+// replacesOwn reports whether an act at sea edits a row that has been corrected, and does away with a value that its author wrote.
 // A delete also does with one that was in the record when its author last edited that.
 func (t trial) replacesOwn(a, earlier *act, field string) bool {
 	imports := t.where(func(o *act) bool { return o.imports() && a.follows(o) })
 	corrected := imports.any(func(o *act) bool { return imports.any(func(p *act) bool { return p.boat == o.boat && o.follows(p) }) })
-	return corrected && a.verb != revert && !a.givesRow() && t.where(a.follows).any(func(own *act) bool {
+	return corrected && a.atSea && a.verb != revert && !a.givesRow() && t.where(a.follows).any(func(own *act) bool {
 		return own.boat == a.boat && (own == earlier && (a.deletes() || a.verb == patch && a.names(field)) ||
 			a.deletes() && !own.imports() && own.follows(earlier) && own.then.has(field, earlier.wrote()[field]))
 	})

@@ -179,12 +179,12 @@ func (w *world) resolve(f *folder, s step) {
 	if field == model.Mark {
 		e = map[string]model.Edit{model.Live: w.Root(f.Head)[id].Keeping(), model.Deleted: {Op: model.Delete}}[value]
 	}
-	if slices.Contains(f.resolved, id) { // a second choice counts as the first one again, unless the conflict is listed anew
+	if slices.Contains(f.resolved, id+" "+field) { // a second choice counts as the first one again, unless the conflict is listed anew
 		if w.refused(f, s, f.ExplainConflicts(w.context(f, s), ConflictQuery{ID: id}, io.Discard), false) {
 			return
 		}
 	}
-	f.resolved = append(f.resolved, id)
+	f.resolved = append(f.resolved, id+" "+field)
 	result, err := f.Resolve(w.context(f, s), Resolution{ID: id, Field: storedName(field), Value: storedValue(field, value)})
 	if !w.refused(f, s, err, conflicts[field] == nil || field != model.Mark && conflicts[model.Mark] != nil) {
 		w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Edits: map[string]model.Edit{id: e}})

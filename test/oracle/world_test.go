@@ -64,7 +64,7 @@ type folder struct {
 	copied   bool     // restored, and has not synced since
 	wrote    []string // by its last command
 	left     []string
-	resolved []string // the ids in which it has resolved a conflict
+	resolved []string // the ids and fields in which it has resolved a conflict
 }
 
 func (f *folder) aboard() model.Set  { return f.Head.Union(f.carried) }
