@@ -6,7 +6,7 @@ The test of an open bug is expected to fail. [The known issues](../docs/known-is
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | Reproduced at `d98252e2` | 144 | 7 | 1 |
-| Found since | 143 | 9 | 11 |
+| Found since | 151 | 11 | 16 |
 | The page | 27 | 0 | 0 |
 | From the documents, and not above | 20 | 12 | 79 |
 
@@ -348,7 +348,7 @@ Each group has its worst first.
 | `doubles-check-misses-older-imports` | A renamed file doubles its records with exit 0 if an older build had imported it, though the new build refuses its own such doubles | fixes | [Fixed](bugs/doubles-check-misses-older-imports.md) | `TestDoubles_OfAnEarlierBuildsImport` |
 | `formatted-codes-share-made-ids` | Haul 24-001 of a second workbook replaces the records of haul 23-001, with exit 0, as made ids go by the stored number | fixes | [Fixed](bugs/formatted-codes-share-made-ids.md) | `TestCodesThatDifferOnlyInTheirFormat` |
 | `formatted-event-id-loses-its-event` | An eventID 1 that only one of two tables shows as H001 no longer finds its event, so records lose their place and date | fixes | [Fixed](bugs/formatted-event-id-loses-its-event.md) | `TestLinks` |
-| `gdal-name-filter-gives-a-part` | GDAL's -where "scientificName='…'" now misses names with a + or in another case, with exit 0, and fails for '' (regression) | fixes | [Fixed](bugs/gdal-name-filter-gives-a-part.md) | `TestGDAL_FindsANameWithAPlus` |
+| `gdal-name-filter-gives-a-part` | GDAL's -where "scientificName='…'" now misses names with a + or in another case, with exit 0, and fails for '' (regression) | fixes | [Partly fixed](bugs/gdal-name-filter-gives-a-part.md) | `TestGDAL_FindsANameWithAPlus` |
 | `metres-shown-as-km-are-multiplied` | A workbook's 1500 m that is shown as `1.5 km` is imported as 1,500,000 m; and a latitude shown as `55.50 degs` becomes text | fixes | [Fixed](bugs/metres-shown-as-km-are-multiplied.md) | `TestNumberFormats` |
 | `one-missing-mark-makes-rectangles-numbers` | One -9 among ICES rectangles turns 37E9 into the number 37000000000 again | fixes | [Fixed](bugs/one-missing-mark-makes-rectangles-numbers.md) | `TestRespellNumbers` |
 | `page-says-saved-and-sends-nothing` | After a save whose answer was lost, typing the old value back and pressing Save says "Saved." and writes nothing | fixes | [Fixed](bugs/page-says-saved-and-sends-nothing.md) | `web/test/unshown.test.js` |
@@ -359,6 +359,21 @@ Each group has its worst first.
 | `same-archive-after-upgrade-undoes-corrections` | After the upgrade, importing the very same archive brings back deleted records and covers corrected names and positions | fixes | [Fixed](bugs/same-archive-after-upgrade-undoes-corrections.md) | `TestMending`, `TestARowCarriesTheReadingOfFolderVersion8` |
 | `stale-rescuer-doubles-settled-commits` | A rescue by a boat that had swapped with the revoked one copies commits that have long settled: deleted records and reverted values come back (regression) | fixes | [Fixed](bugs/stale-rescuer-doubles-settled-commits.md) | `TestRescue_ByAHolderThatHasNotSyncedCopiesNothingSettled` |
 | `stalled-log-stops-the-fleet` | If the reader of the sequencer's log stalls, nothing settles anywhere, nobody takes over, and every `sync` ignores its `--timeout` | operations | [Fixed](bugs/stalled-log-stops-the-fleet.md) | `TestServeLog_DoesNotWaitForItsReader` |
+| `degrees-with-a-letter-are-rounded` | `55.1234567N` was rounded to six decimals | the page | [Fixed](bugs/degrees-with-a-letter-are-rounded.md) | `TestDegrees_keepTheirDigits`, `TestRespellPositions` |
+| `export-widens-permissions` | An export made a private file readable by all | leads | [Fixed](bugs/export-widens-permissions.md) | `TestReplaceFile_KeepsItsPermissions` |
+| `failed-lookup-keeps-the-service-down` | A failed lookup of `--api`'s name kept the service down | review | [Fixed](bugs/failed-lookup-keeps-the-service-down.md) | `TestCheckAddress_AFailedLookupIsNoBadInput` |
+| `folder-import-follows-links` | An import of a folder followed links out of it | leads | [Fixed](bugs/folder-import-follows-links.md) | `TestFolder_followsNoLinkOutOfIt` |
+| `forked-ledger-skips-a-row` | After its writer of imports has forked, a boat takes a changed row as unchanged | the oracle | [Open](bugs/forked-ledger-skips-a-row.md) | `TestKnownBugAForkedWritersLedgerSkipsAChangedRow` |
+| `import-ends-revert-of-redone-row` | An import ends another member's revert in silence, if that member had redone the row | the oracle | [Open](bugs/import-ends-revert-of-redone-row.md) | `TestKnownBugAnImportEndsTheRevertOfARedoneRowInSilence` |
+| `new-row-hides-a-narrow-sheet` | One whole new row let a narrow sheet strip its records | leads | [Fixed](bugs/new-row-hides-a-narrow-sheet.md) | `TestSheetOfFewColumns/beside_a_whole_new_row` |
+| `one-workbook-for-events-and-measurements` | A workbook's sheet of events was taken for its measurements | leads | [Fixed](bugs/one-workbook-for-events-and-measurements.md) | `TestOtherTables_areJoinedAndChangeNoID` |
+| `page-cuts-a-box-at-180` | The page cut a box at 180° | the page | [Fixed](bugs/page-cuts-a-box-at-180.md) | `web/test/map.test.js`, `parts.test.js` |
+| `respelt-export-dates-stay-text` | A respelt export's dates stayed text | files | [Fixed](bugs/respelt-export-dates-stay-text.md) | `TestRespellDates`, `TestRespellDates_ofAnUntouchedExport` |
+| `revert-of-both-rescues-leaves-edits` | Reverting a rescue and its repetition leaves the first one's edits | fixes | [Open](bugs/revert-of-both-rescues-leaves-edits.md) | None |
+| `carried-commits-outlast-the-way-back` | After a way back, other boats carry commits that can never settle | fixes | [Open](bugs/carried-commits-outlast-the-way-back.md) | None |
+| `download-beside-keep-says-no-station` | On a slow link, a download beside a running Keep fails with "no station … is in reach", under "Station in reach" | fixes | [Open](bugs/download-beside-keep-says-no-station.md) | None |
+| `failed-fetch-loses-its-notice` | The page erases the only notice that "Sync and fetch this search" or Keep has failed, so the boat sails without its area | fixes | [Fixed](bugs/failed-fetch-loses-its-notice.md) | `web/test/link.test.js` |
+| `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Open](bugs/sync-now-pushes-out-fetched-area.md) | `TestKnownBugLaterFetchesHideAFetchedRecord` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

@@ -20,8 +20,10 @@ The testers were models. A find counts only if it repeats on the unchanged progr
 | The fixes to files | 10 | 128 real zips and workbooks; 40 random archives of events through round trips |
 | The fixes to searches and kept queries | 9 | Concurrent classifications and their reverts; 14 kept filters at sea. Its checklists were generated, not real |
 | The fixes to rows at sea, moves and rescues | 7 | Kept queries at sea matched those in port, in 40 random runs |
+| The fixes to rescues, retention and the API | 6 | 21 random rescues after a restore; `gc` on a full disk; a stalled log. No real read errors were tried |
+| The fixes to the page | 4 | An import that is repeated after a lost answer; Keep across an outage of 45 s; a phone's layout |
 
-**Most finds in the fixes were caused by them,** though each fix had passed its reproductions, its own tests and a random check. The cheapest moment to find them was before the new format was fixed for good: several changed it. **The fixes to the last two rows' finds have had no tester.**
+**Most finds in the fixes were caused by them,** though each fix had passed its reproductions, its own tests and a random check. The cheapest moment to find them was before the new format was fixed for good: several changed it. **The fixes to the last five rows' finds have had no tester.**
 Four came from one fix, [the way back](revocation.md) from a revoked station's root.
 
 ## The recorded runs
