@@ -125,3 +125,26 @@ All answers were right. Only the last two rows' ranges are apart, but the median
 - `status` on a station takes a round trip more ([proofs](proofs-of-safety.md#costs)), and a swap first asks a station for its roster ([revoking](revocation.md)).
 - Saving a head, starting a journal and handing over take a few more fsyncs ([one writer](one-writer.md)).
 - Folder 8, protocol 9, shore 9 and socket 10. Every boat must be upgraded before its next sync. No root has changed. [The changes](../CHANGELOG.md) list the new refusals.
+
+## The fixes of folders 8 and 9 together
+From `d98252e2` to `89296240`, by the same method.
+
+| Each run | Before | After |
+|---|---|---|
+| The slowest large call, s | 17.6, 19.0, 18.4 | 17.1, 18.5, 18.8 |
+| The slowest small call, s | 2.28, 2.91, 2.63 | 2.58, 2.70, 2.82 |
+| A boat's upload, MB | 8.89, 8.85, 8.85 | 8.85, 8.87, 8.86 |
+| A boat's download, MB | 13.5, 13.5, 13.4 | 13.5, 13.5, 13.5 |
+| The stations' CPU, s | 57.5, 62.2, 59.5 | 60.6, 71.1, 72.6 |
+| Their disks after the load, bytes a record | 2,039, 2,016, 2,008 | 2,050, 2,060, 2,110 |
+| The slowest small boat's `keep`, s | 1.10, 1.30, 1.55 | 2.10, 1.94, 2.33 |
+| The most that a small boat had downloaded before it sailed, MB | 0.11, 0.11, 0.11 | 0.17, 0.17, 0.17 |
+| The middle idle boat, MiB | 33.3, 32.9, 32.9 | 34.9, 34.8, 35.1 |
+
+All answers were right. **The median of the stations' CPU is 19% higher,** and `keep` takes 60% longer. Neither was traced, but a kept area now has [a margin](short-answers.md).
+
+- Archives of events take up to half as long again to import and export, in single runs ([places and owners](whole-places-and-owners.md)).
+- A search by a family that no classification has takes up to four more counts, and may be refused ([whole taxa](whole-taxa.md)). Each `taxa import` writes the whole table, and a kept taxon keeps all of it.
+- While a segment has only one custodian up, counts and filters without an index download what they cover.
+- `status` on a boat waits 2 to 10 s if its link has died. A patch of `eventID` waits up to 3 s at sea.
+- Folder 9, protocol 10, shore 10 and socket 11. No root has changed. [The changes](../CHANGELOG.md) list the new refusals.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the bytes were bounded, and each item was decoded before the first was looked at.
 
-**Fix.** Edits go straight into lines of text, and the first that is no object ends that. All other names and items are counted first, and over 250,000 are refused. A reader refuses a commit unread. It still reads a correction, which may be a dry run.
+**Fix.** Edits go straight into lines of text, and the first that is no object ends that. All other names and items are counted first, and over 250,000 are refused. A reader discards the body of a commit: to leave it unread gave clients a reset in place of the refusal. It still decodes a correction, which may be a dry run.
 
 **Test.** `TestBodyOfTinyItems`.

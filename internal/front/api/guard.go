@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"io"
 	"mime"
 	"net/http"
 	"net/netip"
@@ -69,6 +70,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 			refuse(w, http.StatusPreconditionFailed, "other_atlas",
 				"another atlas is served at this address, so nothing was read or saved; serve the first one here again to go on")
 		case s.Reader && r.Method == http.MethodPost && slices.Contains([]string{"/api/commit", "/api/resolve", "/api/revert"}, r.URL.Path):
+			_, _ = io.CopyN(io.Discard, r.Body, maxBody) // or a client that is still sending gets a reset, and no answer
 			refuse(w, http.StatusBadRequest, "bad_input", "this peer is a reader, and can't write")
 		default:
 			w.Header().Set(atlasHeader, s.Atlas)

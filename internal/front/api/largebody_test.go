@@ -30,13 +30,13 @@ func TestBodyOfTinyItems(t *testing.T) {
 	}
 }
 
-func TestBodyOfAReadersCommitIsNotRead(t *testing.T) {
+func TestBodyOfAReadersCommitIsDiscarded(t *testing.T) {
 	t.Parallel()
-	body := strings.NewReader(`{"edits":[{"op":"put","doc":{"occurrenceID":"a"}}]}`)
+	body := strings.NewReader("no JSON")
 	request, answer := httptest.NewRequest("POST", "http://localhost/api/commit", body), httptest.NewRecorder()
 	request.Header.Set("Content-Type", "application/json")
 	Handler(newStation(t, 1), Options{Reader: true}).ServeHTTP(answer, request)
-	if answer.Code != 400 || int64(body.Len()) < body.Size() {
-		t.Errorf("the answer is %d, with %d bytes unread", answer.Code, body.Len())
+	if answer.Code != 400 || !strings.Contains(answer.Body.String(), "is a reader") || body.Len() > 0 {
+		t.Errorf("the answer is %d %s, with %d bytes unread", answer.Code, answer.Body, body.Len())
 	}
 }

@@ -34,7 +34,7 @@ type Options struct {
 	Token string
 	// Atlas is the id of the atlas that is served. Answers name it, and a request that names another is refused.
 	Atlas string
-	// Reader says that the peer can't write, so that the body of a commit need not be read.
+	// Reader says that the peer can't write, so that the body of a commit need not be decoded.
 	Reader bool
 	Log    *slog.Logger
 }

@@ -463,8 +463,10 @@ func TestNoReplayStartsFromACheckpointThatHasLostTheSameLeaf(t *testing.T) {
 	Check(t, errors.Join(only.Core().Store.Apply(&b), only.Core().Store.Sync()))
 	only.Reopen(Options{Log: slog.New(slog.NewTextHandler(log, nil))}, func() { only.Corrupt(doomed) })
 
-	if result := Must(only.Repair(Patient)); result.Damaged == 0 {
-		t.Fatal("nothing was damaged")
+	Must(only.Repair(Patient))
+	// The opening may have found them before the repair did.
+	if found := int(only.Core().Store.Stats().Damaged); found < max(len(doomed), 1) {
+		t.Fatalf("%d of %d leaves were found damaged", found, len(doomed))
 	}
 	only.Shows(head, want)
 	// At rest every replay fails, and says so. The one that is due starts from the first commit.
