@@ -615,3 +615,13 @@ The reader had written none of these changes. Most unmark a known bug, or assert
 | The page's `undo.test.js` | It follows the fix, and left the message of `writeback.js` without a test |
 
 The models' new rules of undoing restate the product's. No fault was planted, and tests that changed with the last fixes were not read.
+
+Another reader then took most of those, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `TestNoReplayStartsFromACheckpointThatHasLostTheSameLeaf` | Stricter on the count. But no test now wants `Repair` to report damage, and one should |
+| `CheckRevert` | Looser, with reason: a revert may end a record that is dead without its target and that one's copies |
+| The oracle's `swap` | **Looser than it need be.** It should admit only stranded commits whose past the two boats hold |
+| `TestAreasOnWGS84` | No test now checks that a plain polygon's measure is aboard at sea |
+| The helper of `gc`'s bad sectors, the tag of a lost root, and the page's boxes | As strict |

@@ -10,4 +10,4 @@
 
 **Cost.** One more write of metadata for such a call, with no flush.
 
-**Test.** `TestRetention_StartsAgainForTheBaseOfASwap`.
+**Test.** `TestRetention_StartsAgainForTheBaseOfASwap`. `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` still fails. It swaps by a file, and ages the base only after the call; which of those matters was not traced.

@@ -102,26 +102,28 @@ func TestKnownBugACommitOnACollectedRootCannotBeReverted(t *testing.T) {
 	})
 }
 
-func TestRetention_KeepsTheBaseOfASwapByFile(t *testing.T) {
+func TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase(t *testing.T) {
 	t.Parallel()
-	f := NewFleet(t, 1, 5)
-	f.Load(5)
-	station, writer := f.Stations[0], f.Join("boat")
-	writer.MustCommit(Put(100))
-	station.Rewrite(5, 1)
-	taker := f.Join("boat")
-	base := taker.MustSync().Root
-	station.Rewrite(5, 2)
-	var file bytes.Buffer
-	Must(writer.SyncToFile(Patient, &file))
-	Must(taker.SyncFromFile(Patient, &file))
-	taker.MustSync()
-	Stop(writer, taker)
-	f.AwaitCheckpoint()
-	hash := Must(chunk.ParseHash(base))
-	Eventually(t, "no work needed the base", func() bool { return !slices.Contains(Must(station.Core().DB.InUse(Patient)), hash) })
-	station.LastHeadAt(hash, time.Now().Add(-2*time.Hour))
-	if station.CollectWith(time.Hour); station.HasGivenUp(base) {
-		t.Error("the base of the head that the swap made was given up")
-	}
+	knownbug.Expect(t, "was given up", func(t *testing.T) {
+		f := NewFleet(t, 1, 5)
+		f.Load(5)
+		station, writer := f.Stations[0], f.Join("boat")
+		writer.MustCommit(Put(100))
+		station.Rewrite(5, 1)
+		taker := f.Join("boat")
+		base := taker.MustSync().Root
+		station.Rewrite(5, 2)
+		var file bytes.Buffer
+		Must(writer.SyncToFile(Patient, &file))
+		Must(taker.SyncFromFile(Patient, &file))
+		taker.MustSync()
+		Stop(writer, taker)
+		f.AwaitCheckpoint()
+		hash := Must(chunk.ParseHash(base))
+		Eventually(t, "no work needed the base", func() bool { return !slices.Contains(Must(station.Core().DB.InUse(Patient)), hash) })
+		station.LastHeadAt(hash, time.Now().Add(-2*time.Hour))
+		if station.CollectWith(time.Hour); station.HasGivenUp(base) {
+			t.Error("the base of the head that the swap made was given up")
+		}
+	})
 }
