@@ -47,7 +47,10 @@ test('a search that is not kept', { skip }, async t => {
   await station.serve();
   station.run(['sync']);
   const [tern, skua] = [await boat('Tern'), await boat('Skua')];
-  const [unkept, fetched] = [await open(`${tern.url}#species=Gadus+morhua`, laptop), await open(`${skua.url}#bbox=0,50,1,51`, laptop)];
+  // The table gets one row. For a full page the boat reads ahead, and on loopback that can bring the whole search aboard.
+  const oneRow = page => page.route(/api\/query/, route => route.continue({ url: `${route.request().url()}&id_from=r1&id_to=r10` }));
+  const unkept = await open(`${tern.url}#species=Gadus+morhua`, laptop, oneRow);
+  const fetched = await open(`${skua.url}#bbox=0,50,1,51`, laptop);
   await shows(unkept, '#summary', /^6,000 records/);
   await press(fetched, 'Sync and fetch this search');
   await shows(fetched, '#notice', 'Synced');
@@ -55,6 +58,7 @@ test('a search that is not kept', { skip }, async t => {
   await shows(fetched, '#summary', /^121 records/);
   await station.stop();
   await Promise.all([unkept, fetched].map(page => shows(page, '#link', 'Offline')));
+  await unkept.unroute(/api\/query/);
 
   await t.test('is sorted and corrected at sea, if a sync has fetched it', async () => {
     await Promise.all([fetched.waitForResponse(/sort=/), press(fetched, 'Latitude')]);
