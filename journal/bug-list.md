@@ -363,6 +363,7 @@ Each group has its worst first.
 | `export-widens-permissions` | An export made a private file readable by all | leads | [Fixed](bugs/export-widens-permissions.md) | `TestReplaceFile_KeepsItsPermissions` |
 | `failed-lookup-keeps-the-service-down` | A failed lookup of `--api`'s name kept the service down | review | [Fixed](bugs/failed-lookup-keeps-the-service-down.md) | `TestCheckAddress_AFailedLookupIsNoBadInput` |
 | `folder-import-follows-links` | An import of a folder followed links out of it | leads | [Fixed](bugs/folder-import-follows-links.md) | `TestFolder_followsNoLinkOutOfIt` |
+| `reinstall-leaves-a-station-off` | Removing the Debian package and installing it again left the station off, and `policy-rc.d` was ignored | leads | [Fixed](bugs/reinstall-leaves-a-station-off.md) | `TestDebianScripts` |
 | `forked-ledger-skips-a-row` | After its writer of imports has forked, a boat takes a changed row as unchanged | the oracle | [Open](bugs/forked-ledger-skips-a-row.md) | `TestKnownBugAForkedWritersLedgerSkipsAChangedRow` |
 | `import-ends-revert-of-redone-row` | An import ends another member's revert in silence, if that member had redone the row | the oracle | [Open](bugs/import-ends-revert-of-redone-row.md) | `TestKnownBugAnImportEndsTheRevertOfARedoneRowInSilence` |
 | `new-row-hides-a-narrow-sheet` | One whole new row let a narrow sheet strip its records | leads | [Fixed](bugs/new-row-hides-a-narrow-sheet.md) | `TestSheetOfFewColumns/beside_a_whole_new_row` |
@@ -480,7 +481,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | Open | `TestKnownBugARelaysMadeUpStepsRenewATimeout` |
 | K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | Open | `TestKnownBugStationsThatNeverDeliverDelayCatchingUp` |
 | K67 | There are no quotas on what a member writes, tags or asks | Open | None |
-| K68 | On loopback with no token, every account of the machine is the peer's user | Open | None |
+| K68 | On loopback with no token, every account of the machine is the peer's user | [Fixed](bugs/other-accounts-use-the-api.md) | `TestAPI_ServesOnlyItsOwnAccountWithoutAToken`, `TestToken_IsNotInTheProcessList`, `TestToken_IsNotRepeated` |
 | K69 | A stranger who forges source addresses keeps boats from finding each other, and mDNS answers amplify 30 times | Open | None |
 | K70 | On 250 stations a paused sequencer cost 48 s (12 s the time before), and under steady load no large call got its root for a minute | Open | None |
 | K71 | In the rehearsal of K70, `verify --all-copies` exited 3 | Open | None |

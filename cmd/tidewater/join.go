@@ -1,9 +1,18 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+
+	"tidewater/internal/base/op"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"tidewater"
 )
@@ -11,14 +20,24 @@ import (
 func (a *app) joinCommand() *cobra.Command {
 	var station address
 	cmd := &cobra.Command{
-		Use:     "join TOKEN --peer HOST:PORT",
-		Short:   "Set up a folder as a member of an atlas",
-		Long:    "Join sets up a folder as a member, and prints the new peer's id. It copies no records.\nThe station must be in reach of most witnesses, which note the token as used.\nIf it fails or is cut short, repeat it in the same folder.",
-		Example: `  tidewater join "$TOKEN" --peer harbour.example.org:7400`,
-		Args:    noEmptyArgs(cobra.ExactArgs(1)),
+		Use:   "join TOKEN --peer HOST:PORT",
+		Short: "Set up a folder as a member of an atlas",
+		Long: `Join sets up a folder as a member, and prints the new peer's id. It copies no records.
+The station must be in reach of most witnesses, which note the token as used.
+If it fails or is cut short, repeat it in the same folder.
+
+With - for TOKEN, it asks for the token, or reads it from stdin. That keeps it out of
+the shell's history, and out of what ps shows of sudo or runuser.`,
+		Example: `  tidewater join - --peer harbour.example.org:7400
+  tidewater join "$TOKEN" --peer harbour.example.org:7400`,
+		Args: noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
+			token, err := a.readToken(args[0])
+			if err != nil {
+				return err
+			}
 			s, err := a.setUp(func(ctx context.Context) (*tidewater.Peer, error) {
-				return tidewater.Join(ctx, a.dir, args[0], string(station), a.options())
+				return tidewater.Join(ctx, a.dir, token, string(station), a.options())
 			})
 			if err != nil {
 				return err
@@ -30,4 +49,19 @@ func (a *app) joinCommand() *cobra.Command {
 	cmd.Flags().Var(&station, "peer", "any station of the atlas")
 	cmd.MarkFlagRequired("peer")
 	return cmd
+}
+
+// readToken returns the token that is given as an argument, or for - on stdin.
+func (a *app) readToken(arg string) (string, error) {
+	if arg != "-" {
+		return arg, nil
+	}
+	if term.IsTerminal(int(a.stdin.Fd())) {
+		fmt.Fprint(a.stderr, "Token: ")
+	}
+	words := bufio.NewScanner(transform.NewReader(a.stdin, unicode.BOMOverride(transform.Nop)))
+	if words.Split(bufio.ScanWords); !words.Scan() {
+		return "", op.BadInput("read the token from stdin: %w", cmp.Or(words.Err(), errors.New("it is empty")))
+	}
+	return words.Text(), nil
 }

@@ -30,6 +30,7 @@ const (
 // main catches no signals (but see tidyIfStopped): a folder survives being killed at any moment, and a
 // serving peer cancels the call of a command that has gone.
 func main() {
+	hideFromProcessList(os.Args)
 	debug.SetTraceback("crash") // or a crash would exit 2, which says that nothing has changed, and that a restart is no use
 	limitMemory()
 	os.Exit(run(os.Args[1:]))
@@ -49,7 +50,7 @@ func run(args []string) int {
 	} else if err == nil {
 		return exitDone
 	}
-	a.note("tidewater: %v", err)
+	a.note("tidewater: %s", withoutTokens(err.Error(), args...))
 	switch {
 	case !a.began:
 		if cmd.HasParent() {

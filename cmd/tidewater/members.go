@@ -62,7 +62,8 @@ It needs the folder that holds the atlas key. The name shows on earlier commits 
 			if err := a.tell(func(ctx context.Context, db tidewater.FullDB) error { return db.Name(ctx, args[0], args[1]) }); err != nil {
 				return err
 			}
-			return a.reportLine(object{"member": args[0], "name": args[1]}, "%s is now %s.", args[0], args[1])
+			who := describeMember(args[0])
+			return a.reportLine(object{"member": who, "name": args[1]}, "%s is now %s.", who, args[1])
 		},
 	}
 }

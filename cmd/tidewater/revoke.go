@@ -25,7 +25,8 @@ To rescue edits that it has not handed over, see pending --edits.`,
 			if err := a.tell(func(ctx context.Context, db tidewater.FullDB) error { return db.Revoke(ctx, args[0]) }); err != nil {
 				return err
 			}
-			return a.reportLine(object{"revoked": args[0]}, "Revoked %s.", args[0])
+			who := describeMember(args[0])
+			return a.reportLine(object{"revoked": who}, "Revoked %s.", who)
 		},
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/net/netutil"
 
 	"tidewater"
 	"tidewater/internal/front/api"
@@ -48,9 +49,9 @@ NAME=VALUE pairs; with port 0 it picks a free port. Logs go to stderr.`,
 	flags.SortFlags = false
 	flags.Var(&f.listen, "listen", "where other peers connect")
 	flags.Var(&f.advertise, "advertise", "the address that other peers dial, if it isn't that of --listen")
-	// Off, as anyone who can connect on loopback may then read and write as this member, unless there is a token. Turn it on for the
+	// Off, as it opens a port at which this account, or whoever has the token, reads and writes as this member. Turn it on for the
 	// page, GIS or scripts. The gain was not measured, and there is no journal entry.
-	flags.Var(&f.api, "api", "serve the web page, the HTTP API and OGC API - Features here; beyond loopback it needs a token")
+	flags.Var(&f.api, "api", "serve the web page, the HTTP API and OGC API - Features here; other accounts and machines need a token")
 	flags.StringVar(&f.apiTokenFile, "api-token-file", "", "the `FILE` that holds that token (default: $TIDEWATER_API_TOKEN)")
 	flags.StringVar(&f.site, "site", "", "the `NAME` of this station's site; copies go to different sites")
 	// Manual sends no commits unasked, and keeps the head still between syncs. Off, as commits then stay on one disk until someone
@@ -150,6 +151,9 @@ func (s *service) start(dir string, f serveFlags, web api.Options) error {
 	return nil
 }
 
+// maxHTTPConns leaves the peer files to open, however many clients connect. Further ones wait.
+const maxHTTPConns = 1024
+
 // serveHTTP starts the server that the flag of that name asks for.
 func (s *service) serveHTTP(flag string, at address, h http.Handler) error {
 	l, bound, err := listenTCP("--"+flag, at)
@@ -158,12 +162,13 @@ func (s *service) serveHTTP(flag string, at address, h http.Handler) error {
 	}
 	server := &http.Server{
 		Handler:           h,
+		ConnContext:       api.ConnContext,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
 	go func() {
-		if err := server.Serve(l); err != http.ErrServerClosed {
+		if err := server.Serve(netutil.LimitListener(l, maxHTTPConns)); err != http.ErrServerClosed {
 			s.log.Error("stopped serving "+flag, "error", err)
 		}
 	}()

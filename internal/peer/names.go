@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -51,6 +52,8 @@ func (p *Peer) Name(ctx context.Context, who, name string) error {
 func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
 	if invited, err := member.Redeem(who); err == nil {
 		return invited.Member().Invite, nil
+	} else if utf8.RuneCountInString(who) > directory.MaxName { // and so it may be a damaged token, which is not to be quoted or sent
+		return member.ID{}, op.BadInput("that is too long for a member's name or id, and is no whole token; members lists the names and ids")
 	}
 	if id, err := member.ParseID(who); err == nil {
 		isIt := func(c directory.Call) bool { return c.Member.ID.String() == id.String() }

@@ -52,9 +52,12 @@ const atlasHeader = "Tidewater-Atlas"
 func (s *server) guard(next http.Handler) http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch kind := contentType(r); {
+		switch kind, stranger := contentType(r), s.foreignAccount(r); {
 		case origins.Check(r) != nil || foreignRead(r):
 			refuse(w, http.StatusForbidden, "forbidden", "requests from other web sites are refused")
+		case stranger != "":
+			w.Header().Set("Connection", "close")
+			refuse(w, http.StatusForbidden, "forbidden", stranger)
 		case !s.authorized(r):
 			// A Basic challenge suits GIS programs, but would make a browser
 			// put its own dialog in front of the page's.

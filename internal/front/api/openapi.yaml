@@ -855,7 +855,7 @@ components:
   responses:
     Error:
       description: >
-        400 bad_input: nothing changed. 401 unauthorized. 403 forbidden: another web site, or a foreign host name.
+        400 bad_input: nothing changed. 401 unauthorized. 403 forbidden: another web site or account, or a foreign host name.
         404 not_found. 409 confirm: nothing changed; ask the user. 412 other_atlas: nothing changed.
         413 too_large. 415 bad_input: not a JSON content type. 500 failed.
         503 unreachable: the data or the peers could not be reached.

@@ -30,7 +30,7 @@ import (
 // Options configure a server.
 type Options struct {
 	// Token, if set, must come with every request for data. Without one, the
-	// server answers only to the names of loopback.
+	// server answers only to the names of loopback, and gives data only to the account that runs it.
 	Token string
 	// Atlas is the id of the atlas that is served. Answers name it, and a request that names another is refused.
 	Atlas string

@@ -34,7 +34,7 @@ const (
 	// deletedMark precedes the root in the value of a deleted tag, whose name can never mean another.
 	deletedMark = "deleted "
 
-	maxName = 64
+	MaxName = 64 // characters
 )
 
 // An Entry gives a key its value. The atlas key signs names, and a station signs tags.
@@ -294,9 +294,9 @@ func (d *Directory) revoked(invite member.ID) bool {
 // CheckName says why a text can't be a member's name, or returns nil.
 func CheckName(name string) error {
 	_, notID := member.ParseID(name)
-	if notID == nil || name == "" || utf8.RuneCountInString(name) > maxName || name != strings.TrimSpace(name) ||
+	if notID == nil || name == "" || utf8.RuneCountInString(name) > MaxName || name != strings.TrimSpace(name) ||
 		!utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		return op.BadInput("%q can't be a name: use 1 to %d printable characters, and nothing that looks like an id", name, maxName)
+		return op.BadInput("%q can't be a name: use 1 to %d printable characters, and nothing that looks like an id", name, MaxName)
 	}
 	return nil
 }
