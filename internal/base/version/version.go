@@ -5,10 +5,10 @@
 // Each current version has a line here, with the day on which it was raised and what a reader must know of it.
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
-//	2027-01-09  folder 9     Classifications have editions.
-//	2027-01-09  protocol 10  Classifications have editions, and some filters select other records.
-//	2027-01-09  shore 10     Classifications have editions, and some filters select other records.
-//	2027-01-09  socket 11    Searches and imports have new options and reports.
+//	2027-01-09  folder 10    Classifications have editions.
+//	2027-01-09  protocol 11  Classifications have editions, and some filters select other records.
+//	2027-01-09  shore 11     Stations check each other's work.
+//	2027-01-09  socket 12    Searches and imports have new options and reports.
 package version
 
 import (
@@ -18,16 +18,16 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 9
+	Folder = 10
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 10
+	Protocol = 11
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
 	// ones would give wrong answers: those before protocol 10 would misread new classifications.
 	OldestProtocol = 10
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 10
+	Shore = 11
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 11
+	Socket = 12
 )
 
 // build is set by the linker; see the Makefile.
