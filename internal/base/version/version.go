@@ -22,8 +22,8 @@ const (
 	// Protocol is the version of the calls that boats and readers make and answer.
 	Protocol = 11
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
-	// ones would give wrong answers: those before protocol 10 would misread new classifications.
-	OldestProtocol = 10
+	// ones would give wrong answers: those before protocol 11 would misread new commits or answers.
+	OldestProtocol = 11
 	// Shore is the version of the calls between stations, who must all have the same.
 	Shore = 11
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
