@@ -364,6 +364,7 @@ Each group has its worst first.
 | `failed-lookup-keeps-the-service-down` | A failed lookup of `--api`'s name kept the service down | review | [Fixed](bugs/failed-lookup-keeps-the-service-down.md) | `TestCheckAddress_AFailedLookupIsNoBadInput` |
 | `folder-import-follows-links` | An import of a folder followed links out of it | leads | [Fixed](bugs/folder-import-follows-links.md) | `TestFolder_followsNoLinkOutOfIt` |
 | `reinstall-leaves-a-station-off` | Removing the Debian package and installing it again left the station off, and `policy-rc.d` was ignored | leads | [Fixed](bugs/reinstall-leaves-a-station-off.md) | `TestDebianScripts` |
+| `last-station-can-be-revoked` | The last station could be revoked from a boat's folder | leads | [Fixed](bugs/last-station-can-be-revoked.md) | `TestRevoke_RefusesTheLastStation` |
 | `forked-ledger-skips-a-row` | After its writer of imports has forked, a boat takes a changed row as unchanged | the oracle | [Open](bugs/forked-ledger-skips-a-row.md) | `TestKnownBugAForkedWritersLedgerSkipsAChangedRow` |
 | `import-ends-revert-of-redone-row` | An import ends another member's revert in silence, if that member had redone the row | the oracle | [Open](bugs/import-ends-revert-of-redone-row.md) | `TestKnownBugAnImportEndsTheRevertOfARedoneRowInSilence` |
 | `new-row-hides-a-narrow-sheet` | One whole new row let a narrow sheet strip its records | leads | [Fixed](bugs/new-row-hides-a-narrow-sheet.md) | `TestSheetOfFewColumns/beside_a_whole_new_row` |
@@ -471,9 +472,9 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | Open | `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` |
 | K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | None |
-| K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | Open | `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
-| K59 | A boat at sea serves a member that was revoked since it sailed | Open | None |
-| K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | Open | `TestKnownBugABoatThatSailedBeforeATokenWasUsedServesItsSecondMember` |
+| K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | [Partly fixed](bugs/revocation-that-has-not-arrived.md) | `TestRevoke_HoldsAtAStationThatHasJustComeBack`; the rest is a proved limit, `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
+| K59 | A boat at sea serves a member that was revoked since it sailed | [Open](bugs/revocation-that-has-not-arrived.md) | A proved limit: `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
+| K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | [Partly fixed](bugs/used-token-passes-at-sea.md) | `TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember`, `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` |
 | K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | Open | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
 | K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | Open | `TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory` |
 | K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | None |
@@ -482,7 +483,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | Open | `TestKnownBugStationsThatNeverDeliverDelayCatchingUp` |
 | K67 | There are no quotas on what a member writes, tags or asks | Open | None |
 | K68 | On loopback with no token, every account of the machine is the peer's user | [Fixed](bugs/other-accounts-use-the-api.md) | `TestAPI_ServesOnlyItsOwnAccountWithoutAToken`, `TestToken_IsNotInTheProcessList`, `TestToken_IsNotRepeated` |
-| K69 | A stranger who forges source addresses keeps boats from finding each other, and mDNS answers amplify 30 times | Open | None |
+| K69 | A stranger who forges source addresses keeps boats from finding each other, and mDNS answers amplify 30 times | [Fixed](bugs/forged-mdns-hides-and-amplifies.md) | `TestAStrangersAnnouncementsHideNoNeighbour`, `TestAnnounce_AmplifiesNoFlood` |
 | K70 | On 250 stations a paused sequencer cost 48 s (12 s the time before), and under steady load no large call got its root for a minute | Open | None |
 | K71 | In the rehearsal of K70, `verify --all-copies` exited 3 | Open | None |
 | K72 | All stations stop making copies for three minutes or more, after one is wiped just as a split heals (campaign seed 100040) | [Fixed](bugs/copies-that-stood-still.md) | `TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails`, `TestScenarios/held-back-replays` |
@@ -501,10 +502,10 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K85 | A builder with faulty memory gets a hash wrong | Open | None |
 | K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | Open | None |
 | K87 | Stations that are all restored from backups of different times have a head that can't be read | Open | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
-| K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | Open | `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
-| K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | Open | None |
+| K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | [Partly fixed](bugs/cut-off-station-refuses-a-member.md) | `TestAStationThatMissedAJoin_AtAStationThatItDoesNotList`; the rest is a proved limit, `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
+| K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | [Fixed](bugs/racing-joins-spend-a-token.md) | `TestJoinsThatHaveSplitTheWitnessesHaveOneWinner` |
 | K90 | `retire` exits 3 for as long as tags come faster than its calls return | Open | None |
-| K91 | After stations have traded addresses, `sync --peer` refuses a boat that gets such an address, until the process is restarted | Open | None |
+| K91 | After stations have traded addresses, `sync --peer` refuses a boat that gets such an address, until the process is restarted | [Fixed](bugs/boat-at-a-traded-address-is-refused.md) | `TestATradedAddressIsFreeOnceTheStationsHaveLeftIt`, `TestABoatAtAStationsFormerAddressIsSwappedWith` |
 | K92 | `gc` fails if the disk's reserve is used up too, so the peer can't free itself | Open | `TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect` |
 | K93 | With no byte free, a boat's `sync` and `release` can fail, so its only copy of commits stays aboard | [Partly fixed](bugs/no-byte-free-keeps-commits-aboard.md) | `TestOutgoing_withNoByteFree` |
 | K94 | Except on Linux, a full copy-on-write disk opens no folder, even to read | [Partly fixed: not on Windows](one-writer.md) | `TestADiskWithNoRoomToTakeTheLockOpensItsFolderOnce` |

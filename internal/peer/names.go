@@ -123,6 +123,7 @@ func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish fun
 		}
 		if due && !p.IsStation() {
 			beside(p.Exchange.RefreshHolders)
+			beside(p.Boat.RenewProof)
 		}
 		if due && p.Self.Role() == member.Boat {
 			beside(p.Exchange.RefreshStationLists)

@@ -143,10 +143,9 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	}
 	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange, Names: p.Directory, HearNews: p.hearOfRevocations, BaseIsDisowned: p.baseIsDisowned}
 	if !p.IsStation() {
-		p.Node.Guard(func(_ context.Context, _ string, caller member.Member, _ []byte) error {
-			return p.Exchange.CheckHolder(caller)
-		})
+		p.Node.Guard(p.admitAtSea)
 	} else {
+		p.Node.Guard(admitOnlyStations)
 		shore.Lookups(p.ids).Serve(p.DB)
 	}
 	p.Exchange.Serve(library{p.DB, p})

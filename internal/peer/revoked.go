@@ -39,6 +39,23 @@ func (p *Peer) recallRevocation() {
 	})
 }
 
+// admitOnlyStations is the gate of a station that listens, but has yet to start, and so can't check a token.
+func admitOnlyStations(_ context.Context, _ string, caller member.Member, _ []byte) error {
+	if caller.Role != member.Station {
+		return op.Unreachable("this station is starting")
+	}
+	return nil
+}
+
+// admitAtSea is the gate of a boat or reader. A station asks only those that have called it, so an unknown one that
+// calls by itself may be the thief of a station's token.
+func (p *Peer) admitAtSea(ctx context.Context, _ string, caller member.Member, _ []byte) error {
+	if _, listed := p.Rosters.Roster().Station(caller.ID); caller.Role == member.Station && !listed && !p.Node.HasAlias(caller.ID) {
+		return op.Unreachable("member %s has not heard of station %s, and must sync first", p.Self.ID(), caller.ID)
+	}
+	return p.Exchange.CheckHolder(caller, link.Shown(ctx))
+}
+
 // hearOfRevocations takes the roster of a station, if one is in reach, before commits are taken in from anyone else.
 func (p *Peer) hearOfRevocations(ctx context.Context) {
 	if p.WorkingStation() != nil || p.IsOnlyStation() || p.adrift.Load() && !p.Online() {

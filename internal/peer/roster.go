@@ -27,6 +27,9 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 	if err != nil {
 		return err
 	}
+	if err := p.keepAStation(ctx, id); err != nil {
+		return err
+	}
 	known, _ := p.Directory.Known() // a note that can't be read must not stand in the way of revoking
 	err = p.AmendRoster(func(r *member.Roster) (*member.Roster, error) {
 		r, err := r.WithRevoked(p.Self, id)
@@ -40,6 +43,25 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 		return err
 	}
 	return p.tellStations(ctx, 1) // any two stations can take its commits between them
+}
+
+// keepAStation refuses to revoke the last station, by its id or its token. Nobody could then sync, and no other could join.
+func (p *Peer) keepAStation(ctx context.Context, id member.ID) error {
+	leavesNone := func() bool {
+		before := p.Rosters.Roster()
+		after, err := before.WithRevoked(p.Self, id) // the caller meets any error again
+		return err == nil && len(before.Stations()) == 1 && !slices.Contains(after.Stations(), before.Stations()[0])
+	}
+	if !leavesNone() {
+		return nil
+	}
+	if p.SpreadRoster(ctx) != nil {
+		return op.Unreachable("nothing is changed: by this peer's roster, which may be old, that is the last station, and it doesn't answer; " +
+			"if there is another, sync with it by --peer first")
+	} else if leavesNone() {
+		return op.BadInput("nothing is changed: that is the last station, and without one nobody could sync or join; add another first")
+	}
+	return nil
 }
 
 // Retire takes a station off the roster: this one, if peer is empty. It may be called again, to go on waiting.

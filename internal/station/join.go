@@ -44,8 +44,9 @@ type holder struct {
 
 // redeemAnswer is the member that a station knows a token to have made: the zero one if none.
 type redeemAnswer struct {
-	First    custody.Redemption
-	CaughtUp bool
+	First      custody.Redemption
+	CaughtUp   bool
+	Revocation []byte `cbor:",omitempty"` // of that member or the token, which a station that has just started may have missed
 }
 
 // serveJoin gives a new member the roster and the head.
@@ -87,7 +88,7 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	head := s.Head()
 	result := exchange.Result{Root: head, Attestation: s.x.Vouch(head.Hash, s.ancestry.Summaries.Of(head.Hash)), Roster: s.roster().Encode()}
 	if r.Member.Role != member.Station {
-		result.Proof = s.x.ProveJoin(r.Member)
+		result.Proof = s.proveJoin(ctx, r.Member)
 	}
 	return stream.Queue(result)
 }
@@ -124,6 +125,9 @@ func (s *Station) admitCaller(ctx context.Context, method string, caller member.
 	if err == nil && first != caller.ID {
 		err = fmt.Errorf("%w: the token of %s has been used, by member %s; join with a new one", link.ErrDenied, caller.ID, first)
 	}
+	if refusal := s.roster().Admit(caller); refusal != nil { // the witnesses have just said so
+		return fmt.Errorf("%w: %v", link.ErrDenied, refusal)
+	}
 	return err
 }
 
@@ -159,9 +163,10 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 	if known || peers.IsMajority(s.x, func(id member.ID) bool { return !s.x.Health.Down(id) }) { // otherwise it can't do without those that seem to be down
 		keepers = peers.Up(s.x, keepers)
 	}
-	answers, err := s.askRedeem(ctx, timeout, keepers, custody.Redemption{Member: member.Member{Invite: invite}})
+	answers, err := s.askHolder(ctx, timeout, keepers, invite)
 	first, sure := s.mostName(answers)
 	if err == nil && !sure {
+		r.Electorate = s.electorate()
 		first = r
 		heardOf := false
 		for _, a := range answers {
@@ -180,9 +185,10 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 		}
 		delete(answers, s.self)
 		if answers, err = s.askRedeem(ctx, timeout, slices.Collect(maps.Keys(answers)), first); err == nil {
-			if first, sure = s.mostName(answers); !sure {
-				first = answers[s.self].First
-			}
+			answers, err = s.breakTie(ctx, invite, answers)
+		}
+		if first, sure = s.mostName(answers); !sure {
+			first = answers[s.self].First
 		}
 	}
 	if err == nil && first.Member != answers[s.self].First.Member {
@@ -205,16 +211,22 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 // checkTokens puts this station's notes of some tokens right, where most witnesses name another member. A join that failed
 // may have left such a note, which the true member's calls at other stations don't reach.
 func (s *Station) checkTokens(ctx context.Context, invites []member.ID) {
-	decided := func(invite member.ID) bool {
-		answers, err := s.askRedeem(ctx, redeemTimeout, peers.RecordKeepers(s.x), custody.Redemption{Member: member.Member{Invite: invite}})
-		first, sure := s.mostName(answers)
-		return err == nil && sure && (first.Member == answers[s.self].First.Member || s.custody.CorrectRedemption(first) == nil)
-	}
+	decided := func(invite member.ID) bool { return s.checkToken(ctx, invite) }
 	for pause := time.Second; pause < doubtInterval; pause *= 2 { // the next inventory finds what is left again
 		if invites = slices.DeleteFunc(invites, decided); len(invites) == 0 || op.Sleep(ctx, pause) != nil {
 			return
 		}
 	}
+}
+
+// checkToken is one try of checkTokens for one token. It reports whether the token is decided.
+func (s *Station) checkToken(ctx context.Context, invite member.ID) bool {
+	answers, err := s.askHolder(ctx, redeemTimeout, peers.RecordKeepers(s.x), invite)
+	first, decided := s.mostName(answers)
+	if !decided {
+		first, decided = s.tieWinner(invite, answers)
+	}
+	return err == nil && decided && (first.Member == answers[s.self].First.Member || s.custody.CorrectRedemption(first) == nil)
 }
 
 // redeemAtOne tells a new token to the first witness that has answered, before any other, and returns the member that it names.
@@ -239,7 +251,15 @@ func (s *Station) callRedeem(ctx context.Context, id member.ID, r custody.Redemp
 	if err == nil && !a.First.Member.ID.IsZero() && !a.First.Genuine(s.x.Self.Atlas()) {
 		err = fmt.Errorf("station %s names a member that no token has made", id)
 	}
+	if len(a.Revocation) > 0 {
+		_, _ = s.x.Rosters.MergeFrom(member.ID{}, a.Revocation) // or else the heartbeats bring it
+	}
 	return a, err
+}
+
+// askHolder is askRedeem for a question, which notes nothing.
+func (s *Station) askHolder(ctx context.Context, timeout time.Duration, others []member.ID, invite member.ID) (map[member.ID]redeemAnswer, error) {
+	return s.askRedeem(ctx, timeout, others, custody.Redemption{Member: member.Member{Invite: invite}})
 }
 
 // askRedeem returns this station's answer with those that come in time. A question ends once most witnesses agree.
@@ -306,13 +326,14 @@ func (s *Station) serveRedeem(_ context.Context, from member.Member, r custody.R
 	} else {
 		a.First, err = s.custody.Redeem(r)
 	}
+	a.Revocation = s.roster().ProofOfRevocation(member.Member{ID: a.First.Member.ID, Invite: r.Member.Invite})
 	return a, err
 }
 
 // serveHolders leaves a boat with the list that it has, while this station's may be old.
 func (s *Station) serveHolders(_ context.Context, _ member.Member, known exchange.HolderRequest) (exchange.HolderPage, error) {
 	if !readWitness(s, (*quorum.Witness).Intact) {
-		return exchange.HolderPage{}, nil
+		return exchange.HolderPage{More: true}, nil
 	}
 	return s.custody.Holders(known)
 }

@@ -118,6 +118,8 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, exchange.NewsMethod, s.serveNews)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
+	link.HandleCall(x.Node, recountMethod, s.serveRecount)
+	link.HandleCall(x.Node, secondMethod, s.serveSecond)
 	link.HandleCall(x.Node, exchange.HoldersMethod, s.serveHolders)
 	link.HandleCall(x.Node, exchange.StationListMethod, x.ServeStationList)
 	link.HandleCall(x.Node, welcomeMethod, s.serveWelcome)

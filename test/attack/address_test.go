@@ -30,3 +30,16 @@ func TestNoWaitIsRefusedWithABoat(t *testing.T) {
 		t.Errorf("a swap passed for a hand-over: %+v", r)
 	}
 }
+
+func TestABoatAtAStationsFormerAddressIsSwappedWith(t *testing.T) {
+	f := newFleet(t, 2)
+	moved, boat, other := f.stations[0], f.join("boat"), f.join("boat")
+	other.addr, moved.addr = moved.addr, ""
+	moved.reopen().serve().sync(f.stations[1])
+	other.serve().put("other")
+	boat.sync(f.stations[1])
+	for range 2 {
+		must(boat.Sync(patient, tidewater.SyncOptions{Peer: other.addr}))
+		boat.reopen().holds("", "other")
+	}
+}

@@ -17,7 +17,6 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 	"tidewater/test/testnet"
 )
 
@@ -142,7 +141,8 @@ func TestABoatLearnsOfAStationInASwapOnTheWordOfOneThatItLists(t *testing.T) {
 	own := exchange.StationList{Stations: altered.Stations, Signer: thief.ID(), Signature: thief.Sign(append([]byte("stations\x00"), altered.Stations...))}
 	s := must(forger.Node.Open(patient, far.target(), link.Method{Name: "swap"}))
 	defer s.Close()
-	check(t, s.Send(map[string]any{"Holdings": atlas.Holdings{Head: forger.empty}, "Roster": roster.Encode(), "Stations": []exchange.StationList{genuine, altered, own}}))
+	check(t, s.Send(map[string]any{"Holdings": atlas.Holdings{Head: forger.empty}, "Roster": roster.Encode(), "Proof": forger.proof,
+		"Stations": []exchange.StationList{genuine, altered, own}}))
 	check(t, errors.Join(s.Recv(new(any)), s.Recv(new(any)))) // the second comes once it has taken in the greeting
 	if len(stations()) != 2 {
 		t.Errorf("the boat would call at a thief: %v", stations())
@@ -188,17 +188,4 @@ func TestABoatAtSeaServesNoSecondMemberOfAToken(t *testing.T) {
 		t.Errorf("a swap with the second member: %v", err)
 	}
 	must(boat.Sync(patient, tidewater.SyncOptions{Peer: first.addr}))
-}
-
-func TestKnownBugABoatThatSailedBeforeATokenWasUsedServesItsSecondMember(t *testing.T) {
-	knownbug.Expect(t, "the second member is served", func(t *testing.T) {
-		f := startFleet(t, 1)
-		boat, token := f.join("boat"), must(f.stations[0].Invite(patient, "boat"))
-		check(t, boat.Close())
-		f.joinWith(token)
-		check(t, f.stations[0].Close())
-		if f.unjoined(token).ShareRoster(patient, boat.reopen().serve().target()) == nil {
-			t.Error("the second member is served")
-		}
-	})
 }

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	inner "tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -29,6 +30,7 @@ type rogue struct {
 	empty history.Version
 	key   *member.Identity // that it signs runs with
 
+	proof        []byte                  // of its join
 	attestations []*exchange.Attestation // that it shows in a swap
 
 	mu     sync.Mutex
@@ -53,6 +55,8 @@ func (f *fleet) rogue(role string) *rogue {
 			err := r.ShareRoster(ctx, founder.target())
 			return !errors.Is(err, op.ErrUnreachable), err
 		}))
+		r.proof = inner.Of(founder.Peer).Exchange.JoinProof(self.Member(), nil)
+		node.Show(r.proof)
 	}
 	return r
 }
@@ -231,7 +235,7 @@ func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chun
 	t := r.f.t
 	stream := must(r.Node.Open(patient, with.target(), link.Method{Name: "swap"}))
 	defer stream.Close()
-	check(t, stream.Queue(map[string]any{"Holdings": atlas.Holdings{Head: r.empty}, "Roster": r.Rosters.Roster().Encode()}))
+	check(t, stream.Queue(map[string]any{"Holdings": atlas.Holdings{Head: r.empty}, "Roster": r.Rosters.Roster().Encode(), "Proof": r.proof}))
 	parcel, chunks := atlas.Parcel{Tips: tips, Pins: more}, must(r.Store.Get(patient, more))
 	for _, s := range runs {
 		parcel.Runs, chunks = append(parcel.Runs, s.Info), append(chunks, s.chunks...)

@@ -95,7 +95,7 @@ func (b Boat) admitFile(file fileReader, digest, signature []byte) error {
 		return op.BadInput("the file is not from a boat or station of this atlas, so nothing was taken in")
 	}
 	var hello swapHello
-	if err := cmp.Or(file.Recv(&hello), b.X.CheckHolder(writer)); err != nil {
+	if err := file.Recv(&hello); err != nil {
 		return err
 	}
 	if err := b.admit(writer); err != nil { // a link would not have let it speak

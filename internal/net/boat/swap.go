@@ -34,6 +34,7 @@ type swapHello struct {
 	Holdings atlas.Holdings
 	Roster   []byte
 	Stations []exchange.StationList `cbor:",omitempty"`
+	Proof    []byte                 `cbor:",omitempty"` // of the sender's join
 }
 
 // A swapItem is a chunk, an attestation, some runs of a large parcel, or the parcel that the items before it belong to.
@@ -96,7 +97,8 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error
 	if b.HearNews != nil {
 		b.HearNews(ctx)
 	}
-	if err := cmp.Or(b.X.CheckHolder(stream.Peer()), b.admit(stream.Peer())); err != nil {
+	_, rival := b.X.ListsHolder(stream.Peer()) // its proof comes with its greeting
+	if err := cmp.Or(rival, b.admit(stream.Peer())); err != nil {
 		return err
 	}
 	var missed []record.Writer
@@ -151,13 +153,16 @@ func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, e
 }
 
 func (b Boat) hello(ours atlas.Holdings) swapHello {
-	return swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Stations: b.X.StationLists()}
+	return swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Stations: b.X.StationLists(), Proof: b.proof()}
 }
 
 // takeHello learns what another member knows of the roster, and refuses that member if it is shut out.
 func (b Boat) takeHello(from member.Member, theirs swapHello) error {
 	if !theirs.Holdings.Head.WellFormed() {
 		return op.BadInput("the other boat's head is malformed")
+	}
+	if err := b.X.CheckHolder(from, theirs.Proof); err != nil {
+		return err
 	}
 	if _, err := b.X.Rosters.MergeFrom(from.ID, theirs.Roster); err != nil {
 		return err

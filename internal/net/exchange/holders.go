@@ -21,6 +21,8 @@ var HoldersMethod = link.Method{Name: "holders", Least: member.Reader, MaxConcur
 
 const (
 	holdersKey = "holders"
+	// holdersWholeKey notes that the list has once been fetched to its end. Whoever it lacks has joined since, and has a proof.
+	holdersWholeKey = "holders-whole"
 	// The list is fetched in parts, so that a new member costs a boat only its part.
 	listParts = 32
 	// holderPageBytes ends the first page, and all on a slow link. A call then waits behind little, and keeps what has come.
@@ -52,7 +54,7 @@ type HolderRequest struct {
 	Bytes int
 }
 
-// A HolderPage has parts that differ from the caller's, by their numbers.
+// A HolderPage has parts that differ from the caller's, by their numbers. More with none says that the station is catching up.
 type HolderPage struct {
 	Parts map[uint8]Holders `cbor:",omitempty"`
 	More  bool              `cbor:",omitempty"`
@@ -111,8 +113,10 @@ func (x *Exchange) RefreshHolders(ctx context.Context) error {
 	for range listParts {
 		began := time.Now()
 		page, err := link.Call[HolderRequest, HolderPage](ctx, x.Node, link.Target{ID: id}, HoldersMethod, HolderRequest{list.Sums(), size})
-		if err != nil || len(page.Parts) == 0 {
+		if err != nil {
 			return err
+		} else if len(page.Parts) == 0 {
+			return x.noteHoldersWhole(page)
 		}
 		if time.Since(began) < time.Second {
 			size = min(4*size, maxPartBytes)
@@ -122,48 +126,56 @@ func (x *Exchange) RefreshHolders(ctx context.Context) error {
 		}
 		var b chunk.Batch
 		b.Set(holdersKey, slices.Concat(list[:]...))
-		if err := x.Store.Apply(&b); err != nil || !page.More {
+		if err := x.Store.Apply(&b); err != nil {
 			return err
+		} else if !page.More {
+			return x.noteHoldersWhole(page)
 		}
 	}
 	return nil
 }
 
-// CheckHolder refuses a boat or reader whose token, as this peer last heard ashore, has made another member.
-func (x *Exchange) CheckHolder(m member.Member) (err error) {
-	if m.Role == member.Station || m.ID == x.Self.ID() {
+func (x *Exchange) noteHoldersWhole(last HolderPage) error {
+	if last.More || x.holdersAreWhole() {
 		return nil
 	}
+	var b chunk.Batch
+	b.Set(holdersWholeKey, nil)
+	return x.Store.Apply(&b)
+}
+
+func (x *Exchange) holdersAreWhole() bool {
+	_, whole, err := x.Store.Meta(holdersWholeKey)
+	return whole || err != nil
+}
+
+// CheckHolder refuses a boat or reader whose token, as this peer last heard ashore, has made another member.
+// One whose token had not been used by then must show the proof of its join.
+func (x *Exchange) CheckHolder(m member.Member, proof []byte) error {
+	listed, err := x.ListsHolder(m)
+	if err != nil || listed || !x.holdersAreWhole() || x.ProvesJoinToAnyBoat(proof, m) || x.ProvesJoin(proof, m) {
+		return err
+	}
+	return fmt.Errorf("%w: %s shows no proof that it has joined, and %s has not heard of it; either must sync with a station first",
+		link.ErrDenied, m.ID, x.Self.ID())
+}
+
+// ListsHolder reports whether m needs no proof of its join, and fails if none would help.
+func (x *Exchange) ListsHolder(m member.Member) (listed bool, err error) {
+	if m.Role == member.Station || m.ID == x.Self.ID() {
+		return true, nil
+	}
 	if !x.isStation() && x.Rosters.Roster().Listed() == 0 {
-		return op.Unreachable("member %s has lost its roster, and can't tell who is revoked until it has synced with a station", x.Self.ID())
+		return false, op.Unreachable("member %s has lost its roster, and can't tell who is revoked until it has synced with a station", x.Self.ID())
 	}
 	list, _, err := x.Store.Meta(holdersKey)
 	own := holderRow(m)
 	for row := range slices.Chunk(list, len(own)) {
 		if bytes.Equal(row, own) {
-			return nil
+			return true, nil
 		} else if bytes.HasPrefix(row, own[:invitePart]) {
 			err = fmt.Errorf("%w: the token of %s has been used by another member; join with a new one", link.ErrDenied, m.ID)
 		}
 	}
-	return err
-}
-
-func joinMessage(m member.Member) []byte {
-	return slices.Concat([]byte("joined\x00"), m.Invite[:], m.ID[:])
-}
-
-// ProveJoin returns this station's id, and its signed word that most witnesses have noted m for its token.
-// The member shows that to stations, as one that was away could not otherwise tell it from a thief.
-func (x *Exchange) ProveJoin(m member.Member) []byte {
-	self := x.Self.ID()
-	return slices.Concat(self[:], x.Self.Sign(joinMessage(m)))
-}
-
-// ProvesJoin reports whether a station of the roster has made a proof for m.
-func (x *Exchange) ProvesJoin(proof []byte, m member.Member) bool {
-	var signer member.ID
-	signature := proof[copy(signer[:], proof):]
-	_, listed := x.Rosters.Roster().Station(signer)
-	return listed && signer.Verify(joinMessage(m), signature)
+	return false, err
 }

@@ -66,7 +66,7 @@ func TestABoatFetchesOnlyWhatHasChangedOfTheHoldersAndKeepsWhatHasCome(t *testin
 	for _, m := range slices.Concat(members[:50], members[4000:]) {
 		second := m
 		second.ID[0]++
-		if boat.CheckHolder(m) != nil || boat.CheckHolder(second) == nil {
+		if boat.CheckHolder(m, nil) != nil || boat.CheckHolder(second, nil) == nil {
 			t.Fatalf("the boat can't tell member %s from a second of its token", m.ID)
 		}
 	}

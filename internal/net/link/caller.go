@@ -10,8 +10,6 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
-
-	"tidewater/internal/net/member"
 )
 
 // waitHeader asks the handler's node to say when the request's turn has come.
@@ -20,15 +18,8 @@ const waitHeader = "Tw-Wait"
 // proofHeader has what Show was given, in Base64.
 const proofHeader = "Tw-Proof"
 
-// Show has every request to a station carry a proof for its Gate, from now on. HTTP/2 sends it once on each connection.
+// Show has every request carry a proof for the Gate that it meets, from now on. HTTP/2 sends it once on each connection.
 func (n *Node) Show(proof []byte) { n.proof.Store(new(base64.RawStdEncoding.EncodeToString(proof))) }
-
-func (n *Node) proofFor(p peer) string {
-	if proof := n.proof.Load(); proof != nil && p.Role == member.Station {
-		return *proof
-	}
-	return ""
-}
 
 // Open starts a request. It may have to dial, but it waits for no answer: a
 // refusal shows on the stream. The stream is cut when ctx ends.
@@ -141,8 +132,8 @@ func (e *caller) roundTrip() (err error) {
 	if e.queued {
 		r.Header.Set(waitHeader, "1")
 	}
-	if proof := e.node.proofFor(e.peer); proof != "" {
-		r.Header.Set(proofHeader, proof)
+	if proof := e.node.proof.Load(); proof != nil && *proof != "" {
+		r.Header.Set(proofHeader, *proof)
 	}
 	e.response, err = e.conn.client.RoundTrip(r.WithContext(e.ctx))
 	if err != nil && e.conn.client.Err() != nil {

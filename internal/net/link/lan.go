@@ -3,15 +3,11 @@ package link
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/hashicorp/mdns"
 	"github.com/miekg/dns"
 	"golang.org/x/net/ipv4"
 
@@ -24,13 +20,17 @@ const (
 	lanQueries   = 3
 	lanWatch     = 2 * time.Second // between looks for networks that have come or gone
 
-	// Anyone can answer a query, any number of times. So many claims are noted from one address, and from so many addresses.
-	maxClaims  = 32
-	maxSources = 4096
+	lanPacket  = 1500
+	lanPadding = 800 // makes a query larger than its answer
+
+	// A member can answer a query any number of times. So many claims are noted for one token.
+	maxClaims = 32
 	// maxDialled claims on each network are tried at once, for lanTimeout. A member on a LAN answers in milliseconds.
 	maxDialled = 256
 	lanTimeout = 2 * time.Second
 )
+
+var lanGroup = &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353}
 
 // lanAtlas is the TXT record by which the members of an atlas know each other.
 func (n *Node) lanAtlas() string { return "atlas=" + n.self.Atlas().String() }
@@ -69,76 +69,10 @@ func localNetworks() []lan {
 	return findLANs(net.FlagLoopback)
 }
 
-// Announce tells the local networks by mDNS that this node serves on a port. It returns at once, and goes on answering
-// until ctx ends or the node closes, on whatever networks come up. Its error says that it answers on none for now.
-func (n *Node) Announce(ctx context.Context, port int) error {
-	a := announcer{n, port, map[string]*mdns.Server{}}
-	err := a.moveTo(localNetworks())
-	started := n.spawn(func() {
-		defer a.moveTo(nil)
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-n.ctx.Done():
-				return
-			case <-time.After(lanWatch):
-				_ = a.moveTo(localNetworks()) // it tries again
-			}
-		}
-	})
-	if !started {
-		_ = a.moveTo(nil)
-		return ErrClosed
-	}
-	return err
-}
-
-// An announcer has a server for each network that it answers on.
-type announcer struct {
-	node    *Node
-	port    int
-	servers map[string]*mdns.Server // by interface and address
-}
-
-// moveTo answers on just some networks, and fails if that leaves none.
-func (a *announcer) moveTo(lans []lan) error {
-	failure, left := errors.New("there is no network interface"), a.servers
-	a.servers = map[string]*mdns.Server{}
-	for _, l := range lans {
-		key := fmt.Sprint(l.Index, l.IP)
-		if server := left[key]; server != nil {
-			a.servers[key] = server
-			delete(left, key)
-		} else if server, err := a.node.announceOn(l, a.port); err == nil {
-			a.servers[key] = server
-		} else {
-			failure = err
-		}
-	}
-	for _, server := range left {
-		server.Shutdown()
-	}
-	if len(a.servers) == 0 {
-		return fmt.Errorf("cannot announce this peer on the local network: %w", failure)
-	}
-	return nil
-}
-
-func (n *Node) announceOn(l lan, port int) (*mdns.Server, error) {
-	name := n.self.ID().String()
-	service, err := mdns.NewMDNSService(name, lanService, "", name+".local.", port, []net.IP{l.IP},
-		[]string{n.lanAtlas(), "id=" + n.self.ID().Hex()})
-	if err != nil {
-		return nil, err
-	}
-	return mdns.NewServer(&mdns.Config{Zone: service, Iface: &l.Interface, Logger: n.debugLog()})
-}
-
 // Neighbours listens for a second, and returns the other members that announce themselves
-// on the local networks. Anyone can claim that, so it returns only those that answer a dial.
+// on the local networks. Anyone can replay that, so it returns only those that answer a dial.
 func (n *Node) Neighbours(ctx context.Context) []Target {
-	return n.neighbours(ctx, localNetworks(), &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353})
+	return n.neighbours(ctx, localNetworks(), lanGroup)
 }
 
 func (n *Node) neighbours(ctx context.Context, lans []lan, group *net.UDPAddr) []Target {
@@ -164,16 +98,16 @@ func (n *Node) neighbours(ctx context.Context, lans []lan, group *net.UDPAddr) [
 	return slices.CompactFunc(all, func(a, b Target) bool { return a.ID == b.ID })
 }
 
-// lanClaims are what each address has announced.
-type lanClaims map[string][]Target
+// lanClaims are what the members of each token have announced.
+type lanClaims map[member.ID][]Target
 
-func (c lanClaims) add(from net.IP, t Target) {
-	if before := c[from.String()]; len(before) < maxClaims && len(c) < maxSources && !slices.Contains(before, t) {
-		c[from.String()] = append(before, t)
+func (c lanClaims) add(invite member.ID, t Target) {
+	if before := c[invite]; len(before) < maxClaims && !slices.Contains(before, t) {
+		c[invite] = append(before, t)
 	}
 }
 
-// fairShare takes a claim from each address in turn, and so from one that floods no more than from the others.
+// fairShare takes a claim of each token in turn, and so of one that floods no more than of the others.
 func (c lanClaims) fairShare() (chosen []Target) {
 	for i := range maxClaims {
 		for _, claims := range c { // in another order each time
@@ -210,11 +144,11 @@ func (n *Node) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
 		return nil, err
 	}
 	defer socket.Close()
-	query, err := new(dns.Msg).SetQuestion(lanService+".local.", dns.TypePTR).Pack()
+	query, err := lanQuery(lanPadding)
 	if err = errors.Join(err, ipv4.NewPacketConn(socket).SetMulticastInterface(&l.Interface)); err != nil {
 		return nil, err
 	}
-	found, packet := lanClaims{}, make([]byte, 1500)
+	found, packet := lanClaims{}, make([]byte, lanPacket)
 	for range lanQueries {
 		if _, err := socket.WriteToUDP(query, group); err != nil {
 			return found, err
@@ -225,29 +159,35 @@ func (n *Node) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
 			if err != nil {
 				break
 			}
-			if t, ok := n.readAnswer(packet[:size], from.IP); ok {
-				found.add(from.IP, t)
+			if m, addr, ok := n.readAnswer(packet[:size], from.IP); ok {
+				found.add(m.Invite, Target{m.ID, addr})
 			}
 		}
 	}
 	return found, nil
 }
 
-// readAnswer trusts the packet's source over any address in it, as that one has a route.
-func (n *Node) readAnswer(packet []byte, from net.IP) (t Target, ok bool) {
+func lanQuery(padding int) ([]byte, error) {
+	query := new(dns.Msg).SetQuestion(lanService+".local.", dns.TypePTR).SetEdns0(lanPacket, false)
+	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_PADDING{Padding: make([]byte, padding)}}
+	return query.Pack()
+}
+
+// readAnswer takes only an announcement that is signed for the packet's source, as that address has a route.
+func (n *Node) readAnswer(packet []byte, from net.IP) (m member.Member, addr string, ok bool) {
 	var answer dns.Msg
 	if answer.Unpack(packet) != nil {
-		return t, false
+		return m, "", false
 	}
+	var text []string
 	for _, record := range append(answer.Answer, answer.Extra...) {
 		switch r := record.(type) {
 		case *dns.SRV:
-			t.Addr = net.JoinHostPort(from.String(), strconv.Itoa(int(r.Port)))
+			addr = lanAddr(from, int(r.Port))
 		case *dns.TXT:
-			if len(r.Txt) >= 2 && r.Txt[0] == n.lanAtlas() {
-				t.ID, _ = member.ParseID(strings.TrimPrefix(r.Txt[1], "id=")) // zero if garbled
-			}
+			text = r.Txt
 		}
 	}
-	return t, t.Addr != "" && !t.ID.IsZero() && t.ID != n.self.ID()
+	m, ok = n.signerOf(text, addr)
+	return m, addr, ok && addr != "" && m.ID != n.self.ID()
 }

@@ -1,10 +1,13 @@
 package link
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -46,23 +49,23 @@ func TestAStrangersAnnouncementsHideNoNeighbour(t *testing.T) {
 	defer stranger.Close()
 	silent := must(net.Listen("tcp", "127.0.0.2:0"))
 	defer silent.Close()
-	announce := func(from *net.UDPConn, to *net.UDPAddr, id member.ID, addr string) {
-		_, port, _ := net.SplitHostPort(addr)
-		from.WriteToUDP(must((&dns.Msg{Answer: []dns.RR{
-			must(dns.NewRR("a. SRV 0 0 " + port + " a.")), must(dns.NewRR("a. TXT " + asker.lanAtlas() + " id=" + id.Hex())),
-		}}).Pack()), to)
+	announce := func(from *net.UDPConn, to *net.UDPAddr, text []string, addr string) {
+		from.WriteToUDP(announcementOf(text, addr), to)
 	}
+	genuine, outsider := boat.announcement(want.Addr), newFleet(t).node(member.Boat).announcement(silent.Addr().String())
+	outsider[0] = genuine[0]
 	go func() {
 		for {
 			_, to, err := honest.ReadFromUDP(make([]byte, 1500))
 			if err != nil {
 				return
 			}
-			announce(stranger, to, want.ID, silent.Addr().String())
+			announce(stranger, to, genuine, silent.Addr().String())
 			for i := range 100 {
-				announce(stranger, to, member.ID{1, byte(i)}, silent.Addr().String())
+				announce(stranger, to, outsider, silent.Addr().String())
+				announce(honest, to, genuine, fmt.Sprint(":", 1+i)) // as if it had forged the boat's address
 			}
-			announce(honest, to, want.ID, want.Addr)
+			announce(honest, to, genuine, want.Addr)
 		}
 	}()
 	for range 2 { // the second time, there is a connection already
@@ -77,20 +80,53 @@ func TestAStrangersAnnouncementsHideNoNeighbour(t *testing.T) {
 	}
 }
 
-func FuzzReadAnswer(f *testing.F) {
-	n, other := &Node{self: newFleet(f).founder}, Target{member.ID{1}, "192.0.2.1:7400"}
-	seed := must((&dns.Msg{Answer: []dns.RR{
-		must(dns.NewRR("a. SRV 0 0 7400 a.")),
-		must(dns.NewRR("a. TXT " + n.lanAtlas() + " id=" + other.ID.Hex())),
+func announcementOf(text []string, addr string) []byte {
+	_, port, _ := net.SplitHostPort(addr)
+	return must((&dns.Msg{Answer: []dns.RR{
+		must(dns.NewRR("a. SRV 0 0 " + port + " a.")), must(dns.NewRR("a. TXT " + strings.Join(text, " "))),
 	}}).Pack())
-	if got, ok := n.readAnswer(seed, net.IPv4(192, 0, 2, 1)); !ok || got != other {
-		f.Fatalf("read %v", got)
+}
+
+func TestAnnounce_AmplifiesNoFlood(t *testing.T) {
+	f := newFleet(t)
+	asker, boat := f.node(member.Boat), f.node(member.Boat)
+	socket := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer socket.Close()
+	go boat.answerQueries(socket, 7400)
+	victim := must(net.DialUDP("udp4", nil, socket.LocalAddr().(*net.UDPAddr)))
+	defer victim.Close()
+	short, padded, packet := must(lanQuery(0)), must(lanQuery(lanPadding)), make([]byte, lanPacket)
+	short[0], padded[0] = 1, 2 // of the id, which an answer repeats
+	began, larger := time.Now(), 0
+	victim.SetDeadline(began.Add(time.Minute))
+	for range 100 {
+		victim.Write(short)
+		victim.Write(padded)
+		size := must(victim.Read(packet))
+		if packet[0] == short[0] {
+			larger, size = larger+1, must(victim.Read(packet))
+		}
+		if m, addr, ok := asker.readAnswer(packet[:size], net.IPv4(127, 0, 0, 1)); !ok || m.ID != boat.self.ID() || size > len(padded) {
+			t.Fatalf("a query of %d bytes gets %d, which name %s at %s", len(padded), size, m.ID, addr)
+		}
+	}
+	if larger < 1 || larger > 1+int(time.Since(began).Seconds()) {
+		t.Errorf("%d of 100 short queries were answered", larger)
+	}
+}
+
+func FuzzReadAnswer(f *testing.F) {
+	fleet, at := newFleet(f), "192.0.2.1:7400"
+	n, other := &Node{self: fleet.founder}, &Node{self: must(member.Redeem(must(fleet.founder.Invite(member.Boat))))}
+	seed := announcementOf(other.announcement(at), at)
+	if m, addr, ok := n.readAnswer(seed, net.IPv4(192, 0, 2, 1)); !ok || m != other.self.Member() || addr != at {
+		f.Fatalf("read %v at %s", m, addr)
 	}
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		if got, ok := n.readAnswer(packet, net.IPv4(192, 0, 2, 1)); ok {
-			if host, _, _ := net.SplitHostPort(got.Addr); host != "192.0.2.1" {
-				t.Fatalf("a packet pointed at %s", got.Addr)
+		if _, addr, ok := n.readAnswer(packet, net.IPv4(192, 0, 2, 1)); ok {
+			if host, _, _ := net.SplitHostPort(addr); host != "192.0.2.1" {
+				t.Fatalf("a packet pointed at %s", addr)
 			}
 		}
 	})

@@ -72,6 +72,7 @@ type Node struct {
 	onRevocation atomic.Pointer[func([]byte)]
 	handlers     sync.Map   // method name to *handler
 	callers      sync.Map   // member.ID → *requests
+	gateways     sync.Map   // member.ID → string
 	looping      sync.Mutex // held while connecting to itself
 
 	mu       sync.Mutex

@@ -345,6 +345,18 @@ func TestStationsThatHaveTradedAddressesAreFound(t *testing.T) {
 	})
 }
 
+func TestATradedAddressIsFreeOnceTheStationsHaveLeftIt(t *testing.T) {
+	f := newFleet(t)
+	a, b, boat := f.node(member.Station), f.node(member.Station), f.node(member.Boat)
+	traded := serve(b)
+	f.list(a, traded)
+	f.list(b, "127.0.0.1:1")
+	eventually(t, "the boat found a station", func() bool { _, err := boat.Nearest(t.Context(), nil); return err == nil })
+	if f.list(a, serve(a)); boat.IsStationAddress(traded) {
+		t.Error("a boat that got this address would be refused")
+	}
+}
+
 // The boat may get that address back, and a swap with it would then be refused.
 func TestAStationThatAnswersWhereABoatWasDoesNotKeepThatAddress(t *testing.T) {
 	f := newFleet(t)

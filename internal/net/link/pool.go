@@ -177,7 +177,7 @@ func (n *Node) Connect(ctx context.Context, to Target) (member.Member, error) {
 	return c.peer.Member, nil
 }
 
-// Alias notes another address at which a member has answered.
+// Alias notes another address at which a member has answered. Another member may come to have it.
 func (n *Node) Alias(id member.ID, addr string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -185,17 +185,25 @@ func (n *Node) Alias(id member.ID, addr string) {
 	n.aliases[id] = all[max(len(all)-maxAliases, 0):]
 }
 
-// IsStationAddress reports whether the roster has a station at addr, or one of its stations has answered there.
-func (n *Node) IsStationAddress(addr string) bool {
-	stations := n.rosters.Roster().Stations()
+// HasAlias reports whether a member has been given one.
+func (n *Node) HasAlias(id member.ID) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, s := range stations {
-		if s.Addr == addr || slices.Contains(n.aliases[s.ID], addr) {
-			return true
-		}
-	}
-	return false
+	return len(n.aliases[id]) > 0
+}
+
+// Gateway is Alias for the address by which the user knows a station, and the roster doesn't.
+func (n *Node) Gateway(station member.ID, addr string) {
+	n.Alias(station, addr)
+	n.gateways.Store(station, addr)
+}
+
+// IsStationAddress reports whether the roster has a station at addr, or that is the gateway of one.
+func (n *Node) IsStationAddress(addr string) bool {
+	return slices.ContainsFunc(n.rosters.Roster().Stations(), func(s member.Entry) bool {
+		gateway, _ := n.gateways.Load(s.ID)
+		return s.Addr == addr || gateway == addr
+	})
 }
 
 // addresses lists where a target may be.

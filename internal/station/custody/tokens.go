@@ -17,6 +17,7 @@ const redemptionPrefix = "station/token/"
 type Redemption struct {
 	Member     member.Member
 	Credential []byte
+	Electorate chunk.Hash `cbor:",omitzero"` // names the witnesses to whom it was first put
 }
 
 // Genuine reports whether the token has really certified the member. A hostile station could otherwise use up any token that it is asked about.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -24,6 +25,7 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -100,6 +102,87 @@ func readAtAStationThatMissedTheJoin(t *testing.T, ctx context.Context, before f
 func TestAStationThatMissedAJoinLetsThatMemberRead(t *testing.T) {
 	t.Parallel()
 	readAtAStationThatMissedTheJoin(t, Patient, func(*TestPeer) {})
+}
+
+func TestAStationThatMissedAJoin_AtAStationThatItDoesNotList(t *testing.T) {
+	t.Parallel()
+	for _, older := range []bool{false, true} {
+		t.Run(fmt.Sprint("by an older build: ", older), func(t *testing.T) {
+			t.Parallel()
+			f, s := Witnesses(t, 3)
+			f.Load(5)
+			f.AwaitAllCopies()
+			Stop(s[2])
+			newer := f.Join("station").MustServe(ServeOptions{})
+			boat := &TestPeer{T: t, Dir: t.TempDir()}
+			boat.Adopt(Join(Patient, boat.Dir, Must(s[0].Invite(Patient, "boat")), newer.Addr(), boat.Options()))
+			if older { // which gave it no proof; it has called since
+				var b chunk.Batch
+				b.Delete("join-proof")
+				Check(t, boat.Core().Store.Apply(&b))
+				Eventually(t, "a sync brought a proof", func() bool {
+					boat.MustSync()
+					_, has, _ := boat.Core().Store.Meta("join-proof")
+					return has
+				})
+			}
+			Stop(s[0], s[1], newer, boat)
+			Start(s[2])
+			boat.OpenAtRest()
+			if result, err := boat.Query(Patient, Query{Root: f.Loaded}, io.Discard); err != nil || result.Records != 5 {
+				t.Errorf("the member reads %d records: %v", result.Records, err)
+			}
+		})
+	}
+}
+
+func TestJoinsThatHaveSplitTheWitnessesHaveOneWinner(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 2)
+	f.Join("boat")
+	f.AwaitAllCopies()
+	token, dirs := Must(s[0].Invite(Patient, "boat")), []string{t.TempDir(), t.TempDir()}
+	// Each says that the token is new, and is then cut off before it is told.
+	for _, witness := range s {
+		link.HandleCall(witness.Core().Node, link.Method{Name: "redeem"}, func(_ context.Context, _ member.Member, r custody.Redemption) (any, error) {
+			if !r.Member.ID.IsZero() {
+				return nil, ErrUnreachable
+			}
+			return map[string]any{"CaughtUp": true}, nil
+		})
+		witness.Core().Node.Handle(link.Method{Name: "stock"}, func(context.Context, *link.Stream) error { return ErrUnreachable })
+	}
+	noted := map[member.ID]bool{}
+	for i, witness := range s {
+		Eventually(t, "a witness had noted its own caller", func() bool {
+			if _, err := Join(WithTimeout(t.Context(), time.Second), dirs[i], token, witness.Addr(), Options{}); !errors.Is(err, ErrUnreachable) {
+				t.Fatalf("a join that is cut off: %v", err)
+			}
+			r, known, _ := witness.Core().WorkingStation().Custody().Redeemed(Must(member.Redeem(token)).Member().Invite)
+			if known {
+				noted[r.Member.ID] = true
+			}
+			return known
+		})
+	}
+	if len(noted) != 2 {
+		t.Fatal("the witnesses are not split")
+	}
+	Stop(s...)
+	Start(s...)
+	winners := 0
+	for i, witness := range s {
+		if boat, err := Join(Patient, dirs[i], token, witness.Addr(), Options{}); err == nil {
+			winners++
+			Must(boat.Sync(Patient, SyncOptions{Peer: s[1-i].Addr()}))
+			Check(t, boat.Close())
+		} else if !errors.Is(err, ErrBadInput) {
+			t.Fatalf("the same join again: %v", err)
+		}
+	}
+	if winners != 1 {
+		t.Errorf("the token has made %d members", winners)
+	}
 }
 
 // withFailingWrites reopens a station on a disk whose packs take no writes while the result is set.
