@@ -40,7 +40,7 @@ func WithProgress(ctx context.Context, f func(Progress)) context.Context {
 
 // WithTimeout sets how long operations wait for peers without getting anywhere
 // before they fail with ErrUnreachable. All the waits of one operation share that time, and
-// those that follow a vain one may take it over by 1.25 s in all. A claim of tags has up to 4 s more. Work that advances may take longer.
+// those that follow a vain one may take it over by 1.25 s in all. Work that advances may take longer.
 func WithTimeout(ctx context.Context, d time.Duration) context.Context {
 	return op.WithTimeout(ctx, d)
 }

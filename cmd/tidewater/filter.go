@@ -25,6 +25,9 @@ first instant, and a value in quotes of its own as text: --where 'locality>="M"'
 // neededFilterHelp is filterHelp for a command that never takes every record by default.
 var neededFilterHelp = strings.Replace(filterHelp, "no filter means every record", "at least one must be given", 1)
 
+// syncFilterHelp is filterHelp for a sync.
+var syncFilterHelp = strings.Replace(filterHelp, "no filter means every record", "with none no query is fetched", 1)
+
 // addFilterFlags gives cmd the flags that fill f.
 func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags := cmd.Flags()

@@ -29,7 +29,7 @@ func (a *app) importCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Add records from a file, and print the new root",
 		Long: `Import adds the records of a Darwin Core Archive or Data Package, or of a CSV, TSV, Excel,
-Parquet, GeoJSON, JSON or NDJSON file, gzipped or not; - is NDJSON on stdin. It adds
+Parquet, GeoJSON, JSON or NDJSON file, gzipped or not; - is stdin. It adds
 all of them or none. A summary on stderr says which records lack a usable place or
 date, and what else was odd.
 

@@ -26,7 +26,7 @@ added if any of its fields has been written. Undo the later commits first.
 Where another commit made the same change, or a conflicting one, only this commit's
 values go, and the record is listed. Revert the other too to get back what both replaced.
 
-A revert always makes a commit, even if there is nothing to undo. Revert that to redo.
+A revert that exits 0 has made a commit, even if there is nothing to undo. Revert that to redo.
 Its message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)".
 
 At sea it undoes the records that are aboard, and new rows that you have imported or

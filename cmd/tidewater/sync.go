@@ -45,7 +45,7 @@ With no link, --to-file saves the pending and carried commits, signed as they ar
 and --from-file takes them in on another boat or a station, as a swap does. They
 keep their author, and arriving twice changes nothing. The file is not encrypted.
 
-` + filterHelp,
+` + syncFilterHelp,
 		Example: `  tidewater sync
   tidewater sync --bbox=-10,50,5,62 --from 2015
   tidewater sync --no-wait

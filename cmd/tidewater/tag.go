@@ -20,6 +20,7 @@ func (a *app) tagCommand() *cobra.Command {
 		Short: "Name a root, or list the names",
 		Long: `Tag names ROOT, or the head, on this peer, and prints its hash. A tagged root is
 never collected, here or ashore, where the next sync takes a tag made offline.
+Only a shared tag still holds its root ashore once this member is revoked.
 If the stations have collected the root by then, sync and status say so.
 Without arguments, tag lists the tags. A new name can't be the start of another
 root that this peer knows, unless it is a year. If such a root comes later, a tag
