@@ -98,6 +98,8 @@ lint:
 	$(FEW_COLLECTIONS) go vet ./...
 	go vet -tags purego ./internal/base/multisha ./internal/store/rowpack
 	$(FEW_COLLECTIONS) go tool staticcheck ./...
+	@if command -v shellcheck >/dev/null; then shellcheck packaging/make-deb packaging/debian/p*; \
+		else echo "SKIPPED: shellcheck is not installed"; fi
 
 # Writes the golden files of the versions that are dated today. See docs/versions.md.
 golden:

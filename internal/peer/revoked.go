@@ -48,9 +48,10 @@ func admitOnlyStations(_ context.Context, _ string, caller member.Member, _ []by
 }
 
 // admitAtSea is the gate of a boat or reader. A station asks only those that have called it, so an unknown one that
-// calls by itself may be the thief of a station's token.
+// calls by itself, with no proof, may be the thief of a station's token.
 func (p *Peer) admitAtSea(ctx context.Context, _ string, caller member.Member, _ []byte) error {
-	if _, listed := p.Rosters.Roster().Station(caller.ID); caller.Role == member.Station && !listed && !p.Node.HasAlias(caller.ID) {
+	_, listed := p.Rosters.Roster().Station(caller.ID)
+	if caller.Role == member.Station && !listed && !p.Node.HasAlias(caller.ID) && !p.Exchange.ProvesJoin(link.Shown(ctx), caller) {
 		return op.Unreachable("member %s has not heard of station %s, and must sync first", p.Self.ID(), caller.ID)
 	}
 	return p.Exchange.CheckHolder(caller, link.Shown(ctx))

@@ -87,9 +87,7 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	s.directory.NoteCall(r.Member)
 	head := s.Head()
 	result := exchange.Result{Root: head, Attestation: s.x.Vouch(head.Hash, s.ancestry.Summaries.Of(head.Hash)), Roster: s.roster().Encode()}
-	if r.Member.Role != member.Station {
-		result.Proof = s.proveJoin(ctx, r.Member)
-	}
+	result.Proof = s.proveJoin(ctx, r.Member)
 	return stream.Queue(result)
 }
 

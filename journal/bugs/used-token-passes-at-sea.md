@@ -7,7 +7,7 @@ Covers K60. **Found by** [the attacks on tokens](a-used-token-still-admits.md#st
 **Cause.** A boat served any member whose token was not in its list, as members of older protocols had nothing to show. Those protocols have gone.
 
 **Fix.** A member that is not in the list must show [the proof of its join](../../docs/protocol.md#links): on each request, in a swap's greeting, and in a file.
-A boat also refuses a call from a station that it has neither listed nor dialled. A station that listens, but has not yet started, had no gate for a moment, and now refuses boats.
+A boat also refuses a call from a station that it has neither listed nor dialled, unless a listed one vouches for it. A station that listens, but has not yet started, had no gate for a moment, and now refuses boats.
 
 Two stricter rules would have refused honest members at sea:
 - *Always want a proof.* Members from before protocol 5 have none until their next sync, and on a slow link a boat may have only a part of the list. So the rule holds once the list has been whole, which has all those members.
@@ -21,5 +21,5 @@ A member that joined after a boat's last call is refused by it in two cases: its
 
 ## Still open
 The thief of a *station's* token passes where that station is unknown (`TestKnownBugAStationThatMissedAStationsJoinServesItsThief`), and can vouch for the thief of a boat's there.
-Stations could show proofs too. But one that is restored from an old backup must catch up from stations that all joined later, at stations that it never knew, and it would then refuse the only copies of the atlas.
+Stations could want proofs of each other too. But one that is restored from an old backup must catch up from stations that all joined later, at stations that it never knew, and it would then refuse the only copies of the atlas.
 That needs a chain of words back to the founder, which existing stations don't have. It was not built.

@@ -79,6 +79,7 @@ func carryingAStranger(t *testing.T, onRevoked bool) (f *fleet, carrier *peer, w
 		parent, want = parent.With(run.LastTip()), append(want, "revoked")
 		check(t, harbour.Revoke(patient, outcast.Self.ID().Hex()))
 	}
+	stranger.proveAt(f.stations[3]) // or the carrier would not swap with it
 	check(t, errors.Join(f.stations[2].Close(), f.stations[3].Close()))
 	run := stranger.start(parent, "other")
 	stranger.swap(carrier, tipsOf(run), []signed{run})

@@ -55,10 +55,15 @@ func (f *fleet) rogue(role string) *rogue {
 			err := r.ShareRoster(ctx, founder.target())
 			return !errors.Is(err, op.ErrUnreachable), err
 		}))
-		r.proof = inner.Of(founder.Peer).Exchange.JoinProof(self.Member(), nil)
-		node.Show(r.proof)
+		r.proveAt(founder)
 	}
 	return r
+}
+
+// proveAt gives the rogue the proof that a join at a station would.
+func (r *rogue) proveAt(station *peer) {
+	r.proof = inner.Of(station.Peer).Exchange.JoinProof(r.Self.Member(), nil)
+	r.Node.Show(r.proof)
 }
 
 func (p *peer) target() link.Target { return link.Target{Addr: p.addr} }

@@ -141,7 +141,7 @@ type Result struct {
 	// Deferred lists writers with carried commits that were not taken over,
 	// as what they build on is not to be had. The boat carries them on.
 	Deferred []record.Writer `cbor:",omitempty"`
-	// Proof answers the join of a boat or reader: see JoinProof.
+	// Proof answers a join: see JoinProof.
 	Proof []byte `cbor:",omitempty"`
 }
 

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+
+	"tidewater/internal/net/member"
 )
 
 // waitHeader asks the handler's node to say when the request's turn has come.
@@ -18,7 +20,7 @@ const waitHeader = "Tw-Wait"
 // proofHeader has what Show was given, in Base64.
 const proofHeader = "Tw-Proof"
 
-// Show has every request carry a proof for the Gate that it meets, from now on. HTTP/2 sends it once on each connection.
+// Show has every request carry a proof for the Gate that it meets, except between stations. HTTP/2 sends it once on each connection.
 func (n *Node) Show(proof []byte) { n.proof.Store(new(base64.RawStdEncoding.EncodeToString(proof))) }
 
 // Open starts a request. It may have to dial, but it waits for no answer: a
@@ -132,7 +134,7 @@ func (e *caller) roundTrip() (err error) {
 	if e.queued {
 		r.Header.Set(waitHeader, "1")
 	}
-	if proof := e.node.proof.Load(); proof != nil && *proof != "" {
+	if proof := e.node.proof.Load(); proof != nil && *proof != "" && min(e.peer.Role, e.node.self.Role()) < member.Station {
 		r.Header.Set(proofHeader, *proof)
 	}
 	e.response, err = e.conn.client.RoundTrip(r.WithContext(e.ctx))
