@@ -234,3 +234,13 @@ func TestCodesThatAProgramHasMadeNumbersInJSON(t *testing.T) {
 	d.update("a.geojson", layer, `"10"`, "99", `"11"`, "11")
 	d.want("station", `"99"|"11"`)
 }
+
+func TestDatesThatAProgramHasMadeMillisecondsInJSON(t *testing.T) {
+	d := newDesk(t, `{"occurrenceID":"a","eventDate":"2020-03-13"}`, `{"occurrenceID":"b","eventDate":"2020-04"}`,
+		`{"occurrenceID":"c","eventDate":"2020-03-13T01:00:01+01:00"}`)
+	layer, _ := d.export(GeoJSON)
+	d.update("a.geojson", layer, `"2020-03-13"`, "1584057600000", `"2020-04"`, "1585699200000", `"2020-03-13T01:00:01+01:00"`, "1584057601000")
+	d.want("eventDate", `"2020-03-13"|"2020-04"|"2020-03-13T01:00:01+01:00"`)
+	_, err := d.try("a.geojson", strings.Replace(layer, `"2020-03-13"`, "1584144000000", 1), tidewater.ImportOptions{}, Options{})
+	wantRefusal(t, err, "milliseconds since 1970")
+}

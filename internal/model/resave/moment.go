@@ -128,6 +128,8 @@ func compareDates(text, old string, order spelling.Order) (like likeness) {
 		return lost(lostTime, "/", unbounded) // a program has read only its start
 	} else if iso == "" {
 		return compareCode(text, old)
+	} else if isInMilliseconds(text, iso) {
+		return likeness{relation: respelt}
 	}
 	century, _ := strconv.Atoi(iso[:2])
 	cell := readings(text, century)
@@ -149,6 +151,20 @@ func compareDates(text, old string, order spelling.Order) (like likeness) {
 	like.doubt = order == 0 && len(cell) > 1 && was[0] != ""
 	return like
 }
+
+// isInMilliseconds reports whether a number is a date's first instant in milliseconds since 1970, as pandas writes JSON.
+func isInMilliseconds(number, iso string) bool {
+	n, err := strconv.ParseInt(number, 10, 64)
+	m, _ := parseMoment(iso)
+	if err != nil || m.date == "" {
+		return false
+	}
+	m.date = (m.date + "-01-01")[:len(time.DateOnly)]
+	return n != 0 && n == m.time().UnixMilli()
+}
+
+// wholeSeconds matches a number of milliseconds that is too large to be anything else in a date's place.
+var wholeSeconds = lazyRegexp(`^-?\d{6,10}000$`)
 
 // endOfDay returns the next day's start for a time of 24:00, and else "".
 func endOfDay(text string) string {

@@ -120,6 +120,10 @@ func errMark(n spelling.Number) error {
 func (t *Table) readDate(name string, c Cell, old string, order spelling.Order) (string, error) {
 	text, col := Plain(c.Value), t.column(name)
 	was, wasISO := parseMoment(old)
+	if !t.KeepDates && isISODate(old) && wholeSeconds().MatchString(c.Value) {
+		return "", errors.New("which looks like milliseconds since 1970, and shows neither zone nor precision; " +
+			"save the dates in ISO 8601, as pandas does with date_format='iso'")
+	}
 	if t.KeepDates || strings.HasPrefix(name, "verbatim") || !isText(c.Value) || len(text) > maxSpelled {
 		return "", nil
 	} else if name == "eventTime" || wasISO && was.date == "" {

@@ -107,7 +107,7 @@ func (l *listing) names() iter.Seq[[]int32] {
 func (l *listing) usage(i int32) usage {
 	u := usage{ID: l.idIfHomonym(i), Also: l.also[i], Ends: l.ends}
 	if l.isHomonym[i] {
-		u.Rank = fieldRanks[l.rows[i].rank]
+		u.Rank = fieldRanks[l.rows[i].field]
 	}
 	if up := l.rows[i].up(); up != none {
 		u.Up, u.UpID = l.rows[up].key, l.idIfHomonym(up)

@@ -20,7 +20,7 @@ func (t *Table) endsAt() Rank {
 		if r.key == "" || isParent[i] {
 			continue
 		}
-		if lowest = min(lowest, cmp.Or(Rank(2*r.rank), RankByName(r.key))); lowest <= Genus {
+		if lowest = min(lowest, cmp.Or(r.rank, RankByName(r.key))); lowest <= Genus {
 			return UnknownRank
 		}
 	}

@@ -46,7 +46,8 @@ type row struct {
 	parent, accepted int32
 	// encloses marks a synonym whose accepted name lies under it, as when a species is accepted as its own subspecies.
 	encloses bool
-	rank     uint8 // its place in fieldRanks
+	rank     Rank
+	field    uint8 // its rank's place in fieldRanks
 }
 
 // up returns the row that this one lies in.
@@ -110,9 +111,9 @@ func (t *Table) add(line string) error {
 		return op.BadInput("an earlier taxon has the taxonID %q too; give each its own", id)
 	}
 	r.key, r.parent, r.accepted = strings.Clone(key), parent, accepted
-	r.rank = uint8(max(slices.Index(fieldRanks, rank), 0))
+	r.rank, r.field = parseRank(rank), uint8(max(slices.Index(fieldRanks, rank), 0))
 	if t.taxa++; parent == none && accepted == none {
-		t.noteOrphan(self, parseRank(rank), text)
+		t.noteOrphan(self, r.rank, text)
 	}
 	if t.textBytes += len(key); len(t.rows) > maxTaxa || t.textBytes > maxTextBytes {
 		return op.BadInput("a classification may have %d taxa, with %d MiB of ids and names; leave out groups that you don't need",

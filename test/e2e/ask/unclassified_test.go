@@ -159,6 +159,14 @@ func TestClassification_withoutGenera(t *testing.T) {
 	}
 }
 
+func TestClassification_withoutGeneraMayEndInAnyRank(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	infraorder := strings.NewReader(`{"taxonID":"9","parentNameUsageID":"1","scientificName":"Astacidea","taxonRank":"infraorder"}`)
+	Must(f.Stations[0].ImportTaxa(Patient, io.MultiReader(taxaOf(gadiformes()...), infraorder), TaxaOptions{}))
+	checkWholeOrRefused(t, f, "Gadidae", refused, []string{placedCod, bareCod})
+}
+
 func TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "it finds 1 records, <nil>", func(t *testing.T) {
