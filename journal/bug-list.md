@@ -365,6 +365,7 @@ Each group has its worst first.
 | `folder-import-follows-links` | An import of a folder followed links out of it | leads | [Fixed](bugs/folder-import-follows-links.md) | `TestFolder_followsNoLinkOutOfIt` |
 | `reinstall-leaves-a-station-off` | Removing the Debian package and installing it again left the station off, and `policy-rc.d` was ignored | leads | [Fixed](bugs/reinstall-leaves-a-station-off.md) | `TestDebianScripts` |
 | `last-station-can-be-revoked` | The last station could be revoked from a boat's folder | leads | [Fixed](bugs/last-station-can-be-revoked.md) | `TestRevoke_RefusesTheLastStation` |
+| `full-disk-cannot-reach-folder-10` | With no block free, a folder of version 9 or less could not be opened by version 10 | tests | [Fixed](bugs/full-disk-cannot-reach-folder-10.md) | `TestAnOlderFolderIsMarkedOnADiskWithNoFreeBlock` |
 | `forked-ledger-skips-a-row` | After its writer of imports has forked, a boat takes a changed row as unchanged | the oracle | [Open](bugs/forked-ledger-skips-a-row.md) | `TestKnownBugAForkedWritersLedgerSkipsAChangedRow` |
 | `import-ends-revert-of-redone-row` | An import ends another member's revert in silence, if that member had redone the row | the oracle | [Open](bugs/import-ends-revert-of-redone-row.md) | `TestKnownBugAnImportEndsTheRevertOfARedoneRowInSilence` |
 | `new-row-hides-a-narrow-sheet` | One whole new row let a narrow sheet strip its records | leads | [Fixed](bugs/new-row-hides-a-narrow-sheet.md) | `TestSheetOfFewColumns/beside_a_whole_new_row` |

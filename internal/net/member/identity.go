@@ -160,7 +160,8 @@ func (i *Identity) MarkFolder(dir string) error { return i.markFolder(dir, write
 func (i *Identity) markFolder(dir string, replace func(path string, data []byte) error) error {
 	path, data := filepath.Join(dir, identityFile), append(fmt.Appendf(nil, "%s%d\n", folderMark, version.Folder), i.encode()...)
 	err := replace(path, data)
-	if chunk.IsNoSpace(err) && overwriteFile(path, data) { // a full disk must open, to be read and to hand over
+	// A full disk must open, to be read and to hand over. Where the old number had a digit less, the new one takes the space before it.
+	if chunk.IsNoSpace(err) && (overwriteFile(path, data) || overwriteFile(path, slices.Delete(data, len(folderMark)-1, len(folderMark)))) {
 		return nil
 	}
 	return err
@@ -194,12 +195,12 @@ func (i *Identity) Resume(dir string) (_ *Identity, resumed bool) {
 
 // cutFolderMark splits an identity file into the folder's version and the rest.
 func cutFolderMark(b []byte) (folder int, rest []byte, err error) {
-	marked, ok := bytes.CutPrefix(b, []byte(folderMark))
+	marked, ok := bytes.CutPrefix(b, []byte(strings.TrimSpace(folderMark)))
 	if !ok {
 		return 0, b, nil
 	}
 	number, rest, _ := bytes.Cut(marked, []byte("\n"))
-	folder, err = strconv.Atoi(string(number))
+	folder, err = strconv.Atoi(strings.TrimPrefix(string(number), " "))
 	return folder, rest, err
 }
 
