@@ -148,7 +148,7 @@ func TestJoinsThatHaveSplitTheWitnessesHaveOneWinner(t *testing.T) {
 			if !r.Member.ID.IsZero() {
 				return nil, ErrUnreachable
 			}
-			return map[string]any{"CaughtUp": true}, nil
+			return map[string]any{"First": custody.Redemption{}, "CaughtUp": true}, nil
 		})
 		witness.Core().Node.Handle(link.Method{Name: "stock"}, func(context.Context, *link.Stream) error { return ErrUnreachable })
 	}

@@ -22,10 +22,10 @@ func TestRevoke_HoldsAtAStationThatHasJustComeBack(t *testing.T) {
 	Stop(s[2])
 	Check(t, s[0].Revoke(Patient, stolen.Core().Self.ID().String()))
 	for _, other := range s[:2] { // the boat is quicker than the stations are to compare rosters
-		other.Core().Node.Handle(link.Method{Name: "roster"}, func(context.Context, *link.Stream) error { return ErrUnreachable })
+		other.Core().Node.Handle(link.Method{Name: "roster.news"}, func(context.Context, *link.Stream) error { return ErrUnreachable })
 	}
 	s[2].OpenAtRest()
-	s[2].Core().Node.Handle(link.Method{Name: "roster"}, func(context.Context, *link.Stream) error { return ErrUnreachable })
+	s[2].Core().Node.Handle(link.Method{Name: "roster.news"}, func(context.Context, *link.Stream) error { return ErrUnreachable })
 	read := link.Method{Name: "read", Least: member.Reader}
 	link.HandleCall(s[2].Core().Node, read, func(context.Context, member.Member, bool) (bool, error) { return true, nil })
 	s[2].MustServe(ServeOptions{})
