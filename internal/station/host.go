@@ -99,7 +99,7 @@ func (s *Station) working() bool {
 }
 
 func (s *Station) computing() bool {
-	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
+	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "confirm", "deliver", "parcel", "recipes")
 }
 
 // crunching reports whether an epoch or an upload is held up by this station now. A job that waits for others' rows doesn't count.

@@ -131,6 +131,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	s.inbox.Serve()
 	s.broadcast.Serve()
 	s.builder.Serve()
+	s.flights.Serve()
 
 	s.startWitness()
 	s.followHead(s.ctx)

@@ -24,14 +24,11 @@ type Rule interface {
 	NewUpdater() Updater
 	// ApplyToCrowd does an Updater's work for a document that it gave up on, or that has too many rows.
 	ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *extsort.Iter) (*Crowd, error)
-	// Name tells apart the edits in one document's rows. It reports false for a row that the rule ignores.
-	Name(row []byte) (EditName, bool)
+	// Digest tells apart the edits in one document's rows. It reports false for a row that the rule ignores.
+	Digest(id, row []byte) (Digest, bool)
 	// Err must return nil before anything that the updaters computed is used.
 	Err() error
 }
-
-// An EditName is a run's tag, a commit's number, and an edit's place in that commit.
-type EditName [len(RunTag{}) + 8 + 8]byte
 
 // An Updater returns a document's new state, which is valid until its next call.
 // It gives up with record.ErrCrowded if that is, or would be, too large or too slow,
@@ -140,12 +137,13 @@ func (h *rowHead) read(in *wire.Reader) {
 	}
 }
 
-// Name implements Rule.
-func (b *Batch) Name(row []byte) (name EditName, ok bool) {
+// Digest implements Rule.
+func (b *Batch) Digest(id, row []byte) (Digest, bool) {
 	in, h := wire.NewReader(row), rowHead{}
-	h.read(&in)
-	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(name[:0], h.run[:]...), h.seq), h.place)
-	return name, in.Err() == nil && b.part(h.run, h.seq) >= 0
+	if h.read(&in); in.Err() != nil || b.part(h.run, h.seq) < 0 {
+		return Digest{}, false
+	}
+	return editDigest(h, id, in.Rest()), true
 }
 
 // commit returns what the merge rule needs to know of a part's commit.

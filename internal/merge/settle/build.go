@@ -111,17 +111,21 @@ func (o *Outcome) noteConflicts(c Conflicts) {
 }
 
 // Documents builds document segments, and adds the changes that follow for the
-// other ranges to out. An empty value removes its key, and an amendment changes the value that it has.
+// other ranges to out, unless that is nil. An empty value removes its key, and an amendment changes the value that it has.
 func (s Merger) Documents(ctx context.Context, job Job, rule Rule, out *extsort.Set) (Outcome, error) {
 	var mu sync.Mutex
 	var sum Outcome
 	built, err := job.run(ctx, s, "settling documents", func(groups *Groups, sums *Sums) (prolly.Edits, func() error) {
-		e := &documentEdits{Groups: groups, sums: sums, updater: rule.NewUpdater(), bits: s.Bits, sampled: job.Sampled, out: out.NewWriter()}
-		e.count = func(key []byte, rows [][]byte) (uint64, error) {
+		e := &documentEdits{Groups: groups, sums: sums, updater: rule.NewUpdater(), bits: s.Bits, sampled: job.Sampled}
+		if out != nil {
+			e.out = out.NewWriter()
+		}
+		e.count = func(key []byte, rows [][]byte) error {
 			if rows == nil {
-				return s.countManyEdits(rule, key, job.Rows)
+				return s.noteManyEdits(sums, rule, key, job.Rows)
 			}
-			return countEdits(rule, rows), nil
+			sums.noteEdits(rule, key, rows)
+			return nil
 		}
 		e.resettle = func(key []byte, old record.State) (record.State, map[record.Writer]bool, error) {
 			if job.Partial && old.Crowded() {
@@ -132,7 +136,9 @@ func (s Merger) Documents(ctx context.Context, job Job, rule Rule, out *extsort.
 		return e, func() error {
 			mu.Lock()
 			sum.Add(e.outcome)
-			mu.Unlock()
+			if mu.Unlock(); out == nil {
+				return nil
+			}
 			return e.out.Close()
 		}
 	})
@@ -216,7 +222,7 @@ type documentEdits struct {
 	*Groups
 	sums     *Sums
 	updater  Updater
-	count    func(key []byte, rows [][]byte) (uint64, error)
+	count    func(key []byte, rows [][]byte) error
 	resettle func(key []byte, old record.State) (record.State, map[record.Writer]bool, error)
 	bits     int
 	deriver  index.Deriver
@@ -236,8 +242,7 @@ func (e *documentEdits) Apply(old []byte) ([]byte, error) {
 	if err != nil {
 		return old, err
 	}
-	edits, err := e.count(key, rows)
-	if e.sums.Edits += edits; err != nil || bytes.Equal(state, old) {
+	if err := e.count(key, rows); err != nil || bytes.Equal(state, old) {
 		return old, err
 	}
 	e.sums.noteAnchor(key, old, state, e.bits)
@@ -253,7 +258,7 @@ func (e *documentEdits) Apply(old []byte) ([]byte, error) {
 			e.sums.Implied.subtract(entryDigest(oldKey, was))
 		}
 		if len(newKey) > 0 {
-			e.sums.Implied.add(entryDigest(newKey, is))
+			e.sums.Implied.Add(entryDigest(newKey, is))
 		}
 		if amends && len(newKey) > 0 && bytes.Equal(oldKey, newKey) {
 			return e.change(newKey, e.amend)
@@ -268,6 +273,9 @@ func (e *documentEdits) changeShare(key, was, is []byte) error {
 }
 
 func (e *documentEdits) change(key, value []byte) error {
+	if e.out == nil {
+		return nil
+	}
 	if e.changes++; e.sampled && e.changes%SampleEvery == 0 {
 		e.outcome.Sample = append(e.outcome.Sample, bytes.Clone(key))
 	}

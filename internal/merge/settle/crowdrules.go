@@ -289,7 +289,7 @@ func (mergeRule) NewUpdater() Updater {
 	}
 }
 
-func (mergeRule) Name([]byte) (EditName, bool) { return EditName{}, true }
+func (mergeRule) Digest(_, _ []byte) (Digest, bool) { return Digest{}, true }
 
 func (m mergeRule) Err() error { return cmp.Or(m.ours.Err(), m.theirs.Err()) }
 

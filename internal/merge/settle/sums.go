@@ -2,7 +2,6 @@ package settle
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
 )
 
@@ -37,24 +35,33 @@ type Sums struct {
 	Anchors Digest `cbor:"4,keyasint,omitzero"`
 	// Segments is each task's span, the segments that it started from, and the one that it made.
 	Segments Digest `cbor:"5,keyasint,omitzero"`
+	// Applied is the edits that Edits counts. See [Merger.SumRuns].
+	Applied Digest `cbor:"6,keyasint,omitzero"`
 }
 
 // Add adds the sums of other tasks.
 func (s *Sums) Add(others ...Sums) {
 	for _, o := range others {
 		s.Edits += o.Edits
-		s.Implied.add(o.Implied)
-		s.Indexed.add(o.Indexed)
-		s.Anchors.add(o.Anchors)
-		s.Segments.add(o.Segments)
+		s.Implied.Add(o.Implied)
+		s.Indexed.Add(o.Indexed)
+		s.Anchors.Add(o.Anchors)
+		s.Segments.Add(o.Segments)
+		s.Applied.Add(o.Applied)
 	}
 }
 
 // A Digest is a sum of 128-bit hashes. Each half wraps around on its own.
 type Digest [2]uint64
 
-func (d *Digest) add(o Digest)      { d[0], d[1] = d[0]+o[0], d[1]+o[1] }
+// Add adds another sum.
+func (d *Digest) Add(o Digest) { d[0], d[1] = d[0]+o[0], d[1]+o[1] }
+
 func (d *Digest) subtract(o Digest) { d[0], d[1] = d[0]-o[0], d[1]-o[1] }
+
+func (d Digest) append(b []byte) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, d[0]), d[1])
+}
 
 func digestOf(b []byte) Digest {
 	h := xxh3.Hash128(b)
@@ -64,7 +71,7 @@ func digestOf(b []byte) Digest {
 // entryDigest takes the digest of the value, which a record's entries in all indexes share.
 func entryDigest(key []byte, value Digest) Digest {
 	var buf [256]byte
-	return digestOf(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buf[:0], value[0]), value[1]), key...))
+	return digestOf(append(value.append(buf[:0]), key...))
 }
 
 // replace notes that the value of key went from was to is. Either is empty if the key was absent.
@@ -73,7 +80,7 @@ func (d *Digest) replace(key, was, is []byte) {
 		d.subtract(entryDigest(key, digestOf(was)))
 	}
 	if len(is) > 0 {
-		d.add(entryDigest(key, digestOf(is)))
+		d.Add(entryDigest(key, digestOf(is)))
 	}
 }
 
@@ -82,7 +89,7 @@ func (s *Sums) noteAnchor(key, was, is []byte, bits int) {
 	switch {
 	case (len(was) == 0) == (len(is) == 0) || !prolly.IsAnchor(key, bits):
 	case len(is) > 0:
-		s.Anchors.add(digestOf(key))
+		s.Anchors.Add(digestOf(key))
 	default:
 		s.Anchors.subtract(digestOf(key))
 	}
@@ -94,50 +101,13 @@ func (s *Sums) noteTask(span prolly.Span, old []prolly.Subtree) {
 	for _, seg := range old {
 		b = append(b, seg.Hash[:]...)
 	}
-	s.Segments.add(digestOf(b))
+	s.Segments.Add(digestOf(b))
 }
 
 func (s *Sums) noteBuilt(seg prolly.Subtree) {
 	var buf [256]byte
 	b := binary.AppendUvarint(append(append(buf[:0], 'b', byte(seg.Kind)), seg.Hash[:]...), seg.Count)
-	s.Segments.add(digestOf(append(b, seg.Anchor...)))
-}
-
-// countEdits returns how many different edits the rule takes from one document's rows.
-func countEdits(rule Rule, rows [][]byte) uint64 {
-	var few [8]EditName
-	names := few[:0]
-	for _, row := range rows {
-		if name, ok := rule.Name(row); ok {
-			names = append(names, name)
-		}
-	}
-	slices.SortFunc(names, func(a, b EditName) int { return bytes.Compare(a[:], b[:]) })
-	return uint64(len(slices.Compact(names)))
-}
-
-// countManyEdits is countEdits for a document whose rows may not fit in memory.
-func (s Merger) countManyEdits(rule Rule, key []byte, sets []*extsort.Set) (n uint64, err error) {
-	names := s.Space.NewSet()
-	defer names.Close()
-	rows, w := extsort.Merge(sets, key, append(bytes.Clone(key), 0)), names.NewWriter()
-	defer rows.Close()
-	for err == nil && rows.Next() {
-		if name, ok := rule.Name(rows.Value()); ok {
-			err = w.Add(name[:], nil)
-		}
-	}
-	if err = cmp.Or(err, rows.Err(), w.Close()); err != nil {
-		return 0, err
-	}
-	it := names.Read(nil, nil)
-	defer it.Close()
-	for last := (EditName{}); it.Next(); last = EditName(it.Key()) {
-		if n == 0 || last != EditName(it.Key()) {
-			n++
-		}
-	}
-	return n, it.Err()
+	s.Segments.Add(digestOf(append(b, seg.Anchor...)))
 }
 
 // ErrSums marks segments that must not be made into a root.
@@ -195,6 +165,15 @@ func (s Merger) SumTasks(ctx context.Context, base history.Root, tasks []prolly.
 	tasks = slices.Clone(tasks)
 	slices.SortStableFunc(tasks, func(a, b prolly.Task) int { return bytes.Compare(a.Span.Lo, b.Span.Lo) }) // quick for a few sorted lists
 	return s.sumInOrder(ctx, base, slices.Values(tasks))
+}
+
+// SumBuilt is SumTasks with the segments that the tasks have made.
+func (s Merger) SumBuilt(ctx context.Context, base history.Root, tasks []prolly.Task, built []prolly.Subtree) (Sums, error) {
+	sums, err := s.SumTasks(ctx, base, tasks)
+	for _, seg := range built {
+		sums.noteBuilt(seg)
+	}
+	return sums, err
 }
 
 // SumLists is SumTasks for the lists of the two stages.
@@ -258,7 +237,7 @@ func (s Merger) sumBatch(ctx context.Context, base history.Root, tasks []prolly.
 		old := overlapping(&segments, t.Span)
 		want.noteTask(t.Span, old)
 		if len(t.Span.Lo) > 1 { // else it is the start of a range, which is no key
-			want.Anchors.add(digestOf(t.Span.Lo))
+			want.Anchors.Add(digestOf(t.Span.Lo))
 		}
 		var drops [][]byte
 		for _, seg := range old {
@@ -291,16 +270,12 @@ func overlapping(segments *[]prolly.Subtree, span prolly.Span) []prolly.Subtree 
 
 // editsIn counts the edits of a plan, with those that its repair goes over. A commit in two parts of one run counts once.
 func (s Merger) editsIn(ctx context.Context, plan history.Plan) (n uint64, err error) {
-	byRun := map[chunk.Hash][]history.Part{}
-	for _, p := range plan.All() {
-		byRun[p.Hash] = append(byRun[p.Hash], p)
-	}
-	for h, parts := range byRun {
+	for _, parts := range PartsByRun(plan.All()) {
 		if p := parts[0]; p.From == p.First && p.To == p.Last {
 			n += p.Edits
 			continue
 		}
-		c, err := chunk.GetOne(ctx, s.Reader.Source(parts[0].Key()), h)
+		c, err := chunk.GetOne(ctx, s.Reader.Source(parts[0].Key()), parts[0].Hash)
 		if err != nil {
 			return 0, err
 		}
@@ -309,8 +284,7 @@ func (s Merger) editsIn(ctx context.Context, plan history.Plan) (n uint64, err e
 			return 0, err
 		}
 		for i, commit := range run.Commits {
-			seq := run.First + uint64(i)
-			if slices.ContainsFunc(parts, func(p history.Part) bool { return p.From <= seq && seq <= p.To }) {
+			if hasCommit(parts, run.First+uint64(i)) {
 				n += commit.Edits
 			}
 		}

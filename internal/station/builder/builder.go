@@ -3,6 +3,7 @@
 // A job builds some segments for one stage of an epoch. It fetches the old segments that the station lacks
 // (oldsegments.go), pulls its rows from the stations that hold them (job.go), and applies the one to the other.
 // Rows come in key order, so the building starts before they have all arrived (inflow.go).
+// A second station builds the same segments, and the job counts only if the two agree (confirm.go).
 //
 // A station holds rows for others to pull (rows.go): the edits of a large call, and the changes to
 // the indexes that a job of documents has derived. Rows travel in packed blocks (rowblock.go).
@@ -19,6 +20,7 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/opinion"
 	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
 )
@@ -45,6 +47,7 @@ type Builder struct {
 	custody   *custody.Custodian
 	tasks     *task.Group
 	scheduler *task.Scheduler
+	panel     *opinion.Panel
 
 	jobs    map[epoch.Attempt]*job
 	held    heldRows
@@ -54,11 +57,15 @@ type Builder struct {
 // New returns a builder that has no jobs.
 func New(x *exchange.Exchange, db *atlas.DB, cu *custody.Custodian, tasks *task.Group, scheduler *task.Scheduler, host Host) *Builder {
 	return &Builder{host: host, x: x, db: db, merger: db.Merger(), store: x.Store, log: x.Log, self: x.Self.ID(),
-		custody: cu, tasks: tasks, scheduler: scheduler, jobs: map[epoch.Attempt]*job{}}
+		custody: cu, tasks: tasks, scheduler: scheduler, panel: opinion.NewPanel(x), jobs: map[epoch.Attempt]*job{}}
 }
 
-// Serve lets other stations pull rows, until the node closes.
-func (b *Builder) Serve() { b.x.Node.Handle(rowsMethod, b.serveRows) }
+// Serve lets other stations pull rows and have their jobs confirmed, until the node closes.
+func (b *Builder) Serve() {
+	b.x.Node.Handle(rowsMethod, b.serveRows)
+	b.x.Node.Handle(confirmMethod(false), b.serveConfirm)
+	b.x.Node.Handle(confirmMethod(true), b.serveConfirm)
+}
 
 // Perform starts one of the owner's actions. It does not block.
 func (b *Builder) Perform(action epoch.Action) {

@@ -60,8 +60,7 @@ func TestAJobListsNoMoreIDsOfConflictsThanFit(t *testing.T) {
 		},
 	}
 	j := &job{Builder: &Builder{host: leaderlessHost{}, merger: merger}}
-	result := must(j.makeDocuments(ctx, &epoch.Order{InlineShare: InlineBytes, Commits: &epoch.Commits{Plan: plan, Base: empty}}, work))
-	j.free[0]()
+	result := must(j.applyDocuments(ctx, &epoch.Commits{Plan: plan, Base: empty}, work, nil))
 	counted, listed := 0, 0
 	for _, c := range result.Conflicts {
 		counted, listed = counted+int(c.Count), listed+len(c.IDs)

@@ -26,13 +26,14 @@ import (
 type job struct {
 	*Builder
 	*task.Scope
-	attempt  epoch.Attempt
-	spans    func() []byte // of its tasks, packed
-	began    time.Time
-	fetching time.Duration // how long it took to get the old segments
-	tried    bool          // to fetch them
-	fetched  chan struct{} // closed once it has them
-	movedAt  atomic.Int64  // when the machine was last told so, in intervals since began
+	attempt   epoch.Attempt
+	spans     func() []byte // of its tasks, packed
+	began     time.Time
+	fetching  time.Duration // how long it took to get the old segments
+	tried     bool          // to fetch them
+	fetched   chan struct{} // closed once it has them
+	movedAt   atomic.Int64  // when the machine was last told so, in intervals since began
+	tellMoved func()        // takes the machine's place, if the job confirms another station's
 
 	pulled    *extsort.Set
 	room      int // for each holder's block
@@ -108,7 +109,9 @@ func (b *Builder) dropJob(attempt epoch.Attempt) {
 
 // moved tells the machine that the job is getting somewhere, at most once in epoch.MovedInterval.
 func (j *job) moved() {
-	if now := int64(time.Since(j.began) / epoch.MovedInterval); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
+	if j.tellMoved != nil {
+		j.tellMoved()
+	} else if now := int64(time.Since(j.began) / epoch.MovedInterval); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
 		j.host.Step(epoch.Moved{Attempt: j.attempt})
 	}
 }
@@ -147,12 +150,17 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
 		return err
 	}
+	return j.takeRows(ctx, stream, true, a, e)
+}
+
+// takeRows is the receiving part of pull.
+func (j *job) takeRows(ctx context.Context, stream *link.Stream, large bool, a epoch.Pull, e *epoch.Pulled) error {
 	in := newIntake(j.pulled, j.room)
 	var reached []byte
 	// The rows count only once their writer is closed, which sorts, and may spill. That
 	// leaves a sheet each time, so it is done after 1, 2, 3, 5, 8 ... blocks, and at the end.
 	flush := func(done bool) error {
-		if err := errors.Join(j.scheduler.Do(ctx, true, in.close), in.close()); err != nil {
+		if err := errors.Join(j.scheduler.Do(ctx, large, in.close), in.close()); err != nil {
 			return err
 		}
 		e.Done, e.Reached = done, slices.Clone(reached)
@@ -161,13 +169,13 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	}
 	for blocks, due := 1, 1; ; blocks++ {
 		var m rowsMessage
-		if err = stream.Recv(&m); err == io.EOF {
+		if err := stream.Recv(&m); err == io.EOF {
 			return flush(true)
 		} else if e.Gone = m.Gone; err != nil || !e.Gone.IsZero() {
 			return errors.Join(err, flush(false))
 		}
 		var added extsort.Block
-		if err := j.scheduler.Do(ctx, true, func() (err error) { added, err = in.add(m.Block); return err }); err != nil {
+		if err := j.scheduler.Do(ctx, large, func() (err error) { added, err = in.add(m.Block); return err }); err != nil {
 			return errors.Join(err, flush(false))
 		}
 		j.moved()
@@ -216,7 +224,7 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 	j.arrivals.end(err)
 	m := <-j.made
 	if m.err == nil {
-		m.err = j.custody.MarkWhole(slices.DeleteFunc(slices.Clone(m.result.Segments), func(seg prolly.Subtree) bool { return seg.Hash.IsZero() }))
+		m.err = j.markBuilt(m.result.Segments)
 	}
 	if m.err != nil {
 		return epoch.Built{Attempt: j.attempt, Failure: failureOf(m.err)}
@@ -229,6 +237,11 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 	}
 	j.freeInputs()
 	return epoch.Built{Attempt: j.attempt, Result: m.result}
+}
+
+// markBuilt makes new segments durable.
+func (b *Builder) markBuilt(segments []prolly.Subtree) error {
+	return b.custody.MarkWhole(slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return seg.Hash.IsZero() }))
 }
 
 func failureOf(err error) *epoch.Failure {
@@ -253,46 +266,55 @@ func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 		rows, err := j.hold(ctx, order.Name, lot.Rows, lot.Sample)
 		return &epoch.Result{Rows: rows, Anchors: lot.Anchors}, err
 	}
-	if !order.Large && len(order.Inputs) == 0 {
-		defer j.scheduler.Hurry()()
-	}
 	if err := AddBlocks(j.pulled, order.Inline); err != nil {
 		return nil, err
 	}
-	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
-	if order.Stage == epoch.Indexes {
-		work.Consume = len(peers.Others(j.x)) == 0 // else they may be pulling the same rows
-		outcome, err := j.merger.Indexes(ctx, work)
-		return &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total()}, err
+	rows, derived := append(slices.Collect(maps.Values(j.local)), j.pulled), j.merger.Space.NewSet()
+	j.free = append(j.free, derived.Close)
+	others := j.askToConfirm(ctx, order, rows)
+	defer others.close()
+	outcome, err := j.apply(ctx, order, rows, derived)
+	if err == nil {
+		err = others.await(outcome.Sums)
 	}
-	return j.makeDocuments(ctx, order, work)
+	result := &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total(), Added: outcome.Added, Removed: outcome.Removed, Conflicts: outcome.Conflicts}
+	switch {
+	case err != nil || order.Stage == epoch.Indexes:
+	case order.Hold || derived.Bytes() > int64(min(4*InlineBytes, order.InlineShare)):
+		result.Rows, err = j.hold(ctx, order.Name, derived, outcome.Sample)
+	default:
+		result.Rows.Inline, err = InlineRows(derived, Everything)
+	}
+	return result, err
 }
 
-func (j *job) makeDocuments(ctx context.Context, order *epoch.Order, work settle.Job) (*epoch.Result, error) {
-	c, derived := order.Commits, j.merger.Space.NewSet()
-	j.free = append(j.free, derived.Close)
+// apply builds an order's segments. The rows that documents derive go to derived, unless that is nil.
+func (j *job) apply(ctx context.Context, order *epoch.Order, rows []*extsort.Set, derived *extsort.Set) (settle.Outcome, error) {
+	if !order.Large && len(order.Inputs) == 0 {
+		defer j.scheduler.Hurry()()
+	}
+	work := settle.Job{Tasks: order.Tasks, Rows: rows, Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
+	if order.Stage == epoch.Indexes {
+		work.Consume = j.panel.Empty() // else others may be reading the same rows
+		return j.merger.Indexes(ctx, work)
+	}
+	return j.applyDocuments(ctx, order.Commits, work, derived)
+}
+
+func (j *job) applyDocuments(ctx context.Context, c *epoch.Commits, work settle.Job, derived *extsort.Set) (settle.Outcome, error) {
 	// The base is seldom published yet, so reading its log would cost round trips. Only forks need it.
 	var forks history.Root
 	if work.Base, work.Partial = c.Base, c.Partial; c.Forked {
 		forks = c.Base
 	}
 	src := j.merger.Reader.Source(nil, j.host.Sequencer())
-	plan, err := planOf(ctx, src, c)
+	plan, err := PlanOf(ctx, src, c)
 	if err != nil {
-		return nil, err
+		return settle.Outcome{}, err
 	}
 	outcome, err := j.merger.Documents(ctx, work, settle.NewBatch(ctx, src, forks, plan), derived)
-	if err != nil {
-		return nil, err
-	}
 	settle.TrimIDs(outcome.Conflicts, plan.Parts)
-	result := &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total(), Added: outcome.Added, Removed: outcome.Removed, Conflicts: outcome.Conflicts}
-	if order.Hold || derived.Bytes() > int64(min(4*InlineBytes, order.InlineShare)) {
-		result.Rows, err = j.hold(ctx, order.Name, derived, outcome.Sample)
-	} else {
-		result.Rows.Inline, err = InlineRows(derived, Everything)
-	}
-	return result, err
+	return outcome, err
 }
 
 // hold lets other jobs pull from a set until this one is dropped.

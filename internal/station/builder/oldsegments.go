@@ -57,10 +57,7 @@ func (m *missingSegments) update(h chunk.Hash, change func(*search)) (was search
 // fetch gets the parts of old segments that the job needs and this station lacks.
 func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	e := epoch.Fetched{Attempt: j.attempt}
-	j.x.Builders.Note(HintsOf(order.Locations))
-	j.x.Health.SetAbsent(order.Down)
-	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, j.mayLack) })
-	old, spans := settle.OldSegments(tasks), index.Selection{Spans: SpansOf(tasks)}
+	old, spans := j.lackedBy(order)
 	for _, seg := range old {
 		if e.Failure = j.hopeless(ctx, seg, spans, order.Down); e.Failure != nil {
 			return e
@@ -69,9 +66,7 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	if order.Large { // most large jobs lack one or two of hundreds
 		j.begin(order)
 	}
-	// A custodian that is merely an epoch behind has nearly every leaf, and must copy the rest anyway.
-	j.custody.CopyNow(ctx, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !j.custody.InCustody(seg.Anchor) }))
-	old = slices.DeleteFunc(old, func(seg prolly.Subtree) bool { return !j.mayLack(seg) })
+	old = j.copyOwn(ctx, old)
 	if !j.tried { // a job whose segment is lost tries again and again, and must not seem to be getting anywhere
 		ctx, j.tried = op.WithAdvances(ctx, j.moved), true
 	}
@@ -87,6 +82,21 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 		}
 	}
 	return e
+}
+
+// lackedBy returns the old segments of an order that the station may lack, and the keys that it needs of them. It notes where they are.
+func (b *Builder) lackedBy(order *epoch.Order) ([]prolly.Subtree, index.Selection) {
+	b.x.Builders.Note(HintsOf(order.Locations))
+	b.x.Health.SetAbsent(order.Down)
+	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, b.mayLack) })
+	return settle.OldSegments(tasks), index.Selection{Spans: SpansOf(tasks)}
+}
+
+// copyOwn copies those segments that are in the station's custody, and returns all that it may still lack.
+// A custodian that is merely an epoch behind has nearly every leaf, and must copy the rest anyway.
+func (b *Builder) copyOwn(ctx context.Context, old []prolly.Subtree) []prolly.Subtree {
+	b.custody.CopyNow(ctx, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !b.custody.InCustody(seg.Anchor) }))
+	return slices.DeleteFunc(old, func(seg prolly.Subtree) bool { return !b.mayLack(seg) })
 }
 
 func (b *Builder) mayLack(seg prolly.Subtree) bool { return !b.custody.HoldsWhole(seg.Hash) }
@@ -144,16 +154,16 @@ func (b *Builder) search(segments []prolly.Subtree, spans index.Selection) (fail
 	return !was.failed.IsZero()
 }
 
-func (b *Builder) fetchOld(ctx context.Context, from fetch.Reader, old []prolly.Subtree, spans index.Selection) error {
+func (b *Builder) fetchOld(ctx context.Context, from fetch.Reader, old []prolly.Subtree, spans index.Selection, hint ...[32]byte) error {
 	if len(old) == 0 {
 		return nil
 	}
 	// The inner nodes show which leaves a custodian has already, as parts of older versions.
 	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !b.custody.InCustody(seg.Anchor) })
-	if err := from.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner}); err != nil {
+	if err := from.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner, Hint: hint}); err != nil {
 		return err
 	}
-	return from.Secure(ctx, fetch.Want{From: old, Select: spans})
+	return from.Secure(ctx, fetch.Want{From: old, Select: spans, Hint: hint})
 }
 
 // HintsOf returns where segments were built, in the form that readers take.

@@ -52,8 +52,8 @@ func PackPlan(sink chunk.Sink, plan history.Plan) (p epoch.PackedPlan, err error
 	return p, nil
 }
 
-// planOf returns the plan that an order has or names.
-func planOf(ctx context.Context, src chunk.Source, c *epoch.Commits) (plan history.Plan, err error) {
+// PlanOf returns the plan that an order has or names.
+func PlanOf(ctx context.Context, src chunk.Source, c *epoch.Commits) (plan history.Plan, err error) {
 	if !c.Packed() {
 		return c.Plan, nil
 	}

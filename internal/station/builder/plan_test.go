@@ -25,7 +25,7 @@ func TestALongPlanIsStoredInPiecesAndReadBack(t *testing.T) {
 		if err != nil || stored && len(packed.Stored) < 2 || !stored && packed.Stored != nil || len(packed.Compressed) > 40*parts {
 			t.Fatalf("a plan of %d parts has %d pieces, and %d bytes in an order (%v)", parts, len(packed.Stored), len(packed.Compressed), err)
 		}
-		if read, err := planOf(t.Context(), store, &epoch.Commits{PackedPlan: packed}); err != nil || !reflect.DeepEqual(read, plan) {
+		if read, err := PlanOf(t.Context(), store, &epoch.Commits{PackedPlan: packed}); err != nil || !reflect.DeepEqual(read, plan) {
 			t.Errorf("one of %d is read back with %d parts (%v)", parts, len(read.Parts), err)
 		}
 	}

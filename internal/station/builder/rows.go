@@ -239,13 +239,17 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 	if err != nil {
 		return err
 	}
-	p := packer{sets: sets, spans: spans, most: blockBytesFor(sets, len(b.x.Rosters.Roster().Succession()))}
+	return b.sendRows(ctx, stream, &packer{sets: sets, spans: spans, most: blockBytesFor(sets, len(b.x.Rosters.Roster().Succession()))}, true)
+}
+
+// sendRows sends all that a packer has, and closes it.
+func (b *Builder) sendRows(ctx context.Context, stream *link.Stream, p *packer, large bool) error {
 	defer p.close()
 	b.held.pullers.Add(1)
 	defer b.held.pullers.Add(-1)
 	for {
 		var block []byte
-		err := b.scheduler.Do(ctx, true, func() (err error) {
+		err := b.scheduler.Do(ctx, large, func() (err error) {
 			block, err = p.next()
 			return err
 		})

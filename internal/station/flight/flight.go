@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
@@ -29,6 +30,11 @@ type flight struct {
 
 	documents prolly.TaskList
 	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
+
+	packed epoch.PackedPlan
+	takers map[chunk.Hash]member.ID // who has sorted each offered run
+	// checkEdits is nil if no other station confirms the epoch: there is none, or it must come to published hashes.
+	checkEdits func(applied settle.Digest) error
 
 	framesMu sync.Mutex
 	frames   []written // for its log and top tree
@@ -123,6 +129,12 @@ func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
 	planned, err := choose(ctx, a)
 	if err == nil {
 		planned.PackedPlan, err = builder.PackPlan(f.store, planned.Plan)
+	}
+	f.packed, f.takers = planned.PackedPlan, map[chunk.Hash]member.ID{}
+	for _, o := range slices.Backward(a.Offers) {
+		for _, r := range o.Runs {
+			f.takers[r.Hash] = o.Station
+		}
 	}
 	planned.Flight, planned.Err = a.Flight, textOf(err)
 	return planned
@@ -308,6 +320,8 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	} else if f.replays != nil {
 		f.metrics.replays.Inc()
 		f.log.Warn("replaying commits, as no station in reach has some segments", f.replays...)
+	} else if !f.panel.Empty() {
+		f.checkEdits = f.beginReading(ctx, a.Plan)
 	}
 	e, err := f.findTasks(ctx, a)
 	if e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err); err == nil {
@@ -411,16 +425,37 @@ func weigh(tasks *prolly.TaskList, inline, sample [][]byte) []int {
 	return weights
 }
 
-func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
+// makeRoot makes a partial root, or a whole one if the sums agree.
+func (f *flight) makeRoot(ctx context.Context, a epoch.Assemble) (history.Root, error) {
 	defer f.scheduler.Hurry()()
-	e := epoch.Assembled{Flight: a.Flight}
-	var err error
 	if a.Check != nil {
-		err = f.check(ctx, a.Check)
+		if err := f.check(ctx, a.Check); err != nil {
+			return history.Root{}, err
+		}
 	}
+	return f.cachingMerger().AssembleList(ctx, f, a.From, a.Built, a.Log)
+}
+
+// makeConfirmedRoot is makeRoot, but a whole root needs other stations' word too.
+func (f *flight) makeConfirmedRoot(ctx context.Context, a epoch.Assemble) (history.Root, error) {
+	if a.Check == nil || f.checkEdits == nil {
+		return f.makeRoot(ctx, a)
+	}
+	poll := f.askToAssemble(ctx, a.Check)
+	defer poll.Close()
+	root, err := f.makeRoot(ctx, a)
 	if err == nil {
-		e.Root, err = f.cachingMerger().AssembleList(ctx, f, a.From, a.Built, a.Log)
+		err = f.checkEdits(a.Check.Sums.Applied)
 	}
+	if err != nil {
+		return history.Root{}, err
+	}
+	return f.agreedRoot(ctx, poll, root, a.Check.Sums)
+}
+
+func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
+	root, err := f.makeConfirmedRoot(ctx, a)
+	e := epoch.Assembled{Flight: a.Flight, Root: root}
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
 	}

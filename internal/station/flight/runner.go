@@ -3,6 +3,7 @@
 // A flight is one attempt at an epoch (flight.go). It plans which of the offered commits to apply, and writes their log.
 // For each stage it lists the segments that the rows touch (covers.go), for the owners to build. At last it checks their
 // sums, and makes the top tree and the root. All these steps read the same top tree, so that is cached (topcache.go).
+// Other stations confirm that the edits are those of the commits (confirmedits.go), and the root (confirmroot.go).
 //
 // A replay, or a request to recompute (recompute.go), differs only in its plan.
 package flight
@@ -18,6 +19,7 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/opinion"
 	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
@@ -50,6 +52,7 @@ type Runner struct {
 	custody   *custody.Custodian
 	tasks     *task.Group
 	scheduler *task.Scheduler
+	panel     *opinion.Panel
 
 	flights map[epoch.Flight]*flight
 	tops    topCache
@@ -59,7 +62,13 @@ type Runner struct {
 // New returns a runner that has no flights.
 func New(x *exchange.Exchange, db *atlas.DB, cu *custody.Custodian, tasks *task.Group, scheduler *task.Scheduler, host Host) *Runner {
 	return &Runner{host: host, x: x, db: db, merger: db.Merger(), ancestry: db.Ancestry(), store: x.Store, log: x.Log, self: x.Self.ID(),
-		custody: cu, tasks: tasks, scheduler: scheduler, flights: map[epoch.Flight]*flight{}, metrics: newMetrics()}
+		custody: cu, tasks: tasks, scheduler: scheduler, panel: opinion.NewPanel(x), flights: map[epoch.Flight]*flight{}, metrics: newMetrics()}
+}
+
+// Serve lets other sequencers have their epochs confirmed, until the node closes.
+func (r *Runner) Serve() {
+	r.x.Node.Handle(confirmEditsMethod, r.serveConfirmEdits)
+	r.x.Node.Handle(confirmRootMethod, r.serveConfirmRoot)
 }
 
 // Perform starts one of the assembler's actions. It does not block.
