@@ -462,11 +462,11 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K47 | All stations of an earlier, smaller fleet take themselves for the whole, if each whole machine goes back | Open | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
 | K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | Open | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
 | K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | Open | `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
-| K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |
+| K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
 | K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | [Fixed](bugs/count-rests-on-one-station.md) | `TestALyingStation_whoseFellowsAreDown` |
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
 | K53 | A manual boat's first `status` after its link has broken says `online` | [Fixed](bugs/manual-boat-online-after-a-break.md) | `TestAManualBoatIsOfflineOnceItsLinkHasBroken` |
-| K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |
+| K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | Open | `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` |
 | K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | None |
@@ -497,7 +497,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K82 | See `borrowed-rows-are-closed` | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | K83 | A witness's machine was lost during `verify --all-copies` on 250 stations, perhaps for want of memory | Open | None |
 | K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | Open | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
-| K85 | A builder with faulty memory gets a hash wrong | Open | None |
+| K85 | A builder with faulty memory gets a hash wrong | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
 | K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | Open | None |
 | K87 | Stations that are all restored from backups of different times have a head that can't be read | Open | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
 | K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | Open | `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |

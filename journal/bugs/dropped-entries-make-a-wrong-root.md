@@ -30,6 +30,7 @@ differences with that of the edits. It was taken out, as every station would pay
 
 It would also be the faulty machine's own word, and would miss the same fault a step earlier, in the merge rule. Only a second station that builds the same segment would show those, as for
 [a hostile one](what-a-hostile-station-can-send.md#still-open-false-rows), with which this is listed. `verify --since` notices.
+Since then, [a second station does](../second-opinions.md).
 
 ## Attempts to break it
 Could an honest station be called wrong? Two fleets of four real processes, with segments of 16 and 64 entries, settled 60 calls each, two at a time. Those had up to 900 puts that moved index entries, and deletes of up to all records,

@@ -34,3 +34,11 @@ Where more stations are up, the second way would work, with every job done twice
 
 A witness saves any root that a station sends, and must, as any station may have led on the other side of a split. To check one it would have to settle that epoch again.
 So neither fix keeps a hostile station from anything. The first has every call sorted twice, and the second adds connections and round trips to each call. Both were taken out.
+
+## Since second opinions
+[A second station](../second-opinions.md) now reads each run and builds each segment, so the false rows above make no root (`TestAStationsFalseRowsMakeNoRoot`). That stops a fault, and no liar. An owner can report
+a false segment without asking anyone, and any station can put its own root to the vote: `TestKnownBugAHostileStationPutsAWrongRootToTheVote`.
+
+To close it, each confirmation would be signed, and every station and boat would refuse a root without two signatures. The second signer would have to check those of all jobs, and of the base, back to a root that it knows.
+The sums would need a hash that can't be steered, where XXH3 can. Every existing root has no signatures, and a station that has been away must still take those. And a liar could no longer be excused for a full disk,
+so neither could anyone. That is another design, and was not built. Until it is, a boat's second question after a call stops nothing, as the table above shows.

@@ -33,20 +33,34 @@ func (r *rogue) serveFalseRows(run signed) {
 	})
 }
 
-func TestKnownBugAStationsFalseRowsMakeAWrongRoot(t *testing.T) {
-	knownbug.Expect(t, "the settled record is .*planted", func(t *testing.T) {
+func TestAStationsFalseRowsMakeNoRoot(t *testing.T) {
+	f := newFleet(t, 2)
+	r := f.enlist()
+	run := r.start(r.empty, "cod")
+	r.serveFalseRows(run)
+	r.answer("in-hand", []record.Writer{run.Writer}) // or the custodians would settle it themselves
+	r.relay(run)
+	s := must(r.attach(t.Context()))
+	check(t, s.Send(heldOffer(1, run)))
+	if down := outcome(t, s, failing(s, epoch.Broken)); down.Answer != nil {
+		t.Errorf("the settled record is %s", must(f.stations[0].Get(patient, "cod", down.Answer.Root.Hash.String())).Doc)
+	} else if !strings.Contains(down.Returned.Why, "other edits than the commits have") {
+		t.Errorf("the offer was returned because %s", down.Returned.Why)
+	}
+}
+
+func TestKnownBugAHostileStationPutsAWrongRootToTheVote(t *testing.T) {
+	knownbug.Expect(t, `its commit has cod, and the answer is \[planted\]`, func(t *testing.T) {
 		f := newFleet(t, 2)
 		r := f.enlist()
-		run := r.start(r.empty, "cod")
-		r.serveFalseRows(run)
-		r.answer("in-hand", []record.Writer{run.Writer}) // or the custodians would settle it themselves
-		r.relay(run)
-		s := must(r.attach(t.Context()))
-		check(t, s.Send(heldOffer(1, run)))
-		if down := outcome(t, s, failing(s, epoch.Broken)); down.Answer != nil {
-			if doc := must(f.stations[0].Get(patient, "cod", down.Answer.Root.Hash.String())).Doc; strings.Contains(string(doc), "planted") {
-				t.Errorf("the settled record is %s", doc)
-			}
+		forged := history.NewRoot(segmentBits, r.treeOf("planted"), r.logOf(r.start(r.empty, "cod").LastTip()))
+		r.keep(forged)
+		vote := map[string]any{"Root": forged, "Ancestry": history.AncestrySummary{}, "Frames": nil, "Witnesses": nil, "Lives": nil}
+		if _, err := link.Call[any, any](patient, r.Node, f.stations[0].target(), link.Method{Name: "vote"}, vote); err != nil {
+			return
+		}
+		if ids, err := f.stations[0].ids(patient, forged.Hash.String()); err == nil && !slices.Equal(ids, []string{"cod"}) {
+			t.Errorf("its commit has cod, and the answer is %v", ids)
 		}
 	})
 }

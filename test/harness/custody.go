@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -135,4 +136,13 @@ func (p *TestPeer) RetainAlone(treeOf string, at time.Time) string {
 	Check(p.T, p.Core().Store.Put(root.Chunk(), chunk.Chunk{}))
 	p.LastHeadAt(root.Hash, at)
 	return root.Hash.String()
+}
+
+// BuildOnce leaves each new segment on one station until it is copied. Until they restart, the stations say that they have no room to confirm a job.
+func (f *Fleet) BuildOnce() {
+	for _, s := range f.Stations {
+		for _, m := range []link.Method{{Name: "confirm.job"}, {Name: "confirm.job.bulk", Bulk: true}} {
+			s.Core().Node.Handle(m, func(_ context.Context, stream *link.Stream) error { return stream.Send(map[int]bool{2: true}) })
+		}
+	}
 }

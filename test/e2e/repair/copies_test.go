@@ -101,6 +101,7 @@ func TestCopiesAreListedAndCompressedOnce(t *testing.T) {
 	f := NewFleet(t, 3, 10)
 	f.Load(8000)
 	f.AwaitAllCopies()
+	f.BuildOnce()
 	totals := func() (compared, sealed, served float64) {
 		return f.Total("tidewater_custody_compared_segments_total"), f.Total("tidewater_custody_sealed_bytes_total"), f.Total("tidewater_custody_served_bytes_total")
 	}

@@ -28,6 +28,7 @@ import (
 // hoard makes a station keep what it builds from all other stations' copiers and repair passes, until it restarts.
 // They wait for it, as they would for one that is busy.
 func hoard(f *Fleet, p *TestPeer) {
+	f.BuildOnce()
 	for _, s := range f.Stations {
 		s.Core().WorkingStation().Custody().WaitForCopier()
 	}
@@ -230,6 +231,7 @@ func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
 	f := NewFleet(t, 3, 10)
 	f.Load(8000)
 	f.AwaitAllCopies()
+	f.BuildOnce()
 	// Only the packs count. The store's whole size includes its index, which may be saved at any moment.
 	stored := func() (sum int64) {
 		for _, s := range f.Stations {
