@@ -42,7 +42,24 @@ It answers before it flushes, so this is no promise.
 **Of two stations that differ, neither is believed.** The work is tried again, which gets past a flipped bit. A lasting fault makes calls exit 3 until it is repaired, or a third station joins.
 
 ## Cost
-COST
+One run of each, beside `173a2ce3`, on a machine that was 80 to 90% busy with other work. So trust the CPU seconds more than the times.
+
+| `bench portcall --case quick` | Before | After |
+|---|---|---|
+| Stations' CPU until the root, s | 6.9 | 13.6 |
+| In all, s | 15.5 | 19.2 |
+| Between stations, MB | 218 | 207 |
+| `sync` after its upload, s | 3.9 | 4.1 |
+| A station's peak memory, MiB | 355 | 421 |
+
+| Six stations 50 to 300 ms apart, three calls of 40,000 edits and four small ones; s | Large, before | After | Small, before | After |
+|---|---|---|---|---|
+| No fault | 12.1 | 11.8 | 3.2 | 4.1 |
+| A station is killed | 14.6 | 13.1 | 7.7 | 3.3 |
+| One is paused | 15.6 | 16.1 | 3.3 | 5.1 |
+| The sequencer is paused | 15.2 | 18.7 | 8.8 | 9.8 |
+
+An epoch takes three more round trips between stations: one for each stage, and one for the root. A burst that is bound by the stations' cores may take up to twice as long to settle. No large fleet was run.
 
 ## What is left
 - An atlas of one station has nobody to ask.
