@@ -225,6 +225,9 @@ func (s states) deletion() Edit {
 		marks = append(where(marks, func(v cell) bool { return v.origin != mark.origin }), mark)
 	}
 	e.restore(marks...)
+	for _, v := range where(s.now.cellsOf(stamp), func(v cell) bool { return s.pin && v.pinned && v.value == string(Import) }) {
+		e.restore(cell{field: Mark, value: Deleted, origin: v.by.Original, pinned: true}) // the next import can't remove that row
+	}
 	e.Undoes = true
 	return e
 }

@@ -20,18 +20,3 @@ func TestKnownBugUndoneRowsAreMisjudged(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownBugAnImportEndsTheRevertOfARedoneRowInSilence(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the import hid the edit _deleted=true of s", func(t *testing.T) {
-		mustPlay(t, "i: c import s:x=5; c sync; u: c revert i; c sync; shore revert u; shore revert i; c sync; c import s:x=6")
-	})
-}
-
-func TestKnownBugAForkedWritersLedgerSkipsAChangedRow(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "Unchanged:2 .* the model has 1 unchanged", func(t *testing.T) {
-		mustPlay(t, "a import q:x=1 s:y=2 +sea; a backup; a import q:x=1 r:- s:y=2 +sea; a import q:x=1 r:x=1 s:y=2 +replace; a sync; "+
-			"a restore +fork; a import q:x=1 r:z=1 s:x=1,y=2 +replace +sea; a sync; a import q:x=1 r:- s:y=2")
-	})
-}

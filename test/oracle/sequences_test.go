@@ -51,3 +51,34 @@ func TestUndoingAnOlderBuildsEditLeavesARowKnown(t *testing.T) {
 	mustPlay(t, "a import s:x=3 +table=v2; a import s:x=3 +table=v1 +corrects; e: a put s:x=8 +old; a revert e; "+
 		"a import s:x=3 +table=v1; a wrote")
 }
+
+func playEach(t *testing.T, histories map[string]string) {
+	t.Parallel()
+	for name, history := range histories {
+		t.Run(name, func(t *testing.T) { mustPlay(t, history) })
+	}
+}
+
+func TestImport_ContestsTheRevertOfAPinnedRow(t *testing.T) {
+	const redone = "i: c import s:x=5; c sync; u: c revert i; c sync; shore revert u; "
+	const contested = "; c sync; c sees s x=6 _deleted?false|true"
+	playEach(t, map[string]string{
+		"redone":          redone + "shore revert i; c sync; c import s:x=6" + contested,
+		"meanwhile":       redone + "c sync; shore revert i; c import s:x=6 +sea" + contested,
+		"correction_gone": "i: c import s:x=4; j: c import s:x=5; c sync; shore revert j; shore revert i; c sync; c import s:x=6" + contested,
+		"redone_again":    redone + "v: shore revert i; shore revert v; shore sees s x=5",
+	})
+}
+
+func TestImport_AfterItsWriterHasForked(t *testing.T) {
+	const imaged = "a import s:x=1 +sea; a backup; a import r:x=1 +sea; "
+	const resumed = "a sync; a restore +fork; a import s:x=3 +sea; a sync; "
+	const again = "; a wrote s; a sees s x=2; a patch s:x=4; a import s:x=2 +sea; a wrote"
+	playEach(t, map[string]string{
+		"longer_branch": imaged + "a import s:x=2; " + resumed + "a import s:x=2" + again,
+		"at_sea":        imaged + "a import s:x=2; " + resumed + "a forget; a restart; a import s:x=2 +sea; a restart" + again,
+		"later_writer":  imaged + "a sync; a restore; a sync; a import s:x=2; " + resumed + "a import s:x=2" + again,
+		"replaced": "a import q:x=1 s:y=2 +sea; a backup; a import q:x=1 r:- s:y=2 +sea; a import q:x=1 r:x=1 s:y=2 +replace; a sync; " +
+			"a restore +fork; a import q:x=1 r:z=1 s:x=1,y=2 +replace +sea; a sync; a import q:x=1 r:- s:y=2",
+	})
+}

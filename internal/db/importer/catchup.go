@@ -64,7 +64,7 @@ func (im *Importer) catchUp(ctx context.Context, v history.Version, rebuild bool
 // index adds to l, and to the store, the commits of v that it lacks: all of them or none.
 func (im *Importer) index(ctx context.Context, l *ledger, v history.Version) error {
 	lacking, until, err := im.lacking(ctx, l, v)
-	if err != nil || len(lacking) == 0 && until == l.Until {
+	if err != nil || len(lacking) == 0 && until == l.Until && !l.isUntraced() {
 		return err
 	}
 	rows := im.db.Config().Space.NewSet()
@@ -78,6 +78,9 @@ func (im *Importer) index(ctx context.Context, l *ledger, v history.Version) err
 		return err
 	}
 	numbers, err := im.number(ctx, l, commits, fields)
+	if err == nil {
+		err = im.traceBranches(ctx, l)
+	}
 	if err != nil {
 		return err
 	}

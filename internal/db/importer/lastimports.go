@@ -21,11 +21,12 @@ type heldCommit struct {
 	number int
 	label  label
 	writer []record.Writer // of its origin, alone, for the many ids that have no other
+	apart  []int           // see ledgerState.Apart
 	partly bool            // the head lacks some of its commits, which leaves all its rows in doubt
 }
 
 func (c *heldCommit) saw(earlier *heldCommit) bool {
-	return earlier.number < c.number &&
+	return earlier.number < c.number && !slices.Contains(c.apart, earlier.number) &&
 		!slices.ContainsFunc(c.Behind, func(b writerSeq) bool { return b.Writer == earlier.Writer && b.Seq < earlier.First })
 }
 
@@ -268,7 +269,7 @@ func (r *ledgerReader) held(n int) (*heldCommit, error) {
 	}
 	if seq := r.head.Seq(c.Writer); seq >= c.First {
 		held = &heldCommit{commitNote: c, number: n, label: decodeLabel(c.Table), partly: seq < c.Last,
-			writer: []record.Writer{c.Command.Writer}}
+			writer: []record.Writer{c.Command.Writer}, apart: r.ledger.Apart[n]}
 		if held.fields, err = r.ledger.fieldsOf(n); err != nil {
 			return nil, err
 		}

@@ -37,6 +37,9 @@ type ledgerState struct {
 	Notes int        `cbor:",omitempty"` // how many are saved
 	// Forked is set if two notes have the same number of one writer. Numbers then don't tell what a commit has seen.
 	Forked bool `cbor:",omitempty"`
+	// Apart then has, for each of the first Traced notes, the earlier ones beyond a fork that it had not seen.
+	Apart  map[int][]int `cbor:",omitempty"`
+	Traced int           `cbor:",omitempty"`
 }
 
 // A commitNote describes a commit, or all those of an import that this folder made.

@@ -68,7 +68,9 @@ func (l *ledger) add(c commitNote, past *history.Past) (err error) {
 
 func (l *ledger) append(c commitNote) error {
 	last, err := l.lastOf(c.Writer)
-	l.added, l.addedLasts[c.Writer], l.Forked = append(l.added, c), max(last, c.Last), l.Forked || c.First <= last
+	if l.added, l.addedLasts[c.Writer] = append(l.added, c), max(last, c.Last); c.First <= last {
+		l.Forked, l.Traced = true, 0
+	}
 	if l.all.firsts != nil {
 		l.all.add(c)
 	}
@@ -106,16 +108,23 @@ func (l *ledger) survey() (noteSurvey, error) {
 	if l.all.firsts != nil {
 		return l.all, nil
 	}
-	all := noteSurvey{map[record.Writer]uint64{}, map[chunk.Hash]bool{}}
-	for n := range l.count() {
-		c, err := l.note(n)
-		if err != nil {
-			return noteSurvey{}, err
-		}
-		all.add(c)
+	notes, err := l.notes()
+	if err != nil {
+		return noteSurvey{}, err
 	}
-	l.all = all
-	return all, nil
+	l.all = noteSurvey{map[record.Writer]uint64{}, map[chunk.Hash]bool{}}
+	for _, c := range notes {
+		l.all.add(c)
+	}
+	return l.all, nil
+}
+
+func (l *ledger) notes() (notes []commitNote, err error) {
+	notes = make([]commitNote, l.count())
+	for n := 0; n < len(notes) && err == nil; n++ {
+		notes[n], err = l.note(n)
+	}
+	return notes, err
 }
 
 // adoptUncounted takes in the notes of a state that doesn't count them, as that of folder version 6 doesn't.

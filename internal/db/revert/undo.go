@@ -163,8 +163,20 @@ func (u undoing) deletion() *record.Restoration {
 	if !deleted {
 		marks = append(slices.DeleteFunc(marks, func(s record.Share) bool { return s.Origin == mark.Origin }), record.Share{Source: mark})
 	}
+	marks = append(marks, u.marksOfPins()...)
 	// To redo an undone row is to write it again, for which a crowded one is too large.
 	return &record.Restoration{Shares: marks, Scope: record.Scope{Undoes: !u.crowded}}
+}
+
+// marksOfPins returns a mark for each commit that has pinned another member's imported row. That member's next import
+// won't remove the row, and the mark of a row that lies idle is in no conflict.
+func (u undoing) marksOfPins() (marks []record.Share) {
+	for _, s := range u.now.shares {
+		if u.pin && s.Pinned && s.Stamp == record.Import {
+			marks = append(marks, record.Share{Source: record.Source{Origin: s.Kin().Commit, Mark: record.MarkDeleted, Pinned: true}})
+		}
+	}
+	return marks
 }
 
 // restoring brings back the marks from before, and the given fields.
