@@ -354,7 +354,12 @@ Each group has its worst first.
 | `page-says-saved-and-sends-nothing` | After a save whose answer was lost, typing the old value back and pressing Save says "Saved." and writes nothing | fixes | [Fixed](bugs/page-says-saved-and-sends-nothing.md) | `web/test/unshown.test.js` |
 | `parentless-record-misses-its-new-cruise` | A record that has no parent event, and is moved into a haul, gets no station or cruise: `--event CRUISE` misses it, with exit 0 | fixes | [Fixed](bugs/parentless-record-misses-its-new-cruise.md) | `TestARecordWithNoParentGetsThatOfItsNewEvent` |
 | `read-that-waits-loses-its-stale-mark` | A `get` that waits for the link to come back answers from the old head, with no stale mark | the recorded check | [Fixed](bugs/read-that-waits-loses-its-stale-mark.md) | `TestStale_IsOfTheHeadThatWasRead` |
-| `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Partly fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_LeavesAnEventUnderItsParent`, `TestKnownBugARenameBlocksTheRevertOfAMove` |
+| `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_AfterAChangeOfEvent` |
+| `sync-omits-conflict-of-revived-record` | A sync doesn't report the conflict of a record that its revert has brought back | the oracle | [Fixed](bugs/sync-omits-conflict-of-revived-record.md) | `test/oracle` |
+| `parentless-record-keeps-the-losing-cruise` | A record with no parent keeps the cruise of a move that was rejected | fixes | [Fixed](bugs/parentless-record-keeps-the-losing-cruise.md) | `TestARecordWithNoParentLosesThatOfARejectedMove` |
+| `move-to-a-haul-ashore-keeps-its-parent` | At sea, a record that is moved to a haul which is not aboard keeps its parent | fixes | [Fixed](bugs/move-to-a-haul-ashore-keeps-its-parent.md) | `TestAMoveAtSea` |
+| `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
+| `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Open](bugs/retire-forgets-built-on.md) | `TestKnownBugRetireForgetsWhichRootsWereBuiltOn` |
 | `same-archive-after-upgrade-undoes-corrections` | After the upgrade, importing the very same archive brings back deleted records and covers corrected names and positions | fixes | [Fixed](bugs/same-archive-after-upgrade-undoes-corrections.md) | `TestMending`, `TestARowCarriesTheReadingOfFolderVersion8` |
 | `stale-rescuer-doubles-settled-commits` | A rescue by a boat that had swapped with the revoked one copies commits that have long settled: deleted records and reverted values come back (regression) | fixes | [Fixed](bugs/stale-rescuer-doubles-settled-commits.md) | `TestRescue_ByAHolderThatHasNotSyncedCopiesNothingSettled` |
@@ -363,13 +368,13 @@ Each group has its worst first.
 | `export-widens-permissions` | An export made a private file readable by all | leads | [Fixed](bugs/export-widens-permissions.md) | `TestReplaceFile_KeepsItsPermissions` |
 | `failed-lookup-keeps-the-service-down` | A failed lookup of `--api`'s name kept the service down | review | [Fixed](bugs/failed-lookup-keeps-the-service-down.md) | `TestCheckAddress_AFailedLookupIsNoBadInput` |
 | `folder-import-follows-links` | An import of a folder followed links out of it | leads | [Fixed](bugs/folder-import-follows-links.md) | `TestFolder_followsNoLinkOutOfIt` |
-| `forked-ledger-skips-a-row` | After its writer of imports has forked, a boat takes a changed row as unchanged | the oracle | [Open](bugs/forked-ledger-skips-a-row.md) | `TestKnownBugAForkedWritersLedgerSkipsAChangedRow` |
-| `import-ends-revert-of-redone-row` | An import ends another member's revert in silence, if that member had redone the row | the oracle | [Open](bugs/import-ends-revert-of-redone-row.md) | `TestKnownBugAnImportEndsTheRevertOfARedoneRowInSilence` |
+| `forked-ledger-skips-a-row` | After its writer of imports has forked, a boat takes a changed row as unchanged | the oracle | [Fixed](bugs/forked-ledger-skips-a-row.md) | `TestImport_AfterItsWriterHasForked` |
+| `import-ends-revert-of-redone-row` | An import ends another member's revert in silence, if that member had redone the row | the oracle | [Fixed](bugs/import-ends-revert-of-redone-row.md) | `TestImport_ContestsTheRevertOfAPinnedRow` |
 | `new-row-hides-a-narrow-sheet` | One whole new row let a narrow sheet strip its records | leads | [Fixed](bugs/new-row-hides-a-narrow-sheet.md) | `TestSheetOfFewColumns/beside_a_whole_new_row` |
 | `one-workbook-for-events-and-measurements` | A workbook's sheet of events was taken for its measurements | leads | [Fixed](bugs/one-workbook-for-events-and-measurements.md) | `TestOtherTables_areJoinedAndChangeNoID` |
 | `page-cuts-a-box-at-180` | The page cut a box at 180° | the page | [Fixed](bugs/page-cuts-a-box-at-180.md) | `web/test/map.test.js`, `parts.test.js` |
 | `respelt-export-dates-stay-text` | A respelt export's dates stayed text | files | [Fixed](bugs/respelt-export-dates-stay-text.md) | `TestRespellDates`, `TestRespellDates_ofAnUntouchedExport` |
-| `revert-of-both-rescues-leaves-edits` | Reverting a rescue and its repetition leaves the first one's edits | fixes | [Open](bugs/revert-of-both-rescues-leaves-edits.md) | None |
+| `revert-of-both-rescues-leaves-edits` | Reverting a rescue and its repetition leaves the first one's edits | fixes | [Fixed](bugs/revert-of-both-rescues-leaves-edits.md) | `TestRevert_OfARescueAndItsRepetition` |
 | `carried-commits-outlast-the-way-back` | After a way back, other boats carry commits that can never settle | fixes | [Open](bugs/carried-commits-outlast-the-way-back.md) | None |
 | `download-beside-keep-says-no-station` | On a slow link, a download beside a running Keep fails with "no station … is in reach", under "Station in reach" | fixes | [Open](bugs/download-beside-keep-says-no-station.md) | None |
 | `failed-fetch-loses-its-notice` | The page erases the only notice that "Sync and fetch this search" or Keep has failed, so the boat sails without its area | fixes | [Fixed](bugs/failed-fetch-loses-its-notice.md) | `web/test/link.test.js` |

@@ -18,6 +18,6 @@ let the events above follow a patch of one field. Tests of the clients then foun
 | A patch of the parent writes the event too | The parent's conflict already shows that two moves have met |
 
 ## Costs
-- A renamed haul conflicts with a concurrent change of its station, and [an earlier one can't be reverted](bugs/rename-blocks-revert-of-move.md).
-- At sea, a record of a kept area that is moved to a haul outside every kept area keeps its parent. Nothing aboard tells that from a new name.
+- A renamed haul conflicts with a concurrent change of its station, and [the revert of an earlier one needs a query](bugs/rename-blocks-revert-of-move.md).
+- At sea, [a move to a haul outside every kept area needs its parent](bugs/move-to-a-haul-ashore-keeps-its-parent.md).
 - The records of the new events are sorted on disk, to meet the command's edits. A sheet reads its moved records twice more.

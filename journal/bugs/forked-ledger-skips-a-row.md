@@ -1,11 +1,21 @@
-# After its writer of imports has forked, a boat takes a changed row as unchanged
+# After its writer of imports had forked, a boat took a changed row as unchanged
 
-**Open.** Found by the oracle of edits, seed 4021, which also fails at 8c1e1ecc. The product is wrong.
+**Found by** the oracle of edits, seed 4021.
 
-**How it shows.** A boat imports a row, its machine is imaged with its memory, and it imports that row twice more. It is resumed from the image, replaces the row at sea, and syncs.
-An import of the first row then counts as unchanged, though the record shows the other. The record has a listed conflict, so no value is lost. A folder that is restored
-without the machine's memory starts a new writer, and passes.
+**How it showed.** A machine was imaged with its memory, and went on importing. Resumed from the image, it imported another version of a row at sea, and synced.
+The first branch's row then counted as unchanged, though the record showed the other.
 
-**Cause.** Not traced. The two branches share a writer, so the ledger probably takes the one with the higher number to have seen the other. No fix was tried.
+**Cause.** A note in the ledger says what its commit had seen by each writer's number. Commit 3 of one branch thus passed for having seen commit 2 of the other.
 
-**Test.** `TestKnownBugAForkedWritersLedgerSkipsAChangedRow`
+**Fix.** Once a writer has forked, each later note's commit is asked, by hashes, which notes beyond the fork it descends from (`importer/branches.go`).
+That is a pass over the stored notes, so it also mends a ledger that an earlier build wrote.
+
+| Other option | Why not |
+|---|---|
+| Ask the head's log which twigs lead to which | It says nothing of another writer's commit that saw only one branch |
+| Take all twigs as concurrent | The same file would write its rows again each time, in conflict with every correction |
+| Rebuild the ledger | It reads every import again, and an interruption stops all imports until port |
+
+**Cost.** None without a fork. With one, each import reads all notes. A forked ledger that is upgraded at sea may need a sync before its next import.
+
+**Test.** `TestImport_AfterItsWriterHasForked`

@@ -6,6 +6,9 @@
 
 **Cause.** [A revert leaves a record alone that has a second copy](revert-of-reordered-rescue-deletes-anothers-record.md), even if that copy has been undone.
 
-**Fix.** None: it is open. That fix stays, as its bug deleted another member's record. Commit `350ad296` has another, which undoes both in that order.
+**Fix.** The revert reads the record at the second copy's parent. It leaves the record only while the target's values stand in place of one that it finds there, and that the target never saw.
+A delete that came before its record is now taken back too. Asking whether the second copy still holds values was tried first. It left the records in which that copy had changed nothing, as its revert skips those.
 
-**Test.** None.
+**Cost.** One more read of each record that was copied twice. If that root is collected, the record is left and listed.
+
+**Test.** `TestRevert_OfARescueAndItsRepetition`

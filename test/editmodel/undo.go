@@ -179,6 +179,8 @@ func (s states) undo() Undoing {
 		for _, v := range s.now.cellsOf(Mark) {
 			u.Edit.restore(again(v, false, nil))
 		}
+	case s.before == nil && !exists(s.after) && exists(s.now):
+		u.Edit = s.takeBack(changed, since)
 	case !exists(s.before), exists(s.after) && !exists(s.now):
 	case !exists(s.after), isSince(Mark), isSince(stamp), slices.ContainsFunc(since, s.stands), slices.ContainsFunc(changed, s.omittedBesideRival):
 		u.Edit = s.takeBack(changed, since)

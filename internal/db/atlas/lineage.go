@@ -19,17 +19,18 @@ import (
 // Only an event's other records can say what is above it: those that are in it both before and after the command, as
 // the command leaves them. So hauls that are renumbered together don't take each other's stations.
 
-// lineages are the different lists of the events above one, nearest first, that the records of one data set have.
+// lineages are the different lists of the events above one, nearest first, that the records of one survey have.
 type lineages [][]string
 
 // maxLineages bounds those, as haul 1 may be the name of every station's first.
 const maxLineages = 1 << 10
 
 // agreeing returns the index of one that is the same as far as both go, or -1. A record may know only the nearest events.
+// To have no parent agrees with nothing else.
 func (l lineages) agreeing(above []string) int {
 	return slices.IndexFunc(l, func(known []string) bool {
 		n := min(len(above), len(known))
-		return slices.Equal(above[:n], known[:n])
+		return slices.Equal(above[:n], known[:n]) && (n > 0 || len(above) == len(known))
 	})
 }
 
@@ -42,11 +43,34 @@ func (l lineages) add(above []string) lineages {
 	return l
 }
 
+// with adds more. Its result is never nil.
+func (l lineages) with(more lineages) lineages {
+	if l == nil {
+		l = lineages{}
+	}
+	for _, above := range more {
+		l = l.add(above)
+	}
+	return l
+}
+
+func (l lineages) withParents() lineages {
+	return slices.DeleteFunc(slices.Clone(l), func(above []string) bool { return len(above) == 0 })
+}
+
 // Lineages completes the patches of one command. The zero value knows no event yet. It is safe for concurrent use.
 type Lineages struct {
 	mu      sync.Mutex
-	known   map[string]map[string]lineages // by event and data set
-	partial bool                           // only the records aboard could be read
+	known   map[string]map[survey]lineages // by event
+	told    map[surveyEvent]testimony      // as far as it has been needed
+	parents map[string]bool                // whether an event has another under it
+	writers *rowWriters
+	partial bool // only the records aboard could be read
+}
+
+type surveyEvent struct {
+	survey
+	event string
 }
 
 // ErrEventsUnknown matches the refusal of a move that must be given with the events above.
@@ -115,6 +139,12 @@ func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, ev
 			return nil
 		}
 		members, err := l.membersOf(ctx, db, version, events)
+		if l.partial {
+			ctx = Offline(ctx)
+		}
+		if l.writers == nil {
+			l.writers, l.told, l.parents = newRowWriters(ctx, db, version), map[surveyEvent]testimony{}, map[string]bool{}
+		}
 		if err == nil {
 			events, err = l.learn(events, members, edits)
 		}
@@ -138,11 +168,7 @@ func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Versio
 	var err error
 	if !l.partial {
 		targets := slices.DeleteFunc(slices.Sorted(maps.Keys(events)), func(id string) bool { return !events[id] })
-		for some := range slices.Chunk(targets, lookupKeys) {
-			if err == nil {
-				_, err = db.Query(op.Within(ctx, LookupTimeout), version, Query{Filter: index.InAnyEvent(some)}, add)
-			}
-		}
+		err = db.queryEvents(op.Within(ctx, LookupTimeout), version, targets, add)
 		l.partial = errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !IsOffline(ctx)
 	}
 	if l.partial {
@@ -151,12 +177,29 @@ func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Versio
 	return members, cmp.Or(err, w.Close())
 }
 
+func (db *DB) queryEvents(ctx context.Context, version history.Version, events []string, f func([]byte, record.State) error) error {
+	for some := range slices.Chunk(events, lookupKeys) {
+		if _, err := db.Query(ctx, version, Query{Filter: index.InAnyEvent(some)}, f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// EachInEvents passes f the records of some events. At sea it may pass all that are aboard instead, and some twice.
+func (db *DB) EachInEvents(ctx context.Context, version history.Version, events []string, f func(key []byte, state record.State) error) error {
+	if err := db.queryEvents(ctx, version, events, f); !NotAboard(ctx, err) {
+		return err
+	}
+	return db.eachAboard(ctx, version, f)
+}
+
 // learn notes what some records say of their events. It returns the parents to which the command moves those events.
 func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*extsort.Set) (further soughtEvents, err error) {
-	found, further := map[string]map[string]lineages{}, soughtEvents{}
+	found, further := map[string]map[survey]lineages{}, soughtEvents{}
 	for id, isTarget := range events {
 		if isTarget || l.partial {
-			found[id] = map[string]lineages{}
+			found[id] = map[survey]lineages{}
 		}
 	}
 	it, edited := members.Read(nil, nil), extsort.Merge(edits, nil, nil)
@@ -165,7 +208,7 @@ func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*ext
 	for it.Next() {
 		state, e := record.State(it.Value()), patchOf(edited, it.Key())
 		patched := state.Showing(e.Fields)
-		was, is, dataset := index.EventsOf(state), index.EventsOf(patched), index.DatasetOf(patched)
+		was, is, of := index.EventsOf(state), index.EventsOf(patched), surveyOf(state, index.DatasetOf(patched))
 		if m, ok := moveOf(e, state); ok && m.rank == 1 && m.to == "" {
 			is = is[:1]
 		} else if ok && m.rank == 1 && m.to != m.from {
@@ -174,12 +217,12 @@ func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*ext
 		is = slices.Compact(slices.DeleteFunc(is, func(id string) bool { return id == "" }))
 		for i, id := range is {
 			if sets := found[id]; sets != nil && slices.Contains(was, id) {
-				sets[dataset] = sets[dataset].add(is[i+1:])
+				sets[of], l.parents[id] = sets[of].add(is[i+1:]), l.parents[id] || i > 0
 			}
 		}
 		for _, id := range was {
-			if sets := found[id]; sets != nil && sets[dataset] == nil {
-				sets[dataset] = lineages{} // it was seen, though none of its records may stay
+			if sets := found[id]; sets != nil && sets[of] == nil {
+				sets[of] = lineages{} // it was seen, though none of its records may stay
 			}
 		}
 	}
@@ -257,7 +300,6 @@ func (l *Lineages) complete(e record.Edit, state record.State) (record.Edit, err
 func (l *Lineages) above(m move) (_ []string, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	told := l.known[m.to][m.dataset]
 	switch {
 	case m.to == m.from, m.to == "" && m.rank == 0:
 		return m.above, true
@@ -265,18 +307,45 @@ func (l *Lineages) above(m move) (_ []string, ok bool) {
 		return nil, true
 	case !m.needsOthers():
 		return m.above[slices.Index(m.above, m.to)+1:], true
+	}
+	told, doubt := l.testimony(m.survey, m.to).about(slices.Concat(m.above, []string{m.from}))
+	isFlat := m.rank == 0 && m.above[0] == ""
+	if len(told) > 1 && !isFlat {
+		told = told.withParents()
+	}
+	switch {
+	case doubt && !isFlat && !m.isSide:
+		return nil, false
 	case len(told) == 1 && len(told[0]) > 0:
-		if further := l.known[told[0][0]][m.dataset]; len(further) == 1 { // the command may move that event too
+		if further := l.testimony(m.survey, told[0][0]).own; len(further) == 1 { // the command may move that event too
 			return slices.Concat(told[0][:1], further[0]), true
 		}
 		return told[0], true
 	case len(told) == 1 && m.rank == 1:
 		return nil, true
+	case len(told) == 1 && (l.parents[m.to] || m.survey.dataset != ""): // any other may be of a flat table of another survey
+		return []string{""}, true
 	case m.isSide || len(m.above) == 0 || m.above[0] == "":
 		return m.above, true
 	case len(told) > 0: // several events have that name, and it may be the one beside the record's own
 		return m.above, m.rank == 0 && told.agreeing(m.above) >= 0
 	}
-	// A new event is under the same parent. At sea it is known to be new only if the record's neighbours are aboard.
-	return m.above, m.rank == 0 && (!l.partial || l.known[m.from][m.dataset] != nil)
+	return m.above, m.rank == 0 && (!l.partial || l.isNewAtSea(m)) // a new event is under the same parent
+}
+
+// isNewAtSea reports whether an event that has no record aboard can be taken to have none ashore. It can if it is the
+// new name of a whole event, or gets a record of this voyage.
+func (l *Lineages) isNewAtSea(m move) bool {
+	left := l.testimony(m.survey, m.from).own
+	return left != nil && (len(left) == 0 || l.writers.isPending(m.row))
+}
+
+// testimony returns what an event's records say. The caller holds mu.
+func (l *Lineages) testimony(to survey, event string) testimony {
+	t, known := l.told[surveyEvent{to, event}]
+	if all := l.known[event]; !known && all != nil {
+		t = l.writers.testimony(all, to)
+		l.told[surveyEvent{to, event}] = t
+	}
+	return t
 }

@@ -24,10 +24,12 @@ func IsEventField(name record.Name) bool {
 
 // A move is a patch that gives a record an event or a parent, and not the events above that.
 type move struct {
-	rank              int
-	from, to, dataset string
-	above             []string // as the record has them: over its old place, or on the side of a conflict that it takes
-	isSide            bool
+	rank     int
+	from, to string
+	survey   survey
+	row      record.Dot // the origin of the record
+	above    []string   // as the record has them: over its old place, or on the side of a conflict that it takes
+	isSide   bool
 }
 
 // openRank returns the rank of the event that a patch gives without the next, or -1.
@@ -49,7 +51,8 @@ func moveOf(e record.Edit, state record.State) (m move, ok bool) {
 	}
 	patched := state.Showing(e.Plain())
 	was, is := index.EventsOf(state), index.EventsOf(patched)
-	m = move{rank: rank, from: was[rank], to: is[rank], dataset: index.DatasetOf(patched), above: was[rank+1:]}
+	m = move{rank: rank, from: was[rank], to: is[rank], above: was[rank+1:],
+		survey: surveyOf(state, index.DatasetOf(patched)), row: rowOrigin(state)}
 	if side := sideOf(state, patched, rank); side != nil {
 		m.above, m.isSide = index.EventsOf(side)[rank+1:], true
 	}
@@ -83,10 +86,8 @@ func sideOf(state, patched record.State, rank int) record.State {
 		}
 		if at := of(chosen); at >= 0 {
 			side = side.With(record.NameOf(field), record.TextOfJSON(values[field][at].JSON))
-		} else if field != index.HigherEventsField {
-			break // that side has no parent of its own
 		} else if of(rivals) >= 0 {
-			side = side.With(higherName, record.Text{})
+			side = side.With(record.NameOf(field), record.Text{})
 		}
 	}
 	return state.Showing(side.Fields)

@@ -124,9 +124,7 @@ func (db *DB) ConflictsAmong(ctx context.Context, root chunk.Hash, s Suspects) (
 
 // ConflictsIn is ConflictsAmong for some subtrees of the root, given the suspects' Selection and Since.
 func (db *DB) ConflictsIn(ctx context.Context, root chunk.Hash, w fetch.Want, since map[record.Writer]uint64) (count int64, ids []string, err error) {
-	isParty := func(c record.Conflict) bool {
-		return slices.ContainsFunc(c.Values, func(v record.Value) bool { return since[v.Dot.Writer] > 0 })
-	}
+	isParty := func(w record.Writer) bool { return since[w] > 0 }
 	wanted := func(key []byte) bool {
 		_, listed := slices.BinarySearchFunc(w.Select.Keys, key, bytes.Compare)
 		return listed || slices.ContainsFunc(w.Select.Spans, func(s prolly.Span) bool { return s.Contains(key) })
@@ -138,7 +136,7 @@ func (db *DB) ConflictsIn(ctx context.Context, root chunk.Hash, w fetch.Want, si
 		state := record.State(value)
 		dots, err := db.Dots(ctx, history.Settled(root), string(index.ID(key)), state)
 		edited := slices.ContainsFunc(dots, func(d record.Dot) bool { return since[d.Writer] > 0 && d.Seq >= since[d.Writer] })
-		found := edited && slices.ContainsFunc(state.Conflicts(), isParty)
+		found := edited && slices.ContainsFunc(state.Parties(), isParty)
 		if edited && err == nil && state.Crowded() { // its summary takes any displaced value for a conflict
 			err = db.EachConflict(ctx, history.Settled(root), string(index.ID(key)), func(string, record.Value) error { found = true; return nil })
 		}

@@ -157,7 +157,7 @@ func (e *entry) scopeOf(fields []byte) (_ record.Scope, contested bool) {
 	for it := record.Iterate(fields); it.Next(); {
 		field := it.Name.String()
 		for _, v := range e.laterValues(field) {
-			if string(v.JSON) != valueIn(e.was, field) {
+			if string(v.JSON) != valueIn(e.was, field) && !e.repeatsOwnMove(field, v) {
 				contested = contested || cmp.Or(string(v.JSON), "null") != string(it.Value.AppendJSON(nil))
 				edited[wholeOf(field)], spared = true, append(spared, record.Spare{Origin: v.Origin, Name: it.Name})
 			}

@@ -33,6 +33,14 @@ func (e *entry) wasBroughtAlong(field string) bool {
 	return slices.ContainsFunc(eventsBelow(field), func(below string) bool { _, with := e.lastOwn(below); return with == origin })
 }
 
+// repeatsOwnMove reports whether a later patch of the record's event has only written again what an earlier import of
+// the export had put above that.
+func (e *entry) repeatsOwnMove(field string, later record.Value) bool {
+	own, _ := e.lastOwn(field)
+	return own == string(later.JSON) && len(eventsBelow(field)) > 0 &&
+		slices.ContainsFunc(e.values(atlas.EventFields[0]), func(v record.Value) bool { return v.Origin == later.Origin })
+}
+
 // addGivenEvents adds to a move the events above that its row gives. An export's untouched cells give none, as they only
 // say where the record was.
 func (s *sheet) addGivenEvents(e *entry, changes, sheetShows map[string]string, untouched []string) {

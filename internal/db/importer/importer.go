@@ -137,6 +137,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 	indexed := err == nil && l.Epoch == p.ledger.Epoch
 	var tree chunk.Hash
 	table := p.label().encode()
+	place := im.readPlace(p.ledger) // while the writer still has its note
 	var outline []byte
 	if p.edits > 0 { // or no record would lead to it
 		outline = []byte(p.records.outline)
@@ -155,7 +156,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 			return err
 		},
 		Also: func(ctx context.Context, b *chunk.Batch, commits []atlas.Logged) error {
-			b.Set(placeKey, history.Marshal(im.readPlace(p.ledger)))
+			b.Set(placeKey, history.Marshal(place))
 			if err := cmp.Or(context.Cause(ctx), im.checkStillHeld(ctx, p.head)); err != nil || !indexed {
 				return err
 			}

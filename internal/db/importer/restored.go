@@ -117,6 +117,7 @@ func (p *plan) checkCurrent(rows []row) error {
 		} else if errors.Is(err, op.ErrBadInput) || !p.Corrects && !p.Replace {
 			return err
 		}
+		r.unchecked = r.unchecked || p.leavesOut(r) && !r.past.mayBeBehind // so it was not looked up
 		r.rewritten = true
 	}
 	return nil

@@ -89,7 +89,8 @@ type reverter struct {
 	reader   *reader
 	authors  *atlas.Authors
 	rivals   *rivals
-	recopies recopies
+	recopies *recopies
+	renamed  map[place]bool // see findRenamed
 
 	edits   *extsort.Set // by id
 	writer  *extsort.Writer
@@ -106,7 +107,9 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 	}
 	r := &reverter{db: db, target: t, options: o, head: head, authors: atlas.NewAuthors(db), credits: credit.Tally{}}
 	r.reader, r.edits = &reader{db: db, target: t, head: head, probe: o.Probe}, db.Config().Space.NewSet()
-	r.rivals = &rivals{db: db, head: head, authors: r.authors}
+	r.rivals, r.renamed = &rivals{db: db, head: head, authors: r.authors}, map[place]bool{}
+	r.recopies = &recopies{db: db, target: t}
+	defer r.recopies.close()
 	defer r.reader.close()
 	defer r.edits.Close()
 	r.writer = r.edits.NewWriter()

@@ -72,6 +72,8 @@ func (u undoing) restoration(changed, since names) *record.Restoration {
 		return u.restoring(changed, nil)
 	case !u.before.live() && !u.before.blank() && !u.now.live() && !since.has(stampField) && u.stands(stampField):
 		return u.underTombstone(changed, since)
+	case len(u.before.cells) == 0 && !u.after.live() && u.now.live(): // a copy of a delete has come before its record
+		return u.takeBack(changed, since)
 	case !u.before.live(), u.after.live() && !u.now.live(): // to delete a record, or bring it back, touches every field
 		return nil
 	case !u.after.live(), since.has(markField), since.has(stampField), slices.ContainsFunc(since, u.stands),

@@ -36,6 +36,9 @@ func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []ed
 		return nil, err
 	}
 	ctx = r.reader.context(ctx)
+	if err := r.findRenamed(ctx, readings); err != nil {
+		return nil, err
+	}
 	verdicts := make([]verdict, len(keys))
 	var g errgroup.Group
 	g.SetLimit(min(op.Workers(), maxDeciders))
@@ -80,15 +83,18 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading,
 }
 
 func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
-	switch recopied, err := r.recopies.isIn(ctx, r.db, r.target, read.stored[now]); {
+	u, err := r.reader.states(ctx, key, read, room)
+	if err != nil {
+		return verdict{}, err
+	}
+	switch recopied, err := r.recopies.isIn(ctx, key, u); {
 	case atlas.NotAboard(ctx, err):
 		return waitsForPort, nil
 	case recopied || err != nil:
 		return verdict{left: []string{record.DeletedField}}, err
 	}
-	u, err := r.reader.states(ctx, key, read, room)
-	if err != nil {
-		return verdict{}, err
+	if p, ok := read.laterPlace(); ok && r.renamed[p] {
+		u.after = u.withRename()
 	}
 	sight := &recordSight{rivals: r.rivals, ctx: ctx}
 	u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight

@@ -70,6 +70,15 @@ func TestUpdateOfEvents(t *testing.T) {
 		d.update("a.csv", "occurrenceID,eventID\na,2\n")
 		d.want(station, "20|20")
 	})
+	t.Run("again_after_a_rename", func(t *testing.T) {
+		d, sheet := start(t)
+		d.update("a.csv", sheet, "S1", "S2")
+		d.patch("a", `"eventID":"H9"`)
+		d.update("a.csv", sheet, "S1", "S8")
+		d.want(event, `"H9"|"H2"`)
+		d.want(station, `"S8"|"S2"`)
+		d.wantConflicts("")
+	})
 	t.Run("after_a_later_move", func(t *testing.T) {
 		d, sheet := start(t)
 		d.patch("a", `"parentEventID":"S3","higherEventIDs":["C3"]`)

@@ -288,14 +288,8 @@ func (e *documentEdits) noteConflict(id []byte, state record.State, writers map[
 			e.outcome.noteConflicts(Conflicts{Writer: w, Count: 1, IDs: []string{string(id)}})
 		}
 	}
-	var parties []record.Writer
-	for _, c := range state.Conflicts() {
-		for _, v := range c.Values {
-			if !slices.Contains(parties, v.Dot.Writer) {
-				parties = append(parties, v.Dot.Writer)
-				e.outcome.noteConflicts(Conflicts{Writer: v.Dot.Writer, Count: 1, IDs: []string{string(id)}})
-			}
-		}
+	for _, w := range state.Parties() {
+		e.outcome.noteConflicts(Conflicts{Writer: w, Count: 1, IDs: []string{string(id)}})
 	}
 }
 

@@ -105,3 +105,32 @@ func (t table) values(stamps *Stamps, live bool) []Conflict {
 	}
 	return all
 }
+
+// Parties returns the writers that are party to the record's conflicts, each once. They have a value in one, or have
+// brought the record back or uncovered it, by an undo that wrote only a mark. A summary has none.
+func (s State) Parties() (parties []Writer) {
+	add := func(d Dot) {
+		if !slices.Contains(parties, d.Writer) {
+			parties = append(parties, d.Writer)
+		}
+	}
+	for _, c := range s.Conflicts() {
+		for _, v := range c.Values {
+			add(v.Dot)
+		}
+	}
+	if parties == nil {
+		return nil
+	}
+	shares, _ := s.Shares() // it has just been decoded
+	wrote := map[Dot]bool{}
+	for _, share := range shares {
+		wrote[share.Dot] = wrote[share.Dot] || len(share.Fields) > 0
+	}
+	for _, share := range shares {
+		if (share.Part > 0 || share.Mark == MarkWithdrawn) && !wrote[share.Dot] {
+			add(share.Dot)
+		}
+	}
+	return parties
+}

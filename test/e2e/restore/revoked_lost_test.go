@@ -101,3 +101,40 @@ func TestRescue_FiltersSettledRecordsAsTheyWerePatched(t *testing.T) {
 		t.Errorf("the file is\n%s", &file)
 	}
 }
+
+func TestRevert_OfARescueAndItsRepetition(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	writer, corrector := f.Join("boat"), f.Join("boat")
+	writer.MustCommit(Put(1), Put(2), Put(3))
+	writer.MustSync()
+	restoreAll := backUpAll(f)
+	writer.MustCommit(PutA(`"n":1`), Put(4), Patch(1, `"n":1`), Patch(2, `"w":1`), Patch(3, `"n":1`))
+	writer.MustSync()
+	want := writer.All("")
+	corrector.MustSync()
+	corrector.MustCommit(PutA(`"n":2`), Remove(4), Remove(3), Patch(1, `"n":2`), Patch(2, `"n":2`), Put(5))
+	corrector.MustCommit(SetA(`"n":3`))
+	corrector.MustSync()
+	for _, boat := range []*TestPeer{writer, corrector} {
+		Check(t, f.Stations[0].Revoke(Patient, boat.Core().Self.ID().String()))
+		if _, err := boat.Sync(Patient, SyncOptions{}); err == nil {
+			t.Fatal("a revoked boat has synced")
+		}
+	}
+	restoreAll()
+	heir := f.Join("boat")
+	var roots []string
+	for _, boat := range []*TestPeer{corrector, writer, corrector} {
+		var file strings.Builder
+		Check(t, boat.PendingEdits(Patient, Filter{}, &file))
+		roots = append(roots, Must(heir.Commit(Patient, strings.NewReader(file.String()), CommitOptions{})).Root)
+		heir.MustSync()
+	}
+	Must(heir.Revert(Patient, RevertOptions{Root: roots[2]}))
+	Must(heir.Revert(Patient, RevertOptions{Root: roots[0]}))
+	if r := heir.MustSync(); r.Conflicts != 0 {
+		t.Errorf("the sync gives %+v", r)
+	}
+	heir.Shows("", want)
+}

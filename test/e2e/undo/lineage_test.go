@@ -11,7 +11,6 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func haul(id, dataset, event, parent, higher string) string {
@@ -38,6 +37,7 @@ func TestAMovedRecordTakesTheEventsAboveItsNewPlace(t *testing.T) {
 		`"parentEventID":"2020"`: `["haul1","2020"]`,
 		`"parentEventID":null`:   `["haul1"]`,
 		`"eventID":"haul2"`:      `["haul2","st2","real","2021"]`,
+		`"eventID":"2021"`:       `["2021"]`,
 		`"eventID":"new"`:        `["new","st1","test","2020"]`,
 		`"parentEventID":"new","higherEventIDs":["test","2020"]`: `["haul1","new","test","2020"]`,
 		`"parentEventID":"new"`:                                  "",
@@ -148,6 +148,23 @@ func TestARecordWithNoParentGetsThatOfItsNewEvent(t *testing.T) {
 	d.wantEvents("a", `["haul2","st2","real","2021"]`)
 }
 
+func TestARecordWithNoParentLosesThatOfARejectedMove(t *testing.T) {
+	dive := func(id string) string { return fmt.Sprintf(`{"occurrenceID":%q,"datasetName":"survey","eventID":"dive1"}`, id) }
+	moved, renamed := SetA(`"eventID":"haul2"`), SetA(`"eventID":"dive2"`)
+	for _, edits := range [][2]string{{moved, renamed}, {renamed, moved}} {
+		d := newDesk(t)
+		base := d.bring("", dive("a"), hauls[1])
+		d.on(base, edits[0])
+		nextMillisecond()
+		d.on(base, edits[1])
+		Must(d.Resolve(Patient, Resolution{ID: "a", Field: "eventID", Value: []byte(`"dive2"`)}))
+		d.wantEvents("a", `["dive2"]`)
+	}
+	d := newDesk(t)
+	d.on(d.on(d.bring("", dive("a"), dive("f"), hauls[1]), moved), SetA(`"eventID":"dive1"`))
+	d.wantEvents("a", `["dive1"]`)
+}
+
 func TestMovesOfOneCommit(t *testing.T) {
 	for name, c := range map[string]struct{ b, want string }{
 		"renumbered":            {`"eventID":"haul9"`, `["haul2","st1","test","2020"]`},
@@ -167,15 +184,19 @@ func TestAMoveAtSea(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
 	f.Load(400)
-	desk{f.Stations[0].Peer, t}.bring("", hauls...)
+	desk{f.Stations[0].Peer, t}.bring("", append([]string{haul("z", "survey", "ashore", "st7", `"c7"`)}, hauls...)...)
 	f.Stations[0].MustSync()
 	boat := f.Join("boat")
 	boat.MustSync()
 	Must(boat.Keep(Patient, Filter{IDTo: "f"}))
 	f.CutOff(true)
-	for _, edit := range []string{`{"op":"patch","id":"b","set":{"parentEventID":"st9","higherEventIDs":["c9"]}}`, SetA(`"eventID":"haul2"`), SetA(`"eventID":"new"`)} {
+	for _, edit := range []string{`{"op":"patch","id":"b","set":{"parentEventID":"st9","higherEventIDs":["c9"]}}`, SetA(`"eventID":"haul2"`)} {
 		Must(boat.Commit(Hasty, strings.NewReader(edit), CommitOptions{}))
 	}
+	if _, err := boat.Commit(Hasty, strings.NewReader(SetA(`"eventID":"ashore"`)), CommitOptions{}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("a move to a haul that is not aboard gives %v", err)
+	}
+	Must(boat.Commit(Hasty, strings.NewReader(SetA(`"eventID":"new"`)+"\n"+`{"op":"patch","id":"b","set":{"eventID":"new"}}`), CommitOptions{}))
 	desk{boat.Peer, t}.wantEvents("a", `["new","st9","c9"]`)
 }
 
@@ -204,12 +225,74 @@ func TestRevertOfAMove_LeavesAnEventUnderItsParent(t *testing.T) {
 	d.wantEvents("a", `["haul2","st9","c9"]`)
 }
 
-func TestKnownBugARenameBlocksTheRevertOfAMove(t *testing.T) {
-	knownbug.Expect(t, `the events of a are \["new","st2"`, func(t *testing.T) {
-		d := newDesk(t)
-		move := d.on(d.bring("", hauls...), SetA(`"parentEventID":"st2"`))
-		d.on(move, SetA(`"eventID":"new"`))
-		Must(d.Revert(Patient, RevertOptions{Root: move}))
-		d.wantEvents("a", `["new","st1","test","2020"]`)
-	})
+func TestRevertOfAMove_AfterAChangeOfEvent(t *testing.T) {
+	const back, stays = `"st1","test","2020"]`, `"st2","real","2021"]`
+	for name, c := range map[string]struct {
+		sets []string
+		want string
+	}{
+		"renamed":           {[]string{`"eventID":"new"`}, `["new",` + back},
+		"renamed_twice":     {[]string{`"eventID":"x"`, `"eventID":"new","n":1`}, `["new",` + back},
+		"into_another_haul": {[]string{`"eventID":"haul2"`}, `["haul2",` + stays},
+		"then_confirmed":    {[]string{`"eventID":"new"`, `"parentEventID":"st2","higherEventIDs":["real","2021"]`}, `["new",` + stays},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			move := d.on(d.bring("", hauls...), SetA(`"parentEventID":"st2"`))
+			for _, set := range c.sets {
+				d.on("", SetA(set))
+			}
+			r := Must(d.Revert(Patient, RevertOptions{Root: move}))
+			if d.wantEvents("a", c.want); (r.LeftAloneCount == 1) != strings.HasSuffix(c.want, stays) {
+				t.Errorf("the revert lists %v", r.LeftAlone)
+			}
+			hasConflicts(t, d.Peer, "")
+		})
+	}
+}
+
+func TestRevertOfAMove_OfARenamedHaulAtSea(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	boat := f.Join("boat")
+	desk{boat.Peer, t}.bring("", hauls...)
+	boat.MustSync()
+	Must(boat.Keep(Patient, Filter{IDTo: "f"}))
+	f.CutOff(true)
+	move := Must(boat.Commit(Hasty, strings.NewReader(SetA(`"parentEventID":"st2"`)), CommitOptions{}))
+	Must(boat.Commit(Hasty, strings.NewReader(SetA(`"eventID":"new"`)), CommitOptions{}))
+	Must(boat.Revert(aboard, RevertOptions{Root: move.Root}))
+	desk{boat.Peer, t}.wantEvents("a", `["new","st1","test","2020"]`)
+}
+
+func TestAMove_AmongSurveysThatNameNoDataSet(t *testing.T) {
+	t.Parallel()
+	unnamed := func(id, event, parent string) string {
+		return strings.Replace(fmt.Sprintf(`{"occurrenceID":%q,"eventID":%q,"parentEventID":%q}`, id, event, parent), `,"parentEventID":""`, "", 1)
+	}
+	f := NewFleet(t, 1, 4)
+	desk{f.Stations[0].Peer, t}.bring("", unnamed("s1", "H1", "skua"), unnamed("s3", "H3", "skua"), unnamed("s5", "H5", "skua"), unnamed("s6", "H6", "tern1"))
+	boat := f.Join("boat")
+	boat.MustSync()
+	d := desk{boat.Peer, t}
+	d.bring("", unnamed("flat", "H2", ""), unnamed("t1", "H1", ""), unnamed("nested", "H4", "tern1"))
+	base := d.on("", `{"op":"put","doc":`+unnamed("t5", "H5", "tern2")+"}")
+	for _, c := range []struct{ id, to, want string }{
+		{"flat", "H1", `["H1"]`},
+		{"flat", "H3", `["H3"]`},
+		{"flat", "H5", `["H5","tern2"]`},
+		{"nested", "H5", `["H5","tern2"]`},
+		{"nested", "H6", `["H6","tern1"]`},
+		{"nested", "H3", "refused"},
+	} {
+		got, edit := "refused", fmt.Sprintf(`{"op":"patch","id":%q,"set":{"eventID":%q}}`, c.id, c.to)
+		if r, err := d.Commit(Patient, strings.NewReader(edit), CommitOptions{Parent: base}); !errors.Is(err, ErrBadInput) {
+			Check(t, err)
+			got = eventsOf(Must(d.Get(Patient, c.id, r.Root)).Doc)
+		}
+		if got != c.want {
+			t.Errorf("moving %s to %s gives %s, and not %s", c.id, c.to, got, c.want)
+		}
+	}
 }
