@@ -355,6 +355,10 @@ Each group has its worst first.
 | `parentless-record-misses-its-new-cruise` | A record that has no parent event, and is moved into a haul, gets no station or cruise: `--event CRUISE` misses it, with exit 0 | fixes | [Fixed](bugs/parentless-record-misses-its-new-cruise.md) | `TestARecordWithNoParentGetsThatOfItsNewEvent` |
 | `read-that-waits-loses-its-stale-mark` | A `get` that waits for the link to come back answers from the old head, with no stale mark | the recorded check | [Fixed](bugs/read-that-waits-loses-its-stale-mark.md) | `TestStale_IsOfTheHeadThatWasRead` |
 | `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_AfterAChangeOfEvent` |
+| `revert-misjudges-a-forked-writer` | A revert takes a value as replaced by a commit that had seen only another branch of its writer | the oracle | [Fixed](bugs/revert-misjudges-a-forked-writer.md) | `test/oracle` |
+| `patch-of-a-haul-number-downloads-the-atlas` | A patch of `eventID` downloads every survey's haul of that name | fixes | [Fixed](bugs/patch-of-a-haul-number-downloads-the-atlas.md) | `TestAMove_InAKeptDataSetNeedsNoOther` |
+| `revert-to-sibling-haul-keeps-others-cruise` | A revert puts a record in its old haul and another cruise | fixes | [Fixed](bugs/revert-to-sibling-haul-keeps-others-cruise.md) | `TestRevertOfAMove_AfterAChangeOfParent` |
+| `renamed-haul-gives-its-measurements-to-each-fish` | After a haul is renamed, an archive gives its measurements to each occurrence | fixes | [Fixed](bugs/renamed-haul-gives-its-measurements-to-each-fish.md) | `TestArchiveExport_MeasurementsOfAChangedEvent` |
 | `sync-omits-conflict-of-revived-record` | A sync doesn't report the conflict of a record that its revert has brought back | the oracle | [Fixed](bugs/sync-omits-conflict-of-revived-record.md) | `test/oracle` |
 | `parentless-record-keeps-the-losing-cruise` | A record with no parent keeps the cruise of a move that was rejected | fixes | [Fixed](bugs/parentless-record-keeps-the-losing-cruise.md) | `TestARecordWithNoParentLosesThatOfARejectedMove` |
 | `move-to-a-haul-ashore-keeps-its-parent` | At sea, a record that is moved to a haul which is not aboard keeps its parent | fixes | [Fixed](bugs/move-to-a-haul-ashore-keeps-its-parent.md) | `TestAMoveAtSea` |

@@ -61,12 +61,14 @@ func (l lineages) withParents() lineages {
 // Lineages completes the patches of one command. The zero value knows no event yet. It is safe for concurrent use.
 type Lineages struct {
 	mu      sync.Mutex
-	known   map[string]map[survey]lineages // by event
-	told    map[surveyEvent]testimony      // as far as it has been needed
-	parents map[string]bool                // whether an event has another under it
+	known   map[datasetEvent]map[survey]lineages
+	told    map[surveyEvent]testimony // as far as it has been needed
+	parents map[string]bool           // whether an event has another under it
 	writers *rowWriters
 	partial bool // only the records aboard could be read
 }
+
+type datasetEvent struct{ dataset, event string }
 
 type surveyEvent struct {
 	survey
@@ -119,14 +121,39 @@ func (f *editFolder) findLineages(ctx context.Context, v *view, edits []unsureEd
 }
 
 // soughtEvents is true for the events that records are moved to, and false for those that they only leave.
-type soughtEvents map[string]bool
+type soughtEvents map[datasetEvent]bool
 
 func (s soughtEvents) add(e record.Edit, state record.State) {
 	if m, ok := moveOf(e, state); ok && m.needsOthers() {
-		if s[m.to] = true; !s[m.from] {
-			s[m.from] = false
+		from := datasetEvent{m.survey.dataset, m.from}
+		if s[datasetEvent{m.survey.dataset, m.to}] = true; !s[from] {
+			s[from] = false
 		}
 	}
+}
+
+// filters returns those that find the records of the events that are moved to, and few of other data sets.
+func (s soughtEvents) filters() (filters []index.Filter) {
+	byName := map[bool][]datasetEvent{}
+	for e, isTarget := range s {
+		if named := index.NameOfDataset(e.dataset) != ""; isTarget {
+			byName[named] = append(byName[named], e)
+		}
+	}
+	for named, targets := range byName {
+		for some := range slices.Chunk(targets, lookupKeys) {
+			events, names := map[string]bool{}, map[string]bool{}
+			for _, e := range some {
+				if events[e.event] = true; named {
+					names[index.NameOfDataset(e.dataset)] = true
+				}
+			}
+			f := index.InAnyEvent(slices.Sorted(maps.Keys(events)))
+			f.Dataset = slices.Sorted(maps.Keys(names))
+			filters = append(filters, f)
+		}
+	}
+	return filters
 }
 
 // find looks for the records of those events that it has not looked for yet. edits has the command's, as rows of lineEdit.
@@ -134,7 +161,7 @@ func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, ev
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for {
-		maps.DeleteFunc(events, func(id string, _ bool) bool { return l.known[id] != nil })
+		maps.DeleteFunc(events, func(e datasetEvent, _ bool) bool { return l.known[e] != nil })
 		if !slices.Contains(slices.Collect(maps.Values(events)), true) && (!l.partial || len(events) == 0) {
 			return nil
 		}
@@ -158,17 +185,23 @@ func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, ev
 // with those aboard, and only there does it keep the events that are left: they show whether the records' neighbours are.
 func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Version, events soughtEvents) (*extsort.Set, error) {
 	members := db.cfg.Space.NewSet()
-	w := members.NewWriter()
+	w, ids := members.NewWriter(), map[string]bool{}
+	for e := range events {
+		ids[e.event] = true
+	}
 	add := func(key []byte, state record.State) error {
-		if !state.Live() || !slices.ContainsFunc(index.EventsOf(state), func(id string) bool { _, ok := events[id]; return ok }) {
+		if !state.Live() || !slices.ContainsFunc(index.EventsOf(state), func(id string) bool { return ids[id] }) {
 			return nil
 		}
 		return w.Add(index.DocKey(nil, index.ID(key)), state)
 	}
 	var err error
 	if !l.partial {
-		targets := slices.DeleteFunc(slices.Sorted(maps.Keys(events)), func(id string) bool { return !events[id] })
-		err = db.queryEvents(op.Within(ctx, LookupTimeout), version, targets, add)
+		for _, f := range events.filters() {
+			if err == nil {
+				_, err = db.Query(op.Within(ctx, LookupTimeout), version, Query{Filter: f}, add)
+			}
+		}
 		l.partial = errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !IsOffline(ctx)
 	}
 	if l.partial {
@@ -177,26 +210,21 @@ func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Versio
 	return members, cmp.Or(err, w.Close())
 }
 
-func (db *DB) queryEvents(ctx context.Context, version history.Version, events []string, f func([]byte, record.State) error) error {
+// EachInEvents passes f the records of some events. At sea it may pass all that are aboard instead, and some twice.
+func (db *DB) EachInEvents(ctx context.Context, version history.Version, events []string, f func(key []byte, state record.State) error) error {
 	for some := range slices.Chunk(events, lookupKeys) {
-		if _, err := db.Query(ctx, version, Query{Filter: index.InAnyEvent(some)}, f); err != nil {
+		if _, err := db.Query(ctx, version, Query{Filter: index.InAnyEvent(some)}, f); NotAboard(ctx, err) {
+			return db.eachAboard(ctx, version, f)
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// EachInEvents passes f the records of some events. At sea it may pass all that are aboard instead, and some twice.
-func (db *DB) EachInEvents(ctx context.Context, version history.Version, events []string, f func(key []byte, state record.State) error) error {
-	if err := db.queryEvents(ctx, version, events, f); !NotAboard(ctx, err) {
-		return err
-	}
-	return db.eachAboard(ctx, version, f)
-}
-
 // learn notes what some records say of their events. It returns the parents to which the command moves those events.
 func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*extsort.Set) (further soughtEvents, err error) {
-	found, further := map[string]map[survey]lineages{}, soughtEvents{}
+	found, further := map[datasetEvent]map[survey]lineages{}, soughtEvents{}
 	for id, isTarget := range events {
 		if isTarget || l.partial {
 			found[id] = map[survey]lineages{}
@@ -212,16 +240,16 @@ func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*ext
 		if m, ok := moveOf(e, state); ok && m.rank == 1 && m.to == "" {
 			is = is[:1]
 		} else if ok && m.rank == 1 && m.to != m.from {
-			further[m.to] = true
+			further[datasetEvent{m.survey.dataset, m.to}] = true
 		}
 		is = slices.Compact(slices.DeleteFunc(is, func(id string) bool { return id == "" }))
 		for i, id := range is {
-			if sets := found[id]; sets != nil && slices.Contains(was, id) {
+			if sets := found[datasetEvent{of.dataset, id}]; sets != nil && slices.Contains(was, id) {
 				sets[of], l.parents[id] = sets[of].add(is[i+1:]), l.parents[id] || i > 0
 			}
 		}
 		for _, id := range was {
-			if sets := found[id]; sets != nil && sets[of] == nil {
+			if sets := found[datasetEvent{of.dataset, id}]; sets != nil && sets[of] == nil {
 				sets[of] = lineages{} // it was seen, though none of its records may stay
 			}
 		}
@@ -343,7 +371,7 @@ func (l *Lineages) isNewAtSea(m move) bool {
 // testimony returns what an event's records say. The caller holds mu.
 func (l *Lineages) testimony(to survey, event string) testimony {
 	t, known := l.told[surveyEvent{to, event}]
-	if all := l.known[event]; !known && all != nil {
+	if all := l.known[datasetEvent{to.dataset, event}]; !known && all != nil {
 		t = l.writers.testimony(all, to)
 		l.told[surveyEvent{to, event}] = t
 	}

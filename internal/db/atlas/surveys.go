@@ -68,19 +68,14 @@ type testimony struct {
 }
 
 func (r *rowWriters) testimony(all map[survey]lineages, to survey) (t testimony) {
-	if to.dataset != "" {
-		return testimony{own: all[to]}
-	}
 	isOwn := func(w record.Writer) bool {
 		author := r.authorOf(to.writer)
 		return author != member.ID{} && (HasMark(w, author) || len(all) <= maxAuthorsAsked && r.authorOf(w) == author)
 	}
 	for s, told := range all {
-		switch {
-		case s.dataset != "":
-		case s == to || isOwn(s.writer):
+		if s == to || isOwn(s.writer) {
 			t.own = t.own.with(told)
-		default:
+		} else {
 			t.strangers = t.strangers.with(told.withParents())
 		}
 	}

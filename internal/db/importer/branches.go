@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
@@ -73,21 +72,13 @@ func twigsAmong(notes []commitNote) (twigs []twig) {
 
 // unseenBy returns the numbers of those twigs that a commit doesn't descend from.
 func (im *Importer) unseenBy(ctx context.Context, commit history.Tip, twigs []twig) (numbers []int, _ error) {
-	runs, err := im.db.FindRuns(ctx, []history.Stretch{history.StretchTo(commit.Seq-1, commit)})
-	parts, found := history.Cover(runs, commit.Seq-1, commit)
-	if !found {
-		return nil, cmp.Or(err, op.Unreachable("no peer in reach has commit %s", commit.Hash.Short()))
-	}
 	tips := make([]history.Tip, len(twigs))
 	for i, t := range twigs {
 		tips[i] = t.Tip
 	}
-	// A base may hold other branches than the one that a tip is on.
-	parent := parts[0].Parent
-	for _, v := range []history.Version{{Bases: parent.Bases}, parent.With(commit)} {
-		if tips, err = im.db.Ancestry().VersionLacks(ctx, v, tips); err != nil {
-			return nil, err
-		}
+	tips, err := im.db.UnseenBy(ctx, commit, tips)
+	if err != nil {
+		return nil, err
 	}
 	for _, t := range twigs {
 		if slices.Contains(tips, t.Tip) {

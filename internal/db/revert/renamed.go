@@ -32,26 +32,54 @@ func (r reading) laterPlace() (_ place, ok bool) {
 		is[0] != "" && was[0] == moved[0] && !slices.Equal(was, moved) && slices.Equal(moved[1:], is[1:])
 }
 
-// findRenamed notes, for each later place of some records, whether the target has edited all the records that are there.
-func (r *reverter) findRenamed(ctx context.Context, readings []reading) error {
-	events := map[string]bool{}
-	for _, read := range readings {
-		if p, ok := read.laterPlace(); ok {
-			if _, known := r.renamed[p]; !known {
-				r.renamed[p], events[p.event] = true, true
-			}
+// earlierPlace returns where a record was, if the target gave it another event, and those above have changed only since.
+func (r reading) earlierPlace() (_ place, ok bool) {
+	isSame := func(name record.Name) bool { return r.stored[after].Lookup(name).Equal(r.stored[now].Lookup(name)) }
+	if !r.stored[before].Live() || !r.stored[now].Live() || isSame(eventsAbove[0]) && isSame(eventsAbove[1]) {
+		return place{}, false
+	}
+	was, moved := index.EventsOf(r.stored[before]), index.EventsOf(r.stored[after])
+	for rank, p := range placesOf(r.stored[before]) {
+		if rank < 2 && p.event != moved[rank] && slices.Equal(was[rank+1:], moved[rank+1:]) {
+			return p, p.event != ""
 		}
 	}
+	return place{}, false
+}
+
+// placesOf returns that of a record's event, and of each above it.
+func placesOf(s record.State) (places []place) {
+	dataset, events := index.DatasetOf(s), append(index.EventsOf(s), "")
+	for i, parent := range events[1:] {
+		places = append(places, place{dataset, events[i], parent})
+	}
+	return places
+}
+
+// findRenamed notes, for each such place of some records, whether the target has edited all the records that are there.
+func (r *reverter) findRenamed(ctx context.Context, readings []reading) error {
+	events := map[string]bool{}
+	ask := func(p place, ok bool) {
+		if _, known := r.renamed[p]; ok && !known {
+			r.renamed[p], events[p.event] = true, true
+		}
+	}
+	for _, read := range readings {
+		ask(read.laterPlace())
+		ask(read.earlierPlace())
+	}
 	return r.db.EachInEvents(ctx, r.head, slices.Sorted(maps.Keys(events)), func(key []byte, state record.State) error {
-		is := index.EventsOf(state)
-		p := place{index.DatasetOf(state), is[0], is[1]}
-		if !r.renamed[p] {
+		places := slices.DeleteFunc(placesOf(state), func(p place) bool { return !r.renamed[p] })
+		if len(places) == 0 {
 			return nil
 		}
 		key = index.DocKey(nil, index.ID(key))
 		it := r.target.edits.Read(key, append(slices.Clip(key), 0))
 		defer it.Close()
-		r.renamed[p] = it.Next()
+		edited := it.Next()
+		for _, p := range places {
+			r.renamed[p] = edited
+		}
 		return cmp.Or(it.Err(), context.Cause(ctx))
 	})
 }

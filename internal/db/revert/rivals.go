@@ -27,6 +27,7 @@ type rivals struct {
 	head    history.Version
 	authors *atlas.Authors
 	pasts   sync.Map // record.Dot → func() (*history.Past, error)
+	apart   sync.Map // a rival and an earlier dot → func() (bool, error)
 }
 
 // pastOf returns nil for a commit that the head lacks, as it may the original of a copy.
@@ -34,6 +35,14 @@ func (r *rivals) pastOf(ctx context.Context, d record.Dot) (*history.Past, error
 	if held := history.NewPast(ctx, r.db.Reader(), r.head); !held.Has(d) {
 		return nil, held.Err()
 	}
+	run, err := r.runOf(ctx, d)
+	if err != nil {
+		return nil, err
+	}
+	return history.NewPast(ctx, r.db.Reader(), run.Parent), nil
+}
+
+func (r *rivals) runOf(ctx context.Context, d record.Dot) (history.Info, error) {
 	aboard, err := r.db.Unsettled(ctx)
 	runs := slices.DeleteFunc(history.RunsOf(aboard.Pending), func(run history.Info) bool {
 		return run.Writer != d.Writer || d.Seq < run.First || d.Seq > run.Last
@@ -42,9 +51,28 @@ func (r *rivals) pastOf(ctx context.Context, d record.Dot) (*history.Past, error
 		runs, err = r.db.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
 	}
 	if err != nil || len(runs) == 0 {
-		return nil, cmp.Or(err, op.Unreachable("no peer in reach has commit %d of writer %s", d.Seq, d.Writer))
+		return history.Info{}, cmp.Or(err, op.Unreachable("no peer in reach has commit %d of writer %s", d.Seq, d.Writer))
 	}
-	return history.NewPast(ctx, r.db.Reader(), runs[0].Parent), nil
+	return runs[0], nil
+}
+
+// areApart reports whether the earlier commit's writer has forked, and the rival had seen only another branch.
+func (r *rivals) areApart(ctx context.Context, rival, earlier record.Dot) (bool, error) {
+	twig, err := r.db.TwigOf(ctx, r.head.Bases[0], earlier)
+	if err != nil || twig.Seq == 0 {
+		return false, err
+	}
+	by, err := r.db.TwigOf(ctx, r.head.Bases[0], rival)
+	if err == nil && by.Seq == 0 {
+		var run history.Info
+		run, err = r.runOf(ctx, rival)
+		by = run.LastTip() // which has seen no more of other writers
+	}
+	if err != nil {
+		return false, err
+	}
+	unseen, err := r.db.UnseenBy(ctx, by, []history.Tip{twig})
+	return len(unseen) > 0, err
 }
 
 // A recordSight is the sight of one record's rivals. Its answers count only if err is nil afterwards.
@@ -55,6 +83,18 @@ type recordSight struct {
 }
 
 func (s *recordSight) saw(rival, earlier record.Dot) bool {
+	if !s.sawItsNumber(rival, earlier) {
+		return false
+	}
+	find, _ := s.apart.LoadOrStore([2]record.Dot{rival, earlier}, sync.OnceValues(func() (bool, error) {
+		return s.areApart(s.ctx, rival, earlier)
+	}))
+	apart, err := find.(func() (bool, error))()
+	s.err = cmp.Or(s.err, err)
+	return !apart
+}
+
+func (s *recordSight) sawItsNumber(rival, earlier record.Dot) bool {
 	if rival.Writer == earlier.Writer {
 		return earlier.Seq < rival.Seq
 	}

@@ -16,6 +16,8 @@ type undoing struct {
 	pin     bool
 	crowded bool // in any of the three states
 	sight   sight
+	// leftEvent is set if the target took the record out of an event that still has others, under the old events above.
+	leftEvent bool
 }
 
 // An outcome is what a revert does with one record.

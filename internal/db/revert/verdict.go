@@ -96,6 +96,9 @@ func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read 
 	if p, ok := read.laterPlace(); ok && r.renamed[p] {
 		u.after = u.withRename()
 	}
+	if p, ok := read.earlierPlace(); ok {
+		u.leftEvent = !r.renamed[p]
+	}
 	sight := &recordSight{rivals: r.rivals, ctx: ctx}
 	u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
 	if v := r.restore(ctx, index.ID(key), u, read.whole); !atlas.NotAboard(ctx, sight.err) {

@@ -79,6 +79,7 @@ func (s *eventSurvey) add(record object, lists []itemList) error {
 	}
 	s.nested = s.nested || len(lineage) > 1 || isEventRecord(record)
 	rows := eventRowsOf(lists, lineage)
+	s.noteStrays(rows, lineage)
 	for i, event := range lineage {
 		if s.memory.get(firstKey+event) == "" {
 			s.memory.set(firstKey+event, record.get(idField))

@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 // In a record's list, a row that names one of its events is a copy of that event's row, and leaves once, as the event's.
 // Earlier builds left the eventID in a record's own rows too, so there the records must bear that out.
+// A row keeps its event's id when that is renamed, or its record is moved. Such a stray is still no occurrence's.
 // See journal/whole-places-and-owners.md.
 
 // An event's row that only some of its records have gets a label, which those records list. So an import gives it to
@@ -21,25 +23,36 @@ const (
 	itemsKey   = "i" // + event: the label and kind of each row that all its records have
 	partialKey = "q" // + the label of any other row: the first record that has it
 	provenKey  = "o" // + table + event: present if some row under it names no event
+	homeKey    = "h" // + a stray's label: the lineage that all its records share, an event a line
 	sharedKey  = "k" // + a kind of row: present if two records have the same such row
 	variedKey  = "v" // + a kind of row: present if the records of some event differ in those
 )
 
-// An eventRow is a record's row, with the event of the record's that it names, if any.
+// An eventRow is a record's row, with the event that it names, if any.
 type eventRow struct {
 	object
 	list         *itemList
 	event, label string
+	stray        bool // its event is not the record's
 }
 
-func (r eventRow) kind() string { return r.list.table.rowType + r.get("measurementType") }
+func (r eventRow) kind() string {
+	return r.list.table.rowType + r.get("measurementType") + strconv.FormatBool(r.stray)
+}
+
+// under returns a stray as a row of one of its record's events.
+func (r eventRow) under(event string) eventRow {
+	r.event, r.label = event, "r"+strconv.FormatUint(xxh3.HashString(r.label+event), 36)
+	return r
+}
 
 func eventRowsOf(lists []itemList, lineage []string) (rows []eventRow) {
 	times := map[uint64]uint64{}
 	for i, l := range lists {
 		for _, row := range l.rows {
 			r := eventRow{object: row, list: &lists[i]}
-			if event := eventIDOf(row.get("eventID")); slices.Contains(lineage, event) {
+			if event := eventIDOf(row.get("eventID")); event != `""` {
+				r.stray = !slices.Contains(lineage, event)
 				hash := xxh3.Hash(row.appendJSON([]byte(l.table.rowType)))
 				r.event, r.label = event, "r"+strconv.FormatUint(hash+times[hash], 36)
 				times[hash]++
@@ -54,6 +67,9 @@ func eventRowsOf(lists []itemList, lineage []string) (rows []eventRow) {
 func (s *eventSurvey) agreeOnItems(event, id string, rows []eventRow) {
 	var own object // each label's kind
 	for _, r := range rows {
+		if r.stray {
+			r = r.under(event)
+		}
 		if r.event == event {
 			own = append(own, field{r.label, quoted(r.kind())})
 		} else if !r.has("eventID") {
@@ -70,6 +86,36 @@ func (s *eventSurvey) agreeOnItems(event, id string, rows []eventRow) {
 	if left := s.sortOut(agreed, own, s.memory.get(firstKey+event)); len(left) < len(agreed) {
 		s.memory.set(itemsKey+event, string(left.appendJSON(nil)))
 	}
+}
+
+// noteStrays narrows down the events under which all the records with each of some strays are.
+func (s *eventSurvey) noteStrays(rows []eventRow, lineage []string) {
+	for _, r := range rows {
+		if !r.stray {
+			continue
+		}
+		shared, known := lineage, s.memory.get(homeKey+r.label)
+		for len(shared) > 0 && known != "" && !slices.Contains(strings.Split(known, "\n"), shared[0]) {
+			shared = shared[1:]
+		}
+		if text := cmp.Or(strings.Join(shared, "\n"), noParent); text != known {
+			s.memory.set(homeKey+r.label, text)
+		}
+	}
+}
+
+// allHave reports whether all the records under a row's event have it.
+func (s *eventSurvey) allHave(r eventRow) bool {
+	text := s.get(itemsKey + r.event)
+	return text != "" && parseObject(nil, text).has(r.label)
+}
+
+// adopted returns a stray as a row of the nearest event that has just its records, or else of the record's own.
+func (s *eventSurvey) adopted(r eventRow, lineage []string) eventRow {
+	if home, _, _ := strings.Cut(s.get(homeKey+r.label), "\n"); s.allHave(r.under(home)) {
+		return r.under(home)
+	}
+	return r.under(lineage[0])
 }
 
 // sortOut returns those of a record's rows that are among some others too, and notes the rest.
@@ -100,11 +146,15 @@ func (s *eventSurvey) isEvents(r eventRow, ancestor, partial bool) bool {
 func (s *eventSurvey) splitItems(record object, lists []itemList, lineage []string, emit rowFunc) (labels []string, owns bool) {
 	id := record.get(idField)
 	for _, r := range eventRowsOf(lists, lineage) {
-		holder := ""
+		holder, leftBehind := "", r.stray && s.allHave(r) && s.isEvents(r, false, false)
+		if r.stray {
+			r = s.adopted(r, lineage)
+		}
 		if r.event != "" {
 			holder = s.get(partialKey + r.label)
 		}
 		switch {
+		case leftBehind: // the records that are still in its event write it
 		case r.event == "" || !s.isEvents(r, r.event != lineage[0] || s.get(recordKey+r.event) != "", holder != ""):
 			owns = true
 			emit(r.list.table, lineage[0], r.set(idField, id))

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"strings"
 
 	"tidewater/internal/model/record"
@@ -24,3 +25,6 @@ func DatasetOf(s record.State) string {
 
 // InAnyEvent returns the filter of the records of some events, and of all under those.
 func InAnyEvent(ids []string) Filter { return Filter{Event: strings.Join(ids, eventSeparator)} }
+
+// NameOfDataset returns, for Filter.Dataset, one of the names in a result of DatasetOf. It is "" if there is none.
+func NameOfDataset(dataset string) string { return cmp.Or(strings.Split(dataset, eventSeparator)...) }

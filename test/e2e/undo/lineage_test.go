@@ -149,16 +149,20 @@ func TestARecordWithNoParentGetsThatOfItsNewEvent(t *testing.T) {
 }
 
 func TestARecordWithNoParentLosesThatOfARejectedMove(t *testing.T) {
-	dive := func(id string) string { return fmt.Sprintf(`{"occurrenceID":%q,"datasetName":"survey","eventID":"dive1"}`, id) }
+	dive := func(id string) string {
+		return fmt.Sprintf(`{"occurrenceID":%q,"datasetName":"survey","eventID":"dive1"}`, id)
+	}
 	moved, renamed := SetA(`"eventID":"haul2"`), SetA(`"eventID":"dive2"`)
 	for _, edits := range [][2]string{{moved, renamed}, {renamed, moved}} {
-		d := newDesk(t)
-		base := d.bring("", dive("a"), hauls[1])
-		d.on(base, edits[0])
-		nextMillisecond()
-		d.on(base, edits[1])
-		Must(d.Resolve(Patient, Resolution{ID: "a", Field: "eventID", Value: []byte(`"dive2"`)}))
-		d.wantEvents("a", `["dive2"]`)
+		t.Run("rejected", func(t *testing.T) {
+			d := newDesk(t)
+			base := d.bring("", dive("a"), hauls[1])
+			d.on(base, edits[0])
+			nextMillisecond()
+			d.on(base, edits[1])
+			Must(d.Resolve(Patient, Resolution{ID: "a", Field: "eventID", Value: []byte(`"dive2"`)}))
+			d.wantEvents("a", `["dive2"]`)
+		})
 	}
 	d := newDesk(t)
 	d.on(d.on(d.bring("", dive("a"), dive("f"), hauls[1]), moved), SetA(`"eventID":"dive1"`))
@@ -249,6 +253,39 @@ func TestRevertOfAMove_AfterAChangeOfEvent(t *testing.T) {
 			hasConflicts(t, d.Peer, "")
 		})
 	}
+}
+
+func TestRevertOfAMove_AfterAChangeOfParent(t *testing.T) {
+	for name, c := range map[string]struct{ others, want string }{
+		"from_a_haul_that_stays": {"haul1", `["new","st2","real","2021"]`},
+		"that_was_a_rename":      {"haul7", `["haul1","st2","real","2021"]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			move := d.on(d.bring("", hauls[0], hauls[1], haul("f", "survey", c.others, "st1", `"test","2020"`)), SetA(`"eventID":"new"`))
+			d.on(move, SetA(`"parentEventID":"st2"`))
+			r := Must(d.Revert(Patient, RevertOptions{Root: move}))
+			if d.wantEvents("a", c.want); (r.LeftAloneCount == 1) != (c.others == "haul1") {
+				t.Errorf("the revert lists %v", r.LeftAlone)
+			}
+		})
+	}
+}
+
+func TestAMove_InAKeptDataSetNeedsNoOther(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	var rows []string
+	for i := range 400 {
+		rows = append(rows, haul(fmt.Sprint("z", i), "another", "haul2", "st8", `"c8"`))
+	}
+	desk{f.Stations[0].Peer, t}.bring("", append(rows, hauls...)...)
+	boat := f.Join("boat")
+	boat.MustSync()
+	Must(boat.Keep(Patient, Filter{Dataset: []string{"survey"}}))
+	Must(boat.Commit(aboard, strings.NewReader(SetA(`"eventID":"haul2"`)), CommitOptions{}))
+	desk{boat.Peer, t}.wantEvents("a", `["haul2","st2","real","2021"]`)
 }
 
 func TestRevertOfAMove_OfARenamedHaulAtSea(t *testing.T) {

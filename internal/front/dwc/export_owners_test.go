@@ -1,0 +1,41 @@
+package dwc
+
+import (
+	"io/fs"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater"
+)
+
+func TestArchiveExport_MeasurementsOfAChangedEvent(t *testing.T) {
+	for name, c := range map[string]struct{ ids, set, want string }{
+		"haul_renamed":   {"a b", `"eventID":"H9"`, "C,,7 H2,,90 H9,,500 H9,a,40"},
+		"cruise_renamed": {"a b c", `"parentEventID":"C9"`, "C9,,7 H1,,500 H1,a,40 H2,,90"},
+		"record_moved":   {"a", `"eventID":"H9"`, "C,,7 H1,,500 H2,,90 H9,a,40"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPeer(t)
+			_, err := Import(t.Context(), p, writeFile(t, "o.csv", "occurrenceID,eventID\na,H1\nb,H1\nc,H2\n"), tidewater.ImportOptions{}, Options{
+				Events:       writeFile(t, "e.csv", "eventID,parentEventID\nC,\nH1,C\nH2,C\n"),
+				Measurements: writeFile(t, "m.csv", "eventID,occurrenceID,measurementValue\nC,,7\nH1,,500\nH2,,90\nH1,a,40\n"),
+			})
+			must(t, err)
+			var edits string
+			for id := range strings.FieldsSeq(c.ids) {
+				edits += `{"op":"patch","id":"` + id + `","set":{` + c.set + "}}\n"
+			}
+			_, err = p.Commit(t.Context(), strings.NewReader(edits), tidewater.CommitOptions{})
+			must(t, err)
+			_, files, _ := archived(t, p, Publication{})
+			var m meta
+			must(t, readXML(files, metaFile, &m))
+			text, err := fs.ReadFile(files, m.Extensions[len(m.Extensions)-1].Files[0])
+			must(t, err)
+			if got := strings.Join(slices.Sorted(slices.Values(strings.Fields(string(text))[1:])), " "); got != c.want {
+				t.Errorf("the measurements are %s, and not %s", got, c.want)
+			}
+		})
+	}
+}
