@@ -84,6 +84,11 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 			}
 		}
 	}
+	endTurn, err := c.awaitTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer endTurn()
 	first := exchange.Notice{Held: &held}
 	first.Head, c.laterHead = headsToPrefetch(c.hello, len(s.roster().Stations()), &head)
 	if err := stream.Send(first); err != nil {
@@ -100,7 +105,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 			}
 		}
 	})
-	result, err := c.settle(ctx, head, held.Settled)
+	result, err := c.settle(ctx, head, held.Settled, endTurn)
 	if err != nil {
 		return err
 	}
@@ -227,7 +232,7 @@ func (c *call) contentWith(ctx context.Context, head history.Root) bool {
 }
 
 // settle takes the boat's runs over, and waits for a root that holds them.
-func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Hash) (result exchange.Result, err error) {
+func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Hash, endTurn func()) (result exchange.Result, err error) {
 	s := c.s
 	if c.contentWith(ctx, head) {
 		return exchange.Result{Root: head}, nil
@@ -239,6 +244,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	defer func() { release() }()
 	stop := s.driver.announce(ctx, uint64(max(c.hello.Edits, 0)), c.Edits.Load)
 	err = upload.Take(ctx, c.hello.Runs, settled)
+	endTurn()
 	if stop(); err != nil {
 		return result, err
 	}

@@ -63,6 +63,7 @@ type Station struct {
 	driver    *driver
 	scheduler *task.Scheduler
 	large     largeCalls
+	uploads   uploadQueue
 	submitted submissions
 	leases    sync.Map                // member.ID → when its last call ended
 	holders   sync.Map                // an invite key → holder

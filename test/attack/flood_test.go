@@ -9,7 +9,6 @@ import (
 
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
-	"tidewater/test/knownbug"
 )
 
 func heapMiB() int64 {
@@ -67,6 +66,8 @@ func TestSomeMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory(t *test
 	unfinished(t, 16, 60<<20)
 }
 
-func TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory(t *testing.T) {
-	knownbug.Expect(t, `readers have made the station hold \d+ MiB`, func(t *testing.T) { unfinished(t, 250, 4<<20) })
+func TestHundredsOfMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory(t *testing.T) {
+	unfinished(t, 250, 4<<20)
 }
+
+func TestHundredsOfMembersRequestsThatWaitDoNotFillAStationsMemory(t *testing.T) { flood(t, 120, 1, 1) }

@@ -69,11 +69,12 @@ func sent(err error) error {
 // hearing what the station holds; otherwise it starts at once, and skips what it
 // can when it hears.
 func (u *upload) run(ctx context.Context, hello exchange.Hello, listenFirst bool) error {
+	hello.Heavy = u.isHeavy(ctx)
 	// In a full frame, the hello could not be read until a new connection's second round trip.
 	if err := sent(u.stream.Send(hello)); err != nil {
 		return err
 	}
-	if u.venture = math.MaxInt; hello.Movable {
+	if u.venture = math.MaxInt; hello.Movable || hello.Heavy {
 		u.venture = exchange.VentureBytes
 	}
 	if listenFirst && len(u.parts) > 0 {
@@ -92,6 +93,26 @@ func (u *upload) run(ctx context.Context, hello exchange.Hello, listenFirst bool
 		progress.Done += int64(p.Edits)
 	}
 	return sent(u.stream.CloseSend())
+}
+
+// isHeavy reports whether the runs have over HeavyBytes, as far as they are aboard.
+func (u *upload) isHeavy(ctx context.Context) bool {
+	store, total := u.db.Config().Store, uint64(0)
+	for _, p := range u.parts {
+		c, _ := chunk.GetOne(ctx, store, p.Hash) // sendRun meets any failure again
+		run, err := history.DecodeRun(c)
+		if err != nil {
+			continue
+		}
+		total += uint64(len(c.Data))
+		for _, block := range run.Blocks {
+			size, _ := store.Size(block)
+			if total += size; total > exchange.HeavyBytes {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (u *upload) awaitList(ctx context.Context) error {

@@ -41,7 +41,10 @@ const RelayedTo = 2
 // LeastSentOn is the edits for which a move to another station is worth its round trips.
 const LeastSentOn = 2 * LargeUpload
 
-// VentureBytes is what a call that may be sent on uploads before it hears that it stays. A new connection carries about
+// HeavyBytes is the most that a boat uploads out of turn.
+const HeavyBytes = 512 << 10
+
+// VentureBytes is what a call that may have to wait or move uploads before it hears. A new connection carries about
 // half as much in its first round trip, so that costs it no time.
 const VentureBytes = 24 << 10
 
@@ -77,6 +80,8 @@ type Hello struct {
 	Fetches *index.Selection `cbor:",omitempty"`
 	// Movable says that the call is large and the user has named no station, so that it may be sent on.
 	Movable bool `cbor:",omitempty"`
+	// Heavy says that the upload has over HeavyBytes, and so waits for its turn, which Held announces.
+	Heavy bool `cbor:",omitempty"`
 	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
 	Stations int
 }

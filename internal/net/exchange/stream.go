@@ -170,6 +170,8 @@ func newBatchSender(ctx context.Context, s *link.Stream) *batchSender {
 			case batch, ok := <-b.encoded:
 				if !ok {
 					return nil
+				} else if batch == nil {
+					continue
 				}
 				if err := sendFrame(s, batch); err != nil {
 					return err
@@ -210,6 +212,14 @@ func (b *batchSender) flush() error {
 	}
 	batch := b.encoder.Encode(b.nodes)
 	b.nodes, b.bytes = nil, 0
+	err := b.queue(batch)
+	for i := 0; len(batch) > maxBatchBytes && i <= batchesAhead && err == nil; i++ {
+		err = b.queue(nil) // so that no other huge node is read before this one has gone
+	}
+	return err
+}
+
+func (b *batchSender) queue(batch []byte) error {
 	select {
 	case b.encoded <- batch:
 		return nil

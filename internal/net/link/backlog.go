@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/net/member"
 )
@@ -12,10 +13,12 @@ import (
 // than fairBacklog of them loses its connection. An honest one has at most four uploads and its attendance under way.
 // Many may each keep within that. So beyond mostBacklog, the connection with the largest share is closed,
 // if its member has more than oneUpload. A herd with one each before a slow disk would only come again, and the station would then hold more.
+// That spares only a connection with an upload in its turn. Any other may then have outOfTurn.
 const (
 	mostBacklog = 320 << 20
 	maxBacklog  = 192 << 20
 	fairBacklog = 6 * streamWindow
+	outOfTurn   = 768 << 10
 	oneUpload   = streamWindow + streamWindow/16
 )
 
@@ -26,7 +29,7 @@ type backlogs struct {
 	mu    sync.Mutex
 	of    map[member.ID]int
 	total int
-	conns map[*backlog]bool // those with any, whose member had more than oneUpload when that last changed
+	conns map[*backlog]bool // those that had more than they may when that last changed
 }
 
 // A backlog is one connection's: the data that has come, less the window that has been given back. It is nil if there is no limit.
@@ -36,8 +39,9 @@ type backlog struct {
 	fail    func(error)
 	in, out frameScanner
 
-	bytes int // under all.mu, like ended
-	ended bool
+	bytes   int // under all.mu, like ended
+	ended   bool
+	uploads *atomic.Int32 // those that are in their turn, or nil if turns are not counted
 }
 
 func (all *backlogs) open(caller member.ID, fail func(error)) *backlog {
@@ -100,7 +104,7 @@ func (b *backlog) add(n int, end bool) (tooMuch bool) {
 	if all.of[b.caller] += n; all.of[b.caller] == 0 {
 		delete(all.of, b.caller)
 	}
-	if b.bytes > 0 && all.of[b.caller] > oneUpload {
+	if b.bytes > 0 && all.of[b.caller] > oneUpload || b.bytes > outOfTurn && b.uploads != nil && b.uploads.Load() == 0 {
 		all.conns[b] = true
 	} else {
 		delete(all.conns, b)

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -86,7 +87,7 @@ func (n *Node) runHandler(c *conn, h *handler, w http.ResponseWriter, r *http.Re
 	defer cancel(nil)
 	// Ending with the connection at once keeps Close from waiting on net/http.
 	defer context.AfterFunc(c.ctx, func() { cancel(lost(c.peer, context.Cause(c.ctx))) })()
-	e := &callee{method: h.Method, peer: c.peer, conn: c.ctx, cancel: cancel, body: r.Body, w: w, control: http.NewResponseController(w)}
+	e := &callee{method: h.Method, peer: c.peer, conn: c, cancel: cancel, body: r.Body, w: w, control: http.NewResponseController(w)}
 	if r.Header.Get(waitHeader) != "" {
 		e.control.Flush()
 	}
@@ -113,12 +114,13 @@ const idleChecks = 32
 type callee struct {
 	method  Method
 	peer    peer
-	conn    context.Context // ends with the connection
+	conn    *conn
 	cancel  context.CancelCauseFunc
 	body    io.Reader
 	w       http.ResponseWriter
 	control *http.ResponseController
 	read    int64
+	reading atomic.Bool
 
 	mu       sync.Mutex
 	returned bool // the handler has
@@ -132,7 +134,21 @@ type callee struct {
 // CallerSilent tells a handler whether its caller's connection was given up because nothing came on it.
 func (s *Stream) CallerSilent() bool {
 	e, ok := s.end.(*callee)
-	return ok && context.Cause(e.conn) == errSilent
+	return ok && context.Cause(e.conn.ctx) == errSilent
+}
+
+// AwaitsCaller tells a handler's other goroutines whether it is waiting for its caller's next bytes.
+func (s *Stream) AwaitsCaller() bool { return s.end.(*callee).reading.Load() }
+
+// ExpectUpload has a handler's caller left to fill its window, even if memory is short, until done is called.
+func (s *Stream) ExpectUpload() (done func()) {
+	c := s.end.(*callee).conn
+	c.uploads.Add(1)
+	return func() {
+		if c.uploads.Add(-1); c.backlog != nil {
+			c.backlog.add(0, false) // whatever is left is out of turn
+		}
+	}
 }
 
 func (e *callee) Read(p []byte) (int, error) {
@@ -140,7 +156,9 @@ func (e *callee) Read(p []byte) (int, error) {
 		return 0, e.tooLarge()
 	}
 	e.wait(+1)
+	e.reading.Store(true)
 	n, err := e.body.Read(p)
+	e.reading.Store(false)
 	e.wait(-1)
 	if e.read += int64(n); e.read > e.method.MaxBytes {
 		return n - int(e.read-e.method.MaxBytes), e.tooLarge()
@@ -156,6 +174,10 @@ func (e *callee) tooLarge() error {
 }
 
 func (e *callee) send(p []byte, _ bool) (err error) {
+	if len(p) > largeAnswer {
+		e.inTransit(min(answerCopies*len(p), mostInTransit/2)) // the largest must leave room for others
+		defer e.inTransit(0)
+	}
 	// In pieces, so that a long write which advances doesn't count as idle.
 	for len(p) > 0 && err == nil {
 		piece := p[:min(len(p), 16*frameSize)]
@@ -195,10 +217,12 @@ func (e *callee) checkIdle() {
 	}
 }
 
-func (e *callee) abort() {
+func (e *callee) abort() { e.cut(ErrClosed) }
+
+func (e *callee) cut(cause error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.reset(ErrClosed)
+	e.reset(cause)
 }
 
 // reset cuts the stream, which wakes whatever waits on it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/net/member"
@@ -29,6 +30,7 @@ type conn struct {
 	watch watch
 
 	backlog *backlog
+	uploads atomic.Int32 // see Stream.ExpectUpload
 }
 
 func (n *Node) newConn(over net.Conn, l *meteredConn, p peer, rtt time.Duration) *conn {

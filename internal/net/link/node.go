@@ -63,6 +63,7 @@ type Node struct {
 	admission    admission
 	allowances   allowances
 	backlogs     backlogs
+	transit      transit
 	farAnswer    atomic.Pointer[time.Time] // when a distant station's machine last took a connection
 	refused      atomic.Bool               // by the last station that answered
 	gate         atomic.Pointer[Gate]

@@ -109,6 +109,7 @@ func (n *Node) startServer(c *conn) {
 		n.forStations.serve(c)
 	} else {
 		c.backlog = n.backlogs.open(c.peer.ID, c.fail)
+		c.backlog.uploads = &c.uploads
 		context.AfterFunc(c.ctx, c.backlog.end)
 		n.forOthers.serve(c)
 	}

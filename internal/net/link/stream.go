@@ -153,7 +153,7 @@ func (s *Stream) Recv(v any) error {
 	s.in.Discard(lengthSize)
 	message := s.buffer()
 	defer s.giveBack(message)
-	b, err := readGrowing(s.watched(size), message.Bytes(), int(size))
+	b, err := s.readGrowing(s.watched(size), message.Bytes(), int(size))
 	if *message = *bytes.NewBuffer(b); err != nil {
 		return s.cutShort(err)
 	}
@@ -177,9 +177,17 @@ func (s *Stream) Recv(v any) error {
 
 // readGrowing reads size bytes, and allocates only as they arrive, so that a
 // forged length costs nothing.
-func readGrowing(r io.Reader, b []byte, size int) ([]byte, error) {
+func (s *Stream) readGrowing(r io.Reader, b []byte, size int) ([]byte, error) {
+	handler, counts := s.end.(*callee)
+	counts = counts && size > gatherSize
+	if counts {
+		defer handler.inTransit(0)
+	}
 	for len(b) < size {
 		have, step := len(b), min(size-len(b), max(3*len(b), firstRead))
+		if counts {
+			handler.inTransit(have + step)
+		}
 		b = slices.Grow(b, step)[:have+step]
 		if _, err := io.ReadFull(r, b[have:]); err != nil {
 			return nil, err

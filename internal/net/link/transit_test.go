@@ -1,0 +1,34 @@
+package link
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+
+	"tidewater/internal/net/member"
+)
+
+func TestLargeAnswersThatNobodyReadsMakeWay(t *testing.T) {
+	const size, asked = streamWindow + 4<<20, 10
+	f := newFleet(t)
+	station, idle, honest := f.station(), f.node(member.Reader), f.node(member.Reader)
+	m, ended := Method{Name: "leaf", Least: member.Reader}, atomic.Int32{}
+	station.Handle(m, func(_ context.Context, s *Stream) error {
+		defer ended.Add(1)
+		_, err := s.Write(make([]byte, size))
+		return err
+	})
+	ask := func(from *Node) *Stream {
+		s := must(from.Open(t.Context(), at(station), m))
+		must(s.ReadByte())
+		return s
+	}
+	for range asked {
+		ask(idle)
+	}
+	eventually(t, "the oldest were cut", func() bool { return ended.Load() == asked-mostInTransit/(answerCopies*size) })
+	if n, err := io.Copy(io.Discard, ask(honest)); n != size-1 || err != nil {
+		t.Errorf("one that reads gets %d more bytes: %v", n, err)
+	}
+}
