@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -10,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tidwall/gjson"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -215,5 +219,49 @@ func TestAStationThatCannotCatchUpForWantOfRoomBlamesNoOther(t *testing.T) {
 		} else if status == 0 || time.Now().After(deadline) {
 			t.Fatalf("exit status %d: %s", status, stderr)
 		}
+	}
+}
+
+func TestWithNoByteFree_ABoatListsHandsOverAndFreesItself(t *testing.T) {
+	t.Parallel()
+	disk, station := smallDisk(t), newFolder(t, t.TempDir())
+	station.must(records("a", 3000, 1000), "import", "-")
+	boat := folder{t, filepath.Join(disk, "boat")}
+	boat.must("", "join", station.must("", "invite", "--role", "boat", "--name", "Tern"), "--peer", station.serve().ready[1])
+	boat.must("", "keep", "--id-from", "a")
+	boat.must(puts(records("b", 1, 10)), "commit", "-")
+	station.must("", "name", "Tern", "Skua")
+	station.must("", "revoke", "0123456789abcdef") // so that the roster changes too
+	onFullDisk := func(command string) string {
+		filler, _ := os.OpenFile(filepath.Join(disk, "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		defer filler.Close()
+		io.Copy(filler, rand.NewChaCha8([32]byte{}))
+		return boat.must("", command, "--json", "--timeout", "30s")
+	}
+	if members := onFullDisk("members"); !strings.Contains(members, "Skua") {
+		t.Errorf("the members are %s", members)
+	}
+	onFullDisk("release") // a kept area would need new data
+	onFullDisk("sync")
+	station.must("", "get", "b/000000")
+	if freed := gjson.Get(onFullDisk("gc"), "freed_bytes").Int(); freed < 2<<20 {
+		t.Errorf("gc has freed %v bytes", freed)
+	}
+	boat.must("", "verify")
+}
+
+func TestSpool_GoesOnElsewhereOnceItsDiskIsFull(t *testing.T) {
+	t.Parallel()
+	disk, want := smallDisk(t), records("a", 1000, 1000)
+	fill(t, filepath.Join(disk, "filler"), 300<<10)
+	s := &spool{dir: disk, memory: 100 << 10}
+	defer s.Close()
+	_, writeErr := io.WriteString(s, want)
+	r, err := s.Reader()
+	if err = errors.Join(writeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := io.ReadAll(r); string(got) != want {
+		t.Errorf("it holds %d bytes, which are not the %d that were written: %v", len(got), len(want), err)
 	}
 }

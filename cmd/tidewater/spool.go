@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"slices"
+
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -18,23 +20,23 @@ const (
 )
 
 // A spool holds an answer until it is known to be whole: in blocks of memory,
-// which are never copied to grow, and beyond that in a file.
+// which are never copied to grow, and beyond that in a file. If its disk is full, the rest goes in a second, among the temporary files.
 type spool struct {
 	dir    string // for the file
 	memory int
 
-	// The bytes held are those of file, then of full, then of last.
-	file *os.File
-	full [][]byte
-	last []byte
-	held int // in full
+	// The bytes held are those of files, then of full, then of last.
+	files []*os.File
+	full  [][]byte
+	last  []byte
+	held  int // in full
 }
 
 func (s *spool) Write(p []byte) (int, error) {
 	for rest := p; len(rest) > 0; {
 		if len(s.last) == cap(s.last) {
 			if err := s.makeRoom(); err != nil {
-				return len(p) - len(rest), fmt.Errorf("hold the answer until it is whole: %w; free some disk, or ask for less", err)
+				return len(p) - len(rest), fmt.Errorf("hold the answer until it is whole: %w; free some disk, set TMPDIR to another, or ask for less", err)
 			}
 		}
 		n := min(len(rest), cap(s.last)-len(s.last))
@@ -45,22 +47,33 @@ func (s *spool) Write(p []byte) (int, error) {
 
 // makeRoom replaces a full last block by an empty one.
 func (s *spool) makeRoom() error {
-	if s.file == nil && s.held+len(s.last) < s.memory {
+	if s.files == nil && s.held+len(s.last) < s.memory {
 		s.full = append(s.full, s.last)
 		s.held += len(s.last)
 		s.last = make([]byte, 0, min(max(s.held, minSpoolBlock), maxSpoolBlock))
 		return nil
 	}
-	if s.file == nil {
+	rest := s.blocks()
+	err := s.spill(rest, s.files == nil)
+	if chunk.IsNoSpace(err) && s.dir != "" {
+		s.dir = ""
+		err = s.spill(rest, true)
+	}
+	s.full, s.last, s.held = nil, s.last[:0], 0
+	return err
+}
+
+// spill leaves in blocks what it could not write.
+func (s *spool) spill(blocks *net.Buffers, newFile bool) error {
+	if newFile {
 		file, err := os.CreateTemp(s.dir, "answer-*.tmp")
 		if err != nil {
 			return err
 		}
-		s.file = file
+		s.files = append(s.files, file)
 		os.Remove(file.Name()) // where the system allows it, a kill then leaves nothing behind
 	}
-	_, err := s.blocks().WriteTo(s.file)
-	s.full, s.last, s.held = nil, s.last[:0], 0
+	_, err := blocks.WriteTo(s.files[len(s.files)-1])
 	return err
 }
 
@@ -68,17 +81,20 @@ func (s *spool) blocks() *net.Buffers { return new(net.Buffers(append(slices.Cli
 
 // Reader returns all that the spool holds.
 func (s *spool) Reader() (io.Reader, error) {
-	if s.file == nil {
-		return s.blocks(), nil
+	var parts []io.Reader
+	for _, file := range s.files {
+		if _, err := file.Seek(0, io.SeekStart); err != nil {
+			return nil, err
+		}
+		parts = append(parts, file)
 	}
-	_, err := s.file.Seek(0, io.SeekStart)
-	return io.MultiReader(s.file, s.blocks()), err
+	return io.MultiReader(append(parts, s.blocks())...), nil
 }
 
-// Close removes the file, if there is one.
+// Close removes the files, if there are any.
 func (s *spool) Close() {
-	if s.file != nil {
-		s.file.Close()
-		os.Remove(s.file.Name())
+	for _, file := range s.files {
+		file.Close()
+		os.Remove(file.Name())
 	}
 }

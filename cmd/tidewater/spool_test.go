@@ -22,8 +22,8 @@ func TestSpool(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if (s.file != nil) != (n > memory) {
-				t.Errorf("%d bytes: the file is %v", n, s.file)
+			if (s.files != nil) != (n > memory) {
+				t.Errorf("%d bytes: the file is %v", n, s.files)
 			}
 			var out bytes.Buffer
 			if _, err := printSpool(&out, s); err != nil || !bytes.Equal(out.Bytes(), data[:n]) {

@@ -107,6 +107,7 @@ const directoryInterval = 5 * time.Minute
 // succeeded, finish also finds out whose the writers of kept and cached records are. That takes two round trips, so it is
 // done only if members have names, and a serving peer doesn't wait for it.
 func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish func()) {
+	p.Rosters.Flush()
 	done := make(chan struct{})
 	last := p.Syncer.refreshed.Load()
 	due := p.WorkingStation() == nil && (!automatic || last == nil || time.Since(*last) > directoryInterval)

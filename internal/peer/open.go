@@ -71,6 +71,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		return nil, err
 	}
 	if !p.IsStation() {
+		p.Rosters.MayLag()
 		p.Rosters.KnowTokens(func(member.Member) bool { return true }) // for all that it knows, any token has been used
 	} else {
 		if err := p.marker.Open(dir, self.ID(), p.Store, changes, p.Rosters); err != nil {
@@ -178,6 +179,7 @@ func (p *Peer) Close() (err error) {
 		}
 		if p.Node != nil {
 			err = p.Node.Close()
+			p.Rosters.Flush()
 		}
 		p.Background.Wait()
 		if p.ids != nil {

@@ -191,7 +191,7 @@ func (p *Peer) Enlist(addr, site string) error {
 func (p *Peer) AmendRoster(amend func(*member.Roster) (*member.Roster, error)) error {
 	roster, err := amend(p.Rosters.Roster())
 	if err == nil {
-		_, err = p.Rosters.Merge(roster)
+		err = p.Rosters.State(roster)
 	}
 	return err
 }

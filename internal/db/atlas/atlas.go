@@ -355,7 +355,8 @@ func (db *DB) Base(ctx context.Context, v history.Version) (history.Root, error)
 	for i, h := range v.Bases {
 		next, err := history.LoadRoot(ctx, db.reader, h)
 		if err == nil && i > 0 {
-			next, err = db.mergeRoots(ctx, base, next)
+			other := next
+			err = db.store.WithSomeReserve(func() (err error) { next, err = db.mergeRoots(ctx, base, other); return err })
 		}
 		if err != nil {
 			return base, err

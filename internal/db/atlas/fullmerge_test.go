@@ -6,25 +6,22 @@ import (
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
-	"tidewater/test/knownbug"
 )
 
-func TestKnownBugAFullDiskCannotReadTwoRootsAsOne(t *testing.T) {
-	knownbug.Expect(t, "the query gives .*the disk is full", func(t *testing.T) {
-		disk := newMeteredDisk()
-		station, boat := BoatWithAPatch(t, disk)
-		var roots []history.Version
-		for _, id := range []string{"left", "right"} {
-			side := boat.Sea.Add()
-			side.CommitLines(Put(id, ""))
-			Check(t, side.Seal())
-			roots = append(roots, history.Settled(Must(station.Merge(ctx, side.Head())).Hash))
-			Must(boat.Ask(roots[len(roots)-1], atlas.Query{}))
-		}
-		boat.Restart()
-		disk.room.Store(disk.used("/") + 700<<10) // less than the reserve
-		if got, err := boat.Ask(history.Union(roots...), atlas.Query{}); err != nil || len(got) != 2 {
-			t.Errorf("the query gives %v, and %v", got, err)
-		}
-	})
+func TestAFullDiskReadsTwoRootsAsOne(t *testing.T) {
+	disk := newMeteredDisk()
+	station, boat := BoatWithAPatch(t, disk)
+	var roots []history.Version
+	for _, id := range []string{"left", "right"} {
+		side := boat.Sea.Add()
+		side.CommitLines(Put(id, ""))
+		Check(t, side.Seal())
+		roots = append(roots, history.Settled(Must(station.Merge(ctx, side.Head())).Hash))
+		Must(boat.Ask(roots[len(roots)-1], atlas.Query{}))
+	}
+	boat.Restart()
+	disk.room.Store(disk.used("/") + 700<<10) // less than the reserve
+	if got, err := boat.Ask(history.Union(roots...), atlas.Query{}); err != nil || len(got) != 2 {
+		t.Errorf("the query gives %v, and %v", got, err)
+	}
 }

@@ -106,7 +106,7 @@ func (d *Directory) askMembers(ctx context.Context, id member.ID, stalled func()
 		q := membersQuestion{Gather: true, Joined: true, Linger: linger, Has: d.summary(d.x.Self.Role())}
 		list, err := link.Call[membersQuestion, []listed](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
 		if err == nil && id != d.x.Self.ID() && (len(list) == 0 || !list[0].Same) {
-			err = d.pullWithRoster(ctx, id) // which has just heard the witnesses
+			err = unlessUnsaved(d.pullWithRoster(ctx, id)) // which has just heard the witnesses
 		}
 		calls := make([]Call, len(list))
 		for i, l := range list {
@@ -159,7 +159,7 @@ func (d *Directory) serveMembers(ctx context.Context, from member.Member, q memb
 			var hearErr error
 			isWitness := slices.Contains(witnesses, id)
 			if isWitness {
-				wg.Go(func() { heard, hearErr = d.exchangeWithRoster(ctx, id) })
+				wg.Go(func() { heard, hearErr = d.readNames(ctx, id) })
 			}
 			theirs, err := link.Call[bool, callsAnswer](ctx, d.x.Node, link.Target{ID: id}, callsMethod, isWitness)
 			wg.Wait()

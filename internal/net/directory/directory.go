@@ -97,6 +97,7 @@ type Directory struct {
 	caughtUp atomic.Pointer[func() bool]     // nil until this peer works as a station
 	restored atomic.Pointer[func() bool]     // nil until this peer is opened as one
 
+	unsaved  sync.Map   // key → Entry; see holdNames
 	fetching sync.Mutex // held by FetchWanted
 
 	mu        sync.Mutex
@@ -258,7 +259,7 @@ func (d *Directory) Digest() uint64 {
 }
 
 // Name returns the name of the member that an invite key admits, or "".
-func (d *Directory) Name(invite member.ID) string { return d.get(namePrefix + invite.Hex()).Value }
+func (d *Directory) Name(invite member.ID) string { return d.shown(namePrefix + invite.Hex()).Value }
 
 // HasNames reports whether any member has one.
 func (d *Directory) HasNames() bool { return d.hasManyNames() || len(d.list(namePrefix)) > 0 }

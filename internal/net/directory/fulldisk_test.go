@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 )
 
 // onAFullDisk returns d's peer with an empty store, which has no byte free.
@@ -32,35 +31,32 @@ func onAFullDisk(t *testing.T, d *Directory) *Directory {
 	return New(exchange.New(d.x.Self, d.x.Rosters, d.x.Node, store, log))
 }
 
-// See journal/bugs/members-gives-old-names-and-revocations.md, for this and the next.
-func TestKnownBugADiskWithNoByteFreeCannotListTheMembers(t *testing.T) {
+func TestMembers_withNoByteFree(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the disk is full", func(t *testing.T) {
-		station := stationsOf(t, 1)[0]
-		boat := onAFullDisk(t, station.newBoat(t))
-		must(boat.Members(patient))
-		must(station.SetName(boat.x.Self.Member().Invite, "Tern"))
-		_, err := boat.Members(patient)
-		check(t, err)
-	})
+	station := stationsOf(t, 1)[0]
+	boat := onAFullDisk(t, station.newBoat(t))
+	must(boat.Members(patient))
+	must(station.SetName(boat.x.Self.Member().Invite, "Tern"))
+	_, err := boat.Members(patient)
+	if name := boat.Name(boat.x.Self.Member().Invite); err != nil || name != "Tern" {
+		t.Errorf("the boat is listed as %q: %v", name, err)
+	}
 }
 
-func TestKnownBugAFullWitnessAndOneThatIsDownLeaveTheMembersUnlisted(t *testing.T) {
+func TestMembers_withAFullWitnessAndOneThatIsDown(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "with a new name", func(t *testing.T) {
-		s := stationsOf(t, 3)
-		full := onAFullDisk(t, s[1])
-		full.SetCaughtUp(func() bool { return true })
-		link.HandleCall(s[1].x.Node, gossipMethod, full.serveGossip)
-		s[2].x.Node.Close()
-		list := func() error {
-			_, err := s[0].serveMembers(patient, s[0].x.Self.Member(), membersQuestion{Gather: true})
-			return err
-		}
-		check(t, list())
-		must(s[0].SetName(s[1].x.Self.Member().Invite, "Harbour"))
-		if err := list(); err != nil {
-			t.Errorf("with a new name, it gives %v", err)
-		}
-	})
+	s := stationsOf(t, 3)
+	full := onAFullDisk(t, s[1])
+	full.SetCaughtUp(func() bool { return true })
+	link.HandleCall(s[1].x.Node, gossipMethod, full.serveGossip)
+	s[2].x.Node.Close()
+	list := func() error {
+		_, err := s[0].serveMembers(patient, s[0].x.Self.Member(), membersQuestion{Gather: true})
+		return err
+	}
+	check(t, list())
+	must(s[0].SetName(s[1].x.Self.Member().Invite, "Harbour"))
+	if err := list(); err != nil {
+		t.Errorf("with a new name, it gives %v", err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -157,10 +158,15 @@ func (d *Directory) Pull(ctx context.Context, from member.ID) error {
 // exchange leaves this peer and a station with the same entries, and reports whether that station had caught up.
 // The station saves news before it says what it has.
 func (d *Directory) exchange(ctx context.Context, with member.ID, news ...Entry) (caughtUp bool, err error) {
+	return d.exchangeOrTake(ctx, with, false, news)
+}
+
+func (d *Directory) exchangeOrTake(ctx context.Context, with member.ID, onlyTake bool, news []Entry) (caughtUp bool, err error) {
 	for whole := false; !whole && err == nil; {
 		var c comparison
 		if c, err = d.compare(ctx, with, news...); err == nil {
 			caughtUp = d.counts(ctx, with, c.theirs)
+			c.onlyTake = onlyTake
 			whole, err = d.reconcile(ctx, c)
 		}
 	}
@@ -186,7 +192,8 @@ func (d *Directory) pullWithRoster(ctx context.Context, from member.ID) error {
 		}
 		shared <- err
 	}()
-	return cmp.Or(d.Pull(ctx, from), <-shared)
+	err := d.Pull(ctx, from)
+	return cmp.Or(unlessUnsaved(err), <-shared, err)
 }
 
 // counts reports whether a station's answer counts towards a majority. One that has other witnesses doesn't,
@@ -201,9 +208,10 @@ func (d *Directory) counts(ctx context.Context, from member.ID, answer gossip) b
 
 // A comparison is the first round trip of an exchange, which is small.
 type comparison struct {
-	with   member.ID
-	ours   map[uint64]Entry
-	theirs gossip
+	with     member.ID
+	ours     map[uint64]Entry
+	theirs   gossip
+	onlyTake bool // the rest is to send nothing
 }
 
 func (d *Directory) compare(ctx context.Context, with member.ID, news ...Entry) (comparison, error) {
@@ -218,7 +226,7 @@ func (d *Directory) compare(ctx context.Context, with member.ID, news ...Entry) 
 		d.changeInterest(func(i *interest) { i.Many = true })
 		return d.compare(ctx, with)
 	}
-	return comparison{with, ours, theirs}, err
+	return comparison{with: with, ours: ours, theirs: theirs}, err
 }
 
 // reconcile is the rest of an exchange. It is not whole if the station has replaced a wanted entry meanwhile.
@@ -236,7 +244,7 @@ func (d *Directory) reconcile(ctx context.Context, c comparison) (whole bool, er
 	}
 	room := gossipMethod.MaxBytes / 2 // what doesn't fit goes with a later exchange
 	for _, e := range c.ours {
-		if room -= int64(len(history.Marshal(e))); room > 0 {
+		if room -= int64(len(history.Marshal(e))); room > 0 && !c.onlyTake {
 			q.News = append(q.News, e)
 		}
 	}
@@ -247,7 +255,11 @@ func (d *Directory) reconcile(ctx context.Context, c comparison) (whole bool, er
 	if err == nil {
 		err = d.take(ctx, answer.News...)
 	}
-	return len(answer.News) >= len(q.Known), err
+	if whole = len(answer.News) >= len(q.Known); whole && errors.Is(err, chunk.ErrDiskFull) {
+		d.holdNames(answer.News)
+		err = fmt.Errorf("%w: %w", errUnsaved, err)
+	}
+	return whole, err
 }
 
 // take merges a station's entries, and has the witnesses decide on those that would move a tag.

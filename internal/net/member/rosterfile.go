@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"slices"
 )
 
 // A boat at sea can't fetch its roster again, nor can an only station. So the file has a copy beside it, which is read
@@ -23,7 +24,8 @@ func (b *RosterStore) read() ([]byte, error) {
 	return data, err
 }
 
-func (b *RosterStore) write(data []byte) error {
+func (b *RosterStore) write(r *Roster) error {
+	data := slices.Concat(r.atlas[:], r.Encode())
 	err := writeFile(b.path, data)
 	if err == nil {
 		b.writeCopy(data)

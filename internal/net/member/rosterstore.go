@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
+
+	"tidewater/internal/store/chunk"
 )
 
 const rosterFile = "roster"
@@ -21,6 +22,8 @@ type RosterStore struct {
 	writing sync.Mutex
 	saved   func(*Roster) // guarded by writing
 	spare   *spare        // likewise, but for what it awaits
+	unsaved bool          // likewise: the roster is newer than its file
+	mayLag  bool
 	page    atomic.Pointer[page]
 	notOnly ID // a station that is known not to be the only one that there has been
 	taken   atomic.Pointer[func(Member) bool]
@@ -96,7 +99,28 @@ func (b *RosterStore) Merge(o *Roster) (changed bool, err error) {
 	return b.change(func(r *Roster) *Roster { return r.withoutRivals(o) })
 }
 
+// MayLag lets what others tell this peer be visible before it is durable, while the disk is full. A boat could not
+// otherwise hand its commits over once the roster has changed. Nobody relies on its copy. Call it before the book is shared.
+func (b *RosterStore) MayLag() { b.mayLag = true }
+
+// State is Merge for this peer's own statements, which never lag.
+func (b *RosterStore) State(o *Roster) error {
+	_, err := b.changeOrLag(false, func(r *Roster) *Roster { return r.withoutRivals(o) })
+	return err
+}
+
+// Flush saves a roster that lags, if there is room by now.
+func (b *RosterStore) Flush() {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	b.unsaved = b.unsaved && b.write(b.Roster()) != nil
+}
+
 func (b *RosterStore) change(amend func(*Roster) *Roster) (changed bool, err error) {
+	return b.changeOrLag(b.mayLag, amend)
+}
+
+func (b *RosterStore) changeOrLag(mayLag bool, amend func(*Roster) *Roster) (changed bool, err error) {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	old := b.page.Load()
@@ -104,9 +128,10 @@ func (b *RosterStore) change(amend func(*Roster) *Roster) (changed bool, err err
 	if next == old.roster {
 		return false, nil
 	}
-	if err := b.write(slices.Concat(next.atlas[:], next.Encode())); err != nil {
+	if err = b.write(next); err != nil && !(mayLag && chunk.IsNoSpace(err)) {
 		return false, err
 	}
+	b.unsaved = err != nil
 	if b.spare != nil {
 		b.spare.update(next)
 	}

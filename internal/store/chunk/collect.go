@@ -64,7 +64,9 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
 	s.gate.RLock()
-	c.rebuilds = s.rebuilds
+	if c.rebuilds = s.rebuilds; !s.closed {
+		s.dropBallast(mostBallast)
+	}
 	s.gate.RUnlock()
 	s.setPinned(map[key]bool{})
 	defer s.setPinned(nil)

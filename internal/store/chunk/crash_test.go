@@ -14,8 +14,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"tidewater/test/knownbug"
 )
 
 var crashLimits = limits{packSize: 12 << 10, backlog: 1 << 20, replay: 1 << 20, cacheSize: 1 << 20, pages: 1}
@@ -406,18 +404,16 @@ func TestFullDiskComesAndGoes(t *testing.T) {
 	}
 }
 
-func TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect(t *testing.T) {
-	knownbug.Expect(t, "nothing is freed", func(t *testing.T) {
-		disk := newSmallFS(1 << 30)
-		s := mustOpen(t, disk, roomy)
-		kept := putUpTo(t, s, 64)
-		check(t, s.Sync())
-		disk.size.Store(disk.used() - 1) // as if another program had taken the rest
-		if st, err := s.Collect(t.Context(), 0, keepOnly(kept...)); err != nil {
-			t.Errorf("nothing is freed, although half the store is garbage: %+v, %v", st, err)
-		}
-		disk.size.Store(1 << 30)
-	})
+func TestADiskWhoseReserveIsUsedUpCollects(t *testing.T) {
+	disk := cuttingFS{newSmallFS(1 << 30)}
+	s := mustOpen(t, disk, roomy)
+	kept := putUpTo(t, s, 64)
+	check(t, s.Sync())
+	disk.size.Store(disk.used() - 1) // as if another program had taken the rest
+	if st, err := s.Collect(t.Context(), 0, keepOnly(kept...)); err != nil || st.BytesFreed < 1<<20 {
+		t.Errorf("nothing is freed, although half the store is garbage: %+v, %v", st, err)
+	}
+	disk.size.Store(1 << 30)
 }
 
 func TestAPackFromALargerDiskIsSplitWhileThereIsRoom(t *testing.T) {

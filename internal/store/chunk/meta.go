@@ -72,6 +72,7 @@ func (s *Store) Save(b *Batch) error {
 	var applied []change
 	var at position
 	err := s.shared(func() error {
+		s.dropBallast(ballastForSave)
 		if err := s.checkpointIfDue(); err != nil {
 			return err
 		}

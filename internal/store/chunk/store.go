@@ -81,8 +81,9 @@ type Store struct {
 	misreadAt atomic.Pointer[time.Time] // when the last of those read errors was
 	misread   sync.Map                  // the places of the I/O errors since the last marking began, by placeName
 
-	losses losses
-	wrong  sync.Map // the places of chains that revive has read in vain
+	losses  losses
+	ballast ballast
+	wrong   sync.Map // the places of chains that revive has read in vain
 }
 
 // Stats describes a Store. All but Bytes count from Open.
@@ -180,7 +181,15 @@ func (s *Store) release() error {
 
 // Sync makes everything that was put or applied before the call durable.
 // If it fails, it may be called again.
-func (s *Store) Sync() error { return s.shared(s.sync) }
+func (s *Store) Sync() error {
+	return s.shared(func() error {
+		err := s.sync()
+		if err == nil {
+			s.keepBallast()
+		}
+		return err
+	})
+}
 
 // Stats returns the store's size and counters.
 func (s *Store) Stats() Stats {

@@ -92,6 +92,23 @@ func (s *Store) InMemory(f func() error) error {
 	return f()
 }
 
+// WithSomeReserve runs f, for a read that can't do without writing a few chunks. If the disk is full it runs f again,
+// and meanwhile lends a small part of the reserve.
+func (s *Store) WithSomeReserve(f func() error) error {
+	const most, leastLeft = 4 << 20, 512 << 10
+	if err := f(); !errors.Is(err, ErrDiskFull) || s.Free() < leastLeft {
+		return err
+	}
+	lend := func(bytes int64) {
+		s.out.mu.Lock()
+		defer s.out.mu.Unlock()
+		s.out.headroom = int(bytes)
+	}
+	lend(min(s.Free()/4, most))
+	defer lend(0)
+	return f()
+}
+
 // EndSector sees that what is put next shares no sector with what was put before.
 func (s *Store) EndSector() error {
 	return s.shared(func() error {
