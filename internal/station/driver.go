@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/shore"
+	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
 )
 
@@ -100,6 +101,7 @@ func (d *driver) step(e epoch.Event) {
 }
 
 func (d *driver) stepLocked(e epoch.Event) {
+	defer task.CrashOnPanic()
 	if d.ctx.Err() != nil {
 		return
 	}

@@ -2,10 +2,14 @@ package station
 
 import (
 	"context"
+	"os"
+	"os/exec"
 	"runtime"
+	"strings"
 	"testing"
 
 	"tidewater/internal/station/builder"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/flight"
 	"tidewater/internal/station/task"
 )
@@ -29,4 +33,18 @@ func TestAStationDoesNotCloseInTheMiddleOfAStep(t *testing.T) {
 	}
 	s.driver.mu.Unlock()
 	<-closed
+}
+
+func TestStep_aPanicEndsTheProcessEvenInAHandler(t *testing.T) {
+	const inChild = "TIDEWATER_TEST_PANIC_IN_A_STEP"
+	if os.Getenv(inChild) != "" {
+		defer func() { _ = recover() }()
+		newDriver(&Station{ctx: t.Context()}).step(epoch.Tick{}) // it has no machine
+		return
+	}
+	child := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
+	child.Env = append(os.Environ(), inChild+"=1")
+	if said, err := child.CombinedOutput(); err == nil || !strings.Contains(string(said), "shore.(*Machine).Step") {
+		t.Errorf("it ended with %v, and said:\n%s", err, said)
+	}
 }

@@ -192,7 +192,7 @@ func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	if err == nil {
 		known = answer.Recollection
 		s.heartbeat.TakeAncestrySummaries(answer.Ping)
-		err = s.hear(ctx, answer.Ping.Heads, call.To)
+		err = s.heartbeat.Hear(ctx, answer.Ping.Heads, call.To)
 	}
 	if err == nil && call.Records {
 		err = s.pullRecords(ctx, call.To, answer.Ping, answer.Changes)

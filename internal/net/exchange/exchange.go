@@ -58,6 +58,7 @@ type Exchange struct {
 	estimates shared[[]fetch.Extent]
 	gathers   shared[struct{}]
 	slowBoats slowBoats
+	denials   denials
 
 	locateLimit time.Duration                 // askAllTimeout, but for tests
 	rtt         func(member.ID) time.Duration // Node.RTT, but for tests

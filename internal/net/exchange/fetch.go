@@ -386,9 +386,13 @@ func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree, timeout time
 	var holders []member.ID
 	trusted := 0
 	began := time.Now()
-	late := askAll(asking, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), timeout, func(boat link.Target, holds bool) bool {
+	sought := todo[:min(len(todo), maxSought)]
+	boats := slices.DeleteFunc(j.x.Node.Attending(), func(id member.ID) bool { return j.x.hasDenied(id, sought) })
+	late := askAll(asking, j.x, targets(boats), seekMethod, j.seekRequest(todo), timeout, func(boat link.Target, holds bool) bool {
 		if holds {
 			holders = append(holders, boat.ID)
+		} else {
+			j.x.noteDenied(boat.ID, sought)
 		}
 		if holds && !j.x.Health.Down(boat.ID) {
 			trusted++

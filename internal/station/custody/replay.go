@@ -221,6 +221,16 @@ func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named dated
 	return base, isShort(held[slices.IndexFunc(held, func(n history.Named) bool { return n.Hash == base.Hash })], named.Named)
 }
 
+// baseForCopier returns the root that was queued before another, unless that is not in its past, as after a split or
+// a late vote. It then finds another, and reports false if there is none so recent that the copier may start from it.
+func (cu *Custodian) baseForCopier(ctx context.Context, before, root history.Root) (_ history.Root, ok bool) {
+	if contained, err := cu.db.Ancestry().Contains(ctx, root, before); contained || err != nil {
+		return before, true
+	}
+	named, _, _ := history.Names{Store: cu.store}.Get(root.Hash)
+	return cu.baseFor(ctx, root, cu.dated(named), nil)
+}
+
 // rootsBefore returns the newest retained roots that are usable, and no newer than another.
 func (cu *Custodian) rootsBefore(root history.Named, usable func(history.Named) bool) (older []history.Named) {
 	_ = cu.eachShoreRoot(func(n history.Named) error { // the empty root will always do

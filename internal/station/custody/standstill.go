@@ -37,6 +37,10 @@ func (cu *Custodian) replayForCopier(ctx context.Context, base, root history.Roo
 	if c.replayed != nil && len(c.replayed) == 0 {
 		return false
 	}
+	base, ok := cu.baseForCopier(ctx, base, root)
+	if !ok {
+		return false
+	}
 	ended := make(chan error, 1)
 	c.replayed = ended
 	go func() { ended <- cu.replay(ctx, base, root) }()

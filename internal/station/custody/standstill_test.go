@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -76,5 +77,32 @@ func TestPass_waitsForTheCopier(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+type baseOfReplay struct {
+	Host
+	base *history.Root
+}
+
+func (h baseOfReplay) Replay(_ context.Context, base, _ history.Root) error {
+	*h.base = base
+	return nil
+}
+
+// A late vote has queued the second root after the third.
+func TestCopier_replaysFromARootsOwnPast(t *testing.T) {
+	station, boats := atlastest.Port(t, 1)
+	var roots []history.Root
+	for i := range 3 {
+		boats[0].CommitSightings(10*i, 10*i+5)
+		boats[0].Online(func() { boats[0].Call(station) })
+		roots = append(roots, atlastest.Must(station.Base(t.Context(), station.Head())))
+	}
+	host := baseOfReplay{base: new(history.Root)}
+	cu := &Custodian{x: exchangeWithNoStations(t), db: station.DB, store: station.Store(), host: host,
+		names: history.NameIndex{Store: station.Store()}}
+	if !cu.replayForCopier(t.Context(), roots[2], roots[1]) || *host.base != roots[0] {
+		t.Errorf("it asked for a replay from %s, of %v", host.base.Hash.Short(), hashesOfRoots(roots))
 	}
 }

@@ -23,20 +23,24 @@ const (
 	startSpread = 3 * time.Second
 )
 
-// A Survey asks the stations which segments they have, as often as one piece of work needs to know. It waits for
-// a silent station only once, and only while some segment is not found. It is not safe for concurrent use.
+// A Survey is what says that a segment is lost: to a custodian, which then asks for a replay, and to the sequencer, which
+// plans it. It serves one piece of work. It waits for a silent station only once, and only while some segment is
+// not found. That a station seems down only puts it last, if it is talking. It is not safe for concurrent use.
 type Survey struct {
 	cu       *Custodian
-	stations []member.ID // that it still asks
+	inReach  []member.ID // whose segments count
+	stations []member.ID // those of them that it asks first
 	ask      func(context.Context, member.ID, holdsRequest) (holdsAnswer, error)
+	talking  func(member.ID) bool
 }
 
-// NewSurvey returns a survey of the stations that seem to be up, apart from hidden ones.
+// NewSurvey returns a survey of the stations, apart from hidden ones and those whose links are too thin to use.
 func (cu *Custodian) NewSurvey(hidden []member.ID) *Survey {
 	ask := func(ctx context.Context, id member.ID, req holdsRequest) (holdsAnswer, error) {
 		return link.Call[holdsRequest, holdsAnswer](ctx, cu.x.Node, link.Target{ID: id}, holdsMethod, req)
 	}
-	return &Survey{cu, without(peers.Others(cu.x), hidden), ask}
+	inReach := slices.DeleteFunc(without(peers.Others(cu.x), hidden), cu.x.Health.Choked)
+	return &Survey{cu, inReach, inReach, ask, cu.isTalking}
 }
 
 // Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has.
@@ -45,7 +49,7 @@ func (sv *Survey) Lost(ctx context.Context, base, root history.Root) ([]prolly.S
 	if err != nil {
 		return nil, err
 	}
-	return sv.askUp(ctx, added), context.Cause(ctx)
+	return sv.locate(ctx, added), context.Cause(ctx)
 }
 
 // askUp asks the likely holders of some segments, and then all stations. It returns those that none has.
@@ -65,22 +69,27 @@ func (sv *Survey) askForAll(ctx context.Context, segments []prolly.Subtree, ids 
 // those that may be down no longer. An unlikely one that has a segment is noted as its builder, so that readers and copiers go there. That is how
 // a station finds what was not yet copied when it restarted, as the builders' names are not kept on disk.
 func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
-	choked := slices.DeleteFunc(peers.Others(cu.x), func(id member.ID) bool { return !cu.x.Health.Choked(id) })
-	sv := cu.NewSurvey(choked)
+	return cu.NewSurvey(nil).locate(ctx, segments)
+}
+
+func (sv *Survey) locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
 	lost := sv.askUp(ctx, segments)
-	unheard := without(peers.Others(cu.x), append(choked, sv.stations...))
+	unheard := without(sv.inReach, sv.stations)
 	askForAll := func(ctx context.Context, ids []member.ID) {
 		lost, ids = sv.askForAll(ctx, lost, ids)
 		unheard = without(unheard, ids)
 	}
-	if since := cu.serving.Load(); since != nil {
+	if since := sv.cu.serving.Load(); since != nil {
 		starting, cancel := context.WithDeadline(ctx, since.Add(startSpread))
 		defer cancel()
 		for len(lost) > 0 && len(unheard) > 0 && op.Sleep(starting, startSpread/20) == nil {
 			askForAll(starting, unheard)
 		}
 	}
-	askForAll(ctx, slices.DeleteFunc(slices.Clone(unheard), func(id member.ID) bool { return !cu.isTalking(id) }))
+	unheard = slices.DeleteFunc(unheard, func(id member.ID) bool { return !sv.talking(id) })
+	if askForAll(ctx, unheard); len(lost) > 0 {
+		sv.inReach = without(sv.inReach, unheard)
+	}
 	return lost
 }
 

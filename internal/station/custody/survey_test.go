@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -46,5 +47,26 @@ func TestSurvey_withASilentStation(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The sequencer must find what the custodian that asks it for a replay would.
+func TestSurvey_asksAStationThatOnlySeemsDown(t *testing.T) {
+	cu, _ := withLostHead(t)
+	holder, empty := member.ID{1}, cu.db.Empty()
+	top, err := prolly.EditTop(t.Context(), cu.store, cu.store, empty.Top, []prolly.Subtree{{Hash: chunk.Hash{1}, Anchor: []byte("a"), Count: 1, Kind: prolly.Leaf}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	cu.x.Health.Failed(holder)
+	for talking, want := range map[bool]int{true: 0, false: 1} {
+		sv := cu.NewSurvey(nil)
+		sv.inReach, sv.stations, sv.talking = []member.ID{holder}, []member.ID{holder}, func(member.ID) bool { return talking }
+		sv.ask = func(context.Context, member.ID, holdsRequest) (holdsAnswer, error) {
+			return holdsAnswer{Segments: []int{0}}, nil
+		}
+		if lost, err := sv.Lost(t.Context(), empty, history.Root{Top: top}); len(lost) != want || err != nil {
+			t.Errorf("with its holder talking (%t), %d segments are lost: %v", talking, len(lost), err)
+		}
 	}
 }

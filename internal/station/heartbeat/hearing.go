@@ -18,6 +18,8 @@ const patience = time.Second
 //
 // A hearing may never end, as its station may be silent, slow or lying. So the next begins beside those under way
 // once the latest has lasted one patience for each of them. Their number grows with the square root of the time.
+// Heads that more stations name than name any of those under way go first, after one patience. So a minority that never
+// delivers costs a second, however many it is.
 // See journal/a-woken-station.md.
 type hearingQueue struct {
 	mu        sync.Mutex
@@ -92,20 +94,55 @@ func (q *hearingQueue) change(edit func()) {
 		q.timer.Stop()
 	}
 	for len(q.waiting) > 0 {
+		next := q.mostNamed()
 		if n := len(q.running); n > 0 {
-			if wait := time.Duration(n)*patience - time.Since(q.running[n-1].began); wait > 0 {
+			patiences := n
+			if next >= 0 {
+				patiences = 1
+			}
+			if wait := time.Duration(patiences)*patience - time.Since(q.running[n-1].began); wait > 0 {
 				q.timer = time.AfterFunc(wait, func() { q.change(func() {}) })
 				return
 			}
 		}
-		q.beginNext()
+		if next < 0 {
+			next = q.nextInTurn()
+		}
+		q.begin(next)
 	}
 }
 
-// beginNext chooses by turns the station that pinged last, so that a crowd that has fallen silent can't stand in its
+// mostNamed returns the place of a waiting hearing whose head more stations name than that of any under way, or -1.
+func (q *hearingQueue) mostNamed() int {
+	if len(q.running) == 0 {
+		return -1
+	}
+	named := map[history.Root]int{}
+	for _, h := range slices.Concat(q.running, q.waiting) {
+		named[h.head()]++
+	}
+	best, most := -1, 0
+	for _, h := range q.running {
+		most = max(most, named[h.head()])
+	}
+	for i, h := range q.waiting {
+		if named[h.head()] > most {
+			best, most = i, named[h.head()]
+		}
+	}
+	return best
+}
+
+func (h *hearing) head() (first history.Root) {
+	if len(h.heads) > 0 {
+		first = h.heads[0]
+	}
+	return first
+}
+
+// nextInTurn chooses by turns the station that pinged last, so that a crowd that has fallen silent can't stand in its
 // way, and the one that has waited longest, so that those that ping without pause can't either.
-func (q *hearingQueue) beginNext() {
-	next := 0
+func (q *hearingQueue) nextInTurn() (next int) {
 	if q.byArrival = !q.byArrival; !q.byArrival {
 		for i, h := range q.waiting {
 			if h.pinged.After(q.waiting[next].pinged) {
@@ -113,6 +150,10 @@ func (q *hearingQueue) beginNext() {
 			}
 		}
 	}
+	return next
+}
+
+func (q *hearingQueue) begin(next int) {
 	h := q.waiting[next]
 	q.waiting, q.running = slices.Delete(q.waiting, next, next+1), append(q.running, h)
 	h.began = time.Now()

@@ -16,7 +16,6 @@ import (
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 )
 
 // These tests run on synctest's clock, so their times are exact.
@@ -135,14 +134,46 @@ func TestHearing(t *testing.T) {
 	}
 }
 
-func TestKnownBugStationsThatNeverDeliverDelayCatchingUp(t *testing.T) {
-	knownbug.Expect(t, "has not caught up", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const liars, within = 10, 20 * time.Second // which is the timeout of one fetch among hundreds
-			groups := []announcers{{liars, madeUpHeads, within, 10 * time.Millisecond}, {20, newHeads, time.Second, time.Second}}
-			if host := announceFor(t, within, groups); !slices.Equal(host.heads, newHeads) {
-				t.Errorf("behind %d stations that never deliver, it has not caught up after %v", liars, within)
-			}
+func TestHearing_behindStationsThatNeverDeliver(t *testing.T) {
+	const liars, timeout = 10, 20 * time.Second // of one fetch among hundreds
+	for name, lies := range map[string]byte{"one_lie": 1, "a_lie_each": liars} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var groups []announcers
+				for i := range byte(liars) {
+					groups = append(groups, announcers{1, []history.Root{{Hash: chunk.Hash{2, i % lies}}}, timeout, 10 * time.Millisecond})
+				}
+				groups = append(groups, announcers{20, newHeads, time.Second, time.Second})
+				if host := announceFor(t, 3*time.Second, groups); !slices.Equal(host.heads, newHeads) {
+					t.Error("it has not caught up")
+				}
+			})
 		})
+	}
+}
+
+// A restarted station may have to recall from all the others at once.
+func TestHear_fetchesOneRootOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := &behindHost{takes: map[member.ID]time.Duration{}, heard: map[member.ID]bool{}}
+		for i := range byte(249) {
+			host.takes[member.ID{i}] = time.Second / 2
+		}
+		m := &Monitor{host: host}
+		var wg sync.WaitGroup
+		for id := range host.takes {
+			wg.Go(func() {
+				if err := m.Hear(t.Context(), newHeads, id); err != nil || !slices.Equal(host.Heads(), newHeads) {
+					t.Errorf("it returned without the root: %v", err)
+				}
+			})
+		}
+		if wg.Wait(); host.fetches != 1 {
+			t.Errorf("it began %d fetches", host.fetches)
+		}
+		ended, cancel := context.WithCancel(t.Context())
+		if cancel(); m.Hear(ended, madeUpHeads, member.ID{}) == nil {
+			t.Error("a hearing that was cut short counts as done")
+		}
 	})
 }

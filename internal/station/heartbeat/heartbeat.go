@@ -9,6 +9,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -324,6 +325,14 @@ func (m *Monitor) hearInTurn(from member.ID, p Ping) {
 			}
 		})
 	}
+}
+
+// Hear takes in the heads that a station has named elsewhere than in a ping, in turn with those of pings.
+func (m *Monitor) Hear(ctx context.Context, heads []history.Root, from member.ID) error {
+	if slices.Equal(heads, m.host.Heads()) {
+		return nil
+	}
+	return cmp.Or(m.queue.do(ctx, from, heads, m.host.Hear), context.Cause(ctx))
 }
 
 // WhyIncomplete says if a station is down, has not caught up, or lacks part of its share of this one's head, or has other records.

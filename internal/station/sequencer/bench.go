@@ -190,9 +190,18 @@ func (s *Sequencer) seatStation(st *station, why epoch.Slowness) {
 	st.seat = seat{benched: why, benchedAt: s.now, ailedAt: s.now, rest: min(max(2*st.rest, least), longestRest)}
 }
 
+// stillAils reports whether a benched station's rest begins again. That takes as much as would bench it: a busy station has
+// a bad pulse now and then. Nor does a slow processor or disk keep it out of reach for a link that has recovered.
+func (st *station) stillAils() bool {
+	if st.symptom == epoch.Silent {
+		return true
+	}
+	return st.symptom != 0 && st.ailing >= benchAfter && (st.benched != epoch.ThinLink || st.thin)
+}
+
 // reviewSeat takes a benched station's work away, or lets it return.
 func (s *Sequencer) reviewSeat(st *station) {
-	if st.symptom != 0 {
+	if st.stillAils() {
 		st.ailedAt = s.now
 	}
 	if st.symptom.OutOfReach() && !st.benched.OutOfReach() && s.isDue(st) {

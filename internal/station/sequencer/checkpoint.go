@@ -40,11 +40,11 @@ type checkpoint struct {
 	behind     bool       // most stations lag by more than maxLag
 	caughtUpAt epoch.Time // when one of those that do last got somewhere
 
-	uncopied   []*flight          // the epochs that made those roots, oldest first
-	inline     int                // the bytes of their calls' inline rows
-	names      map[epoch.Name]int // how many of them have each name
-	repairing  []*flight          // those of them that are making lost segments again
-	repairedBy epoch.Time         // when the jobs that waited for those should have them
+	uncopied   []*flight                // the epochs that made those roots, oldest first
+	inline     int                      // the bytes of their offers' inline rows
+	names      map[epoch.Name][]*flight // the same, by name
+	repairing  []*flight                // those of them that are making lost segments again
+	repairedBy epoch.Time               // when the jobs that waited for those should have them
 
 	toldLag   epoch.Time
 	toldLagAt epoch.Time
@@ -66,8 +66,8 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	s.last, s.published, s.numbers[root.Hash] = root, append(s.published, p), p.number
 	for _, f := range flights {
 		f.published, s.uncopied = p, append(s.uncopied, f)
-		s.names[f.name]++
-		f.inline = inlineBytes(f.calls)
+		s.names[f.name] = append(s.names[f.name], f)
+		f.inline = inlineBytes(f.offers())
 		s.inline += f.inline
 		if !f.minor() {
 			s.backUpPublished(f)
@@ -79,9 +79,9 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	}
 }
 
-func inlineBytes(calls []*call) (n int) {
-	for _, c := range calls {
-		n += c.Rows.InlineBytes()
+func inlineBytes(offers []epoch.Offer) (n int) {
+	for _, o := range offers {
+		n += o.Rows.InlineBytes()
 	}
 	return n
 }
@@ -129,9 +129,10 @@ func (s *Sequencer) checkRepairing() {
 }
 
 func (s *Sequencer) endPublished(f *flight) {
-	s.repairing = slices.DeleteFunc(s.repairing, func(other *flight) bool { return other == f })
+	same := func(other *flight) bool { return other == f }
+	s.repairing = slices.DeleteFunc(s.repairing, same)
 	s.inline -= f.inline
-	if s.names[f.name]--; s.names[f.name] == 0 {
+	if s.names[f.name] = slices.DeleteFunc(s.names[f.name], same); len(s.names[f.name]) == 0 {
 		delete(s.names, f.name)
 	}
 	s.end(f)

@@ -79,6 +79,8 @@ type world struct {
 	pending   *epoch.Flight              // the replay whose plan is slow
 	planning  *epoch.Flight              // the epoch whose plan is
 	ballot    epoch.Vote
+	lastPlan  epoch.Plan
+	sorted    string // the commits that stations were ordered to sort
 	twoShares bool
 	slow      bool // the next comparison
 	compare   epoch.Compared
@@ -357,6 +359,7 @@ func (w *world) plan(a epoch.Plan) epoch.Planned {
 	if a.Replay != nil {
 		return w.planReplay(a)
 	}
+	w.lastPlan = a
 	p, has := epoch.Planned{Flight: a.Flight}, scenario.Digits(a.Base)
 	take := func(run history.Info) {
 		has, p.Plan.Parts = has+string(run.Hash[:1]), append(p.Plan.Parts, run.Whole())
@@ -406,6 +409,7 @@ func (w *world) deliver(m epoch.SendDown) {
 	}
 	switch {
 	case m.Order != nil && m.Order.Stage == epoch.Sort:
+		w.sorted += scenario.Commits(m.Order.Runs)
 		w.finish(m)
 	case m.Order != nil:
 		w.orders[w.labels[m.Order.Epoch]+m.Order.Stage.String()] = m

@@ -66,6 +66,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/model/history"
@@ -95,9 +96,7 @@ type term struct {
 	calls   map[callID]*call
 
 	small, large lane
-	// recent is the small offers that have reached the tip since the large lane left it.
-	recent      []epoch.Offer
-	recentEdits uint64
+	meantime
 
 	tickets, served uint64 // of large offers
 	dealt           uint64 // tickets, when the stations' calls were last put in turn
@@ -129,7 +128,7 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 	if leading {
 		s.rebalance = rebalance{}
 		s.term = &term{began: now, tip: s.heads[0], calls: map[callID]*call{}, large: lane{large: true}}
-		s.numbers, s.names = map[chunk.Hash]uint64{}, map[epoch.Name]int{}
+		s.numbers, s.names = map[chunk.Hash]uint64{}, map[epoch.Name][]*flight{}
 		s.found = map[epoch.Name][]assembler.Found{}
 	} else {
 		for _, f := range s.allFlights() {
@@ -206,21 +205,7 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 	case m.Offer != nil:
 		s.take(m.Offer.SentBy(from))
 	case m.Report != nil:
-		if m.Report.Moved {
-			s.moved, st.moved = true, now
-		}
-		if failure := m.Report.Failure; failure != nil && failure.Kind == epoch.Wrong && len(s.leftOut) == 0 {
-			s.leaveOut([]member.ID{from}, 1)
-		}
-		for _, f := range s.atWork() {
-			if f.assembler == nil || f.assembler.Name != m.Report.Epoch {
-				continue
-			}
-			if m.Report.Moved && m.Report.Failure == nil && !s.standsStill(f) {
-				s.noteMoved(f)
-			}
-			f.assembler.Report(now, from, *m.Report)
-		}
+		s.report(st, *m.Report)
 	case m.Holds != nil:
 		lagged, copied := s.lags(st), st.copied
 		st.holdsBy = m.HoldsBy
@@ -239,6 +224,32 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		s.askReplay(from, *m.Replay)
 	}
 	s.advance(now)
+}
+
+// report passes on what a station says of a job. A published epoch hears of it even if it has nothing to do. A stand-in whose
+// first owner has come back may be needed after all, and would then be waited for, and blamed, although it has finished.
+func (s *Sequencer) report(from *station, r epoch.Report) {
+	if r.Moved {
+		s.moved, from.moved = true, s.now
+	}
+	if r.Failure != nil && r.Failure.Kind == epoch.Wrong && len(s.leftOut) == 0 {
+		s.leaveOut([]member.ID{from.id}, 1)
+	}
+	for _, f := range s.atWork() {
+		if f.assembler == nil || f.assembler.Name != r.Epoch {
+			continue
+		}
+		if r.Moved && r.Failure == nil && !s.standsStill(f) {
+			s.noteMoved(f)
+		}
+		f.assembler.Report(s.now, from.id, r)
+	}
+	for _, f := range s.names[r.Epoch] {
+		if f.assembler != nil && !slices.Contains(s.repairing, f) {
+			f.assembler.Report(s.now, from.id, r)
+		}
+	}
+	s.noteRepairing(s.names[r.Epoch])
 }
 
 // Divided passes on the answer to an assembler's action.

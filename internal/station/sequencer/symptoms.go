@@ -43,6 +43,7 @@ type pace struct {
 	quickens bool          // its link has carried half as much again as in the pulse before
 
 	symptom epoch.Slowness // at the last tick
+	thin    bool           // its link was then, whatever else ailed it
 	ailing  time.Duration  // for about how long it has had one
 	starved time.Duration  // and a slow processor
 }
@@ -102,7 +103,7 @@ func (s *Sequencer) noteSymptoms(stations []*station) {
 	thin := s.thinLinks(stations)
 	for _, st := range stations {
 		st.quiet, st.gap = st.quiet+epoch.TickInterval, max(st.gap-epoch.TickInterval/gapMemory, 0)
-		if st.pulse.Speed < s.usual.speed {
+		if st.thin = thin[st]; st.pulse.Speed < s.usual.speed {
 			st.starved = min(st.starved+epoch.TickInterval, processorAfter)
 		} else {
 			st.starved = max(st.starved-epoch.TickInterval, 0)

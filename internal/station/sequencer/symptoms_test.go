@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"testing"
+	"time"
 
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
@@ -121,5 +122,42 @@ func TestSymptoms_slowProcessorMustLastAmongHundreds(t *testing.T) {
 	}
 	if s.now != processorAfter {
 		t.Errorf("it was benched after %v", s.now)
+	}
+}
+
+func TestBench_endsWithItsCause(t *testing.T) {
+	late := func(from, to *station) { from.pulse.Backlogs = []epoch.Backlog{{To: to.id, Bytes: 100_000}} }
+	for name, c := range map[string]struct {
+		pulse func(at time.Duration, victim, other *station)
+		want  epoch.Slowness
+	}{
+		"a link that stays thin": {func(_ time.Duration, victim, other *station) { late(other, victim) }, epoch.ThinLink},
+		"one late pulse in twenty": {func(at time.Duration, victim, other *station) {
+			if at < 5*time.Second || at%(20*epoch.PulseInterval) < epoch.PulseInterval {
+				late(other, victim)
+			}
+		}, 0},
+		"a slow processor afterwards": {func(at time.Duration, victim, other *station) {
+			if at < 5*time.Second {
+				late(other, victim)
+			} else {
+				victim.pulse.Speed = 10
+			}
+		}, epoch.SlowProcessor},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := pulsingFleet(6)
+			s.out, s.term = new(epoch.Outbox), new(term)
+			victim, other := s.listed()[0], s.listed()[1]
+			for ; s.now < 2*time.Minute; s.now += epoch.TickInterval {
+				for _, st := range s.listed() {
+					st.pulsing, st.quiet, st.pulse.Backlogs = true, 0, nil
+				}
+				c.pulse(s.now, victim, other)
+				if s.reviewBench(); s.now == 5*time.Second && victim.benched != epoch.ThinLink || s.now > 40*time.Second && victim.benched != c.want {
+					t.Fatalf("after %v: %v", s.now, victim.benched)
+				}
+			}
+		})
 	}
 }

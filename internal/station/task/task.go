@@ -3,6 +3,8 @@ package task
 
 import (
 	"context"
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -123,4 +125,13 @@ func Await(ctx context.Context, d time.Duration, a, b <-chan struct{}) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// CrashOnPanic, if deferred, makes a panic end the process even under a caller that recovers, as the link's handlers do.
+// It is for state that all of a station shares: one that went on would be up to the others, and do nothing right.
+func CrashOnPanic() {
+	if p := recover(); p != nil {
+		go panic(fmt.Sprintf("%v\n\n%s", p, debug.Stack()))
+		select {}
+	}
 }

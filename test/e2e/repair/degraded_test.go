@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	. "tidewater"
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -138,37 +140,48 @@ func TestWhatIsLostIsMadeAgainWhileAStationIsDown(t *testing.T) {
 
 func TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown(t *testing.T) {
 	t.Parallel()
-	f := NewFleet(t, 5, 4)
-	f.Load(100)
-	f.AwaitAllCopies()
-	first := f.Stations[0]
-	old := segmentsAt(first, f.Loaded)
-	down := slices.DeleteFunc(f.CustodiansOf(old[0].Anchor), func(s *TestPeer) bool { return s == first })[:2]
-	for _, s := range down {
-		f.Drop(s)
-	}
-	for _, s := range f.Stations {
-		Eventually(t, "the others had noticed", func() bool {
-			return s.Core().Exchange.Health.Down(down[0].Core().Self.ID()) && s.Core().Exchange.Health.Down(down[1].Core().Self.ID())
-		})
-	}
-	var added []prolly.Subtree
-	var generation int
-	var madeAt time.Time
-	Eventually(t, "each new segment was on two disks", func() bool {
-		// A stand-in may miss a root, if it takes a busy station for down or hears of the root only in a ping.
-		if time.Since(madeAt) > 20*time.Second {
-			generation++
-			now := segmentsAt(first, first.Rewrite(100, generation))
-			added, old, madeAt = slices.DeleteFunc(slices.Clone(now), func(seg prolly.Subtree) bool {
+	for name, noticed := range map[string]bool{"noticed": true, "noticed_only_afterwards": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 5, 4)
+			f.Load(100)
+			f.AwaitAllCopies()
+			first := f.Stations[0]
+			old := segmentsAt(first, f.Loaded)
+			down := slices.DeleteFunc(f.CustodiansOf(old[0].Anchor), func(s *TestPeer) bool { return s == first })[:2]
+			a, b := down[0].Core().Self.ID(), down[1].Core().Self.ID()
+			f.Drop(down[0])
+			f.Drop(down[1])
+			for _, s := range f.Stations {
+				health := s.Core().Exchange.Health
+				Eventually(t, "the others had noticed", func() bool { return health.Down(a) && health.Down(b) })
+			}
+			unaware, notice := context.WithCancel(t.Context())
+			defer notice()
+			go func() {
+				for !noticed && op.Sleep(unaware, time.Millisecond) == nil {
+					for _, s := range f.Stations {
+						s.Core().Exchange.Health.Answered(a)
+						s.Core().Exchange.Health.Answered(b)
+					}
+				}
+			}()
+			root := first.Rewrite(100, 1)
+			for _, s := range f.Stations {
+				Eventually(t, "each had its own share", func() bool { return s.Core().WorkingStation().Custody().Checkpoint()[0].String() == root })
+			}
+			notice()
+			added := slices.DeleteFunc(segmentsAt(first, root), func(seg prolly.Subtree) bool {
 				return slices.ContainsFunc(old, func(o prolly.Subtree) bool { return o.Hash == seg.Hash })
-			}), now, time.Now()
-		}
-		return !slices.ContainsFunc(added, func(seg prolly.Subtree) bool {
-			lacks := func(s *TestPeer) bool { return !s.Core().WorkingStation().Custody().HoldsWhole(seg.Hash) }
-			return len(slices.DeleteFunc(slices.Clone(f.Stations), lacks)) < 2
+			})
+			Eventually(t, "each new segment was on two disks", func() bool {
+				return !slices.ContainsFunc(added, func(seg prolly.Subtree) bool {
+					lacks := func(s *TestPeer) bool { return !s.Core().WorkingStation().Custody().HoldsWhole(seg.Hash) }
+					return len(slices.DeleteFunc(slices.Clone(f.Stations), lacks)) < 2
+				})
+			})
 		})
-	})
+	}
 }
 
 func TestABoatLeavesAStationWhoseDiskHangsDuringItsCall(t *testing.T) {
