@@ -168,6 +168,8 @@ func (d *driver) perform(action epoch.Action) {
 		d.custody.SetShoreLag(time.Duration(a))
 	case epoch.Replayed:
 		d.replayed <- a
+	case epoch.Overdue:
+		d.log.Warn(a.Text, "awaited", a.Awaited)
 	case epoch.Warn:
 		d.disk.doubt()
 		d.flights.CountFailure()

@@ -135,7 +135,13 @@ func (j *job) fetch(order *epoch.Order) {
 		noteMissed()
 		p.hurried = true
 		p.search(items)
-		p.step(epoch.Fetched{Attempt: j.attempt, Failure: &epoch.Failure{Kind: epoch.Late, Why: notFound(missing)}})
+		failure := &epoch.Failure{Kind: epoch.Late, Why: notFound(missing)}
+		for _, it := range items {
+			if !p.has(it) && len(failure.Lacked) < epoch.MaxLacked {
+				failure.Lacked = append(failure.Lacked, it.hash)
+			}
+		}
+		p.step(epoch.Fetched{Attempt: j.attempt, Failure: failure})
 	})
 }
 

@@ -84,6 +84,8 @@ func (p *process) doForSequencer(action epoch.Action) bool {
 		p.gather(a)
 	case epoch.Keep:
 		p.fetch([]*item{m.byHash[a.Root.Hash]}, func() {}, func(*item) {})
+	case epoch.Overdue:
+		p.w.counts[a.Text]++
 	case epoch.Warn:
 		p.w.counts[a.Text]++
 	default:

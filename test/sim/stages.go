@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -101,7 +102,28 @@ func (m *model) divide(a epoch.Divide) (d epoch.Divided, inline []row) {
 		}
 		d.Touches = append(d.Touches, touches)
 	}
+	for _, sorted := range a.Sorted {
+		d.Needs = append(d.Needs, traceRows(tasks, inline, decodeRows(sorted.Inline...)))
+	}
 	return d, inline
+}
+
+// traceRows returns the tasks that have rows of the same records as some edits.
+func traceRows(tasks []prolly.Task, rows, edits []row) epoch.Bits {
+	needs, edited := epoch.NewBits(len(tasks)), map[string]bool{}
+	for _, r := range edits {
+		edited[r.key[1:]] = true
+	}
+	for _, r := range rows {
+		id := r.key[1:]
+		if strings.HasPrefix(r.key, index) {
+			id = id[1:]
+		}
+		if t := taskAt(tasks, r.key); t >= 0 && edited[id] {
+			needs.Set(t)
+		}
+	}
+	return needs
 }
 
 // tasks cuts the touched segments of a root at the anchors that come, and joins them at those that go.

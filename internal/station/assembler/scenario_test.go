@@ -76,11 +76,13 @@ func (w *world) Suspected(id member.ID) bool         { return slices.Contains(w.
 func (w *world) Distance(id member.ID) time.Duration { return time.Duration(id[0]-'a') * time.Second }
 func (w *world) Down() []member.ID                   { return w.down }
 
-func (w *world) PassedOver(member.ID) bool { return false }
-func (w *world) Size() int                 { return len(w.Roster) }
-func (w *world) Stalled(id member.ID)      { w.stalled = append(w.stalled, id) }
-func (w *world) Repairing() bool           { return w.repairing }
-func (w *world) Remade(bool) epoch.Time    { return w.remade }
+func (w *world) PassedOver(member.ID) bool                             { return false }
+func (w *world) Size() int                                             { return len(w.Roster) }
+func (w *world) Stalled(id member.ID)                                  { w.stalled = append(w.stalled, id) }
+func (w *world) LackedSince(now epoch.Time, _ []chunk.Hash) epoch.Time { return now }
+
+func (w *world) Repairing() bool        { return w.repairing }
+func (w *world) Remade(bool) epoch.Time { return w.remade }
 
 func (w *world) Benched(id member.ID) epoch.Slowness {
 	if slices.Contains(w.benched, id) {

@@ -7,27 +7,67 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// Cleared returns the names of the offers' rows that can't have led to a segment whose custodians are all down.
-// For a segment of an index, that is known only by job: the offers that shared a job with one at fault are not cleared.
-func (a *Assembler) Cleared() map[epoch.Name]bool {
-	documents, indexes := &a.stages[epoch.Documents], &a.stages[epoch.Indexes]
-	tasks := a.outOfReach(documents)
-	if indexes.divided {
-		blocked := a.outOfReach(indexes)
-		tasks = nil
-		for _, in := range indexes.inputs {
-			if in.mayTouch(blocked) {
-				tasks = append(tasks, in.tasks...)
+// A Need is what is known of whether an offer needs a segment that is out of reach.
+type Need uint8
+
+const (
+	MayNeed Need = iota
+	NeedsNone
+	NeedsLost  // one that a job has not found
+	NeedsGroup // one whose custodians are all down
+)
+
+// Needs judges the offers, by the names of their runs. A segment is out of reach if its custodians are all down, or a
+// job has not found it. Inline rows that were traced are judged exactly. Held rows are known only roughly and, for
+// an index, only by job: the offers that shared a job with one at fault are not cleared.
+func (a *Assembler) Needs() map[epoch.Name]Need {
+	documents, last := &a.stages[epoch.Documents], &a.stages[epoch.Indexes]
+	if !last.divided {
+		last = documents
+	}
+	down := a.outOfReach(last)
+	blocked := slices.Concat(down, last.notFound())
+	// The documents that may have led to those tasks: all, and those whose rows can't be traced.
+	sources, untraced := blocked, []int(nil)
+	if last != documents {
+		sources = nil
+		for _, in := range last.inputs {
+			if !in.mayTouch(blocked) {
+				continue
+			} else if sources = append(sources, in.tasks...); in.result.Rows.Held() {
+				untraced = append(untraced, in.tasks...)
 			}
 		}
 	}
-	cleared := map[epoch.Name]bool{}
-	for _, in := range documents.inputs {
-		if len(tasks) > 0 && !in.mayTouch(tasks) {
-			cleared[in.name] = true
+	verdicts := map[epoch.Name]Need{}
+	for i, in := range documents.inputs {
+		switch traced, name := a.Traces && !in.result.Rows.Held(), epoch.NameOfRuns(in.runs); {
+		case len(sources) == 0:
+		case traced && slices.ContainsFunc(down, last.needs[i].Has):
+			verdicts[name] = NeedsGroup
+		case traced && slices.ContainsFunc(blocked, last.needs[i].Has):
+			verdicts[name] = NeedsLost
+		case traced && !slices.ContainsFunc(untraced, documents.needs[i].Has), !traced && !in.mayTouch(sources):
+			verdicts[name] = NeedsNone
 		}
 	}
-	return cleared
+	return verdicts
+}
+
+// notFound lists the tasks that start from a segment which a job still lacks.
+func (st *stage) notFound() (tasks []int) {
+	for _, sh := range st.all {
+		if len(sh.lacked) == 0 || sh.built() {
+			continue
+		}
+		lacked := func(old prolly.Subtree) bool { return slices.Contains(sh.lacked, old.Hash) }
+		for _, t := range sh.tasks {
+			if !st.reported.Has(t) && slices.ContainsFunc(st.old(t), lacked) {
+				tasks = append(tasks, t)
+			}
+		}
+	}
+	return tasks
 }
 
 // Blocked counts the tasks so far that start from a segment whose custodians are all down.

@@ -82,6 +82,7 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 		j.begin(order)
 	} else if errors.Is(err, op.ErrUnreachable) {
 		if e.Failure.Kind = epoch.Late; !errors.Is(err, exchange.ErrLate) {
+			e.Failure.Lacked = j.notFound(ctx, old, spans)
 			j.custody.Hurry()
 			j.search(old, spans)
 		}
@@ -110,6 +111,16 @@ func (j *job) awaitOld(ctx context.Context, t prolly.Task) error {
 func (b *Builder) lacks(ctx context.Context, seg prolly.Subtree, spans index.Selection) bool {
 	missing, _ := fetch.Missing(ctx, b.store, []prolly.Subtree{seg}, prolly.Spans(spans.Spans), fetch.Leaves)
 	return len(missing) > 0
+}
+
+// notFound lists the first few of some segments of which the station still lacks a part.
+func (b *Builder) notFound(ctx context.Context, old []prolly.Subtree, spans index.Selection) (hashes []chunk.Hash) {
+	for _, seg := range old {
+		if len(hashes) < epoch.MaxLacked && b.lacks(ctx, seg, spans) {
+			hashes = append(hashes, seg.Hash)
+		}
+	}
+	return hashes
 }
 
 // hopeless returns why a segment is not worth waiting for, if it isn't, and has it searched for.

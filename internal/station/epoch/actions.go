@@ -77,6 +77,7 @@ type (
 		Base   history.Root
 		Plan   history.Plan
 		Inputs []*Result // of the stage before
+		Sorted []Rows    // the inputs of the documents, if Divided.Needs is wanted
 	}
 	// Assemble puts a stage's segments in the top tree of From. It is answered by [Assembled].
 	// After the documents, that gives a partial root, on which the next epoch may start.
@@ -124,6 +125,9 @@ type Warn struct {
 	Calls int
 	Why   string
 }
+
+// Overdue is for the log too. It says what has been waited for until a deadline passed, and what is done now.
+type Overdue struct{ Text, Awaited string }
 
 // A Check is all that an epoch did, for [settle.Merger.Check].
 type Check struct {

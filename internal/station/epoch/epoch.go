@@ -267,6 +267,8 @@ type Report struct {
 	Gone   bool    `cbor:",omitempty"`
 	// Lacks says why the job has not got its old segments yet, although it has tried.
 	Lacks string `cbor:",omitempty"`
+	// Lacked lists those, up to MaxLacked.
+	Lacked []chunk.Hash `cbor:",omitempty"`
 }
 
 // A Result is what a job has made.
@@ -287,6 +289,8 @@ type Failure struct {
 	Why  string
 	// WaitsFor, for data that is missing, lists stations one of which must come back first.
 	WaitsFor []member.ID `cbor:",omitempty"`
+	// Lacked, for data that is late, is as in a Report.
+	Lacked []chunk.Hash `cbor:"-"`
 }
 
 // A FailureKind says what would help.

@@ -115,6 +115,7 @@ type (
 		Tasks   prolly.TaskList
 		Weights []int  // of each task: TaskRows, and about how many rows it has
 		Touches []Bits // of each input that is held: the tasks for which it may have rows
+		Needs   []Bits // of each of Divide.Sorted that is inline: the tasks that have inline rows of its records
 		Err     string
 	}
 	// Assembled answers Assemble.

@@ -12,10 +12,13 @@ const MaxDiskText = 1 << 10
 // MaxMisses bounds a station's list of those that it can't reach, which the sequencer goes through at each tick.
 const MaxMisses = 1 << 10
 
+// MaxLacked bounds a job's list of the old segments that it has not found.
+const MaxLacked = 64
+
 // WellFormed reports whether a message from another station is safe to give to a machine.
 func (m Up) WellFormed() bool {
 	return m.Hello.wellFormed() && (m.Disk == nil || len(*m.Disk) <= MaxDiskText) && (m.Offer == nil || m.Offer.wellFormed()) &&
-		(m.Pulse == nil || len(m.Pulse.Backlogs) <= MaxBacklogs) &&
+		(m.Pulse == nil || len(m.Pulse.Backlogs) <= MaxBacklogs) && (m.Report == nil || len(m.Report.Lacked) <= MaxLacked) &&
 		(m.Misses == nil || len(*m.Misses) <= MaxMisses) && (m.Replay == nil || m.Replay.Base.Valid() && m.Replay.Root.Valid())
 }
 

@@ -380,7 +380,10 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	for _, in := range a.Inputs {
 		e.Touches = append(e.Touches, touches(in.Rows))
 	}
-	return e, context.Cause(ctx)
+	if len(a.Sorted) > 0 {
+		e.Needs, err = f.trace(&e.Tasks, keys, a.Sorted)
+	}
+	return e, cmp.Or(err, context.Cause(ctx))
 }
 
 // touchedKeys selects where a stage's rows may lie. The cells of held rows may reach beyond the keys that the stage can change.
@@ -399,10 +402,8 @@ func weigh(tasks *prolly.TaskList, inline, sample [][]byte) []int {
 	weights := slices.Repeat([]int{epoch.TaskRows}, tasks.Len())
 	add := func(keys [][]byte, rows int) {
 		for _, key := range keys {
-			if t, starts := tasks.Search(key); starts {
+			if t := taskOf(tasks, key); t >= 0 {
 				weights[t] += rows
-			} else if t > 0 {
-				weights[t-1] += rows
 			}
 		}
 	}

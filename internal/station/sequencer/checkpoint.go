@@ -199,6 +199,9 @@ func (s *Sequencer) letGo(copied uint64) {
 			len(s.bySegment) <= maxRemembered && s.inline <= maxInline {
 			break
 		}
+		if !done(f.published) && s.now-f.published.at > longestCopy && (f.large || f.remaking()) {
+			s.out.Do(epoch.Overdue{Text: "a published epoch is let go of; what is lost of it will be replayed", Awaited: "the copies of root " + f.published.root.Short()})
+		}
 		s.uncopied[0], s.uncopied = nil, s.uncopied[1:]
 		s.endPublished(f)
 	}

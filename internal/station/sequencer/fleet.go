@@ -44,7 +44,8 @@ type fleet struct {
 	bench
 
 	builders
-	stalled []member.ID // since the last tick
+	lacks   map[chunk.Hash]lack // the old segments that jobs have not found
+	stalled []member.ID         // since the last tick
 	// How the making of lost segments is getting on: all of it, and what may be of use to the epochs in flight.
 	anyRemaking, wantedRemaking remaking
 	mends                       bool // a published epoch is making lost segments again, or it or a replay has only just done so
@@ -178,6 +179,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 	}
 	if !st.up {
 		s.holding = holding{}
+		clear(s.lacks)
 	}
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
 	st.copied, st.secured, st.holdsBy, st.disk = 0, 0, hello.HoldsBy, hello.Disk
@@ -189,7 +191,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 	}
 	s.sendLive(st.id)
 	s.tellAll(func(a *assembler.Assembler) { a.Attached(s.now, st.id, hello.Jobs) })
-	if st.id == s.standby {
+	if st.id == s.standby || st.id == s.reserve {
 		s.backUp()
 	}
 }
@@ -269,7 +271,7 @@ func (s *Sequencer) noteLosses() {
 	}
 	for _, st := range missing {
 		s.tellAll(func(a *assembler.Assembler) { a.Lost(s.now, st.id) })
-		if st.id == s.standby {
+		if st.id == s.standby || st.id == s.reserve {
 			s.backUp()
 		}
 	}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,7 +12,8 @@ import (
 )
 
 // The large lane's epochs outlive their sequencer. It keeps a backup of their offers at its own
-// station and at a standby. Whoever has one passes it on with its next hello, and every
+// station, at a standby, and at a reserve, which leads if the standby is too busy to answer.
+// Whoever has one passes it on with its next hello, and every
 // station lists its jobs there. Small epochs take a few round trips, and are simply done again.
 //
 // The standby is also told of each epoch that is published, and keeps it until it is copied. The next
@@ -48,6 +50,7 @@ func (s *Sequencer) Firm() bool {
 
 type handover struct {
 	standby member.ID
+	reserve member.ID
 	backup  *epoch.Backup // inherited, until the term's work starts
 	dormant []*flight     // likewise; they then wait among the uncopied
 	script  []scripted    // the inherited epochs that are yet to be cut
@@ -79,16 +82,28 @@ func (s *Sequencer) backUp() {
 		backup.Epochs = append(backup.Epochs, batch)
 	}
 	s.pickStandby()
-	s.send(s.self, epoch.Down{Backup: backup})
-	s.send(s.standby, epoch.Down{Backup: backup})
+	if s.reserve == s.standby || !s.Up(s.reserve) {
+		s.reserve = s.nextInLine(s.standby)
+	}
+	for _, id := range []member.ID{s.self, s.standby, s.reserve} {
+		s.send(id, epoch.Down{Backup: backup})
+	}
 }
 
 func (s *Sequencer) pickStandby() {
 	if !s.Up(s.standby) {
-		if i := slices.IndexFunc(s.succession, func(id member.ID) bool { return id != s.self && s.Up(id) }); i >= 0 {
-			s.standby = s.succession[i]
+		s.standby = cmp.Or(s.nextInLine(s.self), s.standby)
+	}
+}
+
+// nextInLine returns the first other station that is up, apart from one. It may be zero.
+func (s *Sequencer) nextInLine(but member.ID) member.ID {
+	for _, id := range s.succession {
+		if id != s.self && id != but && s.Up(id) {
+			return id
 		}
 	}
+	return member.ID{}
 }
 
 // minor reports whether it is this sequencer's own small epoch, and no rebase.
@@ -193,6 +208,18 @@ func (s *Sequencer) follow(f *flight) {
 	if f.calls, f.carried, f.inherited, s.script = next.calls, next.carried, true, s.script[1:]; next.base != nil {
 		f.base = *next.base
 	}
+}
+
+// absorbRepeats gives an inherited epoch the calls that offered its runs again before it was planned. The loss of a sequencer
+// makes boats and custodians do that, and those calls would cost another large epoch.
+func (s *Sequencer) absorbRepeats(f *flight) {
+	s.large.queue = slices.DeleteFunc(s.large.queue, func(c *call) bool {
+		repeats := f.hasTaken(c.Runs)
+		if repeats {
+			f.calls = append(f.calls, c)
+		}
+		return repeats
+	})
 }
 
 // dropScript gives up the inherited epochs that are yet to be cut, and returns their calls.

@@ -171,6 +171,9 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 		r.flight, r.due = nil, s.now+replayDelay
 		s.end(f)
 	default:
+		if len(s.repairing) > 0 && s.now-r.asked >= longestHeldBack {
+			s.out.Do(epoch.Overdue{Text: "a replay waits no longer", Awaited: "the lost segments of published epoch " + s.repairing[0].name.String()})
+		}
 		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), r.large
 		next := assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Patient: true, Remake: e.Lost,
 			Commits: epoch.Commits{Plan: e.Plan, PackedPlan: e.PackedPlan, Base: *cmp.Or(e.From, &r.Base), Forked: e.Forked}, Log: e.Log, Unsorted: e.Unsorted}

@@ -34,7 +34,8 @@ import (
 //	slow-plan          makes the next plan last for ever; "stalls" says that it waits for data, and "computes" that it doesn't
 //	two-shares         gives later stages a second job, whose owner says nothing
 //	moves E1           says that its job has moved
-//	lacks E1           says that its job has not found an old segment yet
+//	lacks E1           says that its job has not found an old segment yet. If that is "named", it is the one that
+//	                   large calls need which have "needs", and small ones which are "lost"
 //	block E1 for=d     says that its job lacks data that only d has
 //	voted fresh        ends the vote; or "stale", "hopeless" if most witnesses didn't answer, or "unsafe"
 //	head 34            has the station learn of a root; each of its commits may have "edits=9"
@@ -137,7 +138,7 @@ func (w *world) Do(c scenario.Command) bool {
 	case "no-commits":
 		s.Planned(w.Now, epoch.Planned{Flight: *w.pending, Err: "its commits can't be found"})
 	case "lacks":
-		w.report(w.orders[c[1]+"documents"], epoch.Report{Lacks: "a segment is lost"})
+		w.report(w.orders[c[1]+"documents"], epoch.Report{Lacks: "a segment is lost", Lacked: map[bool][]chunk.Hash{true: {{}}}[c.Has("named")]})
 	case "build":
 		return w.Do(scenario.Command{"documents", c[1]}) && w.Do(scenario.Command{"indexes", c[1]})
 	case "moves":
@@ -229,6 +230,9 @@ func (w *world) offer(c scenario.Command) *epoch.Offer {
 	if mib := scenario.Number(c.Value("mib")); mib > 0 {
 		offer.Rows.Inline = [][]byte{make([]byte, mib<<20)}
 	}
+	if c.Has(lostRow) {
+		offer.Rows.Inline = [][]byte{[]byte(lostRow)}
+	}
 	if c.Has("large") {
 		offer.Rows.Name = epoch.NameOfRuns(offer.Runs)
 		w.needs[offer.Rows.Name] = c.Value("needs")
@@ -263,6 +267,12 @@ func (w *world) learn(root history.Root) {
 func (w *world) report(sent epoch.SendDown, r epoch.Report) {
 	r.Epoch, r.Name = sent.Order.Epoch, sent.Order.Name
 	w.sequencer.Got(w.Now, sent.To, epoch.Up{Report: &r})
+}
+
+const lostRow = "lost"
+
+func needsLost(rows epoch.Rows) bool {
+	return len(rows.Inline) > 0 && string(rows.Inline[0]) == lostRow
 }
 
 // firstAsk is the least number that the scenarios give to a call without commits.
@@ -303,12 +313,17 @@ func (w *world) carryOut() {
 			for i, in := range a.Inputs {
 				if group := w.needs[in.Rows.Name]; group != "" {
 					task.Old, touches[i] = []prolly.Subtree{{Anchor: []byte(group)}}, epoch.Bits{1}
+				} else if needsLost(in.Rows) {
+					task.Old = []prolly.Subtree{{Anchor: task.Span.Lo}}
 				}
 			}
 			e := epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: prolly.ListTasks(task), Weights: []int{1e7}, Touches: touches}
 			if w.twoShares {
 				e.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "ed%d", a.Stage)}})
 				e.Weights = append(e.Weights, 1e7)
+			}
+			for _, rows := range a.Sorted {
+				e.Needs = append(e.Needs, map[bool]epoch.Bits{true: {1}}[needsLost(rows)])
 			}
 			w.sequencer.Divided(w.Now, e)
 		case epoch.Assemble:

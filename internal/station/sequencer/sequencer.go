@@ -33,7 +33,7 @@
 // The sequencer keeps nothing that it can't work on. An offer whose past is
 // missing goes back to its station, which offers it again later. If an epoch fails,
 // as when a whole group of custodians is down, the offers that can't have needed that group go on together.
-// Large ones that probably do are held (held.go).
+// Small ones that do (lost.go), and large ones that probably do, are held (held.go).
 // The rest are cut again in halves, until those at fault are alone and go back too. The epochs that built on it are cut again.
 // Work is thrown away only then, and when another sequencer's root is adopted.
 //
@@ -117,7 +117,7 @@ type term struct {
 
 // New returns a sequencer that does not lead.
 func New(self member.ID, out *epoch.Outbox) *Sequencer {
-	return &Sequencer{out: out, fleet: fleet{self: self, stations: map[member.ID]*station{}}}
+	return &Sequencer{out: out, fleet: fleet{self: self, stations: map[member.ID]*station{}, lacks: map[chunk.Hash]lack{}}}
 }
 
 // Lead begins or ends a term.
@@ -232,6 +232,7 @@ func (s *Sequencer) report(from *station, r epoch.Report) {
 	if r.Moved {
 		s.moved, from.moved = true, s.now
 	}
+	s.noteLacked(s.now, r.Lacked)
 	if r.Failure != nil && r.Failure.Kind == epoch.Wrong && len(s.leftOut) == 0 {
 		s.leaveOut([]member.ID{from.id}, 1)
 	}
@@ -296,6 +297,8 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		s.tellAll(func(a *assembler.Assembler) { a.Stalled(now, id) })
 	}
 	s.stalled = nil
+	s.forgetLacks(now)
+	s.stepAside()
 	s.checkRepairing()
 	s.moveCheckpoint()
 	if s.moved && now-s.told >= progressInterval {

@@ -34,7 +34,9 @@ func (s *Sequencer) noteStuck() {
 		why = ""
 	}
 	if (why == "") != (s.stuck.why == "") {
-		s.stuck.why = why
+		if s.stuck.why = why; why != "" {
+			s.out.Do(epoch.Overdue{Text: "large calls are getting nowhere, and are told so", Awaited: why})
+		}
 		s.tellProgress()
 	}
 }
