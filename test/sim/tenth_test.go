@@ -57,3 +57,19 @@ func TestATenthOfALargeFleet_costs(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/waits-that-remain-after-a-loss.md.
+func TestKnownBugSmallCallsWaitForMoreThanAnEighthThatHang(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a small call took", func(t *testing.T) {
+		survives := func(st *station) bool { return st.number%5 != 4 }
+		_, small, _ := rush(t, config{seed: 1, stations: 100}, func(w *world) {
+			w.after(time.Second, func() {
+				w.after(46*time.Second, w.takeDown(true, slices.DeleteFunc(slices.Clone(w.fleet), survives)...))
+			})
+		}, survives)
+		if small > 12*time.Second {
+			t.Errorf("a small call took %v", small)
+		}
+	})
+}

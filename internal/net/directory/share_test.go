@@ -228,8 +228,8 @@ func TestStationsThatHaveOtherWitnessesDoNotCount(t *testing.T) {
 }
 
 // A witness is wiped after it has taken the proposal, and catches up before any other has that.
-// It runs alone, as it makes one try, in which the only other witness must answer within stationTimeout.
 func TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote(t *testing.T) {
+	t.Parallel()
 	stations := stationsOf(t, 3)
 	asker, wiped, away := stations[0], stations[1], stations[2]
 	link.HandleCall(away.x.Node, gossipMethod, func(context.Context, member.Member, gossip) (gossip, error) {

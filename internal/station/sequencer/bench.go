@@ -23,9 +23,9 @@ const (
 	benchAfter = 2*epoch.PulseInterval + epoch.TickInterval
 	// abdicateAfter is the same for the sequencer itself, which costs more to replace.
 	abdicateAfter = benchAfter + 2*epoch.PulseInterval
-	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are always starved for a moment,
+	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are always starved for up to 4.5 s,
 	// and doing one's work again holds up an epoch for longer than this.
-	processorAfter = benchAfter + 4*epoch.PulseInterval
+	processorAfter = benchAfter + 8*epoch.PulseInterval
 	// seatTime is about as long as a large epoch takes.
 	seatTime = 30 * time.Second
 	// A station that was silent returns after briefRest without a symptom. A slow one may show none while it is idle,

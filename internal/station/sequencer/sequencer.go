@@ -85,7 +85,8 @@ type Sequencer struct {
 	heads     []history.Root
 	pastHeads []chunk.Hash // the latest, oldest first
 	flights   epoch.Flight // how many there have been
-	*term                  // nil unless it leads
+	overheard overheard
+	*term     // nil unless it leads
 }
 
 // A term is one spell of leading.
@@ -281,7 +282,9 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		return
 	}
 	s.noteLosses()
-	if s.reviveLost(); len(s.repairing) > 0 {
+	// The next small epoch may need the lost segments of one that is not published yet.
+	remakes := func(f *flight) bool { return f.assembler != nil && f.assembler.Remaking() }
+	if s.reviveLost(); len(s.repairing) > 0 || slices.ContainsFunc(s.small.flights, remakes) {
 		s.repairedBy = now + repairedTimeout
 	}
 	s.mends = now < s.repairedBy

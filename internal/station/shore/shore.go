@@ -279,7 +279,9 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 }
 
 func (m *Machine) remember(u epoch.Uncopied) {
-	m.forget(u.Name)
+	if m.forget(u.Name); u.Minor {
+		m.sequencer.Overhear(u.Offers)
+	}
 	if m.uncopied = append(m.uncopied, u); len(m.uncopied) > epoch.MaxUncopied {
 		i := max(slices.IndexFunc(m.uncopied, func(u epoch.Uncopied) bool { return u.Minor }), 0)
 		m.uncopied = slices.Delete(m.uncopied, i, i+1)

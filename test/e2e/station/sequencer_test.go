@@ -183,7 +183,7 @@ func (l *buildLog) holds() bool {
 }
 
 func TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime(t *testing.T) {
-	// It runs alone. A new sequencer waits only briefly for a standby that other tests starve, and then cuts the epoch anew.
+	t.Parallel()
 	const loaded, large = 4000, 20_000
 	f := NewFleet(t, 4, 8)
 	f.Load(loaded)
