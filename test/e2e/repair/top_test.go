@@ -86,10 +86,15 @@ func TestTopNodes(t *testing.T) {
 			for _, s := range f.Stations[1:] {
 				refuseAll(s, "top")
 			}
+			founder := f.Stations[0].Core().Self.ID()
+			for _, s := range f.Stations { // on a busy machine it may have benched itself
+				Eventually(t, "all followed the founder", func() bool { return s.Core().WorkingStation().Sequencer() == founder })
+			}
 			root := boat.SyncWith(f.Stations[2].Addr()).Root
+			led := f.Stations[1].Core().WorkingStation().Sequencer() == founder
 			f.Drop(f.Stations[0])
 			if lackedTopNodes(f.Stations[1]) == 0 {
-				t.Fatal("the boat's station has the whole top tree")
+				t.Fatalf("the boat's station has the whole top tree; the founder had kept the lead: %t", led)
 			}
 			if restart {
 				Stop(f.Stations...)
