@@ -196,6 +196,7 @@ Each group has its worst first.
 ## Found since
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
+| `a-panic-leaves-a-station-up` | A recovered panic leaves a station up with its lock held | leads | [Fixed](bugs/a-panic-leaves-a-station-up.md) | `TestStep_aPanicEndsTheProcessEvenInAHandler` |
 | `added-column-overwrites-another-field` | A column `% cover` that is added to an export overwrites the records' field `cover`, in silence | fixes | [Fixed](bugs/added-column-overwrites-another-field.md) | `TestColumnsThatAreAddedToAnExport` |
 | `added-fid-column-is-dropped` | A column `FID`, `objectID` or `X` that is added to an export is dropped without a word, whatever it holds | fixes | [Fixed](bugs/added-fid-column-is-dropped.md) | `TestColumnsThatAreAddedToAnExport` |
 | `added-zero-is-dropped-unlisted` | An edit of station `1.1` to `1.10`, or of `7` to `007`, is dropped, is not listed, and `--edited` doesn't write it | fixes | [Fixed](bugs/added-zero-is-dropped-unlisted.md) | `TestUpdateColumn/zeros_added` |
@@ -203,6 +204,7 @@ Each group has its worst first.
 | `boat-follows-a-cut-off-station` | A boat follows a station that is cut off, and its old answers are not marked stale | recorder | [Fixed](bugs/boat-follows-a-cut-off-station.md) | `TestStale_BehindAStationThatIsCutOff` |
 | `clade-or-ecotype-passes-for-an-author` | `delete --taxon "Orcinus orca Type B"` deletes Type A too, and likewise other clades, hybrids and `sp.` | clients | [Fixed](bugs/clade-or-ecotype-passes-for-an-author.md) | `TestTaxon_is_never_widened` |
 | `consent-covers-later-records` | A yes to "this deletes 12 records" deletes 512, with others' edits made meanwhile, and no conflict | clients | [Fixed](bugs/consent-covers-later-records.md) | `TestConsentCoversOnlyWhatWasCounted` |
+| `copier-replays-from-a-stranger` | After a split or a late vote, the copier asks for a replay that can't succeed | leads | [Fixed](bugs/copier-replays-from-a-stranger.md) | `TestCopier_replaysFromARootsOwnPast` |
 | `cultivar-or-variety-deletes-the-species` | `delete --taxon "Saccharina japonica 'Sanhai'"` deletes the whole species, and likewise four other forms | fixes | [Fixed](bugs/cultivar-or-variety-deletes-the-species.md) | `TestTaxonKey` |
 | `delete-chooses-if-side-has-two-commits` | `delete --taxon` still deletes a record that matches by one side only, if the other side was made in two commits | fixes | [Fixed](bugs/delete-chooses-if-side-has-two-commits.md) | `TestDeleteByFilterTriesASideOfSeveralCommits` |
 | `delete-chooses-in-two-field-conflict` | `delete --taxon` or `--wkt` deletes a record that matches by only one side of a conflict, if that side has two fields | fixes | [Fixed](bugs/delete-chooses-in-two-field-conflict.md) | `TestDeleteByFilterTriesEachSideWhole` |
@@ -239,6 +241,7 @@ Each group has its worst first.
 | `pre-upgrade-backup-restored-unnoticed` | A backup from before the upgrade, restored in place, goes unnoticed: `fresh` lacks a commit, and a shared tag moves | fixes | [Fixed](bugs/pre-upgrade-backup-restored-unnoticed.md) | `TestForeign_afterABackupThatHasNoStamp` |
 | `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | [Fixed](bugs/query-misses-record-under-deleted-row.md) | `TestDeletedRow_LeavesWhatLiesUnderIt`, `TestCorrectedRow_DeletedInAKeptArea` |
 | `r-makes-numbers-of-codes` | An untouched export that has been through R turns station `12E` into `12`, and `2i` into `0+2i` | fixes | [Fixed](bugs/r-makes-numbers-of-codes.md) | `TestUpdateColumn/codes_in_R` |
+| `recent-offers-fill-memory` | The small calls that pass a large epoch take any amount of the sequencer's memory | leads | [Fixed](bugs/recent-offers-fill-memory.md) | `TestRebase_keepsOnlySoManyBytesOfRows` |
 | `redo-or-keep-conflicts-with-corrections` | Redoing an import, or `resolve _deleted=false`, conflicts with every correction made meanwhile | fixes | [Open](bugs/redo-or-keep-conflicts-with-corrections.md) | `TestKnownBugARedoneRowConflictsWithACorrectionMadeMeanwhile` |
 | `refused-tag-moves-all-the-same` | A `tag NAME ROOT` that is refused has moved the tag all the same, and the root that it held is collected | operations | [Fixed](bugs/refused-tag-moves-all-the-same.md) | `TestTag_is_not_moved/to_a_collected_root`, `test/e2e/tags` |
 | `renamed-edited-column-becomes-new-field` | If most cells of a column whose heading a program has changed are edited, they go to a new field and the old values stay | fixes | [Fixed](bugs/renamed-edited-column-becomes-new-field.md) | `TestARenamedColumnThatIsEditedThroughout` |
@@ -265,6 +268,7 @@ Each group has its worst first.
 | `open-range-becomes-negative-depth` | A depth `20-` or a count `(5)` in a sheet is stored as -20 or -5 | clients | [Fixed](bugs/open-range-becomes-negative-depth.md) | `TestUpdateColumn/open_ranges` |
 | `edited-code-is-rewritten-as-date` | A `catalogNumber` that is corrected from `2021-15` to `2021-5` is stored as `2021-05` | clients | [Fixed](bugs/edited-code-is-rewritten-as-date.md) | `TestUpdateColumn/codes_like_months` |
 | `filtered-rescue-misses-settled-patch` | A shut-out boat's filtered file left out settled records that were patched to match | fixes | [Fixed](bugs/filtered-rescue-misses-settled-patch.md) | `TestRescue_FiltersSettledRecordsAsTheyWerePatched` |
+| `stand-ins-are-blamed` | After a split and a wipe, the sequencer blames sound stations for having stopped | stress | [Fixed](bugs/stand-ins-are-blamed.md) | `TestScenarios/returning-builder` |
 | `swapped-code-is-taken-for-a-date` | Corrections of codes such as `21-03-05` to `21-05-03`, or `OCT101` to `OCT201`, are not written | clients | [Fixed](bugs/swapped-code-is-taken-for-a-date.md) | `TestUpdateColumn/codes_swapped` and `TestUpdateColumn/codes_with_months` |
 | `pandas-comma-adds-point-zero-to-code` | A station that is corrected to 99 in pandas is stored as the text `99.0` | clients | [Fixed](bugs/pandas-comma-adds-point-zero-to-code.md) | `TestUpdateColumn/pandas_with_commas` |
 | `gdal-csv-adds-x-y-and-text-booleans` | An export that GDAL saves as CSV gives every record the fields `X` and `Y`, and an edited `false` becomes text | clients | [Fixed](bugs/gdal-csv-adds-x-y-and-text-booleans.md) | `TestMovedPoint/saved_as_X_and_Y` and `TestUpdateColumn/bits` |
@@ -293,6 +297,7 @@ Each group has its worst first.
 | `tag-list-needs-every-station` | After all stations reboot, `tag` lists not even a station's own tags while one of three stays down | fixes | Open, as the cost of a fix | None |
 | `two-boats-block-each-others-way-back` | Two boats that had patched each other's records could not take the way back | fixes | [Partly fixed](bugs/two-boats-block-each-others-way-back.md) | `TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack` |
 | `two-failed-sorts-keep-an-arrow` | If two sorts overlap and fail, the page shows "Date ▲" over unsorted rows | fixes | [Fixed](bugs/two-failed-sorts-keep-an-arrow.md) | `web/test/searches.test.js` |
+| `two-meanings-of-lost` | One missed ping makes the sequencer replay segments that a station has | leads | [Fixed](bugs/two-meanings-of-lost.md) | `TestSurvey_asksAStationThatOnlySeemsDown` |
 | `two-undos-wake-replaced-values` | Two reverts, of different fields, put long-replaced values in conflict with a later correction | fixes | [Fixed](bugs/two-undos-wake-replaced-values.md) | `TestUndo/two_fields_beside_a_later_correction` |
 | `unchanged-import-hides-licence` | After an import that reports all rows unchanged, exports lack the data set's licence until the next sync | fixes | [Fixed](bugs/unchanged-import-hides-licence.md) | `TestPendingImportThatAgreesKeepsTheCredit` |
 | `unchanged-import-overrides-corrections` | An import that reports "0 changed, 3 unchanged" revives a deleted record and overrides a correction | fixes | [Partly fixed](bugs/unchanged-import-overrides-corrections.md) | `TestImportThatAgreesWithAnOldHead` |
@@ -488,24 +493,24 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | None |
 | K64 | A hostile station splits the witnesses evenly over a shared tag | Open | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
 | K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | Open | `TestKnownBugARelaysMadeUpStepsRenewATimeout` |
-| K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | Open | `TestKnownBugStationsThatNeverDeliverDelayCatchingUp` |
+| K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | [Fixed](bugs/liars-delay-catching-up.md) | `TestHearing_behindStationsThatNeverDeliver` |
 | K67 | There are no quotas on what a member writes, tags or asks | Open | None |
 | K68 | On loopback with no token, every account of the machine is the peer's user | [Fixed](bugs/other-accounts-use-the-api.md) | `TestAPI_ServesOnlyItsOwnAccountWithoutAToken`, `TestToken_IsNotInTheProcessList`, `TestToken_IsNotRepeated` |
 | K69 | A stranger who forges source addresses keeps boats from finding each other, and mDNS answers amplify 30 times | Open | None |
-| K70 | On 250 stations a paused sequencer cost 48 s (12 s the time before), and under steady load no large call got its root for a minute | Open | None |
-| K71 | In the rehearsal of K70, `verify --all-copies` exited 3 | Open | None |
+| K70 | On 250 stations a paused sequencer cost 48 s (12 s the time before), and under steady load no large call got its root for a minute | [Open: not reproduced](bugs/waits-that-remain-after-a-loss.md) | None |
+| K71 | In the rehearsal of K70, `verify --all-copies` exited 3 | [Open: probably no bug](bugs/waits-that-remain-after-a-loss.md) | None |
 | K72 | All stations stop making copies for three minutes or more, after one is wiped just as a split heals (campaign seed 100040) | [Fixed](bugs/copies-that-stood-still.md) | `TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails`, `TestScenarios/held-back-replays` |
 | K73 | The checkpoint did not reach the head, in a test that ran for 133 s, after one of eight stations refused its top nodes | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
 | K74 | After a power cut of all stations, a new witness that most didn't see join, and that doesn't answer, stops all calls and reads | Open | `TestKnownBugAStationThatNobodySawJoinStopsTheOthersAfterAPowerCut` |
 | K75 | A station whose clock jumps forward by over 30 s, or whose machine sleeps as long, stops answering while too many others are down | Open | `TestKnownBugAJumpOfTheClockStopsAStationWhileAnotherIsDown` |
-| K76 | From 40 stations on, a tenth can hold all four copies of a segment: 1.2% at 250, where it happened, and about 4% at 1,000 | Open | `TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies` |
-| K77 | While all copies of some segments were down among 250 stations, no small call settled for 44 s | Open | None |
-| K78 | While all copies of some segments are down, small calls that need them hold up the others, as their epoch is halved again and again | Open | `TestKnownBugSmallCallsThatNeedALostGroupAreHalved` |
-| K79 | While a segment is lost for good, a large call that doesn't need it waits behind those that do, 20 s for each half, and may exit 3 | Open | None |
-| K80 | Among hundreds of one-core stations, a fault in a burst doubles the calls' time | Open | `TestKnownBugABusyStationAmongHundredsIsReplaced` |
-| K81 | 250 stations settle about 90 large calls a minute, and more pile up without end | Open | None |
+| K76 | From 40 stations on, a tenth can hold all four copies of a segment: 1.2% at 250, where it happened, and about 4% at 1,000 | [Open: no fix is possible](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies` |
+| K77 | While all copies of some segments were down among 250 stations, no small call settled for 44 s | [Fixed, probably](bugs/calls-wait-for-others-lost-segments.md) | `TestScenarios/stepping-aside` |
+| K78 | While all copies of some segments are down, small calls that need them hold up the others, as their epoch is halved again and again | [Fixed](bugs/calls-wait-for-others-lost-segments.md) | `TestGroupDown_smallCallsAreHeldTogether` |
+| K79 | While a segment is lost for good, a large call that doesn't need it waits behind those that do, 20 s for each half, and may exit 3 | [Fixed](bugs/calls-wait-for-others-lost-segments.md) | `TestScenarios/lost-for-good` |
+| K80 | Among hundreds of one-core stations, a fault in a burst doubles the calls' time | [Partly fixed](bugs/waits-that-remain-after-a-loss.md) | `TestSlowStation_aBusySpellAmongHundredsCostsNoShare`, `TestKnownBugABusyStationAmongHundredsIsReplaced` |
+| K81 | 250 stations settle about 90 large calls a minute, and more pile up without end | [Open: a matter of speed](bugs/waits-that-remain-after-a-loss.md) | None |
 | K82 | See `borrowed-rows-are-closed` | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
-| K83 | A witness's machine was lost during `verify --all-copies` on 250 stations, perhaps for want of memory | Open | None |
+| K83 | A witness's machine was lost during `verify --all-copies` on 250 stations, perhaps for want of memory | [Open: not reproduced](bugs/waits-that-remain-after-a-loss.md) | None |
 | K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | Open | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
 | K85 | A builder with faulty memory gets a hash wrong | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
 | K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | Open | None |
@@ -536,18 +541,18 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow`, `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`, `TestKnownBugALargeEditedRowIsRefusedAfterARestore` |
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
 | K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | Open | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
-| K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | Open | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
+| K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
 | K115 | A peer with tens of millions of pending edits passes 700 MiB | Open | None |
-| K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | Open | None |
+| K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | [Fixed](bugs/liars-delay-catching-up.md) | `TestHear_fetchesOneRootOnce` |
 | K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | Open | `TestKnownBugAFullDiskCannotReadTwoRootsAsOne` (the merge; not the spill) |
 | K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | Open | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
-| K119 | If the sequencer is lost while its standby is too busy to answer, a large epoch is built again from its start | Open | None |
-| K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | Open | None |
-| K121 | With two custodians down, a new segment that the stand-in misses stays on one disk | Open | None |
+| K119 | If the sequencer is lost while its standby is too busy to answer, a large epoch is built again from its start | [Fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestScenarios/starved-standby` |
+| K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugSmallCallsWaitForMoreThanAnEighthThatHang` |
+| K121 | With two custodians down, a new segment that the stand-in misses stays on one disk | [Fixed](bugs/a-stand-in-misses-segments.md) | `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` |
 | K122 | The last copy on a manual boat is not found after its link has broken without a reset, until its next command | Open | None |
 | K123 | Committing a file of `pending --edits` moves the head, with `--sync manual` too | [Fixed](bugs/rescue-moves-a-manual-head.md) | `TestManualSync_RescueBringsInNoOtherCommits` |
-| K124 | A station that was deaf to some peers for 5 s was still benched two minutes later | Open | None |
-| K125 | Every search for a lost segment reaches every calling boat: about 4 MB each in an outage of 45 s | Open | `TestKnownBugEverySearchForALostSegmentReachesEveryBoat` |
+| K124 | A station that was deaf to some peers for 5 s was still benched two minutes later | [Fixed](bugs/a-bench-outlasts-its-cause.md) | `TestBench_endsWithItsCause` |
+| K125 | Every search for a lost segment reaches every calling boat: about 4 MB each in an outage of 45 s | [Fixed](bugs/searches-reach-every-boat.md) | `TestSeek_asksABoatOnceForASegmentWhoseCustodiansAreDown` |
 | K126 | After a station returns with a head that the others have collected, a read of that root exits 3, and not 1, until its next look | Open | None |
 | K127 | The brief's stand-in, 1,000 machines with 200 million records, has never run | Open | None |
 | K128 | `TestTopNodes/follow_the_vote` failed under the race detector: see K73 | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
@@ -556,7 +561,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | Open | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
 | K132 | Its test counted two requests for one | Open | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
 | K133 | Two tests depend on a station that may be starved | Open | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
-| K134 | One test passes with no margin at 250 stations, and another was given fixed dice | Open | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
+| K134 | One test passes with no margin at 250 stations, and another was given fixed dice | [Partly fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
 | K135 | New seeds of the oracle of edits fail about once in 50 to 200, and most failures were real bugs | [Partly fixed](edit-check.md) | `test/editcheck` |
 | K136 | Never raced: the tests of very many tips, any amount of carried commits, a small call's cost, large fleets and waiting requests | Open | None |
 | K137 | Tests skip without root (real full disks, the LAN, shaped links), QGIS or GDAL. `make test` doesn't fuzz | Open | None |
