@@ -139,7 +139,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 		s.heartbeat.Loop, s.broadcast.Loop, s.heartbeat.WarmLoop, s.followLoop, s.inbox.Loop,
 		s.driver.watchCopying(s.custody.CopyLoop), s.driver.watchCopying(s.custody.RepairLoop), s.custody.RecordsLoop,
 		s.custody.Homes().TellLoop, s.custody.Homes().PullLoop,
-		s.barLoop, s.custody.CheckLoop, s.custody.StandInLoop, s.inbox.CopyLoop,
+		s.barLoop, s.custody.CheckLoop, s.inbox.CopyLoop,
 	} {
 		s.spawn(loop)
 	}

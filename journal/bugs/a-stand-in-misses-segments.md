@@ -4,8 +4,7 @@
 
 **Cause.** Only the copier stood in, once for each root, and only if it knew of the outage and of the builder by then.
 
-**Fix.** While enough stations are down to leave some segment one custodian, each station goes over the copier's work every 5 s (`custody/standin.go`). It starts from a root of 20 s before it noticed, and earlier if copies lagged.
-
-**Cost.** A stand-in also fetches some segments that the custodians had copied before they went down.
+**Fix.** None of its own. Each job is now built by a second station too, which keeps its copy, and that is a stand-in if need be.
+A loop that went over the copier's work every 5 s was built at the same time. It was taken out again, as the test passed without it.
 
 **Test.** `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` has one try now, and a case in which the outage is noticed only afterwards.

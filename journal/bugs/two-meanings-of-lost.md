@@ -10,7 +10,8 @@ So one missed ping made it replay segments that were there to be fetched.
 Two other functions have "lost" in their names, and stay. The sequencer's `isLost` only starts work early that a survey would ask for.
 Custody's wants more evidence than a survey, as it allows a rebuild from all commits. None of them gives up a commit.
 
-**Test.** `TestSurvey_asksAStationThatOnlySeemsDown`.
+**Test.** `TestSurvey_asksAStationThatOnlySeemsDown`. `TestASurveyForLostSegmentsAsksNoStationThatIsDown` is meant to show that no survey waits for a silent station,
+but its stations were only marked as down, and answered. They are now silent.
 
 ## The sequencer's waits
 Each was read for its deadline. Those that ended in silence now log what they had waited for.

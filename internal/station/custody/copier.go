@@ -260,3 +260,20 @@ func (cu *Custodian) newShare(ctx context.Context, from chunk.Source, other, roo
 		return !cu.mustCopy(seg.Anchor) || cu.x.Builders.Of(seg.Anchor) == nil || cu.HoldsWhole(seg.Hash)
 	}), err
 }
+
+// mustCopy reports whether this station is a key's custodian or, while only one of those is up, their first stand-in that is.
+// New segments would otherwise stay on one disk. A stand-in's copies go at a collection, once all the custodians have theirs.
+func (cu *Custodian) mustCopy(key []byte) bool {
+	roster, rank, up := cu.roster(), 0, 0
+	for id := range roster.Order(key) {
+		if rank++; id == cu.self {
+			return rank <= roster.Copies() || up == 1
+		} else if !cu.x.Health.Down(id) {
+			up++
+		}
+		if rank >= roster.Copies() && up != 1 {
+			break
+		}
+	}
+	return false
+}

@@ -278,16 +278,20 @@ func TestASurveyForLostSegmentsAsksNoStationThatIsDown(t *testing.T) {
 	f.Load(500)
 	f.AwaitAllCopies()
 	asker, others := f.Stations[4], f.Stations[:4]
-	var lost []prolly.Subtree
-	Eventually(t, "no ping came during a survey", func() bool {
-		for _, s := range others {
-			asker.Core().Exchange.Health.Failed(s.Core().Self.ID())
-		}
-		lost = Must(asker.Core().WorkingStation().Custody().NewSurvey(nil).Lost(Patient, asker.Core().DB.Empty(), asker.Core().WorkingStation().Head()))
+	for _, s := range f.Stations {
+		s.Gate.Paused.Lock()
+		defer s.Gate.Paused.Unlock()
+	}
+	Eventually(t, "the others were taken for down", func() bool {
 		return !slices.ContainsFunc(others, func(s *TestPeer) bool { return !asker.Core().Exchange.Health.Down(s.Core().Self.ID()) })
 	})
-	if len(lost) == 0 {
-		t.Error("the stations that are taken to be down were asked for their segments")
+	ctx, cancel := context.WithTimeout(Patient, 4*time.Second) // a dial to a silent station lasts longer
+	defer cancel()
+	for range 5 {
+		lost, err := asker.Core().WorkingStation().Custody().NewSurvey(nil).Lost(ctx, asker.Core().DB.Empty(), asker.Core().WorkingStation().Head())
+		if err != nil || len(lost) == 0 {
+			t.Fatalf("the stations that are down were asked for their segments: %v", err)
+		}
 	}
 }
 

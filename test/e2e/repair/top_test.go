@@ -3,6 +3,8 @@ package repair_test
 import (
 	"context"
 	"errors"
+	"io"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -85,6 +87,11 @@ func TestTopNodes(t *testing.T) {
 			refuseAll(f.Stations[0], "walk", "walk.bulk", "seek")
 			for _, s := range f.Stations[1:] {
 				refuseAll(s, "top")
+				// One that made the root again would keep its nodes, so each says that its disk is full.
+				s.Core().Node.Handle(link.Method{Name: "confirm.root", MaxBytes: math.MaxInt64}, func(_ context.Context, stream *link.Stream) error {
+					_, err := io.Copy(io.Discard, stream)
+					return errors.Join(err, stream.Send(map[int]bool{2: true}))
+				})
 			}
 			founder := f.Stations[0].Core().Self.ID()
 			for _, s := range f.Stations { // on a busy machine it may have benched itself
