@@ -53,7 +53,9 @@ func (p *Peer) SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, err
 // SyncFromFile implements FullDB.
 func (p *Peer) SyncFromFile(ctx context.Context, r io.Reader) (FileSyncResult, error) {
 	ctx = op.Begin(ctx)
-	if err := p.core.AwaitHead(ctx); err != nil {
+	if err := p.core.DB.RefuseIfRetired(); err != nil {
+		return FileSyncResult{}, err
+	} else if err := p.core.AwaitHead(ctx); err != nil {
 		return FileSyncResult{}, err
 	}
 	taken, err := p.core.ReadFile(ctx, r)

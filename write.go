@@ -68,6 +68,8 @@ func (p *Peer) Merge(ctx context.Context, roots []string) (string, error) {
 	ctx = op.Begin(ctx)
 	if len(roots) == 0 {
 		return "", op.BadInput("name at least one root to merge")
+	} else if err := p.core.DB.RefuseIfRetired(); err != nil {
+		return "", err
 	}
 	versions := make([]history.Version, len(roots))
 	for i, root := range roots {

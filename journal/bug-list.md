@@ -273,7 +273,7 @@ Each group has its worst first.
 | `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
 | `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
 | `rescue-revives-field-if-author-patched-later` | A correction stayed a conflict if the record's author had patched it later | fixes | [Fixed](bugs/rescue-revives-field-if-author-patched-later.md) | `TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack` |
-| `retire-fails-beside-own-writes` | `retire` exited 3 if anything was written on that station meanwhile | operations | [Partly fixed](bugs/retire-fails-beside-own-writes.md) | `TestRetire_SettlesWhatIsWrittenMeanwhile` |
+| `retire-fails-beside-own-writes` | `retire` exited 3 if anything was written on that station meanwhile | operations | [Fixed](bugs/retire-fails-beside-own-writes.md) | `TestRetire_HandsOnAllThatABusyWriterWasConfirmed` |
 | `revert-of-reordered-rescue-deletes-anothers-record` | Reverting a rescue whose copies had been made again deleted another's record | fixes | [Fixed](bugs/revert-of-reordered-rescue-deletes-anothers-record.md) | `TestRevert_OfACopyThatWasMadeAgainLeavesItsRecord` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
 | `revoked-station-rescue-is-empty` | A revoked station's own commits that settled only on its side of a split can't be rescued | operations | [Fixed](bugs/revoked-station-rescue-is-empty.md) | `TestRescue_OfWhatSettledAtRevokedStations` |
@@ -355,7 +355,8 @@ Each group has its worst first.
 | `parentless-record-misses-its-new-cruise` | A record that has no parent event, and is moved into a haul, gets no station or cruise: `--event CRUISE` misses it, with exit 0 | fixes | [Fixed](bugs/parentless-record-misses-its-new-cruise.md) | `TestARecordWithNoParentGetsThatOfItsNewEvent` |
 | `read-that-waits-loses-its-stale-mark` | A `get` that waits for the link to come back answers from the old head, with no stale mark | the recorded check | [Fixed](bugs/read-that-waits-loses-its-stale-mark.md) | `TestStale_IsOfTheHeadThatWasRead` |
 | `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Partly fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_LeavesAnEventUnderItsParent`, `TestKnownBugARenameBlocksTheRevertOfAMove` |
-| `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Open](bugs/retire-forgets-built-on.md) | `TestKnownBugRetireForgetsWhichRootsWereBuiltOn` |
+| `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
+| `retire-exits-0-without-last-commits` | `retire` exits 0 while commits that the station has confirmed are on no other | operations | [Fixed](bugs/retire-exits-0-without-last-commits.md) | `TestRetire_ConfirmsNothingMore` |
 | `same-archive-after-upgrade-undoes-corrections` | After the upgrade, importing the very same archive brings back deleted records and covers corrected names and positions | fixes | [Fixed](bugs/same-archive-after-upgrade-undoes-corrections.md) | `TestMending`, `TestARowCarriesTheReadingOfFolderVersion8` |
 | `stale-rescuer-doubles-settled-commits` | A rescue by a boat that had swapped with the revoked one copies commits that have long settled: deleted records and reverted values come back (regression) | fixes | [Fixed](bugs/stale-rescuer-doubles-settled-commits.md) | `TestRescue_ByAHolderThatHasNotSyncedCopiesNothingSettled` |
 | `stalled-log-stops-the-fleet` | If the reader of the sequencer's log stalls, nothing settles anywhere, nobody takes over, and every `sync` ignores its `--timeout` | operations | [Fixed](bugs/stalled-log-stops-the-fleet.md) | `TestServeLog_DoesNotWaitForItsReader` |
@@ -503,7 +504,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K87 | Stations that are all restored from backups of different times have a head that can't be read | Open | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
 | K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | Open | `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
 | K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | Open | None |
-| K90 | `retire` exits 3 for as long as tags come faster than its calls return | Open | None |
+| K90 | `retire` exits 3 for as long as tags come faster than its calls return | [Fixed](bugs/retire-stalls-on-a-busy-fleet.md) | `TestRetire_EndsWhileTagsKeepComing` |
 | K91 | After stations have traded addresses, `sync --peer` refuses a boat that gets such an address, until the process is restarted | Open | None |
 | K92 | `gc` fails if the disk's reserve is used up too, so the peer can't free itself | Open | `TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect` |
 | K93 | With no byte free, a boat's `sync` and `release` can fail, so its only copy of commits stays aboard | [Partly fixed](bugs/no-byte-free-keeps-commits-aboard.md) | `TestOutgoing_withNoByteFree` |

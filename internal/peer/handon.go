@@ -11,10 +11,19 @@ import (
 	"tidewater/internal/station"
 )
 
+func (p *Peer) hasRetired() bool {
+	e, _ := p.Rosters.Roster().Station(p.Self.ID())
+	return e.Retired
+}
+
 // handOn waits until the other stations hold all that this retired one does. Custody knows only of the commits
 // that were handed over. Those that this peer carries may settle only now that it is in touch with the others.
 func (p *Peer) handOn(ctx context.Context, s *station.Station) error {
+	if err := p.DB.AwaitWrites(ctx); err != nil {
+		return fmt.Errorf("this station has retired, but keep it running and run retire again: a write is under way: %w", err)
+	}
 	defer p.settleMeanwhile()()
+	p.ClaimTags(ctx) // its own station saves the claim, whether or not the others answer
 	carries := func() bool { return len(p.DB.Holdings().Carried) > 0 }
 	for {
 		carried := carries() // they may settle meanwhile, after custody has looked
@@ -34,8 +43,8 @@ func (p *Peer) handOn(ctx context.Context, s *station.Station) error {
 	}
 }
 
-// settleMeanwhile settles what is written on a station that syncs by hand, until stop is called. Custody waits for those
-// commits too.
+// settleMeanwhile settles the pending commits of a station that syncs by hand, until stop is called. Custody waits for
+// those too: the last that were written, and carried ones as they join the head.
 func (p *Peer) settleMeanwhile() (stop func()) {
 	ctx, cancel := context.WithCancel(p.Ctx)
 	ended := make(chan struct{})

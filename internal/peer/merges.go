@@ -23,6 +23,8 @@ func (p *Peer) NoteMerge(ctx context.Context, root chunk.Hash) error {
 	named, _, err := history.Names{Store: p.Store}.Get(root)
 	if err != nil || !named.MergedHere() {
 		return err
+	} else if err := p.DB.RefuseIfRetired(); err != nil { // it may have handed on its aliases while it merged
+		return err
 	}
 	if alias, ok := history.AliasOf(ctx, p.Store, named); ok && len(history.Marshal(alias)) <= exchange.MaxAliasBytes {
 		p.Note(untoldMergePrefix+root.String(), alias)

@@ -42,7 +42,9 @@ func (p *Peer) Name(ctx context.Context, who, name string) error {
 		_ = p.Directory.Refresh(ctx, asideLimit(ctx, ProbeTimeout))
 	}
 	entry, err := p.Directory.SetName(invite, name)
-	if err == nil {
+	if err == nil && p.hasRetired() {
+		return p.Directory.HandOnName(ctx, entry)
+	} else if err == nil {
 		p.Directory.Publish(ctx, entry)
 	}
 	return err

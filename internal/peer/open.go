@@ -107,6 +107,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	cfg.Revoked = func(m member.Member) bool { return p.Rosters.Roster().Revoked(m) }
+	cfg.Retired = p.hasRetired
 	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.Store, self.ID()) }
 	cfg.Trees = func() ([]chunk.Hash, error) { return importer.Trees(p.Store) }
 	busy := func() bool { return p.WorkingStation().Busy() }

@@ -111,7 +111,7 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 	if err := p.DB.CheckKnown(ctx, named); err != nil {
 		return "", err
 	}
-	if err := p.DB.RoomForNote(); err != nil { // for the own tag, which comes when the name can't be taken back
+	if err := cmp.Or(p.DB.RefuseIfRetired(), p.DB.RoomForNote()); err != nil { // for the own tag, which comes when the name can't be taken back
 		return "", err
 	}
 	if err := p.share(ctx, name, named.Hash); err != nil {

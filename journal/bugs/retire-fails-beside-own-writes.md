@@ -6,8 +6,6 @@
 
 **Cause.** It settled the station's own commits only before it began.
 
-**Fix.** It goes on settling them.
+**Fix.** It goes on settling them. Writes that never paused could still keep it from ending, so a retired station [refuses them](retire-exits-0-without-last-commits.md).
 
-**Still open.** Writes that never pause can keep it from ending. Refusing writes on a retired station would end that, and was not tried.
-
-**Test.** `TestRetire_SettlesWhatIsWrittenMeanwhile`.
+**Test.** `TestRetire_HandsOnAllThatABusyWriterWasConfirmed`.

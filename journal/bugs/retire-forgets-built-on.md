@@ -1,11 +1,11 @@
-# `retire` forgets which roots were built on
+# After `retire`, a young commit's root was collected early
 
-**Found by** a trial of [the fix for young commits' roots](young-commit-root-is-collected.md).
+**Found by** the tests of earlier fixes.
 
-**How it shows.** An only station hands on to a new one and retires. With a retention of 20 s, a commit of 9 s can then be neither read at its root nor reverted.
+**How it showed.** With a retention of 20 s, an only station handed over to a new one. A root of 9 s before was then collected, and its commit could not be reverted.
 
-**Cause.** The notes of `custody/builton.go` are told only to a collection. `HandOn` doesn't pass them on.
+**Cause.** Only the stations that held a commit as it settled note that its base was built on. They told that to each collection, but didn't hand it on.
 
-**Still open.** No fix has been tried, for lack of time. `handOnRoots` should send the notes' ages to the remaining record keepers once they have the roots, and wait for their answers. That changes a message.
+**Fix.** `retire` gives those notes to every remaining record keeper. A first try sent only those that matter under its own retention, which failed for an heir with a shorter one.
 
-**Test.** `TestKnownBugRetireForgetsWhichRootsWereBuiltOn`.
+**Test.** `TestRetire_HandsOnWhichRootsWereBuiltOn`.

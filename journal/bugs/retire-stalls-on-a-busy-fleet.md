@@ -43,7 +43,7 @@ Stop the station's own writers before it retires.
 
 **Fix.** If no root is lacking, it fetches from each station that differs and compares at once, up to three times. The records must be equal just as before.
 
-**Test.** `TestARetiringStationComparesRecordsAgainJustAfterFetchingThem` in `custody` shows the tries, and not the race. Under that load, ten of ten retirements then exited 0, in 0.8 to 2.6 s.
+**Test.** A unit test showed the tries, and not the race. Under that load, ten of ten retirements then exited 0, in 0.8 to 2.6 s.
 
 **Cost.** Up to nine more calls to each such station in a pass. Tags that keep coming faster than those calls return can still make it exit 3. That answer is true, as equal sums are
 its only proof that no record is on its disk alone, and the station goes on serving.
@@ -61,3 +61,7 @@ The links had no delay. A station whose disk is emptied between its answer about
 
 ## Roots that kept expiring held it up too
 See [what a retirement costs](../changing-the-roster.md), and `TestRetireMakesNoStationTakeBackARootThatHasExpired`.
+
+### The tries were replaced
+Equal sums prove more than `retire` needs, which is only that the others have all that it has. It now has each station that differs fetch and save its records, and takes that answer for the proof.
+Newer tags don't matter, as [it makes none itself](retire-exits-0-without-last-commits.md). In `TestRetire_EndsWhileTagsKeepComing`, the heir gets a new tag before each comparison.

@@ -66,6 +66,8 @@ type Config struct {
 	Authorize func(*history.Run) error
 	// Revoked, unless it is nil, reports whether this peer knows a member to be revoked; see aside.go.
 	Revoked func(member.Member) bool
+	// Retired, unless it is nil, reports whether this peer is a station that has left the roster; see retired.go.
+	Retired func() bool
 	// NoteDir is a folder that does not survive a reboot and is not part of any
 	// backup; see continuity. If it is empty, each process starts a new writer.
 	NoteDir string

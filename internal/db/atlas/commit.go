@@ -194,6 +194,9 @@ func (l *Lines) commit(ctx context.Context, parent *history.Version) (Written, e
 		return w, err
 	}
 	defer unlock()
+	if err := db.RefuseIfRetired(); err != nil {
+		return w, err
+	}
 	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
 	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
@@ -207,7 +210,7 @@ func (l *Lines) commit(ctx context.Context, parent *history.Version) (Written, e
 	return w, err
 }
 
-// MayWrite refuses a commit with the given message if this peer is a reader, or the message is too long.
+// MayWrite refuses a commit with the given message if this peer is a reader or has retired, or the message is too long.
 func (db *DB) MayWrite(message string) error {
 	if db.cfg.Signer == nil {
 		return op.BadInput("this peer is a reader, and can't write")
@@ -215,7 +218,7 @@ func (db *DB) MayWrite(message string) error {
 	if len(message) > history.MaxMessage {
 		return op.BadInput("the message is longer than %d bytes", history.MaxMessage)
 	}
-	return nil
+	return db.RefuseIfRetired()
 }
 
 // try refuses the edits as a commit on parent would, and changes nothing.

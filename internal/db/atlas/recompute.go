@@ -15,7 +15,9 @@ func (db *DB) RequestRecompute(ctx context.Context) error {
 	}
 	defer db.writeMu.Unlock()
 	defer db.Work()()
-	if err := db.seal(); err != nil {
+	if err := db.RefuseIfRetired(); err != nil {
+		return err
+	} else if err := db.seal(); err != nil {
 		return err
 	}
 	next := db.state

@@ -170,6 +170,9 @@ func (db *DB) Tag(name string, root history.Named) error {
 	}
 	db.tagMu.Lock()
 	defer db.tagMu.Unlock()
+	if err := db.RefuseIfRetired(); err != nil {
+		return err
+	}
 	return db.setTag(name, root)
 }
 

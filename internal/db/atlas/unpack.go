@@ -36,6 +36,9 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 		return err
 	}
 	defer db.keepMu.Unlock()
+	if err := db.RefuseIfRetired(); err != nil && len(parcel.Runs) > 0 {
+		return err
+	}
 	was, err := db.sealedHoldings(ctx) // proof is read from the shelf
 	if err != nil {
 		return err

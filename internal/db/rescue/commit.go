@@ -206,6 +206,9 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 
 // prepare gives a transaction's head the parents, and all of the head for which a replay was planned.
 func (c *committer) prepare(ctx context.Context, tx *atlas.Tx, planned history.Version) error {
+	if err := c.db.RefuseIfRetired(); err != nil {
+		return err
+	}
 	if c.back != nil {
 		if err := c.back.take(c.db, tx); err != nil {
 			return err

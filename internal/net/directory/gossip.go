@@ -395,3 +395,11 @@ func (d *Directory) Publish(ctx context.Context, e Entry) {
 		_, _ = d.Reach(ctx, op.AtMost(ctx, stationTimeout))
 	}
 }
+
+// HandOnName is Publish for a station that has retired, and so may make no next exchange.
+func (d *Directory) HandOnName(ctx context.Context, e Entry) error {
+	if err := d.tell(ctx, 1, op.AtMost(ctx, stationTimeout), e); err != nil {
+		return op.Unreachable("this station has retired, and no other has the name yet; give it again when one is in reach: %v", err)
+	}
+	return nil
+}

@@ -2,7 +2,9 @@ package custody
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -95,4 +97,44 @@ func (cu *Custodian) renewBuiltOn(ages map[chunk.Hash]int64) error {
 		return err
 	}
 	return nil
+}
+
+// handOnBuiltOn gives the remaining record keepers the notes of a station that retires, and counts those that lack them.
+// Their retention may be another, so it leaves none out.
+func (cu *Custodian) handOnBuiltOn(ctx context.Context) (left int, err error) {
+	var notes []handedBuiltOn
+	now, keepers := time.Now().Unix(), cu.remainingKeepers()
+	err = history.ScanMetaInPages(cu.store, builtOnPrefix, func(key string, n builtOn) error {
+		if h, err := chunk.ParseHash(strings.TrimPrefix(key, builtOnPrefix)); err == nil {
+			notes = append(notes, handedBuiltOn{h, now - n.Time, n.Lag})
+		}
+		return nil
+	})
+	for batch := range slices.Chunk(notes, maxBuiltOn) {
+		left = max(left, len(keepers)-len(cu.askKeeps(ctx, keepers, keepsRequest{BuiltOn: batch})))
+	}
+	return left, history.SkipUnreadable(err)
+}
+
+// A handedBuiltOn is a builtOn with an age for its time, as clocks differ.
+type handedBuiltOn struct {
+	Root     chunk.Hash
+	Age, Lag int64
+}
+
+// keepBuiltOn makes such notes this station's own.
+func (cu *Custodian) keepBuiltOn(notes []handedBuiltOn) error {
+	if len(notes) == 0 {
+		return nil
+	}
+	var b chunk.Batch
+	now := time.Now().Unix()
+	for _, n := range notes {
+		if _, known, _ := (history.Names{Store: cu.store}).Get(n.Root); known {
+			key := builtOnPrefix + n.Root.String()
+			was, _, _ := history.ReadMeta[builtOn](cu.store, key)
+			b.Set(key, history.Marshal(builtOn{max(was.Time, now-max(n.Age, 0)), max(was.Lag, n.Lag)}))
+		}
+	}
+	return cu.store.Apply(&b)
 }

@@ -178,6 +178,13 @@ func (cu *Custodian) RecordsLoop(ctx context.Context) {
 const maxRecordsRetry = 4 * time.Second
 
 func (cu *Custodian) askRecords(ctx context.Context, id member.ID) {
+	if err := cu.pullRecords(ctx, id); err != nil && ctx.Err() == nil {
+		cu.log.Debug("no records", "peer", id, "error", err)
+	}
+}
+
+// pullRecords fails unless it has taken in all the records that a station had when it was called.
+func (cu *Custodian) pullRecords(ctx context.Context, id member.ID) error {
 	pullCtx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
 	pullErr := cu.host.Directory().Pull(pullCtx, id)
@@ -185,9 +192,10 @@ func (cu *Custodian) askRecords(ctx context.Context, id member.ID) {
 	if !slices.Contains(peers.RecordKeepers(cu.x), id) {
 		req.Within = time.Nanosecond // that leaves the tagged roots; it tells all stations of its others, unless the witnesses have them
 	}
-	_, err := cu.askInventory(ctx, id, req)
+	report, err := cu.askInventory(ctx, id, req)
 	cu.records.changes.Add(1) // the sum may have been taken just before a tagged root came as a head
-	if err = cmp.Or(pullErr, err); err != nil && ctx.Err() == nil {
-		cu.log.Debug("no records", "peer", id, "error", err)
+	if err == nil && report.unstored {
+		err = chunk.ErrDiskFull
 	}
+	return cmp.Or(pullErr, err)
 }

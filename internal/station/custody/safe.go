@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -39,6 +37,10 @@ type keepsRequest struct {
 	Aliases []history.Alias `cbor:",omitempty"` // to be kept for a station that retires
 	// LogsUnder asks how many logs of collected roots the station has yet to look for under this roster.
 	LogsUnder chunk.Hash `cbor:",omitzero"`
+	// Pull has the station fetch and save the asker's records before it answers.
+	Pull bool `cbor:",omitempty"`
+	// BuiltOn is to be noted for a station that retires.
+	BuiltOn []handedBuiltOn `cbor:",omitempty"`
 }
 
 type keepsAnswer struct {
@@ -60,8 +62,13 @@ func (cu *Custodian) Safe() bool {
 
 func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (keepsAnswer, error) {
 	cu.Compare(from.ID, req.Records)
-	if e, _ := cu.roster().Station(from.ID); len(req.Aliases) > 0 && !e.Retired {
+	if e, _ := cu.roster().Station(from.ID); (req.Pull || len(req.Aliases)+len(req.BuiltOn) > 0) && !e.Retired {
 		return keepsAnswer{}, op.Unreachable("this station has not heard that the caller has retired")
+	}
+	if req.Pull {
+		if err := cu.pullRecords(ctx, from.ID); err != nil {
+			return keepsAnswer{}, err
+		}
 	}
 	a, err := cu.answerKeeps(ctx, req)
 	if err != nil {
@@ -76,6 +83,8 @@ func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keeps
 	if err := cu.listRoots(req.Take); err != nil {
 		return a, err
 	} else if err := cu.keepAliases(req.Aliases); err != nil {
+		return a, err
+	} else if err := cu.keepBuiltOn(req.BuiltOn); err != nil {
 		return a, err
 	}
 	whole := map[chunk.Hash]bool{}
@@ -271,6 +280,11 @@ func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftover
 	if left.count() == 0 {
 		left = cu.proveHandedOn(ctx, h, surplus{sur.segments, append(sur.runs, unsettled...)}, hashesOf(roots))
 	}
+	if left.count() == 0 {
+		if left.records, err = cu.handOnBuiltOn(ctx); err != nil {
+			return left, err
+		}
+	}
 	aliases, err := cu.handOnAliases(ctx, h) // last, as it may have given out names meanwhile
 	left.roots += aliases
 	return left, err
@@ -418,11 +432,7 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 	if lacking > 0 {
 		return lacking, len(differs), nil
 	}
-	return 0, stillDiffering(differs, func(id member.ID) bool {
-		cu.askRecords(ctx, id)
-		a, answered := cu.askKeeps(ctx, []member.ID{id}, keepsRequest{})[id]
-		return answered && cu.Compare(id, a.Records)
-	}), nil
+	return 0, cu.handOnRecords(ctx, differs), nil
 }
 
 // whoHas returns the stations that retain the root at a position of their request, and those that have collected it.
@@ -442,24 +452,11 @@ func (cu *Custodian) remainingKeepers() []member.ID {
 	return slices.DeleteFunc(peers.RecordKeepers(cu.x), func(id member.ID) bool { e, _ := cu.roster().Station(id); return e.Retired })
 }
 
-// stillDiffering gives those that have answered a few more tries. A retired station is not told of new tags,
-// so on a busy fleet its records are the same as another's only just after it has fetched them.
-func stillDiffering(answered map[member.ID]bool, fetchAndCompare func(member.ID) bool) int {
-	const tries = 3
-	var agreeing atomic.Int64
-	var wg sync.WaitGroup
-	for id, isUp := range answered {
-		wg.Go(func() {
-			for i := 0; i < tries && isUp; i++ {
-				if fetchAndCompare(id) {
-					agreeing.Add(1)
-					return
-				}
-			}
-		})
-	}
-	wg.Wait()
-	return len(answered) - int(agreeing.Load())
+// handOnRecords has those of the differing stations that have answered fetch this one's records, and counts the rest.
+// While tags keep coming, no two sums need ever be equal. It is enough that the others have all that is here.
+func (cu *Custodian) handOnRecords(ctx context.Context, answered map[member.ID]bool) (left int) {
+	up := slices.DeleteFunc(slices.Collect(maps.Keys(answered)), func(id member.ID) bool { return !answered[id] })
+	return len(answered) - len(cu.askKeeps(ctx, up, keepsRequest{Pull: true}))
 }
 
 // areEnough reports whether a root's holders include most witnesses, and would still have it if one were lost.

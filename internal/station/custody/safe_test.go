@@ -76,22 +76,6 @@ func TestARootThatComesDuringARetirementMustBeOnMostWitnessesAndTwoDisks(t *test
 	}
 }
 
-func TestARetiringStationComparesRecordsAgainJustAfterFetchingThem(t *testing.T) {
-	busy, different, silent := member.ID{1}, member.ID{2}, member.ID{3}
-	tries := 0
-	left := stillDiffering(map[member.ID]bool{busy: true, different: true, silent: false}, func(id member.ID) bool {
-		if id == silent {
-			t.Error("a station that had not answered was waited for again")
-		} else if id == busy {
-			tries++
-		}
-		return id == busy && tries == 2
-	})
-	if left != 2 || tries != 2 {
-		t.Errorf("%d stations differ, after %d tries at one that agreed at the second", left, tries)
-	}
-}
-
 type directoryHost struct {
 	bareHost
 	directory *directory.Directory

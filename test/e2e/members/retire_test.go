@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -265,27 +267,103 @@ func TestRetire_SettlesTheCommitsThatItCarries(t *testing.T) {
 	}
 }
 
-func TestRetire_SettlesWhatIsWrittenMeanwhile(t *testing.T) {
+func TestRetire_ConfirmsNothingMore(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 4, 5)
 	f.Load(20)
+	boat := f.Join("boat")
+	boat.MustCommit(Put(102))
+	var file bytes.Buffer
+	Must(boat.SyncToFile(Patient, &file))
 	f.AwaitAllCopies()
 	away, leaving := f.Stations[2], f.Stations[3]
-	Stop(leaving)
-	leaving.OpenAtRest()
-	leaving.MustServe(ServeOptions{ManualSync: true})
-	f.AwaitAllCopies()
+
+	input, typed := io.Pipe()
+	slow, ended := make(chan error, 1), make(chan error, 1)
+	go func() { slow <- errorOf(leaving.Commit(Patient, input, CommitOptions{})) }()
+	for n := range 2 { // the second is read only after the first checks
+		Must(fmt.Fprintln(typed, Put(200+n)))
+	}
 	Stop(away) // so that retire waits
-	ended := make(chan error, 1)
 	go func() { ended <- leaving.Retire(Patient, "") }()
 	Eventually(t, "the station had left the roster", func() bool {
 		return len(ended) > 0 || leaving.Core().WorkingStation().Custody().Retired()
 	})
-	leaving.MustCommit(Put(100))
+	Check(t, typed.Close())
+	if err := <-slow; !errors.Is(err, ErrBadInput) {
+		t.Errorf("a commit that had begun before: %v", err)
+	}
+	refusesAll := func(when string) {
+		for what, err := range map[string]error{
+			"a put":        errorOf(leaving.Commit(Patient, strings.NewReader(Put(100)), CommitOptions{})),
+			"an import":    errorOf(leaving.Import(Patient, Sightings(100, 101), ImportOptions{})),
+			"a file":       errorOf(leaving.SyncFromFile(Patient, bytes.NewReader(file.Bytes()))),
+			"a tag":        errorOf(leaving.Tag(Patient, "paper", "")),
+			"a shared tag": errorOf(leaving.ShareTag(Patient, "paper", "")),
+			"a merge":      errorOf(leaving.Merge(Patient, []string{f.Loaded})),
+			"recompute":    errorOf(leaving.Sync(Patient, SyncOptions{Recompute: true})),
+		} {
+			if !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "has retired") {
+				t.Errorf("%s %s retire: %v", what, when, err)
+			}
+		}
+	}
+	refusesAll("during")
 	Start(away)
 	Check(t, <-ended)
-	f.Drop(leaving)
-	if f.Stations[0].MustSync(); !f.Stations[0].Has(IDOf(100)) {
-		t.Error("the commit has gone with its station")
+	refusesAll("after")
+	if pending := Must(leaving.Status(Patient)).Pending; pending > 0 {
+		t.Errorf("it may be switched off, and has %d pending commits", pending)
+	}
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func TestRetire_HandsOnAllThatABusyWriterWasConfirmed(t *testing.T) {
+	t.Parallel()
+	for _, manual := range []bool{false, true} {
+		t.Run(fmt.Sprint("manual=", manual), func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 4, 5)
+			f.Load(20)
+			leaving := f.Stations[3]
+			Stop(leaving)
+			leaving.OpenAtRest()
+			leaving.MustServe(ServeOptions{ManualSync: manual})
+			f.AwaitAllCopies()
+			ended := make(chan error, 1)
+			go func() { ended <- leaving.Retire(Patient, "") }()
+			want := 20
+			for len(ended) == 0 && errorOf(leaving.Commit(Patient, strings.NewReader(Put(want)), CommitOptions{})) == nil {
+				want++
+			}
+			Check(t, <-ended)
+			f.Drop(leaving)
+			if got := len(f.Stations[0].All(f.Stations[0].MustSync().Root)); got != want {
+				t.Errorf("the others have %d records, and %d were confirmed", got, want)
+			}
+		})
+	}
+}
+
+// However soon the station compares its records again, the heir has a newer tag by then.
+func TestRetire_EndsWhileTagsKeepComing(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 5)
+	f.Load(20)
+	f.AwaitAllCopies()
+	founder, heir := f.Stations[0], f.Stations[1]
+	var tags atomic.Int64
+	founder.Core().Node.Handle(link.Method{Name: "claims"}, func(context.Context, *link.Stream) error { return errors.New("not now") })
+	heir.Core().Node.Guard(func(_ context.Context, method string, _ member.Member, _ []byte) error {
+		if method == "keeps" {
+			_, _ = heir.Tag(Patient, fmt.Sprint("tag", tags.Add(1)), "")
+		}
+		return nil
+	})
+	has := recordAlone(f, 1)
+	Check(t, founder.Retire(WithTimeout(Patient, 30*time.Second), ""))
+	if tags.Load() == 0 || !has(heir) {
+		t.Errorf("after %d tags, the heir has the name and the used token: %t", tags.Load(), has(heir))
 	}
 }

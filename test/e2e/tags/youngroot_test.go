@@ -60,28 +60,26 @@ func TestRetention_StartsAgainForTheBaseOfASwap(t *testing.T) {
 	}
 }
 
-func TestKnownBugRetireForgetsWhichRootsWereBuiltOn(t *testing.T) {
+func TestRetire_HandsOnWhichRootsWereBuiltOn(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the young commit's base has been collected", func(t *testing.T) {
-		f := NewFleet(t, 1, 5)
-		f.Load(5)
-		station, boat := f.Stations[0], f.Join("boat")
-		base := Must(chunk.ParseHash(boat.MustSync().Root))
-		station.Rewrite(5, 1)
-		f.AwaitCheckpoint()
-		station.LastHeadAt(base, time.Now().Add(-2*time.Hour))
-		boat.MustCommit(Put(100))
-		boat.MustSync()
-		Stop(boat)
-		heir := f.Join("station").MustServe(ServeOptions{})
-		f.Stations = append(f.Stations, heir)
-		f.AwaitAllCopies()
-		Check(t, station.Retire(Patient, ""))
-		Stop(station)
-		if collectOnceUnneeded(heir, base); heir.HasGivenUp(base.String()) {
-			t.Error("the young commit's base has been collected")
-		}
-	})
+	f := NewFleet(t, 1, 5)
+	f.Load(5)
+	station, boat := f.Stations[0], f.Join("boat")
+	base := Must(chunk.ParseHash(boat.MustSync().Root))
+	station.Rewrite(5, 1)
+	f.AwaitCheckpoint()
+	station.LastHeadAt(base, time.Now().Add(-2*time.Hour))
+	boat.MustCommit(Put(100))
+	boat.MustSync()
+	Stop(boat)
+	heir := f.Join("station").MustServe(ServeOptions{})
+	f.Stations = append(f.Stations, heir)
+	f.AwaitAllCopies()
+	Check(t, station.Retire(Patient, ""))
+	Stop(station)
+	if collectOnceUnneeded(heir, base); heir.HasGivenUp(base.String()) {
+		t.Error("the young commit's base has been collected")
+	}
 }
 
 func TestKnownBugACommitOnACollectedRootCannotBeReverted(t *testing.T) {
