@@ -1,6 +1,7 @@
 package members_test
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"os"
@@ -61,7 +62,7 @@ func TestAFolderWithAnUnknownCodecIsNotUpgraded(t *testing.T) {
 	Check(t, errors.Join(CoreOf(p).Store.PutFrame(chunk.Frame{Hash: chunk.Sum([]byte("leaf")), Body: []byte{3, 4, 1, 2}}), p.Close()))
 	path := filepath.Join(dir, "identity")
 	marked := Must(os.ReadFile(path))
-	unmarked := marked[len("tidewater folder 5\n") : len(marked)-len(chunk.Hash{})]
+	unmarked := marked[bytes.IndexByte(marked, '\n')+1 : len(marked)-len(chunk.Hash{})]
 	sum := chunk.Sum(unmarked)
 	Check(t, os.WriteFile(path, append(unmarked, sum[:]...), 0o600))
 	p, err := Open(dir, Options{})

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"regexp"
 	"slices"
+	"strings"
 
 	"tidewater/tools/checker/history"
 )
@@ -24,12 +25,20 @@ func (j *judge) before(a, b *history.Call) bool {
 	return !a.End.IsZero() && a.End.Add(j.slack).Before(b.Start)
 }
 
+// refusedAsRetired reports whether a station refused a write because it has retired, and had been told to by then.
+func (j *judge) refusedAsRetired(c *history.Call) bool {
+	return c.Exit == 2 && strings.Contains(c.Stderr, "this station has retired") && slices.ContainsFunc(j.calls, func(r *history.Call) bool {
+		return r.Disk == c.Disk && slices.Equal(r.Args, []string{"retire"}) && !j.before(c, r)
+	})
+}
+
 func (j *judge) checkCommits() {
 	for _, c := range j.commits {
 		bad, sure := j.badInput(c)
 		switch s := j.held(c.call); {
 		case sure && bad && c.call.Exit == 0:
 			j.fail(Atomic, "bad input was committed", c.call)
+		case j.refusedAsRetired(c.call):
 		case sure && bad && c.call.Exit == 2 && (c.malformed() || c.call.MustNot == "") && !slices.Contains(j.firstBadLines(c), namedLine(c.call)):
 			j.fail(Atomic, fmt.Sprint("the error doesn't name the first bad line, one of ", j.firstBadLines(c)), c.call)
 		case sure && !bad && c.call.Exit == 2 && c.call.MustNot == "" && !c.call.Older:
