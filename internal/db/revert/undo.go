@@ -16,6 +16,8 @@ type undoing struct {
 	pin     bool
 	crowded bool // in any of the three states
 	sight   sight
+	// leftEvent is set if the target took the record out of an event that still has others, under the old events above.
+	leftEvent bool
 }
 
 // An outcome is what a revert does with one record.
@@ -72,6 +74,8 @@ func (u undoing) restoration(changed, since names) *record.Restoration {
 		return u.restoring(changed, nil)
 	case !u.before.live() && !u.before.blank() && !u.now.live() && !since.has(stampField) && u.stands(stampField):
 		return u.underTombstone(changed, since)
+	case len(u.before.cells) == 0 && !u.after.live() && u.now.live(): // a copy of a delete has come before its record
+		return u.takeBack(changed, since)
 	case !u.before.live(), u.after.live() && !u.now.live(): // to delete a record, or bring it back, touches every field
 		return nil
 	case !u.after.live(), since.has(markField), since.has(stampField), slices.ContainsFunc(since, u.stands),
@@ -163,8 +167,20 @@ func (u undoing) deletion() *record.Restoration {
 	if !deleted {
 		marks = append(slices.DeleteFunc(marks, func(s record.Share) bool { return s.Origin == mark.Origin }), record.Share{Source: mark})
 	}
+	marks = append(marks, u.marksOfPins()...)
 	// To redo an undone row is to write it again, for which a crowded one is too large.
 	return &record.Restoration{Shares: marks, Scope: record.Scope{Undoes: !u.crowded}}
+}
+
+// marksOfPins returns a mark for each commit that has pinned another member's imported row. That member's next import
+// won't remove the row, and the mark of a row that lies idle is in no conflict.
+func (u undoing) marksOfPins() (marks []record.Share) {
+	for _, s := range u.now.shares {
+		if u.pin && s.Pinned && s.Stamp == record.Import {
+			marks = append(marks, record.Share{Source: record.Source{Origin: s.Kin().Commit, Mark: record.MarkDeleted, Pinned: true}})
+		}
+	}
+	return marks
 }
 
 // restoring brings back the marks from before, and the given fields.
