@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	inner "tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -29,6 +30,7 @@ type rogue struct {
 	empty history.Version
 	key   *member.Identity // that it signs runs with
 
+	proof        []byte                  // of its join
 	attestations []*exchange.Attestation // that it shows in a swap
 
 	mu     sync.Mutex
@@ -53,8 +55,15 @@ func (f *fleet) rogue(role string) *rogue {
 			err := r.ShareRoster(ctx, founder.target())
 			return !errors.Is(err, op.ErrUnreachable), err
 		}))
+		r.proveAt(founder)
 	}
 	return r
+}
+
+// proveAt gives the rogue the proof that a join at a station would.
+func (r *rogue) proveAt(station *peer) {
+	r.proof = inner.Of(station.Peer).Exchange.JoinProof(r.Self.Member(), nil)
+	r.Node.Show(r.proof)
 }
 
 func (p *peer) target() link.Target { return link.Target{Addr: p.addr} }
@@ -231,7 +240,7 @@ func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chun
 	t := r.f.t
 	stream := must(r.Node.Open(patient, with.target(), link.Method{Name: "swap"}))
 	defer stream.Close()
-	check(t, stream.Queue(map[string]any{"Holdings": atlas.Holdings{Head: r.empty}, "Roster": r.Rosters.Roster().Encode()}))
+	check(t, stream.Queue(map[string]any{"Holdings": atlas.Holdings{Head: r.empty}, "Roster": r.Rosters.Roster().Encode(), "Proof": r.proof}))
 	parcel, chunks := atlas.Parcel{Tips: tips, Pins: more}, must(r.Store.Get(patient, more))
 	for _, s := range runs {
 		parcel.Runs, chunks = append(parcel.Runs, s.Info), append(chunks, s.chunks...)
