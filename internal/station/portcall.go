@@ -353,7 +353,7 @@ func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 		case <-ctx.Done():
 			return reply{}, context.Cause(ctx)
 		}
-		notice.Place = place
+		notice.Place, notice.Doubtful = place, notice.Working && c.s.isCutOff()
 		if err := c.stream.Send(notice); err != nil {
 			return reply{}, err
 		}

@@ -67,6 +67,15 @@ func (a *alarm) Reset(d time.Duration) {
 	a.set(d)
 }
 
+// Extend is Reset, unless that would have it ring sooner.
+func (a *alarm) Extend(d time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Until(a.due) < d {
+		a.set(d)
+	}
+}
+
 // Stop reports whether it was still to ring.
 func (a *alarm) Stop() (pending bool) {
 	a.mu.Lock()

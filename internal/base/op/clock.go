@@ -12,6 +12,7 @@ import (
 //   - The clock runs while the command waits for peers. Local work doesn't run it, nor does a timer that fires late.
 //   - Only what is new sets it back to zero: data that a wait was for, or work that passes its mark (see Reached).
 //   - Work that is done again never sets it back. While such work moves, the clock stands still.
+//   - Whatever else comes, a silent peer has one timeout in all (see Patience).
 //   - It goes with the command to another process, and comes back (see Reading).
 
 const (
@@ -36,8 +37,15 @@ type clock struct {
 	lost    time.Duration       // in waits that have ended
 	running map[*start]struct{} // the waits that have not
 
+	waited  time.Duration // see Patience
+	tallied time.Time     // up to when
+
 	failed  time.Time // when it last lost time
 	counted bool      // it has done new local work since then, but so far only for a moment
+}
+
+func newClock(timeout time.Duration) *clock {
+	return &clock{timeout: timeout, marks: new(Furthest[any]), running: map[*start]struct{}{}}
 }
 
 // A start is how a wait began, or how it stood when the clock was last set back.
@@ -56,7 +64,7 @@ func Begin(ctx context.Context) context.Context {
 	if t.clock != nil || t.full <= 0 {
 		return ctx
 	}
-	t.clock = &clock{timeout: t.full, marks: new(Furthest[any]), running: map[*start]struct{}{}}
+	t.clock = newClock(t.full)
 	return context.WithValue(ctx, timeoutKey{}, t)
 }
 
@@ -266,6 +274,7 @@ func (c *clock) run(limit time.Duration) *start {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := &start{time.Now(), limit, c.lost}
+	c.tally()
 	c.running[s] = struct{}{}
 	return s
 }
@@ -275,6 +284,7 @@ func (c *clock) stop(s *start) {
 	if c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		c.tally()
 		delete(c.running, s)
 		c.lost = max(c.lost, s.shows())
 		c.failed, c.counted = time.Now(), false
@@ -286,6 +296,7 @@ func (c *clock) answered(s *start) {
 	if c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		c.tally()
 		delete(c.running, s)
 		c.setLocked(0)
 	}

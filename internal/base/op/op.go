@@ -119,6 +119,8 @@ type Watchdog struct {
 	ctx      context.Context
 	arrived  Furthest[any]
 	advanced atomic.Int64 // when Advanced was last called, as a time since its start; or 0
+
+	forfeited atomic.Bool // since it was last renewed
 }
 
 type waitKey struct{}
@@ -176,6 +178,7 @@ func (p *Watchdog) Advanced() {
 
 func (p *Watchdog) renew() {
 	p.clock.set(0)
+	p.forfeited.Store(false)
 	if !p.ended.Load() {
 		p.timer.Reset(p.limit)
 	}
@@ -184,6 +187,13 @@ func (p *Watchdog) renew() {
 	}
 	for h := p.holder; h != nil; h = h.outer {
 		h.advances.Add(1)
+	}
+}
+
+// Linger keeps the wait from ending in the next second, for work that moves but may well come to nothing. The clock runs on.
+func (p *Watchdog) Linger() {
+	if !p.ended.Load() {
+		p.timer.Extend(longestStep)
 	}
 }
 

@@ -335,7 +335,7 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 		if !errors.Is(err, op.ErrUnreachable) {
 			return state, err
 		} else if db.PartlyCollected(ctx, version) { // on a long link that takes more than an aside
-			op.Reached(ctx, collected(version.Digest()), 1) // the search of the commits can begin
+			noteCollected(ctx, db, version)
 			return state, atlas.ErrCollected
 		} else if timeout > 0 && timeout <= atlas.AskTimeout { // that was all of it, and a second try could overrun it at every parent
 			return state, err
@@ -343,13 +343,20 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 	}
 	state, err := get(ctx, db, version, id)
 	if dispensable && errors.Is(err, op.ErrUnreachable) && db.PartlyCollected(aside, version) {
-		op.Reached(ctx, collected(version.Digest()), 1)
+		noteCollected(ctx, db, version)
 		return state, atlas.ErrCollected
 	}
 	if dispensable || atlas.IsOffline(ctx) {
 		return state, err
 	}
 	return state, db.Explain(aside, err, version)
+}
+
+// noteCollected gives the search of the commits its time, unless the word that a version was collected is this station's own.
+func noteCollected(ctx context.Context, db *atlas.DB, version history.Version) {
+	if !db.Config().Ashore || !slices.ContainsFunc(version.Bases, db.IsCollected) {
+		op.Reached(ctx, collected(version.Digest()), 1)
+	}
 }
 
 // collected names the word that a version was collected, by its digest.

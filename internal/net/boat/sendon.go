@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -17,11 +18,11 @@ func (sentOn) Error() string { return "the station has sent the call on" }
 
 // attemptOrMove is attempt, and another at the station to which that sends the boat on. It returns the last station
 // tried. Only a call's first attempt can be sent on, so the boat never goes in circles.
-func (c *call) attemptOrMove(ctx context.Context, station member.ID, resuming bool, advanced func()) (member.ID, exchange.Result, error) {
+func (c *call) attemptOrMove(ctx context.Context, station member.ID, resuming bool, wait *op.Watchdog) (member.ID, exchange.Result, error) {
 	if c.hello.Movable {
 		defer c.dialAhead(ctx, station)()
 	}
-	result, err := c.attempt(ctx, station, resuming, advanced)
+	result, err := c.attempt(ctx, station, resuming, wait)
 	c.hello.Movable = false
 	other, sent := err.(sentOn)
 	if !sent {
@@ -34,7 +35,7 @@ func (c *call) attemptOrMove(ctx context.Context, station member.ID, resuming bo
 	if resuming = err != nil; !resuming {
 		station = moved
 	}
-	result, err = c.attempt(ctx, station, resuming, advanced)
+	result, err = c.attempt(ctx, station, resuming, wait)
 	return station, result, err
 }
 

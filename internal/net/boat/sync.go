@@ -81,6 +81,8 @@ type call struct {
 	furthest   op.Furthest[uploadTo]
 	hopeful    bool   // it has got somewhere since its last setback
 	setbacks   int    // times that it got somewhere, and a station then failed it or had it wait
+	isWaiting  bool   // a station has said so, and nothing has renewed the timeout since
+	doubted    int    // notices of work in doubt, since then
 	ignored    int    // attempts that a station never began
 	waiting    string // what the station last said the call was waiting for
 }
@@ -168,7 +170,7 @@ func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chun
 // run makes attempts until one ends the call, and takes in the roster that comes with the result.
 func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
 	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero() && c.hello.Edits >= exchange.LeastSentOn
-	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
+	err = exchange.RetryWatched(ctx, "sync", func(ctx context.Context, wait *op.Watchdog) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
 			if report.Station, err = c.pick(ctx); err != nil {
@@ -176,7 +178,7 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 			}
 		}
 		repeated := c.uploaded.Load()
-		report.Station, report.Result, err = c.attemptOrMove(ctx, report.Station, resuming, advanced)
+		report.Station, report.Result, err = c.attemptOrMove(ctx, report.Station, resuming, wait)
 		if err == nil || errors.Is(err, errStaysLost) || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
 			return true, err
 		}
@@ -262,8 +264,6 @@ const (
 	ignoredAfter = 5 * time.Second
 	// It can't answer before it has the whole list of runs. The slowest links take timePerRun for each.
 	timePerRun = 500 * time.Millisecond
-	// pingBytes is more than pings bring between two looks. The answer may be among anything more, or behind it.
-	pingBytes = 128
 )
 
 var errIgnored = errors.New("the station took the call, and does not answer it")
@@ -282,7 +282,7 @@ func (c *call) awaitNeglect(ctx context.Context, station member.ID, begun <-chan
 		case <-time.After(suspectAfter / 4):
 		}
 		before := received
-		if received = node.ReceivedFrom(station); heard.Swap(false) || received-before > pingBytes || node.Silence(station) > suspectAfter+2*node.RTT(station) {
+		if received = node.ReceivedFrom(station); heard.Swap(false) || received-before > exchange.PingBytes || node.Silence(station) > suspectAfter+2*node.RTT(station) {
 			quiet = 0
 		}
 	}
@@ -367,6 +367,20 @@ const stuckNotices = 8
 // no longer counts as progress. The sync then has one more timeout in which to succeed.
 const MaxSetbacks = 3
 
+// doubtedNotices is how many notices of work that is in doubt count as one. A sound epoch sends them in two seconds.
+const doubtedNotices = 5
+
+// noteWork takes a station's word that the call has moved. While stations are silent, each new try of an epoch moves
+// for a moment, and then waits for them again. So work that is in doubt is let go on, but counts only once it lasts.
+func (c *call) noteWork(wait *op.Watchdog, inDoubt bool) {
+	if c.doubted++; inDoubt && c.doubted < doubtedNotices {
+		wait.Linger()
+		return
+	}
+	wait.Advanced()
+	c.hopeful, c.isWaiting, c.doubted = true, false, 0
+}
+
 func (c *call) setBack() {
 	if c.hopeful {
 		c.hopeful, c.setbacks = false, c.setbacks+1
@@ -380,7 +394,7 @@ var (
 
 // attempt makes the call to one station. Unless it is resuming, it doesn't wait
 // to hear what the station holds before it starts to send.
-func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, advanced func()) (exchange.Result, error) {
+func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wait *op.Watchdog) (exchange.Result, error) {
 	c.last = station
 	var uploading sync.WaitGroup
 	defer uploading.Wait()
@@ -477,11 +491,10 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		// Steps are those of the upload, so news of them that comes after the hand-over is old.
 		further := n.Steps == 0 || c.furthest.Passes(uploadTo{station, len(up.heldSoFar().settledRuns)}, n.Steps)
 		if n.Working && further && (settling && n.Steps == 0 || !settling && (!repeated || resumed && n.Steps > 0)) && c.setbacks < MaxSetbacks {
-			advanced()
-			c.hopeful = true
+			c.noteWork(wait, settling && (n.Doubtful || c.isWaiting))
 		}
 		if n.Waiting != "" {
-			c.waiting, stuck = n.Waiting, stuck+1
+			c.waiting, c.isWaiting, stuck = n.Waiting, true, stuck+1
 			c.setBack()
 		} else if n.Working {
 			stuck = 0

@@ -152,6 +152,8 @@ func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m
 	enough, began := false, time.Now()
 	for _, t := range to {
 		wg.Go(func() {
+			ctx, stop := x.whilePatient(ctx, t.ID)
+			defer stop()
 			resp, err := link.Call[Req, Resp](ctx, x.Node, t, m, req)
 			mu.Lock()
 			defer mu.Unlock()
@@ -192,10 +194,11 @@ func targets(ids []member.ID) []link.Target {
 // Retry calls attempt until it reports that it is done, or the operation's
 // timeout runs out. attempt may call advanced to renew that timeout.
 func Retry(ctx context.Context, what string, attempt func(ctx context.Context, advanced func()) (done bool, err error)) error {
-	return retry(ctx, what, func(ctx context.Context, p *op.Watchdog) (bool, error) { return attempt(ctx, p.Advanced) })
+	return RetryWatched(ctx, what, func(ctx context.Context, p *op.Watchdog) (bool, error) { return attempt(ctx, p.Advanced) })
 }
 
-func retry(ctx context.Context, what string, attempt func(context.Context, *op.Watchdog) (done bool, err error)) error {
+// RetryWatched is Retry for an attempt that has more to tell its watchdog.
+func RetryWatched(ctx context.Context, what string, attempt func(context.Context, *op.Watchdog) (done bool, err error)) error {
 	waitCtx, watchdog := op.Wait(ctx)
 	defer watchdog.End()
 	var last error
@@ -302,6 +305,8 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 	}
 	if IsRefusal(err) {
 		return true, err
+	} else if errors.Is(err, ErrSilent) && slices.ContainsFunc(x.others(), func(id member.ID) bool { return !x.Health.Down(id) }) {
+		return false, err // another station is likelier to answer than a boat, for which it takes a second to listen
 	}
 	if askBoats(x.Neighbours(ctx)) {
 		return true, nil

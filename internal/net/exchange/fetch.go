@@ -46,6 +46,7 @@ type job struct {
 	requests *requests
 	unsought []link.Target // stations that are connected, but did not answer this pass's seek
 	unheard  bool          // some boat or station that is connected may have more than it has sent in this pass
+	searched bool          // this pass has had a no from all but those who have spent the command's patience
 
 	mu    sync.Mutex
 	cause error // why a source last failed in this pass
@@ -81,11 +82,11 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	j.requests.holdUp = newHoldUp(outer, abort)
-	err = Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
+	err = RetryWatched(ctx, "fetch the data", func(ctx context.Context, wait *op.Watchdog) (done bool, err error) {
 		if first {
-			j.advanced, first = func() { moved.Store(true); j.requests.holdUp.noteNode(); advanced() }, false
+			j.advanced, first = func() { moved.Store(true); j.requests.holdUp.noteNode(); wait.Advanced() }, false
 		}
-		j.cause, j.unsought, j.unheard = nil, nil, false
+		j.cause, j.unsought, j.unheard, j.searched = nil, nil, false, false
 		bestEffort := fetch.BestEffort(ctx)
 		j.plain = j.plain || bestEffort != nil // only a walk passes that on
 		moved.Store(false)
@@ -97,7 +98,9 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		} else {
 			done, err = x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 				if station {
-					todo = j.fromStation(ctx, to, todo)
+					if todo = j.fromStation(ctx, to, todo); len(todo) > 0 {
+						x.forfeitIfOutlasted(ctx, wait, j.cause, todo[0].Anchor)
+					}
 				} else {
 					todo = j.from(ctx, to, todo, false)
 				}
@@ -112,6 +115,10 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 			return true, bestEffort
 		case err == nil, errors.Is(err, errStalled):
 			err = j.lacks(ctx, todo[0])
+		}
+		if outlasted := j.outlasted(ctx, todo[0]); outlasted != nil && !moved.Load() {
+			wait.Forfeit()
+			return true, outlasted
 		}
 		if !x.isStation() && !done {
 			fetch.SettleDoubts(ctx)
@@ -134,12 +141,17 @@ func (j *job) denied(moved bool) (denied bool) {
 	return !moved && !j.unheard && j.cause == nil && len(j.requests.awaited()) == 0
 }
 
+// outlasted returns an error if a pass has left a subtree, and nobody to wait for but those who have had their time.
+func (j *job) outlasted(ctx context.Context, s prolly.Subtree) error {
+	if !j.searched || j.x.mayYetAnswer(ctx, j.requests.awaited()) {
+		return nil
+	}
+	return j.x.outlasted(ctx, "chunk "+s.Hash.Short(), s.Anchor)
+}
+
 // lacks tells a chunk that every source denied having from one whose holder may be slow, failing or down.
 func (j *job) lacks(ctx context.Context, s prolly.Subtree) error {
-	what, awaited := "chunk "+s.Hash.Short(), j.requests.awaited()
-	for _, station := range j.unsought {
-		awaited = append(awaited, station.String())
-	}
+	what, awaited := "chunk "+s.Hash.Short(), append(j.requests.awaited(), j.unsought...)
 	switch {
 	case len(awaited) > 0:
 		return notAnswered(what, awaited)
@@ -155,8 +167,8 @@ func (j *job) lacks(ctx context.Context, s prolly.Subtree) error {
 var ErrLate = errors.New("has not answered yet")
 
 // notAnswered is the error for something that may only be late.
-func notAnswered(what string, sources []string) error {
-	who := sources[0]
+func notAnswered(what string, sources []link.Target) error {
+	who := sources[0].String()
 	if len(sources) > 1 {
 		who += fmt.Sprintf(" (and %d more)", len(sources)-1)
 	}
@@ -437,7 +449,9 @@ func (j *job) seek(ctx context.Context, todo []prolly.Subtree) (holders []member
 		}
 		return false
 	})
-	j.unheard = j.unheard || slices.ContainsFunc(unheard, j.x.Node.Connected) || j.x.mayHideBoats(began)
+	unheard = slices.DeleteFunc(unheard, func(id member.ID) bool { return !j.x.Node.Connected(id) })
+	j.searched = !j.unheard && len(holders) == 0 && !j.x.mayYetAnswer(ctx, targets(unheard))
+	j.unheard = j.unheard || len(unheard) > 0 || j.x.mayHideBoats(began)
 	return holders
 }
 

@@ -16,17 +16,19 @@ const suspicion = 8 * time.Second
 // Health is this peer's guess at who is down. It only decides whom to ask
 // first: nothing that must be right depends on it.
 type Health struct {
-	mu      sync.Mutex
-	failed  map[member.ID]time.Time
-	stalled map[member.ID]time.Time
-	outages map[member.ID]outage
-	absent  []member.ID // from the sequencer
-	told    time.Time   // of those
+	mu       sync.Mutex
+	failed   map[member.ID]time.Time
+	stalled  map[member.ID]time.Time
+	outages  map[member.ID]outage
+	silences map[member.ID]silence // of stations
+	absent   []member.ID           // from the sequencer
+	told     time.Time             // of those
 	bench
 }
 
 func newHealth() *Health {
-	return &Health{failed: map[member.ID]time.Time{}, stalled: map[member.ID]time.Time{}, outages: map[member.ID]outage{}}
+	return &Health{failed: map[member.ID]time.Time{}, stalled: map[member.ID]time.Time{}, outages: map[member.ID]outage{},
+		silences: map[member.ID]silence{}}
 }
 
 // noteStall notes that id was slow to send what it was asked for. It may only be busy, so

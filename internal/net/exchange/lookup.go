@@ -41,21 +41,25 @@ func (r reach) limit(ctx context.Context) (context.Context, context.CancelFunc) 
 }
 
 type runsRequest struct {
-	Want    []history.Stretch
-	Reach   reach
-	Timeout time.Duration `cbor:",omitempty"` // the asker's, if it searches on a boat's word
+	Want     []history.Stretch
+	Reach    reach
+	Timeout  time.Duration `cbor:",omitempty"` // the asker's, if it searches on a boat's word
+	Patience op.Patience   `cbor:",omitzero"`
 }
 
 // Runs implements atlas.Network.
 func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []history.Info, err error) {
-	err = Retry(ctx, "find the commits", func(ctx context.Context, _ func()) (bool, error) {
-		covered := func(found []history.Info, late []string) (bool, error) {
+	err = RetryWatched(ctx, "find the commits", func(ctx context.Context, wait *op.Watchdog) (bool, error) {
+		covered := func(found []history.Info, late []link.Target) (bool, error) {
 			runs = history.Distinct(append(runs, wellFormed(found)...))
 			if want = history.Uncovered(want, runs); len(want) == 0 {
 				return true, nil
 			}
 			what := fmt.Sprintf("commits %d to %d of writer %s", want[0].From, want[0].To, want[0].Writer)
-			if len(late) > 0 {
+			if err := x.outlasted(ctx, what, want[0].Writer[:]); err != nil && x.isStation() && !x.mayYetAnswer(ctx, late) {
+				wait.Forfeit()
+				return true, err
+			} else if len(late) > 0 {
 				return false, notAnswered(what, late)
 			}
 			return x.isStation() && fetch.BestEffort(ctx) != nil, x.noneHas(what, want[0].Writer[:])
@@ -64,12 +68,15 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 			return covered(x.findRuns(ctx, want, everyone))
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
-			req := runsRequest{Want: want, Reach: everyone}
+			req := runsRequest{Want: want, Reach: everyone, Patience: stationsPatience(ctx)}
 			if station && fetch.IsOnABoatsWord(ctx) {
 				req.Timeout = op.Timeout(ctx)
 			}
 			found, err := link.Call[runsRequest, []history.Info](ctx, x.Node, to, runsMethod, req)
 			if err != nil {
+				if station && len(want) > 0 {
+					x.forfeitIfOutlasted(ctx, wait, err, want[0].Writer[:])
+				}
 				return false, err
 			}
 			return covered(describedBy(station, found), nil)
@@ -130,11 +137,15 @@ func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsReque
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
-	if req.Timeout > 0 {
+	if ctx = op.OnBehalf(ctx, req.Patience); req.Timeout > 0 {
 		ctx = fetch.OnABoatsWord(op.WithTimeout(ctx, min(req.Timeout, maxGather)))
 	}
 	found, late := x.findRuns(ctx, history.Uncovered(req.Want, held), req.Reach)
-	if held = append(held, found...); len(held) == 0 && len(late) > 0 && req.Reach == everyone {
+	if held = append(held, found...); len(held) > 0 || req.Reach != everyone || len(req.Want) == 0 {
+		return held, nil
+	} else if err := x.outlasted(ctx, "those commits", req.Want[0].Writer[:]); err != nil && !x.mayYetAnswer(ctx, late) {
+		return nil, err
+	} else if len(late) > 0 {
 		return nil, notAnswered("them", late)
 	}
 	return held, nil
@@ -161,7 +172,7 @@ const maxLargeRuns = 1024
 
 // findRuns asks the writers' custodians, then those of each commit that may be a large run, and then whoever else is within reach.
 // It also returns the stations that were still to answer when it gave up.
-func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach) (runs []history.Info, late []string) {
+func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach) (runs []history.Info, late []link.Target) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var mu sync.Mutex
@@ -204,11 +215,7 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 		mu.Unlock()
 		askCustodians(&ofLarge, commits, func(s history.Stretch) []byte { return history.LargeRunKey(s.Writer, s.From) })
 		// A station that is slow has as long as the caller allows, while the search goes on.
-		stations.Go(func() {
-			for _, station := range ask(x.others(), want, itself, max(askAllTimeout, op.Timeout(ctx))) {
-				late = append(late, station.String())
-			}
-		})
+		stations.Go(func() { late = ask(x.others(), want, itself, max(askAllTimeout, op.Timeout(ctx))) })
 		// The first answer counts, so no boat is heard at once while a station may have the truth.
 		awaitFor(beforeBoats(ctx, askAllTimeout), &stations)
 		boats.Go(func() { ask(x.others(), want, itsBoats, askAllTimeout) })
@@ -271,7 +278,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			op.Charge(ctx, lost)
 		}
 	}()
-	err = retry(ctx, "find root "+prefix, func(ctx context.Context, watchdog *op.Watchdog) (bool, error) {
+	err = RetryWatched(ctx, "find root "+prefix, func(ctx context.Context, watchdog *op.Watchdog) (bool, error) {
 		if x.isStation() {
 			var own []history.Named
 			if x.library != nil {

@@ -25,7 +25,7 @@ type requests struct {
 	running sync.WaitGroup
 
 	mu         sync.Mutex
-	unanswered map[string]int      // by source
+	unanswered map[link.Target]int
 	slow       map[requestID]bool  // that are left open; nil until there has been one
 	came       map[chunk.Hash]bool // since then
 	ended      chan struct{}       // closed and replaced when any request ends
@@ -34,12 +34,12 @@ type requests struct {
 }
 
 type requestID struct {
-	source string
+	source link.Target
 	first  chunk.Hash
 }
 
 func newRequests() *requests {
-	return &requests{unanswered: map[string]int{}, ended: make(chan struct{})}
+	return &requests{unanswered: map[link.Target]int{}, ended: make(chan struct{})}
 }
 
 func (r *requests) locked(f func()) {
@@ -76,8 +76,9 @@ func (r *requests) isNews(h chunk.Hash) (news bool) {
 }
 
 // awaited lists the sources that have not answered yet.
-func (r *requests) awaited() (sources []string) {
-	r.locked(func() { sources = slices.Sorted(maps.Keys(r.unanswered)) })
+func (r *requests) awaited() (sources []link.Target) {
+	r.locked(func() { sources = slices.Collect(maps.Keys(r.unanswered)) })
+	slices.SortFunc(sources, func(a, b link.Target) int { return a.ID.Compare(b.ID) })
 	return sources
 }
 
@@ -85,7 +86,7 @@ var errOvertaken = errors.New("another source has sent it")
 
 // request makes one walk, and returns what it has not brought by the time that it ends or stalls.
 func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtree, depth fetch.Depth, gather bool) []prolly.Subtree {
-	r, id, stall := j.requests, requestID{to.String(), todo[0].Hash}, j.stall
+	r, id, stall := j.requests, requestID{to, todo[0].Hash}, j.stall
 	ctx, cancel := context.WithCancelCause(outer)
 	watched := r.anySlow()
 	if watched {
@@ -117,7 +118,10 @@ func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtr
 			r.ended = make(chan struct{})
 		})
 	})
+	patient, stop := j.x.whilePatient(context.WithoutCancel(outer), to.ID)
+	defer stop()
 	select {
+	case <-patient.Done():
 	case <-ended:
 		if context.Cause(ctx) == errOvertaken {
 			return nil

@@ -112,7 +112,7 @@ func TestABoatAtSeaDoesNotWaitForAStationInEveryRequest(t *testing.T) {
 
 func TestABestEffortReadOutlastsAStationThatOnlyRanOutOfTime(t *testing.T) {
 	sh := newShore(t, 1, 1, 1, 1)
-	station, late := sh.stations[0], notAnswered("it", []string{"a boat"})
+	station, late := sh.stations[0], notAnswered("it", []link.Target{{Addr: "a boat"}})
 	var walked, counted atomic.Bool
 	station.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
 		if !walked.Swap(true) {

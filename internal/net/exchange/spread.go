@@ -115,7 +115,9 @@ func (x *Exchange) packersOf(l label) []member.ID {
 		sequencerLast(roster, ranked[:n])
 		copy(ranked, x.Health.UpFirst(ranked[:n]))
 	}
-	return slices.DeleteFunc(x.Builders.Before(l.Segment.Anchor, ranked), func(id member.ID) bool { return id == x.Self.ID() || x.Health.Ailing(id) })
+	return slices.DeleteFunc(x.Builders.Before(l.Segment.Anchor, ranked), func(id member.ID) bool {
+		return id == x.Self.ID() || x.Health.Ailing(id) || x.isStation() && x.Node.Silence(id) > custodianStall+x.Slack()
+	})
 }
 
 // fetchParcel fills p from other stations. Once it has a piece from one, no other can go on from there.

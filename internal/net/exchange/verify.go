@@ -113,7 +113,7 @@ func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequ
 	defer op.Spend(ctx)()
 	for attempt := 1; ; attempt++ {
 		to := station
-		err := retry(ctx, "reach a station", func(ctx context.Context, wait *op.Watchdog) (done bool, err error) {
+		err := RetryWatched(ctx, "reach a station", func(ctx context.Context, wait *op.Watchdog) (done bool, err error) {
 			if station == (member.ID{}) {
 				to, err = x.Nearest(ctx)
 			}

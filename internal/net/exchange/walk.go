@@ -55,6 +55,8 @@ type walkRequest struct {
 	BoatsWord bool `cbor:"7,keyasint,omitempty"`
 	// BestEffort passes on fetch.BestEffort likewise.
 	BestEffort bool `cbor:"8,keyasint,omitempty"`
+	// Patience is that of the boat's command.
+	Patience op.Patience `cbor:"9,keyasint,omitzero"`
 	// Upkeep passes on that of a fetch.Want.
 	Upkeep bool `cbor:"20,keyasint,omitempty"`
 }
@@ -190,9 +192,7 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	req := newWalkRequest(j.want.Select, from, depth)
 	req.Batched, req.Upkeep = !j.x.isStation(), j.want.Upkeep
 	if gather {
-		// The station gives up just before the boat does, as only the station can say why.
-		timeout := cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)
-		req.Gather = timeout - min(timeout/8, time.Second)
+		req.Gather, req.Patience = beforeTheBoat(cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)), stationsPatience(ctx)
 		req.BoatsWord = fetch.IsOnABoatsWord(ctx)
 		req.BestEffort = fetch.BestEffort(ctx) != nil
 	}
@@ -365,6 +365,7 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	if req.BestEffort {
 		ctx = fetch.AsBestEffort(ctx, errDenied)
 	}
+	ctx, req.Patience = op.OnBehalf(ctx, req.Patience), op.Patience{} // requests that differ only in that share their work
 	var failure error
 	for piece := range req.pieces() {
 		if failure != nil {

@@ -39,11 +39,12 @@ type CommitsRequest struct {
 	Timeout  time.Duration `cbor:",omitempty"`
 }
 
-// A CommitsReply is the last of its stream unless it only says that the work has moved.
+// A CommitsReply is the last of its stream unless it only says whether the work has moved.
 type CommitsReply struct {
 	Moved  bool         `cbor:"1,keyasint,omitempty"`
 	Answer blame.Answer `cbor:"2,keyasint,omitzero"`
 	Second *Signature   `cbor:"3,keyasint,omitempty"`
+	Waits  bool         `cbor:"4,keyasint,omitempty"`
 }
 
 type commits struct {
@@ -74,27 +75,31 @@ func SignCitations(station *member.Identity, q blame.Question, a blame.Answer) *
 func (c commits) ask(ctx context.Context, q blame.Question) (blame.Answer, error) {
 	var reply CommitsReply
 	var from member.ID
+	silence := max(op.Share(ctx, usualSilence), leastSilence)
 	err := exchange.Retry(ctx, "ask a station for the commits", func(ctx context.Context, advanced func()) (bool, error) {
 		triedStation := false
-		return c.x.ViaStation(ctx, func(to link.Target, station bool) (_ bool, err error) {
+		done, err := c.x.ViaStation(ctx, func(to link.Target, station bool) (_ bool, err error) {
 			if !station {
 				return !triedStation, nil
 			}
 			triedStation = true
-			if reply, err = c.call(ctx, to, CommitsMethod, CommitsRequest{Question: q}, advanced); err == nil {
+			if reply, err = c.call(ctx, to, CommitsMethod, CommitsRequest{Question: q}, silence, advanced); err == nil {
 				from = to.ID
 			} else if _, said := errors.AsType[*link.RemoteError](err); !said && err != errStandstill || exchange.IsRefusal(err) {
+				silence = min(2*silence, longestSearch)
 				return false, err
 			}
 			return true, nil
 		})
+		if done && err == nil && from.IsZero() {
+			err = blame.ErrNoAnswer // which leaves the wait on the clock
+		}
+		return done, err
 	})
 	roster := c.x.Rosters.Roster()
 	switch second := reply.Second; {
 	case err != nil:
 		return blame.Answer{}, err
-	case from.IsZero():
-		return blame.Answer{}, blame.ErrNoAnswer
 	case len(roster.Stations()) == 1:
 		return reply.Answer, nil
 	case second != nil && second.Station != from && second.Station.Verify(citedMessage(q, reply.Answer), second.Bytes):
@@ -110,7 +115,10 @@ func (c commits) ask(ctx context.Context, q blame.Question) (blame.Answer, error
 }
 
 // call returns the last reply to a request. The callee gets half of the timeout, so that the caller can still do without it.
-func (c commits) call(ctx context.Context, to link.Target, m link.Method, req CommitsRequest, advanced func()) (CommitsReply, error) {
+func (c commits) call(ctx context.Context, to link.Target, m link.Method, req CommitsRequest, silence time.Duration,
+	advanced func()) (CommitsReply, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	stream, err := c.x.Node.Open(ctx, to, m)
 	if err != nil {
 		return CommitsReply{}, err
@@ -121,16 +129,38 @@ func (c commits) call(ctx context.Context, to link.Target, m link.Method, req Co
 		return CommitsReply{}, err
 	}
 	stream.Watch(time.Second, func() { op.Arriving(ctx, m.Name, stream.Arrived()) })
-	for began := time.Now(); time.Since(began) < longestSearch; advanced() {
+	var heard atomic.Bool
+	if len(c.x.Rosters.Roster().Stations()) > 1 {
+		go func() { cancel(c.awaitSilence(ctx, to.ID, silence+2*c.x.Node.RTT(to.ID), &heard)) }()
+	}
+	for began := time.Now(); time.Since(began) < longestSearch; heard.Store(true) {
 		var reply CommitsReply
-		if err := stream.Recv(&reply); err != nil || !reply.Moved {
+		if err := stream.Recv(&reply); err != nil || !reply.Moved && !reply.Waits {
 			return reply, err
+		} else if reply.Moved {
+			advanced()
 		}
 	}
 	return CommitsReply{}, errStandstill
 }
 
-// reportingMoves serves a method, and meanwhile tells the caller whenever the work has moved.
+// awaitSilence returns ErrSilent once a station has not been heard for so long, or else why ctx has ended. On a thin
+// link its replies may wait behind other data, so anything more than pings counts as hearing it.
+func (c commits) awaitSilence(ctx context.Context, station member.ID, limit time.Duration, heard *atomic.Bool) error {
+	received := c.x.Node.ReceivedFrom(station)
+	for quiet := time.Duration(0); quiet < limit; {
+		if err := op.Sleep(ctx, heartbeatInterval); err != nil {
+			return err
+		}
+		before := received
+		if received, quiet = c.x.Node.ReceivedFrom(station), quiet+heartbeatInterval; heard.Swap(false) || received-before > exchange.PingBytes {
+			quiet = 0
+		}
+	}
+	return exchange.ErrSilent
+}
+
+// reportingMoves serves a method, and meanwhile tells the caller whether the work has moved.
 func reportingMoves(work func(context.Context, CommitsRequest) (CommitsReply, error)) func(context.Context, *link.Stream) error {
 	return func(ctx context.Context, s *link.Stream) (err error) {
 		var req CommitsRequest
@@ -143,17 +173,16 @@ func reportingMoves(work func(context.Context, CommitsRequest) (CommitsReply, er
 		var reply CommitsReply
 		done := make(chan struct{})
 		go func() { defer close(done); reply, err = work(ctx, req) }()
-		for interval := max(op.AtMost(ctx, 4*time.Second)/2, heartbeatInterval); ; {
+		for {
 			select {
 			case <-done:
 				if err != nil {
 					return err
 				}
 				return s.Queue(reply)
-			case <-time.After(interval):
-				if moved.Swap(false) || !waiting() {
-					_ = s.Send(CommitsReply{Moved: true}) // if the caller has gone, ctx ends
-				}
+			case <-time.After(heartbeatInterval):
+				hasMoved := moved.Swap(false) || !waiting()
+				_ = s.Send(CommitsReply{Moved: hasMoved, Waits: !hasMoved}) // if the caller has gone, ctx ends
 			}
 		}
 	}
@@ -173,7 +202,7 @@ func (c commits) respond(ctx context.Context, req CommitsRequest) (reply Commits
 	req.Answer = &reply.Answer
 	for _, id := range c.x.Health.UpFirst(others)[:min(len(others), secondsAsked)] {
 		asking, watchdog := op.Wait(op.WithTimeout(ctx, max(op.Share(ctx, usualSilence), 2*heartbeatInterval)))
-		checked, err := c.call(asking, link.Target{ID: id}, secondMethod, req, watchdog.Advanced)
+		checked, err := c.call(asking, link.Target{ID: id}, secondMethod, req, usualSilence, watchdog.Advanced)
 		if watchdog.End(); err == nil {
 			reply.Second = checked.Second
 			break

@@ -53,7 +53,7 @@ func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) 
 		// Only statements count as progress here, as nothing bounds what a relay may report. So this must end in time
 		// to ask the custodians, also if no timeout is given.
 		spare := max(op.Spare(ctx, op.FirstContactTimeout/2), heartbeatInterval)
-		err := g.throughRelay(ctx, &v, patience{silence: g.silence, standstill: spare})
+		err := g.throughRelay(ctx, &v, nil, patience{silence: g.silence, standstill: spare})
 		if relayIsSlow = err == errStandstill; err != nil && !relayIsSlow || v.isWhole() {
 			return sift.Outcome{Answers: v.answers, Segments: int(v.total)}, err
 		}
@@ -67,13 +67,9 @@ func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) 
 	if err := g.directly(ctx, &v); err != nil {
 		return sift.Outcome{}, err
 	}
-	if relayIsSlow && len(v.answered) < len(g.segments) { // it may reach custodians that this peer can't
-		var relayed verdict
-		err := g.throughRelay(ctx, &relayed, patience{g.silence, standstill, member.MaxCopies * len(g.segments)})
-		if err != nil && err != errStandstill {
+	if relayIsSlow { // it may reach custodians that this peer can't
+		if err := g.inBatches(ctx, &v); err != nil {
 			return sift.Outcome{}, err
-		} else if int(relayed.total) == len(g.segments) && len(relayed.answered) > len(v.answered) {
-			v = relayed
 		}
 	}
 	outcome := sift.Outcome{Answers: v.answers, Segments: len(g.segments)}
@@ -85,10 +81,39 @@ func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) 
 	return outcome, nil
 }
 
+// firstBatch is how many segments a relay is first asked about, once it has been too slow with them all.
+const firstBatch = 8
+
+// inBatches has the relay gather what has no answer yet. The batches are small enough for their statements to come well
+// within the timeout, so the relay's own word of its progress is never needed. One that brings nothing is the last.
+func (g *gathering) inBatches(ctx context.Context, v *verdict) error {
+	var places []uint32
+	for i := range uint32(len(g.segments)) {
+		if !v.answered[i] {
+			places = append(places, i)
+		}
+	}
+	p := patience{silence: g.silence, standstill: standstill}
+	for size := firstBatch; len(places) > 0; {
+		batch, before, began := places[:min(size, len(places))], len(v.answered), time.Now()
+		if err := g.throughRelay(ctx, v, batch, p); err != nil && err != errStandstill {
+			return err
+		} else if int(v.total) != len(g.segments) {
+			*v = verdict{}
+		}
+		if places = places[len(batch):]; len(v.answered) <= before {
+			break
+		} else if time.Since(began) < op.Share(ctx, standstill/4) {
+			size *= 2
+		}
+	}
+	return nil
+}
+
 // throughRelay has the nearest station gather, which saves a boat a connection to each custodian. It adds nothing if
 // only other boats are in reach, or if the station says that it can't.
-func (g *gathering) throughRelay(ctx context.Context, v *verdict, p patience) error {
-	req, furthest := Request{Question: g.question, Silence: p.silence}, int64(0)
+func (g *gathering) throughRelay(ctx context.Context, v *verdict, places []uint32, p patience) error {
+	req := Request{Question: g.question, Places: places, Silence: p.silence}
 	err := exchange.Retry(ctx, "ask the stations", func(ctx context.Context, advanced func()) (bool, error) {
 		triedStation := false
 		done, err := g.x.ViaStation(ctx, func(to link.Target, station bool) (bool, error) {
@@ -98,15 +123,12 @@ func (g *gathering) throughRelay(ctx context.Context, v *verdict, p patience) er
 			triedStation = true
 			rtt := g.x.Node.RTT(to.ID)
 			g.silence = req.Silence + 6*rtt // which leaves this peer time to dial a custodian
-			err := g.call(ctx, to, RelayMethod, req, patience{p.silence + 2*rtt, p.standstill, p.steps}, func(r Reply) error {
+			err := g.call(ctx, to, RelayMethod, req, patience{silence: p.silence + 2*rtt, standstill: p.standstill}, func(r Reply) error {
 				before := len(v.answered)
 				if r.Statement != nil {
 					if g.take(*r.Statement, v); len(v.answered) == before {
 						return errUnconvincing
 					}
-				}
-				if r.Done > furthest || len(v.answered) > before {
-					furthest = max(furthest, r.Done)
 					advanced()
 				}
 				return nil
@@ -181,7 +203,13 @@ func (sh *Shore) handler(work func(context.Context, *gathering, Request, func(St
 
 func (sh *Shore) relay(ctx context.Context, g *gathering, req Request, send func(Statement)) error {
 	g.silence = min(max(req.Silence, leastSilence), usualSilence) + sh.x.Slack()
-	g.gather(ctx, nil, func(o opened) {
+	unwanted := map[uint32]bool{}
+	for i := range uint32(len(g.segments)) {
+		if _, wanted := slices.BinarySearch(req.Places, i); !wanted && len(req.Places) > 0 {
+			unwanted[i] = true
+		}
+	}
+	g.gather(ctx, unwanted, func(o opened) {
 		if sh.convinces(o) {
 			send(o.Statement)
 		}

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
@@ -26,7 +27,7 @@ var (
 // A Request is a question, and how it is to be dealt with.
 type Request struct {
 	Question sift.Question
-	Places   []uint32      `cbor:",omitempty"` // of the segments that a custodian is to answer for
+	Places   []uint32      `cbor:",omitempty"` // of the segments to answer for; a relay takes none for all
 	Silence  time.Duration `cbor:",omitempty"` // after which a relay takes a custodian for down
 }
 
@@ -60,10 +61,7 @@ func withHeartbeats(ctx context.Context, s *link.Stream, work func(done func()) 
 	return work(func() { done.Add(1) })
 }
 
-var (
-	errSilent     = op.Unreachable("a station has stopped answering")
-	errStandstill = op.Unreachable("a station gets no further with a question")
-)
+var errStandstill = op.Unreachable("a station gets no further with a question")
 
 // A patience says when a caller gives up on a station.
 type patience struct {
@@ -73,9 +71,11 @@ type patience struct {
 
 // call passes f each reply that says something new.
 func (sh *Shore) call(ctx context.Context, to link.Target, m link.Method, req any, p patience, f func(Reply) error) error {
+	ctx, stop := sh.x.UntilSilent(ctx, to.ID, p.silence)
+	defer stop()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silent := time.AfterFunc(p.silence, func() { cancel(errSilent) })
+	silent := time.AfterFunc(p.silence, func() { cancel(exchange.ErrSilent) })
 	defer silent.Stop()
 	s, err := sh.x.Node.Open(ctx, to, m)
 	if err != nil {

@@ -16,7 +16,6 @@ import (
 	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestWaitingForSilentCustodiansStaysOnTheClock(t *testing.T) {
@@ -84,20 +83,16 @@ func relayRenews(t *testing.T, first, second int64) bool {
 	return renewed.Load()
 }
 
-func TestKnownBugARelaysMadeUpStepsRenewATimeout(t *testing.T) {
+func TestARelaysMadeUpStepsRenewNoTimeout(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "has set the clock back", func(t *testing.T) {
-		if relayRenews(t, 0, 1) {
-			t.Error("a step that no statement bears out has set the clock back")
-		}
-	})
+	if relayRenews(t, 0, 1) {
+		t.Error("a step that no statement bears out has set the clock back")
+	}
 }
 
-func TestKnownBugARelaysRepeatedStepsRenewATimeout(t *testing.T) {
+func TestARelaysRepeatedStepsRenewNoTimeout(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "has set the clock back", func(t *testing.T) {
-		if relayRenews(t, 1, 1) {
-			t.Error("a step that was reported before has set the clock back")
-		}
-	})
+	if relayRenews(t, 1, 1) {
+		t.Error("a step that was reported before has set the clock back")
+	}
 }

@@ -15,7 +15,6 @@ import (
 	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // tooOldToSearch returns a fleet in which only the index of ids can give the history of a record, and that history.
@@ -86,22 +85,20 @@ func TestHistoryByIndex(t *testing.T) {
 	}
 }
 
-func TestKnownBugABoatsHistoryWaitsForAStationThatFallsSilent(t *testing.T) {
+func TestABoatsHistoryPassesOverAStationThatFallsSilent(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "could not ask a station for the commits in time", func(t *testing.T) {
-		f := NewFleet(t, 3, 9)
-		f.Load(100)
-		boat := f.Join("boat")
-		var asked atomic.Bool
-		for _, s := range f.Stations {
-			s.Core().Node.Handle(inquiry.CommitsMethod, func(ctx context.Context, _ *link.Stream) error {
-				if !asked.Swap(true) {
-					<-ctx.Done()
-				}
-				return errors.New("declined") // after which a boat finds the answer itself
-			})
-		}
-		_, err := boat.History(WithTimeout(context.Background(), 8*time.Second), IDOf(7), f.Loaded)
-		Check(t, err)
-	})
+	f := NewFleet(t, 3, 9)
+	f.Load(100)
+	boat := f.Join("boat")
+	var asked atomic.Bool
+	for _, s := range f.Stations {
+		s.Core().Node.Handle(inquiry.CommitsMethod, func(ctx context.Context, _ *link.Stream) error {
+			if !asked.Swap(true) {
+				<-ctx.Done()
+			}
+			return errors.New("declined") // after which a boat finds the answer itself
+		})
+	}
+	_, err := boat.History(WithTimeout(context.Background(), 8*time.Second), IDOf(7), f.Loaded)
+	Check(t, err)
 }
