@@ -177,7 +177,7 @@ func (d *driver) perform(action epoch.Action) {
 	case epoch.Tell:
 		d.calls[a.Call].tell(a)
 	case epoch.Advanced:
-		d.calls[a.Call].advance()
+		d.calls[a.Call].advance(a)
 	case epoch.Finish:
 		d.calls[a.Call].finish(a)
 	}

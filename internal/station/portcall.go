@@ -342,7 +342,7 @@ func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 			}
 			return sub.answer, nil
 		case t := <-sub.told:
-			if place, notice = t.Place, (exchange.Notice{Waiting: t.Waiting}); t.Waiting == "" && place == 0 {
+			if place, notice = t.Place, (exchange.Notice{Waiting: t.Waiting, Again: t.Again}); t.Waiting == "" && place == 0 && !t.Again {
 				continue
 			}
 		case <-advanced:

@@ -43,7 +43,7 @@ type reply struct {
 // A waiter is a request at the intake. One that is nil has been withdrawn.
 type waiter struct {
 	finished chan epoch.Finish
-	advanced chan struct{}
+	advanced chan epoch.Advanced
 	mu       sync.Mutex
 	told     epoch.Tell
 }
@@ -56,10 +56,10 @@ func (w *waiter) tell(t epoch.Tell) {
 	}
 }
 
-func (w *waiter) advance() {
+func (w *waiter) advance(a epoch.Advanced) {
 	if w != nil {
 		select {
-		case w.advanced <- struct{}{}:
+		case w.advanced <- a:
 		default:
 		}
 	}
@@ -86,7 +86,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 	if req.trusted {
 		d.spawn(func(context.Context) { d.bringInNeeds(ctx, req.needs) })
 	}
-	w := &waiter{finished: make(chan epoch.Finish, 1), advanced: make(chan struct{}, 1)}
+	w := &waiter{finished: make(chan epoch.Finish, 1), advanced: make(chan epoch.Advanced, 1)}
 	d.mu.Lock()
 	d.lastCall++
 	req.Call, d.calls[d.lastCall] = d.lastCall, w
@@ -115,8 +115,12 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 				return r, nil
 			}
 			d.step(epoch.Unmet{Call: req.Call, Why: err.Error(), RunsHeld: runsHeld})
-		case <-w.advanced:
-			advanced()
+		case a := <-w.advanced:
+			if a.Again {
+				progress(epoch.Tell{Place: w.state().Place, Again: true})
+			} else {
+				advanced()
+			}
 		case <-ticker.C:
 			told := w.state()
 			if told.Waiting == "" {

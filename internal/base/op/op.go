@@ -190,10 +190,11 @@ func (p *Watchdog) renew() {
 	}
 }
 
-// Linger keeps the wait from ending in the next second, for work that moves but may well come to nothing. The clock runs on.
-func (p *Watchdog) Linger() {
+// Linger keeps the wait from ending before the next step of work that moves, but may well come to nothing. The clock runs
+// on. The step has a second, or twice the usual time if that is more.
+func (p *Watchdog) Linger(usual time.Duration) {
 	if !p.ended.Load() {
-		p.timer.Extend(longestStep)
+		p.timer.Extend(min(max(longestStep, 2*usual), p.limit))
 	}
 }
 

@@ -79,10 +79,9 @@ type call struct {
 	toldLost   int               // how often a station has said so
 	endless    bool              // it has no timeout
 	furthest   op.Furthest[uploadTo]
-	hopeful    bool   // it has got somewhere since its last setback
-	setbacks   int    // times that it got somewhere, and a station then failed it or had it wait
-	isWaiting  bool   // a station has said so, and nothing has renewed the timeout since
-	doubted    int    // notices of work in doubt, since then
+	hopeful    bool // it has got somewhere since its last setback
+	setbacks   int  // times that it got somewhere, and a station then failed it or had it wait
+	doubt      doubt
 	ignored    int    // attempts that a station never began
 	waiting    string // what the station last said the call was waiting for
 }
@@ -367,20 +366,6 @@ const stuckNotices = 8
 // no longer counts as progress. The sync then has one more timeout in which to succeed.
 const MaxSetbacks = 3
 
-// doubtedNotices is how many notices of work that is in doubt count as one. A sound epoch sends them in two seconds.
-const doubtedNotices = 5
-
-// noteWork takes a station's word that the call has moved. While stations are silent, each new try of an epoch moves
-// for a moment, and then waits for them again. So work that is in doubt is let go on, but counts only once it lasts.
-func (c *call) noteWork(wait *op.Watchdog, inDoubt bool) {
-	if c.doubted++; inDoubt && c.doubted < doubtedNotices {
-		wait.Linger()
-		return
-	}
-	wait.Advanced()
-	c.hopeful, c.isWaiting, c.doubted = true, false, 0
-}
-
 func (c *call) setBack() {
 	if c.hopeful {
 		c.hopeful, c.setbacks = false, c.setbacks+1
@@ -491,12 +476,14 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 		// Steps are those of the upload, so news of them that comes after the hand-over is old.
 		further := n.Steps == 0 || c.furthest.Passes(uploadTo{station, len(up.heldSoFar().settledRuns)}, n.Steps)
 		if n.Working && further && (settling && n.Steps == 0 || !settling && (!repeated || resumed && n.Steps > 0)) && c.setbacks < MaxSetbacks {
-			c.noteWork(wait, settling && (n.Doubtful || c.isWaiting))
+			c.hopeful = c.doubt.noteWork(wait, settling && (n.Doubtful || c.doubt.toldToWait)) || c.hopeful
+		} else if n.Again && settling && c.setbacks < MaxSetbacks {
+			c.doubt.noteRepeat(wait)
 		}
 		if n.Waiting != "" {
-			c.waiting, c.isWaiting, stuck = n.Waiting, true, stuck+1
+			c.waiting, c.doubt.toldToWait, stuck = n.Waiting, true, stuck+1
 			c.setBack()
-		} else if n.Working {
+		} else if n.Working || n.Again {
 			stuck = 0
 		}
 		if n.HandedOver {

@@ -110,6 +110,7 @@ type Notice struct {
 	Steps      int64         `cbor:"11,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
 	Lost       bool          `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
 	Doubtful   bool          `cbor:"16,keyasint,omitempty"` // with Working, that work may well come to nothing
+	Again      bool          `cbor:"17,keyasint,omitempty"` // the shore is doing again what a failed epoch had done
 	Slow       bool          `cbor:"19,keyasint,omitempty"` // the station is benched, so any other would serve the call sooner
 	// Log has changes to the log of the call's first base, after those of earlier notices. They lead to the newest log.
 	Log []byte `cbor:"20,keyasint,omitempty"`

@@ -177,12 +177,16 @@ type (
 type (
 	// Tell says how a call is doing, whenever that changes.
 	Tell struct {
+		Again   bool // set by the driver, for an Advanced that is
 		Call    uint64
 		Place   int    // in the queue of large calls, from 1; 0 if it isn't queuing
 		Waiting string // why it is getting nowhere; empty if no such reason is known
 	}
 	// Advanced says that the work which a call waits for has got somewhere. Nothing else renews its caller's timeout.
-	Advanced struct{ Call uint64 }
+	Advanced struct {
+		Call  uint64
+		Again bool // no further than a try that failed, so the caller is only to let it go on
+	}
 	// Finish gives a call a root. The call then ends with [Withdraw], or goes on with [Unmet].
 	Finish struct {
 		Settled

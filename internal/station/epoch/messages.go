@@ -159,7 +159,11 @@ type Queue struct {
 }
 
 // Lanes is a set of the sequencer's lanes.
-type Lanes struct{ Small, Large bool }
+type Lanes struct {
+	Small, Large bool
+	// These have only done again what a failed epoch had done.
+	SmallAgain, LargeAgain bool `cbor:",omitempty"`
+}
 
 // Returned gives back an offer that can't be settled now. The sequencer has forgotten it.
 type Returned struct {

@@ -168,8 +168,9 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 	case m.Moved != nil:
 		for _, c := range in.calls {
 			repeats := c.returns >= 2 && c.told.Place == 0 && now-c.turnAt <= c.vain
-			if c.isIn(*m.Moved) && c.state != answered && c.told.Waiting == "" && !repeats {
-				in.out.Do(epoch.Advanced{Call: c.offer.Call})
+			moved, again := c.isIn(*m.Moved), c.isIn(epoch.Lanes{Small: m.Moved.SmallAgain, Large: m.Moved.LargeAgain})
+			if (moved || again) && c.state != answered && c.told.Waiting == "" && !repeats {
+				in.out.Do(epoch.Advanced{Call: c.offer.Call, Again: !moved})
 			}
 		}
 	case m.Answer != nil:

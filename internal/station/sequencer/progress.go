@@ -34,6 +34,7 @@ type setbacks struct {
 	vain     time.Duration // the longest that one of them had moved, and at least leastVain
 	mark     time.Duration // how long an epoch must have moved
 	failedAt epoch.Time
+	once     bool // only one has failed
 }
 
 // leastVain keeps epochs that fail at once from counting by the chance of taking twice as long.
@@ -47,10 +48,10 @@ func (b *setbacks) noteFailed(now epoch.Time, f *flight) {
 		*b = setbacks{}
 	}
 	b.vain, b.failedAt = max(b.vain, f.worked, leastVain), now
-	if b.mark > 0 {
+	if b.once = b.mark == 0; b.once {
+		b.mark = f.worked + longestMove
+	} else {
 		b.mark = 2 * b.vain
-	} else { // a second try is mostly sound, and its callers could not wait for a large one to catch up with the first
-		b.mark = min(f.worked, longestMove) + longestMove
 	}
 }
 
@@ -201,11 +202,16 @@ func (s *Sequencer) noteMoved(f *flight) {
 		s.anyRemaking.moved, s.wantedRemaking.moved = s.now, s.now
 	}
 	f.worked += min(s.now-max(f.cut, f.moved), longestMove)
-	if f.moved = s.now; f.large && s.large.doubts(f) || !f.large && s.small.doubts(f) {
-		return
+	b, small, large := &s.small.setbacks, !f.large, f.large || f.onto != nil
+	if f.moved = s.now; f.large {
+		b = &s.large.setbacks
 	}
-	if f.published.number == 0 {
-		s.lanes.Small, s.lanes.Large = s.lanes.Small || !f.large, s.lanes.Large || f.large || f.onto != nil
+	switch {
+	case f.published.number != 0:
+	case !b.doubts(f):
+		s.lanes.Small, s.lanes.Large = s.lanes.Small || small, s.lanes.Large || large
+	case b.once: // a second try is mostly sound, so its callers stay for as long as it moves
+		s.lanes.SmallAgain, s.lanes.LargeAgain = s.lanes.SmallAgain || small, s.lanes.LargeAgain || large
 	}
 }
 
@@ -250,7 +256,7 @@ func (s *Sequencer) noteProgress() {
 		moved = epoch.Lanes{Small: true, Large: true}
 	}
 	s.lanes, s.toldLanesAt = epoch.Lanes{}, s.now
-	if !moved.Small && !moved.Large {
+	if moved == (epoch.Lanes{}) {
 		return
 	}
 	s.moved = true

@@ -429,6 +429,8 @@ func (w *world) deliver(m epoch.SendDown) {
 	case m.Backup != nil:
 		hello.Backup = m.Backup
 		w.Say("back up [%s] at %s", scenario.Join(m.Backup.Epochs, " ", func(b epoch.Batch) string { return w.labels[b.Name] }), m.To)
+	case m.Moved != nil && !m.Moved.Small && !m.Moved.Large:
+		w.moves[m.To.String()+" again"] = true
 	case m.Moved != nil:
 		w.moves[m.To.String()+scenario.If(m.Moved.Small, " small")+scenario.If(m.Moved.Large, " large")] = true
 	case m.Queue != nil && m.Queue.Ticket > 0:

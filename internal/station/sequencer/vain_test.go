@@ -7,13 +7,24 @@ import (
 
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/scenario"
-	"tidewater/test/knownbug"
 )
 
 func TestASecondTryThatGetsNoFurtherRenewsNoTimeout(t *testing.T) { checkTwoVainTries(t, 1) }
 
-func TestKnownBugALongSecondTryRenewsATimeout(t *testing.T) {
-	knownbug.Expect(t, "a call that gets nowhere lasts", func(t *testing.T) { checkTwoVainTries(t, 2) })
+func TestALongSecondTryRenewsNoTimeout(t *testing.T) { checkTwoVainTries(t, 2) }
+
+func TestTheCallersOfASecondTryHearAtOnceThatItMoves(t *testing.T) {
+	w := newWorld(new(scenario.Script))
+	for _, line := range []string{"offer b 1", "offer c 2", "offer c 3", "moves E1", "block E1 for=d", "moves E2"} {
+		clear(w.moves)
+		w.Do(strings.Fields(line))
+		for until := w.Now + time.Second/2; w.Now < until && line != "offer b 1" && line != "offer c 2"; w.Tick() {
+			w.Now += epoch.TickInterval
+		}
+	}
+	if c := scenario.IDs("c")[0].String(); len(w.moves) == 0 || !w.moves[c+" again"] || w.moves[c+" small"] {
+		t.Errorf("the stations were told: %v", w.moves)
+	}
 }
 
 // checkTwoVainTries has each try move so many times, just within the calls' timeout, and then fail for a segment that is lost.
