@@ -22,6 +22,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	silent := p.core.ShoreIsSilent(ctx)
 	st, err := p.status(ctx, true)
 	st.Online = st.Online && !silent
+	st.Connecting = st.Serving && !st.Online && !p.core.IsStation() && !p.core.IsAdrift()
 	return st, err
 }
 

@@ -467,9 +467,10 @@ type Status struct {
 	SharedTags   map[string]string  `json:"shared_tags,omitempty"`
 	DiskBytes    int64              `json:"disk_bytes"`
 	Serving      bool               `json:"serving"`
-	Online       bool               `json:"online"`          // in touch with a station
-	Synced       time.Time          `json:"synced,omitzero"` // as in Stale
-	Stale        *Stale             `json:"stale,omitempty"` // as in an answer from the head
+	Online       bool               `json:"online"`               // in touch with a station
+	Connecting   bool               `json:"connecting,omitempty"` // not online, but no try for a link has failed yet
+	Synced       time.Time          `json:"synced,omitzero"`      // as in Stale
+	Stale        *Stale             `json:"stale,omitempty"`      // as in an answer from the head
 	Syncing      *Progress          `json:"syncing,omitempty"`
 	Stations     []StationStatus    `json:"peers"`
 	Boats        map[string]Version `json:"boats,omitempty"`   // and readers, by peer: those met since this peer started

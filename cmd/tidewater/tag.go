@@ -11,6 +11,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/peer"
 )
 
 func (a *app) tagCommand() *cobra.Command {
@@ -56,16 +57,28 @@ as ambiguous, until that tag is deleted.`,
 }
 
 func (a *app) setTag(name, root string, share bool) error {
+	unclaimed := false
 	hash, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (string, error) {
 		if share {
 			return db.ShareTag(ctx, name, root)
 		}
-		return db.Tag(ctx, name, root)
+		hash, err := db.Tag(ctx, name, root)
+		if err == nil {
+			status, _ := db.OwnStatus(ctx) // the tag is saved in any case
+			unclaimed = slices.Contains(status.Waiting, peer.TagsUnclaimed)
+		}
+		return hash, err
 	})
 	if err != nil {
 		return err
 	}
-	return a.reportSaved(object{"tag": name, "root": hash}, hash)
+	report := object{"tag": name, "root": hash}
+	if unclaimed && a.json {
+		report["unclaimed"] = true
+	} else if unclaimed {
+		a.note("The tag is saved, but no station has heard of it. They may collect its root until `tidewater sync` tells them.")
+	}
+	return a.reportSaved(report, hash)
 }
 
 func (a *app) deleteTag(name string, share bool) error {

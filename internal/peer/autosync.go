@@ -34,9 +34,11 @@ func (p *Peer) attend(manual bool) {
 	}
 	for {
 		ctx, cancel := context.WithTimeout(p.Ctx, attendTimeout)
+		began := time.Now()
 		station, err := p.Exchange.Nearest(ctx)
 		cancel()
 		if p.adrift.Store(err != nil); err == nil {
+			p.Syncer.lastCall.CompareAndSwap(0, int64(time.Since(began)))
 			p.NoteWrite() // a link has appeared
 			p.attended.Store(&station)
 			_ = attend(p.Ctx, station)

@@ -3,12 +3,14 @@ package peer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
 )
 
@@ -92,7 +94,7 @@ func (p *Peer) Explain(ctx context.Context, err error, versions ...history.Versi
 			ctx, cancel = op.Limit(ctx, MaxAside)
 			defer cancel()
 		}
-		return p.DB.Explain(ctx, err, versions...)
+		return p.explainRemnant(ctx, p.DB.Explain(ctx, err, versions...), versions)
 	case errors.Is(err, op.ErrUnreachable) && errors.Is(err, atlas.ErrUnclassified) && !p.IsStation():
 		return op.Unreachable("no station is in reach, and the classification of a name in this search is not aboard, " +
 			"as when it is new to the kept areas; search by species, or try again in port, where `taxa keep` takes all of it aboard")
@@ -104,6 +106,22 @@ func (p *Peer) Explain(ctx context.Context, err error, versions ...history.Versi
 	}
 	return err
 }
+
+// explainRemnant calls a root collected if most witnesses have collected it, and a part of it is nowhere. A station that
+// has been away may still retain its own share, until it finds out the same.
+func (p *Peer) explainRemnant(ctx context.Context, err error, versions []history.Version) error {
+	for _, v := range versions {
+		for _, h := range v.Bases {
+			if exchange.IsDeniedByAll(err) && p.Exchange.MostHaveCollected(ctx, h) {
+				return fmt.Errorf("root %s %w by most stations, and only a part of it is left; use a newer root", h.Short(), atlas.ErrCollected)
+			}
+		}
+	}
+	return err
+}
+
+// IsAdrift reports whether the last try of a serving boat or reader for a link has failed.
+func (p *Peer) IsAdrift() bool { return p.adrift.Load() }
 
 // Online reports whether this peer is in touch with a station.
 func (p *Peer) Online() bool {

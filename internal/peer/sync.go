@@ -62,7 +62,7 @@ type Syncer struct {
 	Periodic  atomic.Bool               // the peer syncs by itself
 	idling    atomic.Pointer[idling]    // its latest wait for a reason to
 	refreshed atomic.Pointer[time.Time] // when a sync last brought the directory
-	lastCall  atomic.Int64              // the Duration of the last call that got a root
+	lastCall  atomic.Int64              // the Duration of the last call that got a root; until then, of the first dial
 
 	mu       sync.Mutex
 	giveWay  context.CancelFunc // of the automatic sync under way

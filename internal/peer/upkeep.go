@@ -64,6 +64,9 @@ func (p *Peer) trouble(activity string, err error) {
 	}
 }
 
+// TagsUnclaimed is among the Troubles while a tag keeps its root only on this peer.
+const TagsUnclaimed = "the stations have not heard of the latest tags; the next sync tells them"
+
 // Troubles says what upkeep is waiting for.
 func (p *Peer) Troubles() []string {
 	p.trouble("writing", p.Store.Room())
@@ -71,7 +74,7 @@ func (p *Peer) Troubles() []string {
 	lines := slices.Sorted(maps.Values(p.Upkeep.troubles))
 	p.Upkeep.mu.Unlock()
 	if _, differ, _ := p.Unclaimed(); differ && !p.IsOnlyStation() {
-		lines = append(lines, "the stations have not heard of the latest tags; the next sync tells them")
+		lines = append(lines, TagsUnclaimed)
 	}
 	for _, name := range p.lateTags() {
 		lines = append(lines, lateTagError(name).Error())

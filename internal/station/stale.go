@@ -26,7 +26,7 @@ func (s *Station) isCutOff() bool {
 	})
 }
 
-func (s *Station) isInTouch(id member.ID) bool { return !s.x.Health.Down(id) || s.x.Node.Connected(id) }
+func (s *Station) isInTouch(id member.ID) bool { return !s.heartbeat.IsApart(id) }
 
 // noteMissed notes that a root has failed to join the given heads. One that is listed may only be old, but a disk that
 // has failed may list a root that it has not saved.

@@ -30,6 +30,9 @@ export function queryString(params) {
 
 export const outOfReach = () => link.refused ? shutOut : notAboard;
 
+/** A link that is only slow is not online at first either. */
+export const atSea = () => !link.online && !link.connecting;
+
 /** Says what a request for records is waiting for. */
 export const waitingFor = what => link.online ? `Preparing ${what}…` : 'No station is in reach. Looking for these records aboard…';
 
@@ -76,7 +79,7 @@ async function send(path, params, init) {
   const token = localStorage.getItem('token');
   const headers = { ...init.headers, ...token && { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(token))}` } }; // a header is bytes
   if (atlas && path !== 'status') headers['Tidewater-Atlas'] = atlas; // the status tells the page to reload
-  const timeout = params.timeout ?? (!link.online && readsOfRecords.includes(path) ? '2s' : undefined);
+  const timeout = params.timeout ?? (atSea() && readsOfRecords.includes(path) ? '2s' : undefined);
   const answer = await exchange(`api/${path}?${queryString({ ...params, timeout })}`, { ...init, headers }).catch(async () => {
     init.signal?.throwIfAborted();
     throw await failureToSend(path, init);

@@ -150,7 +150,7 @@ export class Peer {
 
   async #keep(filter) {
     const size = await saying(api.waitingFor('to keep this search'), () => api.get('measure', filter));
-    if (!size.aboard && !this.#online) throw new Error(api.outOfReach());
+    if (!size.aboard && api.atSea()) throw new Error(api.outOfReach());
     const cost = size.aboard ? `about ${bytes(size.bytes)}, all downloaded already` : `about ${bytes(size.bytes)} to download`;
     const age = size.stale ? ` ${explainStale(size.stale)}` : '';
     const taxa = size.taxa_bytes ? ` The classification is downloaded too: up to ${bytes(size.taxa_bytes)}.` : '';

@@ -11,15 +11,18 @@ const (
 	overslept = 250 * time.Millisecond
 	// awakening is how long such a process then has to read the answers that came meanwhile.
 	awakening = 500 * time.Millisecond
+	// It is counted in naps, so that a process which stands still again loses only one of them.
+	naps = 10
 )
 
 // An alarm is a timer for a wait for peers. When a process wakes, its timers fire before it has read what is waiting.
-// So an alarm that oversleeps, at its time or just before, rings no sooner than a moment after waking. It allows for that only once.
+// So an alarm that oversleeps, at its time or just before, rings only once the process has run for a moment.
 type alarm struct {
 	mu        sync.Mutex
 	timer     *time.Timer
 	look, due time.Time // when the timer fires next, and when it is to ring
-	snoozed   bool
+	wound     time.Time // when it was last given its time
+	napped    int
 	off       bool // it has rung, or been stopped
 }
 
@@ -32,6 +35,7 @@ func newAlarm(d time.Duration, ring func()) *alarm {
 			ring()
 		}
 	})
+	a.wound = time.Now()
 	a.set(d)
 	return a
 }
@@ -50,11 +54,11 @@ func (a *alarm) rings() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	left := time.Until(a.due)
-	if time.Since(a.look) >= overslept && !a.snoozed {
-		a.snoozed, left = true, max(left, awakening)
-	}
 	if a.off {
 		return false
+	} else if a.napped < naps && (a.napped > 0 || time.Since(a.look) >= overslept) {
+		a.napped++
+		a.timer.Reset(awakening / naps)
 	} else if a.off = left <= 0; !a.off {
 		a.set(left)
 	}
@@ -64,7 +68,14 @@ func (a *alarm) rings() bool {
 func (a *alarm) Reset(d time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.wound, a.napped = time.Now(), 0
 	a.set(d)
+}
+
+func (a *alarm) isHalfOver() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.wound) > time.Until(a.due)
 }
 
 // Extend is Reset, unless that would have it ring sooner.

@@ -170,6 +170,12 @@ func Arriving(ctx context.Context, what any, part int64) bool {
 	return true
 }
 
+// IsHalfOver reports whether the context's innermost wait has less time left than it has gone without an advance.
+func IsHalfOver(ctx context.Context) bool {
+	p, _ := ctx.Value(waitKey{}).(*Watchdog)
+	return p != nil && p.timer.isHalfOver()
+}
+
 // Advanced notes that the wait has got something new. That renews its limit, and sets the command's clock back.
 func (p *Watchdog) Advanced() {
 	p.advanced.Store(int64(time.Since(p.began)))

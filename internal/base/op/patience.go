@@ -17,9 +17,13 @@ type Patience struct {
 	Waited time.Duration
 }
 
+// longCommand is after how many timeouts of waiting a command has shown that it gets somewhere. It then has too much to
+// lose, so only a whole timeout without progress ends it.
+const longCommand = 4
+
 // IsSpentBy reports whether the command has no more time for a peer that has been silent for so long.
 func (p Patience) IsSpentBy(silence time.Duration) bool {
-	return p.Timeout > 0 && min(p.Waited, silence) >= p.Timeout
+	return p.Timeout > 0 && min(p.Waited, silence) >= p.Timeout && p.Waited/longCommand < p.Timeout
 }
 
 // PatienceOf returns that of the context's command.
@@ -40,7 +44,7 @@ func OnBehalf(ctx context.Context, p Patience) context.Context {
 		return ctx
 	}
 	c := newClock(p.Timeout)
-	c.waited = min(p.Waited, p.Timeout)
+	c.waited = p.Waited
 	return context.WithValue(ctx, timeoutKey{}, timeout{full: p.Timeout, clock: c})
 }
 

@@ -4,15 +4,17 @@ import (
 	"context"
 	"slices"
 
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
 )
 
-// maxFetched is enough for the legs of a voyage. Each one that is still cached adds to the work of making a locator.
-const maxFetched = 8
+// The latest fewFetched selections are listed in any case, and the others for as long as some of their leaves are cached.
+// Each adds to the work of making a locator, so maxFetched bounds them.
+const fewFetched, maxFetched = 8, 1024
 
-// fetched returns what the latest syncs were asked to fetch, so that the locator can find those records by id.
+// fetched returns what syncs were asked to fetch, so that the locator can find those records by id.
 // It is only a hint, and so is empty if it can't be read.
 func (db *DB) fetched() []index.Selection {
 	selections, _, _ := history.ReadMeta[[]index.Selection](db.store, fetchedKey)
@@ -20,7 +22,7 @@ func (db *DB) fetched() []index.Selection {
 }
 
 // noteFetched puts s first among them.
-func (db *DB) noteFetched(ctx context.Context, s index.Selection) error {
+func (db *DB) noteFetched(ctx context.Context, base history.Root, s index.Selection) error {
 	ctx, err := db.keepMu.Take(ctx)
 	if err != nil {
 		return err
@@ -30,10 +32,26 @@ func (db *DB) noteFetched(ctx context.Context, s index.Selection) error {
 	all := slices.Insert(slices.DeleteFunc(db.fetched(), func(old index.Selection) bool {
 		return old.Range == s.Range && keepKey(old.Filter) == keepKey(s.Filter)
 	}), 0, s)
+	var listed []index.Selection
+	for i, s := range all {
+		if i < fewFetched || len(listed) < maxFetched && db.mayHoldSome(ctx, base, s) {
+			listed = append(listed, s)
+		}
+	}
 	var b chunk.Batch
-	b.Set(fetchedKey, history.Marshal(all[:min(len(all), maxFetched)]))
-	if len(all) > maxFetched {
+	b.Set(fetchedKey, history.Marshal(listed))
+	if len(listed) < len(all) {
 		return db.giveUpRanges(ctx, &b)
 	}
 	return db.store.Apply(&b)
+}
+
+// mayHoldSome reports false only if the store has no leaf of a selection.
+func (db *DB) mayHoldSome(ctx context.Context, base history.Root, s index.Selection) bool {
+	sel, err := s.Selector()
+	if err != nil {
+		return true
+	}
+	_, leaves, err := fetch.HeldSpans(ctx, db.store, history.Tree(base.Top), sel)
+	return leaves > 0 || err != nil
 }

@@ -50,7 +50,7 @@ func (p *Prefetch) FetchHead(ctx context.Context) error {
 	if err := p.Fetch(ctx, base); err != nil || p.selection.Range == 0 {
 		return err
 	}
-	return p.db.noteFetched(ctx, p.selection)
+	return p.db.noteFetched(ctx, base, p.selection)
 }
 
 // Fetch makes the store hold the query's data as it is in root.

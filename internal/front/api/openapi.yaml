@@ -1008,6 +1008,7 @@ components:
         disk_bytes: *integer
         serving: *boolean
         online: {type: boolean, description: In touch with a station.}
+        connecting: {type: boolean, description: "Not online, but no try for a link has failed yet."}
         refused: {type: boolean, description: The last station that answered has shut this member out.}
         synced: *synced
         stale: *stale

@@ -49,7 +49,9 @@ type Exchange struct {
 	// Pacer is nil likewise. It returns a function that one walk of upkeep calls for each node, and that gives way to calls.
 	Pacer atomic.Pointer[func(context.Context) (pause func())]
 
-	awaitedWalks atomic.Int64 // see ServesAwaitedWalk
+	awaitedWalks atomic.Int64              // see ServesAwaitedWalk
+	arrivals     atomic.Int64              // of nodes and their parts, for all fetches
+	salvaged     atomic.Pointer[time.Time] // when a search of the fleet last brought all that it was for
 
 	library   Library
 	parcels   parcelCache
@@ -87,6 +89,7 @@ func (x *Exchange) Serve(library Library) {
 	}
 	x.Node.Handle(recipesMethod, x.serveRecipes)
 	x.Node.Handle(pagesMethod, x.servePages)
+	link.HandleCall(x.Node, echoMethod, serveEcho)
 	link.HandleCall(x.Node, seekMethod, x.serveSeek)
 	link.HandleCall(x.Node, countMethod, x.serveCount)
 	link.HandleCall(x.Node, weighMethod, x.serveWeigh)
@@ -296,7 +299,9 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 	if err == nil {
 		x.noteAdrift(time.Time{})
 		var done bool
-		if done, err = ask(link.Target{ID: station.id}, true); done {
+		stop := x.waitBehindBacklog(ctx, station.id)
+		done, err = ask(link.Target{ID: station.id}, true)
+		if stop(); done {
 			return true, err
 		}
 		if !fetch.IsAside(ctx) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +47,7 @@ type job struct {
 	requests *requests
 	unsought []link.Target // stations that are connected, but did not answer this pass's seek
 	unheard  bool          // some boat or station that is connected may have more than it has sent in this pass
-	searched bool          // this pass has had a no from all but those who have spent the command's patience
+	searched bool          // this pass has asked everyone
 
 	mu    sync.Mutex
 	cause error // why a source last failed in this pass
@@ -116,7 +117,7 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		case err == nil, errors.Is(err, errStalled):
 			err = j.lacks(ctx, todo[0])
 		}
-		if outlasted := j.outlasted(ctx, todo[0]); outlasted != nil && !moved.Load() {
+		if outlasted := j.outlasted(ctx, todo[0]); outlasted != nil && j.searched && !moved.Load() && !x.mayYetAnswer(ctx, j.requests.awaited()) {
 			wait.Forfeit()
 			return true, outlasted
 		}
@@ -141,14 +142,6 @@ func (j *job) denied(moved bool) (denied bool) {
 	return !moved && !j.unheard && j.cause == nil && len(j.requests.awaited()) == 0
 }
 
-// outlasted returns an error if a pass has left a subtree, and nobody to wait for but those who have had their time.
-func (j *job) outlasted(ctx context.Context, s prolly.Subtree) error {
-	if !j.searched || j.x.mayYetAnswer(ctx, j.requests.awaited()) {
-		return nil
-	}
-	return j.x.outlasted(ctx, "chunk "+s.Hash.Short(), s.Anchor)
-}
-
 // lacks tells a chunk that every source denied having from one whose holder may be slow, failing or down.
 func (j *job) lacks(ctx context.Context, s prolly.Subtree) error {
 	what, awaited := "chunk "+s.Hash.Short(), append(j.requests.awaited(), j.unsought...)
@@ -159,8 +152,19 @@ func (j *job) lacks(ctx context.Context, s prolly.Subtree) error {
 		return op.Unreachable("no peer in reach has sent %s, and a source failed: %v", what, j.cause)
 	case ctx.Err() != nil:
 		return op.Unreachable("the search for %s has not ended; try again with a longer timeout", what)
+	case j.searched && !j.unheard && !slices.ContainsFunc(j.x.Rosters.Roster().Stations(), j.x.isUnconnected):
+		return op.Unreachable("no peer in reach has %s, %s", what, deniedByAll)
 	}
 	return j.x.noneHas(what, s.Anchor)
+}
+
+func (x *Exchange) isUnconnected(station member.Entry) bool { return !x.Node.Connected(station.ID) }
+
+const deniedByAll = "and every station has answered"
+
+// IsDeniedByAll reports whether a fetch has failed for a chunk that no station has, nor any boat that attends one.
+func IsDeniedByAll(err error) bool {
+	return errors.Is(err, op.ErrUnreachable) && strings.Contains(err.Error(), deniedByAll)
 }
 
 // ErrLate matches the failure of a fetch whose data may yet come: some source is connected, and has not said no.
@@ -237,11 +241,14 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 	if len(todo) == 0 || ctx.Err() != nil || j.glancing || busy {
 		return todo
 	}
-	if todo = j.fromBoats(ctx, todo, askAllTimeout); len(todo) == 0 {
-		return nil
+	if todo, j.searched = j.fromBoats(ctx, todo, askAllTimeout), true; len(todo) > 0 {
+		found := j.seek(ctx, todo)
+		todo = j.stillLacking(ctx, j.inTurn(ctx, todo, func([]byte) []member.ID { return found }))
 	}
-	found := j.seek(ctx, todo)
-	return j.stillLacking(ctx, j.inTurn(ctx, todo, func([]byte) []member.ID { return found }))
+	if len(todo) == 0 {
+		j.x.salvaged.Store(new(time.Now()))
+	}
+	return todo
 }
 
 func inKeyOrder(subtrees []prolly.Subtree) []prolly.Subtree {
@@ -449,9 +456,7 @@ func (j *job) seek(ctx context.Context, todo []prolly.Subtree) (holders []member
 		}
 		return false
 	})
-	unheard = slices.DeleteFunc(unheard, func(id member.ID) bool { return !j.x.Node.Connected(id) })
-	j.searched = !j.unheard && len(holders) == 0 && !j.x.mayYetAnswer(ctx, targets(unheard))
-	j.unheard = j.unheard || len(unheard) > 0 || j.x.mayHideBoats(began)
+	j.unheard = j.unheard || slices.ContainsFunc(unheard, j.x.Node.Connected) || j.x.mayHideBoats(began)
 	return holders
 }
 

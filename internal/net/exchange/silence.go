@@ -134,6 +134,17 @@ func (x *Exchange) outlasted(ctx context.Context, what string, key []byte) error
 	return op.Unreachable("no peer in reach has %s, and its custodians %v %w", what, others, errOutlasted)
 }
 
+// lastLook is how long the boats, and then the other stations, are asked for what such custodians hold.
+const lastLook = 400 * time.Millisecond
+
+// outlasted is that of the Exchange, for a subtree. It is nil while searches bring what the custodians don't.
+func (j *job) outlasted(ctx context.Context, s prolly.Subtree) error {
+	if at := j.x.salvaged.Load(); at != nil && time.Since(*at) < op.PatienceOf(ctx).Timeout {
+		return nil
+	}
+	return j.x.outlasted(ctx, "chunk "+s.Hash.Short(), s.Anchor)
+}
+
 // forfeitIfOutlasted takes the failure of a boat's request for something under a key. If the station has run out of
 // patience with the custodians, so has the boat, unless it reaches one itself: its station may be the one that is cut off.
 func (x *Exchange) forfeitIfOutlasted(ctx context.Context, wait *op.Watchdog, failure error, key []byte) {

@@ -181,11 +181,19 @@ func (j *job) cancelOnceHeld(ctx context.Context, todo []prolly.Subtree, cancel 
 	})
 }
 
-// whileLacking returns a context for a search, which ends early if a slow request brings all of todo.
+// whileLacking returns a context for a search, which ends early if a slow request brings all of todo, or if it is a last look.
 func (j *job) whileLacking(ctx context.Context, todo []prolly.Subtree) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	if j.requests.anySlow() {
 		j.cancelOnceHeld(ctx, todo, cancel)
+	}
+	if op.PatienceOf(ctx).Timeout > 0 {
+		go func() {
+			for pause := lastLook; op.Sleep(ctx, pause) == nil && j.outlasted(ctx, todo[0]) == nil; {
+				pause = silenceTick
+			}
+			cancel(ErrSilent)
+		}()
 	}
 	return ctx, func() { cancel(nil) }
 }

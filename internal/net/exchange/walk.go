@@ -220,6 +220,7 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	var next arrival
 	in := &watchedReader{Stream: s, moved: func() {
 		if renew(); gather { // any member could keep a fetch going with noise, so only a boat's station does
+			j.x.arrivals.Add(1)
 			next.moved(ctx)
 		}
 	}}
@@ -282,6 +283,7 @@ func (j *job) newKeeper() *keeper {
 
 // keep stores c, as frame unless that is empty. Compressing is the slowest step, so it gets the other cores.
 func (k *keeper) keep(frame chunk.Frame, c chunk.Chunk) error {
+	k.j.x.arrivals.Add(1)
 	switch {
 	case frame.Body != nil:
 	case runtime.GOMAXPROCS(0) == 1:

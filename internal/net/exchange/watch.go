@@ -42,7 +42,7 @@ func (x *Exchange) watched(ctx context.Context, to link.Target, m link.Method, r
 	if w.stream, err = x.Node.Open(ctx, to, m); err == nil {
 		defer w.stream.Close()
 		w.watchedReader = watchedReader{Stream: w.stream, moved: func() {
-			if !w.next.node.IsZero() && w.next.moved(ctx) {
+			if x.arrivals.Add(1); !w.next.node.IsZero() && w.next.moved(ctx) {
 				w.advanced()
 			}
 			if w.heardHeartbeat(); w.moving != nil {

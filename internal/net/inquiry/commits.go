@@ -29,8 +29,12 @@ var (
 // secondsAsked is how many stations are asked for that signature, one after another.
 const secondsAsked = 3
 
-// longestSearch is how long a station is believed when it says that its work moves.
-const longestSearch = 2 * time.Minute
+// LongestSearch is how long a station is believed when it says that its work moves. Only tests change it.
+var LongestSearch = 2 * time.Minute
+
+// mostSearches is how often that time is given, each time to another station than the last, or to an atlas's only one.
+// The stations' indexes of ids are made after each start, and that work goes on from where it was.
+const mostSearches = 30
 
 // A CommitsRequest has the asker's timeout, which bounds the station's own waits.
 type CommitsRequest struct {
@@ -74,7 +78,8 @@ func SignCitations(station *member.Identity, q blame.Question, a blame.Answer) *
 
 func (c commits) ask(ctx context.Context, q blame.Question) (blame.Answer, error) {
 	var reply CommitsReply
-	var from member.ID
+	var from, slow member.ID
+	searches := 0
 	silence := max(op.Share(ctx, usualSilence), leastSilence)
 	err := exchange.Retry(ctx, "ask a station for the commits", func(ctx context.Context, advanced func()) (bool, error) {
 		triedStation := false
@@ -85,8 +90,11 @@ func (c commits) ask(ctx context.Context, q blame.Question) (blame.Answer, error
 			triedStation = true
 			if reply, err = c.call(ctx, to, CommitsMethod, CommitsRequest{Question: q}, silence, advanced); err == nil {
 				from = to.ID
+			} else if err == errStandstill && searches < mostSearches && (to.ID != slow || len(c.x.Rosters.Roster().Stations()) == 1) {
+				slow, searches = to.ID, searches+1
+				return false, err
 			} else if _, said := errors.AsType[*link.RemoteError](err); !said && err != errStandstill || exchange.IsRefusal(err) {
-				silence = min(2*silence, longestSearch)
+				silence = min(2*silence, standstill)
 				return false, err
 			}
 			return true, nil
@@ -133,7 +141,7 @@ func (c commits) call(ctx context.Context, to link.Target, m link.Method, req Co
 	if len(c.x.Rosters.Roster().Stations()) > 1 {
 		go func() { cancel(c.awaitSilence(ctx, to.ID, silence+2*c.x.Node.RTT(to.ID), &heard)) }()
 	}
-	for began := time.Now(); time.Since(began) < longestSearch; heard.Store(true) {
+	for began := time.Now(); time.Since(began) < LongestSearch; heard.Store(true) {
 		var reply CommitsReply
 		if err := stream.Recv(&reply); err != nil || !reply.Moved && !reply.Waits {
 			return reply, err

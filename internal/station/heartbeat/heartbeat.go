@@ -102,6 +102,7 @@ type Monitor struct {
 	measuring sync.Mutex
 
 	unreached sync.Map // member.ID → whether its last ping got no answer, not even an error
+	apart     sync.Map // by member.ID; see IsApart
 	queue     hearingQueue
 	rolls     rollCalls
 
@@ -230,6 +231,8 @@ func (m *Monitor) OwnPing() Ping {
 
 // ping asks after one station, and shares the roster with it if theirs differ.
 func (m *Monitor) ping(ctx context.Context, id member.ID) (Ping, error) {
+	m.noteIfApart(id)
+	defer m.noteIfApart(id)
 	answer, err := peers.Probe[Ping, Ping](ctx, m.x, id, pingMethod, m.OwnPing())
 	_, refused := errors.AsType[*link.RemoteError](err)
 	m.unreached.Store(id, err != nil && !refused)
@@ -310,12 +313,14 @@ func (m *Monitor) heed(from member.ID, p Ping) {
 // hearInTurn takes in a ping's heads in the background, unless an earlier ping of that station is still being heard.
 func (m *Monitor) hearInTurn(from member.ID, p Ping) {
 	if slices.Equal(p.Heads, m.host.Heads()) {
+		m.apart.Delete(from)
 		return
 	}
 	m.queue.pinged(from)
 	if release := m.claim(&m.hearing, from); release != nil {
 		m.tasks.Spawn(func(ctx context.Context) {
 			defer release()
+			defer m.apart.Delete(from)
 			if m.expectsFrames(from) && len(p.Heads) > 0 {
 				m.broadcast.AwaitFrames(ctx, p.Heads[0], m.broadcastDelay())
 			}

@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // syncHolding makes two runs of commits and syncs, but holds the second back until meanwhile has returned.
@@ -132,21 +131,19 @@ func TestFetchedRecordsAreReadByIDAtSea(t *testing.T) {
 	}
 }
 
-func TestKnownBugLaterFetchesHideAFetchedRecord(t *testing.T) {
+func TestLaterFetchesHideNoFetchedRecord(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "a fetched record is not read by id", func(t *testing.T) {
-		f := NewFleet(t, 1, 8)
-		f.Load(prefetchRecords)
-		boat := f.Join("boat")
-		Must(boat.Sync(Patient, SyncOptions{Filter: &East}))
-		for i := range 8 {
-			Must(boat.Sync(Patient, SyncOptions{Filter: &Filter{Species: []string{IDOf(i)}}}))
-		}
-		f.CutOff(true)
-		if _, err := boat.Get(Hasty, IDOf(15), ""); err != nil {
-			t.Errorf("a fetched record is not read by id: %v", err)
-		}
-	})
+	f := NewFleet(t, 1, 8)
+	f.Load(prefetchRecords)
+	boat := f.Join("boat")
+	Must(boat.Sync(Patient, SyncOptions{Filter: &East}))
+	for i := range 8 {
+		Must(boat.Sync(Patient, SyncOptions{Filter: &Filter{Species: []string{IDOf(i)}}}))
+	}
+	f.CutOff(true)
+	if _, err := boat.Get(Hasty, IDOf(15), ""); err != nil {
+		t.Errorf("a fetched record is not read by id: %v", err)
+	}
 }
 
 func TestAPrefetchOutlivesACutLink(t *testing.T) {
