@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/prolly"
 )
 
 // A peer's silence is measured once for all who wait for it. So a stage of a command doesn't begin afresh with a station
