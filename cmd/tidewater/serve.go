@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -136,7 +137,7 @@ func (s *service) start(dir string, f serveFlags, web api.Options) error {
 		}
 	}
 	if web.Log = s.log; f.api != "" {
-		web.Atlas, web.Reader = s.peer.Atlas(), role == "reader"
+		web.Atlas, web.Reader, web.TicketFile = s.peer.Atlas(), role == "reader", filepath.Join(dir, "tickets")
 		if err := s.serveHTTP("api", f.api, api.Handler(s.peer, web)); err != nil {
 			return err
 		}

@@ -38,7 +38,7 @@ export class Upload {
   async outcome() {
     if (!this.#ticket) return { imported: false };
     const outcome = await api.post('import/outcome', { ticket: this.#ticket, cancel: this.cancelled }).catch(error => {
-      if (error.code === 'not_found') this.forget(); // the peer has restarted, and will never know
+      if (['forgotten', 'not_found'].includes(error.code)) this.forget(); // the peer will never know
       throw error;
     });
     this.forget();

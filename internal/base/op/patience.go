@@ -67,6 +67,6 @@ func (p *Watchdog) Forfeit() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.tally()
-	c.setLocked(max(c.lost, min(c.waited, c.timeout+overrun)))
+	c.setLocked(max(c.lost, min(c.waited, c.timeout+overrun-grace)))
 	p.timer.Reset(min(max(c.timeout-c.lost, justNow), p.limit))
 }

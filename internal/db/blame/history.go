@@ -26,7 +26,7 @@ type Change struct {
 }
 
 // History returns the edits of one record that a version holds, newest first.
-// Once old roots are collected, only an index or a search of every commit finds them all.
+// Once old roots are collected, or if an edit is a rescued copy, only an index or a search of every commit finds them all.
 // If neither can be had it returns those that it could trace, and whole is false.
 func History(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
 	return historyWithin(op.Begin(ctx), db, version, id, db.MostSearched.Load())
@@ -182,6 +182,7 @@ func orderChanges(ctx context.Context, db *atlas.DB, changes []Change) (ordered 
 // trace follows a record back through its states.
 // A state names the commits whose values it holds, and their parents' states
 // name those before; so the trail ends early at a parent that was collected.
+// Nor is it whole if it has a rescued copy: an original that settles after its copy was replaced shows in no state.
 func trace(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
 	whole = true
 	silent := false // a parent was waited for in vain
@@ -245,7 +246,7 @@ func trace(ctx context.Context, db *atlas.DB, version history.Version, id string
 		}
 	}
 	changes, err = orderChanges(ctx, db, changes)
-	return changes, whole, err
+	return changes, whole && !slices.ContainsFunc(changes, Change.IsCopy), err
 }
 
 // Each edit on a trail costs several round trips. So once it has longTrail edits, its branches are followed

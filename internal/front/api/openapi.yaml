@@ -278,7 +278,7 @@ paths:
   /api/import/outcome:
     post:
       operationId: importOutcome
-      summary: Wait until the import of a ticket has ended. One that has not begun never will. 404 if the peer has restarted, or has given 256 tickets since.
+      summary: Wait until the import of a ticket has ended. One that has not begun never will. 410 if the peer was killed as it saved, or has given 256 tickets since.
       parameters: [*timeout]
       requestBody:
         required: true
@@ -856,7 +856,7 @@ components:
     Error:
       description: >
         400 bad_input: nothing changed. 401 unauthorized. 403 forbidden: another web site, or a foreign host name.
-        404 not_found. 409 confirm: nothing changed; ask the user. 412 other_atlas: nothing changed.
+        404 not_found. 409 confirm: nothing changed; ask the user. 410 forgotten: an import may have been saved. 412 other_atlas: nothing changed.
         413 too_large. 415 bad_input: not a JSON content type. 500 failed.
         503 unreachable: the data or the peers could not be reached.
       content:
@@ -866,7 +866,7 @@ components:
             additionalProperties: false
             required: [code, description]
             properties:
-              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, other_atlas, too_large, failed, unreachable]}
+              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, forgotten, other_atlas, too_large, failed, unreachable]}
               description: *string
               parent: {type: string, description: "With confirm, the root whose records were counted. Give it with the write that the user agrees to."}
               suggested_map: {type: object, description: Columns of a refused file that look like standard terms., additionalProperties: *string}

@@ -36,7 +36,9 @@ type Options struct {
 	Atlas string
 	// Reader says that the peer can't write, so that the body of a commit need not be decoded.
 	Reader bool
-	Log    *slog.Logger
+	// TicketFile, if set, keeps the tickets of imports over a restart.
+	TicketFile string
+	Log        *slog.Logger
 }
 
 const minToken = 16
@@ -66,6 +68,7 @@ func Handler(db tidewater.FullDB, o Options) http.Handler {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &server{db: db, Options: o}
+	s.tickets.load(o.TicketFile)
 	mux := http.NewServeMux()
 	for _, r := range s.routes() {
 		mux.Handle(r.pattern, s.guard(s.handle(r)))
@@ -229,6 +232,8 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		writeError(w, http.StatusBadRequest, map[string]any{"code": "bad_input", "description": err.Error(), "suggested_map": headings.SuggestedMap})
 	case errors.As(err, &tooLarge):
 		refuse(w, http.StatusRequestEntityTooLarge, "too_large", "the JSON body is too large; send a large commit as application/x-ndjson")
+	case errors.Is(err, errTicketForgotten):
+		refuse(w, http.StatusGone, "forgotten", err.Error())
 	case errors.Is(err, tidewater.ErrNotFound):
 		refuse(w, http.StatusNotFound, "not_found", err.Error())
 	case errors.As(err, &refusal) && refusal.Parent != "":

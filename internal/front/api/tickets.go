@@ -1,11 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -16,25 +19,26 @@ import (
 // A ticket names one import, from before it is sent. A client that merely closes its request stops the import too,
 // but can't tell whether it was in time. With a ticket it can ask.
 type ticket struct {
-	name  string
-	ended chan struct{}
-	stop  context.CancelFunc     // nil until the ticket is used
-	saved tidewater.ImportResult // has a root if the import was saved. Read it only once ended is closed
+	ticketNote // but for its name, read it only once ended is closed
+	ended      chan struct{}
+	stop       context.CancelFunc // nil until the ticket is used
 }
 
 const maxTickets = 256 // the latest are remembered
 
 type tickets struct {
+	path   string // of their file; empty if they have none
 	mu     sync.Mutex
 	latest []*ticket
 }
 
 func (ts *tickets) add() string {
+	t := &ticket{ticketNote: ticketNote{Name: rand.Text()}, ended: make(chan struct{})}
 	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	t := &ticket{name: rand.Text(), ended: make(chan struct{})}
 	ts.latest = append(ts.latest[max(0, len(ts.latest)+1-maxTickets):], t)
-	return t.name
+	ts.mu.Unlock()
+	_ = ts.note(t, ticketNote{}) // without the note, a restart forgets it
+	return t.Name
 }
 
 // use finds a ticket, and reports whether this is its first use.
@@ -42,8 +46,10 @@ func (ts *tickets) add() string {
 func (ts *tickets) use(name string, stop context.CancelFunc) (t *ticket, first bool, err error) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	at := slices.IndexFunc(ts.latest, func(t *ticket) bool { return t.name == name })
-	if at < 0 {
+	at := slices.IndexFunc(ts.latest, func(t *ticket) bool { return t.Name == name })
+	if at < 0 && ticketForm.MatchString(name) {
+		return nil, false, errTicketForgotten
+	} else if at < 0 {
 		return nil, false, unknownTicket(name)
 	}
 	if t = ts.latest[at]; t.stop != nil {
@@ -53,26 +59,40 @@ func (ts *tickets) use(name string, stop context.CancelFunc) (t *ticket, first b
 	return t, true, nil
 }
 
+// ticketForm is that of rand.Text.
+var ticketForm = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
+
+var errTicketForgotten = errors.New("this peer can't tell what became of that ticket; its import may have been saved, so look for it in the log")
+
 type unknownTicket string
 
 func (unknownTicket) Unwrap() error { return tidewater.ErrNotFound }
 func (name unknownTicket) Error() string {
-	return fmt.Sprintf("the ticket %.40q is not known, perhaps as the peer has restarted; look for its import in the log", string(name))
+	return fmt.Sprintf("%.40q is no ticket; get one from /api/import/ticket", string(name))
 }
 
 // ticketedDB notes in a ticket what was saved, even if something fails afterwards.
 type ticketedDB struct {
 	tidewater.FullDB
-	ticket *ticket
+	tickets *tickets
+	ticket  *ticket
 }
 
 func (db ticketedDB) Import(ctx context.Context, records io.Reader, o tidewater.ImportOptions) (tidewater.ImportResult, error) {
-	result, err := db.FullDB.Import(ctx, records, o)
-	if !o.DryRun {
-		db.ticket.saved = result
+	if o.DryRun {
+		return db.FullDB.Import(ctx, records, o)
 	}
+	// Nothing is saved before the last record has been read.
+	inDoubt := atEnd(func() error { return db.tickets.note(db.ticket, ticketNote{InDoubt: true}) })
+	result, err := db.FullDB.Import(ctx, io.MultiReader(records, inDoubt), o)
+	_ = db.tickets.note(db.ticket, ticketNote{Root: result.Root, Records: result.Records}) // or else a restart finds it in doubt
 	return result, err
 }
+
+// An atEnd is an empty reader that calls a function, and fails if that does.
+type atEnd func() error
+
+func (f atEnd) Read([]byte) (int, error) { return 0, cmp.Or(f(), io.EOF) }
 
 func (s *server) newTicket(out *reply, _ *http.Request) error {
 	return out.json(map[string]string{"ticket": s.tickets.add()})
@@ -92,8 +112,8 @@ func (s *server) importOnTicket(out *reply, r *http.Request) error {
 		return op.BadInput("this ticket was used or cancelled before, so this request has imported nothing; send it with a new one")
 	}
 	defer close(t.ended)
-	err = importFile(ticketedDB{s.db, t}, out, r.WithContext(ctx))
-	if err != nil && ctx.Err() != nil && t.saved.Root == "" {
+	err = importFile(ticketedDB{s.db, &s.tickets, t}, out, r.WithContext(ctx))
+	if err != nil && ctx.Err() != nil && t.Root == "" {
 		return op.BadInput("the import was cancelled, and nothing was imported")
 	}
 	return err
@@ -121,8 +141,10 @@ func (s *server) importOutcome(out *reply, r *http.Request) error {
 		return context.Cause(r.Context())
 	case <-t.ended:
 	}
-	if t.saved.Root == "" {
+	if t.InDoubt {
+		return errTicketForgotten
+	} else if t.Root == "" {
 		return out.json(map[string]any{"imported": false})
 	}
-	return out.json(map[string]any{"imported": true, "root": t.saved.Root, "records": t.saved.Records})
+	return out.json(map[string]any{"imported": true, "root": t.Root, "records": t.Records})
 }

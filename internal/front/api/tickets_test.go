@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -75,7 +77,29 @@ func TestTicket(t *testing.T) {
 		s.do(400, "POST", "/api/import?name=a.csv&ticket="+ticket, oneRow, "Content-Type", fileType)
 		want(t, s.get("/api/query"), "count", "0")
 	})
-	t.Run("from_before_a_restart", func(t *testing.T) {
+	t.Run("after_a_restart", func(t *testing.T) {
+		station, o := newStation(t, 0), Options{TicketFile: filepath.Join(t.TempDir(), "tickets")}
+		s := newSite(t, station, o)
+		used, unused := s.post("/api/import/ticket", "").Get("ticket").Str, s.post("/api/import/ticket", "").Get("ticket").Str
+		s.do(200, "POST", "/api/import?name=a.csv&ticket="+used, oneRow, "Content-Type", fileType)
+		db := slowDB{station, true, make(chan struct{})}
+		s = newSite(t, db, o)
+		want(t, s.post("/api/import/outcome", outcome(used)), "imported", "true", "records", "1")
+		s.do(400, "POST", "/api/import?name=a.csv&ticket="+unused, oneRow, "Content-Type", fileType)
+		want(t, s.post("/api/import/outcome", outcome(unused)), "imported", "false")
+		s.do(410, "POST", "/api/import/outcome", outcome(rand.Text()))
+
+		saving := s.post("/api/import/ticket", "").Get("ticket").Str
+		go func() {
+			if r, err := http.Post(s.URL+"/api/import?name=a.csv&ticket="+saving, fileType, strings.NewReader(oneRow)); err == nil {
+				r.Body.Close()
+			}
+		}()
+		<-db.waiting // as if it were killed now
+		newSite(t, station, o).do(410, "POST", "/api/import/outcome", outcome(saving))
+		s.post("/api/import/outcome", outcome(saving))
+	})
+	t.Run("that_is_none", func(t *testing.T) {
 		s := newSite(t, newStation(t, 0), Options{})
 		s.do(404, "POST", "/api/import/outcome", outcome("other"))
 		s.do(404, "POST", "/api/import?name=a.csv&ticket=other", oneRow, "Content-Type", fileType)

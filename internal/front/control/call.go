@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater"
 	"tidewater/internal/base/op"
 )
 
@@ -50,9 +51,9 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 	case err != nil && ctx.Err() != nil:
 		return result, context.Cause(ctx)
 	case err != nil && answer.silent:
-		return result, silenceError(c.dir, method, in != nil && input.withhold())
+		return result, silenceError(c.dir, method, isDryRun(args) || in != nil && input.withhold())
 	case errors.Is(err, errGone):
-		return result, goneError(err, method, in != nil && input.withhold())
+		return result, goneError(err, method, isDryRun(args) || in != nil && input.withhold())
 	case err != nil:
 		return result, err
 	}
@@ -116,9 +117,9 @@ func (w *withheldEnd) Read(p []byte) (int, error) {
 func (w *withheldEnd) withhold() bool { return !w.decided.Swap(true) }
 
 // silenceError matches ErrUnreachable unless the call may make a commit: that class says that none was made.
-func silenceError(dir, method string, withheld bool) error {
+func silenceError(dir, method string, harmless bool) error {
 	silence := fmt.Sprintf("the peer that serves %s does not answer, and may be stopped, as by Ctrl-Z", dir)
-	if method == "ping" || withheld {
+	if method == "ping" || harmless {
 		return op.Unreachable("%s; nothing was changed", silence)
 	}
 	if mayCommit(method) {
@@ -128,11 +129,23 @@ func silenceError(dir, method string, withheld bool) error {
 }
 
 // goneError is like silenceError, for a peer that has ended.
-func goneError(err error, method string, withheld bool) error {
-	if mayCommit(method) && !withheld {
+func goneError(err error, method string, harmless bool) error {
+	if mayCommit(method) && !harmless {
 		return fmt.Errorf("%w; the commit may or may not have been saved, so check `tidewater log`", err)
 	}
 	return op.Unreachable("%v; run the command again", err)
+}
+
+func isDryRun(args any) bool {
+	switch o := args.(type) {
+	case tidewater.ImportOptions:
+		return o.DryRun
+	case tidewater.Selection:
+		return o.DryRun
+	case tidewater.Update:
+		return o.DryRun
+	}
+	return false
 }
 
 func mayCommit(method string) bool {

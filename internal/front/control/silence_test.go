@@ -87,6 +87,26 @@ func TestAWriteWhoseInputAStoppedPeerHasNotTakenIsUnreachable(t *testing.T) {
 	}
 }
 
+func TestADryRunOnAStoppedPeerIsUnreachable(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l, err := listen(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	client, dry := &Client{dir: dir}, tidewater.Selection{DryRun: true}
+	var errs [3]error
+	_, errs[0] = client.Delete(bounded(t), dry)
+	_, errs[1] = client.Update(bounded(t), tidewater.Update{Selection: dry})
+	_, errs[2] = client.Import(bounded(t), strings.NewReader("{}"), tidewater.ImportOptions{DryRun: true})
+	for _, err := range errs {
+		if !errors.Is(err, tidewater.ErrUnreachable) || !strings.Contains(err.Error(), "nothing was changed") {
+			t.Errorf("it ended with: %v", err)
+		}
+	}
+}
+
 // The promise asks for exit 3 here, but that would say that the commit wasn't made, which nobody knows.
 func TestKnownBugAWriteToAStoppedPeerExits1(t *testing.T) {
 	knownbug.Expect(t, "it is not taken for unreachable", func(t *testing.T) {

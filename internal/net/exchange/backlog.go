@@ -32,9 +32,10 @@ func (x *Exchange) waitBehindBacklog(ctx context.Context, station member.ID) (st
 			defer stop()
 			_, _ = link.Call[struct{}, struct{}](ctx, x.Node, link.Target{ID: station}, echoMethod, struct{}{}) // any answer will do
 		}()
-		for pause := answerTime; op.Sleep(ctx, pause) == nil; pause = 2 * silenceTick {
-			if now := x.arrivals.Load(); now > seen {
-				seen = now
+		_ = op.Sleep(ctx, answerTime) // so long may any echo take
+		for received := x.Node.ReceivedFrom(station); op.Sleep(ctx, 2*silenceTick) == nil; {
+			if now, bytes := x.arrivals.Load(), x.Node.ReceivedFrom(station); now > seen && bytes > received+PingBytes {
+				seen, received = now, bytes
 				op.Arriving(ctx, ahead{}, now)
 			}
 		}

@@ -148,7 +148,7 @@ func (x *Exchange) Neighbours(ctx context.Context) []link.Target {
 // askAll makes one call to each target at once, and passes f the answers one at a time, until it has
 // had enough or limit has passed. It returns the targets that were connected, but had not answered by then.
 func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m link.Method, req Req, limit time.Duration, f func(link.Target, Resp) (enough bool)) (late []link.Target) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := op.Limit(ctx, limit)
 	defer cancel()
 	var wg sync.WaitGroup
 	var mu sync.Mutex

@@ -23,10 +23,10 @@ func TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout(t *testing.T) {
 		return station.serveWalk(ctx, s)
 	})
 	want := fetch.Want{From: []prolly.Subtree{{Hash: chunk.Hash{1}}, {Hash: sh.top}}, Depth: fetch.Single}
-	soonEnough(t, "the boat asked again", func() bool {
-		requests.Store(0)
-		boat := sh.boatAt(station)
-		err := boat.Fetch(op.WithTimeout(t.Context(), 3*time.Second), want, nil)
-		return errors.Is(err, op.ErrUnreachable) && boat.Store.Has(sh.top) && requests.Load() == 1
-	})
+	requests.Store(0)
+	boat := sh.boatAt(station)
+	err := boat.Fetch(op.WithTimeout(t.Context(), 3*time.Second), want, nil)
+	if !errors.Is(err, op.ErrUnreachable) || !boat.Store.Has(sh.top) || requests.Load() != 1 {
+		t.Error("the boat asked again")
+	}
 }

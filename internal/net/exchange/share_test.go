@@ -17,21 +17,19 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// soonEnough fails unless f succeeds. A busy machine may stand still for seconds, but not every time.
-func soonEnough(t *testing.T, what string, f func() bool) {
-	t.Helper()
-	for range 8 {
-		if f() {
-			return
-		}
+// runFor is op.Sleep, but leaves out any time for which this process stands still. It reports whether all of d has passed.
+func runFor(ctx context.Context, d time.Duration) bool {
+	const tick = 10 * time.Millisecond
+	for last := time.Now(); d > 0 && op.Sleep(ctx, tick) == nil; last = time.Now() {
+		d -= min(time.Since(last), 10*tick)
 	}
-	t.Error(what)
+	return d <= 0
 }
 
 // failLate has a station fail some requests after d, and notes if their caller has waited for that.
 func failLate(x *Exchange, m link.Method, d time.Duration, waited *atomic.Bool) {
 	x.Node.Handle(m, func(ctx context.Context, _ *link.Stream) error {
-		if op.Sleep(ctx, d) == nil {
+		if runFor(ctx, d) {
 			waited.Store(true)
 		}
 		return op.ErrUnreachable
@@ -47,13 +45,13 @@ func TestAPlanWaitsOnlyAShareOfTheTimeoutForCounts(t *testing.T) {
 	}
 	timeout := 2 * time.Second
 	for name, asker := range map[string]*Exchange{"a station": station, "a boat": sh.boatAt(station)} {
-		soonEnough(t, name+" spent its timeout on a plan", func() bool {
-			waited.Store(false)
-			timeout += 50 * time.Millisecond
-			unasked := index.Selection{Range: index.Documents, Filter: index.Filter{IDTo: timeout.String()}}
-			_, err := asker.Estimate(op.WithTimeout(t.Context(), timeout), sh.top, []index.Selection{documents, unasked})
-			return err == nil && !waited.Load()
-		})
+		waited.Store(false)
+		timeout += 50 * time.Millisecond
+		unasked := index.Selection{Range: index.Documents, Filter: index.Filter{IDTo: timeout.String()}}
+		_, err := asker.Estimate(op.WithTimeout(t.Context(), timeout), sh.top, []index.Selection{documents, unasked})
+		if err != nil || waited.Load() {
+			t.Error(name + " spent its timeout on a plan")
+		}
 	}
 }
 
@@ -86,22 +84,22 @@ func TestASilentStationLeavesTimeToAskABoatForItsRoot(t *testing.T) {
 
 	ctx := op.WithTimeout(t.Context(), 4*time.Second)
 	for name, asker := range map[string]*Exchange{"its station": host, "another station": sh.stations[0], "a reader": sh.boatAt(sh.stations[0])} {
-		soonEnough(t, name+" waited for the silent one's word on the root", func() bool {
-			waited.Store(false)
-			found, _ := asker.Locate(ctx, root.String())
-			return len(found) == 1 && !waited.Load()
-		})
-		soonEnough(t, name+" waited for the silent one's word on the commit", func() bool {
-			waited.Store(false)
-			runs, err := asker.Runs(fetch.OnABoatsWord(ctx), []history.Stretch{{Writer: run.Writer, From: 1, To: 1}})
-			return err == nil && runs[0].Hearsay && !waited.Load()
-		})
-		soonEnough(t, name+" did not get the commit's chunk", func() bool {
-			change := prolly.Change{Key: []byte("d1"), Value: []byte(time.Now().String())}
-			only := must(prolly.BuildSegment(patient, boat.Store, boat.Store, prolly.Span{Lo: []byte("d"), Hi: []byte("e")}, nil, prolly.Changes([]prolly.Change{change})))
-			waited.Store(false)
-			return asker.Fetch(fetch.OnABoatsWord(ctx), fetch.Want{From: []prolly.Subtree{only}, Select: documents}, nil) == nil && !waited.Load()
-		})
+		waited.Store(false)
+		found, _ := asker.Locate(ctx, root.String())
+		if len(found) != 1 || waited.Load() {
+			t.Error(name + " waited for the silent one's word on the root")
+		}
+		waited.Store(false)
+		runs, err := asker.Runs(fetch.OnABoatsWord(ctx), []history.Stretch{{Writer: run.Writer, From: 1, To: 1}})
+		if err != nil || !runs[0].Hearsay || waited.Load() {
+			t.Error(name + " waited for the silent one's word on the commit")
+		}
+		change := prolly.Change{Key: []byte("d1"), Value: []byte(time.Now().String())}
+		only := must(prolly.BuildSegment(patient, boat.Store, boat.Store, prolly.Span{Lo: []byte("d"), Hi: []byte("e")}, nil, prolly.Changes([]prolly.Change{change})))
+		waited.Store(false)
+		if asker.Fetch(fetch.OnABoatsWord(ctx), fetch.Want{From: []prolly.Subtree{only}, Select: documents}, nil) != nil || waited.Load() {
+			t.Error(name + " did not get the commit's chunk")
+		}
 	}
 }
 
@@ -143,11 +141,12 @@ func TestASearchByPrefixPassesOverASilentStationWithinAShortTimeout(t *testing.T
 	sh, host, last := prefixShore(t, root)
 	failLate(last, locateMethod, time.Hour, new(atomic.Bool))
 	for name, asker := range map[string]*Exchange{"a reader": sh.boatAt(host), "the boat's station": host, "another station": sh.stations[0]} {
-		soonEnough(t, name+" was not told of the boat's root in time", func() bool {
-			began := time.Now()
-			found, err := asker.Locate(op.WithTimeout(t.Context(), timeout), root.Short())
-			return err == nil && len(found) == 1 && time.Since(began) < timeout*7/8
-		})
+		ctx, tooLate := context.WithCancel(t.Context())
+		go func() { runFor(ctx, timeout*7/8); tooLate() }()
+		found, err := asker.Locate(op.WithTimeout(t.Context(), timeout), root.Short())
+		if err != nil || len(found) != 1 || ctx.Err() != nil {
+			t.Error(name + " was not told of the boat's root in time")
+		}
 	}
 }
 

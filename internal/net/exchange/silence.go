@@ -124,15 +124,16 @@ func stationsPatience(ctx context.Context) op.Patience {
 
 const outlastedWords = "have been silent for the whole timeout"
 
-var errOutlasted = errors.New(outlastedWords)
-
-// outlasted returns an errOutlasted if all the other custodians of something have spent the command's patience, or else nil.
+// outlasted returns an error if two custodians of something have spent the command's patience, or else nil. It is
+// for a caller whom the others have nothing to send, as when they have yet to be given their copies.
 func (x *Exchange) outlasted(ctx context.Context, what string, key []byte) error {
-	others := slices.DeleteFunc(slices.Clone(x.Rosters.Roster().Custodians(key)), func(id member.ID) bool { return id == x.Self.ID() })
-	if key == nil || len(others) == 0 || x.mayYetAnswer(ctx, targets(others)) {
+	silent := slices.DeleteFunc(slices.Clone(x.Rosters.Roster().Custodians(key)), func(id member.ID) bool {
+		return x.mayYetAnswer(ctx, []link.Target{{ID: id}})
+	})
+	if key == nil || len(silent) < member.MinCopies-1 || fetch.BestEffort(ctx) != nil || fetch.IsOnABoatsWord(ctx) { // those are for boats
 		return nil
 	}
-	return op.Unreachable("no peer in reach has %s, and its custodians %v %w", what, others, errOutlasted)
+	return op.Unreachable("no peer in reach has %s, and its custodians %v %s", what, silent, outlastedWords)
 }
 
 // lastLook is how long the boats, and then the other stations, are asked for what such custodians hold.

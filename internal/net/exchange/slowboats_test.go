@@ -102,12 +102,12 @@ func TestABoatAtSeaDoesNotWaitForAStationInEveryRequest(t *testing.T) {
 		})
 		return answered
 	}
-	soonEnough(t, "the second request waited for a station too", func() bool {
-		request(t.Context())
-		briefly, cancel := context.WithTimeout(t.Context(), dialTimeout-100*time.Millisecond)
-		defer cancel()
-		return request(briefly)
-	})
+	request(t.Context())
+	briefly, cancel := context.WithTimeout(t.Context(), dialTimeout-100*time.Millisecond)
+	defer cancel()
+	if !request(briefly) {
+		t.Error("the second request waited for a station too")
+	}
 }
 
 func TestABestEffortReadOutlastsAStationThatOnlyRanOutOfTime(t *testing.T) {

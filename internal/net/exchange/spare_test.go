@@ -36,5 +36,7 @@ func TestABoatOnALongLinkHasTimeToDialAStationThatHasCollectedARoot(t *testing.T
 	})
 	boat := sh.boatAt(sh.stations[0])
 	boat.rtt = func(member.ID) time.Duration { return 900 * time.Millisecond }
-	soonEnough(t, "the boat did not wait for the answer", func() bool { return boat.AnyHasCollected(patient, root) })
+	if !boat.AnyHasCollected(patient, root) {
+		t.Error("the boat did not wait for the answer")
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,10 +13,13 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
 )
 
@@ -41,6 +46,39 @@ func TestWaitingForSilentCustodiansStaysOnTheClock(t *testing.T) {
 			o := Must(db.Config().Shore.Ask(ctx, db.Reader(), q))
 			if lost := op.Read(ctx).Lost; len(o.Unanswered) == 0 || len(o.Answers) == 0 || lost == 0 {
 				t.Errorf("with %d of %d segments unanswered, the clock shows %v", len(o.Unanswered), o.Segments, lost)
+			}
+		})
+	}
+}
+
+// The command has waited for a whole timeout in earlier stages, and has just got somewhere.
+func TestSilentCustodiansHaveOneTimeoutForAllStages(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"station", "boat"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			const timeout = 10 * time.Second
+			f := NewFleet(t, 4, 4)
+			f.Load(1000)
+			f.AwaitCopies()
+			asker := f.Stations[0]
+			if role == "boat" {
+				asker = f.Join(role)
+				asker.SyncWith(f.Stations[0].Addr())
+			}
+			first, lacked := f.Stations[0].Core(), prolly.Subtree{Hash: chunk.Hash{1}, Anchor: []byte("d")}
+			for slices.Contains(first.Rosters.Roster().Custodians(lacked.Anchor), first.Self.ID()) {
+				lacked.Anchor = append(lacked.Anchor, 'a')
+			}
+			for _, s := range f.Stations[1:] {
+				s.Gate.Paused.Lock()
+				defer s.Gate.Paused.Unlock()
+			}
+			ctx := op.WithTimeout(op.OnBehalf(t.Context(), op.Patience{Timeout: timeout, Waited: timeout}), 2*timeout)
+			time.Sleep(timeout) // of silence
+			err := asker.Core().Exchange.Fetch(ctx, fetch.Want{From: []prolly.Subtree{lacked}, Depth: fetch.Single}, nil)
+			if !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "silent for the whole timeout") || op.Read(ctx).Left() > 0 {
+				t.Errorf("with %v left, it ended with: %v", op.Read(ctx).Left(), err)
 			}
 		})
 	}

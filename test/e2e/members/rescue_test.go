@@ -203,3 +203,22 @@ func showsWithoutConflict(p *TestPeer, want []string) {
 		p.T.Errorf("the head has %v, want %v; its conflicts are %s", p.All(""), want, &conflicts)
 	}
 }
+
+func TestHistory_ListsAnOriginalThatSettlesAfterItsCopyWasCorrected(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(3)
+	station, tern := f.Stations[0], f.Join("boat")
+	original := tern.MustCommit(Patch(1, `"n":2`))
+	station.MustCommit(editsOf(tern, Filter{}))
+	station.MustSync()
+	station.MustCommit(Patch(1, `"n":3`))
+	station.MustSync()
+	root := tern.MustSync().Root
+	for _, p := range []*TestPeer{station, tern} {
+		h := Must(p.History(Patient, IDOf(1), root))
+		if len(h.Changes) != 4 || !slices.ContainsFunc(h.Changes, func(c Change) bool { return c.Root == original }) {
+			t.Errorf("the history is %+v", h)
+		}
+	}
+}

@@ -310,6 +310,21 @@ func TestAnOldHeadIsGivenUpWhenTheOthersCollectItLater(t *testing.T) {
 	Eventually(t, "the station had given the root up", func() bool { collect(); return back.HasGivenUp(f.Loaded) })
 }
 
+func TestAnOldHeadOfWhichOnlyAShareIsLeftIsCalledCollectedBeforeItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	f, back, collect := oldHeadComesBackInTime(t)
+	defer back.Core().DB.Hold(Must(chunk.ParseHash(f.Loaded)))()
+	Eventually(t, "the others had given the root up", func() bool {
+		collect()
+		return !slices.ContainsFunc(f.Stations[:4], func(s *TestPeer) bool { return !s.HasGivenUp(f.Loaded) })
+	})
+	for _, p := range []*TestPeer{back, f.Join("boat")} {
+		if _, err := p.Ask(WithTimeout(Patient, 5*time.Second), Query{Root: f.Loaded}); !errors.Is(err, ErrCollected) {
+			t.Errorf("a %s says: %v", p.Core().Self.Role(), err)
+		}
+	}
+}
+
 func TestAnOldHeadThatWasInUseIsLookedIntoAgain(t *testing.T) {
 	t.Parallel()
 	f, back, collect := oldHeadComesBackInTime(t)
