@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/prolly"
