@@ -136,9 +136,7 @@ func TestAVoteGoesWithoutTheFramesThatDoNotFit(t *testing.T) {
 		return quorum.Ballot{}, nil
 	})
 	frames := []chunk.Frame{{Body: []byte{1}}, {Body: make([]byte, link.MaxMessage)}}
-	for try := 0; try < cap(came) && len(came) == 0; try++ { // a vote may time out on a busy machine
-		s.putToVote(t.Context(), history.Root{Hash: chunk.Hash{1}}, frames, nil, nil)
-	}
+	s.putToVote(t.Context(), history.Root{Hash: chunk.Hash{1}}, frames, nil, nil)
 	if len(came) == 0 || <-came != 1 {
 		t.Error("the witness was not sent the root with its first frame")
 	}

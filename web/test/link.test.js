@@ -116,3 +116,19 @@ test('a search that is not kept', { skip }, async t => {
     await picture(page, 'revoked');
   });
 });
+
+test('a link that is slow to come up', { skip }, async t => {
+  const { station, open, boat } = await shore(t);
+  station.commit(...survey(100));
+  await station.serve();
+  station.run(['sync']);
+  const connecting = page => page.route(/api\/status/, async route =>
+    route.fulfill({ json: { ...await (await route.fetch()).json(), online: false, connecting: true } }));
+  const page = await open((await boat('Tern')).url, laptop, connecting);
+  await shows(page, '#link', 'Offline');
+  const [measure] = await Promise.all([page.waitForRequest(/api\/measure/), press(page, 'Keep this search')]);
+  assert.doesNotMatch(measure.url(), /timeout/);
+  await press(page, 'Keep');
+  await shows(page, '#notice', 'kept for offline use');
+  await page.unrouteAll({ behavior: 'wait' });
+});

@@ -36,7 +36,7 @@ const (
 
 	// keepPrefix lists the kept queries.
 	keepPrefix = "keep/"
-	// fetchedKey holds the selections that the latest syncs have fetched, newest first.
+	// fetchedKey holds the selections that syncs have fetched, newest first.
 	fetchedKey = "fetched"
 	// findingPrefix lists the findings, and foundLeavesPrefix their leaves. Both go on with a root's top, and then
 	// the hash of a selection.

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 // In these tests the timeout is too long to end a wait, however busy the machine is. What counts is how much of it is left.
@@ -238,4 +239,23 @@ func TestWorkThatACheckRepeatsRenewsNoTimeout(t *testing.T) {
 	if given, earned := checkThatBreaksOff(t, 0, same, same); earned[1] >= given[1] {
 		t.Errorf("a segment that had been read before gave the try all of its %v again", given[1])
 	}
+}
+
+func TestKnownBugWorkThatACheckRepeatsDoesNotSpendItsTimeout(t *testing.T) {
+	knownbug.Expect(t, "of repeated work", func(t *testing.T) {
+		const segments, step = 40, 50 * time.Millisecond
+		sh, tries := newShore(t, 1, 1, 1, 1), new(atomic.Int32)
+		station := sh.stations[0]
+		station.Node.Handle(link.Method{Name: VerifyMethod.Name, Least: member.Reader}, func(ctx context.Context, s *link.Stream) error {
+			for done, try := int64(1), tries.Add(1); done <= segments && try < verifyAttempts && runFor(ctx, step); done++ {
+				_ = s.Send(VerifyNotice{Progress: &op.Progress{Stage: "reading", Done: done}})
+			}
+			return op.Unreachable("it breaks off")
+		})
+		ctx := op.Begin(op.WithTimeout(t.Context(), time.Hour))
+		_, _ = sh.boatAt(station).verify(ctx, station.Self.ID(), VerifyRequest{}, func(time.Duration) {})
+		if waited, lost := op.PatienceOf(ctx).Waited, op.Read(ctx).Lost; lost < segments*step {
+			t.Errorf("after %v, with %v of repeated work, the clock shows %v", waited, segments*step, lost)
+		}
+	})
 }

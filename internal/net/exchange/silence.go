@@ -82,12 +82,16 @@ func (x *Exchange) watchSilence(ctx context.Context, id member.ID, tooLong func(
 }
 
 // UntilSilent returns a context for a request to a station, which ends once that has been silent for limit, to this
-// request or to earlier ones. If it must be dialled, it has a third of that time in any case.
+// request or to earlier ones. If it must be dialled, it has some time for that in any case.
 func (x *Exchange) UntilSilent(ctx context.Context, id member.ID, limit time.Duration) (context.Context, context.CancelFunc) {
 	asked, before := time.Now(), x.silenceOf(id, time.Now())
+	toDial := limit / 3
+	if x.isStation() {
+		toDial = answerTime / 2 // its heartbeats dial too
+	}
 	var watched time.Duration // in ticks, as this process may itself stand still
 	return x.watchSilence(ctx, id, func(silence time.Duration) bool {
-		if watched += silenceTick; min(silence, before+watched) < limit || !x.Node.Connected(id) && time.Since(asked) < limit/3 {
+		if watched += silenceTick; min(silence, before+watched) < limit || !x.Node.Connected(id) && time.Since(asked) < toDial {
 			return false
 		}
 		x.Health.noteStall(id)

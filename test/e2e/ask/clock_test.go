@@ -77,8 +77,8 @@ func TestSilentCustodiansHaveOneTimeoutForAllStages(t *testing.T) {
 			ctx := op.WithTimeout(op.OnBehalf(t.Context(), op.Patience{Timeout: timeout, Waited: timeout}), 2*timeout)
 			time.Sleep(timeout) // of silence
 			err := asker.Core().Exchange.Fetch(ctx, fetch.Want{From: []prolly.Subtree{lacked}, Depth: fetch.Single}, nil)
-			if !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "silent for the whole timeout") || op.Read(ctx).Left() > 0 {
-				t.Errorf("with %v left, it ended with: %v", op.Read(ctx).Left(), err)
+			if !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "silent for the whole timeout") || op.Read(ctx).Lost < timeout {
+				t.Errorf("with %v lost, it ended with: %v", op.Read(ctx).Lost, err)
 			}
 		})
 	}

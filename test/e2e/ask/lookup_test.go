@@ -102,3 +102,21 @@ func TestABoatsHistoryPassesOverAStationThatFallsSilent(t *testing.T) {
 	_, err := boat.History(WithTimeout(context.Background(), 8*time.Second), IDOf(7), f.Loaded)
 	Check(t, err)
 }
+
+// It changes a limit for the whole process, and so runs alone. The stations work for several times that limit.
+func TestABoatsHistoryOutlastsALongIndexing(t *testing.T) {
+	defer func(usual time.Duration) { inquiry.LongestSearch = usual }(inquiry.LongestSearch)
+	inquiry.LongestSearch = 200 * time.Millisecond
+	f := NewFleet(t, 1, 9)
+	f.Load(10)
+	var asked atomic.Int32
+	f.Stations[0].Core().Node.Handle(inquiry.CommitsMethod, func(ctx context.Context, s *link.Stream) (err error) {
+		for indexing := asked.Add(1) < 3; indexing && err == nil; time.Sleep(10 * time.Millisecond) {
+			err = s.Send(inquiry.CommitsReply{Moved: true})
+		}
+		return errors.New("declined")
+	})
+	if Must(f.Join("boat").History(Patient, IDOf(7), f.Loaded)); asked.Load() < 3 {
+		t.Error("the boat did not wait for the station's answer")
+	}
+}
