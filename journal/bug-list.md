@@ -191,7 +191,7 @@ Each group has its worst first.
 | `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | [Fixed](bugs/unwritable-stdout-hides-a-commit.md) | `TestAWriteWhoseRootCannotBePrintedSaysThatItIsSaved` |
 | `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | [Fixed](bugs/restart-of-serve-exits-1.md) | `TestAQueryWhosePeerStopsExits3` |
-| `log-gets-second-timeout` | At sea beside another boat, `log` takes "no station answered" for progress, and exits 3 s late | recorder | Open | `TestKnownBugALogBesideAnotherBoatGetsASecondTimeout` |
+| `log-gets-second-timeout` | At sea beside another boat, `log` takes "no station answered" for progress, and exits 3 s late | recorder | [Fixed](bugs/log-gets-second-timeout.md) | `TestALogBesideAnotherBoatGetsNoSecondTimeout` |
 
 ## Found since
 | Bug | What goes wrong | Found by | State | Test |
@@ -268,7 +268,7 @@ Each group has its worst first.
 | `swapped-code-is-taken-for-a-date` | Corrections of codes such as `21-03-05` to `21-05-03`, or `OCT101` to `OCT201`, are not written | clients | [Fixed](bugs/swapped-code-is-taken-for-a-date.md) | `TestUpdateColumn/codes_swapped` and `TestUpdateColumn/codes_with_months` |
 | `pandas-comma-adds-point-zero-to-code` | A station that is corrected to 99 in pandas is stored as the text `99.0` | clients | [Fixed](bugs/pandas-comma-adds-point-zero-to-code.md) | `TestUpdateColumn/pandas_with_commas` |
 | `gdal-csv-adds-x-y-and-text-booleans` | An export that GDAL saves as CSV gives every record the fields `X` and `Y`, and an edited `false` becomes text | clients | [Fixed](bugs/gdal-csv-adds-x-y-and-text-booleans.md) | `TestMovedPoint/saved_as_X_and_Y` and `TestUpdateColumn/bits` |
-| `healed-station-is-unmarked-until-merged` | As a split healed, a minority station's old answers lost their stale mark | recorder | [Partly fixed](bugs/healed-station-is-unmarked-until-merged.md) | `TestStale_WhileAnotherHeadIsUnmerged` |
+| `healed-station-is-unmarked-until-merged` | As a split healed, a minority station's old answers lost their stale mark | recorder | [Fixed](bugs/healed-station-is-unmarked-until-merged.md) | `TestAStationStaysApartUntilItsHeadsAreTakenIn` |
 | `sheet-mishandles-edited-lists` | A list that is reordered in a sheet is dropped unlisted, and one that is typed into an empty cell becomes text | clients | [Fixed](bugs/sheet-mishandles-edited-lists.md) | `TestUpdateColumn/a_list_reordered` and `TestUpdateColumn/a_new_list` |
 | `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
 | `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
@@ -372,9 +372,13 @@ Each group has its worst first.
 | `respelt-export-dates-stay-text` | A respelt export's dates stayed text | files | [Fixed](bugs/respelt-export-dates-stay-text.md) | `TestRespellDates`, `TestRespellDates_ofAnUntouchedExport` |
 | `revert-of-both-rescues-leaves-edits` | Reverting a rescue and its repetition leaves the first one's edits | fixes | [Open](bugs/revert-of-both-rescues-leaves-edits.md) | None |
 | `carried-commits-outlast-the-way-back` | After a way back, other boats carry commits that can never settle | fixes | [Open](bugs/carried-commits-outlast-the-way-back.md) | None |
-| `download-beside-keep-says-no-station` | On a slow link, a download beside a running Keep fails with "no station … is in reach", under "Station in reach" | fixes | [Open](bugs/download-beside-keep-says-no-station.md) | None |
+| `download-beside-keep-says-no-station` | On a slow link, a download beside a running Keep fails with "no station … is in reach", under "Station in reach" | fixes | [Fixed](bugs/download-beside-keep-says-no-station.md) | `TestBacklog` |
 | `failed-fetch-loses-its-notice` | The page erases the only notice that "Sync and fetch this search" or Keep has failed, so the boat sails without its area | fixes | [Fixed](bugs/failed-fetch-loses-its-notice.md) | `web/test/link.test.js` |
-| `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Open](bugs/sync-now-pushes-out-fetched-area.md) | `TestKnownBugLaterFetchesHideAFetchedRecord` |
+| `history-omits-commits-under-a-rescued-copy` | `history` left out an original that settled after its rescued copy was corrected | recorder | [Fixed](bugs/history-omits-commits-under-a-rescued-copy.md) | `TestHistory_ListsAnOriginalThatSettlesAfterItsCopyWasCorrected` |
+| `dry-run-says-it-may-have-committed` | A dry run whose serving peer was lost exited 1, and said that it may have committed | recorder | [Fixed](bugs/dry-run-says-it-may-have-committed.md) | `TestADryRunOnAStoppedPeerIsUnreachable` |
+| `ticket-is-forgotten` | After a restart, the outcome of a true ticket was 404 | documents | [Fixed](bugs/ticket-is-forgotten.md) | `TestTicket` |
+| `keep-is-refused-on-a-slow-link` | The page refused Keep while a slow link was coming up | fixes | [Fixed](bugs/keep-is-refused-on-a-slow-link.md) | `web/test/link.test.js` |
+| `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Fixed](bugs/sync-now-pushes-out-fetched-area.md) | `TestLaterFetchesHideNoFetchedRecord` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
@@ -458,7 +462,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K42 | A value remembers only 256 writers that imported over it | [Fixed: it is a conflict](exact-edits.md) | `TestImportBeyondTheHidersIsAConflict` |
 | K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | [Fixed](bugs/archive-leaves-in-another-shape.md) | `TestOutline` |
 | K44 | A commit that exited 1 on a failing disk is there after a reboot | Open | `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` |
-| K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | Open, and as promised | `TestAClaimThatIsCutShortIsReportedAndMadeByTheNextSync` |
+| K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | [Fixed](bugs/tag-is-unclaimed-in-silence.md) | `unreachable.txtar` |
 | K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | Open | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
 | K47 | All stations of an earlier, smaller fleet take themselves for the whole, if each whole machine goes back | Open | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
 | K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | Open | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
@@ -478,7 +482,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | Open | `TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory` |
 | K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | None |
 | K64 | A hostile station splits the witnesses evenly over a shared tag | Open | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
-| K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | Open | `TestKnownBugARelaysMadeUpStepsRenewATimeout` |
+| K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysMadeUpStepsRenewNoTimeout` |
 | K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | Open | `TestKnownBugStationsThatNeverDeliverDelayCatchingUp` |
 | K67 | There are no quotas on what a member writes, tags or asks | Open | None |
 | K68 | On loopback with no token, every account of the machine is the peer's user | [Fixed](bugs/other-accounts-use-the-api.md) | `TestAPI_ServesOnlyItsOwnAccountWithoutAToken`, `TestToken_IsNotInTheProcessList`, `TestToken_IsNotRepeated` |
@@ -510,15 +514,15 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K94 | Except on Linux, a full copy-on-write disk opens no folder, even to read | [Partly fixed: not on Windows](one-writer.md) | `TestADiskWithNoRoomToTakeTheLockOpensItsFolderOnce` |
 | K95 | With no byte free, `members` fails once there is a new name or shared tag | Open | `TestKnownBugADiskWithNoByteFreeCannotListTheMembers` |
 | K96 | Of three stations, one that is full and one that is down make `members` fail everywhere | Open | `TestKnownBugAFullWitnessAndOneThatIsDownLeaveTheMembersUnlisted` |
-| K97 | Exits come later than the timeout allows in most recorded runs, and were not traced: 30 in the last check, and before it one of 45 s for a timeout of 3 | Open | None |
-| K98 | A count or filter on a boat gets a second timeout if its station is cut off: 8 to 9 s for 3 | Open | `TestKnownBugARelaysRepeatedStepsRenewATimeout` |
-| K99 | A `sync` gets another timeout from work that is done again, when segments are lost for good | Open | `TestKnownBugALongSecondTryRenewsATimeout` |
-| K100 | `history` ends 2 s after its timeout on a station that is cut off, once old roots are collected | Open | None |
-| K101 | `verify --ashore` and `--all-copies` start again when they lose their station, and end late by the time of the repeated work | Open | None |
-| K102 | A boat's `history` exits 3 if one station freezes during it, with a timeout of about 10 s or less | Open | `TestKnownBugABoatsHistoryWaitsForAStationThatFallsSilent` |
-| K103 | After one failed epoch, a `sync` may exit 3 just before its commits settle | Open | None |
+| K97 | Exits come later than the timeout allows in most recorded runs, and were not traced: 30 in the last check, and before it one of 45 s for a timeout of 3 | [Partly fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestSilentCustodiansHaveOneTimeoutForAllStages` |
+| K98 | A count or filter on a boat gets a second timeout if its station is cut off: 8 to 9 s for 3 | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysRepeatedStepsRenewNoTimeout` |
+| K99 | A `sync` gets another timeout from work that is done again, when segments are lost for good | [Fixed](bugs/a-second-try-renews-a-timeout.md) | `TestALongSecondTryRenewsNoTimeout` |
+| K100 | `history` ends 2 s after its timeout on a station that is cut off, once old roots are collected | [Partly fixed](bugs/own-note-renews-a-history.md) | None |
+| K101 | `verify --ashore` and `--all-copies` start again when they lose their station, and end late by the time of the repeated work | [Open](bugs/a-check-repeats-its-work.md) | `TestKnownBugWorkThatACheckRepeatsDoesNotSpendItsTimeout` |
+| K102 | A boat's `history` exits 3 if one station freezes during it, with a timeout of about 10 s or less | [Fixed](bugs/history-waits-for-a-frozen-station.md) | `TestABoatsHistoryPassesOverAStationThatFallsSilent` |
+| K103 | After one failed epoch, a `sync` may exit 3 just before its commits settle | [Partly fixed](bugs/a-second-try-renews-a-timeout.md) | `TestDoubt` |
 | K104 | A write exits 1, and not 3, if the peer that serves its folder is paused | Open | `TestKnownBugAWriteToAStoppedPeerExits1` |
-| K105 | With one of five stations paused, every query at a collected root that a boat still kept exited 1, in two fleets | Open | None |
+| K105 | With one of five stations paused, every query at a collected root that a boat still kept exited 1, in two fleets | [Fixed](bugs/root-called-collected-while-a-peer-holds-it.md) | `TestCollectedRoot_keptByABoatOfASilentStation` |
 | K106 | See `commit-on-collected-root-unreadable` | [Partly fixed](bugs/commit-on-collected-root-unreadable.md) | `TestCommitOnACollectedRoot_IsReadElsewhere`, `TestKnownBugACommitOnACollectedRootCannotBeReverted` |
 | K107 | See `search-within-kept-one-fails` | [Partly fixed](bugs/search-within-kept-one-fails.md) | `TestAHaulThatIsNewToAKeptCruiseIsFoundAtSea`, `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea` |
 | K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | [Partly fixed](bugs/new-name-ends-a-search-by-taxon.md) | `TestAKeptTaxonPlacesANewName`, `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea` |
@@ -526,7 +530,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K110 | See `revert-lists-only-1000` | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
 | K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow`, `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`, `TestKnownBugALargeEditedRowIsRefusedAfterARestore` |
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
-| K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | Open | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
+| K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | [Partly fixed](bugs/history-gives-up-on-a-long-indexing.md) | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
 | K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | Open | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
 | K115 | A peer with tens of millions of pending edits passes 700 MiB | Open | None |
 | K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | Open | None |
@@ -535,11 +539,11 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K119 | If the sequencer is lost while its standby is too busy to answer, a large epoch is built again from its start | Open | None |
 | K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | Open | None |
 | K121 | With two custodians down, a new segment that the stand-in misses stays on one disk | Open | None |
-| K122 | The last copy on a manual boat is not found after its link has broken without a reset, until its next command | Open | None |
+| K122 | The last copy on a manual boat is not found after its link has broken without a reset, until its next command | [Open](bugs/manual-boat-with-a-broken-link.md) | `TestKnownBugAManualBoatWhoseLinkHasBrokenIsNotAskedForALastCopy` |
 | K123 | Committing a file of `pending --edits` moves the head, with `--sync manual` too | [Fixed](bugs/rescue-moves-a-manual-head.md) | `TestManualSync_RescueBringsInNoOtherCommits` |
 | K124 | A station that was deaf to some peers for 5 s was still benched two minutes later | Open | None |
 | K125 | Every search for a lost segment reaches every calling boat: about 4 MB each in an outage of 45 s | Open | `TestKnownBugEverySearchForALostSegmentReachesEveryBoat` |
-| K126 | After a station returns with a head that the others have collected, a read of that root exits 3, and not 1, until its next look | Open | None |
+| K126 | After a station returns with a head that the others have collected, a read of that root exits 3, and not 1, until its next look | [Fixed](bugs/remnant-is-not-called-collected.md) | `TestAnOldHeadOfWhichOnlyAShareIsLeftIsCalledCollectedBeforeItIsGivenUp` |
 | K127 | The brief's stand-in, 1,000 machines with 200 million records, has never run | Open | None |
 | K128 | `TestTopNodes/follow_the_vote` failed under the race detector: see K73 | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
 | K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | Open | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |

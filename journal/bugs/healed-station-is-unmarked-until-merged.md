@@ -8,6 +8,7 @@
 
 **Fix.** A station with more than one head is stale. So is the majority's side meanwhile, which also lacks settled commits.
 
-**Still open.** Three counts stayed unmarked, in the first twentieth of a second. That is probably between reaching the witnesses and taking in their root.
+Three counts then still were unmarked, between reaching the witnesses and taking in their root. So a witness that was out
+of touch counts again only once its heads have been taken in. The reproduction then had no unmarked answer.
 
-**Test.** `TestStale_WhileAnotherHeadIsUnmerged`.
+**Tests.** `TestStale_WhileAnotherHeadIsUnmerged`, `TestAStationStaysApartUntilItsHeadsAreTakenIn`.

@@ -1,11 +1,15 @@
-# "Sync now" pushes out a fetched area
+# "Sync now" pushed out a fetched area
 
 **Found by** the tests of the page.
 
-**How it shows.** After eight presses of "Sync now" on other searches, the rows of a fetched one are listed at sea, but not opened.
+**How it showed.** After eight presses of "Sync now" on other searches, the rows of a fetched one were listed at sea,
+but not opened.
 
-**Cause.** [The locator](fetched-rows-are-not-aboard.md) lists only the last eight fetched selections.
+**Cause.** [The locator](fetched-rows-are-not-aboard.md) listed only the last eight fetched selections.
 
-**Still open.** No fix has been tried. A selection should stay listed for as long as its leaves are cached.
+**Fix.** An older one stays while any of its leaves is cached, up to 1,024 of them.
 
-**Test.** `TestKnownBugLaterFetchesHideAFetchedRecord`.
+**Cost.** A sync with a filter walks the inner nodes of the older selections, and a locator scans them all. That was not
+measured.
+
+**Test.** `TestLaterFetchesHideNoFetchedRecord`.

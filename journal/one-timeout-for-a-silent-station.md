@@ -1,0 +1,45 @@
+# One timeout for a silent station
+
+## The problem
+35 recorded runs had 179 exits that came over 2 s after their timeout. Six stations were then split in halves, and 16
+reads were each given `3s`. Thirteen ended after 4.5 to 8.9 s. A count asked its relay, fetched the top tree, asked the
+custodians, asked the relay again, and fetched. Each stage got something new from the stations that answered, and then
+waited for the same three that didn't. So each renewal was right by [the clock's rule](one-clock.md), and their sum was not.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Progress repays only as much time as it takes | Not built. On a slow link every unit comes after a gap, so sound work would time out |
+| Give up once all custodians are silent for a second | Not built. A blip would end a command that was told to wait |
+| A silent station has one timeout in all, and the command ends once everyone else has said no | 3.1 to 4.3 s in the steady split. In recorded runs it seldom applied: the search probably waited for boats on the other side |
+| The same, with a last look of 0.8 s at everyone else | Chosen: 3.0 to 4.3 s, with and without parcels |
+
+## The rule
+- A command's clock also adds up all its waits (`op.Patience`). A boat sends that with its request.
+- A station's silence is measured once for all who wait for it (`exchange/silence.go`).
+- When both have reached the timeout, for two custodians of something that is needed, the command ends. At first it took
+  all custodians. But one may be in reach and have yet to get its copy.
+- A boat first tries to reach those custodians itself, as its station may be the one that is cut off.
+- Reads that depend on boats are exempt. So is a command that has lasted four timeouts, as it has much to lose.
+- A relay's count of its steps is never progress. A boat that depends on its relay asks for 8 segments, and for twice as
+  many while that is quick. Only signed statements count.
+
+A `sync` has a rule of its own, for [work that may come to nothing](bugs/a-second-try-renews-a-timeout.md).
+
+## Costs
+- The last copy on a slow boat can be missed by a command that has already waited for its timeout, while two custodians
+  are silent. It exits 3. A longer timeout finds it.
+- A custodian that returns after a timeout of silence comes too late, where a later stage might have caught it.
+
+## Still open
+Recorded runs under changing splits still have exits that are late when counted from the command's start. Two seeds had
+15 of them at a load of over 100 on 32 cores, before the rule was widened to two custodians. The same seeds had had 12 with
+another build, recorder and load, so no gain is shown there. Each of the 15 ended within its timeout of a renewal.
+One renewal was false, and is fixed: an echo to a dead station. The others were first nodes, statements, uploads and
+`Working` notices. A boat that isn't serving also finds silent custodians one after another, at a second or more each.
+
+With two of five stations paused, a count took 9.1 s each time, and then 6.1 s. A search with a limit took 18.1 s, and then
+9.2 s. What is left is speed: each new process must find out for itself who is silent.
+
+A `sync --timeout 3s` at stations that had just been restored ended after 6.2 s, and the next, with `8s`, after 8.5 s.
+The first probably waited for them to catch up, and then made its upload, which is progress. That was not traced.
