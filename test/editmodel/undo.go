@@ -179,6 +179,8 @@ func (s states) undo() Undoing {
 		for _, v := range s.now.cellsOf(Mark) {
 			u.Edit.restore(again(v, false, nil))
 		}
+	case s.before == nil && !exists(s.after) && exists(s.now):
+		u.Edit = s.takeBack(changed, since)
 	case !exists(s.before), exists(s.after) && !exists(s.now):
 	case !exists(s.after), isSince(Mark), isSince(stamp), slices.ContainsFunc(since, s.stands), slices.ContainsFunc(changed, s.omittedBesideRival):
 		u.Edit = s.takeBack(changed, since)
@@ -225,6 +227,9 @@ func (s states) deletion() Edit {
 		marks = append(where(marks, func(v cell) bool { return v.origin != mark.origin }), mark)
 	}
 	e.restore(marks...)
+	for _, v := range where(s.now.cellsOf(stamp), func(v cell) bool { return s.pin && v.pinned && v.value == string(Import) }) {
+		e.restore(cell{field: Mark, value: Deleted, origin: v.by.Original, pinned: true}) // the next import can't remove that row
+	}
 	e.Undoes = true
 	return e
 }
