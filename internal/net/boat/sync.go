@@ -453,6 +453,9 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 			if !c.begun {
 				c.wasAshore = setOf(n.Held.Settled)
 			}
+			if !c.begun && len(c.parts) > 0 { // on a long link, the dial may have left no time for the upload's first step
+				wait.Advanced()
+			}
 			c.begun = true
 			up.hear(n.Held)
 		}

@@ -3,6 +3,7 @@ package sync_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	. "tidewater"
 	"tidewater/internal/merge/fetch"
