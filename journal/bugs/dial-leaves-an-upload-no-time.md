@@ -7,6 +7,7 @@ was uploading, eight times of eight.
 
 **Cause.** The dial, the hello and the first 16 KiB all had to fit into one timeout.
 
-**Fix.** A station's first list of what it holds is progress, once in a call that has commits.
+**Fix.** A station's first list of what it holds is progress, once in a call that has commits. Seven of eight then
+succeeded, on that link with 1% loss. The other was not traced.
 
 **Test.** `TestACallsFirstListOfWhatIsHeldIsProgress`.
