@@ -273,7 +273,7 @@ Each group has its worst first.
 | `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
 | `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
 | `rescue-revives-field-if-author-patched-later` | A correction stayed a conflict if the record's author had patched it later | fixes | [Fixed](bugs/rescue-revives-field-if-author-patched-later.md) | `TestRevoke_TwoBoatsThatEditedEachOthersRecordsComeBack` |
-| `retire-fails-beside-own-writes` | `retire` exited 3 if anything was written on that station meanwhile | operations | [Partly fixed](bugs/retire-fails-beside-own-writes.md) | `TestRetire_SettlesWhatIsWrittenMeanwhile` |
+| `retire-fails-beside-own-writes` | `retire` exited 3 if anything was written on that station meanwhile | operations | [Fixed](bugs/retire-fails-beside-own-writes.md) | `TestRetire_HandsOnAllThatABusyWriterWasConfirmed` |
 | `revert-of-reordered-rescue-deletes-anothers-record` | Reverting a rescue whose copies had been made again deleted another's record | fixes | [Fixed](bugs/revert-of-reordered-rescue-deletes-anothers-record.md) | `TestRevert_OfACopyThatWasMadeAgainLeavesItsRecord` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
 | `revoked-station-rescue-is-empty` | A revoked station's own commits that settled only on its side of a split can't be rescued | operations | [Fixed](bugs/revoked-station-rescue-is-empty.md) | `TestRescue_OfWhatSettledAtRevokedStations` |
@@ -364,7 +364,8 @@ Each group has its worst first.
 | `move-to-a-haul-ashore-keeps-its-parent` | At sea, a record that is moved to a haul which is not aboard keeps its parent | fixes | [Fixed](bugs/move-to-a-haul-ashore-keeps-its-parent.md) | `TestAMoveAtSea` |
 | `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
-| `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Open](bugs/retire-forgets-built-on.md) | `TestKnownBugRetireForgetsWhichRootsWereBuiltOn` |
+| `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
+| `retire-exits-0-without-last-commits` | `retire` exits 0 while commits that the station has confirmed are on no other | operations | [Fixed](bugs/retire-exits-0-without-last-commits.md) | `TestRetire_ConfirmsNothingMore` |
 | `same-archive-after-upgrade-undoes-corrections` | After the upgrade, importing the very same archive brings back deleted records and covers corrected names and positions | fixes | [Fixed](bugs/same-archive-after-upgrade-undoes-corrections.md) | `TestMending`, `TestARowCarriesTheReadingOfFolderVersion8` |
 | `stale-rescuer-doubles-settled-commits` | A rescue by a boat that had swapped with the revoked one copies commits that have long settled: deleted records and reverted values come back (regression) | fixes | [Fixed](bugs/stale-rescuer-doubles-settled-commits.md) | `TestRescue_ByAHolderThatHasNotSyncedCopiesNothingSettled` |
 | `stalled-log-stops-the-fleet` | If the reader of the sequencer's log stalls, nothing settles anywhere, nobody takes over, and every `sync` ignores its `--timeout` | operations | [Fixed](bugs/stalled-log-stops-the-fleet.md) | `TestServeLog_DoesNotWaitForItsReader` |
@@ -375,6 +376,8 @@ Each group has its worst first.
 | `forked-ledger-skips-a-row` | After its writer of imports has forked, a boat takes a changed row as unchanged | the oracle | [Fixed](bugs/forked-ledger-skips-a-row.md) | `TestImport_AfterItsWriterHasForked` |
 | `import-ends-revert-of-redone-row` | An import ends another member's revert in silence, if that member had redone the row | the oracle | [Fixed](bugs/import-ends-revert-of-redone-row.md) | `TestImport_ContestsTheRevertOfAPinnedRow` |
 | `reinstall-leaves-a-station-off` | Removing the Debian package and installing it again left the station off, and `policy-rc.d` was ignored | leads | [Fixed](bugs/reinstall-leaves-a-station-off.md) | `TestDebianScripts` |
+| `last-station-can-be-revoked` | The last station could be revoked from a boat's folder | leads | [Fixed](bugs/last-station-can-be-revoked.md) | `TestRevoke_RefusesTheLastStation` |
+| `full-disk-cannot-reach-folder-10` | With no block free, a folder of version 9 or less could not be opened by version 10 | tests | [Fixed](bugs/full-disk-cannot-reach-folder-10.md) | `TestAnOlderFolderIsMarkedOnADiskWithNoFreeBlock` |
 | `new-row-hides-a-narrow-sheet` | One whole new row let a narrow sheet strip its records | leads | [Fixed](bugs/new-row-hides-a-narrow-sheet.md) | `TestSheetOfFewColumns/beside_a_whole_new_row` |
 | `one-workbook-for-events-and-measurements` | A workbook's sheet of events was taken for its measurements | leads | [Fixed](bugs/one-workbook-for-events-and-measurements.md) | `TestOtherTables_areJoinedAndChangeNoID` |
 | `page-cuts-a-box-at-180` | The page cut a box at 180° | the page | [Fixed](bugs/page-cuts-a-box-at-180.md) | `web/test/map.test.js`, `parts.test.js` |
@@ -484,9 +487,9 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | Open | `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` |
 | K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | None |
-| K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | Open | `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
-| K59 | A boat at sea serves a member that was revoked since it sailed | Open | None |
-| K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | Open | `TestKnownBugABoatThatSailedBeforeATokenWasUsedServesItsSecondMember` |
+| K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | [Partly fixed](bugs/revocation-that-has-not-arrived.md) | `TestRevoke_HoldsAtAStationThatHasJustComeBack`; the rest is a proved limit, `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
+| K59 | A boat at sea serves a member that was revoked since it sailed | [Open](bugs/revocation-that-has-not-arrived.md) | A proved limit: `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
+| K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | [Partly fixed](bugs/used-token-passes-at-sea.md) | `TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember`, `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` |
 | K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | Open | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
 | K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | Open | `TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory` |
 | K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | None |
@@ -495,7 +498,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | Open | `TestKnownBugStationsThatNeverDeliverDelayCatchingUp` |
 | K67 | There are no quotas on what a member writes, tags or asks | Open | None |
 | K68 | On loopback with no token, every account of the machine is the peer's user | [Fixed](bugs/other-accounts-use-the-api.md) | `TestAPI_ServesOnlyItsOwnAccountWithoutAToken`, `TestToken_IsNotInTheProcessList`, `TestToken_IsNotRepeated` |
-| K69 | A stranger who forges source addresses keeps boats from finding each other, and mDNS answers amplify 30 times | Open | None |
+| K69 | A stranger who forges source addresses keeps boats from finding each other, and mDNS answers amplify 30 times | [Fixed](bugs/forged-mdns-hides-and-amplifies.md) | `TestAStrangersAnnouncementsHideNoNeighbour`, `TestAnnounce_AmplifiesNoFlood` |
 | K70 | On 250 stations a paused sequencer cost 48 s (12 s the time before), and under steady load no large call got its root for a minute | Open | None |
 | K71 | In the rehearsal of K70, `verify --all-copies` exited 3 | Open | None |
 | K72 | All stations stop making copies for three minutes or more, after one is wiped just as a split heals (campaign seed 100040) | [Fixed](bugs/copies-that-stood-still.md) | `TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails`, `TestScenarios/held-back-replays` |
@@ -514,10 +517,10 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K85 | A builder with faulty memory gets a hash wrong | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
 | K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | Open | None |
 | K87 | Stations that are all restored from backups of different times have a head that can't be read | Open | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
-| K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | Open | `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
-| K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | Open | None |
-| K90 | `retire` exits 3 for as long as tags come faster than its calls return | Open | None |
-| K91 | After stations have traded addresses, `sync --peer` refuses a boat that gets such an address, until the process is restarted | Open | None |
+| K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | [Partly fixed](bugs/cut-off-station-refuses-a-member.md) | `TestAStationThatMissedAJoin_AtAStationThatItDoesNotList`; the rest is a proved limit, `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
+| K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | [Fixed](bugs/racing-joins-spend-a-token.md) | `TestJoinsThatHaveSplitTheWitnessesHaveOneWinner` |
+| K90 | `retire` exits 3 for as long as tags come faster than its calls return | [Fixed](bugs/retire-stalls-on-a-busy-fleet.md) | `TestRetire_EndsWhileTagsKeepComing` |
+| K91 | After stations have traded addresses, `sync --peer` refuses a boat that gets such an address, until the process is restarted | [Fixed](bugs/boat-at-a-traded-address-is-refused.md) | `TestATradedAddressIsFreeOnceTheStationsHaveLeftIt`, `TestABoatAtAStationsFormerAddressIsSwappedWith` |
 | K92 | `gc` fails if the disk's reserve is used up too, so the peer can't free itself | Open | `TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect` |
 | K93 | With no byte free, a boat's `sync` and `release` can fail, so its only copy of commits stays aboard | [Partly fixed](bugs/no-byte-free-keeps-commits-aboard.md) | `TestOutgoing_withNoByteFree` |
 | K94 | Except on Linux, a full copy-on-write disk opens no folder, even to read | [Partly fixed: not on Windows](one-writer.md) | `TestADiskWithNoRoomToTakeTheLockOpensItsFolderOnce` |

@@ -107,6 +107,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	cfg.Revoked = func(m member.Member) bool { return p.Rosters.Roster().Revoked(m) }
+	cfg.Retired = p.hasRetired
 	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.Store, self.ID()) }
 	cfg.Trees = func() ([]chunk.Hash, error) { return importer.Trees(p.Store) }
 	busy := func() bool { return p.WorkingStation().Busy() }
@@ -143,10 +144,9 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	}
 	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange, Names: p.Directory, HearNews: p.hearOfRevocations, BaseIsDisowned: p.baseIsDisowned}
 	if !p.IsStation() {
-		p.Node.Guard(func(_ context.Context, _ string, caller member.Member, _ []byte) error {
-			return p.Exchange.CheckHolder(caller)
-		})
+		p.Node.Guard(p.admitAtSea)
 	} else {
+		p.Node.Guard(admitOnlyStations)
 		shore.Lookups(p.ids).Serve(p.DB)
 	}
 	p.Exchange.Serve(library{p.DB, p})
