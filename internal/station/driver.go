@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/shore"
+	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
 )
 
@@ -100,6 +101,7 @@ func (d *driver) step(e epoch.Event) {
 }
 
 func (d *driver) stepLocked(e epoch.Event) {
+	defer task.CrashOnPanic()
 	if d.ctx.Err() != nil {
 		return
 	}
@@ -166,6 +168,8 @@ func (d *driver) perform(action epoch.Action) {
 		d.custody.SetShoreLag(time.Duration(a))
 	case epoch.Replayed:
 		d.replayed <- a
+	case epoch.Overdue:
+		d.log.Warn(a.Text, "awaited", a.Awaited)
 	case epoch.Warn:
 		d.disk.doubt()
 		d.flights.CountFailure()
@@ -177,7 +181,7 @@ func (d *driver) perform(action epoch.Action) {
 	case epoch.Tell:
 		d.calls[a.Call].tell(a)
 	case epoch.Advanced:
-		d.calls[a.Call].advance()
+		d.calls[a.Call].advance(a)
 	case epoch.Finish:
 		d.calls[a.Call].finish(a)
 	}

@@ -49,7 +49,9 @@ type Exchange struct {
 	// Pacer is nil likewise. It returns a function that one walk of upkeep calls for each node, and that gives way to calls.
 	Pacer atomic.Pointer[func(context.Context) (pause func())]
 
-	awaitedWalks atomic.Int64 // see ServesAwaitedWalk
+	awaitedWalks atomic.Int64              // see ServesAwaitedWalk
+	arrivals     atomic.Int64              // of nodes and their parts, for all fetches
+	salvaged     atomic.Pointer[time.Time] // when a search of the fleet last brought all that it was for
 
 	library   Library
 	parcels   parcelCache
@@ -58,6 +60,7 @@ type Exchange struct {
 	estimates shared[[]fetch.Extent]
 	gathers   shared[struct{}]
 	slowBoats slowBoats
+	denials   denials
 
 	locateLimit time.Duration                 // askAllTimeout, but for tests
 	rtt         func(member.ID) time.Duration // Node.RTT, but for tests
@@ -87,6 +90,7 @@ func (x *Exchange) Serve(library Library) {
 	}
 	x.Node.Handle(recipesMethod, x.serveRecipes)
 	x.Node.Handle(pagesMethod, x.servePages)
+	link.HandleCall(x.Node, echoMethod, serveEcho)
 	link.HandleCall(x.Node, seekMethod, x.serveSeek)
 	link.HandleCall(x.Node, countMethod, x.serveCount)
 	link.HandleCall(x.Node, weighMethod, x.serveWeigh)
@@ -145,13 +149,15 @@ func (x *Exchange) Neighbours(ctx context.Context) []link.Target {
 // askAll makes one call to each target at once, and passes f the answers one at a time, until it has
 // had enough or limit has passed. It returns the targets that were connected, but had not answered by then.
 func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m link.Method, req Req, limit time.Duration, f func(link.Target, Resp) (enough bool)) (late []link.Target) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := op.Limit(ctx, limit)
 	defer cancel()
 	var wg sync.WaitGroup
 	var mu sync.Mutex
 	enough, began := false, time.Now()
 	for _, t := range to {
 		wg.Go(func() {
+			ctx, stop := x.whilePatient(ctx, t.ID)
+			defer stop()
 			resp, err := link.Call[Req, Resp](ctx, x.Node, t, m, req)
 			mu.Lock()
 			defer mu.Unlock()
@@ -192,10 +198,11 @@ func targets(ids []member.ID) []link.Target {
 // Retry calls attempt until it reports that it is done, or the operation's
 // timeout runs out. attempt may call advanced to renew that timeout.
 func Retry(ctx context.Context, what string, attempt func(ctx context.Context, advanced func()) (done bool, err error)) error {
-	return retry(ctx, what, func(ctx context.Context, p *op.Watchdog) (bool, error) { return attempt(ctx, p.Advanced) })
+	return RetryWatched(ctx, what, func(ctx context.Context, p *op.Watchdog) (bool, error) { return attempt(ctx, p.Advanced) })
 }
 
-func retry(ctx context.Context, what string, attempt func(context.Context, *op.Watchdog) (done bool, err error)) error {
+// RetryWatched is Retry for an attempt that has more to tell its watchdog.
+func RetryWatched(ctx context.Context, what string, attempt func(context.Context, *op.Watchdog) (done bool, err error)) error {
 	waitCtx, watchdog := op.Wait(ctx)
 	defer watchdog.End()
 	var last error
@@ -293,7 +300,9 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 	if err == nil {
 		x.noteAdrift(time.Time{})
 		var done bool
-		if done, err = ask(link.Target{ID: station.id}, true); done {
+		stop := x.waitBehindBacklog(ctx, station.id)
+		done, err = ask(link.Target{ID: station.id}, true)
+		if stop(); done {
 			return true, err
 		}
 		if !fetch.IsAside(ctx) {
@@ -302,6 +311,8 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 	}
 	if IsRefusal(err) {
 		return true, err
+	} else if errors.Is(err, ErrSilent) && slices.ContainsFunc(x.others(), func(id member.ID) bool { return !x.Health.Down(id) }) {
+		return false, err // another station is likelier to answer than a boat, for which it takes a second to listen
 	}
 	if askBoats(x.Neighbours(ctx)) {
 		return true, nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,7 @@ type job struct {
 	requests *requests
 	unsought []link.Target // stations that are connected, but did not answer this pass's seek
 	unheard  bool          // some boat or station that is connected may have more than it has sent in this pass
+	searched bool          // this pass has asked everyone
 
 	mu    sync.Mutex
 	cause error // why a source last failed in this pass
@@ -81,11 +83,11 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	j.requests.holdUp = newHoldUp(outer, abort)
-	err = Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
+	err = RetryWatched(ctx, "fetch the data", func(ctx context.Context, wait *op.Watchdog) (done bool, err error) {
 		if first {
-			j.advanced, first = func() { moved.Store(true); j.requests.holdUp.noteNode(); advanced() }, false
+			j.advanced, first = func() { moved.Store(true); j.requests.holdUp.noteNode(); wait.Advanced() }, false
 		}
-		j.cause, j.unsought, j.unheard = nil, nil, false
+		j.cause, j.unsought, j.unheard, j.searched = nil, nil, false, false
 		bestEffort := fetch.BestEffort(ctx)
 		j.plain = j.plain || bestEffort != nil // only a walk passes that on
 		moved.Store(false)
@@ -97,7 +99,9 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		} else {
 			done, err = x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 				if station {
-					todo = j.fromStation(ctx, to, todo)
+					if todo = j.fromStation(ctx, to, todo); len(todo) > 0 {
+						x.forfeitIfOutlasted(ctx, wait, j.cause, todo[0].Anchor)
+					}
 				} else {
 					todo = j.from(ctx, to, todo, false)
 				}
@@ -112,6 +116,10 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 			return true, bestEffort
 		case err == nil, errors.Is(err, errStalled):
 			err = j.lacks(ctx, todo[0])
+		}
+		if outlasted := j.outlasted(ctx, todo[0]); outlasted != nil && j.searched && !moved.Load() && !x.mayYetAnswer(ctx, j.requests.awaited()) {
+			wait.Forfeit()
+			return true, outlasted
 		}
 		if !x.isStation() && !done {
 			fetch.SettleDoubts(ctx)
@@ -136,10 +144,7 @@ func (j *job) denied(moved bool) (denied bool) {
 
 // lacks tells a chunk that every source denied having from one whose holder may be slow, failing or down.
 func (j *job) lacks(ctx context.Context, s prolly.Subtree) error {
-	what, awaited := "chunk "+s.Hash.Short(), j.requests.awaited()
-	for _, station := range j.unsought {
-		awaited = append(awaited, station.String())
-	}
+	what, awaited := "chunk "+s.Hash.Short(), append(j.requests.awaited(), j.unsought...)
 	switch {
 	case len(awaited) > 0:
 		return notAnswered(what, awaited)
@@ -147,16 +152,27 @@ func (j *job) lacks(ctx context.Context, s prolly.Subtree) error {
 		return op.Unreachable("no peer in reach has sent %s, and a source failed: %v", what, j.cause)
 	case ctx.Err() != nil:
 		return op.Unreachable("the search for %s has not ended; try again with a longer timeout", what)
+	case j.searched && !j.unheard && !slices.ContainsFunc(j.x.Rosters.Roster().Stations(), j.x.isUnconnected):
+		return op.Unreachable("no peer in reach has %s, %s", what, deniedByAll)
 	}
 	return j.x.noneHas(what, s.Anchor)
+}
+
+func (x *Exchange) isUnconnected(station member.Entry) bool { return !x.Node.Connected(station.ID) }
+
+const deniedByAll = "and every station has answered"
+
+// IsDeniedByAll reports whether a fetch has failed for a chunk that no station has, nor any boat that attends one.
+func IsDeniedByAll(err error) bool {
+	return errors.Is(err, op.ErrUnreachable) && strings.Contains(err.Error(), deniedByAll)
 }
 
 // ErrLate matches the failure of a fetch whose data may yet come: some source is connected, and has not said no.
 var ErrLate = errors.New("has not answered yet")
 
 // notAnswered is the error for something that may only be late.
-func notAnswered(what string, sources []string) error {
-	who := sources[0]
+func notAnswered(what string, sources []link.Target) error {
+	who := sources[0].String()
 	if len(sources) > 1 {
 		who += fmt.Sprintf(" (and %d more)", len(sources)-1)
 	}
@@ -225,11 +241,14 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 	if len(todo) == 0 || ctx.Err() != nil || j.glancing || busy {
 		return todo
 	}
-	if todo = j.fromBoats(ctx, todo, askAllTimeout); len(todo) == 0 {
-		return nil
+	if todo, j.searched = j.fromBoats(ctx, todo, askAllTimeout), true; len(todo) > 0 {
+		found := j.seek(ctx, todo)
+		todo = j.stillLacking(ctx, j.inTurn(ctx, todo, func([]byte) []member.ID { return found }))
 	}
-	found := j.seek(ctx, todo)
-	return j.stillLacking(ctx, j.inTurn(ctx, todo, func([]byte) []member.ID { return found }))
+	if len(todo) == 0 {
+		j.x.salvaged.Store(new(time.Now()))
+	}
+	return todo
 }
 
 func inKeyOrder(subtrees []prolly.Subtree) []prolly.Subtree {
@@ -386,9 +405,13 @@ func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree, timeout time
 	var holders []member.ID
 	trusted := 0
 	began := time.Now()
-	late := askAll(asking, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), timeout, func(boat link.Target, holds bool) bool {
+	sought := todo[:min(len(todo), maxSought)]
+	boats := slices.DeleteFunc(j.x.Node.Attending(), func(id member.ID) bool { return j.x.hasDenied(id, sought) })
+	late := askAll(asking, j.x, targets(boats), seekMethod, j.seekRequest(todo), timeout, func(boat link.Target, holds bool) bool {
 		if holds {
 			holders = append(holders, boat.ID)
+		} else {
+			j.x.noteDenied(boat.ID, sought)
 		}
 		if holds && !j.x.Health.Down(boat.ID) {
 			trusted++

@@ -77,6 +77,7 @@ type (
 		Base   history.Root
 		Plan   history.Plan
 		Inputs []*Result // of the stage before
+		Sorted []Rows    // the inputs of the documents, if Divided.Needs is wanted
 	}
 	// Assemble puts a stage's segments in the top tree of From. It is answered by [Assembled].
 	// After the documents, that gives a partial root, on which the next epoch may start.
@@ -124,6 +125,9 @@ type Warn struct {
 	Calls int
 	Why   string
 }
+
+// Overdue is for the log too. It says what has been waited for until a deadline passed, and what is done now.
+type Overdue struct{ Text, Awaited string }
 
 // A Check is all that an epoch did, for [settle.Merger.Check].
 type Check struct {
@@ -177,12 +181,16 @@ type (
 type (
 	// Tell says how a call is doing, whenever that changes.
 	Tell struct {
+		Again   bool // set by the driver, for an Advanced that is
 		Call    uint64
 		Place   int    // in the queue of large calls, from 1; 0 if it isn't queuing
 		Waiting string // why it is getting nowhere; empty if no such reason is known
 	}
 	// Advanced says that the work which a call waits for has got somewhere. Nothing else renews its caller's timeout.
-	Advanced struct{ Call uint64 }
+	Advanced struct {
+		Call  uint64
+		Again bool // no further than a try that failed, so the caller is only to let it go on
+	}
 	// Finish gives a call a root. The call then ends with [Withdraw], or goes on with [Unmet].
 	Finish struct {
 		Settled
