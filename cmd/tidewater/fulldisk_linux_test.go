@@ -247,6 +247,7 @@ func TestWithNoByteFree_ABoatListsHandsOverAndFreesItself(t *testing.T) {
 	if freed := gjson.Get(onFullDisk("gc"), "freed_bytes").Int(); freed < 2<<20 {
 		t.Errorf("gc has freed %v bytes", freed)
 	}
+	os.Remove(filepath.Join(disk, "filler")) // to fetch what was released
 	boat.must("", "verify")
 }
 
@@ -263,5 +264,19 @@ func TestSpool_GoesOnElsewhereOnceItsDiskIsFull(t *testing.T) {
 	}
 	if got, err := io.ReadAll(r); string(got) != want {
 		t.Errorf("it holds %d bytes, which are not the %d that were written: %v", len(got), len(want), err)
+	}
+}
+
+func TestADiskWithNoInodeFreeIsNoBadInput(t *testing.T) {
+	t.Parallel()
+	disk, f := smallDisk(t), newFolder(t, t.TempDir())
+	if err := syscall.Mount("", disk, "", syscall.MS_REMOUNT, "nr_inodes=1"); err != nil {
+		t.Fatal(err)
+	}
+	out := filepath.Join(disk, "out.csv")
+	for _, args := range [][]string{{"export", out}, {"sync", "--to-file", out}} {
+		if _, stderr, status := f.run("", args...); status != exitFailed || !strings.Contains(stderr, "no space") {
+			t.Errorf("%s: exit status %d: %s", args[0], status, stderr)
+		}
 	}
 }

@@ -46,7 +46,8 @@ a boat has named may be made up, and is always checked against its commits.`,
 			if err != nil {
 				return err
 			}
-			return fmt.Errorf("root %s failed its check; `tidewater repair` mends damaged chunks, and `tidewater recompute` on a station replaces a root that was settled wrongly", r.Root)
+			return fmt.Errorf("root %s failed its check; check this disk, and run `tidewater repair`, which mends damaged chunks. "+
+				"Only if the root then fails on other peers too was it settled wrongly: run `tidewater recompute` on a station", r.Root)
 		},
 	}
 	addRootFlag(cmd, &root)

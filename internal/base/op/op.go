@@ -25,11 +25,14 @@ type classed struct{ class, cause error }
 func (e classed) Error() string   { return e.cause.Error() }
 func (e classed) Unwrap() []error { return []error{e.class, e.cause} }
 
-// BadInput formats an error that matches ErrBadInput, unless it wraps an I/O error: input that a disk fails to deliver may be sound.
+// BadInput formats an error that matches ErrBadInput, unless it wraps an I/O error, or a lack of room or files.
+// The input may then be sound.
 func BadInput(format string, args ...any) error {
 	err := fmt.Errorf(format, args...)
-	if errors.Is(err, syscall.EIO) {
-		return err
+	for _, ofMachine := range []error{syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+		if errors.Is(err, ofMachine) {
+			return err
+		}
 	}
 	return classed{ErrBadInput, err}
 }

@@ -15,7 +15,8 @@ const (
 	ballastFile = "ballast"
 	// It is a quarter of the packs, as a power of two within these bounds. A smaller store has none.
 	leastBallast, mostBallast = 256 << 10, 8 << 20
-	ballastForSave            = 256 << 10
+	// A collection takes all of it, and a Save one part in ballastParts.
+	ballastParts = 8
 )
 
 type ballast struct {
@@ -58,12 +59,13 @@ func (s *Store) keepBallast() {
 	}
 }
 
-// dropBallast frees up to so many bytes of it, if the disk has less than half of that left. The rest stays, as whatever
+// dropBallast frees one of so many parts of it, if the disk has less than half of that left. The rest stays, as whatever
 // has filled the disk may take any room that is left over.
-func (s *Store) dropBallast(bytes int64) {
+func (s *Store) dropBallast(parts int64) {
 	path := s.lockBallast()
 	defer s.ballast.mu.Unlock()
-	if bytes = min(bytes, s.ballast.size); bytes == 0 || s.Free() >= bytes/2 {
+	bytes := s.ballast.size / parts
+	if bytes == 0 || s.Free() >= bytes/2 {
 		return
 	}
 	rest, truncate := s.ballast.size-bytes, truncaterOf(s.disk)

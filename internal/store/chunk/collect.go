@@ -65,7 +65,7 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 	defer s.maintenance.Unlock()
 	s.gate.RLock()
 	if c.rebuilds = s.rebuilds; !s.closed {
-		s.dropBallast(mostBallast)
+		s.dropBallast(1)
 	}
 	s.gate.RUnlock()
 	s.setPinned(map[key]bool{})

@@ -72,7 +72,7 @@ func (s *Store) Save(b *Batch) error {
 	var applied []change
 	var at position
 	err := s.shared(func() error {
-		s.dropBallast(ballastForSave)
+		s.dropBallast(ballastParts)
 		if err := s.checkpointIfDue(); err != nil {
 			return err
 		}
