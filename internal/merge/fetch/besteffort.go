@@ -92,23 +92,22 @@ type asideKey struct{}
 // IsAside reports whether a request is made beside a step of a read, which may crowd it out or end before it. Its failure says nothing of a peer.
 func IsAside(ctx context.Context) bool { return ctx.Value(asideKey{}) != nil }
 
-// Doubting runs a step of a read, and settles the doubts once that has waited for timeout in all.
+// Doubting runs a step of a read, and settles the doubts if that takes longer than timeout.
 // If the read is then a best-effort read, the step is cut short and run again as one.
 func Doubting(ctx context.Context, timeout time.Duration, step func(context.Context) error) error {
 	if bestEffortOf(ctx) == nil || BestEffort(ctx) != nil {
 		return step(ctx)
 	}
 	first, cancel := context.WithCancelCause(ctx)
-	watched, stalled := op.Watch(first)
 	var doubting sync.WaitGroup
 	doubting.Go(func() {
-		if awaitStalls(first, timeout, stalled) == nil {
+		if sleepInTicks(first, timeout) == nil {
 			if SettleDoubts(context.WithValue(op.Afresh(first), asideKey{}, true)); BestEffort(ctx) != nil {
 				cancel(errBestEffort)
 			}
 		}
 	})
-	err := step(watched)
+	err := step(first)
 	cancel(nil)
 	if doubting.Wait(); err != nil && context.Cause(first) == errBestEffort {
 		return step(ctx)
@@ -116,14 +115,11 @@ func Doubting(ctx context.Context, timeout time.Duration, step func(context.Cont
 	return err
 }
 
-// awaitStalls returns once some work has been stalled for d. It counts in ticks, so that neither local work nor a process
-// that stands still is taken for a wait.
-func awaitStalls(ctx context.Context, d time.Duration, stalled func() bool) (err error) {
+// sleepInTicks is op.Sleep, but a process that stands still loses only one tick of d.
+func sleepInTicks(ctx context.Context, d time.Duration) (err error) {
 	const ticks = 20
-	for n := 0; n < ticks && err == nil; {
-		if err = op.Sleep(ctx, d/ticks); stalled() {
-			n++
-		}
+	for n := 0; n < ticks && err == nil; n++ {
+		err = op.Sleep(ctx, d/ticks)
 	}
 	return err
 }

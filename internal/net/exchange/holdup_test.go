@@ -15,7 +15,7 @@ import (
 )
 
 func TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout(t *testing.T) {
-	const timeout = 16 * time.Second
+	const timeout = 6 * time.Second
 	sh := newShore(t, 2, 1, 1, 1)
 	station := sh.stations[0]
 	var requests atomic.Int32
