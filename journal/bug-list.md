@@ -316,7 +316,7 @@ Each group has its worst first.
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
-| `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | Open | None |
+| `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | [Open](bugs/leads-on-disks-and-files.md) | None: it is only a matter of speed |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
 | `redone-record-has-only-its-id` | Redoing a put left a record with only its id | edits | [Fixed](bugs/redone-record-has-only-its-id.md) | `TestRedo_BringsTheValuesBack` |
 | `two-restorations-empty-the-record` | A record that two members removed and brought back had only its id | edits | [Fixed](bugs/two-restorations-empty-the-record.md) | `TestRedo_BringsTheValuesBack` |
@@ -383,6 +383,9 @@ Each group has its worst first.
 | `reinstall-leaves-a-station-off` | Removing the Debian package and installing it again left the station off, and `policy-rc.d` was ignored | leads | [Fixed](bugs/reinstall-leaves-a-station-off.md) | `TestDebianScripts` |
 | `last-station-can-be-revoked` | The last station could be revoked from a boat's folder | leads | [Fixed](bugs/last-station-can-be-revoked.md) | `TestRevoke_RefusesTheLastStation` |
 | `full-disk-cannot-reach-folder-10` | With no block free, a folder of version 9 or less could not be opened by version 10 | tests | [Fixed](bugs/full-disk-cannot-reach-folder-10.md) | `TestAnOlderFolderIsMarkedOnADiskWithNoFreeBlock` |
+| `no-room-passes-for-bad-input` | Running out of files or space on opening a file exited 2 | disks | [Fixed](bugs/leads-on-disks-and-files.md) | `TestADiskWithNoInodeFreeIsNoBadInput` |
+| `old-backup-blocks-status` | After an old backup is copied over a boat's folder, `status` exits 3 until a sync | disks | [Open](bugs/leads-on-disks-and-files.md) | `TestKnownBugStatusFailsOnceAnOldBackupIsCopiedOverAJournal` |
+| `pending-writers-take-quadratic-disk` | If every command is a new writer, the disk grows with their square | disks | [Open](bugs/leads-on-disks-and-files.md) | `TestKnownBugTheDiskOfPendingWritersGrowsWithTheirSquare` |
 | `new-row-hides-a-narrow-sheet` | One whole new row let a narrow sheet strip its records | leads | [Fixed](bugs/new-row-hides-a-narrow-sheet.md) | `TestSheetOfFewColumns/beside_a_whole_new_row` |
 | `one-workbook-for-events-and-measurements` | A workbook's sheet of events was taken for its measurements | leads | [Fixed](bugs/one-workbook-for-events-and-measurements.md) | `TestOtherTables_areJoinedAndChangeNoID` |
 | `page-cuts-a-box-at-180` | The page cut a box at 180° | the page | [Fixed](bugs/page-cuts-a-box-at-180.md) | `web/test/map.test.js`, `parts.test.js` |
@@ -496,12 +499,12 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K59 | A boat at sea serves a member that was revoked since it sailed | [Open](bugs/revocation-that-has-not-arrived.md) | A proved limit: `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
 | K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | [Partly fixed](bugs/used-token-passes-at-sea.md) | `TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember`, `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` |
 | K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | Open | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
-| K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | Open | `TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory` |
+| K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | [Partly fixed](bugs/uploads-and-unread-answers-fill-memory.md) | `TestUploadQueue`, `TestHundredsOfMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory`, `TestKnownBugAFewMembersRunHundredsOfRequestsAtOnce` |
 | K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | None |
 | K64 | A hostile station splits the witnesses evenly over a shared tag | Open | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
 | K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysMadeUpStepsRenewNoTimeout` |
 | K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | [Fixed](bugs/liars-delay-catching-up.md) | `TestHearing_behindStationsThatNeverDeliver` |
-| K67 | There are no quotas on what a member writes, tags or asks | Open | None |
+| K67 | There are no quotas on what a member writes, tags or asks | [Open](bugs/there-are-no-quotas.md) | `TestKnownBugABoatWinsEveryConflictByItsDates` |
 | K68 | On loopback with no token, every account of the machine is the peer's user | [Fixed](bugs/other-accounts-use-the-api.md) | `TestAPI_ServesOnlyItsOwnAccountWithoutAToken`, `TestToken_IsNotInTheProcessList`, `TestToken_IsNotRepeated` |
 | K69 | A stranger who forges source addresses keeps boats from finding each other, and mDNS answers amplify 30 times | [Fixed](bugs/forged-mdns-hides-and-amplifies.md) | `TestAStrangersAnnouncementsHideNoNeighbour`, `TestAnnounce_AmplifiesNoFlood` |
 | K70 | On 250 stations a paused sequencer cost 48 s (12 s the time before), and under steady load no large call got its root for a minute | [Open: not reproduced](bugs/waits-that-remain-after-a-loss.md) | None |
@@ -526,11 +529,11 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | [Fixed](bugs/racing-joins-spend-a-token.md) | `TestJoinsThatHaveSplitTheWitnessesHaveOneWinner` |
 | K90 | `retire` exits 3 for as long as tags come faster than its calls return | [Fixed](bugs/retire-stalls-on-a-busy-fleet.md) | `TestRetire_EndsWhileTagsKeepComing` |
 | K91 | After stations have traded addresses, `sync --peer` refuses a boat that gets such an address, until the process is restarted | [Fixed](bugs/boat-at-a-traded-address-is-refused.md) | `TestATradedAddressIsFreeOnceTheStationsHaveLeftIt`, `TestABoatAtAStationsFormerAddressIsSwappedWith` |
-| K92 | `gc` fails if the disk's reserve is used up too, so the peer can't free itself | Open | `TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect` |
-| K93 | With no byte free, a boat's `sync` and `release` can fail, so its only copy of commits stays aboard | [Partly fixed](bugs/no-byte-free-keeps-commits-aboard.md) | `TestOutgoing_withNoByteFree` |
+| K92 | `gc` fails if the disk's reserve is used up too, so the peer can't free itself | [Fixed](bugs/no-byte-free-stops-gc-and-release.md) | `TestADiskWhoseReserveIsUsedUpCollects`, `TestWithNoByteFree_ABoatListsHandsOverAndFreesItself` |
+| K93 | With no byte free, a boat's `sync` and `release` can fail, so its only copy of commits stays aboard | [Fixed](bugs/no-byte-free-stops-gc-and-release.md) | `TestOutgoing_withNoByteFree`, `TestWithNoByteFree_ABoatListsHandsOverAndFreesItself` |
 | K94 | Except on Linux, a full copy-on-write disk opens no folder, even to read | [Partly fixed: not on Windows](one-writer.md) | `TestADiskWithNoRoomToTakeTheLockOpensItsFolderOnce` |
-| K95 | With no byte free, `members` fails once there is a new name or shared tag | Open | `TestKnownBugADiskWithNoByteFreeCannotListTheMembers` |
-| K96 | Of three stations, one that is full and one that is down make `members` fail everywhere | Open | `TestKnownBugAFullWitnessAndOneThatIsDownLeaveTheMembersUnlisted` |
+| K95 | With no byte free, `members` fails once there is a new name or shared tag | [Fixed](bugs/no-byte-free-stops-members.md) | `TestMembers_withNoByteFree` |
+| K96 | Of three stations, one that is full and one that is down make `members` fail everywhere | [Partly fixed](bugs/no-byte-free-stops-members.md) | `TestMembers_withAFullWitnessAndOneThatIsDown` |
 | K97 | Exits come later than the timeout allows in most recorded runs, and were not traced: 30 in the last check, and before it one of 45 s for a timeout of 3 | [Partly fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestSilentCustodiansHaveOneTimeoutForAllStages` |
 | K98 | A count or filter on a boat gets a second timeout if its station is cut off: 8 to 9 s for 3 | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysRepeatedStepsRenewNoTimeout` |
 | K99 | A `sync` gets another timeout from work that is done again, when segments are lost for good | [Fixed](bugs/a-second-try-renews-a-timeout.md) | `TestALongSecondTryRenewsNoTimeout` |
@@ -551,7 +554,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
 | K115 | A peer with tens of millions of pending edits passes 700 MiB | Open | None |
 | K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | [Fixed](bugs/liars-delay-catching-up.md) | `TestHear_fetchesOneRootOnce` |
-| K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | Open | `TestKnownBugAFullDiskCannotReadTwoRootsAsOne` (the merge; not the spill) |
+| K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | [Partly fixed](bugs/full-disk-stops-a-query.md) | `TestAFullDiskReadsTwoRootsAsOne`, `TestSpool_GoesOnElsewhereOnceItsDiskIsFull`, `TestKnownBugADiskWithNoByteFreeCannotReadTwoRootsAsOne` |
 | K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | Open | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
 | K119 | If the sequencer is lost while its standby is too busy to answer, a large epoch is built again from its start | [Fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestScenarios/starved-standby` |
 | K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugSmallCallsWaitForMoreThanAnEighthThatHang` |

@@ -50,6 +50,7 @@ A boat that is cut calls again at once, while its first handler still waits for 
 No upload of the last run was refused for the 192 MiB. Neither bound applies to a station's requests. Each flood's test fails without its bound, at 1,530 and 918 MiB.
 
 ## Still open
+Most of this has [since been fixed](uploads-and-unread-answers-fill-memory.md).
 - A hundred or more members, each with a request of 4 MiB (`TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory`). With less for each, two hostile members could have every upload refused.
   As many honest boats with large uploads do the same to a station whose disk is slower than they are, until those have ended.
   A firm limit was built and run: no message of over 4 KiB was taken once all shares came to 512 MiB. The test passed. But 120 readers that left their bytes in the windows still made the station hold 882 MiB,

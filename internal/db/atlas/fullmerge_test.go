@@ -6,9 +6,16 @@ import (
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
+	"tidewater/test/knownbug"
 )
 
-func TestAFullDiskReadsTwoRootsAsOne(t *testing.T) {
+func TestAFullDiskReadsTwoRootsAsOne(t *testing.T) { readTwoRootsAsOne(t, 700<<10) }
+
+func TestKnownBugADiskWithNoByteFreeCannotReadTwoRootsAsOne(t *testing.T) {
+	knownbug.Expect(t, "the query gives .*the disk is full", func(t *testing.T) { readTwoRootsAsOne(t, 0) })
+}
+
+func readTwoRootsAsOne(t *testing.T, free int64) {
 	disk := newMeteredDisk()
 	station, boat := BoatWithAPatch(t, disk)
 	var roots []history.Version
@@ -20,7 +27,7 @@ func TestAFullDiskReadsTwoRootsAsOne(t *testing.T) {
 		Must(boat.Ask(roots[len(roots)-1], atlas.Query{}))
 	}
 	boat.Restart()
-	disk.room.Store(disk.used("/") + 700<<10) // less than the reserve
+	disk.room.Store(disk.used("/") + free) // less than the reserve
 	if got, err := boat.Ask(history.Union(roots...), atlas.Query{}); err != nil || len(got) != 2 {
 		t.Errorf("the query gives %v, and %v", got, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater/internal/net/member"
+	"tidewater/test/knownbug"
 )
 
 func TestLargeAnswersThatNobodyReadsMakeWay(t *testing.T) {
@@ -31,4 +32,29 @@ func TestLargeAnswersThatNobodyReadsMakeWay(t *testing.T) {
 	if n, err := io.Copy(io.Discard, ask(honest)); n != size-1 || err != nil {
 		t.Errorf("one that reads gets %d more bytes: %v", n, err)
 	}
+}
+
+// A walk over huge leaves holds over 1 MiB before it has written any. This shows the cause, and doesn't take that memory.
+func TestKnownBugAFewMembersRunHundredsOfRequestsAtOnce(t *testing.T) {
+	knownbug.Expect(t, "768 requests run at once", func(t *testing.T) {
+		f := newFleet(t)
+		station, m := f.station(), Method{Name: "walk", Least: member.Reader}
+		station.Handle(m, func(ctx context.Context, s *Stream) error {
+			err := s.Send(true)
+			<-ctx.Done()
+			return err
+		})
+		running := 0
+		for range 12 {
+			reader := f.node(member.Reader)
+			for range 64 {
+				if s := must(reader.Open(t.Context(), at(station), m)); s.Recv(new(bool)) == nil {
+					running++
+				}
+			}
+		}
+		if running > 700 {
+			t.Errorf("%d requests run at once", running)
+		}
+	})
 }
