@@ -4,7 +4,6 @@ import (
 	"os"
 	"testing"
 
-	. "tidewater"
 	"tidewater/internal/db/atlas"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
