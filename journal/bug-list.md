@@ -365,6 +365,8 @@ Each group has its worst first.
 | `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
+| `undone-rescue-erases-carried-commits` | Undoing a rescue erases a current member's work that the folder carried | recorder | [Fixed](bugs/undone-rescue-erases-carried-commits.md) | `TestRescue_ThatIsUndoneLeavesACurrentMembersWork` |
+| `rescue-omits-carried-commits-on-a-newer-root` | A rescue leaves out the commits that the folder carries for a boat with a newer root | fixes | [Fixed](bugs/rescue-omits-carried-commits-on-a-newer-root.md) | `TestRescue_OfWhatIsCarriedOnANewerRoot` |
 | `retire-exits-0-without-last-commits` | `retire` exits 0 while commits that the station has confirmed are on no other | operations | [Fixed](bugs/retire-exits-0-without-last-commits.md) | `TestRetire_ConfirmsNothingMore` |
 | `same-archive-after-upgrade-undoes-corrections` | After the upgrade, importing the very same archive brings back deleted records and covers corrected names and positions | fixes | [Fixed](bugs/same-archive-after-upgrade-undoes-corrections.md) | `TestMending`, `TestARowCarriesTheReadingOfFolderVersion8` |
 | `stale-rescuer-doubles-settled-commits` | A rescue by a boat that had swapped with the revoked one copies commits that have long settled: deleted records and reverted values come back (regression) | fixes | [Fixed](bugs/stale-rescuer-doubles-settled-commits.md) | `TestRescue_ByAHolderThatHasNotSyncedCopiesNothingSettled` |

@@ -26,7 +26,7 @@ A file that pending --edits printed has several commits. Each is made again, all
 none, on the root that the file names. --root then only stands in for one that is lost.
 It needs a station in reach, and moves the head to the newest root, so that commits
 which have settled, or been rescued before, are skipped. The root that it prints is
-that of the whole rescue, which one revert undoes.
+that of the whole rescue, which one revert undoes, but for current members' commits.
 
 Once the root is printed, the commit survives any crash of this peer. On a terminal,
 it asks before it deletes or replaces ten or more records of other members.`,

@@ -29,7 +29,7 @@ With --edits it prints the unsettled commits, each as a header line and then its
 That rescues the work of a revoked boat: another member gives the file to commit, which
 makes a copy of each commit in that member's own name. Conflicts stay conflicts, and
 commits that the atlas has already are skipped. You may change or take out edits first.
-It also prints the commits of revoked members that this peer has set aside, so look
+It also prints other members' commits that this peer carries or has set aside, so look
 at each header's peer. With filters, the commits have only the edits of the records
 that match. Here a deleted record matches by the values that it had.
 Without filters it needs no station, nor the folder's root, roster or identity.

@@ -8,6 +8,7 @@ import { writeBack } from './writeback.js';
 const reasons = new Map([
   ['_deleted', 'Deleted or written whole since'],
   ['_out_of_reach', 'Not aboard'],
+  ['_carried', 'Carried for another member'],
   ['_undone', 'undone before'],
 ]);
 

@@ -128,6 +128,15 @@ func (db *DB) Unsettled(ctx context.Context) (u Unsettled, err error) {
 	return u, err
 }
 
+// CarriedParts returns the commits that lead to the carried ones, as far as they are listed. Some may be pending too.
+func (u Unsettled) CarriedParts(ctx context.Context) (all []history.Part) {
+	for _, tip := range u.Carried {
+		_, parts, _ := u.db.aboard(ctx, Holdings{Head: history.Version{Bases: u.Head.Bases}, Carried: []history.Tip{tip}}, u.open)
+		all = append(all, parts...)
+	}
+	return distinctParts(all)
+}
+
 // ReadRun is [DB.ReadRun], for the journal's run too.
 func (u Unsettled) ReadRun(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) ([]Logged, error) {
 	if !info.Hash.IsZero() {

@@ -102,6 +102,15 @@ func planReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Versi
 // Copies counts the commits that are copied.
 func (r *Replay) Copies() int64 { return int64(len(r.plans)) - r.Skipped }
 
+// Copied yields the commits that are copied.
+func (r *Replay) Copied(yield func(Original) bool) {
+	for i, p := range r.plans {
+		if p.copied && !yield(r.script.At(i)) {
+			return
+		}
+	}
+}
+
 // IsOneCommand reports whether the copies are the commits of one command, and nothing is skipped.
 func (r *Replay) IsOneCommand() bool {
 	return r.Skipped == 0 && len(r.lines) == 1 && int(r.plans[0].commit.After) == len(r.plans)-1

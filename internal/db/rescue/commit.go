@@ -76,6 +76,7 @@ type committer struct {
 	parents    []history.Version // that the copies build on
 	named      []history.Named   // their roots
 	newest     history.Version   // the stations', if the file is from a peer that is shut out
+	current    map[[32]byte]bool // see begin
 	onlyCopies bool              // a replay that copies nothing makes no commit
 	back       *wayBack          // nil unless the head gives up its base
 }
@@ -101,7 +102,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 		return Result{}, err
 	}
 	defer f.close()
-	if f.script.Len()+f.passed == 0 {
+	if c.current = f.current; f.script.Len()+f.passed == 0 {
 		return Result{}, op.BadInput("the file has no commits left")
 	}
 	if err := c.db.Config().AwaitHead(ctx); err != nil {
@@ -231,7 +232,8 @@ func (c *committer) prepare(ctx context.Context, tx *atlas.Tx, planned history.V
 
 // save appends a replay that was planned for a head.
 func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned history.Version) (Result, error) {
-	bounds, err := draftBounds(ctx, c.db, c.options.Message, replay.Copies() > 0)
+	carried := c.carriedWriters(replay)
+	bounds, err := draftBounds(ctx, c.db, c.options.Message, replay.Copies() > 0, carried)
 	if err != nil {
 		return Result{}, err
 	}
@@ -250,7 +252,7 @@ func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned h
 			next = next.With(history.LastTips(done.Runs)...)
 			return c.db.HoldRecords(ctx, next, done.Runs)
 		}
-		if next, done = tx.Holdings().Head, (recovery.Replayed{}); !replay.IsOneCommand() {
+		if next, done = tx.Holdings().Head, (recovery.Replayed{}); !replay.IsOneCommand() || len(carried) > 0 {
 			root, err = bounds.around(ctx, tx, appendCopies)
 		} else if err = appendCopies(); err == nil {
 			root = done.Runs[len(done.Runs)-1].Tip

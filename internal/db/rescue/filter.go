@@ -37,8 +37,8 @@ type selection struct {
 	filter   Filter
 	use      purpose
 	matching *extsort.Members
-	doubted  *extsort.Members // edited by a settled commit, so that they match if no value can be found
-	written  *extsort.Writer  // a shut-out peer's puts and patches: id → time, number, edit
+	doubted  *extsort.Members // edited by a settled or carried commit, so that they match if no value can be found
+	written  *extsort.Writer  // carried puts and patches, and a shut-out peer's: id → time, number, edit
 }
 
 // selectIDs adds those ids to matching, and seals it.
@@ -117,20 +117,22 @@ func (s selection) testPuts(ctx context.Context, live, put *extsort.Members, oth
 	unwanted := recovery.NewScript(s.db.Config().Space)
 	defer unwanted.Close()
 	settled := history.NewPast(ctx, s.db.Reader(), history.Version{Bases: s.version.Bases})
+	readable := history.NewPast(ctx, s.db.Reader(), s.version)
 	_, err := fill(ctx, s.db, unwanted, func(d record.Dot, e record.Edit) (bool, error) {
+		carried := !readable.Has(d)
 		switch tested, err := live.Has(e.ID); {
 		case err != nil, tested, !s.filter.HasID(e.ID), record.IsTaxon(e.ID), e.Op == record.Seen:
 			return false, err
-		case e.Op.Whole() && s.use == forShutOut:
+		case e.Op.Whole() && (s.use == forShutOut || carried):
 			return false, cmp.Or(put.Add(e.ID), s.noteWritten(d, e))
 		case e.Op.Whole():
 			return false, cmp.Or(put.Add(e.ID), s.testPut(e))
-		case s.use == forShutOut && settled.Has(d):
+		case s.use == forShutOut && settled.Has(d), carried:
 			if err := s.doubted.Add(e.ID); err != nil {
 				return false, err
 			}
 		}
-		if e.Op == record.Patch && s.use == forShutOut {
+		if e.Op == record.Patch && (s.use == forShutOut || carried) {
 			if err := s.noteWritten(d, e); err != nil {
 				return false, err
 			}
@@ -191,13 +193,13 @@ func (s selection) testKept(ctx context.Context, head *atlas.Snapshot, keys prol
 	var lacked prolly.Keys
 	for i := 0; i < len(keys) && err == nil; i++ {
 		var wasPut, doubted bool
-		if id := index.ID(keys[i]); held[i] {
+		if id := index.ID(keys[i]); held[i] && len(states[i]) > 0 {
 			err = s.testValues(keys[i], states[i])
 		} else if wasPut, err = put.Has(id); wasPut || err != nil {
 			continue
 		} else if doubted, err = s.doubted.Has(id); doubted {
 			err = s.matching.Add(id)
-		} else {
+		} else if !held[i] {
 			lacked = append(lacked, keys[i])
 		}
 	}

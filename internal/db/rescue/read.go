@@ -32,6 +32,7 @@ type file struct {
 	settled  []chunk.Hash // see begin
 	baseLost bool
 	steps    map[chunk.Hash]history.Version
+	current  map[[32]byte]bool
 	passed   int          // commits that have settled, and so are not in the script
 	changed  bool         // its edits are not those that were printed
 	byID     *extsort.Set // an id and its commit's index → the line's number, and the edit
@@ -156,6 +157,14 @@ func (f *file) takeBegin(line []byte) error {
 		if !fillFromHex(f.settled[i][:], digits) {
 			return badLine{errBadHeader}
 		}
+	}
+	f.current = map[[32]byte]bool{}
+	for _, digits := range b.Current {
+		var author [32]byte
+		if !fillFromHex(author[:], digits) {
+			return badLine{errBadHeader}
+		}
+		f.current[author] = true
 	}
 	if err := decodeStrictly(line, &b); err != nil || len(b.Own)+len(b.Steps) == 0 {
 		return err

@@ -72,7 +72,11 @@ func whatASyncGives(station, boat *Peer) map[string]string {
 	defer twin.Offline.Store(true)
 	boat.Offline.Store(false)
 	defer boat.Offline.Store(true)
-	return Sight(twin, station.Head(), boat.Head())
+	versions := []history.Version{station.Head(), boat.Head()}
+	for _, carried := range boat.Holdings().Carried {
+		versions = append(versions, Must(boat.Known(ctx, carried.Hash.String()))[0].Version)
+	}
+	return Sight(twin, versions...)
 }
 
 func TestRescue_GivesWhatASyncWould(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 )
 
 // Write prints the file of the head's pending commits, of this member's others that may never settle, and of those that
-// are set aside. If there are none, it prints nothing.
+// are carried or set aside. If there are none, it prints nothing.
 func Write(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
 	return WriteOn(ctx, db, Safe, f, w)
 }
@@ -62,7 +62,7 @@ type purpose int
 const (
 	forList    purpose = iota // no more
 	forWayBack                // other current members' that only a lost base holds, if they are aboard
-	forRescue                 // those too that are set aside
+	forRescue                 // those too that are carried, or set aside
 	forDoubted                // the same, with steps
 	forShutOut                // and this member's settled ones
 )
@@ -94,11 +94,14 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 	if err != nil {
 		return begin{}, err
 	}
+	var carried []history.Part
 	if parts = append(parts, aboard.Pending...); use >= forRescue {
 		parts = append(parts, aboard.Aside...)
+		carried = carriedBeside(ctx, aboard, parts)
+		parts = append(parts, carried...)
 	}
 	first := begin{Rescue: beginLine, Format: format, BaseLost: len(lacks) > 0}
-	if use >= forDoubted || use == forRescue && isAstray(ctx, db, aboard) {
+	if use >= forDoubted || len(carried) > 0 || use == forRescue && isAstray(ctx, db, aboard) {
 		if parts, err = withSteps(ctx, db, aboard.Head, parts, use, &first); err != nil {
 			return begin{}, err
 		}
@@ -121,6 +124,7 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 			first.Settled = append(first.Settled, h.String())
 		}
 	}
+	first.Current = currentAuthors(ctx, db, script, parts, aboard.Aside, use != forShutOut && !first.BaseLost)
 	return first, script.Seal()
 }
 

@@ -1,6 +1,7 @@
 package revert
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,22 +17,34 @@ func (t *target) isRescue() bool {
 }
 
 // readRescued puts between those two the commits that only the last has seen. It passes add their edits, and their places.
+// The edits of copies that were only carried stay, and are passed as ones that change nothing.
 func (t *target) readRescued(ctx context.Context, db *atlas.DB, add func(part int, e record.Edit) error) error {
 	first := t.first()
 	parts, err := partsBetween(ctx, db, first.Version(), t.last().Parent)
 	if err != nil {
 		return err
 	}
-	t.commits = t.commits[:1]
-	for _, p := range slices.Backward(history.PastFirst(parts)) {
+	parts, t.commits, t.rescue = history.PastFirst(parts), t.commits[:1], true
+	stays := func(p history.Part) bool { return history.IsCarriedIn(first.Message, p.OriginWriter) }
+	early, oldest := earlyParts(parts, stays)
+	for i, p := range slices.Backward(parts) {
+		carried := stays(p)
 		commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
-			if d.Seq < p.From || d.Seq > p.To || e.Op == record.Seen {
+			switch {
+			case d.Seq < p.From || d.Seq > p.To || e.Op == record.Seen:
 				return nil
+			case early[i]: // any edit that is undone counts before this one
+				return add(0, record.NewSeen(e.ID, nil))
+			case carried: // none does, as the record's states can't tell the two apart
+				return add(oldest, record.NewSeen(e.ID, nil))
 			}
 			return add(len(t.commits)+int(p.To-d.Seq), e)
 		})
 		if err != nil {
 			return err
+		} else if early[i] {
+			t.carried = append(t.carried, p.EndTip())
+			continue
 		}
 		commits = commits[p.From-p.First : p.To-p.First+1]
 		slices.Reverse(commits)
@@ -39,6 +52,19 @@ func (t *target) readRescued(ctx context.Context, db *atlas.DB, add func(part in
 	}
 	t.commits = append(t.commits, first)
 	return t.checkOutsideLedger(db.Config().Signer.PublicKey())
+}
+
+// earlyParts says which of a rescue's parts stay, and build only on others that do, and so count as coming before it.
+// It also returns the place that the rescue's first commit has after all the rest.
+func earlyParts(parts []history.Part, stays func(history.Part) bool) (early []bool, oldest int) {
+	early, from := make([]bool, len(parts)), map[record.Writer]uint64{}
+	isLate := func(t history.Tip) bool { return from[t.Writer] > 0 && t.Seq >= from[t.Writer] }
+	for i, p := range parts {
+		if early[i] = stays(p) && !slices.ContainsFunc(p.Parent.Tips, isLate); !early[i] {
+			from[p.Writer], oldest = cmp.Or(from[p.Writer], p.From), oldest+int(p.To-p.From+1)
+		}
+	}
+	return early, oldest + 1
 }
 
 // partsBetween returns the commits up to a later version's tips that an earlier one lacks.
@@ -72,7 +98,8 @@ func partsBetween(ctx context.Context, db *atlas.DB, earlier, later history.Vers
 // same file would leave its rows out, and a revert names only one command.
 func (t *target) checkOutsideLedger(self [32]byte) error {
 	i := slices.IndexFunc(t.commits, func(c atlas.Logged) bool {
-		return c.Kind != history.Edit && (c.Marked && c.Author == self || atlas.HasMark(c.Origin().Writer, self))
+		return c.Kind != history.Edit && (c.Marked && c.Author == self || atlas.HasMark(c.Origin().Writer, self)) &&
+			!history.IsCarriedIn(t.first().Message, c.Origin().Writer)
 	})
 	if i < 0 {
 		return nil

@@ -60,6 +60,9 @@ const UndoneField = "_undone"
 // CrowdedField is listed with the fields of a record that is left because it is too large to be restored by one edit.
 const CrowdedField = "_crowded"
 
+// CarriedField is listed for a record that a rescue has edited for a current member, whose work its revert leaves alone.
+const CarriedField = "_carried"
+
 // Run commits, on the head, the undoing of the command that returned root. It makes a commit even if nothing is left to
 // undo, so that every revert has a root of its own. At sea it fails instead, if that is for records that are out of reach.
 func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Result, error) {

@@ -26,6 +26,9 @@ type target struct {
 	// originMarked is set for a copy whose original's writer has this member's mark.
 	originMarked bool
 	whole        bool // it writes a whole record, as an import does
+	// rescue is set for one. carried has those of its copies that stay, and that build on none which is undone.
+	rescue  bool
+	carried []history.Tip
 }
 
 // An edit is what a target did to one record.
@@ -170,6 +173,7 @@ func (t *target) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Ver
 // versions returns the roots before and after the target.
 func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after history.Version, err error) {
 	before, err = db.Trusted(ctx, t.first().Parent)
+	before = before.With(t.carried...)
 	tips := make([]history.Tip, len(t.commits))
 	for i, c := range t.commits {
 		tips[i] = c.Tip()

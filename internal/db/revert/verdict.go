@@ -61,6 +61,8 @@ func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []ed
 func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
 	id := index.ID(key)
 	switch {
+	case e.op == record.Seen && r.target.rescue:
+		return verdict{left: []string{CarriedField}}, nil
 	case e.op == record.Seen && r.target.inLedger():
 		return verdict{edit: record.NewSeen(id, nil)}, nil // so that the row counts when it comes again
 	case read.withdrawn && read.stored[now].Live(): // a later commit has brought the record back

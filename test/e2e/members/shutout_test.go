@@ -123,3 +123,65 @@ func TestRescue_OfWhatAShutOutBoatHadCarried(t *testing.T) {
 	adopt(skua, founder, Filter{})
 	holds(founder, 2, 3)
 }
+
+func TestRescue_OfWhatIsCarriedOnANewerRoot(t *testing.T) {
+	t.Parallel()
+	for name, filter := range map[string]Filter{"whole": {}, "filtered": {Species: []string{"Mola mola"}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			station, skua := f.Stations[0], f.Join("boat")
+			station.MustCommit(PutA(`"scientificName":"Mola mola"`))
+			station.MustSync()
+			sunk := f.Join("boat")
+			sunk.MustCommit(Put(1), SetA(`"n":1`))
+			sunk.MustCommit(Patch(1, `"scientificName":"Mola mola"`))
+			want := sunk.All("")
+			if byFile(sunk, skua).Carried != 2 {
+				t.Fatal("the commits are not carried")
+			}
+			Stop(sunk)
+			revoke(f, skua)
+			adopt(skua, station, filter)
+			showsWithoutConflict(station, want)
+		})
+	}
+}
+
+func TestRescue_ThatIsUndoneLeavesACurrentMembersWork(t *testing.T) {
+	t.Parallel()
+	for _, from := range []string{"the_revoked_folder", "the_current_one"} {
+		t.Run(from, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			station, skua, tern := f.Stations[0], f.Join("boat"), f.Join("boat")
+			Must(tern.Import(Patient, Sightings(1, 3), ImportOptions{}))
+			tern.MustCommit(Put(3))
+			byFile(tern, skua)
+			skua.MustCommit(Put(5), Patch(1, `"wrong":1`), Remove(3))
+			byFile(skua, tern)
+			folder := skua
+			if from == "the_revoked_folder" {
+				tern.MustCommit(Put(4))
+				byFile(tern, skua)
+				skua.MustCommit(Put(6))
+			}
+			if revoke(f, skua); from == "the_current_one" {
+				Must(tern.Core().Rosters.Merge(station.Core().Rosters.Roster()))
+				Must(tern.Core().DB.SetAside(Patient))
+				tern.MustCommit(Put(4))
+				folder = tern
+			}
+			var file bytes.Buffer
+			Check(t, folder.PendingEdits(Patient, Filter{}, &file))
+			rescue := Must(station.Commit(Patient, &file, CommitOptions{}))
+			left := Must(station.Revert(Patient, RevertOptions{Root: rescue.Root})).LeftAlone
+			if len(left) != 2 || left[0].ID != IDOf(2) || left[1].ID != IDOf(4) || !slices.Equal(left[0].Fields, []string{"_carried"}) {
+				t.Errorf("the revert lists %v", left)
+			}
+			station.MustSync()
+			tern.MustSync()
+			showsWithoutConflict(tern, slices.Sorted(strings.Lines(Sightings(1, 5).String())))
+		})
+	}
+}

@@ -1,0 +1,39 @@
+package history
+
+import (
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/record"
+)
+
+// A rescue may copy commits whose own members can still hand them over. What is undone in a copy is undone in its
+// original, so a revert of the rescue must leave those alone. The message of its first commit names their writers.
+const (
+	startOfRescue = "Start of a rescue"
+	carriedFor    = "\n\nCarried for current members, by the ends of their writers: "
+)
+
+// StartOfRescue returns that message. Hundreds of writers get fewer digits each, and so may stand for others too.
+func StartOfRescue(carried []record.Writer) string {
+	if len(carried) == 0 {
+		return startOfRescue
+	}
+	for digits := 10; ; digits-- {
+		ends := make([]string, len(carried))
+		for i, w := range carried {
+			ends[i] = w.String()[len(w.String())-digits:]
+		}
+		slices.Sort(ends)
+		if message := startOfRescue + carriedFor + strings.Join(slices.Compact(ends), " "); len(message) <= MaxMessage {
+			return message
+		}
+	}
+}
+
+// IsCarriedIn reports whether such a message names a writer.
+func IsCarriedIn(message string, w record.Writer) bool {
+	ends, ok := strings.CutPrefix(message, startOfRescue+carriedFor)
+	digits := w.String()
+	return ok && slices.ContainsFunc(strings.Fields(ends), func(end string) bool { return strings.HasSuffix(digits, end) })
+}
