@@ -279,14 +279,7 @@ func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
 			p.Log.Debug("the stations don't know of the tags yet", "error", err)
 			return
 		}
-		lost := slices.DeleteFunc(p.lostAshore(answer), func(h chunk.Hash) bool {
-			remade, err := p.DB.RemakeTagged(ctx, h)
-			if err != nil {
-				p.Log.Debug("a tagged root that the stations have lost was not made again", "error", err)
-			}
-			return remade
-		})
-		p.Note(lateKey, append(answer.Late, lost...))
+		p.Note(lateKey, append(answer.Late, p.remake(ctx, p.lostAshore(answer))...))
 		p.Note(claimedKey, claimed{IDs: slices.Sorted(maps.Keys(claim.Tags)), Time: time.Now()})
 		if len(claim.Tags) <= mostRedrawn && p.DB.RoomForNote() == nil {
 			_ = p.DB.RedrawTags() // they stay claimed under their old ids
@@ -295,11 +288,32 @@ func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
 }
 
 // lostAshore returns the roots of a claim that the shore once settled, and that every station has since denied knowing.
+// It adds the merges that stand on a root which none knows.
 func (p *Peer) lostAshore(answer exchange.ClaimAnswer) []chunk.Hash {
 	before, _, _ := history.ReadMeta[[]chunk.Hash](p.Store, lateKey)
-	return slices.DeleteFunc(answer.Unknown, func(h chunk.Hash) bool {
+	unknown := map[chunk.Hash]bool{}
+	for _, h := range answer.Unknown {
+		unknown[h] = true
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Keys(unknown)), func(h chunk.Hash) bool {
 		named, _, err := history.Names{Store: p.Store}.Get(h)
-		return err != nil || named.MergedHere() || !answer.Everyone && !slices.Contains(before, h)
+		baseless := named.MadeOf != nil && slices.ContainsFunc(named.MadeOf.Bases, func(base chunk.Hash) bool { return unknown[base] })
+		return err != nil || named.MergedHere() && !baseless || !answer.Everyone && !slices.Contains(before, h)
+	})
+}
+
+// remake makes lost roots again, and returns those that stay lost.
+func (p *Peer) remake(ctx context.Context, lost []chunk.Hash) []chunk.Hash {
+	r := atlas.Remaker{DB: p.DB, Retained: func(ctx context.Context, roots []chunk.Hash) ([]chunk.Hash, error) {
+		answer, err := p.Exchange.Claim(ctx, exchange.Claim{Ask: roots}, false)
+		return answer.Retained, err
+	}}
+	return slices.DeleteFunc(lost, func(h chunk.Hash) bool {
+		remade, err := r.Remake(ctx, h)
+		if err != nil {
+			p.Log.Debug("a tagged root that the stations have lost was not made again", "error", err)
+		}
+		return remade
 	})
 }
 

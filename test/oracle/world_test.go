@@ -241,7 +241,7 @@ func (w *world) noteCopy(f *folder, tip history.Tip) {
 		w.noteContest(f, tip)
 		return
 	}
-	if strings.HasSuffix(strings.ToLower(read.Message), "rescue") && !read.IsCopy() && read.Edits == 0 {
+	if subject, _, _ := strings.Cut(read.Message, "\n"); strings.HasSuffix(strings.ToLower(subject), "rescue") && !read.IsCopy() && read.Edits == 0 {
 		w.note(tip, model.Commit{Kind: model.ByEdit, Member: f.Member, Dot: modelDot(read.Dot), Past: w.setOf(f, read.Parent)})
 		return
 	}

@@ -3,6 +3,7 @@ package atlas
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -37,9 +38,51 @@ func (db *DB) noteForkAlias(ctx context.Context, b *chunk.Batch, root history.Ro
 	return nil
 }
 
-// RemakeTagged turns a tagged root that the stations have lost into a merge of its commits over one that they retain, so
-// that its tags' next claim has an alias. It does nothing unless those commits have settled again.
-func (db *DB) RemakeTagged(ctx context.Context, lost chunk.Hash) (remade bool, err error) {
+// A Remaker makes tagged roots again that the stations have lost.
+type Remaker struct {
+	DB *DB
+	// Retained returns those of some roots that the shore has settled, and retains. One that a station has only merged
+	// won't do, as no alias can stand on it.
+	Retained func(context.Context, []chunk.Hash) ([]chunk.Hash, error)
+
+	ashore map[chunk.Hash]bool // its answers
+}
+
+// rootsAskedAtOnce take 8 kB.
+const rootsAskedAtOnce = 256
+
+// isAshore asks after a root, and with it the next older ones, as a restore loses a run of them.
+func (r *Remaker) isAshore(ctx context.Context, root history.Named) (bool, error) {
+	if is, asked := r.ashore[root.Hash]; asked {
+		return is, nil
+	}
+	known, err := r.DB.Retained()
+	if err != nil {
+		return false, err
+	}
+	slices.SortFunc(known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
+	ask := []chunk.Hash{root.Hash}
+	for _, n := range known {
+		if _, asked := r.ashore[n.Hash]; !asked && n.Time <= root.Time && len(ask) < rootsAskedAtOnce {
+			ask = append(ask, n.Hash)
+		}
+	}
+	retained, err := r.Retained(ctx, ask)
+	if err != nil {
+		return false, err
+	} else if r.ashore == nil {
+		r.ashore = map[chunk.Hash]bool{}
+	}
+	for _, h := range ask {
+		r.ashore[h] = slices.Contains(retained, h)
+	}
+	return r.ashore[root.Hash], nil
+}
+
+// Remake turns such a root into a merge of its commits over one that they retain, so that its tags' next claim has an
+// alias. It does nothing unless those commits have settled again.
+func (r *Remaker) Remake(ctx context.Context, lost chunk.Hash) (remade bool, err error) {
+	db := r.DB
 	defer db.Work()()
 	tags, err := db.Tags()
 	var names []string
@@ -51,8 +94,15 @@ func (db *DB) RemakeTagged(ctx context.Context, lost chunk.Hash) (remade bool, e
 	if len(names) == 0 || db.cfg.Ashore || !db.SettledAshore(ctx, db.Head().Bases[0]) {
 		return false, err
 	}
-	v, err := db.standIn(ctx, lost, func(n history.Named) bool { return !db.askVerdict(ctx, n.Hash).retained })
-	if err != nil {
+	var askErr error
+	v, err := db.standIn(ctx, lost, func(n history.Named) bool {
+		ashore := false
+		if askErr == nil {
+			ashore, askErr = r.isAshore(ctx, n)
+		}
+		return !ashore
+	})
+	if err = cmp.Or(askErr, err); err != nil {
 		return false, err
 	}
 	if lacking, err := db.Lacks(ctx, history.Version{Bases: db.Head().Bases}, v.Tips); len(lacking) > 0 || err != nil {

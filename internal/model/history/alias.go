@@ -77,6 +77,19 @@ func (s Aliases) EachFrom(source string, f func(Alias) error) error {
 	}))
 }
 
+// Of returns, unchecked, the readable aliases of a root whose sources start with the given one.
+func (s Aliases) Of(root chunk.Hash, source string) (aliases []Alias) {
+	_ = ScanMeta(s.Store, Alias{Hash: root}.key(source), func(_ string, a Alias) error { aliases = append(aliases, a); return nil })
+	return aliases
+}
+
+// CanMake reports whether an alias is proved true, and stands on retained roots, however old it is itself.
+func (s Aliases) CanMake(ctx context.Context, a Alias) bool {
+	a.Expired = false
+	named, ok := s.check(ctx, a)
+	return ok && !named.Collected && len(a.Branches) == 0
+}
+
 // Find returns, as hearsay, what the true aliases say of the roots whose hex digits start with prefix. It asks no other peer.
 func (s Aliases) Find(ctx context.Context, prefix string) (found []Named, err error) {
 	var aliases []Alias

@@ -24,6 +24,8 @@ type Claim struct {
 	Linger    time.Duration            `cbor:",omitempty"` // how long to wait for the stations beyond a majority
 	Aliases   map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
 	Merges    []history.Alias          `cbor:",omitempty"` // of the roots that the member has merged, which retain nothing
+	// Ask, unless it is empty, makes the claim only a question: which of these settled roots does the station retain?
+	Ask []chunk.Hash `cbor:",omitempty"`
 }
 
 // MaxAliasBytes bounds the aliases that stations keep for one member's tags, and those for its latest merges.
@@ -47,6 +49,7 @@ type ClaimAnswer struct {
 	Withdrawn []string     // tags that another copy of the member has withdrawn
 	Unknown   []chunk.Hash `cbor:",omitempty"` // roots that no station that answered has heard of, as after a restore of all
 	Everyone  bool         `cbor:",omitempty"` // there are such, and every station has answered
+	Retained  []chunk.Hash `cbor:",omitempty"` // of those that were asked after
 }
 
 // ClaimTimeout bounds a claim, so that tagging at sea doesn't hang.

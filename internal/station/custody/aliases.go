@@ -15,7 +15,8 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// handedOnPrefix starts the sources of the aliases that stations have left as they retired.
+// handedOnPrefix starts the sources of the aliases that belong to no member: those that stations have left as they
+// retired, and those of shared tags.
 const handedOnPrefix = "retired/"
 
 // idOf is the same only for aliases that are.
@@ -164,4 +165,35 @@ func (cu *Custodian) keepAliases(aliases []history.Alias) error {
 	defer h.mu.Unlock()
 	h.sum = nil
 	return cu.store.Apply(&b)
+}
+
+// lostShared returns the roots of the shared tags that the shore doesn't have as its own, as after a restore.
+func (cu *Custodian) lostShared() (lost []chunk.Hash) {
+	if d := cu.host.Directory(); d != nil {
+		for _, h := range d.Tags() {
+			if named, _, _ := (history.Names{Store: cu.store}).Get(h); !named.IsShoreRoot() {
+				lost = append(lost, h)
+			}
+		}
+	}
+	return lost
+}
+
+// keepSharedAliases takes over the aliases by which members have brought such roots back, as a shared tag outlives any
+// claim. It returns the roots under those that were news.
+func (cu *Custodian) keepSharedAliases(ctx context.Context) (under []chunk.Hash, err error) {
+	var news []history.Alias
+	kept := history.Aliases{Store: cu.store}
+	willDo := func(a history.Alias) bool { return kept.CanMake(ctx, a) }
+	for _, h := range cu.lostShared() {
+		if slices.ContainsFunc(kept.Of(h, handedOnPrefix), willDo) {
+			continue
+		}
+		all := kept.Of(h, "")
+		if i := slices.IndexFunc(all, willDo); i >= 0 {
+			all[i].Expired = false
+			news, under = append(news, all[i]), append(under, all[i].Version.Bases...)
+		}
+	}
+	return under, cu.keepAliases(news)
 }

@@ -145,6 +145,10 @@ func (cu *Custodian) Claim(ctx context.Context, asked exchange.Claim) (exchange.
 // serveClaim saves a claim on most witnesses. Each station collects in its own time, so all that are up are told of one that is news.
 // A root is late if it has been collected and no station retains it. If one does, the others take it back.
 func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked exchange.Claim) (answer exchange.ClaimAnswer, err error) {
+	if len(asked.Ask) > 0 {
+		answer.Retained, _, err = cu.sortRoots(asked.Ask)
+		return answer, err
+	}
 	c, news, err := cu.newClaim(from, asked)
 	if err != nil {
 		return answer, err
@@ -227,16 +231,22 @@ func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (a
 			answer.Withdrawn = append(answer.Withdrawn, id)
 		}
 	}
-	for _, root := range c.roots() {
+	answer.Retained, answer.Collected, err = cu.sortRoots(c.roots())
+	return answer, err
+}
+
+// sortRoots returns those of some roots that this station retains as the shore's, and those that it has collected.
+func (cu *Custodian) sortRoots(roots []chunk.Hash) (retained, collected []chunk.Hash, err error) {
+	for _, root := range roots {
 		if named, known, err := (history.Names{Store: cu.store}).Get(root); err != nil {
-			return answer, err
+			return nil, nil, err
 		} else if named.Collected {
-			answer.Collected = append(answer.Collected, root)
+			collected = append(collected, root)
 		} else if known && named.MadeOf == nil {
-			answer.Retained = append(answer.Retained, root)
+			retained = append(retained, root)
 		}
 	}
-	return answer, nil
+	return retained, collected, nil
 }
 
 // expire gives up the old roots that are neither wanted nor claimed. No claim
@@ -244,6 +254,8 @@ func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (a
 func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted []chunk.Hash) error {
 	cu.records.Lock()
 	defer cu.records.Unlock()
+	under, _ := cu.keepSharedAliases(ctx) // a full disk must not stand in the way
+	wanted = append(under, wanted...)
 	claimed, err := cu.claimed()
 	var retained []history.Named
 	err = cmp.Or(err, cu.names.EachLive(func(named history.Named) error {
@@ -319,11 +331,16 @@ func (cu *Custodian) claims() (claims []claim, err error) {
 	return slices.DeleteFunc(claims, func(c claim) bool { return roster.Revoked(c.Member) }), err
 }
 
-// claimed returns the roots that members have tagged.
+// claimed returns the roots that members have tagged, and those from which a shared tag's is made again.
 func (cu *Custodian) claimed() (roots []chunk.Hash, err error) {
 	claims, err := cu.claims()
 	for _, c := range claims {
 		roots = append(roots, c.roots()...)
+	}
+	for _, h := range cu.lostShared() {
+		for _, a := range (history.Aliases{Store: cu.store}).Of(h, handedOnPrefix) {
+			roots = append(roots, a.Version.Bases...)
+		}
 	}
 	return roots, err
 }

@@ -145,7 +145,13 @@ func (cu *Custodian) Compare(id member.ID, theirs Records) bool {
 // RecordsLoop asks the stations whose records differ from this one's, and those that the last inventory missed, as soon as they are up.
 // It also tells those of its roots that were down when the others were told.
 func (cu *Custodian) RecordsLoop(ctx context.Context) {
+	var seenTo Records
 	for pause := peers.HeartbeatInterval / 2; op.Sleep(ctx, pause) == nil; {
+		if now := cu.Records(); now != seenTo {
+			if _, err := cu.keepSharedAliases(ctx); err == nil {
+				seenTo = now
+			}
+		}
 		ids := slices.DeleteFunc(cu.unheard(), func(id member.ID) bool { return cu.x.Health.Down(id) && !cu.summary.heardLately(id) })
 		cu.summary.differing.Range(func(id, _ any) bool {
 			cu.summary.differing.Delete(id)

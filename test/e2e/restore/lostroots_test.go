@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	. "tidewater"
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -68,6 +70,81 @@ func TestRestore_aTaggedRootIsMadeAgain(t *testing.T) {
 		t.Fatalf("a tagged root can't be read, though all its commits are ashore: %v", err)
 	}
 	f.Join("reader").Shows(lost, want)
+}
+
+func TestRestore_aRemadeSharedTagOutlivesItsClaim(t *testing.T) {
+	t.Parallel()
+	for name, endClaim := range map[string]func(f *Fleet, boat *TestPeer) error{
+		"revoked": func(f *Fleet, boat *TestPeer) error {
+			return f.Stations[0].Revoke(Patient, boat.Core().Self.ID().String())
+		},
+		"untagged": func(_ *Fleet, boat *TestPeer) error {
+			return errors.Join(boat.Untag(Patient, "paper"), boat.Untag(Patient, "old"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, boat, lost := restoredPastATag(t, false)
+			want, untagged := boat.All(lost), boat.MustSync().Root
+			Check(t, endClaim(f, boat))
+			Stop(boat)
+			f.Stations[0].Rewrite(5, 1)
+			f.Stations = append(f.Stations, f.Join("station").MustServe(ServeOptions{}))
+			f.AwaitAllCopies()
+			for _, s := range f.Stations {
+				Eventually(t, "a later root was collected", func() bool { s.CollectWith(Brief); return s.HasGivenUp(untagged) })
+			}
+			if len(Must(history.Aliases{Store: f.Stations[3].Core().Store}.Find(Patient, lost))) == 0 {
+				t.Error("a new station can't say what the root is made of")
+			}
+			f.Join("reader").Shows("paper", want)
+		})
+	}
+}
+
+// restoredPastRoots returns a fleet that has lost the roots of a boat's syncs, and has their commits again.
+func restoredPastRoots(t *testing.T, n int) (f *Fleet, boat *TestPeer, lost []string) {
+	f, _ = Witnesses(t, 3)
+	f.Load(5)
+	boat = f.Join("boat")
+	restoreAll := backUpAll(f)
+	for i := range n + 1 {
+		boat.MustCommit(Put(10 + i))
+		lost = append(lost, boat.MustSync().Root)
+	}
+	restoreAll()
+	boat.MustServe(ServeOptions{ManualSync: true}).MustSync()
+	return f, boat, lost[:n]
+}
+
+func TestRestore_noRootIsRemadeOverAnotherThatWas(t *testing.T) {
+	t.Parallel()
+	f, boat, lost := restoredPastRoots(t, 2)
+	for i, root := range lost {
+		Must(boat.Tag(Patient, fmt.Sprint("paper", i), root))
+		want := boat.All(root)
+		Stop(boat)
+		for _, s := range f.Stations { // each merges it to answer
+			s.Shows(root, want)
+		}
+		Start(boat)
+	}
+}
+
+func TestRestore_lostRootsAreNotSoughtOneByOne(t *testing.T) {
+	t.Parallel()
+	f, boat, lost := restoredPastRoots(t, 12)
+	served := func() (calls int64) {
+		for _, s := range f.Stations {
+			calls += s.Usage("locate").Calls
+		}
+		return calls
+	}
+	before := served()
+	Must(boat.Tag(WithTimeout(Patient, 20*time.Second), "paper", lost[len(lost)-1]))
+	if searches := served() - before; searches >= int64(len(lost)) {
+		t.Errorf("it searched %d times", searches)
+	}
 }
 
 func TestKnownBugALostTaggedRootWithManyEditsIsNotMadeAgain(t *testing.T) {
