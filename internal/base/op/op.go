@@ -119,6 +119,8 @@ type Watchdog struct {
 	ctx      context.Context
 	arrived  Furthest[any]
 	advanced atomic.Int64 // when Advanced was last called, as a time since its start; or 0
+
+	forfeited atomic.Bool // since it was last renewed
 }
 
 type waitKey struct{}
@@ -168,6 +170,12 @@ func Arriving(ctx context.Context, what any, part int64) bool {
 	return true
 }
 
+// IsHalfOver reports whether the context's innermost wait has less time left than it has gone without an advance.
+func IsHalfOver(ctx context.Context) bool {
+	p, _ := ctx.Value(waitKey{}).(*Watchdog)
+	return p != nil && p.timer.isHalfOver()
+}
+
 // Advanced notes that the wait has got something new. That renews its limit, and sets the command's clock back.
 func (p *Watchdog) Advanced() {
 	p.advanced.Store(int64(time.Since(p.began)))
@@ -176,6 +184,7 @@ func (p *Watchdog) Advanced() {
 
 func (p *Watchdog) renew() {
 	p.clock.set(0)
+	p.forfeited.Store(false)
 	if !p.ended.Load() {
 		p.timer.Reset(p.limit)
 	}
@@ -184,6 +193,14 @@ func (p *Watchdog) renew() {
 	}
 	for h := p.holder; h != nil; h = h.outer {
 		h.advances.Add(1)
+	}
+}
+
+// Linger keeps the wait from ending before the next step of work that moves, but may well come to nothing. The clock runs
+// on. The step has a second, or twice the usual time if that is more.
+func (p *Watchdog) Linger(usual time.Duration) {
+	if !p.ended.Load() {
+		p.timer.Extend(min(max(longestStep, 2*usual), p.limit))
 	}
 }
 

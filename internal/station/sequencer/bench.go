@@ -23,9 +23,9 @@ const (
 	benchAfter = 2*epoch.PulseInterval + epoch.TickInterval
 	// abdicateAfter is the same for the sequencer itself, which costs more to replace.
 	abdicateAfter = benchAfter + 2*epoch.PulseInterval
-	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are always starved for a moment,
+	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are always starved for up to 4.5 s,
 	// and doing one's work again holds up an epoch for longer than this.
-	processorAfter = benchAfter + 4*epoch.PulseInterval
+	processorAfter = benchAfter + 8*epoch.PulseInterval
 	// seatTime is about as long as a large epoch takes.
 	seatTime = 30 * time.Second
 	// A station that was silent returns after briefRest without a symptom. A slow one may show none while it is idle,
@@ -190,9 +190,18 @@ func (s *Sequencer) seatStation(st *station, why epoch.Slowness) {
 	st.seat = seat{benched: why, benchedAt: s.now, ailedAt: s.now, rest: min(max(2*st.rest, least), longestRest)}
 }
 
+// stillAils reports whether a benched station's rest begins again. That takes as much as would bench it: a busy station has
+// a bad pulse now and then. Nor does a slow processor or disk keep it out of reach for a link that has recovered.
+func (st *station) stillAils() bool {
+	if st.symptom == epoch.Silent {
+		return true
+	}
+	return st.symptom != 0 && st.ailing >= benchAfter && (st.benched != epoch.ThinLink || st.thin)
+}
+
 // reviewSeat takes a benched station's work away, or lets it return.
 func (s *Sequencer) reviewSeat(st *station) {
-	if st.symptom != 0 {
+	if st.stillAils() {
 		st.ailedAt = s.now
 	}
 	if st.symptom.OutOfReach() && !st.benched.OutOfReach() && s.isDue(st) {
