@@ -165,6 +165,9 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 
 // corrected follows a correction that has ended with err. stale is of the head at its start.
 func (p *Peer) corrected(ctx context.Context, o bulk.Options, stale *Stale, done bulk.Result, err error) (CorrectionResult, error) {
+	if o.Parent == "" {
+		err = p.core.ExplainAtHead(ctx, err)
+	}
 	if err != nil {
 		return CorrectionResult{}, p.core.Explain(ctx, err)
 	}

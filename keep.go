@@ -32,7 +32,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	tally, stale := credit.Tally{}, p.stale("")
 	version, records, err := p.core.DB.Keep(ctx, index.Filter(f), tally.Add)
 	if err != nil {
-		return KeepResult{}, err
+		return KeepResult{}, p.core.ExplainAtHead(ctx, err)
 	}
 	p.core.LearnKeptAuthors(ctx, tally) // before Note uses the tally up
 	noting, finder := p.core.CreditFinder(ctx, version)

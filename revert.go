@@ -64,7 +64,7 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 		done, err = revert.Run(ctx, p.core.DB, root, options)
 	}
 	if err != nil {
-		return RevertResult{}, explainRevert(err, o.Root, atlas.IsOffline(ctx))
+		return RevertResult{}, p.core.ExplainAtHead(ctx, explainRevert(err, o.Root, atlas.IsOffline(ctx)))
 	}
 	p.core.NoteWrite()
 	result := RevertResult{

@@ -31,7 +31,9 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 	default:
 		w, err = rescue.Commit(ctx, p.core.DB, edits, p.rescueOptions(o))
 	}
-	if err != nil {
+	if err != nil && o.Parent == "" {
+		return CommitResult{}, p.core.ExplainAtHead(ctx, err)
+	} else if err != nil {
 		return CommitResult{}, err
 	}
 	if (o.Parent != "" || w.Replayed) && !slices.Equal(bases, p.core.DB.Head().Bases) {

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -65,6 +66,15 @@ func (p *Peer) ExplainIfOffline(ctx context.Context, err error) error {
 		return p.Explain(ctx, err)
 	}
 	return err
+}
+
+// ExplainAtHead says so if a boat's command on its head failed because the stations have collected that.
+func (p *Peer) ExplainAtHead(ctx context.Context, err error) error {
+	if p.IsStation() || !errors.Is(err, op.ErrUnreachable) || !errors.Is(p.Explain(ctx, err, p.DB.Head()), atlas.ErrCollected) {
+		return err
+	}
+	return fmt.Errorf("this peer's root %w, as it was older than the retention period, so nothing was changed; "+
+		"run sync, and try again", atlas.ErrCollected)
 }
 
 // A PartialError is an ErrPartial that says what is missing.

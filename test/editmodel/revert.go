@@ -22,7 +22,7 @@ func (f Folder) PlanUndo(id string, target *Commit) Undoing {
 	u.MayWithdraw = e.Op == Import && len(e.listed) == 0 && !target.Old && target.Member == f.Member &&
 		!slices.ContainsFunc(f.Commits(f.Head), func(c *Commit) bool {
 			later, edits := c.Edits[id]
-			return edits && later.Op != Seen && c.Past.Has(target)
+			return edits && later.Op != Seen && c.Past.Has(target) && (later.Scope == nil || slices.Contains(later.Scope, target.Original))
 		})
 	return u
 }

@@ -378,8 +378,11 @@ func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bo
 	case !exists(s.after) && exists(s.now):
 		return nil, s.stands(Mark) && field == Mark
 	case !exists(s.after):
-		if behind = s.rival(Mark).origin; field != Mark || s.whole[2].any(func(v cell) bool { return v.undone && v.origin == behind }) {
-			behind = nil // that mark is no delete of this row
+		for _, mark := range s.now.cellsOf(Mark).lackedBy(s.after) {
+			deletesRow := !s.whole[2].any(func(v cell) bool { return v.undone && v.origin == mark.origin })
+			if field == Mark && deletesRow && (behind == nil || mark.origin.Dot.compare(behind.Dot) > 0) {
+				behind = mark.origin
+			}
 		}
 		return behind, s.stands(Mark) && (field == Mark || rival.field == "")
 	case s.added(stamp) != nil && stampsChanged:

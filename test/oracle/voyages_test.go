@@ -61,9 +61,7 @@ func (w *world) swap(f *folder, s step) {
 	}
 	both, unsettled := f.aboard().Union(other.aboard()), f.aboard().Minus(f.Settled).Union(other.aboard().Minus(other.Settled))
 	f.givenUp, other.givenUp = f.givenUp.Minus(both), other.givenUp.Minus(both)
-	for _, boat := range []*folder{f, other} { // what one has stranded is of use to another that has its past
-		both = both.Union(w.setOf(boat, history.Version{Tips: boat.Core().DB.Holdings().Carried}))
-	}
+	both = w.withStranded(both, f, other)
 	f.SyncWith(other.Addr())
 	for _, boat := range []*folder{f, other} {
 		had := boat.Head
@@ -75,6 +73,25 @@ func (w *world) swap(f *folder, s step) {
 		}
 		w.compareAboard(boat)
 	}
+}
+
+// withStranded adds to the commits of some boats those that one has stranded, and whose past they have between them.
+func (w *world) withStranded(held model.Set, boats ...*folder) model.Set {
+	var stranded model.Set
+	for _, boat := range boats {
+		carried := history.Version{Tips: boat.Core().DB.Holdings().Carried}
+		for _, c := range w.Commits(w.setOf(boat, carried)) {
+			if carried.Seq(w.tips[c].Writer) >= w.tips[c].Seq { // any other is only named
+				stranded = stranded.With(c)
+			}
+		}
+	}
+	for _, c := range w.Commits(stranded) {
+		if c.Past.Minus(held) == "" {
+			held = held.With(c)
+		}
+	}
+	return held
 }
 
 func (w *world) keep(f *folder, s step) {
@@ -148,6 +165,7 @@ func (w *world) damage(f *folder, s step) {
 	}
 	spoilt := w.spoil(f, c, s.has("spare"))
 	had, aboard, named := f.Head, f.aboard(), w.onlyNamed(f)
+	w.copying = aboard
 	mustAsk := w.repair(f, s)
 	if mustAsk {
 		f.givenUp = f.givenUp.Union(spoilt)
@@ -262,6 +280,7 @@ func (w *world) rescue(f *folder, s step) {
 	if from.pending() == "" || from.carried != "" {
 		return
 	}
+	w.copying = from.pending()
 	var file bytes.Buffer
 	Check(w, from.PendingEdits(Patient, Filter{}, &file))
 	had := f.Head

@@ -2,50 +2,74 @@ package atlas
 
 import (
 	"context"
-	"slices"
-	"sync"
-	"time"
 
-	"tidewater/internal/base/op"
-	"tidewater/internal/merge/fetch"
-	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
-	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/prolly"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 )
 
 // Before folder version 9, the delete of a corrected row didn't hide it in a kept area, and the record under it was not
-// brought aboard. A boat that is upgraded at sea can mend neither. So that its kept queries still work, they take such a
-// row as deleted unless a station gives them that record, as the build that deleted it did.
+// brought aboard. A kept query then depends on that record, which a boat that is upgraded at sea can't fetch.
 
-// NoteInherited records which commits the head has as its folder is upgraded.
-func NoteInherited(_ context.Context, db *DB) error {
-	tips := db.Head().Tips
-	if db.cfg.Ashore || len(tips) == 0 {
+const hidingMessage = "Upgrade: complete the deletes that were made at sea"
+
+// CompleteDeletes commits the hiding of such rows, if the head has any. A failure doesn't stop the upgrade, as a full or
+// damaged disk must open. The queries that need those records then wait for port.
+func CompleteDeletes(ctx context.Context, db *DB) error {
+	head := db.Head()
+	if kept, _ := db.Kept(); db.cfg.Ashore || len(head.Tips) == 0 || len(kept) == 0 {
 		return nil
 	}
-	var b chunk.Batch
-	b.Set(inheritedKey, history.Marshal(tips))
-	return db.store.Apply(&b)
+	defer db.Work()()
+	ctx = Offline(ctx)
+	edits, n := func(f func(record.Edit) error) error { return db.eachHiding(ctx, head, f) }, int64(0)
+	if edits(func(record.Edit) error { n++; return nil }) != nil || n == 0 {
+		return nil
+	}
+	c := Command{Parent: head, Writer: NewWriter, Header: history.Header{Kind: history.Edit}, Message: hidingMessage}
+	drafts, err := db.Draft(ctx, edits, DraftOptions{InParts: true, Count: n})
+	// Write would fetch the records, as a restore may need them. These don't.
+	_ = db.Update(ctx, func(ctx context.Context, tx *Tx) error {
+		_, failed := tx.write(ctx, c, func() ([]Draft, error) { return drafts, err })
+		return failed
+	}, nil)
+	return nil
 }
 
-// inheritedDeletes returns a test of whether some steps delete a row by itself, in one of those commits.
-func (db *DB) inheritedDeletes() func([]settle.Step) bool {
-	inherited := sync.OnceValue(func() history.Version {
-		tips, _, _ := history.ReadMeta[[]history.Tip](db.store, inheritedKey) // without them, a query needs the record
-		return history.Version{Tips: tips}
+// eachHiding passes f an edit for each deleted row that a kept query would match if its record, which is not aboard, kept it alive.
+func (db *DB) eachHiding(ctx context.Context, head history.Version, f func(record.Edit) error) error {
+	v, err := db.view(ctx, head)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	isKept := db.mayBeKept()
+	return v.eachEdited(nil, func(batch []edited) error {
+		err := v.readBaseIfHeld(ctx, batch, edited.mayUncoverBase)
+		for _, e := range batch {
+			if err != nil || e.needsBase || !v.wouldBeSought(e, isKept) {
+				continue
+			}
+			steps, _ := v.batch.Steps(nil, index.ID(e.key), e.rows) // they have been read before
+			if edit, tooLarge := hiding(v.rowOf(steps)).Edit(index.ID(e.key)); tooLarge == nil {
+				err = f(edit)
+			}
+		}
+		return err
 	})
-	return func(steps []settle.Step) bool {
-		return slices.ContainsFunc(steps, func(s settle.Step) bool { return deletesAlone(s) && s.Seq <= inherited().Tip(s.Writer).Seq })
-	}
 }
 
-// inheritedTimeout is what a read at sea may lose to fetchIfInPort.
-const inheritedTimeout = time.Second
-
-// fetchIfInPort tries to bring the base's state of some documents aboard.
-func (v *view) fetchIfInPort(ctx context.Context, keys prolly.Keys) {
-	if len(keys) > 0 {
-		_, _ = v.priorPlaces(op.Within(fetch.AsBestEffort(ctx, nil), inheritedTimeout), keys)
+// hiding writes a deleted row again, displaced. Its marks keep their origins, so a revert of the delete still undoes all.
+func hiding(row record.State) record.Restoration {
+	var r record.Restoration
+	var origins []record.Dot
+	shares, _ := row.Shares() // it has just been made
+	for _, s := range shares {
+		if !s.Mark.Stands() {
+			s.Source = s.Displace()
+		}
+		r.Shares, origins = append(r.Shares, s), append(origins, s.Origin)
 	}
+	r.Scope = record.ScopeOf(origins...)
+	return r.WithCredits()
 }

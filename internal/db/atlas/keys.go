@@ -45,8 +45,6 @@ const (
 	// pinsKey holds the hashes of chunks that list pinned index keys: where the
 	// records under pending edits lie, once their area is no longer kept.
 	pinsKey = "pins"
-	// inheritedKey holds the tips that a boat's head had when its folder was upgraded.
-	inheritedKey = "inherited"
 
 	// tagPrefix lists this peer's own tags, by name.
 	tagPrefix = "tag/"

@@ -270,7 +270,7 @@ func (db *DB) eachPin(ctx context.Context, lists []chunk.Hash, f func(key []byte
 func (v *view) eachPrior(ctx context.Context, f func(places prolly.Keys) error) error {
 	isKept := v.db.mayBeKept()
 	return v.eachEdited(nil, func(batch []edited) error {
-		v.needBaseIfSought(ctx, batch, isKept)
+		v.needBaseIfSought(batch, isKept)
 		return v.passPlaces(ctx, keysNeedingBase(batch), f)
 	})
 }

@@ -120,20 +120,20 @@ func (v *view) holdsUnderDeletedRows(ctx context.Context, keys prolly.Keys) (boo
 type recordTest func(id []byte, state record.State) bool
 
 // needBaseIfSought has those deleted rows of a batch need their base that would be sought if they lived on.
-func (v *view) needBaseIfSought(ctx context.Context, batch []edited, sought recordTest) {
-	var excused prolly.Keys
-	isInherited, isKept := v.db.inheritedDeletes(), v.db.mayBeKept()
+func (v *view) needBaseIfSought(batch []edited, sought recordTest) {
 	for i, e := range batch {
-		if e.deleted == rowDeleted && !e.needsBase && sought != nil {
-			steps, _ := v.batch.Steps(nil, index.ID(e.key), e.rows) // they have been read before
-			row := v.rowOf(append(steps, settle.Step{Part: nextPart, Commit: nextCommit, Edit: record.Edit{Op: record.Patch}}))
-			batch[i].needsBase = row == nil || sought(index.ID(e.key), row)
-			if batch[i].needsBase && row != nil && isInherited(steps) && isKept(index.ID(e.key), row) {
-				batch[i].needsBase, excused = false, append(excused, e.key)
-			}
-		}
+		batch[i].needsBase = e.needsBase || v.wouldBeSought(e, sought)
 	}
-	v.fetchIfInPort(ctx, excused)
+}
+
+// wouldBeSought reports whether a document is a deleted row that would be sought if it lived on.
+func (v *view) wouldBeSought(e edited, sought recordTest) bool {
+	if e.deleted != rowDeleted || sought == nil {
+		return false
+	}
+	steps, _ := v.batch.Steps(nil, index.ID(e.key), e.rows) // they have been read before
+	row := v.rowOf(append(steps, settle.Step{Part: nextPart, Commit: nextCommit, Edit: record.Edit{Op: record.Patch}}))
+	return row == nil || sought(index.ID(e.key), row)
 }
 
 // mayMatch returns a test that is true of all of a filter's matches. It needs no classification.

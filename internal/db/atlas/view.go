@@ -283,7 +283,7 @@ func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, r
 	}
 	update := v.batch.NewUpdater()
 	err := v.eachEdited(only, func(batch []edited) error {
-		v.needBaseIfSought(ctx, batch, v.sought)
+		v.needBaseIfSought(batch, v.sought)
 		if err := v.readBaseIfHeld(ctx, batch, v.wantsHeldBase); err != nil {
 			return err
 		}

@@ -173,10 +173,10 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 	switch {
 	case !u.after.live():
 		// Only the mark waits for another delete of this row. Values that did would be missing once that was undone.
-		if rival, _ = u.rival(markField); !isMark(name) || u.now.live() || u.now.undone()[rival.origin] {
-			rival = cell{}
+		if isMark(name) && !u.now.live() {
+			behind = u.laterDelete()
 		}
-		return rival.origin, u.stands(markField) && (rowStands || hasRow) && (isMark(name) || !u.now.live() && !hasRival)
+		return behind, u.stands(markField) && (rowStands || hasRow) && (isMark(name) || !u.now.live() && !hasRival)
 	case isWhole && since.has(stampField):
 		// Edits of the row need one to stand on.
 		rowRemains := len(u.before.cellsOf(stampField)) == 0 || len(u.before.lackedBy(u.after, stampField)) > 0 ||
@@ -188,6 +188,17 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 		return record.Dot{}, !since.has(name) && !since.has(stampField)
 	}
 	return rival.origin, u.stands(name) && (rowStands || hasRival && !rival.removal)
+}
+
+// laterDelete returns the origin of the last mark since the target that has not only taken a row back. It may be zero.
+func (u undoing) laterDelete() (origin record.Dot) {
+	undone := u.now.undone()
+	for _, c := range u.now.lackedBy(u.after, markField) {
+		if !undone[c.origin] && (origin.Seq == 0 || c.origin.Compare(origin) > 0) {
+			origin = c.origin
+		}
+	}
+	return origin
 }
 
 // omittedBesideRival reports whether the target is a whole write that left out a field, which has got a value since.

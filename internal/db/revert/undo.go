@@ -29,6 +29,9 @@ type outcome struct {
 
 // undo takes back the change from before to after, wherever that still stands.
 func (u undoing) undo() outcome {
+	if !u.now.live() && u.now.hasAll(u.after) && u.after.hasAll(u.now) { // see atlas.CompleteDeletes
+		u.after.cells = u.now.cells
+	}
 	changed, since := disagreeing(u.before, u.after), u.writtenSince()
 	switch {
 	case len(changed) == 0:

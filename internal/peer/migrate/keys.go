@@ -13,7 +13,8 @@ const doneKey = "migrated"
 // unusedPrefixes start the keys that earlier builds wrote, and that nothing reads.
 var unusedPrefixes = []string{
 	"idle/", "untold/", "returned/", // roots that commands returned, and that were not their own commits
-	"sent/", // the last commits that a boat had sent
+	"sent/",     // the last commits that a boat had sent
+	"inherited", // the commits that were pending at the upgrade to version 9
 }
 
 // keysAtOnce keeps a batch of deletions far below the store's limit.

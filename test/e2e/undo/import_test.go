@@ -2,6 +2,7 @@ package undo_test
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -93,6 +94,24 @@ func correctsOnACollectedRoot(t *testing.T, put string) (SyncResult, sight) {
 	f.Stations[0].MustCommit(SetA(`"z":1`), `{"op":"patch","id":"b","set":{"w":1}}`)
 	outlive(f, base)
 	return boat.MustSync(), sightOf(boat.Peer)
+}
+
+func TestCollectedHead_CommandsSayToSync(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	boat := f.Join("boat")
+	base := boat.MustSync().Root
+	f.Stations[0].Rewrite(400, 1)
+	outlive(f, base)
+	_, keeping := boat.Keep(AWhile, West)
+	_, committing := boat.Commit(AWhile, strings.NewReader(Remove(7)), CommitOptions{})
+	_, updating := boat.Update(AWhile, Update{Selection: Selection{Filter: West}, Unset: []string{"eventDate"}})
+	for command, err := range map[string]error{"keep": keeping, "commit": committing, "update": updating} {
+		if !errors.Is(err, ErrCollected) || !strings.Contains(err.Error(), "run sync") {
+			t.Errorf("%s gives %v", command, err)
+		}
+	}
 }
 
 func TestASyncShowsTheFieldThatAnImportOnACollectedRootBroughtBack(t *testing.T) {

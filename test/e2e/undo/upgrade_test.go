@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // upgradedAtSea returns a boat that has deleted a corrected row of its kept area as folder version 8 did, and has then
@@ -38,13 +37,11 @@ func TestUpgradeAtSea_KeptQueriesStillWork(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnInheritedDeleteHidesAContestedRowAtSea(t *testing.T) {
-	knownbug.Expect(t, "one root has", func(t *testing.T) {
-		v := upgradedAtSea(t)
-		atSea := v.inTheWest()
-		v.fleet.CutOff(false)
-		if v.MustSync(); !slices.Equal(atSea, v.inTheWest()) {
-			t.Errorf("one root has %d records, and then %d", len(atSea), len(v.inTheWest()))
-		}
-	})
+func TestUpgradeAtSea_KeptQueriesAreAsAfterTheSync(t *testing.T) {
+	v := upgradedAtSea(t)
+	atSea := v.inTheWest()
+	v.fleet.CutOff(false)
+	if v.MustSync(); !slices.Equal(atSea, v.inTheWest()) {
+		t.Errorf("one root has %d records, and then %d", len(atSea), len(v.inTheWest()))
+	}
 }
