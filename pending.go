@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -27,6 +28,8 @@ type PendingRecord struct {
 	Time time.Time `json:"time"`
 	Author
 	Doc json.RawMessage `json:"doc,omitempty"` // as it now stands, unless it is deleted
+	// Unchecked is set for a row that was deleted without its record, while that is out of reach. Another member's edit may keep it alive.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// Edits are in order, in the form that Commit takes. It refuses those that would do the wrong thing without their
 	// commits, such as concurrent ones. To commit a peer's work elsewhere, use FullDB.PendingEdits.
 	Edits []json.RawMessage `json:"edits"`
@@ -94,8 +97,19 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	out := bufio.NewWriterSize(w, peer.OutputBytes)
 	encoder, authors := newEncoder(out), atlas.NewAuthors(p.core.DB)
 	ids := rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo}
+	fetched := sync.OnceValue(func() bool { // the list must come at sea too
+		return p.core.DB.FetchUnderDeletedRows(p.core.OfflineIfAtSea(fetch.ForTrees(ctx), ""), p.core.DB.Head()) == nil
+	})
 	err = rescue.EachRecord(ctx, p.core.DB, func(r rescue.Record) error {
-		if record.IsTaxon(r.ID) || !ids.HasID(r.ID) || match != nil && !match(r.ID, r.State) {
+		if record.IsTaxon(r.ID) || !ids.HasID(r.ID) {
+			return nil
+		}
+		if r.Unchecked && fetched() {
+			if state, err := p.core.DB.Get(atlas.Offline(ctx), p.core.DB.Head(), string(r.ID)); err == nil {
+				r.State, r.IfAlive, r.Unchecked = state, nil, false
+			}
+		}
+		if match != nil && !match(r.ID, r.State) && (r.IfAlive == nil || !match(r.ID, r.IfAlive)) {
 			return nil
 		}
 		if whole, err := p.core.DB.Uncut(ctx, p.core.DB.Head(), r.ID, r.State); err == nil { // its edits are worth listing anyway
@@ -105,7 +119,7 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 		for _, e := range r.Edits {
 			line.Edits = append(line.Edits, e)
 		}
-		if r.State.Live() {
+		if line.Unchecked = r.Unchecked; r.State.Live() {
 			line.Doc = r.State.AppendJSON(nil, r.ID)
 		}
 		return encoder.Encode(line)

@@ -315,7 +315,7 @@ Each group has its worst first.
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
 | `redone-record-has-only-its-id` | Redoing a put left a record with only its id | edits | [Fixed](bugs/redone-record-has-only-its-id.md) | `TestRedo_BringsTheValuesBack` |
 | `two-restorations-empty-the-record` | A record that two members removed and brought back had only its id | edits | [Fixed](bugs/two-restorations-empty-the-record.md) | `TestRedo_BringsTheValuesBack` |
-| `undone-put-revives-reverted-edit` | Undoing a put brought back a field that another member had reverted | edits | [Partly fixed](bugs/undone-put-revives-reverted-edit.md) | `TestListedHistories`, `TestKnownBugUndoingAPutBringsBackAnUndoneOne` |
+| `undone-put-revives-reverted-edit` | Undoing a put brought back a field that another member had reverted | edits | [Fixed](bugs/undone-put-revives-reverted-edit.md) | `TestListedHistories`, `TestUndo_OfAPutBesideRevertsOfWhatItReplaced` |
 | `pending-line-loses-its-scope` | A line of `pending` could delete more than its edit had | edits | [Fixed](bugs/pending-line-loses-its-scope.md) | `TestPending_ListsNoLineThatDeletesMoreThanItsEdit` |
 | `update-removes-fields-unasked` | An update removed other members' fields without asking | edits | [Fixed](bugs/update-removes-fields-unasked.md) | `TestUpdate_AsksBeforeRemovingOthersFields` |
 | `redo-leaves-fields-unlisted` | A redo beside a narrower row leaves fields undone, and lists nothing | the oracle | [Fixed](bugs/redo-leaves-fields-unlisted.md) | `TestSequences` |
@@ -355,6 +355,9 @@ Each group has its worst first.
 | `parentless-record-misses-its-new-cruise` | A record that has no parent event, and is moved into a haul, gets no station or cruise: `--event CRUISE` misses it, with exit 0 | fixes | [Fixed](bugs/parentless-record-misses-its-new-cruise.md) | `TestARecordWithNoParentGetsThatOfItsNewEvent` |
 | `read-that-waits-loses-its-stale-mark` | A `get` that waits for the link to come back answers from the old head, with no stale mark | the recorded check | [Fixed](bugs/read-that-waits-loses-its-stale-mark.md) | `TestStale_IsOfTheHeadThatWasRead` |
 | `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_AfterAChangeOfEvent` |
+| `rescue-refuses-a-message-not-in-utf8` | A long message that is not UTF-8 makes a rescue's file unusable | edits | [Fixed](bugs/rescue-refuses-a-message-not-in-utf8.md) | `TestRescue_OfALongMessageThatIsNotUTF8` |
+| `collected-head-gives-missing-chunk` | On a collected head, writes and `keep` exit 3 for a missing chunk | edits | [Fixed](bugs/collected-head-gives-missing-chunk.md) | `TestCollectedHead_CommandsSayToSync` |
+| `pending-calls-a-live-record-deleted` | `pending` shows a live record as deleted | recorder | [Fixed](bugs/pending-calls-a-live-record-deleted.md) | `TestPending_OfADeletedRowThatLivesOn` |
 | `revert-misjudges-a-forked-writer` | A revert takes a value as replaced by a commit that had seen only another branch of its writer | the oracle | [Fixed](bugs/revert-misjudges-a-forked-writer.md) | `test/oracle` |
 | `patch-of-a-haul-number-downloads-the-atlas` | A patch of `eventID` downloads every survey's haul of that name | fixes | [Fixed](bugs/patch-of-a-haul-number-downloads-the-atlas.md) | `TestAMove_InAKeptDataSetNeedsNoOther` |
 | `revert-to-sibling-haul-keeps-others-cruise` | A revert puts a record in its old haul and another cruise | fixes | [Fixed](bugs/revert-to-sibling-haul-keeps-others-cruise.md) | `TestRevertOfAMove_AfterAChangeOfParent` |
@@ -465,7 +468,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K37 | See `undone-import-leaves-a-stump` | [Fixed](bugs/undone-import-leaves-a-stump.md) | `test/editcheck` |
 | K38 | Needless conflicts: after importing over an undone put or an undone rescued copy; after two members import different columns; after import, `--replace`, revert and redo, when the same file overrides a later patch and revives a deleted record | [Partly fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
 | K39 | Undoing your own edit by an earlier version has an unchanged row imported again, or the file refused (oracle seeds 5172, 5231, 92216) | [Fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
-| K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | Open | `TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownToTheLedger` |
+| K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | [Partly fixed](bugs/old-revert-of-a-copy.md) | `TestImport_AfterAnEarlierBuildsRevertOfACopy`, `TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownAtSea` |
 | K41 | Rows that another member imported with folder version 1 are doubled, if their ids were made of their event's date | [Fixed](bugs/anothers-old-rows-are-doubled.md) | `TestOldID_OfAnotherMembersImport`, `TestOldID_OutOfReach` |
 | K42 | A value remembers only 256 writers that imported over it | [Fixed: it is a conflict](exact-edits.md) | `TestImportBeyondTheHidersIsAConflict` |
 | K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | [Fixed](bugs/archive-leaves-in-another-shape.md) | `TestOutline` |

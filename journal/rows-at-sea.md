@@ -46,6 +46,8 @@ so roots converge. The random tests of `record`, `settle` and `atlas` now draw b
 ## What is left
 - A folder knows its writers from folder version 9 on, and the last two before. A patch by an older one, or from another folder, is a listed conflict, as a colleague's is.
 - A query takes an undone row to leave the base as it showed. That can be wrong, until the sync, if the base's record under that id has no value at all, or is itself an edit of an undone row.
+  In the second case the row's own patches count with that other row. Having the delete of a patched row displace it was built, and mends that. It was dropped: a colleague's
+  edit of such a row, which is far likelier, would be left without the row's fields. A patch would have to name its row, which no stored source can.
 
 ## Tests that were changed
 `test/editcheck` now lets a patch or delete of a corrected row replace its own author's values, and a delete also those that were in the record when its author last edited that.

@@ -23,7 +23,9 @@ touch, offline too, and wherever the record lies:
   {"id", "op", "time", "peer", "name", "yours", "doc", "edits"}
 
 doc is the record as it now stands. A deleted one has none, and matches no filter
-but --id-from and --id-to.
+but --id-from and --id-to. At sea, a row that was deleted without its record has
+"unchecked": true, as another member's edit may keep that alive. Filters list it
+if the row would then match.
 
 With --edits it prints the unsettled commits, each as a header line and then its edits.
 That rescues the work of a revoked boat: another member gives the file to commit, which

@@ -8,6 +8,9 @@
 
 **Fix.** A revert's null in the row that the target replaced counts as written since. The field stays away, and is listed. A put that is undone beside another also brings back the marks of the undone rows that it had removed.
 
-**What remains.** If the other revert restored values and a put had replaced its target, the three states don't say which commit was undone. Only the headers of all later commits could, and a revert reads none of those.
+If the other revert restored values, and those were reverted in turn, the earliest ones waited behind the put. Its revert dropped them, and so showed the undone value alone.
+It now brings them forward, as it does in a record that has been written since.
 
-**Test.** `undone_put_beside_the_revert_of_a_patch` in `test/editcheck`. `TestKnownBugUndoingAPutBringsBackAnUndoneOne` has what is left.
+**What remains.** Beside values that the other revert restored, the undone one comes back too, as a listed conflict. To leave it out would take the headers of later reverts.
+
+**Test.** `undone_put_beside_the_revert_of_a_patch` in `test/editcheck`, and `TestUndo_OfAPutBesideRevertsOfWhatItReplaced`.

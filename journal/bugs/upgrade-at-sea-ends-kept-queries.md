@@ -8,17 +8,16 @@ and its export waited 15 s and exited 3.
 **Cause.** The old delete has no scope flag `04`, so the row would still show if the shore had a colleague's edit of that id. The new query
 therefore needed a record that had never been aboard.
 
-**Fix.** The upgrade notes the head's tips, under the key `inherited`. If one of those commits has deleted a row that a kept query would match, a read
-asks a station for the record for a second, and otherwise takes the row as deleted. That is what the old build answered. No later delete is treated so.
+**Fix.** The upgrade commits what a new delete would have done. It writes each such row again, displaced, so that no record ashore can bring it into a kept area.
+The delete's mark keeps its origin, so one revert of that delete still brings the row back. Queries have no special case.
 
 | Other option | Why not |
 |---|---|
 | Keep refusing | Exact, but the boat has no kept query for the rest of its voyage |
-| The upgrade commits the delete again, with the flag | It writes in the user's name, and a revert of the first delete would no longer bring the row back |
-| Tell old deletes by their lack of flags | A new delete outside kept areas has none either, if its folder has no settled writer |
-| Never ask a station | Wrong in port too, until the sync |
+| Note the old deletes, and take their rows as deleted | That was the first fix. If a colleague had edited the record, one root had two answers |
+| Commit the delete again, with the flag | A revert of the first delete would no longer bring the row back |
 
-**Cost.** Such a query takes a second at sea, as before. The old fault stays for those deletes alone: if a colleague had edited the record, then at sea, or with a
-station that is silent for a second, the query leaves out a row that the sync brings back with a `_deleted` conflict. Nothing aboard can tell.
+**Cost.** Such a boat gets one commit that its user didn't ask for, and so a new head. If a full disk prevents it, those queries exit 3 until port.
+It also covers a delete that came by a swap, and then conflicts with that boat's own revert.
 
-**Tests.** `TestUpgradeAtSea_KeptQueriesStillWork`, and `TestKnownBugAnInheritedDeleteHidesAContestedRowAtSea` for what stays.
+**Tests.** `TestUpgradeAtSea_KeptQueriesStillWork`, `TestUpgradeAtSea_KeptQueriesAreAsAfterTheSync` and `TestUpgradeAtSea_TheDeleteIsUndoneByOneRevert`.

@@ -290,6 +290,12 @@ func (s states) restoring(fields, since []string) Edit {
 		}
 	}
 	e.restore(where(s.whole[0].spares(), isNamed)...)
+	spared := disagreeing(s.whole[1].spares().unhidden(), s.whole[2].spares().unhidden())
+	for _, v := range s.whole[2].spares().lackedBy(s.before) { // which a revert since has left to this one
+		if isNamed(v) && slices.Contains(spared, v.field) && v.behind == s.origin {
+			e.restore(again(v, false, nil))
+		}
+	}
 	return e
 }
 
@@ -379,7 +385,7 @@ func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bo
 		return nil, s.stands(Mark) && field == Mark
 	case !exists(s.after):
 		for _, mark := range s.now.cellsOf(Mark).lackedBy(s.after) {
-			deletesRow := !s.whole[2].any(func(v cell) bool { return v.undone && v.origin == mark.origin })
+			deletesRow := mark.value != withdrawn && !s.whole[2].any(func(v cell) bool { return v.undone && v.origin == mark.origin })
 			if field == Mark && deletesRow && (behind == nil || mark.origin.Dot.compare(behind.Dot) > 0) {
 				behind = mark.origin
 			}

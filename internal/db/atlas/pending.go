@@ -18,7 +18,11 @@ import (
 type PendingRecord struct {
 	ID    []byte
 	State record.State
-	Edits []PendingEdit // in order; nil if they are too many to hold
+	// Unchecked is set for a row that was deleted by itself, if the record under it is out of reach. That may live on.
+	// IfAlive is then the row, if it would show.
+	Unchecked bool
+	IfAlive   record.State
+	Edits     []PendingEdit // in order; nil if they are too many to hold
 	// Serial says that each edit had seen the head's base and the edit before it, and that the first found its record,
 	// or needed none. They then do the same as the lines of one commit on that base.
 	Serial bool
@@ -55,6 +59,9 @@ func EachPendingAt(ctx context.Context, db *DB, version history.Version, f func(
 		r := PendingRecord{ID: index.ID(e.key), State: state}
 		if steps, err = v.batch.Steps(steps[:0], r.ID, e.rows); err != nil {
 			return err
+		}
+		if r.Unchecked = e.mayUncoverBase() && !e.needsBase; r.Unchecked && e.deleted == rowDeleted {
+			r.IfAlive = v.revived(steps)
 		}
 		for _, s := range steps {
 			r.Edits = append(r.Edits, PendingEdit{s.Edit, s.Dot, credits[s.Part]})

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
@@ -132,8 +133,32 @@ func (v *view) wouldBeSought(e edited, sought recordTest) bool {
 		return false
 	}
 	steps, _ := v.batch.Steps(nil, index.ID(e.key), e.rows) // they have been read before
-	row := v.rowOf(append(steps, settle.Step{Part: nextPart, Commit: nextCommit, Edit: record.Edit{Op: record.Patch}}))
+	row := v.revived(steps)
 	return row == nil || sought(index.ID(e.key), row)
+}
+
+// revived is rowOf for a deleted row that an edit keeps alive.
+func (v *view) revived(steps []settle.Step) record.State {
+	return v.rowOf(append(steps, settle.Step{Part: nextPart, Commit: nextCommit, Edit: record.Edit{Op: record.Patch}}))
+}
+
+// FetchUnderDeletedRows brings aboard the records under the rows that a version has deleted by themselves.
+func (db *DB) FetchUnderDeletedRows(ctx context.Context, version history.Version) error {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	return v.eachEdited(nil, func(batch []edited) error {
+		var keys prolly.Keys
+		for _, e := range batch {
+			if e.mayUncoverBase() {
+				keys = append(keys, e.key)
+			}
+		}
+		_, err := v.priorPlaces(ctx, keys)
+		return err
+	})
 }
 
 // mayMatch returns a test that is true of all of a filter's matches. It needs no classification.

@@ -1,7 +1,10 @@
 package importer_test
 
 import (
+	"context"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -9,6 +12,7 @@ import (
 	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/test/knownbug"
 )
 
 // importedByVersion8 has boat a import a row as a build of that folder version did, and call.
@@ -61,4 +65,57 @@ func TestDoubles_OfAnEarlierBuildsImport(t *testing.T) {
 		h.importedByVersion8("log:1", cod)
 		h.refuses(h.a, plain, op.ErrBadInput, `--dataset "log"`, importer.ScopePrefix+`{"name":"copy"},`+Doc("copy:1", cod)[1:])
 	}})
+}
+
+// removedAfterARescue has a row imported, copied and then removed by a writer without its member's mark, as earlier builds' reverts were.
+func removedAfterARescue(t *testing.T, kind history.Kind) *harbour {
+	h := newHarbour(t)
+	h.importedByVersion8("h", `"n":1`)
+	target := Must(Must(h.station.Get(ctx, h.station.Head(), "h")).Shares())[0].Origin
+	tied := history.NewNonce(h.station.Cfg.Now())
+	for xxh3.HashSeed(new(tied.Writer(h.station.Cfg.Signer.PublicKey()))[:], xxh3.Hash(target.Writer[:]))%(1<<14) != 0 {
+		tied = history.NewNonce(h.station.Cfg.Now())
+		copy(tied[:2], target.Writer[:])
+	}
+	row := parsed(Put("h", `"n":1`))
+	row.Op = record.Import
+	copied := Must(h.station.Draft(ctx, func(f func(record.Edit) error) error { return f(row) }, atlas.DraftOptions{}))[0]
+	copied.Commits[0].Header = history.Header{Kind: history.Import, Original: target}
+	copied.Commits[0].Time = target.Time
+	parent := h.station.Head()
+	Check(t, h.station.Update(ctx, func(_ context.Context, tx *atlas.Tx) error {
+		_, err := tx.ChainOf(tied).Append(parent, copied)
+		return err
+	}, nil))
+	h.call(h.a)
+	header, edit := history.Header{Kind: kind}, parsed(Remove("h"))
+	if kind == history.Revert {
+		mark := record.Share{Source: record.Source{Origin: target, Mark: record.MarkDeleted}}
+		header.Target, edit = target, Must(record.Restoration{Shares: []record.Share{mark}}.Edit(edit.ID))
+	}
+	h.a.Online(func() {
+		Must(h.a.Write(ctx, atlas.Command{Parent: h.a.Head(), Writer: atlas.NewWriter, Header: header,
+			Edits: func(f func(record.Edit) error) error { return f(edit) }}))
+	})
+	return h
+}
+
+func TestImport_AfterAnEarlierBuildsRevertOfACopy(t *testing.T) {
+	for kind, want := range map[history.Kind][]string{history.Revert: one(`"n":1`), history.Edit: nil} {
+		t.Run(kind.String(), func(t *testing.T) {
+			h := removedAfterARescue(t, kind)
+			h.bring(h.a, plain, one(`"n":1`)...)
+			h.shows(want)
+		})
+	}
+}
+
+func TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownAtSea(t *testing.T) {
+	knownbug.Expect(t, `the atlas shows \[\]`, func(t *testing.T) {
+		h := removedAfterARescue(t, history.Revert)
+		h.atSea = true
+		h.call(h.a)
+		h.bring(h.a, plain, one(`"n":1`)...)
+		h.shows(one(`"n":1`))
+	})
 }

@@ -16,7 +16,6 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
-	"tidewater/test/knownbug"
 )
 
 // Folders that real builds wrote are migrated in internal/base/version. These tests write the old log's bytes by hand.
@@ -271,22 +270,6 @@ func TestOldID_OutOfReach(t *testing.T) {
 	h.call(h.a)
 	h.shows(one(`"day":5,"n":1`))
 	Must(h.try(h.a, options{Corrects: true}, datedRow))
-}
-
-// Earlier builds gave the revert of a rescued copy a writer without its member's mark.
-func TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownToTheLedger(t *testing.T) {
-	knownbug.Expect(t, `the atlas shows \[\]`, func(t *testing.T) {
-		h := newHarbour(t)
-		h.bring(h.a, plain, one(`"n":1`)...)
-		target := Must(Must(h.station.Get(ctx, h.station.Head(), "h")).Shares())[0].Origin
-		h.a.Online(func() {
-			Must(h.a.Write(ctx, atlas.Command{Parent: h.a.Head(), Writer: atlas.NewWriter,
-				Header: history.Header{Kind: history.Revert, Target: target},
-				Edits:  func(f func(record.Edit) error) error { return f(parsed(Remove("h"))) }}))
-		})
-		h.bring(h.a, plain, one(`"n":1`)...)
-		h.shows(one(`"n":1`))
-	})
 }
 
 func TestOldLogInPort(t *testing.T) {

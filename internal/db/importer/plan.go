@@ -219,7 +219,7 @@ func (p *plan) supersede(earlier *row, later row) error {
 func (p *plan) check(ctx context.Context, rows []row) error {
 	var unsure []*row
 	for i := range rows {
-		if r := &rows[i]; !p.leavesOut(r) || r.past.mayBeBehind {
+		if r := &rows[i]; !p.leavesOut(r) || r.past.mayBeBehind || p.records.mayBeUndone(ctx, r) {
 			unsure = append(unsure, r)
 		}
 	}

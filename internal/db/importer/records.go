@@ -36,6 +36,8 @@ type found struct {
 
 // records reads the head's records for one import, as far as they are in reach. It is safe for concurrent use.
 type records struct {
+	copied, targets sync.Map // by writer, and by dot: see oldreverts.go
+
 	db          *atlas.DB
 	head        history.Version
 	inHead      *history.Past
@@ -189,6 +191,9 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 	if state == nil {
 		r.replaced = sketch{}
 		return
+	}
+	if rs.mayBeUndone(ctx, r) {
+		rs.noteUnmarkedReverts(ctx, r, state)
 	}
 	shares, err := state.ActiveShares()
 	if err != nil { // it is crowded

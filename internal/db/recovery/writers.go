@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -73,6 +74,12 @@ func writersOfDay(ctx context.Context, db *atlas.DB, v history.Version, w record
 		}
 	}
 	return writers, nil
+}
+
+// MayBeCopied reports whether a version is known to have a writer that is tied to w. It reads only the log.
+func MayBeCopied(ctx context.Context, db *atlas.DB, v history.Version, w record.Writer) bool {
+	writers, _ := writersOfDay(ctx, db, v, w) // those that it found will do
+	return slices.ContainsFunc(writers, func(other record.Writer) bool { return isTied(other, w) })
 }
 
 // CountArrivals returns a number that grows whenever a version gains commits of some writers, or a new writer of copies

@@ -91,6 +91,9 @@ var errBadHeader = errors.New("it is not as pending --edits wrote it; only edits
 
 // original is the inverse of headerOf.
 func (h header) original() (o recovery.Original, err error) {
+	if len(h.Message) > history.MaxMessage { // JSON has three bytes for each that was not UTF-8
+		h.Message = strings.ReplaceAll(h.Message, "\ufffd", "?")
+	}
 	o.Commit, o.Marked = history.Commit{Time: h.Time, Message: h.Message}, h.Marked
 	tips, ok := parseTips(h.Tips)
 	ok = ok && fillFromHex(o.Author[:], h.Peer) && parseTip(&o.Tip, h.Commit)

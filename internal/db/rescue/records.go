@@ -19,8 +19,11 @@ import (
 type Record struct {
 	ID    []byte
 	State record.State // nil unless a commit of the head touches it
-	Last  record.Dot
-	Op    record.Op // of the last edit: put, patch or delete
+	// Unchecked and IfAlive are as in atlas.PendingRecord.
+	Unchecked bool
+	IfAlive   record.State
+	Last      record.Dot
+	Op        record.Op // of the last edit: put, patch or delete
 	// Edits are lines which, committed on the head's base, do to the record what those commits did. Where no lines
 	// can do that without their commits' headers, a commit refuses them.
 	Edits [][]byte
@@ -77,7 +80,7 @@ func maybeSettled(ctx context.Context, db *atlas.DB, h atlas.Holdings) ([]histor
 }
 
 func recordOf(p atlas.PendingRecord) Record {
-	r := Record{ID: p.ID, State: p.State, Op: record.Delete, Edits: linesOf(p)}
+	r := Record{ID: p.ID, State: p.State, Unchecked: p.Unchecked, IfAlive: p.IfAlive, Op: record.Delete, Edits: linesOf(p)}
 	if n := len(p.Edits); n > 0 {
 		r.Last, r.Op = p.Edits[n-1].Dot, p.Edits[n-1].Simplified().Op
 	} else if p.State.Dots(func(d record.Dot) { r.Last = d }); p.State.Live() {

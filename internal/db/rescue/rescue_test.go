@@ -211,6 +211,15 @@ func importAtSea(p *Peer, rows ...string) importer.Result {
 	return importer.Result{Root: commits[0].Hash}
 }
 
+func TestRescue_OfALongMessageThatIsNotUTF8(t *testing.T) {
+	station, boat, _ := newVoyage(t)
+	Must(importer.New(boat.DB).Import(ctx, Lines(Doc("saved", "")), importer.Options{Message: strings.Repeat("\xe9", 1500)}))
+	commit(station, fileOf(boat))
+	if !Must(station.Get(ctx, station.Head(), "saved")).Live() {
+		t.Error("the record is not rescued")
+	}
+}
+
 func TestRescue_Twice(t *testing.T) {
 	for name, again := range map[string]func(boat *Peer, file string) string{
 		"the same file":   func(_ *Peer, file string) string { return file },

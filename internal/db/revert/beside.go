@@ -127,18 +127,23 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 			r.Shares = append(r.Shares, record.Share{Source: u.under(rival, s).Answer(since.where(isField).list()), Fields: s.Fields})
 		}
 	}
-	// An earlier revert may have left it to this one to bring back what its own target had replaced.
-	for _, s := range u.now.sparesOf(func(c cell) bool { return taken.has(c.field) && !u.before.has(c) }) {
-		if r.Scope.Has(s.Behind) {
-			s.Behind = record.Dot{}
-			r.Shares = append(r.Shares, s)
-		}
-	}
+	r.Shares = append(r.Shares, u.waiting(taken, r.Scope)...)
 	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }))...)
 	if u.now.live() {
 		r.Shares = slices.Insert(r.Shares, 0, record.Share{Source: record.Source{Mark: record.MarkLive}})
 	}
 	return r
+}
+
+// waiting returns the values of some fields that earlier reverts have put behind the target's, for this one to bring back.
+func (u undoing) waiting(fields names, target record.Scope) (shares []record.Share) {
+	for _, s := range u.now.sparesOf(func(c cell) bool { return fields.has(c.field) && !u.before.has(c) }) {
+		if target.Has(s.Behind) {
+			s.Behind = record.Dot{}
+			shares = append(shares, s)
+		}
+	}
+	return shares
 }
 
 // under returns the source of a share that comes back, as the rival with an origin would have left it. That may be zero.
@@ -194,7 +199,7 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 func (u undoing) laterDelete() (origin record.Dot) {
 	undone := u.now.undone()
 	for _, c := range u.now.lackedBy(u.after, markField) {
-		if !undone[c.origin] && (origin.Seq == 0 || c.origin.Compare(origin) > 0) {
+		if !undone[c.origin] && !c.isWithdrawnMark() && (origin.Seq == 0 || c.origin.Compare(origin) > 0) {
 			origin = c.origin
 		}
 	}

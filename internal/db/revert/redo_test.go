@@ -1,10 +1,6 @@
 package revert
 
-import (
-	"testing"
-
-	"tidewater/test/knownbug"
-)
+import "testing"
 
 func TestRedo_BringsTheValuesBack(t *testing.T) {
 	for name, story := range map[string]func(a, b *person){
@@ -49,18 +45,19 @@ func TestUndo_OfEveryPutKeepsTheFirstRevert(t *testing.T) {
 	}
 }
 
-func TestKnownBugUndoingAPutBringsBackAnUndoneOne(t *testing.T) {
-	knownbug.Expect(t, "the record is x=2", func(t *testing.T) {
+func TestUndo_OfAPutBesideRevertsOfWhatItReplaced(t *testing.T) {
+	for reverts, want := range map[int]string{1: "x=2|1,2", 2: "x=2|0,2"} {
 		a, b := newWorld(t)
 		a.put("x=0")
 		first, second := a.put("x=1"), a.put("x=2")
 		swap(a, b)
 		third := a.put("x=3")
 		b.revert(second)
-		swap(a, b)
-		a.revert(first)
-		if a.revert(third); a.sees() == "x=2" {
-			t.Errorf("the record is %s, with no conflict", a.sees())
+		if swap(a, b); reverts == 2 {
+			a.revert(first)
 		}
-	})
+		if a.revert(third); a.sees() != want {
+			t.Errorf("after %d reverts, the record is %s, and not %s", reverts, a.sees(), want)
+		}
+	}
 }

@@ -197,6 +197,10 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 	}
 	r.Shares = slices.Concat(r.Shares, u.removals(r.Names), u.undoneSince(r.Shares))
 	r.Shares = append(r.Shares, u.before.sparesOf(func(c cell) bool { return fields.has(c.field) })...)
+	if len(u.now.spares) > 0 {
+		spared := disagreeing(alone(u.after.spares...), alone(u.now.spares...))
+		r.Shares = append(r.Shares, u.waiting(fields.where(spared.has), record.ScopeOf(u.origin))...)
+	}
 	return r
 }
 

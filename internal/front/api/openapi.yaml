@@ -926,6 +926,7 @@ components:
       required: [id, op, time, edits]
       properties:
         {id: *string, op: {type: string, enum: [put, patch, delete]}, time: *time, peer: *string, name: *string, yours: *yours,
+         unchecked: {type: boolean},
          doc: *record, edits: {type: array, items: {anyOf: [{$ref: "#/components/schemas/Edit"}, {$ref: "#/components/schemas/ListedEdit"}]}}}
     ListedEdit:
       type: object

@@ -1,6 +1,8 @@
 package undo_test
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"slices"
 	"testing"
@@ -62,6 +64,24 @@ func TestRevertAtSea_EveryEditOfARowLeavesTheRecordUnderIt(t *testing.T) {
 	}
 	v.has()
 	v.returns()
+}
+
+func TestPending_OfADeletedRowThatLivesOn(t *testing.T) {
+	v := correctedAtSea(t, false, `"x":1`)
+	v.MustCommit(deleteA)
+	listed := func(ctx context.Context) (r PendingRecord) {
+		var out bytes.Buffer
+		Check(t, v.Pending(ctx, itsSpecies.Filter, &out))
+		Check(t, json.Unmarshal(out.Bytes(), &r))
+		return r
+	}
+	if r := listed(aboard); !r.Unchecked || r.Doc != nil {
+		t.Errorf("at sea it lists %+v", r)
+	}
+	v.fleet.CutOff(false)
+	if r := listed(Patient); r.Unchecked || string(r.Doc) != DocA(`"scientificName":"Zeus faber","x":1`) {
+		t.Errorf("in port it lists %+v", r)
+	}
 }
 
 func TestKnownBugAQueryMisreadsAnUndoneRowUnderADeletedOne(t *testing.T) {

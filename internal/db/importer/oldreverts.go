@@ -1,0 +1,50 @@
+package importer
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+)
+
+// Earlier builds gave the revert of a rescued copy a writer without its member's mark, so the ledger lacks it. The
+// records have it. They are read only for an import that such a build may have made, and that somebody has copied.
+
+// mayBeUndone reports whether a row's last import is such a one.
+func (rs *records) mayBeUndone(ctx context.Context, r *row) bool {
+	return slices.ContainsFunc(r.past.last, func(e entry) bool {
+		if e.label.Reading > 0 {
+			return false
+		}
+		w := e.Command.Writer
+		copied, known := rs.copied.Load(w)
+		if !known {
+			copied, _ = rs.copied.LoadOrStore(w, sync.OnceValue(func() bool { return recovery.MayBeCopied(rs.within(ctx), rs.db, rs.head, w) }))
+		}
+		return copied.(func() bool)()
+	})
+}
+
+// noteUnmarkedReverts has a row count again if its record has such a revert of its last import.
+func (rs *records) noteUnmarkedReverts(ctx context.Context, r *row, state record.State) {
+	self := rs.db.Config().Signer
+	state.Dots(func(d record.Dot) {
+		if self == nil || atlas.HasMark(d.Writer, self.PublicKey()) {
+			return
+		}
+		find, _ := rs.targets.LoadOrStore(d, sync.OnceValue(func() (target record.Dot) {
+			run, _, err := rs.db.RunOf(rs.within(ctx), d)
+			if err == nil && run.Author == self.PublicKey() && run.Commits[d.Seq-run.First].Kind == history.Revert {
+				target = run.Commits[d.Seq-run.First].Target
+			}
+			return target
+		}))
+		if target := find.(func() record.Dot)(); slices.ContainsFunc(r.past.last, func(e entry) bool { return e.Command == target }) {
+			r.past.digest = 0
+		}
+	})
+}
