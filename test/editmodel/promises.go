@@ -60,7 +60,8 @@ func (h *History) CheckImport(c *Commit, id string, row Row, replace bool) error
 		// The revert of a row says nothing against another row with its id, but it does against a correction of that one.
 		undoesAnother := was.any(func(s cell) bool { return s.undone && s.origin == v.origin }) &&
 			(v.origin.Kind != ByImport || v.origin.Member != c.Member)
-		isValue := isField(v.field) && !v.undone || v.field == Mark && v.value == Deleted && !undoesAnother
+		undoesOwn := v.origin.Kind == ByRevert && v.origin.inLedgerOf(c.Member) && v.by.inLedgerOf(c.Member)
+		isValue := isField(v.field) && !v.undone || v.field == Mark && v.value == Deleted && !undoesAnother && !undoesOwn
 		isOperators := v.by.Kind == ByRevert && v.by.Original.Member != c.Member && v.by.Target.Member == c.Member
 		if isValue && (v.origin.Kind != ByImport || v.origin.Member != c.Member || isOperators) && !is.Has(v.field, v.value) {
 			return fmt.Errorf("the import hid the edit %s=%s of %s", v.field, v.value, id)

@@ -231,6 +231,9 @@ func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, 
 		return InPieces(full, countSome)
 	}
 	err = edits(func(e record.Edit) error {
+		if e.Op == record.Restore && len(e.Scope().Origins) == 0 { // of a rescued revert
+			e = e.Simplified()
+		}
 		if e.Op == record.Put || e.Op == record.Delete || e.Op == record.Patch && len(e.Unset()) > 0 {
 			batch, size = append(batch, e.Clone()), size+e.Size()
 		}

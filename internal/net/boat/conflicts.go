@@ -82,6 +82,10 @@ func (b Boat) Conflicts(ctx context.Context, r *Report, at chunk.Hash) (count in
 	if err = b.gatherSuspects(ctx, r, at); err == nil {
 		count, ids, err = b.count(ctx, r, at)
 	}
+	if err != nil && r.Listed && len(r.parts) > 0 { // the stations' list won't hold for the next sync's root
+		b.DB.Suspect(atlas.Offline(ctx), b.suspects(r), r.parts)
+		b.saveSuspects(new(chunk.Batch), r)
+	}
 	if err != nil {
 		return 0, nil, fmt.Errorf("the conflicts of root %s could not be read: %w", at.Short(), err)
 	}

@@ -475,3 +475,23 @@ func TestARescuedImportIsNotCombinedWithAListThatItLeftOut(t *testing.T) {
 		t.Errorf("keeping both edits of %s gives %s", c.Field, c.Combined)
 	}
 }
+
+func TestRescue_AsksBeforeARevertDeletesOthersRecords(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	var puts []string
+	for i := range 20 {
+		puts = append(puts, Put(i))
+	}
+	added := f.Stations[0].MustCommit(puts...)
+	f.Stations[0].MustSync()
+	boat, heir := f.Join("boat"), f.Join("boat")
+	boat.MustSync()
+	heir.MustSync()
+	Must(boat.Revert(Patient, RevertOptions{Root: added}))
+	var file strings.Builder
+	Check(t, boat.PendingEdits(Patient, Filter{}, &file))
+	if _, err := heir.Commit(Patient, strings.NewReader(file.String()), CommitOptions{Ask: true}); !errors.Is(err, ErrUnconfirmed) {
+		t.Errorf("the rescue gives %v", err)
+	}
+}

@@ -144,6 +144,32 @@ func TestASyncThatCannotReadItsConflictsCountsNull(t *testing.T) {
 	}
 }
 
+func TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	station, boat := f.Stations[0], f.Join("boat")
+	base := boat.MustSync().Root
+	station.MustCommit(PutA(`"x":1`))
+	station.MustSync()
+	boat.MustCommit(PutA(`"x":2`), `{"op":"put","doc":{"occurrenceID":"b","x":2}}`)
+	for _, name := range []string{"deliver", "parcel", "walk"} {
+		station.Core().Node.Handle(link.Method{Name: name, Least: member.Reader}, func(context.Context, *link.Stream) error {
+			return errors.New("no")
+		})
+	}
+	if r := Must(boat.Sync(AWhile, SyncOptions{})); r.ConflictsError == "" {
+		t.Fatalf("the first sync reports %+v", r)
+	}
+	Stop(station)
+	Start(station)
+	desk{station.Peer, t}.on(base, `{"op":"put","doc":{"occurrenceID":"b","x":1}}`)
+	station.MustSync()
+	if r := boat.MustSync(); r.Conflicts != 2 {
+		t.Errorf("the next sync reports %+v", r)
+	}
+}
+
 func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)

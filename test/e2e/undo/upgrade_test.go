@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	. "tidewater"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -51,7 +52,7 @@ func TestUpgradeAtSea_TheDeleteIsUndoneByOneRevert(t *testing.T) {
 	v, deleted := upgradedAtSea(t)
 	v.fleet.CutOff(false)
 	v.MustSync()
-	Must(v.Revert(Patient, RevertOptions{Root: deleted}))
+	Must(v.Revert(Patient, RevertOptions{Root: deleted, Anyway: true}))
 	if got := len(v.inTheWest()); got != len(v.west)+1 || sightOf(v.Peer).inConflict("a", "_deleted") {
 		t.Errorf("the west has %d records, after %d, and the conflicts are %v", got, len(v.west), sightOf(v.Peer).conflicts)
 	}
