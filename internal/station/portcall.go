@@ -342,7 +342,7 @@ func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 			}
 			return sub.answer, nil
 		case t := <-sub.told:
-			if place, notice = t.Place, (exchange.Notice{Waiting: t.Waiting}); t.Waiting == "" && place == 0 {
+			if place, notice = t.Place, (exchange.Notice{Waiting: t.Waiting, Again: t.Again}); t.Waiting == "" && place == 0 && !t.Again {
 				continue
 			}
 		case <-advanced:
@@ -353,7 +353,7 @@ func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 		case <-ctx.Done():
 			return reply{}, context.Cause(ctx)
 		}
-		notice.Place = place
+		notice.Place, notice.Doubtful = place, notice.Working && c.s.isCutOff()
 		if err := c.stream.Send(notice); err != nil {
 			return reply{}, err
 		}

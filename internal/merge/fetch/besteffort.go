@@ -101,7 +101,7 @@ func Doubting(ctx context.Context, timeout time.Duration, step func(context.Cont
 	first, cancel := context.WithCancelCause(ctx)
 	var doubting sync.WaitGroup
 	doubting.Go(func() {
-		if op.Sleep(first, timeout) == nil {
+		if sleepInTicks(first, timeout) == nil {
 			if SettleDoubts(context.WithValue(op.Afresh(first), asideKey{}, true)); BestEffort(ctx) != nil {
 				cancel(errBestEffort)
 			}
@@ -111,6 +111,15 @@ func Doubting(ctx context.Context, timeout time.Duration, step func(context.Cont
 	cancel(nil)
 	if doubting.Wait(); err != nil && context.Cause(first) == errBestEffort {
 		return step(ctx)
+	}
+	return err
+}
+
+// sleepInTicks is op.Sleep, but a process that stands still loses only one tick of d.
+func sleepInTicks(ctx context.Context, d time.Duration) (err error) {
+	const ticks = 20
+	for n := 0; n < ticks && err == nil; n++ {
+		err = op.Sleep(ctx, d/ticks)
 	}
 	return err
 }

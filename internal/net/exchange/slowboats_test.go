@@ -102,17 +102,17 @@ func TestABoatAtSeaDoesNotWaitForAStationInEveryRequest(t *testing.T) {
 		})
 		return answered
 	}
-	soonEnough(t, "the second request waited for a station too", func() bool {
-		request(t.Context())
-		briefly, cancel := context.WithTimeout(t.Context(), dialTimeout-100*time.Millisecond)
-		defer cancel()
-		return request(briefly)
-	})
+	request(t.Context())
+	briefly, cancel := context.WithTimeout(t.Context(), dialTimeout-100*time.Millisecond)
+	defer cancel()
+	if !request(briefly) {
+		t.Error("the second request waited for a station too")
+	}
 }
 
 func TestABestEffortReadOutlastsAStationThatOnlyRanOutOfTime(t *testing.T) {
 	sh := newShore(t, 1, 1, 1, 1)
-	station, late := sh.stations[0], notAnswered("it", []string{"a boat"})
+	station, late := sh.stations[0], notAnswered("it", []link.Target{{Addr: "a boat"}})
 	var walked, counted atomic.Bool
 	station.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
 		if !walked.Swap(true) {

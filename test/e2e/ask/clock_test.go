@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,12 +13,14 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestWaitingForSilentCustodiansStaysOnTheClock(t *testing.T) {
@@ -42,6 +46,39 @@ func TestWaitingForSilentCustodiansStaysOnTheClock(t *testing.T) {
 			o := Must(db.Config().Shore.Ask(ctx, db.Reader(), q))
 			if lost := op.Read(ctx).Lost; len(o.Unanswered) == 0 || len(o.Answers) == 0 || lost == 0 {
 				t.Errorf("with %d of %d segments unanswered, the clock shows %v", len(o.Unanswered), o.Segments, lost)
+			}
+		})
+	}
+}
+
+// The command has waited for a whole timeout in earlier stages, and has just got somewhere.
+func TestSilentCustodiansHaveOneTimeoutForAllStages(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"station", "boat"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			const timeout = 10 * time.Second
+			f := NewFleet(t, 4, 4)
+			f.Load(1000)
+			f.AwaitCopies()
+			asker := f.Stations[0]
+			if role == "boat" {
+				asker = f.Join(role)
+				asker.SyncWith(f.Stations[0].Addr())
+			}
+			first, lacked := f.Stations[0].Core(), prolly.Subtree{Hash: chunk.Hash{1}, Anchor: []byte("d")}
+			for slices.Contains(first.Rosters.Roster().Custodians(lacked.Anchor), first.Self.ID()) {
+				lacked.Anchor = append(lacked.Anchor, 'a')
+			}
+			for _, s := range f.Stations[1:] {
+				s.Gate.Paused.Lock()
+				defer s.Gate.Paused.Unlock()
+			}
+			ctx := op.WithTimeout(op.OnBehalf(t.Context(), op.Patience{Timeout: timeout, Waited: timeout}), 2*timeout)
+			time.Sleep(timeout) // of silence
+			err := asker.Core().Exchange.Fetch(ctx, fetch.Want{From: []prolly.Subtree{lacked}, Depth: fetch.Single}, nil)
+			if !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "silent for the whole timeout") || op.Read(ctx).Lost < timeout {
+				t.Errorf("with %v lost, it ended with: %v", op.Read(ctx).Lost, err)
 			}
 		})
 	}
@@ -84,20 +121,16 @@ func relayRenews(t *testing.T, first, second int64) bool {
 	return renewed.Load()
 }
 
-func TestKnownBugARelaysMadeUpStepsRenewATimeout(t *testing.T) {
+func TestARelaysMadeUpStepsRenewNoTimeout(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "has set the clock back", func(t *testing.T) {
-		if relayRenews(t, 0, 1) {
-			t.Error("a step that no statement bears out has set the clock back")
-		}
-	})
+	if relayRenews(t, 0, 1) {
+		t.Error("a step that no statement bears out has set the clock back")
+	}
 }
 
-func TestKnownBugARelaysRepeatedStepsRenewATimeout(t *testing.T) {
+func TestARelaysRepeatedStepsRenewNoTimeout(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "has set the clock back", func(t *testing.T) {
-		if relayRenews(t, 1, 1) {
-			t.Error("a step that was reported before has set the clock back")
-		}
-	})
+	if relayRenews(t, 1, 1) {
+		t.Error("a step that was reported before has set the clock back")
+	}
 }
