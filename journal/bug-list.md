@@ -360,6 +360,7 @@ Each group has its worst first.
 | `parentless-record-misses-its-new-cruise` | A record that has no parent event, and is moved into a haul, gets no station or cruise: `--event CRUISE` misses it, with exit 0 | fixes | [Fixed](bugs/parentless-record-misses-its-new-cruise.md) | `TestARecordWithNoParentGetsThatOfItsNewEvent` |
 | `read-that-waits-loses-its-stale-mark` | A `get` that waits for the link to come back answers from the old head, with no stale mark | the recorded check | [Fixed](bugs/read-that-waits-loses-its-stale-mark.md) | `TestStale_IsOfTheHeadThatWasRead` |
 | `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_AfterAChangeOfEvent` |
+| `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |
 | `ask-skips-a-rescued-revert` | A rescued revert deleted many records of others without asking | edits | [Fixed](bugs/ask-skips-a-rescued-revert.md) | `TestRescue_AsksBeforeARevertDeletesOthersRecords` |
 | `sync-after-failed-count-omits-a-conflict` | After a sync that couldn't count, the next left out a conflict of the meantime | edits | [Fixed](bugs/sync-after-failed-count-omits-a-conflict.md) | `TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime` |
 | `rescue-refuses-a-message-not-in-utf8` | A long message that is not UTF-8 makes a rescue's file unusable | edits | [Fixed](bugs/rescue-refuses-a-message-not-in-utf8.md) | `TestRescue_OfALongMessageThatIsNotUTF8` |
@@ -554,7 +555,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
 | K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | [Partly fixed](bugs/history-gives-up-on-a-long-indexing.md) | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
 | K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
-| K115 | A peer with tens of millions of pending edits passes 700 MiB | Open | None |
+| K115 | A peer with tens of millions of pending edits passes 700 MiB | [Not reproduced](bugs/memory-with-many-pending-edits.md) | None |
 | K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | [Fixed](bugs/liars-delay-catching-up.md) | `TestHear_fetchesOneRootOnce` |
 | K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | Open | `TestKnownBugAFullDiskCannotReadTwoRootsAsOne` (the merge; not the spill) |
 | K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | Open | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
