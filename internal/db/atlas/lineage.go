@@ -169,7 +169,7 @@ func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, ev
 		if l.partial {
 			ctx = Offline(ctx)
 		}
-		if l.writers == nil {
+		if err == nil && l.writers == nil {
 			l.writers, l.told, l.parents = newRowWriters(ctx, db, version), map[surveyEvent]testimony{}, map[string]bool{}
 		}
 		if err == nil {

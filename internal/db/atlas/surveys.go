@@ -43,13 +43,15 @@ type rowWriters struct {
 }
 
 func newRowWriters(ctx context.Context, db *DB, v history.Version) *rowWriters {
+	ctx = context.WithoutCancel(ctx) // it serves all of a command's batches, and each lookup has a timeout
 	return &rowWriters{ctx, NewAuthors(db), history.NewPast(ctx, db.reader, history.Version{Bases: v.Bases})}
 }
 
 func (r *rowWriters) authorOf(w record.Writer) member.ID {
 	author := r.authors.Of(r.ctx, record.Dot{Writer: w, Seq: 1}).ID
-	if self := r.authors.db.cfg.Signer; author == (member.ID{}) && self != nil && HasMark(w, self.PublicKey()) {
-		return self.PublicKey() // as at sea, of an earlier voyage's import
+	if self := r.authors.db.cfg.Signer; author == (member.ID{}) && self != nil &&
+		(HasMark(w, self.PublicKey()) || r.authors.db.HasWrittenAs(w)) {
+		return self.PublicKey() // as at sea, of an earlier voyage's rows
 	}
 	return author
 }

@@ -202,6 +202,11 @@ func TestAMoveAtSea(t *testing.T) {
 	}
 	Must(boat.Commit(Hasty, strings.NewReader(SetA(`"eventID":"new"`)+"\n"+`{"op":"patch","id":"b","set":{"eventID":"new"}}`), CommitOptions{}))
 	desk{boat.Peer, t}.wantEvents("a", `["new","st9","c9"]`)
+
+	voyage := haul("v1", "survey", "haul8", "st8", `"c8"`) + "\n" + haul("v2", "survey", "haul8", "st8", `"c8"`)
+	Must(boat.Import(Hasty, strings.NewReader(voyage), ImportOptions{}))
+	Must(boat.Commit(Hasty, strings.NewReader(`{"op":"patch","id":"v1","set":{"eventID":"haul9"}}`), CommitOptions{}))
+	desk{boat.Peer, t}.wantEvents("v1", `["haul9","st8","c8"]`)
 }
 
 func TestAMoveAtSeaOfALoneRecordIsInDoubt(t *testing.T) {
