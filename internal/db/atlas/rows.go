@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
@@ -120,20 +121,44 @@ func (v *view) holdsUnderDeletedRows(ctx context.Context, keys prolly.Keys) (boo
 type recordTest func(id []byte, state record.State) bool
 
 // needBaseIfSought has those deleted rows of a batch need their base that would be sought if they lived on.
-func (v *view) needBaseIfSought(ctx context.Context, batch []edited, sought recordTest) {
-	var excused prolly.Keys
-	isInherited, isKept := v.db.inheritedDeletes(), v.db.mayBeKept()
+func (v *view) needBaseIfSought(batch []edited, sought recordTest) {
 	for i, e := range batch {
-		if e.deleted == rowDeleted && !e.needsBase && sought != nil {
-			steps, _ := v.batch.Steps(nil, index.ID(e.key), e.rows) // they have been read before
-			row := v.rowOf(append(steps, settle.Step{Part: nextPart, Commit: nextCommit, Edit: record.Edit{Op: record.Patch}}))
-			batch[i].needsBase = row == nil || sought(index.ID(e.key), row)
-			if batch[i].needsBase && row != nil && isInherited(steps) && isKept(index.ID(e.key), row) {
-				batch[i].needsBase, excused = false, append(excused, e.key)
+		batch[i].needsBase = e.needsBase || v.wouldBeSought(e, sought)
+	}
+}
+
+// wouldBeSought reports whether a document is a deleted row that would be sought if it lived on.
+func (v *view) wouldBeSought(e edited, sought recordTest) bool {
+	if e.deleted != rowDeleted || sought == nil {
+		return false
+	}
+	steps, _ := v.batch.Steps(nil, index.ID(e.key), e.rows) // they have been read before
+	row := v.revived(steps)
+	return row == nil || sought(index.ID(e.key), row)
+}
+
+// revived is rowOf for a deleted row that an edit keeps alive.
+func (v *view) revived(steps []settle.Step) record.State {
+	return v.rowOf(append(steps, settle.Step{Part: nextPart, Commit: nextCommit, Edit: record.Edit{Op: record.Patch}}))
+}
+
+// FetchUnderDeletedRows brings aboard the records under the rows that a version has deleted by themselves.
+func (db *DB) FetchUnderDeletedRows(ctx context.Context, version history.Version) error {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	return v.eachEdited(nil, func(batch []edited) error {
+		var keys prolly.Keys
+		for _, e := range batch {
+			if e.mayUncoverBase() {
+				keys = append(keys, e.key)
 			}
 		}
-	}
-	v.fetchIfInPort(ctx, excused)
+		_, err := v.priorPlaces(ctx, keys)
+		return err
+	})
 }
 
 // mayMatch returns a test that is true of all of a filter's matches. It needs no classification.
