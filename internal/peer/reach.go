@@ -112,7 +112,7 @@ func (p *Peer) Explain(ctx context.Context, err error, versions ...history.Versi
 func (p *Peer) explainRemnant(ctx context.Context, err error, versions []history.Version) error {
 	for _, v := range versions {
 		for _, h := range v.Bases {
-			if exchange.IsDeniedByAll(err) && p.Exchange.MostHaveCollected(ctx, h) {
+			if errors.Is(err, exchange.ErrDeniedByAll) && p.Exchange.MostHaveCollected(ctx, h) {
 				return fmt.Errorf("root %s %w by most stations, and only a part of it is left; use a newer root", h.Short(), atlas.ErrCollected)
 			}
 		}

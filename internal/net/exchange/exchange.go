@@ -226,7 +226,7 @@ func RetryWatched(ctx context.Context, what string, attempt func(context.Context
 		if last == nil || last == op.ErrUnreachable {
 			return op.Unreachable("could not %s in time", what)
 		}
-		return op.Unreachable("could not %s in time: %v", what, last)
+		return op.ReasonOf(last).For(op.Unreachable("could not %s in time: %v", what, last))
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,19 +152,15 @@ func (j *job) lacks(ctx context.Context, s prolly.Subtree) error {
 	case ctx.Err() != nil:
 		return op.Unreachable("the search for %s has not ended; try again with a longer timeout", what)
 	case j.searched && !j.unheard && !slices.ContainsFunc(j.x.Rosters.Roster().Stations(), j.x.isUnconnected):
-		return op.Unreachable("no peer in reach has %s, %s", what, deniedByAll)
+		return ErrDeniedByAll.For(op.Unreachable("no peer in reach has %s, and every station has answered", what))
 	}
 	return j.x.noneHas(what, s.Anchor)
 }
 
 func (x *Exchange) isUnconnected(station member.Entry) bool { return !x.Node.Connected(station.ID) }
 
-const deniedByAll = "and every station has answered"
-
-// IsDeniedByAll reports whether a fetch has failed for a chunk that no station has, nor any boat that attends one.
-func IsDeniedByAll(err error) bool {
-	return errors.Is(err, op.ErrUnreachable) && strings.Contains(err.Error(), deniedByAll)
-}
+// ErrDeniedByAll matches the failure of a fetch for a chunk that no station has, nor any boat that attends one.
+const ErrDeniedByAll op.Reason = "denied-by-all"
 
 // ErrLate matches the failure of a fetch whose data may yet come: some source is connected, and has not said no.
 var ErrLate = errors.New("has not answered yet")

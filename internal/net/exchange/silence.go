@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,7 +126,7 @@ func stationsPatience(ctx context.Context) op.Patience {
 	return p
 }
 
-const outlastedWords = "have been silent for the whole timeout"
+const errOutlasted op.Reason = "outlasted"
 
 // outlasted returns an error if two custodians of something have spent the command's patience, or else nil. It is
 // for a caller whom the others have nothing to send, as when they have yet to be given their copies.
@@ -138,7 +137,7 @@ func (x *Exchange) outlasted(ctx context.Context, what string, key []byte) error
 	if key == nil || len(silent) < member.MinCopies-1 || fetch.BestEffort(ctx) != nil || fetch.IsOnABoatsWord(ctx) { // those are for boats
 		return nil
 	}
-	return op.Unreachable("no peer in reach has %s, and its custodians %v %s", what, silent, outlastedWords)
+	return errOutlasted.For(op.Unreachable("no peer in reach has %s, and its custodians %v have been silent for the whole timeout", what, silent))
 }
 
 // lastLook is how long the boats, and then the other stations, are asked for what such custodians hold.
@@ -155,8 +154,7 @@ func (j *job) outlasted(ctx context.Context, s prolly.Subtree) error {
 // forfeitIfOutlasted takes the failure of a boat's request for something under a key. If the station has run out of
 // patience with the custodians, so has the boat, unless it reaches one itself: its station may be the one that is cut off.
 func (x *Exchange) forfeitIfOutlasted(ctx context.Context, wait *op.Watchdog, failure error, key []byte) {
-	said, ok := errors.AsType[*link.RemoteError](failure)
-	if ok && strings.Contains(said.Message, outlastedWords) && !x.reachesAny(ctx, x.Rosters.Roster().Custodians(key)) {
+	if errors.Is(failure, errOutlasted) && !x.reachesAny(ctx, x.Rosters.Roster().Custodians(key)) {
 		wait.Forfeit()
 	}
 }

@@ -16,7 +16,7 @@ func TestABoatThatReachesTheCustodiansOutlastsAStationThatDoesNot(t *testing.T) 
 	var gaveUp atomic.Bool
 	sh.strangers()[0].Node.Handle(walkMethod, func(context.Context, *link.Stream) error {
 		gaveUp.Store(true)
-		return op.Unreachable("its custodians %s", outlastedWords)
+		return errOutlasted.For(op.ErrUnreachable)
 	})
 	ctx := op.OnBehalf(t.Context(), op.Patience{Timeout: time.Minute, Waited: time.Minute})
 	if err := sh.boatAt(sh.strangers()[0]).Fetch(ctx, fetch.Want{From: sh.segments}, nil); err != nil || !gaveUp.Load() {

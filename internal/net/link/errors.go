@@ -24,21 +24,25 @@ var (
 )
 
 // RemoteError is a handler's error as its caller sees it. It matches
-// op.ErrBadInput, op.ErrUnreachable or ErrDenied if the original did.
+// op.ErrBadInput, op.ErrUnreachable, ErrDenied or an op.Reason if the original did.
 type RemoteError struct {
 	Peer    member.ID
 	Method  string
 	Message string
 	class   error
+	reason  op.Reason
 }
 
 func (e *RemoteError) Error() string { return fmt.Sprintf("peer %s: %s", e.Peer, e.Message) }
 
 func (e *RemoteError) Unwrap() error { return e.class }
 
-// A handler's error travels in two HTTP trailers.
+func (e *RemoteError) Is(target error) bool { return e.reason != "" && target == e.reason }
+
+// A handler's error travels in HTTP trailers.
 const (
 	classTrailer   = "Tw-Class"
+	reasonTrailer  = "Tw-Reason"
 	messageTrailer = "Tw-Error"
 
 	// Escaped, a message must fit in one frame: see frameWriter.ping.
@@ -63,6 +67,9 @@ func writeError(h http.Header, err error) {
 		}
 	}
 	h.Set(http.TrailerPrefix+classTrailer, name)
+	if reason := op.ReasonOf(err); reason != "" {
+		h.Set(http.TrailerPrefix+reasonTrailer, string(reason))
+	}
 	h.Set(http.TrailerPrefix+messageTrailer, url.QueryEscape(message[:min(len(message), maxErrorMessage)]))
 }
 
@@ -73,7 +80,7 @@ func readError(trailer http.Header, from member.ID, method string) error {
 		return nil
 	}
 	message, _ := url.QueryUnescape(trailer.Get(messageTrailer)) // empty if garbled
-	e := &RemoteError{Peer: from, Method: method, Message: message}
+	e := &RemoteError{Peer: from, Method: method, Message: message, reason: op.Reason(trailer.Get(reasonTrailer))}
 	for _, class := range errorClasses() {
 		if class.name == name {
 			e.class = class.err
