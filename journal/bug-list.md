@@ -400,6 +400,7 @@ Each group has its worst first.
 | `dry-run-says-it-may-have-committed` | A dry run whose serving peer was lost exited 1, and said that it may have committed | recorder | [Fixed](bugs/dry-run-says-it-may-have-committed.md) | `TestADryRunOnAStoppedPeerIsUnreachable` |
 | `ticket-is-forgotten` | After a restart, the outcome of a true ticket was 404 | documents | [Fixed](bugs/ticket-is-forgotten.md) | `TestTicket` |
 | `keep-is-refused-on-a-slow-link` | The page refused Keep while a slow link was coming up | fixes | [Fixed](bugs/keep-is-refused-on-a-slow-link.md) | `web/test/link.test.js` |
+| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep` |
 | `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Fixed](bugs/sync-now-pushes-out-fetched-area.md) | `TestLaterFetchesHideNoFetchedRecord` |
 
 ## The page
@@ -570,8 +571,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K128 | `TestTopNodes/follow_the_vote` failed under the race detector: see K73 | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
 | K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | Open | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |
 | K130 | Three tests were made to run alone after they had failed | Open | `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime`, `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` |
-| K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | Open | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
-| K132 | Its test counted two requests for one | Open | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
+| K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
+| K132 | Its test counted two requests for one | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
 | K133 | Two tests depend on a station that may be starved | Open | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
 | K134 | One test passes with no margin at 250 stations, and another was given fixed dice | [Partly fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
 | K135 | New seeds of the oracle of edits fail about once in 50 to 200, and most failures were real bugs | [Partly fixed](edit-check.md) | `test/editcheck` |

@@ -7,7 +7,8 @@ was uploading, eight times of eight.
 
 **Cause.** The dial, the hello and the first 16 KiB all had to fit into one timeout.
 
-**Fix.** A station's first list of what it holds is progress, once in a call that has commits. Seven of eight then
-succeeded, on that link with 1% loss. The other was not traced.
+**Fix.** When a station first begins a call that has commits, the first step has twice the time that this took, and at
+most a timeout. Counting that answer as progress was tried first. But it is only a sign of life, and
+`TestAnUploadThatWasAllSentButCutOffGetsFurtherWhenItResumes` rejected it.
 
-**Test.** `TestACallsFirstListOfWhatIsHeldIsProgress`.
+**Test.** `TestASlowDialLeavesAnUploadTimeForItsFirstStep`.

@@ -81,6 +81,7 @@ type call struct {
 	furthest   op.Furthest[uploadTo]
 	hopeful    bool // it has got somewhere since its last setback
 	setbacks   int  // times that it got somewhere, and a station then failed it or had it wait
+	began      time.Time
 	doubt      doubt
 	ignored    int    // attempts that a station never began
 	waiting    string // what the station last said the call was waiting for
@@ -151,7 +152,7 @@ func (b Boat) NewestWith(ctx context.Context, first member.ID, bases ...chunk.Ha
 
 // newCall returns a call that brings parts, and whose root must hold bases.
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
-	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs}
+	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs, began: time.Now()}
 	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil}
 	if b.Prefetcher != nil {
 		c.hello.Fetches = b.Prefetcher.foreseen
@@ -454,7 +455,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 				c.wasAshore = setOf(n.Held.Settled)
 			}
 			if !c.begun && len(c.parts) > 0 { // on a long link, the dial may have left no time for the upload's first step
-				wait.Advanced()
+				wait.Linger(time.Since(c.began))
 			}
 			c.begun = true
 			up.hear(n.Held)
