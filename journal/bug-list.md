@@ -469,7 +469,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K53 | A manual boat's first `status` after its link has broken says `online` | [Fixed](bugs/manual-boat-online-after-a-break.md) | `TestAManualBoatIsOfflineOnceItsLinkHasBroken` |
 | K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
-| K56 | Any member can make up a root, with true commits over false records | Open | `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` |
+| K56 | Any member can make up a root, with true commits over false records | [Fixed](bugs/made-up-root-is-read.md) | `TestMadeUpRoot` |
 | K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | None |
 | K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | Open | `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
 | K59 | A boat at sea serves a member that was revoked since it sailed | Open | None |

@@ -23,6 +23,8 @@ That went too far in two cases, and not far enough in one. The tests are in `int
 A boat's merge whose base the station had collected was merged and verified as before. A tag of the peer's own on a made-up root didn't make `verify` or `merge` believe it.
 
 ## Still open
+This has [since been fixed](made-up-root-is-read.md).
+
 A query at that hash gives the false tree. It is exactly the snapshot that was asked for, and no head, merge, commit or `revert` takes it up, but its log says something else.
 Refusing it can't hold together with the first promise. A true root must stay readable while any peer that holds it is up, also if that is one boat, and no station nor the root's commits are in reach.
 To the reader that boat's answers are those of a forger. Refusing only what can be disproved would repeat a merge for each read of another boat's merged root, and a forger would add one commit that nobody has.

@@ -1,12 +1,15 @@
 package attack
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
-	"tidewater/test/knownbug"
+	"tidewater/internal/net/exchange"
 )
 
 // forgedRoot has a boat name a sound root whose log has the records a and b, and whose tree has only a.
@@ -60,13 +63,68 @@ func TestMergingAMadeUpRootGivesThatOfItsCommits(t *testing.T) {
 	}
 }
 
-func TestKnownBugAQueryByItsHashReadsAMadeUpRoot(t *testing.T) {
-	knownbug.Expect(t, `its commits have a and b, and the answer is \[a\]`, func(t *testing.T) {
-		f, root := forgedRoot(t)
-		if ids, err := f.stations[0].ids(patient, root); err == nil && len(ids) != 2 {
-			t.Errorf("its commits have a and b, and the answer is %v", ids)
-		}
-	})
+func TestMadeUpRoot(t *testing.T) {
+	t.Parallel()
+	type forgery struct {
+		*rogue
+		older, newer exchange.Result
+	}
+	stale := func(g forgery) history.Root { return history.NewRoot(segmentBits, g.older.Root.Top, g.newer.Root.Log) }
+	for name, forge := range map[string]func(forgery) (history.Root, history.Named){
+		"with_an_older_tree":   func(g forgery) (history.Root, history.Named) { return stale(g), history.Named{} },
+		"said_to_be_collected": func(g forgery) (history.Root, history.Named) { return stale(g), history.Named{Collected: true} },
+		"said_to_be_a_merge": func(g forgery) (history.Root, history.Named) {
+			return stale(g), history.Named{MadeOf: new(history.Settled(g.newer.Root.Hash)), Time: 1}
+		},
+		"with_another_roots_attestation": func(g forgery) (history.Root, history.Named) {
+			return stale(g), history.Named{Attestation: history.Marshal(g.newer.Attestation)}
+		},
+		"with_a_boats_attestation": func(g forgery) (history.Root, history.Named) {
+			return stale(g), history.Named{Attestation: history.Marshal(g.Vouch(stale(g).Hash, g.newer.Attestation.Ancestry))}
+		},
+		"with_a_commit_that_nobody_has": func(g forgery) (history.Root, history.Named) {
+			return history.NewRoot(segmentBits, g.older.Root.Top, g.logOf(never())), history.Named{}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1)
+			station, g := f.stations[0], forgery{rogue: f.rogue("boat").attend()}
+			for _, id := range []string{"a", "b"} {
+				station.put(id)
+				station.sync(station)
+				g.older, g.newer = g.newer, must(g.call(station, g.empty))
+			}
+			forged, claim := forge(g)
+			claim.Hash, claim.Version = forged.Hash, g.keep(forged)
+			g.claim(claim)
+			ctx, root := tidewater.WithTimeout(patient, 2*time.Second), forged.Hash.String()
+			for _, p := range []*peer{station, f.join("boat")} {
+				_, query := p.ids(ctx, root)
+				_, get := p.Get(ctx, "a", root)
+				_, tag := p.Tag(ctx, "paper", root)
+				_, commit := p.Commit(ctx, strings.NewReader(putLine("c")), tidewater.CommitOptions{Parent: root})
+				for use, err := range map[string]error{"query": query, "get": get, "tag": tag, "commit": commit} {
+					if !errors.Is(err, atlas.ErrMadeUp) && !errors.Is(err, tidewater.ErrUnreachable) {
+						t.Errorf("a %s gives %v", use, err)
+					}
+				}
+			}
+		})
+	}
+}
+
+// No swap has brought the boat the station's word, nor does anyone in reach have the commits.
+func TestANeighboursRootsAreReadAtSea(t *testing.T) {
+	f := newFleet(t, 1)
+	station, early, late := f.stations[0], f.join("boat"), f.join("boat").serve()
+	must(early.Sync(patient, tidewater.SyncOptions{Peer: late.addr}))
+	station.put("a")
+	station.sync(station)
+	settled := late.sync(station).Root
+	must(late.Keep(patient, tidewater.Filter{}))
+	station.reopen()
+	early.holds(settled, "a")
+	early.holds(must(late.Merge(patient, []string{late.put("b")})), "a", "b")
 }
 
 func TestANeighboursNewerRootIsMergedAndVerifiedAtSea(t *testing.T) {

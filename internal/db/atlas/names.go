@@ -234,7 +234,7 @@ func (db *DB) resolveToRead(ctx context.Context, ref string, orFromCommits bool)
 		if tagged, _, _ := history.ReadMeta[tag](db.store, tagPrefix+ref); tagged.MadeOf != nil {
 			_, _ = db.MergeAgain(ctx, tagged.Named) // older builds didn't as they tagged; if this fails, the other peer may still have it
 		}
-		resolve := db.ResolveSettled
+		resolve := db.orSettled(db.ResolveUnproved) // verify reports a root that is made up
 		if orFromCommits { // the answer names the root that was asked for
 			resolve = db.Resolve
 		}
@@ -265,13 +265,21 @@ func (db *DB) resolveToRead(ctx context.Context, ref string, orFromCommits bool)
 // ResolveSettled is Resolve for a use that needs a settled root: that of an only station's import stands for the one
 // that it was settled to.
 func (db *DB) ResolveSettled(ctx context.Context, ref string) (history.Named, error) {
-	named, err := db.Resolve(ctx, ref)
-	if err == nil || errors.Is(err, ErrCollected) {
-		if settled, ok := db.settledImport(ctx, named); ok {
-			return settled, nil
+	return db.orSettled(db.Resolve)(ctx, ref)
+}
+
+type resolver func(ctx context.Context, ref string) (history.Named, error)
+
+func (db *DB) orSettled(resolve resolver) resolver {
+	return func(ctx context.Context, ref string) (history.Named, error) {
+		named, err := resolve(ctx, ref)
+		if err == nil || errors.Is(err, ErrCollected) {
+			if settled, ok := db.settledImport(ctx, named); ok {
+				return settled, nil
+			}
 		}
+		return named, err
 	}
-	return named, err
 }
 
 // settledImport returns the retained settled root of the same commits as the root of one of this station's imports,
@@ -303,7 +311,17 @@ const unmistakablePrefix = 6
 
 // Resolve returns the root that ref stands for: a tag, a hash or a unique
 // prefix of one, or the head if ref is empty. It asks other peers if it must.
+// A settled root that only a boat has named must be what its commits make, or the error is ErrMadeUp.
 func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
+	named, err := db.ResolveUnproved(ctx, ref)
+	if err == nil {
+		err = db.prove(ctx, named)
+	}
+	return named, err
+}
+
+// ResolveUnproved is Resolve for a use that doesn't believe the root's records.
+func (db *DB) ResolveUnproved(ctx context.Context, ref string) (history.Named, error) {
 	if ref == "" {
 		if err := db.cfg.AwaitHead(ctx); err != nil {
 			return history.Named{}, err

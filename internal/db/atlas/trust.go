@@ -117,13 +117,15 @@ func (db *DB) Trusted(ctx context.Context, v history.Version) (history.Version, 
 // this peer merges it also vouches for, so a settled root that only a boat has named won't do as it is.
 func (db *DB) ResolveToMerge(ctx context.Context, ref string) (history.Version, error) {
 	named, release, err := db.ResolveToRead(ctx, ref)
-	if release(); err != nil || !named.Version.IsSettled() {
+	if release(); errors.Is(err, ErrMadeUp) {
+		return db.Trusted(ctx, *cmp.Or(named.MadeOf, &named.Version))
+	} else if err != nil || !named.Version.IsSettled() {
 		return named.Version, err
 	}
 	if named.Collected && named.MadeOf != nil { // its own nodes are gone from here, and no station keeps them
 		return db.Trusted(ctx, *named.MadeOf)
 	}
-	if _, listed, err := db.names.Get(named.Hash); err != nil || listed || db.hasAttestation(named.Hash) {
+	if _, listed, err := db.names.Get(named.Hash); err != nil || listed || db.hasAttestation(named.Hash) || len(named.Attestation) > 0 {
 		return named.Version, err
 	}
 	if named.Hearsay && named.MadeOf != nil {

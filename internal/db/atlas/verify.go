@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/audit"
@@ -128,25 +127,5 @@ func (db *DB) CheckCommits(trusted chunk.Hash) Check {
 			report.Add(fmt.Sprintf("the commits in the log of root %s settle to %s instead: it is made up, or was merged wrongly", base.Hash, settled.Hash))
 		}
 		return db.asProblem(report, "the commits", err)
-	}
-}
-
-// CheckOrigin returns the Check that a settled root is not made up. Unless this peer or a station knows it, that takes CheckCommits.
-func (db *DB) CheckOrigin(named history.Named) Check {
-	return func(ctx context.Context, base history.Root, report *Report) error {
-		vouched := func(h chunk.Hash) bool {
-			return slices.Contains(db.Head().Bases, h) || db.hasAttestation(h) || db.vouch(op.Within(ctx, AskTimeout), h) == nil
-		}
-		if len(report.Problems) > 0 || vouched(base.Hash) {
-			return nil
-		}
-		if named.MadeOf != nil && vouched(named.MadeOf.Bases[0]) {
-			return db.CheckCommits(named.MadeOf.Bases[0])(ctx, base, report)
-		}
-		since, err := db.newestUnder(ctx, base, nil)
-		if err != nil {
-			return db.asProblem(report, "the log", err)
-		}
-		return db.CheckCommits(since.Hash)(ctx, base, report)
 	}
 }

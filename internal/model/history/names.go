@@ -99,6 +99,8 @@ type Named struct {
 	Branches []Tip `cbor:",omitempty"`
 	// OnCollected marks the root of a commit that reached a station after its base had been collected.
 	OnCollected bool `cbor:",omitempty"`
+	// Attestation is, in an answer, a station's signed word that the root was settled ashore. The network drops one that is false.
+	Attestation []byte `cbor:",omitempty"`
 }
 
 // Tip returns the commit that the root names, if it is that of a commit.

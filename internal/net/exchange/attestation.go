@@ -9,7 +9,7 @@ import (
 )
 
 // An Attestation is a station's signed word on a root's ancestry summary. Boats pass it on,
-// so that at sea one can prove that its base holds another's.
+// so that at sea one can prove that its base holds another's, and that a root is not made up.
 type Attestation struct {
 	_         struct{} `cbor:",toarray"`
 	Root      chunk.Hash
@@ -27,6 +27,10 @@ func (x *Exchange) Vouch(root chunk.Hash, ancestrySummary history.AncestrySummar
 	if len(ancestrySummary.Holds) == 0 {
 		return nil
 	}
+	return x.sign(root, ancestrySummary)
+}
+
+func (x *Exchange) sign(root chunk.Hash, ancestrySummary history.AncestrySummary) *Attestation {
 	v := Attestation{Root: root, Ancestry: ancestrySummary, Station: x.Self.ID()}
 	v.Signature = x.Self.Sign(v.message())
 	return &v
@@ -36,4 +40,45 @@ func (x *Exchange) Vouch(root chunk.Hash, ancestrySummary history.AncestrySummar
 func (x *Exchange) Believes(v Attestation) bool {
 	_, station := x.Rosters.Roster().Station(v.Station)
 	return station && v.Station.Verify(v.message(), v.Signature)
+}
+
+// AttestationPrefix and a root name the attestation that a boat keeps for it.
+const AttestationPrefix = "voucher/"
+
+// mostAttested bounds the roots of one answer that get attestations. A prefix that fits more names none of them.
+const mostAttested = 2
+
+// attest adds a station's word to the settled roots of this peer's answer: its own, or the one that it was given.
+func (x *Exchange) attest(answer []history.Named) []history.Named {
+	for i, n := range answer {
+		if len(answer) > mostAttested || !n.Version.IsSettled() || n.MadeOf != nil {
+			continue
+		}
+		if kept, ok, _ := x.Store.Meta(AttestationPrefix + n.Hash.String()); ok {
+			answer[i].Attestation = kept
+		} else if listed, ok, _ := (history.Names{Store: x.Store}).Get(n.Hash); ok && !listed.MergedHere() && x.isStation() {
+			answer[i].Attestation = history.Marshal(x.sign(n.Hash, history.AncestrySummary{}))
+		}
+	}
+	return answer
+}
+
+// checkAttestations gives all answers about a root a true attestation, if one of them has that, and otherwise none.
+func (x *Exchange) checkAttestations(answers []history.Named) []history.Named {
+	believed := map[chunk.Hash][]byte{}
+	for _, n := range answers {
+		if believed[n.Hash] == nil && x.Attests(n) {
+			believed[n.Hash] = n.Attestation
+		}
+	}
+	for i, n := range answers {
+		answers[i].Attestation = believed[n.Hash]
+	}
+	return answers
+}
+
+// Attests reports whether an answer has a station's signed word on its root.
+func (x *Exchange) Attests(n history.Named) bool {
+	var v Attestation
+	return len(n.Attestation) > 0 && history.UnmarshalReceived(n.Attestation, &v) == nil && v.Root == n.Hash && x.Believes(v)
 }

@@ -309,7 +309,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			return err == nil, err
 		})
 	})
-	return found, err
+	return x.checkAttestations(found), err
 }
 
 // AnyHasCollected implements atlas.Network. In a large fleet only the witnesses are asked.
@@ -345,7 +345,7 @@ func (x *Exchange) known(ctx context.Context, prefix string) ([]history.Named, e
 	for i, n := range found {
 		found[i].Hearsay = n.Hearsay || n.Collected && doubted
 	}
-	return found, err
+	return x.attest(found), err
 }
 
 func (x *Exchange) isCatchingUp() bool {

@@ -73,7 +73,7 @@ func (cu *Custodian) verify(ctx context.Context, req exchange.VerifyRequest) (au
 			op.Report(reporting, op.Progress{Stage: "fetching the log and top tree", Done: fetched.Add(1)})
 		}
 	})
-	named, err := cu.db.Resolve(ctx, req.Root.Hash.String())
+	named, err := cu.db.ResolveUnproved(ctx, req.Root.Hash.String()) // that is for the caller to do
 	if err != nil {
 		return audit.Report{}, err
 	}

@@ -1,0 +1,79 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// A settled root's records are believed on a station's word, which a boat may pass on signed, or once its commits have been settled again here.
+
+// ErrMadeUp marks a root whose records are not those of its commits.
+var ErrMadeUp = errors.New("its records can't be used")
+
+// prove fails unless the records of a root that has just been looked up can be believed.
+func (db *DB) prove(ctx context.Context, named history.Named) error {
+	if !named.Hearsay || !named.Version.IsSettled() || len(named.Attestation) > 0 || db.believes(named.Hash) {
+		return nil
+	}
+	var report Report
+	root, err := history.LoadRoot(ctx, db.reader, named.Hash)
+	if err == nil {
+		err = db.settleAgain(ctx, named, root, &report)
+	}
+	if err != nil {
+		return fmt.Errorf("no station has vouched for root %s, and it can't be checked against its commits: %w", named.Hash.Short(), err)
+	} else if len(report.Problems) > 0 {
+		return fmt.Errorf("%s, so %w; merge gives the root of those commits", report.Problems[0], ErrMadeUp)
+	}
+	db.proved.Store(named.Hash, true)
+	return nil
+}
+
+// CheckOrigin returns the Check that a settled root is not made up. Unless this peer or a station knows it, that takes CheckCommits.
+func (db *DB) CheckOrigin(named history.Named) Check {
+	return func(ctx context.Context, base history.Root, report *Report) error {
+		if len(report.Problems) > 0 || db.hasWordOn(ctx, base.Hash) {
+			return nil
+		}
+		return db.settleAgain(ctx, named, base, report)
+	}
+}
+
+// settleAgain is CheckCommits from the roots that named was merged on, or else from the newest known one that it holds.
+func (db *DB) settleAgain(ctx context.Context, named history.Named, root history.Root, report *Report) error {
+	defer db.Work()()
+	var since history.Root
+	var err error
+	if named.MadeOf != nil && !slices.ContainsFunc(named.MadeOf.Bases, func(h chunk.Hash) bool { return !db.hasWordOn(ctx, h) }) {
+		since, err = db.Base(ctx, *named.MadeOf)
+	}
+	if since.Hash.IsZero() && (err == nil || errors.Is(err, ErrCollected)) {
+		since, err = db.newestUnder(ctx, root, nil)
+	}
+	if err != nil {
+		return db.asProblem(report, "the log", err)
+	}
+	return db.CheckCommits(since.Hash)(ctx, root, report)
+}
+
+// believes reports whether this peer needs nobody's word on a settled root.
+func (db *DB) believes(h chunk.Hash) bool {
+	_, proved := db.proved.Load(h)
+	_, listed, _ := db.names.Get(h)
+	return proved || listed || slices.Contains(db.Head().Bases, h) || db.hasAttestation(h)
+}
+
+// hasWordOn is believes, but also asks for a station's word.
+func (db *DB) hasWordOn(ctx context.Context, h chunk.Hash) bool {
+	if believed := db.believes(h); believed || db.reader.Alone() {
+		return believed
+	}
+	claims, _ := db.cfg.Network.Locate(op.Within(ctx, AskTimeout), h.String())
+	return slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == h && (!c.Hearsay || len(c.Attestation) > 0) })
+}
