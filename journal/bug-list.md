@@ -461,8 +461,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | Open, and as promised | `TestAClaimThatIsCutShortIsReportedAndMadeByTheNextSync` |
 | K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | Open | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
 | K47 | All stations of an earlier, smaller fleet take themselves for the whole, if each whole machine goes back | Open | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
-| K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | Open | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
-| K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | Open | `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
+| K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | [Partly fixed](bugs/forgotten-root-goes-unnoticed.md) | `TestDisksThatWereRolledBackAreShownUpByABoat`, `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
+| K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | [Partly fixed](bugs/forgotten-root-goes-unnoticed.md) | `TestAWitnessResumedWithItsMemoryIsShownUpByABoat`, `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
 | K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
 | K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | [Fixed](bugs/count-rests-on-one-station.md) | `TestALyingStation_whoseFellowsAreDown` |
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
@@ -487,8 +487,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K71 | In the rehearsal of K70, `verify --all-copies` exited 3 | Open | None |
 | K72 | All stations stop making copies for three minutes or more, after one is wiped just as a split heals (campaign seed 100040) | [Fixed](bugs/copies-that-stood-still.md) | `TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails`, `TestScenarios/held-back-replays` |
 | K73 | The checkpoint did not reach the head, in a test that ran for 133 s, after one of eight stations refused its top nodes | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
-| K74 | After a power cut of all stations, a new witness that most didn't see join, and that doesn't answer, stops all calls and reads | Open | `TestKnownBugAStationThatNobodySawJoinStopsTheOthersAfterAPowerCut` |
-| K75 | A station whose clock jumps forward by over 30 s, or whose machine sleeps as long, stops answering while too many others are down | Open | `TestKnownBugAJumpOfTheClockStopsAStationWhileAnotherIsDown` |
+| K74 | After a power cut of all stations, a new witness that most didn't see join, and that doesn't answer, stops all calls and reads | [Fixed](bugs/a-station-that-nobody-saw-join.md#the-fix) | `TestAStationThatNobodySawJoinStopsNobodyAfterAPowerCut` |
+| K75 | A station whose clock jumps forward by over 30 s, or whose machine sleeps as long, stops answering while too many others are down | [Fixed](bugs/clock-jump-stops-a-station.md) | `TestAJumpOfTheClockWhileAnotherStationIsDown` |
 | K76 | From 40 stations on, a tenth can hold all four copies of a segment: 1.2% at 250, where it happened, and about 4% at 1,000 | Open | `TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies` |
 | K77 | While all copies of some segments were down among 250 stations, no small call settled for 44 s | Open | None |
 | K78 | While all copies of some segments are down, small calls that need them hold up the others, as their epoch is halved again and again | Open | `TestKnownBugSmallCallsThatNeedALostGroupAreHalved` |

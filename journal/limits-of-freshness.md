@@ -107,6 +107,7 @@ whenever three custodians are down. But stations now know when all of them were 
 Commits are still taken over meanwhile. `--accept-loss` ends that too, or one segment that is lost for good would stop the whole fleet.
 
 ## What no rule can close
+A member that calls with a later root now [shows up two more of these](bugs/forgotten-root-goes-unnoticed.md).
 
 ### Whole machines that go back
 `…AFounderWhoseWholeMachineIsRestoredTakesItselfForAlone`, `…StationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet`

@@ -21,6 +21,8 @@ const (
 	basesInterval = 250 * time.Millisecond
 	// lostAfter is how many looks pass between two searches for the commits of a base. The first leaves a boat time to attend.
 	lostAfter = 12
+	// By forgottenAfter looks, a root that was only on its way here has come, and none has been settled again yet.
+	forgottenAfter = 3
 )
 
 // isUnsettled reports whether a root is not listed here as one that the shore has settled.
@@ -45,6 +47,11 @@ func (c *call) watchBases(ctx context.Context, taken, trusted bool) {
 		if bases = slices.DeleteFunc(bases, isAshore); len(bases) == 0 {
 			_ = c.stream.Send(exchange.Notice{HandedOver: taken})
 			return
+		}
+		for _, h := range bases {
+			if looks == forgottenAfter {
+				c.background.Go(func() { s.reportIfForgotten(ctx, h) })
+			}
 		}
 		var notice exchange.Notice
 		for i := 0; i < len(bases) && looks%lostAfter == 0; i++ {

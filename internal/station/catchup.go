@@ -83,12 +83,15 @@ func (s *Station) AwaitIntact(ctx context.Context) error {
 	return s.awaitIntactAnd(ctx, func(context.Context) bool { return true })
 }
 
+// mayAnswer reports whether the station may use its head, and take calls. Whether it may vote is another matter.
+func (s *Station) mayAnswer(m *quorum.Witness) bool { return m.MayAnswer() || s.hasAlibi(m) }
+
 func (s *Station) awaitIntactAnd(ctx context.Context, level func(context.Context) bool) error {
 	waitCtx, watchdog := op.Wait(ctx)
 	defer watchdog.End()
 	for {
 		heard, heads := s.witness.heard.Listen(), s.heads.changed.Listen()
-		intact := readWitness(s, (*quorum.Witness).Intact)
+		intact := readWitness(s, s.mayAnswer)
 		if intact && level(waitCtx) {
 			return nil
 		}

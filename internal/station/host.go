@@ -118,6 +118,7 @@ func (s *Station) Custody() *custody.Custodian { return s.custody }
 func (s *Station) Forgot() {
 	if lost := s.store.Stats().MetaLost; s.witness.lost.Swap(lost) < lost { // or this life began after the loss
 		s.witness.pulled.Clear()
+		s.marker.Erase()
 		s.stepWitness((*quorum.Witness).Forget)
 	}
 	s.custody.Forgot()

@@ -18,3 +18,10 @@ func bootTime() (at int64) {
 	}
 	return at
 }
+
+// upTime returns the ns since the machine booted. They include its own sleep, but not the age of a snapshot that it was resumed from.
+func upTime() int64 {
+	var up unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) // or it is 0
+	return up.Nano()
+}

@@ -3,3 +3,5 @@
 package station
 
 func bootTime() int64 { return 0 }
+
+func upTime() int64 { return 0 }

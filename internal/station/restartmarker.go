@@ -52,10 +52,11 @@ type markerText struct {
 	Inode uint64 `cbor:",omitempty"`
 	// Booted is the machine's bootTime. A snapshot of its memory brings back the very file, but the clock then has to jump.
 	Booted int64 `cbor:",omitempty"`
+	// Jumped says that it has, and that the station has yet to catch up. The standing is then void.
+	Jumped bool `cbor:",omitempty"`
+	// Clocks has what the witnesses' clocks showed when the machine booted, as worked out before any such jump.
+	Clocks map[member.ID]clocks `cbor:",omitempty"`
 }
-
-// maxClockJump is the most that the clock may be put forward without the machine being taken for one that was resumed from a snapshot.
-const maxClockJump = 30 * time.Second
 
 // Open finds the restart marker of the station in dir, and erases it unless the store bears it out. It gives
 // an older roster back what that has lost. changes is what CountChanges returned.
@@ -103,7 +104,8 @@ func (m *RestartMarker) read(folder string, self member.ID, changes uint64, rost
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.path, m.saved = path, held
-	if m.text = (markerText{RestartMarker: text.RestartMarker, Changes: max(changes, m.text.Changes), Folder: folder, Booted: text.Booted}); !held {
+	text.Changes, text.Folder = max(changes, m.text.Changes), folder
+	if m.text = text; !held {
 		m.eraseLocked()
 	}
 	m.checkClockLocked()
@@ -114,22 +116,6 @@ func (m *RestartMarker) read(folder string, self member.ID, changes uint64, rost
 		m.copyRoster(r)
 	})
 	return behind, nil
-}
-
-// checkClock erases the restart marker if the clock has jumped forward since it was last looked at, and reports whether it has.
-func (m *RestartMarker) checkClock() (jumped bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.checkClockLocked()
-}
-
-func (m *RestartMarker) checkClockLocked() (jumped bool) {
-	before := m.text.Booted
-	m.text.Booted = bootTime()
-	if jumped = before != 0 && m.text.Booted-before > int64(maxClockJump); jumped {
-		m.eraseLocked()
-	}
-	return jumped
 }
 
 const rosterSuffix = ".roster"
@@ -181,7 +167,7 @@ func replaceFile(path string, content func(inode uint64) []byte) (ok bool) {
 func (m *RestartMarker) write(content quorum.RestartMarker) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.text.RestartMarker = content; m.roster {
+	if m.text.RestartMarker, m.text.Jumped = content, false; m.roster {
 		m.writeLocked()
 		_ = os.Chtimes(m.path+rosterSuffix, time.Time{}, time.Now()) // or it would be tidied away
 	}
@@ -205,7 +191,7 @@ func (m *RestartMarker) Erase() {
 }
 
 func (m *RestartMarker) eraseLocked() {
-	if m.saved = false; m.path != "" {
+	if m.saved, m.text.Jumped = false, false; m.path != "" {
 		_ = os.Remove(m.path)
 	}
 }

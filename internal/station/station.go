@@ -128,6 +128,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	s.heartbeat.Serve()
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
+	link.HandleCall(x.Node, forgottenMethod, s.serveForgotten)
 	s.inbox.Serve()
 	s.broadcast.Serve()
 	s.builder.Serve()
@@ -139,7 +140,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 		s.heartbeat.Loop, s.broadcast.Loop, s.heartbeat.WarmLoop, s.followLoop, s.inbox.Loop,
 		s.driver.watchCopying(s.custody.CopyLoop), s.driver.watchCopying(s.custody.RepairLoop), s.custody.RecordsLoop,
 		s.custody.Homes().TellLoop, s.custody.Homes().PullLoop,
-		s.barLoop, s.custody.CheckLoop, s.inbox.CopyLoop,
+		s.barLoop, s.clocksLoop, s.custody.CheckLoop, s.inbox.CopyLoop,
 	} {
 		s.spawn(loop)
 	}

@@ -105,6 +105,10 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 	}
 	w, cast := &s.witness, make(chan quorum.Ballot, 1)
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
+		if !m.Intact() && s.mayAnswer(m) && len(m.Awaited()) > 0 { // those are down, so no call should wait for this ballot
+			cast <- quorum.Ballot{Stuck: true, Lives: m.Lives()}
+			return m.Meet(now, req.Lives)
+		}
 		w.votes++
 		w.ballots[w.votes] = cast
 		return m.Vote(now, w.votes, req.Witnesses, req.Lives)

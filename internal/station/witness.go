@@ -38,6 +38,9 @@ type witness struct {
 	forgot     bool                 // a life has begun, and the station has yet to catch up in it
 	unsaved    *quorum.Past         // that the disk has failed to take
 	calls      []context.CancelFunc // of the present hearing
+	alibi      alibi
+	shownOwn   bool // it has been shown a root that it signed and doesn't know
+	withheld   bool // as of the last past
 	votes      uint64
 	ballots    map[uint64]chan<- quorum.Ballot // for the votes that wait
 }
@@ -47,6 +50,7 @@ type recollection struct {
 	quorum.Recollection
 	Changes uint64         // how often its records have changed
 	Ping    heartbeat.Ping // for its heads and roster
+	Clocks  clocks         `cbor:",omitzero"`
 }
 
 func (w *witness) init(s *Station) {
@@ -55,6 +59,7 @@ func (w *witness) init(s *Station) {
 	w.behind.Store(behind || err != nil)
 	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst, Restored: s.marker.restored.Load}, quorum.Roster{})
 	s.directory.SetRestored(func() bool { return s.loss().Restored || s.isAlone() && s.marker.WasRestored(s.store) })
+	w.withheld = past.Withholds()
 	w.ballots = map[uint64]chan<- quorum.Ballot{}
 }
 
@@ -70,7 +75,7 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 	}
 	if w.started.Load() && s.marker.checkClock() {
 		s.log.Warn("the clock has jumped forward, as when a machine is resumed from a snapshot; catching up with the other stations")
-		actions = append(actions, w.machine.Forget(now)...)
+		w.alibi, actions = alibi{}, append(actions, w.machine.Forget(now)...)
 	}
 	for _, action := range append(actions, event(w.machine, now)...) {
 		switch a := action.(type) {
@@ -88,10 +93,14 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 			}
 		case quorum.EraseMarker:
 			w.forgot = true
-			s.marker.Erase()
+			s.marker.endLife()
 		case quorum.SavePast:
 			w.unsaved = &a.Past
 			_ = s.savePast() // serveRecall tries again
+			if w.withheld && !a.Past.Withholds() {
+				_ = s.saveNote(lossEndedKey, time.Now().Unix()) // or the loss may have to be accepted once more
+			}
+			w.withheld = a.Past.Withholds()
 		case quorum.Recall:
 			ctx, cancel := context.WithCancel(s.ctx)
 			w.calls = append(w.calls, cancel)
@@ -100,7 +109,7 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 			for _, cancel := range w.calls {
 				cancel()
 			}
-			w.calls = nil
+			w.calls, w.alibi.heard = nil, w.alibi.backed
 			w.heard.Ring()
 		case quorum.Cast:
 			w.ballots[a.Vote] <- a.Ballot
@@ -147,6 +156,9 @@ func (s *Station) savePast() (err error) {
 func (s *Station) resumeLife(ctx context.Context) {
 	s.witness.lost.Store(s.store.Stats().MetaLost)
 	text, held := s.recallMarker(ctx)
+	if !held {
+		s.marker.Erase()
+	}
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
 		return m.Start(now, time.Now().UnixNano(), text, held)
 	})
@@ -185,7 +197,7 @@ func (s *Station) witnessLoop(ctx context.Context) {
 // recall asks one station what it knows, and saves its roster, its heads and, if the call says so, its records.
 func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	var known quorum.Recollection
-	answer, err := peers.Probe[quorum.Lives, recollection](ctx, s.x, call.To, recallMethod, call.Lives)
+	answer, err := s.askToRecall(ctx, call.To, call.Lives)
 	if err == nil {
 		err = s.heartbeat.MatchRoster(ctx, call.To, answer.Ping.Roster)
 	}
@@ -202,6 +214,14 @@ func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	})
 }
 
+func (s *Station) askToRecall(ctx context.Context, id member.ID, lives quorum.Lives) (recollection, error) {
+	answer, err := peers.Probe[quorum.Lives, recollection](ctx, s.x, id, recallMethod, lives)
+	if err == nil {
+		s.noteClocks(id, answer.Clocks.atOwnBoot())
+	}
+	return answer, err
+}
+
 func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.Lives) (recollection, error) {
 	var known quorum.Recollection
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) (actions []quorum.Action) {
@@ -212,5 +232,5 @@ func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.L
 	err := s.savePast() // the asker relies on this station to tell of the present witnesses from now on
 	s.witness.mu.Unlock()
 	// The heads and records are read last, so that they are no older than what is claimed for them.
-	return recollection{known, s.marker.Changes(), s.heartbeat.OwnPing()}, err
+	return recollection{known, s.marker.Changes(), s.heartbeat.OwnPing(), readClocks()}, err
 }

@@ -1,6 +1,6 @@
 # A station that nobody saw join stops the others after a power cut
 
-**Open.** It came to light in [a check of the changed tests](../changed-tests.md): the attack tests' rogues had been changed so that they never meet it.
+**[Since fixed](#the-fix).** It came to light in [a check of the changed tests](../changed-tests.md): the attack tests' rogues had been changed so that they never meet it.
 
 **How it shows.** Three stations lose power, come back and catch up. At any time after that, a fourth gets on the roster without a `welcome` that most of them hear, and never answers them.
 Every call, and every read at their heads, then exits 3: "this station can't be sure that it knows the newest root until it hears from" the fourth. That breaks promise 15, and 27 if the fourth is hostile.
@@ -22,3 +22,15 @@ Their disks, memos and messages are then the same as above, but the fourth holds
 `TestABoatDoesNotBelieveAFounderThatTakesItselfForAlone` a station answers from its old head. So it was put back.
 
 **Test.** `TestKnownBugAStationThatNobodySawJoinStopsTheOthersAfterAPowerCut` in `internal/attack`.
+
+## The fix
+The argument above shows that the three must call no root fresh. It doesn't show that they must stop: a station that is cut off answers too, and says that its root may be stale.
+The trial had taken out both at once.
+
+So a station now answers, without a vote, once it has asked the new witnesses in vain. Those that it can account for must be a majority, and must not have been restored as far as they know.
+A founder that takes itself for alone is no majority of its true fleet, and still waits.
+
+**Cost.** No `sync` is `fresh`, and whatever needs most witnesses waits, until the stranger answers or is retired. If most of a fleet's whole machines have gone back to before the rest joined, and the rest are down,
+they now answer from their old head, as they did before they saw the roster. A station that was already listed at the power cut must still be heard once, like any other.
+
+**Test.** `TestAStationThatNobodySawJoinStopsNobodyAfterAPowerCut`.

@@ -47,4 +47,4 @@ A connection that outlives the jump proves nothing either, as C may have been pa
 With the check taken out for a trial, that test passed, and `TestAMemoFromBeforeAJumpOfTheClockProvesNothing` got a fresh root that lacked an earlier one's commit.
 
 ## Since then
-Six witnesses withstand one snapshot. With fewer it remains. See [limits-of-freshness.md](../limits-of-freshness.md).
+A jump of the clock [no longer stops a station](clock-jump-stops-a-station.md). Six witnesses withstand one snapshot. With fewer it remains. See [limits-of-freshness.md](../limits-of-freshness.md).

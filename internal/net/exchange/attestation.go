@@ -67,7 +67,7 @@ func (x *Exchange) attest(answer []history.Named) []history.Named {
 func (x *Exchange) checkAttestations(answers []history.Named) []history.Named {
 	believed := map[chunk.Hash][]byte{}
 	for _, n := range answers {
-		if believed[n.Hash] == nil && x.Attests(n) {
+		if believed[n.Hash] == nil && !x.Attester(n).IsZero() {
 			believed[n.Hash] = n.Attestation
 		}
 	}
@@ -77,8 +77,11 @@ func (x *Exchange) checkAttestations(answers []history.Named) []history.Named {
 	return answers
 }
 
-// Attests reports whether an answer has a station's signed word on its root.
-func (x *Exchange) Attests(n history.Named) bool {
+// Attester returns the station whose signed word an answer has on its root. It is zero if there is none.
+func (x *Exchange) Attester(n history.Named) member.ID {
 	var v Attestation
-	return len(n.Attestation) > 0 && history.UnmarshalReceived(n.Attestation, &v) == nil && v.Root == n.Hash && x.Believes(v)
+	if len(n.Attestation) == 0 || history.UnmarshalReceived(n.Attestation, &v) != nil || v.Root != n.Hash || !x.Believes(v) {
+		return member.ID{}
+	}
+	return v.Station
 }

@@ -34,6 +34,7 @@ type hearing struct {
 	pending []member.ID                // those whose calls have not ended
 	answers map[member.ID]Recollection // of those whose heads were saved, and this station's own when the hearing began
 	endAt   time.Duration              // Never until the answers are enough
+	unsaved bool                       // some station has answered, but its heads or records were not saved
 	void    bool                       // the witnesses have changed or a life has begun since it began
 }
 
@@ -62,6 +63,7 @@ func (w *Witness) Recalled(now time.Duration, call Recall, answer Recollection, 
 	if h == nil || call.Hearing != w.hearings || !remove(&h.pending, call.To) {
 		return w.flush()
 	}
+	h.unsaved = h.unsaved || !saved && answer.Standing.Lives != nil
 	if saved && slices.Equal(answer.Witnesses, h.roster.Witnesses) {
 		h.answers[call.To] = answer
 		if h.judge(false).enough {
@@ -107,6 +109,7 @@ func (w *Witness) toAsk() []member.ID {
 func (w *Witness) endHearing(now time.Duration) {
 	h := w.hearing
 	w.hearing, w.last = nil, h.judge(true)
+	w.hasAsked = w.hasAsked || !h.void && !h.unsaved
 	if w.caughtUp = w.last.enough && !h.void; !w.caughtUp {
 		w.retryAt = min(w.retryAt, now+retryInterval)
 		w.intact = !h.void && w.standing.Intact || w.intact

@@ -47,6 +47,15 @@ func (w *Witness) AcceptLoss() []Action {
 	return w.amendPast(func(p *Past) { p.Owed, p.Restored, p.Unchecked = nil, false, false })
 }
 
+// AllForgot tells the witness that no station knows a root which one of them has signed. If they have caught up only
+// from each other, as after a power cut, their disks were old after all.
+func (w *Witness) AllForgot() []Action {
+	if !w.caughtUp || w.standing.Heard == nil || w.past.Withholds() {
+		return nil
+	}
+	return w.amendPast(func(p *Past) { p.Term, p.Restored = p.Term+1, true })
+}
+
 // Unchecked reports whether the heads come from the disks of several restored stations, and are not known to be readable.
 func (w *Witness) Unchecked() bool { return w.past.Unchecked }
 

@@ -139,6 +139,7 @@ type Witness struct {
 	past     Past
 	intact   bool          // no hearing since this start has found fault with the standing, and one has ended
 	caughtUp bool          // with the present witnesses, since this start
+	hasAsked bool          // a hearing has ended that asked those, and saved the heads of all that answered
 	since    time.Duration // when it began to catch up
 	renewAt  time.Duration // when its life's number is next counted up
 
@@ -267,6 +268,13 @@ func (w *Witness) CaughtUp() bool { return w.caughtUp }
 // Intact reports whether it has all that it ever acknowledged. That follows from CaughtUp, and outlasts a change of the witnesses.
 func (w *Witness) Intact() bool { return w.intact && w.standing.Trusts(w.roster) }
 
+// MayAnswer is Intact, but also holds while a few new witnesses are all that it can't hear. They know more only if all
+// the others have gone back, unawares, to before they joined. That is reason to call no root fresh, but not to stop all work.
+func (w *Witness) MayAnswer() bool {
+	n := len(w.roster.Witnesses)
+	return w.Intact() || w.intact && w.standing.Intact && w.hasAsked && !w.past.Restored && n-len(w.standing.strangers(w.roster.Witnesses)) >= Majority(n)
+}
+
 // listening reports whether there is cause for another hearing.
 func (w *Witness) listening() bool {
 	return !w.caughtUp || len(w.past.Since) > 0 || w.past.Unchecked || w.withholds() || w.inquiring
@@ -290,7 +298,7 @@ func (w *Witness) beginLife(now time.Duration, after int64) {
 
 // doubt makes the witness catch up again, by a hearing that has yet to begin.
 func (w *Witness) doubt() {
-	w.caughtUp = false
+	w.caughtUp, w.hasAsked = false, false
 	if w.hearing != nil {
 		w.hearing.void = true
 	}

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"errors"
 	"io"
 	"os"
 	"slices"
@@ -174,27 +175,99 @@ func TestAMemoFromBeforeAJumpOfTheClockProvesNothing(t *testing.T) {
 	})
 }
 
-// putClockForward makes a stopped station's restart marker say that its machine's clock has since jumped by an hour.
-func putClockForward(p *TestPeer) {
+// changeMarker changes a field of a stopped station's restart marker.
+func changeMarker[T any](p *TestPeer, field string, change func(*T)) {
 	var text map[string]cbor.RawMessage
-	var booted int64
+	var value T
 	Check(p.T, cbor.Unmarshal(Must(os.ReadFile(p.MarkerPath())), &text))
-	Check(p.T, cbor.Unmarshal(text["Booted"], &booted))
-	text["Booted"] = Must(cbor.Marshal(booted - int64(time.Hour)))
+	Check(p.T, cbor.Unmarshal(text[field], &value))
+	change(&value)
+	text[field] = Must(cbor.Marshal(value))
 	Check(p.T, os.WriteFile(p.MarkerPath(), Must(cbor.Marshal(text)), 0o600)) // which keeps its inode
 }
 
-func TestKnownBugAJumpOfTheClockStopsAStationWhileAnotherIsDown(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "two of three stations are up, and", func(t *testing.T) {
-		_, s := Witnesses(t, 3)
-		Stop(s...)
-		putClockForward(s[0])
-		Start(s[:2]...)
-		if _, err := s[0].Sync(AWhile, SyncOptions{}); err != nil {
-			t.Fatalf("two of three stations are up, and %v", err)
+// putClockForward makes a stopped station's restart marker say that its machine's clock has since jumped by an hour.
+func putClockForward(p *TestPeer) {
+	changeMarker(p, "Booted", func(booted *int64) { *booted -= int64(time.Hour) })
+}
+
+// putOthersForward does the same for some clocks of the other machines.
+func putOthersForward(p *TestPeer, clocks ...string) {
+	changeMarker(p, "Clocks", func(others *map[[32]byte]map[string]int64) {
+		for _, readings := range *others {
+			for _, clock := range clocks {
+				readings[clock] -= int64(time.Hour)
+			}
 		}
 	})
+}
+
+func TestAJumpOfTheClockWhileAnotherStationIsDown(t *testing.T) {
+	t.Parallel()
+	for name, jump := range map[string]func(s []*TestPeer){
+		"on_one": func(s []*TestPeer) { putClockForward(s[0]) },
+		"on_both": func(s []*TestPeer) {
+			for _, p := range s[:2] {
+				putClockForward(p)
+				putOthersForward(p, "Wall")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, s := Witnesses(t, 3)
+			boat := f.Join("boat")
+			boat.MustSync()
+			Stop(s...)
+			jump(s)
+			for n := range 2 { // a restart changes nothing
+				Start(s[:2]...)
+				Must(s[0].Sync(AWhile, SyncOptions{}))
+				boat.MustCommit(Put(n))
+				if result := boat.SyncWith(s[0].Addr()); !result.Settled || !s[0].Has(IDOf(n)) {
+					t.Fatalf("the call gave %+v, and the station should have its record", result)
+				}
+				Stop(s[:2]...)
+			}
+			Start(s...)
+			awaitCaughtUp(s...)
+			settleFresh(s[0], 2)
+		})
+	}
+}
+
+func TestAStationThatHasStoodStillByOthersClocksAnswersNothing(t *testing.T) {
+	t.Parallel()
+	_, s := Witnesses(t, 3)
+	Stop(s...)
+	putClockForward(s[0])
+	putOthersForward(s[0], "Wall", "Up")
+	Start(s[:2]...)
+	if _, err := s[0].Sync(AWhile, SyncOptions{}); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("it may have been resumed from a snapshot, and its sync gives %v", err)
+	}
+}
+
+func TestAWitnessResumedWithItsMemoryIsShownUpByABoat(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 3)
+	boat := f.Join("boat")
+	Stop(s[0], s[2])
+	restore, thaw := s[0].Image(), s[0].FreezeMarker()
+	Start(s[0])
+	awaitCaughtUp(s[0])
+	settleFresh(s[1], 1)
+	boat.SyncWith(s[0].Addr())
+	Stop(s[1])
+	restore()
+	thaw()
+	Start(s[0], s[2])
+	Eventually(t, "syncs were no longer fresh", func() bool {
+		_, _ = boat.Sync(AWhile, SyncOptions{Peer: s[0].Addr()}) // its base has a commit that is out of reach
+		return !s[2].MustSync().Fresh
+	})
+	Start(s[1])
+	Eventually(t, "a fresh root had the commit", func() bool { lacksNothingIfFresh(s[2], 1); return s[2].MustSync().Fresh })
 }
 
 func TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent(t *testing.T) {

@@ -224,22 +224,44 @@ func TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet(
 	})
 }
 
+// holdersGoBack rolls back, block by block, the two of three witnesses that have a fresh root. A boat has called there.
+func holdersGoBack(t *testing.T) (s []*TestPeer, boat *TestPeer) {
+	f, s := Witnesses(t, 3)
+	boat = f.Join("boat")
+	Stop(s...)
+	rollBacks := []func(){s[0].Image(), s[1].Image()}
+	Start(s...)
+	awaitCaughtUp(s...)
+	Stop(s[2])
+	settleFresh(s[0], 1)
+	boat.MustSync()
+	Reboot(s[:2]...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	Start(s...)
+	awaitCaughtUp(s...)
+	return s, boat
+}
+
+func TestDisksThatWereRolledBackAreShownUpByABoat(t *testing.T) {
+	t.Parallel()
+	s, boat := holdersGoBack(t)
+	Eventually(t, "the stations noticed", func() bool {
+		_, _ = boat.Sync(AWhile, SyncOptions{}) // its base has a commit that is lost
+		return asksToAcceptALoss(s[0])
+	})
+	freshOnlyOnceAccepted(s[2], s[0])
+	_, _ = boat.Sync(AWhile, SyncOptions{})
+	if !s[2].MustSync().Fresh {
+		t.Error("the same root has raised the loss again")
+	}
+}
+
 func TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
-		_, s := Witnesses(t, 3)
-		Stop(s...)
-		rollBacks := []func(){s[0].Image(), s[1].Image()}
-		Start(s...)
-		awaitCaughtUp(s...)
-		Stop(s[2])
-		settleFresh(s[0], 1)
-		Reboot(s[:2]...)
-		for _, rollBack := range rollBacks {
-			rollBack()
-		}
-		Start(s...)
-		awaitCaughtUp(s...)
+		s, _ := holdersGoBack(t)
 		lacksNothingIfFresh(s[2], 1)
 	})
 }

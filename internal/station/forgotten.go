@@ -1,0 +1,69 @@
+package station
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/quorum"
+	"tidewater/internal/store/chunk"
+)
+
+// Stations whose whole machines have gone back can't tell that from a power cut, or a pause. But a member may call
+// with a root that one of them has signed, and that they no longer know. That is proof.
+
+var forgottenMethod = link.Method{Name: "forgotten", MaxBytes: 1 << 20}
+
+// lossEndedKey notes, in Unix seconds, when this witness was last rid of a loss. Older roots may have gone with that.
+const lossEndedKey = "station/loss-ended"
+
+// A forgottenRoot is one that a caller has, and its station doesn't.
+type forgottenRoot struct {
+	Root history.Named // with its attestation
+	// ByAll says that every station has denied knowing it.
+	ByAll bool
+}
+
+// reportIfForgotten tells the witnesses of a caller's base that is unknown here, if a station has signed for it.
+func (s *Station) reportIfForgotten(ctx context.Context, root chunk.Hash) {
+	ctx, cancel := context.WithTimeout(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), 4*peers.FetchTimeout(s.x))
+	defer cancel()
+	if !s.isUnknownRoot(root) {
+		return
+	}
+	byAll := s.custody.NoOtherKnows(ctx, root) // first, as the call may make the same root again
+	claims, _ := s.x.Locate(ctx, root.String())
+	if i := slices.IndexFunc(claims, func(c history.Named) bool { return c.Hash == root && c.Hearsay && len(c.Attestation) > 0 }); i >= 0 {
+		peers.AskEach[forgottenRoot, bool](ctx, s.x, s.roster().Witnesses(), forgottenMethod, forgottenRoot{claims[i], byAll})
+	}
+}
+
+// serveForgotten has a witness withhold fresh roots if all have forgotten a root, or catch up again if it has signed that itself.
+func (s *Station) serveForgotten(_ context.Context, _ member.Member, f forgottenRoot) (bool, error) {
+	signer := s.x.Attester(f.Root)
+	ended, _, err := history.ReadMeta[int64](s.store, lossEndedKey)
+	if err != nil || signer.IsZero() || ended != 0 && (f.Root.Time <= ended || f.Root.Time > time.Now().Unix()) {
+		return false, err
+	}
+	own := signer == s.self && s.isUnknownRoot(f.Root.Hash)
+	s.stepWitness(func(m *quorum.Witness, now time.Duration) (actions []quorum.Action) {
+		if f.ByAll {
+			actions = m.AllForgot()
+		}
+		// A life that has caught up has done all that can be done for that root.
+		if w := &s.witness; len(actions) == 0 && own && m.CaughtUp() && !m.Loss().Any() && !w.shownOwn {
+			w.shownOwn = true
+			actions = m.Forget(now)
+		}
+		if len(actions) > 0 {
+			s.log.Warn("a member has a settled root that the stations have forgotten, as when machines go back to an image or a snapshot", "root", f.Root.Hash.Short())
+		}
+		return actions
+	})
+	return true, nil
+}
