@@ -470,13 +470,13 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | [Fixed](bugs/made-up-root-is-read.md) | `TestMadeUpRoot` |
-| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | None |
+| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` |
 | K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | Open | `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
 | K59 | A boat at sea serves a member that was revoked since it sailed | Open | None |
 | K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | Open | `TestKnownBugABoatThatSailedBeforeATokenWasUsedServesItsSecondMember` |
 | K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | Open | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
 | K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | Open | `TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory` |
-| K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | None |
+| K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
 | K64 | A hostile station splits the witnesses evenly over a shared tag | Open | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
 | K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | Open | `TestKnownBugARelaysMadeUpStepsRenewATimeout` |
 | K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | Open | `TestKnownBugStationsThatNeverDeliverDelayCatchingUp` |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
@@ -90,8 +91,10 @@ type alibi struct {
 	heard           bool // a hearing has ended since it was backed, so that all who are in reach have had their say
 }
 
-// noteClocks takes the clocks of a station's answer, as they were at this machine's boot.
+// noteClocks takes the clocks of a station's answer, which has just come.
 func (s *Station) noteClocks(id member.ID, theirs clocks) {
+	theirs = theirs.atOwnBoot()
+	s.witness.clocksRead.Store(id, time.Now())
 	s.stepWitness(func(*quorum.Witness, time.Duration) []quorum.Action { // which looks for a jump first
 		if inStep, known := s.marker.compareClocks(id, theirs, s.roster().Witnesses()); known {
 			a := &s.witness.alibi
@@ -107,11 +110,17 @@ func (s *Station) hasAlibi(m *quorum.Witness) bool {
 	return s.witness.alibi.heard && !s.witness.alibi.refuted && len(m.Awaited()) > 0 && s.marker.onlyJumped()
 }
 
+// clocksLoop reads the clocks of the witnesses that no hearing has heard lately, or at all.
 func (s *Station) clocksLoop(ctx context.Context) {
-	for op.Sleep(ctx, clocksInterval) == nil {
+	for op.Sleep(ctx, peers.HeartbeatInterval+s.x.Slack()) == nil {
 		for _, id := range peers.Up(s.x, s.roster().Witnesses()) {
-			if id != s.self {
-				_, _ = s.askToRecall(ctx, id, readWitness(s, (*quorum.Witness).Lives)) // the last reading stays
+			if at, read := s.witness.clocksRead.Load(id); id == s.self || read && time.Since(at.(time.Time)) < clocksInterval {
+				continue
+			}
+			asking, cancel := context.WithTimeout(ctx, peers.PingTimeout)
+			answer, err := link.Call[quorum.Lives, recollection](asking, s.x.Node, link.Target{ID: id}, recallMethod, quorum.Lives{})
+			if cancel(); err == nil {
+				s.noteClocks(id, answer.Clocks)
 			}
 		}
 	}

@@ -29,6 +29,7 @@ type witness struct {
 	behind      atomic.Bool  // there may be a note under behindKey
 	lost        atomic.Int64 // how many notes the store had lost when this life began
 	pulled      sync.Map     // member.ID → pulled
+	clocksRead  sync.Map     // member.ID → time.Time
 
 	mu         sync.Mutex // held for an event and its actions
 	machine    *quorum.Witness
@@ -197,8 +198,9 @@ func (s *Station) witnessLoop(ctx context.Context) {
 // recall asks one station what it knows, and saves its roster, its heads and, if the call says so, its records.
 func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	var known quorum.Recollection
-	answer, err := s.askToRecall(ctx, call.To, call.Lives)
+	answer, err := peers.Probe[quorum.Lives, recollection](ctx, s.x, call.To, recallMethod, call.Lives)
 	if err == nil {
+		s.noteClocks(call.To, answer.Clocks)
 		err = s.heartbeat.MatchRoster(ctx, call.To, answer.Ping.Roster)
 	}
 	if err == nil {
@@ -212,14 +214,6 @@ func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
 		return m.Recalled(now, call, known, err == nil)
 	})
-}
-
-func (s *Station) askToRecall(ctx context.Context, id member.ID, lives quorum.Lives) (recollection, error) {
-	answer, err := peers.Probe[quorum.Lives, recollection](ctx, s.x, id, recallMethod, lives)
-	if err == nil {
-		s.noteClocks(id, answer.Clocks.atOwnBoot())
-	}
-	return answer, err
 }
 
 func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.Lives) (recollection, error) {

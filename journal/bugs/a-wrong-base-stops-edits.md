@@ -16,3 +16,8 @@ Letting the epoch through was tried too, as an edit writes all of its record's i
 a derived row (`TestSumsShowWhatWentWrong`), which makes a wrong root from a right one. The sums can't tell the two apart, nor whether it is the index or the document that is wrong. Only the commits can.
 
 **Test.** `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute`.
+
+## Since second opinions
+One faulty station among several [no longer makes such a root](../second-opinions.md). That leaves those of earlier builds, of an only station, and of a liar.
+One more sum, of the derived rows as sent and as taken, could now show that the fault is in the base. It still couldn't say whether the index or the document is wrong. Letting the edit through would copy
+a wrong document over its right index entries, and `verify --ashore` would then pass. So the wait stays, and that was not built.

@@ -18,4 +18,5 @@ If it can't catch up, it goes on answering, provided that some witness in reach 
 **Cost.** While the other station is down, `sync` is not `fresh`. Stations that are resumed together, or whose hypervisor passes a snapshot off as sleep, answer from their old head while the rest are down, and don't call it fresh.
 A station that reaches no other witness still waits. Each station asks the witnesses for their clocks every ten minutes.
 
-**Tests.** `TestAJumpOfTheClockWhileAnotherStationIsDown`, and `TestAStationThatHasStoodStillByOthersClocksAnswersNothing`. No real machine was put to sleep or resumed.
+**Tests.** `TestAJumpOfTheClockWhileAnotherStationIsDown`, and `TestAStationThatHasStoodStillByOthersClocksAnswersNothing`. With real processes, a station that had been upgraded and started first
+still stopped, as no hearing had read a clock. It now reads each as soon as that witness is up. No real machine was put to sleep or resumed.
