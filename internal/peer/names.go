@@ -42,7 +42,9 @@ func (p *Peer) Name(ctx context.Context, who, name string) error {
 		_ = p.Directory.Refresh(ctx, asideLimit(ctx, ProbeTimeout))
 	}
 	entry, err := p.Directory.SetName(invite, name)
-	if err == nil {
+	if err == nil && p.hasRetired() {
+		return p.Directory.HandOnName(ctx, entry)
+	} else if err == nil {
 		p.Directory.Publish(ctx, entry)
 	}
 	return err
@@ -123,6 +125,7 @@ func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish fun
 		}
 		if due && !p.IsStation() {
 			beside(p.Exchange.RefreshHolders)
+			beside(p.Boat.RenewProof)
 		}
 		if due && p.Self.Role() == member.Boat {
 			beside(p.Exchange.RefreshStationLists)

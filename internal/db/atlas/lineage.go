@@ -19,17 +19,18 @@ import (
 // Only an event's other records can say what is above it: those that are in it both before and after the command, as
 // the command leaves them. So hauls that are renumbered together don't take each other's stations.
 
-// lineages are the different lists of the events above one, nearest first, that the records of one data set have.
+// lineages are the different lists of the events above one, nearest first, that the records of one survey have.
 type lineages [][]string
 
 // maxLineages bounds those, as haul 1 may be the name of every station's first.
 const maxLineages = 1 << 10
 
 // agreeing returns the index of one that is the same as far as both go, or -1. A record may know only the nearest events.
+// To have no parent agrees with nothing else.
 func (l lineages) agreeing(above []string) int {
 	return slices.IndexFunc(l, func(known []string) bool {
 		n := min(len(above), len(known))
-		return slices.Equal(above[:n], known[:n])
+		return slices.Equal(above[:n], known[:n]) && (n > 0 || len(above) == len(known))
 	})
 }
 
@@ -42,11 +43,36 @@ func (l lineages) add(above []string) lineages {
 	return l
 }
 
+// with adds more. Its result is never nil.
+func (l lineages) with(more lineages) lineages {
+	if l == nil {
+		l = lineages{}
+	}
+	for _, above := range more {
+		l = l.add(above)
+	}
+	return l
+}
+
+func (l lineages) withParents() lineages {
+	return slices.DeleteFunc(slices.Clone(l), func(above []string) bool { return len(above) == 0 })
+}
+
 // Lineages completes the patches of one command. The zero value knows no event yet. It is safe for concurrent use.
 type Lineages struct {
 	mu      sync.Mutex
-	known   map[string]map[string]lineages // by event and data set
-	partial bool                           // only the records aboard could be read
+	known   map[datasetEvent]map[survey]lineages
+	told    map[surveyEvent]testimony // as far as it has been needed
+	parents map[string]bool           // whether an event has another under it
+	writers *rowWriters
+	partial bool // only the records aboard could be read
+}
+
+type datasetEvent struct{ dataset, event string }
+
+type surveyEvent struct {
+	survey
+	event string
 }
 
 // ErrEventsUnknown matches the refusal of a move that must be given with the events above.
@@ -95,14 +121,39 @@ func (f *editFolder) findLineages(ctx context.Context, v *view, edits []unsureEd
 }
 
 // soughtEvents is true for the events that records are moved to, and false for those that they only leave.
-type soughtEvents map[string]bool
+type soughtEvents map[datasetEvent]bool
 
 func (s soughtEvents) add(e record.Edit, state record.State) {
 	if m, ok := moveOf(e, state); ok && m.needsOthers() {
-		if s[m.to] = true; !s[m.from] {
-			s[m.from] = false
+		from := datasetEvent{m.survey.dataset, m.from}
+		if s[datasetEvent{m.survey.dataset, m.to}] = true; !s[from] {
+			s[from] = false
 		}
 	}
+}
+
+// filters returns those that find the records of the events that are moved to, and few of other data sets.
+func (s soughtEvents) filters() (filters []index.Filter) {
+	byName := map[bool][]datasetEvent{}
+	for e, isTarget := range s {
+		if named := index.NameOfDataset(e.dataset) != ""; isTarget {
+			byName[named] = append(byName[named], e)
+		}
+	}
+	for named, targets := range byName {
+		for some := range slices.Chunk(targets, lookupKeys) {
+			events, names := map[string]bool{}, map[string]bool{}
+			for _, e := range some {
+				if events[e.event] = true; named {
+					names[index.NameOfDataset(e.dataset)] = true
+				}
+			}
+			f := index.InAnyEvent(slices.Sorted(maps.Keys(events)))
+			f.Dataset = slices.Sorted(maps.Keys(names))
+			filters = append(filters, f)
+		}
+	}
+	return filters
 }
 
 // find looks for the records of those events that it has not looked for yet. edits has the command's, as rows of lineEdit.
@@ -110,11 +161,17 @@ func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, ev
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for {
-		maps.DeleteFunc(events, func(id string, _ bool) bool { return l.known[id] != nil })
+		maps.DeleteFunc(events, func(e datasetEvent, _ bool) bool { return l.known[e] != nil })
 		if !slices.Contains(slices.Collect(maps.Values(events)), true) && (!l.partial || len(events) == 0) {
 			return nil
 		}
 		members, err := l.membersOf(ctx, db, version, events)
+		if l.partial {
+			ctx = Offline(ctx)
+		}
+		if l.writers == nil {
+			l.writers, l.told, l.parents = newRowWriters(ctx, db, version), map[surveyEvent]testimony{}, map[string]bool{}
+		}
 		if err == nil {
 			events, err = l.learn(events, members, edits)
 		}
@@ -128,19 +185,21 @@ func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, ev
 // with those aboard, and only there does it keep the events that are left: they show whether the records' neighbours are.
 func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Version, events soughtEvents) (*extsort.Set, error) {
 	members := db.cfg.Space.NewSet()
-	w := members.NewWriter()
+	w, ids := members.NewWriter(), map[string]bool{}
+	for e := range events {
+		ids[e.event] = true
+	}
 	add := func(key []byte, state record.State) error {
-		if !state.Live() || !slices.ContainsFunc(index.EventsOf(state), func(id string) bool { _, ok := events[id]; return ok }) {
+		if !state.Live() || !slices.ContainsFunc(index.EventsOf(state), func(id string) bool { return ids[id] }) {
 			return nil
 		}
 		return w.Add(index.DocKey(nil, index.ID(key)), state)
 	}
 	var err error
 	if !l.partial {
-		targets := slices.DeleteFunc(slices.Sorted(maps.Keys(events)), func(id string) bool { return !events[id] })
-		for some := range slices.Chunk(targets, lookupKeys) {
+		for _, f := range events.filters() {
 			if err == nil {
-				_, err = db.Query(op.Within(ctx, LookupTimeout), version, Query{Filter: index.InAnyEvent(some)}, add)
+				_, err = db.Query(op.Within(ctx, LookupTimeout), version, Query{Filter: f}, add)
 			}
 		}
 		l.partial = errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !IsOffline(ctx)
@@ -151,12 +210,24 @@ func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Versio
 	return members, cmp.Or(err, w.Close())
 }
 
+// EachInEvents passes f the records of some events. At sea it may pass all that are aboard instead, and some twice.
+func (db *DB) EachInEvents(ctx context.Context, version history.Version, events []string, f func(key []byte, state record.State) error) error {
+	for some := range slices.Chunk(events, lookupKeys) {
+		if _, err := db.Query(ctx, version, Query{Filter: index.InAnyEvent(some)}, f); NotAboard(ctx, err) {
+			return db.eachAboard(ctx, version, f)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // learn notes what some records say of their events. It returns the parents to which the command moves those events.
 func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*extsort.Set) (further soughtEvents, err error) {
-	found, further := map[string]map[string]lineages{}, soughtEvents{}
+	found, further := map[datasetEvent]map[survey]lineages{}, soughtEvents{}
 	for id, isTarget := range events {
 		if isTarget || l.partial {
-			found[id] = map[string]lineages{}
+			found[id] = map[survey]lineages{}
 		}
 	}
 	it, edited := members.Read(nil, nil), extsort.Merge(edits, nil, nil)
@@ -165,21 +236,21 @@ func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*ext
 	for it.Next() {
 		state, e := record.State(it.Value()), patchOf(edited, it.Key())
 		patched := state.Showing(e.Fields)
-		was, is, dataset := index.EventsOf(state), index.EventsOf(patched), index.DatasetOf(patched)
+		was, is, of := index.EventsOf(state), index.EventsOf(patched), surveyOf(state, index.DatasetOf(patched))
 		if m, ok := moveOf(e, state); ok && m.rank == 1 && m.to == "" {
 			is = is[:1]
 		} else if ok && m.rank == 1 && m.to != m.from {
-			further[m.to] = true
+			further[datasetEvent{m.survey.dataset, m.to}] = true
 		}
 		is = slices.Compact(slices.DeleteFunc(is, func(id string) bool { return id == "" }))
 		for i, id := range is {
-			if sets := found[id]; sets != nil && slices.Contains(was, id) {
-				sets[dataset] = sets[dataset].add(is[i+1:])
+			if sets := found[datasetEvent{of.dataset, id}]; sets != nil && slices.Contains(was, id) {
+				sets[of], l.parents[id] = sets[of].add(is[i+1:]), l.parents[id] || i > 0
 			}
 		}
 		for _, id := range was {
-			if sets := found[id]; sets != nil && sets[dataset] == nil {
-				sets[dataset] = lineages{} // it was seen, though none of its records may stay
+			if sets := found[datasetEvent{of.dataset, id}]; sets != nil && sets[of] == nil {
+				sets[of] = lineages{} // it was seen, though none of its records may stay
 			}
 		}
 	}
@@ -257,7 +328,6 @@ func (l *Lineages) complete(e record.Edit, state record.State) (record.Edit, err
 func (l *Lineages) above(m move) (_ []string, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	told := l.known[m.to][m.dataset]
 	switch {
 	case m.to == m.from, m.to == "" && m.rank == 0:
 		return m.above, true
@@ -265,18 +335,45 @@ func (l *Lineages) above(m move) (_ []string, ok bool) {
 		return nil, true
 	case !m.needsOthers():
 		return m.above[slices.Index(m.above, m.to)+1:], true
+	}
+	told, doubt := l.testimony(m.survey, m.to).about(slices.Concat(m.above, []string{m.from}))
+	isFlat := m.rank == 0 && m.above[0] == ""
+	if len(told) > 1 && !isFlat {
+		told = told.withParents()
+	}
+	switch {
+	case doubt && !isFlat && !m.isSide:
+		return nil, false
 	case len(told) == 1 && len(told[0]) > 0:
-		if further := l.known[told[0][0]][m.dataset]; len(further) == 1 { // the command may move that event too
+		if further := l.testimony(m.survey, told[0][0]).own; len(further) == 1 { // the command may move that event too
 			return slices.Concat(told[0][:1], further[0]), true
 		}
 		return told[0], true
 	case len(told) == 1 && m.rank == 1:
 		return nil, true
+	case len(told) == 1 && (l.parents[m.to] || m.survey.dataset != ""): // any other may be of a flat table of another survey
+		return []string{""}, true
 	case m.isSide || len(m.above) == 0 || m.above[0] == "":
 		return m.above, true
 	case len(told) > 0: // several events have that name, and it may be the one beside the record's own
 		return m.above, m.rank == 0 && told.agreeing(m.above) >= 0
 	}
-	// A new event is under the same parent. At sea it is known to be new only if the record's neighbours are aboard.
-	return m.above, m.rank == 0 && (!l.partial || l.known[m.from][m.dataset] != nil)
+	return m.above, m.rank == 0 && (!l.partial || l.isNewAtSea(m)) // a new event is under the same parent
+}
+
+// isNewAtSea reports whether an event that has no record aboard can be taken to have none ashore. It can if it is the
+// new name of a whole event, or gets a record of this voyage.
+func (l *Lineages) isNewAtSea(m move) bool {
+	left := l.testimony(m.survey, m.from).own
+	return left != nil && (len(left) == 0 || l.writers.isPending(m.row))
+}
+
+// testimony returns what an event's records say. The caller holds mu.
+func (l *Lineages) testimony(to survey, event string) testimony {
+	t, known := l.told[surveyEvent{to, event}]
+	if all := l.known[datasetEvent{to.dataset, event}]; !known && all != nil {
+		t = l.writers.testimony(all, to)
+		l.told[surveyEvent{to, event}] = t
+	}
+	return t
 }
