@@ -13,11 +13,12 @@ func TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot(t *testi
 		hostile, taken := stations[2].x.Self, map[string]bool{}
 		for i, root := range []string{first.String(), second.String()} {
 			d, tag := stations[i], signed(hostile, Entry{Key: tagPrefix + "cited", Value: root, Version: 1})
-			d.plant(t, tag, signed(hostile, Entry{Key: endorsementKey(hostile.ID(), tag), Version: 2}))
+			d.plant(t, tag, signed(hostile, Entry{Key: endorsementKey(hostile.ID(), tag), Version: 1}))
 			d.endorse()
 			boat := stations[0].newBoat(t)
 			check(t, boat.Pull(patient, d.x.Self.ID()))
 			taken[boat.Tags()["cited"].String()] = true
+			check(t, d.x.Node.Close())
 		}
 		if taken[first.String()] && taken[second.String()] {
 			t.Error("two boats have different roots for one tag")
