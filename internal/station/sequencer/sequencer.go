@@ -33,7 +33,7 @@
 // The sequencer keeps nothing that it can't work on. An offer whose past is
 // missing goes back to its station, which offers it again later. If an epoch fails,
 // as when a whole group of custodians is down, the offers that can't have needed that group go on together.
-// Large ones that probably do are held (held.go).
+// Small ones that do (lost.go), and large ones that probably do, are held (held.go).
 // The rest are cut again in halves, until those at fault are alone and go back too. The epochs that built on it are cut again.
 // Work is thrown away only then, and when another sequencer's root is adopted.
 //
@@ -66,6 +66,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/model/history"
@@ -84,7 +85,8 @@ type Sequencer struct {
 	heads     []history.Root
 	pastHeads []chunk.Hash // the latest, oldest first
 	flights   epoch.Flight // how many there have been
-	*term                  // nil unless it leads
+	overheard overheard
+	*term     // nil unless it leads
 }
 
 // A term is one spell of leading.
@@ -95,9 +97,7 @@ type term struct {
 	calls   map[callID]*call
 
 	small, large lane
-	// recent is the small offers that have reached the tip since the large lane left it.
-	recent      []epoch.Offer
-	recentEdits uint64
+	meantime
 
 	tickets, served uint64 // of large offers
 	dealt           uint64 // tickets, when the stations' calls were last put in turn
@@ -118,7 +118,7 @@ type term struct {
 
 // New returns a sequencer that does not lead.
 func New(self member.ID, out *epoch.Outbox) *Sequencer {
-	return &Sequencer{out: out, fleet: fleet{self: self, stations: map[member.ID]*station{}}}
+	return &Sequencer{out: out, fleet: fleet{self: self, stations: map[member.ID]*station{}, lacks: map[chunk.Hash]lack{}}}
 }
 
 // Lead begins or ends a term.
@@ -129,7 +129,7 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 	if leading {
 		s.rebalance = rebalance{}
 		s.term = &term{began: now, tip: s.heads[0], calls: map[callID]*call{}, large: lane{large: true}}
-		s.numbers, s.names = map[chunk.Hash]uint64{}, map[epoch.Name]int{}
+		s.numbers, s.names = map[chunk.Hash]uint64{}, map[epoch.Name][]*flight{}
 		s.found = map[epoch.Name][]assembler.Found{}
 	} else {
 		for _, f := range s.allFlights() {
@@ -206,21 +206,7 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 	case m.Offer != nil:
 		s.take(m.Offer.SentBy(from))
 	case m.Report != nil:
-		if m.Report.Moved {
-			s.moved, st.moved = true, now
-		}
-		if failure := m.Report.Failure; failure != nil && failure.Kind == epoch.Wrong && len(s.leftOut) == 0 {
-			s.leaveOut([]member.ID{from}, 1)
-		}
-		for _, f := range s.atWork() {
-			if f.assembler == nil || f.assembler.Name != m.Report.Epoch {
-				continue
-			}
-			if m.Report.Moved && m.Report.Failure == nil && !s.standsStill(f) {
-				s.noteMoved(f)
-			}
-			f.assembler.Report(now, from, *m.Report)
-		}
+		s.report(st, *m.Report)
 	case m.Holds != nil:
 		lagged, copied := s.lags(st), st.copied
 		st.holdsBy = m.HoldsBy
@@ -239,6 +225,33 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		s.askReplay(from, *m.Replay)
 	}
 	s.advance(now)
+}
+
+// report passes on what a station says of a job. A published epoch hears of it even if it has nothing to do. A stand-in whose
+// first owner has come back may be needed after all, and would then be waited for, and blamed, although it has finished.
+func (s *Sequencer) report(from *station, r epoch.Report) {
+	if r.Moved {
+		s.moved, from.moved = true, s.now
+	}
+	s.noteLacked(s.now, r.Lacked)
+	if r.Failure != nil && r.Failure.Kind == epoch.Wrong && len(s.leftOut) == 0 {
+		s.leaveOut([]member.ID{from.id}, 1)
+	}
+	for _, f := range s.atWork() {
+		if f.assembler == nil || f.assembler.Name != r.Epoch {
+			continue
+		}
+		if r.Moved && r.Failure == nil && !s.standsStill(f) {
+			s.noteMoved(f)
+		}
+		f.assembler.Report(s.now, from.id, r)
+	}
+	for _, f := range s.names[r.Epoch] {
+		if f.assembler != nil && !slices.Contains(s.repairing, f) {
+			f.assembler.Report(s.now, from.id, r)
+		}
+	}
+	s.noteRepairing(s.names[r.Epoch])
 }
 
 // Divided passes on the answer to an assembler's action.
@@ -269,7 +282,9 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		return
 	}
 	s.noteLosses()
-	if s.reviveLost(); len(s.repairing) > 0 {
+	// The next small epoch may need the lost segments of one that is not published yet.
+	remakes := func(f *flight) bool { return f.assembler != nil && f.assembler.Remaking() }
+	if s.reviveLost(); len(s.repairing) > 0 || slices.ContainsFunc(s.small.flights, remakes) {
 		s.repairedBy = now + repairedTimeout
 	}
 	s.mends = now < s.repairedBy
@@ -285,6 +300,8 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		s.tellAll(func(a *assembler.Assembler) { a.Stalled(now, id) })
 	}
 	s.stalled = nil
+	s.forgetLacks(now)
+	s.stepAside()
 	s.checkRepairing()
 	s.moveCheckpoint()
 	if s.moved && now-s.told >= progressInterval {

@@ -15,7 +15,6 @@ import (
 	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // tooOldToSearch returns a fleet in which only the index of ids can give the history of a record, and that history.
@@ -86,22 +85,38 @@ func TestHistoryByIndex(t *testing.T) {
 	}
 }
 
-func TestKnownBugABoatsHistoryWaitsForAStationThatFallsSilent(t *testing.T) {
+func TestABoatsHistoryPassesOverAStationThatFallsSilent(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "could not ask a station for the commits in time", func(t *testing.T) {
-		f := NewFleet(t, 3, 9)
-		f.Load(100)
-		boat := f.Join("boat")
-		var asked atomic.Bool
-		for _, s := range f.Stations {
-			s.Core().Node.Handle(inquiry.CommitsMethod, func(ctx context.Context, _ *link.Stream) error {
-				if !asked.Swap(true) {
-					<-ctx.Done()
-				}
-				return errors.New("declined") // after which a boat finds the answer itself
-			})
+	f := NewFleet(t, 3, 9)
+	f.Load(100)
+	boat := f.Join("boat")
+	var asked atomic.Bool
+	for _, s := range f.Stations {
+		s.Core().Node.Handle(inquiry.CommitsMethod, func(ctx context.Context, _ *link.Stream) error {
+			if !asked.Swap(true) {
+				<-ctx.Done()
+			}
+			return errors.New("declined") // after which a boat finds the answer itself
+		})
+	}
+	_, err := boat.History(WithTimeout(context.Background(), 8*time.Second), IDOf(7), f.Loaded)
+	Check(t, err)
+}
+
+// It changes a limit for the whole process, and so runs alone. The stations work for several times that limit.
+func TestABoatsHistoryOutlastsALongIndexing(t *testing.T) {
+	defer func(usual time.Duration) { inquiry.LongestSearch = usual }(inquiry.LongestSearch)
+	inquiry.LongestSearch = 200 * time.Millisecond
+	f := NewFleet(t, 1, 9)
+	f.Load(10)
+	var asked atomic.Int32
+	f.Stations[0].Core().Node.Handle(inquiry.CommitsMethod, func(ctx context.Context, s *link.Stream) (err error) {
+		for indexing := asked.Add(1) < 3; indexing && err == nil; time.Sleep(10 * time.Millisecond) {
+			err = s.Send(inquiry.CommitsReply{Moved: true})
 		}
-		_, err := boat.History(WithTimeout(context.Background(), 8*time.Second), IDOf(7), f.Loaded)
-		Check(t, err)
+		return errors.New("declined")
 	})
+	if Must(f.Join("boat").History(Patient, IDOf(7), f.Loaded)); asked.Load() < 3 {
+		t.Error("the boat did not wait for the station's answer")
+	}
 }
