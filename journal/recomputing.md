@@ -35,3 +35,4 @@ and the coordinator was killed 0.3 s after it began. `recompute` took 3.2 s. Wit
 
 ## Open
 The coordinator sorts all edits by itself, as a [rebuild](upkeep.md) does. That will not do for billions of records.
+The sorting has [since been shared out](bugs/recompute-needs-one-large-disk.md).

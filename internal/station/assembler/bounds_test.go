@@ -94,3 +94,22 @@ func TestNoOrderGrowsWithTheHistory(t *testing.T) {
 		t.Errorf("the order for documents has %+v", c)
 	}
 }
+
+func TestOneWritersManyEditsAreSortedInManyJobs(t *testing.T) {
+	var e assembler.Epoch
+	for n := range 6000 {
+		run := numberedRun(0, n)
+		run.Edits = 500_000
+		e.Unsorted = append(e.Unsorted, run)
+	}
+	_, sorts, _ := begin(e)
+	runs := 0
+	for _, order := range sorts {
+		if runs += len(order.Runs); len(order.Runs) > 6 {
+			t.Fatalf("one job sorts %d edits", epoch.Offer{Runs: order.Runs}.Edits())
+		}
+	}
+	if runs != len(e.Unsorted) || len(sorts) > 1100 {
+		t.Errorf("%d runs are sorted in %d jobs", runs, len(sorts))
+	}
+}

@@ -200,15 +200,18 @@ func (cu *Custodian) noneHolds(ctx context.Context, ids []member.ID, req holdsRe
 // record has four, and its edit is sorted uncompressed.
 const rebuildBytes = 100
 
-// RoomToRebuild fails if rebuilding would fill the disk, going by the size of the head.
-func (cu *Custodian) RoomToRebuild(ctx context.Context) error {
+// RoomToRebuild fails if this station's part of a rebuild would fill the disk, going by the size of the head. The work is cut into so many parts.
+func (cu *Custodian) RoomToRebuild(ctx context.Context, parts int) error {
 	top, err := chunk.GetOne(ctx, cu.store, cu.newest().Top)
 	if err != nil {
 		return nil // no way to know
 	}
 	n, err := prolly.Decode(top)
-	if err == nil && int64(n.Count())*rebuildBytes > cu.store.Free() {
-		err = fmt.Errorf("that needs about %d MB free on this station; make room, or bring back a station that has the data", n.Count()*rebuildBytes/1e6)
+	if err != nil {
+		return err
+	}
+	if need := int64(n.Count()) * rebuildBytes / int64(max(parts, 1)); need > cu.store.Free() {
+		err = fmt.Errorf("that needs about %d MB free on this station; make room, or bring back a station that has the data", need/1e6)
 	}
 	return err
 }
@@ -229,7 +232,7 @@ func (cu *Custodian) rebuildFor(ctx context.Context, g gap, a *attempts) error {
 // rebuild fills a gap from the commits. The next pass marks its segments.
 func (cu *Custodian) rebuild(ctx context.Context, g gap) error {
 	h := g.root
-	if err := cu.RoomToRebuild(ctx); err != nil {
+	if err := cu.RoomToRebuild(ctx, 1); err != nil {
 		return fmt.Errorf("no station has part of root %s, and it can't be rebuilt from its commits: %w", h.Short(), err)
 	}
 	defer cu.db.Work()()

@@ -11,7 +11,8 @@ import (
 // planAfresh plans offered commits that bring base a recompute request. They are
 // settled on the empty root, together with all of base's commits: see [history.Recomputes].
 func (r *Runner) planAfresh(ctx context.Context, base history.Root, offered []history.Part) (plan history.Plan, err error) {
-	if err := r.custody.RoomToRebuild(ctx); err != nil {
+	roster := r.x.Rosters.Roster()
+	if err := r.custody.RoomToRebuild(ctx, len(roster.Stations())/roster.Copies()); err != nil {
 		return plan, fmt.Errorf("station %s can't recompute the root: %w", r.self, err)
 	}
 	r.log.Warn("recomputing the root from all commits", "root", base.Hash.Short())
