@@ -234,7 +234,8 @@ func (db *DB) resolveToRead(ctx context.Context, ref string, orFromCommits bool)
 		if tagged, _, _ := history.ReadMeta[tag](db.store, tagPrefix+ref); tagged.MadeOf != nil {
 			_, _ = db.MergeAgain(ctx, tagged.Named) // older builds didn't as they tagged; if this fails, the other peer may still have it
 		}
-		resolve := db.orSettled(db.ResolveUnproved) // verify reports a root that is made up
+		// Verify reports a root that is made up.
+		resolve := db.orSettled(db.ResolveUnproved)
 		if orFromCommits { // the answer names the root that was asked for
 			resolve = db.Resolve
 		}
