@@ -35,7 +35,7 @@ func TestAStationThatNobodySawJoinStopsNobodyAfterAPowerCut(t *testing.T) {
 	r := f.rogue("station")
 	must(r.Rosters.Merge(must(r.Rosters.Roster().WithStation(r.Self, "127.0.0.1:1", "", time.Now()))))
 	eventually(t, "a station listed the rogue", func() bool { return r.ShareRoster(patient, first.target()) == nil })
-	must(first.ids(tidewater.WithTimeout(patient, 3*time.Second), ""))
+	first.holds("", "a")
 	boat.put("b")
 	result := must(boat.Sync(patient, tidewater.SyncOptions{}))
 	if boat.holds(result.Root, "a", "b"); !result.Settled || result.Fresh {

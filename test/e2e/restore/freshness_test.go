@@ -222,7 +222,7 @@ func TestAJumpOfTheClockWhileAnotherStationIsDown(t *testing.T) {
 			jump(s)
 			for n := range 2 { // a restart changes nothing
 				Start(s[:2]...)
-				Must(s[0].Sync(AWhile, SyncOptions{}))
+				s[0].MustSync()
 				boat.MustCommit(Put(n))
 				if result := boat.SyncWith(s[0].Addr()); !result.Settled || !s[0].Has(IDOf(n)) {
 					t.Fatalf("the call gave %+v, and the station should have its record", result)
