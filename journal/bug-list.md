@@ -406,7 +406,7 @@ Each group has its worst first.
 | `dry-run-says-it-may-have-committed` | A dry run whose serving peer was lost exited 1, and said that it may have committed | recorder | [Fixed](bugs/dry-run-says-it-may-have-committed.md) | `TestADryRunOnAStoppedPeerIsUnreachable` |
 | `ticket-is-forgotten` | After a restart, the outcome of a true ticket was 404 | documents | [Fixed](bugs/ticket-is-forgotten.md) | `TestTicket` |
 | `keep-is-refused-on-a-slow-link` | The page refused Keep while a slow link was coming up | fixes | [Fixed](bugs/keep-is-refused-on-a-slow-link.md) | `web/test/link.test.js` |
-| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep` |
+| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Partly fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep` |
 | `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Fixed](bugs/sync-now-pushes-out-fetched-area.md) | `TestLaterFetchesHideNoFetchedRecord` |
 
 ## The page
@@ -543,7 +543,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K94 | Except on Linux, a full copy-on-write disk opens no folder, even to read | [Partly fixed: not on Windows](one-writer.md) | `TestADiskWithNoRoomToTakeTheLockOpensItsFolderOnce` |
 | K95 | With no byte free, `members` fails once there is a new name or shared tag | Open | `TestKnownBugADiskWithNoByteFreeCannotListTheMembers` |
 | K96 | Of three stations, one that is full and one that is down make `members` fail everywhere | Open | `TestKnownBugAFullWitnessAndOneThatIsDownLeaveTheMembersUnlisted` |
-| K97 | Exits come later than the timeout allows in most recorded runs, and were not traced: 30 in the last check, and before it one of 45 s for a timeout of 3 | [Partly fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestSilentCustodiansHaveOneTimeoutForAllStages` |
+| K97 | Exits come later than the timeout allows in most recorded runs, and were not traced: 30 in the last check, and before it one of 45 s for a timeout of 3 | [Partly fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestKnownBugManyBriefTriesRenewATimeout` |
 | K98 | A count or filter on a boat gets a second timeout if its station is cut off: 8 to 9 s for 3 | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysRepeatedStepsRenewNoTimeout` |
 | K99 | A `sync` gets another timeout from work that is done again, when segments are lost for good | [Fixed](bugs/a-second-try-renews-a-timeout.md) | `TestALongSecondTryRenewsNoTimeout` |
 | K100 | `history` ends 2 s after its timeout on a station that is cut off, once old roots are collected | [Partly fixed](bugs/own-note-renews-a-history.md) | None |

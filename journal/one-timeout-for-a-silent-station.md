@@ -32,11 +32,19 @@ A `sync` has a rule of its own, for [work that may come to nothing](bugs/a-secon
 - A custodian that returns after a timeout of silence comes too late, where a later stage might have caught it.
 
 ## Still open
-Recorded runs under changing splits still have exits that are late when counted from the command's start. Two seeds had
-15 of them at a load of over 100 on 32 cores, before the rule was widened to two custodians. The same seeds had had 12 with
-another build, recorder and load, so no gain is shown there. Each of the 15 ended within its timeout of a renewal.
-One renewal was false, and is fixed: an echo to a dead station. The others were first nodes, statements, uploads and
-`Working` notices. A boat that isn't serving also finds silent custodians one after another, at a second or more each.
+Recorded runs under changing splits still have exits that are late when counted from the command's start. Two seeds were
+run with each build in turn, at loads of 100 to 300 on 32 cores.
+
+| Late exits | `173a2ce3` | With these rules |
+|---|---|---|
+| Reads and corrections | 14 | 6 |
+| `sync` | 7 | **10** |
+
+So no gain is shown for `sync`. Fourteen of the 16 ended within their timeout of a renewal. For eight syncs that was a
+`Working` notice: of an upload that began late, or of work ashore that came to nothing. Notices don't name what they
+have finished, so many brief tries pass for one slow epoch (`TestKnownBugManyBriefTriesRenewATimeout`). Two syncs were
+late without a renewal, and are not explained: a swap ended 2.2 s after its wait had run out, and a call began its wait
+after 3.9 s. An earlier pair of runs found a false renewal, which is fixed: an echo to a dead station.
 
 With two of five stations paused, a count took 9.1 s each time, and then 6.1 s. A search with a limit took 18.1 s, and then
 9.2 s. What is left is speed: each new process must find out for itself who is silent.

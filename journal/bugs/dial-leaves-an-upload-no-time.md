@@ -11,4 +11,7 @@ was uploading, eight times of eight.
 most a timeout. Counting that answer as progress was tried first. But it is only a sign of life, and
 `TestAnUploadThatWasAllSentButCutOffGetsFurtherWhenItResumes` rejected it.
 
+**Still open.** Five of seven then succeeded, on that link with 1% loss. The others were not traced. A lost packet
+probably makes one step outlast its time.
+
 **Test.** `TestASlowDialLeavesAnUploadTimeForItsFirstStep`.

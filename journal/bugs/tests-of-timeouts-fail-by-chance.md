@@ -26,3 +26,8 @@ Eight checks in `exchange` had eight tries, one in `op` had five, and a vote had
 
 The tests in `exchange` then passed 149 times of 149. With stops, `TestASilentStationLeavesTimeToAskABoatForItsRoot` failed
 once in six: a stop in the middle of a wait still counts against its 4 s.
+
+## Not found
+The page's test "consent is for the file that was asked about" failed once, at a load of 130. It was run 21 times at a load
+of about 200, with the browser slowed by 1, 4, 12 and 25 times. Four of the five slowest ran out of their 20 s while
+choosing the first file, and the other 17 passed. That shows no race, and nothing was changed.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/test/knownbug"
 )
 
 func TestDoubt(t *testing.T) {
@@ -39,4 +40,18 @@ func TestDoubt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The notices don't say which try they are of, so these look like one epoch that is slow.
+func TestKnownBugManyBriefTriesRenewATimeout(t *testing.T) {
+	knownbug.Expect(t, "renewed the timeout", func(t *testing.T) {
+		_, wait := op.Wait(op.WithTimeout(t.Context(), time.Hour))
+		defer wait.End()
+		var d doubt
+		for try := range doubtedNotices {
+			if d.noteWork(wait, true) {
+				t.Errorf("try %d, which moved only once, has renewed the timeout", try+1)
+			}
+		}
+	})
 }
