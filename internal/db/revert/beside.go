@@ -127,18 +127,23 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 			r.Shares = append(r.Shares, record.Share{Source: u.under(rival, s).Answer(since.where(isField).list()), Fields: s.Fields})
 		}
 	}
-	// An earlier revert may have left it to this one to bring back what its own target had replaced.
-	for _, s := range u.now.sparesOf(func(c cell) bool { return taken.has(c.field) && !u.before.has(c) }) {
-		if r.Scope.Has(s.Behind) {
-			s.Behind = record.Dot{}
-			r.Shares = append(r.Shares, s)
-		}
-	}
+	r.Shares = append(r.Shares, u.waiting(taken, r.Scope)...)
 	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }))...)
 	if u.now.live() {
 		r.Shares = slices.Insert(r.Shares, 0, record.Share{Source: record.Source{Mark: record.MarkLive}})
 	}
 	return r
+}
+
+// waiting returns the values of some fields that earlier reverts have put behind the target's, for this one to bring back.
+func (u undoing) waiting(fields names, target record.Scope) (shares []record.Share) {
+	for _, s := range u.now.sparesOf(func(c cell) bool { return fields.has(c.field) && !u.before.has(c) }) {
+		if target.Has(s.Behind) {
+			s.Behind = record.Dot{}
+			shares = append(shares, s)
+		}
+	}
+	return shares
 }
 
 // under returns the source of a share that comes back, as the rival with an origin would have left it. That may be zero.
@@ -173,10 +178,10 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 	switch {
 	case !u.after.live():
 		// Only the mark waits for another delete of this row. Values that did would be missing once that was undone.
-		if rival, _ = u.rival(markField); !isMark(name) || u.now.live() || u.now.undone()[rival.origin] {
-			rival = cell{}
+		if isMark(name) && !u.now.live() {
+			behind = u.laterDelete()
 		}
-		return rival.origin, u.stands(markField) && (rowStands || hasRow) && (isMark(name) || !u.now.live() && !hasRival)
+		return behind, u.stands(markField) && (rowStands || hasRow) && (isMark(name) || !u.now.live() && !hasRival)
 	case isWhole && since.has(stampField):
 		// Edits of the row need one to stand on.
 		rowRemains := len(u.before.cellsOf(stampField)) == 0 || len(u.before.lackedBy(u.after, stampField)) > 0 ||
@@ -188,6 +193,17 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 		return record.Dot{}, !since.has(name) && !since.has(stampField)
 	}
 	return rival.origin, u.stands(name) && (rowStands || hasRival && !rival.removal)
+}
+
+// laterDelete returns the origin of the last mark since the target that has not only taken a row back. It may be zero.
+func (u undoing) laterDelete() (origin record.Dot) {
+	undone := u.now.undone()
+	for _, c := range u.now.lackedBy(u.after, markField) {
+		if !undone[c.origin] && !c.isWithdrawnMark() && (origin.Seq == 0 || c.origin.Compare(origin) > 0) {
+			origin = c.origin
+		}
+	}
+	return origin
 }
 
 // omittedBesideRival reports whether the target is a whole write that left out a field, which has got a value since.

@@ -29,6 +29,9 @@ type outcome struct {
 
 // undo takes back the change from before to after, wherever that still stands.
 func (u undoing) undo() outcome {
+	if u.wasCompleted() {
+		u.after.cells = u.now.cells
+	}
 	changed, since := disagreeing(u.before, u.after), u.writtenSince()
 	switch {
 	case len(changed) == 0:
@@ -53,6 +56,12 @@ func (u undoing) undo() outcome {
 		left = append(left, markField)
 	}
 	return outcome{restore: r, listed: len(left) > 0, left: left}
+}
+
+// wasCompleted reports whether the target is a delete, and its row has since only been hidden. See atlas.CompleteDeletes.
+func (u undoing) wasCompleted() bool {
+	rewritesMark := func(s record.Share) bool { return s.Part > 0 && s.Origin == u.origin && s.Mark == record.MarkDeleted }
+	return slices.ContainsFunc(u.now.shares, rewritesMark) && u.now.hasAll(u.after) && u.after.hasAll(u.now)
 }
 
 // restoration returns what is to be written, or nil.
@@ -194,6 +203,10 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 	}
 	r.Shares = slices.Concat(r.Shares, u.removals(r.Names), u.undoneSince(r.Shares))
 	r.Shares = append(r.Shares, u.before.sparesOf(func(c cell) bool { return fields.has(c.field) })...)
+	if len(u.now.spares) > 0 {
+		spared := disagreeing(alone(u.after.spares...), alone(u.now.spares...))
+		r.Shares = append(r.Shares, u.waiting(fields.where(spared.has), record.ScopeOf(u.origin))...)
+	}
 	return r
 }
 
