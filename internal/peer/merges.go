@@ -38,18 +38,20 @@ func (p *Peer) NoteMerge(ctx context.Context, root chunk.Hash) error {
 }
 
 // tellMerges sends as many of those aliases as the stations keep. If that fails, it is tried again.
-func (p *Peer) tellMerges(ctx context.Context) {
+func (p *Peer) tellMerges(ctx context.Context) { p.tellAliases(ctx, false) }
+
+// tellAliases is tellMerges, which also sends the aliases of unions. A busy peer may name one between any two automatic
+// syncs, so those wait for a minute after the last.
+func (p *Peer) tellAliases(ctx context.Context, automatic bool) {
 	var told chunk.Batch
-	claim, room := exchange.Claim{Linger: mergeLinger}, exchange.MaxAliasBytes
-	_ = history.ScanMeta(p.Store, untoldMergePrefix, func(key string, alias history.Alias) error { // those that can be read
-		if room -= len(history.Marshal(alias)); room >= 0 {
-			claim.Merges = append(claim.Merges, alias)
-			told.Delete(key)
+	claim := exchange.Claim{Linger: mergeLinger, Merges: history.TakeAliases(p.Store, untoldMergePrefix, &told, exchange.MaxAliasBytes)}
+	if last := p.unionsTold.Load(); !automatic || last == nil || time.Since(*last) >= automaticRenewal {
+		if claim.Unions = p.DB.UntoldUnions(&told, exchange.MaxAliasBytes); len(claim.Unions) > 0 {
+			p.unionsTold.Store(new(time.Now()))
 		}
-		return nil
-	})
+	}
 	local := p.WorkingStation() != nil
-	if len(claim.Merges) == 0 || p.IsOnlyStation() && !local {
+	if len(claim.Merges)+len(claim.Unions) == 0 || p.IsOnlyStation() && !local {
 		return
 	}
 	if _, err := p.Exchange.Claim(op.Afresh(ctx), claim, local); err != nil {

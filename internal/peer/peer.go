@@ -78,6 +78,7 @@ type Peer struct {
 	Upkeep     Upkeep
 	attended   atomic.Pointer[member.ID] // the station that a serving boat attends, or nil
 	adrift     atomic.Bool               // a serving boat's last try for a station failed
+	unionsTold atomic.Pointer[time.Time] // when it last tried to tell the stations of some
 	pingsSpent atomic.Int64              // until when, in Unix nanoseconds, the pings of a status are used up
 
 	shownMu sync.Mutex // held to change the note of the conflicts that were listed

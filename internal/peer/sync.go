@@ -247,7 +247,7 @@ func (p *Peer) afterCall(ctx context.Context, automatic bool) {
 	} else {
 		p.RenewClaim(ctx, 0)
 	}
-	p.tellMerges(ctx)
+	p.tellAliases(ctx, automatic)
 	p.noteVersions()
 }
 

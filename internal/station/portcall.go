@@ -109,9 +109,6 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 			return err
 		}
 	}
-	if len(c.hello.Runs) > 0 {
-		s.custody.SettledOver(c.hello.Bases)
-	}
 	s.lease(result.Root, stream.Peer())
 	if err := c.sendLog(ctx, result.Root); err != nil {
 		return err
@@ -277,6 +274,9 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err := upload.Secure(op.WithTimeout(s.ctx, peers.FetchTimeout(s.x)), runs); err != nil {
 		withdraw()
 		return result, err
+	}
+	if len(c.hello.Runs) > 0 {
+		s.custody.ReadOver(c.hello.Bases, runs)
 	}
 	// From here on the work outlives the call, or the edits of a boat that hangs up would be sorted again.
 	release = func() {}

@@ -31,7 +31,6 @@ Both were found by the tester of that fix.
 **Cost.** Two fields of `stock`, in shore 6. Every station keeps those aliases for good, and gets them all if one differs. `all_copies` waits for that.
 
 ## Still open
-[The stations now hear of merges](merge-root-needs-its-station.md). Without a tag, a union can still be read only while the peer that named it is in reach, or has retired. It is lost with that peer's disk: `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk`.
-No record is lost. Copying each alias before its name is given out would make every read of a pending head wait for other stations, and a boat at sea can't. Copying them later, as upkeep, was not tried.
+[The stations now hear of merges](merge-root-needs-its-station.md). [They hear of unions too](union-needs-its-peer.md).
 
 A merge of both branches of a fork [has an alias now](merge-of-a-fork-needs-its-peer.md). There is none for a member's tags beyond that allowance, which is over a thousand such roots.

@@ -6,8 +6,12 @@
 
 **Cause.** Only the bases that commits were made on were renewed. A swap is read over the newer of two boats' bases, on which nobody need have committed.
 
-**Fix.** When a call with commits has settled, its station notes the caller's bases too. Only that station knows of them, so the root can still go early if it is down at the next collection, or if the boat calls only after its base has expired.
+**Fix.** When a call has handed commits over, its station notes the caller's bases too. It tells the record keepers of those on which no commit was made, as it may be down at the next collection.
+A first version noted them only once the call had settled, which missed `--no-wait`, and told nobody.
 
-**Cost.** One more write of metadata for such a call, with no flush.
+**Cost.** One more write of metadata for such a call, with no flush, and after a swap one message to each record keeper.
 
-**Test.** `TestRetention_StartsAgainForTheBaseOfASwap`. `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` still fails. It swaps by a file, and ages the base only after the call; which of those matters was not traced.
+**Test.** `TestRetention_StartsAgainForTheBaseOfASwap`, `TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled`. A swap by file was suspected, wrongly: its test made the base old only after the call, which no clock does.
+
+**Still open.** A boat that calls only after its base has expired finds it collected (`TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase`). Until it calls, the stations can't tell it from a boat that has swapped nothing,
+or has sunk. They could only keep every root that any boat sailed with for ever, or [build it again](copied-folder-gives-up-a-tagged-root.md).

@@ -30,6 +30,8 @@ const (
 	parentPrefix = "parent/"
 	// onCollectedPrefix lists the runs that reached this station after it had collected their base.
 	onCollectedPrefix = "on-collected/"
+	// untoldUnionPrefix and the name of a union hold its alias, until the stations have heard of it.
+	untoldUnionPrefix = "untold-union/"
 	// underForkPrefix and the hash of a root that joins two branches of a writer hold the roots that it was merged
 	// from, and shares its other segments with.
 	underForkPrefix = "under-fork/"

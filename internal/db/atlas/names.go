@@ -52,6 +52,7 @@ func (db *DB) Name(ctx context.Context, v history.Version) (history.Named, error
 func (db *DB) list(named history.Named) error {
 	var b chunk.Batch
 	db.names.Set(&b, named)
+	noteIfUnion(&b, named)
 	err := db.persistFacts(&b)
 	if err == nil {
 		db.unlisted.Delete(named.Hash)

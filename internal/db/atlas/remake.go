@@ -11,6 +11,18 @@ import (
 
 // Any peer can make a root again from an alias. These are the aliases of roots that have no version of their own.
 
+// noteIfUnion has the stations told of a name for several pending commits, as part of b. No other peer can work it out.
+func noteIfUnion(b *chunk.Batch, named history.Named) {
+	if _, isCommit := named.Tip(); !isCommit && !named.Version.IsSettled() {
+		b.Set(untoldUnionPrefix+named.Hash.String(), history.Marshal(history.Alias{Hash: named.Hash, Version: named.Version}))
+	}
+}
+
+// UntoldUnions returns aliases of those names. Applying told then forgets them.
+func (db *DB) UntoldUnions(told *chunk.Batch, room int) []history.Alias {
+	return history.TakeAliases(db.store, untoldUnionPrefix, told, room)
+}
+
 // noteForkAlias describes, as part of b, a merge of both branches of a fork by roots that the stations know.
 func (db *DB) noteForkAlias(ctx context.Context, b *chunk.Batch, root history.Root, bases []chunk.Hash, tips []history.Tip) error {
 	var ashore []chunk.Hash

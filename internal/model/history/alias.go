@@ -9,7 +9,7 @@ import (
 )
 
 // An Alias says what the name of a union or of a merge stands for. Only the peer that gave out such a name lists it,
-// so it leaves aliases with the stations when it merges or tags the root, or retires. None is believed until it has been checked.
+// so it leaves aliases with the stations when it next calls, tags the root, or retires. None is believed until it has been checked.
 type Alias struct {
 	Hash    chunk.Hash
 	Version Version
@@ -35,6 +35,18 @@ func AliasOf(ctx context.Context, store *chunk.Store, named Named) (_ Alias, ok 
 	}
 	isCommit := slices.ContainsFunc(named.Version.Tips, func(t Tip) bool { return t.Hash == named.Hash })
 	return Alias{Hash: named.Hash, Version: named.Version}, !isCommit && !named.Version.IsSettled()
+}
+
+// TakeAliases returns as many of the readable aliases under a prefix as fit in so many bytes, and deletes them as part of b.
+func TakeAliases(store *chunk.Store, prefix string, b *chunk.Batch, room int) (aliases []Alias) {
+	_ = ScanMeta(store, prefix, func(key string, alias Alias) error {
+		if size := len(Marshal(alias)); size <= room {
+			aliases, room = append(aliases, alias), room-size
+			b.Delete(key)
+		}
+		return nil
+	})
+	return aliases
 }
 
 // ToMerge reports whether n came from the alias of a merge. No peer need have that root's trees, but any can make them from MadeOf.

@@ -24,6 +24,7 @@ type Claim struct {
 	Linger    time.Duration            `cbor:",omitempty"` // how long to wait for the stations beyond a majority
 	Aliases   map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
 	Merges    []history.Alias          `cbor:",omitempty"` // of the roots that the member has merged, which retain nothing
+	Unions    []history.Alias          `cbor:",omitempty"` // of the heads that it has named, likewise
 	// Ask, unless it is empty, makes the claim only a question: which of these settled roots does the station retain?
 	Ask []chunk.Hash `cbor:",omitempty"`
 }

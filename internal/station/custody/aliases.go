@@ -94,6 +94,8 @@ func (cu *Custodian) handOnAliases(ctx context.Context, h *handing) (left int, e
 		return 0, err
 	} else if err := (history.Aliases{Store: cu.store}).EachFrom(handedOnPrefix, add); err != nil {
 		return 0, err
+	} else if err := cu.eachLiveUnion(add); err != nil {
+		return 0, err
 	}
 	for ids := range slices.Chunk(slices.Collect(maps.Keys(due)), aliasesAtOnce) {
 		var req keepsRequest

@@ -28,15 +28,42 @@ func retentionSlack(retention time.Duration) time.Duration {
 	return (retention / 100).Truncate(time.Second)
 }
 
-// SettledOver tells the station that a caller's commits have settled, which it had read over these bases.
-// After a swap, those may be newer than any that the commits were made on.
-func (cu *Custodian) SettledOver(bases []chunk.Hash) {
+// ReadOver tells the station of the bases over which a caller has read the commits that it brings. After a swap, those
+// may be newer than any that the runs were made on. The runs' holders then don't note them, so the record keepers are told.
+func (cu *Custodian) ReadOver(bases []chunk.Hash, runs []history.Info) {
 	var b chunk.Batch
 	if !cu.noteBuiltOn(&b, bases) {
 		return
 	}
 	if err := cu.store.Apply(&b); err != nil { // the commits are safe, so the call goes on
 		cu.log.Debug("a caller's base was not noted", "error", err)
+	}
+	parents := history.BasesOf(runs)
+	for _, h := range bases {
+		if !slices.Contains(parents, h) {
+			cu.summary.readOver.Store(h, true)
+		}
+	}
+}
+
+// tellReadOver gives those notes to the record keepers that are up, until one has them.
+func (cu *Custodian) tellReadOver(ctx context.Context) {
+	var notes []handedBuiltOn
+	for key := range cu.summary.readOver.Range {
+		cu.summary.readOver.Delete(key)
+		if n, ok, _ := history.ReadMeta[builtOn](cu.store, builtOnPrefix+key.(chunk.Hash).String()); ok {
+			notes = append(notes, handedBuiltOn{key.(chunk.Hash), time.Now().Unix() - n.Time, n.Lag})
+		}
+	}
+	if len(notes) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+	defer cancel()
+	if keepers := cu.remainingKeepers(); len(keepers) > 0 && len(cu.askKeeps(ctx, keepers, keepsRequest{BuiltOn: notes})) == 0 {
+		for _, n := range notes {
+			cu.summary.readOver.Store(n.Root, true)
+		}
 	}
 }
 

@@ -40,6 +40,7 @@ type claim struct {
 	Withdrawn map[string]int64         // and when
 	Aliases   map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
 	Merges    []merged                 `cbor:",omitempty"`
+	Unions    []history.Alias          `cbor:",omitempty"` // which only travel with it; see unions.go
 }
 
 // with returns the sum of two claims of one member. It forgets the oldest
@@ -95,7 +96,7 @@ func (cu *Custodian) claimOf(id member.ID) (claim, error) {
 
 // newClaim checks what a member asks for, and reports whether it adds to what this station has.
 func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (c claim, news bool, err error) {
-	c = claim{Member: from, Tags: asked.Tags, Aliases: asked.Aliases, Withdrawn: map[string]int64{}}
+	c = claim{Member: from, Tags: asked.Tags, Aliases: asked.Aliases, Unions: asked.Unions, Withdrawn: map[string]int64{}}
 	for _, id := range asked.Withdrawn {
 		c.Withdrawn[id] = time.Now().Unix()
 	}
@@ -221,6 +222,8 @@ func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (a
 	answer.CaughtUp = cu.host.CaughtUp()
 	if err := cu.mergeClaims([]claim{c}); err != nil {
 		return answer, err
+	} else if err := cu.keepUnions(c.Member.ID, c.Unions); err != nil {
+		return answer, err
 	}
 	saved, err := cu.claimOf(c.Member.ID)
 	if err != nil {
@@ -267,7 +270,7 @@ func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted
 	if err == nil {
 		_, err = gc.ExpireAmong(ctx, cu.db, retained, retention, append(claimed, wanted...))
 	}
-	return cmp.Or(err, cu.expireMerges(retention))
+	return cmp.Or(err, cu.expireMerges(retention), cu.expireUnions(retention))
 }
 
 // mergeClaims adds claims of different members to those that are here, durably.
@@ -310,14 +313,20 @@ func (cu *Custodian) indexAliases(b *chunk.Batch, old, now claim) {
 			aliases.Set(b, tagSource(now.Member.ID, id), alias)
 		}
 	}
-	for _, m := range old.Merges {
-		if _, kept := slices.BinarySearchFunc(now.Merges, m, merged.compare); !kept {
-			aliases.Delete(b, mergeSource(now.Member.ID), m.Alias)
+	cu.indexMerged(b, mergeSource(now.Member.ID), old.Merges, now.Merges)
+}
+
+// indexMerged does that for one sorted list of aliases.
+func (cu *Custodian) indexMerged(b *chunk.Batch, source string, old, now []merged) {
+	aliases := history.Aliases{Store: cu.store}
+	for _, m := range old {
+		if _, kept := slices.BinarySearchFunc(now, m, merged.compare); !kept {
+			aliases.Delete(b, source, m.Alias)
 		}
 	}
-	for _, m := range now.Merges {
-		if _, had := slices.BinarySearchFunc(old.Merges, m, merged.compare); !had {
-			aliases.Set(b, mergeSource(now.Member.ID), m.Alias)
+	for _, m := range now {
+		if _, had := slices.BinarySearchFunc(old, m, merged.compare); !had {
+			aliases.Set(b, source, m.Alias)
 		}
 	}
 }

@@ -44,6 +44,7 @@ type summary struct {
 	roster  chunk.Hash
 
 	handedOn handedOn
+	readOver sync.Map // the roots that only this station knows to be built on
 
 	differing sync.Map // the stations whose Records were last said to be others
 	said      sync.Map // member.ID → when it last said what they are
@@ -165,6 +166,7 @@ func (cu *Custodian) RecordsLoop(ctx context.Context) {
 			wg.Go(func() { cu.askRecords(ctx, id) })
 		}
 		wg.Wait()
+		cu.tellReadOver(ctx)
 		cu.giveUpOutdated(ctx, false)
 		if len(peers.Up(cu.x, cu.untold())) > 0 && !cu.state.wantsInventory(soon) {
 			cu.state.wantInventory(soon) // which ends by telling them

@@ -39,7 +39,7 @@ type keepsRequest struct {
 	LogsUnder chunk.Hash `cbor:",omitzero"`
 	// Pull has the station fetch and save the asker's records before it answers.
 	Pull bool `cbor:",omitempty"`
-	// BuiltOn is to be noted for a station that retires.
+	// BuiltOn is to be noted, as the asker may be gone at the next collection.
 	BuiltOn []handedBuiltOn `cbor:",omitempty"`
 }
 
@@ -62,7 +62,7 @@ func (cu *Custodian) Safe() bool {
 
 func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (keepsAnswer, error) {
 	cu.Compare(from.ID, req.Records)
-	if e, _ := cu.roster().Station(from.ID); (req.Pull || len(req.Aliases)+len(req.BuiltOn) > 0) && !e.Retired {
+	if e, _ := cu.roster().Station(from.ID); (req.Pull || len(req.Aliases) > 0) && !e.Retired {
 		return keepsAnswer{}, op.Unreachable("this station has not heard that the caller has retired")
 	}
 	if req.Pull {

@@ -280,7 +280,12 @@ func TestATaggedUnionOrMergeOutlivesTheBoatThatNamedIt(t *testing.T) {
 	Start(boat)
 	Check(t, boat.Untag(Patient, "union"))
 	for _, s := range f.Stations {
-		Eventually(t, "the alias had gone with its tag", func() bool { return len(Must(history.Aliases{Store: s.Core().Store}.Find(Patient, ""))) == 1 })
+		Eventually(t, "the alias had gone with its tag", func() bool {
+			ofTags := func(root string) int {
+				return len(history.Aliases{Store: s.Core().Store}.Of(Must(chunk.ParseHash(root)), "tag/"))
+			}
+			return ofTags(union) == 0 && ofTags(merged) == 1
+		})
 	}
 }
 
@@ -362,6 +367,7 @@ func TestStationsAnswerFromNoFalseAliasAndKeepOnlySoMany(t *testing.T) {
 	claim(slices.Repeat([]history.Alias{u}, exchange.MaxAliasBytes/len(history.Marshal(u))+1)...)
 	aliases := history.Aliases{Store: f.Stations[0].Core().Store}
 	var b chunk.Batch
+	aliases.Delete(&b, "union/"+boat.Core().Self.ID().Hex(), u)
 	aliases.Delete(&b, "merge/"+boat.Core().Self.ID().Hex(), m) // which leaves only what the liar has said
 	Check(t, aliases.Store.Apply(&b))
 	if found := Must(aliases.Find(Patient, "")); len(found) > 0 {
@@ -373,19 +379,53 @@ func TestStationsAnswerFromNoFalseAliasAndKeepOnlySoMany(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk(t *testing.T) {
+func TestUnion_OutlivesItsStationsDisk(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 5)
+	f.Load(20)
+	s := f.Stations[2]
+	_, _, want := unionAndMerge(f, s)
+	f.AwaitAllCopies()
+	s.Reopen(s.Options(), s.Wipe)
+	f.AwaitAllCopies()
+	s.ShowsAll(want)
+}
+
+func TestKnownBugAnUntaggedUnionIsLostWithAllWitnessesDisks(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "could not find root", func(t *testing.T) {
 		f := NewFleet(t, 3, 5)
 		f.Load(20)
-		s := f.Stations[2]
-		union, _, _ := unionAndMerge(f, s)
+		union, _, _ := unionAndMerge(f, f.Stations[2])
+		for _, s := range f.Stations {
+			f.AwaitAllCopies()
+			s.Reopen(s.Options(), s.Wipe)
+		}
 		f.AwaitAllCopies()
-		s.Reopen(s.Options(), s.Wipe)
-		f.AwaitAllCopies()
-		_, err := s.Ask(WithTimeout(Patient, 3*time.Second), Query{Root: union})
+		_, err := f.Stations[0].Ask(WithTimeout(Patient, 3*time.Second), Query{Root: union})
 		Check(t, err)
 	})
+}
+
+func TestUnion_OutlivesItsBoatAndTheStationThatItCalled(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	f.Load(5)
+	founder, tern, skua := f.Stations[0], f.Join("boat").MustServe(ServeOptions{ManualSync: true}), f.Join("boat")
+	tern.MustCommit(Put(100))
+	skua.MustCommit(Put(101))
+	union := skua.SyncWith(tern.Addr()).Root
+	want := skua.All(union)
+	skua.MustCommit(Put(102))
+	skua.MustSync()
+	Stop(tern, skua)
+	f.Join("reader").Shows(union, want)
+	heir := f.Join("station").MustServe(ServeOptions{})
+	f.Stations = append(f.Stations, heir)
+	f.AwaitAllCopies()
+	Check(t, founder.Retire(Patient, ""))
+	f.Drop(founder)
+	heir.Shows(union, want)
 }
 
 // A busy machine only makes the wait longer.

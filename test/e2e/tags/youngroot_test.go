@@ -100,27 +100,54 @@ func TestKnownBugACommitOnACollectedRootCannotBeReverted(t *testing.T) {
 	})
 }
 
+// swapOnAnOldBase returns a boat that has taken a file of commits from one with an older base, its own base, and its head.
+func swapOnAnOldBase(f *Fleet) (taker *TestPeer, base chunk.Hash, head string) {
+	f.Load(5)
+	station, writer := f.Stations[0], f.Join("boat")
+	writer.MustCommit(Put(100))
+	station.Rewrite(5, 1)
+	taker = f.Join("boat")
+	base = Must(chunk.ParseHash(taker.MustSync().Root))
+	station.Rewrite(5, 2)
+	f.AwaitAllCopies()
+	f.AwaitCheckpoint()
+	for _, s := range f.Stations {
+		s.LastHeadAt(base, time.Now().Add(-2*time.Hour))
+	}
+	var file bytes.Buffer
+	Must(writer.SyncToFile(Patient, &file))
+	Stop(writer)
+	return taker, base, Must(taker.SyncFromFile(Patient, &file)).Root
+}
+
+func TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 5)
+	taker, base, head := swapOnAnOldBase(f)
+	want, called := taker.All(head), f.Stations[2]
+	Must(taker.Sync(Patient, SyncOptions{Peer: called.Addr(), NoWait: true}))
+	Stop(taker)
+	f.AwaitAllCopies()
+	Eventually(t, "another station had heard that the base was read over", func() bool {
+		_, noted, _ := f.Stations[0].Core().Store.Meta("station/built-on/" + base.String())
+		return noted
+	})
+	f.Drop(called)
+	for _, s := range f.Stations {
+		collectOnceUnneeded(s, base)
+	}
+	f.Stations[0].Shows(head, want)
+}
+
 func TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "was given up", func(t *testing.T) {
 		f := NewFleet(t, 1, 5)
-		f.Load(5)
-		station, writer := f.Stations[0], f.Join("boat")
-		writer.MustCommit(Put(100))
-		station.Rewrite(5, 1)
-		taker := f.Join("boat")
-		base := taker.MustSync().Root
-		station.Rewrite(5, 2)
-		var file bytes.Buffer
-		Must(writer.SyncToFile(Patient, &file))
-		Must(taker.SyncFromFile(Patient, &file))
-		taker.MustSync()
-		Stop(writer, taker)
-		f.AwaitCheckpoint()
-		hash := Must(chunk.ParseHash(base))
-		Eventually(t, "no work needed the base", func() bool { return !slices.Contains(Must(station.Core().DB.InUse(Patient)), hash) })
-		station.LastHeadAt(hash, time.Now().Add(-2*time.Hour))
-		if station.CollectWith(time.Hour); station.HasGivenUp(base) {
+		taker, base, _ := swapOnAnOldBase(f)
+		Stop(taker)
+		collectOnceUnneeded(f.Stations[0], base) // while the boat is at sea
+		taker.OpenAtRest()
+		if taker.MustSync(); f.Stations[0].HasGivenUp(base.String()) {
 			t.Error("the base of the head that the swap made was given up")
 		}
 	})
