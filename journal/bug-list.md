@@ -370,6 +370,7 @@ Each group has its worst first.
 | `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
+| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_ThatWasUndoneIsNotSkippedInSilence` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
 | `remade-shared-tag-dies-with-its-member` | A shared tag that a boat brought back after a restore is collected once that boat is revoked | operations | [Fixed](bugs/remade-shared-tag-dies-with-its-member.md) | `TestRestore_aRemadeSharedTagOutlivesItsClaim` |
@@ -393,7 +394,7 @@ Each group has its worst first.
 | `page-cuts-a-box-at-180` | The page cut a box at 180° | the page | [Fixed](bugs/page-cuts-a-box-at-180.md) | `web/test/map.test.js`, `parts.test.js` |
 | `respelt-export-dates-stay-text` | A respelt export's dates stayed text | files | [Fixed](bugs/respelt-export-dates-stay-text.md) | `TestRespellDates`, `TestRespellDates_ofAnUntouchedExport` |
 | `revert-of-both-rescues-leaves-edits` | Reverting a rescue and its repetition leaves the first one's edits | fixes | [Fixed](bugs/revert-of-both-rescues-leaves-edits.md) | `TestRevert_OfARescueAndItsRepetition` |
-| `carried-commits-outlast-the-way-back` | After a way back, other boats carry commits that can never settle | fixes | [Open](bugs/carried-commits-outlast-the-way-back.md) | None |
+| `carried-commits-outlast-the-way-back` | After a way back, other boats carry commits that can never settle | fixes | [Fixed](bugs/carried-commits-outlast-the-way-back.md) | `TestRevoke_CarriedCommitsGoOnceTheirCopiesHaveSettled` |
 | `download-beside-keep-says-no-station` | On a slow link, a download beside a running Keep fails with "no station … is in reach", under "Station in reach" | fixes | [Fixed](bugs/download-beside-keep-says-no-station.md) | `TestBacklog` |
 | `failed-fetch-loses-its-notice` | The page erases the only notice that "Sync and fetch this search" or Keep has failed, so the boat sails without its area | fixes | [Fixed](bugs/failed-fetch-loses-its-notice.md) | `web/test/link.test.js` |
 | `history-omits-commits-under-a-rescued-copy` | `history` left out an original that settled after its rescued copy was corrected | recorder | [Fixed](bugs/history-omits-commits-under-a-rescued-copy.md) | `TestHistory_ListsAnOriginalThatSettlesAfterItsCopyWasCorrected` |

@@ -192,3 +192,13 @@ func (db *DB) ForgetAside(ctx context.Context, tips []history.Tip) error {
 		return nil
 	}, nil)
 }
+
+// CarryOnly is ForgetAside for the carried commits that are not left. It does nothing if those are no longer as they were.
+func (db *DB) CarryOnly(ctx context.Context, left, were []history.Tip) error {
+	return db.Update(ctx, func(_ context.Context, tx *Tx) error {
+		if slices.Equal(tx.next.Carried, were) {
+			tx.next.Carried = left
+		}
+		return nil
+	}, nil)
+}

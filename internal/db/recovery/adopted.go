@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -10,33 +11,67 @@ import (
 )
 
 // ForgetAdopted lets go of the commits that are set aside, for each writer all of whose edits have settled, whether
-// as they were or as any member's copies.
+// as they were or as any member's copies. So it does of carried ones, which may build on a root that is gone for good.
 func ForgetAdopted(ctx context.Context, db *atlas.DB) error {
 	defer db.Work()()
 	aboard, err := db.Unsettled(ctx)
-	if err != nil || len(aboard.Aside) == 0 {
+	if err != nil {
 		return err
+	}
+	lacking, err := lackingWriters(ctx, db, aboard, aboard.Aside, func(p plan) bool { return p.commit.Edits > 0 })
+	adopted := slices.DeleteFunc(history.EndsOf(aboard.Aside), func(t history.Tip) bool { return lacking[t.Writer] })
+	if err == nil && len(adopted) > 0 {
+		err = db.ForgetAside(ctx, adopted)
+	}
+	return cmp.Or(err, forgetCarried(ctx, db, aboard))
+}
+
+// forgetCarried keeps a writer whose commits another that stays builds on.
+func forgetCarried(ctx context.Context, db *atlas.DB, aboard atlas.Unsettled) error {
+	parts := aboard.CarriedParts(ctx)
+	if len(history.WithoutTips(aboard.Carried, history.EndsOf(parts))) > 0 { // some can't be read
+		return nil
+	}
+	stays, err := lackingWriters(ctx, db, aboard, parts, func(p plan) bool { return p.copied })
+	if err != nil {
+		return err
+	}
+	for grown := true; grown; {
+		grown = false
+		for _, p := range parts {
+			for _, t := range p.Parent.Tips {
+				if stays[p.Writer] && !stays[t.Writer] {
+					stays[t.Writer], grown = true, true
+				}
+			}
+		}
+	}
+	left := slices.DeleteFunc(slices.Clone(aboard.Carried), func(t history.Tip) bool { return !stays[t.Writer] })
+	if len(left) == len(aboard.Carried) {
+		return nil
+	}
+	return db.CarryOnly(ctx, left, aboard.Carried)
+}
+
+// lackingWriters returns the writers of the parts' commits that the head's base lacks, as told by the plan of a replay.
+func lackingWriters(ctx context.Context, db *atlas.DB, aboard atlas.Unsettled, parts []history.Part, lacks func(plan) bool,
+) (map[record.Writer]bool, error) {
+	lacking := map[record.Writer]bool{}
+	if len(parts) == 0 {
+		return lacking, nil
 	}
 	script := NewScript(db.Config().Space)
 	defer script.Close()
-	if err := script.addParts(ctx, aboard, history.PastFirst(aboard.Aside), nil); err != nil {
-		return err
+	if err := cmp.Or(script.addParts(ctx, aboard, history.PastFirst(parts), nil), script.Seal()); err != nil {
+		return nil, err
 	}
-	if err := script.Seal(); err != nil {
-		return err
-	}
-	lacking := map[record.Writer]bool{}
-	_, err = planReplay(ctx, db, script, history.Version{Bases: aboard.Head.Bases}, ReplayOptions{}, func(r *Replay, _ editsOf) error {
+	_, err := planReplay(ctx, db, script, history.Version{Bases: aboard.Head.Bases}, ReplayOptions{}, func(r *Replay, _ editsOf) error {
 		for i, p := range r.plans {
-			if p.commit.Edits > 0 {
+			if lacks(p) {
 				lacking[script.commits[i].Tip.Writer] = true
 			}
 		}
 		return nil
 	})
-	adopted := slices.DeleteFunc(history.EndsOf(aboard.Aside), func(t history.Tip) bool { return lacking[t.Writer] })
-	if err != nil || len(adopted) == 0 {
-		return err
-	}
-	return db.ForgetAside(ctx, adopted)
+	return lacking, err
 }

@@ -2,6 +2,7 @@ package members_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -184,4 +185,65 @@ func TestRescue_ThatIsUndoneLeavesACurrentMembersWork(t *testing.T) {
 			showsWithoutConflict(tern, slices.Sorted(strings.Lines(Sightings(1, 5).String())))
 		})
 	}
+}
+
+func TestRescue_ThatWasUndoneIsNotSkippedInSilence(t *testing.T) {
+	t.Parallel()
+	for name, write := range map[string]func(*TestPeer){
+		"one_commit": func(p *TestPeer) { p.MustCommit(Put(1), Put(2)) },
+		"one_import": func(p *TestPeer) { Must(p.Import(Patient, Sightings(1, 3), ImportOptions{})) },
+		"several":    func(p *TestPeer) { p.MustCommit(Put(1)); p.MustCommit(Put(2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			station, skua, tern := f.Stations[0], f.Join("boat"), f.Join("boat")
+			write(skua)
+			revoke(f, skua)
+			var file strings.Builder
+			Check(t, skua.PendingEdits(Patient, Filter{}, &file))
+			root := Must(station.Commit(Patient, strings.NewReader(file.String()), CommitOptions{})).Root
+			for _, undone := range []bool{true, false, true, false} {
+				root = Must(station.Revert(Patient, RevertOptions{Root: root})).Root
+				station.MustSync()
+				_, err := tern.Commit(Patient, strings.NewReader(file.String()), CommitOptions{})
+				if !undone {
+					Check(t, err)
+				} else if !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), root) {
+					t.Fatalf("after revert %s, the same file ends with: %v", root, err)
+				}
+			}
+			tern.MustSync()
+			holds(tern, 1, 2)
+		})
+	}
+}
+
+func TestRevoke_CarriedCommitsGoOnceTheirCopiesHaveSettled(t *testing.T) {
+	t.Parallel()
+	tern, skua, _, heal := lostBase(t)
+	skua.MustCommit(Put(2))
+	byFile(skua, tern)
+	here := heal().Addr()
+	if carried := tern.SyncWith(here).Carried; carried != 1 {
+		t.Fatalf("it carries %d commits, before any has a copy", carried)
+	}
+	skua.SyncWith(here)
+	if carried := tern.SyncWith(here).Carried; carried != 0 {
+		t.Errorf("it still carries %d commits", carried)
+	}
+	holds(tern, 2)
+}
+
+func TestRescue_OfWhatIsCarriedOnALostRoot(t *testing.T) {
+	t.Parallel()
+	tern, skua, _, heal := lostBase(t)
+	skua.MustCommit(Put(2))
+	tern.MustCommit(Put(3))
+	byFile(skua, tern)
+	Stop(skua)
+	founder := heal()
+	adopt(tern, founder, Filter{})
+	founder.MustSync()
+	holds(founder, 2, 3)
 }
