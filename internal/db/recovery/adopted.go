@@ -36,6 +36,9 @@ func forgetCarried(ctx context.Context, db *atlas.DB, aboard atlas.Unsettled) er
 	if err != nil {
 		return err
 	}
+	for _, p := range parts { // a request to recompute is in no script, and has no copy
+		stays[p.Writer] = stays[p.Writer] || history.Recomputes(p.Writer)
+	}
 	for grown := true; grown; {
 		grown = false
 		for _, p := range parts {
