@@ -12,5 +12,6 @@ A nonce would also stop replays, but those can only name addresses at which memb
 
 **Tests.** `TestAStrangersAnnouncementsHideNoNeighbour`, whose stranger now also forges the boat's address, and `TestAnnounce_AmplifiesNoFlood`.
 
-**Cost.** A query has about 850 bytes, and an answer takes a signature. Boats of earlier protocols aren't found, and would be refused. Queries over IPv6, which no member sent, get no answer.
+**Cost.** A query has 800 bytes. An answer takes a signature, and is about twice as long, which showed among 18 boats on one LAN.
+So a search now lists who has answered, and gets one answer from each of up to 40, in place of three (`TestAnnounce_AnswersASearchOnce`). Boats of earlier protocols aren't found, and would be refused. Queries over IPv6, which no member sent, get no answer.
 A stranger who fills the LAN or a socket's buffer still hides every boat.

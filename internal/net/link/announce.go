@@ -123,7 +123,8 @@ func (n *Node) answerTo(packet []byte, from *net.UDPAddr, port int) []byte {
 	i := slices.IndexFunc(query.Question, func(q dns.Question) bool {
 		return strings.HasPrefix(q.Name, lanService) || strings.HasPrefix(q.Name, name)
 	})
-	if i < 0 {
+	isOwn := func(known dns.RR) bool { ptr, ok := known.(*dns.PTR); return ok && strings.HasPrefix(ptr.Ptr, name) }
+	if i < 0 || slices.ContainsFunc(query.Answer, isOwn) {
 		return nil
 	}
 	route, err := net.DialUDP("udp4", nil, from) // sends nothing, but shows which address the answer will come from

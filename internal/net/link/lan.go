@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -144,12 +143,15 @@ func (n *Node) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
 		return nil, err
 	}
 	defer socket.Close()
-	query, err := lanQuery(lanPadding)
-	if err = errors.Join(err, ipv4.NewPacketConn(socket).SetMulticastInterface(&l.Interface)); err != nil {
+	if err := ipv4.NewPacketConn(socket).SetMulticastInterface(&l.Interface); err != nil {
 		return nil, err
 	}
 	found, packet := lanClaims{}, make([]byte, lanPacket)
 	for range lanQueries {
+		query, err := lanQuery(lanPadding, found.fairShare()...)
+		if err != nil {
+			return found, err
+		}
 		if _, err := socket.WriteToUDP(query, group); err != nil {
 			return found, err
 		}
@@ -167,9 +169,16 @@ func (n *Node) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
 	return found, nil
 }
 
-func lanQuery(padding int) ([]byte, error) {
+// lanQuery lists some of those who have answered, so that they don't again (RFC 6762, section 7.1).
+func lanQuery(padTo int, answered ...Target) ([]byte, error) {
+	const mostListed, ttl = 40, 120
 	query := new(dns.Msg).SetQuestion(lanService+".local.", dns.TypePTR).SetEdns0(lanPacket, false)
-	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_PADDING{Padding: make([]byte, padding)}}
+	for _, t := range answered[:min(len(answered), mostListed)] {
+		header := dns.RR_Header{Name: query.Question[0].Name, Rrtype: dns.TypePTR, Class: dns.ClassINET, Ttl: ttl}
+		query.Answer = append(query.Answer, &dns.PTR{Hdr: header, Ptr: t.ID.String() + "." + header.Name})
+	}
+	query.Compress = true
+	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_PADDING{Padding: make([]byte, max(padTo-query.Len(), 0))}}
 	return query.Pack()
 }
 

@@ -87,6 +87,27 @@ func announcementOf(text []string, addr string) []byte {
 	}}).Pack())
 }
 
+func TestAnnounce_AnswersASearchOnce(t *testing.T) {
+	f := newFleet(t)
+	found, missed := f.node(member.Boat), f.node(member.Boat)
+	for _, others := range []int{0, 20, 100} {
+		again := must(lanQuery(lanPadding, append([]Target{at(found)}, claimsOf(others)...)...))
+		answer := func(n *Node) int {
+			return len(n.answerTo(again, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}, 7400))
+		}
+		if answer(found) > 0 || answer(missed) == 0 || answer(missed) > len(again) || len(again) > 1400 {
+			t.Errorf("a query of %d bytes gets %d from one that it lists, and %d from another", len(again), answer(found), answer(missed))
+		}
+	}
+}
+
+func claimsOf(members int) (claims []Target) {
+	for i := range members {
+		claims = append(claims, Target{ID: member.ID{1, byte(i)}})
+	}
+	return claims
+}
+
 func TestAnnounce_AmplifiesNoFlood(t *testing.T) {
 	f := newFleet(t)
 	asker, boat := f.node(member.Boat), f.node(member.Boat)
