@@ -301,6 +301,7 @@ test('the page does what was asked of it while the peer is slow to answer', { sk
     await row(page, 'b');
     await press(page, 'Edit');
     await press(page, 'Delete');
+    await shows(page, '#question p', 'Delete this record'); // which is asked only once the record has been read again
     await release();
     assert.match(await page.locator('#question p').innerText(), /^Delete this record/);
     await page.locator('#question [value=""]').click();
