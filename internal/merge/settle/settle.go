@@ -223,11 +223,11 @@ func (s Merger) localJob(ctx context.Context, base history.Root, added, removed 
 }
 
 // Source returns where the nodes of a task's old segments come from.
-func (s Merger) Source(t prolly.Task) chunk.Source {
+func (s Merger) Source(t prolly.Task, hint ...[32]byte) chunk.Source {
 	if len(t.Old) == 0 {
 		return s.Reader
 	}
-	return s.Reader.Source(t.Old[0].Anchor)
+	return s.Reader.Source(t.Old[0].Anchor, hint...)
 }
 
 // OldSegments returns the segments that the tasks start from, each once.

@@ -3,6 +3,7 @@ package builder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,11 +11,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/index"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/opinion"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
 )
@@ -23,7 +27,7 @@ import (
 // to another custodian of each, and both build at once. They compare their sums, which include the segments' hashes.
 // If the owner has spoiled the rows themselves, both agree, but the sums of the epoch don't.
 //
-// The custodian keeps what it has built, and so needs no copy of it.
+// The custodian keeps what it has built, and so needs no copy of it, unless it had only a part of the old segment.
 
 func confirmMethod(large bool) link.Method {
 	if large {
@@ -133,18 +137,25 @@ func (b *Builder) serveConfirm(ctx context.Context, stream *link.Stream) error {
 		return op.BadInput("the order is malformed")
 	}
 	defer b.db.Work()()
+	j := &job{Builder: b, began: time.Now(), first: order, fetched: make(chan struct{}), owner: [][32]byte{stream.Peer().ID},
+		pulled: b.merger.Space.NewSet(), room: roomPerHolder(1, min(op.Workers(), len(order.Tasks)))}
+	defer j.pulled.Close()
 	var outcome settle.Outcome
-	err := opinion.Give(ctx, b.panel, stream, func(ctx context.Context, moved func()) (_ settle.Sums, err error) {
-		j := &job{Builder: b, began: time.Now(), tellMoved: moved, first: order, fetched: make(chan struct{}),
-			pulled: b.merger.Space.NewSet(), room: roomPerHolder(1, min(op.Workers(), len(order.Tasks)))}
-		defer j.pulled.Close()
+	err := opinion.Give(ctx, b.panel, stream, func(ctx context.Context, progress *opinion.Progress) (_ settle.Sums, err error) {
+		j.progress = progress
 		outcome, err = j.buildAgain(ctx, stream, order)
 		return outcome.Total(), err
 	})
 	if err != nil {
 		return err
 	}
-	return b.markBuilt(outcome.Segments)
+	var whole []prolly.Subtree
+	for i, seg := range outcome.Segments {
+		if j.holdsWhole(order.Tasks[i]) {
+			whole = append(whole, seg)
+		}
+	}
+	return b.markBuilt(whole)
 }
 
 // buildAgain does an order with the rows that its owner sends.
@@ -156,12 +167,8 @@ func (j *job) buildAgain(ctx context.Context, stream *link.Stream, order *epoch.
 	var outcome settle.Outcome
 	built := make(chan error, 1)
 	go func() {
-		old, spans := j.lackedBy(order)
-		err := j.fetchOld(ctx, j.x.Glancing(), j.copyOwn(ctx, old), spans, from.Holder)
-		if close(j.fetched); err == nil && !order.Large {
-			_, err = j.arrivals.await(ctx, prolly.Span{}) // as it holds large work back while it runs
-		}
-		if err == nil {
+		err := j.prepare(ctx, order)
+		if close(j.fetched); err == nil {
 			outcome, err = j.apply(ctx, order, []*extsort.Set{j.pulled}, nil)
 		}
 		if built <- err; err != nil {
@@ -172,4 +179,45 @@ func (j *job) buildAgain(ctx context.Context, stream *link.Stream, order *epoch.
 	j.arrivals.end(j.takeRows(ctx, stream, order.Large, epoch.Pull{Holder: from.Holder, Names: []epoch.Name{from.Name}}, new(epoch.Pulled)))
 	err := <-built
 	return outcome, err
+}
+
+// Up to fewRows touch so little of their segments that only those nodes are fetched.
+const fewRows = 4096
+
+// prepare gets what the station lacks of the old segments, and tries for as long as the owner waits.
+// A small job also waits for its rows, as it holds large work back while it runs.
+func (j *job) prepare(ctx context.Context, order *epoch.Order) error {
+	old, spans := j.lackedBy(order)
+	j.progress.SetBehind(len(old) > 0)
+	defer j.progress.SetBehind(false)
+	if !order.Large {
+		if _, err := j.arrivals.await(ctx, prolly.Span{}); err != nil || len(old) == 0 {
+			return err
+		}
+	}
+	try := func() error {
+		return j.fetchOld(ctx, j.x.Glancing(), j.copyOwn(ctx, slices.Clone(old)), spans, j.owner...)
+	}
+	if !order.Large && j.pulled.Rows() <= fewRows {
+		keys, err := KeysOf(j.pulled)
+		if err != nil {
+			return err
+		}
+		j.inPart = map[chunk.Hash]bool{}
+		for _, seg := range old {
+			j.inPart[seg.Hash] = true
+		}
+		touched := index.Selection{Keys: settle.SortKeys(keys)}
+		try = func() error { return j.x.Glancing().Ensure(ctx, fetch.Want{From: old, Select: touched, Hint: j.owner}) }
+	}
+	for {
+		if err := try(); !errors.Is(err, op.ErrUnreachable) || op.Sleep(ctx, epoch.MovedInterval) != nil {
+			return err
+		}
+	}
+}
+
+// holdsWhole reports whether the station has all of the segment that a task makes, and not only its new nodes.
+func (j *job) holdsWhole(t prolly.Task) bool {
+	return !slices.ContainsFunc(t.Old, func(seg prolly.Subtree) bool { return j.inPart[seg.Hash] })
 }

@@ -16,8 +16,10 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/opinion"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
 )
@@ -26,14 +28,13 @@ import (
 type job struct {
 	*Builder
 	*task.Scope
-	attempt   epoch.Attempt
-	spans     func() []byte // of its tasks, packed
-	began     time.Time
-	fetching  time.Duration // how long it took to get the old segments
-	tried     bool          // to fetch them
-	fetched   chan struct{} // closed once it has them
-	movedAt   atomic.Int64  // when the machine was last told so, in intervals since began
-	tellMoved func()        // takes the machine's place, if the job confirms another station's
+	attempt  epoch.Attempt
+	spans    func() []byte // of its tasks, packed
+	began    time.Time
+	fetching time.Duration // how long it took to get the old segments
+	tried    bool          // to fetch them
+	fetched  chan struct{} // closed once it has them
+	movedAt  atomic.Int64  // when the machine was last told so, in intervals since began
 
 	pulled    *extsort.Set
 	room      int // for each holder's block
@@ -50,6 +51,11 @@ type job struct {
 	made     chan made
 
 	free []func() // the rows that it has made
+
+	// These are set if the job confirms another station's.
+	progress *opinion.Progress
+	owner    [][32]byte          // who is asked first for old nodes
+	inPart   map[chunk.Hash]bool // the old segments of which it fetches only the nodes that it reads
 }
 
 func (b *Builder) beginJob(a epoch.Fetch) *job {
@@ -109,8 +115,8 @@ func (b *Builder) dropJob(attempt epoch.Attempt) {
 
 // moved tells the machine that the job is getting somewhere, at most once in epoch.MovedInterval.
 func (j *job) moved() {
-	if j.tellMoved != nil {
-		j.tellMoved()
+	if j.progress != nil {
+		j.progress.Moved()
 	} else if now := int64(time.Since(j.began) / epoch.MovedInterval); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
 		j.host.Step(epoch.Moved{Attempt: j.attempt})
 	}

@@ -30,8 +30,8 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 	if len(j.x.Rosters.Roster().Stations()) > 1 {
 		sink = shortcutSink{frames}
 	}
-	segment, err := prolly.TrySegment(ctx, j.merger.Source(t), sink, t.Span, t.Old, edits)
-	if err == nil {
+	segment, err := prolly.TrySegment(ctx, j.merger.Source(t, j.owner...), sink, t.Span, t.Old, edits)
+	if err == nil && j.holdsWhole(t) {
 		j.custody.Built(segment, t.Old, written)
 	}
 	return segment, err

@@ -128,10 +128,10 @@ func (r *Runner) serveConfirmEdits(ctx context.Context, stream *link.Stream) err
 	} else if !(history.Plan{Parts: parts}).WellFormed() {
 		return op.BadInput("the runs' descriptions are malformed")
 	}
-	return opinion.Give(ctx, r.panel, stream, func(ctx context.Context, moved func()) (editSums, error) {
+	return opinion.Give(ctx, r.panel, stream, func(ctx context.Context, progress *opinion.Progress) (editSums, error) {
 		reading := ctx
 		if editsOf(parts) >= exchange.LargeUpload {
-			reading = op.WithProgress(ctx, func(op.Progress) { moved(); r.scheduler.Pause(ctx) })
+			reading = op.WithProgress(ctx, func(op.Progress) { progress.Moved(); r.scheduler.Pause(ctx) })
 		}
 		edits, err := r.merger.SumRuns(reading, parts)
 		if errors.Is(err, settle.ErrSums) {

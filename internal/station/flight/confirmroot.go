@@ -89,9 +89,9 @@ func (f *flight) agreedRoot(ctx context.Context, poll *opinion.Poll[assembly], o
 
 func (r *Runner) serveConfirmRoot(ctx context.Context, stream *link.Stream) error {
 	defer r.db.Work()()
-	return opinion.Give(ctx, r.panel, stream, func(ctx context.Context, moved func()) (assembly, error) {
-		stream.Watch(epoch.MovedInterval, moved)
-		return r.assembleAgain(ctx, stream, builder.FrameSink{Store: r.store, Custody: r.custody, To: func(chunk.Frame) { moved() }})
+	return opinion.Give(ctx, r.panel, stream, func(ctx context.Context, progress *opinion.Progress) (assembly, error) {
+		stream.Watch(epoch.MovedInterval, progress.Moved)
+		return r.assembleAgain(ctx, stream, builder.FrameSink{Store: r.store, Custody: r.custody, To: func(chunk.Frame) { progress.Moved() }})
 	})
 }
 

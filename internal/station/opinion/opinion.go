@@ -28,6 +28,8 @@ const (
 	mostAsked = 8
 	// outvotedTime is how long a station is asked last once two others have agreed against it.
 	outvotedTime = 30 * time.Minute
+	// For behindTime after stations were too far behind to answer, the next questions wait for them only briefly.
+	behindTime = 30 * time.Second
 	// movedInterval is how often a station says that its work is getting on.
 	movedInterval = 200 * time.Millisecond
 )
@@ -35,7 +37,8 @@ const (
 // A Panel is the stations that may be asked. It is safe for concurrent use.
 type Panel struct {
 	x        *exchange.Exchange
-	outvoted sync.Map // member.ID → time.Time
+	outvoted sync.Map                  // member.ID → time.Time
+	gaveUp   atomic.Pointer[time.Time] // when a poll last gave up on stations that were behind
 }
 
 // NewPanel returns the stations of a peer's roster.
@@ -68,27 +71,39 @@ func (p *Panel) Others(order iter.Seq[member.ID]) (ids []member.ID) {
 	return slices.Clip(ids)
 }
 
-// A reply that has neither field says that the work has got somewhere.
+// A reply that has no answer, and no full disk, says that the work has got somewhere.
 type reply[T any] struct {
 	Answer   *T   `cbor:"1,keyasint,omitempty"`
 	DiskFull bool `cbor:"2,keyasint,omitempty"`
+	Behind   bool `cbor:"3,keyasint,omitempty"` // as in Progress
 }
 
-// Give answers a question with the result of work. The caller hears of its progress, its fetches, and its calls of moved.
-func Give[T any](ctx context.Context, p *Panel, stream *link.Stream, work func(ctx context.Context, moved func()) (T, error)) error {
-	var hasMoved atomic.Bool
+// Progress is what the asker hears of some work.
+type Progress struct{ moved, behind atomic.Bool }
+
+// Moved says that the work has got somewhere.
+func (p *Progress) Moved() { p.moved.Store(true) }
+
+// SetBehind says whether the work has yet to begin, as the station must first fetch what it starts from.
+func (p *Progress) SetBehind(behind bool) {
+	p.behind.Store(behind)
+	p.Moved()
+}
+
+// Give answers a question with the result of work. Its reports and fetches count as progress.
+func Give[T any](ctx context.Context, p *Panel, stream *link.Stream, work func(context.Context, *Progress) (T, error)) error {
+	var progress Progress
 	var telling sync.WaitGroup
-	moved := func() { hasMoved.Store(true) }
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, peers.FetchTimeout(p.x)))
 	defer cancel()
 	telling.Go(func() {
 		for op.Sleep(ctx, movedInterval) == nil {
-			if hasMoved.Swap(false) {
-				_ = stream.Send(reply[T]{}) // if the stream has broken, ctx ends
+			if progress.moved.Swap(false) {
+				_ = stream.Send(reply[T]{Behind: progress.behind.Load()}) // if the stream has broken, ctx ends
 			}
 		}
 	})
-	answer, err := work(op.WithAdvances(op.WithProgress(ctx, func(op.Progress) { moved() }), moved), moved)
+	answer, err := work(op.WithAdvances(op.WithProgress(ctx, func(op.Progress) { progress.Moved() }), progress.Moved), &progress)
 	cancel()
 	if telling.Wait(); errors.Is(err, chunk.ErrDiskFull) {
 		return errors.Join(err, stream.Send(reply[T]{DiskFull: true}))

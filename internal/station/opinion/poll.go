@@ -23,8 +23,8 @@ const (
 	tick = 100 * time.Millisecond
 )
 
-// ErrDisksFull says that no station could do the work, and that all those in reach had no room for it.
-var ErrDisksFull = errors.New("the other stations' disks are full")
+// errUnable says that none of the stations in reach can do the work for now, by no fault of the asker's.
+var errUnable = errors.New("the other stations in reach have full disks, or have yet to copy what the work starts from")
 
 // A Question is some work for another station, whose handler calls [Give].
 type Question struct {
@@ -53,7 +53,7 @@ type Poll[T comparable] struct {
 	running sync.WaitGroup
 	open    int             // searches for an answer that Next has not seen the end of
 	ends    chan *Answer[T] // nil for one that ran out of stations
-	moves   chan struct{}
+	moves   chan bool       // whether that station is behind
 	last    member.ID
 
 	mu       sync.Mutex
@@ -61,13 +61,14 @@ type Poll[T comparable] struct {
 	silence  error // of the first station that was out of reach
 	refusal  error // of the first that failed otherwise
 	diskFull bool
+	behind   map[member.ID]bool // those that are at work, and last said so
 }
 
 // Ask sends a question to the first sound one of some stations, and does not wait.
 func Ask[T comparable](ctx context.Context, panel *Panel, stations []member.ID, q Question) *Poll[T] {
 	stations = panel.SoundFirst(stations)
-	p := &Poll[T]{Question: q, panel: panel, began: time.Now(), unasked: stations[:min(len(stations), mostAsked)],
-		ends: make(chan *Answer[T], mostAsked), moves: make(chan struct{}, 1)}
+	p := &Poll[T]{Question: q, panel: panel, began: time.Now(), behind: map[member.ID]bool{}, unasked: stations[:min(len(stations), mostAsked)],
+		ends: make(chan *Answer[T], mostAsked), moves: make(chan bool, mostAsked)}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	p.askAnother()
 	return p
@@ -80,7 +81,7 @@ func (p *Poll[T]) Close() {
 }
 
 // Agreed returns the value on which two stations agree, where own is this one's. It fails with [settle.ErrSums] if all
-// that answer differ. If nobody has room for the work, own stands: a full disk must not stop the others' calls.
+// that answer differ. If nobody is able to, own stands: a station that is full, or is filling, must not stop the others' calls.
 func (p *Poll[T]) Agreed(own T) (T, error) {
 	x := p.panel.x
 	for answers := []Answer[T]{{x.Self.ID(), own}}; ; {
@@ -89,7 +90,7 @@ func (p *Poll[T]) Agreed(own T) (T, error) {
 		case err != nil && len(answers) > 1 && p.ctx.Err() == nil:
 			return own, fmt.Errorf("%w: stations %s and %s differ over the same work, and no other agrees with either; check their memory and disks",
 				settle.ErrSums, answers[0].From, answers[1].From)
-		case errors.Is(err, ErrDisksFull):
+		case errors.Is(err, errUnable):
 			x.Log.Warn("no second station has checked this one's work", "error", err)
 			return own, nil
 		case err != nil:
@@ -116,22 +117,31 @@ func (p *Poll[T]) Next() (Answer[T], error) {
 	p.Takes = cmp.Or(p.Takes, time.Since(p.began))
 	ticker, hedge := time.NewTicker(tick), hedgeAfter+p.panel.x.Slack()/5
 	defer ticker.Stop()
-	for waited, still := time.Duration(0), time.Duration(0); p.open > 0; {
+	patience := peers.FetchTimeout(p.panel.x) + 2*p.Takes
+	if at := p.panel.gaveUp.Load(); at != nil && time.Since(*at) < behindTime {
+		patience = hedge
+	}
+	// These count from when one more was asked, when any last moved, and when any last did that was not behind.
+	var waited, still, unbegun time.Duration
+	for p.open > 0 {
 		select {
 		case answer := <-p.ends:
 			if p.open--; answer != nil {
 				p.last = answer.From
 				return *answer, nil
 			}
-		case <-p.moves:
+		case behind := <-p.moves:
+			if !behind {
+				unbegun = 0
+			}
 			if still = 0; p.Moved != nil {
 				p.Moved()
 			}
 		case <-ticker.C:
-			waited, still = waited+tick, still+tick
+			waited, still, unbegun = waited+tick, still+tick, unbegun+tick
 			if (still > hedge || waited > 2*(hedge+p.Takes)) && p.askAnother() {
 				waited, still = 0, 0
-			} else if still > peers.FetchTimeout(p.panel.x) {
+			} else if still > peers.FetchTimeout(p.panel.x) || unbegun > patience && waited > hedge && p.onlyBehindAreLeft() {
 				return Answer[T]{}, p.failure()
 			}
 		case <-p.ctx.Done():
@@ -144,12 +154,22 @@ func (p *Poll[T]) Next() (Answer[T], error) {
 // Last returns the station whose answer came last.
 func (p *Poll[T]) Last() member.ID { return p.last }
 
-// failure says why nobody has answered. A refusal may be the asker's own fault, so full disks are then no excuse.
+// onlyBehindAreLeft reports whether all have been asked, and waiting on is not the only way to go on.
+func (p *Poll[T]) onlyBehindAreLeft() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.unasked) == 0 && len(p.behind) > 0 && p.refusal == nil
+}
+
+// failure says why nobody has answered. A refusal may be the asker's own fault, so there is then no excuse.
 func (p *Poll[T]) failure() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.diskFull && p.refusal == nil {
-		return ErrDisksFull
+	if len(p.behind) > 0 {
+		p.panel.gaveUp.Store(new(time.Now()))
+	}
+	if (p.diskFull || len(p.behind) > 0) && p.refusal == nil {
+		return errUnable
 	}
 	return cmp.Or(p.refusal, p.silence, op.Unreachable("no other station answers"))
 }
@@ -189,12 +209,20 @@ func (p *Poll[T]) noteFailure(err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch _, answered := errors.AsType[*link.RemoteError](err); {
-	case errors.Is(err, ErrDisksFull):
+	case errors.Is(err, errUnable):
 		p.diskFull = true
 	case answered:
 		p.refusal = cmp.Or(p.refusal, err)
 	default:
 		p.silence = cmp.Or(p.silence, err)
+	}
+}
+
+func (p *Poll[T]) noteBehind(id member.ID, behind bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if delete(p.behind, id); behind {
+		p.behind[id] = true
 	}
 }
 
@@ -208,6 +236,7 @@ func (p *Poll[T]) askOne(id member.ID) (value T, _ error) {
 		return value, err
 	}
 	defer stream.Close()
+	defer p.noteBehind(id, false)
 	sending.Go(func() {
 		if p.Send(ctx, stream) == nil { // else the station has said why, or will stand still
 			_ = stream.CloseSend()
@@ -219,12 +248,13 @@ func (p *Poll[T]) askOne(id member.ID) (value T, _ error) {
 		case err != nil:
 			return value, err
 		case r.DiskFull:
-			return value, ErrDisksFull
+			return value, errUnable
 		case r.Answer != nil:
 			return *r.Answer, nil
 		}
+		p.noteBehind(id, r.Behind)
 		select {
-		case p.moves <- struct{}{}:
+		case p.moves <- r.Behind:
 		default:
 		}
 	}

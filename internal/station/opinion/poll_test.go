@@ -23,22 +23,27 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-type work = func(ctx context.Context, moved func()) (int, error)
+type work = func(ctx context.Context, p *Progress) (int, error)
 
 func gives(n int, err error) work {
-	return func(context.Context, func()) (int, error) { return n, err }
+	return func(context.Context, *Progress) (int, error) { return n, err }
 }
 
-func standsStill(ctx context.Context, _ func()) (int, error) {
+func standsStill(ctx context.Context, _ *Progress) (int, error) {
 	<-ctx.Done()
 	return 0, ctx.Err()
 }
 
-func neverEnds(ctx context.Context, moved func()) (int, error) {
+func neverEnds(ctx context.Context, p *Progress) (int, error) {
 	for op.Sleep(ctx, tick) == nil {
-		moved()
+		p.Moved()
 	}
 	return 0, ctx.Err()
+}
+
+func isBehind(ctx context.Context, p *Progress) (int, error) {
+	p.SetBehind(true)
+	return neverEnds(ctx, p)
 }
 
 var question = Question{Method: link.Method{Name: "confirm"}, Send: func(context.Context, *link.Stream) error { return nil }}
@@ -69,16 +74,19 @@ func TestAgreed(t *testing.T) {
 		want   int
 		err    error
 	}{
-		"a_second_agrees":           {[]work{agrees}, own, nil},
-		"a_third_decides":           {[]work{differs, agrees}, own, nil},
-		"two_outvote_the_asker":     {[]work{differs, differs}, other, nil},
-		"nobody_decides":            {[]work{differs, full}, own, settle.ErrSums},
-		"past_one_that_fails":       {[]work{refuses, full, agrees}, own, nil},
-		"past_one_that_is_stuck":    {[]work{standsStill, agrees}, own, nil},
-		"past_one_that_never_ends":  {[]work{neverEnds, agrees}, own, nil},
-		"nobody_has_room":           {[]work{full, full}, own, nil},
-		"a_refusal_is_no_full_disk": {[]work{full, refuses}, own, op.ErrBadInput},
-		"silence_is_no_consent":     {[]work{standsStill}, own, op.ErrUnreachable},
+		"a_second_agrees":               {[]work{agrees}, own, nil},
+		"a_third_decides":               {[]work{differs, agrees}, own, nil},
+		"two_outvote_the_asker":         {[]work{differs, differs}, other, nil},
+		"nobody_decides":                {[]work{differs, full}, own, settle.ErrSums},
+		"past_one_that_fails":           {[]work{refuses, full, agrees}, own, nil},
+		"past_one_that_is_stuck":        {[]work{standsStill, agrees}, own, nil},
+		"past_one_that_never_ends":      {[]work{neverEnds, agrees}, own, nil},
+		"past_one_that_is_behind":       {[]work{isBehind, differs, differs}, other, nil},
+		"the_only_other_is_behind":      {[]work{isBehind}, own, nil},
+		"one_differs_and_one_is_behind": {[]work{differs, isBehind}, own, settle.ErrSums},
+		"nobody_has_room":               {[]work{full, full}, own, nil},
+		"a_refusal_is_no_full_disk":     {[]work{full, refuses}, own, op.ErrBadInput},
+		"silence_is_no_consent":         {[]work{standsStill}, own, op.ErrUnreachable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
