@@ -37,6 +37,8 @@ It answers before it flushes, so this is no promise.
 
 **A full disk is an excuse.** If every station that answers has no room, the work counts unconfirmed, and the log says so. Any other failure is none, as the asker's fault may have caused it.
 
+**So is [being too far behind](bugs/filling-station-stops-all-settling.md).**
+
 **A faulty sequencer takes the others' root.** It can't be passed over as an owner can, so every epoch would otherwise fail.
 
 **Of two stations that differ, neither is believed.** The work is tried again, which gets past a flipped bit. A lasting fault makes calls exit 3 until it is repaired, or a third station joins.
@@ -62,7 +64,7 @@ One run of each, beside `173a2ce3`, on a machine that was 80 to 90% busy with ot
 An epoch takes three more round trips between stations: one for each stage, and one for the root. A burst that is bound by the stations' cores may take up to twice as long to settle. No large fleet was run.
 
 ## What is left
-- An atlas of one station has nobody to ask.
+- An atlas of one station has nobody to ask. Nor has a station whose only fellows in reach are full, or are filling over a thin link.
 - The same fault on two machines, such as a bug in this program, gives the same wrong root.
 - Which commits an epoch takes, and their order, are the sequencer's word. So is a job's list of conflicts its owner's. Neither was made to go wrong here.
 - A hostile station needn't ask: [it can put any root to the vote](bugs/what-a-hostile-station-can-send.md#since-second-opinions).

@@ -46,7 +46,7 @@ type confirmations []*confirmation
 
 // askToConfirm has other stations begin on an order. Segments that are made again have their hashes already.
 func (j *job) askToConfirm(ctx context.Context, order *epoch.Order, rows []*extsort.Set) (all confirmations) {
-	if order.Urgent || j.panel.Empty() {
+	if order.Remakes || j.panel.Empty() {
 		return nil
 	}
 	byStation := map[member.ID]*confirmation{}

@@ -72,12 +72,13 @@ type (
 	}
 	// Divide works out which segments of Base a stage must build. It is answered by [Divided].
 	Divide struct {
-		Flight Flight
-		Stage  Stage
-		Base   history.Root
-		Plan   history.Plan
-		Inputs []*Result // of the stage before
-		Sorted []Rows    // the inputs of the documents, if Divided.Needs is wanted
+		Flight  Flight
+		Stage   Stage
+		Base    history.Root
+		Plan    history.Plan
+		Inputs  []*Result // of the stage before
+		Remakes bool      // as in Order
+		Sorted  []Rows    // the inputs of the documents, if Divided.Needs is wanted
 	}
 	// Assemble puts a stage's segments in the top tree of From. It is answered by [Assembled].
 	// After the documents, that gives a partial root, on which the next epoch may start.

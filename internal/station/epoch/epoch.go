@@ -211,6 +211,8 @@ type Order struct {
 	InlineShare int `cbor:",omitempty"`
 	// Urgent says that it makes lost segments of a finished epoch again. It then gives way to nothing.
 	Urgent bool `cbor:",omitempty"`
+	// Remakes says that its root has been made before, so that no second station need confirm it.
+	Remakes bool `cbor:",omitempty"`
 
 	Runs []history.Info `cbor:",omitempty"` // to sort
 

@@ -320,7 +320,7 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	} else if f.replays != nil {
 		f.metrics.replays.Inc()
 		f.log.Warn("replaying commits, as no station in reach has some segments", f.replays...)
-	} else if !f.panel.Empty() {
+	} else if !a.Remakes && !f.panel.Empty() {
 		f.checkEdits = f.beginReading(ctx, a.Plan)
 	}
 	e, err := f.findTasks(ctx, a)
