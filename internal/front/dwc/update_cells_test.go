@@ -241,6 +241,16 @@ func TestDatesThatAProgramHasMadeMillisecondsInJSON(t *testing.T) {
 	layer, _ := d.export(GeoJSON)
 	d.update("a.geojson", layer, `"2020-03-13"`, "1584057600000", `"2020-04"`, "1585699200000", `"2020-03-13T01:00:01+01:00"`, "1584057601000")
 	d.want("eventDate", `"2020-03-13"|"2020-04"|"2020-03-13T01:00:01+01:00"`)
-	_, err := d.try("a.geojson", strings.Replace(layer, `"2020-03-13"`, "1584144000000", 1), tidewater.ImportOptions{}, Options{})
-	wantRefusal(t, err, "milliseconds since 1970")
+}
+
+func TestMillisecondsOfYearsAndEditedDates(t *testing.T) {
+	d := newDesk(t, `{"occurrenceID":"a","eventDate":"2019"}`, `{"occurrenceID":"b","eventDate":"1970-01-01"}`, `{"occurrenceID":"c","sex":"male"}`)
+	layer, _ := d.export(GeoJSON)
+	if r := d.update("a.geojson", layer, `"2019"`, "1546300800000", `"1970-01-01"`, "0"); r.Changed != 0 {
+		t.Errorf("%d records have changed", r.Changed)
+	}
+	for old, edited := range map[string]string{`"2019"`: "1584144000000", `"1970-01-01"`: "1583926201123", `"male"`: `"male","eventDate":1585699200000`} {
+		_, err := d.try("a.geojson", strings.Replace(layer, old, edited, 1), tidewater.ImportOptions{}, Options{})
+		wantRefusal(t, err, "milliseconds since 1970")
+	}
 }

@@ -148,7 +148,7 @@ func compare(c Cell, was string, in reading) likeness {
 		return like
 	}
 	text, old = spelling.Trim(text), spelling.Trim(old)
-	if sameTruth(text, old) {
+	if sameTruth(text, old) || isInMilliseconds(text, old) {
 		return likeness{relation: respelt}
 	} else if !mayBeSpelled(text) || !mayBeSpelled(old) {
 		return likeness{}

@@ -128,8 +128,6 @@ func compareDates(text, old string, order spelling.Order) (like likeness) {
 		return lost(lostTime, "/", unbounded) // a program has read only its start
 	} else if iso == "" {
 		return compareCode(text, old)
-	} else if isInMilliseconds(text, iso) {
-		return likeness{relation: respelt}
 	}
 	century, _ := strconv.Atoi(iso[:2])
 	cell := readings(text, century)
@@ -155,16 +153,19 @@ func compareDates(text, old string, order spelling.Order) (like likeness) {
 // isInMilliseconds reports whether a number is a date's first instant in milliseconds since 1970, as pandas writes JSON.
 func isInMilliseconds(number, iso string) bool {
 	n, err := strconv.ParseInt(number, 10, 64)
+	if err != nil {
+		return false
+	}
 	m, _ := parseMoment(iso)
-	if err != nil || m.date == "" {
+	if m.date == "" || iso == "1970" { // which may be a count
 		return false
 	}
 	m.date = (m.date + "-01-01")[:len(time.DateOnly)]
-	return n != 0 && n == m.time().UnixMilli()
+	return n == m.time().UnixMilli()
 }
 
-// wholeSeconds matches a number of milliseconds that is too large to be anything else in a date's place.
-var wholeSeconds = lazyRegexp(`^-?\d{6,10}000$`)
+// milliseconds matches a number that is too large to be anything else in a date's place.
+var milliseconds = lazyRegexp(`^-?\d{9,13}$`)
 
 // endOfDay returns the next day's start for a time of 24:00, and else "".
 func endOfDay(text string) string {

@@ -120,9 +120,9 @@ func errMark(n spelling.Number) error {
 func (t *Table) readDate(name string, c Cell, old string, order spelling.Order) (string, error) {
 	text, col := Plain(c.Value), t.column(name)
 	was, wasISO := parseMoment(old)
-	if !t.KeepDates && isISODate(old) && wholeSeconds().MatchString(c.Value) {
+	if !t.KeepDates && (spelling.IsDateTerm(name) || isISODate(old)) && milliseconds().MatchString(c.Value) {
 		return "", errors.New("which looks like milliseconds since 1970, and shows neither zone nor precision; " +
-			"save the dates in ISO 8601, as pandas does with date_format='iso'")
+			"save the dates in ISO 8601, as pandas does with date_format='iso', or give --date-format none to write it as it is")
 	}
 	if t.KeepDates || strings.HasPrefix(name, "verbatim") || !isText(c.Value) || len(text) > maxSpelled {
 		return "", nil
