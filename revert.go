@@ -64,6 +64,12 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if err == nil {
 		done, err = revert.Run(ctx, p.core.DB, root, options)
 	}
+	if errors.Is(err, atlas.ErrCollected) {
+		if base, ok := p.core.DB.BaseFromCommits(ctx, root); ok {
+			options.Base = &base
+			done, err = revert.Run(ctx, p.core.DB, root, options)
+		}
+	}
 	if err != nil {
 		return RevertResult{}, p.core.ExplainAtHead(ctx, explainRevert(err, o.Root, atlas.IsOffline(ctx)))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -77,6 +78,21 @@ func (db *DB) noteIfOnCollected(b *chunk.Batch, run history.Info) {
 
 // fromCommits returns such a root as pending commits over one that is retained, unless they are too many or out of reach.
 func (db *DB) fromCommits(ctx context.Context, named history.Named) (history.Version, bool) {
+	v, ok := db.baseFromCommits(ctx, named)
+	return v.With(named.Version.Tips...), ok
+}
+
+// BaseFromCommits returns the same of that root's base, once a read has found it collected. A boat that made the commit
+// on a long voyage doesn't know that it came too late, so it asks.
+func (db *DB) BaseFromCommits(ctx context.Context, named history.Named) (history.Version, bool) {
+	if _, isCommit := named.Tip(); isCommit && !named.OnCollected && !db.reader.Alone() {
+		claims, _ := db.cfg.Network.Locate(op.Within(ctx, AskTimeout), named.Hash.String())
+		named.OnCollected = slices.ContainsFunc(claims, func(n history.Named) bool { return n.Hash == named.Hash && n.OnCollected })
+	}
+	return db.baseFromCommits(ctx, named)
+}
+
+func (db *DB) baseFromCommits(ctx context.Context, named history.Named) (history.Version, bool) {
 	if _, isCommit := named.Tip(); !isCommit || len(named.Version.Bases) > 1 {
 		return history.Version{}, false
 	} else if _, noted, _ := db.store.Meta(parentPrefix + named.Hash.String()); !noted && !named.OnCollected {
@@ -88,5 +104,5 @@ func (db *DB) fromCommits(ctx context.Context, named history.Named) (history.Ver
 		gone = func(n history.Named) bool { return !slices.Contains(tagged, n.Hash) }
 	}
 	v, err := db.standIn(ctx, named.Version.Bases[0], gone)
-	return v.With(named.Version.Tips...), err == nil
+	return v, err == nil
 }

@@ -31,6 +31,8 @@ type Options struct {
 	Ask bool
 	// Anyway takes a root that may have been printed by another command than the one that it stands for.
 	Anyway bool
+	// Base, unless it is nil, is read in place of the root's base, which is collected. It has the same commits.
+	Base *history.Version
 	// Probe, unless it is nil, is called once a record is not aboard. It returns an atlas.Offline context at sea.
 	Probe func(context.Context) context.Context
 }
@@ -76,6 +78,9 @@ func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Resu
 		return Result{}, err
 	}
 	defer t.close()
+	if t.parent = t.first().Parent; o.Base != nil && slices.Equal(t.parent.Bases, root.Version.Bases) {
+		t.parent = o.Base.With(t.parent.Tips...)
+	}
 	for {
 		if result, err := attempt(ctx, db, t, o); !errors.Is(err, errOvertaken) {
 			return result, err

@@ -29,6 +29,7 @@ type target struct {
 	// rescue is set for one. carried has those of its copies that stay, and that build on none which is undone.
 	rescue  bool
 	carried []history.Tip
+	parent  history.Version // of the first commit, as it is to be read
 }
 
 // An edit is what a target did to one record.
@@ -172,7 +173,7 @@ func (t *target) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Ver
 
 // versions returns the roots before and after the target.
 func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after history.Version, err error) {
-	before, err = db.Trusted(ctx, t.first().Parent)
+	before, err = db.Trusted(ctx, t.parent)
 	before = before.With(t.carried...)
 	tips := make([]history.Tip, len(t.commits))
 	for i, c := range t.commits {

@@ -82,20 +82,53 @@ func TestRetire_HandsOnWhichRootsWereBuiltOn(t *testing.T) {
 	}
 }
 
+// backTooLate returns a boat that has handed over a commit whose base the stations had collected, and the records without it.
+func backTooLate(f *Fleet) (boat *TestPeer, root string, without []string) {
+	f.Load(5)
+	station := f.Stations[0]
+	boat = f.Join("boat")
+	base := boat.MustSync().Root
+	root = boat.MustCommit(Patch(1, `"n":1`), Remove(2), Put(100))
+	Stop(boat)
+	station.MustCommit(Patch(1, `"m":1`), Put(101))
+	without = station.All(station.MustSync().Root)
+	for _, s := range f.Stations {
+		Eventually(f.T, "the base was given up", func() bool { s.CollectWith(Brief); return s.HasGivenUp(base) })
+	}
+	Start(boat)
+	boat.MustSync()
+	return boat, root, without
+}
+
+func TestCommitOnACollectedRoot_IsReverted(t *testing.T) {
+	t.Parallel()
+	for _, by := range []string{"its_boat", "its_boat_after_gc", "a_station", "another_boat"} {
+		t.Run(by, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 3, 5)
+			p, root, want := backTooLate(f)
+			if by == "a_station" {
+				p = f.Stations[1]
+			} else if by == "another_boat" {
+				p = f.Join("boat")
+			} else if by == "its_boat_after_gc" {
+				p.Reopen(Options{Retention: Brief})
+				Eventually(t, "the boat had given up the base", func() bool { p.MustCollect(); return p.HasGivenUp(f.Loaded) })
+			}
+			p.MustSync()
+			Must(p.Revert(Patient, RevertOptions{Root: root}))
+			f.Stations[0].Shows(p.MustSync().Root, want)
+		})
+	}
+}
+
 func TestKnownBugACommitOnACollectedRootCannotBeReverted(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "collected", func(t *testing.T) {
 		f := NewFleet(t, 1, 5)
-		f.Load(5)
-		station, boat := f.Stations[0], f.Join("boat")
-		base := boat.MustSync().Root
-		Stop(boat)
-		station.Rewrite(5, 1)
-		Eventually(t, "the base was given up", func() bool { station.CollectWith(Brief); return station.HasGivenUp(base) })
-		Start(boat)
-		root := boat.MustCommit(Put(1))
-		boat.MustSync()
-		_, err := station.Revert(Patient, RevertOptions{Root: root})
+		_, root, _ := backTooLate(f)
+		f.Stations[0].Core().DB.MostSearched.Store(0) // as in a large atlas
+		_, err := f.Stations[0].Revert(Patient, RevertOptions{Root: root})
 		Check(t, err)
 	})
 }
