@@ -3,6 +3,7 @@ package taxa
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // A classification that ends above the genera places only the records that state one of its ranks.
@@ -20,11 +21,27 @@ func (t *Table) endsAt() Rank {
 		if r.key == "" || isParent[i] {
 			continue
 		}
-		if lowest = min(lowest, cmp.Or(r.rank, RankByName(r.key))); lowest <= Genus {
+		if lowest = min(lowest, t.rankOfLeaf(int32(i))); lowest <= Genus {
 			return UnknownRank
 		}
 	}
 	return lowest + lowest%2
+}
+
+// rankOfLeaf returns UnknownRank if the row may be a genus or species. One word that states some other rank, such as
+// section, and lies in no family, is taken to be just below the nearest rank above it.
+func (t *Table) rankOfLeaf(i int32) Rank {
+	known := func(i int32) Rank { return cmp.Or(t.rows[i].rank, RankByName(t.rows[i].key)) }
+	if leaf := t.rows[i]; known(i) != UnknownRank || !leaf.ranked || strings.Contains(leaf.key, " ") {
+		return known(i)
+	}
+	for i != none && known(i) == UnknownRank {
+		i = t.rows[i].parent
+	}
+	if i == none || known(i) <= family {
+		return UnknownRank
+	}
+	return known(i) - 1
 }
 
 // EndsAt returns the rank at which the classification ends, if it lists a key and no genus.

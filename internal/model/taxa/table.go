@@ -48,6 +48,7 @@ type row struct {
 	encloses bool
 	rank     Rank
 	field    uint8 // its rank's place in fieldRanks
+	ranked   bool  // it states one, whether or not that is understood
 }
 
 // up returns the row that this one lies in.
@@ -111,7 +112,7 @@ func (t *Table) add(line string) error {
 		return op.BadInput("an earlier taxon has the taxonID %q too; give each its own", id)
 	}
 	r.key, r.parent, r.accepted = strings.Clone(key), parent, accepted
-	r.rank, r.field = parseRank(rank), uint8(max(slices.Index(fieldRanks, rank), 0))
+	r.ranked, r.rank, r.field = rank != "", parseRank(rank), uint8(max(slices.Index(fieldRanks, rank), 0))
 	if t.taxa++; parent == none && accepted == none {
 		t.noteOrphan(self, r.rank, text)
 	}

@@ -161,10 +161,14 @@ func TestClassification_withoutGenera(t *testing.T) {
 
 func TestClassification_withoutGeneraMayEndInAnyRank(t *testing.T) {
 	t.Parallel()
-	f := NewFleet(t, 1, 4)
-	infraorder := strings.NewReader(`{"taxonID":"9","parentNameUsageID":"1","scientificName":"Astacidea","taxonRank":"infraorder"}`)
-	Must(f.Stations[0].ImportTaxa(Patient, io.MultiReader(taxaOf(gadiformes()...), infraorder), TaxaOptions{}))
-	checkWholeOrRefused(t, f, "Gadidae", refused, []string{placedCod, bareCod})
+	for _, rank := range []string{"infraorder", "Section", "unranked"} {
+		t.Run(rank, func(t *testing.T) {
+			f := NewFleet(t, 1, 4)
+			leaf := strings.NewReader(`{"taxonID":"9","parentNameUsageID":"1","scientificName":"Astacidea","taxonRank":"` + rank + `"}`)
+			Must(f.Stations[0].ImportTaxa(Patient, io.MultiReader(taxaOf(gadiformes()...), leaf), TaxaOptions{}))
+			checkWholeOrRefused(t, f, "Gadidae", refused, []string{placedCod, bareCod})
+		})
+	}
 }
 
 func TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus(t *testing.T) {
