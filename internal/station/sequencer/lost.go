@@ -108,3 +108,18 @@ func (s *Sequencer) stepAside() {
 	s.abandon(l, i)
 	l.queue = append(l.queue, aside...)
 }
+
+// awaitTop takes the epoch at place i of a lane, which has failed. If lost top nodes that it may have needed are being made
+// again, the lane waits for that, and reports so. Its calls would otherwise be told that they are getting nowhere.
+func (s *Sequencer) awaitTop(l *lane, i int) bool {
+	at := slices.IndexFunc(s.replays, func(r *replay) bool {
+		return r.flight != nil && r.flight.assembler != nil && r.flight.assembler.RemakeRoot != nil && r.repeats[&s.anyRemaking] == 0 && s.wants(r)
+	})
+	if f := l.flights[i]; at < 0 || f.failed().Kind != epoch.Broken || f.onto != nil {
+		return false
+	}
+	l.awaits = s.replays[at]
+	s.out.Do(epoch.Overdue{Text: "an epoch is put off until a replay has ended", Awaited: l.flights[i].failed().Why})
+	s.abandon(l, i)
+	return true
+}

@@ -195,6 +195,11 @@ func (s *Sequencer) failReplay(r *replay, why string) {
 }
 
 func (s *Sequencer) endReplay(r *replay, err string) {
+	for _, l := range []*lane{&s.small, &s.large} {
+		if l.awaits == r {
+			l.awaits = nil
+		}
+	}
 	for _, a := range r.askers {
 		s.send(a.id, epoch.Down{Replayed: &epoch.Replayed{Root: r.Root.Hash, Err: err}})
 	}

@@ -32,6 +32,7 @@ import (
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
 //	ending E1          builds its indexes, but leaves their top tree until "indexes E1"
 //	slow-plan          makes the next plan last for ever; "stalls" says that it waits for data, and "computes" that it doesn't
+//	no-base            fails that plan
 //	two-shares         gives later stages a second job, whose owner says nothing
 //	moves E1           says that its job has moved
 //	lacks E1           says that its job has not found an old segment yet. If that is "named", it is the one that
@@ -53,7 +54,7 @@ import (
 //	passed-over        shows the stations that get no work
 //	roots              shows what collections must spare
 //	copied abc 12      says that these stations have their shares of that root. All say so of a new head, unless it is "uncopied"
-//	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost".
+//	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost", or its "lost top".
 //	                   The root "-" is the empty one. A "slow" one is being planned until "no-commits" fails it
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return newWorld(s) })
@@ -77,6 +78,7 @@ type world struct {
 	ending    string                     // the epoch whose indexes have just been built by that command
 	endings   map[string]epoch.Assembled // that are held back
 	lost      bool                       // as the last request for a replay said
+	topLost   bool                       // likewise
 	pending   *epoch.Flight              // the replay whose plan is slow
 	planning  *epoch.Flight              // the epoch whose plan is
 	ballot    epoch.Vote
@@ -125,7 +127,7 @@ func (w *world) Do(c scenario.Command) bool {
 	case "copied":
 		w.copied(scenario.IDs(c[1]), scenario.Root(c[2]))
 	case "missed":
-		if w.lost, w.pending = c.Has("lost"), nil; c.Has("slow") {
+		if w.lost, w.topLost, w.pending = c.Has("lost"), c.Has("top"), nil; c.Has("slow") {
 			w.pending = new(epoch.Flight)
 		}
 		s.Got(w.Now, c.Station(1), epoch.Up{Replay: &epoch.Replay{Base: scenario.Root(strings.Trim(c[2], "-")), Root: scenario.Root(c[3])}})
@@ -135,6 +137,8 @@ func (w *world) Do(c scenario.Command) bool {
 		w.planning = new(epoch.Flight)
 	case "stalls", "computes":
 		s.Stalled(epoch.Stalled{Flight: *w.planning, Waits: c[0] == "stalls"})
+	case "no-base":
+		s.Planned(w.Now, epoch.Planned{Flight: *w.planning, Err: "no peer has a top node"})
 	case "no-commits":
 		s.Planned(w.Now, epoch.Planned{Flight: *w.pending, Err: "its commits can't be found"})
 	case "lacks":
@@ -365,6 +369,9 @@ func (w *world) planReplay(a epoch.Plan) epoch.Planned {
 	p.Lost, p.Unsorted = []prolly.Subtree{{Span: settle.DocumentKeys[0], Anchor: []byte("de1")}}, scenario.Runs(beyond(*a.Replay, a.Base), w.edits(beyond(*a.Replay, a.Base)))
 	for _, run := range p.Unsorted {
 		p.Plan.Parts = append(p.Plan.Parts, run.Whole())
+	}
+	if p.TopLost = w.topLost; p.TopLost {
+		p.Lost, p.Log = nil, a.Replay.Log
 	}
 	w.labels[epoch.NameOfReplay(epoch.Replay{Base: a.Base, Root: *a.Replay}, a.Flight, w.Now)] = fmt.Sprint("E", len(w.labels)+1)
 	return p
