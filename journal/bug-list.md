@@ -320,7 +320,7 @@ Each group has its worst first.
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
 | `redone-record-has-only-its-id` | Redoing a put left a record with only its id | edits | [Fixed](bugs/redone-record-has-only-its-id.md) | `TestRedo_BringsTheValuesBack` |
 | `two-restorations-empty-the-record` | A record that two members removed and brought back had only its id | edits | [Fixed](bugs/two-restorations-empty-the-record.md) | `TestRedo_BringsTheValuesBack` |
-| `undone-put-revives-reverted-edit` | Undoing a put brought back a field that another member had reverted | edits | [Partly fixed](bugs/undone-put-revives-reverted-edit.md) | `TestListedHistories`, `TestKnownBugUndoingAPutBringsBackAnUndoneOne` |
+| `undone-put-revives-reverted-edit` | Undoing a put brought back a field that another member had reverted | edits | [Fixed](bugs/undone-put-revives-reverted-edit.md) | `TestListedHistories`, `TestUndo_OfAPutBesideRevertsOfWhatItReplaced` |
 | `pending-line-loses-its-scope` | A line of `pending` could delete more than its edit had | edits | [Fixed](bugs/pending-line-loses-its-scope.md) | `TestPending_ListsNoLineThatDeletesMoreThanItsEdit` |
 | `update-removes-fields-unasked` | An update removed other members' fields without asking | edits | [Fixed](bugs/update-removes-fields-unasked.md) | `TestUpdate_AsksBeforeRemovingOthersFields` |
 | `redo-leaves-fields-unlisted` | A redo beside a narrower row leaves fields undone, and lists nothing | the oracle | [Fixed](bugs/redo-leaves-fields-unlisted.md) | `TestSequences` |
@@ -360,6 +360,12 @@ Each group has its worst first.
 | `parentless-record-misses-its-new-cruise` | A record that has no parent event, and is moved into a haul, gets no station or cruise: `--event CRUISE` misses it, with exit 0 | fixes | [Fixed](bugs/parentless-record-misses-its-new-cruise.md) | `TestARecordWithNoParentGetsThatOfItsNewEvent` |
 | `read-that-waits-loses-its-stale-mark` | A `get` that waits for the link to come back answers from the old head, with no stale mark | the recorded check | [Fixed](bugs/read-that-waits-loses-its-stale-mark.md) | `TestStale_IsOfTheHeadThatWasRead` |
 | `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_AfterAChangeOfEvent` |
+| `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |
+| `ask-skips-a-rescued-revert` | A rescued revert deleted many records of others without asking | edits | [Fixed](bugs/ask-skips-a-rescued-revert.md) | `TestRescue_AsksBeforeARevertDeletesOthersRecords` |
+| `sync-after-failed-count-omits-a-conflict` | After a sync that couldn't count, the next left out a conflict of the meantime | edits | [Fixed](bugs/sync-after-failed-count-omits-a-conflict.md) | `TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime` |
+| `rescue-refuses-a-message-not-in-utf8` | A long message that is not UTF-8 makes a rescue's file unusable | edits | [Fixed](bugs/rescue-refuses-a-message-not-in-utf8.md) | `TestRescue_OfALongMessageThatIsNotUTF8` |
+| `collected-head-gives-missing-chunk` | On a collected head, writes and `keep` exit 3 for a missing chunk | edits | [Fixed](bugs/collected-head-gives-missing-chunk.md) | `TestCollectedHead_CommandsSayToSync` |
+| `pending-calls-a-live-record-deleted` | `pending` shows a live record as deleted | recorder | [Fixed](bugs/pending-calls-a-live-record-deleted.md) | `TestPending_OfADeletedRowThatLivesOn` |
 | `revert-misjudges-a-forked-writer` | A revert takes a value as replaced by a commit that had seen only another branch of its writer | the oracle | [Fixed](bugs/revert-misjudges-a-forked-writer.md) | `test/oracle` |
 | `patch-of-a-haul-number-downloads-the-atlas` | A patch of `eventID` downloads every survey's haul of that name | fixes | [Fixed](bugs/patch-of-a-haul-number-downloads-the-atlas.md) | `TestAMove_InAKeptDataSetNeedsNoOther` |
 | `revert-to-sibling-haul-keeps-others-cruise` | A revert puts a record in its old haul and another cruise | fixes | [Fixed](bugs/revert-to-sibling-haul-keeps-others-cruise.md) | `TestRevertOfAMove_AfterAChangeOfParent` |
@@ -370,6 +376,11 @@ Each group has its worst first.
 | `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
+| `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
+| `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
+| `remade-shared-tag-dies-with-its-member` | A shared tag that a boat brought back after a restore is collected once that boat is revoked | operations | [Fixed](bugs/remade-shared-tag-dies-with-its-member.md) | `TestRestore_aRemadeSharedTagOutlivesItsClaim` |
+| `undone-rescue-erases-carried-commits` | Undoing a rescue erases a current member's work that the folder carried | recorder | [Fixed](bugs/undone-rescue-erases-carried-commits.md) | `TestRescue_ThatIsUndoneLeavesACurrentMembersWork` |
+| `rescue-omits-carried-commits-on-a-newer-root` | A rescue leaves out the commits that the folder carries for a boat with a newer root | fixes | [Fixed](bugs/rescue-omits-carried-commits-on-a-newer-root.md) | `TestRescue_OfWhatIsCarriedOnANewerRoot` |
 | `retire-exits-0-without-last-commits` | `retire` exits 0 while commits that the station has confirmed are on no other | operations | [Fixed](bugs/retire-exits-0-without-last-commits.md) | `TestRetire_ConfirmsNothingMore` |
 | `same-archive-after-upgrade-undoes-corrections` | After the upgrade, importing the very same archive brings back deleted records and covers corrected names and positions | fixes | [Fixed](bugs/same-archive-after-upgrade-undoes-corrections.md) | `TestMending`, `TestARowCarriesTheReadingOfFolderVersion8` |
 | `stale-rescuer-doubles-settled-commits` | A rescue by a boat that had swapped with the revoked one copies commits that have long settled: deleted records and reverted values come back (regression) | fixes | [Fixed](bugs/stale-rescuer-doubles-settled-commits.md) | `TestRescue_ByAHolderThatHasNotSyncedCopiesNothingSettled` |
@@ -395,6 +406,7 @@ Each group has its worst first.
 | `dry-run-says-it-may-have-committed` | A dry run whose serving peer was lost exited 1, and said that it may have committed | recorder | [Fixed](bugs/dry-run-says-it-may-have-committed.md) | `TestADryRunOnAStoppedPeerIsUnreachable` |
 | `ticket-is-forgotten` | After a restart, the outcome of a true ticket was 404 | documents | [Fixed](bugs/ticket-is-forgotten.md) | `TestTicket` |
 | `keep-is-refused-on-a-slow-link` | The page refused Keep while a slow link was coming up | fixes | [Fixed](bugs/keep-is-refused-on-a-slow-link.md) | `web/test/link.test.js` |
+| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep` |
 | `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Fixed](bugs/sync-now-pushes-out-fetched-area.md) | `TestLaterFetchesHideNoFetchedRecord` |
 
 ## The page
@@ -474,7 +486,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K37 | See `undone-import-leaves-a-stump` | [Fixed](bugs/undone-import-leaves-a-stump.md) | `test/editcheck` |
 | K38 | Needless conflicts: after importing over an undone put or an undone rescued copy; after two members import different columns; after import, `--replace`, revert and redo, when the same file overrides a later patch and revives a deleted record | [Partly fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
 | K39 | Undoing your own edit by an earlier version has an unchanged row imported again, or the file refused (oracle seeds 5172, 5231, 92216) | [Fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
-| K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | Open | `TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownToTheLedger` |
+| K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | [Partly fixed](bugs/old-revert-of-a-copy.md) | `TestImport_AfterAnEarlierBuildsRevertOfACopy`, `TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownAtSea` |
 | K41 | Rows that another member imported with folder version 1 are doubled, if their ids were made of their event's date | [Fixed](bugs/anothers-old-rows-are-doubled.md) | `TestOldID_OfAnotherMembersImport`, `TestOldID_OutOfReach` |
 | K42 | A value remembers only 256 writers that imported over it | [Fixed: it is a conflict](exact-edits.md) | `TestImportBeyondTheHidersIsAConflict` |
 | K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | [Fixed](bugs/archive-leaves-in-another-shape.md) | `TestOutline` |
@@ -482,22 +494,22 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | [Fixed](bugs/tag-is-unclaimed-in-silence.md) | `unreachable.txtar` |
 | K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | Open | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
 | K47 | All stations of an earlier, smaller fleet take themselves for the whole, if each whole machine goes back | Open | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
-| K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | Open | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
-| K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | Open | `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
+| K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | [Partly fixed](bugs/forgotten-root-goes-unnoticed.md) | `TestDisksThatWereRolledBackAreShownUpByABoat`, `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
+| K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | [Partly fixed](bugs/forgotten-root-goes-unnoticed.md) | `TestAWitnessResumedWithItsMemoryIsShownUpByABoat`, `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
 | K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
 | K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | [Fixed](bugs/count-rests-on-one-station.md) | `TestALyingStation_whoseFellowsAreDown` |
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
 | K53 | A manual boat's first `status` after its link has broken says `online` | [Fixed](bugs/manual-boat-online-after-a-break.md) | `TestAManualBoatIsOfflineOnceItsLinkHasBroken` |
 | K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
-| K56 | Any member can make up a root, with true commits over false records | Open | `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` |
-| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | None |
+| K56 | Any member can make up a root, with true commits over false records | [Fixed](bugs/made-up-root-is-read.md) | `TestMadeUpRoot` |
+| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` |
 | K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | [Partly fixed](bugs/revocation-that-has-not-arrived.md) | `TestRevoke_HoldsAtAStationThatHasJustComeBack`; the rest is a proved limit, `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
 | K59 | A boat at sea serves a member that was revoked since it sailed | [Open](bugs/revocation-that-has-not-arrived.md) | A proved limit: `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
 | K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | [Partly fixed](bugs/used-token-passes-at-sea.md) | `TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember`, `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` |
 | K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | Open | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
 | K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | Open | `TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory` |
-| K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | None |
+| K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
 | K64 | A hostile station splits the witnesses evenly over a shared tag | Open | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
 | K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysMadeUpStepsRenewNoTimeout` |
 | K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | [Fixed](bugs/liars-delay-catching-up.md) | `TestHearing_behindStationsThatNeverDeliver` |
@@ -508,8 +520,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K71 | In the rehearsal of K70, `verify --all-copies` exited 3 | [Open: probably no bug](bugs/waits-that-remain-after-a-loss.md) | None |
 | K72 | All stations stop making copies for three minutes or more, after one is wiped just as a split heals (campaign seed 100040) | [Fixed](bugs/copies-that-stood-still.md) | `TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails`, `TestScenarios/held-back-replays` |
 | K73 | The checkpoint did not reach the head, in a test that ran for 133 s, after one of eight stations refused its top nodes | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
-| K74 | After a power cut of all stations, a new witness that most didn't see join, and that doesn't answer, stops all calls and reads | Open | `TestKnownBugAStationThatNobodySawJoinStopsTheOthersAfterAPowerCut` |
-| K75 | A station whose clock jumps forward by over 30 s, or whose machine sleeps as long, stops answering while too many others are down | Open | `TestKnownBugAJumpOfTheClockStopsAStationWhileAnotherIsDown` |
+| K74 | After a power cut of all stations, a new witness that most didn't see join, and that doesn't answer, stops all calls and reads | [Fixed](bugs/a-station-that-nobody-saw-join.md#the-fix) | `TestAStationThatNobodySawJoinStopsNobodyAfterAPowerCut` |
+| K75 | A station whose clock jumps forward by over 30 s, or whose machine sleeps as long, stops answering while too many others are down | [Fixed](bugs/clock-jump-stops-a-station.md) | `TestAJumpOfTheClockWhileAnotherStationIsDown` |
 | K76 | From 40 stations on, a tenth can hold all four copies of a segment: 1.2% at 250, where it happened, and about 4% at 1,000 | [Open: no fix is possible](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies` |
 | K77 | While all copies of some segments were down among 250 stations, no small call settled for 44 s | [Fixed, probably](bugs/calls-wait-for-others-lost-segments.md) | `TestScenarios/stepping-aside` |
 | K78 | While all copies of some segments are down, small calls that need them hold up the others, as their epoch is halved again and again | [Fixed](bugs/calls-wait-for-others-lost-segments.md) | `TestGroupDown_smallCallsAreHeldTogether` |
@@ -520,7 +532,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K83 | A witness's machine was lost during `verify --all-copies` on 250 stations, perhaps for want of memory | [Open: not reproduced](bugs/waits-that-remain-after-a-loss.md) | None |
 | K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | Open | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
 | K85 | A builder with faulty memory gets a hash wrong | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
-| K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | Open | None |
+| K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | [Partly fixed](bugs/recompute-needs-one-large-disk.md) | `TestOneWritersManyEditsAreSortedInManyJobs`, `TestRoomToRebuildIsThatOfAStationsPart`, `TestKnownBugARebuildNeedsRoomForEveryEdit` |
 | K87 | Stations that are all restored from backups of different times have a head that can't be read | Open | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
 | K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | [Partly fixed](bugs/cut-off-station-refuses-a-member.md) | `TestAStationThatMissedAJoin_AtAStationThatItDoesNotList`; the rest is a proved limit, `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
 | K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | [Fixed](bugs/racing-joins-spend-a-token.md) | `TestJoinsThatHaveSplitTheWitnessesHaveOneWinner` |
@@ -549,7 +561,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
 | K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | [Partly fixed](bugs/history-gives-up-on-a-long-indexing.md) | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
 | K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
-| K115 | A peer with tens of millions of pending edits passes 700 MiB | Open | None |
+| K115 | A peer with tens of millions of pending edits passes 700 MiB | [Not reproduced](bugs/memory-with-many-pending-edits.md) | None |
 | K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | [Fixed](bugs/liars-delay-catching-up.md) | `TestHear_fetchesOneRootOnce` |
 | K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | Open | `TestKnownBugAFullDiskCannotReadTwoRootsAsOne` (the merge; not the spill) |
 | K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | Open | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
@@ -565,8 +577,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K128 | `TestTopNodes/follow_the_vote` failed under the race detector: see K73 | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
 | K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | Open | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |
 | K130 | Three tests were made to run alone after they had failed | Open | `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime`, `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` |
-| K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | Open | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
-| K132 | Its test counted two requests for one | Open | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
+| K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
+| K132 | Its test counted two requests for one | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
 | K133 | Two tests depend on a station that may be starved | Open | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
 | K134 | One test passes with no margin at 250 stations, and another was given fixed dice | [Partly fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
 | K135 | New seeds of the oracle of edits fail about once in 50 to 200, and most failures were real bugs | [Partly fixed](edit-check.md) | `test/editcheck` |

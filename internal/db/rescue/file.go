@@ -47,6 +47,8 @@ type begin struct {
 	// Own has the last of each writer's commits that had settled, as far as a peer that is shut out knows.
 	Own   []string `json:"own,omitempty"`
 	Steps []step   `json:"steps,omitempty"`
+	// Current has the members whose commits in the file may yet settle without it.
+	Current []string `json:"current,omitempty"`
 }
 
 type end struct {
@@ -91,6 +93,9 @@ var errBadHeader = errors.New("it is not as pending --edits wrote it; only edits
 
 // original is the inverse of headerOf.
 func (h header) original() (o recovery.Original, err error) {
+	if len(h.Message) > history.MaxMessage { // JSON has three bytes for each that was not UTF-8
+		h.Message = strings.ReplaceAll(h.Message, "\ufffd", "?")
+	}
 	o.Commit, o.Marked = history.Commit{Time: h.Time, Message: h.Message}, h.Marked
 	tips, ok := parseTips(h.Tips)
 	ok = ok && fillFromHex(o.Author[:], h.Peer) && parseTip(&o.Tip, h.Commit)
