@@ -95,6 +95,9 @@ func (s *Sequencer) takeHeld(offer epoch.Offer) bool {
 func (s *Sequencer) endTrial(c *call, failure *epoch.Failure) {
 	switch {
 	case c != s.trial:
+	case failure == nil && !c.Rows.Held(): // the others were not held on the same guess, but the next is tried at once
+		delete(s.onHold, epoch.NameOfRuns(c.Runs))
+		s.trial, s.trialAt = nil, s.now
 	case failure == nil:
 		s.holding = holding{}
 	default:
