@@ -312,7 +312,7 @@ Each group has its worst first.
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `way-back-undoes-own-corrections` | A boat's corrections of its own work are undone if a boat that it swapped with takes the way back first | fixes | [Fixed](bugs/way-back-undoes-own-corrections.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
-| `young-swap-root-is-collected` | The head that a swap made is collected with its older base | fixes | [Partly fixed](bugs/young-swap-root-is-collected.md) | `TestRetention_StartsAgainForTheBaseOfASwap` |
+| `young-swap-root-is-collected` | The head that a swap made is collected with its older base | fixes | [Partly fixed](bugs/young-swap-root-is-collected.md) | `TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled`, `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
@@ -376,6 +376,7 @@ Each group has its worst first.
 | `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
+| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_ThatWasUndoneIsNotSkippedInSilence` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
 | `remade-shared-tag-dies-with-its-member` | A shared tag that a boat brought back after a restore is collected once that boat is revoked | operations | [Fixed](bugs/remade-shared-tag-dies-with-its-member.md) | `TestRestore_aRemadeSharedTagOutlivesItsClaim` |
@@ -399,14 +400,14 @@ Each group has its worst first.
 | `page-cuts-a-box-at-180` | The page cut a box at 180° | the page | [Fixed](bugs/page-cuts-a-box-at-180.md) | `web/test/map.test.js`, `parts.test.js` |
 | `respelt-export-dates-stay-text` | A respelt export's dates stayed text | files | [Fixed](bugs/respelt-export-dates-stay-text.md) | `TestRespellDates`, `TestRespellDates_ofAnUntouchedExport` |
 | `revert-of-both-rescues-leaves-edits` | Reverting a rescue and its repetition leaves the first one's edits | fixes | [Fixed](bugs/revert-of-both-rescues-leaves-edits.md) | `TestRevert_OfARescueAndItsRepetition` |
-| `carried-commits-outlast-the-way-back` | After a way back, other boats carry commits that can never settle | fixes | [Open](bugs/carried-commits-outlast-the-way-back.md) | None |
+| `carried-commits-outlast-the-way-back` | After a way back, other boats carry commits that can never settle | fixes | [Fixed](bugs/carried-commits-outlast-the-way-back.md) | `TestRevoke_CarriedCommitsGoOnceTheirCopiesHaveSettled` |
 | `download-beside-keep-says-no-station` | On a slow link, a download beside a running Keep fails with "no station … is in reach", under "Station in reach" | fixes | [Fixed](bugs/download-beside-keep-says-no-station.md) | `TestBacklog` |
 | `failed-fetch-loses-its-notice` | The page erases the only notice that "Sync and fetch this search" or Keep has failed, so the boat sails without its area | fixes | [Fixed](bugs/failed-fetch-loses-its-notice.md) | `web/test/link.test.js` |
 | `history-omits-commits-under-a-rescued-copy` | `history` left out an original that settled after its rescued copy was corrected | recorder | [Fixed](bugs/history-omits-commits-under-a-rescued-copy.md) | `TestHistory_ListsAnOriginalThatSettlesAfterItsCopyWasCorrected` |
 | `dry-run-says-it-may-have-committed` | A dry run whose serving peer was lost exited 1, and said that it may have committed | recorder | [Fixed](bugs/dry-run-says-it-may-have-committed.md) | `TestADryRunOnAStoppedPeerIsUnreachable` |
 | `ticket-is-forgotten` | After a restart, the outcome of a true ticket was 404 | documents | [Fixed](bugs/ticket-is-forgotten.md) | `TestTicket` |
 | `keep-is-refused-on-a-slow-link` | The page refused Keep while a slow link was coming up | fixes | [Fixed](bugs/keep-is-refused-on-a-slow-link.md) | `web/test/link.test.js` |
-| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep` |
+| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Partly fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep` |
 | `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Fixed](bugs/sync-now-pushes-out-fetched-area.md) | `TestLaterFetchesHideNoFetchedRecord` |
 
 ## The page
@@ -543,7 +544,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K94 | Except on Linux, a full copy-on-write disk opens no folder, even to read | [Partly fixed: not on Windows](one-writer.md) | `TestADiskWithNoRoomToTakeTheLockOpensItsFolderOnce` |
 | K95 | With no byte free, `members` fails once there is a new name or shared tag | Open | `TestKnownBugADiskWithNoByteFreeCannotListTheMembers` |
 | K96 | Of three stations, one that is full and one that is down make `members` fail everywhere | Open | `TestKnownBugAFullWitnessAndOneThatIsDownLeaveTheMembersUnlisted` |
-| K97 | Exits come later than the timeout allows in most recorded runs, and were not traced: 30 in the last check, and before it one of 45 s for a timeout of 3 | [Partly fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestSilentCustodiansHaveOneTimeoutForAllStages` |
+| K97 | Exits come later than the timeout allows in most recorded runs, and were not traced: 30 in the last check, and before it one of 45 s for a timeout of 3 | [Partly fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestKnownBugManyBriefTriesRenewATimeout` |
 | K98 | A count or filter on a boat gets a second timeout if its station is cut off: 8 to 9 s for 3 | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysRepeatedStepsRenewNoTimeout` |
 | K99 | A `sync` gets another timeout from work that is done again, when segments are lost for good | [Fixed](bugs/a-second-try-renews-a-timeout.md) | `TestALongSecondTryRenewsNoTimeout` |
 | K100 | `history` ends 2 s after its timeout on a station that is cut off, once old roots are collected | [Partly fixed](bugs/own-note-renews-a-history.md) | None |
