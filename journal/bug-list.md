@@ -575,14 +575,14 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K125 | Every search for a lost segment reaches every calling boat: about 4 MB each in an outage of 45 s | [Fixed](bugs/searches-reach-every-boat.md) | `TestSeek_asksABoatOnceForASegmentWhoseCustodiansAreDown` |
 | K126 | After a station returns with a head that the others have collected, a read of that root exits 3, and not 1, until its next look | [Fixed](bugs/remnant-is-not-called-collected.md) | `TestAnOldHeadOfWhichOnlyAShareIsLeftIsCalledCollectedBeforeItIsGivenUp` |
 | K127 | The brief's stand-in, 1,000 machines with 200 million records, has never run | Open | None |
-| K128 | `TestTopNodes/follow_the_vote` failed under the race detector: see K73 | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
-| K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | Open | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |
-| K130 | Three tests were made to run alone after they had failed | Open | `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime`, `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` |
+| K128 | `TestTopNodes/follow_the_vote` failed under the race detector: see K73 | [Partly fixed](bugs/shore-tests-on-a-busy-machine.md) | `TestScenarios/lost-top`, `TestLag` |
+| K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |
+| K130 | Three tests were made to run alone after they had failed | [Partly fixed](bugs/shore-tests-on-a-busy-machine.md) | `TestKnownBugAStarvedRepairExitsLate`, `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime`, `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` |
 | K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
 | K132 | Its test counted two requests for one | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
-| K133 | Two tests depend on a station that may be starved | Open | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
+| K133 | Two tests depend on a station that may be starved | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
 | K134 | One test passes with no margin at 250 stations, and another was given fixed dice | [Partly fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
 | K135 | New seeds of the oracle of edits fail about once in 50 to 200, and most failures were real bugs | [Partly fixed](edit-check.md) | `test/editcheck` |
-| K136 | Never raced: the tests of very many tips, any amount of carried commits, a small call's cost, large fleets and waiting requests | Open | None |
+| K136 | Never raced: the tests of very many tips, any amount of carried commits, a small call's cost, large fleets and waiting requests | [Partly fixed](bugs/shore-tests-on-a-busy-machine.md) | None |
 | K137 | Tests skip without root (real full disks, the LAN, shaped links), QGIS or GDAL. `make test` doesn't fuzz | Open | None |
 | K138 | The last check's judge excuses too much for a paused process (also for promises 60, 75 and 114), and its check of an idle boat can pass with broken news | Open | None |

@@ -24,6 +24,7 @@ On loopback the calls that needed nothing of the group took under a second both 
 
 **Wrong guesses.** Returning the calls at fault, without holding them, made 119 epochs fail: each now failed sooner.
 Holding them only after a search had ended in vain made it 110, as hardly any search ends while its stations are silent.
+Letting all in again when one trial gets through, as for large calls, made it 34 once the simulator's chances had moved. Only that call is let in, and the next is tried at once.
 
 **Cost.** A held call whose segment some other peer does have waits for its trial, of which there is one every 10 s. A report has up to 64 hashes more.
 Derived rows that are too many to go inline are known only by job, and so are a large call's. Those calls are still halved, though without the wait.
