@@ -30,19 +30,23 @@ const (
 	outvotedTime = 30 * time.Minute
 	// For behindTime after stations were too far behind to answer, the next questions wait for them only briefly.
 	behindTime = 30 * time.Second
+	// stillTimeout is how long the last stations that can be asked may show no progress. On a thin link a question, or its answer,
+	// queues behind other rows. Giving up would only send it all again, and the link itself finds out if a station has gone.
+	stillTimeout = time.Minute
 	// movedInterval is how often a station says that its work is getting on.
 	movedInterval = 200 * time.Millisecond
 )
 
 // A Panel is the stations that may be asked. It is safe for concurrent use.
 type Panel struct {
-	x        *exchange.Exchange
-	outvoted sync.Map                  // member.ID → time.Time
-	gaveUp   atomic.Pointer[time.Time] // when a poll last gave up on stations that were behind
+	x            *exchange.Exchange
+	stillTimeout time.Duration
+	outvoted     sync.Map                  // member.ID → time.Time
+	gaveUp       atomic.Pointer[time.Time] // when a poll last gave up on stations that were behind
 }
 
 // NewPanel returns the stations of a peer's roster.
-func NewPanel(x *exchange.Exchange) *Panel { return &Panel{x: x} }
+func NewPanel(x *exchange.Exchange) *Panel { return &Panel{x: x, stillTimeout: stillTimeout} }
 
 // Empty reports that the atlas has no other station.
 func (p *Panel) Empty() bool { return len(peers.Others(p.x)) == 0 }

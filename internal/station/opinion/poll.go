@@ -141,7 +141,7 @@ func (p *Poll[T]) Next() (Answer[T], error) {
 			waited, still, unbegun = waited+tick, still+tick, unbegun+tick
 			if (still > hedge || waited > 2*(hedge+p.Takes)) && p.askAnother() {
 				waited, still = 0, 0
-			} else if still > peers.FetchTimeout(p.panel.x) || unbegun > patience && waited > hedge && p.onlyBehindAreLeft() {
+			} else if still > p.panel.stillTimeout || unbegun > patience && waited > hedge && p.onlyBehindAreLeft() {
 				return Answer[T]{}, p.failure()
 			}
 		case <-p.ctx.Done():

@@ -46,6 +46,9 @@ func isBehind(ctx context.Context, p *Progress) (int, error) {
 	return neverEnds(ctx, p)
 }
 
+// isQueued is as long without a word as a link would be before it is given up, but its link is alive.
+func isQueued(ctx context.Context, _ *Progress) (int, error) { return 1, op.Sleep(ctx, 7*time.Second) }
+
 var question = Question{Method: link.Method{Name: "confirm"}, Send: func(context.Context, *link.Stream) error { return nil }}
 
 // panelOf returns one station's panel, and the others, which each answer with their work.
@@ -84,6 +87,7 @@ func TestAgreed(t *testing.T) {
 		"past_one_that_is_behind":       {[]work{isBehind, differs, differs}, other, nil},
 		"the_only_other_is_behind":      {[]work{isBehind}, own, nil},
 		"one_differs_and_one_is_behind": {[]work{differs, isBehind}, own, settle.ErrSums},
+		"the_only_other_is_queued":      {[]work{isQueued}, own, nil},
 		"nobody_has_room":               {[]work{full, full}, own, nil},
 		"a_refusal_is_no_full_disk":     {[]work{full, refuses}, own, op.ErrBadInput},
 		"silence_is_no_consent":         {[]work{standsStill}, own, op.ErrUnreachable},
@@ -91,6 +95,9 @@ func TestAgreed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			panel, others := panelOf(t, c.others...)
+			if c.err == op.ErrUnreachable {
+				panel.stillTimeout = time.Second
+			}
 			poll := Ask[int](t.Context(), panel, others, question)
 			defer poll.Close()
 			if got, err := poll.Agreed(own); got != c.want || !errors.Is(err, c.err) {
