@@ -9,13 +9,14 @@ import (
 
 	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/test/corpus"
 )
 
 // One commit of some lines must be refused, or show what one commit for each line shows.
 func FuzzCommit(f *testing.F) {
-	f.Add([]byte(Put("a", `"x":1`) + "\r\n\n" + Patch("a", `"y":2`) + "\n" + Put("b", "") + "\n" + Remove("b")))
-	f.Add([]byte(Put("a", "") + "\n" + Remove("a") + "\n" + Remove("a")))
-	f.Add([]byte(Patch("a", "") + "\n" + Put("a", "")))
+	corpus.Add(f, []byte(Put("a", `"x":1`)+"\r\n\n"+Patch("a", `"y":2`)+"\n"+Put("b", "")+"\n"+Remove("b")))
+	corpus.Add(f, []byte(Put("a", "")+"\n"+Remove("a")+"\n"+Remove("a")))
+	corpus.Add(f, []byte(Patch("a", "")+"\n"+Put("a", "")))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if bytes.Contains(text, []byte("\ufeff")) {
 			return // allowed only at the start

@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 func TestAClaimNeverWaitsForAPausedProcess(t *testing.T) {
@@ -89,7 +90,7 @@ func TestOwnEntries(t *testing.T) {
 
 func FuzzJournalEntry(f *testing.F) {
 	edit := record.Edit{Op: record.Delete, ID: []byte("a")}.Append(nil)
-	f.Add(history.Marshal(journalEntry{Start: &history.Run{First: 1}, Message: "m", Edits: [][]byte{edit}}))
+	corpus.Add(f, history.Marshal(journalEntry{Start: &history.Run{First: 1}, Message: "m", Edits: [][]byte{edit}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entry, err := decodeJournalEntry(data)
 		if err != nil {

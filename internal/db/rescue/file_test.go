@@ -16,6 +16,7 @@ import (
 	. "tidewater/internal/db/atlas/atlastest"
 	. "tidewater/internal/db/recovery/recoverytest"
 	"tidewater/internal/db/rescue"
+	"tidewater/test/corpus"
 )
 
 // season returns a station, and the file of a boat's four commits, with what that gives.
@@ -123,8 +124,8 @@ func TestFile_IsEmptyWithNothingPending(t *testing.T) {
 }
 
 func FuzzCommit(f *testing.F) {
-	f.Add(`{"rescue":"begin","format":1}` + "\n" + `{"rescue":"commit","edits":1}` + "\n" + Put("a", "") + "\n" + `{"rescue":"end"}`)
-	f.Add(`{"rescue":{"side":1,"import":""},` + Put("a", "")[1:])
+	corpus.Add(f, `{"rescue":"begin","format":1}`+"\n"+`{"rescue":"commit","edits":1}`+"\n"+Put("a", "")+"\n"+`{"rescue":"end"}`)
+	corpus.Add(f, `{"rescue":{"side":1,"import":""},`+Put("a", "")[1:])
 	f.Fuzz(func(t *testing.T, input string) {
 		station := NewSea(t, 4).Add()
 		if _, err := tryCommit(station, input); err == nil {

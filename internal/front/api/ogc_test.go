@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/test/corpus"
 )
 
 func TestPagingIsPinnedToOneRoot(t *testing.T) {
@@ -89,7 +90,7 @@ func TestFeaturesWithoutAPlaceOrDate(t *testing.T) {
 }
 
 func FuzzDatetime(f *testing.F) {
-	f.Add("2020-05-02T02:00:00.5+02:00/..")
+	corpus.Add(f, "2020-05-02T02:00:00.5+02:00/..")
 	f.Fuzz(func(t *testing.T, text string) {
 		if from, to, err := parseDatetime(text); err == nil && !strings.Contains(text, "/") && from == to && from != "" {
 			t.Errorf("%q became an empty interval at %s", text, from)

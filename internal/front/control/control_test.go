@@ -17,6 +17,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/test/corpus"
 )
 
 // scriptedDB answers the two streaming calls as a test says.
@@ -268,8 +269,8 @@ func TestSocketInAnyFolder(t *testing.T) {
 
 func FuzzFrames(f *testing.F) {
 	request, _ := encodeMessage(frameArguments, arguments[tidewater.Query]{Args: tidewater.Query{Root: "r"}})
-	f.Add(request)
-	f.Add(wholeAnswer())
+	corpus.Add(f, request)
+	corpus.Add(f, wholeAnswer())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		readArguments[tidewater.Query](bytes.NewReader(b))
 		var data bytes.Buffer

@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/test/corpus"
 )
 
 func FuzzParseRecord(f *testing.F) {
 	for _, line := range []string{`{}`, `{"":1}`, `{"a":"x,}]","b":null,"c":-1e3,"d":{"e":[1,{}]},"f":true}`, `{"a":[],"b":[1],"c":[[],{}]}`,
 		`{"m":[{"a":"]"},{"b":null},"x",null]}`, `{"m":[{"a":"\""},2],"\u0041":"\\"}`} {
-		f.Add(line)
+		corpus.Add(f, line)
 	}
 	f.Fuzz(func(t *testing.T, line string) {
 		if !gjson.Valid(line) || !strings.HasPrefix(line, "{") {

@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/test/corpus"
 )
 
 func FuzzCSVRow(f *testing.F) {
 	for _, value := range []string{`""`, `"a"`, `"a,b"`, `" a"`, "\"\u00a0a\"", `"\ta"`, `"a\"b"`, `"a\r"`, `"a\u000a"`, `"\u002c"`,
 		`"\\."`, `"a\\b"`, `-1.5e3`, `true`, `[]`, `[1,2]`, `{"a":"b"}`} {
-		f.Add(value)
+		corpus.Add(f, value)
 	}
 	f.Fuzz(func(t *testing.T, value string) {
 		if !gjson.Valid(value) {

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
+	"tidewater/test/corpus"
 )
 
 // checkAnyInput holds that any input is refused as bad, or gives records that
@@ -34,24 +35,24 @@ func checkAnyInput(t *testing.T, format, content string) {
 }
 
 func FuzzText(f *testing.F) {
-	f.Add("occurrenceID,decimalLatitude,measurements,_x\n\"a\"\"\nb\",+.5,\"[{}]\",\xff\n")
-	f.Add("\ufeffscientificName\tyear\r\"a\t2020\r")
+	corpus.Add(f, "occurrenceID,decimalLatitude,measurements,_x\n\"a\"\"\nb\",+.5,\"[{}]\",\xff\n")
+	corpus.Add(f, "\ufeffscientificName\tyear\r\"a\t2020\r")
 	f.Fuzz(func(t *testing.T, content string) { checkAnyInput(t, formatText, content) })
 }
 
 func FuzzNDJSON(f *testing.F) {
-	f.Add(`{"occurrenceID":"a\u00e9","x":[1,null]}` + "\n{}")
+	corpus.Add(f, `{"occurrenceID":"a\u00e9","x":[1,null]}`+"\n{}")
 	f.Fuzz(func(t *testing.T, content string) { checkAnyInput(t, formatNDJSON, content) })
 }
 
 func FuzzParquet(f *testing.F) {
-	f.Add(parquetSample(f))
+	corpus.Add(f, parquetSample(f))
 	f.Fuzz(func(t *testing.T, content string) { checkAnyInput(t, formatParquet, content) })
 }
 
 func FuzzArchive(f *testing.F) {
 	seed := eventArchive()
-	f.Add(eventMeta, seed["in/e.txt"], seed["in/m.txt"])
+	corpus.Add(f, eventMeta, seed["in/e.txt"], seed["in/m.txt"])
 	f.Fuzz(func(t *testing.T, meta, events, measurements string) {
 		files := eventArchive()
 		files["in/meta.xml"], files["in/e.txt"], files["in/m.txt"] = meta, events, measurements
@@ -61,7 +62,7 @@ func FuzzArchive(f *testing.F) {
 
 func FuzzNumber(f *testing.F) {
 	for _, s := range []string{"+07.", "-.50e+3", "1e", "0x10", "--1"} {
-		f.Add(s)
+		corpus.Add(f, s)
 	}
 	f.Fuzz(func(t *testing.T, s string) {
 		n := spelling.Decimal(s, false)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+
+	"tidewater/test/corpus"
 )
 
 // FuzzCutItems holds that a list has the same items, and the same errors, as by a Decoder alone.
@@ -17,8 +19,8 @@ func FuzzCutItems(f *testing.F) {
 	deep := `{"a":` + strings.Repeat("[", 10_000) + strings.Repeat("]", 10_000) + "}"
 	for _, rest := range []string{``, `]`, `{}`, `{}]`, `,{}]`, `{},]`, `{},,{}]`, `{} {}]`, `{}:{}]`, `{},1,{}]`, "{},\v{}]",
 		`{"a":01}]`, `{}],"b":[{}]}`, many + `{}]`, many + `{"a"}]`, `{},` + deep + `,{}]`} {
-		f.Add(rest, false)
-		f.Add(rest, true)
+		corpus.Add(f, rest, false)
+		corpus.Add(f, rest, true)
 	}
 	f.Fuzz(func(t *testing.T, rest string, fails bool) {
 		for _, features := range []bool{false, true} {

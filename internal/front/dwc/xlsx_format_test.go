@@ -4,6 +4,8 @@ import (
 	"html"
 	"strings"
 	"testing"
+
+	"tidewater/test/corpus"
 )
 
 func rowOfTexts(more string, texts ...string) string {
@@ -82,7 +84,7 @@ func TestNumberFormats_changeNoMadeID(t *testing.T) {
 }
 
 func FuzzNumberFormat(f *testing.F) {
-	f.Add(`[<=99]"a"00\-0.0#%;[$-409]h:mm;?/8;@`, 7.5)
+	corpus.Add(f, `[<=99]"a"00\-0.0#%;[$-409]h:mm;?/8;@`, 7.5)
 	f.Fuzz(func(t *testing.T, code string, n float64) {
 		for _, name := range []string{"x", "decimalLatitude", "depth"} {
 			if shown := parseNumberFormat(code).show(n, column{name: name, kind: kindOf(name)}); len(shown) > 10_000 {

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
+	"tidewater/test/corpus"
 )
 
 // Package atlas tests recipes with real commits, and the root package over real links.
@@ -103,8 +104,8 @@ func TestARecipeGrowsWithTheChangesAndNotWithTheArea(t *testing.T) {
 
 func FuzzFollow(f *testing.F) {
 	k := newKitchen(f, 400, 40)
-	f.Add(k.pages[0].Steps, k.pages[0].Prints, k.pages[0].Rows[0])
-	f.Add([]byte{takeOwn, 1, skipOwnTo, 1, 'd', keepOld, 1, 1, endInner, 1, 1}, []byte{0, 0}, []byte{})
+	corpus.Add(f, k.pages[0].Steps, k.pages[0].Prints, k.pages[0].Rows[0])
+	corpus.Add(f, []byte{takeOwn, 1, skipOwnTo, 1, 'd', keepOld, 1, 1, endInner, 1, 1}, []byte{0, 0}, []byte{})
 	f.Fuzz(func(t *testing.T, steps, prints, rows []byte) {
 		before := k.boat.Stats().ChunksWritten
 		done, _ := k.follow(Page{Steps: steps, Prints: prints, Rows: [][]byte{rows}})

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
+	"tidewater/test/corpus"
 )
 
 var ctx = context.Background()
@@ -206,7 +207,7 @@ func TestTwoEditsOfOneRecordInACommitSettleAlikeHoweverTheySort(t *testing.T) {
 // Rows come from other stations.
 func FuzzRows(f *testing.F) {
 	put := must(new(record.Parser).Edit([]byte(every(1, 1, puts)[0])))
-	f.Add(appendRow(nil, RunTag{}, record.Dot{Seq: 1}, 0, put), appendRow(nil, RunTag{}, record.Dot{Seq: 2}, 0, record.Edit{Op: record.Delete}))
+	corpus.Add(f, appendRow(nil, RunTag{}, record.Dot{Seq: 1}, 0, put), appendRow(nil, RunTag{}, record.Dot{Seq: 2}, 0, record.Edit{Op: record.Delete}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		batch := NewBatch(ctx, new(chunk.Memory), history.Root{}, planOf(history.Part{From: 1, To: 2}))
 		steps, err := batch.Steps(nil, put.ID, [][]byte{first, second})

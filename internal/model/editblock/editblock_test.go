@@ -16,6 +16,7 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 // roundTrip returns the edits' table block. It goes around Encode, whose
@@ -237,17 +238,17 @@ func TestDamagedBlocks(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	for _, book := range logbooks {
 		edits := parse(f, book.write(5, 6))
-		f.Add(roundTrip(f, edits))
-		f.Add(squeeze(appendRows(edits)))
+		corpus.Add(f, roundTrip(f, edits))
+		corpus.Add(f, squeeze(appendRows(edits)))
 	}
-	f.Add(roundTrip(f, undoEdits(f, 6)))
+	corpus.Add(f, roundTrip(f, undoEdits(f, 6)))
 	f.Fuzz(checkBounded)
 }
 
 // FuzzRoundTrip makes a row of each line, and a field of each of its tabs.
 func FuzzRoundTrip(f *testing.F) {
-	f.Add([]byte(strings.Join(pieces, "\n")))
-	f.Add([]byte("a:01\t2024-03-01\t3\na:02\t2024-10-02\t10\nb:01\t2024-10-02\t10\n"))
+	corpus.Add(f, []byte(strings.Join(pieces, "\n")))
+	corpus.Add(f, []byte("a:01\t2024-03-01\t3\na:02\t2024-10-02\t10\nb:01\t2024-10-02\t10\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var edits []record.Edit
 		for line := range bytes.SplitSeq(text, []byte("\n")) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/store/chunk"
+	"tidewater/test/corpus"
 )
 
 // Stations compare roots at every vote, and must not need runs for that.
@@ -80,7 +81,7 @@ func (l oneRun) Hashes(context.Context, Info) (hashes []chunk.Hash, _ error) {
 
 func FuzzAnnexEntry(f *testing.F) {
 	twig := Twig{Tip: tip(1, 2)}.change()
-	f.Add(twig.Key[len(twigPrefix):], twig.Value)
+	corpus.Add(f, twig.Key[len(twigPrefix):], twig.Value)
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		twig, err := decodeTwig(append([]byte(twigPrefix), key...), value)
 		if c := twig.change(); err == nil && (!bytes.Equal(c.Key[len(twigPrefix):], key) || !bytes.Equal(c.Value, value)) {

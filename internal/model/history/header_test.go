@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/corpus"
 )
 
 var (
@@ -143,7 +144,7 @@ func TestInfoTellsAgeAndOrigin(t *testing.T) {
 
 func FuzzHeader(f *testing.F) {
 	for _, c := range goldenHeaders {
-		f.Add(c.Append(nil))
+		corpus.Add(f, c.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in := wire.NewReader(data)

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/corpus"
 )
 
 var ctx = context.Background()
@@ -191,7 +192,7 @@ func BenchmarkName(b *testing.B) {
 
 func FuzzRun(f *testing.F) {
 	_, c, _ := sampleRun()
-	f.Add(c.Data)
+	corpus.Add(f, c.Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, err := ParseRun(chunk.New(data))
 		if err != nil {
@@ -207,7 +208,7 @@ func FuzzRun(f *testing.F) {
 }
 
 func FuzzRoot(f *testing.F) {
-	f.Add(emptyRoot.Chunk().Data)
+	corpus.Add(f, emptyRoot.Chunk().Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if r, err := DecodeRoot(chunk.New(data)); err == nil && !r.Valid() {
 			t.Fatalf("%x is written back as %x", data, r.Chunk().Data)
@@ -216,7 +217,7 @@ func FuzzRoot(f *testing.F) {
 }
 
 func FuzzLogEntry(f *testing.F) {
-	f.Add(make([]byte, 12), tip(1, 300).logValue())
+	corpus.Add(f, make([]byte, 12), tip(1, 300).logValue())
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		if got, err := decodeTip(key, value); err == nil && value != nil && !bytes.Equal(got.logValue(), value) {
 			t.Fatalf("%x is written back as %x", value, got.logValue())
@@ -225,7 +226,7 @@ func FuzzLogEntry(f *testing.F) {
 }
 
 func FuzzInfo(f *testing.F) {
-	f.Add(Marshal(stretch(1, 3, 6, 0, Settled(emptyRoot.Hash))), uint64(5))
+	corpus.Add(f, Marshal(stretch(1, 3, 6, 0, Settled(emptyRoot.Hash))), uint64(5))
 	f.Fuzz(func(t *testing.T, data []byte, seq uint64) {
 		var info Info
 		if Unmarshal(data, &info) != nil || !info.WellFormed() {

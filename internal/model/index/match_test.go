@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 // edited returns old after a line of edits by the given writer, who has seen
@@ -236,8 +237,8 @@ func BenchmarkMatch(b *testing.B) {
 }
 
 func FuzzCompile(f *testing.F) {
-	f.Add("3,57,5,59", "2021", "POLYGON((0 50,10 50,5 70,0 50))")
-	f.Add("5,-90,4.5,90", "2021-06-05T08:20:30.25Z", "MULTIPOLYGON(((0 50,10 50,5 70,0 50),(1 1,2 2,3 1,1 1)))")
+	corpus.Add(f, "3,57,5,59", "2021", "POLYGON((0 50,10 50,5 70,0 50))")
+	corpus.Add(f, "5,-90,4.5,90", "2021-06-05T08:20:30.25Z", "MULTIPOLYGON(((0 50,10 50,5 70,0 50),(1 1,2 2,3 1,1 1)))")
 	s := typicalRecord(f)
 	f.Fuzz(func(t *testing.T, bbox, from, wkt string) {
 		for _, filter := range []Filter{{BBox: bbox}, {From: from}, {To: from}, {WKT: wkt}, {Taxon: []string{from}}, having(from), having("depth<" + from)} {

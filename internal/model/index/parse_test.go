@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"tidewater/test/corpus"
 )
 
 // smallNumber is the grammar of decimals, with exponents that big.Rat can afford.
@@ -44,9 +46,9 @@ func TestDecimalsAreExact(t *testing.T) {
 }
 
 func FuzzDecimal(f *testing.F) {
-	f.Add("-0.0", "0e5")
-	f.Add("+.50", "5.e-1")
-	f.Add("1e999", "1e")
+	corpus.Add(f, "-0.0", "0e5")
+	corpus.Add(f, "+.50", "5.e-1")
+	corpus.Add(f, "1e999", "1e")
 	small, valid := regexp.MustCompile("^"+smallNumber+"$"), regexp.MustCompile("^"+strings.Replace(smallNumber, "{1,2}", "+", 1)+"$")
 	f.Fuzz(func(t *testing.T, a, b string) {
 		if _, ok := parseDecimal([]byte(a)); ok != valid.MatchString(a) {
@@ -94,8 +96,8 @@ func TestInstants(t *testing.T) {
 }
 
 func FuzzInstant(f *testing.F) {
-	f.Add("2020-02-29T03:30:07.25+05:30")
-	f.Add("2020-W09-6/P1D")
+	corpus.Add(f, "2020-02-29T03:30:07.25+05:30")
+	corpus.Add(f, "2020-W09-6/P1D")
 	// time.Parse is laxer than RFC 3339 about hours and offsets.
 	strict := regexp.MustCompile(`^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[-+]([01]\d|2[0-3]):[0-5]\d)$`)
 	f.Fuzz(func(t *testing.T, text string) {

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
+	"tidewater/test/corpus"
 )
 
 // Few values, on and beside the edges of cells, days and ticks, so that filters
@@ -240,7 +241,7 @@ func TestSelectionSurvivesTheWire(t *testing.T) {
 
 func FuzzOverlaps(f *testing.F) {
 	for _, key := range keysOf(f, "a", typicalRecord(f)) {
-		f.Add(key[:len(key)/2], key, after(key))
+		corpus.Add(f, key[:len(key)/2], key, after(key))
 	}
 	wide, narrow := compile(f, Filter{From: "2020"}), compile(f, everyCondition())
 	f.Fuzz(func(t *testing.T, a, b, c []byte) {

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
+	"tidewater/test/corpus"
 )
 
 // roundTrip sends batches down one stream, and returns its size.
@@ -226,7 +227,7 @@ func TestABombIsRefused(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	for _, nodes := range trawls(f, 40) {
-		f.Add(new(Encoder).Encode(append(nodes, nil, []byte("other"))))
+		corpus.Add(f, new(Encoder).Encode(append(nodes, nil, []byte("other"))))
 	}
 	f.Fuzz(func(t *testing.T, packed []byte) {
 		var d Decoder
@@ -248,7 +249,7 @@ func FuzzRoundTrip(f *testing.F) {
 		for i := range leaf.Len() {
 			seed = wire.AppendBytes(wire.AppendBytes(seed, leaf.Key(i)), leaf.Value(i))
 		}
-		f.Add(seed)
+		corpus.Add(f, seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var entries []prolly.Change

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 func TestAnAmendmentTurnsAStateIntoTheNext(t *testing.T) {
@@ -27,7 +28,7 @@ func TestAnAmendmentTurnsAStateIntoTheNext(t *testing.T) {
 }
 
 func FuzzAmendment(f *testing.F) {
-	f.Add([]byte(stateOf(f, always, fish)), []byte(stateOf(f, always, fish, recount)))
+	corpus.Add(f, []byte(stateOf(f, always, fish)), []byte(stateOf(f, always, fish, recount)))
 	f.Fuzz(func(t *testing.T, old, next []byte) {
 		record.State(old).AppendAmended(nil, next) // must not panic
 		if record.State(old).Validate() != nil || record.State(next).Validate() != nil {

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 func put(members string) string { return `{"op":"put","doc":{"occurrenceID":"a"` + members + `}}` }
@@ -169,7 +170,7 @@ func decodeJSON(text []byte) (v any, err error) {
 // FuzzValue holds the scanner against encoding/json.
 func FuzzValue(f *testing.F) {
 	for _, value := range []string{`-0.5e+1`, `"0123456\"89é\u0041"`, ` [true, {"a" : [null]}] `, `{"a":1,}`, "\"\x7f\x1f\""} {
-		f.Add([]byte(value))
+		corpus.Add(f, []byte(value))
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {
 		e, err := new(record.Parser).Doc([]byte(`{"occurrenceID":"a","x":[` + string(value) + `]}`))
@@ -187,7 +188,7 @@ func FuzzValue(f *testing.F) {
 func FuzzEditLine(f *testing.F) {
 	for _, lines := range []map[string]string{goodLines, badLines} {
 		for line := range lines {
-			f.Add([]byte(line))
+			corpus.Add(f, []byte(line))
 		}
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
@@ -228,9 +229,9 @@ func checkCanonical(t *testing.T, e record.Edit) {
 
 func FuzzDecodeEdit(f *testing.F) {
 	for line := range goodLines {
-		f.Add(mustEdit(f, line).Append(nil))
+		corpus.Add(f, mustEdit(f, line).Append(nil))
 	}
-	f.Add([]byte("\x04\x010\x00")) // an import
+	corpus.Add(f, []byte("\x04\x010\x00")) // an import
 	f.Fuzz(func(t *testing.T, b []byte) {
 		e, err := record.DecodeEdit(b)
 		if e.AppendJSON(nil); err == nil && e.Validate() == nil {

@@ -5,15 +5,16 @@ import (
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 func FuzzShare(f *testing.F) {
 	edit, hider := mustEdit(f, put(`,"x":1`)), record.HiderOf(dot(3))
 	for _, c := range []record.Commit{old(record.Dot{Time: -1, Seq: 2}), {Dot: dot(1)}, {Dot: dot(1), Original: dot(2)}} {
 		s := record.Written(c, edit)[0]
-		f.Add(s.AppendKey(nil), s.AppendValue(nil))
+		corpus.Add(f, s.AppendKey(nil), s.AppendValue(nil))
 		s.Source = s.Hide(hider)
-		f.Add(s.AppendKey(nil), s.AppendValue(nil))
+		corpus.Add(f, s.AppendKey(nil), s.AppendValue(nil))
 	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		s, err := record.ReadShare(key, value)

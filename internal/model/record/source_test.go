@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 // by returns the first commit of writer n, made at time n. Its dot is 14 bytes long.
@@ -153,7 +154,7 @@ func FuzzRestore(f *testing.F) {
 	for range 30 {
 		w.add(false)
 		if e := must(w.changes[len(w.changes)-1].Edit("a")); e.Op > record.Import {
-			f.Add(byte(e.Op), dataOf(e), e.Plain())
+			corpus.Add(f, byte(e.Op), dataOf(e), e.Plain())
 		}
 	}
 	before := w.build(w.all(), 0)

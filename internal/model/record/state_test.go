@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 func always(record.Dot) bool { return true }
@@ -170,12 +171,12 @@ func BenchmarkRecord(b *testing.B) {
 
 // FuzzState checks that no bytes cause a panic, and that valid states stay valid.
 func FuzzState(f *testing.F) {
-	f.Add([]byte(stateOf(f, always, fish, recount, remove)), []byte(stateOf(f, never, put(`,"x":1`), recount, put(`,"x":[]`), remove)))
-	f.Add([]byte(stateOf(f, always, put(`,"sex":"f"`))), []byte(nil))
+	corpus.Add(f, []byte(stateOf(f, always, fish, recount, remove)), []byte(stateOf(f, never, put(`,"x":1`), recount, put(`,"x":[]`), remove)))
+	corpus.Add(f, []byte(stateOf(f, always, put(`,"sex":"f"`))), []byte(nil))
 	w := newWorld(2)
 	for range 12 {
 		w.add(false)
-		f.Add([]byte(w.build(w.all(), 0)), []byte(w.build(w.some(w.all()), 0)))
+		corpus.Add(f, []byte(w.build(w.all(), 0)), []byte(w.build(w.some(w.all()), 0)))
 	}
 	patch := mustEdit(f, recount)
 	even := func(d record.Dot) bool { return d.Time%2 == 0 }

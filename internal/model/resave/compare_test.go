@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/test/corpus"
 )
 
 func TestCompare(t *testing.T) {
@@ -69,7 +71,7 @@ func describe(like likeness) string {
 
 func FuzzDecide(f *testing.F) {
 	for _, text := range []string{"1,125", "3/4/21 10:30", "2021-03", `[{"a":"007"}]`, "25%", "TromsÃ¸", "1e5", "10:30"} {
-		f.Add(text, text+"0")
+		corpus.Add(f, text, text+"0")
 	}
 	f.Fuzz(func(t *testing.T, text, old string) {
 		text, old = strings.ToValidUTF8(text, ""), strings.ToValidUTF8(old, "")

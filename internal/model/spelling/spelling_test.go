@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 func TestReadNumber(t *testing.T) {
@@ -43,7 +44,7 @@ func TestReadDate(t *testing.T) {
 
 func FuzzSpelling(f *testing.F) {
 	for _, text := range []string{"1.234,5", "4 Mar 2021 10:00 pm UTC+1", "5530.2,N"} {
-		f.Add(text)
+		corpus.Add(f, text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		n, a := ReadNumber(text), Latitude.Read(text)

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/nodebatch"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
+	"tidewater/test/corpus"
 )
 
 func sampleLeaf(key string) chunk.Chunk {
@@ -31,15 +32,15 @@ func batched(nodes ...[]byte) []byte { return framed(new(nodebatch.Encoder).Enco
 func FuzzWalkAnswer(f *testing.F) {
 	a, b := sampleLeaf("da"), sampleLeaf("db")
 	root := prolly.EncodeInner(1, []prolly.Ref{{Key: []byte("da"), Hash: a.Hash, Count: 1}, {Key: []byte("db"), Hash: b.Hash, Count: 1}})
-	f.Add(batched(root.Data, a.Data, b.Data), byte(1))
-	f.Add(batched(root.Data, nil, a.Data), byte(1))
-	f.Add(append(append(framed(chunk.Raw(root).Body), 0), framed(chunk.Pack(b, chunk.Chunk{}).Body)...), byte(0))
+	corpus.Add(f, batched(root.Data, a.Data, b.Data), byte(1))
+	corpus.Add(f, batched(root.Data, nil, a.Data), byte(1))
+	corpus.Add(f, append(append(framed(chunk.Raw(root).Body), 0), framed(chunk.Pack(b, chunk.Chunk{}).Body)...), byte(0))
 	var bundled bytes.Buffer
 	out := bundleSender{to: &bundled}
 	if errors.Join(out.send(chunk.Raw(root).Body), out.send(nil), out.send(chunk.Pack(b, chunk.Chunk{}).Body), out.flush()) != nil {
 		f.Fatal("a buffer refused a bundle")
 	}
-	f.Add(bundled.Bytes(), byte(2))
+	corpus.Add(f, bundled.Bytes(), byte(2))
 	f.Fuzz(func(t *testing.T, answer []byte, form byte) {
 		receive := []func(byteStream) receiver{frameReceiver, batchReceiver, bundleReceiver}[form%3](bytes.NewReader(answer))
 		var entries uint64
@@ -61,9 +62,9 @@ func FuzzWalkAnswer(f *testing.F) {
 
 func FuzzWalkRequest(f *testing.F) {
 	from := []prolly.Subtree{{Hash: sampleLeaf("da").Hash, Anchor: []byte("d"), Span: prolly.RangeSpan('d')}}
-	f.Add(history.Marshal(newWalkRequest(index.Selection{}, from, fetch.Single)))
-	f.Add(history.Marshal(newWalkRequest(index.Selection{Keys: [][]byte{[]byte("da")}}, from, fetch.Inner)))
-	f.Add(history.Marshal(newWalkRequest(index.Selection{Range: index.Cell, Filter: index.Filter{BBox: "0,0,1,1", From: "2020"}}, from, fetch.Leaves)))
+	corpus.Add(f, history.Marshal(newWalkRequest(index.Selection{}, from, fetch.Single)))
+	corpus.Add(f, history.Marshal(newWalkRequest(index.Selection{Keys: [][]byte{[]byte("da")}}, from, fetch.Inner)))
+	corpus.Add(f, history.Marshal(newWalkRequest(index.Selection{Range: index.Cell, Filter: index.Filter{BBox: "0,0,1,1", From: "2020"}}, from, fetch.Leaves)))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var req walkRequest
 		if history.Unmarshal(message, &req) != nil {
@@ -89,7 +90,7 @@ func FuzzPages(f *testing.F) {
 	if got, err := pageReceiver(bytes.NewReader(batched(page.pieces()...)))(); err != nil || !reflect.DeepEqual(got, page) {
 		f.Fatalf("got %+v: %v", got, err)
 	}
-	f.Add(batched(page.pieces()...))
+	corpus.Add(f, batched(page.pieces()...))
 	f.Fuzz(func(t *testing.T, answer []byte) {
 		next := pageReceiver(bytes.NewReader(answer))
 		for got, err := next(); err == nil; got, err = next() {

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
+	"tidewater/test/corpus"
 )
 
 func sent(x *Exchange) int64 {
@@ -346,8 +347,8 @@ func FuzzParcel(f *testing.F) {
 	root := prolly.EncodeInner(1, []prolly.Ref{{Key: []byte("da"), Hash: a.Hash, Count: 1}, {Key: []byte("db"), Hash: b.Hash, Count: 1}})
 	columns := framed(append([]byte{pieceColumns}, new(nodebatch.Encoder).Encode([][]byte{root.Data, a.Data})...))
 	stored := framed(append([]byte{pieceStored}, framed(chunk.Raw(b).Body)...))
-	f.Add(slices.Concat(columns, framed([]byte{pieceHeartbeat}), stored, framed([]byte{endWhole})))
-	f.Add(slices.Concat(columns, framed([]byte{endWhole})))
+	corpus.Add(f, slices.Concat(columns, framed([]byte{pieceHeartbeat}), stored, framed([]byte{endWhole})))
+	corpus.Add(f, slices.Concat(columns, framed([]byte{endWhole})))
 	f.Fuzz(func(t *testing.T, answer []byte) {
 		var kept []chunk.Hash
 		u := unpacker{in: bytes.NewReader(answer), heardHeartbeat: func() {}}

@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 
 	"tidewater/internal/net/member"
+	"tidewater/test/corpus"
 )
 
 func TestNeighboursFindEachOther(t *testing.T) {
@@ -122,7 +123,7 @@ func FuzzReadAnswer(f *testing.F) {
 	if m, addr, ok := n.readAnswer(seed, net.IPv4(192, 0, 2, 1)); !ok || m != other.self.Member() || addr != at {
 		f.Fatalf("read %v at %s", m, addr)
 	}
-	f.Add(seed)
+	corpus.Add(f, seed)
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		if _, addr, ok := n.readAnswer(packet, net.IPv4(192, 0, 2, 1)); ok {
 			if host, _, _ := net.SplitHostPort(addr); host != "192.0.2.1" {

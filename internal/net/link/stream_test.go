@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
+	"tidewater/test/corpus"
 )
 
 // eachPath runs a test over every way in which one node can call another.
@@ -257,9 +258,9 @@ func (cannedEnd) send([]byte, bool) error { return nil }
 func (cannedEnd) abort()                  {}
 
 func FuzzRecv(f *testing.F) {
-	f.Add([]byte("\x00\x00\x00\x02\x41a\x00\x00\x00\x01\x01"))
-	f.Add([]byte("\x04\xff\xff\xff\x00"))
-	f.Add([]byte("\x00\x00"))
+	corpus.Add(f, []byte("\x00\x00\x00\x02\x41a\x00\x00\x00\x01\x01"))
+	corpus.Add(f, []byte("\x04\xff\xff\xff\x00"))
+	corpus.Add(f, []byte("\x00\x00"))
 	n := &Node{codec: newCodec()}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		s := n.newStream(peer{}, cannedEnd{bytes.NewReader(b)})

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
+	"tidewater/test/corpus"
 )
 
 func must[T any](v T, err error) T {
@@ -103,7 +104,7 @@ func TestEveryByteOfACredentialAndATokenIsProtected(t *testing.T) {
 }
 
 func FuzzRedeem(f *testing.F) {
-	f.Add(must(found(f).Invite(Boat)))
+	corpus.Add(f, must(found(f).Invite(Boat)))
 	f.Fuzz(func(t *testing.T, token string) {
 		if i, err := Redeem(token); err == nil {
 			must(Verify(i.Atlas(), i.Credential()))
@@ -113,7 +114,7 @@ func FuzzRedeem(f *testing.F) {
 
 func FuzzVerify(f *testing.F) {
 	founder := found(f)
-	f.Add(founder.Credential())
+	corpus.Add(f, founder.Credential())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if _, err := Verify(founder.Atlas(), b); err == nil && !bytes.Equal(b, founder.Credential()) {
 			t.Fatal("forged a credential")
@@ -124,7 +125,7 @@ func FuzzVerify(f *testing.F) {
 func FuzzDecodeIdentity(f *testing.F) {
 	dir := f.TempDir()
 	must(Create(dir, 16))
-	f.Add(must(readFile(filepath.Join(dir, identityFile))))
+	corpus.Add(f, must(readFile(filepath.Join(dir, identityFile))))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if i, ok := decodeIdentity(b); ok && !i.ID().Verify(b, i.Sign(b)) {
 			t.Fatal("the key is not the member's")

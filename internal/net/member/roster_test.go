@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"tidewater/test/corpus"
 )
 
 func at(second int) time.Time { return time.Unix(1_800_000_000+int64(second), 0) }
@@ -180,7 +182,7 @@ func decodeRoster(atlas ID, b []byte) (*Roster, error) { return NewRoster(atlas)
 func FuzzDecodeRoster(f *testing.F) {
 	founder := found(f)
 	for _, r := range story(founder) {
-		f.Add(r.Encode())
+		corpus.Add(f, r.Encode())
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if r, err := decodeRoster(founder.Atlas(), b); err == nil && !bytes.Equal(r.Encode(), b) {

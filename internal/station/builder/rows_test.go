@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
+	"tidewater/test/corpus"
 )
 
 func TestAPackerThatRestsPacksEachRowOnce(t *testing.T) {
@@ -66,8 +67,8 @@ func TestAPackerThatRestsPacksEachRowOnce(t *testing.T) {
 }
 
 func FuzzABlockGivesBackItsRows(f *testing.F) {
-	f.Add([]byte("d1"), []byte("\x04h\x01\x04ab"), []byte("d12"), []byte{})
-	f.Add([]byte("d1"), []byte("\x00\x01\x7f"), []byte("d1"), []byte("no record"))
+	corpus.Add(f, []byte("d1"), []byte("\x04h\x01\x04ab"), []byte("d12"), []byte{})
+	corpus.Add(f, []byte("d1"), []byte("\x00\x01\x7f"), []byte("d1"), []byte("no record"))
 	f.Fuzz(func(t *testing.T, key1, value1, key2, value2 []byte) {
 		_ = eachRow(value1, func(_, _ []byte) error { return nil })
 		if len(key1) == 0 || len(key2) == 0 {

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/store/rowpack"
+	"tidewater/test/corpus"
 )
 
 // recordLeaf has the bytes of a real leaf. Each record has one of a hundred names, and a random field.
@@ -89,7 +90,7 @@ func FuzzUnbundle(f *testing.F) {
 	var u Unbundler
 	_ = u.Each(b.Seal(), func(Frame) error { return nil })
 	c := u.columns
-	f.Add(u.rows.Steps, u.rows.Text, u.rows.Noise, c.text, c.literals, c.places, c.lengths, c.offsets, make([]byte, 3*hashSize))
+	corpus.Add(f, u.rows.Steps, u.rows.Text, u.rows.Noise, c.text, c.literals, c.places, c.lengths, c.offsets, make([]byte, 3*hashSize))
 	f.Fuzz(func(t *testing.T, steps, text, noise, c0, c1, c2, c3, c4, c5 []byte) {
 		columns := deltaColumns{text: c0, literals: c1, places: c2, lengths: c3, offsets: c4, bases: c5, hashes: c5}
 		for _, sealed := range [][]byte{rowpack.Streams{Steps: steps, Text: text, Noise: noise}.Compress(columns.compress(nil)), text} {
@@ -107,8 +108,8 @@ func FuzzBundledDelta(f *testing.F) {
 	for next, i := base, 0; i < 20; i++ {
 		next = edited(r, next)
 		body := Pack(next, base).Body
-		f.Add(body)
-		f.Add(body[:r.IntN(len(body))])
+		corpus.Add(f, body)
+		corpus.Add(f, body[:r.IntN(len(body))])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var b Bundle

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/test/corpus"
 )
 
 func TestPackChoosesTheCodec(t *testing.T) {
@@ -84,7 +86,7 @@ func FuzzDelta(f *testing.F) {
 		if _, ok := appendDelta(nil, seed[0], seed[1], math.MaxInt32/2); !ok {
 			f.Errorf("the search gives up on seed %d", i)
 		}
-		f.Add(seed[0], seed[1])
+		corpus.Add(f, seed[0], seed[1])
 	}
 	f.Fuzz(func(t *testing.T, base, target []byte) {
 		applyDelta(nil, base, target)
@@ -99,8 +101,8 @@ func FuzzDelta(f *testing.F) {
 }
 
 func FuzzUnpack(f *testing.F) {
-	f.Add(Pack(testLeaf(seeded(1), 4), Chunk{}).Body)
-	f.Add([]byte{codecRaw, 1})
+	corpus.Add(f, Pack(testLeaf(seeded(1), 4), Chunk{}).Body)
+	corpus.Add(f, []byte{codecRaw, 1})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		data, err := decodeWhole(nil, body)
 		if _, unpackErr := Unpack(Frame{Hash: Sum(data), Body: body}); (err == nil) != (unpackErr == nil) {
@@ -117,10 +119,10 @@ func FuzzPack(f *testing.F) {
 	var b Batch
 	b.Set("name", []byte("value"))
 	c := New([]byte("data"))
-	f.Add(byte(kindWhole), slices.Concat(c.Hash[:], Raw(c).Body), []byte("junk"))
-	f.Add(byte(kindDelta), slices.Concat(c.Hash[:], c.Hash[:], []byte{codecDelta, 0}), []byte{})
-	f.Add(byte(kindMeta), append([]byte{1}, b.body...), make([]byte, 30))
-	f.Add(byte(kindSynced), []byte{100, 3}, []byte{})
+	corpus.Add(f, byte(kindWhole), slices.Concat(c.Hash[:], Raw(c).Body), []byte("junk"))
+	corpus.Add(f, byte(kindDelta), slices.Concat(c.Hash[:], c.Hash[:], []byte{codecDelta, 0}), []byte{})
+	corpus.Add(f, byte(kindMeta), append([]byte{1}, b.body...), make([]byte, 30))
+	corpus.Add(f, byte(kindSynced), []byte{100, 3}, []byte{})
 	f.Fuzz(func(t *testing.T, k byte, payload, junk []byte) {
 		disk, rec := vfs.NewMem(), appendRecord(nil, kind(k), payload)
 		seal(rec, 0, 0)

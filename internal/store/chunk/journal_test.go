@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/test/corpus"
 )
 
 func reopenJournal(t *testing.T, s *Store, want ...[]byte) *Journal {
@@ -83,7 +85,7 @@ func TestJournal_ignoresBlocksOfAnEarlierOne(t *testing.T) {
 }
 
 func FuzzJournal(f *testing.F) {
-	f.Add([]byte("entry"), []byte("junk"), uint16(7))
+	corpus.Add(f, []byte("entry"), []byte("junk"), uint16(7))
 	f.Fuzz(func(t *testing.T, entry, junk []byte, cut uint16) {
 		generationOf(junk, nil).decode(junk)
 		g := generation(cut % 2)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/wire"
+	"tidewater/test/corpus"
 )
 
 func newLists(t testing.TB, disk vfs.FS, pages int64) *lists {
@@ -92,7 +93,7 @@ func FuzzList(f *testing.F) {
 		model[key(noise(r, len(key{})))] = entry{location: location{1, i, 1}}
 	}
 	for _, at := range []uint{0, 20, 35, 50, 55, 63, 14 * rowSize, 14*rowSize + 33, 14*rowSize + 43} {
-		f.Add(at, byte(1))
+		corpus.Add(f, at, byte(1))
 	}
 	f.Fuzz(func(t *testing.T, at uint, flip byte) {
 		disk := vfs.NewMem()

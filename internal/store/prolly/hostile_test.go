@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater/internal/store/chunk"
+	"tidewater/test/corpus"
 )
 
 // A forger stores nodes without regard for the rules.
@@ -127,10 +128,10 @@ func FuzzDecode(f *testing.F) {
 	})
 	must(f, err)
 	for _, c := range chunks {
-		f.Add(c.Data)
+		corpus.Add(f, c.Data)
 	}
-	f.Add([]byte{1, 0, 1, 'a', 0, 0, 2, 'a', 'b', 0}) // shares less than it could
-	f.Add([]byte{1, 0x80, 0, 1, 'a', 0})              // a padded number
+	corpus.Add(f, []byte{1, 0, 1, 'a', 0, 0, 2, 'a', 'b', 0}) // shares less than it could
+	corpus.Add(f, []byte{1, 0x80, 0, 1, 'a', 0})              // a padded number
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := chunk.New(data)
 		n, err := Decode(c)

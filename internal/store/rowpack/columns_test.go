@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater/test/corpus"
 )
 
 // eachWay runs f in plain Go, and then as this processor would. The results must be the same.
@@ -145,8 +147,8 @@ func FuzzColumns(f *testing.F) {
 	for _, data := range [][]byte{catches(r, 10), ids, texts} {
 		var s Streams
 		s.PackColumns(data)
-		f.Add(data)
-		f.Add(s.Append(nil))
+		corpus.Add(f, data)
+		corpus.Add(f, s.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		columnsRoundTrip(t, b)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/wire"
+	"tidewater/test/corpus"
 )
 
 func letters(r *rand.Rand, from string, n int) string {
@@ -151,8 +152,8 @@ func TestTheFormatIsPinnedAndDense(t *testing.T) {
 
 func FuzzPack(f *testing.F) {
 	r := rand.New(rand.NewPCG(1, 1))
-	f.Add(catches(r, 4))
-	f.Add(rows(3, func(int) (string, []byte) { return uuid(r), append([]byte{0}, field("\x01", uuid(r))...) }))
+	corpus.Add(f, catches(r, 4))
+	corpus.Add(f, rows(3, func(int) (string, []byte) { return uuid(r), append([]byte{0}, field("\x01", uuid(r))...) }))
 	f.Fuzz(func(t *testing.T, data []byte) { roundTrip(t, data) })
 }
 
@@ -161,7 +162,7 @@ func FuzzUnpack(f *testing.F) {
 	for _, data := range [][]byte{catches(r, 10), oddities(r), oddities(r)} {
 		var s Streams
 		s.Pack(data)
-		f.Add(s.Steps, s.Text, s.Noise)
+		corpus.Add(f, s.Steps, s.Text, s.Noise)
 	}
 	f.Fuzz(func(t *testing.T, steps, text, noise []byte) {
 		_ = new(Streams).Decompress(steps)

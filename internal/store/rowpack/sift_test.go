@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+
+	"tidewater/test/corpus"
 )
 
 var siftCases = map[string]struct {
@@ -31,9 +33,9 @@ func FuzzSift(f *testing.F) {
 	var all []byte
 	for _, c := range siftCases {
 		all = append(all, c.text...)
-		f.Add([]byte(c.text), []byte{0, 2, 0xab, 0, 0})
+		corpus.Add(f, []byte(c.text), []byte{0, 2, 0xab, 0, 0})
 	}
-	f.Add(append(all, strings.Repeat("0a1", 100)...), all)
+	corpus.Add(f, append(all, strings.Repeat("0a1", 100)...), all)
 	var s Sifter
 	f.Fuzz(func(t *testing.T, text, garbage []byte) {
 		_, _ = s.Unsift(nil, text, garbage)
