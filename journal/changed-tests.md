@@ -625,3 +625,21 @@ Another reader then took most of those, and ran nothing.
 | The oracle's `swap` | **Looser than it need be.** It should admit only stranded commits whose past the two boats hold |
 | `TestAreasOnWGS84` | No test now checks that a plain polygon's measure is aboard at sea |
 | The helper of `gc`'s bad sectors, the tag of a lost root, and the page's boxes | As strict |
+
+## A second reading after 173a2ce3
+The reader wrote none of these changes, and planted no fault. Changes after d83854a8 were not read.
+
+| Test | Verdict |
+|---|---|
+| `Fleet.BuildOnce` in the seven tests of `hoard`, and `TestTopNodes` | As strict: it restores their fault. They don't lose a builder together with its confirmer |
+| `BuildOnce` in `TestACustodianIsSentOnlyWhatHasChanged` and `TestCopiesAreListedAndCompressedOnce` | The same bounds, but **no longer on the default path** |
+| The set-up of `link.test.js` | As strict. Its route is lifted before the checks at sea |
+| `TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout` | **Milder.** It has one try and not eight, but 16 s for 3, and shortens the station's time itself. So it no longer shows that the real margin is enough |
+| The other tests that lost their retries; `TestNewSegmentsGetASecondCopy…` | Stricter |
+| `TestASurveyForLostSegmentsAsksNoStationThatIsDown` | As strict, with stations that are truly silent. Its 4 s may run out on a busy machine |
+| The tests of `retire`, and the judge's `refusedAsRetired` | As strict. The excuse needs those words, and a `retire` on that disk |
+| `TestAMoveAtSea`, the rogues' proofs, the LAN's tests, and known bugs made plain | As strict, or stricter |
+| The known bug of a boat that sailed before a token was used | Deleted. Its replacement was not read |
+
+`TestRepair_CountsTheDamagedChunks` wants `Damaged`. A first draft also wanted 0 of a second repair, which reported 2 again. That was not traced, and is not asserted.
+`TestAreasOnWGS84` measures the polygon at sea. Without its margin, that measure says aboard although the query exits 3, which is now a known bug. No fix was tried.

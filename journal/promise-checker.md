@@ -1495,3 +1495,22 @@ The numbers are those of [the promises](../docs/promises.md).
 
 Nor did it check what any call costs, with age or beside a slow station. It had no separate machines, no upgrade, no large profile of the campaign, and no atlas of a million records.
 The fleets of 100, and the profiles `large` and `loss`, ran only before the last change.
+
+## Random drills
+**Problem.** The random traffic never reverted or rescued, damaged no peer with pending commits, and revoked only in a calm. The outside recorder
+excused too much for a paused process, and its check of an idle boat could set off the sync.
+
+**Choice.** Five drills, which `make test` plays. Teaching the judge to revert would have restated the product's rules, and a revert removes its commit's marker.
+So one peer at a time has each record, and no value is written twice: undoing is then ten lines. The price is that no revert meets a concurrent edit here.
+The idle boat is watched on its disk, and must hear of two changes in a row. The outside recorder is unchanged.
+
+| Build | Result |
+|---|---|
+| Today's | Seed 1 passed all five, with four rounds |
+| Today's | **Seed 102 of `random-reverts`, with eight rounds, failed (59).** Put a record, patch one field, revert the put, and then the patch: the patch stays, and is listed as written since. It is open, and has no test |
+| The mutant `no-news` | `idle-boat` caught it (143) |
+
+That the other four catch a fault is not shown here.
+
+**Fuzzing.** Go's can't be seeded, so `test/corpus` adds 40 seeded variants of each example. They take about 9 s in all, and found nothing. An example with a random key has other variants in each run.
+The test of multicast now also runs in a network of its own. Tests still skip without root, GDAL or QGIS.

@@ -21,9 +21,17 @@ func TestEveryEditStillApplies(t *testing.T) {
 	}
 }
 
-// TestShortRun plays one seed. The checker and the peers are built without the race
-// detector, which would leave two cores no time for traffic.
 func TestShortRun(t *testing.T) {
+	playSeed(t, "--seed=2", "--stations=5", "--boats=3", "--rounds=4", "--trials=0", "--windows=0", "--without=halves,rewind,at-anchor", "--large=1500", "--pace=200ms")
+}
+
+// These drills hold no call to a time, so a busy machine only makes them longer.
+func TestShortDrills(t *testing.T) {
+	playSeed(t, "--seed=1", "--profile=drills", "--rounds=2", "--pace=500ms", "--only=paused-boat,idle-boat,random-reverts,random-damage,random-revocations")
+}
+
+// playSeed builds the checker and the peers without the race detector, which would leave two cores no time for traffic.
+func playSeed(t *testing.T, flags ...string) {
 	if testing.Short() {
 		t.Skip("this starts a fleet")
 	}
@@ -31,7 +39,7 @@ func TestShortRun(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", checker, ".").CombinedOutput(); err != nil {
 		t.Fatalf("build the checker: %v\n%s", err, out)
 	}
-	out, err := exec.Command(checker, "run", "--seed=2", "--stations=5", "--boats=3", "--rounds=4", "--trials=0", "--windows=0", "--without=halves,rewind,at-anchor", "--large=1500", "--pace=200ms").CombinedOutput()
+	out, err := exec.Command(checker, append([]string{"run"}, flags...)...).CombinedOutput()
 	if t.Logf("%s", out); err != nil {
 		t.Fatal(err)
 	}

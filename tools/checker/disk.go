@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -138,15 +140,29 @@ func flipAt(data []byte, at, bit int) {
 	data[at] ^= bits.RotateLeft8(byte(1+at%2*2), bit)
 }
 
-// flipBits damages one byte in each of some files of the store, and says where.
-func (d disk) flipBits(rng *rand.Rand, count int) (places []string, err error) {
-	var paths []string
+func (d disk) storeFiles() (paths []string, err error) {
 	err = filepath.WalkDir(d.store(), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			paths = append(paths, path)
 		}
 		return err
 	})
+	return paths, err
+}
+
+// names reports whether a file of the store has a root's hash. A serving peer may remove files meanwhile.
+func (d disk) names(root string) bool {
+	hash, _ := hex.DecodeString(root)
+	paths, _ := d.storeFiles()
+	return len(hash) > 0 && slices.ContainsFunc(paths, func(path string) bool {
+		data, _ := os.ReadFile(path)
+		return bytes.Contains(data, hash)
+	})
+}
+
+// flipBits damages one byte in each of some files of the store, and says where.
+func (d disk) flipBits(rng *rand.Rand, count int) (places []string, err error) {
+	paths, err := d.storeFiles()
 	for ; err == nil && count > 0 && len(paths) > 0; count-- {
 		path := paths[rng.IntN(len(paths))]
 		var data []byte
@@ -158,6 +174,49 @@ func (d disk) flipBits(rng *rand.Rand, count int) (places []string, err error) {
 		}
 	}
 	return places, errors.Join(err, d.flush())
+}
+
+// A harm is how much of a file is lost.
+type harm string
+
+const (
+	oneBit    harm = "a bit"
+	oneByte   harm = "a byte"
+	oneSector harm = "a sector"
+	wholeFile harm = "all"
+)
+
+// lose harms one file of the store, near its end, where the newest commits are. Half the time that is a pack.
+func (d disk) lose(h harm, rng *rand.Rand) (place string, err error) {
+	const sector = 4096
+	paths, err := d.storeFiles()
+	onlyPacks := rng.IntN(2) == 0
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || info.Size() == 0 || onlyPacks && filepath.Ext(path) != ".pack"
+	})
+	if err != nil || len(paths) == 0 {
+		return "", errors.Join(err, fmt.Errorf("%s has no file to damage", d.store()))
+	}
+	path := paths[rng.IntN(len(paths))]
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	used := max(1, len(bytes.TrimRight(data, "\x00")))
+	at := used - 1 - rng.IntN(min(used, sector))
+	place = fmt.Sprintf("%s@%d/%d", path[len(d.store()):], at, len(data))
+	switch start := at / sector * sector; h {
+	case oneBit:
+		data[at] ^= 1 << rng.IntN(8)
+	case oneByte:
+		data[at] ^= 0xff
+	case oneSector:
+		clear(data[start:min(start+sector, len(data))])
+	case wholeFile:
+		return place, errors.Join(os.Remove(path), d.flush())
+	}
+	return place, errors.Join(os.WriteFile(path, data, 0), d.flush())
 }
 
 // destroyRun zeroes, in the packs, the last bytes of the one run that has a spare, and perhaps removes that too.

@@ -61,6 +61,11 @@ func drills() []drill {
 		{"last-copy", 6, false, false, (*exercise).lastCopy},
 		{"lost-for-good", 6, false, false, (*exercise).lostForGood},
 		{"timeouts", 3, false, false, (*exercise).timeouts},
+		{"paused-boat", 3, false, false, (*exercise).pausedBoat},
+		{"idle-boat", 3, false, false, (*exercise).idleBoat},
+		{"random-reverts", 5, false, false, (*exercise).randomReverts},
+		{"random-damage", 3, false, false, (*exercise).randomDamage},
+		{"random-revocations", 4, false, false, (*exercise).randomRevocations},
 	}
 }
 

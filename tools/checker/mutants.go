@@ -20,7 +20,7 @@ import (
 type mutant struct {
 	name  string
 	edits []edit
-	// faults are those that bring the bug out, or else largeProfile.
+	// faults are those that bring the bug out, or a drill, or else largeProfile.
 	faults string
 	// breaks lists the promises that count as finding it. Calls that merely fail don't,
 	// nor does the product's own verify, unless the bug can do no other harm.
@@ -76,6 +76,12 @@ func mutants() []mutant {
 		{"skip-signature", []edit{{"tidewater/internal/model/history/run.go",
 			"if err == nil && !member.ID(r.Author).Verify(", "if false && !member.ID(r.Author).Verify(",
 		}}, "hostile", []judge.Promise{judge.Refuses}},
+		{"no-news", []edit{{"tidewater/internal/station/news.go",
+			"if releaseSeen(); differs {", "if releaseSeen(); differs && false {",
+		}}, "idle-boat", []judge.Promise{143}},
+		{"no-spares", []edit{{"tidewater/internal/db/atlas/spare.go",
+			"putSpare(ctx context.Context, run history.Info) error {", "putSpare(ctx context.Context, run history.Info) error { if true { return nil };",
+		}}, "random-damage", []judge.Promise{38, 132}},
 	}
 }
 
@@ -115,12 +121,14 @@ func (m mutant) hunt(ctx context.Context, dir string) error {
 	}
 	for _, seed := range []string{"1", "2", "3"} {
 		run := filepath.Join(dir, seed)
-		args := []string{"--rounds=6", "--only", m.faults}
+		args, record := []string{"--rounds=6", "--only", m.faults}, run
 		if m.faults == largeProfile {
 			args = []string{"--profile=large", "--rounds=2"}
+		} else if slices.ContainsFunc(drills(), func(d drill) bool { return d.name == m.faults }) {
+			args, record = append(args, "--profile=drills"), filepath.Join(run, m.faults)
 		}
 		out, _ := self(ctx, append([]string{"run", "--binary", binary, "--seed", seed, "--dir", run, "--keep"}, args...)).CombinedOutput()
-		verdict, err := checkRun(run)
+		verdict, err := checkRun(record)
 		if err != nil {
 			return fmt.Errorf("%s: %w: %s", m.name, err, out)
 		}

@@ -59,6 +59,7 @@ type machine struct {
 	disk            disk
 	flushes         slow.Disk // of the serving process, in a run that slows a disk
 	port            *netem.Machine
+	dialsOnly       bool // it is behind NAT
 	losses, turned  int
 	peak            int // MiB
 	backup          string
@@ -168,7 +169,8 @@ func (r *rig) newMachine(role, site string) *machine {
 	m.server = &fleet.Peer{Binary: r.binary, Dir: folder, Role: role, Site: site, Manual: role == fleet.Boat && (r.made%3 != 0 || r.isLarge()), Timeout: traffic.Patient}
 	if !r.plain {
 		m.addr = netip.AddrFrom4([4]byte{10, 0, 0, byte(r.made)})
-		port, err := r.network.AddMachine(m.addr, netem.Link{NAT: role == fleet.Boat && r.made%4 == 0})
+		m.dialsOnly = role == fleet.Boat && r.made%4 == 0
+		port, err := r.network.AddMachine(m.addr, netem.Link{NAT: m.dialsOnly})
 		if r.must(err); err == nil {
 			m.port, m.server.Within = port, port.Do
 		}

@@ -100,6 +100,9 @@ func TestAreasOnWGS84(t *testing.T) {
 			if lines, err := boat.Ask(Hasty, Query{Filter: filter}); err != nil || !slices.Equal(idsOf(lines), want) {
 				t.Errorf("at sea, boat %d finds %q for %+v: %v", i, idsOf(lines), filter, err)
 			}
+			if size, err := boat.Measure(Hasty, filter); err != nil || !size.Aboard {
+				t.Errorf("at sea, boat %d measures %+v as %+v: %v", i, filter, size, err)
+			}
 		}
 	}
 }
@@ -118,5 +121,15 @@ func TestKnownBugAnAreaMissesARecordOnAnUnknownDatum(t *testing.T) {
 		station := NewFleet(t, 1, 4).Stations[0]
 		station.MustCommit(placed("a", 140.013, 35.5, "as on the harbour chart")) // which is on the Tokyo datum
 		finds(t, station, Query{Filter: Filter{WKT: tokyoPolygon}}, "a")
+	})
+}
+
+func TestKnownBugAPolygonWithoutItsMarginIsMeasuredAsAboard(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "Aboard:true", func(t *testing.T) {
+		f, _ := fleetOffTokyo(t, enters, leaves, stays)
+		if size, err := keeperWithoutMargin(f).Measure(Hasty, Filter{WKT: tokyoPolygon}); size.Aboard {
+			t.Errorf("at sea, where its query fails, it measures %+v, %v", size, err)
+		}
 	})
 }

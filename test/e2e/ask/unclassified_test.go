@@ -189,3 +189,12 @@ func checkWholeOrRefused(t *testing.T, f *Fleet, taxon string, want int, records
 		t.Errorf("it finds %d records, %v; want %d", len(lines), err, want)
 	}
 }
+
+func TestKnownBugAClassificationWithSomeOfAFamilysGeneraIsBelieved(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it finds 1 records, <nil>", func(t *testing.T) {
+		f := NewFleet(t, 1, 4)
+		Must(f.Stations[0].ImportTaxa(Patient, taxaOf(gadiformes("5|2||Gadus")...), TaxaOptions{}))
+		checkWholeOrRefused(t, f, "Gadidae", refused, []string{bareCod, `"scientificName":"Pollachius virens"`})
+	})
+}

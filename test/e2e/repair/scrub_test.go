@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/peer"
@@ -13,6 +15,29 @@ import (
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
 )
+
+// The boat is idle, so nothing but the repair can come upon the damage.
+func TestRepair_CountsTheDamagedChunks(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 14)
+	f.Load(600)
+	station, boat := f.Stations[0], f.Join("boat")
+	head, want := boat.MustSync().Root, boat.All("")
+	doomed := map[chunk.Hash]bool{}
+	top := history.Tree(station.Core().WorkingStation().Head().Top)
+	Check(t, prolly.Walk(Patient, station.Core().Store, top, prolly.Spans{prolly.RangeSpan(byte(index.Documents))}, nil, func(s prolly.Subtree, _ *prolly.Node) error {
+		if s.Kind == prolly.Leaf && len(doomed) < 2 {
+			doomed[s.Hash] = true
+		}
+		return nil
+	}))
+	Check(t, boat.Core().Store.Sync())
+	boat.Corrupt(doomed)
+	if result := Must(boat.Repair(Patient)); result.Damaged != 2 || !result.Whole {
+		t.Errorf("repair reports %+v, and two chunks were damaged", result)
+	}
+	boat.Shows(head, want)
+}
 
 func TestAWrongCopyIsFoundAndMendedUnread(t *testing.T) {
 	t.Parallel()

@@ -97,6 +97,8 @@ type Want struct {
 	Never string `json:"never,omitempty"`
 	// Says is a pattern that its error must match, if it fails.
 	Says string `json:"says,omitempty"`
+	// UnlessUnreachable is text that its error must have, if it exits 1 or 2.
+	UnlessUnreachable string `json:"unless_unreachable,omitempty"`
 	// Stuck is true if it can make no progress, so that its timeout bounds all its time.
 	Stuck bool `json:"stuck,omitempty"`
 	// Within, if set, is the most time that it may take.
@@ -174,6 +176,7 @@ const (
 	Changed = "changed" // a folder lost something to an upgrade, or was changed by a build that is too old for it
 	Count   = "count"   // a number and what it counts, which shows what the faults brought about
 	Drill   = "drill"   // the history is that of a drill, whose calls say how they must end
+	Missed  = "missed"  // a promise's number, and what a drill has waited for in vain
 	// Destroyed is a fault after which some data has no copy left.
 	Destroyed = "destroyed"
 )

@@ -167,6 +167,10 @@ func (j *judge) readNotes(notes []history.Note) {
 			number, what, _ := strings.Cut(n.Text, " ")
 			count, _ := strconv.Atoi(number) // it is only reported
 			j.Counts[what] += count
+		case history.Missed:
+			number, what, _ := strings.Cut(n.Text, " ")
+			promise, _ := strconv.Atoi(number) // it is a violation all the same
+			j.fail(Promise(promise), what)
 		case history.Memory:
 			j.checkMemory(n)
 		case history.Changed:

@@ -59,6 +59,8 @@ func (j *judge) unmet(c *history.Call) string {
 		return "a call printed " + w.Never
 	case c.Exit != 0 && (!says || err != nil):
 		return "an error doesn't say " + w.Says
+	case c.Exit != 0 && c.Exit != 3 && !strings.Contains(c.Stderr, w.UnlessUnreachable):
+		return "a refusal doesn't say " + w.UnlessUnreachable
 	case c.Exit != 0 || w.Lines == nil:
 		return ""
 	}
