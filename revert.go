@@ -38,6 +38,7 @@ type LeftAlone struct {
 	// Fields has "_deleted" if the record has been deleted or brought back, and only "_out_of_reach" if it is that.
 	// "_undone" follows the latter if the row was taken back before. OutOfReach doesn't count such a record.
 	// It has "_crowded" if the record's values and conflicts are too large to bring back.
+	// It has only "_carried" if the target is a rescue that has a current member's edit of the record.
 	Fields []string `json:"fields"`
 }
 
@@ -63,8 +64,14 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if err == nil {
 		done, err = revert.Run(ctx, p.core.DB, root, options)
 	}
+	if errors.Is(err, atlas.ErrCollected) {
+		if base, ok := p.core.DB.BaseFromCommits(ctx, root); ok {
+			options.Base = &base
+			done, err = revert.Run(ctx, p.core.DB, root, options)
+		}
+	}
 	if err != nil {
-		return RevertResult{}, explainRevert(err, o.Root, atlas.IsOffline(ctx))
+		return RevertResult{}, p.core.ExplainAtHead(ctx, explainRevert(err, o.Root, atlas.IsOffline(ctx)))
 	}
 	p.core.NoteWrite()
 	result := RevertResult{

@@ -84,6 +84,11 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 			}
 		}
 	}
+	endTurn, err := c.awaitTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer endTurn()
 	first := exchange.Notice{Held: &held}
 	first.Head, c.laterHead = headsToPrefetch(c.hello, len(s.roster().Stations()), &head)
 	if err := stream.Send(first); err != nil {
@@ -100,7 +105,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 			}
 		}
 	})
-	result, err := c.settle(ctx, head, held.Settled)
+	result, err := c.settle(ctx, head, held.Settled, endTurn)
 	if err != nil {
 		return err
 	}
@@ -108,9 +113,6 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		if err := s.awaitChecked(ctx); err != nil {
 			return err
 		}
-	}
-	if len(c.hello.Runs) > 0 {
-		s.custody.SettledOver(c.hello.Bases)
 	}
 	s.lease(result.Root, stream.Peer())
 	if err := c.sendLog(ctx, result.Root); err != nil {
@@ -227,7 +229,7 @@ func (c *call) contentWith(ctx context.Context, head history.Root) bool {
 }
 
 // settle takes the boat's runs over, and waits for a root that holds them.
-func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Hash) (result exchange.Result, err error) {
+func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Hash, endTurn func()) (result exchange.Result, err error) {
 	s := c.s
 	if c.contentWith(ctx, head) {
 		return exchange.Result{Root: head}, nil
@@ -239,6 +241,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	defer func() { release() }()
 	stop := s.driver.announce(ctx, uint64(max(c.hello.Edits, 0)), c.Edits.Load)
 	err = upload.Take(ctx, c.hello.Runs, settled)
+	endTurn()
 	if stop(); err != nil {
 		return result, err
 	}
@@ -277,6 +280,9 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err := upload.Secure(op.WithTimeout(s.ctx, peers.FetchTimeout(s.x)), runs); err != nil {
 		withdraw()
 		return result, err
+	}
+	if len(c.hello.Runs) > 0 {
+		s.custody.ReadOver(c.hello.Bases, runs)
 	}
 	// From here on the work outlives the call, or the edits of a boat that hangs up would be sorted again.
 	release = func() {}

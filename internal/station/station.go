@@ -63,6 +63,7 @@ type Station struct {
 	driver    *driver
 	scheduler *task.Scheduler
 	large     largeCalls
+	uploads   uploadQueue
 	submitted submissions
 	leases    sync.Map                // member.ID → when its last call ended
 	holders   sync.Map                // an invite key → holder
@@ -130,6 +131,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	s.heartbeat.Serve()
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
+	link.HandleCall(x.Node, forgottenMethod, s.serveForgotten)
 	s.inbox.Serve()
 	s.broadcast.Serve()
 	s.builder.Serve()
@@ -141,7 +143,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 		s.heartbeat.Loop, s.broadcast.Loop, s.heartbeat.WarmLoop, s.followLoop, s.inbox.Loop,
 		s.driver.watchCopying(s.custody.CopyLoop), s.driver.watchCopying(s.custody.RepairLoop), s.custody.RecordsLoop,
 		s.custody.Homes().TellLoop, s.custody.Homes().PullLoop,
-		s.barLoop, s.custody.CheckLoop, s.inbox.CopyLoop,
+		s.barLoop, s.clocksLoop, s.custody.CheckLoop, s.inbox.CopyLoop,
 	} {
 		s.spawn(loop)
 	}

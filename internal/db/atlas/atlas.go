@@ -127,6 +127,7 @@ type DB struct {
 	ownRows  cache[chunk.Hash] // what pending edits put in the kept ranges
 	merged   sync.Map          // digest of several bases → their history.Root
 	trusted  sync.Map          // hash of a parent's base that this peer doesn't list → the history.Version to read it as
+	proved   sync.Map          // roots that only boats have named, and that are what their commits make
 	unlisted sync.Map          // root hash → the history.Named that a read gave out on a full disk
 
 	holds     holds
@@ -357,7 +358,8 @@ func (db *DB) Base(ctx context.Context, v history.Version) (history.Root, error)
 	for i, h := range v.Bases {
 		next, err := history.LoadRoot(ctx, db.reader, h)
 		if err == nil && i > 0 {
-			next, err = db.mergeRoots(ctx, base, next)
+			other := next
+			err = db.store.WithSomeReserve(func() (err error) { next, err = db.mergeRoots(ctx, base, other); return err })
 		}
 		if err != nil {
 			return base, err

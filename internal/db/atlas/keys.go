@@ -30,6 +30,8 @@ const (
 	parentPrefix = "parent/"
 	// onCollectedPrefix lists the runs that reached this station after it had collected their base.
 	onCollectedPrefix = "on-collected/"
+	// untoldUnionPrefix and the name of a union hold its alias, until the stations have heard of it.
+	untoldUnionPrefix = "untold-union/"
 	// underForkPrefix and the hash of a root that joins two branches of a writer hold the roots that it was merged
 	// from, and shares its other segments with.
 	underForkPrefix = "under-fork/"
@@ -45,8 +47,6 @@ const (
 	// pinsKey holds the hashes of chunks that list pinned index keys: where the
 	// records under pending edits lie, once their area is no longer kept.
 	pinsKey = "pins"
-	// inheritedKey holds the tips that a boat's head had when its folder was upgraded.
-	inheritedKey = "inherited"
 
 	// tagPrefix lists this peer's own tags, by name.
 	tagPrefix = "tag/"

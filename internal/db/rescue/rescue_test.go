@@ -72,7 +72,11 @@ func whatASyncGives(station, boat *Peer) map[string]string {
 	defer twin.Offline.Store(true)
 	boat.Offline.Store(false)
 	defer boat.Offline.Store(true)
-	return Sight(twin, station.Head(), boat.Head())
+	versions := []history.Version{station.Head(), boat.Head()}
+	for _, carried := range boat.Holdings().Carried {
+		versions = append(versions, Must(boat.Known(ctx, carried.Hash.String()))[0].Version)
+	}
+	return Sight(twin, versions...)
 }
 
 func TestRescue_GivesWhatASyncWould(t *testing.T) {
@@ -209,6 +213,15 @@ func importAtSea(p *Peer, rows ...string) importer.Result {
 	commits := Must(p.Write(ctx, atlas.Command{Parent: p.Head(), Writer: atlas.ImportWriter, Header: history.Header{Kind: history.Import},
 		Edits: func(f func(record.Edit) error) error { return f(e) }}))
 	return importer.Result{Root: commits[0].Hash}
+}
+
+func TestRescue_OfALongMessageThatIsNotUTF8(t *testing.T) {
+	station, boat, _ := newVoyage(t)
+	Must(importer.New(boat.DB).Import(ctx, Lines(Doc("saved", "")), importer.Options{Message: strings.Repeat("\xe9", 1500)}))
+	commit(station, fileOf(boat))
+	if !Must(station.Get(ctx, station.Head(), "saved")).Live() {
+		t.Error("the record is not rescued")
+	}
 }
 
 func TestRescue_Twice(t *testing.T) {

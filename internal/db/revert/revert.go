@@ -31,6 +31,8 @@ type Options struct {
 	Ask bool
 	// Anyway takes a root that may have been printed by another command than the one that it stands for.
 	Anyway bool
+	// Base, unless it is nil, is read in place of the root's base, which is collected. It has the same commits.
+	Base *history.Version
 	// Probe, unless it is nil, is called once a record is not aboard. It returns an atlas.Offline context at sea.
 	Probe func(context.Context) context.Context
 }
@@ -60,6 +62,9 @@ const UndoneField = "_undone"
 // CrowdedField is listed with the fields of a record that is left because it is too large to be restored by one edit.
 const CrowdedField = "_crowded"
 
+// CarriedField is listed for a record that a rescue has edited for a current member, whose work its revert leaves alone.
+const CarriedField = "_carried"
+
 // Run commits, on the head, the undoing of the command that returned root. It makes a commit even if nothing is left to
 // undo, so that every revert has a root of its own. At sea it fails instead, if that is for records that are out of reach.
 func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Result, error) {
@@ -73,6 +78,9 @@ func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Resu
 		return Result{}, err
 	}
 	defer t.close()
+	if t.parent = t.first().Parent; o.Base != nil && slices.Equal(t.parent.Bases, root.Version.Bases) {
+		t.parent = o.Base.With(t.parent.Tips...)
+	}
 	for {
 		if result, err := attempt(ctx, db, t, o); !errors.Is(err, errOvertaken) {
 			return result, err

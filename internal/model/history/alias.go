@@ -9,7 +9,7 @@ import (
 )
 
 // An Alias says what the name of a union or of a merge stands for. Only the peer that gave out such a name lists it,
-// so it leaves aliases with the stations when it merges or tags the root, or retires. None is believed until it has been checked.
+// so it leaves aliases with the stations when it next calls, tags the root, or retires. None is believed until it has been checked.
 type Alias struct {
 	Hash    chunk.Hash
 	Version Version
@@ -35,6 +35,18 @@ func AliasOf(ctx context.Context, store *chunk.Store, named Named) (_ Alias, ok 
 	}
 	isCommit := slices.ContainsFunc(named.Version.Tips, func(t Tip) bool { return t.Hash == named.Hash })
 	return Alias{Hash: named.Hash, Version: named.Version}, !isCommit && !named.Version.IsSettled()
+}
+
+// TakeAliases returns as many of the readable aliases under a prefix as fit in so many bytes, and deletes them as part of b.
+func TakeAliases(store *chunk.Store, prefix string, b *chunk.Batch, room int) (aliases []Alias) {
+	_ = ScanMeta(store, prefix, func(key string, alias Alias) error {
+		if size := len(Marshal(alias)); size <= room {
+			aliases, room = append(aliases, alias), room-size
+			b.Delete(key)
+		}
+		return nil
+	})
+	return aliases
 }
 
 // ToMerge reports whether n came from the alias of a merge. No peer need have that root's trees, but any can make them from MadeOf.
@@ -75,6 +87,19 @@ func (s Aliases) EachFrom(source string, f func(Alias) error) error {
 		}
 		return f(a)
 	}))
+}
+
+// Of returns, unchecked, the readable aliases of a root whose sources start with the given one.
+func (s Aliases) Of(root chunk.Hash, source string) (aliases []Alias) {
+	_ = ScanMeta(s.Store, Alias{Hash: root}.key(source), func(_ string, a Alias) error { aliases = append(aliases, a); return nil })
+	return aliases
+}
+
+// CanMake reports whether an alias is proved true, and stands on retained roots, however old it is itself.
+func (s Aliases) CanMake(ctx context.Context, a Alias) bool {
+	a.Expired = false
+	named, ok := s.check(ctx, a)
+	return ok && !named.Collected && len(a.Branches) == 0
 }
 
 // Find returns, as hearsay, what the true aliases say of the roots whose hex digits start with prefix. It asks no other peer.

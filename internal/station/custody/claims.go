@@ -40,6 +40,7 @@ type claim struct {
 	Withdrawn map[string]int64         // and when
 	Aliases   map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
 	Merges    []merged                 `cbor:",omitempty"`
+	Unions    []history.Alias          `cbor:",omitempty"` // which only travel with it; see unions.go
 }
 
 // with returns the sum of two claims of one member. It forgets the oldest
@@ -95,7 +96,7 @@ func (cu *Custodian) claimOf(id member.ID) (claim, error) {
 
 // newClaim checks what a member asks for, and reports whether it adds to what this station has.
 func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (c claim, news bool, err error) {
-	c = claim{Member: from, Tags: asked.Tags, Aliases: asked.Aliases, Withdrawn: map[string]int64{}}
+	c = claim{Member: from, Tags: asked.Tags, Aliases: asked.Aliases, Unions: asked.Unions, Withdrawn: map[string]int64{}}
 	for _, id := range asked.Withdrawn {
 		c.Withdrawn[id] = time.Now().Unix()
 	}
@@ -145,6 +146,10 @@ func (cu *Custodian) Claim(ctx context.Context, asked exchange.Claim) (exchange.
 // serveClaim saves a claim on most witnesses. Each station collects in its own time, so all that are up are told of one that is news.
 // A root is late if it has been collected and no station retains it. If one does, the others take it back.
 func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked exchange.Claim) (answer exchange.ClaimAnswer, err error) {
+	if len(asked.Ask) > 0 {
+		answer.Retained, _, err = cu.sortRoots(asked.Ask)
+		return answer, err
+	}
 	c, news, err := cu.newClaim(from, asked)
 	if err != nil {
 		return answer, err
@@ -217,6 +222,8 @@ func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (a
 	answer.CaughtUp = cu.host.CaughtUp()
 	if err := cu.mergeClaims([]claim{c}); err != nil {
 		return answer, err
+	} else if err := cu.keepUnions(c.Member.ID, c.Unions); err != nil {
+		return answer, err
 	}
 	saved, err := cu.claimOf(c.Member.ID)
 	if err != nil {
@@ -227,16 +234,22 @@ func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (a
 			answer.Withdrawn = append(answer.Withdrawn, id)
 		}
 	}
-	for _, root := range c.roots() {
+	answer.Retained, answer.Collected, err = cu.sortRoots(c.roots())
+	return answer, err
+}
+
+// sortRoots returns those of some roots that this station retains as the shore's, and those that it has collected.
+func (cu *Custodian) sortRoots(roots []chunk.Hash) (retained, collected []chunk.Hash, err error) {
+	for _, root := range roots {
 		if named, known, err := (history.Names{Store: cu.store}).Get(root); err != nil {
-			return answer, err
+			return nil, nil, err
 		} else if named.Collected {
-			answer.Collected = append(answer.Collected, root)
+			collected = append(collected, root)
 		} else if known && named.MadeOf == nil {
-			answer.Retained = append(answer.Retained, root)
+			retained = append(retained, root)
 		}
 	}
-	return answer, nil
+	return retained, collected, nil
 }
 
 // expire gives up the old roots that are neither wanted nor claimed. No claim
@@ -244,6 +257,8 @@ func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (a
 func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted []chunk.Hash) error {
 	cu.records.Lock()
 	defer cu.records.Unlock()
+	under, _ := cu.keepSharedAliases(ctx) // a full disk must not stand in the way
+	wanted = append(under, wanted...)
 	claimed, err := cu.claimed()
 	var retained []history.Named
 	err = cmp.Or(err, cu.names.EachLive(func(named history.Named) error {
@@ -255,7 +270,7 @@ func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted
 	if err == nil {
 		_, err = gc.ExpireAmong(ctx, cu.db, retained, retention, append(claimed, wanted...))
 	}
-	return cmp.Or(err, cu.expireMerges(retention))
+	return cmp.Or(err, cu.expireMerges(retention), cu.expireUnions(retention))
 }
 
 // mergeClaims adds claims of different members to those that are here, durably.
@@ -298,14 +313,20 @@ func (cu *Custodian) indexAliases(b *chunk.Batch, old, now claim) {
 			aliases.Set(b, tagSource(now.Member.ID, id), alias)
 		}
 	}
-	for _, m := range old.Merges {
-		if _, kept := slices.BinarySearchFunc(now.Merges, m, merged.compare); !kept {
-			aliases.Delete(b, mergeSource(now.Member.ID), m.Alias)
+	cu.indexMerged(b, mergeSource(now.Member.ID), old.Merges, now.Merges)
+}
+
+// indexMerged does that for one sorted list of aliases.
+func (cu *Custodian) indexMerged(b *chunk.Batch, source string, old, now []merged) {
+	aliases := history.Aliases{Store: cu.store}
+	for _, m := range old {
+		if _, kept := slices.BinarySearchFunc(now, m, merged.compare); !kept {
+			aliases.Delete(b, source, m.Alias)
 		}
 	}
-	for _, m := range now.Merges {
-		if _, had := slices.BinarySearchFunc(old.Merges, m, merged.compare); !had {
-			aliases.Set(b, mergeSource(now.Member.ID), m.Alias)
+	for _, m := range now {
+		if _, had := slices.BinarySearchFunc(old, m, merged.compare); !had {
+			aliases.Set(b, source, m.Alias)
 		}
 	}
 }
@@ -319,11 +340,16 @@ func (cu *Custodian) claims() (claims []claim, err error) {
 	return slices.DeleteFunc(claims, func(c claim) bool { return roster.Revoked(c.Member) }), err
 }
 
-// claimed returns the roots that members have tagged.
+// claimed returns the roots that members have tagged, and those from which a shared tag's is made again.
 func (cu *Custodian) claimed() (roots []chunk.Hash, err error) {
 	claims, err := cu.claims()
 	for _, c := range claims {
 		roots = append(roots, c.roots()...)
+	}
+	for _, h := range cu.lostShared() {
+		for _, a := range (history.Aliases{Store: cu.store}).Of(h, handedOnPrefix) {
+			roots = append(roots, a.Version.Bases...)
+		}
 	}
 	return roots, err
 }

@@ -44,6 +44,7 @@ type summary struct {
 	roster  chunk.Hash
 
 	handedOn handedOn
+	readOver sync.Map // the roots that only this station knows to be built on
 
 	differing sync.Map // the stations whose Records were last said to be others
 	said      sync.Map // member.ID → when it last said what they are
@@ -145,7 +146,13 @@ func (cu *Custodian) Compare(id member.ID, theirs Records) bool {
 // RecordsLoop asks the stations whose records differ from this one's, and those that the last inventory missed, as soon as they are up.
 // It also tells those of its roots that were down when the others were told.
 func (cu *Custodian) RecordsLoop(ctx context.Context) {
+	var seenTo Records
 	for pause := peers.HeartbeatInterval / 2; op.Sleep(ctx, pause) == nil; {
+		if now := cu.Records(); now != seenTo {
+			if _, err := cu.keepSharedAliases(ctx); err == nil {
+				seenTo = now
+			}
+		}
 		ids := slices.DeleteFunc(cu.unheard(), func(id member.ID) bool { return cu.x.Health.Down(id) && !cu.summary.heardLately(id) })
 		cu.summary.differing.Range(func(id, _ any) bool {
 			cu.summary.differing.Delete(id)
@@ -159,6 +166,7 @@ func (cu *Custodian) RecordsLoop(ctx context.Context) {
 			wg.Go(func() { cu.askRecords(ctx, id) })
 		}
 		wg.Wait()
+		cu.tellReadOver(ctx)
 		cu.giveUpOutdated(ctx, false)
 		if len(peers.Up(cu.x, cu.untold())) > 0 && !cu.state.wantsInventory(soon) {
 			cu.state.wantInventory(soon) // which ends by telling them

@@ -2,6 +2,7 @@ package members_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -121,5 +122,128 @@ func TestRescue_OfWhatAShutOutBoatHadCarried(t *testing.T) {
 		t.Fatal("the revoked boat has synced")
 	}
 	adopt(skua, founder, Filter{})
+	holds(founder, 2, 3)
+}
+
+func TestRescue_OfWhatIsCarriedOnANewerRoot(t *testing.T) {
+	t.Parallel()
+	for name, filter := range map[string]Filter{"whole": {}, "filtered": {Species: []string{"Mola mola"}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			station, skua := f.Stations[0], f.Join("boat")
+			station.MustCommit(PutA(`"scientificName":"Mola mola"`))
+			station.MustSync()
+			sunk := f.Join("boat")
+			sunk.MustCommit(Put(1), SetA(`"n":1`))
+			sunk.MustCommit(Patch(1, `"scientificName":"Mola mola"`))
+			want := sunk.All("")
+			if byFile(sunk, skua).Carried != 2 {
+				t.Fatal("the commits are not carried")
+			}
+			Stop(sunk)
+			revoke(f, skua)
+			adopt(skua, station, filter)
+			showsWithoutConflict(station, want)
+		})
+	}
+}
+
+func TestRescue_ThatIsUndoneLeavesACurrentMembersWork(t *testing.T) {
+	t.Parallel()
+	for _, from := range []string{"the_revoked_folder", "the_current_one"} {
+		t.Run(from, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			station, skua, tern := f.Stations[0], f.Join("boat"), f.Join("boat")
+			Must(tern.Import(Patient, Sightings(1, 3), ImportOptions{}))
+			tern.MustCommit(Put(3))
+			byFile(tern, skua)
+			skua.MustCommit(Put(5), Patch(1, `"wrong":1`), Remove(3))
+			byFile(skua, tern)
+			folder := skua
+			if from == "the_revoked_folder" {
+				tern.MustCommit(Put(4))
+				byFile(tern, skua)
+				skua.MustCommit(Put(6))
+			}
+			if revoke(f, skua); from == "the_current_one" {
+				Must(tern.Core().Rosters.Merge(station.Core().Rosters.Roster()))
+				Must(tern.Core().DB.SetAside(Patient))
+				tern.MustCommit(Put(4))
+				folder = tern
+			}
+			var file bytes.Buffer
+			Check(t, folder.PendingEdits(Patient, Filter{}, &file))
+			rescue := Must(station.Commit(Patient, &file, CommitOptions{}))
+			left := Must(station.Revert(Patient, RevertOptions{Root: rescue.Root})).LeftAlone
+			if len(left) != 2 || left[0].ID != IDOf(2) || left[1].ID != IDOf(4) || !slices.Equal(left[0].Fields, []string{"_carried"}) {
+				t.Errorf("the revert lists %v", left)
+			}
+			station.MustSync()
+			tern.MustSync()
+			showsWithoutConflict(tern, slices.Sorted(strings.Lines(Sightings(1, 5).String())))
+		})
+	}
+}
+
+func TestRescue_ThatWasUndoneIsNotSkippedInSilence(t *testing.T) {
+	t.Parallel()
+	for name, write := range map[string]func(*TestPeer){
+		"one_commit": func(p *TestPeer) { p.MustCommit(Put(1), Put(2)) },
+		"one_import": func(p *TestPeer) { Must(p.Import(Patient, Sightings(1, 3), ImportOptions{})) },
+		"several":    func(p *TestPeer) { p.MustCommit(Put(1)); p.MustCommit(Put(2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			station, skua, tern := f.Stations[0], f.Join("boat"), f.Join("boat")
+			write(skua)
+			revoke(f, skua)
+			var file strings.Builder
+			Check(t, skua.PendingEdits(Patient, Filter{}, &file))
+			root := Must(station.Commit(Patient, strings.NewReader(file.String()), CommitOptions{})).Root
+			for _, undone := range []bool{true, false, true, false} {
+				root = Must(station.Revert(Patient, RevertOptions{Root: root})).Root
+				station.MustSync()
+				_, err := tern.Commit(Patient, strings.NewReader(file.String()), CommitOptions{})
+				if !undone {
+					Check(t, err)
+				} else if !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), root) {
+					t.Fatalf("after revert %s, the same file ends with: %v", root, err)
+				}
+			}
+			tern.MustSync()
+			holds(tern, 1, 2)
+		})
+	}
+}
+
+func TestRevoke_CarriedCommitsGoOnceTheirCopiesHaveSettled(t *testing.T) {
+	t.Parallel()
+	tern, skua, _, heal := lostBase(t)
+	skua.MustCommit(Put(2))
+	byFile(skua, tern)
+	here := heal().Addr()
+	if carried := tern.SyncWith(here).Carried; carried != 1 {
+		t.Fatalf("it carries %d commits, before any has a copy", carried)
+	}
+	skua.SyncWith(here)
+	if carried := tern.SyncWith(here).Carried; carried != 0 {
+		t.Errorf("it still carries %d commits", carried)
+	}
+	holds(tern, 2)
+}
+
+func TestRescue_OfWhatIsCarriedOnALostRoot(t *testing.T) {
+	t.Parallel()
+	tern, skua, _, heal := lostBase(t)
+	skua.MustCommit(Put(2))
+	tern.MustCommit(Put(3))
+	byFile(skua, tern)
+	Stop(skua)
+	founder := heal()
+	adopt(tern, founder, Filter{})
+	founder.MustSync()
 	holds(founder, 2, 3)
 }
