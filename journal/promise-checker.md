@@ -1509,8 +1509,11 @@ The idle boat is watched on its disk, and must hear of two changes in a row. The
 | Today's | Seed 1 passed all five, with four rounds |
 | Today's | **Seed 102 of `random-reverts`, with eight rounds, failed (59).** Put a record, patch one field, revert the put, and then the patch: the patch stays, and is listed as written since. It is open, and has no test |
 | The mutant `no-news` | `idle-boat` caught it (143) |
+| Today's | **Seed 102 of `random-revocations` failed too** (59, 80 and 102), and was not traced. Seeds 101 and 102 of `random-damage`, and 101 of `random-reverts`, passed |
+| The mutant `no-spares` | `random-damage` failed (38), but by a `_deleted` conflict that was not traced to the mutant |
+| d98252e2 | Seed 1 passed all four that were played, with six rounds |
 
-That the other four catch a fault is not shown here.
+So only `idle-boat` is shown to catch a planted or known fault.
 
 **Fuzzing.** Go's can't be seeded, so `test/corpus` adds 40 seeded variants of each example. They take about 9 s in all, and found nothing. An example with a random key has other variants in each run.
 The test of multicast now also runs in a network of its own. Tests still skip without root, GDAL or QGIS.
