@@ -6,8 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/net/member"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -57,11 +60,21 @@ func (a *app) readToken(arg string) (string, error) {
 		return arg, nil
 	}
 	if term.IsTerminal(int(a.stdin.Fd())) {
-		fmt.Fprint(a.stderr, "Token: ")
+		fmt.Fprint(a.stderr, "Token (an empty line ends it): ")
 	}
-	words := bufio.NewScanner(transform.NewReader(a.stdin, unicode.BOMOverride(transform.Nop)))
-	if words.Split(bufio.ScanWords); !words.Scan() {
-		return "", op.BadInput("read the token from stdin: %w", cmp.Or(words.Err(), errors.New("it is empty")))
+	// A mail may have wrapped it. It ends once it is whole, or at an empty line.
+	const mostBytes = 64 << 10
+	token := ""
+	lines := bufio.NewScanner(transform.NewReader(io.LimitReader(a.stdin, mostBytes), unicode.BOMOverride(transform.Nop)))
+	for lines.Scan() {
+		line := strings.TrimSpace(lines.Text())
+		token += line
+		if _, err := member.Redeem(token); err == nil || line == "" && token != "" {
+			break
+		}
 	}
-	return words.Text(), nil
+	if err := lines.Err(); err != nil || token == "" {
+		return "", op.BadInput("read the token from stdin: %w", cmp.Or(err, errors.New("it is empty")))
+	}
+	return token, nil
 }

@@ -96,8 +96,9 @@ func TestJoin_ReadsItsTokenFromStdin(t *testing.T) {
 	t.Parallel()
 	shore := newFolder(t, t.TempDir())
 	station := shore.serve()
-	for _, form := range []string{"%s", "%s\n", "\ufeff%s\r\n", "\n %s \n\n"} {
-		token := fmt.Sprintf(form, shore.must("", "invite", "--role", "boat"))
+	for _, form := range []string{"%s%s", "%s%s\n", "\ufeff%s%s\r\n", "\n %s%s \n\n", "%s\r\n  %s\r\nRegards\r\n"} {
+		token := shore.must("", "invite", "--role", "boat")
+		token = fmt.Sprintf(form, token[:76], token[76:])
 		id := folder{t, t.TempDir()}.must(token, "join", "-", "--peer", station.ready[1])
 		if !strings.Contains(shore.must("", "members"), id) {
 			t.Errorf("%s is no member", id)
