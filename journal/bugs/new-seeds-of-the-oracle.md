@@ -9,5 +9,8 @@ Seeds 10200 and 11210 found that [a sync left a conflict out](sync-omits-conflic
 | 20005 | The oracle refused a withdraw | The model was wrong: a later edit whose scope lacks the row doesn't prevent one. The outcome is still judged | `withdraw_after_the_revert_of_another_row` |
 | 22725 | The oracle refused a row that was written again | The model was wrong: a copy of another member's copy doesn't say whose the import was, so no ledger has it | `own_import_comes_back_by_another_members_copy` |
 | 32794 | The oracle said that an import had hid a delete | The check was wrong: the mark was that of the member's own redo of an import that a repair had lost | `import_after_the_redo_of_a_lost_one` |
+| 40070 | The oracle said that the revert of a delete had brought too much | The check was wrong: another row had been redone meanwhile, and the revert listed that | `redone_row_shows_once_anothers_delete_is_undone` |
+
+Of about 2,000 new seeds, 15 failed. Seed 40048 found [a lost delete](undoing-a-put-and-its-delete-revives-a-record.md). Five are of [a kind that stays open](undone-rows-are-misjudged.md).
 
 The oracle's `swap` now admits only those stranded commits whose past the two boats hold.

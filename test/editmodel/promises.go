@@ -129,6 +129,7 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 			}
 		case changed && slices.ContainsFunc(standing, func(d *Commit) bool { return d.contests(id, field, comesOrGoes) }):
 			return fmt.Errorf("the revert undid another commit's %s of %s: it was %v, and is %v", field, id, was, is)
+		case was.Shown == nil && listed != nil && h.isRedoneSince(c, target, id, field):
 		case changed && !isBack:
 			return fmt.Errorf("the revert made %s %v, and it had been %v", id, is, before)
 		case !isBack && before.state(field) != after.state(field) && listed == nil:
@@ -136,6 +137,13 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 		}
 	}
 	return nil
+}
+
+// isRedoneSince reports whether revert c has seen a redo of a field that its target's root lacks.
+func (h *History) isRedoneSince(c, target *Commit, id, field string) bool {
+	return slices.ContainsFunc(h.Commits(c.Past.Minus(target.Version())), func(d *Commit) bool {
+		return d.Kind == ByRevert && d.Target.Kind == ByRevert && d.writes(id, field)
+	})
 }
 
 // hasRivals reports whether revert c has seen an edit of a record that its target's root lacks.

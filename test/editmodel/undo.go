@@ -175,7 +175,7 @@ func (s states) undo() Undoing {
 		u.Edit = s.restoring(distinct(changed, disagreeing(s.whole[0].spares().unhidden(), s.whole[1].spares().unhidden())), nil)
 	case !exists(s.before) && !isBlank(s.before) && !exists(s.now) && !isSince(stamp) && s.stands(stamp):
 		u.Edit = s.restoring(untouched, since)
-		u.Edit.restored[Mark] = nil
+		u.Edit.restored[Mark] = where(u.Edit.restored[Mark], func(v cell) bool { return v.value == Deleted && !s.now.has(v) })
 		for _, v := range s.now.cellsOf(Mark) {
 			u.Edit.restore(again(v, false, nil))
 		}

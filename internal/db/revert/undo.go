@@ -102,7 +102,9 @@ func (u undoing) restoration(changed, since names) *record.Restoration {
 func (u undoing) underTombstone(changed, since names) *record.Restoration {
 	r := u.restoring(changed.where(func(name record.Name) bool { return !since.has(name) }).withoutLoneCoordinate(changed, since), since)
 	for i, s := range r.Shares {
-		r.Shares[i].Source = s.Unmark()
+		if s.Mark != record.MarkDeleted || u.now.has(markCell(s.Source)) { // an earlier delete must outlast the undoing of a later
+			r.Shares[i].Source = s.Unmark()
+		}
 	}
 	r.Shares = append(r.Shares, u.now.sharesOf(cell.isMark)...)
 	return r
