@@ -360,6 +360,9 @@ Each group has its worst first.
 | `parentless-record-misses-its-new-cruise` | A record that has no parent event, and is moved into a haul, gets no station or cruise: `--event CRUISE` misses it, with exit 0 | fixes | [Fixed](bugs/parentless-record-misses-its-new-cruise.md) | `TestARecordWithNoParentGetsThatOfItsNewEvent` |
 | `read-that-waits-loses-its-stale-mark` | A `get` that waits for the link to come back answers from the old head, with no stale mark | the recorded check | [Fixed](bugs/read-that-waits-loses-its-stale-mark.md) | `TestStale_IsOfTheHeadThatWasRead` |
 | `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_AfterAChangeOfEvent` |
+| `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Open](bugs/revert-splits-haul-whose-others-moved.md) | `TestKnownBugARevertSplitsAHaulWhoseOtherRecordsHaveMoved` |
+| `moved-fish-gives-haul-anothers-catch` | After a fish was moved, an archive gave its new haul the old haul's catch | fixes | [Fixed](bugs/moved-fish-gives-haul-anothers-catch.md) | `TestArchiveExport_MeasurementsOfAChangedEvent` |
+| `revert-at-sea-takes-a-move-for-a-rename` | A revert took a later move to another haul for a rename, and overwrote its station | fixes | [Fixed](bugs/revert-at-sea-takes-a-move-for-a-rename.md) | `TestRevertOfAMove_WaitsForAHaulThatIsNotAboard`, `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` |
 | `undoing-a-put-and-its-delete-revives-a-record` | Undoing a put and then its delete revives a record that had been deleted before both | the oracle | [Fixed](bugs/undoing-a-put-and-its-delete-revives-a-record.md) | `test/oracle` |
 | `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |
 | `ask-skips-a-rescued-revert` | A rescued revert deleted many records of others without asking | edits | [Fixed](bugs/ask-skips-a-rescued-revert.md) | `TestRescue_AsksBeforeARevertDeletesOthersRecords` |

@@ -11,6 +11,6 @@ Seeds 10200 and 11210 found that [a sync left a conflict out](sync-omits-conflic
 | 32794 | The oracle said that an import had hid a delete | The check was wrong: the mark was that of the member's own redo of an import that a repair had lost | `import_after_the_redo_of_a_lost_one` |
 | 40070 | The oracle said that the revert of a delete had brought too much | The check was wrong: another row had been redone meanwhile, and the revert listed that | `redone_row_shows_once_anothers_delete_is_undone` |
 
-Of about 2,000 new seeds, 15 failed. Seed 40048 found [a lost delete](undoing-a-put-and-its-delete-revives-a-record.md). Five are of [a kind that stays open](undone-rows-are-misjudged.md).
+Of about 2,000 new seeds, 16 failed. Seed 40048 found [a lost delete](undoing-a-put-and-its-delete-revives-a-record.md). Six are of [a kind that stays open](undone-rows-are-misjudged.md). After the fixes, seeds 50000 to 50299 all passed.
 
 The oracle's `swap` now admits only those stranded commits whose past the two boats hold.

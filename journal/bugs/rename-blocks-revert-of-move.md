@@ -9,7 +9,7 @@ another haul, whose station had been changed since, put the record in its old ha
 
 **Fix.** A revert leaves an event if one above it, which it had changed too, must stay. In a record, a rename looks just like a move to
 another haul of the wrong station. So the revert asks for the new event's records under that station. If its target has edited them all, the whole haul goes back (`revert/renamed.go`).
-At sea it asks those aboard. A sheet likewise takes no rename for a rival of its own earlier import.
+At sea it [waits for port](revert-at-sea-takes-a-move-for-a-rename.md) unless they are all aboard. A sheet likewise takes no rename for a rival of its own earlier import.
 
 | Other option | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # An undone row is misjudged beside an old record, or another undone row
 
-**Open.** Found by the oracle of edits: seeds 1079, 1124, 10035, 10959, 22644, 22891 and 32987. About one new seed in 300 shows it. No value is lost.
+**Open.** Found by the oracle of edits: seeds 1079, 1124, 10035, 10959, 22524, 22644, 22891 and 32987. About one new seed in 300 shows it. No value is lost.
 
 | How it shows | Cause |
 |---|---|

@@ -210,12 +210,16 @@ func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Versio
 	return members, cmp.Or(err, w.Close())
 }
 
-// EachInEvents passes f the records of some events. At sea it may pass all that are aboard instead, and some twice.
-func (db *DB) EachInEvents(ctx context.Context, version history.Version, events []string, f func(key []byte, state record.State) error) error {
-	for some := range slices.Chunk(events, lookupKeys) {
-		if _, err := db.Query(ctx, version, Query{Filter: index.InAnyEvent(some)}, f); NotAboard(ctx, err) {
-			return db.eachAboard(ctx, version, f)
-		} else if err != nil {
+// EachInEvents passes f the records of some events, which are listed by index.DatasetOf. It may pass others too.
+func (db *DB) EachInEvents(ctx context.Context, version history.Version, events map[string][]string, f func([]byte, record.State) error) error {
+	sought := soughtEvents{}
+	for dataset, ids := range events {
+		for _, id := range ids {
+			sought[datasetEvent{dataset, id}] = true
+		}
+	}
+	for _, filter := range sought.filters() {
+		if _, err := db.Query(ctx, version, Query{Filter: filter}, f); err != nil {
 			return err
 		}
 	}

@@ -3,10 +3,10 @@ package revert
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
@@ -56,32 +56,63 @@ func placesOf(s record.State) (places []place) {
 	return places
 }
 
-// findRenamed notes, for each such place of some records, whether the target has edited all the records that are there.
-func (r *reverter) findRenamed(ctx context.Context, readings []reading) error {
-	events := map[string]bool{}
+// occupants describes the records that are at a place now.
+type occupants struct {
+	unknown  bool // they are out of reach
+	unedited bool // the target has not edited one
+	earlier  bool // one has had its event since the target, or before
+}
+
+// findOccupants notes those of each such place of some records.
+func (r *reverter) findOccupants(ctx context.Context, readings []reading) error {
+	found, events := map[place]*occupants{}, map[string][]string{}
 	ask := func(p place, ok bool) {
-		if _, known := r.renamed[p]; ok && !known {
-			r.renamed[p], events[p.event] = true, true
+		if ok && r.places[p] == nil {
+			found[p], events[p.dataset] = new(occupants), append(events[p.dataset], p.event)
+			r.places[p] = found[p]
 		}
 	}
 	for _, read := range readings {
 		ask(read.laterPlace())
 		ask(read.earlierPlace())
 	}
-	return r.db.EachInEvents(ctx, r.head, slices.Sorted(maps.Keys(events)), func(key []byte, state record.State) error {
-		places := slices.DeleteFunc(placesOf(state), func(p place) bool { return !r.renamed[p] })
-		if len(places) == 0 {
-			return nil
-		}
+	target := history.NewPast(ctx, r.db.Reader(), r.target.last().Version())
+	err := r.db.EachInEvents(ctx, r.head, events, func(key []byte, state record.State) error {
 		key = index.DocKey(nil, index.ID(key))
 		it := r.target.edits.Read(key, append(slices.Clip(key), 0))
 		defer it.Close()
+		shares, _ := state.ActiveShares() // a crowded record has none to give
 		edited := it.Next()
-		for _, p := range places {
-			r.renamed[p] = edited
+		later := slices.ContainsFunc(shares, func(s record.Share) bool { return record.Names(s.Fields, eventField) && !target.Has(s.Origin) })
+		for _, p := range placesOf(state) {
+			if o := found[p]; o != nil {
+				o.unedited, o.earlier = o.unedited || !edited, o.earlier || !later
+			}
 		}
-		return cmp.Or(it.Err(), context.Cause(ctx))
+		return cmp.Or(it.Err(), target.Err())
 	})
+	if !atlas.NotAboard(ctx, err) {
+		return err
+	}
+	for _, o := range found {
+		o.unknown = true
+	}
+	return nil
+}
+
+// amongEvents returns a record's undoing as its events' other records have it. known is false if those are out of reach.
+func (r *reverter) amongEvents(u undoing, read reading) (_ undoing, known bool) {
+	if p, ok := read.laterPlace(); ok {
+		if *r.places[p] == (occupants{}) {
+			u.after = u.withRename()
+		}
+		return u, !r.places[p].unknown
+	}
+	if p, ok := read.earlierPlace(); ok {
+		u.leftEvent = r.places[p].unedited
+		return u, !r.places[p].unknown
+	}
+	return u, true
 }
 
 // withRename returns the state after the target, as if that had written the events which a rename has written again.

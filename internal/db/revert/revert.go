@@ -93,7 +93,7 @@ type reverter struct {
 	authors  *atlas.Authors
 	rivals   *rivals
 	recopies *recopies
-	renamed  map[place]bool // see findRenamed
+	places   map[place]*occupants
 
 	edits   *extsort.Set // by id
 	writer  *extsort.Writer
@@ -110,7 +110,7 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 	}
 	r := &reverter{db: db, target: t, options: o, head: head, authors: atlas.NewAuthors(db), credits: credit.Tally{}}
 	r.reader, r.edits = &reader{db: db, target: t, head: head, probe: o.Probe}, db.Config().Space.NewSet()
-	r.rivals, r.renamed = &rivals{db: db, head: head, authors: r.authors}, map[place]bool{}
+	r.rivals, r.places = &rivals{db: db, head: head, authors: r.authors}, map[place]*occupants{}
 	r.recopies = &recopies{db: db, target: t}
 	defer r.recopies.close()
 	defer r.reader.close()

@@ -36,7 +36,7 @@ func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []ed
 		return nil, err
 	}
 	ctx = r.reader.context(ctx)
-	if err := r.findRenamed(ctx, readings); err != nil {
+	if err := r.findOccupants(ctx, readings); err != nil {
 		return nil, err
 	}
 	verdicts := make([]verdict, len(keys))
@@ -95,11 +95,9 @@ func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read 
 	case recopied || err != nil:
 		return verdict{left: []string{record.DeletedField}}, err
 	}
-	if p, ok := read.laterPlace(); ok && r.renamed[p] {
-		u.after = u.withRename()
-	}
-	if p, ok := read.earlierPlace(); ok {
-		u.leftEvent = !r.renamed[p]
+	u, known := r.amongEvents(u, read)
+	if !known {
+		return waitsForPort, nil
 	}
 	sight := &recordSight{rivals: r.rivals, ctx: ctx}
 	u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight

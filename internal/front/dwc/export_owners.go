@@ -115,7 +115,10 @@ func (s *eventSurvey) adopted(r eventRow, lineage []string) eventRow {
 	if home, _, _ := strings.Cut(s.get(homeKey+r.label), "\n"); s.allHave(r.under(home)) {
 		return r.under(home)
 	}
-	return r.under(lineage[0])
+	if r = r.under(lineage[0]); !s.allHave(r) { // its record was moved there
+		r.event = ""
+	}
+	return r
 }
 
 // sortOut returns those of a record's rows that are among some others too, and notes the rest.
@@ -162,7 +165,10 @@ func (s *eventSurvey) splitItems(record object, lists []itemList, lineage []stri
 			if labels = append(labels, r.label); holder == id {
 				emit(r.list.table, r.event, r.without("eventID").set(labelField, quoted(r.label)))
 			}
-		case s.get(firstKey+r.event) == id:
+		case s.get(firstKey+r.event) != id:
+		case r.stray: // a filter may have left only records that were moved, so it still says whose it was
+			emit(r.list.table, r.event, r.object)
+		default:
 			emit(r.list.table, r.event, r.without("eventID"))
 		}
 	}

@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -11,9 +12,10 @@ import (
 
 func TestArchiveExport_MeasurementsOfAChangedEvent(t *testing.T) {
 	for name, c := range map[string]struct{ ids, set, want string }{
-		"haul_renamed":   {"a b", `"eventID":"H9"`, "C,,7 H2,,90 H9,,500 H9,a,40"},
-		"cruise_renamed": {"a b c", `"parentEventID":"C9"`, "C9,,7 H1,,500 H1,a,40 H2,,90"},
-		"record_moved":   {"a", `"eventID":"H9"`, "C,,7 H1,,500 H2,,90 H9,a,40"},
+		"haul_renamed":    {"a b", `"eventID":"H9"`, "C,,7, H2,,90, H9,,500,H1 H9,a,40,"},
+		"cruise_renamed":  {"a b c", `"parentEventID":"C9"`, "C9,,7,C H1,,500, H1,a,40, H2,,90,"},
+		"to_another_haul": {"c", `"eventID":"H1"`, "C,,7,, H1,,500,,rbzkwf3j87dw2 H1,a,40,, H1,c,90,H2,"},
+		"record_moved":    {"a", `"eventID":"H9"`, "C,,7 H1,,500 H2,,90 H9,a,40"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPeer(t)
@@ -28,7 +30,10 @@ func TestArchiveExport_MeasurementsOfAChangedEvent(t *testing.T) {
 			}
 			_, err = p.Commit(t.Context(), strings.NewReader(edits), tidewater.CommitOptions{})
 			must(t, err)
-			_, files, _ := archived(t, p, Publication{})
+			path, files, _ := archived(t, p, Publication{})
+			if back, _ := converted(t, path, Options{}); !strings.Contains(fmt.Sprint(back), "500") {
+				t.Errorf("the archive is read as %v", back)
+			}
 			var m meta
 			must(t, readXML(files, metaFile, &m))
 			text, err := fs.ReadFile(files, m.Extensions[len(m.Extensions)-1].Files[0])

@@ -11,6 +11,7 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func haul(id, dataset, event, parent, higher string) string {
@@ -300,7 +301,7 @@ func TestRevertOfAMove_OfARenamedHaulAtSea(t *testing.T) {
 	boat := f.Join("boat")
 	desk{boat.Peer, t}.bring("", hauls...)
 	boat.MustSync()
-	Must(boat.Keep(Patient, Filter{IDTo: "f"}))
+	Must(boat.Keep(Patient, Filter{Dataset: []string{"survey"}}))
 	f.CutOff(true)
 	move := Must(boat.Commit(Hasty, strings.NewReader(SetA(`"parentEventID":"st2"`)), CommitOptions{}))
 	Must(boat.Commit(Hasty, strings.NewReader(SetA(`"eventID":"new"`)), CommitOptions{}))
@@ -337,4 +338,44 @@ func TestAMove_AmongSurveysThatNameNoDataSet(t *testing.T) {
 			t.Errorf("moving %s to %s gives %s, and not %s", c.id, c.to, got, c.want)
 		}
 	}
+}
+
+func TestRevertOfAMove_WaitsForAHaulThatIsNotAboard(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	desk{f.Stations[0].Peer, t}.bring("", hauls[0], haul("z", "survey", "haul2", "st2", `"real"`))
+	boat := f.Join("boat")
+	boat.MustSync()
+	Must(boat.Keep(Patient, Filter{IDTo: "b"}))
+	f.CutOff(true)
+	const above = `"parentEventID":"st2","higherEventIDs":["real"]`
+	move := boat.MustCommit(SetA(above))
+	boat.MustCommit(SetA(`"eventID":"haul2",` + above))
+	if _, err := boat.Revert(aboard, RevertOptions{Root: move}); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("the revert gives %v", err)
+	}
+	desk{boat.Peer, t}.wantEvents("a", `["haul2","st2","real"]`)
+}
+
+func TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem(t *testing.T) {
+	d := newDesk(t)
+	const above = `"parentEventID":"st9","higherEventIDs":["c9"]`
+	move := d.on(d.bring("", hauls...), SetA(above)+"\n"+`{"op":"patch","id":"b","set":{`+above+"}}")
+	d.on(move, SetA(`"eventID":"haul2"`))
+	if r := Must(d.Revert(Patient, RevertOptions{Root: move})); r.LeftAloneCount != 1 {
+		t.Errorf("the revert lists %v", r.LeftAlone)
+	}
+	d.wantEvents("a", `["haul2","st9","c9"]`)
+}
+
+func TestKnownBugARevertSplitsAHaulWhoseOtherRecordsHaveMoved(t *testing.T) {
+	knownbug.Expect(t, "nothing is listed", func(t *testing.T) {
+		d := newDesk(t)
+		move := d.on(d.bring("", hauls[0], hauls[1], haul("f", "survey", "haul1", "st1", `"test","2020"`)), SetA(`"eventID":"haul2"`))
+		d.on(move, `{"op":"patch","id":"f","set":{"parentEventID":"st2"}}`)
+		if r := Must(d.Revert(Patient, RevertOptions{Root: move})); r.LeftAloneCount == 0 {
+			t.Errorf("a is in %s, and nothing is listed", eventsOf(Must(d.Get(Patient, "a", "")).Doc))
+		}
+	})
 }
