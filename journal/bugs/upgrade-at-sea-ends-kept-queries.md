@@ -8,16 +8,13 @@ and its export waited 15 s and exited 3.
 **Cause.** The old delete has no scope flag `04`, so the row would still show if the shore had a colleague's edit of that id. The new query
 therefore needed a record that had never been aboard.
 
-**Fix.** The upgrade commits what a new delete would have done. It writes each such row again, displaced, so that no record ashore can bring it into a kept area.
-The delete's mark keeps its origin, so one revert of that delete still brings the row back. Queries have no special case.
+**Open.** Two fixes were built, and each was worse than the refusal. Only a folder of version 8 has such a delete.
 
-| Other option | Why not |
+| Fix | Why it was taken out |
 |---|---|
-| Keep refusing | Exact, but the boat has no kept query for the rest of its voyage |
-| Note the old deletes, and take their rows as deleted | That was the first fix. If a colleague had edited the record, one root had two answers |
-| Commit the delete again, with the flag | A revert of the first delete would no longer bring the row back |
+| Note the old deletes at the upgrade, and take their rows as deleted | If a colleague had edited the record, one root had two answers |
+| The upgrade commits the rows again, displaced, as a new delete would leave them | [It emptied a record that an edit kept alive](upgrade-empties-a-record-that-was-brought-back.md), by a commit that nobody had asked for |
 
-**Cost.** Such a boat gets one commit that its user didn't ask for, and so a new head. If a full disk prevents it, those queries exit 3 until port.
-It also covers a delete that came by a swap, and then conflicts with that boat's own revert.
+Nothing aboard tells whether that record lives. So without a commit, any answer can be wrong.
 
-**Tests.** `TestUpgradeAtSea_KeptQueriesStillWork`, `TestUpgradeAtSea_KeptQueriesAreAsAfterTheSync` and `TestUpgradeAtSea_TheDeleteIsUndoneByOneRevert`.
+**Tests.** `TestKnownBugAnOldDeleteEndsKeptQueriesAtSea`, and `TestUpgradeAtSea_OneRootHasOneAnswer` for the faults of both fixes.

@@ -246,10 +246,6 @@ func (s state) has(c cell) bool {
 	return found
 }
 
-func (s state) hasAll(other state) bool {
-	return !slices.ContainsFunc(other.cells, func(c cell) bool { return !s.has(c) })
-}
-
 // lackedBy returns the cells of a field that another state doesn't have.
 func (s state) lackedBy(other state, field record.Name) []cell {
 	return slices.DeleteFunc(slices.Clone(s.cellsOf(field)), other.has)

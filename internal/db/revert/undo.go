@@ -29,9 +29,6 @@ type outcome struct {
 
 // undo takes back the change from before to after, wherever that still stands.
 func (u undoing) undo() outcome {
-	if u.wasCompleted() {
-		u.after.cells = u.now.cells
-	}
 	changed, since := disagreeing(u.before, u.after), u.writtenSince()
 	switch {
 	case len(changed) == 0:
@@ -56,12 +53,6 @@ func (u undoing) undo() outcome {
 		left = append(left, markField)
 	}
 	return outcome{restore: r, listed: len(left) > 0, left: left}
-}
-
-// wasCompleted reports whether the target is a delete, and its row has since only been hidden. See atlas.CompleteDeletes.
-func (u undoing) wasCompleted() bool {
-	rewritesMark := func(s record.Share) bool { return s.Part > 0 && s.Origin == u.origin && s.Mark == record.MarkDeleted }
-	return slices.ContainsFunc(u.now.shares, rewritesMark) && u.now.hasAll(u.after) && u.after.hasAll(u.now)
 }
 
 // restoration returns what is to be written, or nil.

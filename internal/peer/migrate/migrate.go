@@ -60,7 +60,6 @@ var steps = []step{
 	{"unsettled commits", recovery.Migrate},
 	{"unused metadata", dropUnusedKeys},
 	{"log of imports", importer.Migrate},
-	{"pending deletes", atlas.CompleteDeletes},
 }
 
 // Run rewrites what earlier builds stored, unless that has been done. Only the use of spares comes before it.
