@@ -49,7 +49,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		p.Background.Go(func() { p.Directory.Follow(p.Ctx) })
 	} else {
 		if tcp, ok := l.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
-			if err := p.Node.Announce(p.Ctx, tcp.Port); err != nil {
+			if err := p.Node.Announce(p.Ctx, tcp); err != nil {
 				p.Log.Warn("other boats can't find this one by themselves yet", "error", err)
 			}
 		}

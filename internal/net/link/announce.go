@@ -13,14 +13,15 @@ import (
 
 	"github.com/hashicorp/mdns"
 	"github.com/miekg/dns"
+	"golang.org/x/net/ipv4"
 
 	"tidewater/internal/net/member"
 )
 
-// Announce tells the local networks by mDNS that this node serves on a port. It returns at once, and goes on answering
+// Announce tells the local networks by mDNS that this node serves at an address. It returns at once, and goes on answering
 // until ctx ends or the node closes, on whatever networks come up. Its error says that it answers on none for now.
-func (n *Node) Announce(ctx context.Context, port int) error {
-	a := announcer{n, port, map[string]*net.UDPConn{}}
+func (n *Node) Announce(ctx context.Context, at *net.TCPAddr) error {
+	a := announcer{n, at, map[string]*net.UDPConn{}}
 	err := a.moveTo(localNetworks())
 	started := n.spawn(func() {
 		defer a.moveTo(nil)
@@ -45,7 +46,7 @@ func (n *Node) Announce(ctx context.Context, port int) error {
 // An announcer has a socket for each network that it answers on.
 type announcer struct {
 	node    *Node
-	port    int
+	at      *net.TCPAddr
 	servers map[string]*net.UDPConn // by interface and address
 }
 
@@ -53,12 +54,12 @@ type announcer struct {
 func (a *announcer) moveTo(lans []lan) error {
 	failure, left := errors.New("there is no network interface"), a.servers
 	a.servers = map[string]*net.UDPConn{}
-	for _, l := range lans {
+	for _, l := range slices.CompactFunc(lans, func(a, b lan) bool { return a.Index == b.Index }) {
 		key := fmt.Sprint(l.Index, l.IP)
 		if server := left[key]; server != nil {
 			a.servers[key] = server
 			delete(left, key)
-		} else if server, err := a.node.announceOn(l, a.port); err == nil {
+		} else if server, err := a.node.announceOn(l, a.at); err == nil {
 			a.servers[key] = server
 		} else {
 			failure = err
@@ -73,18 +74,22 @@ func (a *announcer) moveTo(lans []lan) error {
 	return nil
 }
 
-func (n *Node) announceOn(l lan, port int) (*net.UDPConn, error) {
+func (n *Node) announceOn(l lan, at *net.TCPAddr) (*net.UDPConn, error) {
 	socket, err := net.ListenMulticastUDP("udp4", &l.Interface, lanGroup)
 	if err == nil {
-		go n.answerQueries(socket, port)
+		go n.answerQueries(socket, at)
 	}
 	return socket, err
 }
 
 // answerQueries ends when its socket is closed. A query's source may be forged, so only one answer a second may be larger
 // than its query. That is enough for other programs that browse the network. Members pad their queries.
-func (n *Node) answerQueries(socket *net.UDPConn, port int) {
+func (n *Node) answerQueries(socket *net.UDPConn, at *net.TCPAddr) {
 	var lastLarger time.Time
+	var source *ipv4.ControlMessage
+	if own := onlyAddress(at); own != nil {
+		source = &ipv4.ControlMessage{Src: own}
+	}
 	for packet := make([]byte, lanPacket); ; {
 		size, from, err := socket.ReadFromUDP(packet)
 		if errors.Is(err, net.ErrClosed) {
@@ -92,7 +97,7 @@ func (n *Node) answerQueries(socket *net.UDPConn, port int) {
 		} else if err != nil {
 			continue
 		}
-		answer := n.answerTo(packet[:size], from, port)
+		answer := n.answerTo(packet[:size], from, at)
 		if len(answer) > size {
 			if time.Since(lastLarger) < time.Second || !isOnLink(from.IP) {
 				continue
@@ -100,9 +105,17 @@ func (n *Node) answerQueries(socket *net.UDPConn, port int) {
 			lastLarger = time.Now()
 		}
 		if answer != nil {
-			_, _ = socket.WriteToUDP(answer, from) // the asker repeats its query
+			_, _ = ipv4.NewPacketConn(socket).WriteTo(answer, source, from) // the asker repeats its query
 		}
 	}
+}
+
+// onlyAddress returns the one IPv4 address that a listener is bound to, or nil.
+func onlyAddress(at *net.TCPAddr) net.IP {
+	if at.IP.IsUnspecified() {
+		return nil
+	}
+	return at.IP.To4()
 }
 
 func isOnLink(ip net.IP) bool {
@@ -114,7 +127,7 @@ func isOnLink(ip net.IP) bool {
 }
 
 // answerTo returns the answer to a packet's first question about this node, or nil.
-func (n *Node) answerTo(packet []byte, from *net.UDPAddr, port int) []byte {
+func (n *Node) answerTo(packet []byte, from *net.UDPAddr, at *net.TCPAddr) []byte {
 	var query dns.Msg
 	if query.Unpack(packet) != nil || query.Response {
 		return nil
@@ -132,7 +145,10 @@ func (n *Node) answerTo(packet []byte, from *net.UDPAddr, port int) []byte {
 		return nil
 	}
 	defer route.Close()
-	own := route.LocalAddr().(*net.UDPAddr).IP
+	own, port := onlyAddress(at), at.Port
+	if own == nil {
+		own = route.LocalAddr().(*net.UDPAddr).IP
+	}
 	service, err := mdns.NewMDNSService(name, lanService, "", name+".local.", port, []net.IP{own}, n.announcement(lanAddr(own, port)))
 	if err != nil {
 		return nil

@@ -34,14 +34,14 @@ var lanGroup = &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353}
 // lanAtlas is the TXT record by which the members of an atlas know each other.
 func (n *Node) lanAtlas() string { return "atlas=" + n.self.Atlas().String() }
 
-// A lan is an interface and its IPv4 address. Each is addressed by name, as a
+// A lan is an interface and one of its IPv4 addresses. Each is addressed by name, as a
 // network at sea may have no default route.
 type lan struct {
 	net.Interface
 	IP net.IP
 }
 
-// findLANs returns the interfaces that are up and have all the flags.
+// findLANs returns the addresses of the interfaces that are up and have all the flags.
 func findLANs(flags net.Flags) []lan {
 	var lans []lan
 	all, _ := net.Interfaces() // none is an answer too
@@ -53,7 +53,6 @@ func findLANs(flags net.Flags) []lan {
 		for _, a := range addrs {
 			if network, ok := a.(*net.IPNet); ok && network.IP.To4() != nil {
 				lans = append(lans, lan{i, network.IP})
-				break
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -26,8 +25,7 @@ func TestNeighboursFindEachOther(t *testing.T) {
 	for _, n := range []*Node{a, b, stranger} {
 		l := must(net.Listen("tcp", ":0"))
 		go n.Serve(l)
-		_, port, _ := net.SplitHostPort(l.Addr().String())
-		check(t, n.Announce(t.Context(), must(strconv.Atoi(port))))
+		check(t, n.Announce(t.Context(), l.Addr().(*net.TCPAddr)))
 	}
 	found := a.Neighbours(t.Context())
 	if len(found) != 1 || found[0].ID != b.self.ID() {
@@ -94,12 +92,29 @@ func TestAnnounce_AnswersASearchOnce(t *testing.T) {
 	for _, others := range []int{0, 20, 100} {
 		again := must(lanQuery(lanPadding, append([]Target{at(found)}, claimsOf(others)...)...))
 		answer := func(n *Node) int {
-			return len(n.answerTo(again, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}, 7400))
+			return len(n.answerTo(again, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}, &net.TCPAddr{Port: 7400}))
 		}
 		if answer(found) > 0 || answer(missed) == 0 || answer(missed) > len(again) || len(again) > 1400 {
 			t.Errorf("a query of %d bytes gets %d from one that it lists, and %d from another", len(again), answer(found), answer(missed))
 		}
 	}
+}
+
+func TestAnnounce_NamesTheAddressThatIsListenedOn(t *testing.T) {
+	f := newFleet(t)
+	asker, boat := f.node(member.Boat), f.node(member.Boat)
+	l, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Skip("this system has only one loopback address")
+	}
+	go boat.Serve(l)
+	socket := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer socket.Close()
+	go boat.answerQueries(socket, l.Addr().(*net.TCPAddr))
+	eventually(t, "the boat was found at its second address", func() bool {
+		found := asker.neighbours(t.Context(), findLANs(net.FlagLoopback), socket.LocalAddr().(*net.UDPAddr))
+		return len(found) == 1 && found[0] == Target{boat.self.ID(), l.Addr().String()}
+	})
 }
 
 func claimsOf(members int) (claims []Target) {
@@ -114,7 +129,7 @@ func TestAnnounce_AmplifiesNoFlood(t *testing.T) {
 	asker, boat := f.node(member.Boat), f.node(member.Boat)
 	socket := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer socket.Close()
-	go boat.answerQueries(socket, 7400)
+	go boat.answerQueries(socket, &net.TCPAddr{Port: 7400})
 	victim := must(net.DialUDP("udp4", nil, socket.LocalAddr().(*net.UDPAddr)))
 	defer victim.Close()
 	short, padded, packet := must(lanQuery(0)), must(lanQuery(lanPadding)), make([]byte, lanPacket)
