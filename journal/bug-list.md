@@ -5,10 +5,10 @@ The test of an open bug is expected to fail. [The known issues](../docs/known-is
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Reproduced at `d98252e2` | 144 | 7 | 1 |
-| Found since | 151 | 11 | 16 |
+| Reproduced at `d98252e2` | 145 | 7 | 0 |
+| Found since | 205 | 8 | 14 |
 | The page | 27 | 0 | 0 |
-| From the documents, and not above | 20 | 12 | 79 |
+| From the documents, and not above | 51 | 30 | 29 |
 
 ## Reproduced at `d98252e2`
 Each group has its worst first.
@@ -417,6 +417,12 @@ Each group has its worst first.
 | `keep-is-refused-on-a-slow-link` | The page refused Keep while a slow link was coming up | fixes | [Fixed](bugs/keep-is-refused-on-a-slow-link.md) | `web/test/link.test.js` |
 | `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Partly fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep` |
 | `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Fixed](bugs/sync-now-pushes-out-fetched-area.md) | `TestLaterFetchesHideNoFetchedRecord` |
+| `filling-station-stops-all-settling` | While the only other station in reach fills or catches up over a thin link, even a sync of one edit exits 3, for minutes (regression) | fixes | [Fixed](bugs/filling-station-stops-all-settling.md) | `TestCallsSettleWhileTheSecondStationFills`, `TestAgreed` |
+| `one-suborder-hides-a-shallow-classification` | One suborder, subphylum or tribe with nothing under it makes a classification without genera give a part again, with exit 0 | clients | [Fixed](bugs/one-suborder-hides-a-shallow-classification.md) | `TestClassification_withoutGeneraMayEndInAnyRank` |
+| `pandas-json-still-writes-milliseconds` | JSON from pandas still overwrites dates with milliseconds: untouched years, a date that is filled in, 1970-01-01, and an edited time with a fraction | fixes | [Fixed](bugs/pandas-json-still-writes-milliseconds.md) | `TestMillisecondsOfYearsAndEditedDates` |
+| `pandas-json-turns-dates-into-numbers` | An export that pandas saves as JSON has all its untouched dates overwritten with milliseconds | clients | [Fixed](bugs/pandas-json-turns-dates-into-numbers.md) | `TestDatesThatAProgramHasMadeMillisecondsInJSON` |
+| `second-opinion-times-out-on-thin-link` | Between two sound stations on 256 kbit/s, a second opinion is given up while the link is busy, and a sync of 5,000 edits exits 3 (regression) | fixes | [Fixed](bugs/second-opinion-times-out-on-thin-link.md) | `TestAgreed/the_only_other_is_queued` |
+| `section-hides-a-shallow-classification` | One section, subsection, cohort or clade with nothing under it still makes a classification without genera give a part, with exit 0 | fixes | [Fixed](bugs/section-hides-a-shallow-classification.md) | `TestClassification_withoutGeneraMayEndInAnyRank` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

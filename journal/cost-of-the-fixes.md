@@ -148,3 +148,28 @@ All answers were right. **The median of the stations' CPU is 19% higher,** and `
 - While a segment has only one custodian up, counts and filters without an index download what they cover.
 - `status` on a boat waits 2 to 10 s if its link has died. A patch of `eventID` waits up to 3 s at sea.
 - Folder 9, protocol 10, shore 10 and socket 11. No root has changed. [The changes](../CHANGELOG.md) list the new refusals.
+
+## With second opinions
+From `d98252e2` to `f4cd0bda`, by the same method with seed 270110. That build has [second opinions](second-opinions.md), but not yet the queue of uploads. The host was busy: a run's cores waited 6 to 223 s in all.
+
+| Each run | Before | After |
+|---|---|---|
+| The slowest large call, s | 18.5, 16.8, 19.4 | 19.3, 19.0, 20.1 |
+| The slowest small call, s | 2.50, 2.40, 2.33 | 2.78, 2.78, **3.22** |
+| The middle small call, s | 1.82, 2.17, 2.05 | 2.75, 2.33, 2.40 |
+| A boat's upload, MB | 8.86, 8.87, 8.88 | 8.85, 8.87, 8.85 |
+| A boat's download, MB | 13.9, 13.9, 13.8 | 13.8, 14.0, 13.9 |
+| The stations' CPU until the last root, s | 41.6, 31.5, 49.1 | 66.7, 62.6, 75.5 |
+| The stations' CPU in all, s | 74.9, 59.0, 81.3 | 85.0, 83.7, 101.3 |
+| Between stations, MB | 658, 661, 690 | 617, 637, 625 |
+| Written on their disks, MB | 1,348, 1,461, 1,400 | 1,607, 1,568, 1,683 |
+| The middle idle boat, MiB | 32.2, 33.0, 33.1 | 35.5, 35.5, 35.3 |
+
+All answers were right. **A small call takes about 0.4 s longer, and once missed its target of 3 s.** The median of the stations' CPU is 60% higher until the root, and 13% in all, as the second builder needs no copy.
+This machine had cores to spare. Among one-core stations, where the CPU until the root bounds a burst, calls will be slower by more. That was not measured.
+
+- Two stations on 256 kbit/s settle 5,000 edits in 36 to 69 s, where they took 11 to 45.
+- A command gives up on two silent custodians after [one timeout in all](one-timeout-for-a-silent-station.md), so a slow boat's last copy can be missed.
+- Uploads of over 512 KiB queue beyond 16 at a station. A join takes a round trip more ashore, and so does the first sync after a swap.
+- A folder has up to 8 MiB of ballast.
+- Folder 10, protocol 11, shore 11 and socket 12. No root has changed. [The changes](../CHANGELOG.md) list the new refusals.

@@ -5,8 +5,8 @@
 // Each current version has a line here, with the day on which it was raised and what a reader must know of it.
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
-//	2027-01-09  folder 10    Classifications have editions.
-//	2027-01-09  protocol 11  Classifications have editions, and some filters select other records.
+//	2027-01-09  folder 10    Classifications have editions. There are notes of proofs and unions.
+//	2027-01-09  protocol 11  Members prove their joins, and roots carry a station's word.
 //	2027-01-09  shore 11     Stations check each other's work.
 //	2027-01-09  socket 12    Searches and imports have new options and reports.
 package version
