@@ -402,6 +402,7 @@ Each group has its worst first.
 | `full-disk-cannot-reach-folder-10` | With no block free, a folder of version 9 or less could not be opened by version 10 | tests | [Fixed](bugs/full-disk-cannot-reach-folder-10.md) | `TestAnOlderFolderIsMarkedOnADiskWithNoFreeBlock` |
 | `join-from-stdin-refuses-wrapped-token` | `join -` refused a token that a mail had wrapped | guards | [Fixed](bugs/join-from-stdin-refuses-wrapped-token.md) | `TestJoin_ReadsItsTokenFromStdin` |
 | `boat-on-second-address-is-not-found` | A boat that listened on its interface's second address was not found on the LAN | guards | [Fixed](bugs/boat-on-second-address-is-not-found.md) | `TestAnnounce_NamesTheAddressThatIsListenedOn` |
+| `revoked-station-shuts-out-its-joiners-at-sea` | Revoking a station made boats at sea refuse honest members that had joined there | guards | [Fixed](bugs/revoked-station-shuts-out-its-joiners-at-sea.md) | `TestABoatAtSea_ServesAMemberWhoseStationWasRevokedSince` |
 | `no-room-passes-for-bad-input` | Running out of files or space on opening a file exited 2 | disks | [Fixed](bugs/leads-on-disks-and-files.md) | `TestADiskWithNoInodeFreeIsNoBadInput` |
 | `old-backup-blocks-status` | After an old backup is copied over a boat's folder, `status` exits 3 until a sync | disks | [Open](bugs/leads-on-disks-and-files.md) | `TestKnownBugStatusFailsOnceAnOldBackupIsCopiedOverAJournal` |
 | `pending-writers-take-quadratic-disk` | If every command is a new writer, the disk grows with their square | disks | [Open](bugs/leads-on-disks-and-files.md) | `TestKnownBugTheDiskOfPendingWritersGrowsWithTheirSquare` |

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"tidewater"
 	"tidewater/internal/db/atlas"
@@ -69,6 +70,21 @@ func TestABoatAtSea_SwapsWithAMemberOfStationsThatItNeverKnew(t *testing.T) {
 	late.put("late")
 	must(late.Sync(patient, tidewater.SyncOptions{Peer: boat.reopen().serve().addr}))
 	boat.holds("", "late")
+}
+
+func TestABoatAtSea_ServesAMemberWhoseStationWasRevokedSince(t *testing.T) {
+	f := newFleet(t, 1)
+	founder, boat := inner.Of(f.stations[0].Peer), f.join("boat")
+	check(t, inner.Of(boat.Peer).Exchange.RefreshHolders(patient))
+	late, gone := f.rogue("boat"), f.rogue("station")
+	roster := must(founder.Rosters.Roster().WithStation(gone.Self, "127.0.0.1:1", "", time.Now()))
+	must(inner.Of(boat.Peer).Rosters.Merge(must(roster.WithRevoked(founder.Self, gone.Self.ID()))))
+	check(t, f.stations[0].Close())
+	boat.serve()
+	for _, proof := range [][]byte{gone.JoinProof(late.Self.Member(), nil), gone.ProveJoin(late.Self.Member())} {
+		late.Node.Show(proof)
+		check(t, late.ShareRoster(patient, boat.target()))
+	}
 }
 
 func TestABoatAtSea_ServesNoStationThatItHasNotHeardOf(t *testing.T) {

@@ -68,9 +68,9 @@ func (b Boat) keepProof(proof []byte) error {
 	return b.X.Store.Apply(&batch)
 }
 
-// RenewProof asks the nearest station for the proof of this member's join, if it has none that every boat would take.
+// RenewProof asks the nearest station for the proof of this member's join, if it has no current one.
 func (b Boat) RenewProof(ctx context.Context) error {
-	if b.X.ProvesJoinToAnyBoat(b.proof(), b.X.Self.Member()) {
+	if b.X.ProofIsCurrent(b.proof(), b.X.Self.Member()) {
 		return nil
 	}
 	station, err := b.X.Nearest(ctx)

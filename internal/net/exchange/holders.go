@@ -153,7 +153,7 @@ func (x *Exchange) holdersAreWhole() bool {
 // One whose token had not been used by then must show the proof of its join.
 func (x *Exchange) CheckHolder(m member.Member, proof []byte) error {
 	listed, err := x.ListsHolder(m)
-	if err != nil || listed || !x.holdersAreWhole() || x.ProvesJoinToAnyBoat(proof, m) || x.ProvesJoin(proof, m) {
+	if err != nil || listed || !x.holdersAreWhole() || x.provesJoinAtSea(proof, m) {
 		return err
 	}
 	return fmt.Errorf("%w: %s shows no proof that it has joined, and %s has not heard of it; either must sync with a station first",

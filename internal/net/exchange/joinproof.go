@@ -53,11 +53,26 @@ func (x *Exchange) ProvesJoin(proof []byte, m member.Member) bool {
 	})
 }
 
-// ProvesJoinToAnyBoat reports whether a proof for m is from a station that is not known to be shut out. That is enough
-// at sea, as all the stations that a boat lists may have been replaced since it sailed.
-func (x *Exchange) ProvesJoinToAnyBoat(proof []byte, m member.Member) bool {
+// stationOf returns the station whose word and credential begin a proof for m.
+func (x *Exchange) stationOf(proof []byte, m member.Member) (_ member.Member, ok bool) {
 	first, credential, _ := splitProof(proof)
 	signer, err := member.Verify(x.Self.Atlas(), credential)
-	return err == nil && signer.Role == member.Station && x.Rosters.Roster().Admit(signer) == nil &&
-		!signer.ID.IsZero() && signerOf(first, m) == signer.ID
+	return signer, err == nil && signer.Role == member.Station && !signer.ID.IsZero() && signerOf(first, m) == signer.ID
+}
+
+// ProofIsCurrent reports whether a proof for m has the credential of its station, and that is not known to be shut out.
+func (x *Exchange) ProofIsCurrent(proof []byte, m member.Member) bool {
+	signer, ok := x.stationOf(proof, m)
+	return ok && x.Rosters.Roster().Admit(signer) == nil
+}
+
+// provesJoinAtSea also takes the word of a station that is unknown here, or has been revoked. Stations may have been
+// replaced since either boat sailed, and no proof can be renewed at sea.
+func (x *Exchange) provesJoinAtSea(proof []byte, m member.Member) bool {
+	roster := x.Rosters.Roster()
+	if signer, ok := x.stationOf(proof, m); ok && (roster.Admit(signer) == nil || roster.Revoked(signer)) {
+		return true
+	}
+	older := signerOf(proof, m) // of a proof that is only a word
+	return x.ProvesJoin(proof, m) || slices.ContainsFunc(roster.RevokedStations(), func(s member.Member) bool { return s.ID == older })
 }
