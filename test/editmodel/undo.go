@@ -401,7 +401,10 @@ func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bo
 	case field == Mark, s.added(field) == nil:
 		return nil, !isSince && !stampsChanged
 	}
-	return rival.origin, s.stands(field) && (rowStands || rival.field != "" && isValue(rival))
+	wasLeft := rival.field == "" && s.now.cellsOf(stamp).any(func(v cell) bool { // by the revert that brought another row back
+		return v.restored && v.origin == row.origin && v.by.Past.Has(s.origin)
+	})
+	return rival.origin, s.stands(field) && (rowStands || rival.field != "" && isValue(rival) || wasLeft)
 }
 
 func (s states) omittedBesideRival(field string) bool {

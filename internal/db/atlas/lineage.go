@@ -243,6 +243,8 @@ func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*ext
 		was, is, of := index.EventsOf(state), index.EventsOf(patched), surveyOf(state, index.DatasetOf(patched))
 		if m, ok := moveOf(e, state); ok && m.rank == 1 && m.to == "" {
 			is = is[:1]
+		} else if ok && m.rank == 0 && m.to != m.from {
+			is = is[1:] // those are above its old event, and the new one may be among them
 		} else if ok && m.rank == 1 && m.to != m.from {
 			further[datasetEvent{m.survey.dataset, m.to}] = true
 		}

@@ -192,7 +192,14 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 	case isMark(name), removed:
 		return record.Dot{}, !since.has(name) && !since.has(stampField)
 	}
-	return rival.origin, u.stands(name) && (rowStands || hasRival && !rival.removal)
+	return rival.origin, u.stands(name) && (rowStands || hasRival && !rival.removal || !hasRival && u.wasLeftAlone(row))
+}
+
+// wasLeftAlone reports whether a row was brought back by a revert that had seen the target, and so left its values alone.
+func (u undoing) wasLeftAlone(row cell) bool {
+	return slices.ContainsFunc(u.now.shares, func(s record.Share) bool {
+		return s.Part > 0 && s.Stamp != 0 && s.Origin == row.origin && u.sight.saw(s.Dot, u.origin)
+	})
 }
 
 // laterDelete returns the origin of the last mark since the target that has not only taken a row back. It may be zero.

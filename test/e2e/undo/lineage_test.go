@@ -38,6 +38,8 @@ func TestAMovedRecordTakesTheEventsAboveItsNewPlace(t *testing.T) {
 		`"parentEventID":"2020"`: `["haul1","2020"]`,
 		`"parentEventID":null`:   `["haul1"]`,
 		`"eventID":"haul2"`:      `["haul2","st2","real","2021"]`,
+		`"eventID":"st1"`:        `["st1","test","2020"]`,
+		`"eventID":"2020"`:       `["2020"]`,
 		`"eventID":"2021"`:       `["2021"]`,
 		`"eventID":"new"`:        `["new","st1","test","2020"]`,
 		`"parentEventID":"new","higherEventIDs":["test","2020"]`: `["haul1","new","test","2020"]`,
