@@ -8,4 +8,6 @@
 
 **Fix.** It does if that row was replaced by a revert that had seen the patch. Going by the restored stamp's answered fields was tried first, and missed rows from before exact commits.
 
+**What remains.** The field then has the put's value, as the put's revert had left it alone. Reverting the put again lists it, and doesn't change it.
+
 **Test.** `patch_is_undone_after_the_put_under_it` in `test/oracle`
