@@ -96,12 +96,28 @@ func TestCopyFromASlowBuilderIsTakenFromAPartner(t *testing.T) {
 	}
 }
 
-func TestCopiesAreListedAndCompressedOnce(t *testing.T) {
+// withEachNumberOfCopies runs a test on three stations. One that confirms a segment has built it too, and is sent no copy.
+func withEachNumberOfCopies(t *testing.T, test func(t *testing.T, f *Fleet, copies float64)) {
 	t.Parallel()
-	f := NewFleet(t, 3, 10)
-	f.Load(8000)
-	f.AwaitAllCopies()
-	f.BuildOnce()
+	for name, copies := range map[string]float64{"confirmed": 1, "built_once": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 3, 10)
+			f.Load(8000)
+			f.AwaitAllCopies()
+			if copies == 2 {
+				f.BuildOnce()
+			}
+			test(t, f, copies)
+		})
+	}
+}
+
+func TestCopiesAreListedAndCompressedOnce(t *testing.T) {
+	withEachNumberOfCopies(t, checkListedAndCompressedOnce)
+}
+
+func checkListedAndCompressedOnce(t *testing.T, f *Fleet, copies float64) {
 	totals := func() (compared, sealed, served float64) {
 		return f.Total("tidewater_custody_compared_segments_total"), f.Total("tidewater_custody_sealed_bytes_total"), f.Total("tidewater_custody_served_bytes_total")
 	}
@@ -109,7 +125,7 @@ func TestCopiesAreListedAndCompressedOnce(t *testing.T) {
 	f.Stations[0].MustCommit(Patch(1, `"count":1`), Patch(5000, `"count":2`))
 	f.Stations[0].MustSync()
 	f.AwaitAllCopies()
-	if nowCompared, nowSealed, nowServed := totals(); nowCompared != compared || nowServed == served || nowServed-served != 2*(nowSealed-sealed) {
+	if nowCompared, nowSealed, nowServed := totals(); nowCompared != compared || nowServed == served || nowServed-served != copies*(nowSealed-sealed) {
 		t.Errorf("%v segments were walked, and %v bytes compressed to serve %v", nowCompared-compared, nowSealed-sealed, nowServed-served)
 	}
 }

@@ -227,11 +227,10 @@ func TestACollectionSparesTheCheckpoint(t *testing.T) {
 }
 
 func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
-	t.Parallel()
-	f := NewFleet(t, 3, 10)
-	f.Load(8000)
-	f.AwaitAllCopies()
-	f.BuildOnce()
+	withEachNumberOfCopies(t, checkOnlyChangesAreSent)
+}
+
+func checkOnlyChangesAreSent(t *testing.T, f *Fleet, copies float64) {
 	// Only the packs count. The store's whole size includes its index, which may be saved at any moment.
 	stored := func() (sum int64) {
 		for _, s := range f.Stations {
@@ -246,8 +245,8 @@ func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
 	f.Stations[0].MustCommit(Patch(1, `"count":1`))
 	f.Stations[0].MustSync()
 	f.AwaitAllCopies()
-	if n := f.Total("tidewater_custody_copied_segments_total") - copied; n != 2*4 || f.Total("tidewater_custody_fetched_segments_total") != fetched {
-		t.Errorf("%v segments were copied, not two copies of a document's four", n)
+	if n := f.Total("tidewater_custody_copied_segments_total") - copied; n != copies*4 || f.Total("tidewater_custody_fetched_segments_total") != fetched {
+		t.Errorf("%v segments were copied, not %v of each of a document's four", n, copies)
 	}
 	if grown := stored() - before; grown <= 0 || grown > 64<<10 {
 		t.Errorf("one edit took %d bytes on the three stations", grown)
