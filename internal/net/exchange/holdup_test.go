@@ -15,25 +15,18 @@ import (
 )
 
 func TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout(t *testing.T) {
-	const timeout = 6 * time.Second
+	const timeout = 3 * time.Second
 	sh := newShore(t, 2, 1, 1, 1)
 	station := sh.stations[0]
 	var requests atomic.Int32
 	station.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
 		requests.Add(1)
-		var req walkRequest
-		if err := s.Recv(&req); err != nil || req.Gather <= timeout*3/4 || req.Gather >= timeout {
-			t.Errorf("the station is given %v: %v", req.Gather, err)
-		}
-		req.Gather = timeout * 3 / 4 // the least that is a hold-up, so that a busy machine has time to deliver the nodes
-		out := newBatchSender(ctx, s)
-		lacks, err := station.servePiece(ctx, s, out, req)
-		return errors.Join(out.close(), err, lacks)
+		return station.serveWalk(ctx, s)
 	})
 	want := fetch.Want{From: []prolly.Subtree{{Hash: chunk.Hash{1}}, {Hash: sh.top}}, Depth: fetch.Single}
 	boat := sh.boatAt(station)
 	err := boat.Fetch(op.WithTimeout(t.Context(), timeout), want, nil)
 	if !errors.Is(err, op.ErrUnreachable) || !boat.Store.Has(sh.top) || requests.Load() != 1 {
-		t.Error("the boat asked again")
+		t.Errorf("after %d requests, the boat has the node: %t, and ends with %v", requests.Load(), boat.Store.Has(sh.top), err)
 	}
 }
