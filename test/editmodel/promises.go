@@ -129,7 +129,7 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 			}
 		case changed && slices.ContainsFunc(standing, func(d *Commit) bool { return d.contests(id, field, comesOrGoes) }):
 			return fmt.Errorf("the revert undid another commit's %s of %s: it was %v, and is %v", field, id, was, is)
-		case was.Shown == nil && listed != nil && h.isRedoneSince(c, target, id, field):
+		case was.Shown == nil && listed != nil && is.Shown != nil && h.addsOnlyRedone(c, target, id, field):
 		case changed && !isBack:
 			return fmt.Errorf("the revert made %s %v, and it had been %v", id, is, before)
 		case !isBack && before.state(field) != after.state(field) && listed == nil:
@@ -139,11 +139,19 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 	return nil
 }
 
-// isRedoneSince reports whether revert c has seen a redo of a field that its target's root lacks.
-func (h *History) isRedoneSince(c, target *Commit, id, field string) bool {
-	return slices.ContainsFunc(h.Commits(c.Past.Minus(target.Version())), func(d *Commit) bool {
-		return d.Kind == ByRevert && d.Target.Kind == ByRevert && d.writes(id, field)
-	})
+// addsOnlyRedone reports whether revert c leaves a field all its values from before the target, and besides those
+// only ones of a redo that the target had not seen. There must be such a redo.
+func (h *History) addsOnlyRedone(c, target *Commit, id, field string) bool {
+	var redone []string
+	for _, d := range h.Commits(c.Past.Minus(target.Version())) {
+		if d.Kind == ByRevert && d.Target.Kind == ByRevert {
+			for _, v := range d.Edits[id].restored[field] {
+				redone = append(redone, v.value)
+			}
+		}
+	}
+	before, is := h.Root(target.Past)[id].View().values(field), h.Root(c.Version())[id].View().values(field)
+	return len(redone) > 0 && slices.Equal(distinct(is, before), distinct(is)) && slices.Equal(distinct(is, redone), distinct(before, redone))
 }
 
 // hasRivals reports whether revert c has seen an edit of a record that its target's root lacks.
