@@ -1517,3 +1517,35 @@ So only `idle-boat` is shown to catch a planted or known fault.
 
 **Fuzzing.** Go's can't be seeded, so `test/corpus` adds 40 seeded variants of each example. They take about 9 s in all, and found nothing. An example with a random key has other variants in each run.
 The test of multicast now also runs in a network of its own. Tests still skip without root, GDAL or QGIS.
+
+## Recorded runs of 173a2ce3
+The outside recorder made 36 runs on 3 to 32 stations, with 121,128 calls and 1,948 faults. None was repeated or dropped, but a fault of the recorder cut seed 971001 short.
+1,556 answers and 204 writes couldn't be judged. **No later build was recorded in this campaign.**
+
+| Result | |
+|---|---|
+| Four bugs | Undoing a rescue erased carried commits (5, 59). `history` left out commits under a rescued copy (41, 72). `pending` called a live record deleted (60, 72). An interrupted dry run said that it might have committed (74) |
+| Late calls (14) | 237, which were only counted |
+| Old heads not marked stale (77) | Ten on automatic boats, 15 to 38 s old. That is meant, but the promise didn't say so |
+| `pending` (60) | Four times it left out rows that were imported and undone at sea. That too is meant, though the promise said every record |
+| A copy and its original both settled (80) | 15, which is allowed. One was traced |
+| The two restores of all stations | Neither ended on one root (130), as the backup lacked later commits. Whether a boat could have supplied them was not checked |
+| What held | Of 4.4 million records, 118,622 conflicts and 4,600 credits, none differed from the model but in `pending`. No same commits gave two roots. No saved commit was lost and no fresh root was stale, which the runs of loss and restore don't judge. Memory peaked at 475 MiB |
+
+The model shares the product's rules for reverts and copies, and agreed with the first bug. Wrong clocks, hostile members, taxa, events, the page and costs were not judged.
+
+### The judge's new allowances
+Five of the seven were added after a run had failed, and the same histories were judged again. A second reader held each against the judge's code and that build's documents, and judged no history again.
+
+| It allows | Justified? |
+|---|---|
+| A revert at sea within a pending row | Yes, by `help revert`. The recorded scope must be exactly the predicted one |
+| The refusal of a file that lacks a field | **In part.** It asks that two rows would lose it, and counts those in doubt. For JSON the rule also needs most rows, so a needless refusal could pass |
+| `--corrects` writing unchanged rows after a restore | Yes, by docs/formats.md. It ends at the next settled sync, and also follows other losses of a disk |
+| A rescuer's head without the file's settled commits | Yes, as they must be in the final root. But only the changelog said so: `help commit`, docs/operations.md and docs/promises.md said that the head always moves |
+| A part of `credits`, with exit 3 | Yes, by its help. It must say so, and count no record too many. The peer needn't be at sea |
+| The refusal of an export's `--update` | **In part.** Right for a deleted record, and for an export ahead of the head. But after any earlier try of that export, even a failed one, the refusal's cause is not checked |
+| The refusal of a rescue's revert | Yes, by docs/operations.md. The rescue must have that member's imports or reverts |
+
+One more was not listed: on a second import of an export, the judge doesn't check that others' later values survive. That is **not justified,** as only the folder's own cells may be replaced. So promise 112 was checked only for first imports.
+The judge caught all 29 planted lies, but none of those is in an export's cells. Its other changes predict exactly, or are stricter, as the removal of a wait before the last syncs is.
