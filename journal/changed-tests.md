@@ -643,3 +643,38 @@ The reader wrote none of these changes, and planted no fault. Changes after d838
 
 `TestRepair_CountsTheDamagedChunks` wants `Damaged`. A first draft also wanted 0 of a second repair, which reported 2 again. That was not traced, and is not asserted.
 `TestAreasOnWGS84` measures the polygon at sea. Without its margin, that measure says aboard although the query exits 3, which is now a known bug. No fix was tried.
+
+## A third reading after 173a2ce3
+The reader wrote none of the changes up to c9251470, and read each that altered or removed a line of a test. No fault was planted. The checker, the page's tests and the race detector were not run.
+The reader's own four changes have had no second reader.
+
+### Eased, and put right
+| Test | Verdict |
+|---|---|
+| The model's `Relayed` | **It excused a bug,** and is gone. [The same file contests later corrections](bugs/twice-rescued-import-is-written-again.md), which is now a known bug |
+| `CheckRevert`'s `isRedoneSince` | A sound reason, but too wide: after any redo, a listed record could have any values, or stay deleted. Now it must come back with all its old values, and add only the redo's. Seed 40070 passes |
+| `TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout` | Eased in its timing. It has its 3 s and the real handler again, with one try, and passed 20 of 20 at a load of over 100. Its margin is 0.4 s, so a process that stands still can fail it |
+| `BuildOnce` in the two tests of copies' bytes | A sound reason: without it exactly half as much is copied. But the default path was untested. Each now runs both ways, with exact counts and the same bounds; 6 of 6 passed |
+
+### Looser, and left so
+| Test | Verdict |
+|---|---|
+| `MayWithdraw` | Sound. An edit whose scope lacks the row doesn't act on it, and `checkWithdrawal` still judges the outcome |
+| `CheckImport`'s `undoesOwn` | Sound. It excuses only the mark of a member's revert of its own import, after which the file is to add its rows again |
+| The model's new cases of undoing | They restate the product's, so only the sequences' stated values vouch for them |
+| `TestADiskWhoseReserveIsUsedUpCollects` | **The old test still fails,** 5 of 5: the ballast frees 1,015 KiB, and the pack needs 2,561. Its mock can't shorten a file, as real disks can, so the change is sound. By the code, a pack with a hard link is still in the old state |
+| The known bug of an earlier build's revert of a copy (K40) | **The old test still fails.** It had no copy, and a bare delete for the revert, so the new one is nearer the truth. Neither runs an earlier build |
+| `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` | The old test still fails, but was wrong: it aged the base after the call that renews it |
+| `TestUpgradeAtSea_KeptQueriesStillWork` | **It passed, and is now a known bug.** A refusal has replaced a wrong answer, and is listed |
+| `TestARetiringStationComparesRecordsAgain…` | Gone with its function. `TestRetire_EndsWhileTagsKeepComing` has its busy station, but not its silent one |
+
+### As strict, or stricter
+| Test | Verdict |
+|---|---|
+| The replaced tests of K60, K74 and K106 | **Each old test, unchanged, passed 5 of 5,** K74's with its 3 s. The new ones demand more. K60's first fetches the list of holders: by the code, a boat without the whole list asks for no proof |
+| `refusedAsRetired` | It needs exit 2, those words, and a `retire` begun on that disk, though not one that succeeded. Bad input that was committed is judged first |
+| The floods | The same load and limit, and one more case |
+| "one answer is not taken for that of two questions" | The wait only fixes the order that the test already asserted. Both questions are still open at once |
+| The two tests of aliases in `tags_test.go` | They leave out only the new, honest alias of a union |
+| `whatASyncGives`, the oracle's `swap` and `noteCopy`, tickets, hearings, the sequencer's scenarios, the simulator, and the fuzz tests' examples | Stricter, or the same |
+| The other known bugs that became plain tests | The same inputs and checks, or more. K75's has the usual timeout in place of a short one |

@@ -75,7 +75,6 @@ type Commit struct {
 	Table    string  // of an import
 	Target   *Commit // the original of what a revert undoes
 	Original *Commit // itself, unless it is a copy
-	Relayed  bool    // it is a copy of another member's copy, which doesn't say whose the original was
 	Past     Set
 	Edits    map[string]Edit
 
@@ -92,7 +91,7 @@ func (c *Commit) Version() Set { return c.Past.With(c) }
 
 // isOwnOf reports whether a member made both the commit and its original.
 func (c *Commit) isOwnOf(member string) bool {
-	return c.Member == member && c.Original.Member == member && !c.Relayed
+	return c.Member == member && c.Original.Member == member
 }
 
 // A Set is some commits of one history: the bytes of a number that has a bit for each.

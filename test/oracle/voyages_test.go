@@ -165,7 +165,6 @@ func (w *world) damage(f *folder, s step) {
 	}
 	spoilt := w.spoil(f, c, s.has("spare"))
 	had, aboard, named := f.Head, f.aboard(), w.onlyNamed(f)
-	w.copying = aboard
 	mustAsk := w.repair(f, s)
 	if mustAsk {
 		f.givenUp = f.givenUp.Union(spoilt)
@@ -280,7 +279,6 @@ func (w *world) rescue(f *folder, s step) {
 	if from.pending() == "" || from.carried != "" {
 		return
 	}
-	w.copying = from.pending()
 	var file bytes.Buffer
 	Check(w, from.PendingEdits(Patient, Filter{}, &file))
 	had := f.Head

@@ -45,7 +45,6 @@ type world struct {
 	labels    map[string]*model.Commit
 	settled   map[chunk.Hash]model.Set // each root that the station has made
 	stranded  model.Set                // were carried without all that they build on, and may settle once that does
-	copying   model.Set                // the commits that the last rescue or repair could copy
 	collected bool                     // whether the station has given up any
 
 	began time.Time
@@ -250,18 +249,11 @@ func (w *world) noteCopy(f *folder, tip history.Tip) {
 		if original.Dot == modelDot(read.Original) {
 			c := *original
 			c.Member, c.Dot, c.Past = f.Member, modelDot(read.Dot), w.setOf(f, read.Parent)
-			c.Relayed = w.isRelayed(original)
 			w.note(tip, c)
 			return
 		}
 	}
 	w.Fatalf("%s has a commit that nobody made: %+v", f.Member, read)
-}
-
-// isRelayed reports whether a commit is being copied only from other members' copies.
-func (w *world) isRelayed(original *model.Commit) bool {
-	from := slices.DeleteFunc(w.Commits(w.copying), func(c *model.Commit) bool { return c.Original != original })
-	return len(from) > 0 && !slices.ContainsFunc(from, func(c *model.Commit) bool { return c.Member == original.Member && !c.Relayed })
 }
 
 // noteContest adds to the model the commit by which a sync puts in conflict a field that an old import has brought back.
