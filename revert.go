@@ -38,7 +38,8 @@ type LeftAlone struct {
 	// Fields has "_deleted" if the record has been deleted or brought back, and only "_out_of_reach" if it is that.
 	// "_undone" follows the latter if the row was taken back before. OutOfReach doesn't count such a record.
 	// It has "_crowded" if the record's values and conflicts are too large to bring back.
-	// It has only "_carried" if the target is a rescue that has a current member's edit of the record.
+	// It has "_carried" if the target is a rescue that has a current member's edit of the record, and then "_rescued"
+	// if the rescued member's edits of it stand too.
 	Fields []string `json:"fields"`
 }
 

@@ -44,11 +44,25 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 }
 
 func (p *Peer) rescueOptions(o CommitOptions) rescue.Options {
-	options := rescue.Options{Parent: o.Parent, Message: o.Message}
+	options := rescue.Options{Parent: o.Parent, Message: o.Message, Revoked: p.revokedMembers}
 	if p.core.WorkingStation() == nil && !p.core.IsOnlyStation() {
 		options.Newest = p.core.NewestRoot
 	}
 	return options
+}
+
+// revokedMembers goes by the list of members, as the roster may name only their tokens. No rescue fails for lack of that.
+func (p *Peer) revokedMembers(ctx context.Context, ask bool) map[[32]byte]bool {
+	calls, _ := p.core.Directory.Known()
+	if ask {
+		more, _ := p.core.Members(op.Afresh(ctx))
+		calls = append(calls, more...)
+	}
+	roster, revoked := p.core.Rosters.Roster(), map[[32]byte]bool{}
+	for _, c := range calls {
+		revoked[c.Member.ID] = roster.Revoked(c.Member)
+	}
+	return revoked
 }
 
 func askIf(ctx context.Context, ask bool) context.Context {

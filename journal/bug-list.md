@@ -381,6 +381,8 @@ Each group has its worst first.
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
 | `remade-shared-tag-dies-with-its-member` | A shared tag that a boat brought back after a restore is collected once that boat is revoked | operations | [Fixed](bugs/remade-shared-tag-dies-with-its-member.md) | `TestRestore_aRemadeSharedTagOutlivesItsClaim` |
 | `undone-rescue-erases-carried-commits` | Undoing a rescue erases a current member's work that the folder carried | recorder | [Fixed](bugs/undone-rescue-erases-carried-commits.md) | `TestRescue_ThatIsUndoneLeavesACurrentMembersWork` |
+| `undone-rescue-keeps-revoked-boats-deletes` | Undoing a rescue leaves the revoked boat's edits of a current one's records, if the two had swapped both ways (regression) | fixes | [Fixed](bugs/undone-rescue-keeps-revoked-boats-deletes.md) | `TestRescue_IsUndoneAfterSwapsBothWays` |
+| `earlier-rescue-is-undone-with-carried-commits` | Undoing a rescue that an earlier build printed or committed erases a current member's work that the folder carried | fixes | [Partly fixed](bugs/earlier-rescue-is-undone-with-carried-commits.md) | `TestRescue_OfAnEarlierBuildsFileIsUndoneWithoutCarriedCommits`, `TestKnownBugAnEarlierBuildsRescueIsUndoneWithItsCarriedCommits` |
 | `rescue-omits-carried-commits-on-a-newer-root` | A rescue leaves out the commits that the folder carries for a boat with a newer root | fixes | [Fixed](bugs/rescue-omits-carried-commits-on-a-newer-root.md) | `TestRescue_OfWhatIsCarriedOnANewerRoot` |
 | `retire-exits-0-without-last-commits` | `retire` exits 0 while commits that the station has confirmed are on no other | operations | [Fixed](bugs/retire-exits-0-without-last-commits.md) | `TestRetire_ConfirmsNothingMore` |
 | `same-archive-after-upgrade-undoes-corrections` | After the upgrade, importing the very same archive brings back deleted records and covers corrected names and positions | fixes | [Fixed](bugs/same-archive-after-upgrade-undoes-corrections.md) | `TestMending`, `TestARowCarriesTheReadingOfFolderVersion8` |

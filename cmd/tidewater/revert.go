@@ -66,6 +66,8 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 			a.hint("Undone before, and any other record with its id is out of reach: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.CrowdedField) {
 			a.hint("Left alone, as its values and conflicts are too large to bring back; history shows them: %s", printable(left.ID))
+		} else if slices.Contains(left.Fields, revert.RescuedField) {
+			a.hint("Left alone, with the rescued member's edits too, as a current member has patched its row: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.CarriedField) {
 			a.hint("Left alone, as the rescue carried a current member's edit of it; history shows the commits: %s", printable(left.ID))
 		} else {

@@ -11,6 +11,6 @@ so it undoes the revoked member's edits of Tern's records, and leaves Tern's own
 
 **Not chosen.** Leaving those commits out of the file loses them if their boat sinks. Putting their copies before the rescue's first commit fails for those that build on a rescued one. A change of the merge rule would change roots.
 
-**Cost.** If a carried commit builds on a rescued one, the records that it edits are left whole, and listed. A rescue that an earlier build printed or committed is undone as before: revert the revert.
+**Cost.** At first, a carried commit that built on a rescued one [kept its records from being undone](undone-rescue-keeps-revoked-boats-deletes.md). [Earlier builds' rescues](earlier-rescue-is-undone-with-carried-commits.md) name no members.
 
 **Test.** `TestRescue_ThatIsUndoneLeavesACurrentMembersWork`, `TestStartOfRescue_NamesAnyNumberOfWriters`.

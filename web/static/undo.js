@@ -9,6 +9,7 @@ const reasons = new Map([
   ['_deleted', 'Deleted or written whole since'],
   ['_out_of_reach', 'Not aboard'],
   ['_carried', 'Carried for another member'],
+  ['_rescued', 'the rescued edits stand too'],
   ['_undone', 'undone before'],
 ]);
 

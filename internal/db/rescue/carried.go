@@ -3,6 +3,7 @@ package rescue
 import (
 	"context"
 	"encoding/hex"
+	"maps"
 	"slices"
 
 	"tidewater/internal/db/atlas"
@@ -55,6 +56,9 @@ func currentAuthors(ctx context.Context, db *atlas.DB, script *recovery.Script, 
 		isOwn := signer != nil && o.Author == signer.PublicKey() || signer == nil && db.HasWrittenAs(o.Tip.Writer)
 		rescued[o.Author] = rescued[o.Author] || revoked[o.Tip.Writer] || isOwn && !forOthers
 	}
+	if len(rescued) > 1 {
+		keys = []string{}
+	}
 	for author, is := range rescued {
 		if !is {
 			keys = append(keys, hex.EncodeToString(author[:]))
@@ -62,6 +66,25 @@ func currentAuthors(ctx context.Context, db *atlas.DB, script *recovery.Script, 
 	}
 	slices.Sort(keys)
 	return keys
+}
+
+// stillCurrent returns those of a file's current authors whom this peer doesn't know to be revoked either. A file that
+// doesn't say who is current is for its revoked authors, if it has any.
+func (c *committer) stillCurrent(ctx context.Context, f *file) map[[32]byte]bool {
+	current := map[[32]byte]bool{}
+	for i := range f.script.Len() {
+		author := f.script.At(i).Author
+		current[author] = f.current == nil || f.current[author]
+	}
+	authors := len(current)
+	if authors > 1 && c.options.Revoked != nil {
+		revoked := c.options.Revoked(ctx, f.current == nil)
+		maps.DeleteFunc(current, func(author [32]byte, _ bool) bool { return revoked[author] })
+	}
+	if len(current) == authors {
+		return f.current
+	}
+	return current
 }
 
 // carriedWriters returns the origins' writers of those members' commits that a replay copies.

@@ -23,6 +23,8 @@ type Options struct {
 	Message string
 	// Newest returns the stations' newest root. It is nil for a peer whose head follows that by itself.
 	Newest func(context.Context) (chunk.Hash, error)
+	// Revoked, unless it is nil, returns the members whom this peer knows to be revoked. It may ask the stations first.
+	Revoked func(ctx context.Context, ask bool) map[[32]byte]bool
 }
 
 // A Result describes what Commit has saved.
@@ -103,7 +105,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 		return Result{}, err
 	}
 	defer f.close()
-	if c.current = f.current; f.script.Len()+f.passed == 0 {
+	if f.script.Len()+f.passed == 0 {
 		return Result{}, op.BadInput("the file has no commits left")
 	}
 	if err := c.db.Config().AwaitHead(ctx); err != nil {
@@ -113,6 +115,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	if err := c.resolveNewest(ctx, f); err != nil {
 		return Result{}, err
 	}
+	c.current = c.stillCurrent(ctx, f)
 	replaced, err := c.resolveBases(ctx, f)
 	if err != nil {
 		return Result{}, err

@@ -47,8 +47,9 @@ type begin struct {
 	// Own has the last of each writer's commits that had settled, as far as a peer that is shut out knows.
 	Own   []string `json:"own,omitempty"`
 	Steps []step   `json:"steps,omitempty"`
-	// Current has the members whose commits in the file may yet settle without it.
-	Current []string `json:"current,omitempty"`
+	// Current has the members whose commits in the file may yet settle without it. It is nil if the file has only the
+	// rescued member's, or is from an earlier build.
+	Current []string `json:"current,omitzero"`
 }
 
 type end struct {

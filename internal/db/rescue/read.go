@@ -158,7 +158,9 @@ func (f *file) takeBegin(line []byte) error {
 			return badLine{errBadHeader}
 		}
 	}
-	f.current = map[[32]byte]bool{}
+	if b.Current != nil {
+		f.current = map[[32]byte]bool{}
+	}
 	for _, digits := range b.Current {
 		var author [32]byte
 		if !fillFromHex(author[:], digits) {

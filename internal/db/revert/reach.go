@@ -105,7 +105,11 @@ func (r *reader) open(ctx context.Context) (err error) {
 		return err
 	}
 	first, second, err := r.target.versions(ctx, r.db)
-	open(before, first)
+	if len(r.target.carried) == 0 {
+		open(before, first)
+	} else if open(before, second); err == nil { // what stays of a rescue counts as coming before it
+		r.snapshots[before].Omit(r.target.undoneWriters())
+	}
 	open(after, second)
 	return err
 }

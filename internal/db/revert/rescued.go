@@ -1,7 +1,6 @@
 package revert
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -25,24 +24,20 @@ func (t *target) readRescued(ctx context.Context, db *atlas.DB, add func(part in
 		return err
 	}
 	parts, t.commits, t.rescue = history.PastFirst(parts), t.commits[:1], true
-	stays := func(p history.Part) bool { return history.IsCarriedIn(first.Message, p.OriginWriter) }
-	early, oldest := earlyParts(parts, stays)
-	for i, p := range slices.Backward(parts) {
-		carried := stays(p)
+	for _, p := range slices.Backward(parts) {
+		carried := history.IsCarriedIn(first.Message, p.OriginWriter)
 		commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
 			switch {
 			case d.Seq < p.From || d.Seq > p.To || e.Op == record.Seen:
 				return nil
-			case early[i]: // any edit that is undone counts before this one
+			case carried: // any edit that is undone counts before this one
 				return add(0, record.NewSeen(e.ID, nil))
-			case carried: // none does, as the record's states can't tell the two apart
-				return add(oldest, record.NewSeen(e.ID, nil))
 			}
 			return add(len(t.commits)+int(p.To-d.Seq), e)
 		})
 		if err != nil {
 			return err
-		} else if early[i] {
+		} else if carried {
 			t.carried = append(t.carried, p.EndTip())
 			continue
 		}
@@ -54,17 +49,18 @@ func (t *target) readRescued(ctx context.Context, db *atlas.DB, add func(part in
 	return t.checkOutsideLedger(db.Config().Signer.PublicKey())
 }
 
-// earlyParts says which of a rescue's parts stay, and build only on others that do, and so count as coming before it.
-// It also returns the place that the rescue's first commit has after all the rest.
-func earlyParts(parts []history.Part, stays func(history.Part) bool) (early []bool, oldest int) {
-	early, from := make([]bool, len(parts)), map[record.Writer]uint64{}
-	isLate := func(t history.Tip) bool { return from[t.Writer] > 0 && t.Seq >= from[t.Writer] }
-	for i, p := range parts {
-		if early[i] = stays(p) && !slices.ContainsFunc(p.Parent.Tips, isLate); !early[i] {
-			from[p.Writer], oldest = cmp.Or(from[p.Writer], p.From), oldest+int(p.To-p.From+1)
-		}
+// undoneWriters returns the writers of a rescue's copies that are undone. None of them has any other commit.
+func (t *target) undoneWriters() map[record.Writer]bool {
+	writers := map[record.Writer]bool{}
+	for _, c := range t.commits[1 : len(t.commits)-1] {
+		writers[c.Dot.Writer] = true
 	}
-	return early, oldest + 1
+	return writers
+}
+
+// leavesOnlyPatches reports whether the target wrote the row on which the record's other edits stand.
+func (u undoing) leavesOnlyPatches() bool {
+	return u.before.live() && len(u.before.cellsOf(stampField)) == 0 && len(u.after.cellsOf(stampField)) > 0
 }
 
 // partsBetween returns the commits up to a later version's tips that an earlier one lacks.
@@ -98,8 +94,7 @@ func partsBetween(ctx context.Context, db *atlas.DB, earlier, later history.Vers
 // same file would leave its rows out, and a revert names only one command.
 func (t *target) checkOutsideLedger(self [32]byte) error {
 	i := slices.IndexFunc(t.commits, func(c atlas.Logged) bool {
-		return c.Kind != history.Edit && (c.Marked && c.Author == self || atlas.HasMark(c.Origin().Writer, self)) &&
-			!history.IsCarriedIn(t.first().Message, c.Origin().Writer)
+		return c.Kind != history.Edit && (c.Marked && c.Author == self || atlas.HasMark(c.Origin().Writer, self))
 	})
 	if i < 0 {
 		return nil

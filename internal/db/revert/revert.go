@@ -65,6 +65,9 @@ const CrowdedField = "_crowded"
 // CarriedField is listed for a record that a rescue has edited for a current member, whose work its revert leaves alone.
 const CarriedField = "_carried"
 
+// RescuedField follows CarriedField if that member has patched a row of the rescued one, whose edits of it stand too.
+const RescuedField = "_rescued"
+
 // Run commits, on the head, the undoing of the command that returned root. It makes a commit even if nothing is left to
 // undo, so that every revert has a root of its own. At sea it fails instead, if that is for records that are out of reach.
 func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Result, error) {

@@ -26,7 +26,7 @@ type target struct {
 	// originMarked is set for a copy whose original's writer has this member's mark.
 	originMarked bool
 	whole        bool // it writes a whole record, as an import does
-	// rescue is set for one. carried has those of its copies that stay, and that build on none which is undone.
+	// rescue is set for one. carried has those of its copies that stay, which are not among commits.
 	rescue  bool
 	carried []history.Tip
 	parent  history.Version // of the first commit, as it is to be read
@@ -38,6 +38,8 @@ type edit struct {
 	part int // its place in target.commits
 	// removesNothing is set for an import that lists no writer, if the target has no other edit of that record.
 	removesNothing bool
+	// besideCarried is set if a rescue's copy that stays has edited the record too. Only editsOf knows that.
+	besideCarried bool
 }
 
 func (e edit) append(dst []byte) []byte {
@@ -98,7 +100,7 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 		_, listed := record.CutReplaced(e.Fields)
 		t.whole = t.whole || e.Op.Whole()
 		key = index.DocKey(key[:0], e.ID)
-		value = edit{e.Op, part, e.Op == record.Import && len(listed) == 0}.append(value[:0])
+		value = edit{op: e.Op, part: part, removesNothing: e.Op == record.Import && len(listed) == 0}.append(value[:0])
 		return w.Add(key, value)
 	}
 	for found := true; found; {
@@ -174,12 +176,11 @@ func (t *target) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Ver
 // versions returns the roots before and after the target.
 func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after history.Version, err error) {
 	before, err = db.Trusted(ctx, t.parent)
-	before = before.With(t.carried...)
 	tips := make([]history.Tip, len(t.commits))
 	for i, c := range t.commits {
 		tips[i] = c.Tip()
 	}
-	return before, before.With(tips...), err
+	return before, before.With(append(tips, t.carried...)...), err
 }
 
 // eachBatch passes f the target's records in order; see atlas.EachKeys.
@@ -204,10 +205,11 @@ func (t *target) editsOf(keys prolly.Keys) ([]edit, error) {
 			edits = append(edits, e)
 			continue
 		}
+		beside := edits[n-1].besideCarried || t.rescue && (e.op == record.Seen || edits[n-1].op == record.Seen)
 		if e.part > edits[n-1].part {
 			edits[n-1] = e
 		}
-		edits[n-1].removesNothing = false
+		edits[n-1].removesNothing, edits[n-1].besideCarried = false, beside
 	}
 	return edits, it.Err()
 }

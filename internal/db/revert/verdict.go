@@ -89,6 +89,9 @@ func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read 
 	if err != nil {
 		return verdict{}, err
 	}
+	if e.besideCarried && u.leavesOnlyPatches() {
+		return verdict{left: []string{CarriedField, RescuedField}}, nil
+	}
 	switch recopied, err := r.recopies.isIn(ctx, key, u); {
 	case atlas.NotAboard(ctx, err):
 		return waitsForPort, nil
