@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -35,14 +34,14 @@ var lanGroup = &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353}
 // lanAtlas is the TXT record by which the members of an atlas know each other.
 func (n *Node) lanAtlas() string { return "atlas=" + n.self.Atlas().String() }
 
-// A lan is an interface and its IPv4 address. Each is addressed by name, as a
+// A lan is an interface and one of its IPv4 addresses. Each is addressed by name, as a
 // network at sea may have no default route.
 type lan struct {
 	net.Interface
 	IP net.IP
 }
 
-// findLANs returns the interfaces that are up and have all the flags.
+// findLANs returns the addresses of the interfaces that are up and have all the flags.
 func findLANs(flags net.Flags) []lan {
 	var lans []lan
 	all, _ := net.Interfaces() // none is an answer too
@@ -54,7 +53,6 @@ func findLANs(flags net.Flags) []lan {
 		for _, a := range addrs {
 			if network, ok := a.(*net.IPNet); ok && network.IP.To4() != nil {
 				lans = append(lans, lan{i, network.IP})
-				break
 			}
 		}
 	}
@@ -144,12 +142,15 @@ func (n *Node) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
 		return nil, err
 	}
 	defer socket.Close()
-	query, err := lanQuery(lanPadding)
-	if err = errors.Join(err, ipv4.NewPacketConn(socket).SetMulticastInterface(&l.Interface)); err != nil {
+	if err := ipv4.NewPacketConn(socket).SetMulticastInterface(&l.Interface); err != nil {
 		return nil, err
 	}
 	found, packet := lanClaims{}, make([]byte, lanPacket)
 	for range lanQueries {
+		query, err := lanQuery(lanPadding, found.fairShare()...)
+		if err != nil {
+			return found, err
+		}
 		if _, err := socket.WriteToUDP(query, group); err != nil {
 			return found, err
 		}
@@ -167,9 +168,16 @@ func (n *Node) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
 	return found, nil
 }
 
-func lanQuery(padding int) ([]byte, error) {
+// lanQuery lists some of those who have answered, so that they don't again (RFC 6762, section 7.1).
+func lanQuery(padTo int, answered ...Target) ([]byte, error) {
+	const mostListed, ttl = 40, 120
 	query := new(dns.Msg).SetQuestion(lanService+".local.", dns.TypePTR).SetEdns0(lanPacket, false)
-	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_PADDING{Padding: make([]byte, padding)}}
+	for _, t := range answered[:min(len(answered), mostListed)] {
+		header := dns.RR_Header{Name: query.Question[0].Name, Rrtype: dns.TypePTR, Class: dns.ClassINET, Ttl: ttl}
+		query.Answer = append(query.Answer, &dns.PTR{Hdr: header, Ptr: t.ID.String() + "." + header.Name})
+	}
+	query.Compress = true
+	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_PADDING{Padding: make([]byte, max(padTo-query.Len(), 0))}}
 	return query.Pack()
 }
 
