@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	. "tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
@@ -186,7 +188,11 @@ func TestSegmentsOfARecomputedRootAreReplayedFromTheFirstCommit(t *testing.T) {
 // No station remembers an epoch, or who built what.
 func TestSegmentsAreReplayedAfterAllStationsStopAndTheirBuilderIsWiped(t *testing.T) {
 	f, roots, want := uncopiedFleet(t, 1)
-	Stop(f.Stations...)
+	var stopping errgroup.Group // at once, or the last ones would make the segments again before they stop
+	for _, s := range f.Stations {
+		stopping.Go(s.Close)
+	}
+	Check(t, stopping.Wait())
 	f.Stations[1].Wipe()
 	Start(f.Stations...)
 	f.AwaitAllCopies()
