@@ -96,12 +96,9 @@ func TestCopyFromASlowBuilderIsTakenFromAPartner(t *testing.T) {
 	}
 }
 
-func TestCopiesAreListedAndCompressedOnce(t *testing.T) {
-	t.Parallel()
-	f := NewFleet(t, 3, 10)
-	f.Load(8000)
-	f.AwaitAllCopies()
-	f.BuildOnce()
+func TestCopiesAreListedAndCompressedOnce(t *testing.T) { withCopiers(t, listsAndCompressesOnce) }
+
+func listsAndCompressesOnce(t *testing.T, f *Fleet, copiers float64) {
 	totals := func() (compared, sealed, served float64) {
 		return f.Total("tidewater_custody_compared_segments_total"), f.Total("tidewater_custody_sealed_bytes_total"), f.Total("tidewater_custody_served_bytes_total")
 	}
@@ -109,7 +106,7 @@ func TestCopiesAreListedAndCompressedOnce(t *testing.T) {
 	f.Stations[0].MustCommit(Patch(1, `"count":1`), Patch(5000, `"count":2`))
 	f.Stations[0].MustSync()
 	f.AwaitAllCopies()
-	if nowCompared, nowSealed, nowServed := totals(); nowCompared != compared || nowServed == served || nowServed-served != 2*(nowSealed-sealed) {
+	if nowCompared, nowSealed, nowServed := totals(); nowCompared != compared || nowServed == served || nowServed-served != copiers*(nowSealed-sealed) {
 		t.Errorf("%v segments were walked, and %v bytes compressed to serve %v", nowCompared-compared, nowSealed-sealed, nowServed-served)
 	}
 }

@@ -232,12 +232,25 @@ func TestACollectionSparesTheCheckpoint(t *testing.T) {
 	sequencer.Shows(roots[0], want[0])
 }
 
-func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
+// withCopiers runs a test on three loaded stations, of which one must copy each new segment, and again with two.
+func withCopiers(t *testing.T, test func(t *testing.T, f *Fleet, copiers float64)) {
 	t.Parallel()
-	f := NewFleet(t, 3, 10)
-	f.Load(8000)
-	f.AwaitAllCopies()
-	f.BuildOnce()
+	for name, copiers := range map[string]float64{"confirmed": 1, "built_once": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 3, 10)
+			f.Load(8000)
+			if f.AwaitAllCopies(); copiers == 2 {
+				f.BuildOnce()
+			}
+			test(t, f, copiers)
+		})
+	}
+}
+
+func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) { withCopiers(t, sendsOnlyWhatHasChanged) }
+
+func sendsOnlyWhatHasChanged(t *testing.T, f *Fleet, copiers float64) {
 	// Only the packs count. The store's whole size includes its index, which may be saved at any moment.
 	stored := func() (sum int64) {
 		for _, s := range f.Stations {
@@ -252,8 +265,8 @@ func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
 	f.Stations[0].MustCommit(Patch(1, `"count":1`))
 	f.Stations[0].MustSync()
 	f.AwaitAllCopies()
-	if n := f.Total("tidewater_custody_copied_segments_total") - copied; n != 2*4 || f.Total("tidewater_custody_fetched_segments_total") != fetched {
-		t.Errorf("%v segments were copied, not two copies of a document's four", n)
+	if n := f.Total("tidewater_custody_copied_segments_total") - copied; n != copiers*4 || f.Total("tidewater_custody_fetched_segments_total") != fetched {
+		t.Errorf("%v segments were copied, not %v copies of a document's four", n, copiers)
 	}
 	if grown := stored() - before; grown <= 0 || grown > 64<<10 {
 		t.Errorf("one edit took %d bytes on the three stations", grown)
