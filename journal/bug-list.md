@@ -5,10 +5,10 @@ The test of an open bug is expected to fail. [The known issues](../docs/known-is
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Reproduced at `d98252e2` | 144 | 7 | 1 |
-| Found since | 151 | 11 | 16 |
+| Reproduced at `d98252e2` | 145 | 7 | 0 |
+| Found since | 205 | 8 | 14 |
 | The page | 27 | 0 | 0 |
-| From the documents, and not above | 20 | 12 | 79 |
+| From the documents, and not above | 51 | 30 | 29 |
 
 ## Reproduced at `d98252e2`
 Each group has its worst first.
@@ -325,7 +325,7 @@ Each group has its worst first.
 | `update-removes-fields-unasked` | An update removed other members' fields without asking | edits | [Fixed](bugs/update-removes-fields-unasked.md) | `TestUpdate_AsksBeforeRemovingOthersFields` |
 | `redo-leaves-fields-unlisted` | A redo beside a narrower row leaves fields undone, and lists nothing | the oracle | [Fixed](bugs/redo-leaves-fields-unlisted.md) | `TestSequences` |
 | `revert-at-sea-empties-classification` | A revert of a classification at sea removes nearly all of it | fixes | [Fixed](bugs/revert-at-sea-empties-classification.md) | `TestTaxaAreRevertedWholeOrNotAtAll` |
-| `upgrade-at-sea-ends-kept-queries` | After an upgrade at sea, a kept query exits 3 if the delete of a corrected row is pending | fixes | [Fixed](bugs/upgrade-at-sea-ends-kept-queries.md) | `TestUpgradeAtSea_KeptQueriesStillWork` |
+| `upgrade-at-sea-ends-kept-queries` | After an upgrade at sea, a kept query exits 3 if the delete of a corrected row is pending | fixes | [Open](bugs/upgrade-at-sea-ends-kept-queries.md) | `TestKnownBugAnOldDeleteEndsKeptQueriesAtSea` |
 | `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | [Fixed](bugs/one-of-two-reverts-vanishes.md) | `TestListedHistories` |
 | `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | [Fixed](bugs/import-between-two-deletes.md) | `TestListedHistories` |
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |
@@ -360,6 +360,11 @@ Each group has its worst first.
 | `parentless-record-misses-its-new-cruise` | A record that has no parent event, and is moved into a haul, gets no station or cruise: `--event CRUISE` misses it, with exit 0 | fixes | [Fixed](bugs/parentless-record-misses-its-new-cruise.md) | `TestARecordWithNoParentGetsThatOfItsNewEvent` |
 | `read-that-waits-loses-its-stale-mark` | A `get` that waits for the link to come back answers from the old head, with no stale mark | the recorded check | [Fixed](bugs/read-that-waits-loses-its-stale-mark.md) | `TestStale_IsOfTheHeadThatWasRead` |
 | `rename-blocks-revert-of-move` | After a haul is renamed, the revert of its wrong move to another cruise undoes nothing (regression); and a revert can split a haul from its station | fixes | [Fixed](bugs/rename-blocks-revert-of-move.md) | `TestRevertOfAMove_AfterAChangeOfEvent` |
+| `upgrade-empties-a-record-that-was-brought-back` | An upgrade empties a record that another member's edit has kept alive | fixes | [Fixed](bugs/upgrade-empties-a-record-that-was-brought-back.md) | `TestUpgradeAtSea_OneRootHasOneAnswer` |
+| `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Open](bugs/revert-splits-haul-whose-others-moved.md) | `TestKnownBugARevertSplitsAHaulWhoseOtherRecordsHaveMoved` |
+| `moved-fish-gives-haul-anothers-catch` | After a fish was moved, an archive gave its new haul the old haul's catch | fixes | [Fixed](bugs/moved-fish-gives-haul-anothers-catch.md) | `TestArchiveExport_MeasurementsOfAChangedEvent` |
+| `revert-at-sea-takes-a-move-for-a-rename` | A revert took a later move to another haul for a rename, and overwrote its station | fixes | [Fixed](bugs/revert-at-sea-takes-a-move-for-a-rename.md) | `TestRevertOfAMove_WaitsForAHaulThatIsNotAboard`, `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` |
+| `undoing-a-put-and-its-delete-revives-a-record` | Undoing a put and then its delete revives a record that had been deleted before both | the oracle | [Fixed](bugs/undoing-a-put-and-its-delete-revives-a-record.md) | `test/oracle` |
 | `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |
 | `ask-skips-a-rescued-revert` | A rescued revert deleted many records of others without asking | edits | [Fixed](bugs/ask-skips-a-rescued-revert.md) | `TestRescue_AsksBeforeARevertDeletesOthersRecords` |
 | `sync-after-failed-count-omits-a-conflict` | After a sync that couldn't count, the next left out a conflict of the meantime | edits | [Fixed](bugs/sync-after-failed-count-omits-a-conflict.md) | `TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime` |
@@ -395,6 +400,8 @@ Each group has its worst first.
 | `reinstall-leaves-a-station-off` | Removing the Debian package and installing it again left the station off, and `policy-rc.d` was ignored | leads | [Fixed](bugs/reinstall-leaves-a-station-off.md) | `TestDebianScripts` |
 | `last-station-can-be-revoked` | The last station could be revoked from a boat's folder | leads | [Fixed](bugs/last-station-can-be-revoked.md) | `TestRevoke_RefusesTheLastStation` |
 | `full-disk-cannot-reach-folder-10` | With no block free, a folder of version 9 or less could not be opened by version 10 | tests | [Fixed](bugs/full-disk-cannot-reach-folder-10.md) | `TestAnOlderFolderIsMarkedOnADiskWithNoFreeBlock` |
+| `join-from-stdin-refuses-wrapped-token` | `join -` refused a token that a mail had wrapped | guards | [Fixed](bugs/join-from-stdin-refuses-wrapped-token.md) | `TestJoin_ReadsItsTokenFromStdin` |
+| `boat-on-second-address-is-not-found` | A boat that listened on its interface's second address was not found on the LAN | guards | [Fixed](bugs/boat-on-second-address-is-not-found.md) | `TestAnnounce_NamesTheAddressThatIsListenedOn` |
 | `no-room-passes-for-bad-input` | Running out of files or space on opening a file exited 2 | disks | [Fixed](bugs/leads-on-disks-and-files.md) | `TestADiskWithNoInodeFreeIsNoBadInput` |
 | `old-backup-blocks-status` | After an old backup is copied over a boat's folder, `status` exits 3 until a sync | disks | [Open](bugs/leads-on-disks-and-files.md) | `TestKnownBugStatusFailsOnceAnOldBackupIsCopiedOverAJournal` |
 | `pending-writers-take-quadratic-disk` | If every command is a new writer, the disk grows with their square | disks | [Open](bugs/leads-on-disks-and-files.md) | `TestKnownBugTheDiskOfPendingWritersGrowsWithTheirSquare` |
@@ -412,6 +419,12 @@ Each group has its worst first.
 | `keep-is-refused-on-a-slow-link` | The page refused Keep while a slow link was coming up | fixes | [Fixed](bugs/keep-is-refused-on-a-slow-link.md) | `web/test/link.test.js` |
 | `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Partly fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep` |
 | `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Fixed](bugs/sync-now-pushes-out-fetched-area.md) | `TestLaterFetchesHideNoFetchedRecord` |
+| `filling-station-stops-all-settling` | While the only other station in reach fills or catches up over a thin link, even a sync of one edit exits 3, for minutes (regression) | fixes | [Fixed](bugs/filling-station-stops-all-settling.md) | `TestCallsSettleWhileTheSecondStationFills`, `TestAgreed` |
+| `one-suborder-hides-a-shallow-classification` | One suborder, subphylum or tribe with nothing under it makes a classification without genera give a part again, with exit 0 | clients | [Fixed](bugs/one-suborder-hides-a-shallow-classification.md) | `TestClassification_withoutGeneraMayEndInAnyRank` |
+| `pandas-json-still-writes-milliseconds` | JSON from pandas still overwrites dates with milliseconds: untouched years, a date that is filled in, 1970-01-01, and an edited time with a fraction | fixes | [Fixed](bugs/pandas-json-still-writes-milliseconds.md) | `TestMillisecondsOfYearsAndEditedDates` |
+| `pandas-json-turns-dates-into-numbers` | An export that pandas saves as JSON has all its untouched dates overwritten with milliseconds | clients | [Fixed](bugs/pandas-json-turns-dates-into-numbers.md) | `TestDatesThatAProgramHasMadeMillisecondsInJSON` |
+| `second-opinion-times-out-on-thin-link` | Between two sound stations on 256 kbit/s, a second opinion is given up while the link is busy, and a sync of 5,000 edits exits 3 (regression) | fixes | [Fixed](bugs/second-opinion-times-out-on-thin-link.md) | `TestAgreed/the_only_other_is_queued` |
+| `section-hides-a-shallow-classification` | One section, subsection, cohort or clade with nothing under it still makes a classification without genera give a part, with exit 0 | fixes | [Fixed](bugs/section-hides-a-shallow-classification.md) | `TestClassification_withoutGeneraMayEndInAnyRank` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
