@@ -19,7 +19,7 @@ import (
 
 var forgottenMethod = link.Method{Name: "forgotten", MaxBytes: 1 << 20}
 
-// lossEndedKey notes, in Unix seconds, when this witness was last rid of a loss. Older roots may have gone with that.
+// lossEndedKey notes, in Unix seconds, when a witness was last rid of a loss. Older roots may have gone with that.
 const lossEndedKey = "station/loss-ended"
 
 // A forgottenRoot is one that a caller has, and its station doesn't.
@@ -27,6 +27,18 @@ type forgottenRoot struct {
 	Root history.Named // with its attestation
 	// ByAll says that every station has denied knowing it.
 	ByAll bool
+}
+
+func (s *Station) lossEnded() int64 {
+	at, _, _ := history.ReadMeta[int64](s.store, lossEndedKey)
+	return at
+}
+
+// noteLossEnded keeps the latest such time, of this station or another. If that fails, a loss may have to be accepted once more.
+func (s *Station) noteLossEnded(at int64) {
+	if at > s.lossEnded() {
+		_ = s.saveNote(lossEndedKey, at)
+	}
 }
 
 // reportIfForgotten tells the witnesses of a caller's base that is unknown here, if a station has signed for it.
@@ -43,16 +55,19 @@ func (s *Station) reportIfForgotten(ctx context.Context, root chunk.Hash) {
 	}
 }
 
-// serveForgotten has a witness withhold fresh roots if all have forgotten a root, or catch up again if it has signed that itself.
-func (s *Station) serveForgotten(_ context.Context, _ member.Member, f forgottenRoot) (bool, error) {
+// serveForgotten has a witness withhold fresh roots if a root's own signer has forgotten it. A signer that has
+// not rebooted with the others catches up again.
+func (s *Station) serveForgotten(_ context.Context, from member.Member, f forgottenRoot) (bool, error) {
 	signer := s.x.Attester(f.Root)
-	ended, _, err := history.ReadMeta[int64](s.store, lossEndedKey)
-	if err != nil || signer.IsZero() || ended != 0 && (f.Root.Time <= ended || f.Root.Time > time.Now().Unix()) {
-		return false, err
+	ended := s.lossEnded()
+	if signer.IsZero() || ended != 0 && (f.Root.Time <= ended || f.Root.Time > time.Now().Unix()) {
+		return false, nil
 	}
-	own := signer == s.self && s.isUnknownRoot(f.Root.Hash)
+	// The call may have made the same root again by now. One whose signer has retired may have gone with that station.
+	own := signer == s.self && (from.ID == s.self || s.isUnknownRoot(f.Root.Hash))
+	denied := own || f.ByAll && slices.Contains(s.roster().Succession(), signer)
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) (actions []quorum.Action) {
-		if f.ByAll {
+		if denied {
 			actions = m.AllForgot()
 		}
 		// A life that has caught up has done all that can be done for that root.

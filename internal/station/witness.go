@@ -49,9 +49,10 @@ type witness struct {
 // A recollection is a station's answer to one that is catching up.
 type recollection struct {
 	quorum.Recollection
-	Changes uint64         // how often its records have changed
-	Ping    heartbeat.Ping // for its heads and roster
-	Clocks  clocks         `cbor:",omitzero"`
+	Changes   uint64         // how often its records have changed
+	Ping      heartbeat.Ping // for its heads and roster
+	Clocks    clocks         `cbor:",omitzero"`
+	LossEnded int64          `cbor:",omitempty"` // see lossEndedKey
 }
 
 func (w *witness) init(s *Station) {
@@ -99,7 +100,7 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 			w.unsaved = &a.Past
 			_ = s.savePast() // serveRecall tries again
 			if w.withheld && !a.Past.Withholds() {
-				_ = s.saveNote(lossEndedKey, time.Now().Unix()) // or the loss may have to be accepted once more
+				s.noteLossEnded(time.Now().Unix())
 			}
 			w.withheld = a.Past.Withholds()
 		case quorum.Recall:
@@ -201,6 +202,7 @@ func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	answer, err := peers.Probe[quorum.Lives, recollection](ctx, s.x, call.To, recallMethod, call.Lives)
 	if err == nil {
 		s.noteClocks(call.To, answer.Clocks)
+		s.noteLossEnded(min(answer.LossEnded, time.Now().Unix()))
 		err = s.heartbeat.MatchRoster(ctx, call.To, answer.Ping.Roster)
 	}
 	if err == nil {
@@ -226,5 +228,5 @@ func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.L
 	err := s.savePast() // the asker relies on this station to tell of the present witnesses from now on
 	s.witness.mu.Unlock()
 	// The heads and records are read last, so that they are no older than what is claimed for them.
-	return recollection{known, s.marker.Changes(), s.heartbeat.OwnPing(), readClocks()}, err
+	return recollection{known, s.marker.Changes(), s.heartbeat.OwnPing(), readClocks(), s.lossEnded()}, err
 }

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
+	"tidewater/test/knownbug"
 )
 
 // forgedRoot has a boat name a sound root whose log has the records a and b, and whose tree has only a.
@@ -80,7 +81,7 @@ func TestMadeUpRoot(t *testing.T) {
 			return stale(g), history.Named{Attestation: history.Marshal(g.newer.Attestation)}
 		},
 		"with_a_boats_attestation": func(g forgery) (history.Root, history.Named) {
-			return stale(g), history.Named{Attestation: history.Marshal(g.Vouch(stale(g).Hash, g.newer.Attestation.Ancestry))}
+			return stale(g), history.Named{Attestation: history.Marshal(g.Vouch(stale(g).Hash, g.newer.Attestation.Ancestry)), Attester: g.Credential()}
 		},
 		"with_a_commit_that_nobody_has": func(g forgery) (history.Root, history.Named) {
 			return history.NewRoot(segmentBits, g.older.Root.Top, g.logOf(never())), history.Named{}
@@ -175,4 +176,31 @@ func TestAMadeUpRootIsGivenNoSharedTag(t *testing.T) {
 			t.Error("it was shared")
 		}
 	}
+}
+
+func TestANeighboursRootIsReadThoughItsStationIsNewToTheReader(t *testing.T) {
+	f := newFleet(t, 1)
+	early, late := f.join("boat"), f.join("boat").serve()
+	must(early.Sync(patient, tidewater.SyncOptions{Peer: late.addr}))
+	second := f.join("station").serve()
+	second.put("a")
+	second.sync(second)
+	settled := late.sync(second).Root
+	must(late.Keep(patient, tidewater.Filter{}))
+	f.stations[0].reopen()
+	second.reopen()
+	early.holds(settled, "a")
+}
+
+func TestKnownBugABoatCannotFindItsTaggedRootAtSea(t *testing.T) {
+	knownbug.Expect(t, "could not find root", func(t *testing.T) {
+		f, boat, older, _ := twoRoots(t)
+		must(boat.Tag(patient, "paper", older.Hash.String()))
+		boat.holds("paper", "a")
+		for _, s := range f.stations {
+			s.reopen()
+		}
+		_, err := boat.ids(tidewater.WithTimeout(patient, 2*time.Second), "paper")
+		check(t, err)
+	})
 }

@@ -101,6 +101,8 @@ type Named struct {
 	OnCollected bool `cbor:",omitempty"`
 	// Attestation is, in an answer, a station's signed word that the root was settled ashore. The network drops one that is false.
 	Attestation []byte `cbor:",omitempty"`
+	// Attester is that station's credential, for an asker that sailed before it joined.
+	Attester []byte `cbor:",omitempty"`
 }
 
 // Tip returns the commit that the root names, if it is that of a commit.

@@ -56,6 +56,7 @@ func (x *Exchange) attest(answer []history.Named) []history.Named {
 		}
 		if kept, ok, _ := x.Store.Meta(AttestationPrefix + n.Hash.String()); ok {
 			answer[i].Attestation = kept
+			answer[i].Attester = x.Rosters.Roster().CredentialOf(x.Attester(answer[i]))
 		} else if listed, ok, _ := (history.Names{Store: x.Store}).Get(n.Hash); ok && !listed.MergedHere() && x.isStation() {
 			answer[i].Attestation = history.Marshal(x.sign(n.Hash, history.AncestrySummary{}))
 		}
@@ -64,11 +65,17 @@ func (x *Exchange) attest(answer []history.Named) []history.Named {
 }
 
 // checkAttestations gives all answers about a root a true attestation, if one of them has that, and otherwise none.
+// A boat keeps it, as it may come to hold the root.
 func (x *Exchange) checkAttestations(answers []history.Named) []history.Named {
 	believed := map[chunk.Hash][]byte{}
 	for _, n := range answers {
 		if believed[n.Hash] == nil && !x.Attester(n).IsZero() {
 			believed[n.Hash] = n.Attestation
+			if _, kept, err := x.Store.Meta(AttestationPrefix + n.Hash.String()); !kept && err == nil && !x.isStation() {
+				var b chunk.Batch
+				b.Set(AttestationPrefix+n.Hash.String(), n.Attestation)
+				_ = x.Store.Apply(&b) // or its neighbours need the root's commits
+			}
 		}
 	}
 	for i, n := range answers {
@@ -80,7 +87,13 @@ func (x *Exchange) checkAttestations(answers []history.Named) []history.Named {
 // Attester returns the station whose signed word an answer has on its root. It is zero if there is none.
 func (x *Exchange) Attester(n history.Named) member.ID {
 	var v Attestation
-	if len(n.Attestation) == 0 || history.UnmarshalReceived(n.Attestation, &v) != nil || v.Root != n.Hash || !x.Believes(v) {
+	if len(n.Attestation) == 0 || history.UnmarshalReceived(n.Attestation, &v) != nil || v.Root != n.Hash {
+		return member.ID{}
+	} else if x.Believes(v) {
+		return v.Station
+	}
+	m, err := member.Verify(x.Self.Atlas(), n.Attester)
+	if x.isStation() || err != nil || m.ID != v.Station || m.Role != member.Station || x.Rosters.Roster().Admit(m) != nil || !m.ID.Verify(v.message(), v.Signature) {
 		return member.ID{}
 	}
 	return v.Station

@@ -47,7 +47,7 @@ func (w *Witness) AcceptLoss() []Action {
 	return w.amendPast(func(p *Past) { p.Owed, p.Restored, p.Unchecked = nil, false, false })
 }
 
-// AllForgot tells the witness that no station knows a root which one of them has signed. If they have caught up only
+// AllForgot tells the witness that a station has caught up without a root that it had signed. If they have caught up only
 // from each other, as after a power cut, their disks were old after all.
 func (w *Witness) AllForgot() []Action {
 	if !w.caughtUp || w.standing.Heard == nil || w.past.Withholds() {

@@ -252,10 +252,44 @@ func TestDisksThatWereRolledBackAreShownUpByABoat(t *testing.T) {
 		return asksToAcceptALoss(s[0])
 	})
 	freshOnlyOnceAccepted(s[2], s[0])
+	Stop(s[1])
+	s[1].Wipe() // so that it knows of the loss only from the others
+	Start(s[1])
+	awaitCaughtUp(s...)
 	_, _ = boat.Sync(AWhile, SyncOptions{})
 	if !s[2].MustSync().Fresh {
 		t.Error("the same root has raised the loss again")
 	}
+}
+
+func TestDisksThatWereRolledBackAreShownUpWhileAStationIsDown(t *testing.T) {
+	t.Parallel()
+	s, boat := holdersGoBack(t)
+	Stop(s[2])
+	Eventually(t, "the stations noticed", func() bool {
+		_, _ = boat.Sync(AWhile, SyncOptions{})
+		return asksToAcceptALoss(s[0])
+	})
+}
+
+func TestARootOfRetiredStationsIsNoProofOfARollback(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 5)
+	boat := f.Join("boat")
+	Reboot(s...)
+	Start(s...)
+	awaitCaughtUp(s...)
+	Stop(s[:3]...)
+	boat.MustCommit(Put(1))
+	boat.SyncWith(s[3].Addr())
+	Stop(s[3:]...)
+	Start(s[:3]...)
+	for _, lost := range s[3:] {
+		Check(t, s[0].Retire(Patient, lost.Core().Self.ID().String()))
+	}
+	awaitCaughtUp(s[:3]...)
+	boat.SyncWith(s[0].Addr())
+	syncsFresh(s[0], 1)
 }
 
 func TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh(t *testing.T) {
