@@ -51,7 +51,7 @@ const mostAttested = 2
 // attest adds a station's word to the settled roots of this peer's answer: its own, or the one that it was given.
 func (x *Exchange) attest(answer []history.Named) []history.Named {
 	for i, n := range answer {
-		if len(answer) > mostAttested || !n.Version.IsSettled() || n.MadeOf != nil {
+		if len(answer) > mostAttested || !n.Version.IsSettled() {
 			continue
 		}
 		if kept, ok, _ := x.Store.Meta(AttestationPrefix + n.Hash.String()); ok {
