@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/exchange"
@@ -16,13 +17,15 @@ import (
 	. "tidewater/test/harness"
 )
 
-// The boat is idle, so nothing but the repair can come upon the damage.
-func TestRepair_CountsTheDamagedChunks(t *testing.T) {
-	t.Parallel()
+// boatWithTwoDamagedLeaves returns a boat that has read all the records of a root. It is idle, so nothing but a repair can come upon the damage.
+func boatWithTwoDamagedLeaves(t *testing.T, kept bool) (_ *TestPeer, head string, want []string) {
 	f := NewFleet(t, 1, 14)
 	f.Load(600)
 	station, boat := f.Stations[0], f.Join("boat")
-	head, want := boat.MustSync().Root, boat.All("")
+	head, want = boat.MustSync().Root, boat.All("")
+	if kept {
+		Must(boat.Keep(Patient, tidewater.Filter{}))
+	}
 	doomed := map[chunk.Hash]bool{}
 	top := history.Tree(station.Core().WorkingStation().Head().Top)
 	Check(t, prolly.Walk(Patient, station.Core().Store, top, prolly.Spans{prolly.RangeSpan(byte(index.Documents))}, nil, func(s prolly.Subtree, _ *prolly.Node) error {
@@ -33,10 +36,29 @@ func TestRepair_CountsTheDamagedChunks(t *testing.T) {
 	}))
 	Check(t, boat.Core().Store.Sync())
 	boat.Corrupt(doomed)
+	return boat, head, want
+}
+
+func TestRepair_CountsTheDamagedChunks(t *testing.T) {
+	t.Parallel()
+	boat, head, want := boatWithTwoDamagedLeaves(t, false)
 	if result := Must(boat.Repair(Patient)); result.Damaged != 2 || !result.Whole {
 		t.Errorf("repair reports %+v, and two chunks were damaged", result)
 	}
 	boat.Shows(head, want)
+	if again := Must(boat.Repair(Patient)); again.Damaged != 0 {
+		t.Errorf("once the records were read again, repair reports %+v", again)
+	}
+}
+
+func TestRepair_LeavesNoDamageInWhatIsKept(t *testing.T) {
+	t.Parallel()
+	boat, _, _ := boatWithTwoDamagedLeaves(t, true)
+	for _, want := range []int64{2, 0} {
+		if result := Must(boat.Repair(Patient)); result.Damaged != want || !result.Whole {
+			t.Errorf("repair reports %+v, with %d chunks damaged", result, want)
+		}
+	}
 }
 
 func TestAWrongCopyIsFoundAndMendedUnread(t *testing.T) {
