@@ -30,6 +30,9 @@ Each test was run under the race detector, on 32 cores at loads of 50 to 450. Th
   So that test still runs alone. `TestKnownBugAStarvedRepairExitsLate` has the same waits on a simulated clock.
 - **After a total loss, a station's `repair` had not ended after 92 s,** with a timeout of 2, in the checker's seed 11 at a load of up to 450. Four others took 42 to 85 s. They were refilling empty disks, which is progress. It was not traced.
   At a load of about 150 that seed passed once, beside a run of `173a2ce3`. Those repairs took 3 to 25 s, against 2 to 6, so a newer cause is not ruled out.
+  Three more pairs ran side by side on three cores, with no other fault (`--seed 11 --rounds 0 --windows 0 --only total-loss --plain`). The emptied stations' repairs took
+  1.7 to 4.8 s (seven of them), against 0.8 to 5.1 s at `173a2ce3` (eight). So the loss alone shows no regression. But these runs have few roots, and all those repairs exited 0: the slow case did not come up.
+  A guess from the code, not confirmed: each pass of `Custodian.repair` takes the newest heads, and each root that is made again renews the clock, so traffic could keep a slow station's repair going. That loop is as at `173a2ce3`.
 - **`follow_the_vote` found a station that had not been sent the top nodes.** All eight had missed pings for over a minute. The broadcast leaves out one that seems down, which then fetches them.
 - **K133's two tests did not fail,** and are unchanged.
 
