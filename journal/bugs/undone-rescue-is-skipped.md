@@ -6,8 +6,7 @@
 
 **Cause.** A replay skips the edits of which the head has copies, whatever has become of those.
 
-**Fix.** It reads up to 4,096 of the skipped edits' records. If a commit that has left its dot there is a standing revert of that rescue, it exits 2, and names the revert to revert. Copying them again would do nothing, as a copy loses what its kin have lost.
+**A fix that was undone.** Commit `0ae0ae47` read up to 4,096 of the skipped edits' records, and exited 2 if it found a standing revert of that rescue. Copying them again would do nothing, as a copy loses what its kin have lost.
+But it refused a later file of the same boat too, whose new commits could then not be rescued at all. The reproduction of `revert-of-a-rescue` showed that. A fix must take the new commits, and report the undone ones.
 
-**Cost.** A repeated rescue fetches those records, and their commits' headers. The revert of one commit among several is an ordinary correction, and is not looked for.
-
-**Test.** `TestRescue_ThatWasUndoneIsNotSkippedInSilence`.
+**Test.** `TestKnownBugAnUndoneRescueIsSkippedInSilence`.

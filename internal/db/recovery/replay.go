@@ -7,9 +7,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/prolly"
 )
 
 // runBytes bounds the edits of a run of several copies, as a journal bounds those of their originals.
@@ -36,8 +34,7 @@ type Replay struct {
 	plans  []plan // for each commit of the script
 	lines  []line
 	// Skipped counts the commits that the head had already.
-	Skipped     int64
-	skippedKeys prolly.Keys // of the first records whose edits it had
+	Skipped int64
 }
 
 // A plan says what becomes of one commit.
@@ -80,9 +77,6 @@ func planReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Versi
 				return nil
 			}
 			if needed, err := h.needsCopy(i, e); !needed || err != nil {
-				if len(r.skippedKeys) < mostSampled && e.Op != record.Seen {
-					r.skippedKeys = append(r.skippedKeys, index.DocKey(nil, e.ID))
-				}
 				return err
 			}
 			return f(i, e)

@@ -78,7 +78,6 @@ type committer struct {
 	parents    []history.Version // that the copies build on
 	named      []history.Named   // their roots
 	newest     history.Version   // the stations', if the file is from a peer that is shut out
-	ashore     history.Version   // the same for any file, unless the head follows it by itself
 	current    map[[32]byte]bool // see begin
 	onlyCopies bool              // a replay that copies nothing makes no commit
 	back       *wayBack          // nil unless the head gives up its base
@@ -145,7 +144,6 @@ func (c *committer) resolveNewest(ctx context.Context, f *file) error {
 	}
 	root, err := c.options.Newest(ctx)
 	needed := f.baseLost
-	c.ashore = history.Settled(root)
 	if err == nil && !needed {
 		needed, err = recovery.Bears(ctx, c.db, f.script, history.Settled(root))
 	}
@@ -200,9 +198,6 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 	if err != nil || c.onlyCopies && replay.Copies() == 0 {
 		return Result{}, err
 	}
-	if err := c.refuseUndone(ctx, replay); err != nil {
-		return Result{}, err
-	}
 	result, err := c.save(ctx, replay, head)
 	if err != nil {
 		return Result{}, err
@@ -211,19 +206,6 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 		c.db.NoteParent(named)
 	}
 	return result, nil
-}
-
-// refuseUndone fails if a user's file would be skipped for copies that have been reverted.
-func (c *committer) refuseUndone(ctx context.Context, replay *recovery.Replay) error {
-	if c.back != nil || c.onlyCopies {
-		return nil
-	}
-	revert, err := replay.UndoneBy(ctx, c.ashore)
-	if err != nil || revert.IsZero() {
-		return explainLack(err)
-	}
-	return op.BadInput("the file's commits were rescued before, and that was reverted, so nothing was committed; "+
-		"to bring them back, revert %s, and then revert or correct those that you don't want", revert)
 }
 
 // prepare gives a transaction's head the parents, and all of the head for which a replay was planned.

@@ -198,7 +198,9 @@ func (j *job) prepare(ctx context.Context, order *epoch.Order) error {
 	try := func() error {
 		return j.fetchOld(ctx, j.x.Glancing(), j.copyOwn(ctx, slices.Clone(old)), spans, j.owner...)
 	}
-	if !order.Large && j.pulled.Rows() <= fewRows {
+	// A custodian is sent the rest later. A stand-in isn't, and its copy may be the only second one.
+	standsIn := slices.ContainsFunc(old, func(seg prolly.Subtree) bool { return !j.custody.InCustody(seg.Anchor) })
+	if !order.Large && !standsIn && j.pulled.Rows() <= fewRows {
 		keys, err := KeysOf(j.pulled)
 		if err != nil {
 			return err
