@@ -6,9 +6,9 @@ The test of an open bug is expected to fail. [The known issues](../docs/known-is
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | Reproduced at `d98252e2` | 145 | 7 | 0 |
-| Found since | 205 | 8 | 14 |
+| Found since | 216 | 9 | 20 |
 | The page | 27 | 0 | 0 |
-| From the documents, and not above | 51 | 30 | 29 |
+| From the documents, and not above | 50 | 31 | 29 |
 
 ## Reproduced at `d98252e2`
 Each group has its worst first.
@@ -432,6 +432,15 @@ Each group has its worst first.
 | `pandas-json-turns-dates-into-numbers` | An export that pandas saves as JSON has all its untouched dates overwritten with milliseconds | clients | [Fixed](bugs/pandas-json-turns-dates-into-numbers.md) | `TestDatesThatAProgramHasMadeMillisecondsInJSON` |
 | `second-opinion-times-out-on-thin-link` | Between two sound stations on 256 kbit/s, a second opinion is given up while the link is busy, and a sync of 5,000 edits exits 3 (regression) | fixes | [Fixed](bugs/second-opinion-times-out-on-thin-link.md) | `TestAgreed/the_only_other_is_queued` |
 | `section-hides-a-shallow-classification` | One section, subsection, cohort or clade with nothing under it still makes a classification without genera give a part, with exit 0 | fixes | [Fixed](bugs/section-hides-a-shallow-classification.md) | `TestClassification_withoutGeneraMayEndInAnyRank` |
+| `accepted-loss-must-be-accepted-again` | After `repair --accept-loss`, a returning boat ends `fresh` for the fleet again if witnesses have joined or one was wiped since (regression) | fixes | [Fixed](bugs/accepted-loss-must-be-accepted-again.md) | `TestDisksThatWereRolledBackAreShownUpByABoat` |
+| `lost-side-root-ends-fresh-for-all` | A boat with a never-fresh root of a lost site ends `fresh` for the whole fleet, with nothing lost, if the stations once had a power cut (regression) | fixes | [Fixed](bugs/lost-side-root-ends-fresh-for-all.md) | `TestARootOfRetiredStationsIsNoProofOfARollback` |
+| `new-stations-root-is-refused-at-sea` | At sea a neighbour's true root is refused if a station that joined since the reader's last call signed it (regression, plain use) | fixes | [Fixed](bugs/new-stations-root-is-refused-at-sea.md) | `TestANeighboursRootIsReadThoughItsStationIsNewToTheReader` |
+| `proof-of-rollback-is-dropped` | A boat's proof that the stations' disks went back is thrown away if one station is down during its call, so a stale root stays `fresh` | fixes | [Fixed](bugs/proof-of-rollback-is-dropped.md) | `TestDisksThatWereRolledBackAreShownUpWhileAStationIsDown` |
+| `tagged-root-is-unknown-at-sea` | A boat can't read a root that it has tagged and fetched whole once no station is in reach, unless that root was once its head | fixes | [Open](bugs/tagged-root-is-unknown-at-sea.md) | `TestKnownBugABoatCannotFindItsTaggedRootAtSea` |
+| `stand-in-keeps-only-a-part` | A stand-in that confirmed a segment kept only a part of it | fixes | [Fixed](bugs/stand-in-keeps-only-a-part.md) | `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` |
+| `linked-backup-empties-the-ballast` | After a backup by hard links, a peer with a full disk can neither `release` nor `gc` | fixes | [Fixed](bugs/linked-backup-empties-the-ballast.md) | `TestBallast_ThatABackupSharesIsMadeAnew` |
+| `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Open](bugs/maker-cannot-read-its-late-commit.md) | `TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot` |
+| `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Open](bugs/neighbours-commit-root-is-unreadable.md) | `TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
@@ -602,7 +611,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |
 | K130 | Three tests were made to run alone after they had failed | [Partly fixed](bugs/shore-tests-on-a-busy-machine.md) | `TestKnownBugAStarvedRepairExitsLate`, `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime`, `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` |
 | K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
-| K132 | Its test counted two requests for one | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
+| K132 | Its test counted two requests for one | [Partly fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
 | K133 | Two tests depend on a station that may be starved | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
 | K134 | One test passes with no margin at 250 stations, and another was given fixed dice | [Partly fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
 | K135 | New seeds of the oracle of edits fail about once in 50 to 200, and most failures were real bugs | [Partly fixed](edit-check.md) | `test/editcheck` |

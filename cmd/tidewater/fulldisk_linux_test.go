@@ -251,6 +251,21 @@ func TestWithNoByteFree_ABoatListsHandsOverAndFreesItself(t *testing.T) {
 	boat.must("", "verify")
 }
 
+func TestBallast_ThatABackupSharesIsMadeAnew(t *testing.T) {
+	t.Parallel()
+	f := newFolder(t, t.TempDir())
+	f.must(records("a", 3000, 1000), "import", "-")
+	ballast := filepath.Join(f.dir, "store", "ballast")
+	if err := os.Link(ballast, filepath.Join(t.TempDir(), "backup")); err != nil {
+		t.Fatal(err)
+	}
+	f.must(records("b", 1, 10), "import", "-")
+	var stat syscall.Stat_t
+	if err := syscall.Stat(ballast, &stat); err != nil || stat.Nlink != 1 || stat.Size == 0 {
+		t.Errorf("the ballast has %d names and %d bytes: %v", stat.Nlink, stat.Size, err)
+	}
+}
+
 func TestSpool_GoesOnElsewhereOnceItsDiskIsFull(t *testing.T) {
 	t.Parallel()
 	disk, want := smallDisk(t), records("a", 1000, 1000)

@@ -12,7 +12,7 @@ for 0.5 to 2.5 s, about once in each second that it ran.
 
 Neither test was changed. Counting only the time of stalled waits was tried for the second. But a step can block outside
 any wait, and `TestAQuestionThatAReadOutrunsIsNotHeldAgainstItsStation` hung. So a query that is starved for a second
-while timers run on time would still ask, and fail that test.
+while timers run on time would still ask, and fail that test. It did fail once more, under the race detector at a load of about 130.
 
 ## Retries
 Eight checks in `exchange` had eight tries, one in `op` had five, and a vote had twenty. Each has one now.

@@ -192,6 +192,23 @@ func TestANeighboursRootIsReadThoughItsStationIsNewToTheReader(t *testing.T) {
 	early.holds(settled, "a")
 }
 
+func TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea(t *testing.T) {
+	knownbug.Expect(t, "the commit's root can't be read", func(t *testing.T) {
+		f := newFleet(t, 1)
+		station, early, late := f.stations[0], f.join("boat"), f.join("boat").serve()
+		must(early.Sync(patient, tidewater.SyncOptions{Peer: late.addr}))
+		station.put("a")
+		station.sync(station)
+		late.sync(station)
+		must(late.Keep(patient, tidewater.Filter{}))
+		station.reopen()
+		late.put("b")
+		if _, err := early.ids(tidewater.WithTimeout(patient, 2*time.Second), must(late.Status(patient)).Root); err != nil {
+			t.Fatalf("the commit's root can't be read: %v", err)
+		}
+	})
+}
+
 func TestKnownBugABoatCannotFindItsTaggedRootAtSea(t *testing.T) {
 	knownbug.Expect(t, "could not find root", func(t *testing.T) {
 		f, boat, older, _ := twoRoots(t)

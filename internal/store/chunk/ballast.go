@@ -29,7 +29,7 @@ type ballast struct {
 func (s *Store) lockBallast() string {
 	path := s.disk.PathJoin(s.dir, ballastFile)
 	if s.ballast.mu.Lock(); !s.ballast.known {
-		if info, err := s.disk.Stat(path); err == nil {
+		if info, err := s.disk.Stat(path); err == nil && !IsLinked(path) { // one that a backup shares would free nothing
 			s.ballast.size = info.Size()
 		}
 		s.ballast.known = true

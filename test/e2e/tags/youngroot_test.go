@@ -122,6 +122,18 @@ func TestCommitOnACollectedRoot_IsReverted(t *testing.T) {
 	}
 }
 
+func TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "collected", func(t *testing.T) {
+		f := NewFleet(t, 1, 5)
+		boat, root, _ := backTooLate(f)
+		boat.Reopen(Options{Retention: Brief})
+		Eventually(t, "the boat had given up the base", func() bool { boat.MustCollect(); return boat.HasGivenUp(f.Loaded) })
+		_, err := boat.Ask(Patient, Query{Root: root, Filter: West})
+		Check(t, err)
+	})
+}
+
 func TestKnownBugACommitOnACollectedRootCannotBeReverted(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "collected", func(t *testing.T) {
