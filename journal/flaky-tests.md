@@ -74,3 +74,10 @@ Two changes to the product were read for ways to lose data, and none was found.
   work, so one slow batch of runs does hold the others' cut-offs back. That costs only space.
 - **`c5ce812`, packs within the reserve.** A refused rewrite touches no pack. The second ingest writes the same keys and values as the first, from a layer that
   can't change meanwhile, so it does no harm if the first took effect after all. If both fail, the store is as it was after one failure before.
+
+## Not explained, as of folder 10
+| Test | How often | What is known |
+|---|---|---|
+| `TestDamagedLedger/*/at_sea` | Once in the full run, and twice in two minutes of repeats | After a sync that should have rebuilt the ledger, an import at sea still exits 3. A stranger's writer that has the mark by chance was the guess, but that is too rare |
+| `TestRetire_ConfirmsNothingMore` | Once, at a load of 200 | `retire` stood still for 60 s. Over 70 later runs passed |
+| `TestCopyFromASlowBuilderIsTakenFromAPartner` | One in eight while its process is stopped now and then | Nothing |
