@@ -7,6 +7,18 @@ Likewise a record that has joined a haul stays behind when that haul's move is r
 
 **Cause.** A revert restores a record that is as its target left it, without a look at others.
 
-**Why it is open.** It was found late, and no fix was tried. Records of that name under another parent prove nothing, as each station may have a haul 1. The revert would have to compare the event's records at two roots.
+**Fix.** Once the revert is worked out, it reads the events to which it would bring records, and looks up the earlier state of those that have changed (`revert/moves.go`).
+A move is not made if it gives an event a parent that it no longer has, while records that belong with it stay under another (`revert/splits.go`). A name proves nothing, as each station may have a haul 1.
+So records belong together if they were at one place before the target, or are now at one that has none of its earlier records. Such a record is listed with `_splits_event`.
+A patch's other fields are still undone. A put, a row or a delete is left whole.
 
-**Test.** `TestKnownBugARevertSplitsAHaulWhoseOtherRecordsHaveMoved`
+| Other option | Why not |
+|---|---|
+| Move the records that have joined | An undo takes back only its own |
+| Put the record where its event is now | A restore would write values that the record never had |
+
+**Cost.** One query for the hauls, and one more for each level above that has no record left. There is none if the target is the newest commit. One record that has joined keeps its whole event.
+At sea the records aboard decide, unless commits have settled that the target had not seen. A record whose old event has none aboard then waits for port.
+Commits that the reverting peer has not seen can still split an event, as any two concurrent moves can.
+
+**Test.** `TestRevert_KeepsEventsWhole`, `TestRevert_WaitsForAHaulThatMayHaveMovedAshore`. `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` had asked for such a split, and now checks both records.

@@ -205,7 +205,7 @@ func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Versio
 		l.partial = errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !IsOffline(ctx)
 	}
 	if l.partial {
-		err = db.eachAboard(ctx, version, add)
+		err = db.EachAboard(ctx, version, add)
 	}
 	return members, cmp.Or(err, w.Close())
 }
@@ -286,8 +286,8 @@ func patchOf(edits *extsort.Iter, key []byte) record.Edit {
 	return e
 }
 
-// eachAboard passes f the records with pending edits, and the other ones of the kept areas.
-func (db *DB) eachAboard(ctx context.Context, version history.Version, f func(key []byte, state record.State) error) error {
+// EachAboard passes f the records with pending edits, and the other ones of the kept areas.
+func (db *DB) EachAboard(ctx context.Context, version history.Version, f func(key []byte, state record.State) error) error {
 	ctx = Offline(ctx)
 	v, err := db.view(ctx, version)
 	if err != nil {

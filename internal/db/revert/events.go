@@ -22,3 +22,27 @@ func (u undoing) withoutLoneEvent(fields names) names {
 	}
 	return fields
 }
+
+// mayMove is false for most of the records that their undoing brings to no other place.
+func (u undoing) mayMove() bool {
+	return string(u.now.stored) != string(u.after.stored) || u.before.live() && !slices.Equal(livePlaces(u.before.stored), livePlaces(u.now.stored))
+}
+
+// undoInPlace takes back only what leaves the record in its events.
+func (u undoing) undoInPlace(changed, since names) outcome {
+	rest, o := changed.where(func(name record.Name) bool { return !atlas.IsEventField(name) }), outcome{listed: true}
+	if len(rest) > 0 && !u.crowded && !rest.has(stampField) && !rest.has(markField) {
+		o.restore = u.restoration(rest, since)
+	}
+	if o.restore != nil {
+		if next := u.now.after(o.restore); slices.Equal(livePlaces(next.stored), livePlaces(u.now.stored)) {
+			u.now = next
+		} else {
+			o.restore = nil
+		}
+	}
+	if o.left = changed.where(u.stillShows); !u.now.live() {
+		o.left = names{markField}
+	}
+	return o
+}

@@ -82,16 +82,40 @@ func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]re
 	if len(places) == 0 {
 		return readings, nil
 	}
+	return readings, r.inPortOrAtSea(ctx,
+		func(ctx context.Context) error { return r.readWhole(ctx, keys, places, readings) },
+		func(ctx context.Context) error { return r.readAboard(ctx, keys, edits, places, readings) })
+}
+
+// inPortOrAtSea calls one of two reads. While it is not known where the peer is, it first tries whole on the store alone.
+func (r *reader) inPortOrAtSea(ctx context.Context, whole, aboard func(context.Context) error) error {
 	if r.probe != nil {
-		if err := r.readWhole(atlas.Offline(ctx), keys, places, readings); !errors.Is(err, op.ErrUnreachable) {
-			return readings, err
+		if err := whole(atlas.Offline(ctx)); !errors.Is(err, op.ErrUnreachable) {
+			return err
 		}
 		r.probed, r.probe = r.probe(ctx), nil
 	}
 	if ctx = r.context(ctx); atlas.IsOffline(ctx) {
-		return readings, r.readAboard(ctx, keys, edits, places, readings)
+		return aboard(ctx)
 	}
-	return readings, r.readWhole(ctx, keys, places, readings)
+	return whole(ctx)
+}
+
+// readBefore returns what any records showed before the target. At sea it says for which that is known.
+func (r *reader) readBefore(ctx context.Context, keys prolly.Keys) (states []record.State, known []bool, err error) {
+	if r.snapshots[before] == nil {
+		return make([]record.State, len(keys)), make([]bool, len(keys)), nil
+	}
+	s := r.snapshots[before].With(shownStates)
+	err = r.inPortOrAtSea(ctx, func(ctx context.Context) (err error) {
+		known = slices.Repeat([]bool{true}, len(keys))
+		states, err = s.States(ctx, keys)
+		return err
+	}, func(ctx context.Context) (err error) {
+		states, known, err = s.HeldStates(ctx, keys)
+		return err
+	})
+	return states, known, err
 }
 
 // open opens the roots that are not open yet, the head first.

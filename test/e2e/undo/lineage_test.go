@@ -11,7 +11,6 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func haul(id, dataset, event, parent, higher string) string {
@@ -365,19 +364,9 @@ func TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem(t *testing.
 	const above = `"parentEventID":"st9","higherEventIDs":["c9"]`
 	move := d.on(d.bring("", hauls...), SetA(above)+"\n"+`{"op":"patch","id":"b","set":{`+above+"}}")
 	d.on(move, SetA(`"eventID":"haul2"`))
-	if r := Must(d.Revert(Patient, RevertOptions{Root: move})); r.LeftAloneCount != 1 {
+	if r := Must(d.Revert(Patient, RevertOptions{Root: move})); r.LeftAloneCount != 2 {
 		t.Errorf("the revert lists %v", r.LeftAlone)
 	}
 	d.wantEvents("a", `["haul2","st9","c9"]`)
-}
-
-func TestKnownBugARevertSplitsAHaulWhoseOtherRecordsHaveMoved(t *testing.T) {
-	knownbug.Expect(t, "nothing is listed", func(t *testing.T) {
-		d := newDesk(t)
-		move := d.on(d.bring("", hauls[0], hauls[1], haul("f", "survey", "haul1", "st1", `"test","2020"`)), SetA(`"eventID":"haul2"`))
-		d.on(move, `{"op":"patch","id":"f","set":{"parentEventID":"st2"}}`)
-		if r := Must(d.Revert(Patient, RevertOptions{Root: move})); r.LeftAloneCount == 0 {
-			t.Errorf("a is in %s, and nothing is listed", eventsOf(Must(d.Get(Patient, "a", "")).Doc))
-		}
-	})
+	d.wantEvents("b", `["haul2","st9","c9"]`)
 }

@@ -1,0 +1,80 @@
+package revert
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater/internal/model/record"
+)
+
+// A revert splits an event if it puts a record under a parent that the event no longer has, while others that belong with
+// that record stay under another. Having the event's name proves nothing, as each station may have a haul 1. Records belong
+// together if they were at one place before the target, or if they are now, at a place that has none of its earlier records.
+
+// A course is a record's places before the target, at the head, and after the revert.
+type course struct{ was, is, will []place }
+
+func courseOf(was, is, will record.State) course {
+	return course{livePlaces(was), livePlaces(is), livePlaces(will)}
+}
+
+func livePlaces(s record.State) []place {
+	if !s.Live() {
+		return nil
+	}
+	return slices.DeleteFunc(placesOf(s), func(p place) bool { return p.event == "" })
+}
+
+func (c course) key() string { return fmt.Sprintf("%q", [][]place{c.was, c.is, c.will}) }
+
+// gained returns the places to which the revert brings the record, the lowest first.
+func (c course) gained() []place {
+	return slices.DeleteFunc(slices.Clone(c.will), func(p place) bool { return slices.Contains(c.is, p) })
+}
+
+// name is equal for the places of all events that are called alike.
+func (p place) name() place { return place{dataset: p.dataset, event: p.event} }
+
+// A census is what the courses of some events' records say of their places.
+type census struct {
+	occupied map[place]bool // a record is there, and stays
+	old      map[place]bool // one was there before the target, and will be
+	joined   map[place]bool // one will be that was not
+	moved    map[place]bool // one that was there will be in that event, under another parent
+}
+
+func newCensus() census {
+	return census{map[place]bool{}, map[place]bool{}, map[place]bool{}, map[place]bool{}}
+}
+
+func (n census) add(c course) {
+	for _, p := range c.will {
+		if slices.Contains(c.is, p) {
+			n.occupied[p] = true
+		}
+		if slices.Contains(c.was, p) {
+			n.old[p] = true
+			continue
+		}
+		n.joined[p] = true
+		for _, from := range c.was {
+			if from.name() == p.name() && !slices.Contains(c.will, from) {
+				n.moved[from] = true
+			}
+		}
+	}
+}
+
+// vacant returns those of the places that a course gains at which no record is known to stay.
+func (n census) vacant(c course) []place {
+	return slices.DeleteFunc(c.gained(), func(p place) bool { return n.occupied[p] })
+}
+
+func (n census) splits(c course) bool {
+	return slices.ContainsFunc(n.vacant(c), func(to place) bool {
+		return n.moved[to] || slices.ContainsFunc(c.is, func(from place) bool {
+			// With no data set and no parent, those that have joined it may be of any survey.
+			return from.name() == to.name() && from != from.name() && !slices.Contains(c.will, from) && n.joined[from] && !n.old[from]
+		})
+	})
+}
