@@ -81,7 +81,5 @@ Two changes to the product were read for ways to lose data, and none was found.
 | `TestDamagedLedger/*/at_sea` | Once in the full run, and twice in two minutes of repeats | After a sync that should have rebuilt the ledger, an import at sea still exits 3. A stranger's writer that has the mark by chance was the guess, but that is too rare |
 | `TestRetire_ConfirmsNothingMore` | Once, at a load of 200 | `retire` stood still for 60 s. Over 70 later runs passed |
 | `TestCopyFromASlowBuilderIsTakenFromAPartner` | One in eight while its process is stopped now and then | Nothing |
-| `TestFewerWitnessesCatchUpWithTheEarlierOnes` | Once in the full run, and never in 10 more | The first sync after all three witnesses had caught up was not called fresh. The fixes for K48, K74 and K75 have changed that code |
-| `TestFalseUncopiedEpochsMakeNoRoot` | Once under the race detector, and never in 24 without | A restarted station waited for two witnesses that never answer. One guess, untested: `resumeLife` erases the restart marker if `headsHold` is only cut short |
 | `TestAStationIsGivenTimeToHearALongListOfRuns` | The same | The boat settled elsewhere. `awaitDesertion` would do that if a starved station missed a ping for a second |
 | `TestNoRootIsPublishedWithRowsMissing/derived_rows` | Once in the full run | Its guard failed: the faulty station was asked for no rows, so nothing was tested |

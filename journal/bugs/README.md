@@ -285,6 +285,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Trying to break idle boats, old roots and screened searches](breaking-the-aged-boat.md)
 - [The changed fault tests, checked apart](../changed-tests.md), and [what became of the limits that had been admitted](admitted-limits.md)
 - [Five tests failed on a busy machine](tests-fail-on-a-busy-machine.md)
+- [One test erased the restart markers of all the others](a-test-erases-all-restart-markers.md)
 - [`FuzzDecodeEdit` failed within a second](fuzz-decode-edit-fails.md)
 - [Seed 908497 failed by a fault of the simulator](simulator-seed-908497-stuck-call.md)
 - [A boat left its station early, once](a-boat-that-left-early.md)

@@ -197,7 +197,7 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 	if db.MostSearched.Store(MaxSearched); cfg.Ashore {
 		db.MostSearched.Store(maxSearchedAshore)
 	}
-	db.continuity.tidy(cfg.Now())
+	db.continuity.tidy(time.Now()) // the system dates the notes, and most are other peers'
 	db.reader = fetch.Reader{Store: cfg.Store}
 	if cfg.Network != nil {
 		db.reader.Remote = cfg.Network

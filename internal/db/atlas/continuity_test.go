@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -88,4 +89,18 @@ func TestTheJournalCountsEvenIfACopyHasSealedIt(t *testing.T) {
 	Check(t, p.Shelve(ctx, []history.Info{parts[0].Info}))
 	p.Restart()
 	Same(t, p.All(p.Head()), map[string]string{"a": Doc("a", "")})
+}
+
+// All of a user's peers on one machine keep their notes, and their restart markers, in one folder.
+func TestAPeerThatDatesItsCommitsAheadLeavesOthersNotes(t *testing.T) {
+	sea, notes := NewSea(t, 4), t.TempDir()
+	p, ahead := sea.Restore(vfs.NewCrashableMem(), notes), sea.Add()
+	p.CommitLines(Put("a", ""))
+	p.Restart()
+	ahead.Cfg.NoteDir = notes
+	ahead.Clock.Store(time.Now().AddDate(50, 0, 0).UnixMilli())
+	ahead.Restart()
+	if p.CommitLines(Put("b", "")); len(p.Head().Tips) != 1 {
+		t.Errorf("the writer lost its note, and two commands left the tips %v", p.Head().Tips)
+	}
 }
