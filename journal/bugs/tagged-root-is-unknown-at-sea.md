@@ -2,6 +2,13 @@
 
 **Found by** the tests of [the check of made-up roots](made-up-root-is-read.md).
 
-**Open.** `tag` doesn't list a settled root among the boat's names, so a query by that tag asks others for it, and exits 3. There was no time to try a fix: `TestKnownBugABoatCannotFindItsTaggedRootAtSea`.
+**How it showed.** A boat tagged and read an older root in port. At sea, a query by that tag exited 3.
 
-**What is fixed.** A boat that had listed the root by a `merge` could not show its neighbour the station's word. It now keeps the attestation of each root that it looks up. That has no test of its own.
+**Cause.** A boat lists only the roots that have been its head, and asked others for any other.
+
+**Fix.** A root that a boat has tagged on a station's word is one that it knows, by tag, hash or prefix, and for its neighbours too. That covers the tags that earlier builds made.
+The boat keeps the attestation of each root that it looks up, to show a neighbour.
+
+**Cost.** Looking for a root that is not listed reads the boat's tags.
+
+**Test.** `TestABoatFindsItsTaggedRootAtSea`.

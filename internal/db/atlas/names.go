@@ -431,6 +431,9 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 	if err := db.names.Each(prefix, add); err != nil || len(found) == 1 && found[0].Hash.String() == prefix {
 		return found, err
 	}
+	for _, named := range db.taggedFromShore(prefix) {
+		_ = add(named)
+	}
 	addCommits := func(info history.Info, hashes []chunk.Hash) {
 		_, late, _ := db.store.Meta(onCollectedPrefix + info.Hash.String())
 		for i, h := range hashes {

@@ -282,6 +282,21 @@ func (db *DB) Tags() (map[string]history.Named, error) {
 	return tags, err
 }
 
+// taggedFromShore returns the settled roots with a prefix that a boat has tagged on a station's word.
+// Only those that have been its head are listed among its names.
+func (db *DB) taggedFromShore(prefix string) (roots []history.Named) {
+	if db.cfg.Ashore {
+		return nil
+	}
+	_ = history.ScanMeta(db.store, tagPrefix, func(_ string, t tag) error { // others are asked for what can't be read
+		if t.Version.IsSettled() && t.MadeOf == nil && strings.HasPrefix(t.Hash.String(), prefix) && (!t.Hearsay || db.hasAttestation(t.Hash)) {
+			roots = append(roots, history.Named{Hash: t.Hash, Version: t.Version, Time: t.Time, Hearsay: t.Hearsay})
+		}
+		return nil
+	})
+	return roots
+}
+
 // TagClaims returns, by id, the settled roots under each tag, and the removed tags that the shore has not heard of.
 func (db *DB) TagClaims() (roots map[string][]chunk.Hash, withdrawn []string, err error) {
 	db.tagMu.Lock()
