@@ -436,11 +436,11 @@ Each group has its worst first.
 | `lost-side-root-ends-fresh-for-all` | A boat with a never-fresh root of a lost site ends `fresh` for the whole fleet, with nothing lost, if the stations once had a power cut (regression) | fixes | [Fixed](bugs/lost-side-root-ends-fresh-for-all.md) | `TestARootOfRetiredStationsIsNoProofOfARollback` |
 | `new-stations-root-is-refused-at-sea` | At sea a neighbour's true root is refused if a station that joined since the reader's last call signed it (regression, plain use) | fixes | [Fixed](bugs/new-stations-root-is-refused-at-sea.md) | `TestANeighboursRootIsReadThoughItsStationIsNewToTheReader` |
 | `proof-of-rollback-is-dropped` | A boat's proof that the stations' disks went back is thrown away if one station is down during its call, so a stale root stays `fresh` | fixes | [Fixed](bugs/proof-of-rollback-is-dropped.md) | `TestDisksThatWereRolledBackAreShownUpWhileAStationIsDown` |
-| `tagged-root-is-unknown-at-sea` | A boat can't read a root that it has tagged and fetched whole once no station is in reach, unless that root was once its head | fixes | [Open](bugs/tagged-root-is-unknown-at-sea.md) | `TestKnownBugABoatCannotFindItsTaggedRootAtSea` |
+| `tagged-root-is-unknown-at-sea` | A boat can't read a root that it has tagged and fetched whole once no station is in reach, unless that root was once its head | fixes | [Fixed](bugs/tagged-root-is-unknown-at-sea.md) | `TestABoatFindsItsTaggedRootAtSea` |
 | `stand-in-keeps-only-a-part` | A stand-in that confirmed a segment kept only a part of it | fixes | [Fixed](bugs/stand-in-keeps-only-a-part.md) | `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` |
 | `linked-backup-empties-the-ballast` | After a backup by hard links, a peer with a full disk can neither `release` nor `gc` | fixes | [Fixed](bugs/linked-backup-empties-the-ballast.md) | `TestBallast_ThatABackupSharesIsMadeAnew` |
 | `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Open](bugs/maker-cannot-read-its-late-commit.md) | `TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot` |
-| `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Open](bugs/neighbours-commit-root-is-unreadable.md) | `TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea` |
+| `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Fixed](bugs/neighbours-commit-root-is-unreadable.md) | `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestANeighboursSwapOnANewerRootIsReadAtSea` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

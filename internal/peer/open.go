@@ -102,6 +102,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		Store: p.Store, Space: space, Bits: self.SegmentBits(), Now: o.Now,
 		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
 		HadHead:        !isNew,
+		Online:         p.Online,
 		AbsentFrom:     blame.AbsentFrom,
 		ReplayJournal:  recovery.ReplayJournal,
 		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.Exchange, h) },

@@ -4,8 +4,15 @@
 
 **How it showed.** `query --root` of a neighbour's put exits 3 if that boat left port later, though the put's base can be read.
 
-**Cause.** By the code, `trustedBase` doesn't take the station's word that `Locate` brings, and so wants the base's settled commits, which no boat holds.
+**Causes.**
+- The base of a commit, or of a swap's head, was believed only if a station answered for it. The station's signature, which the neighbour shows, counted only for a root that was named itself.
+- Where a dial to the stations fails at once, each request first listened for a second for boats. A short timeout went on that.
 
-**Fix.** None has been tried.
+**Fix.** At sea the signature does for a base too. In port it doesn't, as stations that don't know a signed root have lost its trees. The base's commits are still preferred if they are in reach and
+the boat has read the root under them, so what could be read before still can. Boats that have just been found are asked before the next listening.
 
-**Test.** `TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea`.
+**Cost.** Each such read first looks for those commits, for up to 2 s.
+
+**What is left.** The choice is made before the read. If the commits are in reach, an area that only the neighbour keeps may exit 3, like any that the boat doesn't keep.
+
+**Tests.** `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestANeighboursSwapOnANewerRootIsReadAtSea`, `TestANeighboursCommitIsReadOverTheBaseThatIsKept`.

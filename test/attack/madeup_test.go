@@ -10,7 +10,6 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
-	"tidewater/test/knownbug"
 )
 
 // forgedRoot has a boat name a sound root whose log has the records a and b, and whose tree has only a.
@@ -192,32 +191,71 @@ func TestANeighboursRootIsReadThoughItsStationIsNewToTheReader(t *testing.T) {
 	early.holds(settled, "a")
 }
 
-func TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea(t *testing.T) {
-	knownbug.Expect(t, "the commit's root can't be read", func(t *testing.T) {
-		f := newFleet(t, 1)
-		station, early, late := f.stations[0], f.join("boat"), f.join("boat").serve()
-		must(early.Sync(patient, tidewater.SyncOptions{Peer: late.addr}))
-		station.put("a")
-		station.sync(station)
-		late.sync(station)
-		must(late.Keep(patient, tidewater.Filter{}))
-		station.reopen()
-		late.put("b")
-		if _, err := early.ids(tidewater.WithTimeout(patient, 2*time.Second), must(late.Status(patient)).Root); err != nil {
-			t.Fatalf("the commit's root can't be read: %v", err)
-		}
-	})
+func TestANeighboursCommitOnANewerRootIsReadAtSea(t *testing.T) {
+	f := newFleet(t, 1)
+	station, early, late := f.stations[0], f.join("boat"), f.join("boat").serve()
+	must(early.Sync(patient, tidewater.SyncOptions{Peer: late.addr}))
+	station.put("a")
+	station.sync(station)
+	late.sync(station)
+	must(late.Keep(patient, tidewater.Filter{}))
+	station.reopen()
+	root := late.put("b")
+	if _, err := early.ids(tidewater.WithTimeout(patient, 2*time.Second), root); err != nil {
+		t.Fatalf("the commit's root can't be read: %v", err)
+	}
+	late.reopen()
+	early.reopen().holds(root, "a", "b")
 }
 
-func TestKnownBugABoatCannotFindItsTaggedRootAtSea(t *testing.T) {
-	knownbug.Expect(t, "could not find root", func(t *testing.T) {
-		f, boat, older, _ := twoRoots(t)
-		must(boat.Tag(patient, "paper", older.Hash.String()))
-		boat.holds("paper", "a")
-		for _, s := range f.stations {
-			s.reopen()
-		}
-		_, err := boat.ids(tidewater.WithTimeout(patient, 2*time.Second), "paper")
+func TestANeighboursSwapOnANewerRootIsReadAtSea(t *testing.T) {
+	f := newFleet(t, 1)
+	station, early, late := f.stations[0], f.join("boat"), f.join("boat").serve()
+	must(early.Sync(patient, tidewater.SyncOptions{Peer: late.addr}))
+	station.put("a")
+	station.sync(station)
+	late.sync(station)
+	must(late.Keep(patient, tidewater.Filter{}))
+	third := f.join("boat")
+	station.reopen()
+	late.put("b")
+	third.put("c")
+	must(third.Sync(patient, tidewater.SyncOptions{Peer: late.addr}))
+	early.holds(must(late.Status(patient)).Root, "a", "b", "c")
+}
+
+// The neighbour has all the commits between the two boats' bases, so the trees of either will do.
+func TestANeighboursCommitIsReadOverTheBaseThatIsKept(t *testing.T) {
+	for i, keeper := range []string{"the_reader", "the_neighbour"} {
+		t.Run(keeper, func(t *testing.T) {
+			f := newFleet(t, 1)
+			station := f.stations[0]
+			station.put("a")
+			station.sync(station)
+			early, late := f.join("boat"), f.join("boat").serve()
+			must(early.Sync(patient, tidewater.SyncOptions{Peer: late.addr}))
+			late.put("b")
+			late.sync(station)
+			must([]*peer{early, late}[i].Keep(patient, tidewater.Filter{}))
+			station.reopen()
+			early.holds(late.put("c"), "a", "b", "c")
+		})
+	}
+}
+
+func TestABoatFindsItsTaggedRootAtSea(t *testing.T) {
+	f, boat, older, _ := twoRoots(t)
+	root := must(boat.Tag(patient, "paper", older.Hash.String()))
+	boat.holds("paper", "a")
+	neighbour := f.join("boat")
+	for _, s := range f.stations {
+		s.reopen()
+	}
+	for _, ref := range []string{"paper", root, root[:8]} {
+		_, err := boat.ids(tidewater.WithTimeout(patient, 2*time.Second), ref)
 		check(t, err)
-	})
+		boat.reopen().holds(ref, "a")
+	}
+	must(neighbour.Sync(patient, tidewater.SyncOptions{Peer: boat.serve().addr}))
+	neighbour.holds(root, "a")
 }

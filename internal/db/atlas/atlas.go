@@ -83,6 +83,8 @@ type Config struct {
 	BeforeLeaving func()
 	// HasAttestation, unless it is nil, reports whether this peer holds a station's signed word on a settled root.
 	HasAttestation func(chunk.Hash) bool
+	// Online reports whether this peer is in touch with a station. It may be nil if HasAttestation is.
+	Online func() bool
 	// OthersWrite, unless it is nil, reports whether another member may have made roots. Only a peer that is alone asks.
 	OthersWrite func() bool
 	// MetAuthor, unless it is nil, is told of each member that is found to be some writer's.

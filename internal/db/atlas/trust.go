@@ -175,6 +175,9 @@ func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, e
 	v := history.Settled(h)
 	err := db.vouch(op.Within(ctx, AskTimeout), h)
 	if errors.Is(err, op.ErrUnreachable) {
+		if db.isAttestedAtSea(h) {
+			return db.baseAtSea(ctx, h), nil
+		}
 		if v, err = db.standIn(ctx, h, nil); errors.Is(err, errTooFar) {
 			v, err = history.Settled(h), db.vouch(op.Within(ctx, vouchTimeout), h)
 		}
@@ -183,6 +186,25 @@ func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, e
 		db.trusted.Store(h, v)
 	}
 	return v, err
+}
+
+// isAttestedAtSea reports whether a station's signature must do for its word on a root, as none can be asked.
+// In port it doesn't: if the stations don't know a root that one has signed, they have lost its trees.
+func (db *DB) isAttestedAtSea(h chunk.Hash) bool {
+	return !db.cfg.Ashore && db.hasAttestation(h) && !db.cfg.Online()
+}
+
+// baseAtSea chooses how to read such a root. Its commits over trees that are aboard come first, but are seldom in reach.
+func (db *DB) baseAtSea(ctx context.Context, h chunk.Hash) history.Version {
+	search := Offline(ctx)
+	if spare := op.Spare(ctx, AskTimeout); spare > 0 {
+		search = op.Within(ctx, spare)
+	}
+	v, err := db.standIn(search, h, nil)
+	if err == nil && (v.Bases[0] == db.Empty().Hash || history.HasTop(ctx, db.store, v.Bases[0])) {
+		return v
+	}
+	return history.Settled(h)
 }
 
 var errTooFar = errors.New("no known root is near it")
@@ -264,7 +286,7 @@ func (db *DB) confirm(ctx context.Context, claim history.Named) (history.Named, 
 	// The name of several commits covers their log, and not the tree under them.
 	claim.MadeOf = nil
 	for _, h := range claim.Version.Bases {
-		if err := db.vouch(ctx, h); err != nil {
+		if err := db.vouch(ctx, h); err != nil && !db.isAttestedAtSea(h) {
 			return claim, err
 		}
 	}

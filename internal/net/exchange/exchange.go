@@ -314,7 +314,17 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 	} else if errors.Is(err, ErrSilent) && slices.ContainsFunc(x.others(), func(id member.ID) bool { return !x.Health.Down(id) }) {
 		return false, err // another station is likelier to answer than a boat, for which it takes a second to listen
 	}
-	if askBoats(x.Neighbours(ctx)) {
+	var asked []link.Target
+	if station.err != nil {
+		if asked = x.neighboursIfAdrift(); askBoats(asked) {
+			return true, nil
+		}
+	}
+	boats := slices.Clone(x.Neighbours(ctx))
+	if station.err != nil && ctx.Err() == nil {
+		x.noteAdrift(time.Now())
+	}
+	if askBoats(slices.DeleteFunc(boats, func(boat link.Target) bool { return slices.Contains(asked, boat) })) {
 		return true, nil
 	}
 	return false, err
