@@ -385,7 +385,7 @@ Each group has its worst first.
 | `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
-| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Open](bugs/undone-rescue-is-skipped.md) | `TestKnownBugAnUndoneRescueIsSkippedInSilence` |
+| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Partly fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAnotherFoldersFileLeavesARecordUndone` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
 | `remade-shared-tag-dies-with-its-member` | A shared tag that a boat brought back after a restore is collected once that boat is revoked | operations | [Fixed](bugs/remade-shared-tag-dies-with-its-member.md) | `TestRestore_aRemadeSharedTagOutlivesItsClaim` |

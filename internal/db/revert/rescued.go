@@ -46,7 +46,7 @@ func (t *target) readRescued(ctx context.Context, db *atlas.DB, add func(part in
 		t.commits = append(t.commits, commits...)
 	}
 	t.commits = append(t.commits, first)
-	return t.checkOutsideLedger(db.Config().Signer.PublicKey())
+	return nil
 }
 
 // undoneWriters returns the writers of a rescue's copies that are undone. None of them has any other commit.

@@ -85,7 +85,10 @@ func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bo
 	}
 	t := &target{edits: db.Config().Space.NewSet()}
 	w := t.edits.NewWriter()
-	err = cmp.Or(t.readCommits(ctx, db, tip, w, func() error { return t.checkMeant(ctx, db, root, anyway) }), w.Close())
+	err = cmp.Or(t.readCommits(ctx, db, tip, w.Add, func() error { return t.checkMeant(ctx, db, root, anyway) }), w.Close())
+	if err == nil && t.rescue {
+		err = t.checkOutsideLedger(db.Config().Signer.PublicKey())
+	}
 	if err != nil {
 		t.close()
 		return nil, err
@@ -93,15 +96,15 @@ func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bo
 	return t, nil
 }
 
-// readCommits reads a command from its last commit back. check is called once that one is read.
-func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip, w *extsort.Writer, check func() error) error {
+// readCommits reads a command from its last commit back, and passes on a row for each edit. check is called once that one is read.
+func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip, row func(key, value []byte) error, check func() error) error {
 	var key, value []byte
 	add := func(part int, e record.Edit) error {
 		_, listed := record.CutReplaced(e.Fields)
 		t.whole = t.whole || e.Op.Whole()
 		key = index.DocKey(key[:0], e.ID)
 		value = edit{op: e.Op, part: part, removesNothing: e.Op == record.Import && len(listed) == 0}.append(value[:0])
-		return w.Add(key, value)
+		return row(key, value)
 	}
 	for found := true; found; {
 		c, err := db.ReadCommit(ctx, tip, func(e record.Edit) error { return add(len(t.commits), e) })

@@ -2,14 +2,12 @@ package members_test
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // adopt has one peer commit the file of another, and returns the edits that it copied.
@@ -186,25 +184,6 @@ func TestRescue_ThatIsUndoneLeavesACurrentMembersWork(t *testing.T) {
 			showsWithoutConflict(tern, slices.Sorted(strings.Lines(Sightings(1, 5).String())))
 		})
 	}
-}
-
-func TestKnownBugAnUndoneRescueIsSkippedInSilence(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the same file is taken, and brings nothing back", func(t *testing.T) {
-		f := NewFleet(t, 1, 4)
-		station, skua := f.Stations[0], f.Join("boat")
-		skua.MustCommit(Put(1), Put(2))
-		revoke(f, skua)
-		var file strings.Builder
-		Check(t, skua.PendingEdits(Patient, Filter{}, &file))
-		root := Must(station.Commit(Patient, strings.NewReader(file.String()), CommitOptions{})).Root
-		Must(station.Revert(Patient, RevertOptions{Root: root}))
-		station.MustSync()
-		_, err := station.Commit(Patient, strings.NewReader(file.String()), CommitOptions{})
-		if !errors.Is(err, ErrBadInput) && len(Must(station.Ask(Patient, Query{}))) == 0 {
-			t.Fatalf("the same file is taken, and brings nothing back: %v", err)
-		}
-	})
 }
 
 func TestRevoke_CarriedCommitsGoOnceTheirCopiesHaveSettled(t *testing.T) {
