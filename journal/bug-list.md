@@ -365,7 +365,7 @@ Each group has its worst first.
 | `record-moved-to-its-own-cruise-makes-a-cycle` | A record that was moved to its own cruise put that cruise under itself | fixes | [Fixed](bugs/record-moved-to-its-own-cruise-makes-a-cycle.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `upgrade-empties-a-record-that-was-brought-back` | An upgrade empties a record that another member's edit has kept alive | fixes | [Fixed](bugs/upgrade-empties-a-record-that-was-brought-back.md) | `TestUpgradeAtSea_OneRootHasOneAnswer` |
 | `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Fixed](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_KeepsEventsWhole` |
-| `twice-rescued-import-is-written-again` | The same file contests later corrections, if its import came back by a rescue of a rescue | fixes | [Open](bugs/twice-rescued-import-is-written-again.md) | `TestKnownBugAnImportThatWasRescuedTwiceIsWrittenAgain` |
+| `twice-rescued-import-is-written-again` | The same file contests later corrections, if its import came back by a rescue of a rescue | fixes | [Fixed](bugs/twice-rescued-import-is-written-again.md) | `TestAnImportThatWasRescuedTwiceIsNotWrittenAgain` |
 | `moved-fish-gives-haul-anothers-catch` | After a fish was moved, an archive gave its new haul the old haul's catch | fixes | [Fixed](bugs/moved-fish-gives-haul-anothers-catch.md) | `TestArchiveExport_MeasurementsOfAChangedEvent` |
 | `revert-at-sea-takes-a-move-for-a-rename` | A revert took a later move to another haul for a rename, and overwrote its station | fixes | [Fixed](bugs/revert-at-sea-takes-a-move-for-a-rename.md) | `TestRevertOfAMove_WaitsForAHaulThatIsNotAboard`, `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` |
 | `undoing-a-put-and-its-delete-revives-a-record` | Undoing a put and then its delete revives a record that had been deleted before both | the oracle | [Fixed](bugs/undoing-a-put-and-its-delete-revives-a-record.md) | `test/oracle` |

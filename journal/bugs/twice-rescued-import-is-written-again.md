@@ -8,6 +8,9 @@ After a single rescue the correction stays. So did one that a station had made.
 
 **Cause.** A copy of another member's copy doesn't say whose the import was, so no ledger has it.
 
-**Open.** No fix was tried. A copy would have to pass on its original's member.
+**Fix.** The copy names its original's writer, and that has its member's mark. So a member's copy of such a copy is marked too, and enters the ledger.
 
-**Test.** `TestKnownBugAnImportThatWasRescuedTwiceIsWrittenAgain`.
+**Cost.** One writer in 16,384 has a member's mark by chance. If that member rescues a rescue of that writer's import, it counts as the member's own, which a corrected file replaces.
+To be sure, a copy would have to name its original's member, which takes a new format. Copies that earlier builds have made stay as they are.
+
+**Test.** `TestAnImportThatWasRescuedTwiceIsNotWrittenAgain`.

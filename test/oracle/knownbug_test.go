@@ -20,10 +20,3 @@ func TestKnownBugUndoneRowsAreMisjudged(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownBugAnImportThatWasRescuedTwiceIsWrittenAgain(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "Contested:1.* the model has 1 unchanged", func(t *testing.T) {
-		mustPlay(t, "c import r:x=2; a rescue c; c restore; c rescue a; c patch r:x=5; c sync; c import r:x=2; c sees r x=5")
-	})
-}

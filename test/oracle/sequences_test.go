@@ -82,3 +82,15 @@ func TestImport_AfterItsWriterHasForked(t *testing.T) {
 			"a restore +fork; a import q:x=1 r:z=1 s:x=1,y=2 +replace +sea; a sync; a import q:x=1 r:- s:y=2",
 	})
 }
+
+func TestAnImportThatWasRescuedTwiceIsNotWrittenAgain(t *testing.T) {
+	t.Parallel()
+	const back = "c import r:x=2; a rescue c; c restore; c rescue a; "
+	for name, steps := range map[string]string{
+		"corrected":      back + "c patch r:x=5; c sync; c import r:x=2; c sees r x=5",
+		"deleted":        back + "c delete r:-; c import r:x=2 +sea; c sees r nothing",
+		"corrected_file": back + "a sync; c sync; c import r:x=3; c sync; c sees r x=3",
+	} {
+		t.Run(name, func(t *testing.T) { t.Parallel(); mustPlay(t, steps) })
+	}
+}

@@ -34,7 +34,7 @@ func nonceFor(cfg atlas.Config, o Original) history.Nonce {
 	if o.Anonymous {
 		return nonce
 	}
-	if copy(nonce[:dayBytes], origin[:]); o.Marked && o.Author == self {
+	if copy(nonce[:dayBytes], origin[:]); o.isInLedgerOf(self) {
 		return atlas.WithMark(nonce, self)
 	}
 	for counter := nonce[len(nonce)-4:]; !isTied(nonce.Writer(self), origin); {
@@ -43,12 +43,17 @@ func nonceFor(cfg atlas.Config, o Original) history.Nonce {
 	return nonce
 }
 
+// isRescuersCopy reports whether o is a copy whose original may have had another member's mark. It doesn't say whose.
+func (o Original) isRescuersCopy() bool { return o.IsCopy() && !o.Marked && o.Kind != history.Edit }
+
+// isInLedgerOf reports whether o, or its original, has a member's mark. An original's writer may have that by chance.
+func (o Original) isInLedgerOf(member [32]byte) bool {
+	return o.Marked && o.Author == member || o.isRescuersCopy() && atlas.HasMark(o.Origin().Writer, member)
+}
+
 // mayHaveCopied reports whether w, a writer of the same day as o's origin, may have made a copy of it.
 func mayHaveCopied(w record.Writer, o Original, self [32]byte) bool {
-	if o.IsCopy() && !o.Marked && o.Kind != history.Edit {
-		return true // a rescuer's copy doesn't say whose mark the original had
-	}
-	return isTied(w, o.Origin().Writer) || o.Marked && (atlas.HasMark(w, o.Author) || atlas.HasMark(w, self))
+	return o.isRescuersCopy() || isTied(w, o.Origin().Writer) || o.Marked && (atlas.HasMark(w, o.Author) || atlas.HasMark(w, self))
 }
 
 // writersOfDay returns the writers in a version that start with the same day as w. With an error, it returns those that it found.
