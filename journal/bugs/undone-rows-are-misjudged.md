@@ -6,7 +6,8 @@
 |---|---|
 | A row that is taken back at sea shows again, with a `_deleted` conflict, over a record from before protocol 7 that has only its id | That record is just a live mark. So is a choice to keep the row, and the two states have the same bytes but for their dots |
 | Importing and undoing a row at sea ends an earlier `_deleted` conflict of its record | The import removes the withdrawn mark for good, and a revert at sea can't read it to write it again |
-| Undoing the delete of an old record lists an undone value as a conflict | Not traced. The record has no stamp, so an undone row may count beside it |
+
+A third, in which an undone value came back with a deleted record, [is fixed](undone-delete-wakes-an-undone-row.md).
 
 **Why it is open.** No fix was built. Existing commits must keep their roots, which rules out reading these states in another way. New commits could differ:
 
@@ -14,6 +15,6 @@
 |---|---|
 | The revert removes the row, as before exact commits | A colleague's edit of the row would be left by itself, which is far likelier |
 | Such a revert waits for port | A boat can't know what lies under its row, so no import could be undone at sea |
-| A new kind of import leaves its hider on a bare mark, and hides a withdrawn one in place of removing it | It should mend the first two. It is a third generation of the merge rule, for crowded records and copies too, for outcomes that lose nothing |
+| A new kind of import leaves its hider on a bare mark, and hides a withdrawn one in place of removing it | It should mend both. It is a third generation of the merge rule, for crowded records and copies too, for outcomes that lose nothing |
 
 **Test.** `TestKnownBugUndoneRowsAreMisjudged`

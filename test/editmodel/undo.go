@@ -278,6 +278,14 @@ func again(v cell, pin bool, left []string) cell {
 
 // restoring brings back the marks and some fields.
 func (s states) restoring(fields, since []string) Edit {
+	if slices.Contains(fields, stamp) && exists(s.before) && !s.before.cellsOf(stamp).any(func(v cell) bool { return !v.undone }) {
+		for _, v := range s.whole[2] { // an undone row goes whole, or it would pass for an edit of the one that counts
+			isRow := s.whole[2].cellsOf(stamp).any(func(o cell) bool { return o.undone && o.origin == v.origin })
+			if v.undone && isRow && isField(v.field) && !slices.Contains(since, v.field) {
+				fields = distinct(fields, []string{v.field})
+			}
+		}
+	}
 	e, isNamed := newRestore(fields...), func(v cell) bool { return slices.Contains(fields, v.field) }
 	for _, v := range where(s.before, func(v cell) bool { return v.field == Mark || isNamed(v) }) {
 		e.restore(again(v, s.pin, since))

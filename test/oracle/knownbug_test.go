@@ -9,8 +9,6 @@ import (
 func TestKnownBugUndoneRowsAreMisjudged(t *testing.T) {
 	for name, c := range map[string]struct{ steps, failure string }{
 		"over_an_old_record_with_no_fields": {"a put r:- +old; a sync; a forget; c: a import r:x=40 s:- +sea; a revert c +sea", "the withdrawal left r"},
-		"under_a_delete_that_is_undone": {"i: b import r:-; b revert i; b sync; j: a import r:y=14 +sea; shore import r:z=21 +old +sea; " +
-			"shore fill r:y=24; a revert j +sea; a sync; d: a delete r:-; a revert d", "the revert made r"},
 		"beside_a_rescued_copy": {"i: c import s:z=1 +table=v1 +sea; b rescue c; c revert i +sea; b swap c; c sync; " +
 			"j: c import r:y=2 s:z=1 +table=v2 +sea; c revert j +sea", "the withdrawal left s"},
 	} {

@@ -191,7 +191,7 @@ func (u undoing) marksOfPins() (marks []record.Share) {
 
 // restoring brings back the marks from before, and the given fields.
 func (u undoing) restoring(fields, since names) *record.Restoration {
-	fields = fields.withWholePosition()
+	fields = u.withUndoneRows(fields, since).withWholePosition()
 	r := &record.Restoration{Names: fields.where(isField), Stamps: fields.has(stampField)}
 	answered := since.where(isField).list() // a stamp that comes back has no null for those
 	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() || fields.has(c.field) }) {
@@ -205,6 +205,23 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 		r.Shares = append(r.Shares, u.waiting(fields.where(spared.has), record.ScopeOf(u.origin))...)
 	}
 	return r
+}
+
+// withUndoneRows adds the fields of the undone rows, if their stamps are to go and no row will stand. Without its stamp
+// such a row would pass for an edit of the one that counts.
+func (u undoing) withUndoneRows(fields, since names) names {
+	stands := func(s record.Share) bool { return s.Stamp != 0 && !s.Undone }
+	if !fields.has(stampField) || !u.before.live() || slices.ContainsFunc(u.before.shares, stands) {
+		return fields
+	}
+	shares, _ := u.now.stored.Shares() // a crowded record has none to give
+	for _, s := range shares {
+		if s.Undone && s.Stamp != 0 {
+			untouched := unite(heldBy(s)).where(func(name record.Name) bool { return isField(name) && !since.has(name) })
+			fields = unite(fields, untouched.withoutLoneCoordinate(nil, since))
+		}
+	}
+	return fields
 }
 
 // undoneSince returns the marks by which others have taken back the rows among some shares, while the target had replaced them.

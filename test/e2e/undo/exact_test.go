@@ -81,3 +81,19 @@ func TestDeletedRow_InPortTakesItsOwnRecordAlong(t *testing.T) {
 		t.Errorf("the sync reports %+v", r)
 	}
 }
+
+func TestRevert_OfADeleteWakesNoOtherUndoneRow(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", Put(1))
+	edited, other := d.on(base, PutA(`"x":1`)), d.on(base, PutA(`"wrong":1`))
+	d.undo(other)
+	d.undo(edited)
+	d.on(edited, SetA(`"y":1`))
+	want := string(Must(d.Get(Patient, "a", "")).Doc)
+	for _, edit := range []string{deleteA, PutA(`"z":1`)} {
+		d.undo(d.on("", edit))
+		if got := string(Must(d.Get(Patient, "a", "")).Doc); got != want || want != DocA(`"x":1,"y":1`) {
+			t.Errorf("it was %s, and is %s once %s is undone", want, got, edit)
+		}
+	}
+}
