@@ -83,6 +83,17 @@ func TestImport_AfterItsWriterHasForked(t *testing.T) {
 	})
 }
 
+func TestARescueAfterItsRevertShowsItsRowsAgain(t *testing.T) {
+	t.Parallel()
+	const undone = "i: b import s:x=8 q:x=1; c rescue b; c sync; shore revert i; "
+	for name, steps := range map[string]string{
+		"by_another":   undone + "a rescue b; a sees s x=8",
+		"a_later_file": undone + "b patch s:x=9; b delete q:-; c rescue b; c sees s x=9; c sees q nothing",
+	} {
+		t.Run(name, func(t *testing.T) { t.Parallel(); mustPlay(t, steps) })
+	}
+}
+
 func TestAnImportThatWasRescuedTwiceIsNotWrittenAgain(t *testing.T) {
 	t.Parallel()
 	const back = "c import r:x=2; a rescue c; c restore; c rescue a; "

@@ -3,6 +3,7 @@ package oracle_test
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -290,16 +291,20 @@ func (w *world) rescue(f *folder, s step) {
 		return // it has changed nothing, and says to sync first
 	}
 	Check(w, err)
+	w.rescued = w.Originals(from.pending())
 	w.readHoldings(f)
-	had = had.Union(f.Settled)
+	had, w.rescued = had.Union(f.Settled), ""
 	root := w.commits[w.tipOf(f, result.Root).Hash]
 	if had.Has(root) || f.Head.Minus(had).Minus(root.Version()) != "" {
 		w.Fatalf("the rescue's root, %s, is not its own, or lacks some of its copies", w.describe(model.Only(root)))
 	}
-	bounds := 0
+	bounds, redone := 0, map[string]model.Edit{}
 	for _, c := range w.Commits(f.Head.Minus(had)) {
 		if c.Original == c && len(c.Edits) == 0 && c.Dot.Writer == root.Dot.Writer { // it only bounds the rescue
 			had, bounds = had.With(c), bounds+1
+		} else if c.Original == c && c.Kind == model.ByRevert { // see noteRedo
+			had = had.With(c)
+			maps.Copy(redone, c.Edits)
 		}
 	}
 	copies, both := f.Head.Minus(had), had.Union(from.pending())
@@ -315,7 +320,7 @@ func (w *world) rescue(f *folder, s step) {
 		return // an edit of a copy doesn't replace its original
 	}
 	for _, id := range ids {
-		if want := w.Root(both)[id].View(); want.String() != f.View(id).String() {
+		if want := w.Root(both)[id].View(); redone[id].Op == "" && want.String() != f.View(id).String() {
 			w.Fatalf("after the rescue %s is %v, and after a sync it would be %v", id, f.View(id), want)
 		}
 	}
