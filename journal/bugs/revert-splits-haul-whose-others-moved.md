@@ -17,8 +17,10 @@ A patch's other fields are still undone. A put, a row or a delete is left whole.
 | Move the records that have joined | An undo takes back only its own |
 | Put the record where its event is now | A restore would write values that the record never had |
 
-**Cost.** One query for the hauls, and one more for each level above that has no record left. There is none if the target is the newest commit. One record that has joined keeps its whole event.
+**Cost.** One query for the hauls, and one more for each level above that has no record left. No other peer is asked if the records aboard clear every move: at first one was, and a boat whose root had been collected could then revert no move.
+One record that has joined keeps its whole event.
 At sea the records aboard decide, unless commits have settled that the target had not seen. A record whose old event has none aboard then waits for port.
+There a pending put or row counts as new if its earlier record is not aboard.
 Commits that the reverting peer has not seen can still split an event, as any two concurrent moves can.
 
-**Test.** `TestRevert_KeepsEventsWhole`, `TestRevert_WaitsForAHaulThatMayHaveMovedAshore`. `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` had asked for such a split, and now checks both records.
+**Test.** `TestRevert_KeepsEventsWhole`, `TestRevert_OfAMoveOnACollectedRoot`, `TestRevert_WaitsForAHaulThatMayHaveMovedAshore`. `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` had asked for such a split, and now checks both records.

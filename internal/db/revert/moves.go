@@ -3,11 +3,14 @@ package revert
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -73,7 +76,7 @@ func edited(was, is record.State, e record.Edit) record.State {
 
 // barMoves reports whether any of the planned moves must not be made.
 func (r *reverter) barMoves(ctx context.Context) (bool, error) {
-	n, unknown, err := r.takeCensus(ctx)
+	n, err := r.bestCensus(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -82,7 +85,7 @@ func (r *reverter) barMoves(ctx context.Context) (bool, error) {
 		for key, c := range r.moves.planned {
 			if n.splits(c) {
 				barred[key] = splitsEvent
-			} else if slices.ContainsFunc(n.vacant(c), func(p place) bool { return unknown[p.name()] && p.parent != "" }) {
+			} else if slices.ContainsFunc(n.vacant(c), func(p place) bool { return n.unknown[p.name()] && p.parent != "" }) {
 				barred[key] = eventOutOfReach
 			}
 		}
@@ -98,39 +101,57 @@ func (r *reverter) barMoves(ctx context.Context) (bool, error) {
 	}
 }
 
+// bestCensus asks no other peer if the records aboard show that all moves can be made.
+func (r *reverter) bestCensus(ctx context.Context) (census, error) {
+	// Without settled commits that the target had not seen, all the records that have moved are among the pending ones.
+	onlyPending := r.targetHas(ctx, history.Version{Bases: r.head.Bases})
+	aboard, err := r.takeCensus(atlas.Offline(fetch.AsBestEffort(ctx, nil)), onlyPending)
+	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(r.moves.planned)), aboard.maySplit) {
+		return aboard, err
+	}
+	if ctx = r.reader.afterProbe(ctx); atlas.IsOffline(ctx) {
+		return aboard, nil
+	} else if !onlyPending {
+		return r.takeCensus(ctx, false)
+	}
+	all, err := r.takeCensus(op.Within(fetch.AsBestEffort(ctx, nil), atlas.LookupTimeout), true)
+	if errors.Is(err, atlas.ErrCollected) || errors.Is(err, op.ErrUnreachable) { // as after a long voyage
+		return aboard, nil
+	}
+	return all, err
+}
+
 // takeCensus reads the events of the places that are gained. It starts with the lowest, as a record that stays there
-// speaks for all above. unknown has the names of those of which a record that is out of reach may have moved.
-func (r *reverter) takeCensus(ctx context.Context) (n census, unknown map[place]bool, err error) {
-	n, unknown = newCensus(), map[place]bool{}
+// speaks for all above.
+func (r *reverter) takeCensus(ctx context.Context, onlyPending bool) (census, error) {
+	n, read := newCensus(), map[place]bool{}
 	for {
 		asked := map[place]bool{}
 		for _, c := range r.moves.planned {
 			for _, p := range n.vacant(c) {
-				if _, read := unknown[p.name()]; !read {
+				if !read[p.name()] {
 					asked[p.name()] = true
 					break
 				}
 			}
 		}
-		if len(asked) == 0 {
-			return n, unknown, nil
+		if maps.Copy(read, asked); len(asked) == 0 {
+			return n, nil
 		}
-		known, err := r.count(ctx, n, asked)
-		if err != nil {
-			return n, nil, err
-		}
-		for name := range asked {
-			unknown[name] = !known
+		if whole, err := r.count(ctx, n, asked); err != nil {
+			return n, err
+		} else if !whole && !onlyPending {
+			maps.Copy(n.unknown, asked)
 		}
 	}
 }
 
-// count adds the records of the events with some names. It reports whether all that have moved were in reach.
-func (r *reverter) count(ctx context.Context, n census, asked map[place]bool) (known bool, err error) {
+// count adds the records of the events with some names. It reports whether all were in reach.
+func (r *reverter) count(ctx context.Context, n census, asked map[place]bool) (whole bool, err error) {
 	changed := r.db.Config().Space.NewSet()
 	defer changed.Close()
-	w, earlier := changed.NewWriter(), history.NewPast(r.reader.context(ctx), r.db.Reader(), r.target.parent)
-	known, err = r.eachInEvents(ctx, asked, func(key []byte, state record.State) error {
+	w, earlier := changed.NewWriter(), history.NewPast(ctx, r.db.Reader(), r.target.parent)
+	whole, err = r.eachInEvents(ctx, asked, func(key []byte, state record.State) error {
 		places, isChanged := livePlaces(state), state.Crowded()
 		if !slices.ContainsFunc(places, func(p place) bool { return asked[p.name()] }) {
 			return nil
@@ -144,22 +165,20 @@ func (r *reverter) count(ctx context.Context, n census, asked map[place]bool) (k
 	if err = cmp.Or(err, w.Close()); err != nil {
 		return false, err
 	}
-	return known, atlas.EachKeys(changed, func(keys prolly.Keys) error { return r.countChanged(r.reader.context(ctx), n, keys, changed) })
+	return whole, atlas.EachKeys(changed, func(keys prolly.Keys) error { return r.countChanged(ctx, n, keys, changed) })
 }
 
-// eachInEvents passes f the records of the events with some names, and maybe others, at least once. At sea it makes do with
-// those aboard. They include all that have moved, unless the head has settled commits that the target had not seen.
-func (r *reverter) eachInEvents(ctx context.Context, asked map[place]bool, f func([]byte, record.State) error) (known bool, err error) {
+// eachInEvents passes f the records of the events with some names, and maybe others, at least once. Offline it makes do
+// with those aboard.
+func (r *reverter) eachInEvents(ctx context.Context, asked map[place]bool, f func([]byte, record.State) error) (whole bool, err error) {
 	events := map[string][]string{}
 	for p := range asked {
 		events[p.dataset] = append(events[p.dataset], p.event)
 	}
-	query := func(ctx context.Context) error { return r.db.EachInEvents(ctx, r.head, events, f) }
-	err = r.reader.inPortOrAtSea(ctx, query, query)
-	if ctx = r.reader.context(ctx); !atlas.NotAboard(ctx, err) {
+	if err = r.db.EachInEvents(ctx, r.head, events, f); !atlas.NotAboard(ctx, err) {
 		return true, err
 	}
-	return r.targetHas(ctx, history.Version{Bases: r.head.Bases}), r.db.EachAboard(ctx, r.head, f)
+	return false, r.db.EachAboard(ctx, r.head, f)
 }
 
 // targetHas reports whether the target and its past are known to have all of a version's commits.
@@ -192,6 +211,9 @@ func (r *reverter) countChanged(ctx context.Context, n census, keys prolly.Keys,
 			will = edited(earlier[i], is, e)
 		}
 		n.add(courseOf(earlier[i], is, will))
+		for _, p := range livePlaces(is) {
+			n.doubted[p.name()] = n.doubted[p.name()] || !known[i]
+		}
 	}
 	return cmp.Or(heads.Err(), targets.Err(), edits.Err())
 }

@@ -70,6 +70,27 @@ func (r *reader) close() {
 // context returns what the revert is to go on under.
 func (r *reader) context(ctx context.Context) context.Context { return cmp.Or(r.probed, ctx) }
 
+// afterProbe is context, once it is known whether the peer is at sea.
+func (r *reader) afterProbe(ctx context.Context) context.Context {
+	if r.probe != nil {
+		r.probed, r.probe = r.probe(ctx), nil
+	}
+	return r.context(ctx)
+}
+
+// readBefore returns what any records showed before the target. Offline, that may not be known of all.
+func (r *reader) readBefore(ctx context.Context, keys prolly.Keys) (states []record.State, known []bool, err error) {
+	if r.snapshots[before] == nil {
+		return make([]record.State, len(keys)), make([]bool, len(keys)), nil
+	}
+	s := r.snapshots[before].With(shownStates)
+	if atlas.IsOffline(ctx) {
+		return s.HeldStates(ctx, keys)
+	}
+	states, err = s.States(ctx, keys)
+	return states, slices.Repeat([]bool{true}, len(keys)), err
+}
+
 // read returns a reading for each key. It skips the rows that an import has only seen.
 func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]reading, error) {
 	readings := make([]reading, len(keys))
@@ -82,40 +103,15 @@ func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]re
 	if len(places) == 0 {
 		return readings, nil
 	}
-	return readings, r.inPortOrAtSea(ctx,
-		func(ctx context.Context) error { return r.readWhole(ctx, keys, places, readings) },
-		func(ctx context.Context) error { return r.readAboard(ctx, keys, edits, places, readings) })
-}
-
-// inPortOrAtSea calls one of two reads. While it is not known where the peer is, it first tries whole on the store alone.
-func (r *reader) inPortOrAtSea(ctx context.Context, whole, aboard func(context.Context) error) error {
 	if r.probe != nil {
-		if err := whole(atlas.Offline(ctx)); !errors.Is(err, op.ErrUnreachable) {
-			return err
+		if err := r.readWhole(atlas.Offline(ctx), keys, places, readings); !errors.Is(err, op.ErrUnreachable) {
+			return readings, err
 		}
-		r.probed, r.probe = r.probe(ctx), nil
 	}
-	if ctx = r.context(ctx); atlas.IsOffline(ctx) {
-		return aboard(ctx)
+	if ctx = r.afterProbe(ctx); atlas.IsOffline(ctx) {
+		return readings, r.readAboard(ctx, keys, edits, places, readings)
 	}
-	return whole(ctx)
-}
-
-// readBefore returns what any records showed before the target. At sea it says for which that is known.
-func (r *reader) readBefore(ctx context.Context, keys prolly.Keys) (states []record.State, known []bool, err error) {
-	if r.snapshots[before] == nil {
-		return make([]record.State, len(keys)), make([]bool, len(keys)), nil
-	}
-	s := r.snapshots[before].With(shownStates)
-	err = r.inPortOrAtSea(ctx, func(ctx context.Context) (err error) {
-		known = slices.Repeat([]bool{true}, len(keys))
-		states, err = s.States(ctx, keys)
-		return err
-	}, func(ctx context.Context) (err error) {
-		states, known, err = s.HeldStates(ctx, keys)
-		return err
-	})
-	return states, known, err
+	return readings, r.readWhole(ctx, keys, places, readings)
 }
 
 // open opens the roots that are not open yet, the head first.

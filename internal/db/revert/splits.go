@@ -41,10 +41,15 @@ type census struct {
 	old      map[place]bool // one was there before the target, and will be
 	joined   map[place]bool // one will be that was not
 	moved    map[place]bool // one that was there will be in that event, under another parent
+
+	// These go by name.
+	unknown map[place]bool // a record that is out of reach may have moved
+	doubted map[place]bool // one is taken for new, as its earlier state is out of reach
 }
 
 func newCensus() census {
-	return census{map[place]bool{}, map[place]bool{}, map[place]bool{}, map[place]bool{}}
+	type set = map[place]bool
+	return census{set{}, set{}, set{}, set{}, set{}, set{}}
 }
 
 func (n census) add(c course) {
@@ -77,4 +82,9 @@ func (n census) splits(c course) bool {
 			return from.name() == to.name() && from != from.name() && !slices.Contains(c.will, from) && n.joined[from] && !n.old[from]
 		})
 	})
+}
+
+// maySplit is splits for a census that may lack records.
+func (n census) maySplit(c course) bool {
+	return n.splits(c) || slices.ContainsFunc(n.vacant(c), func(p place) bool { return n.unknown[p.name()] || n.doubted[p.name()] })
 }

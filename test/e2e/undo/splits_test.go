@@ -122,3 +122,20 @@ func TestRevert_WaitsForAHaulThatMayHaveMovedAshore(t *testing.T) {
 		t.Errorf("in port it gives %v", r)
 	}
 }
+
+func TestRevert_OfAMoveOnACollectedRoot(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	desk{f.Stations[0].Peer, t}.bring("", twoStations...)
+	boat := f.Join("boat")
+	boat.MustSync()
+	Must(boat.Keep(Patient, Filter{IDTo: "f"}))
+	move := boat.MustCommit(setIn("ab", toS3))
+	desk{boat.Peer, t}.bring("", haul(IDOf(7)+"x", "survey", "h1", "s7", `"c1"`))
+	boat.MustCollect()
+	outlive(f, boat.Core().DB.Head().Bases[0].String())
+	if r := Must(boat.Revert(Patient, RevertOptions{Root: move})); r.Edits != 2 || r.LeftAloneCount != 0 {
+		t.Errorf("the revert gives %v", r)
+	}
+}
