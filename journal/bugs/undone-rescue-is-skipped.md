@@ -21,6 +21,7 @@ A kill between the redo and the bounds leaves the edits in place, without a root
 - The file is as printed, and has only some of a record's undone edits, as another folder's may.
 - The root before the revert has been collected.
 
-Either is refused once the file has nothing new. After a second revert, a new commit's edit of a redone field is listed as a conflict, [as with any redo](redo-or-keep-conflicts-with-corrections.md).
+Either is refused once the file has nothing new. Nor is a record listed that the redo leaves alone, as any revert may.
+After a second revert, a new commit's edit of a redone field is listed as a conflict, [as with any redo](redo-or-keep-conflicts-with-corrections.md).
 
-**Test.** `TestRescue_AfterItsRevert`, `TestRescue_AgainLeavesOneCopyThatWasReverted`, `TestKnownBugAnotherFoldersFileLeavesARecordUndone`.
+**Test.** The oracle, whose model now knows the redo, and `TestRescue_AfterItsRevert`, `TestRescue_AgainLeavesOneCopyThatWasReverted`, `TestKnownBugAnotherFoldersFileLeavesARecordUndone`.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -20,8 +19,8 @@ import (
 // comes again reverts that revert, in the records of which it has all the undone edits. That follows the file's new copies,
 // which would otherwise be in conflict with the very values that they replace.
 
-// undoersOf finds the reverts that a file's replay must undo, at the head or ashore. It makes the newest root a parent if
-// only that has one of them.
+// undoersOf finds the reverts that a file's replay must undo, at the head or ashore. If there are any, the newest root
+// becomes a parent.
 func (c *committer) undoersOf(ctx context.Context, replay *recovery.Replay, head history.Version) (undoers, error) {
 	if c.file == nil || !replay.FoundAny() {
 		return nil, nil
@@ -33,7 +32,7 @@ func (c *committer) undoersOf(ctx context.Context, replay *recovery.Replay, head
 		}
 	}
 	found, err := findUndoers(ctx, c.db, c.file.script, replay, at)
-	if past := history.NewPast(ctx, c.db.Reader(), head); slices.ContainsFunc(found, func(u undoer) bool { return !past.Has(u.Dot) }) {
+	if len(found) > 0 && !c.ashore.IsZero() {
 		_, err = c.resolveBase(ctx, c.ashore)
 	}
 	return found, err
@@ -62,7 +61,8 @@ func (us undoers) checkWhole(replay *recovery.Replay) error {
 
 // saveRedoing is save for a replay that has undoers. The copies join the head with the first commit that builds on them.
 func (c *committer) saveRedoing(ctx context.Context, replay *recovery.Replay, planned history.Version, us undoers) (Result, error) {
-	if c.file.changed || replay.Copies() == 0 { // nothing may keep out the new commits of a file that is as it was printed
+	mayRefuse := c.file.changed || replay.Copies() == 0 // nothing may keep out the new commits of a file that is as it was printed
+	if mayRefuse {
 		if err := us.checkWhole(replay); err != nil {
 			return Result{}, err
 		}
@@ -89,7 +89,10 @@ func (c *committer) saveRedoing(ctx context.Context, replay *recovery.Replay, pl
 		case err == nil:
 			result.Edits, next = result.Edits+r.Records, r.Version
 			maps.Copy(redone, u.origins)
-		case !errors.Is(err, atlas.ErrCollected) || next.Equal(before):
+		case errors.Is(err, atlas.ErrCollected) && mayRefuse && len(redone) == 0:
+			return Result{}, fmt.Errorf("revert %s has undone a rescue of the file's edits, and the root before it %w, so nothing "+
+				"was committed; history still shows each record's earlier values", u.Hash.Short(), atlas.ErrCollected)
+		case !errors.Is(err, atlas.ErrCollected):
 			return Result{}, fmt.Errorf("bring back the file's edits, which revert %s has undone: %w", u.Hash.Short(), err)
 		}
 	}

@@ -125,6 +125,22 @@ func TestRescue_AfterItsRevert(t *testing.T) {
 	})
 }
 
+func TestRescue_AfterItsRevertLeavesCarriedCommits(t *testing.T) {
+	t.Parallel()
+	f, skua, tern := carrying(t)
+	station := f.Stations[0]
+	for round := range 3 {
+		if round == 1 {
+			skua.MustCommit(Patch(1, `"n":1`), Patch(2, `"n":1`))
+		}
+		root := station.MustCommit(wreck{TestPeer: skua, t: t}.print())
+		showsWithoutConflict(station, skua.All(""))
+		mustRevert(station, root)
+		showsWithoutConflict(station, tern.All(""))
+		station.MustSync()
+	}
+}
+
 func TestRescue_AgainLeavesOneCopyThatWasReverted(t *testing.T) {
 	w := newWreck(t)
 	w.MustCommit(Put(5))
