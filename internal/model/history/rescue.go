@@ -12,12 +12,13 @@ import (
 const (
 	startOfRescue = "Start of a rescue"
 	carriedFor    = "\n\nCarried for current members, by the ends of their writers: "
+	carriedNone   = "\n\nNothing was carried for current members"
 )
 
 // StartOfRescue returns that message. Hundreds of writers get fewer digits each, and so may stand for others too.
 func StartOfRescue(carried []record.Writer) string {
 	if len(carried) == 0 {
-		return startOfRescue
+		return startOfRescue + carriedNone
 	}
 	for digits := 10; ; digits-- {
 		ends := make([]string, len(carried))
@@ -37,3 +38,6 @@ func IsCarriedIn(message string, w record.Writer) bool {
 	digits := w.String()
 	return ok && slices.ContainsFunc(strings.Fields(ends), func(end string) bool { return strings.HasSuffix(digits, end) })
 }
+
+// TellsOfCarried is false for the message of an earlier build, which doesn't say whether anything was carried.
+func TellsOfCarried(message string) bool { return message != startOfRescue }

@@ -2,12 +2,17 @@ package members_test
 
 import (
 	"bytes"
+	"context"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	. "tidewater"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -105,8 +110,46 @@ func TestRescue_OfAnEarlierBuildsFileIsUndoneWithoutCarriedCommits(t *testing.T)
 	leavesCarriedWork(t, "")
 }
 
-// An earlier build's rescue named no carried writers, as today's does for a file in which no member is current.
+// rescueAsEarlierBuild commits a folder's file between two more bounds, which don't tell of carried writers.
+func rescueAsEarlierBuild(t *testing.T, folder, station *TestPeer) (root string) {
+	db := station.Core().DB
+	parents := []history.Version{db.Head()}
+	station.MustCommit(wreck{TestPeer: folder, t: t}.print())
+	parents = append(parents, db.Head())
+	Check(t, db.Update(Patient, func(ctx context.Context, tx *atlas.Tx) error {
+		chain := Must(tx.NewChain(ctx, atlas.NewWriter, parents[0]))
+		for i, message := range []string{"Start of a rescue", "Rescue"} {
+			h := history.Header{Kind: history.Edit, Before: uint32(i), After: uint32(1 - i)}
+			commits := []history.Commit{{Header: h, Time: time.Now().UnixMilli(), Message: message}}
+			Must(chain.Append(parents[i], Must(db.DraftRun(ctx, commits, func(func(record.Edit) error) error { return nil }))))
+		}
+		root = chain.Last().Hash.String()
+		return nil
+	}, nil))
+	return root
+}
+
+func undoesOnlyTheRescued(t *testing.T, originalsFirst bool) {
+	f, skua, tern := carrying(t)
+	station, want := f.Stations[0], tern.All("")
+	root := rescueAsEarlierBuild(t, skua, station)
+	if originalsFirst {
+		tern.MustSync()
+	}
+	mustRevert(station, root)
+	station.MustSync()
+	tern.MustSync()
+	if got := tern.All(""); !slices.Equal(got, want) {
+		t.Errorf("the current member has %q, want %q", got, want)
+	}
+}
+
+func TestRescue_ByAnEarlierBuildIsUndoneWithoutCommitsThatHaveArrived(t *testing.T) {
+	t.Parallel()
+	undoesOnlyTheRescued(t, true)
+}
+
 func TestKnownBugAnEarlierBuildsRescueIsUndoneWithItsCarriedCommits(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the current member has \[\]`, func(t *testing.T) { leavesCarriedWork(t, `,"current":[]`) })
+	knownbug.Expect(t, `the current member has \[\]`, func(t *testing.T) { undoesOnlyTheRescued(t, false) })
 }
