@@ -442,6 +442,11 @@ Each group has its worst first.
 | `linked-backup-empties-the-ballast` | After a backup by hard links, a peer with a full disk can neither `release` nor `gc` | fixes | [Fixed](bugs/linked-backup-empties-the-ballast.md) | `TestBallast_ThatABackupSharesIsMadeAnew` |
 | `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Open](bugs/maker-cannot-read-its-late-commit.md) | `TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot` |
 | `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Open](bugs/neighbours-commit-root-is-unreadable.md) | `TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea` |
+| `sheet-move-keeps-old-cruise` | A sheet moves a record to another haul, and leaves it in its old cruise | clients | [Fixed](bugs/sheet-move-keeps-old-cruise.md) | `TestUpdateOfEvents/moved_among_imported_records` |
+| `fread-doubles-quotes` | An export that has been through R's data.table turns every list into broken text | clients | [Fixed](bugs/fread-doubles-quotes.md) | `TestUpdateColumn/doubled_quotes` |
+| `pandas-parquet-adds-geometry` | A GeoParquet export that pandas has saved gives every record a field `geometry` | clients | [Fixed](bugs/pandas-parquet-adds-geometry.md) | `TestUpdateFromParquetThatHasLostItsMetadata` |
+| `readr-makes-numbers-of-codes` | An export that has been through readr has `3700` written over the rectangle `37F2` | clients | [Fixed](bugs/readr-makes-numbers-of-codes.md) | `TestUpdateColumn/exponents_in_readr` |
+| `gdal-makes-female-zero` | An export whose types GDAL has guessed has `0` written over `F` and `no` | clients | [Fixed](bugs/gdal-makes-female-zero.md) | `TestUpdateColumn/words_made_bits` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

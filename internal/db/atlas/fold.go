@@ -217,7 +217,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 		}
 		e, bad := complete(edits[i].Edit, state, collected)
 		if bad == nil && f.lineages != nil {
-			e, bad = f.lineages.complete(e, state)
+			e, bad = f.lineages.complete(e, state, state)
 		}
 		if row, alone := rows[string(keys[i])]; alone && e.Op != record.Put && failed == nil {
 			e, failed = f.withinRow(v, e, row, isKept(e.ID, state), v.eachShareOf(ctx, keys[i], state))

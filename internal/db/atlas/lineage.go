@@ -94,13 +94,14 @@ func (l *Lineages) Prepare(ctx context.Context, db *DB, version history.Version,
 }
 
 // Complete returns a patch as a commit on version would write it, with the events above any that it moves its record to.
-func (l *Lineages) Complete(ctx context.Context, db *DB, version history.Version, e record.Edit, state record.State) (record.Edit, error) {
+// state says where the record is moved from, and needs no history. stored says who has written it.
+func (l *Lineages) Complete(ctx context.Context, db *DB, version history.Version, e record.Edit, state, stored record.State) (record.Edit, error) {
 	events := soughtEvents{}
 	events.add(e, state)
 	if err := l.find(ctx, db, version, events); err != nil {
 		return e, err
 	}
-	return l.complete(e, state)
+	return l.complete(e, state, stored)
 }
 
 // findLineages readies the folder to complete some edits.
@@ -317,11 +318,12 @@ func (db *DB) EachAboard(ctx context.Context, version history.Version, f func(ke
 }
 
 // complete is Complete once find has had the event.
-func (l *Lineages) complete(e record.Edit, state record.State) (record.Edit, error) {
+func (l *Lineages) complete(e record.Edit, state, stored record.State) (record.Edit, error) {
 	m, ok := moveOf(e, state)
 	if !ok {
 		return e, nil
 	}
+	m.survey, m.row = surveyOf(stored, m.survey.dataset), rowOrigin(stored)
 	above, ok := l.above(m)
 	if !ok {
 		return e, op.BadInput("record %q is under the events %.200s, and %w %q; set %s too, to what it is or to another value, or unset it",

@@ -51,8 +51,7 @@ func moveOf(e record.Edit, state record.State) (m move, ok bool) {
 	}
 	patched := state.Showing(e.Plain())
 	was, is := index.EventsOf(state), index.EventsOf(patched)
-	m = move{rank: rank, from: was[rank], to: is[rank], above: was[rank+1:],
-		survey: surveyOf(state, index.DatasetOf(patched)), row: rowOrigin(state)}
+	m = move{rank: rank, from: was[rank], to: is[rank], above: was[rank+1:], survey: survey{dataset: index.DatasetOf(patched)}}
 	if side := sideOf(state, patched, rank); side != nil {
 		m.above, m.isSide = index.EventsOf(side)[rank+1:], true
 	}

@@ -54,7 +54,7 @@ type correction struct {
 	version  history.Version
 	emit     func(record.Edit) error
 	unshown  func(id []byte, state record.State, f func(record.Name, record.Value)) error
-	complete func(record.Edit, record.State) (record.Edit, error) // as the commit would
+	complete func(e record.Edit, state, stored record.State) (record.Edit, error) // as the commit would
 	lineages atlas.Lineages
 	result   Result
 	scratch  []byte
@@ -77,8 +77,8 @@ func run(ctx context.Context, db *atlas.DB, o Options, plan func(context.Context
 	c.unshown = func(id []byte, state record.State, f func(record.Name, record.Value)) error {
 		return db.EachUnshown(trees, c.version, id, state, f)
 	}
-	c.complete = func(e record.Edit, state record.State) (record.Edit, error) {
-		return c.lineages.Complete(trees, db, c.version, e, state)
+	c.complete = func(e record.Edit, state, stored record.State) (record.Edit, error) {
+		return c.lineages.Complete(trees, db, c.version, e, state, stored)
 	}
 	edits := func(emit func(record.Edit) error) error { c.emit = emit; return plan(trees, c) }
 	if o.DryRun {
@@ -136,7 +136,7 @@ func (c *correction) count(e record.Edit, state record.State, by contest) (bool,
 		c.result.Conflicted++
 	}
 	if sampled && e.Op == record.Patch && err == nil {
-		e, err = c.complete(e, state)
+		e, err = c.complete(e, state, state)
 		change.After = record.AppendJSON(nil, e.ID, record.Patched(state.AppendShown(nil), e.Fields))
 	}
 	if sampled {

@@ -109,20 +109,23 @@ func (e *entry) placeInSheet() record.State {
 
 // completeMove adds the events above as other records have them, or else as the row's untouched cells do.
 func (s *sheet) completeMove(c *correction, e *entry, patch record.Edit) (record.Edit, error) {
-	from := e.placeInSheet()
+	from, stored := e.placeInSheet(), e.was
+	if !stored.Live() {
+		stored = e.now
+	}
 	var cells record.Edit
 	for it := record.Iterate(e.fields); it.Next(); {
 		if name := record.NameOf(s.fieldOf(it.Name.String())); atlas.IsEventField(name) && !record.Names(patch.Fields, name) {
 			cells = cells.With(name, from.Lookup(name))
 		}
 	}
-	whole, err := c.complete(patch, from)
+	whole, err := c.complete(patch, from, stored)
 	for _, field := range atlas.EventFields[1:] {
 		switch name := record.NameOf(field); {
 		case !record.Names(cells.Fields, name):
 		case errors.Is(err, atlas.ErrEventsUnknown):
 			patch = patch.With(name, from.Lookup(name))
-			whole, err = c.complete(patch, from)
+			whole, err = c.complete(patch, from, stored)
 		default:
 			if was, is := valueIn(from, field), valueIn(from.Showing(whole.Fields), field); was != is {
 				s.unwritten.add(e.id, field, followsEvent, was, is)

@@ -71,6 +71,15 @@ func typedGeometry(top []*parquet.Column, elements map[*parquet.Column]element) 
 	return found
 }
 
+// exportedGeometry finds an export's points once a program such as pandas has dropped the metadata that declared them.
+func exportedGeometry(top []*parquet.Column, elements map[*parquet.Column]element) geometry {
+	at := slices.IndexFunc(top, func(c *parquet.Column) bool {
+		return strings.TrimRight(c.Name(), "_") == "geometry" && c.Leaf() && !c.Repeated() &&
+			c.Type().Kind() == parquet.ByteArray && c.Type().LogicalType() == nil && elements[c].LogicalType.Value == nil
+	})
+	return geometry{column: at, literal: at >= 0, declared: true}
+}
+
 // check refuses a geometry in another system than WGS 84, unless the rows have positions of their own.
 func (g geometry) check(file string, cols []column) error {
 	if g.column < 0 || !datum.IsOther(g.crs) || cols[g.column].name == "" || hasColumn(cols, "decimalLatitude", "decimalLongitude") {

@@ -45,6 +45,15 @@ func TestUpdateOfEvents(t *testing.T) {
 		d.want(cruise, `["C1"]|["C2"]`)
 		d.wantConflicts("")
 	})
+	t.Run("moved_among_imported_records", func(t *testing.T) {
+		d := newDesk(t, `{"occurrenceID":"c"}`)
+		_, err := Import(t.Context(), d, writeFile(t, "a.ndjson", hauled("a", 1, 1)+"\n"+hauled("b", 2, 2)), tidewater.ImportOptions{}, Options{})
+		must(t, err)
+		d.update("b.csv", "occurrenceID,sex\nb,male\n")
+		sheet, _ := d.export(CSV)
+		d.update("a.csv", sheet, "H1", "H2")
+		d.want(cruise, `["C2"]|["C2"]|`)
+	})
 	t.Run("moved_back", func(t *testing.T) {
 		d, sheet := start(t)
 		d.update("a.csv", sheet, "H1", "H2")

@@ -103,6 +103,7 @@ var (
 	lostZeros     = &loss{"leading zeros are gone", programIfAnySign}
 	madeNumber    = &loss{"it is the same number, in another form", program}
 	madeNumberInR = &loss{"R reads that code as a number", either}
+	madeBoolean   = &loss{"a word has become a boolean", either}
 	madeFraction  = &loss{"a percentage has become a fraction", programIfAnySign}
 	madeDecimal   = &loss{"a fraction has become decimals", programIfAnySign}
 	lostDigits    = &loss{"a long number is rounded off", program}
@@ -125,6 +126,7 @@ var (
 	tidied        = &loss{"only the spelling differs", program}
 	guessed       = &loss{"a value that was in doubt is settled", personIfNoSign}
 	garbled       = &loss{"accents are garbled", program}
+	doubledQuotes = &loss{"quotes are doubled", program}
 	computed      = &loss{"text was taken for a formula", program}
 )
 
@@ -150,6 +152,8 @@ func compare(c Cell, was string, in reading) likeness {
 	text, old = spelling.Trim(text), spelling.Trim(old)
 	if sameTruth(text, old) || isInMilliseconds(text, old) {
 		return likeness{relation: respelt}
+	} else if isBooleanOf(text, old) {
+		return lost(madeBoolean, "", extent{})
 	} else if !mayBeSpelled(text) || !mayBeSpelled(old) {
 		return likeness{}
 	}
@@ -161,14 +165,14 @@ func compare(c Cell, was string, in reading) likeness {
 			return lost(madeNumber, fewDigits, brevity(n.whole))
 		}
 		return likeness{} // a code
+	} else if like.relation == edited && isNumberInR(text, old) {
+		return lost(madeNumberInR, "", extent{})
 	} else if both {
 		return like
 	} else if like, both := compareNumbers(value, old, isText(was), spelling.Point); both { // such as 55°30'N
 		return like
 	}
-	if isNumberInR(text, old) {
-		return lost(madeNumberInR, "", extent{})
-	} else if isMixedNumber(text, old) {
+	if isMixedNumber(text, old) {
 		return lost(madeDecimal, "", extent{})
 	}
 	return best(compareDates(value, old, in.order), compareShown(text, old))
@@ -185,6 +189,9 @@ func eachForm(value string, f func(form, extent)) {
 	}
 	if isText(value) {
 		codeForms(text, f)
+	}
+	if guessedForms(text, f); strings.Contains(text, `"`) {
+		f(form{doubledQuotes, ""}, whole)
 	}
 }
 

@@ -30,7 +30,7 @@ func TestCompare(t *testing.T) {
 		`"7"`:                    {byProgram: "7.0", edited: "007"},
 		`"37E5"`:                 {byProgram: "3.70E+06|3700000", edited: "37E6|37F5"},
 		`"25%"`:                  {same: "25.00%|25,00 %", byProgram: "0.25", edited: "25|26%"},
-		`"12,5"`:                 {byProgram: "12.5", cut: "12", edited: "125"},
+		`"12,5"`:                 {byProgram: "12.5", cut: "12|125", edited: "126"},
 		`"1-2"`:                  {byProgram: "2-Jan|01/02/27|2027-01-02", edited: "2-1|1-3|1-2-3"},
 		`"=1+1"`:                 {byProgram: "2|#NAME?", edited: "two"},
 		`"Tromsø"`:               {same: "Tromsø ", byProgram: "TromsÃ¸|Troms√∏|Troms?", edited: "Tromso|tromsø|Tromsø?"},

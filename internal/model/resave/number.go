@@ -177,17 +177,6 @@ func isLeadingNumber(value, text string) bool {
 	return ok && x.value == y
 }
 
-var codeInR = lazyRegexp(`^([\d.]+[DEdei]|0[xX][\da-fA-F]+)$`)
-
-// isNumberInR reports whether a text is what R makes of a code such as 12E, 0x1F or 2i, or of a number beside the last.
-func isNumberInR(text, old string) bool {
-	if !codeInR().MatchString(old) {
-		return text == old+"+0i"
-	}
-	hex, err := strconv.ParseInt(old, 0, 64)
-	return err == nil && text == strconv.FormatInt(hex, 10) || err != nil && (text == "0+"+old || text == strings.TrimRight(old, "DEde"))
-}
-
 var mixedNumber = lazyRegexp(`^(\d+) (\d+)/([1-9]\d*)$`)
 
 // isMixedNumber reports whether a text is the number that a spreadsheet makes of one such as 1 1/2.
@@ -289,9 +278,7 @@ func isRoundedOff(x, y numeral) bool {
 func numberForms(text string, isText bool, f func(form, extent)) {
 	a := readExported(text)
 	if a.With(0) == "" || a.Ambiguous() {
-		if isText && codeInR().MatchString(text) {
-			f(form{madeNumberInR, ""}, whole)
-		} else if strings.Contains(text, " ") && mixedNumber().MatchString(text) {
+		if strings.Contains(text, " ") && mixedNumber().MatchString(text) {
 			f(form{madeDecimal, ""}, whole)
 		}
 		return

@@ -39,7 +39,7 @@ func (t *Table) read(name string, c Cell, like string, in reading) (string, erro
 		text = spelling.Trim(ungarble(c.text(), page))
 		c.Value = quoted(text)
 	}
-	if whole := withLostLetters(text, Plain(like)); whole != text {
+	if whole := withLostLetters(t.undoubled(col, text, like), Plain(like)); whole != text {
 		text, c.Value = whole, quoted(whole)
 	}
 	if isStructure(like) && strings.HasPrefix(text, like[:1]) && gjson.Valid(text) {

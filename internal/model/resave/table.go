@@ -36,9 +36,10 @@ type Table struct {
 	columns map[string]*column
 	known   map[comparison]likeness
 	habits
-	tidied int              // of the signs, as people tidy too
-	points bool             // some identical cell has a decimal point
-	page   *charmap.Charmap // that has garbled some cell
+	tidied    int              // of the signs, as people tidy too
+	points    bool             // some identical cell has a decimal point
+	page      *charmap.Charmap // that has garbled some cell
+	doublings int              // of the quotes in some cell
 	// misread says that a coordinate has lost its point, which nobody means.
 	misread bool
 }
@@ -131,7 +132,7 @@ func (t *Table) observe(name string, c Cell, was string) relation {
 		return identical
 	case respelt:
 		eachForm(was, func(f form, e extent) {
-			if !slices.Contains([]*loss{tidied, madeNumber, madeDate, reordered}, f.loss) {
+			if !slices.Contains([]*loss{tidied, madeNumber, madeBoolean, madeDate, reordered}, f.loss) {
 				col.keep(f, e)
 			}
 		})
@@ -183,6 +184,8 @@ func (t *Table) observeLoss(name string, c Cell, was string, l *loss) {
 	switch {
 	case l == tidied:
 		t.tidied++
+	case l == doubledQuotes:
+		t.doublings = max(t.doublings, doublings(c.text(), Plain(was)))
 	case l == garbled && t.page == nil:
 		t.page = garbledBy(c.text(), Plain(was))
 	case l == lostPoint && record.OtherCoordinate(name) != "" && !readAmount(c.text()).Ambiguous():

@@ -31,6 +31,8 @@ func compareTexts(text, old string) likeness {
 		return lost(garbled, "", unbounded)
 	case len(cell) >= cellLimit && strings.HasPrefix(was, cell) && utf8.RuneCountInString(cell) <= cellLimit+100:
 		return lost(lostLength, "", unbounded)
+	case doublings(cell, was) > 0:
+		return lost(doubledQuotes, "", extent{})
 	case isComputed(cell, was):
 		return lost(computed, "", unbounded)
 	}
