@@ -81,5 +81,4 @@ Two changes to the product were read for ways to lose data, and none was found.
 | `TestDamagedLedger/*/at_sea` | Once in the full run, and twice in two minutes of repeats | After a sync that should have rebuilt the ledger, an import at sea still exits 3. A stranger's writer that has the mark by chance was the guess, but that is too rare |
 | `TestRetire_ConfirmsNothingMore` | Once, at a load of 200 | `retire` stood still for 60 s. Over 70 later runs passed |
 | `TestCopyFromASlowBuilderIsTakenFromAPartner` | One in eight while its process is stopped now and then | Nothing |
-| `TestAStationIsGivenTimeToHearALongListOfRuns` | The same | The boat settled elsewhere. `awaitDesertion` would do that if a starved station missed a ping for a second |
 | `TestNoRootIsPublishedWithRowsMissing/derived_rows` | Once in the full run | Its guard failed: the faulty station was asked for no rows, so nothing was tested |

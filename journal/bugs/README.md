@@ -288,4 +288,4 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One test erased the restart markers of all the others](a-test-erases-all-restart-markers.md)
 - [`FuzzDecodeEdit` failed within a second](fuzz-decode-edit-fails.md)
 - [Seed 908497 failed by a fault of the simulator](simulator-seed-908497-stuck-call.md)
-- [A boat left its station early, once](a-boat-that-left-early.md)
+- [A boat left a station that it had not pinged](a-boat-that-left-early.md)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
 
@@ -15,23 +16,53 @@ import (
 // silent, or that says that the others have found it slow, and only for one that answers.
 
 const (
-	// suspectAfter is how long a station may leave a ping unanswered, beyond two round
-	// trips, before the boat looks whether others can be reached.
+	// suspectAfter is how long a station may leave a ping unanswered, beyond a round
+	// trip, before the boat looks whether others can be reached.
 	suspectAfter = time.Second
+	// lookInterval is the pause between two looks at the station.
+	lookInterval = suspectAfter / 8
 	// mostSlow is how many stations one call leaves because they say that they are slow.
 	mostSlow = 3
 )
 
 var errDeserted = errors.New("the station is silent or slow, while others answer")
 
+// A silence is the time for which a station has left a ping unanswered. It is counted in looks and
+// not by the clock, so that a boat which was itself paused or starved doesn't blame its station.
+type silence struct {
+	node     *link.Node
+	station  member.ID
+	received int64 // as of the last look
+	lasted   time.Duration
+}
+
+func (s *silence) look() {
+	if s.isBroken() {
+		s.lasted, s.received = 0, s.node.ReceivedFrom(s.station)
+		return
+	}
+	s.node.Press(s.station)
+	s.lasted += lookInterval
+}
+
+// isBroken reports whether the station has been heard since the last look, or owes no answer yet.
+func (s *silence) isBroken() bool {
+	return s.node.ReceivedFrom(s.station) != s.received || s.node.Silence(s.station) <= lookInterval+s.node.RTT(s.station)
+}
+
+func (s *silence) isSuspect() bool {
+	return s.lasted > suspectAfter+s.node.RTT(s.station) && !s.isBroken()
+}
+
 // awaitDesertion returns errDeserted once the station is silent or slow and another answers, or nil when ctx ends.
 // Silence alone is more often the boat's own link, so the connection is otherwise given many seconds.
 func (c *call) awaitDesertion(ctx context.Context, station member.ID, saysSlow *atomic.Bool) error {
 	node := c.X.Node
 	slow := func() bool { return saysSlow.Load() && len(c.slow) < mostSlow }
-	ails := func() bool { return slow() || node.Silence(station) > suspectAfter+2*node.RTT(station) }
-	for op.Sleep(ctx, suspectAfter/8) == nil {
-		if !ails() {
+	quiet := silence{node: node, station: station, received: node.ReceivedFrom(station)}
+	ails := func() bool { return slow() || quiet.isSuspect() }
+	for op.Sleep(ctx, lookInterval) == nil {
+		if quiet.look(); !ails() {
 			continue
 		}
 		asked, holders := time.Now(), c.relayedTo()

@@ -221,6 +221,13 @@ func (n *Node) Probe(id member.ID) {
 	}
 }
 
+// Press makes sure that the answer which id owes is also owed to a ping. A request alone may take a live peer long.
+func (n *Node) Press(id member.ID) {
+	if c := n.pooled(Target{ID: id}, false); c != nil {
+		c.watch.press()
+	}
+}
+
 // ReceivedFrom is how many bytes have come on the connection to id.
 func (n *Node) ReceivedFrom(id member.ID) int64 {
 	if c := n.pooled(Target{ID: id}, false); c != nil {

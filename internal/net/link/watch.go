@@ -38,6 +38,7 @@ type watch struct {
 	ticking         bool
 	asked           time.Time // an answer is owed since then,
 	mark            int64     // as long as the bytes received are still this many
+	pinged          bool      // since then
 
 	received, sent int64  // as of the last tick
 	arrived        uint64 // by the kernel's count, as of the last silent tick
@@ -76,6 +77,15 @@ func (w *watch) probe() {
 	w.start()
 }
 
+// press pings if an answer is owed, and no ping has asked for it yet.
+func (w *watch) press() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.owed() && !w.pinged {
+		w.ping()
+	}
+}
+
 // waited is how long an answer has been owed.
 func (w *watch) waited() time.Duration {
 	w.mu.Lock()
@@ -90,13 +100,13 @@ func (w *watch) owed() bool { return w.conn.line.received.Load() == w.mark }
 
 func (w *watch) expect() {
 	if received := w.conn.line.received.Load(); received != w.mark {
-		w.asked, w.mark = time.Now(), received
+		w.asked, w.mark, w.pinged = time.Now(), received, false
 	}
 }
 
 func (w *watch) ping() {
 	w.expect()
-	w.mute = 0
+	w.mute, w.pinged = 0, true
 	w.conn.out.ping()
 }
 
