@@ -50,6 +50,16 @@ The attack tests drew ports at random from a range that overlapped with that of 
 That this caused the one failure is likely, but was not shown. `internal/testnet` now hands out ports in turn, on a loopback address of each process's own.
 A wrong guess was that a node could finish closing before its listener had: listening again at once worked 20,000 times of 20,000.
 
+## A faulty station that was asked for no rows
+`TestNoRootIsPublishedWithRowsMissing/derived_rows` needs its faulty station to build some documents. Those go to the custodians of the old segments. There are five, each on three
+of four stations, by the stations' random keys. Of 690 such fleets, seven had a station with none. Six of those stations were asked for no rows, and the seventh had taken the call.
+All 40 that had one segment were asked. So load had no part in it. The test now checks such a fleet's root too, and starts another. It fails if three miss the station.
+
+## Nodes that came too late
+With its process stopped now and then, `TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout` failed 27 times of 64. A stop across the 0.4 s between the station's giving up and the boat's
+makes both give up together. The boat then ends rightly, after one request, but without the node. The test now repeats just such a fetch, and only if it has measured a pause of 0.1 s:
+64 of 64 passed. Its timeout and handler are the same. Without `noteGaveUp`, or without the margin, it failed three times of three.
+
 ## A separate check of the changed tests
 Five changed tests were checked apart from the work that changed them, by running the versions before and after against deliberate bugs.
 
@@ -81,4 +91,3 @@ Two changes to the product were read for ways to lose data, and none was found.
 | `TestDamagedLedger/*/at_sea` | Once in the full run, and twice in two minutes of repeats | After a sync that should have rebuilt the ledger, an import at sea still exits 3. A stranger's writer that has the mark by chance was the guess, but that is too rare |
 | `TestRetire_ConfirmsNothingMore` | Once, at a load of 200 | `retire` stood still for 60 s. Over 70 later runs passed |
 | `TestCopyFromASlowBuilderIsTakenFromAPartner` | One in eight while its process is stopped now and then | Nothing |
-| `TestNoRootIsPublishedWithRowsMissing/derived_rows` | Once in the full run | Its guard failed: the faulty station was asked for no rows, so nothing was tested |

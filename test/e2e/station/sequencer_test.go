@@ -293,37 +293,54 @@ func TestNoRootIsPublishedWithRowsMissing(t *testing.T) {
 	for name, faulty := range map[string]int{"edits": 1, "derived rows": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := NewFleet(t, 4, 8)
-			f.Load(1000)
-			f.AwaitCopies()
-			boat, loser := f.Join("boat"), f.Stations[faulty]
-			lost := loseRows(loser)
-			boat.MustCommit(Puts(1000, 15_000)...)
-			var result SyncResult
-			Eventually(t, "the commit was settled without the faulty station", func() bool {
-				var err error
-				result, err = boat.Sync(Patient, SyncOptions{Peer: f.Stations[1].Addr()})
-				return err == nil
-			})
-			if lost.Load() == 0 || f.Total("tidewater_round_failures_total") == 0 {
-				t.Fatalf("%d streams of rows were lost, and no epoch failed", lost.Load())
+			// Custodians go by the stations' random keys. In one fleet of several hundred, the faulty station
+			// has none of the five segments of documents, and so is given none to build.
+			for range 3 {
+				if settlesWithoutLostRows(t, faulty) {
+					return
+				}
 			}
-			// A root with rows missing would be this one, or its base.
-			if !f.Stations[0].IsRight(result.Root) {
-				t.Fatalf("root %s is not what its commits give", result.Root)
-			}
-			for _, s := range f.Stations {
-				Eventually(t, "status named the station", func() bool {
-					return strings.Contains(strings.Join(Must(s.Status(Patient)).Waiting, "\n"), loser.Core().Exchange.Self.ID().String()+" is given no work, as the sums did not agree")
-				})
-			}
-			loser.Restart()
-			loser.MustServe(ServeOptions{ManualSync: true})
-			root := boat.MustSync().Root
-			boat.Answers(Query{Filter: West}, f.Stations[0], root)
-			if !boat.Has(IDOf(14_999)) {
-				t.Error("the commit is not in the root")
-			}
+			t.Fatal("the faulty station was asked for no rows")
 		})
 	}
+}
+
+// settlesWithoutLostRows checks a large call in a new fleet, one of whose stations loses rows. It reports whether that was asked for any.
+func settlesWithoutLostRows(t *testing.T, faulty int) (asked bool) {
+	f := NewFleet(t, 4, 8)
+	f.Load(1000)
+	f.AwaitCopies()
+	boat, loser := f.Join("boat"), f.Stations[faulty]
+	lost := loseRows(loser)
+	boat.MustCommit(Puts(1000, 15_000)...)
+	var result SyncResult
+	Eventually(t, "the commit was settled without the faulty station", func() bool {
+		var err error
+		result, err = boat.Sync(Patient, SyncOptions{Peer: f.Stations[1].Addr()})
+		return err == nil
+	})
+	// A root with rows missing would be this one, or its base.
+	if !f.Stations[0].IsRight(result.Root) {
+		t.Fatalf("root %s is not what its commits give", result.Root)
+	}
+	if lost.Load() == 0 {
+		Stop(append(f.Stations, boat)...)
+		return false
+	}
+	if f.Total("tidewater_round_failures_total") == 0 {
+		t.Fatalf("%d streams of rows were lost, and no epoch failed", lost.Load())
+	}
+	for _, s := range f.Stations {
+		Eventually(t, "status named the station", func() bool {
+			return strings.Contains(strings.Join(Must(s.Status(Patient)).Waiting, "\n"), loser.Core().Exchange.Self.ID().String()+" is given no work, as the sums did not agree")
+		})
+	}
+	loser.Restart()
+	loser.MustServe(ServeOptions{ManualSync: true})
+	root := boat.MustSync().Root
+	boat.Answers(Query{Filter: West}, f.Stations[0], root)
+	if !boat.Has(IDOf(14_999)) {
+		t.Error("the commit is not in the root")
+	}
+	return true
 }
