@@ -21,3 +21,8 @@ a derived row (`TestSumsShowWhatWentWrong`), which makes a wrong root from a rig
 One faulty station among several [no longer makes such a root](../second-opinions.md). That leaves those of earlier builds, of an only station, and of a liar.
 One more sum, of the derived rows as sent and as taken, could now show that the fault is in the base. It still couldn't say whether the index or the document is wrong. Letting the edit through would copy
 a wrong document over its right index entries, and `verify --ashore` would then pass. So the wait stays, and that was not built.
+
+## Why it needs a new protocol
+The one safe cure that is cheaper than `recompute` is to make that record again from its commits, within the epoch. That was weighed, and not built. The sums cover a whole stage, so they don't name the record.
+Its owner would have to be ordered to start from another state than the base has, and so would the station that confirms the job. The owners of the indexes would have to remove entries that no document implies.
+No order says either, and a job's name would have to tell such work from the usual. A station of an earlier build would also make other segments from the same base and commits.

@@ -34,6 +34,8 @@ Each test was run under the race detector, on 32 cores at loads of 50 to 450. Th
   1.7 to 4.8 s (seven of them), against 0.8 to 5.1 s at `173a2ce3` (eight). So the loss alone shows no regression. But these runs have few roots, and all those repairs exited 0: the slow case did not come up.
   A guess from the code, not confirmed: each pass of `Custodian.repair` takes the newest heads, and each root that is made again renews the clock, so traffic could keep a slow station's repair going. That loop is as at `173a2ce3`.
 - **`follow_the_vote` found a station that had not been sent the top nodes.** All eight had missed pings for over a minute. The broadcast leaves out one that seems down, which then fetches them.
+  Having the sequencer take one station for down repeats it, and fails no other check of the test. Otherwise 42 more runs passed: 16 raced, 16 on two cores and 10 with stops. The test and the broadcast are unchanged.
+  To send to such a station all the same would let one whose disk hangs hold up the streams of its whole branch.
 - **K133's two tests did not fail,** and are unchanged.
 
 ## Never raced (K136)

@@ -42,3 +42,8 @@ a false segment without asking anyone, and any station can put its own root to t
 To close it, each confirmation would be signed, and every station and boat would refuse a root without two signatures. The second signer would have to check those of all jobs, and of the base, back to a root that it knows.
 The sums would need a hash that can't be steered, where XXH3 can. Every existing root has no signatures, and a station that has been away must still take those. And a liar could no longer be excused for a full disk,
 so neither could anyone. That is another design, and was not built. Until it is, a boat's second question after a call stops nothing, as the table above shows.
+
+## Why it needs a new protocol
+The one check that needs no new message is to take a vote only from the sequencer. But a liar needs no vote. In a trial it only listed the same forged root among its heads, in its answer to a ping.
+Within a second an honest station's head had the planted record. Stations must take each other's heads, as that is how a split heals and a restored disk catches up. And nothing that comes with a head shows
+that a second station has confirmed it. That takes the signatures above, in votes, pings and saved heads, and so new versions of both the protocol and the folder.
