@@ -78,7 +78,6 @@ Two changes to the product were read for ways to lose data, and none was found.
 ## Not explained, as of folder 10
 | Test | How often | What is known |
 |---|---|---|
-| `TestDamagedLedger/*/at_sea` | Once in the full run, and twice in two minutes of repeats | After a sync that should have rebuilt the ledger, an import at sea still exits 3. A stranger's writer that has the mark by chance was the guess, but that is too rare |
 | `TestRetire_ConfirmsNothingMore` | Once, at a load of 200 | `retire` stood still for 60 s. Over 70 later runs passed |
 | `TestCopyFromASlowBuilderIsTakenFromAPartner` | One in eight while its process is stopped now and then | Nothing |
 | `TestFewerWitnessesCatchUpWithTheEarlierOnes` | Once in the full run, and never in 10 more | The first sync after all three witnesses had caught up was not called fresh. The fixes for K48, K74 and K75 have changed that code |

@@ -93,6 +93,7 @@ type Config struct {
 	AwaitHead func(context.Context) error
 	// BeforeHeadMoves, unless it is nil, is called before a sync or a swap adds a version's commits to the head, which
 	// stays as it is if the call fails. It may read and fetch, and is called without the write lock.
+	// A sync that adds nothing calls it too, so that it can make up for what it has missed.
 	BeforeHeadMoves func(context.Context, history.Version) error
 	// Trees, unless it is nil, returns more plain trees that a collection must keep whole.
 	Trees func() ([]chunk.Hash, error)

@@ -247,10 +247,9 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version, beforeM
 		if i >= 0 {
 			// It is to be one of the head's bases.
 			if err = db.vouchBase(ctx, maximal[i]); err == nil && !slices.Contains(db.Head().Bases, h) {
-				err = beforeMoving()
-			}
-			if err == nil {
-				err = db.Advance(ctx, maximal[i])
+				if err = beforeMoving(); err == nil {
+					err = db.Advance(ctx, maximal[i])
+				}
 			}
 		}
 		if errors.Is(err, ErrForked) {

@@ -46,6 +46,9 @@ func newHarbour(t *testing.T) *harbour {
 	for _, p := range station.Sea.Peers {
 		p.Restart()
 	}
+	for _, p := range boats { // as their joins would have, or a stranger's writer may pass for theirs at sea
+		p.Online(func() { Check(t, importer.New(p.DB).CatchUp(ctx, p.Head())) })
+	}
 	return &harbour{T: t, station: station, a: boats[0], b: boats[1]}
 }
 

@@ -207,6 +207,26 @@ func TestDamagedLedger(t *testing.T) {
 	inBothPlaces(t, stories)
 }
 
+// The refusal at sea says to sync. That must do, although nobody has written since the last.
+func TestLedgerIsRebuiltByASyncThatBringsNothing(t *testing.T) {
+	stories := map[string]story{}
+	for how := range damages {
+		stories[how] = func(h *harbour) {
+			h.atSea = true
+			h.bring(h.a, plain, Doc("h1", `"n":1`))
+			h.dropSettledCommits()
+			h.damage(how)
+			file := rows(`"n":2`, `"n":1`)
+			if _, err := h.now(h.a, plain, file...); !errors.Is(err, op.ErrUnreachable) {
+				h.Fatalf("the import gives %v", err)
+			}
+			h.bring(h.a, plain, file...)
+			h.shows(file)
+		}
+	}
+	inPort(t, stories)
+}
+
 func TestLedgerThatDoesNotCountItsNotes(t *testing.T) {
 	h := newHarbour(t)
 	h.atSea = true
