@@ -99,6 +99,9 @@ type copying struct {
 
 	failed map[member.ID]bool
 	slow   []member.ID // those of them that were only slow
+
+	// lastResort has it ask sources that seem down, before it waits for a slow one. They may only have missed a ping.
+	lastResort bool
 }
 
 // run asks each segment's sources in turn.
@@ -109,6 +112,9 @@ func (c *copying) run(ctx context.Context, segments []prolly.Subtree) {
 	}
 	wanted := c.withOld(ctx, segments)
 	if c.askInTurn(ctx, slices.Clone(wanted), hedgeAfter); len(c.slow) > 0 {
+		c.lastResort = true
+		c.askInTurn(ctx, slices.Clone(wanted), hedgeAfter)
+		c.lastResort = false
 		for _, id := range c.slow {
 			delete(c.failed, id)
 		}
@@ -150,7 +156,9 @@ func (c *copying) askInTurn(ctx context.Context, wanted []wantedSegment, limit t
 
 // askEach asks some stations for their shares, unless they have failed, and notes those that fail.
 func (c *copying) askEach(ctx context.Context, shares map[member.ID][]wantedSegment, terms copyTerms) {
-	maps.DeleteFunc(shares, func(id member.ID, _ []wantedSegment) bool { return c.failed[id] || c.x.Health.OutOfReach(id) })
+	maps.DeleteFunc(shares, func(id member.ID, _ []wantedSegment) bool {
+		return c.failed[id] || c.x.Health.OutOfReach(id) && (!c.lastResort || c.x.Health.Benched(id))
+	})
 	var asking errgroup.Group
 	var mu sync.Mutex
 	asking.SetLimit(sourcesAtOnce)
@@ -245,7 +253,7 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	defer cancel()
 	asking, giveUp := context.WithCancelCause(asking)
 	defer giveUp(nil)
-	slow, bytes := time.AfterFunc(terms.grace()+terms.limit, func() { giveUp(errSlowSource) }), 0
+	slow, bytes := peers.NewWatch(terms.grace()+terms.limit, func() { giveUp(errSlowSource) }), 0
 	defer slow.Stop()
 	asking, stop := cu.x.Health.UntilBenched(asking, source)
 	defer stop()

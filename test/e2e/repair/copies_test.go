@@ -77,10 +77,18 @@ func TestUnsampledCopy(t *testing.T) {
 }
 
 // The builder keeps its answer going, and sends nothing. The other custodian has its copy already.
-func TestCopyFromASlowBuilderIsTakenFromAPartner(t *testing.T) {
+func TestCopyFromASlowBuilderIsTakenFromAPartner(t *testing.T) { copyBesideASlowBuilder(t, false) }
+
+// It does if it has missed a ping just as its turn comes.
+func TestCopyFromASlowBuilderIsTakenFromAPartnerThatSeemsDown(t *testing.T) {
+	copyBesideASlowBuilder(t, true)
+}
+
+func copyBesideASlowBuilder(t *testing.T, partnerSeemsDown bool) {
 	t.Parallel()
 	f := NewFleet(t, 3, 4)
 	builder, partner, receiver := f.Stations[0], f.Stations[1], f.Stations[2].Core()
+	partnerID := partner.Core().Self.ID()
 	leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
 	segments := []prolly.Subtree{{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}}
 	Check(t, partner.Core().Store.Put(leaf, chunk.Chunk{}))
@@ -91,6 +99,11 @@ func TestCopyFromASlowBuilderIsTakenFromAPartner(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(Patient, 100*time.Second) // less than a request may take in all
 	defer cancel()
+	go func() {
+		for ; partnerSeemsDown && ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			receiver.Exchange.Health.Failed(partnerID)
+		}
+	}()
 	if receiver.WorkingStation().Custody().CopyNow(ctx, segments); !receiver.WorkingStation().Custody().HoldsWhole(leaf.Hash) {
 		t.Error("the custodian waited for the builder alone")
 	}
