@@ -613,7 +613,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |
 | K130 | Three tests were made to run alone after they had failed | [Partly fixed](bugs/shore-tests-on-a-busy-machine.md) | `TestKnownBugAStarvedRepairExitsLate`, `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime`, `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` |
 | K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
-| K132 | Its test counted two requests for one | [Partly fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
+| K132 | Its test counted two requests for one | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
 | K133 | Two tests depend on a station that may be starved | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
 | K134 | One test passes with no margin at 250 stations, and another was given fixed dice | [Partly fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
 | K135 | New seeds of the oracle of edits fail about once in 50 to 200, and most failures were real bugs | [Partly fixed](edit-check.md) | `test/editcheck` |

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/net/member"
 )
@@ -30,7 +31,8 @@ func (n *Node) Open(ctx context.Context, to Target, m Method) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.traffic.requests.Add(1)
+	opened, _ := n.traffic.requests.LoadOrStore(m.Name, new(atomic.Int64))
+	opened.(*atomic.Int64).Add(1)
 	m = m.withDefaults()
 	e := &caller{node: n, method: m, peer: c.peer, answered: make(chan struct{})}
 	e.ctx, e.cancel = context.WithCancelCause(ctx)

@@ -86,7 +86,10 @@ type Node struct {
 	greeting []*meteredConn // accepted but not yet authenticated, oldest first
 }
 
-type traffic struct{ sent, received, requests atomic.Int64 }
+type traffic struct {
+	sent, received atomic.Int64
+	requests       sync.Map // method name → *atomic.Int64
+}
 
 // New returns a node that can call others at once. log may be nil.
 func New(id *member.Identity, rosters *member.RosterStore, log *slog.Logger) *Node {
@@ -198,8 +201,15 @@ func (n *Node) Traffic() (sent, received int64) {
 	return n.traffic.sent.Load(), n.traffic.received.Load()
 }
 
-// Requests counts the streams that this node has opened.
-func (n *Node) Requests() int64 { return n.traffic.requests.Load() }
+// Requests counts the streams that this node has opened: of some methods, or of all if none is named.
+func (n *Node) Requests(methods ...string) (total int64) {
+	for name, opened := range n.traffic.requests.Range {
+		if len(methods) == 0 || slices.Contains(methods, name.(string)) {
+			total += opened.(*atomic.Int64).Load()
+		}
+	}
+	return total
+}
 
 // Connected reports whether a stream to id could start without dialling.
 func (n *Node) Connected(id member.ID) bool {

@@ -32,9 +32,15 @@ func TestAColdQueryTakesFewRequestsWhateverTheDepth(t *testing.T) {
 		for most, filter := range map[int64]Filter{1: West, 2: {BBox: West.BBox, Species: []string{"Species 3"}, From: "1960"}} {
 			boat := f.Join("reader")
 			boat.Core().Background.Wait() // Join stops waiting for the directory after a while, and those requests are not the query's
-			before := boat.Core().Node.Requests()
-			boat.Answers(Query{Filter: filter}, f.Stations[0], root)
-			if n := boat.Core().Node.Requests() - before; n > most {
+			node, began := boat.Core().Node, time.Now()
+			before, located := node.Requests(), node.Requests("locate")
+			got := Must(boat.Ask(Patient, Query{Filter: filter}))
+			// A step that takes a second asks meanwhile whether its root is collected. It doesn't wait for the answer.
+			aside := min(node.Requests("locate")-located, int64(time.Since(began)/time.Second))
+			if want := Must(f.Stations[0].Ask(Patient, Query{Filter: filter, Root: root, Scan: true})); len(want) == 0 || !slices.Equal(got, want) {
+				t.Fatalf("%+v gave %d records, which are not the %d of a scan", filter, len(got), len(want))
+			}
+			if n := node.Requests() - before - aside; n > most {
 				t.Errorf("with %d segment bits, %+v took %d requests", segmentBits, filter, n)
 			}
 		}
