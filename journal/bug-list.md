@@ -318,6 +318,7 @@ Each group has its worst first.
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
 | `idle-sync-leaves-the-ledger-behind` | After a sync that brought nothing, an import at sea still says to sync first | the importer's tests | [Fixed](bugs/idle-sync-leaves-the-ledger-behind.md) | `TestLedgerIsRebuiltByASyncThatBringsNothing` |
 | `copy-waits-for-a-slow-builder` | A custodian waits two minutes for a slow builder, if the partner that has a copy has missed a ping | custody's tests | [Fixed](bugs/copy-waits-for-a-slow-builder.md) | `TestCopyFromASlowBuilderIsTakenFromAPartnerThatSeemsDown` |
+| `starved-repair-exits-late` | On an overloaded machine, a `repair` of what is lost for good exits late | custody's tests | [Partly fixed](bugs/starved-repair-exits-late.md) | `TestRepair_EndsInTimeWithWorkBetweenItsWaits`, `TestKnownBugAStarvedRepairExitsLate` |
 | `repair-counts-cached-damage-again` | Each `repair` on a boat counts again the damaged chunks that it had only cached | checker | [Open](bugs/repair-counts-cached-damage-again.md) | `TestKnownBugRepairCountsCachedDamageAgain` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | [Open](bugs/leads-on-disks-and-files.md) | None: it is only a matter of speed |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |

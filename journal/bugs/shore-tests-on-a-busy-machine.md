@@ -27,7 +27,7 @@ Each test was run under the race detector, on 32 cores at loads of 50 to 450. Th
 ## Still open
 - **A starved `repair` exits late:** after 4.7 and 5.0 s, with a timeout of 3. In a trace, its three waits took the 3.5 s that the clock allows. The work between them is neither progress nor on the clock.
   That took 0.1 to 0.5 s in 24 runs, and the test allows one. Putting it on the clock was weighed and not built: on a large store it takes minutes, and the rebuild would then have no time to fetch its commits.
-  So that test still runs alone. `TestKnownBugAStarvedRepairExitsLate` has the same waits on a simulated clock.
+  So that test still runs alone. `TestKnownBugAStarvedRepairExitsLate` has the same waits on a simulated clock. It has since been [narrowed](starved-repair-exits-late.md).
 - **After a total loss, a station's `repair` had not ended after 92 s,** with a timeout of 2, in the checker's seed 11 at a load of up to 450. Four others took 42 to 85 s. They were refilling empty disks, which is progress. It was not traced.
   At a load of about 150 that seed passed once, beside a run of `173a2ce3`. Those repairs took 3 to 25 s, against 2 to 6, so a newer cause is not ruled out.
   Three more pairs ran side by side on three cores, with no other fault (`--seed 11 --rounds 0 --windows 0 --only total-loss --plain`). The emptied stations' repairs took

@@ -40,6 +40,7 @@ type clock struct {
 	waited  time.Duration // see Patience
 	tallied time.Time     // up to when
 
+	stuck   time.Time // when the first of its waits in vain began; zero if none has ended since it was set back
 	failed  time.Time // when it last lost time
 	counted bool      // it has done new local work since then, but so far only for a moment
 }
@@ -136,6 +137,19 @@ func Read(ctx context.Context) Reading {
 		}
 	}
 	return r
+}
+
+// Stuck returns for how long the command has got nowhere. Unlike its clock, that includes the local work between its waits.
+func Stuck(ctx context.Context) time.Duration {
+	lost := Read(ctx).Lost
+	if c := clockOf(ctx); c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if !c.stuck.IsZero() {
+			return max(lost, time.Since(c.stuck))
+		}
+	}
+	return lost
 }
 
 // Resume has a command go on from what its clock showed in another process. It begins the command if need be.
@@ -249,7 +263,7 @@ func (c *clock) set(lost time.Duration) {
 
 func (c *clock) setLocked(lost time.Duration) {
 	now := time.Now()
-	if c.lost, c.counted = lost, false; lost > 0 {
+	if c.lost, c.counted, c.stuck = lost, false, (time.Time{}); lost > 0 {
 		c.failed = now
 	}
 	for s := range c.running {
@@ -286,6 +300,9 @@ func (c *clock) stop(s *start) {
 		defer c.mu.Unlock()
 		c.tally()
 		delete(c.running, s)
+		if c.stuck.IsZero() {
+			c.stuck = s.at
+		}
 		c.lost = max(c.lost, s.shows())
 		c.failed, c.counted = time.Now(), false
 	}

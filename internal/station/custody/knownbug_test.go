@@ -1,13 +1,10 @@
 package custody
 
 import (
-	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -45,24 +42,7 @@ func TestKnownBugAStationsMemoryGrowsWithItsSegments(t *testing.T) {
 	})
 }
 
-// These are the waits of a repair that finds nothing: for segments, for runs, and for a rebuild's commits.
-// See journal/bugs/shore-tests-on-a-busy-machine.md.
+// See journal/bugs/starved-repair-exits-late.md.
 func TestKnownBugAStarvedRepairExitsLate(t *testing.T) {
-	knownbug.Expect(t, "it took", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const timeout, work = 3 * time.Second, 400 * time.Millisecond
-			ctx, began := op.Begin(op.WithTimeout(t.Context(), timeout)), time.Now()
-			p := &pass{Custodian: &Custodian{x: exchangeWithNoStations(t)}, urgent: true, attempts: &attempts{timeout: timeout}}
-			whole := func(ctx context.Context) context.Context { return ctx }
-			for _, limit := range []func(context.Context) context.Context{p.leavingTimeToRebuild, p.leavingTimeToRebuild, whole} {
-				waiting, wait := op.Wait(limit(ctx))
-				<-waiting.Done()
-				wait.End()
-				time.Sleep(work)
-			}
-			if took := time.Since(began); took > timeout+1500*time.Millisecond {
-				t.Errorf("it took %v, with a timeout of %v", took, timeout)
-			}
-		})
-	})
+	knownbug.Expect(t, "it took", func(t *testing.T) { checkVainRepairEndsInTime(t, time.Second) })
 }

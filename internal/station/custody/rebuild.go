@@ -216,17 +216,34 @@ func (cu *Custodian) RoomToRebuild(ctx context.Context, parts int) error {
 	return err
 }
 
-// rebuildFor is rebuild for an operator's repair, which tries each root once. If the searches have spent
-// the timeout, it doesn't wait again for what everyone in reach denies having.
+// rebuildFor is rebuild for an operator's repair, which tries each root once.
 func (cu *Custodian) rebuildFor(ctx context.Context, g gap, a *attempts) error {
-	if a.timeout > 0 && op.Read(ctx).Lost >= a.timeout {
-		ctx = fetch.AsBestEffort(ctx, op.Unreachable("no peer in reach has all of them"))
-	}
+	ctx, stop := bestEffortOnceSpent(ctx, a.timeout)
+	defer stop()
 	err := cu.rebuild(ctx, g)
 	if err != nil {
 		a.failed[g.root] = true
 	}
 	return err
+}
+
+// bestEffortOnceSpent has a rebuild stop waiting for what everyone in reach denies having, once its repair has got nowhere
+// for the timeout. Local work counts here, as that takes no time from fetching what somebody does have.
+func bestEffortOnceSpent(ctx context.Context, timeout time.Duration) (_ context.Context, stop func()) {
+	if timeout <= 0 {
+		return ctx, func() {}
+	}
+	why, left := op.Unreachable("no peer in reach has all of them"), timeout-op.Stuck(ctx)
+	if left <= 0 {
+		return fetch.AsBestEffort(ctx, why), func() {}
+	}
+	reading := fetch.AsBestEffort(ctx, nil)
+	timer := time.AfterFunc(left, func() {
+		if op.Stuck(reading) >= timeout {
+			fetch.NoteBestEffort(reading, why)
+		}
+	})
+	return reading, func() { timer.Stop() }
 }
 
 // rebuild fills a gap from the commits. The next pass marks its segments.
