@@ -78,7 +78,7 @@ Two changes to the product were read for ways to lose data, and none was found.
 ## Not explained, as of folder 10
 | Test | How often | What is known |
 |---|---|---|
-| `TestRetire_ConfirmsNothingMore` | Once, at a load of 200 | `retire` stood still for 60 s. Over 70 later runs passed |
+| `TestRetire_ConfirmsNothingMore` | Once, at a load of 200 | `retire` stood still for 60 s. Over 70 later runs passed, and then 216 with stops and 60 that shared one core |
 | `TestCopyFromASlowBuilderIsTakenFromAPartner` | One in eight while its process is stopped now and then | It did not repeat. [One cause](bugs/copy-waits-for-a-slow-builder.md) of such a failure is fixed |
 | `TestFewerWitnessesCatchUpWithTheEarlierOnes` | Once in the full run, and never in 10 more | The first sync after all three witnesses had caught up was not called fresh. The fixes for K48, K74 and K75 have changed that code |
 | `TestFalseUncopiedEpochsMakeNoRoot` | Once under the race detector, and never in 24 without | A restarted station waited for two witnesses that never answer. One guess, untested: `resumeLife` erases the restart marker if `headsHold` is only cut short |

@@ -147,8 +147,8 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 		return fmt.Errorf("%s is not a root of this atlas", root.Hash.Short())
 	}
 	defer db.Hold(root.Hash)() // or it could expire just as it becomes the head
-	if slices.Contains(db.Head().Bases, root.Hash) { // so it needn't queue behind a refresh
-		return db.cfg.BeforeHeadMoves(ctx, history.Settled(root.Hash))
+	if slices.Contains(db.Head().Bases, root.Hash) {
+		return db.cfg.BeforeHeadMoves(ctx, history.Settled(root.Hash)) // without queueing behind a refresh
 	}
 	ctx, err := db.keepMu.Take(ctx)
 	if err != nil {
