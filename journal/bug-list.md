@@ -316,6 +316,9 @@ Each group has its worst first.
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
+| `idle-sync-leaves-the-ledger-behind` | After a sync that brought nothing, an import at sea still says to sync first | the importer's tests | [Fixed](bugs/idle-sync-leaves-the-ledger-behind.md) | `TestLedgerIsRebuiltByASyncThatBringsNothing` |
+| `copy-waits-for-a-slow-builder` | A custodian waits two minutes for a slow builder, if the partner that has a copy has missed a ping | custody's tests | [Fixed](bugs/copy-waits-for-a-slow-builder.md) | `TestCopyFromASlowBuilderIsTakenFromAPartnerThatSeemsDown` |
+| `starved-repair-exits-late` | On an overloaded machine, a `repair` of what is lost for good exits late | custody's tests | [Partly fixed](bugs/starved-repair-exits-late.md) | `TestRepair_EndsInTimeWithWorkBetweenItsWaits`, `TestKnownBugAStarvedRepairExitsLate` |
 | `repair-counts-cached-damage-again` | Each `repair` on a boat counts again the damaged chunks that it had only cached | checker | [Open](bugs/repair-counts-cached-damage-again.md) | `TestKnownBugRepairCountsCachedDamageAgain` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | [Open](bugs/leads-on-disks-and-files.md) | None: it is only a matter of speed |
 | `a-test-erases-all-restart-markers` | A test with a false clock removes the restart markers and writers' notes of all other tests on the machine | `make test` | [Fixed](bugs/a-test-erases-all-restart-markers.md) | `TestAPeerThatDatesItsCommitsAheadLeavesOthersNotes` |
@@ -620,7 +623,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |
 | K130 | Three tests were made to run alone after they had failed | [Partly fixed](bugs/shore-tests-on-a-busy-machine.md) | `TestKnownBugAStarvedRepairExitsLate`, `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime`, `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` |
 | K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
-| K132 | Its test counted two requests for one | [Partly fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
+| K132 | Its test counted two requests for one | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
 | K133 | Two tests depend on a station that may be starved | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
 | K134 | One test passes with no margin at 250 stations, and another was given fixed dice | [Partly fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
 | K135 | New seeds of the oracle of edits fail about once in 50 to 200, and most failures were real bugs | [Partly fixed](edit-check.md) | `test/editcheck` |
