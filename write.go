@@ -52,12 +52,10 @@ func (p *Peer) rescueOptions(o CommitOptions) rescue.Options {
 }
 
 // revokedMembers goes by the list of members, as the roster may name only their tokens. No rescue fails for lack of that.
-func (p *Peer) revokedMembers(ctx context.Context, ask bool) map[[32]byte]bool {
+func (p *Peer) revokedMembers(ctx context.Context) map[[32]byte]bool {
 	calls, _ := p.core.Directory.Known()
-	if ask {
-		more, _ := p.core.Members(op.Afresh(ctx))
-		calls = append(calls, more...)
-	}
+	more, _ := p.core.Members(op.Afresh(ctx))
+	calls = append(calls, more...)
 	roster, revoked := p.core.Rosters.Roster(), map[[32]byte]bool{}
 	for _, c := range calls {
 		revoked[c.Member.ID] = roster.Revoked(c.Member)

@@ -3,7 +3,6 @@ package rescue
 import (
 	"context"
 	"encoding/hex"
-	"maps"
 	"slices"
 
 	"tidewater/internal/db/atlas"
@@ -68,20 +67,23 @@ func currentAuthors(ctx context.Context, db *atlas.DB, script *recovery.Script, 
 	return keys
 }
 
-// stillCurrent returns those of a file's current authors whom this peer doesn't know to be revoked either. A file that
-// doesn't say who is current is for its revoked authors, if it has any.
+// stillCurrent returns a file's current authors, as its folder would have listed them if it had known of all revocations.
+// A file that doesn't say who is current, or counts a revoked author among them, is for its revoked authors.
 func (c *committer) stillCurrent(ctx context.Context, f *file) map[[32]byte]bool {
 	current := map[[32]byte]bool{}
 	for i := range f.script.Len() {
 		author := f.script.At(i).Author
 		current[author] = f.current == nil || f.current[author]
 	}
-	authors := len(current)
-	if authors > 1 && c.options.Revoked != nil {
-		revoked := c.options.Revoked(ctx, f.current == nil)
-		maps.DeleteFunc(current, func(author [32]byte, _ bool) bool { return revoked[author] })
+	if len(current) < 2 || c.options.Revoked == nil {
+		return f.current
 	}
-	if len(current) == authors {
+	revoked, outdated := c.options.Revoked(ctx), false
+	for author, listed := range current {
+		outdated = outdated || listed && revoked[author]
+		current[author] = !revoked[author] && (listed || !f.baseLost)
+	}
+	if !outdated {
 		return f.current
 	}
 	return current

@@ -23,8 +23,8 @@ type Options struct {
 	Message string
 	// Newest returns the stations' newest root. It is nil for a peer whose head follows that by itself.
 	Newest func(context.Context) (chunk.Hash, error)
-	// Revoked, unless it is nil, returns the members whom this peer knows to be revoked. It may ask the stations first.
-	Revoked func(ctx context.Context, ask bool) map[[32]byte]bool
+	// Revoked, unless it is nil, returns the members whom this peer knows to be revoked. It asks the stations first.
+	Revoked func(context.Context) map[[32]byte]bool
 }
 
 // A Result describes what Commit has saved.

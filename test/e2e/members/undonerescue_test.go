@@ -153,3 +153,18 @@ func TestKnownBugAnEarlierBuildsRescueIsUndoneWithItsCarriedCommits(t *testing.T
 	t.Parallel()
 	knownbug.Expect(t, `the current member has \[\]`, func(t *testing.T) { undoesOnlyTheRescued(t, false) })
 }
+
+func TestRescue_FromAFolderThatHasNotHeardOfTheRevocation(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	skua, tern, office := f.Join("boat"), f.Join("boat"), f.Join("boat")
+	tern.MustCommit(Put(1))
+	want := tern.All("")
+	skua.MustCommit(Put(2))
+	byFile(skua, tern)
+	revoke(f, skua)
+	rescueAndRevert(t, tern, office, asPrinted)
+	office.MustSync()
+	tern.MustSync()
+	showsWithoutConflict(tern, want)
+}
