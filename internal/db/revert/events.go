@@ -7,20 +7,22 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// withoutLoneEvent takes the fields that could be undone. It leaves out an event if one above it is to stay as it has become,
-// unless the target only renamed it. Otherwise the record would be in its old haul, and in another cruise than that.
+// withoutLoneEvent takes the fields that could be undone. It leaves out all events if one that the target changed is to
+// stay as it has become. Otherwise the record would be in a haul, and in another cruise than that.
 func (u undoing) withoutLoneEvent(fields names) names {
-	for rank, field := range atlas.EventFields {
+	for _, field := range atlas.EventFields {
 		name := record.NameOf(field)
 		was := u.before.stored.Lookup(name)
 		differed := u.leftEvent || !was.Equal(u.after.stored.Lookup(name))
 		if !fields.has(name) && u.after.live() && differed && !was.Equal(u.now.stored.Lookup(name)) {
-			fields = fields.where(func(below record.Name) bool {
-				return !atlas.IsEventField(below) || !slices.Contains(atlas.EventFields[:rank], below.String())
-			})
+			return fields.withoutEvents()
 		}
 	}
 	return fields
+}
+
+func (n names) withoutEvents() names {
+	return n.where(func(name record.Name) bool { return !atlas.IsEventField(name) })
 }
 
 // mayMove is false for most of the records that their undoing brings to no other place.
@@ -30,7 +32,7 @@ func (u undoing) mayMove() bool {
 
 // undoInPlace takes back only what leaves the record in its events.
 func (u undoing) undoInPlace(changed, since names) outcome {
-	rest, o := changed.where(func(name record.Name) bool { return !atlas.IsEventField(name) }), outcome{listed: true}
+	rest, o := changed.withoutEvents(), outcome{listed: true}
 	if len(rest) > 0 && !u.crowded && !rest.has(stampField) && !rest.has(markField) {
 		o.restore = u.restoration(rest, since)
 	}

@@ -370,3 +370,21 @@ func TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem(t *testing.
 	d.wantEvents("a", `["haul2","st9","c9"]`)
 	d.wantEvents("b", `["haul2","st9","c9"]`)
 }
+
+func TestRevertOfAMove_LeavesAllAboveAnEventThatWasConfirmed(t *testing.T) {
+	for set, want := range map[string]string{
+		`"eventID":"haul2"`:     `["haul2","st2","real","2021"]`,
+		`"parentEventID":"st2"`: `["haul1","st2","real","2021"]`,
+	} {
+		t.Run(set, func(t *testing.T) {
+			d := newDesk(t)
+			move := d.on(d.bring("", hauls...), SetA(set))
+			confirmed := d.on(move, SetA(set+`,"n":1`))
+			d.undo(move)
+			d.wantEvents("a", want)
+			d.undo(confirmed)
+			d.undo(move)
+			d.wantEvents("a", `["haul1","st1","test","2020"]`)
+		})
+	}
+}
