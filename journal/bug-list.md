@@ -388,6 +388,7 @@ Each group has its worst first.
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
 | `rescue-revert-undoes-the-wrong-member` | Undoing a rescue undoes the current member's work, if its folder had not heard of the revocation | operations | [Fixed](bugs/rescue-revert-undoes-the-wrong-member.md) | `TestRescue_FromAFolderThatHasNotHeardOfTheRevocation` |
+| `rescue-after-restore-never-commits` | After a restore of all stations, a rescue exits 3 at any timeout | operations | [Fixed](bugs/rescue-after-restore-never-commits.md) | `TestRescue_OnRootsWhoseCommitsHaveComeBackWithoutThem` |
 | `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Partly fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAnotherFoldersFileLeavesARecordUndone` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |

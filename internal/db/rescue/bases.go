@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/recovery"
@@ -47,6 +50,7 @@ type baseResolver struct {
 	file     *file
 	ashore   *history.Past // of the newest root
 	versions map[chunk.Hash]history.Version
+	unknown  map[chunk.Hash]bool // see isUnknown; nil until one root is
 	replaced bool
 }
 
@@ -56,7 +60,7 @@ func (r *baseResolver) versionOf(ctx context.Context, h chunk.Hash) (v history.V
 	}
 	step, stepped := r.file.steps[h]
 	lost := slices.ContainsFunc(step.Tips, func(t history.Tip) bool { return r.ashore.Seq(t.Writer) < t.Seq })
-	if !lost {
+	if lost = lost || stepped && r.isUnknown(ctx, h); !lost {
 		v, err = r.resolveBase(ctx, h)
 		lost = errors.Is(err, op.ErrUnreachable) || errors.Is(err, op.ErrBadInput)
 	}
@@ -68,6 +72,38 @@ func (r *baseResolver) versionOf(ctx context.Context, h chunk.Hash) (v history.V
 	}
 	r.versions[h], r.replaced = v, r.replaced || lost
 	return v, cmp.Or(err, r.ashore.Err())
+}
+
+// soughtAtOnce is how many of a file's roots the stations are asked for at a time.
+const soughtAtOnce = 16
+
+// isUnknown reports whether the stations name their newest root at once, but not a step's. After a restore its commits may
+// have come back without it. No search for a root ends before its time is up, so these are short, have clocks of their own,
+// and go side by side once one has failed.
+func (r *baseResolver) isUnknown(ctx context.Context, root chunk.Hash) bool {
+	isNamed := func(h chunk.Hash) bool { return r.db.SettledAshore(op.Afresh(ctx), h) }
+	isKnown := func(h chunk.Hash) bool {
+		known, err := r.db.Known(ctx, h.String())
+		return len(known) > 0 || err != nil || isNamed(h)
+	}
+	if r.unknown != nil || isKnown(root) {
+		return r.unknown[root]
+	}
+	if r.unknown = map[chunk.Hash]bool{}; !isNamed(r.newest.Bases[0]) { // the link is too slow for short searches
+		return false
+	}
+	roots, known := slices.Collect(maps.Keys(r.file.steps)), make([]bool, len(r.file.steps))
+	var g errgroup.Group
+	g.SetLimit(soughtAtOnce)
+	for i, h := range roots {
+		g.Go(func() error { known[i] = isKnown(h); return nil })
+	}
+	if _ = g.Wait(); isNamed(r.newest.Bases[0]) {
+		for i, h := range roots {
+			r.unknown[h] = !known[i]
+		}
+	}
+	return r.unknown[root]
 }
 
 // resolveBase returns the version of a settled root that a station stands behind.

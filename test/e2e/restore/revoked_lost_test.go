@@ -3,6 +3,7 @@ package restore_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	. "tidewater"
 	. "tidewater/test/harness"
@@ -137,4 +138,34 @@ func TestRevert_OfARescueAndItsRepetition(t *testing.T) {
 		t.Errorf("the sync gives %+v", r)
 	}
 	heir.Shows("", want)
+}
+
+func TestRescue_OnRootsWhoseCommitsHaveComeBackWithoutThem(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	f.Load(400)
+	writer, boat := f.Join("boat"), f.Join("boat")
+	restoreAll := backUpAll(f)
+	for n := range 6 {
+		writer.MustCommit(Put(500 + n))
+		writer.MustSync()
+		boat.MustSync()
+	}
+	boat.MustCommit(Put(600), Patch(7, `"n":1`), Patch(503, `"n":1`))
+	writer.MustCommit(Put(506))
+	writer.MustSync()
+	restoreAll()
+	writer.MustSync()
+	Check(t, f.Stations[0].Revoke(Patient, boat.Core().Self.ID().String()))
+	if _, err := boat.Sync(Patient, SyncOptions{}); err == nil {
+		t.Fatal("the revoked boat has synced")
+	}
+	var file strings.Builder
+	Check(t, boat.PendingEdits(Patient, Filter{}, &file))
+	heir := f.Join("boat")
+	_, err := heir.Commit(WithTimeout(t.Context(), 10*time.Second), strings.NewReader(file.String()), CommitOptions{})
+	Check(t, err)
+	if r := heir.MustSync(); r.Conflicts != 0 || len(heir.All("")) != 408 {
+		t.Errorf("the sync gives %+v, and %d records", r, len(heir.All("")))
+	}
 }
