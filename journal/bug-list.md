@@ -371,6 +371,7 @@ Each group has its worst first.
 | `revert-at-sea-takes-a-move-for-a-rename` | A revert took a later move to another haul for a rename, and overwrote its station | fixes | [Fixed](bugs/revert-at-sea-takes-a-move-for-a-rename.md) | `TestRevertOfAMove_WaitsForAHaulThatIsNotAboard`, `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` |
 | `undoing-a-put-and-its-delete-revives-a-record` | Undoing a put and then its delete revives a record that had been deleted before both | the oracle | [Fixed](bugs/undoing-a-put-and-its-delete-revives-a-record.md) | `test/oracle` |
 | `undone-delete-wakes-an-undone-row` | Undoing a delete brings back the values of an undone row | the oracle | [Fixed](bugs/undone-delete-wakes-an-undone-row.md) | `TestRevert_OfADeleteWakesNoOtherUndoneRow` |
+| `undone-put-contests-a-redone-row` | An undone put leaves a `_deleted` conflict in a row that was redone meanwhile | the oracle | [Open](bugs/undone-put-contests-a-redone-row.md) | `TestKnownBugAnUndonePutContestsARowThatWasRedoneMeanwhile` |
 | `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |
 | `ask-skips-a-rescued-revert` | A rescued revert deleted many records of others without asking | edits | [Fixed](bugs/ask-skips-a-rescued-revert.md) | `TestRescue_AsksBeforeARevertDeletesOthersRecords` |
 | `sync-after-failed-count-omits-a-conflict` | After a sync that couldn't count, the next left out a conflict of the meantime | edits | [Fixed](bugs/sync-after-failed-count-omits-a-conflict.md) | `TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime` |

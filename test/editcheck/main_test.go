@@ -55,6 +55,12 @@ func TestKnownBugAnEditOfAnUndoneRowRevivesALaterOne(t *testing.T) {
 	})
 }
 
+func TestKnownBugAnUndonePutContestsARowThatWasRedoneMeanwhile(t *testing.T) {
+	knownbug.Expect(t, "undone: q has _deleted", func(t *testing.T) {
+		check(t, parseHistory("1 A sea import q:a=1,lat=7,lon=8,sp=A; 2 A sea revert 1; 3 A sync; 4 B sync; 5 A revert 2; 6 B put q:a=1,b=2,lat=7,lon=8,sp=A; 7 B revert 6"))
+	})
+}
+
 func TestReplay(t *testing.T) {
 	if *replayed == "" {
 		t.Skip("give -history")
