@@ -25,7 +25,7 @@ taxon has the stations read all that the other filters select, once for each seg
 ### What is left
 A name such as Natantia, with no telling ending, that no record has in a field of its rank, passes for a genus, with the warning.
 A record of just "Natantia" looks like one of just "Gadus", so to refuse it would refuse every genus of which no species is recorded.
-A classification that lists a name is believed about what lies under it, [unless it has no genera](bugs/classification-without-genera-gives-a-part.md).
+A classification that lists a name is believed about what lies under it, [unless it has no genera](bugs/classification-without-genera-gives-a-part.md), or [records show one that it lacks](bugs/classification-with-some-genera.md).
 
 ## Editions
 An import wrote only the entries that differed from the head's, so two concurrent ones mixed.

@@ -6,6 +6,6 @@
 
 **Cause.** [The check](../whole-taxa.md) passed every name that the classification lists.
 
-**Fix.** The entries of a table with no genus say at which rank it ends. A search by one of its names is refused if a record that it doesn't find leaves that rank open, and no kin place it elsewhere. To check under every table would cost each search two counts, and let one misspelt genus refuse them all. So a table with some genera is still believed, and so is one that an earlier build imported.
+**Fix.** The entries of a table with no genus say at which rank it ends. A search by one of its names is refused if a record that it doesn't find leaves that rank open, and no kin place it elsewhere. To check under every table would cost each search two counts, and let one misspelt genus refuse them all. So a table with some genera has [a narrower check](classification-with-some-genera.md), and so has one that an earlier build imported.
 
 **Test.** `TestClassification_withoutGenera`.

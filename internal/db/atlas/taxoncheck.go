@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tidewater/internal/base/op"
@@ -27,7 +28,7 @@ type TaxonCheck struct {
 var ErrUnchecked = errors.New("the records that don't name the taxon could not be checked, which --stated-only does without")
 
 // CheckTaxa refuses a search by a taxon above a genus that no classification with genera has, if a record that it
-// doesn't find may lie in it. At sea it passes one that is kept.
+// doesn't find may lie in it, and by any other if records show that one does. At sea it passes one that is kept.
 func (db *DB) CheckTaxa(ctx context.Context, c TaxonCheck) error {
 	if len(c.Filter.Taxon) == 0 && c.Filter.StatedOnly {
 		return op.BadInput("--stated-only says how --taxon matches; give a taxon too, or leave it out")
@@ -37,12 +38,12 @@ func (db *DB) CheckTaxa(ctx context.Context, c TaxonCheck) error {
 	if isKept, mayBeKept := db.keepsTaxa(c.Filter); mayBeKept {
 		aboard := c
 		aboard.AtSea = func() bool { return true }
-		err := taxonCheck{aboard, db}.run(Offline(ctx))
+		err := taxonCheck{TaxonCheck: aboard, db: db, firstTry: true}.run(Offline(ctx))
 		if err == nil || (isKept || !errors.Is(err, op.ErrBadInput)) && c.AtSea() {
 			return nil
 		}
 	}
-	return taxonCheck{c, db}.run(ctx)
+	return taxonCheck{TaxonCheck: c, db: db}.run(ctx)
 }
 
 // keepsTaxa reports whether a filter is within a kept search by taxon, and whether it is if its taxa lie in that one's.
@@ -59,7 +60,8 @@ func (db *DB) keepsTaxa(f index.Filter) (is, may bool) {
 
 type taxonCheck struct {
 	TaxonCheck
-	db *DB
+	db       *DB
+	firstTry bool // it reads only what is aboard, and is made again if that fails
 }
 
 func (c taxonCheck) run(ctx context.Context) error {
@@ -73,11 +75,15 @@ func (c taxonCheck) run(ctx context.Context) error {
 	if len(keys) == 0 {
 		return nil
 	}
+	var higher []string
 	unlisted, ends := keys, make([]taxa.Rank, len(keys))
 	err := c.withClassification(ctx, func(lookup taxa.Lookup) (err error) {
 		unlisted, err = taxa.Lacked(keys, lookup) // none if their entries are not aboard: then no record aboard has them
 		for i := 0; i < len(keys) && err == nil; i++ {
 			ends[i], err = taxa.EndsAt(keys[i], lookup)
+		}
+		if err == nil {
+			higher, err = taxa.MayHaveStrays(keys, lookup)
 		}
 		return err
 	})
@@ -89,8 +95,67 @@ func (c taxonCheck) run(ctx context.Context) error {
 			err = c.checkShallow(ctx, keys[i], ends[i])
 		}
 	}
+	if err != nil || len(higher) == 0 {
+		return err
+	}
+	return c.ifInReach(ctx, func(ctx context.Context) error { return c.checkStrays(ctx, higher) })
+}
+
+// ifInReach runs a check that looks for a sign of missed records. What is not aboard, and can't be had, gives none.
+func (c taxonCheck) ifInReach(ctx context.Context, check func(context.Context) error) (err error) {
+	if c.firstTry || c.db.cfg.Ashore {
+		err = check(ctx)
+	} else if err = check(Offline(ctx)); err != nil && !errors.Is(err, op.ErrBadInput) {
+		if c.AtSea() {
+			return nil
+		} else if err = check(ctx); errors.Is(c.db.Explain(ctx, err, c.Version), ErrCollected) {
+			return nil
+		}
+	}
+	if errors.Is(err, tally.ErrTooManyGroups) {
+		return nil
+	}
 	return err
 }
+
+// checkStrays checks some taxa that the classification lists, by the names under them that it lacks.
+func (c taxonCheck) checkStrays(ctx context.Context, keys []string) error {
+	t, err := c.tally(ctx, c.Filter, tally.Spec{Placings: true})
+	if err != nil {
+		return err
+	}
+	found := t.Placings()
+	strays := taxa.StraysAmong(found, keys)
+	confirm := func(lookup taxa.Lookup) error { return strays.Confirm(keys, lookup) }
+	_ = c.db.readTaxa(Offline(ctx), c.Version, confirm) // or else a count is less to fetch than the entries of all those names
+	if len(strays) == 0 {
+		return nil
+	}
+	var kin []taxa.Placing
+	for names := range slices.Chunk(strays.Names(), maxInnerTaxa) {
+		f := c.Filter
+		f.Taxon, f.StatedOnly = names, true
+		if t, err = c.tally(ctx, f, tally.Spec{Placings: true}); err != nil {
+			return err
+		}
+		kin = append(kin, t.Placings()...)
+	}
+	if strays = strays.Missed(kin, found); len(strays) == 0 {
+		return nil
+	} else if err := c.db.readTaxa(ctx, c.Version, confirm); err != nil || len(strays) == 0 {
+		return err
+	}
+	var names []string
+	for _, name := range strays.Names()[:min(len(strays), maxQuoted)] {
+		names = append(names, quoteName(name))
+	}
+	return op.BadInput("the classification lacks names that records put in this taxon, such as %s, so this search would miss "+
+		"those of their records that don't say so; search for each as a further taxon, import a classification that has them "+
+		"with `taxa import`, "+orStatedOnly, strings.Join(names, ", "))
+}
+
+// maxQuoted bounds the names in an error.
+const maxQuoted = 20
 
 // checkShallow checks a taxon of a classification that ends at a rank above the genera.
 func (c taxonCheck) checkShallow(ctx context.Context, key string, ends taxa.Rank) error {
@@ -203,21 +268,38 @@ func (c taxonCheck) naming(ctx context.Context, keys ...string) ([]taxa.Placing,
 // searched returns the placings of the records that the search has in any taxon. See tally.Spec for open.
 func (c taxonCheck) searched(ctx context.Context, open taxa.Rank) ([]taxa.Placing, error) {
 	f := c.Filter
-	if f.Taxon = nil; c.Among == nil {
-		return c.db.placings(ctx, c.Version, f, open)
-	}
-	m, err := index.Compile(f)
+	f.Taxon = nil
+	t, err := c.tally(ctx, f, tally.Spec{Placings: true, Open: open})
 	if err != nil {
 		return nil, err
 	}
-	t, _ := tally.New(tally.Spec{Placings: true, Open: open}) // it has no keys
+	return t.Placings(), nil
+}
+
+// tally counts a filter's matches among the records that the search is of.
+func (c taxonCheck) tally(ctx context.Context, f index.Filter, spec tally.Spec) (*tally.Tally, error) {
+	if c.Among == nil {
+		t, _, err := c.db.Tally(ctx, c.Version, Query{Filter: f}, spec)
+		return t, err
+	}
+	m, err := index.Compile(f)
+	if err == nil {
+		err = m.SettleTaxa(c.Among)
+	}
+	if err == nil {
+		err = c.db.Classify(ctx, c.Version, m, c.Among)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t, err := tally.New(spec)
 	errScan := c.Among(func(id []byte, s record.State) bool {
 		if err == nil && m.Match(id, s) {
-			err = t.Add(id, s)
+			err = t.AddWhole(id, s)
 		}
 		return err != nil
 	})
-	return t.Placings(), cmp.Or(errScan, err)
+	return t, cmp.Or(errScan, err)
 }
 
 func (db *DB) placings(ctx context.Context, version history.Version, f index.Filter, open taxa.Rank) ([]taxa.Placing, error) {

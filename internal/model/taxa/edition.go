@@ -79,6 +79,9 @@ func newReader(lookup Lookup) (reader, error) {
 
 // read passes f the usages of each name that is listed. The names must ascend.
 func (r reader) read(names []string, f func(name string, usages []usage)) error {
+	if len(names) == 0 {
+		return nil
+	}
 	keys := make(prolly.Keys, len(names))
 	for i, name := range names {
 		keys[i] = docKey(name)

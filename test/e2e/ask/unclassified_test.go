@@ -63,12 +63,9 @@ func TestUnclassifiedTaxon_isWholeOrRefused(t *testing.T) {
 	}
 }
 
-func TestUnclassifiedTaxon_inEveryCommand(t *testing.T) {
-	t.Parallel()
-	boat := NewFleet(t, 1, 4).Join("boat")
-	before := boat.MustSync().Root
-	boat.MustCommit(putOf("bare", bareCod), putOf("placed", placedCod))
-	for name, count := range map[string]func(Filter) (int64, error){
+// everyCount has a way to count a filter's matches by each command. They must all be pending, and newer than a root.
+func everyCount(boat *TestPeer, before string) map[string]func(Filter) (int64, error) {
+	return map[string]func(Filter) (int64, error){
 		"query": func(f Filter) (int64, error) {
 			r, err := boat.Query(Patient, Query{Filter: f}, io.Discard)
 			return r.Records, err
@@ -94,7 +91,15 @@ func TestUnclassifiedTaxon_inEveryCommand(t *testing.T) {
 			err := boat.Pending(Patient, f, &lines)
 			return int64(strings.Count(lines.String(), "\n")), err
 		},
-	} {
+	}
+}
+
+func TestUnclassifiedTaxon_inEveryCommand(t *testing.T) {
+	t.Parallel()
+	boat := NewFleet(t, 1, 4).Join("boat")
+	before := boat.MustSync().Root
+	boat.MustCommit(putOf("bare", bareCod), putOf("placed", placedCod))
+	for name, count := range everyCount(boat, before) {
 		if n, err := count(ofTaxon("Gadidae")); !refusesAPart(err) {
 			t.Errorf("%s has %d cod, %v; want a refusal", name, n, err)
 		}
@@ -200,5 +205,71 @@ func TestKnownBugAClassificationWithSomeOfAFamilysGeneraIsBelieved(t *testing.T)
 		f := NewFleet(t, 1, 4)
 		Must(f.Stations[0].ImportTaxa(Patient, taxaOf(gadiformes("5|2||Gadus")...), TaxaOptions{}))
 		checkWholeOrRefused(t, f, "Gadidae", refused, []string{bareCod, `"scientificName":"Pollachius virens"`})
+	})
+}
+
+func TestClassification_withSomeGenera(t *testing.T) {
+	t.Parallel()
+	const saithe, ling, inGadidae = `"scientificName":"Pollachius virens"`, `"scientificName":"Molva molva"`, `,"family":"Gadidae"`
+	const pollock, hake = `"scientificName":"Theragra chalcogramma"`, `"family":"Merlucciidae"`
+	for name, c := range map[string]struct {
+		taxon   string
+		want    int
+		records []string
+	}{
+		"family":          {"Gadidae", refused, []string{bareCod, saithe, `"scientificName":"Pollachius pollachius"` + inGadidae}},
+		"order":           {"Gadiformes", refused, []string{`"scientificName":"Pollachius"`, saithe + inGadidae}},
+		"lacked_family":   {"Gadiformes", refused, []string{hake, hake + `,"order":"Gadiformes"`}},
+		"all_state_it":    {"Gadidae", 2, []string{bareCod, saithe + inGadidae, `"scientificName":"Solea solea"`}},
+		"another_family":  {"Lotidae", 1, []string{ling, saithe, saithe + inGadidae}},
+		"homonym":         {"Gadidae", 1, []string{saithe + inGadidae + `,"kingdom":"Animalia"`, saithe + `,"kingdom":"Plantae"`}},
+		"listed_outside":  {"Gadidae", 1, []string{ling, ling + inGadidae}},
+		"listed_species":  {"Gadidae", 2, []string{pollock, pollock + inGadidae}},
+		"shortened_genus": {"Gadidae", 1, []string{`"scientificName":"G. morhua"` + inGadidae, `"scientificName":"G. niger"`}},
+		"no_names":        {"Gadidae", 1, []string{`"scientificName":"Fish larvae"` + inGadidae, `"scientificName":"Fish eggs"`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := NewFleet(t, 1, 4)
+			table := gadiformes("5|2||Gadus", "6|3||Molva", "7|2||Theragra chalcogramma")
+			Must(f.Stations[0].ImportTaxa(Patient, taxaOf(table...), TaxaOptions{}))
+			checkWholeOrRefused(t, f, c.taxon, c.want, c.records)
+		})
+	}
+	t.Run("beside_another_kept_taxon", func(t *testing.T) {
+		f := NewFleet(t, 1, 4)
+		station := f.Stations[0]
+		Must(station.ImportTaxa(Patient, taxaOf(gadiformes("5|3||Molva")...), TaxaOptions{}))
+		edits := []string{putOf("bare", saithe), putOf("placed", saithe+inGadidae)}
+		for i := range 3000 {
+			edits = append(edits, putOf(fmt.Sprint("m", i), `"scientificName":"Mytilus edulis"`))
+		}
+		station.MustCommit(edits...)
+		station.MustSync()
+		boat := f.Join("boat")
+		boat.MustSync()
+		Must(boat.Keep(Patient, ofTaxon("Lotidae")))
+		if lines, err := boat.Ask(Patient, Query{Filter: ofTaxon("Gadidae")}); !refusesAPart(err) {
+			t.Errorf("it finds %q, %v; want a refusal", idsOf(lines), err)
+		}
+	})
+	t.Run("in_every_command", func(t *testing.T) {
+		f := NewFleet(t, 1, 4)
+		boat := f.Join("boat")
+		Must(boat.ImportTaxa(Patient, taxaOf(gadiformes("5|2||Gadus")...), TaxaOptions{}))
+		before := boat.MustSync().Root
+		Must(boat.Keep(Patient, ofTaxon("Gadidae")))
+		boat.MustCommit(putOf("cod", bareCod), putOf("bare", saithe), putOf("placed", saithe+inGadidae))
+		for name, count := range everyCount(boat, before) {
+			if n, err := count(ofTaxon("Gadidae")); !refusesAPart(err) || !strings.Contains(err.Error(), `"Pollachius"`) {
+				t.Errorf("%s has %d records, %v; want a refusal", name, n, err)
+			}
+			if n, err := count(Filter{Taxon: []string{"Gadidae", "Pollachius"}}); n != 3 || err != nil {
+				t.Errorf("%s has %d records with the genus too, %v", name, n, err)
+			}
+		}
+		f.CutOff(true)
+		if _, err := boat.Ask(Hasty, Query{Filter: ofTaxon("Gadidae")}); err != nil {
+			t.Errorf("at sea the kept search gives %v", err)
+		}
 	})
 }
