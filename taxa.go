@@ -43,7 +43,8 @@ func (p *Peer) ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (T
 // AllTaxa returns the filter with which Keep holds the whole classification.
 func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }
 
-// checkFilter refuses a search that looks like a slip, or may miss records of its taxa. It is of all records unless among passes some.
+// checkFilter refuses a search that looks like a slip, or may miss records of its taxa or event.
+// It is of all records unless among passes some.
 func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among atlas.Scan) error {
 	if err := index.CheckSlips(index.Filter(f)); err != nil {
 		return err
@@ -55,13 +56,13 @@ func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filte
 		}
 		return atlas.IsOffline(p.core.OfflineIfAtSea(probing, ""))
 	})
-	err := p.core.DB.CheckTaxa(ctx, atlas.TaxonCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea})
+	err := p.core.DB.CheckSearch(ctx, atlas.SearchCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea})
 	return p.core.Explain(ctx, err, version)
 }
 
 // checkFilterAt is checkFilter for a root by its name.
 func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) error {
-	if len(f.Taxon) == 0 && !f.StatedOnly {
+	if len(f.Taxon) == 0 && f.Event == "" && !f.StatedOnly {
 		return index.CheckSlips(index.Filter(f))
 	}
 	ctx = fetch.ForTrees(ctx)

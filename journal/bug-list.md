@@ -315,7 +315,7 @@ Each group has its worst first.
 | `young-swap-root-is-collected` | The head that a swap made is collected with its older base | fixes | [Partly fixed](bugs/young-swap-root-is-collected.md) | `TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled`, `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
-| `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
+| `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | [Partly fixed](bugs/event-misses-older-imports.md) | `TestHigherEvent_isWholeOrRefused`, `TestKnownBugAHigherEventMissesOlderImports` |
 | `repair-counts-cached-damage-again` | Each `repair` on a boat counts again the damaged chunks that it had only cached | checker | [Open](bugs/repair-counts-cached-damage-again.md) | `TestKnownBugRepairCountsCachedDamageAgain` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | [Open](bugs/leads-on-disks-and-files.md) | None: it is only a matter of speed |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |

@@ -1,13 +1,20 @@
-# `--event` misses records by their higher events, if an early build imported them
+# `--event` missed older imports by their higher events
 
-**Found by** the tester of clients.
+**Found by** the testing of the clients, which imported with `5e6d719c`.
 
-**How it showed.** Folder version 5 imported a haul under a station under a cruise. `--event` with the cruise lacks the haul's records.
+**How it showed.** `--event cruise` found a station's own record, and not those of its hauls, with exit 0.
 
-**Cause.** That import stored each record's event and its parent, and nothing else of the table of events.
+**Cause.** Up to folder version 5, an import stored only each record's event and its parent. So does a table today that comes with no table of events.
 
-**Still open.** Two tables that put the station under different cruises leave the very same bytes, so no reading or migration can be right for both.
-[The options](../short-answers.md#events-of-older-imports) were weighed again. To follow the links that other records show would pass the test, as its station has a record of its own. Most
-stations have none, so real answers would stay short. It would also widen right ones: where every cruise has a station "1", `delete --event` would reach the hauls of them all.
+**Fix.** The matches show which events lie under the one that is asked for. The search is refused if the other filters select a record of the same data set that has one of those as its parent, and names nothing above it.
+`--stated-only` gives the old answer. To add such records to the answer was ruled out: two tables that name no data set may each have a station `1`, and `delete` would take both.
 
-**Test.** `TestKnownBugAHigherEventMissesOlderImports`.
+**Cost,** not timed. Each search by event first counts its matches by their events, and then the records of those events, if any lie under it. That sends about a hundred bytes for each haul.
+Later pages don't. At sea, what is not aboard isn't checked, and a boat may take two seconds to find that out.
+
+## What no rule can tell
+Take two tables of events, of which one has the station under the cruise and the other has it under nothing. If only the hauls have records, the old build wrote the same commit for both.
+The cruise's answer is all of them for the first, and none for the second. To refuse both would refuse every search by event in an atlas that has any survey of just two levels.
+[The other options](../short-answers.md#events-of-older-imports) fail for the same reason.
+
+**Test.** `TestHigherEvent_isWholeOrRefused`, whose first case is the input that showed the bug, and `TestHigherEvent_inEveryCommand`. `TestKnownBugAHigherEventMissesOlderImports` has the input with no link.

@@ -31,7 +31,7 @@ func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, views []*view, susp
 		return f, nil
 	}
 	for i, version := range []history.Version{q.From, q.To} {
-		if err := db.checkDiffTaxa(ctx, version, q.Filter, views[i].scanOf(ctx, suspects)); err != nil {
+		if err := db.checkDiffSearch(ctx, version, q.Filter, views[i].scanOf(ctx, suspects)); err != nil {
 			return nil, err
 		}
 	}
@@ -49,8 +49,8 @@ func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, views []*view, susp
 	}, cmp.Or(errBefore, err)
 }
 
-func (db *DB) checkDiffTaxa(ctx context.Context, version history.Version, f index.Filter, among Scan) error {
-	return db.CheckTaxa(ctx, TaxonCheck{Version: version, Filter: f, Among: among, AtSea: func() bool { return IsOffline(ctx) }})
+func (db *DB) checkDiffSearch(ctx context.Context, version history.Version, f index.Filter, among Scan) error {
+	return db.CheckSearch(ctx, SearchCheck{Version: version, Filter: f, Among: among, AtSea: func() bool { return IsOffline(ctx) }})
 }
 
 func (q DiffQuery) filtered() bool { return !reflect.ValueOf(q.Filter).IsZero() }
@@ -95,7 +95,7 @@ func (db *DB) differingMatches(ctx context.Context, q DiffQuery, out *extsort.Se
 	digests := db.cfg.Space.NewSet()
 	defer digests.Close()
 	for _, version := range []history.Version{q.From, q.To} {
-		if err := db.checkDiffTaxa(ctx, version, q.Filter, nil); err != nil {
+		if err := db.checkDiffSearch(ctx, version, q.Filter, nil); err != nil {
 			return err
 		}
 		var key, fields []byte

@@ -11,39 +11,25 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
-	"tidewater/internal/model/record"
 	"tidewater/internal/model/tally"
 	"tidewater/internal/model/taxa"
 )
 
-// A TaxonCheck asks whether a search finds all the records of its taxa. journal/whole-taxa.md has the reasons.
-type TaxonCheck struct {
-	Version history.Version
-	Filter  index.Filter
-	Among   Scan        // the records that the search is of, if those are not all of the version's
-	AtSea   func() bool // reports whether no station answers; it is called only if that matters
-}
-
 // ErrUnchecked matches a search by a taxon that no classification has, if the records that it may miss are out of reach.
 var ErrUnchecked = errors.New("the records that don't name the taxon could not be checked, which --stated-only does without")
 
-// CheckTaxa refuses a search by a taxon above a genus that no classification with genera has, if a record that it
+// checkTaxa refuses a search by a taxon above a genus that no classification with genera has, if a record that it
 // doesn't find may lie in it, and by any other if records show that one does. At sea it passes one that is kept.
-func (db *DB) CheckTaxa(ctx context.Context, c TaxonCheck) error {
-	if len(c.Filter.Taxon) == 0 && c.Filter.StatedOnly {
-		return op.BadInput("--stated-only says how --taxon matches; give a taxon too, or leave it out")
-	} else if len(c.Filter.Taxon) == 0 || c.Filter.StatedOnly {
-		return nil
-	}
+func (db *DB) checkTaxa(ctx context.Context, c SearchCheck) error {
 	if isKept, mayBeKept := db.keepsTaxa(c.Filter); mayBeKept {
 		aboard := c
 		aboard.AtSea = func() bool { return true }
-		err := taxonCheck{TaxonCheck: aboard, db: db, firstTry: true}.run(Offline(ctx))
+		err := searchCheck{SearchCheck: aboard, db: db, firstTry: true}.run(Offline(ctx))
 		if err == nil || (isKept || !errors.Is(err, op.ErrBadInput)) && c.AtSea() {
 			return nil
 		}
 	}
-	return taxonCheck{TaxonCheck: c, db: db}.run(ctx)
+	return searchCheck{SearchCheck: c, db: db}.run(ctx)
 }
 
 // keepsTaxa reports whether a filter is within a kept search by taxon, and whether it is if its taxa lie in that one's.
@@ -58,13 +44,7 @@ func (db *DB) keepsTaxa(f index.Filter) (is, may bool) {
 	return is, may
 }
 
-type taxonCheck struct {
-	TaxonCheck
-	db       *DB
-	firstTry bool // it reads only what is aboard, and is made again if that fails
-}
-
-func (c taxonCheck) run(ctx context.Context) error {
+func (c searchCheck) run(ctx context.Context) error {
 	var keys []string
 	for i, name := range index.Readings(c.Filter.Taxon) {
 		key := index.TaxonKey(name)
@@ -101,25 +81,8 @@ func (c taxonCheck) run(ctx context.Context) error {
 	return c.ifInReach(ctx, func(ctx context.Context) error { return c.checkStrays(ctx, higher) })
 }
 
-// ifInReach runs a check that looks for a sign of missed records. What is not aboard, and can't be had, gives none.
-func (c taxonCheck) ifInReach(ctx context.Context, check func(context.Context) error) (err error) {
-	if c.firstTry || c.db.cfg.Ashore {
-		err = check(ctx)
-	} else if err = check(Offline(ctx)); err != nil && !errors.Is(err, op.ErrBadInput) {
-		if c.AtSea() {
-			return nil
-		} else if err = check(ctx); errors.Is(c.db.Explain(ctx, err, c.Version), ErrCollected) {
-			return nil
-		}
-	}
-	if errors.Is(err, tally.ErrTooManyGroups) {
-		return nil
-	}
-	return err
-}
-
 // checkStrays checks some taxa that the classification lists, by the names under them that it lacks.
-func (c taxonCheck) checkStrays(ctx context.Context, keys []string) error {
+func (c searchCheck) checkStrays(ctx context.Context, keys []string) error {
 	t, err := c.tally(ctx, c.Filter, tally.Spec{Placings: true})
 	if err != nil {
 		return err
@@ -158,7 +121,7 @@ func (c taxonCheck) checkStrays(ctx context.Context, keys []string) error {
 const maxQuoted = 20
 
 // checkShallow checks a taxon of a classification that ends at a rank above the genera.
-func (c taxonCheck) checkShallow(ctx context.Context, key string, ends taxa.Rank) error {
+func (c searchCheck) checkShallow(ctx context.Context, key string, ends taxa.Rank) error {
 	open, err := c.searched(ctx, ends)
 	if err != nil || len(open) == 0 {
 		return unchecked(err)
@@ -178,8 +141,6 @@ func (c taxonCheck) checkShallow(ctx context.Context, key string, ends taxa.Rank
 		"import one that has them with `taxa import`, "+orStatedOnly, quoteName(key), ends.Field(), quoteName(open[0].Lowest()))
 }
 
-const orStatedOnly = "or ask for only the records that name it with --stated-only (over HTTP, stated_only=true)"
-
 func unchecked(err error) error {
 	if errors.Is(err, op.ErrUnreachable) {
 		return fmt.Errorf("%w: %w", ErrUnchecked, err)
@@ -188,7 +149,7 @@ func unchecked(err error) error {
 }
 
 // kinOf returns the placings of the records that share a lowest name with some others, unless those are too many.
-func (c taxonCheck) kinOf(ctx context.Context, open []taxa.Placing) ([]taxa.Placing, error) {
+func (c searchCheck) kinOf(ctx context.Context, open []taxa.Placing) ([]taxa.Placing, error) {
 	if len(open) == 0 || len(open) > maxKin {
 		return nil, nil
 	}
@@ -200,7 +161,7 @@ func (c taxonCheck) kinOf(ctx context.Context, open []taxa.Placing) ([]taxa.Plac
 }
 
 // withClassification calls read if there is one. At sea it is no failure that read lacks some of it.
-func (c taxonCheck) withClassification(ctx context.Context, read func(taxa.Lookup) error) error {
+func (c searchCheck) withClassification(ctx context.Context, read func(taxa.Lookup) error) error {
 	err := c.db.readTaxa(Offline(ctx), c.Version, read)
 	if err == nil || c.AtSea() {
 		return nil
@@ -211,7 +172,7 @@ func (c taxonCheck) withClassification(ctx context.Context, read func(taxa.Looku
 // maxKin bounds the names of which other records are asked where they lie.
 const maxKin = 2000
 
-func (c taxonCheck) checkUnlisted(ctx context.Context, key string) error {
+func (c searchCheck) checkUnlisted(ctx context.Context, key string) error {
 	u, err := c.learn(ctx, key)
 	if err != nil || u.Rank() <= taxa.Genus {
 		return err
@@ -240,7 +201,7 @@ func (c taxonCheck) checkUnlisted(ctx context.Context, key string) error {
 func quoteName(key string) string { return fmt.Sprintf("%.100q", index.Capitalised(key)) }
 
 // learn returns a taxon with what the search's records show of it or, if nothing else tells its rank, all others.
-func (c taxonCheck) learn(ctx context.Context, key string) (*taxa.Unlisted, error) {
+func (c searchCheck) learn(ctx context.Context, key string) (*taxa.Unlisted, error) {
 	u := taxa.NewUnlisted(key)
 	members, err := c.naming(ctx, key)
 	if u.Learn(members); err != nil || u.Rank() != taxa.UnknownRank {
@@ -255,7 +216,7 @@ func (c taxonCheck) learn(ctx context.Context, key string) (*taxa.Unlisted, erro
 }
 
 // naming returns at least the placings of the search's records that have one of some names.
-func (c taxonCheck) naming(ctx context.Context, keys ...string) ([]taxa.Placing, error) {
+func (c searchCheck) naming(ctx context.Context, keys ...string) ([]taxa.Placing, error) {
 	f := c.Filter
 	if f.Taxon, f.StatedOnly = keys, true; c.Among == nil {
 		return c.db.placings(ctx, c.Version, f, taxa.UnknownRank)
@@ -266,7 +227,7 @@ func (c taxonCheck) naming(ctx context.Context, keys ...string) ([]taxa.Placing,
 }
 
 // searched returns the placings of the records that the search has in any taxon. See tally.Spec for open.
-func (c taxonCheck) searched(ctx context.Context, open taxa.Rank) ([]taxa.Placing, error) {
+func (c searchCheck) searched(ctx context.Context, open taxa.Rank) ([]taxa.Placing, error) {
 	f := c.Filter
 	f.Taxon = nil
 	t, err := c.tally(ctx, f, tally.Spec{Placings: true, Open: open})
@@ -274,32 +235,6 @@ func (c taxonCheck) searched(ctx context.Context, open taxa.Rank) ([]taxa.Placin
 		return nil, err
 	}
 	return t.Placings(), nil
-}
-
-// tally counts a filter's matches among the records that the search is of.
-func (c taxonCheck) tally(ctx context.Context, f index.Filter, spec tally.Spec) (*tally.Tally, error) {
-	if c.Among == nil {
-		t, _, err := c.db.Tally(ctx, c.Version, Query{Filter: f}, spec)
-		return t, err
-	}
-	m, err := index.Compile(f)
-	if err == nil {
-		err = m.SettleTaxa(c.Among)
-	}
-	if err == nil {
-		err = c.db.Classify(ctx, c.Version, m, c.Among)
-	}
-	if err != nil {
-		return nil, err
-	}
-	t, err := tally.New(spec)
-	errScan := c.Among(func(id []byte, s record.State) bool {
-		if err == nil && m.Match(id, s) {
-			err = t.AddWhole(id, s)
-		}
-		return err != nil
-	})
-	return t, cmp.Or(errScan, err)
 }
 
 func (db *DB) placings(ctx context.Context, version history.Version, f index.Filter, open taxa.Rank) ([]taxa.Placing, error) {

@@ -1,0 +1,89 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/tally"
+)
+
+// A SearchCheck asks whether a search finds all the records of its taxa and its event. journal/whole-taxa.md has the reasons.
+type SearchCheck struct {
+	Version history.Version
+	Filter  index.Filter
+	Among   Scan        // the records that the search is of, if those are not all of the version's
+	AtSea   func() bool // reports whether no station answers; it is called only if that matters
+}
+
+type searchCheck struct {
+	SearchCheck
+	db       *DB
+	firstTry bool // it reads only what is aboard, and is made again if that fails
+}
+
+const orStatedOnly = "or ask for only the records that name it with --stated-only (over HTTP, stated_only=true)"
+
+// CheckSearch refuses a search that may find only a part of them.
+func (db *DB) CheckSearch(ctx context.Context, c SearchCheck) (err error) {
+	f := c.Filter
+	if f.StatedOnly && len(f.Taxon) == 0 && f.Event == "" {
+		return op.BadInput("--stated-only says how --taxon and --event match; give a taxon or an event too, or leave it out")
+	} else if f.StatedOnly {
+		return nil
+	}
+	if len(f.Taxon) > 0 {
+		err = db.checkTaxa(ctx, c)
+	}
+	if err == nil && f.Event != "" {
+		err = searchCheck{SearchCheck: c, db: db}.checkEvent(ctx)
+	}
+	return err
+}
+
+// ifInReach runs a check that looks for a sign of missed records. What is not aboard, and can't be had, gives none.
+func (c searchCheck) ifInReach(ctx context.Context, check func(context.Context) error) (err error) {
+	if c.firstTry || c.db.cfg.Ashore {
+		err = check(ctx)
+	} else if err = check(Offline(ctx)); err != nil && !errors.Is(err, op.ErrBadInput) {
+		if c.AtSea() {
+			return nil
+		} else if err = check(ctx); errors.Is(c.db.Explain(ctx, err, c.Version), ErrCollected) {
+			return nil
+		}
+	}
+	if errors.Is(err, tally.ErrTooManyGroups) {
+		return nil
+	}
+	return err
+}
+
+// tally counts a filter's matches among the records that the search is of.
+func (c searchCheck) tally(ctx context.Context, f index.Filter, spec tally.Spec) (*tally.Tally, error) {
+	if c.Among == nil {
+		t, _, err := c.db.Tally(ctx, c.Version, Query{Filter: f}, spec)
+		return t, err
+	}
+	m, err := index.Compile(f)
+	if err == nil {
+		err = m.SettleTaxa(c.Among)
+	}
+	if err == nil {
+		err = c.db.Classify(ctx, c.Version, m, c.Among)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t, err := tally.New(spec)
+	errScan := c.Among(func(id []byte, s record.State) bool {
+		if err == nil && m.Match(id, s) {
+			err = t.AddWhole(id, s)
+		}
+		return err != nil
+	})
+	return t, cmp.Or(errScan, err)
+}
