@@ -344,6 +344,7 @@ Each group has its worst first.
 | `later-classification-of-old-build-is-ignored` | An earlier build's classification loses to an older one | fixes | [Open](bugs/later-classification-of-old-build-is-ignored.md) | `TestKnownBugAnEarlierBuildsLaterClassificationLoses` |
 | `unranked-name-passes-for-a-genus` | A higher name whose rank nothing shows passes for a genus | fixes | [Open](whole-taxa.md#what-is-left) | `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
 | `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Open](bugs/upgraded-polygon-gives-a-part.md) | `TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord` |
+| `polygon-without-margin-is-measured-as-aboard` | At sea, a dry run calls a polygon aboard whose query exits 3 | fixes | [Fixed](bugs/polygon-without-margin-is-measured-as-aboard.md) | `TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks` |
 | `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Open](short-answers.md#areas-and-datums) | `TestKnownBugAnAreaMissesARecordOnAnUnknownDatum` |
 | `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
 | `bycatch-sheet-is-joined-as-events` | A workbook's later sheet of catches is joined as events: a herring gets a porpoise's sex and count, and the porpoise is no record | fixes | [Fixed](bugs/bycatch-sheet-is-joined-as-events.md) | `TestOtherTables` |

@@ -53,22 +53,31 @@ func (db *DB) asKept(ctx context.Context, version history.Version, f index.Filte
 		return f, nil
 	}
 	bare, _ := f.WithoutMargin()
-	err := db.scanHeld(ctx, base, index.Selection{Range: r, Filter: bare}, func(_, state []byte) error {
-		if s := record.State(state); s.Live() && datum.ShiftOf(s) != nil {
-			return ErrNoMargin
-		}
-		return nil
-	})
+	err := db.checkUnshifted(ctx, base, index.Selection{Range: r, Filter: bare})
 	if errors.Is(err, ErrNoMargin) && db.fetchPieces(ctx, base, whole, false) == nil { // the link was only slow
 		return f, nil
 	}
 	return bare, err
 }
 
-// asKeptWhole takes the margin off a filter whose area is kept without one, even if that is a plain box.
+// checkUnshifted returns ErrNoMargin if the leaves of an area have a record whose datum shifts it.
+func (db *DB) checkUnshifted(ctx context.Context, base history.Root, area index.Selection) error {
+	return db.scanHeld(ctx, base, area, func(_, state []byte) error {
+		if s := record.State(state); s.Live() && datum.ShiftOf(s) != nil {
+			return ErrNoMargin
+		}
+		return nil
+	})
+}
+
+// asKeptWhole takes the margin off a filter whose area is kept without one, even if that is a plain box, unless its
+// search needs that.
 func (db *DB) asKeptWhole(ctx context.Context, f index.Filter) index.Filter {
-	if _, _, lacks := db.lackingMargin(ctx, db.Head(), f.BoxOnWGS84()); lacks {
-		f, _ = f.BoxOnWGS84().WithoutMargin()
+	base, r, lacks := db.lackingMargin(ctx, db.Head(), f.BoxOnWGS84())
+	bare, _ := f.BoxOnWGS84().WithoutMargin()
+	_, readsMargin := f.WithoutMargin()
+	if !lacks || readsMargin && db.checkUnshifted(ctx, base, index.Selection{Range: r, Filter: bare}) != nil {
+		return f
 	}
-	return f
+	return bare
 }

@@ -124,12 +124,15 @@ func TestKnownBugAnAreaMissesARecordOnAnUnknownDatum(t *testing.T) {
 	})
 }
 
-func TestKnownBugAPolygonWithoutItsMarginIsMeasuredAsAboard(t *testing.T) {
+func TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "Aboard:true", func(t *testing.T) {
-		f, _ := fleetOffTokyo(t, enters, leaves, stays)
-		if size, err := keeperWithoutMargin(f).Measure(Hasty, Filter{WKT: tokyoPolygon}); size.Aboard {
-			t.Errorf("at sea, where its query fails, it measures %+v, %v", size, err)
+	for works, edits := range map[bool][]string{false: {enters, leaves, stays}, true: {stays}} {
+		f, _ := fleetOffTokyo(t, edits...)
+		boat := keeperWithoutMargin(f)
+		for _, filter := range []Filter{{WKT: tokyoPolygon}, {BBox: tokyoBox, Where: []string{"_bbox=WGS84"}}} {
+			if size, err := boat.Measure(Hasty, filter); size.Aboard != works {
+				t.Errorf("at sea %+v measures %+v, %v; want Aboard %v", filter, size, err, works)
+			}
 		}
-	})
+	}
 }
