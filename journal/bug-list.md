@@ -592,7 +592,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | [Partly fixed](bugs/new-name-ends-a-search-by-taxon.md) | `TestAKeptTaxonPlacesANewName`, `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea` |
 | K109 | At sea an edit of a new record can't be undone | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `TestRevertAtSea_EditsOfANewRecord` |
 | K110 | See `revert-lists-only-1000` | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
-| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow`, `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`, `TestKnownBugALargeEditedRowIsRefusedAfterARestore` |
+| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow`, `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`, `TestLargeRow_afterARestore` |
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
 | K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | [Partly fixed](bugs/history-gives-up-on-a-long-indexing.md) | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
 | K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |

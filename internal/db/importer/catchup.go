@@ -195,22 +195,30 @@ func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *e
 		starts = append(starts, starts[i]+int(p.To-p.From+1))
 	}
 	commits := make([]atlas.Logged, starts[len(parts)])
-	fields := make([]fieldSet, len(commits))
-	return commits, fields, inParallel(ctx, len(parts), runsAtOnce, func(ctx context.Context, i int) error {
+	fields, ends := make([]fieldSet, len(commits)), make([]seams, len(commits))
+	err := inParallel(ctx, len(parts), runsAtOnce, func(ctx context.Context, i int) error {
 		p, w := parts[i], rows.NewWriter()
 		var print fingerprint
-		var entry []byte
-		read, err := im.db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
-			if d.Seq < p.From || d.Seq > p.To || e.Op == record.Patch && !p.IsOld() { // the rest of a large record
+		read, err := im.db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) (err error) {
+			if d.Seq < p.From || d.Seq > p.To {
 				return nil
 			}
 			n := starts[i] + int(d.Seq-p.From)
+			end := &ends[n]
+			if e.Op == record.Patch && !p.IsOld() { // the rest of a large record
+				if end.patched == nil {
+					end.patched = slices.Clone(e.ID)
+				}
+				return nil
+			} else if end.entry != nil {
+				err = w.Add(end.id, end.entry)
+			}
 			if e.Op.Whole() {
 				fields[n].addAll(e.Plain())
 			}
 			print = appendFingerprintOf(print[:0], e)
-			entry = appendEntry(entry[:0], n, e.Op, print)
-			return w.Add(e.ID, entry)
+			end.id, end.entry = append(end.id[:0], e.ID...), appendEntry(end.entry[:0], n, e.Op, print)
+			return err
 		})
 		if err = cmp.Or(err, w.Close()); err != nil {
 			return err
@@ -221,6 +229,11 @@ func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *e
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, nil, err
+	}
+	w := rows.NewWriter()
+	return commits, fields, cmp.Or(im.addSeams(ctx, commits, ends, fields, w), w.Close())
 }
 
 // number adds notes of some commits, and returns the number of each: -1 if the ledger has no use for its entries.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/test/knownbug"
 )
@@ -30,15 +31,21 @@ func TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea(t *testing.T) {
 	})
 }
 
-func TestKnownBugALargeEditedRowIsRefusedAfterARestore(t *testing.T) {
+func TestLargeRow_afterARestore(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "refused: .* is larger than 1 MiB", func(t *testing.T) {
-		h, text := newHarbour(t), strings.Repeat("x", 600<<10)
-		row := Doc("h", `"a":"`+text+`","b":"`+text+`"`)
-		h.afterABackup(func() { h.bring(h.a, plain, row) })
-		h.edit(Patch("h", `"n":1`))
-		if _, err := h.try(h.a, plain, row); err != nil {
-			t.Errorf("the same file is refused: %v", err)
-		}
-	})
+	text := strings.Repeat("x", 600<<10)
+	first, both := `"a":"`+text+`"`, `"a":"`+text+`","b":"`+text+`"`
+	for name, o := range map[string]options{"imported": plain, "replaced": replace} {
+		t.Run(name, func(t *testing.T) {
+			h, file := newHarbour(t), rows(`"a":1`, both, both+`,"c":"`+text+`"`, `"a":4`)
+			h.afterABackup(func() { h.bring(h.a, o, file...) })
+			h.edit(Patch("h2", `"n":1`))
+			h.edit(Patch("h3", `"n":1`))
+			h.leavesOut(file...)
+			h.refuses(h.a, corrects, op.ErrBadInput, "--replace", Doc("h2", first+`,"b":"y`+text+`"`))
+			if w := h.bring(h.a, corrects, Doc("h2", first)); w.Changed != 1 {
+				h.Errorf("a row with only its first part gives %+v", w)
+			}
+		})
+	}
 }
