@@ -356,7 +356,7 @@ Each group has its worst first.
 | `doubles-check-misses-older-imports` | A renamed file doubles its records with exit 0 if an older build had imported it, though the new build refuses its own such doubles | fixes | [Fixed](bugs/doubles-check-misses-older-imports.md) | `TestDoubles_OfAnEarlierBuildsImport` |
 | `formatted-codes-share-made-ids` | Haul 24-001 of a second workbook replaces the records of haul 23-001, with exit 0, as made ids go by the stored number | fixes | [Fixed](bugs/formatted-codes-share-made-ids.md) | `TestCodesThatDifferOnlyInTheirFormat` |
 | `formatted-event-id-loses-its-event` | An eventID 1 that only one of two tables shows as H001 no longer finds its event, so records lose their place and date | fixes | [Fixed](bugs/formatted-event-id-loses-its-event.md) | `TestLinks` |
-| `gdal-name-filter-gives-a-part` | GDAL's -where "scientificName='…'" now misses names with a + or in another case, with exit 0, and fails for '' (regression) | fixes | [Partly fixed](bugs/gdal-name-filter-gives-a-part.md) | `TestGDAL_FindsANameWithAPlus` |
+| `gdal-name-filter-gives-a-part` | GDAL's -where "scientificName='…'" now misses names with a + or in another case, with exit 0, and fails for '' (regression) | fixes | [Fixed](bugs/gdal-name-filter-gives-a-part.md) | `TestGDAL_FindsANameWithAPlus`, `TestGDAL_FindsANameInAnyCase` |
 | `metres-shown-as-km-are-multiplied` | A workbook's 1500 m that is shown as `1.5 km` is imported as 1,500,000 m; and a latitude shown as `55.50 degs` becomes text | fixes | [Fixed](bugs/metres-shown-as-km-are-multiplied.md) | `TestNumberFormats` |
 | `one-missing-mark-makes-rectangles-numbers` | One -9 among ICES rectangles turns 37E9 into the number 37000000000 again | fixes | [Fixed](bugs/one-missing-mark-makes-rectangles-numbers.md) | `TestRespellNumbers` |
 | `page-says-saved-and-sends-nothing` | After a save whose answer was lost, typing the old value back and pressing Save says "Saved." and writes nothing | fixes | [Fixed](bugs/page-says-saved-and-sends-nothing.md) | `web/test/unshown.test.js` |

@@ -1,4 +1,4 @@
-# Through GDAL, a name with a `+` found nothing
+# Through GDAL, a name with a `+`, or in another case, found nothing
 
 **Found by** the testing of these fixes, before they were released.
 
@@ -8,6 +8,7 @@
 
 **Fix.** A value that writes a space as `%20` means its `+`. Any other matches both readings.
 
-The reproduction also wants a name to match in any case, as it does where GDAL compares by itself. That is left: the manual has the peer apply this filter, a species is matched exactly everywhere, and so does GDAL's `=` in a GeoPackage. An empty name is still refused, with an error.
+GDAL's own `=` also ignores the case of ASCII letters, and can find an empty name. So for a layer whose schema has been read, as GDAL does, the peer first lists the spellings
+that the layer has of the name, and searches for them all. That costs one count, for the first page. It needs nothing that the schema did not, so it works at sea too.
 
-**Test.** `TestGDAL_FindsANameWithAPlus`.
+**Test.** `TestGDAL_FindsANameWithAPlus`, and `TestGDAL_FindsANameInAnyCase`, which compares with GDAL's own answers.

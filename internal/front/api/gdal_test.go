@@ -81,3 +81,22 @@ func TestGDAL_FindsANameWithAPlus(t *testing.T) {
 		}
 	}
 }
+
+// The peer's answer to a condition must be GDAL's own, which it works out for one that it can't pass on.
+func TestGDAL_FindsANameInAnyCase(t *testing.T) {
+	t.Parallel()
+	needs(t, "ogr2ogr")
+	names := []string{`"Gadus morhua"`, `"GADUS MORHUA"`, `"Gadus Morhua"`, `"Gadus morhua L."`, `"Gadus"`, `""`, `null`,
+		`"cf. Abra"`, `"Cf. abra"`, `"Ål"`, `"ål"`, `"A+b"`, `"a+B"`, `"sp A"`, `"Sp a"`, `"de Blainville"`, `"De blainville"`}
+	for name, want := range map[string]int{"gadus morhua": 3, "Gadus": 1, "": 1, "CF. ABRA": 2, "ÅL": 1, "a+b": 2, "SP A": 2, "DE BLAINVILLE": 2, "Molva": 0} {
+		t.Run(name, func(t *testing.T) {
+			count := func(where string) int {
+				return len(throughGDAL(t, "scientificName", names, "-oo", "PAGE_SIZE=2", "-where", where))
+			}
+			own, passedOn := count("NOT (scientificName <> '"+name+"')"+" AND scientificName IS NOT NULL"), count("scientificName = '"+name+"'")
+			if own != want || passedOn != want {
+				t.Errorf("the peer finds %d features, and GDAL by itself %d; want %d", passedOn, own, want)
+			}
+		})
+	}
+}

@@ -161,7 +161,7 @@ func layerQuery(r *http.Request) (tidewater.Query, error) {
 	return q, err
 }
 
-// featureQuery adds the standard's parameters to our own.
+// featureQuery adds the standard's parameters to our own. It leaves scientificName to withNames.
 func featureQuery(r *http.Request, c collection) (tidewater.Query, error) {
 	p := r.URL.Query()
 	if root, after, ok := strings.Cut(p.Get("after"), "."); ok { // as items wrote it
@@ -173,11 +173,6 @@ func featureQuery(r *http.Request, c collection) (tidewater.Query, error) {
 		return q, err
 	}
 	q.Limit = min(q.Limit, maxPage)
-	if names := wantedNames(r.URL.RawQuery); len(p["species"]) == 0 {
-		q.Species = names
-	} else if names != nil {
-		q.Where = append(q.Where, `scientificName="`+names[0]+`"`)
-	}
 	if p.Has("datetime") {
 		from, to, err := parseDatetime(p.Get("datetime"))
 		if err != nil {
@@ -191,24 +186,6 @@ func featureQuery(r *http.Request, c collection) (tidewater.Query, error) {
 	}
 	q.Filter = tidewater.Filter(index.Filter(q.Filter).BoxOnWGS84()) // the standard compares it with the geometry
 	return q, err
-}
-
-// wantedNames returns the readings of the parameter scientificName, the likelier first. A form writes a space as +,
-// while GDAL writes it as %20, and leaves a + as it is.
-func wantedNames(rawQuery string) []string {
-	for param := range strings.SplitSeq(rawQuery, "&") {
-		key, value, _ := strings.Cut(param, "=")
-		if name, _ := url.QueryUnescape(key); name != "scientificName" { // checkParams has parsed it
-			continue
-		}
-		ofForm, _ := url.QueryUnescape(value)
-		ofGDAL, _ := url.PathUnescape(value)
-		if strings.Contains(value, "%20") || ofForm == ofGDAL {
-			return []string{ofGDAL}
-		}
-		return []string{ofForm, ofGDAL}
-	}
-	return nil
 }
 
 // standardBox drops a box's heights, and respells its edges as the doubles that
@@ -284,6 +261,15 @@ func (s *server) items(out *reply, r *http.Request) error {
 			return err
 		}
 	}
+	names := wantedNames(r.URL.RawQuery)
+	if names != nil && v.root != "" && !v.ofOneName {
+		if names, err = s.spellingsIn(r.Context(), r.URL.Query().Get("view"), v, q.Filter, names); err != nil {
+			return err
+		}
+	} else if names != nil && err != nil { // its first page may have had other spellings
+		return err
+	}
+	q.Filter = withNames(q.Filter, names)
 	if id, ok := r.Context().Value(wantedID{}).(string); ok {
 		if q, err = s.aroundID(r, q, id); err != nil {
 			return err
@@ -358,6 +344,7 @@ func (s *server) item(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	q.Filter = withNames(q.Filter, wantedNames(r.URL.RawQuery))
 	id := r.PathValue("featureId")
 	record, err := s.get(r, id, cmp.Or(v.root, q.Root))
 	if err != nil {
@@ -395,8 +382,11 @@ func (s *server) schema(out *reply, r *http.Request) (err error) {
 	name := r.URL.Query().Get("view")
 	s.views.set(name, view{err: op.Unreachable("they are still being read")})
 	q, err := layerQuery(r)
+	names := wantedNames(r.URL.RawQuery)
+	q.Filter = withNames(q.Filter, names)
 	defer func() {
-		s.views.set(name, view{fields.Root, fields.Stale, digestOf(q.Filter), fields.Records, dwc.LayerOf(fields), err})
+		s.views.set(name, view{root: fields.Root, stale: fields.Stale, filter: digestOf(q.Filter), records: fields.Records,
+			layer: dwc.LayerOf(fields), err: err, ofOneName: names != nil})
 	}()
 	if err != nil {
 		return err

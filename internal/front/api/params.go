@@ -21,7 +21,7 @@ func parseQuery(r *http.Request) (url.Values, error) {
 	}
 	for name, values := range params {
 		switch isList := slices.Contains([]string{"species", "taxon", "dataset", "where", "fields", "by", "map"}, name); {
-		case slices.Contains(values, ""):
+		case slices.Contains(values, "") && !(name == "scientificName" && params.Has("view")): // a GIS's condition
 			return nil, errEmpty(name)
 		case isList || len(slices.Compact(slices.Clone(values))) == 1:
 		case name == "bbox":

@@ -26,9 +26,15 @@ type view struct {
 	records int64             // that match that
 	layer   dwc.Layer
 	err     error // why its schema was not given
+
+	ofOneName bool              // its address has a scientificName, which is then no condition of GDAL's
+	sought    [sha256.Size]byte // the digest of the last such condition and its filter,
+	spellings []string          // and the names that meet it
 }
 
-func digestOf(f tidewater.Filter) [sha256.Size]byte { return sha256.Sum256(fmt.Appendf(nil, "%#v", f)) }
+func digestOf(f tidewater.Filter, names ...string) [sha256.Size]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "%#v%q", f, names))
+}
 
 const (
 	maxViews    = 4096 // the latest are remembered
