@@ -145,8 +145,9 @@ func (rs *records) isOwnImport(ctx context.Context, r *row, state record.State) 
 	})
 }
 
-// readPendingRows finds the records out of reach whose only edit aboard is a pending import of this member's. That is
-// what a row would replace. If it lists no writer it removed nothing, so to withdraw a surplus copy hides nobody's work.
+// readPendingRows finds the records out of reach that have a pending import of this member's. What is left of that is
+// what a row would replace. If it lists no writer it removed nothing, so to withdraw an unedited surplus copy hides
+// nobody's work.
 func (rs *records) readPendingRows(ctx context.Context, rows []*row) error {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !r.unchecked || !r.past.known })
 	if len(rows) == 0 || rs.opened == nil {
@@ -154,10 +155,14 @@ func (rs *records) readPendingRows(ctx context.Context, rows []*row) error {
 	}
 	states, _, err := rs.opened.With(atlas.SnapshotOptions{}).HeldStates(ctx, keysOf(rows))
 	for i, state := range states {
-		if shares, _ := state.ActiveShares(); len(shares) == 1 && shares[0].Stamp == record.Import && rows[i].past.replaces(shares[0].Source) {
-			if rs.noteReplaced(rows[i], shares); rows[i].surplus && rows[i].past.lone {
-				rows[i].withdraws = &shares[0].Origin
-			}
+		r := rows[i]
+		shares, _ := state.ActiveShares()
+		if !slices.ContainsFunc(shares, func(s record.Share) bool { return s.Stamp == record.Import && r.past.replaces(s.Source) }) {
+			continue
+		}
+		rs.noteReplaced(r, shares)
+		if r.contested = len(shares) > 1; !r.contested && r.surplus && r.past.lone {
+			r.withdraws = &shares[0].Origin
 		}
 	}
 	if errors.Is(err, op.ErrUnreachable) {

@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -48,4 +49,23 @@ func TestLargeRow_afterARestore(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSheetThatLacksAnUnsetColumn_ofRowsAboard(t *testing.T) {
+	t.Parallel()
+	h := newHarbour(t)
+	h.call(h.a)
+	h.atSea = true
+	Must(h.now(h.a, plain, rows(`"sex":"m","gear":"net"`, `"sex":"m","gear":"net"`)...))
+	narrower := []string{sheet(`"sex"`, Doc("h1", `"sex":"f"`)), Doc("h2", `"sex":"m"`)}
+	h.a.CommitLines(Patch("h1", `"gear":null`))
+	if _, err := h.now(h.a, plain, narrower...); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), `"h2" would lose`) {
+		t.Errorf("while a record has the column, the sheet gives %v", err)
+	}
+	h.a.CommitLines(Patch("h2", `"gear":null`))
+	if _, err := h.now(h.a, plain, narrower...); err != nil {
+		t.Fatalf("the sheet is refused: %v", err)
+	}
+	h.call(h.a)
+	h.shows(rows(`"sex":"f"`, `"sex":"m"`))
 }
