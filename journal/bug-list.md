@@ -71,7 +71,7 @@ Each group has its worst first.
 | `update-ends-unshown-conflict` | `update` ends a conflict whose other value its preview never showed | page | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | `bulk-update-drops-open-deletes` | An `update` of another field, even one that changes nothing, ends every open conflict with a delete among its records | edits | [Fixed](bugs/bulk-update-drops-open-deletes.md) | `TestExactEdits`, `test/editcheck` |
 | `resolve-replaces-unlisted-values` | `resolve` without a root replaces values that have come since the conflict was listed | edits | [Fixed](bugs/resolve-replaces-unlisted-values.md) | `TestResolveRefusesWhatHasComeSince`, `TestResolveRefusesIfTheNoteOfTheListIsDamaged` |
-| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
 | `put-removal-vanishes` | A put's removal of a field vanishes if another member sets that field meanwhile | K3 | [Fixed](bugs/put-removal-vanishes.md) | `TestExactEdits`, `test/editcheck` |
 | `revert-brings-back-removed-field` | Undoing a put brings back a field that another member has removed, though the put had not changed it | K6 | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
 | `a-revert-vanishes-beside-a-concurrent-edit` | A revert that only removes a field, or only brings a record back, vanishes beside another member's concurrent edit | edits | [Fixed](bugs/a-revert-vanishes-beside-a-concurrent-edit.md) | `TestUndo/added_field_beside_anothers_value`, `TestUndo/one_of_two_reverts_of_a_delete` |
@@ -488,7 +488,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K4 | See `update-writes-rounded-cells` | [Fixed](bugs/update-writes-rounded-cells.md) | `TestUpdateColumn/rounded`, `TestUpdateColumn/seconds_cut` |
 | K5 | See `update-drops-meant-edit` | [Fixed](bugs/update-drops-meant-edit.md) | `TestUpdateColumn/zeros_kept_elsewhere` |
 | K6 | See `revert-brings-back-removed-field` | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
-| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
 | K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | Partly fixed | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
 | K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
 | K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | Open | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |

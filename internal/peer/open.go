@@ -131,6 +131,9 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if p.DB, err = atlas.Open(p.Ctx, cfg); err != nil {
 		return nil, err
 	}
+	if p.stamp.Foreign && !p.IsStation() {
+		importer.NoteRestored(p.Store)
+	}
 	if p.stamp.Foreign || p.stamp.Missing { // all that follows from that has been noted
 		p.renewStamp()
 	}

@@ -17,8 +17,15 @@ The ledger also notes which directory it is in. A folder that finds itself copie
 
 **Cost.** A boat's import that leaves out rows takes a few round trips more, and at sea up to a second, unless it has already waited for its records.
 
-A folder that was restored in place, or from an image, has the bytes and inodes of one that was not. But its writer's last commit is also noted in memory, outside the folder. If that is another than the folder knows, it counts as copied too.
+A backup that is copied over the folder, as by `cp -a backup/. folder`, leaves its directories as they are. The store's stamp shows that, also after a restart, and it then counts as copied.
 
-**What remains.** A restart of the machine wipes that note. At sea nothing then tells such a folder from one whose unchanged file must change nothing. Nor can any folder know of an import that is still pending on another boat. The row is then left out, and the same file writes it after a sync that has brought that import.
+A folder that was restored from an image has the bytes and inodes of one that was not. But its writer's last commit is also noted in memory, outside the folder. If that is another than the folder knows, it counts as copied too.
 
-**Test.** `TestImportInARestoredFolder`, `TestImport_InAFolderThatWasRestoredInPlace`.
+## What no rule can tell
+A restart of the machine wipes that note. Take two boats at sea, each just restarted. One imported a count of 1, and was switched off. The other did the same, was imaged, imported 2, synced, and got its image back.
+Their disks and memories are equal, and neither has a link. The same file must change nothing on the first, and write its row on the second. To refuse both would stop every log that is imported again at sea, after each restart,
+and to write on both would put every correction made ashore in conflict.
+
+Nor can any folder know of an import that is still pending on another boat. The row is then left out, and the same file writes it after a sync that has brought that import.
+
+**Test.** `TestImportInARestoredFolder`, `TestImport_InAFolderThatWasRestoredInPlace`, `TestImport_InAFolderThatABackupWasCopiedOver`.

@@ -39,6 +39,13 @@ func (im *Importer) readPlace(l *ledger) placeNote {
 	return note
 }
 
+// NoteRestored has the ledger of a store that a backup was copied over count as found in another place.
+func NoteRestored(store *chunk.Store) {
+	var b chunk.Batch
+	b.Set(placeKey, history.Marshal(placeNote{Place: "a backup"}))
+	_ = store.Apply(&b) // a disk that takes no writes keeps the backup's stamp too, so the next opening comes here again
+}
+
 // NoteSettled comes after a port call that has settled. The head then has all of its member's imports that the shore has.
 func (im *Importer) NoteSettled() {
 	level := placeNote{Place: im.db.Config().Place, Later: im.db.LaterImport()}

@@ -1,8 +1,11 @@
 package restore_test
 
 import (
+	"context"
 	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -48,5 +51,39 @@ func importInAnImage(t *testing.T, reboots bool) {
 	boat.MustSync()
 	if got := string(Must(boat.Get(Patient, "a", "")).Doc); got != DocA(`"n":1`) {
 		t.Errorf("the last import has n 1, and the record is %s", got)
+	}
+}
+
+func TestImport_InAFolderThatABackupWasCopiedOver(t *testing.T) {
+	t.Parallel()
+	boat, backup := NewFleet(t, 1, 3).Join("boat"), t.TempDir()
+	bring := func(ctx context.Context, fields string) (ImportResult, error) {
+		return boat.Import(ctx, strings.NewReader(DocA(fields)), ImportOptions{})
+	}
+	Must(bring(Patient, `"n":1`))
+	boat.MustSync()
+	boat.Reopen(boat.Options(), func() { Check(t, os.CopyFS(backup, os.DirFS(boat.Dir))) })
+	last, _ := Must(boat.Core().DB.Resolve(Patient, Must(bring(Patient, `"n":2`)).Root)).Tip()
+	boat.MustSync()
+	boat.Reopen(boat.Options(), func() {
+		Check(t, filepath.WalkDir(boat.Dir, func(path string, entry fs.DirEntry, err error) error { // the directories stay
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			return os.Remove(path)
+		}))
+		Check(t, os.CopyFS(boat.Dir, os.DirFS(backup)))
+		Check(t, os.Remove(atlas.NotePath(last))) // as a reboot does
+	})
+	for range 2 { // only the first opening sees the backup's stamp
+		if w, err := bring(atlas.Offline(Patient), `"n":1`); !errors.Is(err, ErrUnreachable) {
+			t.Fatalf("at sea the import gives %+v, %v", w, err)
+		}
+		boat.Reopen(boat.Options(), func() {})
+	}
+	boat.MustSync()
+	boat.Reopen(boat.Options(), func() {})
+	if w, err := bring(atlas.Offline(Patient), `"n":2`); err != nil || w.Unchanged != 1 {
+		t.Errorf("after a sync, the last file gives %+v, %v", w, err)
 	}
 }
