@@ -8,8 +8,9 @@
 
 **Fix.** A found record may have a genus, family or other name that the table lacks, under one that it puts in the taxon. If the other filters select a record of that name which is not found,
 and which states nothing else above it, the search is refused. The error lists such names, and to give each as a further `--taxon` makes the answer whole.
+A name that more records put elsewhere doesn't count, or one mistyped family would end the search for everyone.
 
-**Cost,** not timed. A search by a classified taxon above a genus first counts its matches by their names. If any states a higher name, and its genus is lacked or its entry not aboard, it counts their kin too.
+**Cost.** A count among 17,762 records on a lone, busy station took 0.31 s in place of 0.16, as the mean of five. A search by a classified taxon above a genus first counts its matches by their names. If any states a higher name, and its genus is lacked or its entry not aboard, it counts their kin too.
 Later pages don't. At sea, what is not aboard isn't checked, and a boat may take two seconds to find that out.
 
 ## What no rule can tell

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -87,21 +88,20 @@ func (c searchCheck) checkStrays(ctx context.Context, keys []string) error {
 	if err != nil {
 		return err
 	}
-	found := t.Placings()
-	strays := taxa.StraysAmong(found, keys)
+	found, strays := t.PlacingCounts(), taxa.StraysAmong(t.Placings(), keys)
 	confirm := func(lookup taxa.Lookup) error { return strays.Confirm(keys, lookup) }
 	_ = c.db.readTaxa(Offline(ctx), c.Version, confirm) // or else a count is less to fetch than the entries of all those names
 	if len(strays) == 0 {
 		return nil
 	}
-	var kin []taxa.Placing
+	kin := taxa.Counts{}
 	for names := range slices.Chunk(strays.Names(), maxInnerTaxa) {
 		f := c.Filter
 		f.Taxon, f.StatedOnly = names, true
 		if t, err = c.tally(ctx, f, tally.Spec{Placings: true}); err != nil {
 			return err
 		}
-		kin = append(kin, t.Placings()...)
+		maps.Copy(kin, t.PlacingCounts())
 	}
 	if strays = strays.Missed(kin, found); len(strays) == 0 {
 		return nil

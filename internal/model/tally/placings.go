@@ -33,3 +33,15 @@ func (t *Tally) Placings() (placings []taxa.Placing) {
 	}
 	return placings
 }
+
+// PlacingCounts returns the number of records with each.
+func (t *Tally) PlacingCounts() taxa.Counts {
+	counts := taxa.Counts{}
+	for group, n := range t.groups {
+		var p taxa.Placing
+		if json.Unmarshal([]byte(group), &p) == nil {
+			counts[p] += *n
+		}
+	}
+	return counts
+}

@@ -82,20 +82,28 @@ func (s Strays) Confirm(keys []string, lookup Lookup) error {
 	return nil
 }
 
+// Counts has the number of records with each of some placings.
+type Counts map[Placing]int64
+
 // Missed returns the names that one of some records has, if that is not found, and states nothing that sets it apart
-// from a found one.
-func (s Strays) Missed(records, found []Placing) Strays {
-	isFound, missed := map[Placing]bool{}, Strays{}
-	for _, p := range found {
-		isFound[p] = true
-	}
-	for _, p := range records {
-		for _, name := range p.Names {
-			if !isFound[p] && slices.ContainsFunc(s[name], func(kin Placing) bool { return p.agreesAbove(name, kin) }) {
+// from a found one. It leaves out a name that more records put elsewhere, as the found ones are then a slip.
+func (s Strays) Missed(records, found Counts) Strays {
+	missed, lead := Strays{}, map[string]int64{}
+	for p, n := range records {
+		for i, name := range p.Names {
+			switch {
+			case s[name] == nil || slices.Contains(p.Names[:i], name):
+			case slices.Contains(s[name], p):
+				lead[name] += n
+			case found[p] > 0:
+			case slices.ContainsFunc(s[name], func(kin Placing) bool { return p.agreesAbove(name, kin) }):
 				missed[name] = s[name]
+			default:
+				lead[name] -= n
 			}
 		}
 	}
+	maps.DeleteFunc(missed, func(name string, _ []Placing) bool { return lead[name] < 0 })
 	return missed
 }
 

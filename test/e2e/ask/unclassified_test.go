@@ -220,6 +220,8 @@ func TestClassification_withSomeGenera(t *testing.T) {
 		"family":          {"Gadidae", refused, []string{bareCod, saithe, `"scientificName":"Pollachius pollachius"` + inGadidae}},
 		"order":           {"Gadiformes", refused, []string{`"scientificName":"Pollachius"`, saithe + inGadidae}},
 		"lacked_family":   {"Gadiformes", refused, []string{hake, hake + `,"order":"Gadiformes"`}},
+		"slip_elsewhere":  {"Gadidae", refused, []string{saithe, saithe + inGadidae, saithe + inGadidae, saithe + "," + hake}},
+		"slip_inside":     {"Gadidae", 1, []string{saithe, saithe + inGadidae, saithe + "," + hake, saithe + "," + hake}},
 		"all_state_it":    {"Gadidae", 2, []string{bareCod, saithe + inGadidae, `"scientificName":"Solea solea"`}},
 		"another_family":  {"Lotidae", 1, []string{ling, saithe, saithe + inGadidae}},
 		"homonym":         {"Gadidae", 1, []string{saithe + inGadidae + `,"kingdom":"Animalia"`, saithe + `,"kingdom":"Plantae"`}},
