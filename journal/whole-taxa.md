@@ -23,8 +23,12 @@ It is apart from `atlas.DB.Query`, so that a refresh of what is kept can't fail 
 taxon has the stations read all that the other filters select, once for each segment. At sea, a boat that isn't serving may take two seconds to find that out.
 
 ### What is left
-A name such as Natantia, with no telling ending, that no record has in a field of its rank, passes for a genus, with the warning.
-A record of just "Natantia" looks like one of just "Gadus", so to refuse it would refuse every genus of which no species is recorded.
+A name such as Scolecida, with no telling ending, that no record has in a field of its rank, passes for a genus, with the warning.
+An atlas of "Scolecida" and "Arenicola marina" differs from one of "Ensis" and "Arenicola marina" in a word alone. The first search lacks the lugworm, and the second is whole, and promised without a classification.
+Only a dictionary tells them apart, and that is what a classification is.
+
+To refuse every name that is only ever recorded bare was tried on the North Sea sample. It refused 34 more of its 126 names of one word, of which 23 are genera. Ten are higher taxa, such as Mysidacea and Pelecypoda.
+So some sixty groups by which surveys sort their catch are now known by name too. No list has them all.
 A classification that lists a name is believed about what lies under it, [unless it has no genera](bugs/classification-without-genera-gives-a-part.md), or [records show one that it lacks](bugs/classification-with-some-genera.md).
 
 ## Editions

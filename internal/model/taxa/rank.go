@@ -63,34 +63,49 @@ var endings = map[Rank][]string{
 }
 
 // wellKnown has large groups of the sea's life whose endings don't show their rank, or show another.
-var wellKnown = func() map[string]Rank {
-	ranks := map[string]Rank{}
-	for rank, names := range map[Rank]string{
-		kingdom + 1: `biota eukaryota`,
-		kingdom:     `animalia metazoa plantae fungi chromista protozoa protista bacteria archaea viruses`,
-		phylum: `annelida arthropoda brachiopoda bryozoa chaetognatha chordata ciliophora cnidaria ctenophora cyanobacteria
+var wellKnown = ranksOf(map[Rank]string{
+	kingdom + 1: `biota eukaryota`,
+	kingdom:     `animalia metazoa plantae fungi chromista protozoa protista bacteria archaea viruses`,
+	phylum: `annelida arthropoda brachiopoda bryozoa chaetognatha chordata ciliophora cnidaria ctenophora cyanobacteria
 			echinodermata entoprocta foraminifera gastrotricha hemichordata kinorhyncha mollusca myzozoa nematoda nemertea
 			phoronida platyhelminthes porifera priapulida proteobacteria radiozoa rotifera sipuncula tardigrada`,
-		phylum - 1: `agnatha chelicerata crustacea gnathostomata hexapoda medusozoa osteichthyes pisces tetrapoda tunicata
+	phylum - 1: `agnatha chelicerata crustacea gnathostomata hexapoda medusozoa osteichthyes pisces tetrapoda tunicata
 			vertebrata actinopterygii actinopteri chondrichthyes anthozoa reptilia dinoflagellata`,
-		class: `appendicularia arachnida ascidiacea asteroidea aves bivalvia branchiopoda calcarea cephalopoda clitellata
+	class: `appendicularia arachnida ascidiacea asteroidea aves bivalvia branchiopoda calcarea cephalopoda clitellata
 			copepoda crinoidea cubozoa demospongiae echinoidea elasmobranchii gastropoda gymnolaemata hexacorallia
 			hexactinellida hexanauplia holocephali holothuroidea hydrozoa insecta malacostraca mammalia maxillopoda myxini
 			octocorallia ophiuroidea ostracoda polychaeta polyplacophora pycnogonida scaphopoda scyphozoa teleostei thaliacea
 			thecostraca`,
-		class - 1: `batoidea caenogastropoda cirripedia cladocera eucarida heterobranchia oligochaeta opisthobranchia
+	class - 1: `batoidea caenogastropoda cirripedia cladocera eucarida heterobranchia oligochaeta opisthobranchia
 			peracarida selachii`,
-		order: `actiniaria alcyonacea amphipoda calanoida carnivora cumacea cyclopoida decapoda euphausiacea harpacticoida
+	order: `actiniaria alcyonacea amphipoda calanoida carnivora cumacea cyclopoida decapoda euphausiacea harpacticoida
 			isopoda mysida neogastropoda nudibranchia octopoda pteropoda scleractinia siphonophorae sirenia stomatopoda
 			tanaidacea testudines teuthida`,
-		order - 1: `anomura brachyura caridea cetacea dendrobranchiata gammaridea hyperiidea mysticeti odontoceti pinnipedia`,
-	} {
+	order - 1: `anomura brachyura caridea cetacea dendrobranchiata gammaridea hyperiidea mysticeti odontoceti pinnipedia`,
+})
+
+// surveyGroups has more such names, many of them outdated, by which surveys sort their catch. They only say what a
+// search means. The well-known ones also go into placings, on which stations must agree.
+var surveyGroups = ranksOf(map[Rank]string{
+	kingdom - 1: `algae coelenterata invertebrata`,
+	phylum:      `acanthocephala ectoprocta nemertina nemertini sipunculida`,
+	phylum - 1:  `aplacophora cephalochordata echiura echiurida pogonophora turbellaria urochordata`,
+	class:       `caudofoveata cestoda enteropneusta lamellibranchia larvacea monogenea pelecypoda pterobranchia solenogastres trematoda`,
+	class - 1:   `acari acarina errantia hirudinea prosobranchia pulmonata sedentaria`,
+	order: `antipatharia cephalaspidea cheilostomatida cheilostomata eunicida gorgonacea gymnosomata hydroida leptostraca mysidacea
+		pantopoda pennatulacea phyllodocida sabellida spionida terebellida thecosomata zoantharia`,
+	order - 1: `astacidea caprellidea halacarida macrura natantia reptantia solenacea thalassinidea`,
+})
+
+func ranksOf(lists map[Rank]string) map[string]Rank {
+	ranks := map[string]Rank{}
+	for rank, names := range lists {
 		for name := range strings.FieldsSeq(names) {
 			ranks[name] = rank
 		}
 	}
 	return ranks
-}()
+}
 
 // RankByName returns the rank above a genus that a key shows by itself, if it does.
 func RankByName(key string) Rank {

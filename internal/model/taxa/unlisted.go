@@ -51,7 +51,7 @@ func (u *Unlisted) Rank() Rank {
 	if u.isGenus && !u.isAbove && wellKnown[u.key] == UnknownRank && mayBeGenus(u.key) {
 		return Genus
 	}
-	return cmp.Or(u.rank, RankByName(u.key))
+	return cmp.Or(u.rank, RankByName(u.key), surveyGroups[u.key])
 }
 
 // Missed returns those of some placings that lack the taxon's name, and may lie in it all the same. Any that surely do

@@ -54,6 +54,9 @@ func TestUnclassifiedTaxon_isWholeOrRefused(t *testing.T) {
 		"stale_rank_genus":    {"Gadus", 2, []string{bareCod + staleRank, `"scientificName":"Gadus"` + staleRank, `"scientificName":"Solea solea"`}},
 		"stale_rank_family":   {"Gadidae", refused, []string{placedCod, bareCod + staleRank}},
 		"ranked_larvae":       {"Natantia", refused, []string{bareCod, `"scientificName":"Natantia larvae","taxonRank":"suborder"`}},
+		"ranked_adults":       {"Scolecida", refused, []string{bareCod, `"scientificName":"Scolecida adults","taxonRank":"infraclass"`}},
+		"survey_group":        {"Natantia", refused, []string{`"scientificName":"Natantia"`, `"scientificName":"Crangon crangon"`}},
+		"bare_genus":          {"Ensis", 1, []string{`"scientificName":"Ensis"`, `"scientificName":"Arenicola marina"`}},
 		"rank_by_field":       {"Mytilida", refused, []string{`"order":"Mytilida"`, `"scientificName":"Mytilus edulis"`}},
 		"rank_shown_outside":  {"Mytilida", refused, []string{`"order":"Mytilida","occurrenceStatus":"absent"`, `"scientificName":"Mytilus edulis"`}},
 	} {
@@ -179,7 +182,7 @@ func TestClassification_withoutGeneraMayEndInAnyRank(t *testing.T) {
 func TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "it finds 1 records, <nil>", func(t *testing.T) {
-		checkWholeOrRefused(t, NewFleet(t, 1, 4), "Natantia", refused, []string{`"scientificName":"Natantia"`, `"scientificName":"Crangon crangon"`})
+		checkWholeOrRefused(t, NewFleet(t, 1, 4), "Scolecida", refused, []string{`"scientificName":"Scolecida"`, `"scientificName":"Arenicola marina"`})
 	})
 }
 
