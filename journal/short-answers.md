@@ -36,7 +36,7 @@ Two limits remain.
   leaves it out and the map takes it in, so no answer meets both. The promise stands, and the warning names the other way.
 - **A datum whose shift is not known.** Two records that both say "as on the harbour chart" have the same bytes and
   may lie in different places. A real datum that is not among the fourteen is treated alike, though a row in the table
-  would mend that. To refuse would let one such word make an area unsearchable.
+  would mend that. That needs a new protocol, as stations and boats must agree on what a polygon selects. To refuse would let one such word make an area unsearchable.
 
 ## A taxon in no classification
 Take an atlas with no classification, and two records, named Aus and Bus cus. If Aus is a genus, the whole answer to

@@ -124,6 +124,8 @@ Under the same file name, or with none, a table that differs in only one thing i
 
 At first, so was one under another name that agreed in a column, or changed only its counts. But a yearly survey of fixed stations is just that. With three rows or more it is now refused,
 which costs a correction under a wholly new name one `--corrects`. To refuse under the same name too would ask that of every column that is mended in place.
+That was tried, and refused twelve plain corrections of `TestSecondTable` and `TestTablesThatShareIDs`. One of them, `date_mended`, has the very rows, file name and ledger of `TestKnownBugALikeTableIsTakenForACorrection`.
+The file's folder or time would not tell either: a correction is saved anywhere, and a logger writes each day's table over the last.
 
 ## Other records that were left out
 - **A workbook's later sheets** were listed in the summary, in the same words for `Notes` as for `2021`. One that holds occurrences makes the import ask for `--sheet`.

@@ -19,3 +19,8 @@ No version refused a sound one that passed before. In 962 of them, one text was 
 | A capital letter counts as a form too | 228 |
 | And a split in the first cell, whose rest is a whole row | 92 |
 | And a value in a column that is otherwise empty (chosen) | 22 |
+
+## What no rule can tell
+Under the headings `scientificName,locality,recordedBy`, in a file whose rows often end early, the lines `Sole,North` and `Uist,Ann` are a sole from North Uist. The lines `Sole,Mull` and `Tusk,Oban` are two fish.
+Each cell of both is one word with a capital, so only a dictionary tells them apart. To refuse all lines that add up to a row was tried, and refused the sound files of `TestSplitRows_amongShortOnes`:
+where short rows are the habit, some always do. Both halves are kept, so no cell is lost.
