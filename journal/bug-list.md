@@ -368,10 +368,11 @@ Each group has its worst first.
 | `record-moved-to-its-own-cruise-makes-a-cycle` | A record that was moved to its own cruise put that cruise under itself | fixes | [Fixed](bugs/record-moved-to-its-own-cruise-makes-a-cycle.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `upgrade-empties-a-record-that-was-brought-back` | An upgrade empties a record that another member's edit has kept alive | fixes | [Fixed](bugs/upgrade-empties-a-record-that-was-brought-back.md) | `TestUpgradeAtSea_OneRootHasOneAnswer` |
 | `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Fixed](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_KeepsEventsWhole` |
-| `twice-rescued-import-is-written-again` | The same file contests later corrections, if its import came back by a rescue of a rescue | fixes | [Open](bugs/twice-rescued-import-is-written-again.md) | `TestKnownBugAnImportThatWasRescuedTwiceIsWrittenAgain` |
+| `twice-rescued-import-is-written-again` | The same file contests later corrections, if its import came back by a rescue of a rescue | fixes | [Fixed](bugs/twice-rescued-import-is-written-again.md) | `TestAnImportThatWasRescuedTwiceIsNotWrittenAgain` |
 | `moved-fish-gives-haul-anothers-catch` | After a fish was moved, an archive gave its new haul the old haul's catch | fixes | [Fixed](bugs/moved-fish-gives-haul-anothers-catch.md) | `TestArchiveExport_MeasurementsOfAChangedEvent` |
 | `revert-at-sea-takes-a-move-for-a-rename` | A revert took a later move to another haul for a rename, and overwrote its station | fixes | [Fixed](bugs/revert-at-sea-takes-a-move-for-a-rename.md) | `TestRevertOfAMove_WaitsForAHaulThatIsNotAboard`, `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` |
 | `undoing-a-put-and-its-delete-revives-a-record` | Undoing a put and then its delete revives a record that had been deleted before both | the oracle | [Fixed](bugs/undoing-a-put-and-its-delete-revives-a-record.md) | `test/oracle` |
+| `undone-delete-wakes-an-undone-row` | Undoing a delete brings back the values of an undone row | the oracle | [Fixed](bugs/undone-delete-wakes-an-undone-row.md) | `TestRevert_OfADeleteWakesNoOtherUndoneRow` |
 | `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |
 | `ask-skips-a-rescued-revert` | A rescued revert deleted many records of others without asking | edits | [Fixed](bugs/ask-skips-a-rescued-revert.md) | `TestRescue_AsksBeforeARevertDeletesOthersRecords` |
 | `sync-after-failed-count-omits-a-conflict` | After a sync that couldn't count, the next left out a conflict of the meantime | edits | [Fixed](bugs/sync-after-failed-count-omits-a-conflict.md) | `TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime` |
@@ -388,7 +389,7 @@ Each group has its worst first.
 | `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
-| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Open](bugs/undone-rescue-is-skipped.md) | `TestKnownBugAnUndoneRescueIsSkippedInSilence` |
+| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Partly fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAnotherFoldersFileLeavesARecordUndone` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
 | `remade-shared-tag-dies-with-its-member` | A shared tag that a boat brought back after a restore is collected once that boat is revoked | operations | [Fixed](bugs/remade-shared-tag-dies-with-its-member.md) | `TestRestore_aRemadeSharedTagOutlivesItsClaim` |
@@ -439,11 +440,11 @@ Each group has its worst first.
 | `lost-side-root-ends-fresh-for-all` | A boat with a never-fresh root of a lost site ends `fresh` for the whole fleet, with nothing lost, if the stations once had a power cut (regression) | fixes | [Fixed](bugs/lost-side-root-ends-fresh-for-all.md) | `TestARootOfRetiredStationsIsNoProofOfARollback` |
 | `new-stations-root-is-refused-at-sea` | At sea a neighbour's true root is refused if a station that joined since the reader's last call signed it (regression, plain use) | fixes | [Fixed](bugs/new-stations-root-is-refused-at-sea.md) | `TestANeighboursRootIsReadThoughItsStationIsNewToTheReader` |
 | `proof-of-rollback-is-dropped` | A boat's proof that the stations' disks went back is thrown away if one station is down during its call, so a stale root stays `fresh` | fixes | [Fixed](bugs/proof-of-rollback-is-dropped.md) | `TestDisksThatWereRolledBackAreShownUpWhileAStationIsDown` |
-| `tagged-root-is-unknown-at-sea` | A boat can't read a root that it has tagged and fetched whole once no station is in reach, unless that root was once its head | fixes | [Open](bugs/tagged-root-is-unknown-at-sea.md) | `TestKnownBugABoatCannotFindItsTaggedRootAtSea` |
+| `tagged-root-is-unknown-at-sea` | A boat can't read a root that it has tagged and fetched whole once no station is in reach, unless that root was once its head | fixes | [Fixed](bugs/tagged-root-is-unknown-at-sea.md) | `TestABoatFindsItsTaggedRootAtSea` |
 | `stand-in-keeps-only-a-part` | A stand-in that confirmed a segment kept only a part of it | fixes | [Fixed](bugs/stand-in-keeps-only-a-part.md) | `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` |
 | `linked-backup-empties-the-ballast` | After a backup by hard links, a peer with a full disk can neither `release` nor `gc` | fixes | [Fixed](bugs/linked-backup-empties-the-ballast.md) | `TestBallast_ThatABackupSharesIsMadeAnew` |
 | `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Open](bugs/maker-cannot-read-its-late-commit.md) | `TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot` |
-| `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Open](bugs/neighbours-commit-root-is-unreadable.md) | `TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea` |
+| `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Fixed](bugs/neighbours-commit-root-is-unreadable.md) | `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestANeighboursSwapOnANewerRootIsReadAtSea` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
