@@ -60,6 +60,13 @@ func (p *Peer) ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Write
 }
 
 func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w io.Writer, author func(record.Dot) Author) error {
+	_, err := reread(ctx, p, w, func(ctx context.Context, w io.Writer) (struct{}, error) {
+		return struct{}{}, p.writeConflicts(fetch.ForTrees(ctx), q, withRoot, w, author)
+	}, q.Root)
+	return err
+}
+
+func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot bool, w io.Writer, author func(record.Dot) Author) error {
 	named, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err != nil {

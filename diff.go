@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
@@ -54,12 +53,16 @@ func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 
 // DiffWith implements FullDB.
 func (p *Peer) DiffWith(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error) {
+	return reread(ctx, p, w, func(ctx context.Context, w io.Writer) (DiffStat, error) { return p.diff(ctx, q, w) }, q.From, q.To)
+}
+
+func (p *Peer) diff(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error) {
 	if _, err := index.Compile(index.Filter(q.Filter)); err != nil {
 		return DiffStat{}, err
 	} else if err := index.CheckSlips(index.Filter(q.Filter)); err != nil {
 		return DiffStat{}, err
 	}
-	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(op.Begin(ctx)), q.To)
+	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), q.To)
 	versions, err := p.versions(ctx, q.From, q.To)
 	if err != nil {
 		return DiffStat{}, p.core.ExplainIfOffline(ctx, err)

@@ -30,7 +30,10 @@ const cheapCount = 250_000
 
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
-	ctx = op.Begin(ctx)
+	return reread(ctx, p, w, func(ctx context.Context, w io.Writer) (QueryResult, error) { return p.query(ctx, q, w) }, q.Root)
+}
+
+func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
 	ctx = fetch.ForTrees(ctx)
 	query, err := q.compile()
 	if err != nil {
@@ -63,13 +66,13 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	placesMatter := q.Credits || q.hasArea()
 	var writers atlas.Sample
 	writersMatter := !p.core.IsStation() && p.core.Directory.HasNames()
-	reading, err := p.core.DB.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
+	visit := func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
 			return atlas.Stop
 		}
-		if result.Records++; result.Records == q.Limit {
-			last = slices.Clone(key)
+		if result.Records++; result.Records == q.Limit || q.Root != "" {
+			last = append(last[:0], key...)
 		}
 		if q.Credits {
 			tally.Add(state)
@@ -99,7 +102,17 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 			out = out[:0]
 		}
 		return err
-	})
+	}
+	reading, err := p.core.DB.Query(ctx, root.Version, query, visit)
+	if err != nil && result.Records > 0 && q.Root != "" { // what reread does, but as a next page
+		if err = p.core.Explain(ctx, err, root.Version); !p.mayReread(ctx, err, q.Root) {
+			return result, err
+		}
+		ctx, query.After = fetch.ForTrees(op.Afresh(ctx)), slices.Clone(last)
+		if root, _, err = p.core.DB.ResolveToRead(ctx, root.Hash.String()); err == nil { // only the head is held
+			reading, err = p.core.DB.Query(ctx, root.Version, query, visit)
+		}
+	}
 	if err == nil && len(out) > 0 {
 		_, err = w.Write(out)
 	}
@@ -125,7 +138,10 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 
 // Get implements DB.
 func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
-	ctx = op.Begin(ctx)
+	return reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (Record, error) { return p.get(ctx, id, root) }, root)
+}
+
+func (p *Peer) get(ctx context.Context, id, root string) (Record, error) {
 	ctx = fetch.ForTrees(ctx)
 	if err := checkID(id); err != nil {
 		return Record{}, err
@@ -239,7 +255,10 @@ func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
 
 // History implements DB.
 func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
-	ctx = op.Begin(ctx)
+	return reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (History, error) { return p.history(ctx, id, root) }, root)
+}
+
+func (p *Peer) history(ctx context.Context, id, root string) (History, error) {
 	if err := checkID(id); err != nil {
 		return History{}, err
 	}

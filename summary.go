@@ -61,7 +61,11 @@ type counter func(tally.Spec) (*tally.Tally, error)
 
 // counting gives work the counter of a query's filter at its root.
 func (p *Peer) counting(ctx context.Context, q Query, work func(counter) error) (QueryResult, error) {
-	ctx = fetch.ForTrees(op.Begin(ctx))
+	return reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (QueryResult, error) { return p.countOnce(ctx, q, work) }, q.Root)
+}
+
+func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error) (QueryResult, error) {
+	ctx = fetch.ForTrees(ctx)
 	query, err := q.compile()
 	if err != nil {
 		return QueryResult{}, err

@@ -312,7 +312,7 @@ Each group has its worst first.
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `way-back-undoes-own-corrections` | A boat's corrections of its own work are undone if a boat that it swapped with takes the way back first | fixes | [Fixed](bugs/way-back-undoes-own-corrections.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
-| `young-swap-root-is-collected` | The head that a swap made is collected with its older base | fixes | [Partly fixed](bugs/young-swap-root-is-collected.md) | `TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled`, `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` |
+| `young-swap-root-is-collected` | The head that a swap made is collected with its older base | fixes | [Partly fixed](bugs/young-swap-root-is-collected.md) | `TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled`, `TestSwapOnACollectedRoot_IsReadFromItsCommits`, `TestKnownBugACommitOnACollectedRootCannotBeReverted` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
@@ -439,7 +439,7 @@ Each group has its worst first.
 | `tagged-root-is-unknown-at-sea` | A boat can't read a root that it has tagged and fetched whole once no station is in reach, unless that root was once its head | fixes | [Fixed](bugs/tagged-root-is-unknown-at-sea.md) | `TestABoatFindsItsTaggedRootAtSea` |
 | `stand-in-keeps-only-a-part` | A stand-in that confirmed a segment kept only a part of it | fixes | [Fixed](bugs/stand-in-keeps-only-a-part.md) | `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` |
 | `linked-backup-empties-the-ballast` | After a backup by hard links, a peer with a full disk can neither `release` nor `gc` | fixes | [Fixed](bugs/linked-backup-empties-the-ballast.md) | `TestBallast_ThatABackupSharesIsMadeAnew` |
-| `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Open](bugs/maker-cannot-read-its-late-commit.md) | `TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot` |
+| `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Fixed](bugs/maker-cannot-read-its-late-commit.md) | `TestCommitOnACollectedRoot_IsReadByItsBoat`, `TestCommitOnACollectedRoot_IsReadByItsBoatAfterGC` |
 | `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Fixed](bugs/neighbours-commit-root-is-unreadable.md) | `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestANeighboursSwapOnANewerRootIsReadAtSea` |
 
 ## The page

@@ -4,8 +4,13 @@
 
 **How it showed.** After a voyage longer than `--retention`, `query --root` of the boat's new commit says that it was collected. Other peers read it.
 
-**Cause.** By the code, `fromCommits` needs a note that the commit came too late, which its maker lacks. Only `revert` asks the stations.
+**Cause.** A root is read from its commits only if it is known to have come too late. Other peers hear that when they ask what the root is. Its maker never asked, nor did a boat that had it from a swap.
 
-**Fix.** None has been tried.
+**Fix.** A read that finds a root's base collected asks the stations, notes their answer, and is run again (`reread.go`). A query that has given records goes on after the last.
+To ask before each read would cost every read of a commit's root a round trip, and a wait at sea.
 
-**Test.** `TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot`.
+**Cost.** One more question before a known commit's root is called collected. The first read of a late root may wait out its timeout before it goes on.
+If it is a `diff` or `conflicts` that has written over 256 KiB, it exits 3 and says to ask again, which works.
+[The limit on such reads](commit-on-collected-root-unreadable.md) is the same as on other peers.
+
+**Tests.** `TestCommitOnACollectedRoot_IsReadByItsBoat`, `TestCommitOnACollectedRoot_IsReadByItsBoatAfterGC`.

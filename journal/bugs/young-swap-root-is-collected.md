@@ -13,5 +13,13 @@ A first version noted them only once the call had settled, which missed `--no-wa
 
 **Test.** `TestRetention_StartsAgainForTheBaseOfASwap`, `TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled`. A swap by file was suspected, wrongly: its test made the base old only after the call, which no clock does.
 
-**Still open.** A boat that calls only after its base has expired finds it collected (`TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase`). Until it calls, the stations can't tell it from a boat that has swapped nothing,
-or has sunk. They could only keep every root that any boat sailed with for ever, or [build it again](copied-folder-gives-up-a-tagged-root.md).
+## A boat that calls after its base has expired
+It finds that base collected. Until it calls, the stations can't tell it from a boat that has swapped nothing, or has sunk, so they could only keep every root that any boat sailed with for ever.
+The test that asked for the base to stay could therefore never pass. What is promised is that the head can be read.
+
+**Fix.** The swap's head is treated as [a late commit](commit-on-collected-root-unreadable.md) is. A station that hears of it after it has collected the base says so, and any peer then reads it from its commits.
+The station notes that as a second copy of the alias, which an earlier build takes for any other. A head whose boat called in time still ends with its base.
+
+**Tests.** `TestSwapOnACollectedRoot_IsReadFromItsCommits`, `TestSwapOnACollectedRoot_IsCollectedIfItsBoatCalledInTime`.
+
+**Still open.** It has a late commit's limits. A head over two settled roots, of which neither holds the other, is not read so. A witness that retires doesn't hand such an alias on.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -52,16 +53,50 @@ func (v *view) crowdChangedSince(ctx context.Context, key []byte, past *history.
 	return changed, err
 }
 
-// noteOnCollected notes the root of a commit that was made on a collected one, as NoteParent does that one.
+// noteOnCollected notes the root of a commit or a swap that stands on a collected one, as NoteParent does that one.
 func (db *DB) noteOnCollected(ctx context.Context, root chunk.Hash) {
-	if known, _ := db.Known(ctx, root.String()); len(known) == 1 {
-		if _, isCommit := known[0].Tip(); isCommit {
-			var b chunk.Batch
-			known[0].Collected = true
-			b.Set(parentPrefix+root.String(), history.Marshal(known[0]))
-			_ = db.persistFacts(&b) // the commit is saved all the same
+	if known, _ := db.Known(ctx, root.String()); len(known) == 1 && !known[0].Version.IsSettled() {
+		var b chunk.Batch
+		known[0].Collected = true
+		b.Set(parentPrefix+root.String(), history.Marshal(known[0]))
+		_ = db.persistFacts(&b) // the commit is saved all the same
+	}
+}
+
+// isLate reports whether a root is known to have reached the stations after they had collected its base.
+func (db *DB) isLate(named history.Named) bool {
+	noted, _, _ := history.ReadMeta[history.Named](db.store, parentPrefix+named.Hash.String())
+	return !named.Version.IsSettled() && (named.OnCollected || noted.Collected)
+}
+
+// askIfLate asks them that. A boat that made the root on a long voyage doesn't know.
+func (db *DB) askIfLate(ctx context.Context, named history.Named) bool {
+	if len(named.Version.Tips) == 0 || db.reader.Alone() || IsOffline(ctx) {
+		return false
+	}
+	claims, _ := db.cfg.Network.Locate(op.Within(ctx, AskTimeout), named.Hash.String())
+	return saysLate(claims, named.Hash)
+}
+
+func saysLate(claims []history.Named, root chunk.Hash) bool {
+	return slices.ContainsFunc(claims, func(n history.Named) bool { return n.Hash == root && n.OnCollected })
+}
+
+// LearnIfLate is for a read that has found the base of one of its roots collected. It reports whether another may succeed,
+// as such a root has turned out to be late, and is read from its commits from now on.
+func (db *DB) LearnIfLate(ctx context.Context, refs ...string) (learnt bool) {
+	ctx = fetch.AsBestEffort(ctx, nil) // commits are never collected
+	for _, ref := range refs {
+		known, _ := db.Known(ctx, db.digitsOf(ctx, ref)) // the search for any other root has told
+		if len(known) != 1 || db.isLate(known[0]) {
+			continue
+		}
+		if _, ok := db.BaseFromCommits(ctx, known[0]); ok {
+			db.noteOnCollected(ctx, known[0].Hash)
+			learnt = learnt || db.isLate(known[0])
 		}
 	}
+	return learnt
 }
 
 // noteIfOnCollected has a station note, as part of b, a new run on a collected root. Unlike that of an old commit, its
@@ -82,20 +117,14 @@ func (db *DB) fromCommits(ctx context.Context, named history.Named) (history.Ver
 	return v.With(named.Version.Tips...), ok
 }
 
-// BaseFromCommits returns the same of that root's base, once a read has found it collected. A boat that made the commit
-// on a long voyage doesn't know that it came too late, so it asks.
+// BaseFromCommits returns the same of that root's base, once a read has found it collected. It asks if it must.
 func (db *DB) BaseFromCommits(ctx context.Context, named history.Named) (history.Version, bool) {
-	if _, isCommit := named.Tip(); isCommit && !named.OnCollected && !db.reader.Alone() {
-		claims, _ := db.cfg.Network.Locate(op.Within(ctx, AskTimeout), named.Hash.String())
-		named.OnCollected = slices.ContainsFunc(claims, func(n history.Named) bool { return n.Hash == named.Hash && n.OnCollected })
-	}
+	named.OnCollected = db.isLate(named) || db.askIfLate(ctx, named)
 	return db.baseFromCommits(ctx, named)
 }
 
 func (db *DB) baseFromCommits(ctx context.Context, named history.Named) (history.Version, bool) {
-	if _, isCommit := named.Tip(); !isCommit || len(named.Version.Bases) > 1 {
-		return history.Version{}, false
-	} else if _, noted, _ := db.store.Meta(parentPrefix + named.Hash.String()); !noted && !named.OnCollected {
+	if len(named.Version.Bases) != 1 || !db.isLate(named) {
 		return history.Version{}, false
 	}
 	var gone func(history.Named) bool

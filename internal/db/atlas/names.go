@@ -205,12 +205,17 @@ func (db *DB) NoteParent(named history.Named) {
 	}
 }
 
+// digitsOf returns the start of the hash that ref stands for, as far as this peer can tell without asking.
+func (db *DB) digitsOf(ctx context.Context, ref string) string {
+	if tagged, own, shared, _ := db.tagOf(Offline(ctx), ref); own || shared {
+		return tagged.Hash.String()
+	}
+	return strings.ToLower(ref)
+}
+
 // notedParent returns the one root that NoteParent has noted apart which ref may stand for.
 func (db *DB) notedParent(ctx context.Context, ref string) (named history.Named, ok bool) {
-	if tagged, own, shared, _ := db.tagOf(Offline(ctx), ref); own || shared {
-		ref = tagged.Hash.String()
-	}
-	if ref = strings.ToLower(ref); !isHashPrefix(ref) {
+	if ref = db.digitsOf(ctx, ref); !isHashPrefix(ref) {
 		return named, false
 	}
 	found := 0
@@ -503,10 +508,10 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 		if claimErr != nil {
 			err = claimErr
 		} else if h == claim.Hash {
-			found = append(found, claim)
-			if slices.ContainsFunc(claims, func(n history.Named) bool { return n.Hash == h && n.OnCollected }) {
+			if claim.OnCollected = saysLate(claims, h); claim.OnCollected {
 				db.noteOnCollected(ctx, h)
 			}
+			found = append(found, claim)
 			if claim.Version.IsSettled() { // only of such a root is the stations' word counted
 				verdict{}.with(h, claims).noteForRead(ctx, h)
 			}

@@ -2,6 +2,9 @@ package tags_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -122,16 +125,66 @@ func TestCommitOnACollectedRoot_IsReverted(t *testing.T) {
 	}
 }
 
-func TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot(t *testing.T) {
+func TestCommitOnACollectedRoot_IsReadByItsBoatAfterGC(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "collected", func(t *testing.T) {
-		f := NewFleet(t, 1, 5)
-		boat, root, _ := backTooLate(f)
-		boat.Reopen(Options{Retention: Brief})
-		Eventually(t, "the boat had given up the base", func() bool { boat.MustCollect(); return boat.HasGivenUp(f.Loaded) })
-		_, err := boat.Ask(Patient, Query{Root: root, Filter: West})
-		Check(t, err)
-	})
+	f := NewFleet(t, 1, 5)
+	boat, root, _ := backTooLate(f)
+	boat.Reopen(Options{Retention: Brief})
+	Eventually(t, "the boat had given up the base", func() bool { boat.MustCollect(); return boat.HasGivenUp(f.Loaded) })
+	_, err := boat.Ask(Patient, Query{Root: root, Filter: West})
+	Check(t, err)
+	if got, want := boat.All(root), f.Stations[0].All(root); len(want) != 5 || !slices.Equal(got, want) {
+		t.Errorf("the boat reads %q, and the station %q", got, want)
+	}
+}
+
+// The boat still retains the base, but has little of it. The stations have what later roots share with it.
+func TestCommitOnACollectedRoot_IsReadByItsBoat(t *testing.T) {
+	t.Parallel()
+	const records = 3000
+	for name, read := range map[string]func(p *TestPeer, root, head string, w io.Writer) (any, error){
+		"query": func(p *TestPeer, root, _ string, w io.Writer) (any, error) {
+			r, err := p.Query(WithTimeout(Patient, 10*time.Second), Query{Root: root, Scan: true}, w)
+			return r.Records, err
+		},
+		"summary": func(p *TestPeer, root, _ string, w io.Writer) (any, error) {
+			r, err := p.Summary(Patient, SummaryQuery{Root: root, By: []string{"m"}, Scan: true}, w)
+			return r.Records, err
+		},
+		"get": func(p *TestPeer, root, _ string, _ io.Writer) (any, error) {
+			r, err := p.Get(Patient, IDOf(records-1), root)
+			return string(r.Doc), err
+		},
+		"history": func(p *TestPeer, root, _ string, _ io.Writer) (any, error) {
+			h, err := p.History(Patient, IDOf(records-1), root)
+			return len(h.Changes), err
+		},
+		"diff": func(p *TestPeer, root, head string, w io.Writer) (any, error) {
+			return p.DiffWith(Patient, DiffQuery{From: root, To: head}, w)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 5)
+			f.Load(records)
+			station, boat := f.Stations[0], f.Join("boat")
+			base, root := boat.MustSync().Root, boat.MustCommit(Patch(1, `"n":1`))
+			station.MustCommit(Patch(records-1, `"m":1`))
+			station.MustSync()
+			f.AwaitCheckpoint()
+			Eventually(t, "the base was given up", func() bool { station.CollectWith(Brief); return station.HasGivenUp(base) })
+			head := boat.MustSync().Root
+			answer := func(p *TestPeer) string {
+				var out bytes.Buffer
+				result, err := read(p, root, head, &out)
+				Check(t, err)
+				return fmt.Sprint(result, out.String())
+			}
+			if got, want := answer(boat), answer(station); got != want {
+				t.Errorf("the boat answers %.200s, and the station %.200s", got, want)
+			}
+		})
+	}
 }
 
 func TestKnownBugACommitOnACollectedRootCannotBeReverted(t *testing.T) {
@@ -184,16 +237,40 @@ func TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled(t *testing.T) {
 	f.Stations[0].Shows(head, want)
 }
 
-func TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase(t *testing.T) {
+func TestSwapOnACollectedRoot_IsReadFromItsCommits(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "was given up", func(t *testing.T) {
-		f := NewFleet(t, 1, 5)
-		taker, base, _ := swapOnAnOldBase(f)
-		Stop(taker)
-		collectOnceUnneeded(f.Stations[0], base) // while the boat is at sea
-		taker.OpenAtRest()
-		if taker.MustSync(); f.Stations[0].HasGivenUp(base.String()) {
-			t.Error("the base of the head that the swap made was given up")
-		}
-	})
+	for _, stations := range []int{1, 3} {
+		t.Run(fmt.Sprint(stations), func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, stations, 5)
+			taker, base, head := swapOnAnOldBase(f)
+			want := taker.All(head)
+			Stop(taker)
+			for _, s := range f.Stations { // while the boat is at sea
+				Eventually(t, "the base was given up", func() bool { collectOnceUnneeded(s, base); return s.HasGivenUp(base.String()) })
+			}
+			taker.OpenAtRest()
+			taker.MustSync()
+			taker.Reopen(Options{Retention: Brief})
+			Eventually(t, "the boat had given up the base", func() bool { taker.MustCollect(); return taker.HasGivenUp(base.String()) })
+			for i, p := range []*TestPeer{f.Stations[stations-1], f.Join("reader"), taker} {
+				if got := p.All(head); !slices.Equal(got, want) {
+					t.Errorf("peer %d reads %q, want %q", i, got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestSwapOnACollectedRoot_IsCollectedIfItsBoatCalledInTime(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	taker, base, head := swapOnAnOldBase(f)
+	taker.MustSync()
+	Stop(taker)
+	station := f.Stations[0]
+	Eventually(t, "the base was given up", func() bool { station.CollectWith(Brief); return station.HasGivenUp(base.String()) })
+	if _, err := station.Query(Patient, Query{Root: head}, io.Discard); !errors.Is(err, ErrCollected) {
+		t.Errorf("a root that has had its retention period gives %v", err)
+	}
 }
