@@ -142,25 +142,26 @@ func TestCommitOnACollectedRoot_IsReadByItsBoatAfterGC(t *testing.T) {
 func TestCommitOnACollectedRoot_IsReadByItsBoat(t *testing.T) {
 	t.Parallel()
 	const records = 3000
+	ctx := WithTimeout(Patient, 15*time.Second) // which it may take to find the base collected
 	for name, read := range map[string]func(p *TestPeer, root, head string, w io.Writer) (any, error){
 		"query": func(p *TestPeer, root, _ string, w io.Writer) (any, error) {
-			r, err := p.Query(WithTimeout(Patient, 10*time.Second), Query{Root: root, Scan: true}, w)
+			r, err := p.Query(ctx, Query{Root: root, Scan: true}, w)
 			return r.Records, err
 		},
 		"summary": func(p *TestPeer, root, _ string, w io.Writer) (any, error) {
-			r, err := p.Summary(Patient, SummaryQuery{Root: root, By: []string{"m"}, Scan: true}, w)
+			r, err := p.Summary(ctx, SummaryQuery{Root: root, By: []string{"m"}, Scan: true}, w)
 			return r.Records, err
 		},
 		"get": func(p *TestPeer, root, _ string, _ io.Writer) (any, error) {
-			r, err := p.Get(Patient, IDOf(records-1), root)
+			r, err := p.Get(ctx, IDOf(records-1), root)
 			return string(r.Doc), err
 		},
 		"history": func(p *TestPeer, root, _ string, _ io.Writer) (any, error) {
-			h, err := p.History(Patient, IDOf(records-1), root)
+			h, err := p.History(ctx, IDOf(records-1), root)
 			return len(h.Changes), err
 		},
 		"diff": func(p *TestPeer, root, head string, w io.Writer) (any, error) {
-			return p.DiffWith(Patient, DiffQuery{From: root, To: head}, w)
+			return p.DiffWith(ctx, DiffQuery{From: root, To: head}, w)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
