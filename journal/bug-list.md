@@ -494,7 +494,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K11 | A disk image, or a folder copied before folder version 3, passes for the original | [Partly fixed](bugs/disk-image-removes-a-tag.md) | `TestTag_OutlastsItsRemovalByAnImageOnceBothHaveCalled`, `TestKnownBugADiskImageRemovesItsOriginalsTag` |
 | K12 | See `merge-root-needs-its-station` | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
 | K13 | A `merge` of both branches of a fork needs the peer that made it, even if it is tagged | [Fixed](bugs/merge-of-a-fork-needs-its-peer.md) | `TestMerge_OfAForkOutlivesThePeerThatMadeIt` |
-| K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | [Partly fixed](bugs/restore-leaves-dead-tags.md) | `TestRestore_aTaggedRootIsMadeAgain`, `TestKnownBugALostTaggedRootWithManyEditsIsNotMadeAgain` |
+| K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | [Partly fixed](bugs/restore-leaves-dead-tags.md) | `TestRestore_aTaggedRootIsMadeAgain`, `TestRestore_aTaggedRootWithManyEditsIsMadeAgainByItsTag`, `TestKnownBugALostTaggedRootWithAForkIsNotMadeAgain` |
 | K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_OnAFullDiskCostsNoKeptData` |
 | K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_ASecondOneCostsNoNewerData` |
 | K17 | A backup from before folder version 4 doesn't learn of the imports that such a build made later | [Partly fixed](bugs/old-backup-misses-an-edited-import.md) | `TestOldLogInPort` |

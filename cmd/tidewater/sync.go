@@ -105,7 +105,8 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 			count(n, "commit"), strings.Join(r.RevokedCommits, "\n  "))
 	}
 	for _, name := range r.LateTags {
-		fmt.Fprintf(w, "The tag %s came too late: the stations had collected its root, or lost it in a restore. Delete it, or move it to a newer root.\n", name)
+		fmt.Fprintf(w, "The tag %s came too late: the stations had collected its root, or lost it in a restore. Delete it, or move it to a newer root. "+
+			"After a restore, `tidewater tag %[1]s %[1]s` makes the root again, which may fetch many commits.\n", name)
 	}
 	if r.Conflicts == 0 {
 		return

@@ -36,7 +36,7 @@ type claimed struct {
 	Time time.Time
 }
 
-// Tag names a root on this peer, and claims it ashore.
+// Tag names a root on this peer, and claims it ashore. To repeat a late tag makes its root again, if a restore has lost it.
 func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 	ctx = op.Begin(ctx)
 	named, err := p.DB.Resolve(ctx, root)
@@ -53,13 +53,19 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 		return "", fmt.Errorf("another peer merged that root, and a tag can hold it only once it is merged here too: %w", err)
 	}
 	before, err := p.DB.Tags()
+	repeated := before[name].Hash == named.Hash && slices.Contains(p.lateTags(), name)
 	if err = history.SkipUnreadable(err); err == nil {
 		err = p.DB.Tag(name, named)
 	}
 	if err != nil {
 		return "", err
 	}
-	if p.claimTagsInTime(ctx); !slices.Contains(p.lateTags(), name) {
+	if p.claimTagsInTime(ctx); repeated && !p.IsStation() && p.Online() && slices.Contains(p.lateTags(), name) {
+		if err := p.remakeAnySize(ctx, named.Hash); err != nil {
+			return "", fmt.Errorf("%w; making it again failed: %v", lateTagError(name), err)
+		}
+	}
+	if !slices.Contains(p.lateTags(), name) {
 		return named.Hash.String(), nil
 	} else if old, moved := before[name]; moved && old.Hash != named.Hash {
 		return "", p.moveTagBack(ctx, name, old, named.Hash)
@@ -302,12 +308,31 @@ func (p *Peer) lostAshore(answer exchange.ClaimAnswer) []chunk.Hash {
 	})
 }
 
-// remake makes lost roots again, and returns those that stay lost.
-func (p *Peer) remake(ctx context.Context, lost []chunk.Hash) []chunk.Hash {
-	r := atlas.Remaker{DB: p.DB, Retained: func(ctx context.Context, roots []chunk.Hash) ([]chunk.Hash, error) {
+func (p *Peer) remaker() *atlas.Remaker {
+	return &atlas.Remaker{DB: p.DB, Retained: func(ctx context.Context, roots []chunk.Hash) ([]chunk.Hash, error) {
 		answer, err := p.Exchange.Claim(ctx, exchange.Claim{Ask: roots}, false)
 		return answer.Retained, err
 	}}
+}
+
+// remakeAnySize makes a tagged root again if it is lost, and claims it. That may fetch all commits, so no sync does it.
+func (p *Peer) remakeAnySize(ctx context.Context, root chunk.Hash) error {
+	claim, _, _ := p.Unclaimed()
+	answer, err := p.Exchange.Claim(ctx, exchange.Claim{Tags: claim.Tags}, false)
+	if err != nil || !slices.Contains(p.lostAshore(answer), root) {
+		return err
+	}
+	r := p.remaker()
+	r.AnySize = true
+	if _, err = r.Remake(ctx, root); err == nil {
+		p.claimTagsInTime(ctx)
+	}
+	return err
+}
+
+// remake makes lost roots again that are near a retained one, and returns those that stay lost.
+func (p *Peer) remake(ctx context.Context, lost []chunk.Hash) []chunk.Hash {
+	r := p.remaker()
 	return slices.DeleteFunc(lost, func(h chunk.Hash) bool {
 		remade, err := r.Remake(ctx, h)
 		if err != nil {
@@ -334,5 +359,6 @@ func (p *Peer) lateTags() (names []string) {
 }
 
 func lateTagError(name string) error {
-	return fmt.Errorf("tag %q came too late: its root %w ashore, or lost in a restore, and can't be relied on; delete the tag, or move it to a newer root", name, atlas.ErrCollected)
+	return fmt.Errorf("tag %q came too late: its root %w ashore, or lost in a restore, and can't be relied on; "+
+		"delete the tag, or move it to a newer root; after a restore, the same tag once more in port makes the root from its commits", name, atlas.ErrCollected)
 }

@@ -24,5 +24,13 @@ Now all are asked whenever none is down and the station doesn't know a claimed r
 For stations to rebuild a root on a member's word would let any member keep them at that. So the member does it. When its claim finds the root lost, it merges that root's commits over one that the stations retain, compares the hash, and claims it as any merge, with an alias.
 `TestRestore_aTaggedRootIsMadeAgain` shows it. `TestATagOfARootThatARestoreHasLostIsLateAndNotShared` now has a root that is too far for that, and the same checks.
 
+## A root with many edits
+A `sync` makes a root again only within 250,000 edits, as it may run unasked on a satellite link. Beyond that nothing could bring the root back.
+
+**Fix.** To repeat a tag that was called late makes its root again whatever its size, and the `sync` names that command. Any member could already merge and tag as much, so it costs the stations nothing new.
+A root that was collected stays so.
+
+**Test.** `TestRestore_aTaggedRootWithManyEditsIsMadeAgainByItsTag`. The test before it wanted a `sync` to do that, where `TestATagOfARootThatARestoreHasLostIsLateAndNotShared` wants the opposite of the same `sync`.
+
 ## Still open
-Each reader repeats that merge, so it is limited to 250,000 edits (`TestKnownBugALostTaggedRootWithManyEditsIsNotMadeAgain`). A root that only a station had tagged is lost with that tag.
+A root that only a station had tagged is lost with that tag. One whose log has a fork is not made again, as a version's tips can't name both branches (`TestKnownBugALostTaggedRootWithAForkIsNotMadeAgain`).

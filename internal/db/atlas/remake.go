@@ -3,6 +3,7 @@ package atlas
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"tidewater/internal/model/history"
@@ -56,6 +57,8 @@ type Remaker struct {
 	// Retained returns those of some roots that the shore has settled, and retains. One that a station has only merged
 	// won't do, as no alias can stand on it.
 	Retained func(context.Context, []chunk.Hash) ([]chunk.Hash, error)
+	// AnySize lifts the limit on the edits that it fetches and merges.
+	AnySize bool
 
 	ashore map[chunk.Hash]bool // its answers
 }
@@ -107,13 +110,17 @@ func (r *Remaker) Remake(ctx context.Context, lost chunk.Hash) (remade bool, err
 		return false, err
 	}
 	var askErr error
-	v, err := db.standIn(ctx, lost, func(n history.Named) bool {
+	most := db.mostStoodIn()
+	if r.AnySize {
+		most = math.MaxUint64
+	}
+	v, err := db.standInWithin(ctx, lost, func(n history.Named) bool {
 		ashore := false
 		if askErr == nil {
 			ashore, askErr = r.isAshore(ctx, n)
 		}
 		return !ashore
-	})
+	}, most)
 	if err = cmp.Or(askErr, err); err != nil {
 		return false, err
 	}

@@ -240,6 +240,13 @@ func (db *DB) newestUnder(ctx context.Context, claimed history.Root, unwanted fu
 
 // standIn returns the commits of a root's log, as pending ones over the newest known root that the log holds.
 func (db *DB) standIn(ctx context.Context, h chunk.Hash, unwanted func(history.Named) bool) (history.Version, error) {
+	return db.standInWithin(ctx, h, unwanted, db.mostStoodIn())
+}
+
+// mostStoodIn is the most edits that are fetched in the place of a root, unless the user asks for more.
+func (db *DB) mostStoodIn() uint64 { return min(MaxSearched, db.MostSearched.Load()) }
+
+func (db *DB) standInWithin(ctx context.Context, h chunk.Hash, unwanted func(history.Named) bool, most uint64) (history.Version, error) {
 	claimed, err := history.LoadRoot(ctx, db.reader, h)
 	if err != nil {
 		return history.Version{}, err
@@ -266,7 +273,7 @@ func (db *DB) standIn(ctx context.Context, h chunk.Hash, unwanted func(history.N
 	}
 	// Tips can't stand for both branches of a fork.
 	forked, forkErr := claimed.Forked(ctx, db.reader)
-	if err = cmp.Or(err, forkErr); err == nil && (edits > min(MaxSearched, db.MostSearched.Load()) || forked && claimed.Log != base.Log) {
+	if err = cmp.Or(err, forkErr); err == nil && (edits > most || forked && claimed.Log != base.Log) {
 		err = errTooFar
 	}
 	return v, err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -147,13 +148,51 @@ func TestRestore_lostRootsAreNotSoughtOneByOne(t *testing.T) {
 	}
 }
 
-func TestKnownBugALostTaggedRootWithManyEditsIsNotMadeAgain(t *testing.T) {
+func TestRestore_aTaggedRootWithManyEditsIsMadeAgainByItsTag(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "can't be read", func(t *testing.T) {
-		f, _, lost := restoredPastATag(t, true)
-		if _, err := f.Stations[0].Query(AWhile, Query{Root: lost}, io.Discard); err != nil {
-			t.Fatalf("the root can't be read: %v", err)
-		}
+	f, boat, lost := restoredPastATag(t, true)
+	Eventually(t, "the tag was called late", func() bool { return len(boat.MustSync().LateTags) > 0 })
+	if root, err := boat.Tag(Patient, "paper", "paper"); root != lost {
+		t.Fatalf("the same tag again gives %q, %v", root, err)
+	}
+	if late := boat.MustSync().LateTags; len(late) > 0 {
+		t.Errorf("the late tags are %v", late)
+	}
+	want := boat.All(lost)
+	Stop(boat)
+	f.AwaitAllCopies()
+	for _, p := range []*TestPeer{f.Join("reader"), f.Stations[0]} {
+		p.Core().DB.MostSearched.Store(0)
+		p.Shows("paper", want)
+	}
+}
+
+func TestKnownBugALostTaggedRootWithAForkIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "came too late", func(t *testing.T) {
+		f, _ := Witnesses(t, 3)
+		boat := f.Join("boat")
+		boat.MustCommit(Put(1))
+		note := boat.NoteOfLastCommit()
+		Stop(boat)
+		goBack := boat.BackUp()
+		Start(boat)
+		boat.MustCommit(Put(2))
+		boat.MustSync()
+		goBack()
+		Check(t, os.WriteFile(note, nil, 0o600)) // as a machine that is resumed from a snapshot
+		Start(boat)
+		boat.MustCommit(Put(3))
+		boat.MustSync()
+		restoreAll := backUpAll(f)
+		boat.MustCommit(Put(4))
+		Must(boat.Tag(Patient, "paper", boat.MustSync().Root))
+		boat.MustCommit(Put(5))
+		boat.MustSync()
+		restoreAll()
+		boat.MustSync()
+		_, err := boat.Tag(Patient, "paper", "paper")
+		Check(t, err)
 	})
 }
 
