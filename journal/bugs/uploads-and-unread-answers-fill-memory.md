@@ -25,6 +25,22 @@ The first three are peaks of resident memory, from one run each on a busy machin
 
 **Cost.** A heavy upload waits a round trip, as the largest already did. Huge leaves are packed and sent in turn. A flood that keeps coming can have a slow boat's long message cut, which it sends again.
 
+## Places for walks
+Each member could run 64 walks of each of the two kinds, each with its packer's memory. It now has 8 places for each kind, and all share 24 more. A request waits for its place before it has taken any memory.
+It is refused once none of its caller's has got a place for 2 s.
+
+| 12 readers begin 64 walks over 40 leaves of 1 MB, and read nothing | Before | After |
+|---|---|---|
+| Of one kind | 2,696 MiB | 648 MiB |
+| Of both kinds | 5,596 MiB | 860 MiB |
+
+Those are a serving station's peaks, from one run each on a busy machine. An honest boat's 40 concurrent `get`s succeeded beside each.
+
+**Cost.** One member runs at most 32 walks at once, and 8 while others hold the shared places.
+
+**Tests.** `TestCrowd_AFewMembersDoNotRunHundredsOfRequests`, `TestCrowd_AMemberIsServedWhileAnotherHoldsTheSparePlaces`.
+
 ## Still open
-Nothing bounds the walks that run for all members together, and each has its packer's memory (`TestKnownBugAFewMembersRunHundredsOfRequestsAtOnce`).
+The members' own places still add up (`TestKnownBugManyMembersRunHundredsOfRequestsAtOnce`). Without them, a few would shut out the rest. With 4 each and 60 shared, the peaks were 602 and 752 MiB,
+but an honest boat refreshes 8 kept queries at once. `deliver` keeps its 64, as honest ones last long and parcels have their own bound.
 Letting only eight huge nodes be read at a time was built and run. It made the 12 readers' peak 3,197 MiB: walks that waited for a place kept their memory, and were not cut, as they weren't writing. It was taken out.

@@ -20,7 +20,7 @@ import (
 // passes them on, unless that would crowd its link or a large call, for no other boat's benefit:
 // then it sends only the top nodes, and refers the boat to the custodians.
 
-var deliverMethod = link.Method{Name: "deliver", Least: member.Reader, MaxBytes: maxWalkRequest}
+var deliverMethod = link.Method{Name: "deliver", Least: member.Reader, MaxConcurrent: 64, MaxBytes: maxWalkRequest}
 
 const (
 	// A query has parcelsAhead on their way at once, or as many more as are likely to fit in bytesAhead.

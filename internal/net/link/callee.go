@@ -36,7 +36,7 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request) {
 			defer n.noteRequest(c.peer.ID)()
 		}
 		err = h.count(func() error {
-			return n.admission.run(r.Context(), c.peer.ID, h.Method, func() error {
+			return n.admission.run(r.Context(), c.peer.Member, h.Method, func() error {
 				if gate := n.gate.Load(); gate != nil {
 					ctx := context.WithValue(r.Context(), proofKey{}, r.Header.Get(proofHeader))
 					if err := (*gate)(ctx, h.Name, c.peer.Member, c.peer.credential); err != nil {

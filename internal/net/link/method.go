@@ -40,11 +40,12 @@ type Method struct {
 	Parked bool
 
 	silent bool // it is parked, and its connection is not checked at all
+	shared bool // it has no MaxConcurrent of its own, so boats and readers share the most of it; see crowd.go
 }
 
 func (m Method) withDefaults() Method {
 	m.Least = cmp.Or(m.Least, member.Station)
-	m.MaxConcurrent = cmp.Or(m.MaxConcurrent, 64)
+	m.shared, m.MaxConcurrent = m.MaxConcurrent == 0, cmp.Or(m.MaxConcurrent, 64)
 	m.MaxBytes = cmp.Or(m.MaxBytes, 16<<20)
 	m.Idle = cmp.Or(m.Idle, 2*time.Minute)
 	return m
@@ -114,6 +115,7 @@ func Call[Req, Resp any](ctx context.Context, n *Node, to Target, m Method, req 
 type admission struct {
 	mu    sync.Mutex
 	gates map[gateKey]*gate
+	spare chan struct{} // an element for each request that runs beyond its caller's own places
 }
 
 type gateKey struct {
@@ -125,6 +127,7 @@ type gateKey struct {
 type gate struct {
 	users int // running or waiting
 	slots chan struct{}
+	own   ownPlaces
 }
 
 // join counts a request until leave is called, and says how many were ahead of it.
@@ -132,10 +135,10 @@ func (a *admission) join(key gateKey, limit int) (g *gate, ahead int, leave func
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.gates == nil {
-		a.gates = make(map[gateKey]*gate)
+		a.gates, a.spare = make(map[gateKey]*gate), make(chan struct{}, sparePlaces)
 	}
 	if g = a.gates[key]; g == nil {
-		g = &gate{slots: make(chan struct{}, limit)}
+		g = &gate{slots: make(chan struct{}, limit), own: ownPlaces{taken: make(chan struct{}, fairPlaces)}}
 		a.gates[key] = g
 	}
 	g.users++
@@ -149,8 +152,8 @@ func (a *admission) join(key gateKey, limit int) (g *gate, ahead int, leave func
 }
 
 // run calls f in the caller's turn.
-func (a *admission) run(ctx context.Context, from member.ID, m Method, f func() error) error {
-	g, ahead, leave := a.join(gateKey{peer: from, method: m.Name}, m.MaxConcurrent)
+func (a *admission) run(ctx context.Context, from member.Member, m Method, f func() error) error {
+	g, ahead, leave := a.join(gateKey{peer: from.ID, method: m.Name}, m.MaxConcurrent)
 	defer leave()
 	if ahead-m.MaxConcurrent >= maxQueued {
 		return op.Unreachable("too many %s requests are waiting; try again later", m.Name)
@@ -159,5 +162,12 @@ func (a *admission) run(ctx context.Context, from member.ID, m Method, f func() 
 		return context.Cause(ctx)
 	}
 	defer func() { <-g.slots }()
+	if m.shared && from.Role != member.Station {
+		giveBack, err := g.own.take(ctx, a.spare)
+		if err != nil {
+			return err
+		}
+		defer giveBack()
+	}
 	return f()
 }

@@ -3,8 +3,10 @@ package link
 import (
 	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater/internal/net/member"
 	"tidewater/test/knownbug"
@@ -34,26 +36,58 @@ func TestLargeAnswersThatNobodyReadsMakeWay(t *testing.T) {
 	}
 }
 
-// A walk over huge leaves holds over 1 MiB before it has written any. This shows the cause, and doesn't take that memory.
-func TestKnownBugAFewMembersRunHundredsOfRequestsAtOnce(t *testing.T) {
-	knownbug.Expect(t, "768 requests run at once", func(t *testing.T) {
-		f := newFleet(t)
-		station, m := f.station(), Method{Name: "walk", Least: member.Reader}
-		station.Handle(m, func(ctx context.Context, s *Stream) error {
-			err := s.Send(true)
-			<-ctx.Done()
-			return err
-		})
-		running := 0
-		for range 12 {
-			reader := f.node(member.Reader)
-			for range 64 {
-				if s := must(reader.Open(t.Context(), at(station), m)); s.Recv(new(bool)) == nil {
-					running++
-				}
+// runningWalks has some readers each begin so many requests that never end, and returns how many run.
+// A walk over huge leaves holds over 1 MiB before it has written any. These don't take that memory.
+func runningWalks(t *testing.T, f *fleet, station *Node, readers, each int) (running int) {
+	m := Method{Name: "walk", Least: member.Reader}
+	station.Handle(m, func(ctx context.Context, s *Stream) error {
+		err := s.Send(true)
+		<-ctx.Done()
+		return err
+	})
+	for range readers {
+		reader := f.node(member.Reader)
+		for range each {
+			if s := must(reader.Open(t.Context(), at(station), m)); s.Recv(new(bool)) == nil {
+				running++
 			}
 		}
-		if running > 700 {
+	}
+	return running
+}
+
+func TestCrowd_AFewMembersDoNotRunHundredsOfRequests(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	if running := runningWalks(t, f, f.station(), 12, 64); running != 120 {
+		t.Errorf("%d requests run at once", running)
+	}
+}
+
+func TestCrowd_AMemberIsServedWhileAnotherHoldsTheSparePlaces(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	station, honest, m := f.station(), f.node(member.Boat), Method{Name: "slow", Least: member.Reader}
+	runningWalks(t, f, station, 1, fairPlaces+sparePlaces)
+	HandleCall(station, m, func(context.Context, member.Member, bool) (bool, error) {
+		time.Sleep(standstill / 20)
+		return true, nil
+	})
+	var calls sync.WaitGroup
+	for range 200 { // which take longer than a standstill
+		calls.Go(func() {
+			if _, err := Call[bool, bool](t.Context(), honest, at(station), m, true); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func TestKnownBugManyMembersRunHundredsOfRequestsAtOnce(t *testing.T) {
+	knownbug.Expect(t, "720 requests run at once", func(t *testing.T) {
+		f := newFleet(t)
+		if running := runningWalks(t, f, f.station(), 90, 8); running > 700 {
 			t.Errorf("%d requests run at once", running)
 		}
 	})
