@@ -13,13 +13,11 @@ A first version noted them only once the call had settled, which missed `--no-wa
 
 **Test.** `TestRetention_StartsAgainForTheBaseOfASwap`, `TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled`. A swap by file was suspected, wrongly: its test made the base old only after the call, which no clock does.
 
-## A boat that calls after its base has expired
-It finds that base collected. Until it calls, the stations can't tell it from a boat that has swapped nothing, or has sunk, so they could only keep every root that any boat sailed with for ever.
-The test that asked for the base to stay could therefore never pass. What is promised is that the head can be read.
+**Still open.** A boat that calls only after its base has expired finds it collected (`TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase`). Until it calls, the stations can't tell it from a boat that has swapped nothing,
+or has sunk. They could only keep every root that any boat sailed with for ever, or [build it again](copied-folder-gives-up-a-tagged-root.md).
 
-**Fix.** The swap's head is treated as [a late commit](commit-on-collected-root-unreadable.md) is. A station that hears of it after it has collected the base says so, and any peer then reads it from its commits.
-The station notes that as a second copy of the alias, which an earlier build takes for any other. A head whose boat called in time still ends with its base.
+**Reading it from its commits** was built and run, as for [a late commit](commit-on-collected-root-unreadable.md). A station that heard of the head after it had collected the base noted that, and said so when asked.
+The boat, a station and a new reader then read it, among one and three stations. A head whose boat had called in time was still called collected.
 
-**Tests.** `TestSwapOnACollectedRoot_IsReadFromItsCommits`, `TestSwapOnACollectedRoot_IsCollectedIfItsBoatCalledInTime`.
-
-**Still open.** It has a late commit's limits. A head over two settled roots, of which neither holds the other, is not read so. A witness that retires doesn't hand such an alias on.
+It was taken out, as that note is a new stored key, and so needs a new folder version. Nothing in folder 10 tells the two heads apart: a station doesn't keep when it collected a root, and a late commit's note is by its run,
+whose own base may be retained. Without the note every old head would be answered, where promise 46 has it called collected.

@@ -53,9 +53,9 @@ func (v *view) crowdChangedSince(ctx context.Context, key []byte, past *history.
 	return changed, err
 }
 
-// noteOnCollected notes the root of a commit or a swap that stands on a collected one, as NoteParent does that one.
+// noteOnCollected notes the root of a commit that was made on a collected one, as NoteParent does that one.
 func (db *DB) noteOnCollected(ctx context.Context, root chunk.Hash) {
-	if known, _ := db.Known(ctx, root.String()); len(known) == 1 && !known[0].Version.IsSettled() {
+	if known, _ := db.Known(ctx, root.String()); len(known) == 1 && namesCommit(known[0]) {
 		var b chunk.Batch
 		known[0].Collected = true
 		b.Set(parentPrefix+root.String(), history.Marshal(known[0]))
@@ -63,15 +63,20 @@ func (db *DB) noteOnCollected(ctx context.Context, root chunk.Hash) {
 	}
 }
 
-// isLate reports whether a root is known to have reached the stations after they had collected its base.
+func namesCommit(named history.Named) bool {
+	_, is := named.Tip()
+	return is
+}
+
+// isLate reports whether a commit's root is known to have reached the stations after they had collected its base.
 func (db *DB) isLate(named history.Named) bool {
 	noted, _, _ := history.ReadMeta[history.Named](db.store, parentPrefix+named.Hash.String())
-	return !named.Version.IsSettled() && (named.OnCollected || noted.Collected)
+	return namesCommit(named) && (named.OnCollected || noted.Collected)
 }
 
 // askIfLate asks them that. A boat that made the root on a long voyage doesn't know.
 func (db *DB) askIfLate(ctx context.Context, named history.Named) bool {
-	if len(named.Version.Tips) == 0 || db.reader.Alone() || IsOffline(ctx) {
+	if !namesCommit(named) || db.reader.Alone() || IsOffline(ctx) {
 		return false
 	}
 	claims, _ := db.cfg.Network.Locate(op.Within(ctx, AskTimeout), named.Hash.String())

@@ -77,16 +77,7 @@ func (s Aliases) Expire(b *chunk.Batch, source string, a Alias) {
 }
 
 // Delete drops an alias as part of b.
-func (Aliases) Delete(b *chunk.Batch, source string, a Alias) {
-	b.Delete(a.key(source))
-	b.Delete(a.key(source + lateSource))
-}
-
-// lateSource ends the source of a second copy of an alias that came after its base had been collected.
-const lateSource = "/late"
-
-// SetLate notes that of an alias, as part of b. Its root has had no retention period, so it is read from its commits.
-func (s Aliases) SetLate(b *chunk.Batch, source string, a Alias) { s.Set(b, source+lateSource, a) }
+func (Aliases) Delete(b *chunk.Batch, source string, a Alias) { b.Delete(a.key(source)) }
 
 // EachFrom calls f for the readable aliases whose sources start with the given one.
 func (s Aliases) EachFrom(source string, f func(Alias) error) error {
@@ -114,14 +105,9 @@ func (s Aliases) CanMake(ctx context.Context, a Alias) bool {
 // Find returns, as hearsay, what the true aliases say of the roots whose hex digits start with prefix. It asks no other peer.
 func (s Aliases) Find(ctx context.Context, prefix string) (found []Named, err error) {
 	var aliases []Alias
-	late := map[chunk.Hash]bool{}
-	err = ScanMeta(s.Store, aliasPrefix+prefix, func(key string, a Alias) error {
-		aliases, late[a.Hash] = append(aliases, a), late[a.Hash] || strings.HasSuffix(key, lateSource)
-		return nil
-	})
+	err = ScanMeta(s.Store, aliasPrefix+prefix, func(_ string, a Alias) error { aliases = append(aliases, a); return nil })
 	for _, a := range aliases {
 		named, ok := s.check(ctx, a)
-		named.OnCollected = named.Collected && a.Merged == nil && late[a.Hash]
 		if last := len(found) - 1; ok && (last < 0 || found[last].Hash != a.Hash) {
 			found = append(found, named)
 		} else if ok && readsBetter(named, found[last]) {

@@ -36,14 +36,7 @@ func (cu *Custodian) keepUnions(by member.ID, aliases []history.Alias) error {
 	for _, a := range aliases {
 		all = append(all, merged{history.Alias{Hash: a.Hash, Version: a.Version}, time.Now().Unix()})
 	}
-	kept := latestMerges(all)
-	b := cu.replaceUnions(source, old, kept)
-	for _, m := range kept {
-		if _, had := slices.BinarySearchFunc(old, m, merged.compare); !had && slices.ContainsFunc(m.Alias.Version.Bases, cu.db.IsCollected) {
-			history.Aliases{Store: cu.store}.SetLate(b, source, m.Alias)
-		}
-	}
-	return cu.persist(b)
+	return cu.persist(cu.replaceUnions(source, old, latestMerges(all)))
 }
 
 func (cu *Custodian) replaceUnions(source string, old, now []merged) *chunk.Batch {
