@@ -488,9 +488,9 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K5 | See `update-drops-meant-edit` | [Fixed](bugs/update-drops-meant-edit.md) | `TestUpdateColumn/zeros_kept_elsewhere` |
 | K6 | See `revert-brings-back-removed-field` | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
 | K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
-| K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | Partly fixed | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
+| K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | [Partly fixed](limits-of-recovery.md#a-commit-that-was-given-up-settles-by-way-of-another-boat) | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
 | K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | Open | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
+| K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | [Open](limits-of-recovery.md#a-tag-lapses-for-a-copy-that-has-never-called) | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
 | K11 | A disk image, or a folder copied before folder version 3, passes for the original | [Partly fixed](bugs/disk-image-removes-a-tag.md) | `TestTag_OutlastsItsRemovalByAnImageOnceBothHaveCalled`, `TestKnownBugADiskImageRemovesItsOriginalsTag` |
 | K12 | See `merge-root-needs-its-station` | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
 | K13 | A `merge` of both branches of a fork needs the peer that made it, even if it is tagged | [Fixed](bugs/merge-of-a-fork-needs-its-peer.md) | `TestMerge_OfAForkOutlivesThePeerThatMadeIt` |
@@ -526,8 +526,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | [Fixed](bugs/archive-leaves-in-another-shape.md) | `TestOutline` |
 | K44 | A commit that exited 1 on a failing disk is there after a reboot | Open | `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` |
 | K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | [Fixed](bugs/tag-is-unclaimed-in-silence.md) | `unreachable.txtar` |
-| K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | Open | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
-| K47 | All stations of an earlier, smaller fleet take themselves for the whole, if each whole machine goes back | Open | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
+| K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | [Open](limits-of-freshness.md#whole-machines-that-go-back) | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
+| K47 | All stations of an earlier, smaller fleet take themselves for the whole, if each whole machine goes back | [Open](limits-of-freshness.md#whole-machines-that-go-back) | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
 | K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | [Partly fixed](bugs/forgotten-root-goes-unnoticed.md) | `TestDisksThatWereRolledBackAreShownUpByABoat`, `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
 | K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | [Partly fixed](bugs/forgotten-root-goes-unnoticed.md) | `TestAWitnessResumedWithItsMemoryIsShownUpByABoat`, `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
 | K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
@@ -535,16 +535,16 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
 | K53 | A manual boat's first `status` after its link has broken says `online` | [Fixed](bugs/manual-boat-online-after-a-break.md) | `TestAManualBoatIsOfflineOnceItsLinkHasBroken` |
 | K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
-| K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
+| K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | [Open](bugs/what-a-hostile-station-can-send.md#why-no-check-between-the-stations-is-enough) | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | [Fixed](bugs/made-up-root-is-read.md) | `TestMadeUpRoot` |
-| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` |
+| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | [Open](bugs/a-station-is-believed.md) | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` |
 | K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | [Partly fixed](bugs/revocation-that-has-not-arrived.md) | `TestRevoke_HoldsAtAStationThatHasJustComeBack`; the rest is a proved limit, `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
 | K59 | A boat at sea serves a member that was revoked since it sailed | [Open](bugs/revocation-that-has-not-arrived.md) | A proved limit: `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
 | K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | [Partly fixed](bugs/used-token-passes-at-sea.md) | `TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember`, `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` |
-| K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | Open | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
+| K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | [Open](bugs/a-greeting-ends-a-term.md#still-open) | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
 | K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | [Partly fixed](bugs/uploads-and-unread-answers-fill-memory.md) | `TestUploadQueue`, `TestHundredsOfMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory`, `TestCrowd_AFewMembersDoNotRunHundredsOfRequests`, `TestKnownBugManyMembersRunHundredsOfRequestsAtOnce` |
-| K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
-| K64 | A hostile station splits the witnesses evenly over a shared tag | Open | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
+| K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | [Open](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses) | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
+| K64 | A hostile station splits the witnesses evenly over a shared tag | [Open](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses) | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
 | K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysMadeUpStepsRenewNoTimeout` |
 | K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | [Fixed](bugs/liars-delay-catching-up.md) | `TestHearing_behindStationsThatNeverDeliver` |
 | K67 | There are no quotas on what a member writes, tags or asks | [Open](bugs/there-are-no-quotas.md) | `TestKnownBugABoatWinsEveryConflictByItsDates` |
@@ -567,7 +567,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | Open | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
 | K85 | A builder with faulty memory gets a hash wrong | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
 | K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | [Partly fixed](bugs/recompute-needs-one-large-disk.md) | `TestOneWritersManyEditsAreSortedInManyJobs`, `TestRoomToRebuildIsThatOfAStationsPart`, `TestKnownBugARebuildNeedsRoomForEveryEdit` |
-| K87 | Stations that are all restored from backups of different times have a head that can't be read | Open | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
+| K87 | Stations that are all restored from backups of different times have a head that can't be read | [Open](limits-of-freshness.md#a-head-that-cant-be-read) | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
 | K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | [Partly fixed](bugs/cut-off-station-refuses-a-member.md) | `TestAStationThatMissedAJoin_AtAStationThatItDoesNotList`; the rest is a proved limit, `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
 | K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | [Fixed](bugs/racing-joins-spend-a-token.md) | `TestJoinsThatHaveSplitTheWitnessesHaveOneWinner` |
 | K90 | `retire` exits 3 for as long as tags come faster than its calls return | [Fixed](bugs/retire-stalls-on-a-busy-fleet.md) | `TestRetire_EndsWhileTagsKeepComing` |
@@ -598,7 +598,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K115 | A peer with tens of millions of pending edits passes 700 MiB | [Not reproduced](bugs/memory-with-many-pending-edits.md) | None |
 | K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | [Fixed](bugs/liars-delay-catching-up.md) | `TestHear_fetchesOneRootOnce` |
 | K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | [Partly fixed](bugs/full-disk-stops-a-query.md) | `TestAFullDiskReadsTwoRootsAsOne`, `TestSpool_GoesOnElsewhereOnceItsDiskIsFull`, `TestKnownBugADiskWithNoByteFreeCannotReadTwoRootsAsOne` |
-| K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | Open | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
+| K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | [Open](bugs/copied-folder-gives-up-a-tagged-root.md#attempts-to-break-it) | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
 | K119 | If the sequencer is lost while its standby is too busy to answer, a large epoch is built again from its start | [Fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestScenarios/starved-standby` |
 | K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugSmallCallsWaitForMoreThanAnEighthThatHang` |
 | K121 | With two custodians down, a new segment that the stand-in misses stays on one disk | [Fixed](bugs/a-stand-in-misses-segments.md) | `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` |

@@ -39,6 +39,7 @@ is away, and for that the root must stay (`TestATagThatACopyRemovesHoldsWhileThe
 Letting a folder keep and withdraw the ids that it came with was tried. The moved folder's test then passed, but tagged roots were collected in `TestATagThatACopyRemovesHoldsWhileTheOriginalIsAway`
 and `TestATagThatTheOriginalRemovesHoldsForACopyThatHasCalled`, so it was taken out. No other rule can do better. Copy a folder, and delete the original or send it to sea:
 the copy's disk and every message are the same in both cases, for as long as the voyage lasts. A rule that frees the root in the first case loses it in the second.
+That covers an id that lapses after any fixed time, and needs nothing of the format. Only the user knows which case it is, so it would take a new command.
 
 ## What stays open
 [The limits of recovery](../limits-of-recovery.md) has the proof that no rule closes it, and the default.
