@@ -15,3 +15,9 @@ A first version noted them only once the call had settled, which missed `--no-wa
 
 **Still open.** A boat that calls only after its base has expired finds it collected (`TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase`). Until it calls, the stations can't tell it from a boat that has swapped nothing,
 or has sunk. They could only keep every root that any boat sailed with for ever, or [build it again](copied-folder-gives-up-a-tagged-root.md).
+
+**Reading it from its commits** was built and run, as for [a late commit](commit-on-collected-root-unreadable.md). A station that heard of the head after it had collected the base noted that, and said so when asked.
+The boat, a station and a new reader then read it, among one and three stations. A head whose boat had called in time was still called collected.
+
+It was taken out, as that note is a new stored key, and so needs a new folder version. Nothing in folder 10 tells the two heads apart: a station doesn't keep when it collected a root, and a late commit's note is by its run,
+whose own base may be retained. Without the note every old head would be answered, where promise 46 has it called collected.
