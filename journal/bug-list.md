@@ -413,7 +413,7 @@ Each group has its worst first.
 | `boat-on-second-address-is-not-found` | A boat that listened on its interface's second address was not found on the LAN | guards | [Fixed](bugs/boat-on-second-address-is-not-found.md) | `TestAnnounce_NamesTheAddressThatIsListenedOn` |
 | `revoked-station-shuts-out-its-joiners-at-sea` | Revoking a station made boats at sea refuse honest members that had joined there | guards | [Fixed](bugs/revoked-station-shuts-out-its-joiners-at-sea.md) | `TestABoatAtSea_ServesAMemberWhoseStationWasRevokedSince` |
 | `no-room-passes-for-bad-input` | Running out of files or space on opening a file exited 2 | disks | [Fixed](bugs/leads-on-disks-and-files.md) | `TestADiskWithNoInodeFreeIsNoBadInput` |
-| `old-backup-blocks-status` | After an old backup is copied over a boat's folder, `status` exits 3 until a sync | disks | [Open](bugs/leads-on-disks-and-files.md) | `TestKnownBugStatusFailsOnceAnOldBackupIsCopiedOverAJournal` |
+| `old-backup-blocks-status` | After an old backup is copied over a boat's folder, `status` exits 3 until a sync | disks | [Fixed](bugs/old-backup-blocks-status.md) | `TestStatusOnceAnOldBackupIsCopiedOverAJournal` |
 | `pending-writers-take-quadratic-disk` | If every command is a new writer, the disk grows with their square | disks | [Open](bugs/leads-on-disks-and-files.md) | `TestKnownBugTheDiskOfPendingWritersGrowsWithTheirSquare` |
 | `new-row-hides-a-narrow-sheet` | One whole new row let a narrow sheet strip its records | leads | [Fixed](bugs/new-row-hides-a-narrow-sheet.md) | `TestSheetOfFewColumns/beside_a_whole_new_row` |
 | `one-workbook-for-events-and-measurements` | A workbook's sheet of events was taken for its measurements | leads | [Fixed](bugs/one-workbook-for-events-and-measurements.md) | `TestOtherTables_areJoinedAndChangeNoID` |

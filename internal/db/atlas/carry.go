@@ -139,7 +139,7 @@ type Backlog struct{ Pending, PendingEdits, Carried, Aside int64 }
 // Backlog counts the commits in h, and those that are set aside.
 func (db *DB) Backlog(ctx context.Context, h Holdings) (b Backlog, err error) {
 	s, open := db.snapshot()
-	pending, all, err := db.aboard(ctx, h, open)
+	pending, all, err := db.unsettled(ctx, h, open)
 	for _, p := range pending {
 		b.Pending, b.PendingEdits = b.Pending+int64(p.To-p.From+1), b.PendingEdits+int64(db.editsOf(ctx, p, open))
 	}
@@ -152,6 +152,18 @@ func (db *DB) Backlog(ctx context.Context, h Holdings) (b Backlog, err error) {
 		b.Aside += int64(p.To - p.From + 1)
 	}
 	return b, cmp.Or(err, asideErr)
+}
+
+// unsettled is aboard for a count or a name. If the head has several bases, as after an old backup was copied over a
+// journal, the commits that follow the first and aren't aboard have settled in another.
+func (db *DB) unsettled(ctx context.Context, h Holdings, open *openRun) (pending, all []history.Part, err error) {
+	if len(h.Head.Bases) == 1 {
+		return db.aboard(ctx, h, open)
+	}
+	if pending, all, err = db.aboardOverBase(Offline(ctx), h, open); err == nil {
+		return pending, all, nil
+	}
+	return db.aboardByParents(ctx, h, open)
 }
 
 // editsOf counts the edits of a part, or of its whole run if that can't be read.

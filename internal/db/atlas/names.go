@@ -86,7 +86,7 @@ func (db *DB) hashOf(ctx context.Context, v history.Version) (chunk.Hash, error)
 		return v.Bases[0], nil
 	}
 	_, open := db.snapshot()
-	parts, _, err := db.aboard(ctx, Holdings{Head: v}, open)
+	parts, _, err := db.unsettled(ctx, Holdings{Head: v}, open)
 	if err != nil {
 		return chunk.Hash{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
 // Which commits are unsettled is read from the base's log. A boat at sea can't fetch that again if it is damaged, and
@@ -16,6 +17,11 @@ func (db *DB) aboard(ctx context.Context, h Holdings, open *openRun) (pending, a
 	if !db.LacksBase(ctx, h) {
 		return db.aboardOverBase(ctx, h, open)
 	}
+	return db.aboardByParents(ctx, h, open)
+}
+
+// aboardByParents goes by what had settled when each commit was written.
+func (db *DB) aboardByParents(ctx context.Context, h Holdings, open *openRun) (pending, all []history.Part, err error) {
 	for _, tip := range slices.Concat(h.Head.Tips, h.Carried) {
 		parts, err := db.partsSinceSettled(tip, open)
 		if err != nil {
@@ -32,19 +38,24 @@ func (db *DB) aboard(ctx context.Context, h Holdings, open *openRun) (pending, a
 	return pending, distinctParts(all), nil
 }
 
-// LacksBase reports whether a boat can neither read nor soon fetch what its own base says of the writers in h.
+// LacksBase reports whether a boat can neither read nor soon fetch what a base of its own says of the writers in h.
 func (db *DB) LacksBase(ctx context.Context, h Holdings) bool {
 	if db.cfg.Ashore || h.Head.Bases[0] != db.Head().Bases[0] {
 		return false
 	}
 	soon := Briefly(ctx)
-	base, err := history.LoadRoot(soon, db.reader, h.Head.Bases[0])
-	for _, tip := range h.Tips() {
-		if err == nil {
-			_, err = base.Tip(soon, db.reader, tip.Writer)
+	return slices.ContainsFunc(h.Head.Bases, func(root chunk.Hash) bool {
+		if !slices.Contains(db.Head().Bases, root) {
+			return false
 		}
-	}
-	return err != nil && ctx.Err() == nil
+		base, err := history.LoadRoot(soon, db.reader, root)
+		for _, tip := range h.Tips() {
+			if err == nil {
+				_, err = base.Tip(soon, db.reader, tip.Writer)
+			}
+		}
+		return err != nil && ctx.Err() == nil
+	})
 }
 
 // partsSinceSettled returns the commits aboard that lead to tip, after those that had settled when they were written.
