@@ -15,3 +15,4 @@ most a timeout. Counting that answer as progress was tried first. But it is only
 probably makes one step outlast its time.
 
 **Test.** `TestASlowDialLeavesAnUploadTimeForItsFirstStep`.
+`TestKnownBugAnUploadOnAThinLinkOutlastsAShortTimeout` shows a step that outlasts the timeout while bytes keep coming. Its link is slow, and loses nothing.

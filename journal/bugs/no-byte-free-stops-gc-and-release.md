@@ -16,3 +16,4 @@ In parts, `release`, `sync` and `gc` each worked, with the disk filled anew befo
 
 **What is left.** A program that writes in the very moment can still take the room. A snapshot or a hard link keeps the file's blocks. A large index may need more than 8 MiB to be saved, which was not tried.
 A `sync` that must fetch data for a kept area hands its commits over, and then exits 1, as a full peer takes no new data.
+`TestKnownBugAProgramThatTakesEachFreeByteStopsACollection` shows a program that takes each byte.

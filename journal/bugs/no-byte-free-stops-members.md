@@ -11,3 +11,4 @@ Covers K95 and K96. **Found by** the attempts to break [an earlier fix](members-
 **Tests.** `TestMembers_withNoByteFree`, `TestMembers_withAFullWitnessAndOneThatIsDown`, `TestWithNoByteFree_ABoatListsHandsOverAndFreesItself`.
 
 **What is left.** A station must still save a roster before it goes by it, as others rely on that. So one with no byte free doesn't count once the roster has changed.
+`TestKnownBugAStationWithNoByteFreeTakesNoChangedRoster` shows that, and needs root.

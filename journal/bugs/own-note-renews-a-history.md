@@ -10,3 +10,5 @@ news.
 **Fix.** Only another station's word counts.
 
 **Test.** None. The late exit was not reproduced, so this is not proved to be its cause.
+It was tried again on six stations, all cut off, with a record of three edits whose old roots were collected. Each `history` ended
+within 5 ms of its 8 s or sooner, also with the fix taken out. So that makes no test of it.
