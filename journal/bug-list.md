@@ -319,6 +319,7 @@ Each group has its worst first.
 | `idle-sync-leaves-the-ledger-behind` | After a sync that brought nothing, an import at sea still says to sync first | the importer's tests | [Fixed](bugs/idle-sync-leaves-the-ledger-behind.md) | `TestLedgerIsRebuiltByASyncThatBringsNothing` |
 | `copy-waits-for-a-slow-builder` | A custodian waits two minutes for a slow builder, if the partner that has a copy has missed a ping | custody's tests | [Fixed](bugs/copy-waits-for-a-slow-builder.md) | `TestCopyFromASlowBuilderIsTakenFromAPartnerThatSeemsDown` |
 | `starved-repair-exits-late` | On an overloaded machine, a `repair` of what is lost for good exits late | custody's tests | [Partly fixed](bugs/starved-repair-exits-late.md) | `TestRepair_EndsInTimeWithWorkBetweenItsWaits`, `TestKnownBugAStarvedRepairExitsLate` |
+| `folder-0-does-not-open-on-a-full-disk` | A folder of version 0 can't be upgraded, or read, with no block free | operations | [Open](bugs/folder-0-does-not-open-on-a-full-disk.md) | `TestKnownBugAFolderOfVersion0DoesNotOpenOnAFullDisk` |
 | `repair-counts-cached-damage-again` | Each `repair` on a boat counts again the damaged chunks that it had only cached | checker | [Open](bugs/repair-counts-cached-damage-again.md) | `TestKnownBugRepairCountsCachedDamageAgain` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | [Open](bugs/leads-on-disks-and-files.md) | None: it is only a matter of speed |
 | `a-test-erases-all-restart-markers` | A test with a false clock removes the restart markers and writers' notes of all other tests on the machine | `make test` | [Fixed](bugs/a-test-erases-all-restart-markers.md) | `TestAPeerThatDatesItsCommitsAheadLeavesOthersNotes` |
@@ -428,7 +429,7 @@ Each group has its worst first.
 | `dry-run-says-it-may-have-committed` | A dry run whose serving peer was lost exited 1, and said that it may have committed | recorder | [Fixed](bugs/dry-run-says-it-may-have-committed.md) | `TestADryRunOnAStoppedPeerIsUnreachable` |
 | `ticket-is-forgotten` | After a restart, the outcome of a true ticket was 404 | documents | [Fixed](bugs/ticket-is-forgotten.md) | `TestTicket` |
 | `keep-is-refused-on-a-slow-link` | The page refused Keep while a slow link was coming up | fixes | [Fixed](bugs/keep-is-refused-on-a-slow-link.md) | `web/test/link.test.js` |
-| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Partly fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep` |
+| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Partly fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep`, `TestKnownBugAnUploadOnAThinLinkOutlastsAShortTimeout` |
 | `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Fixed](bugs/sync-now-pushes-out-fetched-area.md) | `TestLaterFetchesHideNoFetchedRecord` |
 | `filling-station-stops-all-settling` | While the only other station in reach fills or catches up over a thin link, even a sync of one edit exits 3, for minutes (regression) | fixes | [Fixed](bugs/filling-station-stops-all-settling.md) | `TestCallsSettleWhileTheSecondStationFills`, `TestAgreed` |
 | `one-suborder-hides-a-shallow-classification` | One suborder, subphylum or tribe with nothing under it makes a classification without genera give a part again, with exit 0 | clients | [Fixed](bugs/one-suborder-hides-a-shallow-classification.md) | `TestClassification_withoutGeneraMayEndInAnyRank` |
@@ -579,7 +580,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K93 | With no byte free, a boat's `sync` and `release` can fail, so its only copy of commits stays aboard | [Fixed](bugs/no-byte-free-stops-gc-and-release.md) | `TestOutgoing_withNoByteFree`, `TestWithNoByteFree_ABoatListsHandsOverAndFreesItself` |
 | K94 | Except on Linux, a full copy-on-write disk opens no folder, even to read | [Partly fixed: not on Windows](one-writer.md) | `TestADiskWithNoRoomToTakeTheLockOpensItsFolderOnce` |
 | K95 | With no byte free, `members` fails once there is a new name or shared tag | [Fixed](bugs/no-byte-free-stops-members.md) | `TestMembers_withNoByteFree` |
-| K96 | Of three stations, one that is full and one that is down make `members` fail everywhere | [Partly fixed](bugs/no-byte-free-stops-members.md) | `TestMembers_withAFullWitnessAndOneThatIsDown` |
+| K96 | Of three stations, one that is full and one that is down make `members` fail everywhere | [Partly fixed](bugs/no-byte-free-stops-members.md) | `TestMembers_withAFullWitnessAndOneThatIsDown`, `TestKnownBugAStationWithNoByteFreeTakesNoChangedRoster` |
 | K97 | Exits come later than the timeout allows in most recorded runs, and were not traced: 30 in the last check, and before it one of 45 s for a timeout of 3 | [Partly fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestKnownBugManyBriefTriesRenewATimeout` |
 | K98 | A count or filter on a boat gets a second timeout if its station is cut off: 8 to 9 s for 3 | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysRepeatedStepsRenewNoTimeout` |
 | K99 | A `sync` gets another timeout from work that is done again, when segments are lost for good | [Fixed](bugs/a-second-try-renews-a-timeout.md) | `TestALongSecondTryRenewsNoTimeout` |

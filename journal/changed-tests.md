@@ -636,7 +636,7 @@ The reader wrote none of these changes, and planted no fault. Changes after d838
 | The set-up of `link.test.js` | As strict. Its route is lifted before the checks at sea |
 | `TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout` | **Milder.** It has one try and not eight, but 16 s for 3, and shortens the station's time itself. So it no longer shows that the real margin is enough |
 | The other tests that lost their retries; `TestNewSegmentsGetASecondCopy…` | Stricter |
-| `TestASurveyForLostSegmentsAsksNoStationThatIsDown` | As strict, with stations that are truly silent. Its 4 s may run out on a busy machine |
+| `TestASurveyForLostSegmentsAsksNoStationThatIsDown` | As strict, with stations that are truly silent. Of its 4 s it used at most 0.26, in 18 runs under the race detector with six processes on one core |
 | The tests of `retire`, and the judge's `refusedAsRetired` | As strict. The excuse needs those words, and a `retire` on that disk |
 | `TestAMoveAtSea`, the rogues' proofs, the LAN's tests, and known bugs made plain | As strict, or stricter |
 | The known bug of a boat that sailed before a token was used | Deleted. Its replacement was not read |

@@ -8,5 +8,6 @@
 
 **Still open,** and no fix was built. If repeated work ran the clock, a long and sound check would exit 3. To avoid that
 work, the caller would have to be sent all findings and sums, and the next station would have to believe them.
+That needs new messages, and so a new version of the protocol.
 
 **Test.** `TestKnownBugWorkThatACheckRepeatsDoesNotSpendItsTimeout`.

@@ -11,8 +11,10 @@ every entry that can't be read. A repair fetches only what the peer should hold.
 Two controls confirm it. The second count is 0 if the records are kept (`TestRepair_LeavesNoDamageInWhatIsKept`),
 or were read in between (`TestRepair_CountsTheDamagedChunks`).
 
-**Still open.** Three fixes were weighed, and none was built.
+**Still open.** Four fixes were weighed, and none was built.
 - Count only new marks. A first repair would then report nothing of what a read or the background scrub had found.
+- Leave out what the file `damaged` lists. The background scrub writes that too, so a first repair could still report nothing.
+  To note what a repair has reported would change the folder's format.
 - Drop marked entries once the peer is whole. A mark may come from a passing read error, and a sound delta is marked while its base is damaged.
   Both can be read again later, which matters at sea. This is the likeliest fix, if it spares those.
 - Fetch them again. The index has only half of each hash, and a repair at sea should not wait for what it doesn't need.

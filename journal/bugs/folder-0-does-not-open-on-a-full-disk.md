@@ -1,0 +1,13 @@
+# A folder of version 0 doesn't open with no block free
+
+**Found by** the tests of operations.
+
+**How it showed.** `status`, `query`, `pending`, `tag` and `serve` exit 1: "upgrade from version 0: the disk is full". Nothing is lost, and it opens once there is room.
+Folders of versions 1 and 7 open there.
+
+**Cause.** Only the identity tells that a folder is of version 0. So `Claim` must make that step durable before it marks the identity.
+
+**Still open,** and no fix was built. To excuse the lack of space, as `Run` does, would mark a folder whose step may never be saved, and no later opening would repeat it.
+To go on unmarked would let an earlier build meet what the later steps write.
+
+**Test.** `TestKnownBugAFolderOfVersion0DoesNotOpenOnAFullDisk`.
