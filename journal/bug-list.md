@@ -71,7 +71,7 @@ Each group has its worst first.
 | `update-ends-unshown-conflict` | `update` ends a conflict whose other value its preview never showed | page | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | `bulk-update-drops-open-deletes` | An `update` of another field, even one that changes nothing, ends every open conflict with a delete among its records | edits | [Fixed](bugs/bulk-update-drops-open-deletes.md) | `TestExactEdits`, `test/editcheck` |
 | `resolve-replaces-unlisted-values` | `resolve` without a root replaces values that have come since the conflict was listed | edits | [Fixed](bugs/resolve-replaces-unlisted-values.md) | `TestResolveRefusesWhatHasComeSince`, `TestResolveRefusesIfTheNoteOfTheListIsDamaged` |
-| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
 | `put-removal-vanishes` | A put's removal of a field vanishes if another member sets that field meanwhile | K3 | [Fixed](bugs/put-removal-vanishes.md) | `TestExactEdits`, `test/editcheck` |
 | `revert-brings-back-removed-field` | Undoing a put brings back a field that another member has removed, though the put had not changed it | K6 | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
 | `a-revert-vanishes-beside-a-concurrent-edit` | A revert that only removes a field, or only brings a record back, vanishes beside another member's concurrent edit | edits | [Fixed](bugs/a-revert-vanishes-beside-a-concurrent-edit.md) | `TestUndo/added_field_beside_anothers_value`, `TestUndo/one_of_two_reverts_of_a_delete` |
@@ -320,9 +320,11 @@ Each group has its worst first.
 | `copy-waits-for-a-slow-builder` | A custodian waits two minutes for a slow builder, if the partner that has a copy has missed a ping | custody's tests | [Fixed](bugs/copy-waits-for-a-slow-builder.md) | `TestCopyFromASlowBuilderIsTakenFromAPartnerThatSeemsDown` |
 | `starved-repair-exits-late` | On an overloaded machine, a `repair` of what is lost for good exits late | custody's tests | [Partly fixed](bugs/starved-repair-exits-late.md) | `TestRepair_EndsInTimeWithWorkBetweenItsWaits`, `TestKnownBugAStarvedRepairExitsLate` |
 | `folder-0-does-not-open-on-a-full-disk` | A folder of version 0 can't be upgraded, or read, with no block free | operations | [Open](bugs/folder-0-does-not-open-on-a-full-disk.md) | `TestKnownBugAFolderOfVersion0DoesNotOpenOnAFullDisk` |
+| `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | [Partly fixed](bugs/event-misses-older-imports.md) | `TestHigherEvent_isWholeOrRefused`, `TestKnownBugAHigherEventMissesOlderImports` |
 | `repair-counts-cached-damage-again` | Each `repair` on a boat counts again the damaged chunks that it had only cached | checker | [Open](bugs/repair-counts-cached-damage-again.md) | `TestKnownBugRepairCountsCachedDamageAgain` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | [Open](bugs/leads-on-disks-and-files.md) | None: it is only a matter of speed |
 | `a-test-erases-all-restart-markers` | A test with a false clock removes the restart markers and writers' notes of all other tests on the machine | `make test` | [Fixed](bugs/a-test-erases-all-restart-markers.md) | `TestAPeerThatDatesItsCommitsAheadLeavesOthersNotes` |
+| `a-boat-that-left-early` | A starved boat leaves a sound station before it has pinged it | `make test` | [Fixed](bugs/a-boat-that-left-early.md) | `TestABoatThatStoodStillStaysWithItsStation` |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
 | `redone-record-has-only-its-id` | Redoing a put left a record with only its id | edits | [Fixed](bugs/redone-record-has-only-its-id.md) | `TestRedo_BringsTheValuesBack` |
 | `two-restorations-empty-the-record` | A record that two members removed and brought back had only its id | edits | [Fixed](bugs/two-restorations-empty-the-record.md) | `TestRedo_BringsTheValuesBack` |
@@ -345,9 +347,11 @@ Each group has its worst first.
 | `genus-is-refused-as-a-higher-taxon` | The genus Pimephales is refused as an order | fixes | [Fixed](bugs/genus-is-refused-as-a-higher-taxon.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
 | `filled-down-kingdom-makes-a-cycle` | A kingdom that is filled down to the root makes a cycle | fixes | [Fixed](bugs/filled-down-kingdom-makes-a-cycle.md) | `TestRead_rows_without_parents` |
 | `classification-without-genera-gives-a-part` | A classification that ends at families gives a part | fixes | [Fixed](bugs/classification-without-genera-gives-a-part.md) | `TestClassification_withoutGenera` |
+| `classification-with-some-genera` | A classification with only some of a family's genera gives a part | fixes | [Partly fixed](bugs/classification-with-some-genera.md) | `TestClassification_withSomeGenera`, `TestKnownBugAClassificationWithSomeOfAFamilysGeneraIsBelieved` |
 | `later-classification-of-old-build-is-ignored` | An earlier build's classification loses to an older one | fixes | [Open](bugs/later-classification-of-old-build-is-ignored.md) | `TestKnownBugAnEarlierBuildsLaterClassificationLoses` |
-| `unranked-name-passes-for-a-genus` | A higher name whose rank nothing shows passes for a genus | fixes | [Open](whole-taxa.md#what-is-left) | `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
+| `unranked-name-passes-for-a-genus` | A higher name whose rank nothing shows passes for a genus | fixes | [Partly fixed](whole-taxa.md#what-is-left) | `TestUnclassifiedTaxon_isWholeOrRefused`, `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
 | `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Open](bugs/upgraded-polygon-gives-a-part.md) | `TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord` |
+| `polygon-without-margin-is-measured-as-aboard` | At sea, a dry run calls a polygon aboard whose query exits 3 | fixes | [Fixed](bugs/polygon-without-margin-is-measured-as-aboard.md) | `TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks` |
 | `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Open](short-answers.md#areas-and-datums) | `TestKnownBugAnAreaMissesARecordOnAnUnknownDatum` |
 | `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
 | `bycatch-sheet-is-joined-as-events` | A workbook's later sheet of catches is joined as events: a herring gets a porpoise's sex and count, and the porpoise is no record | fixes | [Fixed](bugs/bycatch-sheet-is-joined-as-events.md) | `TestOtherTables` |
@@ -359,7 +363,7 @@ Each group has its worst first.
 | `doubles-check-misses-older-imports` | A renamed file doubles its records with exit 0 if an older build had imported it, though the new build refuses its own such doubles | fixes | [Fixed](bugs/doubles-check-misses-older-imports.md) | `TestDoubles_OfAnEarlierBuildsImport` |
 | `formatted-codes-share-made-ids` | Haul 24-001 of a second workbook replaces the records of haul 23-001, with exit 0, as made ids go by the stored number | fixes | [Fixed](bugs/formatted-codes-share-made-ids.md) | `TestCodesThatDifferOnlyInTheirFormat` |
 | `formatted-event-id-loses-its-event` | An eventID 1 that only one of two tables shows as H001 no longer finds its event, so records lose their place and date | fixes | [Fixed](bugs/formatted-event-id-loses-its-event.md) | `TestLinks` |
-| `gdal-name-filter-gives-a-part` | GDAL's -where "scientificName='…'" now misses names with a + or in another case, with exit 0, and fails for '' (regression) | fixes | [Partly fixed](bugs/gdal-name-filter-gives-a-part.md) | `TestGDAL_FindsANameWithAPlus` |
+| `gdal-name-filter-gives-a-part` | GDAL's -where "scientificName='…'" now misses names with a + or in another case, with exit 0, and fails for '' (regression) | fixes | [Fixed](bugs/gdal-name-filter-gives-a-part.md) | `TestGDAL_FindsANameWithAPlus`, `TestGDAL_FindsANameInAnyCase` |
 | `metres-shown-as-km-are-multiplied` | A workbook's 1500 m that is shown as `1.5 km` is imported as 1,500,000 m; and a latitude shown as `55.50 degs` becomes text | fixes | [Fixed](bugs/metres-shown-as-km-are-multiplied.md) | `TestNumberFormats` |
 | `one-missing-mark-makes-rectangles-numbers` | One -9 among ICES rectangles turns 37E9 into the number 37000000000 again | fixes | [Fixed](bugs/one-missing-mark-makes-rectangles-numbers.md) | `TestRespellNumbers` |
 | `page-says-saved-and-sends-nothing` | After a save whose answer was lost, typing the old value back and pressing Save says "Saved." and writes nothing | fixes | [Fixed](bugs/page-says-saved-and-sends-nothing.md) | `web/test/unshown.test.js` |
@@ -369,12 +373,14 @@ Each group has its worst first.
 | `patch-cannot-be-undone-after-its-put` | A patch could not be undone once the put under it had been | checker | [Fixed](bugs/patch-cannot-be-undone-after-its-put.md) | `test/oracle` |
 | `record-moved-to-its-own-cruise-makes-a-cycle` | A record that was moved to its own cruise put that cruise under itself | fixes | [Fixed](bugs/record-moved-to-its-own-cruise-makes-a-cycle.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `upgrade-empties-a-record-that-was-brought-back` | An upgrade empties a record that another member's edit has kept alive | fixes | [Fixed](bugs/upgrade-empties-a-record-that-was-brought-back.md) | `TestUpgradeAtSea_OneRootHasOneAnswer` |
+| `revert-keeps-haul-and-undoes-its-cruise` | A revert leaves a record's new haul, and undoes the events above it | clients | [Fixed](bugs/revert-keeps-haul-and-undoes-its-cruise.md) | `TestRevertOfAMove_LeavesAllAboveAnEventThatWasConfirmed` |
 | `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Fixed](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_KeepsEventsWhole` |
 | `twice-rescued-import-is-written-again` | The same file contests later corrections, if its import came back by a rescue of a rescue | fixes | [Fixed](bugs/twice-rescued-import-is-written-again.md) | `TestAnImportThatWasRescuedTwiceIsNotWrittenAgain` |
 | `moved-fish-gives-haul-anothers-catch` | After a fish was moved, an archive gave its new haul the old haul's catch | fixes | [Fixed](bugs/moved-fish-gives-haul-anothers-catch.md) | `TestArchiveExport_MeasurementsOfAChangedEvent` |
 | `revert-at-sea-takes-a-move-for-a-rename` | A revert took a later move to another haul for a rename, and overwrote its station | fixes | [Fixed](bugs/revert-at-sea-takes-a-move-for-a-rename.md) | `TestRevertOfAMove_WaitsForAHaulThatIsNotAboard`, `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` |
 | `undoing-a-put-and-its-delete-revives-a-record` | Undoing a put and then its delete revives a record that had been deleted before both | the oracle | [Fixed](bugs/undoing-a-put-and-its-delete-revives-a-record.md) | `test/oracle` |
 | `undone-delete-wakes-an-undone-row` | Undoing a delete brings back the values of an undone row | the oracle | [Fixed](bugs/undone-delete-wakes-an-undone-row.md) | `TestRevert_OfADeleteWakesNoOtherUndoneRow` |
+| `undone-put-contests-a-redone-row` | An undone put leaves a `_deleted` conflict in a row that was redone meanwhile | the oracle | [Open](bugs/undone-put-contests-a-redone-row.md) | `TestKnownBugAnUndonePutContestsARowThatWasRedoneMeanwhile` |
 | `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |
 | `ask-skips-a-rescued-revert` | A rescued revert deleted many records of others without asking | edits | [Fixed](bugs/ask-skips-a-rescued-revert.md) | `TestRescue_AsksBeforeARevertDeletesOthersRecords` |
 | `sync-after-failed-count-omits-a-conflict` | After a sync that couldn't count, the next left out a conflict of the meantime | edits | [Fixed](bugs/sync-after-failed-count-omits-a-conflict.md) | `TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime` |
@@ -391,6 +397,8 @@ Each group has its worst first.
 | `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
+| `rescue-revert-undoes-the-wrong-member` | Undoing a rescue undoes the current member's work, if its folder had not heard of the revocation | operations | [Fixed](bugs/rescue-revert-undoes-the-wrong-member.md) | `TestRescue_FromAFolderThatHasNotHeardOfTheRevocation` |
+| `rescue-after-restore-never-commits` | After a restore of all stations, a rescue exits 3 at any timeout | operations | [Fixed](bugs/rescue-after-restore-never-commits.md) | `TestRescue_OnRootsWhoseCommitsHaveComeBackWithoutThem` |
 | `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Partly fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAnotherFoldersFileLeavesARecordUndone` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
@@ -498,7 +506,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K4 | See `update-writes-rounded-cells` | [Fixed](bugs/update-writes-rounded-cells.md) | `TestUpdateColumn/rounded`, `TestUpdateColumn/seconds_cut` |
 | K5 | See `update-drops-meant-edit` | [Fixed](bugs/update-drops-meant-edit.md) | `TestUpdateColumn/zeros_kept_elsewhere` |
 | K6 | See `revert-brings-back-removed-field` | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
-| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
 | K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | Partly fixed | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
 | K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
 | K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | Open | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
@@ -545,7 +553,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | [Fixed](bugs/count-rests-on-one-station.md) | `TestALyingStation_whoseFellowsAreDown` |
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
 | K53 | A manual boat's first `status` after its link has broken says `online` | [Fixed](bugs/manual-boat-online-after-a-break.md) | `TestAManualBoatIsOfflineOnceItsLinkHasBroken` |
-| K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
+| K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | [Open](bugs/what-a-hostile-station-can-send.md#why-it-needs-a-new-protocol) | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | [Fixed](bugs/made-up-root-is-read.md) | `TestMadeUpRoot` |
 | K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` |
@@ -575,7 +583,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K81 | 250 stations settle about 90 large calls a minute, and more pile up without end | [Open: a matter of speed](bugs/waits-that-remain-after-a-loss.md) | None |
 | K82 | See `borrowed-rows-are-closed` | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | K83 | A witness's machine was lost during `verify --all-copies` on 250 stations, perhaps for want of memory | [Open: not reproduced](bugs/waits-that-remain-after-a-loss.md) | None |
-| K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | Open | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
+| K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | [Open](bugs/a-wrong-base-stops-edits.md) | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
 | K85 | A builder with faulty memory gets a hash wrong | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
 | K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | [Partly fixed](bugs/recompute-needs-one-large-disk.md) | `TestOneWritersManyEditsAreSortedInManyJobs`, `TestRoomToRebuildIsThatOfAStationsPart`, `TestKnownBugARebuildNeedsRoomForEveryEdit` |
 | K87 | Stations that are all restored from backups of different times have a head that can't be read | Open | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
@@ -602,7 +610,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | [Partly fixed](bugs/new-name-ends-a-search-by-taxon.md) | `TestAKeptTaxonPlacesANewName`, `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea` |
 | K109 | At sea an edit of a new record can't be undone | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `TestRevertAtSea_EditsOfANewRecord` |
 | K110 | See `revert-lists-only-1000` | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
-| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow`, `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`, `TestKnownBugALargeEditedRowIsRefusedAfterARestore` |
+| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow`, `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`, `TestLargeRow_afterARestore` |
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
 | K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | [Partly fixed](bugs/history-gives-up-on-a-long-indexing.md) | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
 | K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
