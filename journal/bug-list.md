@@ -201,6 +201,7 @@ Each group has its worst first.
 | `added-fid-column-is-dropped` | A column `FID`, `objectID` or `X` that is added to an export is dropped without a word, whatever it holds | fixes | [Fixed](bugs/added-fid-column-is-dropped.md) | `TestColumnsThatAreAddedToAnExport` |
 | `added-zero-is-dropped-unlisted` | An edit of station `1.1` to `1.10`, or of `7` to `007`, is dropped, is not listed, and `--edited` doesn't write it | fixes | [Fixed](bugs/added-zero-is-dropped-unlisted.md) | `TestUpdateColumn/zeros_added` |
 | `author-without-points-narrows-taxon` | `--taxon "Nephtys ciliata (OF Müller, 1776)"` finds 1 of 10 records, with exit 0 | fixes | [Fixed](bugs/author-without-points-narrows-taxon.md) | `TestTaxonKey` |
+| `linnaeus-without-point` | `--taxon "Gadus morhua (L)"` finds 1 of 4 records, with exit 0 | clients | [Fixed](bugs/linnaeus-without-point.md) | `TestTaxon_withLinnaeusWithoutHisPoint` |
 | `boat-follows-a-cut-off-station` | A boat follows a station that is cut off, and its old answers are not marked stale | recorder | [Fixed](bugs/boat-follows-a-cut-off-station.md) | `TestStale_BehindAStationThatIsCutOff` |
 | `clade-or-ecotype-passes-for-an-author` | `delete --taxon "Orcinus orca Type B"` deletes Type A too, and likewise other clades, hybrids and `sp.` | clients | [Fixed](bugs/clade-or-ecotype-passes-for-an-author.md) | `TestTaxon_is_never_widened` |
 | `consent-covers-later-records` | A yes to "this deletes 12 records" deletes 512, with others' edits made meanwhile, and no conflict | clients | [Fixed](bugs/consent-covers-later-records.md) | `TestConsentCoversOnlyWhatWasCounted` |

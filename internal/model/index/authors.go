@@ -24,6 +24,11 @@ type doubt struct {
 	matters  bool // a record is in the taxon only if they are an author's
 }
 
+// mayBeLinnaeus reports whether the doubtful words are his bare letter, and what may follow an author.
+func (d *doubt) mayBeLinnaeus() bool {
+	return (*d.taxon)[d.sure] == linnaeus && d.taxon.mayEndInAuthor(d.sure)
+}
+
 // sureWords counts the words of t that are known to be a name. "Gadus morhua" shows by its case that both are.
 func (t taxon) sureWords() int {
 	for i := 1; i < len(t); i++ {
@@ -85,7 +90,7 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 			*d.taxon = t[:d.authorAt]
 		} else if len(t.presumed()) < len(t) {
 			*d.taxon = t.presumed()
-		} else if slices.ContainsFunc(t[d.sure:], surname.MatchString) {
+		} else if slices.ContainsFunc(t[d.sure:], surname.MatchString) || d.mayBeLinnaeus() {
 			u := Unsettled{t, d.sure}
 			if m.unsettled = append(m.unsettled, u); d.matters {
 				return u.Refusal()
@@ -157,6 +162,7 @@ func (d *doubt) see(s record.State) {
 		whole := t.begins(text)
 		near, within = true, within || whole
 		switch n := len(name); {
+		case whole && d.mayBeLinnaeus(): // a record that has it too shows nothing
 		case whole && taxon(nameWords(string(text))[:len(t)]).sureWords() == len(t): // as in "Raja clavata, 1758"
 			d.isName = true
 		case whole && n >= len(t) && (!slices.ContainsFunc(name[d.sure:len(t)], isCapitalised) || !t.mayEndInAuthor(d.sure) || beginsWithAuthor(nameWords(string(text))[n:])):

@@ -34,6 +34,9 @@ var (
 	alsoLabels = strings.Fields("gray dana darwin")
 )
 
+// linnaeus is the one author who is cited by a letter, and some lists leave out its point.
+const linnaeus = "L"
+
 const labelWords = `spp?|strain|isolate|(sub)?clade|(eco|sero|morpho|geno|ribo)?type|group|lineage|morph|form|(sero|bio|patho|culti)var`
 
 const yearPattern = `(1[789]|20)\d\d(\pL|\?|[-–/:]\d{1,4})?\.?`
@@ -157,6 +160,8 @@ func (t taxon) isCode(i int) bool {
 		return false
 	case beforeLabel.MatchString(bare(t[i-1])):
 		return true
+	case t[i] == "("+linnaeus+")" && i > 1 && isEpithet(t[i-1], true):
+		return false
 	case yearWord.MatchString(bare(next)):
 		return letters <= longestCode && !strings.HasSuffix(next, ")") && !isListed(joiners, t[i-1]) && !(i > 2 && isCapitalised(t[i-1]))
 	}

@@ -66,3 +66,26 @@ func TestTaxonKey(t *testing.T) {
 		}
 	}
 }
+
+func TestTaxon_withLinnaeusWithoutHisPoint(t *testing.T) {
+	cod := []string{"Gadus morhua", "Gadus morhua L.", "Gadus morhua Linnaeus, 1758", "Gadus morhua (L)", "Gadus morhua L"}
+	if got, err := inTaxon(t, "Gadus morhua (L)", append(cod, "Gadus ogac (L)")); err != nil || !slices.Equal(got, cod) {
+		t.Errorf("in brackets it finds %q, %v", got, err)
+	}
+	for _, records := range [][]string{cod[:1], cod[:4], cod} {
+		for _, taxon := range []string{"Gadus morhua L", "Gadus morhua L 1758"} {
+			if got, err := inTaxon(t, taxon, records); !errors.Is(err, op.ErrBadInput) {
+				t.Errorf("%s, which may have a label, finds %q, %v", taxon, got, err)
+			}
+		}
+	}
+	for _, names := range [][]string{{"Gadus morhua L", "Gadus ogac"}, {"Gadus morhua (M)", "Gadus morhua"}, {"Copepoda (L)", "Copepoda"},
+		{"Capitella sp. L", "Capitella sp. A"}, {"Capitella sp (L)", "Capitella sp"}, {"Orcinus orca type (L)", "Orcinus orca type A"}} {
+		if got, err := inTaxon(t, names[0], names); err != nil || !slices.Equal(got, names[:1]) {
+			t.Errorf("%s finds %q, %v", names[0], got, err)
+		}
+	}
+	if got, err := inTaxon(t, "Gadus morhua l", cod); err != nil || !slices.Equal(got, cod[4:]) {
+		t.Errorf("as the refusal spells a label, it finds %q, %v", got, err)
+	}
+}
