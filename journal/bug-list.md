@@ -316,10 +316,15 @@ Each group has its worst first.
 | `young-swap-root-is-collected` | The head that a swap made is collected with its older base | fixes | [Partly fixed](bugs/young-swap-root-is-collected.md) | `TestRetention_OfASwapByFileOutlastsTheStationThatWasCalled`, `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
+| `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
+| `idle-sync-leaves-the-ledger-behind` | After a sync that brought nothing, an import at sea still says to sync first | the importer's tests | [Fixed](bugs/idle-sync-leaves-the-ledger-behind.md) | `TestLedgerIsRebuiltByASyncThatBringsNothing` |
+| `copy-waits-for-a-slow-builder` | A custodian waits two minutes for a slow builder, if the partner that has a copy has missed a ping | custody's tests | [Fixed](bugs/copy-waits-for-a-slow-builder.md) | `TestCopyFromASlowBuilderIsTakenFromAPartnerThatSeemsDown` |
+| `starved-repair-exits-late` | On an overloaded machine, a `repair` of what is lost for good exits late | custody's tests | [Partly fixed](bugs/starved-repair-exits-late.md) | `TestRepair_EndsInTimeWithWorkBetweenItsWaits`, `TestKnownBugAStarvedRepairExitsLate` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | [Partly fixed](bugs/event-misses-older-imports.md) | `TestHigherEvent_isWholeOrRefused`, `TestKnownBugAHigherEventMissesOlderImports` |
 | `repair-counts-cached-damage-again` | Each `repair` on a boat counts again the damaged chunks that it had only cached | checker | [Open](bugs/repair-counts-cached-damage-again.md) | `TestKnownBugRepairCountsCachedDamageAgain` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` for three weeks, which matters only on a machine that runs the tests | stress | [Open](bugs/leads-on-disks-and-files.md) | None: it is only a matter of speed |
 | `a-test-erases-all-restart-markers` | A test with a false clock removes the restart markers and writers' notes of all other tests on the machine | `make test` | [Fixed](bugs/a-test-erases-all-restart-markers.md) | `TestAPeerThatDatesItsCommitsAheadLeavesOthersNotes` |
+| `a-boat-that-left-early` | A starved boat leaves a sound station before it has pinged it | `make test` | [Fixed](bugs/a-boat-that-left-early.md) | `TestABoatThatStoodStillStaysWithItsStation` |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
 | `redone-record-has-only-its-id` | Redoing a put left a record with only its id | edits | [Fixed](bugs/redone-record-has-only-its-id.md) | `TestRedo_BringsTheValuesBack` |
 | `two-restorations-empty-the-record` | A record that two members removed and brought back had only its id | edits | [Fixed](bugs/two-restorations-empty-the-record.md) | `TestRedo_BringsTheValuesBack` |
@@ -368,12 +373,14 @@ Each group has its worst first.
 | `patch-cannot-be-undone-after-its-put` | A patch could not be undone once the put under it had been | checker | [Fixed](bugs/patch-cannot-be-undone-after-its-put.md) | `test/oracle` |
 | `record-moved-to-its-own-cruise-makes-a-cycle` | A record that was moved to its own cruise put that cruise under itself | fixes | [Fixed](bugs/record-moved-to-its-own-cruise-makes-a-cycle.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `upgrade-empties-a-record-that-was-brought-back` | An upgrade empties a record that another member's edit has kept alive | fixes | [Fixed](bugs/upgrade-empties-a-record-that-was-brought-back.md) | `TestUpgradeAtSea_OneRootHasOneAnswer` |
+| `revert-keeps-haul-and-undoes-its-cruise` | A revert leaves a record's new haul, and undoes the events above it | clients | [Fixed](bugs/revert-keeps-haul-and-undoes-its-cruise.md) | `TestRevertOfAMove_LeavesAllAboveAnEventThatWasConfirmed` |
 | `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Fixed](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_KeepsEventsWhole` |
 | `twice-rescued-import-is-written-again` | The same file contests later corrections, if its import came back by a rescue of a rescue | fixes | [Fixed](bugs/twice-rescued-import-is-written-again.md) | `TestAnImportThatWasRescuedTwiceIsNotWrittenAgain` |
 | `moved-fish-gives-haul-anothers-catch` | After a fish was moved, an archive gave its new haul the old haul's catch | fixes | [Fixed](bugs/moved-fish-gives-haul-anothers-catch.md) | `TestArchiveExport_MeasurementsOfAChangedEvent` |
 | `revert-at-sea-takes-a-move-for-a-rename` | A revert took a later move to another haul for a rename, and overwrote its station | fixes | [Fixed](bugs/revert-at-sea-takes-a-move-for-a-rename.md) | `TestRevertOfAMove_WaitsForAHaulThatIsNotAboard`, `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` |
 | `undoing-a-put-and-its-delete-revives-a-record` | Undoing a put and then its delete revives a record that had been deleted before both | the oracle | [Fixed](bugs/undoing-a-put-and-its-delete-revives-a-record.md) | `test/oracle` |
 | `undone-delete-wakes-an-undone-row` | Undoing a delete brings back the values of an undone row | the oracle | [Fixed](bugs/undone-delete-wakes-an-undone-row.md) | `TestRevert_OfADeleteWakesNoOtherUndoneRow` |
+| `undone-put-contests-a-redone-row` | An undone put leaves a `_deleted` conflict in a row that was redone meanwhile | the oracle | [Open](bugs/undone-put-contests-a-redone-row.md) | `TestKnownBugAnUndonePutContestsARowThatWasRedoneMeanwhile` |
 | `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |
 | `ask-skips-a-rescued-revert` | A rescued revert deleted many records of others without asking | edits | [Fixed](bugs/ask-skips-a-rescued-revert.md) | `TestRescue_AsksBeforeARevertDeletesOthersRecords` |
 | `sync-after-failed-count-omits-a-conflict` | After a sync that couldn't count, the next left out a conflict of the meantime | edits | [Fixed](bugs/sync-after-failed-count-omits-a-conflict.md) | `TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime` |
@@ -390,6 +397,8 @@ Each group has its worst first.
 | `record-moved-to-a-cruise-drags-it-under-its-old-one` | A record that is moved to a top event stays under its old cruise | fixes | [Fixed](bugs/record-moved-to-a-cruise-drags-it-under-its-old-one.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `flat-record-joins-a-strangers-cruise` | Correcting a record's haul puts it under an unrelated survey's cruise | fixes | [Fixed](bugs/flat-record-joins-a-strangers-cruise.md) | `TestAMove_AmongSurveysThatNameNoDataSet` |
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
+| `rescue-revert-undoes-the-wrong-member` | Undoing a rescue undoes the current member's work, if its folder had not heard of the revocation | operations | [Fixed](bugs/rescue-revert-undoes-the-wrong-member.md) | `TestRescue_FromAFolderThatHasNotHeardOfTheRevocation` |
+| `rescue-after-restore-never-commits` | After a restore of all stations, a rescue exits 3 at any timeout | operations | [Fixed](bugs/rescue-after-restore-never-commits.md) | `TestRescue_OnRootsWhoseCommitsHaveComeBackWithoutThem` |
 | `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Partly fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAnotherFoldersFileLeavesARecordUndone` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
@@ -444,8 +453,14 @@ Each group has its worst first.
 | `tagged-root-is-unknown-at-sea` | A boat can't read a root that it has tagged and fetched whole once no station is in reach, unless that root was once its head | fixes | [Fixed](bugs/tagged-root-is-unknown-at-sea.md) | `TestABoatFindsItsTaggedRootAtSea` |
 | `stand-in-keeps-only-a-part` | A stand-in that confirmed a segment kept only a part of it | fixes | [Fixed](bugs/stand-in-keeps-only-a-part.md) | `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` |
 | `linked-backup-empties-the-ballast` | After a backup by hard links, a peer with a full disk can neither `release` nor `gc` | fixes | [Fixed](bugs/linked-backup-empties-the-ballast.md) | `TestBallast_ThatABackupSharesIsMadeAnew` |
-| `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Open](bugs/maker-cannot-read-its-late-commit.md) | `TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot` |
+| `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Fixed](bugs/maker-cannot-read-its-late-commit.md) | `TestCommitOnACollectedRoot_IsReadByItsBoat`, `TestCommitOnACollectedRoot_IsReadByItsBoatAfterGC` |
 | `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Fixed](bugs/neighbours-commit-root-is-unreadable.md) | `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestANeighboursSwapOnANewerRootIsReadAtSea` |
+| `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Open](bugs/neighbours-commit-root-is-unreadable.md) | `TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea` |
+| `sheet-move-keeps-old-cruise` | A sheet moves a record to another haul, and leaves it in its old cruise | clients | [Fixed](bugs/sheet-move-keeps-old-cruise.md) | `TestUpdateOfEvents/moved_among_imported_records` |
+| `fread-doubles-quotes` | An export that has been through R's data.table turns every list into broken text | clients | [Fixed](bugs/fread-doubles-quotes.md) | `TestUpdateColumn/doubled_quotes` |
+| `pandas-parquet-adds-geometry` | A GeoParquet export that pandas has saved gives every record a field `geometry` | clients | [Fixed](bugs/pandas-parquet-adds-geometry.md) | `TestUpdateFromParquetThatHasLostItsMetadata` |
+| `readr-makes-numbers-of-codes` | An export that has been through readr has `3700` written over the rectangle `37F2` | clients | [Fixed](bugs/readr-makes-numbers-of-codes.md) | `TestUpdateColumn/exponents_in_readr` |
+| `gdal-makes-female-zero` | An export whose types GDAL has guessed has `0` written over `F` and `no` | clients | [Fixed](bugs/gdal-makes-female-zero.md) | `TestUpdateColumn/words_made_bits` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
@@ -493,12 +508,14 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K6 | See `revert-brings-back-removed-field` | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
 | K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
 | K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | Partly fixed | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
+| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | [Partly fixed](limits-of-recovery.md#a-commit-that-was-given-up-settles-by-way-of-another-boat) | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
 | K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | Open | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
+| K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | [Open](limits-of-recovery.md#a-tag-lapses-for-a-copy-that-has-never-called) | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
 | K11 | A disk image, or a folder copied before folder version 3, passes for the original | [Partly fixed](bugs/disk-image-removes-a-tag.md) | `TestTag_OutlastsItsRemovalByAnImageOnceBothHaveCalled`, `TestKnownBugADiskImageRemovesItsOriginalsTag` |
 | K12 | See `merge-root-needs-its-station` | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
 | K13 | A `merge` of both branches of a fork needs the peer that made it, even if it is tagged | [Fixed](bugs/merge-of-a-fork-needs-its-peer.md) | `TestMerge_OfAForkOutlivesThePeerThatMadeIt` |
-| K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | [Partly fixed](bugs/restore-leaves-dead-tags.md) | `TestRestore_aTaggedRootIsMadeAgain`, `TestKnownBugALostTaggedRootWithManyEditsIsNotMadeAgain` |
+| K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | [Partly fixed](bugs/restore-leaves-dead-tags.md) | `TestRestore_aTaggedRootIsMadeAgain`, `TestRestore_aTaggedRootWithManyEditsIsMadeAgainByItsTag`, `TestKnownBugALostTaggedRootWithAForkIsNotMadeAgain` |
 | K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_OnAFullDiskCostsNoKeptData` |
 | K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_ASecondOneCostsNoNewerData` |
 | K17 | A backup from before folder version 4 doesn't learn of the imports that such a build made later | [Partly fixed](bugs/old-backup-misses-an-edited-import.md) | `TestOldLogInPort` |
@@ -530,8 +547,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | [Fixed](bugs/archive-leaves-in-another-shape.md) | `TestOutline` |
 | K44 | A commit that exited 1 on a failing disk is there after a reboot | Open | `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` |
 | K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | [Fixed](bugs/tag-is-unclaimed-in-silence.md) | `unreachable.txtar` |
-| K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | Open | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
-| K47 | All stations of an earlier, smaller fleet take themselves for the whole, if each whole machine goes back | Open | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
+| K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | [Open](limits-of-freshness.md#whole-machines-that-go-back) | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
+| K47 | All stations of an earlier, smaller fleet take themselves for the whole, if each whole machine goes back | [Open](limits-of-freshness.md#whole-machines-that-go-back) | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
 | K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | [Partly fixed](bugs/forgotten-root-goes-unnoticed.md) | `TestDisksThatWereRolledBackAreShownUpByABoat`, `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
 | K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | [Partly fixed](bugs/forgotten-root-goes-unnoticed.md) | `TestAWitnessResumedWithItsMemoryIsShownUpByABoat`, `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
 | K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
@@ -539,16 +556,18 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
 | K53 | A manual boat's first `status` after its link has broken says `online` | [Fixed](bugs/manual-boat-online-after-a-break.md) | `TestAManualBoatIsOfflineOnceItsLinkHasBroken` |
 | K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
+| K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | [Open](bugs/what-a-hostile-station-can-send.md#why-no-check-between-the-stations-is-enough) | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
+| K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | [Open](bugs/what-a-hostile-station-can-send.md#why-it-needs-a-new-protocol) | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | [Fixed](bugs/made-up-root-is-read.md) | `TestMadeUpRoot` |
-| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` |
+| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | [Open](bugs/a-station-is-believed.md) | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` |
 | K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | [Partly fixed](bugs/revocation-that-has-not-arrived.md) | `TestRevoke_HoldsAtAStationThatHasJustComeBack`; the rest is a proved limit, `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
 | K59 | A boat at sea serves a member that was revoked since it sailed | [Open](bugs/revocation-that-has-not-arrived.md) | A proved limit: `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
 | K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | [Partly fixed](bugs/used-token-passes-at-sea.md) | `TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember`, `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` |
-| K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | Open | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
-| K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | [Partly fixed](bugs/uploads-and-unread-answers-fill-memory.md) | `TestUploadQueue`, `TestHundredsOfMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory`, `TestKnownBugAFewMembersRunHundredsOfRequestsAtOnce` |
-| K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
-| K64 | A hostile station splits the witnesses evenly over a shared tag | Open | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
+| K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | [Open](bugs/a-greeting-ends-a-term.md#still-open) | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
+| K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | [Partly fixed](bugs/uploads-and-unread-answers-fill-memory.md) | `TestUploadQueue`, `TestHundredsOfMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory`, `TestCrowd_AFewMembersDoNotRunHundredsOfRequests`, `TestKnownBugManyMembersRunHundredsOfRequestsAtOnce` |
+| K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | [Open](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses) | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
+| K64 | A hostile station splits the witnesses evenly over a shared tag | [Open](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses) | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
 | K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysMadeUpStepsRenewNoTimeout` |
 | K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | [Fixed](bugs/liars-delay-catching-up.md) | `TestHearing_behindStationsThatNeverDeliver` |
 | K67 | There are no quotas on what a member writes, tags or asks | [Open](bugs/there-are-no-quotas.md) | `TestKnownBugABoatWinsEveryConflictByItsDates` |
@@ -568,10 +587,10 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K81 | 250 stations settle about 90 large calls a minute, and more pile up without end | [Open: a matter of speed](bugs/waits-that-remain-after-a-loss.md) | None |
 | K82 | See `borrowed-rows-are-closed` | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | K83 | A witness's machine was lost during `verify --all-copies` on 250 stations, perhaps for want of memory | [Open: not reproduced](bugs/waits-that-remain-after-a-loss.md) | None |
-| K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | Open | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
+| K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | [Open](bugs/a-wrong-base-stops-edits.md) | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
 | K85 | A builder with faulty memory gets a hash wrong | [Fixed](bugs/faulty-station-makes-a-wrong-root.md) | `TestFaultyStation` |
 | K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | [Partly fixed](bugs/recompute-needs-one-large-disk.md) | `TestOneWritersManyEditsAreSortedInManyJobs`, `TestRoomToRebuildIsThatOfAStationsPart`, `TestKnownBugARebuildNeedsRoomForEveryEdit` |
-| K87 | Stations that are all restored from backups of different times have a head that can't be read | Open | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
+| K87 | Stations that are all restored from backups of different times have a head that can't be read | [Open](limits-of-freshness.md#a-head-that-cant-be-read) | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
 | K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | [Partly fixed](bugs/cut-off-station-refuses-a-member.md) | `TestAStationThatMissedAJoin_AtAStationThatItDoesNotList`; the rest is a proved limit, `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
 | K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | [Fixed](bugs/racing-joins-spend-a-token.md) | `TestJoinsThatHaveSplitTheWitnessesHaveOneWinner` |
 | K90 | `retire` exits 3 for as long as tags come faster than its calls return | [Fixed](bugs/retire-stalls-on-a-busy-fleet.md) | `TestRetire_EndsWhileTagsKeepComing` |
@@ -602,7 +621,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K115 | A peer with tens of millions of pending edits passes 700 MiB | [Not reproduced](bugs/memory-with-many-pending-edits.md) | None |
 | K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | [Fixed](bugs/liars-delay-catching-up.md) | `TestHear_fetchesOneRootOnce` |
 | K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | [Partly fixed](bugs/full-disk-stops-a-query.md) | `TestAFullDiskReadsTwoRootsAsOne`, `TestSpool_GoesOnElsewhereOnceItsDiskIsFull`, `TestKnownBugADiskWithNoByteFreeCannotReadTwoRootsAsOne` |
-| K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | Open | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
+| K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | [Open](bugs/copied-folder-gives-up-a-tagged-root.md#attempts-to-break-it) | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
 | K119 | If the sequencer is lost while its standby is too busy to answer, a large epoch is built again from its start | [Fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestScenarios/starved-standby` |
 | K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugSmallCallsWaitForMoreThanAnEighthThatHang` |
 | K121 | With two custodians down, a new segment that the stand-in misses stays on one disk | [Fixed](bugs/a-stand-in-misses-segments.md) | `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` |
@@ -616,7 +635,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |
 | K130 | Three tests were made to run alone after they had failed | [Partly fixed](bugs/shore-tests-on-a-busy-machine.md) | `TestKnownBugAStarvedRepairExitsLate`, `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime`, `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` |
 | K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
-| K132 | Its test counted two requests for one | [Partly fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
+| K132 | Its test counted two requests for one | [Fixed](bugs/tests-of-timeouts-fail-by-chance.md) | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
 | K133 | Two tests depend on a station that may be starved | [Open: not reproduced](bugs/shore-tests-on-a-busy-machine.md) | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
 | K134 | One test passes with no margin at 250 stations, and another was given fixed dice | [Partly fixed](bugs/a-busy-standby-loses-an-epoch.md) | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
 | K135 | New seeds of the oracle of edits fail about once in 50 to 200, and most failures were real bugs | [Partly fixed](edit-check.md) | `test/editcheck` |

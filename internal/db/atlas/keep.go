@@ -148,7 +148,7 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 	}
 	defer db.Hold(root.Hash)() // or it could expire just as it becomes the head
 	if slices.Contains(db.Head().Bases, root.Hash) {
-		return nil // without queueing behind a refresh
+		return db.cfg.BeforeHeadMoves(ctx, history.Settled(root.Hash)) // without queueing behind a refresh
 	}
 	ctx, err := db.keepMu.Take(ctx)
 	if err != nil {
