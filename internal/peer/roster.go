@@ -130,6 +130,9 @@ func (p *Peer) retireSelf(ctx context.Context) error {
 	if err == nil {
 		err = p.Directory.HandOnCalls(op.Afresh(ctx))
 	}
+	if err == nil {
+		s.AwaitRelease(ctx)
+	}
 	return cmp.Or(p.refuseLast(p.Self.ID()), err)
 }
 

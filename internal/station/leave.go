@@ -3,7 +3,9 @@ package station
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -49,4 +51,26 @@ func (s *Station) tryToLeave(ctx context.Context, retire func() error) (left boo
 // serveStay looks at the roster last, as a station that leaves changes that before it stops asking.
 func (s *Station) serveStay(context.Context, member.Member, bool) (bool, error) {
 	return readWitness(s, (*quorum.Witness).Intact) && s.leaving.Load() == 0 && !s.custody.Retired(), nil
+}
+
+const (
+	// releaseTimeout is time for many hearings. Witnesses that need longer are waiting for some other station.
+	releaseTimeout  = 20 * time.Second
+	releaseInterval = 100 * time.Millisecond
+)
+
+// AwaitRelease keeps a station that has retired in reach while the witnesses, or those next in line, may still need to hear it.
+// If several went unheard, no root would be fresh until their loss was accepted.
+func (s *Station) AwaitRelease(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, op.Spare(ctx, releaseTimeout))
+	defer cancel()
+	needsIt := func(r recollection) bool { return r.MayNeed(s.self) }
+	for {
+		line := s.roster().Succession()
+		asked := peers.Up(s.x, line[:min(len(line), 2*member.MaxWitnesses)])
+		answers := peers.AskEach[quorum.Lives, recollection](ctx, s.x, asked, recallMethod, quorum.Lives{})
+		if !slices.ContainsFunc(slices.Collect(maps.Values(answers)), needsIt) || op.Sleep(ctx, releaseInterval) != nil {
+			return
+		}
+	}
 }

@@ -71,6 +71,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A station lacked what it had just settled for a boat](own-head-lags-a-call.md)
 
 ## Retiring and collecting
+- [Witnesses that retired together left no sync fresh](clean-retirements-end-fresh.md)
 - [`retire` and `all_copies` called the shore safe too soon](retire-exits-before-old-roots-are-handed-on.md)
 - [Roots that only one peer had named were lost with it, even if tagged](retire-loses-roots-that-it-returned.md)
 - [The last two stations could both retire](last-two-stations-can-both-retire.md)

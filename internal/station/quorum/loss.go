@@ -38,6 +38,12 @@ func (p Past) Withholds() bool { return len(p.Owed) > 0 || p.Restored }
 // IsRidOfLoss reports whether the station neither withholds nor has yet to find out that it must.
 func (r Recollection) IsRidOfLoss() bool { return !r.Past.Withholds() && !r.Restored }
 
+// MayNeed reports whether the station still tells of a set of witnesses with id in it, which a hearing may then have to cover.
+func (r Recollection) MayNeed(id member.ID) bool {
+	sets := slices.Concat(r.Past.Since, r.Past.Owed, [][]member.ID{r.Past.InForce, r.Standing.Served})
+	return slices.Contains(slices.Concat(sets...), id)
+}
+
 func (w *Witness) withholds() bool {
 	return w.past.Withholds() && slices.Contains(w.roster.Witnesses, w.config.Self)
 }
