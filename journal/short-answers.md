@@ -36,7 +36,7 @@ Two limits remain.
   leaves it out and the map takes it in, so no answer meets both. The promise stands, and the warning names the other way.
 - **A datum whose shift is not known.** Two records that both say "as on the harbour chart" have the same bytes and
   may lie in different places. A real datum that is not among the fourteen is treated alike, though a row in the table
-  would mend that. To refuse would let one such word make an area unsearchable.
+  would mend that. That needs a new protocol, as stations and boats must agree on what a polygon selects. To refuse would let one such word make an area unsearchable.
 
 ## A taxon in no classification
 Take an atlas with no classification, and two records, named Aus and Bus cus. If Aus is a genus, the whole answer to
@@ -59,7 +59,7 @@ under different cruises leave the haul's record the same, so no migration can te
 
 | Option | Outcome |
 |---|---|
-| Follow links in other records | Only events that have records of their own show a link, and most stations have none |
+| Follow links in other records | Only events that have records of their own show a link, and most stations have none. Where one does, the search is [refused](bugs/event-misses-older-imports.md) |
 | Refuse while any older record has a parent event | One whose parent is the top event looks the same, and its answers are whole. Every search by event would be refused |
 | Have a plain import of the same file add the field | Scripts are promised that the same file again changes no record. See [the upgrade](bugs/upgrading-to-folder-7.md) |
 | **Add it by `import --update` of the ids alone** | Chosen as the upgrade step. The former one, `--replace`, undid edits |

@@ -2,6 +2,8 @@ package tags_test
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -122,16 +124,67 @@ func TestCommitOnACollectedRoot_IsReverted(t *testing.T) {
 	}
 }
 
-func TestKnownBugABoatCannotReadItsOwnCommitOnACollectedRoot(t *testing.T) {
+func TestCommitOnACollectedRoot_IsReadByItsBoatAfterGC(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "collected", func(t *testing.T) {
-		f := NewFleet(t, 1, 5)
-		boat, root, _ := backTooLate(f)
-		boat.Reopen(Options{Retention: Brief})
-		Eventually(t, "the boat had given up the base", func() bool { boat.MustCollect(); return boat.HasGivenUp(f.Loaded) })
-		_, err := boat.Ask(Patient, Query{Root: root, Filter: West})
-		Check(t, err)
-	})
+	f := NewFleet(t, 1, 5)
+	boat, root, _ := backTooLate(f)
+	boat.Reopen(Options{Retention: Brief})
+	Eventually(t, "the boat had given up the base", func() bool { boat.MustCollect(); return boat.HasGivenUp(f.Loaded) })
+	_, err := boat.Ask(Patient, Query{Root: root, Filter: West})
+	Check(t, err)
+	if got, want := boat.All(root), f.Stations[0].All(root); len(want) != 5 || !slices.Equal(got, want) {
+		t.Errorf("the boat reads %q, and the station %q", got, want)
+	}
+}
+
+// The boat still retains the base, but has little of it. The stations have what later roots share with it.
+func TestCommitOnACollectedRoot_IsReadByItsBoat(t *testing.T) {
+	t.Parallel()
+	const records = 3000
+	ctx := WithTimeout(Patient, 15*time.Second) // which it may take to find the base collected
+	for name, read := range map[string]func(p *TestPeer, root, head string, w io.Writer) (any, error){
+		"query": func(p *TestPeer, root, _ string, w io.Writer) (any, error) {
+			r, err := p.Query(ctx, Query{Root: root, Scan: true}, w)
+			return r.Records, err
+		},
+		"summary": func(p *TestPeer, root, _ string, w io.Writer) (any, error) {
+			r, err := p.Summary(ctx, SummaryQuery{Root: root, By: []string{"m"}, Scan: true}, w)
+			return r.Records, err
+		},
+		"get": func(p *TestPeer, root, _ string, _ io.Writer) (any, error) {
+			r, err := p.Get(ctx, IDOf(records-1), root)
+			return string(r.Doc), err
+		},
+		"history": func(p *TestPeer, root, _ string, _ io.Writer) (any, error) {
+			h, err := p.History(ctx, IDOf(records-1), root)
+			return len(h.Changes), err
+		},
+		"diff": func(p *TestPeer, root, head string, w io.Writer) (any, error) {
+			return p.DiffWith(ctx, DiffQuery{From: root, To: head}, w)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 5)
+			f.Load(records)
+			station, boat := f.Stations[0], f.Join("boat")
+			base, root := boat.MustSync().Root, boat.MustCommit(Patch(1, `"n":1`))
+			station.MustCommit(Patch(records-1, `"m":1`))
+			station.MustSync()
+			f.AwaitCheckpoint()
+			Eventually(t, "the base was given up", func() bool { station.CollectWith(Brief); return station.HasGivenUp(base) })
+			head := boat.MustSync().Root
+			answer := func(p *TestPeer) string {
+				var out bytes.Buffer
+				result, err := read(p, root, head, &out)
+				Check(t, err)
+				return fmt.Sprint(result, out.String())
+			}
+			if got, want := answer(boat), answer(station); got != want {
+				t.Errorf("the boat answers %.200s, and the station %.200s", got, want)
+			}
+		})
+	}
 }
 
 func TestKnownBugACommitOnACollectedRootCannotBeReverted(t *testing.T) {
