@@ -32,6 +32,7 @@ type Rewriter struct {
 	queue     []*queued
 	bytes     int // of the queue's data
 	free      []*queued
+	failed    error // nothing leaves the queue after that, as it may be made of a wrong chunk
 }
 
 // A Draft is a new chunk, with what its maker knows of it.
@@ -95,7 +96,7 @@ func (w *Rewriter) Close() (err error) {
 		}
 		w.recycle(q)
 	}
-	w.ahead.seen = sighting{}
+	w.ahead.seen, w.failed = sighting{}, nil
 	w.sink, w.frames, w.shortcuts, w.queue = nil, nil, nil, slices.Delete(w.queue, 0, len(w.queue))
 	rewriters.Put(w)
 	return err
@@ -168,21 +169,21 @@ func (w *Rewriter) recycle(q *queued) {
 }
 
 // emit takes from the front of the queue all that needn't wait any longer.
-func (w *Rewriter) emit() (err error) {
+func (w *Rewriter) emit() error {
 	if w.bytes > maxQueuedBytes {
 		w.hasher.Drain()
 	}
 	n := 0
-	for ; n < len(w.queue) && w.queue[n].Done && err == nil; n++ {
+	for ; n < len(w.queue) && w.queue[n].Done && w.failed == nil; n++ {
 		if q := w.queue[n]; q.hash == nil {
-			err = q.check()
+			w.failed = q.check()
 		} else {
-			err = w.store(q)
+			w.failed = w.store(q)
 		}
 		w.recycle(w.queue[n])
 	}
 	w.queue = slices.Delete(w.queue, 0, n)
-	return err
+	return w.failed
 }
 
 func (q *queued) check() error {

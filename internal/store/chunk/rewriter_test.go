@@ -73,6 +73,15 @@ func TestRewriter(t *testing.T) {
 		}
 	})
 
+	t.Run("stores_nothing_after_a_failed_check", func(t *testing.T) {
+		s, c := mustOpen(t, vfs.NewMem(), roomy), testLeaf(seeded(3), 40)
+		check(t, s.PutFrame(wrongCopy(c)))
+		fillsTheQueue := func(like Chunk) Chunk { return New(slices.Concat(like.Data, make([]byte, maxQueuedBytes))) }
+		if _, err := rewrite(t, s, c.Hash, true, fillsTheQueue); !isDamage(err) || s.Stats().ChunksWritten != 1 {
+			t.Errorf("%d chunks are stored, and the error is %v", s.Stats().ChunksWritten, err)
+		}
+	})
+
 	t.Run("its_own_delta_on_a_wrong_base", func(t *testing.T) {
 		s, base := mustOpen(t, vfs.NewMem(), roomy), testLeaf(r, 40)
 		check(t, s.Put(base, Chunk{}))
