@@ -4,12 +4,13 @@
 
 **How it showed.** `--event cruise` found a station's own record, and not those of its hauls, with exit 0.
 
-**Cause.** Up to folder version 5, an import stored only each record's event and its parent. So does a table today that comes with no table of events.
+**Cause.** Up to folder version 5, an import stored only each record's event and its parent.
 
 **Fix.** The matches show which events lie under the one that is asked for. The search is refused if the other filters select a record of the same data set that has one of those as its parent, and names nothing above it.
+That record must have a value of a commit with no header, as those builds wrote. At first any counted, which refused a new table whose stations and hauls both count from 1 (`TestEvent_whoseHaulsAreNumberedLikeStations`).
 `--stated-only` gives the old answer. To add such records to the answer was ruled out: two tables that name no data set may each have a station `1`, and `delete` would take both.
 
-**Cost.** A count among 17,762 records on a lone, busy station took 0.16 s in place of 0.08, as the mean of five. Each search by event first counts its matches by their events, and then the records of those events, if any lie under it. So the ids of its hauls cross the link.
+**Cost.** A count among 17,762 records on a lone, busy station took 0.16 s in place of 0.08, as the mean of five. Each search by event first counts its matches by their events, and then the records of those events, if any lie under it. So the ids of its hauls cross the link. Where names are alike, it also reads the records under those, and the headers of their commits.
 Later pages don't. At sea, what is not aboard isn't checked, and a boat may take two seconds to find that out.
 
 ## What no rule can tell

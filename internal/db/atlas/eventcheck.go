@@ -1,19 +1,21 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 	"tidewater/internal/model/tally"
 )
 
 // eventsAtOnce keeps a question about many events to a megabyte or so.
 const eventsAtOnce = 20_000
 
-// checkEvent refuses a search by event that would miss a record whose parent event its matches put under that one.
+// checkEvent refuses a search by event that would miss an old record whose parent event its matches put under that one.
 // At sea it passes one that is kept.
 func (c searchCheck) checkEvent(ctx context.Context) error {
 	err := c.ifInReach(ctx, c.findUnlinked)
@@ -45,12 +47,48 @@ func (c searchCheck) findUnlinked(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		var parents []string
 		for _, g := range inner.Groups() {
 			if parent, missed := tree.Misses(g.Values); missed {
-				return op.BadInput("the event %.100q lies under %.100q, but the records of the events under it don't say so, as after an "+
-					"import by an early version, so this search would miss them; import them again with their table of events and --replace, "+
-					"set their %s with `update`, "+orStatedOnly, parent, c.Filter.Event, index.HigherEventsField)
+				parents = append(parents, parent)
 			}
+		}
+		if len(parents) == 0 {
+			continue
+		}
+		slices.Sort(parents)
+		f.Event = index.InAnyEvent(slices.Compact(parents)).Event
+		if err := c.refuseOld(ctx, f, tree); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refuseOld refuses the search if a tree misses a match of f that is from before commits had headers. Any later import
+// has stored all the events above, so its names are alike only by chance, as where stations and hauls both count from 1.
+func (c searchCheck) refuseOld(ctx context.Context, f index.Filter, tree *index.EventTree) error {
+	parents, keys := map[record.Dot]string{}, index.EventKeys()
+	values := make([]string, len(keys))
+	err := c.each(ctx, f, func(_ []byte, s record.State) error {
+		for i, key := range keys {
+			values[i] = cmp.Or(string(index.AppendValue(nil, s.Lookup(record.NameOf(key)))), "null")
+		}
+		if parent, missed := tree.Misses(values); missed {
+			s.Credits(func(d record.Dot) { parents[d] = parent })
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for d, parent := range parents {
+		if _, info, err := c.db.RunOf(ctx, d); err != nil {
+			return err
+		} else if info.IsOld() {
+			return op.BadInput("the event %.100q lies under %.100q, but an early version wrote records under it that don't say so, "+
+				"and this search would miss them; import them again with their table of events and --replace, "+
+				"set their %s with `update`, "+orStatedOnly, parent, c.Filter.Event, index.HigherEventsField)
 		}
 	}
 	return nil

@@ -68,6 +68,19 @@ func (c searchCheck) tally(ctx context.Context, f index.Filter, spec tally.Spec)
 		t, _, err := c.db.Tally(ctx, c.Version, Query{Filter: f}, spec)
 		return t, err
 	}
+	t, err := tally.New(spec)
+	if err != nil {
+		return nil, err
+	}
+	return t, c.each(ctx, f, t.AddWhole)
+}
+
+// each passes see those matches.
+func (c searchCheck) each(ctx context.Context, f index.Filter, see func(id []byte, s record.State) error) error {
+	if c.Among == nil {
+		_, err := c.db.Query(ctx, c.Version, Query{Filter: f}, func(key []byte, s record.State) error { return see(index.ID(key), s) })
+		return err
+	}
 	m, err := index.Compile(f)
 	if err == nil {
 		err = m.SettleTaxa(c.Among)
@@ -76,14 +89,13 @@ func (c searchCheck) tally(ctx context.Context, f index.Filter, spec tally.Spec)
 		err = c.db.Classify(ctx, c.Version, m, c.Among)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	t, err := tally.New(spec)
 	errScan := c.Among(func(id []byte, s record.State) bool {
 		if err == nil && m.Match(id, s) {
-			err = t.AddWhole(id, s)
+			err = see(id, s)
 		}
 		return err != nil
 	})
-	return t, cmp.Or(errScan, err)
+	return cmp.Or(errScan, err)
 }

@@ -18,16 +18,20 @@ const ofHaul, ofStation = `"eventID":"haul","parentEventID":"station"`, `"eventI
 
 var ofCruise = Filter{Event: "cruise"}
 
-// fleetWithAnOlderImport settles records as folder version 5 imported them, with only each one's event and that
+// importAsOfOld commits records as folder version 5 imported them, with only each one's event and that
 // event's parent. Their ids count from 0.
-func fleetWithAnOlderImport(t *testing.T, records ...string) *Fleet {
-	f := NewFleet(t, 1, 4)
+func importAsOfOld(t *testing.T, p *TestPeer, records ...string) {
 	var rows []record.Edit
 	for i, fields := range records {
 		rows = append(rows, Must(new(record.Parser).Doc(fmt.Appendf(nil, `{"occurrenceID":"%d",%s}`, i, fields))))
 		rows[i].Op = record.Import
 	}
-	importertest.OldCommit(t, f.Stations[0].Core().DB, atlas.NewMarkedWriter, rows...)
+	importertest.OldCommit(t, p.Core().DB, atlas.NewMarkedWriter, rows...)
+}
+
+func fleetWithAnOlderImport(t *testing.T, records ...string) *Fleet {
+	f := NewFleet(t, 1, 4)
+	importAsOfOld(t, f.Stations[0], records...)
 	f.Stations[0].MustSync()
 	return f
 }
@@ -62,13 +66,27 @@ func TestHigherEvent_isWholeOrRefused(t *testing.T) {
 	}
 }
 
+func TestEvent_whoseHaulsAreNumberedLikeStations(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	writer, reader, q := f.Join("boat"), f.Join("boat"), Query{Filter: Filter{Event: "1"}}
+	Must(writer.Import(Patient, strings.NewReader(`{"occurrenceID":"a","eventID":"2","parentEventID":"1"}
+{"occurrenceID":"b","eventID":"3","parentEventID":"2"}`), ImportOptions{}))
+	writer.MustCommit(putOf("c", `"eventID":"4","parentEventID":"2"`))
+	finds(t, writer, q, "a")
+	writer.MustSync()
+	reader.MustSync()
+	finds(t, reader, q, "a")
+	finds(t, f.Stations[0], q, "a")
+}
+
 func TestHigherEvent_inEveryCommand(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
 	boat := f.Join("boat")
 	before := boat.MustSync().Root
 	Must(boat.Keep(Patient, ofCruise))
-	boat.MustCommit(putOf("0", ofHaul), putOf("1", ofStation))
+	importAsOfOld(t, boat, ofHaul, ofStation)
 	for name, count := range everyCount(boat, before) {
 		if n, err := count(ofCruise); !refusesAPart(err) || !strings.Contains(err.Error(), `"station"`) {
 			t.Errorf("%s has %d records, %v; want a refusal", name, n, err)
