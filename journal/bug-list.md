@@ -463,6 +463,11 @@ Each group has its worst first.
 | `pandas-parquet-adds-geometry` | A GeoParquet export that pandas has saved gives every record a field `geometry` | clients | [Fixed](bugs/pandas-parquet-adds-geometry.md) | `TestUpdateFromParquetThatHasLostItsMetadata` |
 | `readr-makes-numbers-of-codes` | An export that has been through readr has `3700` written over the rectangle `37F2` | clients | [Fixed](bugs/readr-makes-numbers-of-codes.md) | `TestUpdateColumn/exponents_in_readr` |
 | `gdal-makes-female-zero` | An export whose types GDAL has guessed has `0` written over `F` and `no` | clients | [Fixed](bugs/gdal-makes-female-zero.md) | `TestUpdateColumn/words_made_bits` |
+| `one-edit-drops-the-mended-dates` | One cell edited from `yes` to `true` keeps a typed sheet's mended dates from being written | fixes | [Fixed](bugs/one-edit-drops-the-mended-dates.md) | `TestASheetThatIsTypedMendsSpellingsBesideARecodedCell` |
+| `undeclared-geometry-overwrites-positions` | An update from Parquet with an undeclared geometry in metres overwrites positions | fixes | [Fixed](bugs/undeclared-geometry-overwrites-positions.md) | `TestUpdateFromParquetWithAGeometryOfItsOwn` |
+| `sheet-move-to-a-colleagues-haul` | A sheet moves a record to another member's haul, and leaves it in its old cruise | fixes | [Fixed](bugs/sheet-move-to-a-colleagues-haul.md) | `TestAMove_ByAnExportToAnotherMembersHaulIsInDoubt` |
+| `edited-cells-keep-the-programs-damage` | An edited cell keeps the quotes that data.table has doubled, or the `0` that GDAL has made of `no` | fixes | [Partly fixed](bugs/edited-cells-keep-the-programs-damage.md) | `TestUpdateColumn/doubled_quotes_of_an_edited_text`, `TestKnownBugAnEditedCellKeepsWhatAProgramDid` |
+| `rewriter-stores-after-a-failed-check` | A chunk that was made of a damaged one is stored, if its writer is flushed after the error | store | [Fixed](bugs/rewriter-stores-after-a-failed-check.md) | `TestRewriter/stores_nothing_after_a_failed_check` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

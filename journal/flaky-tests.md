@@ -85,6 +85,11 @@ Two changes to the product were read for ways to lose data, and none was found.
 - **`c5ce812`, packs within the reserve.** A refused rewrite touches no pack. The second ingest writes the same keys and values as the first, from a layer that
   can't change meanwhile, so it does no harm if the first took effect after all. If both fail, the store is as it was after one failure before.
 
+## A log of random writers
+`TestIDIndex/reads_only_what_is_new` failed once in the full run, and 3 times in 113 by itself. It allows a lookup twice the reads with nine times the writers.
+Those are random, so the log of 50 is sometimes one leaf, and that of 450 sometimes three levels. A level costs six reads, and the test now counts as if there were two.
+The reads do grow a little with the writers, from about 29 to 41.
+
 ## Not explained, as of folder 10
 | Test | How often | What is known |
 |---|---|---|

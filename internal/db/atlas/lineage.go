@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -77,6 +78,9 @@ type surveyEvent struct {
 
 // ErrEventsUnknown matches the refusal of a move that must be given with the events above.
 var ErrEventsUnknown = errors.New("the records in reach don't say, or don't agree, which are above")
+
+// ErrStrangersEvent is the case of it in which only other members' records are in that event.
+var ErrStrangersEvent = fmt.Errorf("%w", ErrEventsUnknown)
 
 // Prepare readies Complete for all the patches of a command, which each passes to its argument with their records.
 func (l *Lineages) Prepare(ctx context.Context, db *DB, version history.Version, each func(func(record.Edit, record.State) error) error) error {
@@ -324,25 +328,25 @@ func (l *Lineages) complete(e record.Edit, state, stored record.State) (record.E
 		return e, nil
 	}
 	m.survey, m.row = surveyOf(stored, m.survey.dataset), rowOrigin(stored)
-	above, ok := l.above(m)
-	if !ok {
+	above, err := l.above(m)
+	if err != nil {
 		return e, op.BadInput("record %q is under the events %.200s, and %w %q; set %s too, to what it is or to another value, or unset it",
-			e.ID, eventText(m.above, true).Bytes, ErrEventsUnknown, m.to, EventFields[m.rank+1])
+			e.ID, eventText(m.above, true).Bytes, err, m.to, EventFields[m.rank+1])
 	}
 	return m.withAbove(e, state, above), nil
 }
 
 // above returns the events above a move's new place, unless they are in doubt.
-func (l *Lineages) above(m move) (_ []string, ok bool) {
+func (l *Lineages) above(m move) ([]string, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case m.to == m.from, m.to == "" && m.rank == 0:
-		return m.above, true
+		return m.above, nil
 	case m.to == "":
-		return nil, true
+		return nil, nil
 	case !m.needsOthers():
-		return m.above[slices.Index(m.above, m.to)+1:], true
+		return m.above[slices.Index(m.above, m.to)+1:], nil
 	}
 	told, doubt := l.testimony(m.survey, m.to).about(slices.Concat(m.above, []string{m.from}))
 	isFlat := m.rank == 0 && m.above[0] == ""
@@ -351,22 +355,29 @@ func (l *Lineages) above(m move) (_ []string, ok bool) {
 	}
 	switch {
 	case doubt && !isFlat && !m.isSide:
-		return nil, false
+		return nil, ErrStrangersEvent
 	case len(told) == 1 && len(told[0]) > 0:
 		if further := l.testimony(m.survey, told[0][0]).own; len(further) == 1 { // the command may move that event too
-			return slices.Concat(told[0][:1], further[0]), true
+			return slices.Concat(told[0][:1], further[0]), nil
 		}
-		return told[0], true
+		return told[0], nil
 	case len(told) == 1 && m.rank == 1:
-		return nil, true
+		return nil, nil
 	case len(told) == 1 && (l.parents[m.to] || m.survey.dataset != ""): // any other may be of a flat table of another survey
-		return []string{""}, true
+		return []string{""}, nil
 	case m.isSide || len(m.above) == 0 || m.above[0] == "":
-		return m.above, true
+		return m.above, nil
 	case len(told) > 0: // several events have that name, and it may be the one beside the record's own
-		return m.above, m.rank == 0 && told.agreeing(m.above) >= 0
+		return m.above, unknownUnless(m.rank == 0 && told.agreeing(m.above) >= 0)
 	}
-	return m.above, m.rank == 0 && (!l.partial || l.isNewAtSea(m)) // a new event is under the same parent
+	return m.above, unknownUnless(m.rank == 0 && (!l.partial || l.isNewAtSea(m))) // a new event is under the same parent
+}
+
+func unknownUnless(known bool) error {
+	if known {
+		return nil
+	}
+	return ErrEventsUnknown
 }
 
 // isNewAtSea reports whether an event that has no record aboard can be taken to have none ashore. It can if it is the

@@ -12,6 +12,8 @@ import (
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 	"tidewater/test/knownbug"
 )
 
@@ -61,7 +63,11 @@ func TestIDIndex(t *testing.T) {
 			if got := lookedUp(p, "50/7"); got != 1 {
 				t.Errorf("the record has %d edits", got)
 			}
-			reads = append(reads, p.Cfg.Store.Stats().ChunksRead-before)
+			read := p.Cfg.Store.Stats().ChunksRead - before
+			// The writers are random, so their log may have a level more or less than the usual two.
+			const readsPerLevel = 6
+			top := Must(prolly.Decode(Must(chunk.GetOne(ctx, p.Cfg.Store, p.Settle().Log))))
+			reads = append(reads, read-readsPerLevel*(int64(top.Level())-1))
 		}
 		if reads[1] > 2*reads[0] {
 			t.Errorf("a lookup reads %d chunks, and %d with nine times the writers", reads[0], reads[1])

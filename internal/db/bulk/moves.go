@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
@@ -123,6 +124,9 @@ func (s *sheet) completeMove(c *correction, e *entry, patch record.Edit) (record
 	for _, field := range atlas.EventFields[1:] {
 		switch name := record.NameOf(field); {
 		case !record.Names(cells.Fields, name):
+		case errors.Is(err, atlas.ErrStrangersEvent):
+			return patch, op.BadInput("record %q is moved to an event that another member's records put under other events, so nothing "+
+				"was changed; change its %s too if it is that event, or give --edited %[2]s to keep that cell", e.id, field)
 		case errors.Is(err, atlas.ErrEventsUnknown):
 			patch = patch.With(name, from.Lookup(name))
 			whole, err = c.complete(patch, from, stored)

@@ -90,7 +90,7 @@ func (t parquetTable) newReader(file *parquet.File, sum *Summary) (p *parquetRea
 	}
 	geo, _ := file.Lookup("geo")
 	p.shapes = findGeometry(geo, p.top, p.values.elements)
-	if geo == "" && p.shapes.column < 0 && (p.exported || t.rename.updates) {
+	if geo == "" && p.shapes.column < 0 && p.exported {
 		p.shapes = exportedGeometry(p.top, p.values.elements)
 	}
 	return p, p.shapes.check(t.file, p.cols)

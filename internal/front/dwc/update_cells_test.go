@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/test/knownbug"
 )
 
 // A desk is an atlas whose exports are corrected.
@@ -75,43 +76,44 @@ func TestUpdateColumn(t *testing.T) {
 		"verbatim_respelt":     {field: "verbatimEventDate", was: `"2021-03-04"|"2021-03-15"`, cells: "3/4/2021|3/15/2021"},
 		"five_swapped": {field: date, was: `"2021-03-04"|"2021-03-05"|"2021-03-06"|"2021-03-07"|"2021-03-08"|"2021-03-09"`,
 			cells: "3/4/2021|3/5/2021|3/6/2021|3/7/2021|3/8/2021|9/3/2021", refusal: "--date-format"},
-		"only_the_start_read":       {field: date, was: `"2021-03-04T10:00Z/2021-03-04T11:00Z"`, cells: "2021/03/04 10:00:00+00", refusal: "is cut"},
-		"codes_in_R":                {field: "station", was: `"12E"|"0x1F"`, cells: "12|31", refusal: "in doubt: 2"},
-		"exponents_in_readr":        {field: "station", was: `"37F2"|"5L"|"1.5d-2"`, cells: "3700|5|0.015", refusal: "in doubt: 3"},
-		"commas_in_readr":           {field: "nets", was: `"10,20"|"3,4,5"`, cells: "1020|345", refusal: "in doubt: 2"},
-		"a_comma_removed":           {field: "nets", was: `"10,20"|"3,4"`, cells: "1020|3,4", want: `"1020"|"3,4"`},
-		"words_made_bits":           {field: "gravid", was: `"yes"|"No"|"F"`, cells: "1|0|0", refusal: "in doubt: 3"},
-		"words_recoded":             {field: "gravid", was: `"yes"|"no"`, cells: "1|0", want: `"1"|"0"`, how: tidewater.ImportOptions{Edited: "gravid"}},
-		"one_word_recoded":          {field: "gravid", was: `"yes"|"no"`, cells: "1|no", want: `"1"|"no"`},
-		"one_word_among_others":     {field: "gravid", was: `"no"|"unsure"|"2"`, cells: "0|unsure|2", want: `"0"|"unsure"|"2"`},
-		"doubled_quotes":            {field: "note", was: `"a 5\" net"|"\"big\""|"none"`, cells: `a 5"" net|""small""|a 3" net`, want: `"a 5\" net"|"\"small\""|"a 3\" net"`},
-		"doubled_quotes_of_lists":   {field: "tags", was: `["a",""]|["b"]`, cells: `[""a"",""""]|[""c"",""""]`, want: `["a",""]|["c",""]`},
-		"quotes_doubled_twice":      {field: "tags", was: `["a"]|["b"]`, cells: `[""""a""""]|[""""c""""]`, want: `["a"]|["c"]`},
-		"doubled_quotes_of_an_edit": {field: "tags", was: `["a"]`, cells: `[""c""]`, want: `["c"]`},
-		"one_quote_doubled":         {field: "note", was: `"5\""|"6\""`, cells: `5""|6"`, want: `"5\"\""|"6\""`},
-		"a_letter_removed":          {field: "station", was: `"12E"|"13E"`, cells: "12|13E", want: `"12"|"13E"`},
-		"padded_by_a_format":        {field: "heading", was: "3|45|104", cells: "003|045|104"},
-		"formatted_beside_a_code":   {field: "station", was: `"7"|"9.5"|"010"`, cells: "7.00|9.50|010"},
-		"a_coordinate_mended":       {field: lat, was: "0.005|5.25", cells: "5|5.25", want: "5|5.25"},
-		"zeros_meant":               {field: code, was: `"007"|"008"`, cells: "7|8", want: `"7"|"8"`, how: tidewater.ImportOptions{Edited: code}},
-		"zeros_typed_again":         {field: code, was: `"01"|"02"|"03"|"04"|"05"|"06"|"07"`, cells: "1|2|3|4|5|6|07", refusal: "in doubt: 6"},
-		"rounded":                   {field: lat, was: "55.123456|55.1034|55.25", cells: "55.12|55.1|55.25", refusal: `"55.123456", and the file has "55.12"`},
-		"rounded_to_a_zero":         {field: lat, was: "55.1034|55.25", cells: "55.1|55.25", refusal: "--untouched"},
-		"rounded_to_digits":         {field: depth, was: "123.456789|3.65432", cells: "123.457|3.65432", refusal: "--untouched"},
-		"rounded_on_purpose":        {field: lat, was: "55.123456|56.123456", cells: "55.1|56.1", want: "55.1|56.1", how: edited},
-		"rounded_by_a_format":       {field: lat, was: "55.123456|56.123456", cells: "55.1|57.1", want: "55.123456|57.1", how: untouched},
-		"one_rounded":               {field: lat, was: "55.123456|56.123456", cells: "55.1|56.123456", want: "55.1|56.123456"},
-		"one_made_whole":            {field: depth, was: "12.4|3.5", cells: "12|3.5", want: "12|3.5"},
-		"unknown_column":            {field: depth, was: "1", cells: "2", how: edited, refusal: "no values in such a column"},
-		"pandas":                    {field: "individualCount", was: "4|5|", cells: "4.0|6.0|", want: "4|6|"},
-		"nulls":                     {field: "sex", was: `"f"|"m"|"f"|`, cells: "null|NULL|NA|null"},
-		"NA_for_empty_cells":        {field: "countryCode", was: `"NO"|`, cells: "NO|NA", refusal: "R writes NA", onlyExports: true},
-		"Namibia":                   {field: "countryCode", was: `"NO"||`, cells: "NO|NA|", want: `"NO"|"NA"|`},
-		"decimal_commas":            {field: depth, was: "1.125|12.5|3", cells: "1,125|12,5|2,250", want: "1.125|12.5|2.250"},
-		"one_decimal_comma":         {field: depth, was: "1.125", cells: "1,125", onlyExports: true},
-		"thousands":                 {field: depth, was: "1125|1234.5|3", cells: "1,125|1,234.5|2,250", want: "1125|1234.5|2250"},
-		"a_thousand_times_less":     {field: depth, was: `1125|"12,5"`, cells: "1.125|12,5", want: `1.125|"12,5"`, onlyExports: true},
-		"points_for_thousands":      {field: depth, was: "1.125|2.375|12.5", cells: "1125|2375|12.5", refusal: "thousands"},
+		"only_the_start_read":              {field: date, was: `"2021-03-04T10:00Z/2021-03-04T11:00Z"`, cells: "2021/03/04 10:00:00+00", refusal: "is cut"},
+		"codes_in_R":                       {field: "station", was: `"12E"|"0x1F"`, cells: "12|31", refusal: "in doubt: 2"},
+		"exponents_in_readr":               {field: "station", was: `"37F2"|"5L"|"1.5d-2"`, cells: "3700|5|0.015", refusal: "in doubt: 3"},
+		"commas_in_readr":                  {field: "nets", was: `"10,20"|"3,4,5"`, cells: "1020|345", refusal: "in doubt: 2"},
+		"a_comma_removed":                  {field: "nets", was: `"10,20"|"3,4"`, cells: "1020|3,4", want: `"1020"|"3,4"`},
+		"words_made_bits":                  {field: "gravid", was: `"yes"|"No"|"F"`, cells: "1|0|0", refusal: "in doubt: 3"},
+		"words_recoded":                    {field: "gravid", was: `"yes"|"no"`, cells: "1|0", want: `"1"|"0"`, how: tidewater.ImportOptions{Edited: "gravid"}},
+		"one_word_recoded":                 {field: "gravid", was: `"yes"|"no"`, cells: "1|no", want: `"1"|"no"`},
+		"one_word_among_others":            {field: "gravid", was: `"no"|"unsure"|"2"`, cells: "0|unsure|2", want: `"0"|"unsure"|"2"`},
+		"doubled_quotes":                   {field: "note", was: `"a 5\" net"|"\"big\""|"none"`, cells: `a 5"" net|""small""|a 3" net`, want: `"a 5\" net"|"\"small\""|"a 3\" net"`},
+		"doubled_quotes_of_lists":          {field: "tags", was: `["a",""]|["b"]`, cells: `[""a"",""""]|[""c"",""""]`, want: `["a",""]|["c",""]`},
+		"quotes_doubled_twice":             {field: "tags", was: `["a"]|["b"]`, cells: `[""""a""""]|[""""c""""]`, want: `["a"]|["c"]`},
+		"doubled_quotes_of_an_edit":        {field: "tags", was: `["a"]`, cells: `[""c""]`, want: `["c"]`},
+		"doubled_quotes_of_an_edited_text": {field: "note", was: `"5\" net tron"`, cells: `5"" net torn`, want: `"5\" net torn"`},
+		"one_quote_doubled":                {field: "note", was: `"5\""|"6\""`, cells: `5""|6"`, want: `"5\"\""|"6\""`},
+		"a_letter_removed":                 {field: "station", was: `"12E"|"13E"`, cells: "12|13E", want: `"12"|"13E"`},
+		"padded_by_a_format":               {field: "heading", was: "3|45|104", cells: "003|045|104"},
+		"formatted_beside_a_code":          {field: "station", was: `"7"|"9.5"|"010"`, cells: "7.00|9.50|010"},
+		"a_coordinate_mended":              {field: lat, was: "0.005|5.25", cells: "5|5.25", want: "5|5.25"},
+		"zeros_meant":                      {field: code, was: `"007"|"008"`, cells: "7|8", want: `"7"|"8"`, how: tidewater.ImportOptions{Edited: code}},
+		"zeros_typed_again":                {field: code, was: `"01"|"02"|"03"|"04"|"05"|"06"|"07"`, cells: "1|2|3|4|5|6|07", refusal: "in doubt: 6"},
+		"rounded":                          {field: lat, was: "55.123456|55.1034|55.25", cells: "55.12|55.1|55.25", refusal: `"55.123456", and the file has "55.12"`},
+		"rounded_to_a_zero":                {field: lat, was: "55.1034|55.25", cells: "55.1|55.25", refusal: "--untouched"},
+		"rounded_to_digits":                {field: depth, was: "123.456789|3.65432", cells: "123.457|3.65432", refusal: "--untouched"},
+		"rounded_on_purpose":               {field: lat, was: "55.123456|56.123456", cells: "55.1|56.1", want: "55.1|56.1", how: edited},
+		"rounded_by_a_format":              {field: lat, was: "55.123456|56.123456", cells: "55.1|57.1", want: "55.123456|57.1", how: untouched},
+		"one_rounded":                      {field: lat, was: "55.123456|56.123456", cells: "55.1|56.123456", want: "55.1|56.123456"},
+		"one_made_whole":                   {field: depth, was: "12.4|3.5", cells: "12|3.5", want: "12|3.5"},
+		"unknown_column":                   {field: depth, was: "1", cells: "2", how: edited, refusal: "no values in such a column"},
+		"pandas":                           {field: "individualCount", was: "4|5|", cells: "4.0|6.0|", want: "4|6|"},
+		"nulls":                            {field: "sex", was: `"f"|"m"|"f"|`, cells: "null|NULL|NA|null"},
+		"NA_for_empty_cells":               {field: "countryCode", was: `"NO"|`, cells: "NO|NA", refusal: "R writes NA", onlyExports: true},
+		"Namibia":                          {field: "countryCode", was: `"NO"||`, cells: "NO|NA|", want: `"NO"|"NA"|`},
+		"decimal_commas":                   {field: depth, was: "1.125|12.5|3", cells: "1,125|12,5|2,250", want: "1.125|12.5|2.250"},
+		"one_decimal_comma":                {field: depth, was: "1.125", cells: "1,125", onlyExports: true},
+		"thousands":                        {field: depth, was: "1125|1234.5|3", cells: "1,125|1,234.5|2,250", want: "1125|1234.5|2250"},
+		"a_thousand_times_less":            {field: depth, was: `1125|"12,5"`, cells: "1.125|12,5", want: `1.125|"12,5"`, onlyExports: true},
+		"points_for_thousands":             {field: depth, was: "1.125|2.375|12.5", cells: "1125|2375|12.5", refusal: "thousands"},
 		"points_gone": {field: lat, was: "55.123456|-3.6543|55.123456789012|55", cells: "55.123.456|-36543|5,51235E+13|56,5",
 			want: "55.123456|-3.6543|55.123456789012|56.5"},
 		"midnights":            {field: date, was: `"2021-03-04"|"2021-03-05"`, cells: "2021-03-04 00:00:00|2021-03-06 00:00:00", want: `"2021-03-04"|"2021-03-06"`},
@@ -205,6 +207,21 @@ func TestASheetThatIsTypedMendsSpellings(t *testing.T) {
 	for field, value := range map[string]string{"eventDate": `"2020-12-25"`, "decimalLatitude": "55.5", "decimalLongitude": "-3.5", "eventID": `"H7"`} {
 		d.want(field, value)
 	}
+}
+
+func TestASheetThatIsTypedMendsSpellingsBesideARecodedCell(t *testing.T) {
+	d := newDesk(t, `{"occurrenceID":"a","eventDate":"25/12/2020","ok":"yes","jar":"5L"}`, `{"occurrenceID":"b","ok":"no","jar":"2L"}`)
+	d.update("a.csv", "occurrenceID,eventDate,ok,jar\na,2020-12-25,true,5\nb,,no,2L\n")
+	d.want("eventDate", `"2020-12-25"|`)
+}
+
+func TestKnownBugAnEditedCellKeepsWhatAProgramDid(t *testing.T) {
+	knownbug.Expect(t, "ok is", func(t *testing.T) {
+		d := newDesk(t, `{"occurrenceID":"r0","ok":"yes"}`, `{"occurrenceID":"r1","ok":"no"}`, `{"occurrenceID":"r2","ok":"yes"}`)
+		_, err := d.try("a.csv", d.sheetOf("ok", "1|0|0", true), tidewater.ImportOptions{Untouched: "ok"}, Options{})
+		must(t, err)
+		d.want("ok", `"yes"|"no"|"no"`)
+	})
 }
 
 func TestColumnsThatAreAddedToAnExport(t *testing.T) {

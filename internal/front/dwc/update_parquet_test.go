@@ -29,3 +29,15 @@ func TestUpdateFromParquetThatHasLostItsMetadata(t *testing.T) {
 	d.want("geometry", "|")
 	d.want("decimalLongitude", "5.25|6.75")
 }
+
+func TestUpdateFromParquetWithAGeometryOfItsOwn(t *testing.T) {
+	type inMetres struct {
+		ID       string `parquet:"occurrenceID"`
+		Geometry []byte `parquet:"geometry"`
+	}
+	d := newDesk(t, `{"occurrenceID":"a","decimalLongitude":5.25,"decimalLatitude":60.5}`)
+	var file bytes.Buffer
+	must(t, parquet.Write(&file, []inMetres{{"a", wkb.MustMarshal(orb.Point{500_000, 6_100_000})}}))
+	d.update("a.parquet", file.String())
+	d.want("decimalLatitude", "60.5")
+}

@@ -28,12 +28,17 @@ func doublings(text, old string) int {
 	return 0
 }
 
-// undoubled takes them back in an edited text: as many as the untouched cells show, or as make a list or an object JSON again.
+// undoubled takes them back in an edited text: as many as the untouched cells or its own quotes show,
+// or as make a list or an object JSON again.
 func (t *Table) undoubled(col *column, text, like string) string {
 	if n := col.forms[form{doubledQuotes, ""}]; n != nil && n.kept >= max(n.lost, 1) {
 		return text
 	}
-	for range t.doublings {
+	times := t.doublings
+	if old := Plain(like); strings.Contains(old, `"`) && !strings.Contains(old, `""`) && strings.Count(text, `""`) == strings.Count(old, `"`) {
+		times = max(times, 1)
+	}
+	for range times {
 		text, _ = halved(text)
 	}
 	for less, ok := text, isStructure(Plain(like)); ok; less, ok = halved(less) {

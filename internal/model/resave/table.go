@@ -204,7 +204,7 @@ func habitsOf(text string, like likeness, isNumber bool) (h habits) {
 	}
 	if like.relation == edited {
 		h.typed = orderShown(text)
-	} else {
+	} else if like.loss != madeBoolean && like.loss != madeNumberInR { // which people type as often
 		h.signs, h.shown = 1, orderShown(text)
 	}
 	return h

@@ -341,6 +341,25 @@ func TestAMove_AmongSurveysThatNameNoDataSet(t *testing.T) {
 	}
 }
 
+func TestAMove_ByAnExportToAnotherMembersHaulIsInDoubt(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	desk{f.Stations[0].Peer, t}.bring("", `{"occurrenceID":"theirs","eventID":"H2","parentEventID":"S2"}`)
+	boat := f.Join("boat")
+	desk{boat.Peer, t}.bring("", `{"occurrenceID":"ours","eventID":"H1","parentEventID":"S1"}`)
+	boat.MustSync()
+	const row = `{"occurrenceID":"ours","eventID":"H2","parentEventID":"S1"}`
+	how := ImportOptions{Update: true, Parent: Must(boat.Status(Patient)).Root}
+	if _, err := boat.Import(Patient, strings.NewReader(row), how); !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "--edited parentEventID") {
+		t.Fatalf("the move gives %v", err)
+	}
+	how.Edited = "parentEventID"
+	Must(boat.Import(Patient, strings.NewReader(row), how))
+	if got := eventsOf(Must(boat.Get(Patient, "ours", "")).Doc); got != `["H2","S1"]` {
+		t.Errorf("the record is in %s", got)
+	}
+}
+
 func TestRevertOfAMove_WaitsForAHaulThatIsNotAboard(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
