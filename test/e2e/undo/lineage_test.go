@@ -348,8 +348,8 @@ func TestAMove_ByAnExportToAnotherMembersHaulIsInDoubt(t *testing.T) {
 	boat := f.Join("boat")
 	desk{boat.Peer, t}.bring("", `{"occurrenceID":"ours","eventID":"H1","parentEventID":"S1"}`)
 	boat.MustSync()
-	const row = `{"occurrenceID":"ours","eventID":"H2","parentEventID":"S1"}`
-	how := ImportOptions{Update: true, Parent: Must(boat.Status(Patient)).Root}
+	row := fmt.Sprintf(`{"occurrenceID":"ours","eventID":"H2","parentEventID":"S1","_root":%q}`, Must(boat.Status(Patient)).Root)
+	how := ImportOptions{Update: true}
 	if _, err := boat.Import(Patient, strings.NewReader(row), how); !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "--edited parentEventID") {
 		t.Fatalf("the move gives %v", err)
 	}
