@@ -373,7 +373,11 @@ Each group has its worst first.
 | `record-moved-to-its-own-cruise-makes-a-cycle` | A record that was moved to its own cruise put that cruise under itself | fixes | [Fixed](bugs/record-moved-to-its-own-cruise-makes-a-cycle.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `upgrade-empties-a-record-that-was-brought-back` | An upgrade empties a record that another member's edit has kept alive | fixes | [Fixed](bugs/upgrade-empties-a-record-that-was-brought-back.md) | `TestUpgradeAtSea_OneRootHasOneAnswer` |
 | `revert-keeps-haul-and-undoes-its-cruise` | A revert leaves a record's new haul, and undoes the events above it | clients | [Fixed](bugs/revert-keeps-haul-and-undoes-its-cruise.md) | `TestRevertOfAMove_LeavesAllAboveAnEventThatWasConfirmed` |
-| `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Fixed](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_KeepsEventsWhole` |
+| `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Partly fixed](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_KeepsEventsWhole`, `TestKnownBugAnUndoneDeleteSplitsAHaulThatHasMoved` |
+| `two-halves-of-a-move-never-revert` | Two members' moves of one haul could not be reverted in any order | fixes | [Fixed](bugs/two-halves-of-a-move-never-revert.md) | `TestRevert_OfConcurrentMovesOfOneHaul` |
+| `delete-stays-for-a-namesake-event` | A deleted haul did not come back once its neighbour had moved to a namesake | fixes | [Fixed](bugs/delete-stays-for-a-namesake-event.md) | `TestRevert_KeepsEventsWhole`, `TestRevert_IsWholeThoughTheHaulHasMoved` |
+| `barred-revert-keeps-other-fields` | The revert of an import left its wrong counts, to keep a station whole | fixes | [Fixed](bugs/barred-revert-keeps-other-fields.md) | `TestRevert_IsWholeThoughTheHaulHasMoved` |
+| `revert-of-one-record-fetches-the-cruise` | A boat's revert of one record downloaded its cruise | fixes | [Fixed](bugs/revert-of-one-record-fetches-the-cruise.md) | `TestRevert_OfOneRecordLeavesItsCruiseAshore` |
 | `twice-rescued-import-is-written-again` | The same file contests later corrections, if its import came back by a rescue of a rescue | fixes | [Fixed](bugs/twice-rescued-import-is-written-again.md) | `TestAnImportThatWasRescuedTwiceIsNotWrittenAgain` |
 | `moved-fish-gives-haul-anothers-catch` | After a fish was moved, an archive gave its new haul the old haul's catch | fixes | [Fixed](bugs/moved-fish-gives-haul-anothers-catch.md) | `TestArchiveExport_MeasurementsOfAChangedEvent` |
 | `revert-at-sea-takes-a-move-for-a-rename` | A revert took a later move to another haul for a rename, and overwrote its station | fixes | [Fixed](bugs/revert-at-sea-takes-a-move-for-a-rename.md) | `TestRevertOfAMove_WaitsForAHaulThatIsNotAboard`, `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` |

@@ -21,7 +21,7 @@ made it; log lists them. What it replaced comes back, with its conflicts and cre
 
 Fields that have been written since are left alone, and listed on stderr. A record is
 left whole if it has been replaced or deleted since, and so is one that the commit
-added if any of its fields has been written. Nor does a record go back if that would
+added if any of its fields has been written. Nor is a patch's move undone if that would
 leave its haul, or any event, under two parents. Undo the later commits first.
 
 Where another commit made the same change, or a conflicting one, only this commit's

@@ -10,7 +10,11 @@ Likewise a record that has joined a haul stays behind when that haul's move is r
 **Fix.** Once the revert is worked out, it reads the events to which it would bring records, and looks up the earlier state of those that have changed (`revert/moves.go`).
 A move is not made if it gives an event a parent that it no longer has, while records that belong with it stay under another (`revert/splits.go`). A name proves nothing, as each station may have a haul 1.
 So records belong together if they were at one place before the target, or are now at one that has none of its earlier records. Such a record is listed with `_splits_event`.
-A patch's other fields are still undone. A put, a row or a delete is left whole.
+A patch's other fields are still undone.
+
+**What is left.** A put, a row or a delete is undone even if that splits an event. They were first left whole, which was worse:
+[deleted records stayed deleted](delete-stays-for-a-namesake-event.md), and [wrong counts stayed](barred-revert-keeps-other-fields.md).
+Undoing one of two commands that [each moved a part of a haul](two-halves-of-a-move-never-revert.md) leaves the other's part where that put it.
 
 | Other option | Why not |
 |---|---|
@@ -23,4 +27,4 @@ At sea the records aboard decide, unless commits have settled that the target ha
 There a pending put or row counts as new if its earlier record is not aboard.
 Commits that the reverting peer has not seen can still split an event, as any two concurrent moves can.
 
-**Test.** `TestRevert_KeepsEventsWhole`, `TestRevert_OfAMoveOnACollectedRoot`, `TestRevert_WaitsForAHaulThatMayHaveMovedAshore`. `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` had asked for such a split, and now checks both records.
+**Test.** `TestKnownBugAnUndoneDeleteSplitsAHaulThatHasMoved`, `TestRevert_KeepsEventsWhole`, `TestRevert_OfAMoveOnACollectedRoot`, `TestRevert_WaitsForAHaulThatMayHaveMovedAshore`. `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` had asked for such a split, and now checks both records.

@@ -30,10 +30,16 @@ func (u undoing) mayMove() bool {
 	return string(u.now.stored) != string(u.after.stored) || u.before.live() && !slices.Equal(livePlaces(u.before.stored), livePlaces(u.now.stored))
 }
 
+// mayStay reports whether the rest of the target's change can be undone without its move. That of a put, a row or a delete can't.
+func (u undoing) mayStay() bool {
+	changed := disagreeing(u.before, u.after)
+	return u.now.live() && !u.crowded && !changed.has(stampField) && !changed.has(markField)
+}
+
 // undoInPlace takes back only what leaves the record in its events.
 func (u undoing) undoInPlace(changed, since names) outcome {
 	rest, o := changed.withoutEvents(), outcome{listed: true}
-	if len(rest) > 0 && !u.crowded && !rest.has(stampField) && !rest.has(markField) {
+	if len(rest) > 0 {
 		o.restore = u.restoration(rest, since)
 	}
 	if o.restore != nil {
@@ -43,8 +49,6 @@ func (u undoing) undoInPlace(changed, since names) outcome {
 			o.restore = nil
 		}
 	}
-	if o.left = changed.where(u.stillShows); !u.now.live() {
-		o.left = names{markField}
-	}
+	o.left = changed.where(u.stillShows)
 	return o
 }

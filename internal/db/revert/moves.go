@@ -51,7 +51,7 @@ func (m *moves) plan(c course) bar {
 // keepingEvents is restore, but for the moves that are barred.
 func (r *reverter) keepingEvents(ctx context.Context, id []byte, u undoing, whole bool) verdict {
 	v, was, is := r.restore(ctx, id, u, whole), u.before.stored, u.now.stored
-	if !v.changesRecord() || !u.mayMove() {
+	if !v.changesRecord() || !u.mayMove() || !u.mayStay() {
 		return v
 	}
 	switch r.moves.plan(courseOf(was, is, edited(was, is, v.edit))) {
@@ -94,7 +94,7 @@ func (r *reverter) barMoves(ctx context.Context) (bool, error) {
 		}
 		for key, why := range barred {
 			if c := r.moves.planned[key]; why == splitsEvent {
-				n.add(course{c.was, c.is, c.is})
+				n.add(course{c.was, c.is, c.is}, true)
 			}
 			delete(r.moves.planned, key)
 		}
@@ -146,8 +146,19 @@ func (r *reverter) takeCensus(ctx context.Context, onlyPending bool) (census, er
 	}
 }
 
+// errNoneVacant ends a count, as one record that stays speaks for its place.
+var errNoneVacant = errors.New("no place is vacant")
+
 // count adds the records of the events with some names. It reports whether all were in reach.
 func (r *reverter) count(ctx context.Context, n census, asked map[place]bool) (whole bool, err error) {
+	vacant := map[place]bool{}
+	for _, c := range r.moves.planned {
+		for _, p := range n.vacant(c) {
+			if asked[p.name()] {
+				vacant[p] = true
+			}
+		}
+	}
 	changed := r.db.Config().Space.NewSet()
 	defer changed.Close()
 	w, earlier := changed.NewWriter(), history.NewPast(ctx, r.db.Reader(), r.target.parent)
@@ -159,9 +170,18 @@ func (r *reverter) count(ctx context.Context, n census, asked map[place]bool) (w
 		if state.Dots(func(d record.Dot) { isChanged = isChanged || !earlier.Has(d) }); isChanged {
 			return w.Add(index.DocKey(nil, index.ID(key)), state)
 		}
-		n.add(course{places, places, places})
+		n.add(course{places, places, places}, false)
+		for _, p := range places {
+			delete(vacant, p)
+		}
+		if len(vacant) == 0 {
+			return errNoneVacant
+		}
 		return nil
 	})
+	if errors.Is(err, errNoneVacant) {
+		return true, w.Close()
+	}
 	if err = cmp.Or(err, w.Close()); err != nil {
 		return false, err
 	}
@@ -198,7 +218,8 @@ func (r *reverter) countChanged(ctx context.Context, n census, keys prolly.Keys,
 	defer targets.Close()
 	defer edits.Close()
 	for i, key := range keys {
-		if !seek(heads, key) || !known[i] && seek(targets, key) { // the latter is undone in port
+		inTarget := seek(targets, key)
+		if !seek(heads, key) || !known[i] && inTarget { // the latter is undone in port
 			continue
 		}
 		is := record.State(heads.Value())
@@ -210,7 +231,7 @@ func (r *reverter) countChanged(ctx context.Context, n census, keys prolly.Keys,
 			}
 			will = edited(earlier[i], is, e)
 		}
-		n.add(courseOf(earlier[i], is, will))
+		n.add(courseOf(earlier[i], is, will), inTarget)
 		for _, p := range livePlaces(is) {
 			n.doubted[p.name()] = n.doubted[p.name()] || !known[i]
 		}

@@ -10,6 +10,7 @@ import (
 // A revert splits an event if it puts a record under a parent that the event no longer has, while others that belong with
 // that record stay under another. Having the event's name proves nothing, as each station may have a haul 1. Records belong
 // together if they were at one place before the target, or if they are now, at a place that has none of its earlier records.
+// Separate commands that each gave a part of an event a new parent don't bar each other, or neither could be undone.
 
 // A course is a record's places before the target, at the head, and after the revert.
 type course struct{ was, is, will []place }
@@ -39,8 +40,10 @@ func (p place) name() place { return place{dataset: p.dataset, event: p.event} }
 type census struct {
 	occupied map[place]bool // a record is there, and stays
 	old      map[place]bool // one was there before the target, and will be
-	joined   map[place]bool // one will be that was not
-	moved    map[place]bool // one that was there will be in that event, under another parent
+	joined   map[place]bool // one will be that is new to the event, or that the target brought
+
+	// moved has the places, under other parents, at which records will be that were at a place before the target.
+	moved map[place][]place
 
 	// These go by name.
 	unknown map[place]bool // a record that is out of reach may have moved
@@ -49,10 +52,21 @@ type census struct {
 
 func newCensus() census {
 	type set = map[place]bool
-	return census{set{}, set{}, set{}, set{}, set{}, set{}}
+	return census{set{}, set{}, set{}, map[place][]place{}, set{}, set{}}
 }
 
-func (n census) add(c course) {
+// namesake returns the one among some places that is called like p, and at which the record won't be.
+func (c course) namesake(among []place, p place) (place, bool) {
+	for _, other := range among {
+		if other.name() == p.name() && !slices.Contains(c.will, other) {
+			return other, true
+		}
+	}
+	return place{}, false
+}
+
+// add counts a record, which the target may have edited.
+func (n census) add(c course, inTarget bool) {
 	for _, p := range c.will {
 		if slices.Contains(c.is, p) {
 			n.occupied[p] = true
@@ -61,11 +75,12 @@ func (n census) add(c course) {
 			n.old[p] = true
 			continue
 		}
-		n.joined[p] = true
-		for _, from := range c.was {
-			if from.name() == p.name() && !slices.Contains(c.will, from) {
-				n.moved[from] = true
-			}
+		from, moved := c.namesake(c.was, p)
+		if moved && !slices.Contains(n.moved[from], p) {
+			n.moved[from] = append(n.moved[from], p)
+		}
+		if !moved || inTarget {
+			n.joined[p] = true
 		}
 	}
 }
@@ -77,10 +92,11 @@ func (n census) vacant(c course) []place {
 
 func (n census) splits(c course) bool {
 	return slices.ContainsFunc(n.vacant(c), func(to place) bool {
-		return n.moved[to] || slices.ContainsFunc(c.is, func(from place) bool {
+		if from, found := c.namesake(c.is, to); found {
 			// With no data set and no parent, those that have joined it may be of any survey.
-			return from.name() == to.name() && from != from.name() && !slices.Contains(c.will, from) && n.joined[from] && !n.old[from]
-		})
+			return from != from.name() && n.joined[from] && !n.old[from]
+		}
+		return slices.ContainsFunc(n.moved[to], func(p place) bool { return !n.old[p] })
 	})
 }
 

@@ -1,6 +1,7 @@
 package undo_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 // setIn patches each of some records whose ids are single letters.
@@ -58,11 +60,9 @@ func TestRevert_KeepsEventsWhole(t *testing.T) {
 			"a/h1/s3/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1 e/h1/s3/c1", "[{a [parentEventID _splits_event]} {b [parentEventID _splits_event]}]"},
 		"one_was_put_since": {setIn("ab", toS3), putIn("b", "h1", "s3", `"c1"`),
 			"a/h1/s3/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1", "[{a [parentEventID _splits_event]} {b [parentEventID]}]"},
-		"of_a_put": {putIn("a", "h9", "s1", `"c1"`), setIn("b", toS3),
-			"a/h9/s1/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1", "[{a [eventID _splits_event]}]"},
-		"of_a_delete": {`{"op":"delete","id":"a"}`, setIn("b", toS3),
-			"b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1", "[{a [_deleted _splits_event]}]"},
 
+		"the_rest_joined_a_namesake": {setIn("a", toH9), setIn("b", toS2), "a/h1/s1/c1 b/h1/s2/c1 c/h2/s1/c1 d/h1/s2/c1", "[]"},
+		"a_delete_beside_a_namesake": {`{"op":"delete","id":"a"}`, setIn("b", toS2), "a/h1/s1/c1 b/h1/s2/c1 c/h2/s1/c1 d/h1/s2/c1", "[]"},
 		"a_namesake_has_moved":       {setIn("ab", toH9), setIn("d", toS3), "a/h1/s1/c1 b/h1/s1/c1 c/h2/s1/c1 d/h1/s3/c1", "[]"},
 		"a_namesake_is_new":          {setIn("ab", toH9), putIn("e", "h1", "s3", `"c1"`), start + " e/h1/s3/c1", "[]"},
 		"from_a_namesake_that_grew":  {setIn("ab", toS2), putIn("e", "h1", "s2", `"c1"`), start + " e/h1/s2/c1", "[]"},
@@ -101,6 +101,88 @@ func TestRevert_KeepsEventsWhole(t *testing.T) {
 			})
 		}
 	}
+}
+
+func withTwoStations(t *testing.T) (*Fleet, *TestPeer) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	desk{f.Stations[0].Peer, t}.bring("", twoStations...)
+	f.Stations[0].MustSync()
+	return f, f.Stations[0]
+}
+
+func TestRevert_OfConcurrentMovesOfOneHaul(t *testing.T) {
+	for _, parts := range [][2]string{{"a", "b"}, {"ab", "d"}, {"ab", "bd"}} {
+		t.Run(parts[0]+"_"+parts[1], func(t *testing.T) {
+			f, station := withTwoStations(t)
+			boat, want := f.Join("boat"), placesIn(station)
+			boat.MustSync()
+			first, second := station.MustCommit(setIn(parts[0], toS3)), boat.MustCommit(setIn(parts[1], toS3))
+			boat.MustSync()
+			station.MustSync()
+			for _, root := range []string{second, first, second} {
+				Must(station.Revert(Patient, RevertOptions{Root: root}))
+			}
+			if got := placesIn(station); got != want {
+				t.Errorf("undoing both leaves %s", got)
+			}
+		})
+	}
+}
+
+func TestRevert_IsWholeThoughTheHaulHasMoved(t *testing.T) {
+	for name, target := range map[string]string{
+		"a_delete": `{"op":"delete","id":"a"}`,
+		"a_put":    putIn("a", "h9", "s1", `"c1"`) + setIn("a", `"n":100`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, station := withTwoStations(t)
+			root := station.MustCommit(target)
+			station.MustCommit(setIn("b", toS3))
+			r := Must(station.Revert(Patient, RevertOptions{Root: root}))
+			if got := placesIn(station); !strings.HasPrefix(got, "a/h1/s1/c1 ") || r.LeftAloneCount > 0 {
+				t.Errorf("the revert leaves %s, and lists %v", got, r.LeftAlone)
+			}
+		})
+	}
+}
+
+func TestRevert_OfOneRecordLeavesItsCruiseAshore(t *testing.T) {
+	for name, target := range map[string]string{"a_delete": `{"op":"delete","id":"d"}`, "a_move": setIn("d", toS3)} {
+		t.Run(name, func(t *testing.T) {
+			f, station := withTwoStations(t)
+			rows := []string{haul("d", "survey", "h0", "s0", `"c0"`)}
+			for range 60_000 {
+				rows = append(rows, haul("z"+rand.Text(), "survey", "h7", "s7", `"c0"`))
+			}
+			station.MustCommit(`{"op":"put","doc":` + rows[0] + "}")
+			desk{station.Peer, t}.bring("", rows[1:]...)
+			station.MustSync()
+			boat := f.Join("boat")
+			boat.MustSync()
+			Must(boat.Keep(Patient, Filter{IDTo: "f"}))
+			root := boat.MustCommit(target)
+			boat.MustSync()
+			station.MustCommit(setIn("c", `"n":1`))
+			station.MustSync()
+			boat.MustSync()
+			if n := boat.Received(func() { Must(boat.Revert(Patient, RevertOptions{Root: root})) }); n > 500_000 {
+				t.Errorf("the revert has fetched %d bytes", n)
+			}
+		})
+	}
+}
+
+func TestKnownBugAnUndoneDeleteSplitsAHaulThatHasMoved(t *testing.T) {
+	_, station := withTwoStations(t)
+	root := station.MustCommit(`{"op":"delete","id":"a"}`)
+	station.MustCommit(setIn("b", toS3))
+	r := Must(station.Revert(Patient, RevertOptions{Root: root}))
+	knownbug.Expect(t, "the haul is split", func(t *testing.T) {
+		if got := placesIn(station); strings.HasPrefix(got, "a/h1/s1/c1 b/h1/s3/c1") && r.LeftAloneCount == 0 {
+			t.Errorf("the haul is split, and nothing is listed: %s", got)
+		}
+	})
 }
 
 func TestRevert_WaitsForAHaulThatMayHaveMovedAshore(t *testing.T) {
