@@ -9,6 +9,10 @@
 **Fix.** If an import is from before folder version 9, and the log has a writer that is tied to it as a copy's is, its unchanged rows are looked up.
 One whose record has this member's revert of that import is written. Asking for the author of every writer would also work at sea, but costs each folder thousands of requests.
 
-**What remains.** A record that is out of reach tells nothing. Nor is a copy found if its build tied no writers. The test writes such a revert itself: no such build was run.
+A record that is out of reach tells nothing, so the import then exits 3. `--corrects` writes those rows, once, as in [a restored folder](restored-folder-skips-rows.md). To write them unasked would revive deleted records.
 
-**Test.** `TestImport_AfterAnEarlierBuildsRevertOfACopy`, and `TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownAtSea`.
+**Cost.** At sea such a file is also refused if its copy was never reverted, or if a writer is tied to it by chance. One in 16,384 of that day's writers is.
+
+**What remains.** A copy is not found if its build tied no writers, as none did before 8e1bb49f. The test writes such a revert itself: no such build was run.
+
+**Test.** `TestImport_AfterAnEarlierBuildsRevertOfACopy`, `TestImport_AtSeaAfterAnEarlierBuildsRevertOfACopy` and `TestKnownBugARevertOfAnUntiedCopyIsUnknown`.

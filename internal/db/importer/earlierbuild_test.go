@@ -68,14 +68,15 @@ func TestDoubles_OfAnEarlierBuildsImport(t *testing.T) {
 }
 
 // removedAfterARescue has a row imported, copied and then removed by a writer without its member's mark, as earlier builds' reverts were.
-func removedAfterARescue(t *testing.T, kind history.Kind) *harbour {
+// ties says whether the rescuer's build tied the copy's writer to the original's.
+func removedAfterARescue(t *testing.T, kind history.Kind, ties bool) *harbour {
 	h := newHarbour(t)
 	h.importedByVersion8("h", `"n":1`)
 	target := Must(Must(h.station.Get(ctx, h.station.Head(), "h")).Shares())[0].Origin
-	tied := history.NewNonce(h.station.Cfg.Now())
-	for xxh3.HashSeed(new(tied.Writer(h.station.Cfg.Signer.PublicKey()))[:], xxh3.Hash(target.Writer[:]))%(1<<14) != 0 {
-		tied = history.NewNonce(h.station.Cfg.Now())
-		copy(tied[:2], target.Writer[:])
+	nonce := history.NewNonce(h.station.Cfg.Now())
+	for ties != (xxh3.HashSeed(new(nonce.Writer(h.station.Cfg.Signer.PublicKey()))[:], xxh3.Hash(target.Writer[:]))%(1<<14) == 0) {
+		nonce = history.NewNonce(h.station.Cfg.Now())
+		copy(nonce[:2], target.Writer[:])
 	}
 	row := parsed(Put("h", `"n":1`))
 	row.Op = record.Import
@@ -84,7 +85,7 @@ func removedAfterARescue(t *testing.T, kind history.Kind) *harbour {
 	copied.Commits[0].Time = target.Time
 	parent := h.station.Head()
 	Check(t, h.station.Update(ctx, func(_ context.Context, tx *atlas.Tx) error {
-		_, err := tx.ChainOf(tied).Append(parent, copied)
+		_, err := tx.ChainOf(nonce).Append(parent, copied)
 		return err
 	}, nil))
 	h.call(h.a)
@@ -103,18 +104,41 @@ func removedAfterARescue(t *testing.T, kind history.Kind) *harbour {
 func TestImport_AfterAnEarlierBuildsRevertOfACopy(t *testing.T) {
 	for kind, want := range map[history.Kind][]string{history.Revert: one(`"n":1`), history.Edit: nil} {
 		t.Run(kind.String(), func(t *testing.T) {
-			h := removedAfterARescue(t, kind)
+			h := removedAfterARescue(t, kind, true)
 			h.bring(h.a, plain, one(`"n":1`)...)
 			h.shows(want)
 		})
 	}
 }
 
-func TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownAtSea(t *testing.T) {
+func TestImport_AtSeaAfterAnEarlierBuildsRevertOfACopy(t *testing.T) {
+	for name, force := range map[string]options{"corrects": corrects, "replace": replace} {
+		t.Run(name, func(t *testing.T) {
+			h, row := removedAfterARescue(t, history.Revert, true), one(`"n":1`)
+			h.atSea = true
+			h.call(h.a)
+			h.refuses(h.a, plain, op.ErrUnreachable, "--corrects", row...)
+			if w := h.bring(h.a, force, row...); w.Unchecked != 1 || w.Unchanged != 0 {
+				t.Errorf("it gives %+v", w)
+			}
+			h.shows(row)
+			h.leavesOut(row...)
+		})
+	}
+}
+
+func TestImport_LeavesOutAnEarlierBuildsRowThatNobodyCopied(t *testing.T) {
+	inBothPlaces(t, map[string]story{"deleted": func(h *harbour) {
+		h.importedByVersion8("h", `"n":1`)
+		h.edit(Remove("h"))
+		h.leavesOut(one(`"n":1`)...)
+		h.shows(nil)
+	}})
+}
+
+func TestKnownBugARevertOfAnUntiedCopyIsUnknown(t *testing.T) {
 	knownbug.Expect(t, `the atlas shows \[\]`, func(t *testing.T) {
-		h := removedAfterARescue(t, history.Revert)
-		h.atSea = true
-		h.call(h.a)
+		h := removedAfterARescue(t, history.Revert, false)
 		h.bring(h.a, plain, one(`"n":1`)...)
 		h.shows(one(`"n":1`))
 	})

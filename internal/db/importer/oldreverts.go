@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
@@ -47,4 +48,21 @@ func (rs *records) noteUnmarkedReverts(ctx context.Context, r *row, state record
 			r.past.digest = 0
 		}
 	})
+}
+
+// checkUnmarkedReverts refuses the rows that would be left out although their records, which are out of reach, may have
+// such a revert. A correction writes them again.
+func (p *plan) checkUnmarkedReverts(ctx context.Context, rows []*row) error {
+	for _, r := range rows {
+		if !r.unchecked || !p.leavesOut(r) || !p.records.mayBeUndone(ctx, r) {
+			continue
+		}
+		if !p.Corrects {
+			return op.Unreachable("record %q is out of reach, and an earlier build may have reverted a rescued copy of its import, "+
+				"so nothing was imported; import the file with a station in reach, or give --corrects to write the unchanged rows too, "+
+				"in conflict with any edits since", r.id())
+		}
+		r.rewritten = true
+	}
+	return nil
 }
