@@ -9,7 +9,14 @@
 
 A third, in which an undone value came back with a deleted record, [is fixed](undone-delete-wakes-an-undone-row.md).
 
-**Why it is open.** No fix was built. Existing commits must keep their roots, which rules out reading these states in another way. New commits could differ:
+**Why it is open.** Under this merge rule, no revert at sea can get either right.
+
+- **The bare mark.** After the import, the old record is a live mark with no hider. So is a colleague's patch of no field, which keeps the row. What a record shows doesn't depend on which of the two the revert had seen.
+  Only the edit itself can tell, and all that it can do to a bare mark is remove it. The boat doesn't know that mark's origin, so it would have to remove every mark under its row, which deletes a colleague's record.
+- **The withdrawn mark.** Every import or put removes it, so the revert would have to write it again. The ledger could give its origin, but only the record tells whether it still stood.
+  That was tried on states: a restore of the mark after the withdraw brings the open conflict back, and equally one that a colleague had resolved by keeping the row. Both look the same aboard.
+
+Existing commits must keep their roots, which rules out reading these states in another way. New commits could differ:
 
 | Option | Why not |
 |---|---|

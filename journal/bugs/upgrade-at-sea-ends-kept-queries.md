@@ -16,5 +16,8 @@ therefore needed a record that had never been aboard.
 | The upgrade commits the rows again, displaced, as a new delete would leave them | [It emptied a record that an edit kept alive](upgrade-empties-a-record-that-was-brought-back.md), by a commit that nobody had asked for |
 
 Nothing aboard tells whether that record lives. So without a commit, any answer can be wrong.
+Take two bases that differ only in whether a colleague has patched the record, which lies outside the kept area. The boat holds the same records of both.
+The old delete leaves that patch's live mark, so the row is in the answer for one base and not for the other. A commit can make the two agree only by hiding the row where it lives, which was the second fix,
+or by reviving it where it was deleted. To read the old delete as if it had the flag would change its root. So exit 3 is the only true answer in this format.
 
 **Tests.** `TestKnownBugAnOldDeleteEndsKeptQueriesAtSea`, and `TestUpgradeAtSea_OneRootHasOneAnswer` for the faults of both fixes.

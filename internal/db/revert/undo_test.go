@@ -432,6 +432,14 @@ func TestUndo(t *testing.T) {
 			swap(a, b)
 			a.revert(own)
 		}, "_deleted=|false,true x=1", ""},
+		"put_undone_apart_from_the_undoing_of_its_row": {func(a, b *person) {
+			n := b.imports("x=1")
+			swap(a, b)
+			a.revert(a.put("x=2"))
+			b.revert(n)
+			b.revert(b.put("x=3"))
+			swap(a, b)
+		}, "_deleted=|false,true x=1", ""},
 		"revert_of_a_creation_after_another_was_undone": {func(a, _ *person) {
 			n := a.revert(a.imports("x=1"))
 			a.revert(a.put("x=2 y=2"))
