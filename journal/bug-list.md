@@ -455,6 +455,7 @@ Each group has its worst first.
 | `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Fixed](bugs/maker-cannot-read-its-late-commit.md) | `TestCommitOnACollectedRoot_IsReadByItsBoat`, `TestCommitOnACollectedRoot_IsReadByItsBoatAfterGC` |
 | `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Fixed](bugs/neighbours-commit-root-is-unreadable.md) | `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestANeighboursSwapOnANewerRootIsReadAtSea` |
 | `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Open](bugs/neighbours-commit-root-is-unreadable.md) | `TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea` |
+| `late-tag-makes-a-collected-root-known` | In port, a query of a late tag waits before it says collected, and another boat's tag of that root exits 1 but is saved (regression) | fixes | [Fixed](bugs/late-tag-makes-a-collected-root-known.md) | `TestALateTagDoesNotMakeACollectedRootKnown` |
 | `sheet-move-keeps-old-cruise` | A sheet moves a record to another haul, and leaves it in its old cruise | clients | [Fixed](bugs/sheet-move-keeps-old-cruise.md) | `TestUpdateOfEvents/moved_among_imported_records` |
 | `fread-doubles-quotes` | An export that has been through R's data.table turns every list into broken text | clients | [Fixed](bugs/fread-doubles-quotes.md) | `TestUpdateColumn/doubled_quotes` |
 | `pandas-parquet-adds-geometry` | A GeoParquet export that pandas has saved gives every record a field `geometry` | clients | [Fixed](bugs/pandas-parquet-adds-geometry.md) | `TestUpdateFromParquetThatHasLostItsMetadata` |

@@ -9,6 +9,6 @@
 **Fix.** A root that a boat has tagged on a station's word is one that it knows, by tag, hash or prefix, and for its neighbours too. That covers the tags that earlier builds made.
 The boat keeps the attestation of each root that it looks up, to show a neighbour.
 
-**Cost.** Looking for a root that is not listed reads the boat's tags.
+**Cost.** Looking for a root that is not listed reads the boat's tags. The fix [was narrowed](late-tag-makes-a-collected-root-known.md) to when no station answers.
 
 **Test.** `TestABoatFindsItsTaggedRootAtSea`.

@@ -360,10 +360,10 @@ func (db *DB) ResolveUnproved(ctx context.Context, ref string) (history.Named, e
 	if isTag && !tagged.Version.IsSettled() {
 		return tagged, nil // of the bases that this name may have stood on, the tag keeps its own
 	}
-	found, err := db.Known(ctx, prefix)
+	found, err := db.knownUntagged(ctx, prefix)
 	known := len(found) > 0
 	if err == nil && !known {
-		found, err = db.locate(ctx, prefix)
+		found, err = db.locateOrTagged(ctx, prefix)
 	}
 	switch {
 	case err != nil:
@@ -421,7 +421,17 @@ func (db *DB) EachAlias(ctx context.Context, f func(history.Alias) error) (err e
 }
 
 // Known returns the roots that this peer knows whose hashes start with the given hex digits.
-func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, err error) {
+// A tag counts only at sea: it may have come too late, which the stations know.
+func (db *DB) Known(ctx context.Context, prefix string) ([]history.Named, error) {
+	found, err := db.knownUntagged(ctx, prefix)
+	if err != nil || len(found) == 1 && found[0].Hash.String() == prefix || db.cfg.Online != nil && db.cfg.Online() {
+		return found, err
+	}
+	return db.withTagged(found, prefix), nil
+}
+
+// knownUntagged is Known without the roots of which this peer has only a tag.
+func (db *DB) knownUntagged(ctx context.Context, prefix string) (found []history.Named, err error) {
 	if !isHashPrefix(prefix) {
 		return nil, op.BadInput("%q is not the start of a root", prefix)
 	}
@@ -435,9 +445,6 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 	db.unlisted.Range(func(_, named any) bool { return add(named.(history.Named)) == nil })
 	if err := db.names.Each(prefix, add); err != nil || len(found) == 1 && found[0].Hash.String() == prefix {
 		return found, err
-	}
-	for _, named := range db.taggedFromShore(prefix) {
-		_ = add(named)
 	}
 	addCommits := func(info history.Info, hashes []chunk.Hash) {
 		_, late, _ := db.store.Meta(onCollectedPrefix + info.Hash.String())
@@ -465,6 +472,19 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 		return err
 	})
 	return found, err
+}
+
+// locateOrTagged is locate, but a root that this boat has tagged will do unless a station soon answers.
+func (db *DB) locateOrTagged(ctx context.Context, prefix string) ([]history.Named, error) {
+	tagged := db.withTagged(nil, prefix)
+	if len(tagged) == 0 {
+		return db.locate(ctx, prefix)
+	}
+	found, err := db.locate(op.WithTimeout(ctx, op.Share(ctx, AskTimeout)), prefix)
+	if len(found) > 1 || len(found) == 1 && !found[0].Hearsay {
+		return found, err
+	}
+	return tagged, context.Cause(ctx)
 }
 
 // locate asks other peers for roots, and keeps the answers that prove true.

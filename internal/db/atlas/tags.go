@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -282,14 +283,15 @@ func (db *DB) Tags() (map[string]history.Named, error) {
 	return tags, err
 }
 
-// taggedFromShore returns the settled roots with a prefix that a boat has tagged on a station's word.
+// withTagged adds to roots the settled roots with a prefix that a boat has tagged on a station's word.
 // Only those that have been its head are listed among its names.
-func (db *DB) taggedFromShore(prefix string) (roots []history.Named) {
+func (db *DB) withTagged(roots []history.Named, prefix string) []history.Named {
 	if db.cfg.Ashore {
-		return nil
+		return roots
 	}
 	_ = history.ScanMeta(db.store, tagPrefix, func(_ string, t tag) error { // others are asked for what can't be read
-		if t.Version.IsSettled() && t.MadeOf == nil && strings.HasPrefix(t.Hash.String(), prefix) && (!t.Hearsay || db.hasAttestation(t.Hash)) {
+		if t.Version.IsSettled() && t.MadeOf == nil && strings.HasPrefix(t.Hash.String(), prefix) && (!t.Hearsay || db.hasAttestation(t.Hash)) &&
+			!slices.ContainsFunc(roots, func(n history.Named) bool { return n.Hash == t.Hash }) {
 			roots = append(roots, history.Named{Hash: t.Hash, Version: t.Version, Time: t.Time, Hearsay: t.Hearsay})
 		}
 		return nil

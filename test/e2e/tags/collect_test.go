@@ -260,6 +260,35 @@ func TestATagThatComesTooLateIsReported(t *testing.T) {
 	}
 }
 
+func TestALateTagDoesNotMakeACollectedRootKnown(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 5)
+	f.Load(20)
+	writer := f.Join("boat")
+	writer.MustSync()
+	writer.Rewrite(20, 1)
+	old := writer.MustSync().Root
+	named := Must(writer.Core().DB.Resolve(Patient, old))
+	writer.Rewrite(20, 2)
+	writer.MustSync()
+	writer.Restart()
+	f.Reopen(Options{Retention: Brief})
+	f.AwaitCollected(old)
+
+	boat := f.Join("boat")
+	Check(t, boat.Core().DB.Tag("at-sea", named)) // as on a neighbour's word: it has never been this boat's head
+	if late := boat.MustSync().LateTags; len(late) != 1 {
+		t.Fatalf("sync calls %q late", late)
+	}
+	if known := Must(boat.Core().DB.Known(Patient, old)); len(known) > 0 {
+		t.Errorf("the boat tells the stations that it knows %+v", known)
+	}
+	boat.Restart() // so that it has yet to dial
+	if _, err := boat.Core().DB.Resolve(Patient, "at-sea"); !errors.Is(err, ErrCollected) {
+		t.Errorf("looking the tag up gave %v", err)
+	}
+}
+
 func TestACollectionDoesNotWalkTheRootsThatAnEarlierOneHas(t *testing.T) {
 	t.Parallel()
 	const n, roots = 200, 12
