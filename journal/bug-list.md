@@ -456,6 +456,10 @@ Each group has its worst first.
 | `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Fixed](bugs/neighbours-commit-root-is-unreadable.md) | `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestANeighboursSwapOnANewerRootIsReadAtSea` |
 | `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Open](bugs/neighbours-commit-root-is-unreadable.md) | `TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea` |
 | `late-tag-makes-a-collected-root-known` | In port, a query of a late tag waits before it says collected, and another boat's tag of that root exits 1 but is saved (regression) | fixes | [Fixed](bugs/late-tag-makes-a-collected-root-known.md) | `TestALateTagDoesNotMakeACollectedRootKnown` |
+| `short-silence-dooms-a-read-at-sea` | At sea, a read of a neighbour's commit exits 3 if the boat with its base's commits is silent for 5 s (regression) | fixes | [Fixed](bugs/short-silence-dooms-a-read-at-sea.md) | `TestNeighboursCommit_IsReadAfterAShortSilence`, `TestNeighboursCommit_IsReadAfterAVainSearch` |
+| `each-read-of-a-neighbours-root-waits` | Once a neighbour has gone, each read of its commit's root takes 2 s, though all is aboard (regression) | fixes | [Fixed](bugs/each-read-of-a-neighbours-root-waits.md) | `TestNeighboursCommit_IsReadAgainWithoutAsking` |
+| `paused-neighbour-hides-the-others` | At sea, one paused neighbour makes reads of a healthy neighbour's commits exit 3 | fixes | [Open](bugs/paused-neighbour-hides-the-others.md) | `TestKnownBugASilentNeighbourHidesTheOthers` |
+| `neighbours-patch-is-still-unreadable` | At sea, the root of a neighbour's patch exits 3 if that boat left port later and keeps only a species or a box | fixes | [Open](bugs/neighbours-patch-is-still-unreadable.md) | `TestKnownBugANeighboursPatchOnANewerRootCannotBeReadAtSea` |
 | `sheet-move-keeps-old-cruise` | A sheet moves a record to another haul, and leaves it in its old cruise | clients | [Fixed](bugs/sheet-move-keeps-old-cruise.md) | `TestUpdateOfEvents/moved_among_imported_records` |
 | `fread-doubles-quotes` | An export that has been through R's data.table turns every list into broken text | clients | [Fixed](bugs/fread-doubles-quotes.md) | `TestUpdateColumn/doubled_quotes` |
 | `pandas-parquet-adds-geometry` | A GeoParquet export that pandas has saved gives every record a field `geometry` | clients | [Fixed](bugs/pandas-parquet-adds-geometry.md) | `TestUpdateFromParquetThatHasLostItsMetadata` |

@@ -9,10 +9,11 @@
 - Where a dial to the stations fails at once, each request first listened for a second for boats. A short timeout went on that.
 
 **Fix.** At sea the signature does for a base too. In port it doesn't, as stations that don't know a signed root have lost its trees. The base's commits are still preferred if they are in reach and
-the boat has read the root under them, so what could be read before still can. Boats that have just been found are asked before the next listening.
+so are the trees under them. Boats that have just been found are asked before the next listening.
 
-**Cost.** Each such read first looks for those commits, for up to 2 s.
+**Cost.** Each such read first looks for those commits, for 2 s [or a whole timeout](short-silence-dooms-a-read-at-sea.md).
 
 **What is left.** The choice is made before the read. If the commits are in reach, an area that only the neighbour keeps may exit 3, like any that the boat doesn't keep.
+[A patch's root may still be unreadable](neighbours-patch-is-still-unreadable.md).
 
 **Tests.** `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestANeighboursSwapOnANewerRootIsReadAtSea`, `TestANeighboursCommitIsReadOverTheBaseThatIsKept`.

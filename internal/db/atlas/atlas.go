@@ -130,6 +130,7 @@ type DB struct {
 	ownRows  cache[chunk.Hash] // what pending edits put in the kept ranges
 	merged   sync.Map          // digest of several bases → their history.Root
 	trusted  sync.Map          // hash of a parent's base that this peer doesn't list → the history.Version to read it as
+	searched sync.Map          // hashes of such bases whose commits a whole search at sea has not brought
 	proved   sync.Map          // roots that only boats have named, and that are what their commits make
 	unlisted sync.Map          // root hash → the history.Named that a read gave out on a full disk
 

@@ -175,10 +175,14 @@ func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, e
 	v := history.Settled(h)
 	err := db.vouch(op.Within(ctx, AskTimeout), h)
 	if errors.Is(err, op.ErrUnreachable) {
-		if db.isAttestedAtSea(h) {
-			return db.baseAtSea(ctx, h), nil
+		if db.isAttestedAtSea(h) && db.prefersTrees(ctx, h) {
+			return v, nil
 		}
-		if v, err = db.standIn(ctx, h, nil); errors.Is(err, errTooFar) {
+		v, err = db.standIn(ctx, h, nil)
+		if tooFar := errors.Is(err, errTooFar); (tooFar || errors.Is(err, op.ErrUnreachable)) && db.isAttestedAtSea(h) {
+			db.searched.Store(h, true)
+			return history.Settled(h), nil
+		} else if tooFar {
 			v, err = history.Settled(h), db.vouch(op.Within(ctx, vouchTimeout), h)
 		}
 	}
@@ -194,17 +198,38 @@ func (db *DB) isAttestedAtSea(h chunk.Hash) bool {
 	return !db.cfg.Ashore && db.hasAttestation(h) && !db.cfg.Online()
 }
 
-// baseAtSea chooses how to read such a root. Its commits over trees that are aboard come first, but are seldom in reach.
-func (db *DB) baseAtSea(ctx context.Context, h chunk.Hash) history.Version {
-	search := Offline(ctx)
+// prefersTrees reports whether such a root is read from its own trees, without waiting the whole timeout for its commits.
+// Boats hold only parts of trees, so if older ones are in reach, the commits do get that long, once.
+func (db *DB) prefersTrees(ctx context.Context, h chunk.Hash) bool {
+	root, err := history.LoadRoot(ctx, db.reader, h)
+	if err != nil {
+		return false
+	}
+	under, err := db.newestUnder(ctx, root, nil)
+	if err != nil {
+		return false
+	}
+	if isFirst := under == db.Empty(); isFirst || db.reachesTop(briefly(ctx), under) {
+		if _, searched := db.searched.Load(h); !searched && !isFirst {
+			return false
+		} else if _, err := db.standIn(briefly(ctx), h, nil); err == nil {
+			return false
+		}
+	}
+	return db.reachesTop(op.Within(ctx, AskTimeout), root)
+}
+
+func (db *DB) reachesTop(ctx context.Context, root history.Root) bool {
+	_, err := chunk.GetOne(ctx, db.reader, root.Top)
+	return err == nil
+}
+
+// briefly returns a context for a search that the command can do without.
+func briefly(ctx context.Context) context.Context {
 	if spare := op.Spare(ctx, AskTimeout); spare > 0 {
-		search = op.Within(ctx, spare)
+		return op.Within(ctx, spare)
 	}
-	v, err := db.standIn(search, h, nil)
-	if err == nil && (v.Bases[0] == db.Empty().Hash || history.HasTop(ctx, db.store, v.Bases[0])) {
-		return v
-	}
-	return history.Settled(h)
+	return Offline(ctx)
 }
 
 var errTooFar = errors.New("no known root is near it")
