@@ -457,7 +457,6 @@ Each group has its worst first.
 | `linked-backup-empties-the-ballast` | After a backup by hard links, a peer with a full disk can neither `release` nor `gc` | fixes | [Fixed](bugs/linked-backup-empties-the-ballast.md) | `TestBallast_ThatABackupSharesIsMadeAnew` |
 | `maker-cannot-read-its-late-commit` | After a voyage longer than `--retention`, a boat is told that its own fresh commit's root is collected, while other peers read it | fixes | [Fixed](bugs/maker-cannot-read-its-late-commit.md) | `TestCommitOnACollectedRoot_IsReadByItsBoat`, `TestCommitOnACollectedRoot_IsReadByItsBoatAfterGC` |
 | `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Fixed](bugs/neighbours-commit-root-is-unreadable.md) | `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestANeighboursSwapOnANewerRootIsReadAtSea` |
-| `neighbours-commit-root-is-unreadable` | At sea a boat can't read the root of a neighbour's commit if the neighbour left port later, though it reads that commit's base (plain use) | fixes | [Open](bugs/neighbours-commit-root-is-unreadable.md) | `TestKnownBugANeighboursCommitOnANewerRootCannotBeReadAtSea` |
 | `late-tag-makes-a-collected-root-known` | In port, a query of a late tag waits before it says collected, and another boat's tag of that root exits 1 but is saved (regression) | fixes | [Fixed](bugs/late-tag-makes-a-collected-root-known.md) | `TestALateTagDoesNotMakeACollectedRootKnown` |
 | `short-silence-dooms-a-read-at-sea` | At sea, a read of a neighbour's commit exits 3 if the boat with its base's commits is silent for 5 s (regression) | fixes | [Fixed](bugs/short-silence-dooms-a-read-at-sea.md) | `TestNeighboursCommit_IsReadAfterAShortSilence`, `TestNeighboursCommit_IsReadAfterAVainSearch` |
 | `each-read-of-a-neighbours-root-waits` | Once a neighbour has gone, each read of its commit's root takes 2 s, though all is aboard (regression) | fixes | [Fixed](bugs/each-read-of-a-neighbours-root-waits.md) | `TestNeighboursCommit_IsReadAgainWithoutAsking` |
