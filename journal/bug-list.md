@@ -378,6 +378,7 @@ Each group has its worst first.
 | `moved-fish-gives-haul-anothers-catch` | After a fish was moved, an archive gave its new haul the old haul's catch | fixes | [Fixed](bugs/moved-fish-gives-haul-anothers-catch.md) | `TestArchiveExport_MeasurementsOfAChangedEvent` |
 | `revert-at-sea-takes-a-move-for-a-rename` | A revert took a later move to another haul for a rename, and overwrote its station | fixes | [Fixed](bugs/revert-at-sea-takes-a-move-for-a-rename.md) | `TestRevertOfAMove_WaitsForAHaulThatIsNotAboard`, `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` |
 | `undoing-a-put-and-its-delete-revives-a-record` | Undoing a put and then its delete revives a record that had been deleted before both | the oracle | [Fixed](bugs/undoing-a-put-and-its-delete-revives-a-record.md) | `test/oracle` |
+| `repair-reorders-around-a-lost-commit` | A repair lost the order of the commits on either side of a second lost one | the oracle | [Fixed](bugs/repair-reorders-around-a-lost-commit.md) | `TestSequences` |
 | `undone-delete-wakes-an-undone-row` | Undoing a delete brings back the values of an undone row | the oracle | [Fixed](bugs/undone-delete-wakes-an-undone-row.md) | `TestRevert_OfADeleteWakesNoOtherUndoneRow` |
 | `undone-put-contests-a-redone-row` | An undone put leaves a `_deleted` conflict in a row that was redone meanwhile | the oracle | [Open](bugs/undone-put-contests-a-redone-row.md) | `TestKnownBugAnUndonePutContestsARowThatWasRedoneMeanwhile` |
 | `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |

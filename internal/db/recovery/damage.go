@@ -202,8 +202,16 @@ func (r *damageReport) inspectCarried(ctx context.Context, db *atlas.DB, base hi
 }
 
 // findSound takes out of stranded the parts that have all their past, and leaves the rest with their past first.
+// The broken parts are ordered with them, as one may be all that links two others.
 func (r *damageReport) findSound() {
-	r.stranded = slices.DeleteFunc(history.PastFirst(r.stranded), func(p history.Part) bool {
+	broken := map[chunk.Hash]bool{}
+	for _, p := range r.broken {
+		broken[p.Hash] = true
+	}
+	r.stranded = slices.DeleteFunc(history.PastFirst(slices.Concat(r.stranded, r.broken)), func(p history.Part) bool {
+		if broken[p.Hash] {
+			return true
+		}
 		if p.From != r.sound[p.Writer].Seq+1 || slices.ContainsFunc(p.Parent.Tips, r.lacks) {
 			return false
 		}
