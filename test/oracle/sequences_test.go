@@ -83,12 +83,12 @@ func TestImport_AfterItsWriterHasForked(t *testing.T) {
 	})
 }
 
-func TestARescueAfterItsRevertShowsItsRowsAgain(t *testing.T) {
+func TestARescueAfterItsRevertShowsItsRowsOnceThatIsUndone(t *testing.T) {
 	t.Parallel()
-	const undone = "i: b import s:x=8 q:x=1; c rescue b; c sync; shore revert i; "
+	const undone = "i: b import s:x=8 q:x=1; c rescue b; c sync; u: shore revert i; a rescue b; shore revert u; "
 	for name, steps := range map[string]string{
-		"by_another":   undone + "a rescue b; a sees s x=8",
-		"a_later_file": undone + "b patch s:x=9; b delete q:-; c rescue b; c sees s x=9; c sees q nothing",
+		"by_another":   undone + "a rescue b; a sync; a sees s x=8",
+		"a_later_file": undone + "b patch s:y=9; c sync; c rescue b; c sees s x=8,y=9",
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); mustPlay(t, steps) })
 	}

@@ -3,7 +3,6 @@ package oracle_test
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -290,21 +289,21 @@ func (w *world) rescue(f *folder, s step) {
 	if err != nil && w.met["a writer forks"] > 0 && strings.Contains(err.Error(), "another branch") {
 		return // it has changed nothing, and says to sync first
 	}
+	if errors.Is(err, ErrBadInput) && strings.Contains(err.Error(), "rescued before, and reverted") {
+		w.expectUndoneRescue(f, from.pending())
+		return
+	}
 	Check(w, err)
-	w.rescued = w.Originals(from.pending())
 	w.readHoldings(f)
-	had, w.rescued = had.Union(f.Settled), ""
+	had = had.Union(f.Settled)
 	root := w.commits[w.tipOf(f, result.Root).Hash]
 	if had.Has(root) || f.Head.Minus(had).Minus(root.Version()) != "" {
 		w.Fatalf("the rescue's root, %s, is not its own, or lacks some of its copies", w.describe(model.Only(root)))
 	}
-	bounds, redone := 0, map[string]model.Edit{}
+	bounds := 0
 	for _, c := range w.Commits(f.Head.Minus(had)) {
 		if c.Original == c && len(c.Edits) == 0 && c.Dot.Writer == root.Dot.Writer { // it only bounds the rescue
 			had, bounds = had.With(c), bounds+1
-		} else if c.Original == c && c.Kind == model.ByRevert { // see noteRedo
-			had = had.With(c)
-			maps.Copy(redone, c.Edits)
 		}
 	}
 	copies, both := f.Head.Minus(had), had.Union(from.pending())
@@ -320,8 +319,21 @@ func (w *world) rescue(f *folder, s step) {
 		return // an edit of a copy doesn't replace its original
 	}
 	for _, id := range ids {
-		if want := w.Root(both)[id].View(); redone[id].Op == "" && want.String() != f.View(id).String() {
+		if want := w.Root(both)[id].View(); want.String() != f.View(id).String() {
 			w.Fatalf("after the rescue %s is %v, and after a sync it would be %v", id, f.View(id), want)
 		}
+	}
+}
+
+// expectUndoneRescue checks a refusal: it has made no commit, and a sync brings copies of all the file's, and a revert of one.
+func (w *world) expectUndoneRescue(f *folder, file model.Set) {
+	had := f.Head
+	w.readHoldings(f)
+	w.expectSet("the head after a refusal", f.Head, had.Union(f.Settled))
+	all, originals := f.Head.Union(w.folder("shore").Head), w.Originals(file)
+	w.expectSet("what a refusal has kept out", originals.Minus(w.Originals(all)), "")
+	undoes := func(c *model.Commit) bool { return c.Kind == model.ByRevert && originals.Has(c.Target.Original) }
+	if !slices.ContainsFunc(w.Commits(all), undoes) {
+		w.Fatalf("a file is refused, though none of its commits was reverted")
 	}
 }

@@ -45,7 +45,6 @@ type world struct {
 	labels    map[string]*model.Commit
 	settled   map[chunk.Hash]model.Set // each root that the station has made
 	stranded  model.Set                // were carried without all that they build on, and may settle once that does
-	rescued   model.Set                // the originals of the file that is being committed
 	collected bool                     // whether the station has given up any
 
 	began time.Time
@@ -247,10 +246,7 @@ func (w *world) noteCopy(f *folder, tip history.Tip) {
 		return
 	}
 	for original := range w.tips {
-		if !read.IsCopy() && original.Dot == modelDot(read.Target) && w.undoesRescued(original) {
-			w.noteRedo(f, tip, original)
-			return
-		} else if original.Dot == modelDot(read.Original) {
+		if original.Dot == modelDot(read.Original) {
 			c := *original
 			c.Member, c.Dot, c.Past = f.Member, modelDot(read.Dot), w.setOf(f, read.Parent)
 			w.note(tip, c)
@@ -258,31 +254,6 @@ func (w *world) noteCopy(f *folder, tip history.Tip) {
 		}
 	}
 	w.Fatalf("%s has a commit that nobody made: %+v", f.Member, read)
-}
-
-// undoesRescued reports whether a commit is a revert that leaves one of that file's undone.
-func (w *world) undoesRescued(c *model.Commit) bool {
-	return c.Kind == model.ByRevert && !w.rescued.Has(c) &&
-		(w.rescued.Has(c.Target) || c.Target.Kind == model.ByRevert && w.undoesRescued(c.Target.Target))
-}
-
-// noteRedo adds to the model the commit by which a rescue undoes such a revert. It gets the model's edits, whatever it really has.
-func (w *world) noteRedo(f *folder, tip history.Tip, undoer *model.Commit) {
-	read := Must(f.Core().DB.ReadCommit(Patient, tip, nil))
-	on, target, edits := f.Folder, *undoer, map[string]model.Edit{}
-	on.Head = w.setOf(f, read.Parent)
-	for _, c := range w.Commits(on.Head.Minus(w.setOf(f, history.Version{Bases: read.Parent.Bases})).Minus(f.Head)) {
-		if w.rescued.Has(c.Original) { // the new copies count as coming before it
-			target.Past = target.Past.Union(c.Version())
-		}
-	}
-	for id := range undoer.Edits {
-		if e := on.PlanUndo(id, &target).Edit; e.Op != "" {
-			edits[id] = e
-		}
-	}
-	w.met["a rescue undoes a revert"]++
-	w.note(tip, model.Commit{Kind: model.ByRevert, Member: f.Member, Dot: modelDot(read.Dot), Past: on.Head, Target: undoer, Edits: edits})
 }
 
 // noteContest adds to the model the commit by which a sync puts in conflict a field that an old import has brought back.

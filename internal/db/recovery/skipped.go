@@ -7,9 +7,6 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// FoundAny reports whether the head had any of the script's commits, or a copy of one.
-func (r *Replay) FoundAny() bool { return len(r.held.commits) > 0 }
-
 // EarlierCopy returns a commit of the head that has an origin of the script. scripted is false for any other origin.
 // The number is 0 if there is none, or if the head has the script's own commit.
 func (r *Replay) EarlierCopy(origin record.Dot) (_ history.Tip, scripted bool) {

@@ -35,14 +35,17 @@ func draftBounds(ctx context.Context, db *atlas.DB, message string, copies bool,
 	return b, err
 }
 
-// between appends the bounds of what a later version has and an earlier one lacks. The head must hold both.
-func (b bounds) between(ctx context.Context, tx *atlas.Tx, earlier, later history.Version) (chunk.Hash, error) {
-	chain, err := tx.NewChain(ctx, atlas.NewWriter, earlier)
+// around appends the bounds on either side of whatever write appends, and returns the rescue's root.
+func (b bounds) around(ctx context.Context, tx *atlas.Tx, write func() error) (chunk.Hash, error) {
+	chain, err := tx.NewChain(ctx, atlas.NewWriter, tx.Holdings().Head)
 	if err == nil && len(b) > 1 {
-		_, err = chain.Append(earlier, b[0])
+		_, err = chain.Append(tx.Holdings().Head, b[0])
 	}
 	if err == nil {
-		_, err = chain.Append(later, b[len(b)-1])
+		err = write()
+	}
+	if err == nil {
+		_, err = chain.Append(tx.Holdings().Head, b[len(b)-1])
 	}
 	if err != nil {
 		return chunk.Hash{}, err

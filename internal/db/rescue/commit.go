@@ -78,8 +78,8 @@ type committer struct {
 	parents    []history.Version // that the copies build on
 	named      []history.Named   // their roots
 	newest     history.Version   // the stations', if the file is from a peer that is shut out
-	file       *file             // nil unless one is being committed
 	ashore     chunk.Hash        // the stations' newest root, unless the head follows that by itself
+	isFile     bool              // a person has given a file of [Write]
 	current    map[[32]byte]bool // see begin
 	onlyCopies bool              // a replay that copies nothing makes no commit
 	back       *wayBack          // nil unless the head gives up its base
@@ -116,8 +116,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	if err := c.resolveNewest(ctx, f); err != nil {
 		return Result{}, err
 	}
-	c.file = f
-	c.current = c.stillCurrent(ctx, f)
+	c.current, c.isFile = c.stillCurrent(ctx, f), c.back == nil
 	replaced, err := c.resolveBases(ctx, f)
 	if err != nil {
 		return Result{}, err
@@ -202,14 +201,10 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 	if err != nil || c.onlyCopies && replay.Copies() == 0 {
 		return Result{}, err
 	}
-	undoers, err := c.undoersOf(ctx, replay, head)
-	defer undoers.close()
-	var result Result
-	if err == nil && len(undoers) > 0 {
-		result, err = c.saveRedoing(ctx, replay, head, undoers)
-	} else if err == nil {
-		result, err = c.save(ctx, replay, head)
+	if err := c.refuseIfUndone(ctx, script, replay, head); err != nil {
+		return Result{}, err
 	}
+	result, err := c.save(ctx, replay, head)
 	if err != nil {
 		return Result{}, err
 	}
@@ -251,39 +246,27 @@ func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned h
 	if err != nil {
 		return Result{}, err
 	}
-	var root chunk.Hash
-	done, err := c.appendCopies(ctx, replay, planned, func(ctx context.Context, tx *atlas.Tx, before atlas.Holdings) (err error) {
-		if !replay.IsOneCommand() || len(carried) > 0 {
-			root, err = bounds.between(ctx, tx, before.Head, tx.Holdings().Head)
-		}
-		return err
-	})
-	if err == nil && root.IsZero() {
-		root = done.Runs[len(done.Runs)-1].Tip
-	}
-	return Result{Root: root, Edits: done.Edits, Replayed: true, Skipped: replay.Skipped}, err
-}
-
-// appendCopies signs and saves them in one transaction. finish ends that, and gets its holdings without the copies.
-func (c *committer) appendCopies(ctx context.Context, replay *recovery.Replay, planned history.Version,
-	finish func(context.Context, *atlas.Tx, atlas.Holdings) error,
-) (done recovery.Replayed, err error) {
 	var next history.Version
+	var done recovery.Replayed
+	var root chunk.Hash
 	step := func(ctx context.Context, tx *atlas.Tx) (err error) {
 		next = history.Version{}
 		if err := c.prepare(ctx, tx, planned); err != nil {
 			return err
 		}
-		before := tx.Holdings()
-		next = before.Head
-		if done, err = replay.Append(ctx, tx); err != nil {
-			return err
+		appendCopies := func() (err error) {
+			if done, err = replay.Append(ctx, tx); err != nil {
+				return err
+			}
+			next = next.With(history.LastTips(done.Runs)...)
+			return c.db.HoldRecords(ctx, next, done.Runs)
 		}
-		next = next.With(history.LastTips(done.Runs)...)
-		if err := c.db.HoldRecords(ctx, next, done.Runs); err != nil {
-			return err
+		if next, done = tx.Holdings().Head, (recovery.Replayed{}); !replay.IsOneCommand() || len(carried) > 0 {
+			root, err = bounds.around(ctx, tx, appendCopies)
+		} else if err = appendCopies(); err == nil {
+			root = done.Runs[len(done.Runs)-1].Tip
 		}
-		return finish(ctx, tx, before)
+		return err
 	}
 	fetch := func(ctx context.Context) (err error) {
 		if next.Bases != nil {
@@ -291,15 +274,13 @@ func (c *committer) appendCopies(ctx context.Context, replay *recovery.Replay, p
 		}
 		head, err := c.head(ctx)
 		for _, parent := range c.parents {
-			err = cmp.Or(err, c.db.HoldPriors(ctx, head, parent, noEdits))
+			err = cmp.Or(err, c.db.HoldPriors(ctx, head, parent, func(func(record.Edit) error) error { return nil }))
 		}
 		return err
 	}
 	err = c.db.Update(ctx, step, fetch)
-	return done, err
+	return Result{Root: root, Edits: done.Edits, Replayed: true, Skipped: replay.Skipped}, err
 }
-
-func noEdits(func(record.Edit) error) error { return nil }
 
 func explainLack(err error) error {
 	if !errors.Is(err, op.ErrUnreachable) {

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/db/revert"
@@ -18,75 +20,84 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// A replay skips the edits that an earlier rescue has copied, even if that has been reverted. Nothing leads from a commit to
-// its reverts, but they leave their dots in the records.
+// A replay skips the commits that an earlier rescue has copied, even if that has been reverted: another copy would lose whatever
+// its kin have lost. A file that has no others is refused, with the reverts to undo. Any other is taken, as a refusal would
+// strand its new commits, or fail a retry. Nothing leads from a commit to its reverts, but they leave their dots in the records.
 
-// An undoer is a revert that has taken back copies of a file's edits.
-type undoer struct {
-	atlas.Logged
-	// given has the ids of those edits, and others the ids of the undone edits that the file lacks.
-	given, others *extsort.Members
-	// origins has the commits of the former. Each is true if it was reverted by itself, and not with a rescue of several.
-	origins map[record.Dot]bool
-}
-
-// undoers are the newest first. They must be closed.
-type undoers []undoer
-
-func (us undoers) close() {
-	for _, u := range us {
-		u.given.Close()
-		u.others.Close()
+// refuseIfUndone looks at the head and ashore. It refuses nothing for what is out of reach.
+func (c *committer) refuseIfUndone(ctx context.Context, script *recovery.Script, replay *recovery.Replay, head history.Version) (err error) {
+	if !c.isFile || replay.Copies() > 0 {
+		return nil
 	}
+	ctx = op.Within(fetch.AsBestEffort(op.Afresh(ctx), nil), atlas.LookupTimeout)
+	if !c.ashore.IsZero() {
+		head, err = history.Join(ctx, c.db.Reader(), head, history.Settled(c.ashore))
+	}
+	var roots []string
+	if err == nil {
+		roots, err = findUndoers(ctx, c.db, script, replay, head)
+	}
+	switch {
+	case errors.Is(err, atlas.ErrCollected), errors.Is(err, op.ErrUnreachable):
+		return nil
+	case len(roots) == 0:
+		return err
+	}
+	return op.BadInput("the file's commits have been rescued before, and reverted, so nothing was committed; "+
+		"to bring back all that was undone, sync, and revert %s", strings.Join(roots, ", and then "))
 }
 
-// An undoerSearch finds those of one replay.
+// An undoerSearch finds the reverts that have taken back the copies of one script's commits.
 type undoerSearch struct {
-	db      *atlas.DB
-	replay  *recovery.Replay
-	past    *history.Past    // of the version that is searched
-	earlier *history.Past    // of the file's bases
-	keys    *extsort.Set     // of the records that the held commits edit
-	edits   *extsort.Members // by editKey
-	stands  map[record.Dot]bool
-	runs    map[history.Tip]atlas.Logged // those that have been read, by writer and number
-	traced  map[record.Dot]bool
-	found   undoers
+	db       *atlas.DB
+	replay   *recovery.Replay
+	past     *history.Past                // of the version that is searched
+	earlier  *history.Past                // of the file's bases
+	keys     *extsort.Set                 // of the records that the commits edit
+	stands   map[record.Dot]bool          // the origins that are not known to be undone
+	runs     map[history.Tip]atlas.Logged // those that have been read, by writer and number
+	traced   map[record.Dot]bool
+	reverted map[record.Dot]bool // the targets of those
+	found    []atlas.Logged      // the newest first
 }
 
-func editKey(origin record.Dot, e record.Edit) []byte { return e.Append(origin.AppendKey(nil)) }
-
-// findUndoers returns the reverts in a version that have undone earlier rescues of a script's commits.
-func findUndoers(ctx context.Context, db *atlas.DB, script *recovery.Script, replay *recovery.Replay, at history.Version) (undoers, error) {
+// findUndoers returns the roots of those in a version, the newest first. It returns none if any of the commits may stand.
+func findUndoers(ctx context.Context, db *atlas.DB, script *recovery.Script, replay *recovery.Replay, at history.Version) ([]string, error) {
 	s := undoerSearch{
 		db: db, replay: replay, past: history.NewPast(ctx, db.Reader(), at),
 		earlier: history.NewPast(ctx, db.Reader(), history.Union(history.Version{Bases: script.Bases()})),
-		keys:    db.Config().Space.NewSet(), edits: db.Config().Space.NewMembers(),
-		stands: map[record.Dot]bool{}, runs: map[history.Tip]atlas.Logged{}, traced: map[record.Dot]bool{},
+		keys:    db.Config().Space.NewSet(), runs: map[history.Tip]atlas.Logged{},
+		stands: map[record.Dot]bool{}, traced: map[record.Dot]bool{}, reverted: map[record.Dot]bool{},
 	}
 	defer s.keys.Close()
-	defer s.edits.Close()
-	err := s.listHeld()
-	if err == nil && len(s.stands) > 0 {
-		err = s.search(ctx, at)
-	}
-	if err != nil {
-		s.found.close()
+	if onlyCopies, err := s.listHeld(); err != nil || !onlyCopies || len(s.stands) == 0 {
 		return nil, err
 	}
-	return s.withoutCorrections(), nil
+	if err := s.search(ctx, at); err != nil || len(s.stands) > 0 {
+		return nil, err
+	}
+	var roots []string
+	for _, c := range s.found {
+		if s.reverted[c.Origin()] {
+			return nil, nil
+		}
+		roots = append(roots, c.Hash.String())
+	}
+	return roots, nil
 }
 
-func (s *undoerSearch) listHeld() error {
-	w := s.keys.NewWriter()
+// listHeld notes the commits and their records. It reports whether the head has only copies of them.
+func (s *undoerSearch) listHeld() (bool, error) {
+	w, onlyCopies := s.keys.NewWriter(), true
 	err := s.replay.EachHeld(func(origin record.Dot, e record.Edit) error {
-		if copied, _ := s.replay.EarlierCopy(origin); copied.Seq == 0 || e.Op == record.Seen {
-			return s.edits.Add(editKey(origin, e))
+		copied, _ := s.replay.EarlierCopy(origin)
+		if onlyCopies = onlyCopies && copied.Seq > 0; !onlyCopies || e.Op == record.Seen {
+			return nil
 		}
 		s.stands[origin] = true
-		return cmp.Or(s.edits.Add(editKey(origin, e)), w.Add(index.DocKey(nil, e.ID), nil))
+		return w.Add(index.DocKey(nil, e.ID), nil)
 	})
-	return cmp.Or(err, w.Close(), s.edits.Seal())
+	return onlyCopies, cmp.Or(err, w.Close())
 }
 
 // search adds the undoers that show in a version's records, and then those that they have written over.
@@ -153,45 +164,26 @@ func (s *undoerSearch) target(ctx context.Context, origin record.Dot) (atlas.Log
 
 // trace adds a commit if it is an undoer, ahead of those that it had seen.
 func (s *undoerSearch) trace(ctx context.Context, c atlas.Logged) error {
-	u := undoer{c, s.db.Config().Space.NewMembers(), s.db.Config().Space.NewMembers(), map[record.Dot]bool{}}
+	if c.Kind != history.Revert {
+		return nil
+	}
+	s.reverted[c.Target] = true
+	undoes := false
 	err := revert.UndoneCopies{
 		DB:   s.db,
 		Find: func(origin record.Dot) (atlas.Logged, bool, error) { return s.target(ctx, origin) },
-		Visit: func(origin record.Dot, e record.Edit, alone bool) error {
-			if given, err := s.edits.Has(editKey(origin, e)); !given {
-				return cmp.Or(err, u.others.Add(e.ID))
-			}
-			u.origins[origin] = alone
-			return u.given.Add(e.ID)
+		Visit: func(origin record.Dot) {
+			_, scripted := s.replay.EarlierCopy(origin)
+			undoes = undoes || scripted
+			delete(s.stands, origin)
 		},
 	}.Of(ctx, c)
-	if err = cmp.Or(err, u.given.Seal(), u.others.Seal()); err != nil || len(u.origins) == 0 {
-		undoers{u}.close()
+	if err != nil || !undoes {
 		return err
 	}
-	maps.DeleteFunc(s.stands, func(origin record.Dot, _ bool) bool { _, undone := u.origins[origin]; return undone })
 	if len(s.stands) > 0 {
-		err = unlessCollected(s.search(fetch.AsBestEffort(ctx, nil), c.Parent))
+		err = s.search(ctx, c.Parent)
 	}
-	s.found = slices.Insert(s.found, 0, u)
+	s.found = slices.Insert(s.found, 0, c)
 	return err
-}
-
-func unlessCollected(err error) error {
-	if errors.Is(err, atlas.ErrCollected) {
-		return nil
-	}
-	return err
-}
-
-// withoutCorrections leaves out the reverts of single copies while another stands. Those have corrected a rescue, as any
-// edit may, and not undone it.
-func (s *undoerSearch) withoutCorrections() undoers {
-	return slices.DeleteFunc(s.found, func(u undoer) bool {
-		corrects := len(s.stands) > 0 && !slices.Contains(slices.Collect(maps.Values(u.origins)), false)
-		if corrects {
-			undoers{u}.close()
-		}
-		return corrects
-	})
 }

@@ -6,7 +6,6 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/chunk"
 )
 
 // mostRedone bounds a chain of reverts, which a member could close into a ring.
@@ -17,8 +16,8 @@ type UndoneCopies struct {
 	DB *atlas.DB
 	// Find returns the commit that stands for an origin, if that is of interest.
 	Find func(origin record.Dot) (c atlas.Logged, found bool, err error)
-	// Visit gets each edit of such a copy. alone is set if the copy was a revert's target, and not a part of one.
-	Visit func(origin record.Dot, e record.Edit, alone bool) error
+	// Visit gets the origin of each such copy.
+	Visit func(origin record.Dot)
 }
 
 // Of traces one commit, which need not be a revert.
@@ -38,24 +37,12 @@ func (u UndoneCopies) trace(ctx context.Context, c atlas.Logged, depth int) erro
 	if err := t.readCommits(ctx, u.DB, last.Tip(), func(_, _ []byte) error { return nil }, func() error { return nil }); err != nil {
 		return err
 	}
-	runs, origins := map[chunk.Hash]history.Info{}, map[history.Tip]record.Dot{}
 	for _, part := range t.commits {
 		if part.IsCopy() && depth%2 == 1 {
-			runs[part.Run.Hash], origins[numberOf(part.Dot)] = *part.Run, part.Origin()
+			u.Visit(part.Origin())
 		} else if part.After > 0 { // the last part stands for its command
 			continue
 		} else if err := u.trace(ctx, part, depth+1); err != nil {
-			return err
-		}
-	}
-	for _, run := range runs {
-		_, err := u.DB.ReadRun(ctx, run, func(d record.Dot, e record.Edit) error {
-			if origin, undone := origins[numberOf(d)]; undone {
-				return u.Visit(origin, e, !t.rescue)
-			}
-			return nil
-		})
-		if err != nil {
 			return err
 		}
 	}

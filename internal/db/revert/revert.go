@@ -36,20 +36,12 @@ type Options struct {
 	Base *history.Version
 	// Probe, unless it is nil, is called once a record is not aboard. It returns an atlas.Offline context at sea.
 	Probe func(context.Context) context.Context
-	// On, unless it is nil, stands in for the head, which gains its commits with the revert's. Those get a writer to
-	// themselves. The caller holds its bases.
-	On *history.Version
-	// Earlier has commits of On that count as coming before the command, which had not seen them.
-	Earlier []history.Version
-	// Only, unless it is nil, says in which records the command is undone.
-	Only func(id []byte) (bool, error)
 }
 
 // A Result describes a revert's commits.
 type Result struct {
 	Root    chunk.Hash
-	Version history.Version // of that
-	Records int64           // that it changed
+	Records int64 // that it changed
 	// Left has the records in which some of the command stays, in order of id.
 	Left       []Left
 	LeftCount  int64
@@ -96,13 +88,8 @@ func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Resu
 	if t.parent = t.first().Parent; o.Base != nil && slices.Equal(t.parent.Bases, root.Version.Bases) {
 		t.parent = o.Base.With(t.parent.Tips...)
 	}
-	if len(o.Earlier) > 0 {
-		if t.parent, err = history.Join(ctx, db.Reader(), append(slices.Clip(o.Earlier), t.parent)...); err != nil {
-			return Result{}, err
-		}
-	}
 	for {
-		if result, err := attempt(ctx, db, t, o); !errors.Is(err, errOvertaken) || o.On != nil {
+		if result, err := attempt(ctx, db, t, o); !errors.Is(err, errOvertaken) {
 			return result, err
 		}
 	}
@@ -131,7 +118,6 @@ type reverter struct {
 func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, error) {
 	head, release := db.HoldHead()
 	defer release()
-	head = *cmp.Or(o.On, &head)
 	if err := t.checkHeldBy(ctx, db, head); err != nil {
 		return Result{}, err
 	}
@@ -190,11 +176,6 @@ func (r *reverter) undoAll(ctx context.Context) error {
 
 // record adds a verdict to the commit and to the result.
 func (r *reverter) record(id []byte, v verdict) error {
-	if r.options.Only != nil {
-		if wanted, err := r.options.Only(id); !wanted || err != nil {
-			return err
-		}
-	}
 	if v.left != nil {
 		r.result.Left, r.result.LeftCount = append(r.result.Left, Left{string(id), slices.Clone(v.left)}), r.result.LeftCount+1
 	}
@@ -238,19 +219,14 @@ func (r *reverter) commit(ctx context.Context) (Result, error) {
 	if atlas.IsOffline(ctx) {
 		c.Also = r.checkStillReadable
 	}
-	switch apart := r.options.On != nil; {
-	case apart && r.target.inLedger():
-		c.Writer = atlas.NewMarkedWriter
-	case apart:
-		c.Writer = atlas.NewWriter
-	case r.target.inLedger():
+	if r.target.inLedger() {
 		c.Writer = atlas.ImportWriter
 	}
 	commits, err := r.db.Write(ctx, c)
 	if err != nil {
 		return Result{}, err
 	}
-	r.result.Root, r.result.Version = commits[len(commits)-1].Hash, commits[len(commits)-1].Version()
+	r.result.Root = commits[len(commits)-1].Hash
 	return r.result, nil
 }
 

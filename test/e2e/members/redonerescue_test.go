@@ -2,11 +2,13 @@ package members_test
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	. "tidewater"
+	"tidewater/internal/model/history"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -43,6 +45,22 @@ func mustRevert(p *TestPeer, root string) string {
 	return Must(p.Revert(Patient, RevertOptions{Root: root})).Root
 }
 
+// redo expects a file to be refused with nothing changed, and does what the error says. It returns the last root.
+func (w wreck) redo(p *TestPeer, file string) (root string) {
+	w.t.Helper()
+	had := p.Core().DB.Head().Tips
+	_, err := p.Commit(Patient, strings.NewReader(file), CommitOptions{})
+	isNew := func(tip history.Tip) bool { return !slices.Contains(had, tip) }
+	if !errors.Is(err, ErrBadInput) || slices.ContainsFunc(p.Core().DB.Head().Tips, isNew) {
+		w.t.Fatalf("the file gives %v, and the head is %v", err, p.Core().DB.Head())
+	}
+	p.MustSync()
+	for _, undoer := range regexp.MustCompile(`[0-9a-f]{40,}`).FindAllString(err.Error(), -1) {
+		root = mustRevert(p, undoer)
+	}
+	return root
+}
+
 func TestRescue_AfterItsRevert(t *testing.T) {
 	for name, voyage := range map[string]func(wreck){
 		"one_commit": func(w wreck) { w.MustCommit(Put(5), Put(6), Patch(1, `"n":1`), Remove(2)) },
@@ -52,7 +70,7 @@ func TestRescue_AfterItsRevert(t *testing.T) {
 			w.MustCommit(Patch(5, `"n":1`), Patch(1, `"n":1,"m":1`), Remove(2))
 		},
 	} {
-		for _, by := range []string{"a_station", "a_later_file", "a_boat_that_has_not_heard_of_it"} {
+		for _, by := range []string{"a_station", "a_boat_that_has_not_heard_of_it"} {
 			t.Run(name+"/"+by, func(t *testing.T) {
 				w := newWreck(t)
 				rescuer := w.station
@@ -60,11 +78,11 @@ func TestRescue_AfterItsRevert(t *testing.T) {
 					rescuer = w.fleet.Join("boat")
 				}
 				voyage(w)
+				root := rescuer.MustCommit(w.print())
 				for round := range 4 {
-					if round == 1 && by == "a_later_file" {
-						w.MustCommit(Patch(5, `"n":2`), Remove(6), Patch(1, `"n":2`), Put(9))
+					if round > 0 {
+						root = w.redo(rescuer, w.print())
 					}
-					root := rescuer.MustCommit(w.print())
 					showsWithoutConflict(rescuer, w.All(""))
 					if again := Must(rescuer.Commit(Patient, strings.NewReader(w.print()), CommitOptions{})); again.Edits > 0 {
 						t.Errorf("in round %d a file that stands gives %+v", round, again)
@@ -79,17 +97,6 @@ func TestRescue_AfterItsRevert(t *testing.T) {
 			})
 		}
 	}
-	t.Run("without_the_bad_lines", func(t *testing.T) {
-		w := newWreck(t)
-		w.MustCommit(Put(5), Patch(1, `"n":1`))
-		want := w.All("")
-		w.MustCommit(Patch(2, `"bad":1`))
-		mustRevert(w.station, w.station.MustCommit(w.print()))
-		w.station.MustCommit(w.print(`"bad"`))
-		showsWithoutConflict(w.station, want)
-		w.station.MustCommit(w.print())
-		showsWithoutConflict(w.station, w.All(""))
-	})
 	t.Run("without_some_lines_of_a_record", func(t *testing.T) {
 		w := newWreck(t)
 		w.MustCommit(Put(5), Put(6))
@@ -108,10 +115,18 @@ func TestRescue_AfterItsRevert(t *testing.T) {
 		mustRevert(w.station, w.station.MustCommit(w.print()))
 		mustRevert(w.station, first)
 		w.station.MustSync()
-		root := w.station.MustCommit(w.print())
+		w.redo(w.station, w.print())
 		showsWithoutConflict(w.station, w.All(""))
-		mustRevert(w.station, root)
-		showsWithoutConflict(w.station, w.ashore)
+	})
+	t.Run("of_a_haul_that_has_moved", func(t *testing.T) {
+		const inHaul = `"datasetName":"d","eventID":"h","parentEventID":"s1"`
+		w := newWreck(t)
+		w.station.MustCommit(Patch(1, inHaul))
+		w.MustCommit(Put(5), Patch(5, inHaul))
+		mustRevert(w.station, w.station.MustCommit(w.print()))
+		w.station.MustCommit(Patch(1, `"parentEventID":"s2"`))
+		w.redo(w.station, w.print())
+		Must(w.station.Get(Patient, IDOf(5), ""))
 	})
 	t.Run("leaves_what_was_written_since", func(t *testing.T) {
 		w := newWreck(t)
@@ -119,6 +134,7 @@ func TestRescue_AfterItsRevert(t *testing.T) {
 		file := w.print()
 		mustRevert(w.station, w.station.MustCommit(file))
 		w.station.MustCommit(Patch(1, `"n":7`))
+		w.redo(w.station, file)
 		w.station.MustCommit(file)
 		w.MustCommit(Patch(1, `"n":7`))
 		showsWithoutConflict(w.station, w.All(""))
@@ -129,16 +145,58 @@ func TestRescue_AfterItsRevertLeavesCarriedCommits(t *testing.T) {
 	t.Parallel()
 	f, skua, tern := carrying(t)
 	station := f.Stations[0]
-	for round := range 3 {
-		if round == 1 {
-			skua.MustCommit(Patch(1, `"n":1`), Patch(2, `"n":1`))
-		}
-		root := station.MustCommit(wreck{TestPeer: skua, t: t}.print())
+	root := station.MustCommit(wreck{TestPeer: skua, t: t}.print())
+	for range 3 {
 		showsWithoutConflict(station, skua.All(""))
-		mustRevert(station, root)
+		root = mustRevert(station, root)
 		showsWithoutConflict(station, tern.All(""))
 		station.MustSync()
+		root = mustRevert(station, root)
 	}
+}
+
+func TestRescue_OfNewCommitsUndoesNoRevert(t *testing.T) {
+	t.Run("of_a_carrier", func(t *testing.T) {
+		w := newWreck(t)
+		tern := wreck{TestPeer: w.fleet.Join("boat"), t: t}
+		tern.MustSync()
+		tern.MustCommit(Put(6))
+		want := tern.All("")
+		w.MustCommit(Remove(1), Patch(2, `"bad":1`))
+		byFile(w.TestPeer, tern.TestPeer)
+		mustRevert(w.station, w.station.MustCommit(w.print()))
+		for range 2 {
+			w.station.MustCommit(tern.print())
+			showsWithoutConflict(w.station, want)
+		}
+	})
+	t.Run("after_two_rescues", func(t *testing.T) {
+		w := newWreck(t)
+		for i := range 2 {
+			w.MustCommit(Put(5 + i))
+			mustRevert(w.station, w.station.MustCommit(w.print()))
+		}
+		w.MustCommit(Put(7))
+		r := Must(w.station.Commit(Patient, strings.NewReader(w.print()), CommitOptions{}))
+		if r.Edits != 1 || r.Skipped != 2 {
+			t.Errorf("the file gives %+v", r)
+		}
+		mustRevert(w.station, r.Root)
+		showsWithoutConflict(w.station, w.ashore)
+	})
+	t.Run("that_delete_a_record", func(t *testing.T) {
+		w := newWreck(t)
+		w.MustCommit(Patch(1, `"n":1`))
+		w.MustCommit(Put(5))
+		for range 2 {
+			if r, err := w.station.Commit(Patient, strings.NewReader(w.print()), CommitOptions{}); !errors.Is(err, ErrBadInput) {
+				mustRevert(w.station, Must(r, err).Root)
+			}
+		}
+		w.MustCommit(Remove(5))
+		w.station.MustCommit(w.print())
+		showsWithoutConflict(w.station, w.ashore)
+	})
 }
 
 func TestRescue_AgainLeavesOneCopyThatWasReverted(t *testing.T) {
@@ -156,21 +214,22 @@ func TestRescue_AgainLeavesOneCopyThatWasReverted(t *testing.T) {
 	showsWithoutConflict(w.station, want)
 }
 
-func TestKnownBugAnotherFoldersFileLeavesARecordUndone(t *testing.T) {
-	w := newWreck(t)
-	tern := w.fleet.Join("boat")
-	tern.MustSync()
-	w.MustCommit(Put(5))
-	byFile(w.TestPeer, tern)
-	w.MustCommit(Patch(5, `"bad":1`))
-	tern.MustCommit(Put(6))
-	mustRevert(w.station, w.station.MustCommit(w.print()))
-	w.TestPeer = tern
-	w.station.MustCommit(w.print())
-	Must(w.station.Get(Patient, IDOf(6), ""))
-	knownbug.Expect(t, "the head has", func(t *testing.T) {
-		if got := w.station.All(""); !slices.Equal(got, tern.All("")) {
-			t.Errorf("the head has %q", got)
-		}
-	})
+func TestKnownBugAFileIsTakenThoughItsCommitsStayUndone(t *testing.T) {
+	for name, meanwhile := range map[string]func(wreck){
+		"a_later_file":   func(w wreck) { w.MustCommit(Put(6)) },
+		"an_undone_edit": func(w wreck) { mustRevert(w.station, w.station.MustCommit(Patch(1, `"n":5`))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWreck(t)
+			w.MustCommit(Patch(1, `"n":1`))
+			mustRevert(w.station, w.station.MustCommit(w.print()))
+			meanwhile(w)
+			_, err := w.station.Commit(Patient, strings.NewReader(w.print()), CommitOptions{})
+			knownbug.Expect(t, "the head has", func(t *testing.T) {
+				if got := w.station.All(""); err == nil && !slices.Equal(got, w.All("")) {
+					t.Errorf("the head has %q", got)
+				}
+			})
+		})
+	}
 }
