@@ -22,4 +22,6 @@ But it refused a later file of the same boat too, whose new commits could then n
 - One of which some commits stand, as it may be a retry of such a file.
 - One whose revert is out of reach, or [has been written over](undone-edit-hides-the-reverted-rescue.md).
 
+If the revert is undone before a later file comes, that file's edits of the same records are in conflict, [as with any redo](redo-or-keep-conflicts-with-corrections.md).
+
 **Test.** `TestRescue_AfterItsRevert`, `TestRescue_AgainLeavesOneCopyThatWasReverted`, `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone`.

@@ -85,10 +85,10 @@ func TestImport_AfterItsWriterHasForked(t *testing.T) {
 
 func TestARescueAfterItsRevertShowsItsRowsOnceThatIsUndone(t *testing.T) {
 	t.Parallel()
-	const undone = "i: b import s:x=8 q:x=1; c rescue b; c sync; u: shore revert i; a rescue b; shore revert u; "
+	const undone = "i: b import s:x=8 q:x=1; c rescue b; c sync; u: shore revert i; a rescue b; "
 	for name, steps := range map[string]string{
-		"by_another":   undone + "a rescue b; a sync; a sees s x=8",
-		"a_later_file": undone + "b patch s:y=9; c sync; c rescue b; c sees s x=8,y=9",
+		"by_another":   undone + "shore revert u; a rescue b; a sync; a sees s x=8",
+		"a_later_file": undone + "b patch s:x=9; b delete q:-; c sync; c rescue b; c revert u; c sees s x=9; c sees q nothing",
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); mustPlay(t, steps) })
 	}
