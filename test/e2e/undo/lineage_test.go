@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	. "tidewater"
+	"tidewater/internal/front/dwc"
 	. "tidewater/test/harness"
 )
 
@@ -348,13 +349,15 @@ func TestAMove_ByAnExportToAnotherMembersHaulIsInDoubt(t *testing.T) {
 	boat := f.Join("boat")
 	desk{boat.Peer, t}.bring("", `{"occurrenceID":"ours","eventID":"H1","parentEventID":"S1"}`)
 	boat.MustSync()
-	row := fmt.Sprintf(`{"occurrenceID":"ours","eventID":"H2","parentEventID":"S1","_root":%q}`, Must(boat.Status(Patient)).Root)
-	how := ImportOptions{Update: true}
-	if _, err := boat.Import(Patient, strings.NewReader(row), how); !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "--edited parentEventID") {
+	sheet := "occurrenceID,eventID,parentEventID,_root\nours,H2,S1," + Must(boat.Status(Patient)).Root + "\n"
+	update := func(edited string) error {
+		_, err := dwc.Import(Patient, boat, "-", ImportOptions{Update: true, Edited: edited}, dwc.Options{Name: "a.csv", Stdin: strings.NewReader(sheet)})
+		return err
+	}
+	if err := update(""); !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "--edited parentEventID") {
 		t.Fatalf("the move gives %v", err)
 	}
-	how.Edited = "parentEventID"
-	Must(boat.Import(Patient, strings.NewReader(row), how))
+	Check(t, update("parentEventID"))
 	if got := eventsOf(Must(boat.Get(Patient, "ours", "")).Doc); got != `["H2","S1"]` {
 		t.Errorf("the record is in %s", got)
 	}
