@@ -43,7 +43,7 @@ func (p *Peer) ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (T
 // AllTaxa returns the filter with which Keep holds the whole classification.
 func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }
 
-// checkFilter refuses a search that looks like a slip, or may miss records of its taxa or event.
+// checkFilter refuses a search that looks like a slip, or may miss records of its taxa.
 // It is of all records unless among passes some.
 func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among atlas.Scan) error {
 	if err := index.CheckSlips(index.Filter(f)); err != nil {
@@ -62,7 +62,7 @@ func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filte
 
 // checkFilterAt is checkFilter for a root by its name.
 func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) error {
-	if len(f.Taxon) == 0 && f.Event == "" && !f.StatedOnly {
+	if len(f.Taxon) == 0 && !f.StatedOnly {
 		return index.CheckSlips(index.Filter(f))
 	}
 	ctx = fetch.ForTrees(ctx)

@@ -62,8 +62,7 @@ type Filter struct {
 	Dataset  []string `json:"dataset,omitempty"` // datasetID, datasetKey or datasetName is any of these
 	Event    string   `json:"event,omitempty"`   // of this event, or of one under it
 	// StatedOnly has Taxon match only the records that name it, with no classification. Without it, a taxon above a genus
-	// that no classification has is ErrBadInput if other records may lie in it. So is any taxon or event if records
-	// show that others do.
+	// that no classification has is ErrBadInput if other records may lie in it. So is any taxon if records show that others do.
 	StatedOnly bool `json:"stated_only,omitempty"`
 }
 

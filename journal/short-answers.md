@@ -59,7 +59,7 @@ under different cruises leave the haul's record the same, so no migration can te
 
 | Option | Outcome |
 |---|---|
-| Follow links in other records | Only events that have records of their own show a link, and most stations have none. Where one does, the search is [refused](bugs/event-misses-older-imports.md) |
+| Follow links in other records | Only events that have records of their own show a link, and most stations have none. To refuse where one does was [tried, and undone](bugs/event-misses-older-imports.md) |
 | Refuse while any older record has a parent event | One whose parent is the top event looks the same, and its answers are whole. Every search by event would be refused |
 | Have a plain import of the same file add the field | Scripts are promised that the same file again changes no record. See [the upgrade](bugs/upgrading-to-folder-7.md) |
 | **Add it by `import --update` of the ids alone** | Chosen as the upgrade step. The former one, `--replace`, undid edits |

@@ -34,7 +34,7 @@ func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags.SortFlags = false
 	flags.StringArrayVar(&f.Species, "species", nil, "scientificName is exactly `NAME`; repeat it for any of several")
 	flags.StringArrayVar(&f.Taxon, "taxon", nil, "in the species, genus or higher taxon `NAME`, whatever the case and authorship; repeat it for any of several")
-	flags.BoolVar(&f.StatedOnly, "stated-only", false, "match a taxon or an event only in the records that name it, with no classification")
+	flags.BoolVar(&f.StatedOnly, "stated-only", false, "match a taxon only in the records that name it, with no classification")
 	flags.StringArrayVar(&f.Dataset, "dataset", nil, "datasetID, datasetKey or datasetName is `NAME`; repeat it for any of several")
 	flags.Var((*once)(&f.Event), "event", "of the event `ID`, or of one under it at any depth")
 	flags.Var((*once)(&f.BBox), "bbox", "position inside `W,S,E,N`, edges included; W > E crosses the antimeridian")

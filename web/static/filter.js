@@ -58,7 +58,7 @@ export class FilterForm {
     const withTyped = name => [...new Set([...this.#filter[name] ?? [], ...[$(`#${name}`).value.trim()].filter(Boolean)])];
     const filter = { ...this.#filter, ...Object.fromEntries(lists.map(name => [name, withTyped(name)])),
       event: $('#event').value.trim(), absences: $('#absences').value };
-    filter.stated_only = (filter.taxon.length > 0 || filter.event !== '') && String(filter.stated_only) === 'true';
+    filter.stated_only = filter.taxon.length > 0 && String(filter.stated_only) === 'true';
     return Object.fromEntries(Object.entries(filter).filter(([, value]) => value === true || value?.length));
   }
 

@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/model/tally"
 )
 
-// A SearchCheck asks whether a search finds all the records of its taxa and its event. journal/whole-taxa.md has the reasons.
+// A SearchCheck asks whether a search finds all the records of its taxa. journal/whole-taxa.md has the reasons.
 type SearchCheck struct {
 	Version history.Version
 	Filter  index.Filter
@@ -29,30 +29,25 @@ type searchCheck struct {
 const orStatedOnly = "or ask for only the records that name it with --stated-only (over HTTP, stated_only=true)"
 
 // CheckSearch refuses a search that may find only a part of them.
-func (db *DB) CheckSearch(ctx context.Context, c SearchCheck) (err error) {
-	f := c.Filter
-	if f.StatedOnly && len(f.Taxon) == 0 && f.Event == "" {
-		return op.BadInput("--stated-only says how --taxon and --event match; give a taxon or an event too, or leave it out")
-	} else if f.StatedOnly {
+func (db *DB) CheckSearch(ctx context.Context, c SearchCheck) error {
+	if len(c.Filter.Taxon) == 0 && c.Filter.StatedOnly {
+		return op.BadInput("--stated-only says how --taxon matches; give a taxon too, or leave it out")
+	} else if len(c.Filter.Taxon) == 0 || c.Filter.StatedOnly {
 		return nil
 	}
-	if len(f.Taxon) > 0 {
-		err = db.checkTaxa(ctx, c)
-	}
-	if err == nil && f.Event != "" {
-		err = searchCheck{SearchCheck: c, db: db}.checkEvent(ctx)
-	}
-	return err
+	return db.checkTaxa(ctx, c)
 }
 
-// ifInReach runs a check that looks for a sign of missed records. What is not aboard, and can't be had, gives none.
+// ifInReach runs a check that looks for a sign of missed records. What is not aboard, and can't soon be had, gives none.
 func (c searchCheck) ifInReach(ctx context.Context, check func(context.Context) error) (err error) {
 	if c.firstTry || c.db.cfg.Ashore {
 		err = check(ctx)
 	} else if err = check(Offline(ctx)); err != nil && !errors.Is(err, op.ErrBadInput) {
 		if c.AtSea() {
 			return nil
-		} else if err = check(ctx); errors.Is(c.db.Explain(ctx, err, c.Version), ErrCollected) {
+		}
+		err = check(briefly(ctx))
+		if errors.Is(err, op.ErrUnreachable) || errors.Is(c.db.Explain(ctx, err, c.Version), ErrCollected) {
 			return nil
 		}
 	}

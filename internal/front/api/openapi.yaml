@@ -825,7 +825,7 @@ components:
     species: {name: species, in: query, description: scientificName is exactly one of these., schema: *strings}
     taxon: {name: taxon, in: query, description: "In one of these taxa, of any rank, whatever the case and authorship. The root's classification adds what lies under them, and synonyms.", schema: *strings}
     dataset: {name: dataset, in: query, description: "datasetID, datasetKey or datasetName is one of these.", schema: *strings}
-    stated_only: {name: stated_only, in: query, description: "Match a taxon or an event only in the records that name it. Without this, a taxon above a genus that no classification has is refused if other records may lie in it.", schema: {type: boolean}}
+    stated_only: {name: stated_only, in: query, description: "Match a taxon only in the records that name it. Without this, one above a genus that no classification has is refused if other records may lie in it.", schema: {type: boolean}}
     event: {name: event, in: query, description: "Of the event with this id, or of one under it at any depth.", schema: *string}
     bbox:
       name: bbox
