@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	. "tidewater"
+	"tidewater/internal/front/dwc"
 	. "tidewater/test/harness"
 )
 
@@ -338,6 +339,27 @@ func TestAMove_AmongSurveysThatNameNoDataSet(t *testing.T) {
 		if got != c.want {
 			t.Errorf("moving %s to %s gives %s, and not %s", c.id, c.to, got, c.want)
 		}
+	}
+}
+
+func TestAMove_ByAnExportToAnotherMembersHaulIsInDoubt(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	desk{f.Stations[0].Peer, t}.bring("", `{"occurrenceID":"theirs","eventID":"H2","parentEventID":"S2"}`)
+	boat := f.Join("boat")
+	desk{boat.Peer, t}.bring("", `{"occurrenceID":"ours","eventID":"H1","parentEventID":"S1"}`)
+	boat.MustSync()
+	sheet := "occurrenceID,eventID,parentEventID,_root\nours,H2,S1," + Must(boat.Status(Patient)).Root + "\n"
+	update := func(edited string) error {
+		_, err := dwc.Import(Patient, boat, "-", ImportOptions{Update: true, Edited: edited}, dwc.Options{Name: "a.csv", Stdin: strings.NewReader(sheet)})
+		return err
+	}
+	if err := update(""); !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "--edited parentEventID") {
+		t.Fatalf("the move gives %v", err)
+	}
+	Check(t, update("parentEventID"))
+	if got := eventsOf(Must(boat.Get(Patient, "ours", "")).Doc); got != `["H2","S1"]` {
+		t.Errorf("the record is in %s", got)
 	}
 }
 
