@@ -481,7 +481,7 @@ Each group has its worst first.
 | `sheet-move-to-a-colleagues-haul` | A sheet moves a record to another member's haul, and leaves it in its old cruise | fixes | [Fixed](bugs/sheet-move-to-a-colleagues-haul.md) | `TestAMove_ByAnExportToAnotherMembersHaulIsInDoubt` |
 | `edited-cells-keep-the-programs-damage` | An edited cell keeps the quotes that data.table has doubled, or the `0` that GDAL has made of `no` | fixes | [Partly fixed](bugs/edited-cells-keep-the-programs-damage.md) | `TestUpdateColumn/doubled_quotes_of_an_edited_text`, `TestKnownBugAnEditedCellKeepsWhatAProgramDid` |
 | `rewriter-stores-after-a-failed-check` | A chunk that was made of a damaged one is stored, if its writer is flushed after the error | store | [Fixed](bugs/rewriter-stores-after-a-failed-check.md) | `TestRewriter/stores_nothing_after_a_failed_check` |
-| `query-aboard-fails-while-shore-is-partly-down` | A synced search by a classified taxon exits 3 while the custodians of other records are down | fixes | [Fixed](bugs/query-aboard-fails-while-shore-is-partly-down.md) | `TestClassifiedTaxon_aboardNeedsNoOtherRecords` |
+| `query-aboard-fails-while-shore-is-partly-down` | A synced search by a classified taxon exits 3 while the custodians of other records are down | fixes | [Fixed](bugs/query-aboard-fails-while-shore-is-partly-down.md) | `TestSearchCheck_DoesWithoutWhatIsOutOfReachInPort` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

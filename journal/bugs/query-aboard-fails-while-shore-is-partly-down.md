@@ -8,4 +8,4 @@
 
 **Fix.** On a boat that check gets two seconds without progress, and the search then goes on without it. It can still refuse in vain: `Juvenile gadoid` beside `Juvenile crab` looks like a genus.
 
-**Test.** `TestClassifiedTaxon_aboardNeedsNoOtherRecords`
+**Test.** `TestSearchCheck_DoesWithoutWhatIsOutOfReachInPort`

@@ -278,27 +278,3 @@ func TestClassification_withSomeGenera(t *testing.T) {
 		}
 	})
 }
-
-func TestClassifiedTaxon_aboardNeedsNoOtherRecords(t *testing.T) {
-	t.Parallel()
-	f := NewFleet(t, 6, 4)
-	station := f.Stations[0]
-	Must(station.ImportTaxa(Patient, taxaOf(gadiformes("5|2||Gadus")...), TaxaOptions{}))
-	edits := []string{putOf("placed", `"scientificName":"Pollachius virens","family":"Gadidae"`)}
-	for i := range 3000 {
-		edits = append(edits, putOf(fmt.Sprint("m", i), fmt.Sprintf(`"scientificName":"%cytilus edulis"`, 'H'+i%18)))
-	}
-	station.MustCommit(edits...)
-	station.MustSync()
-	f.AwaitAllCopies()
-	boat := f.Join("boat")
-	boat.MustSync()
-	gadids := Query{Filter: ofTaxon("Gadidae")}
-	finds(t, boat, gadids, "placed")
-	for _, s := range f.Stations[1:] {
-		Check(t, s.Close())
-	}
-	if lines, err := boat.Ask(AWhile, gadids); len(lines) != 1 || err != nil {
-		t.Errorf("it finds %q, %v", idsOf(lines), err)
-	}
-}
