@@ -30,21 +30,31 @@ func TestAColdQueryTakesFewRequestsWhateverTheDepth(t *testing.T) {
 		f.Load(800)
 		root := f.Stations[0].MustSync().Root
 		for most, filter := range map[int64]Filter{1: West, 2: {BBox: West.BBox, Species: []string{"Species 3"}, From: "1960"}} {
-			boat := f.Join("reader")
-			boat.Core().Background.Wait() // Join stops waiting for the directory after a while, and those requests are not the query's
-			node, began := boat.Core().Node, time.Now()
-			before, located := node.Requests(), node.Requests("locate")
-			got := Must(boat.Ask(Patient, Query{Filter: filter}))
-			// A step that takes a second asks meanwhile whether its root is collected. It doesn't wait for the answer.
-			aside := min(node.Requests("locate")-located, int64(time.Since(began)/time.Second))
-			if want := Must(f.Stations[0].Ask(Patient, Query{Filter: filter, Root: root, Scan: true})); len(want) == 0 || !slices.Equal(got, want) {
-				t.Fatalf("%+v gave %d records, which are not the %d of a scan", filter, len(got), len(want))
-			}
-			if n := node.Requests() - before - aside; n > most {
-				t.Errorf("with %d segment bits, %+v took %d requests", segmentBits, filter, n)
-			}
+			// Every query must keep the limit, and one must do so with nothing left out of the count.
+			Eventually(t, "a query asked nothing aside", func() bool {
+				requests, aside := countRequests(t, f, filter, root)
+				if requests-aside > most {
+					t.Fatalf("with %d segment bits, %+v took %d requests", segmentBits, filter, requests-aside)
+				}
+				return requests <= most
+			})
 		}
 	}
+}
+
+// countRequests has a new reader ask, and checks its answer. A step that takes a second asks aside whether its root
+// is collected, and doesn't wait for the answer.
+func countRequests(t *testing.T, f *Fleet, filter Filter, root string) (requests, aside int64) {
+	boat := f.Join("reader")
+	boat.Core().Background.Wait() // Join stops waiting for the directory after a while, and those requests are not the query's
+	node, began := boat.Core().Node, time.Now()
+	before, located := node.Requests(), node.Requests("locate")
+	got := Must(boat.Ask(Patient, Query{Filter: filter}))
+	aside = min(node.Requests("locate")-located, int64(time.Since(began)/time.Second))
+	if want := Must(f.Stations[0].Ask(Patient, Query{Filter: filter, Root: root, Scan: true})); len(want) == 0 || !slices.Equal(got, want) {
+		t.Fatalf("%+v gave %d records, which are not the %d of a scan", filter, len(got), len(want))
+	}
+	return node.Requests() - before, aside
 }
 
 func TestABrokenQueryResumes(t *testing.T) {
