@@ -325,15 +325,23 @@ func (w *world) rescue(f *folder, s step) {
 	}
 }
 
-// expectUndoneRescue checks a refusal: it has made no commit, and a sync brings copies of all the file's, and a revert of one.
+// expectUndoneRescue checks a refusal: it has made no commit, and a sync brings copies of all the file's, and a revert
+// of one that still stands.
 func (w *world) expectUndoneRescue(f *folder, file model.Set) {
+	w.met["a reverted file is refused"]++
 	had := f.Head
 	w.readHoldings(f)
 	w.expectSet("the head after a refusal", f.Head, had.Union(f.Settled))
 	all, originals := f.Head.Union(w.folder("shore").Head), w.Originals(file)
 	w.expectSet("what a refusal has kept out", originals.Minus(w.Originals(all)), "")
-	undoes := func(c *model.Commit) bool { return c.Kind == model.ByRevert && originals.Has(c.Target.Original) }
-	if !slices.ContainsFunc(w.Commits(all), undoes) {
-		w.Fatalf("a file is refused, though none of its commits was reverted")
+	if !slices.ContainsFunc(w.Commits(originals), func(c *model.Commit) bool { return w.staysReverted(c, all) }) {
+		w.Fatalf("a file is refused, though none of its commits stays reverted")
 	}
+}
+
+// staysReverted reports whether a set has a revert of c that doesn't itself stay reverted.
+func (w *world) staysReverted(c *model.Commit, among model.Set) bool {
+	return slices.ContainsFunc(w.Commits(among), func(d *model.Commit) bool {
+		return d.Kind == model.ByRevert && d.Target.Original == c.Original && !w.staysReverted(d, among)
+	})
 }
