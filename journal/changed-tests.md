@@ -678,3 +678,27 @@ The reader's own four changes have had no second reader.
 | The two tests of aliases in `tags_test.go` | They leave out only the new, honest alias of a union |
 | `whatASyncGives`, the oracle's `swap` and `noteCopy`, tickets, hearings, the sequencer's scenarios, the simulator, and the fuzz tests' examples | Stricter, or the same |
 | The other known bugs that became plain tests | The same inputs and checks, or more. K75's has the usual timeout in place of a short one |
+
+## A reading after 8c8afbac
+The reader wrote none of these changes. A fault was planted only where a row says so. The reader's own three changes (a, b and c) only add checks, and have had no second reader.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `TestAColdQueryTakesFewRequestsWhateverTheDepth` | Yes, it timed the query | **It wasn't:** a read that slept 1 s and then waited for a `locate` passed. Now one query must also keep the limit with every request counted (a). That fault fails, and 15 runs with pauses passed |
+| The oracle's `expectUndoneRescue` | Yes, the refusal is new | **It wasn't:** a refusal passed even once the revert was undone. Now the revert must stand (b), and that fault fails. Seeds 0 to 219 pass, but only a sequence meets the refusal. `noteRedo`, which was looser, is gone |
+| `TestIDIndex/reads_only_what_is_new` | Yes, a level costs 6 reads | **A little looser, and left so.** Both catch a rereading of the whole log only by luck: the old 2 times in 3, the new 4 in 9 |
+| `TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout` | Yes, a pause failed it | Yes. It fails without `noteGaveUp`, and without the margin |
+| `TestNoRootIsPublishedWithRowsMissing` | Yes, its fault could miss | Yes. Without the sums of indexes and anchors, and second opinions, it fails 3 of 3 |
+| `TestKnownBugAStarvedRepairExitsLate` | Its model lacked the fix | Yes, and it has a lower bound. **Both are models:** the plain test passes if `rebuildFor` doesn't use the fix |
+| The tagged root with many edits (K14) | It contradicted another test | **It asks less:** a `sync` alone still doesn't make the root, and a second `tag` does. The manual says so |
+| The known bug of an earlier build's rescue | Yes, it ran today's rescue | Yes. Its old input, a file edited to call nobody current, still has the carried work undone |
+| `TestRevert_KeepsEventsWhole`, `TestRescue_AfterItsRevert…` | They asked for fixes that were withdrawn | **They ask less.** What is broken again has known bugs' tests |
+| The known bugs of higher events and names, K40 and K62 | No, their cases are fixed or refused | Yes. Plain tests have the old inputs |
+| `TestRevertOfAMove_OfTwoHauls…`, `newHarbour` | Yes: a split haul, and a join without its hook | Stricter, and the same |
+| `TestStatusOnceAnOldBackup…`, `TestCopyFromASlowBuilder…`, `test/sim/busy_test.go` | No | The same, or stricter |
+| The model's `restoring` | Yes, it woke an undone row | It restates the product. `TestRevert_OfADeleteWakesNoOtherUndoneRow` states the values |
+| `test/attack/falserows_test.go` | No, its bug is fixed | Stricter. It fails without the second reading of the commits |
+| The set-up in `replay_test.go` | Yes, the last stations to stop could mend the fault | Yes. It still wants a replay |
+| The four changes of the reading above | Yes, too loose | Stricter. But one dropped a sequence with a fork, which is back (c), and passed 30 of 30 |
+| The random searches, outside this repository | Yes. A taxon may be refused, and a polygon holds on every turn of the world | For polygons. **It excused refusing a family where all records state theirs,** and failed on the refusal for names that a classification lacks. A copy that mends both passed three seeds, one with faults. Neither demands a refusal |
+| The upgrade drill's `--replace`, outside this repository | Yes. `docs/formats.md` asks for it after a revert of a version 1 import, as it did at `d98252e2` | Yes. Only that case gets it, and the checks are the same |
