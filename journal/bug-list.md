@@ -6,9 +6,9 @@ The test of an open bug is expected to fail. [The known issues](../docs/known-is
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | Reproduced at `d98252e2` | 145 | 7 | 0 |
-| Found since | 216 | 9 | 20 |
+| Found since | 258 | 14 | 17 |
 | The page | 27 | 0 | 0 |
-| From the documents, and not above | 50 | 31 | 29 |
+| From the documents, and not above | 51 | 30 | 30 |
 
 ## Reproduced at `d98252e2`
 Each group has its worst first.
@@ -482,6 +482,9 @@ Each group has its worst first.
 | `edited-cells-keep-the-programs-damage` | An edited cell keeps the quotes that data.table has doubled, or the `0` that GDAL has made of `no` | fixes | [Partly fixed](bugs/edited-cells-keep-the-programs-damage.md) | `TestUpdateColumn/doubled_quotes_of_an_edited_text`, `TestKnownBugAnEditedCellKeepsWhatAProgramDid` |
 | `rewriter-stores-after-a-failed-check` | A chunk that was made of a damaged one is stored, if its writer is flushed after the error | store | [Fixed](bugs/rewriter-stores-after-a-failed-check.md) | `TestRewriter/stores_nothing_after_a_failed_check` |
 | `query-aboard-fails-while-shore-is-partly-down` | A synced search by a classified taxon exits 3 while the custodians of other records are down | fixes | [Fixed](bugs/query-aboard-fails-while-shore-is-partly-down.md) | `TestSearchCheck_DoesWithoutWhatIsOutOfReachInPort` |
+| `synced-event-query-moves-megabytes` | Each query of a synced cruise with many events moved megabytes | fixes | [Fixed](bugs/synced-event-query-moves-megabytes.md) | None: its cause was undone |
+| `event-count-times-out-on-thin-link` | On a thin link, a count by event exited 3 | fixes | [Fixed](bugs/event-count-times-out-on-thin-link.md) | None: its cause was undone |
+| `namesake-station-refuses-a-whole-cruise` | Another table's station of the same name had a search by event refused | fixes | [Fixed](bugs/namesake-station-refuses-a-whole-cruise.md) | None: its cause was undone |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
@@ -528,8 +531,6 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K5 | See `update-drops-meant-edit` | [Fixed](bugs/update-drops-meant-edit.md) | `TestUpdateColumn/zeros_kept_elsewhere` |
 | K6 | See `revert-brings-back-removed-field` | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
 | K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
-| K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | Partly fixed | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
-| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
 | K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | [Partly fixed](limits-of-recovery.md#a-commit-that-was-given-up-settles-by-way-of-another-boat) | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
 | K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
 | K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | [Open](limits-of-recovery.md#a-tag-lapses-for-a-copy-that-has-never-called) | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
@@ -576,10 +577,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | [Fixed](bugs/count-rests-on-one-station.md) | `TestALyingStation_whoseFellowsAreDown` |
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
 | K53 | A manual boat's first `status` after its link has broken says `online` | [Fixed](bugs/manual-boat-online-after-a-break.md) | `TestAManualBoatIsOfflineOnceItsLinkHasBroken` |
-| K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
-| K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | [Open](bugs/what-a-hostile-station-can-send.md#why-no-check-between-the-stations-is-enough) | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | [Open](bugs/what-a-hostile-station-can-send.md#why-it-needs-a-new-protocol) | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
-| K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
+| K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | [Open](bugs/what-a-hostile-station-can-send.md#why-no-check-between-the-stations-is-enough) | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | [Fixed](bugs/made-up-root-is-read.md) | `TestMadeUpRoot` |
 | K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | [Open](bugs/a-station-is-believed.md) | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` |
 | K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | [Partly fixed](bugs/revocation-that-has-not-arrived.md) | `TestRevoke_HoldsAtAStationThatHasJustComeBack`; the rest is a proved limit, `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |

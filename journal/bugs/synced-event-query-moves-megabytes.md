@@ -1,0 +1,5 @@
+# Each query of a synced cruise with many events moved megabytes
+
+**Found by** the tests of the fixes.
+
+The check of every search by event caused it, and was undone. [Its account](event-misses-older-imports.md) has the figures. No test remains, as that code is gone.
