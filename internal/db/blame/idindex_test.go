@@ -64,10 +64,15 @@ func TestIDIndex(t *testing.T) {
 				t.Errorf("the record has %d edits", got)
 			}
 			read := p.Cfg.Store.Stats().ChunksRead - before
+			lookedUp(p, "50/7")
+			idle := p.Cfg.Store.Stats().ChunksRead - before - read
 			// The writers are random, so their log may have a level more or less than the usual two.
 			const readsPerLevel = 6
 			top := Must(prolly.Decode(Must(chunk.GetOne(ctx, p.Cfg.Store, p.Settle().Log))))
 			reads = append(reads, read-readsPerLevel*(int64(top.Level())-1))
+			if most := readsPerLevel * (int64(top.Level()) + 2); read-idle > most {
+				t.Errorf("one new commit costs a lookup %d more reads, and not at most %d", read-idle, most)
+			}
 		}
 		if reads[1] > 2*reads[0] {
 			t.Errorf("a lookup reads %d chunks, and %d with nine times the writers", reads[0], reads[1])
