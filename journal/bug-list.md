@@ -6,7 +6,7 @@ The test of an open bug is expected to fail. [The known issues](../docs/known-is
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | Reproduced at `d98252e2` | 145 | 7 | 0 |
-| Found since | 258 | 14 | 17 |
+| Found since | 258 | 14 | 23 |
 | The page | 27 | 0 | 0 |
 | From the documents, and not above | 51 | 30 | 30 |
 
@@ -486,6 +486,11 @@ Each group has its worst first.
 | `synced-event-query-moves-megabytes` | Each query of a synced cruise with many events moved megabytes | fixes | [Fixed](bugs/synced-event-query-moves-megabytes.md) | None: its cause was undone |
 | `event-count-times-out-on-thin-link` | On a thin link, a count by event exited 3 | fixes | [Fixed](bugs/event-count-times-out-on-thin-link.md) | None: its cause was undone |
 | `namesake-station-refuses-a-whole-cruise` | Another table's station of the same name had a search by event refused | fixes | [Fixed](bugs/namesake-station-refuses-a-whole-cruise.md) | None: its cause was undone |
+| `two-reverts-bar-each-other` | If the older of two moves of a record is reverted first, each revert can leave that record for the other | fixes | [Open](bugs/two-reverts-bar-each-other.md) | `TestKnownBugTwoRevertsBarEachOther` |
+| `rescue-waits-out-its-timeout` | While most witnesses are down, a rescue of several authors waits out its timeout before it succeeds | fixes | [Open](bugs/rescue-waits-out-its-timeout.md) | `TestKnownBugARescueOfTwoAuthorsWaitsOutItsTimeout` |
+| `small-store-cannot-gc` | `gc` exits 1 on a full disk if the store is under about 1 MiB | recorder | [Open](bugs/small-store-cannot-gc.md) | `TestKnownBugASmallStoreCannotCollectOnAFullDisk` |
+| `full-disk-stops-query-by-shared-tag` | With no byte free, a small boat's query at a shared tag that is new to it exits 1 | recorder | [Open](bugs/full-disk-stops-query-by-shared-tag.md) | `TestKnownBugAFullDiskStopsAQueryByANewSharedTag` |
+| `grown-file-is-refused-at-sea` | At sea, a file whose old import was rescued is refused, though nobody reverted that | fixes | [Open](bugs/grown-file-is-refused-at-sea.md) | None: the refusal is meant |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

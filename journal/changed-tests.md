@@ -686,7 +686,7 @@ The reader wrote none of these changes. A fault was planted only where a row say
 |---|---|---|
 | `TestAColdQueryTakesFewRequestsWhateverTheDepth` | Yes, it timed the query | **It wasn't:** a read that slept 1 s and then waited for a `locate` passed. Now one query must also keep the limit with every request counted (a). That fault fails, and 15 runs with pauses passed |
 | The oracle's `expectUndoneRescue` | Yes, the refusal is new | **It wasn't:** a refusal passed even once the revert was undone. Now the revert must stand (b), and that fault fails. Seeds 0 to 219 pass, but only a sequence meets the refusal. `noteRedo`, which was looser, is gone |
-| `TestIDIndex/reads_only_what_is_new` | Yes, a level costs 6 reads | **A little looser, and left so.** Both catch a rereading of the whole log only by luck: the old 2 times in 3, the new 4 in 9 |
+| `TestIDIndex/reads_only_what_is_new` | Yes, a level costs 6 reads | **It was a little looser.** A rereading of the whole log failed the old 2 times in 3, and the new 4 in 9. Its author then added a bound on the reads for one new commit, with no second reader: 17 in 20, and 300 sound runs passed |
 | `TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout` | Yes, a pause failed it | Yes. It fails without `noteGaveUp`, and without the margin |
 | `TestNoRootIsPublishedWithRowsMissing` | Yes, its fault could miss | Yes. Without the sums of indexes and anchors, and second opinions, it fails 3 of 3 |
 | `TestKnownBugAStarvedRepairExitsLate` | Its model lacked the fix | Yes, and it has a lower bound. **Both are models:** the plain test passes if `rebuildFor` doesn't use the fix |

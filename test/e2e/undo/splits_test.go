@@ -221,3 +221,23 @@ func TestRevert_OfAMoveOnACollectedRoot(t *testing.T) {
 		t.Errorf("the revert gives %v", r)
 	}
 }
+
+func TestKnownBugTwoRevertsBarEachOther(t *testing.T) {
+	knownbug.Expect(t, "the records are at", func(t *testing.T) {
+		_, station := withTwoStations(t)
+		want := placesIn(station)
+		var rename []string
+		for _, id := range strings.Fields(want) {
+			if strings.Contains(id, "/s1/") {
+				rename = append(rename, fmt.Sprintf(`{"op":"patch","id":%q,"set":{"parentEventID":"s9","higherEventIDs":["c1"]}}`, strings.Split(id, "/")[0]))
+			}
+		}
+		first, second := station.MustCommit(rename...), station.MustCommit(setIn("a", toH9))
+		for _, root := range []string{first, second, first} {
+			Must(station.Revert(Patient, RevertOptions{Root: root}))
+		}
+		if got := placesIn(station); got != want {
+			t.Errorf("the records are at %s, and not %s", got, want)
+		}
+	})
+}
