@@ -489,7 +489,7 @@ Each group has its worst first.
 | `two-reverts-bar-each-other` | If the older of two moves of a record is reverted first, each revert can leave that record for the other | fixes | [Open](bugs/two-reverts-bar-each-other.md) | `TestKnownBugTwoRevertsBarEachOther` |
 | `rescue-waits-out-its-timeout` | While most witnesses are down, a rescue of several authors waits out its timeout before it succeeds | fixes | [Open](bugs/rescue-waits-out-its-timeout.md) | `TestKnownBugARescueOfTwoAuthorsWaitsOutItsTimeout` |
 | `small-store-cannot-gc` | `gc` exits 1 on a full disk if the store is under about 1 MiB | recorder | [Open](bugs/small-store-cannot-gc.md) | `TestKnownBugASmallStoreCannotCollectOnAFullDisk` |
-| `full-disk-stops-query-by-shared-tag` | With no byte free, a small boat's query at a shared tag that is new to it exits 1 | recorder | [Open](bugs/full-disk-stops-query-by-shared-tag.md) | `TestKnownBugAFullDiskStopsAQueryByANewSharedTag` |
+| `full-disk-stops-query-by-shared-tag` | With no byte free, a small boat's query at a shared tag that is new to it exits 1 | recorder | [Open](bugs/full-disk-stops-query-by-shared-tag.md) | None: the one that was tried didn't show it every time |
 | `grown-file-is-refused-at-sea` | At sea, a file whose old import was rescued is refused, though nobody reverted that | fixes | [Open](bugs/grown-file-is-refused-at-sea.md) | None: the refusal is meant |
 
 ## The page

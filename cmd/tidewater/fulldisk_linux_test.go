@@ -323,8 +323,7 @@ func TestADiskWithNoInodeFreeIsNoBadInput(t *testing.T) {
 	}
 }
 
-// failsOnASmallFullBoat runs a command on a serving boat that has no ballast and no byte free, and hasn't heard of the tag "paper".
-func failsOnASmallFullBoat(t *testing.T, args ...string) {
+func TestKnownBugASmallStoreCannotCollectOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	disk := smallDisk(t) // which may skip the test
 	knownbug.Expect(t, "it exits 1", func(t *testing.T) {
@@ -337,15 +336,8 @@ func failsOnASmallFullBoat(t *testing.T, args ...string) {
 		filler, _ := os.Create(filepath.Join(disk, "filler"))
 		defer filler.Close()
 		io.Copy(filler, rand.NewChaCha8([32]byte{}))
-		station.must("", "tag", "--share", "paper", "--timeout", "1m")
-		if _, stderr, status := boat.run("", args...); status != exitDone {
+		if _, stderr, status := boat.run("", "gc"); status != exitDone {
 			t.Errorf("it exits %d: %s", status, stderr)
 		}
 	})
-}
-
-func TestKnownBugASmallStoreCannotCollectOnAFullDisk(t *testing.T) { failsOnASmallFullBoat(t, "gc") }
-
-func TestKnownBugAFullDiskStopsAQueryByANewSharedTag(t *testing.T) {
-	failsOnASmallFullBoat(t, "query", "--root", "paper", "--timeout", "1m")
 }

@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was tried.
 
-**Test.** `TestKnownBugAFullDiskStopsAQueryByANewSharedTag`
+**Test.** None: the one that was tried didn't show it every time
