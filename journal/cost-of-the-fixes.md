@@ -173,3 +173,21 @@ This machine had cores to spare. Among one-core stations, where the CPU until th
 - Uploads of over 512 KiB queue beyond 16 at a station. A join takes a round trip more ashore, and so does the first sync after a swap.
 - A folder has up to 8 MiB of ballast.
 - Folder 10, protocol 11, shore 11 and socket 12. No root has changed. [The changes](../CHANGELOG.md) list the new refusals.
+
+## With all the fixes
+From `d98252e2` to `14a79d19`, by the same method with seed 270111. The host was busy in the third run before, and the second after.
+
+| Each run | Before | After |
+|---|---|---|
+| The slowest large call, s | 19.0, 19.0, 18.5 | 19.1, 18.2, 19.2 |
+| The middle large call, s | 14.9, 14.5, 14.8 | 18.5, 17.9, 18.7 |
+| The slowest small call, s | 2.44, 2.38, 2.23 | 2.99, **3.24**, 2.86 |
+| A boat's upload, MB | 8.84, 8.88, 8.85 | 8.81, 8.81, 8.83 |
+| A boat's download, MB | 12.9, 12.9, 12.9 | 12.9, 12.9, 12.9 |
+| The stations' CPU until the last root, s | 39.5, 39.3, 44.7 | 64.2, 63.8, 60.2 |
+| The stations' CPU in all, s | 63.6, 60.0, 75.9 | 85.3, 86.6, 81.3 |
+| Written on their disks, MB | 1,422, 1,361, 1,464 | 1,696, 1,691, 1,649 |
+| Their disks after the load, bytes a record | 2,010, 2,027, 1,894 | 2,079, 2,050, 2,041 |
+
+All answers were right. **The middle large call takes 25% longer, and the stations 34% more CPU in all.** The slowest small call takes 0.6 s longer, and once missed its target of 3 s.
+The large call loses its time between the upload and the root, which was not traced. A count by a classified higher taxon also takes about twice as long.

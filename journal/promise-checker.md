@@ -1549,3 +1549,30 @@ Five of the seven were added after a run had failed, and the same histories were
 
 One more was not listed: on a second import of an export, the judge doesn't check that others' later values survive. That is **not justified,** as only the folder's own cells may be replaced. So promise 112 was checked only for first imports.
 The judge caught all 29 planted lies, but none of those is in an export's cells. Its other changes predict exactly, or are stricter, as the removal of a wait before the last syncs is.
+
+## The check after the last fix
+At `14a79d19`, on a machine with a load of up to 160. No run was repeated or dropped.
+
+| Check | Result |
+|---|---|
+| The 245 outside reproductions | All pass |
+| Upgrades of fleets of folder versions 0 to 9, with pending imports, reverts, tags and kept areas as far as each had them | All 1,215 checks pass |
+| The outside recorder: seeds 27200 to 27229 over seven profiles, with 103,194 calls and 1,920 faults | No wrong record among 5.7 million, no lost commit and no stale root called fresh. The runs of total loss don't judge the last two. 964 answers couldn't be judged |
+| Seed 27300, on 30 stations | Seven late exits, and nothing else |
+
+Nearly every seed failed, for these:
+
+| Promise | Cases | Seeds |
+|---|---|---|
+| 14, a late exit | 177 of 2,843 timed calls, not traced | Most |
+| 14, with no link | A count ended after 4.6 s, with a timeout of 3 s. Not traced | 27204 |
+| 33 and 73 | `import --replace` was refused as "edited since this folder's last sync". That is meant if another member had edited the record. Not traced, and an earlier run had a case where none had | 27224, 27226 |
+| 74, on a full disk | [`gc`](bugs/small-store-cannot-gc.md), and [a new shared tag](bugs/full-disk-stops-query-by-shared-tag.md). The stores' sizes were not checked | 27202, 27210, 27221 |
+| 74 and 76 | A write to a peer that was paused, or didn't answer | 27212, 27224 |
+| 80 | 17 originals settled beside their copies, which can be allowed. Not traced | 27219, 27220, 27224 |
+
+The judge has 17 allowances for behaviour that is new since `d98252e2`, each by a line of the manual. Most were added after a run of `8c8afbac` had failed, and **none has had a second reader.**
+It caught all 36 planted lies. It doesn't judge slow links, wrong clocks, hostile members, moves of events, credits or the page.
+
+The outside random testers ran at `8c8afbac`. Those of edits and histories found nothing. That of searches needed [two changes to its model](changed-tests.md#a-reading-after-8c8afbac), and then passed six seeds.
+Seeds 27000 to 27199 of the round trips through real programs passed at `37cf0745`, before the last fixes to sheets.
