@@ -5,10 +5,10 @@
 // Each current version has a line here, with the day on which it was raised and what a reader must know of it.
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
-//	2027-01-09  folder 10    Classifications have editions. There are notes of proofs and unions.
-//	2027-01-09  protocol 11  Members prove their joins, and roots carry a station's word.
-//	2027-01-09  shore 11     Stations check each other's work.
-//	2027-01-09  socket 12    Searches and imports have new options and reports.
+//	2027-01-09  folder 11    Roots have seals, and edits name their rows. What earlier builds left unclear is marked.
+//	2027-01-09  protocol 12  Roots carry seals, and freshness is proved. Edits name their rows.
+//	2027-01-09  shore 12     Two sides build each root, and seal it.
+//	2027-01-09  socket 13    Commands name their folder. Answers count what they could not judge.
 package version
 
 import (
@@ -18,16 +18,16 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 10
+	Folder = 11
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 11
+	Protocol = 12
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
-	// ones would give wrong answers: those before protocol 11 would misread new commits or answers.
-	OldestProtocol = 11
+	// ones would give wrong answers: those before protocol 12 would misread new commits or answers.
+	OldestProtocol = 12
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 11
+	Shore = 12
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 12
+	Socket = 13
 )
 
 // build is set by the linker; see the Makefile.
