@@ -3,21 +3,16 @@ package settle
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
-	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 )
 
-// The edits that the documents took are summed from their rows, and again from the signed runs. The second way makes
-// no rows, so the two agree only if nothing was altered as those were made, sorted and sent.
+// The documents count each edit once, however many rows bring it. Their sum shows whether two sides were given the same rows.
 
 func editDigest(h rowHead, id, fields []byte) Digest {
 	var buf [256]byte
@@ -68,57 +63,6 @@ func (s Merger) noteManyEdits(sums *Sums, rule Rule, key []byte, sets []*extsort
 		}
 	}
 	return it.Err()
-}
-
-// SumRuns returns what [Sums.Applied] must be for some parts, from their runs. A commit in two parts of one run counts once.
-// It fails with ErrSums if a part misdescribes its run.
-func (s Merger) SumRuns(ctx context.Context, parts []history.Part) (total Digest, _ error) {
-	runs := PartsByRun(parts)
-	sums := make([]Digest, len(runs))
-	err := Each(ctx, len(runs), func(ctx context.Context, i int) (err error) {
-		sums[i], err = s.sumRun(ctx, runs[i])
-		return err
-	})
-	for _, d := range sums {
-		total.Add(d)
-	}
-	return total, err
-}
-
-func (s Merger) sumRun(ctx context.Context, parts []history.Part) (sum Digest, _ error) {
-	h, read := rowHead{run: tagOf(parts[0].Hash)}, int64(0)
-	run, commits, err := s.readRun(ctx, parts[0].Info, history.ParseRun, func(dot record.Dot, e record.Edit) error {
-		if dot.Seq != h.seq {
-			h.seq, h.place = dot.Seq, 0
-		}
-		if h.op, h.time = e.Op, dot.Time; e.Op == record.Seen {
-			e.Fields = nil
-		}
-		if hasCommit(parts, dot.Seq) {
-			sum.Add(editDigest(h, e.ID, e.Fields))
-		}
-		if read%reportEvery == 0 {
-			op.Report(ctx, op.Progress{Stage: "checking edits", Unit: "records", Done: read, Total: int64(parts[0].Edits)})
-		}
-		h.place, read = h.place+1, read+1
-		return ctx.Err()
-	})
-	if err != nil {
-		return sum, err
-	}
-	want := essentials(history.NewInfo(parts[0].Hash, run, commits))
-	for _, p := range parts {
-		if !bytes.Equal(essentials(p.Info), want) || commits[p.To-p.First] != p.EndTip().Hash {
-			return sum, fmt.Errorf("%w: run %s is not as it was described", ErrSums, p.Hash.Short())
-		}
-	}
-	return sum, nil
-}
-
-// essentials encodes what a root depends on of a run's description.
-func essentials(i history.Info) []byte {
-	i.Marks, i.Time, i.Hearsay = nil, 0, false
-	return history.Marshal(i)
 }
 
 func hasCommit(parts []history.Part, seq uint64) bool {

@@ -242,15 +242,6 @@ func OldSegments(tasks []prolly.Task) []prolly.Subtree {
 // Assemble makes the root that has the built segments in place of the tasks'
 // old ones, and the given log.
 func (s Merger) Assemble(ctx context.Context, sink chunk.Sink, base history.Root, tasks []prolly.Task, built []prolly.Subtree, log chunk.Hash) (history.Root, error) {
-	top, err := s.EditTop(ctx, sink, base.Top, tasks, built)
-	if err != nil {
-		return history.Root{}, err
-	}
-	return s.putRoot(sink, top, log)
-}
-
-// EditTop is the part of Assemble that makes the top tree.
-func (s Merger) EditTop(ctx context.Context, sink chunk.Sink, top chunk.Hash, tasks []prolly.Task, built []prolly.Subtree) (chunk.Hash, error) {
 	built = slices.Clone(built)
 	for _, t := range tasks {
 		for _, anchor := range t.Drops {
@@ -258,7 +249,11 @@ func (s Merger) EditTop(ctx context.Context, sink chunk.Sink, top chunk.Hash, ta
 		}
 	}
 	slices.SortFunc(built, func(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) })
-	return prolly.EditTop(ctx, s.tops(), sink, top, built)
+	top, err := prolly.EditTop(ctx, s.tops(), sink, base.Top, built)
+	if err != nil {
+		return history.Root{}, err
+	}
+	return s.putRoot(sink, top, log)
 }
 
 // AssembleList is Assemble for one stage's list of tasks.

@@ -44,6 +44,33 @@ func (s Merger) NewLot() *Lot { return &Lot{Rows: s.Space.NewSet()} }
 
 // Stage sorts the edits of runs that have been checked, and whose chunks the reader can get.
 func (s Merger) Stage(ctx context.Context, runs []history.Info) (*Lot, error) {
+	return s.stage(ctx, runs, func(ctx context.Context, info history.Info, add editFunc) error {
+		_, _, err := readRun(ctx, s.Reader.Source(info.Key()), info, history.ParseRun, add)
+		return err
+	})
+}
+
+// StageClaimed is Stage for runs that are only another station's word. It fails unless each is signed, passes
+// vet, and is as it was described. If src is set, it reads them from there alone.
+func (s Merger) StageClaimed(ctx context.Context, runs []history.Info, src chunk.Source, vet func(*history.Run) error) (*Lot, error) {
+	return s.stage(ctx, runs, func(ctx context.Context, info history.Info, add editFunc) error {
+		from := src
+		if from == nil {
+			from = s.Reader.Source(info.Key())
+		}
+		run, commits, err := readRun(ctx, from, info, history.DecodeRun, add)
+		if err != nil {
+			return err
+		} else if !bytes.Equal(history.NewInfo(info.Hash, run, commits).Essence(), info.Essence()) {
+			return op.BadInput("run %s is not as it was described", info.Hash.Short())
+		}
+		return vet(run)
+	})
+}
+
+type editFunc = func(record.Dot, record.Edit) error
+
+func (s Merger) stage(ctx context.Context, runs []history.Info, read func(context.Context, history.Info, editFunc) error) (*Lot, error) {
 	var done, total atomic.Int64
 	for _, r := range runs {
 		total.Add(int64(r.Edits))
@@ -63,7 +90,7 @@ func (s Merger) Stage(ctx context.Context, runs []history.Info) (*Lot, error) {
 		}
 		for i, ok := next(); ok; i, ok = next() {
 			w.Start(runs[i].Hash)
-			if _, _, err := s.readRun(ctx, runs[i], history.ParseRun, add); err != nil {
+			if err := read(ctx, runs[i], add); err != nil {
 				w.Close()
 				return err
 			}
@@ -127,12 +154,11 @@ func (w *LotWriter) Close() error { return w.rows.Close() }
 // ReadRun passes f each edit of a run, and returns the run and its commits' hashes.
 // What f saw is only known to be what the author signed if the error is nil.
 func (s Merger) ReadRun(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) (*history.Run, []chunk.Hash, error) {
-	return s.readRun(ctx, info, history.DecodeRun, f)
+	return readRun(ctx, s.Reader.Source(info.Key()), info, history.DecodeRun, f)
 }
 
-func (s Merger) readRun(ctx context.Context, info history.Info, decode func(chunk.Chunk) (*history.Run, error),
+func readRun(ctx context.Context, src chunk.Source, info history.Info, decode func(chunk.Chunk) (*history.Run, error),
 	f func(record.Dot, record.Edit) error) (*history.Run, []chunk.Hash, error) {
-	src := s.Reader.Source(info.Key())
 	c, err := chunk.GetOne(ctx, src, info.Hash)
 	if err != nil {
 		return nil, nil, err

@@ -35,7 +35,7 @@ type Sums struct {
 	Anchors Digest `cbor:"4,keyasint,omitzero"`
 	// Segments is each task's span, the segments that it started from, and the one that it made.
 	Segments Digest `cbor:"5,keyasint,omitzero"`
-	// Applied is the edits that Edits counts. See [Merger.SumRuns].
+	// Applied is the edits that Edits counts.
 	Applied Digest `cbor:"6,keyasint,omitzero"`
 }
 
@@ -165,15 +165,6 @@ func (s Merger) SumTasks(ctx context.Context, base history.Root, tasks []prolly.
 	tasks = slices.Clone(tasks)
 	slices.SortStableFunc(tasks, func(a, b prolly.Task) int { return bytes.Compare(a.Span.Lo, b.Span.Lo) }) // quick for a few sorted lists
 	return s.sumInOrder(ctx, base, slices.Values(tasks))
-}
-
-// SumBuilt is SumTasks with the segments that the tasks have made.
-func (s Merger) SumBuilt(ctx context.Context, base history.Root, tasks []prolly.Task, built []prolly.Subtree) (Sums, error) {
-	sums, err := s.SumTasks(ctx, base, tasks)
-	for _, seg := range built {
-		sums.noteBuilt(seg)
-	}
-	return sums, err
 }
 
 // SumLists is SumTasks for the lists of the two stages.

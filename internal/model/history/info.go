@@ -56,6 +56,12 @@ func (i Info) WellFormed() bool {
 		i.OriginFirst <= record.MaxSeq-(i.Last-i.First)
 }
 
+// Essence encodes what a root may depend on of the description.
+func (i Info) Essence() []byte {
+	i.Time, i.Hearsay = 0, false
+	return Marshal(i)
+}
+
 // LastTip returns the run's last commit.
 func (i Info) LastTip() Tip { return Tip{Writer: i.Writer, Seq: i.Last, Hash: i.Tip} }
 

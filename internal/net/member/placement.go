@@ -75,6 +75,18 @@ func (r *Roster) Custodians(key []byte) []ID {
 	return ids
 }
 
+// Groups returns every set of stations that are some keys' custodians.
+func (r *Roster) Groups() (groups [][]ID) {
+	for _, seats := range r.placement.groups() {
+		ids := make([]ID, len(seats))
+		for k, i := range seats {
+			ids[k] = r.placement.seats[i].id
+		}
+		groups = append(groups, ids)
+	}
+	return groups
+}
+
 // Keeps reports whether a station is one of a key's custodians.
 func (r *Roster) Keeps(id ID, key KeyHash) bool {
 	return r.placement.lists(r.groupOf(key), id)

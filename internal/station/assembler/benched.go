@@ -12,8 +12,11 @@ const fewRows = 4096
 // Benched says that a station is not to be waited for. Its unfinished shares go to others. What it has finished is made
 // again as far as it would be slow to hand that over: all if it is out of reach, and its rows if its processor is slow.
 func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
+	if why.OutOfReach() {
+		a.doubtTwin(id)
+	}
 	for _, st := range a.stages {
-		for _, sh := range st.all {
+		for _, sh := range st.all[st.offered:] {
 			switch stored := sh.stored; {
 			case sh.owner != id:
 			case sh.open() || why.OutOfReach():

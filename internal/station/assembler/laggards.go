@@ -14,9 +14,9 @@ const (
 	chancePart  = 16
 )
 
-// compareTimes tells the fleet how long each station took over a stage that most of a large fleet have built.
+// compareTimes tells the fleet how long each station took over a stage that most of a side in a large fleet have built.
 func (a *Assembler) compareTimes(st *stage) {
-	if !a.Large || a.isReplay() || a.Published || a.fleet.Size() < member.LargeFleet || 2*st.finished < a.fleet.Size() {
+	if !a.Large || a.isReplay() || a.Published || a.fleet.Size() < member.LargeFleet || 2*st.finished < a.crew() {
 		return
 	}
 	built := slices.DeleteFunc(slices.Clone(st.first), func(sh *share) bool { return sh.result == nil })

@@ -3,6 +3,7 @@ package epoch
 import (
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -47,10 +48,13 @@ type (
 	CheckDisk struct{}
 )
 
-// A Flight numbers an epoch, or a vote, within the sequencer that is working on it.
+// A Flight numbers an epoch, or a vote, within the lead that is working on it.
 type Flight uint64
 
-// The sequencer's and the assembler's actions.
+// PartnersFlight is set in the numbers that a station's partner machine gives to its own flights.
+const PartnersFlight Flight = 1 << 63
+
+// The leads' and the assembler's actions.
 type (
 	// Plan picks from the offers the commits that can be applied to Base. It is answered by [Planned].
 	// All that the flight writes must be spared by collections until End.
@@ -58,6 +62,12 @@ type (
 		Flight Flight
 		Base   history.Root
 		Offers []Offer
+		// Claim is set if Base is another station's word. The plan then fails unless that root is sealed.
+		Claim *Claim
+		// Sequencer is set if the plan is the partner's.
+		Sequencer member.ID
+		// Tip, if set, is a root that the epoch's will hold, for Planned.Holds.
+		Tip *history.Root
 		// Holding, if set, is a root all of whose commits the plan must take too, although no offer may have them.
 		Holding *history.Root
 		// Thorough allows for reading runs, which it takes to settle a writer that has forked.
@@ -72,13 +82,12 @@ type (
 	}
 	// Divide works out which segments of Base a stage must build. It is answered by [Divided].
 	Divide struct {
-		Flight  Flight
-		Stage   Stage
-		Base    history.Root
-		Plan    history.Plan
-		Inputs  []*Result // of the stage before
-		Remakes bool      // as in Order
-		Sorted  []Rows    // the inputs of the documents, if Divided.Needs is wanted
+		Flight Flight
+		Stage  Stage
+		Base   history.Root
+		Plan   history.Plan
+		Inputs []*Result // of the stage before
+		Sorted []Rows    // the inputs of the documents, if Divided.Needs is wanted
 	}
 	// Assemble puts a stage's segments in the top tree of From. It is answered by [Assembled].
 	// After the documents, that gives a partial root, on which the next epoch may start.
@@ -89,6 +98,23 @@ type (
 		Built  prolly.Rebuilt
 		Check  *Check // that must pass first; nil for a partial root
 	}
+	// Sign has the partner give its word for its side's root. It is answered by [Signed].
+	Sign struct {
+		Flight    Flight
+		Root      history.Root
+		Sides     Sides
+		Sequencer member.ID
+		Stamp     *Stamping
+	}
+	// Countersign has the sequencer check the partner's half, and complete the seal. It is answered by [Sealed].
+	Countersign struct {
+		Flight  Flight
+		Root    history.Root
+		Sides   Sides
+		Partner member.ID // zero for an only station, which has no Half
+		Stamp   *Stamping
+		Half    *Half
+	}
 	// End says that nothing more will be asked for a flight. Its unanswered actions may be dropped.
 	End struct{ Flight Flight }
 	// Vote puts a root to the witnesses, and sends them and the askers the nodes
@@ -96,6 +122,7 @@ type (
 	Vote struct {
 		Number  Flight
 		Root    history.Root
+		Seal    *seal.Seal // nil if the root is one of the station's heads, and so has one already
 		Flights []Flight
 		Askers  []member.ID
 		// Locations go to every station with the root, so that readers find its new segments. Later ones override earlier.
@@ -119,6 +146,9 @@ type (
 		From member.ID
 	}
 )
+
+// A Claim is what shows that a root is sealed. One that the station has listed as settled needs no Seal.
+type Claim struct{ Seal *seal.Seal }
 
 // Warn is for the log.
 type Warn struct {

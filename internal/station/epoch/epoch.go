@@ -7,6 +7,8 @@
 // to the segments of documents, and derives rows for the indexes. The index stage
 // applies those. A job is one station's share of one stage.
 //
+// Two disjoint [Sides] of stations each do all that, under a lead of their own: the sequencer, and its partner.
+//
 // Every result is a pure function of its [Name], which is a hash of the inputs. So
 // a job may be given to any station, or to two at once, or again after its
 // sequencer has died, and nothing needs to agree on who did it.
@@ -41,6 +43,8 @@ type Roster interface {
 	Order(key []byte) iter.Seq[member.ID]
 	// Copies is how many custodians a key has, if there are so many stations.
 	Copies() int
+	// Groups lists the sets of stations that are some keys' custodians. Each has about as many keys.
+	Groups() [][]member.ID
 	// SiteOf returns where a station is. Those of one site may be cut off together.
 	SiteOf(member.ID) string
 }
@@ -58,9 +62,9 @@ func nameOf(text []byte) Name {
 	return Name(sum[:len(Name{})])
 }
 
-// NameOf names the epoch that leads from one root's commits to those of a log.
-func NameOf(base history.Root, log [32]byte) Name {
-	return nameOf(append(base.Log[:], log[:]...))
+// NameOf names the epoch that leads from one root's commits to those of a log, under some sides.
+func NameOf(base history.Root, log [32]byte, sides Sides) Name {
+	return sides.Within(nameOf(append(base.Log[:], log[:]...)))
 }
 
 // NameOfReplay names one try at a replay. It must find no finished jobs: their segments are what is lost.
@@ -78,11 +82,12 @@ func NameOfRoster(r Roster) Name {
 	return nameOf(text)
 }
 
-// NameOfRuns names the sorted edits of some runs.
+// NameOfRuns names the sorted edits of some runs. It goes by their descriptions, and a station holds rows
+// under that name only if it has found those true.
 func NameOfRuns(runs []history.Info) Name {
-	var text []byte
+	text := []byte("sorted\x00")
 	for _, r := range runs {
-		text = append(text, r.Hash[:]...)
+		text = append(text, r.Essence()...)
 	}
 	return nameOf(text)
 }
@@ -117,7 +122,7 @@ func (s Stage) String() string { return [...]string{"sort", "documents", "indexe
 
 // Rows is the output of sorting, or of the document stage. Many rows stay where
 // they were made, and each job pulls its own spans of them. Few travel inline,
-// through the sequencer, which saves that round trip.
+// through the side's lead, which saves that round trip.
 type Rows struct {
 	Inline [][]byte     `cbor:",omitempty"` // blocks of rows
 	Name   Name         `cbor:",omitzero"`  // under which they are held, unless they are inline
@@ -146,12 +151,14 @@ type Source struct {
 }
 
 // An Offer asks for a fresh root that holds some runs, which are on two disks. It may have none.
+// It is one station's word, so each side reads the runs for itself.
 type Offer struct {
-	Station member.ID       // where the call waits, and where its rows are held
-	Call    uint64          // is never used again by that station, even after a restart
-	Runs    []history.Info  `cbor:",omitempty"`
-	Anchors []settle.Anchor `cbor:",omitempty"`
-	Rows    Rows            `cbor:",omitzero"`
+	Station member.ID      // where the call waits
+	Call    uint64         // is never used again by that station, even after a restart
+	Runs    []history.Info `cbor:",omitempty"`
+	// Chunks is all of the runs, if they are small. Otherwise Held says that the station has their edits sorted.
+	Chunks [][]byte `cbor:",omitempty"`
+	Held   bool     `cbor:",omitempty"`
 	// Casual says that the root need not be fresh.
 	Casual bool `cbor:",omitempty"`
 	// WaitsFor lists the stations for want of which the offer was last returned.
@@ -185,6 +192,28 @@ func (o Offer) SentBy(id member.ID) Offer {
 	return o
 }
 
+// InlineBytes counts those of its chunks.
+func (o Offer) InlineBytes() int { return Rows{Inline: o.Chunks}.InlineBytes() }
+
+// WithinInline returns the offers without those chunks that would take them past MaxInline.
+func WithinInline(offers []Offer) []Offer {
+	offers, room := slices.Clone(offers), MaxInline
+	for i, o := range offers {
+		if o.InlineBytes() > room {
+			offers[i].Chunks = nil
+		}
+		room -= offers[i].InlineBytes()
+	}
+	return offers
+}
+
+// A Lot is some runs whose edits are sorted together.
+type Lot struct {
+	Runs   []history.Info
+	Sorted *Result   // inline, if the lead has done that itself
+	Holder member.ID // or else a station that is said to have them sorted, if any is
+}
+
 // Edits counts the edits of the offer's runs.
 func (o Offer) Edits() (n uint64) {
 	for _, r := range o.Runs {
@@ -204,6 +233,9 @@ type Input struct {
 type Order struct {
 	Epoch Name
 	Name  Name
+	Sides Sides `cbor:",omitzero"`
+	// Lead is where the order came from. Its owner fills that in.
+	Lead  member.ID `cbor:"-"`
 	Stage Stage
 	Large bool // the job gives way to those of small epochs
 	Hold  bool // its rows must not travel inline
@@ -211,8 +243,8 @@ type Order struct {
 	InlineShare int `cbor:",omitempty"`
 	// Urgent says that it makes lost segments of a finished epoch again. It then gives way to nothing.
 	Urgent bool `cbor:",omitempty"`
-	// Remakes says that its root has been made before, so that no second station need confirm it.
-	Remakes bool `cbor:",omitempty"`
+	// Partly has the tasks of whose old segments the owner need fetch only what the rows touch, as the other side builds them whole.
+	Partly Bits `cbor:",omitempty"`
 
 	Runs []history.Info `cbor:",omitempty"` // to sort
 
@@ -224,6 +256,14 @@ type Order struct {
 	Locations []Location `cbor:",omitempty"`
 
 	Commits *Commits `cbor:",omitempty"` // for documents
+}
+
+// RowsOf returns the name under which one of the order's sources is held.
+func (o *Order) RowsOf(source Name) Name {
+	if o.Stage == Indexes {
+		return o.Sides.Within(source)
+	}
+	return source
 }
 
 // Failed returns the report that the job has been given up.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -99,9 +100,11 @@ type (
 		Forked bool       // some writer in it has forked
 		// From is set if the plan starts from another root than the base: the empty one, to recompute everything, or a checkpoint.
 		From *history.Root
-		// Unsorted lists the runs that it needs and no offer has, as when a fork is repaired.
+		// Lots has the runs that it needs of the offers. Unsorted has the rest, as when a fork is repaired.
+		Lots     []Lot
 		Unsorted []history.Info
-		Verdicts []Verdict // one for each offer
+		Verdicts []Verdict       // one for each offer
+		Holds    []history.Stamp // of Plan.Tip
 		// Lost, for a replay, lists in key order the segments to make again. If there are none, the plan is empty.
 		Lost []prolly.Subtree
 		// TopLost says instead that nodes of its top tree are lost, so that the whole root must be made again.
@@ -124,6 +127,17 @@ type (
 		Root   history.Root
 		Err    string
 		Wrong  bool // Err is that the sums disagree
+	}
+	// Signed answers Sign.
+	Signed struct {
+		Flight Flight
+		Half   Half
+	}
+	// Sealed answers Countersign.
+	Sealed struct {
+		Flight Flight
+		Seal   *seal.Seal
+		Err    string
 	}
 	// Stalled says that a Plan, Divide or Assemble is waiting for other stations, or no longer is.
 	Stalled struct {
@@ -159,6 +173,29 @@ type Verdict struct {
 	Used   bool           // the plan needs its rows
 	PutOff bool           // only a thorough plan can tell
 	Why    string         // some of its runs are left out
+}
+
+// SetLots fills in Lots from the verdicts. sorted returns the inline rows of an offer that has its chunks, or nil if they are too many.
+func (p *Planned) SetLots(offers []Offer, sorted func(offer int) *Result) {
+	for i, o := range offers {
+		switch {
+		case !p.Verdicts[i].Used:
+		case o.Held:
+			p.Lots = append(p.Lots, Lot{Runs: o.Runs, Holder: o.Station})
+		case len(o.Chunks) > 0:
+			p.Lots = append(p.Lots, Lot{Runs: o.Runs, Sorted: sorted(i)})
+		default:
+			p.Unsorted = append(p.Unsorted, p.Verdicts[i].Held...)
+		}
+	}
+}
+
+// Commits returns what the documents must know of a plan that was made on some base.
+func (p *Planned) Commits(base history.Root, partial bool) Commits {
+	if p.From != nil {
+		base, partial = *p.From, false
+	}
+	return Commits{Plan: p.Plan, PackedPlan: p.PackedPlan, Base: base, Partial: partial, Forked: p.Forked}
 }
 
 // Bits is a set of small numbers.

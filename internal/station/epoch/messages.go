@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 )
@@ -28,6 +29,8 @@ type Up struct {
 	Holds     []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
 	Replay    *Replay      `cbor:"11,keyasint,omitempty"`
 	Upload    *Upload      `cbor:"12,keyasint,omitempty"`
+	Outcome   *Outcome     `cbor:"13,keyasint,omitempty"` // from the partner
+	Join      *Join        `cbor:"14,keyasint,omitempty"` // to the partner, which gets reports too
 }
 
 // Routine reports whether the message may wait for the next pulse.
@@ -82,6 +85,8 @@ type Job struct {
 // sequencer makes the same epochs, and finds their finished jobs by name.
 type Backup struct {
 	Base   history.Root // of the first
+	Seal   *seal.Seal   `cbor:",omitempty"` // of Base, unless that was a head
+	Sides  Sides        `cbor:",omitzero"`
 	Epochs []Batch
 }
 
@@ -97,6 +102,8 @@ type Batch struct {
 type Uncopied struct {
 	Name   Name
 	Base   history.Root
+	Seal   *seal.Seal `cbor:",omitempty"` // as in Backup
+	Sides  Sides      `cbor:",omitzero"`
 	Offers []Offer
 	Large  bool `cbor:",omitempty"`
 	// Minor says that it is neither large nor a rebase, so that a replay of it costs only round trips.
@@ -109,19 +116,25 @@ const MaxUncopied = 16
 
 // Down is a message from a station that is, or might become, the sequencer. It has one field set, apart from For.
 type Down struct {
-	Heartbeat *Heartbeat `cbor:"1,keyasint,omitempty"`
-	Live      *[]Name    `cbor:"2,keyasint,omitempty"` // answers Hello: the jobs of all other epochs may go
-	Order     *Order     `cbor:"3,keyasint,omitempty"`
-	Release   *Name      `cbor:"4,keyasint,omitempty"` // the jobs of this epoch may go
-	Backup    *Backup    `cbor:"5,keyasint,omitempty"`
-	Queue     *Queue     `cbor:"6,keyasint,omitempty"`
-	Returned  *Returned  `cbor:"7,keyasint,omitempty"`
-	Answer    *Answer    `cbor:"8,keyasint,omitempty"`
-	Moved     *Lanes     `cbor:"9,keyasint,omitempty"` // that have got somewhere since the last such message
-	Replayed  *Replayed  `cbor:"10,keyasint,omitempty"`
-	Lag       *Lag       `cbor:"11,keyasint,omitempty"`
-	Uncopied  *Uncopied  `cbor:"12,keyasint,omitempty"`
-	Bench     *Bench     `cbor:"19,keyasint,omitempty"` // in place of the last
+	Heartbeat   *Heartbeat   `cbor:"1,keyasint,omitempty"`
+	Live        *[]Name      `cbor:"2,keyasint,omitempty"` // answers Hello: the jobs of all other epochs may go
+	Order       *Order       `cbor:"3,keyasint,omitempty"`
+	Release     *Name        `cbor:"4,keyasint,omitempty"` // the jobs of this epoch may go
+	Backup      *Backup      `cbor:"5,keyasint,omitempty"`
+	Queue       *Queue       `cbor:"6,keyasint,omitempty"`
+	Returned    *Returned    `cbor:"7,keyasint,omitempty"`
+	Answer      *Answer      `cbor:"8,keyasint,omitempty"`
+	Moved       *Lanes       `cbor:"9,keyasint,omitempty"` // that have got somewhere since the last such message
+	Replayed    *Replayed    `cbor:"10,keyasint,omitempty"`
+	Lag         *Lag         `cbor:"11,keyasint,omitempty"`
+	Uncopied    *Uncopied    `cbor:"12,keyasint,omitempty"`
+	Appointment *Appointment `cbor:"13,keyasint,omitempty"`
+	// These go to the partner. It sends orders and releases itself.
+	Muster     *Muster     `cbor:"14,keyasint,omitempty"`
+	Assignment *Assignment `cbor:"15,keyasint,omitempty"`
+	Dismiss    *Flight     `cbor:"16,keyasint,omitempty"` // this assignment is over
+	Explain    *Flight     `cbor:"17,keyasint,omitempty"` // asks for its account
+	Bench      *Bench      `cbor:"19,keyasint,omitempty"` // in place of the last
 	// For is the station to pass the message on to, if it is about an offer that was relayed.
 	For member.ID `cbor:"20,keyasint,omitzero"`
 }
@@ -185,10 +198,6 @@ type Answer struct {
 
 // SpreadTime is how long a station waits for more of a new root before it fetches that.
 const SpreadTime = 3 * time.Second
-
-// RowsLinger is how long a call's held rows outlast its answer. That is about as long as the new segments
-// are on one disk, and a lost share of them would otherwise wait for all the epoch's calls to be sorted again.
-const RowsLinger = 30 * time.Second
 
 // Settled is one call of an Answer.
 type Settled struct {

@@ -40,6 +40,7 @@ const (
 	ThinLink
 	SlowProcessor
 	SlowDisk
+	Outvoted // it is not slow, but as sequencer it has made other roots than the other side, whoever else took part
 )
 
 // OutOfReach reports whether it takes longer to fetch what such a station has made than to make it again.
@@ -47,7 +48,8 @@ func (s Slowness) OutOfReach() bool { return s == Silent || s == ThinLink }
 
 func (s Slowness) String() string {
 	return [...]string{"it is not slow", "it has been silent", "its link is far slower than the others'",
-		"its processor is far slower than the others'", "its disk is far slower than the others'"}[min(s, SlowDisk)]
+		"its processor is far slower than the others'", "its disk is far slower than the others'",
+		"its work differs from that of two others; check its memory and disk, or retire it"}[min(s, Outvoted)]
 }
 
 // A Bench lists the stations that nobody should wait for, although they are up. It is also the action that says so.

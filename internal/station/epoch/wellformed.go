@@ -24,7 +24,7 @@ func (m Up) WellFormed() bool {
 
 // WellFormed reports whether a message from another station is safe to give to a machine.
 func (m Down) WellFormed() bool {
-	return m.Backup.wellFormed() && m.Uncopied.wellFormed() && m.Order.wellFormed()
+	return m.Backup.wellFormed() && m.Uncopied.wellFormed() && m.Order.wellFormed() && m.Assignment.wellFormed()
 }
 
 func wellFormed(runs []history.Info) bool {
@@ -40,6 +40,11 @@ func (h *Hello) wellFormed() bool {
 
 func (u *Uncopied) wellFormed() bool {
 	return u == nil || u.Base.Valid() && !slices.ContainsFunc(u.Offers, func(o Offer) bool { return !o.wellFormed() })
+}
+
+func (a *Assignment) wellFormed() bool {
+	return a == nil || a.Base.Valid() && (a.Holding == nil || a.Holding.Valid()) &&
+		!slices.ContainsFunc(a.Offers, func(o Offer) bool { return !o.wellFormed() })
 }
 
 func (b *Backup) wellFormed() bool {

@@ -41,6 +41,7 @@ type election struct {
 	session   int       // counts the streams on which a leader has been followed
 	leading   bool
 	ledAt     epoch.Time // when it last had a leader, or began to look for one
+	partner   member.ID  // that leads this station's side, if the sequencer doesn't
 	desertion
 }
 
@@ -65,6 +66,17 @@ func (e *election) SetUnfit(unfit bool) { e.unfit = unfit }
 
 // Leader returns the station that gets the offers, or zero, and a number that changes whenever they must be made again.
 func (e *election) Leader() (id member.ID, session int) { return e.leader, e.session }
+
+// SetPartner names one more station to keep a stream to, or none.
+func (e *election) SetPartner(id member.ID) { e.partner = id }
+
+// Dialled returns when the stream to a station was opened, if there is one.
+func (e *election) Dialled(id member.ID) (at epoch.Time, open bool) {
+	if p := e.peers[id]; p != nil && p.open {
+		return p.since, true
+	}
+	return 0, false
+}
 
 // Sequencer returns the sequencer, or zero. It is the leader, unless that is only a relay.
 func (e *election) Sequencer() member.ID { return e.sequencer }
@@ -241,7 +253,7 @@ func (e *election) whomToAsk(now epoch.Time, best claim, own Candidate) (ask []*
 			room--
 		}
 	}
-	for _, p := range append(e.successors(), best.sequencer, best.by) {
+	for _, p := range append(e.successors(), best.sequencer, best.by, e.peers[e.partner]) {
 		if p != nil && !slices.Contains(ask, p) {
 			ask = append(ask, p)
 		}

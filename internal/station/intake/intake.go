@@ -107,11 +107,14 @@ func (in *Intake) Submit(now epoch.Time, offer epoch.Offer) {
 
 // sizeOf estimates the memory that an offer takes.
 func sizeOf(o epoch.Offer) int {
-	size := 1<<10 + len(o.Rows.Cover.Cells) + 96*(len(o.Rows.Sample)+len(o.Anchors))
+	size := 1 << 10
+	if o.Held { // for its rows' sample and cover, once they are sorted
+		size += int(o.Edits() / 8)
+	}
 	for _, r := range o.Runs {
 		size += r.Size()
 	}
-	return size + o.Rows.InlineBytes()
+	return size + o.InlineBytes()
 }
 
 // Withdraw ends a call.
@@ -214,7 +217,7 @@ func (in *Intake) Advance(now epoch.Time) {
 			c.why = ""
 		}
 		tell, lane := epoch.Tell{Call: c.offer.Call, Waiting: cmp.Or(c.why, in.trouble(now))}, c.lane()
-		if c.state != answered && (c.ticket > 0 || c.offer.Rows.Held()) {
+		if c.state != answered && (c.ticket > 0 || c.offer.Held) {
 			tell.Waiting = cmp.Or(tell.Waiting, in.stuck)
 		}
 		switch {
@@ -225,7 +228,7 @@ func (in *Intake) Advance(now epoch.Time) {
 			c.state, c.turnAt, out[lane] = offered, now, out[lane]+c.bytes
 			in.out.Do(epoch.SendUp{To: in.leader, Up: epoch.Up{Offer: new(c.offer)}})
 		default:
-			if behind[lane]++; c.offer.Rows.Held() {
+			if behind[lane]++; c.offer.Held {
 				tell.Place = int(max(in.issued, in.served)-in.served) + behind[lane]
 			}
 		}
@@ -237,14 +240,14 @@ func (in *Intake) Advance(now epoch.Time) {
 }
 
 func (c *call) isIn(lanes epoch.Lanes) bool {
-	if c.ticket > 0 || c.offer.Rows.Held() {
+	if c.ticket > 0 || c.offer.Held {
 		return lanes.Large
 	}
 	return lanes.Small
 }
 
 func (c *call) lane() int {
-	if c.offer.Rows.Held() {
+	if c.offer.Held {
 		return 1
 	}
 	return 0

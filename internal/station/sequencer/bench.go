@@ -188,6 +188,9 @@ func (s *Sequencer) seatStation(st *station, why epoch.Slowness) {
 		least = briefRest
 	}
 	st.seat = seat{benched: why, benchedAt: s.now, ailedAt: s.now, rest: min(max(2*st.rest, least), longestRest)}
+	if why == epoch.Outvoted {
+		st.rest = culpritTime
+	}
 }
 
 // stillAils reports whether a benched station's rest begins again. That takes as much as would bench it: a busy station has

@@ -41,7 +41,7 @@ type checkpoint struct {
 	caughtUpAt epoch.Time // when one of those that do last got somewhere
 
 	uncopied   []*flight                // the epochs that made those roots, oldest first
-	inline     int                      // the bytes of their offers' inline rows
+	inline     int                      // the bytes of their offers' chunks and inline rows
 	names      map[epoch.Name][]*flight // the same, by name
 	repairing  []*flight                // those of them that are making lost segments again
 	repairedBy epoch.Time               // when the jobs that waited for those should have them
@@ -67,7 +67,9 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	for _, f := range flights {
 		f.published, s.uncopied = p, append(s.uncopied, f)
 		s.names[f.name] = append(s.names[f.name], f)
-		f.inline = inlineBytes(f.offers())
+		if f.inline = inlineBytes(f.offers()); f.assembler != nil {
+			f.inline += f.assembler.InlineBytes()
+		}
 		s.inline += f.inline
 		if !f.minor() {
 			s.backUpPublished(f)
@@ -81,7 +83,7 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 
 func inlineBytes(offers []epoch.Offer) (n int) {
 	for _, o := range offers {
-		n += o.Rows.InlineBytes()
+		n += o.InlineBytes()
 	}
 	return n
 }
@@ -196,7 +198,7 @@ func (s *Sequencer) letGo(copied uint64) {
 	for len(s.uncopied) > 0 {
 		f := s.uncopied[0]
 		if !done(f.published) && s.now-f.published.at <= longestCopy && s.numbered-f.published.number < maxPublished &&
-			len(s.bySegment) <= maxRemembered && s.inline <= maxInline {
+			s.Known() <= maxRemembered && s.inline <= maxInline {
 			break
 		}
 		if !done(f.published) && s.now-f.published.at > longestCopy && (f.large || f.remaking()) {

@@ -43,7 +43,7 @@ type fleet struct {
 	inquiry
 	bench
 
-	builders
+	assembler.Builders
 	lacks   map[chunk.Hash]lack // the old segments that jobs have not found
 	stalled []member.ID         // since the last tick
 	// How the making of lost segments is getting on: all of it, and what may be of use to the epochs in flight.
@@ -66,6 +66,7 @@ type station struct {
 	unreached time.Duration // for how long it has been up, and yet has not answered this station, or some others
 	calls     int
 	suspect   epoch.Time   // until when; 0 if it is not
+	failedTo  epoch.Time   // until when it is held against it that it has failed as a partner
 	holds     []chunk.Hash // the latest roots of which it has its share
 	copied    uint64       // the number of the latest of them that this term has published
 	holdsBy   epoch.Name   // the roster by which it has them
@@ -190,6 +191,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 		return
 	}
 	s.sendLive(st.id)
+	s.attachToSides(st.id)
 	s.tellAll(func(a *assembler.Assembler) { a.Attached(s.now, st.id, hello.Jobs) })
 	if st.id == s.standby || st.id == s.reserve {
 		s.backUp()
@@ -221,6 +223,7 @@ func (s *Sequencer) start() bool {
 			s.sendLive(st.id)
 		}
 	}
+	s.reviewSides(false)
 	return true
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
@@ -13,7 +14,7 @@ import (
 
 // The large lane's epochs outlive their sequencer. It keeps a backup of their offers at its own
 // station, at a standby, and at a reserve, which leads if the standby is too busy to answer.
-// Whoever has one passes it on with its next hello, and every
+// It has the sides too, and whichever the next sequencer is on has its jobs. Whoever has one passes it on with its next hello, and every
 // station lists its jobs there. Small epochs take a few round trips, and are simply done again.
 //
 // The standby is also told of each epoch that is published, and keeps it until it is copied. The next
@@ -23,7 +24,7 @@ import (
 // have been published, so their jobs stay, or the next sequencer would do them again.
 const backupTime = time.Second
 
-// minorBytes bounds the rows of a minor epoch that go to the standby, as its next hello has them all.
+// minorBytes bounds the runs of a minor epoch that go to the standby, as its next hello has them all.
 const minorBytes = 256 << 10
 
 // handBackTime is how long a station of higher rank must have followed before it gets the lead back.
@@ -61,6 +62,7 @@ type handover struct {
 type scripted struct {
 	name    epoch.Name
 	base    *history.Root // of the first
+	seal    *seal.Seal    // of that
 	calls   []*call
 	carried []epoch.Offer
 }
@@ -73,7 +75,7 @@ func (s *Sequencer) backUp() {
 			continue
 		}
 		if len(backup.Epochs) == 0 {
-			backup.Base = f.base
+			backup.Base, backup.Seal, backup.Sides = f.base, f.baseSeal, s.Sides
 		}
 		batch := epoch.Batch{Name: f.name, Carried: f.carried}
 		for _, c := range f.calls {
@@ -109,16 +111,16 @@ func (s *Sequencer) nextInLine(but member.ID) member.ID {
 // minor reports whether it is this sequencer's own small epoch, and no rebase.
 func (f *flight) minor() bool { return !f.large && f.onto == nil && f.adopted == nil }
 
-// backUpPublished tells the standby of an epoch that is published, unless that is minor and its rows are many.
+// backUpPublished tells the standby of an epoch that is published, unless that is minor and its runs are long.
 func (s *Sequencer) backUpPublished(f *flight) {
 	u := f.adopted
 	if u == nil {
-		u = &epoch.Uncopied{Name: f.name, Base: f.base, Offers: slices.Concat(f.carried, f.taken),
+		u = &epoch.Uncopied{Name: f.name, Base: f.base, Seal: f.baseSeal, Sides: f.sides, Offers: slices.Concat(f.carried, f.taken),
 			Large: f.large, Minor: f.minor(), Builders: f.assembler.Owners()}
 	}
 	bytes := 0
 	for _, o := range u.Offers {
-		bytes += o.Rows.InlineBytes()
+		bytes += o.InlineBytes()
 	}
 	if u.Minor && (bytes > minorBytes || len(u.Builders) == 0) {
 		return
@@ -151,7 +153,7 @@ func (s *Sequencer) reviveIf(due func(*epoch.Uncopied) bool) (revived bool) {
 		} else if f.number == 0 && due(f.adopted) {
 			s.flights++
 			f.number, s.repairing, revived = s.flights, append(s.repairing, f), true
-			s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Offers: f.carried, Thorough: true})
+			s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Claim: &epoch.Claim{Seal: f.adopted.Seal}, Offers: f.carried, Thorough: true})
 		}
 	}
 	return revived
@@ -167,6 +169,7 @@ func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
 		if !s.started && !slices.ContainsFunc(s.dormant, func(f *flight) bool { return f.name == u.Name }) {
 			u.Builders = u.Builders[:min(len(u.Builders), 2*s.Size())] // each tick looks through them
 			s.dormant = append(s.dormant, &flight{name: u.Name, large: u.Large, base: u.Base, carried: u.Offers, adopted: &u})
+			s.dormant[len(s.dormant)-1].sides = u.Sides
 		}
 		s.found[u.Name] = append(s.found[u.Name], assembler.Found{Owner: from})
 	}
@@ -195,7 +198,8 @@ func (s *Sequencer) resume() {
 		}
 		s.script = append(s.script, next)
 	}
-	s.script[0].base = &backup.Base
+	s.script[0].base, s.script[0].seal = &backup.Base, backup.Seal
+	s.Sides, s.drawn = backup.Sides, true
 	for _, l := range []*lane{&s.small, &s.large} {
 		l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return inScript[c] })
 	}
@@ -206,7 +210,7 @@ func (s *Sequencer) follow(f *flight) {
 	next := s.script[0]
 	f.name = next.name // keeps its jobs while it is planned
 	if f.calls, f.carried, f.inherited, s.script = next.calls, next.carried, true, s.script[1:]; next.base != nil {
-		f.base = *next.base
+		f.base, f.baseSeal = *next.base, next.seal
 	}
 }
 

@@ -42,7 +42,7 @@ func (s *Sequencer) hold(f *flight, suspects []*call, failure epoch.Failure) []*
 		edits += c.Edits()
 	}
 	return slices.DeleteFunc(suspects, func(c *call) bool {
-		likely := c.Rows.Held() && blocked*c.Edits() >= likelyBlocked*edits
+		likely := c.Held && blocked*c.Edits() >= likelyBlocked*edits
 		if likely {
 			s.putOnHold(c, failure.Why)
 		}
@@ -95,7 +95,7 @@ func (s *Sequencer) takeHeld(offer epoch.Offer) bool {
 func (s *Sequencer) endTrial(c *call, failure *epoch.Failure) {
 	switch {
 	case c != s.trial:
-	case failure == nil && !c.Rows.Held(): // the others were not held on the same guess, but the next is tried at once
+	case failure == nil && !c.Held: // the others were not held on the same guess, but the next is tried at once
 		delete(s.onHold, epoch.NameOfRuns(c.Runs))
 		s.trial, s.trialAt = nil, s.now
 	case failure == nil:

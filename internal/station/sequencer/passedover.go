@@ -36,6 +36,7 @@ const (
 type inquiry struct {
 	suspects []member.ID // that took part in every epoch that went wrong
 	leftOut  []member.ID // of those
+	outvoted bool        // it is one, whose work a sealed root has shown to be wrong
 	until    epoch.Time
 	// The only one that is left out may have opened a new stream. It still takes no part in the epochs that are cut before retryBy.
 	reopened bool
@@ -68,11 +69,13 @@ func (s *Sequencer) inquire(f *flight) {
 }
 
 func (s *Sequencer) leaveOut(suspects []member.ID, n int) {
-	s.reopened = false
+	s.reopened, s.outvoted = false, false
 	if s.suspects, s.leftOut, s.until = suspects, suspects[:n], s.now+groupTime; n == 1 {
 		s.until = s.now + culpritTime
 	}
 }
+
+func (f *fleet) isLeftOut(id member.ID) bool { return slices.Contains(f.leftOut, id) }
 
 // relent lets stations come back. The last stays a suspect, and is the first to be left out again.
 func (s *Sequencer) relent() {
@@ -151,10 +154,12 @@ func (f *fleet) whyPassedOver(id member.ID) string {
 		return "the sequencer can't reach it at its address; check its --advertise and its firewall"
 	case st.unreached > reachTimeout:
 		return "some stations can't reach it at its address; check its --advertise and its firewall"
-	case slices.Contains(f.leftOut, id) && len(f.leftOut) > 1:
-		return fmt.Sprintf("the sums did not agree, and it is one of %d that are left out to find which is at fault", len(f.leftOut))
-	case slices.Contains(f.leftOut, id):
-		return "the sums did not agree when it took part; if commits settle without it, check its memory and disk, or retire it"
+	case st.benched == epoch.Outvoted || f.outvoted && f.isLeftOut(id):
+		return epoch.Outvoted.String()
+	case f.isLeftOut(id) && len(f.leftOut) > 1:
+		return fmt.Sprintf("the sums or the sides did not agree, and it is one of %d that are left out to find which is at fault", len(f.leftOut))
+	case f.isLeftOut(id):
+		return "the sums or the sides did not agree when it took part; if commits settle without it, check its memory and disk, or retire it"
 	}
 	return ""
 }

@@ -220,6 +220,8 @@ func (s *Sequencer) noteConveying(id member.ID) {
 	for _, f := range s.small.flights {
 		if f.assembler != nil && f.assembler.Conveying(s.now, id) {
 			s.noteMoved(f)
+		} else if id == s.Partner && f.isUnsealed() {
+			s.notePartnerMoved(f)
 		}
 	}
 	s.send(id, epoch.Down{Moved: &epoch.Lanes{Small: true}})

@@ -22,6 +22,12 @@
 // large epoch also carries those that were settled before it was cut, so a rebase stays short.
 // A rebase never waits in the lane for its large epoch's lost segments: it is cut again once they are made.
 //
+// # Sides
+//
+// The sequencer's assemblers give work only to its own side. A partner makes each epoch again with the other (sides.go,
+// drawing.go), and an epoch is done once both have signed the same root (seals.go). If they differ, it is made again
+// without those that may be at fault (disputes.go). So the tip is always sealed.
+//
 // # Votes
 //
 // A call is due once the tip has its commits, or at once if it has none. A vote answers
@@ -70,6 +76,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
@@ -85,8 +92,8 @@ type Sequencer struct {
 	heads     []history.Root
 	pastHeads []chunk.Hash // the latest, oldest first
 	flights   epoch.Flight // how many there have been
-	overheard overheard
-	*term     // nil unless it leads
+	oneSided  bool         // for tests of the lanes: it works like an only station, whatever the roster
+	*term                  // nil unless it leads
 }
 
 // A term is one spell of leading.
@@ -94,6 +101,7 @@ type term struct {
 	began   epoch.Time
 	started bool // the stations have had time to attach
 	tip     history.Root
+	tipSeal *seal.Seal // nil if the tip is one of the station's heads
 	calls   map[callID]*call
 
 	small, large lane
@@ -104,6 +112,7 @@ type term struct {
 	moved           bool   // some epoch has got somewhere since the stations were last told
 	told            epoch.Time
 
+	siding
 	arrivals
 	progress
 	stuck
@@ -137,7 +146,7 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 				s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
 			}
 		}
-		s.term, s.builders = nil, builders{}
+		s.term, s.Builders = nil, assembler.Builders{}
 	}
 	s.attached, s.inquiry, s.bench = 0, inquiry{}, bench{}
 	for _, st := range s.listed() {
@@ -207,6 +216,8 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		s.take(m.Offer.SentBy(from))
 	case m.Report != nil:
 		s.report(st, *m.Report)
+	case m.Outcome != nil:
+		s.takeOutcome(from, *m.Outcome)
 	case m.Holds != nil:
 		lagged, copied := s.lags(st), st.copied
 		st.holdsBy = m.HoldsBy
@@ -266,9 +277,6 @@ func (s *Sequencer) Divided(now epoch.Time, e epoch.Divided) {
 func (s *Sequencer) Assembled(now epoch.Time, e epoch.Assembled) {
 	if f := s.flight(e.Flight); f != nil {
 		f.assembler.Assembled(now, e)
-		if s.now = now; f.large && f.root() != nil {
-			s.notePace(f)
-		}
 		s.advance(now)
 	}
 }
@@ -301,6 +309,9 @@ func (s *Sequencer) Tick(now epoch.Time) {
 	}
 	s.stalled = nil
 	s.forgetLacks(now)
+	if s.started {
+		s.reviewSides(false)
+	}
 	s.stepAside()
 	s.checkRepairing()
 	s.moveCheckpoint()
@@ -328,6 +339,7 @@ func (s *Sequencer) advance(now epoch.Time) {
 	for s.land(&s.large) || s.land(&s.small) {
 	}
 	s.examineHeads()
+	s.changeSides()
 	s.rebase()
 	s.cut(&s.small)
 	s.cut(&s.large)

@@ -86,7 +86,7 @@ func (s *Sequencer) Compared(now epoch.Time, e epoch.Compared) {
 // replaceTip moves the tip to a root that may not hold it. All that was known of
 // the heads is then in doubt. Calls that were due may find their commits missing, and be offered again.
 func (s *Sequencer) replaceTip(root history.Root) {
-	s.tip, s.held = root, nil
+	s.tip, s.tipSeal, s.held = root, nil, nil
 	for _, c := range slices.Concat(s.due, s.voters) {
 		c.counted = false
 	}

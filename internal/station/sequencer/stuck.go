@@ -48,11 +48,14 @@ func (s *Sequencer) awaitsCopies() bool {
 
 // lacks says why the lane's oldest unfinished epoch has no old segments to work on, if that is so.
 func (l *lane) lacks() string {
-	i := slices.IndexFunc(l.flights, func(f *flight) bool { return f.root() == nil })
+	i := slices.IndexFunc(l.flights, (*flight).isUnsealed)
 	if i < 0 && l.awaits != nil {
 		return "top nodes of root " + l.awaits.Root.Hash.Short() + " are lost"
 	} else if i < 0 || l.flights[i].assembler == nil {
 		return ""
+	}
+	if f := l.flights[i]; f.root() != nil {
+		return f.partnerLacks
 	}
 	return l.flights[i].assembler.Lacks()
 }

@@ -38,13 +38,13 @@ func (s *Sequencer) vote() {
 	}
 	s.flights++
 	s.voters, s.inVote, s.due, s.landed = s.due, s.landed, nil, nil
-	s.ballot = &epoch.Vote{Number: s.flights, Root: s.tip}
+	s.ballot = &epoch.Vote{Number: s.flights, Root: s.tip, Seal: s.tipSeal}
 	for _, f := range s.inVote {
 		if f.minor() { // the root may outlive this sequencer as soon as any station has it
 			s.backUpPublished(f)
 		}
 		s.ballot.Flights = append(s.ballot.Flights, f.number)
-		s.ballot.Locations = append(s.ballot.Locations, f.assembler.Locations()...)
+		s.ballot.Locations = slices.Concat(s.ballot.Locations, f.locations, f.assembler.Locations())
 		if root := *f.root(); root != s.tip && slices.ContainsFunc(s.inLanes(), func(later *flight) bool { return later.base == root }) {
 			s.ballot.Bases = append(s.ballot.Bases, root)
 		}

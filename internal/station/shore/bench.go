@@ -9,10 +9,11 @@ import (
 // benchLife is how long a station goes by the last bench while it has no stream to a sequencer. That outlasts an election.
 const benchLife = 15 * time.Second
 
-func (m *Machine) setBench(bench epoch.Bench) {
+func (m *Machine) setBench(now epoch.Time, bench epoch.Bench) {
 	m.bench = bench
 	m.intake.SetUnfit(m.unfit())
 	m.owner.SetBench(bench)
+	m.partner.GotDown(now, epoch.Down{Bench: &bench})
 	m.out.Do(bench)
 }
 
@@ -23,6 +24,6 @@ func (m *Machine) expireBench(now epoch.Time) {
 	if sequencer, _ := m.intake.Following(); !sequencer.IsZero() {
 		m.followedAt = now
 	} else if len(m.bench) > 0 && now-m.followedAt > benchLife {
-		m.setBench(nil)
+		m.setBench(now, nil)
 	}
 }

@@ -12,6 +12,7 @@ import (
 // so to the others, and to its own intake, that is the same as if it had stopped or been cut off.
 type heartbeat struct {
 	callers  []member.ID
+	relayed  []member.ID // those of them whose offers it has passed on
 	current  epoch.Heartbeat
 	checking bool
 	checked  epoch.Time // when the last check began
@@ -39,6 +40,7 @@ func (m *Machine) checkDisk(now epoch.Time) {
 
 func (m *Machine) closed(id member.ID) {
 	m.callers = slices.DeleteFunc(m.callers, func(other member.ID) bool { return other == id })
+	m.relayed = slices.DeleteFunc(m.relayed, func(other member.ID) bool { return other == id })
 }
 
 // announce tells of a change of sequencer. A new term has the callers make their offers again.
@@ -64,7 +66,9 @@ func (m *Machine) announce(now epoch.Time, newTerm bool) {
 // here: if this station's own stream breaks, it begins a new term, and the offer is made again.
 func (m *Machine) relayOffer(from member.ID, offer epoch.Offer) {
 	if sequencer, _ := m.intake.Following(); !sequencer.IsZero() && offer.Via.IsZero() {
-		offer.Station, offer.Via = from, m.self
+		if offer.Station, offer.Via = from, m.self; !slices.Contains(m.relayed, from) {
+			m.relayed = append(m.relayed, from)
+		}
 		m.out.Do(epoch.SendUp{To: sequencer, Up: epoch.Up{Offer: &offer}})
 	}
 }
@@ -75,7 +79,7 @@ func (m *Machine) relayReply(d epoch.Down) {
 	if m.Leading() || d.For.IsZero() && !progress {
 		return
 	}
-	for _, id := range m.callers {
+	for _, id := range m.relayed {
 		if id == d.For || progress {
 			m.out.Do(epoch.SendDown{To: id, Down: epoch.Down{Queue: d.Queue, Moved: d.Moved, Returned: d.Returned, Answer: d.Answer}})
 		}

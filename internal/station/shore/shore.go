@@ -6,12 +6,12 @@
 //
 // A port call passes through them in this order.
 //
-//  1. The boat's station has put its runs on two disks, and sorted their edits. The
+//  1. The boat's station has put its runs on two disks. The
 //     call waits at that station's intake, which offers it to the sequencer.
 //  2. The sequencer cuts an epoch from the offers that are waiting.
-//  3. The epoch's assembler shares its segments out among their custodians. At each,
-//     the owner pulls the rows, and builds.
-//  4. The assembler makes the root, and the sequencer puts it to the witnesses,
+//  3. It appoints a partner to lead the side that it is not on. Each of the two has an assembler, which shares
+//     the epoch's segments out among that side's custodians. At each, the owner pulls the rows, and builds.
+//  4. Both assemblers make the root, and both leads sign it. The sequencer puts it to the witnesses,
 //     whose own machines are in package quorum.
 //  5. The answer goes back to the intake.
 //  6. No boat waits for the rest. Custodians fetch the new segments from their builders, and tell
@@ -29,6 +29,7 @@ import (
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/intake"
 	"tidewater/internal/station/owner"
+	"tidewater/internal/station/partner"
 	"tidewater/internal/station/sequencer"
 	"tidewater/internal/store/chunk"
 )
@@ -39,6 +40,7 @@ type Machine struct {
 	out       epoch.Outbox
 	intake    *intake.Intake
 	sequencer *sequencer.Sequencer
+	partner   *partner.Partner
 	owner     *owner.Owner
 
 	session         int
@@ -53,6 +55,7 @@ type Machine struct {
 	directAt        epoch.Time       // when it last used no relay
 	followedAt      epoch.Time       // when it last had a stream to a sequencer
 	roster, holdsBy epoch.Name       // its roster now, and when it found that it holds those roots
+	side
 	heartbeat
 }
 
@@ -63,6 +66,8 @@ var unknownRoster = epoch.Name{1}
 func New(self member.ID, roster epoch.Roster, heads []history.Root) *Machine {
 	m := &Machine{self: self, roster: epoch.NameOfRoster(roster)}
 	m.intake, m.sequencer, m.owner = intake.New(self, &m.out), sequencer.New(self, &m.out), owner.New(self, &m.out)
+	m.partner = partner.New(self, &m.out)
+	m.partner.SetRoster(roster)
 	m.intake.SetRoster(roster)
 	m.sequencer.SetRoster(0, roster)
 	m.sequencer.SetHeads(0, heads)
@@ -84,9 +89,9 @@ func (m *Machine) PassedOver() []epoch.PassedOver { return m.sequencer.ListPasse
 // PassesOver reports whether a station is one of those.
 func (m *Machine) PassesOver(id member.ID) bool { return m.sequencer.PassedOver(id) }
 
-// Roots returns the roots that this station, as sequencer or standby, needs collections to spare.
+// Roots returns the roots that this station, as a lead or standby, needs collections to spare.
 func (m *Machine) Roots() []history.Root {
-	roots := m.sequencer.Roots()
+	roots := append(m.sequencer.Roots(), m.partner.Roots()...)
 	if m.backup != nil && len(m.backup.Epochs) > 0 {
 		roots = append(roots, m.backup.Base)
 	}
@@ -96,17 +101,18 @@ func (m *Machine) Roots() []history.Root {
 	return roots
 }
 
-// Sequencing reports whether this station leads, and has an epoch in flight.
-func (m *Machine) Sequencing() bool { return m.sequencer.InFlight() }
+// Sequencing reports whether this station leads a side, and has an epoch in flight.
+func (m *Machine) Sequencing() bool { return m.sequencer.InFlight() || m.partner.InFlight() }
 
 // Step takes an event, and returns what must be done, in order. Time must not go back.
 func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
-	if m.stepSequencer(now, event) || m.stepOwner(now, event) {
+	if m.stepPartner(now, event) || m.stepSequencer(now, event) || m.stepOwner(now, event) {
 		return m.out.Take()
 	}
 	switch e := event.(type) {
 	case epoch.Tick:
 		m.sequencer.Tick(now)
+		m.partner.Tick(now)
 		m.owner.Tick(now)
 		m.checkDisk(now)
 		m.giveUpReplay(now)
@@ -117,6 +123,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	case epoch.RosterChanged:
 		m.roster = epoch.NameOfRoster(e.Roster)
 		m.intake.SetRoster(e.Roster)
+		m.partner.SetRoster(e.Roster)
 		m.sequencer.SetRoster(now, e.Roster)
 	case epoch.ReadyChanged:
 		m.ready = e.Ready
@@ -160,6 +167,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.intake.Unmet(now, e)
 	}
 	m.follow(now)
+	m.join()
 	m.intake.Advance(now)
 	return m.out.Take()
 }
@@ -196,11 +204,14 @@ func (m *Machine) stepSequencer(now epoch.Time, event epoch.Event) bool {
 		m.closed(e.From)
 		m.callers = append(m.callers, e.From)
 		m.sequencer.Opened(now, e.From, e.Distance)
+		m.partner.Opened(now, e.From, e.Distance)
 		m.say(now, e.From)
 	case epoch.Closed:
 		m.closed(e.From)
 		m.sequencer.Closed(now, e.From, e.Silent)
+		m.partner.Closed(now, e.From, e.Silent)
 	case epoch.GotUp:
+		m.partner.GotUp(now, e.From, e.Up)
 		if m.sequencer.Got(now, e.From, e.Up); e.Offer != nil && !m.Leading() {
 			m.relayOffer(e.From, *e.Offer)
 		}
@@ -212,6 +223,8 @@ func (m *Machine) stepSequencer(now epoch.Time, event epoch.Event) bool {
 		m.sequencer.Stalled(e)
 	case epoch.Assembled:
 		m.sequencer.Assembled(now, e)
+	case epoch.Sealed:
+		m.sequencer.Sealed(now, e)
 	case epoch.Voted:
 		m.sequencer.Voted(now, e)
 	case epoch.Compared:
@@ -245,6 +258,8 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	if m.intake.Alive(now, e.From); e.Heartbeat != nil {
 		m.intake.Heard(now, e.From, *e.Heartbeat)
 		return
+	} else if m.gotFromPartner(now, e) {
+		return
 	} else if leader, _ := m.intake.Leader(); e.From != leader {
 		return
 	} else if m.relayReply(e.Down); !e.For.IsZero() {
@@ -254,18 +269,23 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	case e.From != m.Sequencer(): // a relay gives no orders
 	case e.Order != nil:
 		m.intake.Busy(now, e.From) // many short ones fill a slow link as one long one does
-		m.owner.Order(now, e.Order)
+		m.owner.Order(now, e.From, e.Order)
 	case e.Live != nil:
 		m.owner.KeepOnly(*e.Live)
 		m.backup = nil // this sequencer has had it
 		m.uncopied = slices.DeleteFunc(m.uncopied, func(u epoch.Uncopied) bool { return !slices.Contains(*e.Live, u.Name) })
 	case e.Release != nil:
-		m.owner.Release(*e.Release)
+		m.owner.Release(e.From, *e.Release)
 		m.forget(*e.Release)
 	case e.Uncopied != nil:
 		m.remember(*e.Uncopied)
+	case e.Appointment != nil:
+		m.appoint(now, e.From, *e.Appointment)
+	case e.Muster != nil, e.Assignment != nil, e.Dismiss != nil, e.Explain != nil:
+		m.intake.Busy(now, e.From)
+		m.partner.GotDown(now, e.Down)
 	case e.Bench != nil:
-		m.setBench(*e.Bench)
+		m.setBench(now, *e.Bench)
 	case e.Lag != nil:
 		m.out.Do(*e.Lag)
 	case e.Replayed != nil && m.replay != nil && m.replay.Root.Hash == e.Replayed.Root:
@@ -279,9 +299,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 }
 
 func (m *Machine) remember(u epoch.Uncopied) {
-	if m.forget(u.Name); u.Minor {
-		m.sequencer.Overhear(u.Offers)
-	}
+	m.forget(u.Name)
 	if m.uncopied = append(m.uncopied, u); len(m.uncopied) > epoch.MaxUncopied {
 		i := max(slices.IndexFunc(m.uncopied, func(u epoch.Uncopied) bool { return u.Minor }), 0)
 		m.uncopied = slices.Delete(m.uncopied, i, i+1)
@@ -295,7 +313,7 @@ func (m *Machine) forget(name epoch.Name) {
 // follow holds the election, and says hello if there is a new stream to a sequencer.
 func (m *Machine) follow(now epoch.Time) {
 	led := m.Leading()
-	m.intake.SetCallers(len(m.callers))
+	m.intake.SetCallers(len(m.callers) - m.partner.Joined())
 	m.intake.Elect(now, m.sequencer)
 	m.sequencer.Lead(now, m.Leading())
 	_, session := m.intake.Leader()
@@ -304,6 +322,7 @@ func (m *Machine) follow(now epoch.Time) {
 	}
 	m.session = session
 	m.intake.Restart(now)
+	m.appoint(now, member.ID{}, epoch.Appointment{})
 	sequencer, _ := m.intake.Following()
 	if m.owner.Follow(sequencer); m.bench.Of(m.self) == epoch.ThinLink {
 		m.backup = nil // its pulses would wait behind that, and the standby has it too

@@ -1,0 +1,115 @@
+package assembler
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
+)
+
+// An assembler takes rows and segments only from its lead's side. Of the other it knows just which stations are sound,
+// and goes by that only for where copies are.
+//
+// A side may have no custodian of some group. Its stand-in then fetches the old segments, which their hashes vouch for.
+// For a few rows it fetches only the nodes that those touch, as the other side's custodian makes the whole copy.
+
+// up reports whether a station can be given a job.
+func (a *Assembler) up(id member.ID) bool { return a.fleet.Up(id) && !a.Sides.Apart(id, a.Here) }
+
+// crew counts those that can.
+func (a *Assembler) crew() (n int) {
+	for id := range a.fleet.Order(a.Name[:]) {
+		if a.up(id) {
+			n++
+		}
+	}
+	return n
+}
+
+// sound reports whether a station, on either side, would be given the work on its own segments.
+func (a *Assembler) sound(id member.ID) bool {
+	return a.fleet.Up(id) && !a.fleet.PassedOver(id) && a.fleet.Benched(id) == 0 && !a.fleet.Suspected(id) && !a.fleet.Spared(id)
+}
+
+// partRows is the most rows of a task that leave most leaves of a usual segment untouched.
+const partRows = 256
+
+// noteParts works out which of a small share's tasks its owner need build only in part, and which the other side may.
+func (a *Assembler) noteParts(st *stage, sh *share) {
+	if a.Large || len(a.Sides.Second) == 0 || a.remakes() {
+		return
+	}
+	for i, t := range sh.tasks {
+		if old := st.old(t); len(old) != 1 || !bytes.Equal(old[0].Anchor, st.tasks.Anchor(t)) {
+			continue
+		}
+		own, across, rank := false, false, 0
+		for id := range a.fleet.Order(st.tasks.Anchor(t)) {
+			own = own || id == sh.owner && !a.fleet.Spared(id)
+			across = across || a.Sides.Apart(id, a.Here) && a.sound(id)
+			if rank++; rank == a.fleet.Copies() {
+				break
+			}
+		}
+		if !across {
+			sh.alone = withBit(sh.alone, i, len(sh.tasks))
+		} else if !own && len(sh.inputs) == 0 && st.rowsOf(t) <= partRows {
+			sh.partly = withBit(sh.partly, i, len(sh.tasks))
+		}
+	}
+}
+
+func withBit(bits epoch.Bits, i, room int) epoch.Bits {
+	if bits == nil {
+		bits = epoch.NewBits(room)
+	}
+	bits.Set(i)
+	return bits
+}
+
+// LocationsAlone is Locations for the segments of which the other side may have only a part.
+func (a *Assembler) LocationsAlone() []epoch.Location {
+	return a.locations(func(sh *share, i int) bool { return sh.alone.Has(i) })
+}
+
+// twin is what is known of the other side's copy of the new segments.
+type twin struct{ built, doubted bool }
+
+// Twinned says that the other side has made the same root. A builder that is lost after that leaves nothing
+// to make again, for as long as all of the other side stays.
+func (a *Assembler) Twinned() { a.twin.built = len(a.Sides.Second) > 0 }
+
+func (a *Assembler) doubtTwin(id member.ID) {
+	a.twin.doubted = a.twin.doubted || a.Sides.Apart(id, a.Here)
+}
+
+func (sh *share) twinned() bool {
+	return sh.stage.twin.built && !sh.stage.twin.doubted && sh.result != nil && sh.alone == nil
+}
+
+// Account says who has made what so far.
+func (a *Assembler) Account() (account epoch.Account) {
+	if a.root != nil {
+		account.Root = a.root.Hash
+	}
+	for i := range a.stages {
+		st := &a.stages[i]
+		for _, sh := range st.results() {
+			work := epoch.Work{Station: sh.owner, Stage: st.kind}
+			for _, t := range sh.tasks {
+				made, hash := uint64(0), st.roots[t].Hash
+				if old := st.old(t); len(old) != 1 || old[0].Hash != hash {
+					made = xxh3.Hash(slices.Concat(hash[:], []byte{byte(st.roots[t].Kind)})) + st.roots[t].Count
+				}
+				work.Made = append(work.Made, [2]uint64{xxh3.Hash(st.tasks.Anchor(t)), made})
+			}
+			account.Took[epoch.Documents].Add(sh.result.Sums.Applied)
+			account.Took[epoch.Indexes].Add(sh.result.Sums.Indexed)
+			account.Works = append(account.Works, work)
+		}
+	}
+	return account
+}

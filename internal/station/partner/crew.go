@@ -1,0 +1,215 @@
+package partner
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/assembler"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+)
+
+const (
+	// joinTimeout is how long a station may take to join after an appointment, and rejoinTimeout after its stream has broken.
+	joinTimeout   = 2 * time.Second
+	rejoinTimeout = time.Second
+	// suspectTime is how long a station that has held up a job gets another only if no other can.
+	suspectTime = 2 * time.Minute
+)
+
+// A crew is the stations as the partner sees them. It goes by the sequencer's muster, and for its own side by their
+// streams too. One that the sequencer hears counts as up from the start, and gets its orders again when it joins.
+// It implements assembler.Fleet.
+type crew struct {
+	epoch.Roster
+	assembler.Builders
+	self       member.ID
+	succession []member.ID
+
+	term    epoch.Appointment
+	began   epoch.Time
+	hands   map[member.ID]*hand
+	muster  map[member.ID]epoch.Standing
+	bench   epoch.Bench
+	stalled []member.ID // since the last tick
+}
+
+// A hand is a station that has, or has had, a stream to this one.
+type hand struct {
+	join     *epoch.Join // on its present stream
+	distance time.Duration
+	lostAt   epoch.Time // when it counts as down unless it has joined
+	lost     bool
+	moved    epoch.Time
+	suspect  bool
+	trustAt  epoch.Time
+}
+
+// SetRoster takes the roster.
+func (c *crew) SetRoster(roster epoch.Roster) { c.Roster, c.succession = roster, roster.Succession() }
+
+func (c *crew) hand(id member.ID) *hand {
+	if c.hands[id] == nil {
+		c.hands[id] = &hand{lostAt: c.began + joinTimeout}
+	}
+	return c.hands[id]
+}
+
+func (c *crew) begin(now epoch.Time, a epoch.Appointment) {
+	c.term, c.began, c.muster = a, now, nil
+	for _, h := range c.hands {
+		h.lost, h.lostAt = false, now+joinTimeout
+	}
+}
+
+func (c *crew) joined(id member.ID) bool {
+	h := c.hands[id]
+	return h != nil && h.join != nil && h.join.Appointment == c.term.Number
+}
+
+// Joined counts the stations whose streams to this one are for its orders.
+func (c *crew) Joined() (n int) {
+	for id := range c.hands {
+		if id != c.self && c.term.Partner == c.self && c.joined(id) {
+			n++
+		}
+	}
+	return n
+}
+
+// mustered reports whether the side has had time to say which jobs it has.
+func (c *crew) mustered(now epoch.Time) bool {
+	return now-c.began >= joinTimeout || !slices.ContainsFunc(c.succession, func(id member.ID) bool {
+		return !c.term.Sides.Apart(id, c.self) && c.Up(id) && c.bench.Of(id) == 0 && !c.joined(id)
+	})
+}
+
+func (c *crew) found(name epoch.Name) (found []assembler.Found) {
+	for _, id := range c.succession {
+		if !c.joined(id) {
+			continue
+		}
+		for _, job := range c.hands[id].join.Jobs {
+			if job.Epoch == name {
+				found = append(found, assembler.Found{Owner: id, Job: job})
+			}
+		}
+	}
+	return found
+}
+
+// Opened takes a station's new stream.
+func (p *Partner) Opened(now epoch.Time, id member.ID, distance time.Duration) {
+	p.Closed(now, id, false)
+	p.hand(id).distance = distance
+}
+
+// Closed notes that a station's stream has ended. One that had fallen silent has been waited for already.
+func (p *Partner) Closed(now epoch.Time, id member.ID, silent bool) {
+	if h := p.hands[id]; h != nil && h.join != nil {
+		if h.join, h.lostAt = nil, now+rejoinTimeout; silent {
+			h.lostAt = now
+		}
+	}
+}
+
+// GotUp takes a message from a station. A join may come before the appointment that it is for.
+func (p *Partner) GotUp(now epoch.Time, from member.ID, m epoch.Up) {
+	switch p.now = now; {
+	case m.Join != nil:
+		if p.hand(from).join = m.Join; p.joined(from) {
+			p.hands[from].lost = false
+			p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Attached(now, from, m.Join.Jobs) })
+		}
+	case p.sequencer.IsZero():
+		return
+	case m.Report != nil:
+		if m.Report.Moved {
+			p.hand(from).moved = now
+		}
+		p.tellAll(func(f *flight, a *assembler.Assembler) {
+			if a.Name == m.Report.Epoch {
+				f.moved = f.moved || m.Report.Moved && m.Report.Failure == nil
+				a.Report(now, from, *m.Report)
+			}
+		})
+	case m.Conveying:
+		p.tellAll(func(f *flight, a *assembler.Assembler) { f.moved = !f.Large && a.Conveying(now, from) || f.moved })
+	}
+	p.advance()
+}
+
+func (p *Partner) setMuster(muster epoch.Muster) {
+	before := p.muster
+	p.muster = map[member.ID]epoch.Standing{}
+	for _, st := range muster {
+		p.muster[st.Station] = st
+	}
+	for _, st := range muster {
+		if st.Down && !before[st.Station].Down {
+			p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Lost(p.now, st.Station) })
+		}
+	}
+}
+
+func (p *Partner) setBench(bench epoch.Bench) {
+	before := p.bench
+	p.bench = bench
+	for _, b := range bench {
+		if before.Of(b.Station) != b.Why {
+			p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Benched(p.now, b.Station, b.Why) })
+		}
+	}
+}
+
+// noteLosses tells the assemblers of the side's stations that have not joined in time.
+func (p *Partner) noteLosses() {
+	for _, id := range p.succession {
+		if p.term.Sides.Apart(id, p.self) {
+			continue
+		}
+		h := p.hand(id)
+		if h.suspect = p.now < h.trustAt; !h.lost && !p.joined(id) && p.now >= h.lostAt {
+			h.lost = true
+			p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Lost(p.now, id) })
+		}
+	}
+}
+
+func (c *crew) Size() int { return len(c.succession) }
+
+func (c *crew) Up(id member.ID) bool {
+	h := c.hands[id]
+	return !c.muster[id].Down && (h == nil || !h.lost) && slices.Contains(c.succession, id)
+}
+
+// Down goes by the muster alone, as a station that can't reach this one may still serve its segments.
+func (c *crew) Down() []member.ID {
+	return slices.DeleteFunc(slices.Clone(c.succession), func(id member.ID) bool { return !c.muster[id].Down })
+}
+
+func (c *crew) PassedOver(id member.ID) bool        { return c.muster[id].PassedOver }
+func (c *crew) Benched(id member.ID) epoch.Slowness { return c.bench.Of(id) }
+func (c *crew) Suspected(id member.ID) bool         { return c.muster[id].Suspected || c.hand(id).suspect }
+func (c *crew) Distance(id member.ID) time.Duration { return c.hand(id).distance }
+func (c *crew) Moved(id member.ID) epoch.Time       { return c.hand(id).moved }
+func (c *crew) Stalled(id member.ID)                { c.stalled = append(c.stalled, id) }
+func (c *crew) Spared(id member.ID) bool            { return c.muster[id].Spared }
+
+func (c *crew) Speed(id member.ID) float64 {
+	return float64(max(epoch.SpeedSteps-int(c.muster[id].Slower), 1)) / epoch.SpeedSteps
+}
+
+func (c *crew) Suspect(id member.ID, now epoch.Time) {
+	h := c.hand(id)
+	h.suspect, h.trustAt = true, now+suspectTime
+}
+
+// The rest is the sequencer's business. An old segment that is being made again holds up its side too.
+
+func (c *crew) Took(member.ID, float64)                               {}
+func (c *crew) Holders([]byte) []member.ID                            { return nil }
+func (c *crew) Remade(bool) epoch.Time                                { return 0 }
+func (c *crew) LackedSince(now epoch.Time, _ []chunk.Hash) epoch.Time { return now }
+func (c *crew) Repairing() bool                                       { return false }

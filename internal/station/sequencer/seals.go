@@ -1,0 +1,207 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
+)
+
+// Each epoch goes to the partner as soon as it is planned. The partner sends its half of the seal unasked, and the
+// sequencer adds its own if both sides have made the same root. Only then does the epoch count as done.
+//
+// The partner is judged once the sequencer's own side has the root, which shows that the work can be done.
+
+const (
+	// mostUnsealed bounds how far one side may run ahead of the other, in epochs of a lane.
+	mostUnsealed = 3
+	// partnerStall is how long the other side may stand still. Its lead first waits 10 s for a job that does.
+	partnerStall = 12 * time.Second
+	// While it moves, it gets partnerTime, and lagFactor times as long as the sequencer's side took. Each try gets twice that of the last.
+	partnerTime = 30 * time.Second
+	lagFactor   = 4
+	// mostTries bounds the partners that may fail at one epoch.
+	mostTries = 3
+)
+
+// sealing is a flight's dealings with the other side.
+type sealing struct {
+	after    *flight       // on whose root it builds, until that is sealed
+	baseSeal *seal.Seal    // nil for one of the station's heads
+	holding  *history.Root // as in epoch.Plan
+	tries    int           // partners that have failed at it
+	disputes int
+	accounts []epoch.Account // of the tries at which the sides differed
+	seal     *seal.Seal
+	try
+}
+
+// A try is what is forgotten when a flight is begun again.
+type try struct {
+	sides      epoch.Sides
+	assignment *epoch.Assignment // once it is planned
+	rootedAt   epoch.Time        // when this side had its root
+	took       time.Duration     // from the assignment until then
+	answer
+}
+
+// An answer is what the present partner has said of a flight.
+type answer struct {
+	assignedAt, heardAt epoch.Time
+	partnerLacks        string
+	half                *epoch.Half
+	refusal             *epoch.Failure
+	account             *epoch.Account
+	locations           []epoch.Location
+	asked               bool // for the seal or the account
+}
+
+func (f *flight) isUnsealed() bool { return f.seal == nil }
+
+func (s *Sequencer) unsealed() []*flight {
+	return slices.DeleteFunc(s.inLanes(), func(f *flight) bool { return !f.isUnsealed() })
+}
+
+// newAssignment describes a flight that has just been planned.
+func (f *flight) newAssignment(e epoch.Planned, offers []epoch.Offer) *epoch.Assignment {
+	a := &epoch.Assignment{Flight: f.number, Holding: f.holding, Log: e.Log, Large: f.large}
+	for i, o := range offers {
+		if e.Verdicts[i].Used {
+			o.Runs, o.WaitsFor = e.Verdicts[i].Held, nil
+			a.Offers = append(a.Offers, o)
+		}
+	}
+	if !f.large {
+		a.Stamp = &epoch.Stamping{Holds: e.Holds}
+	}
+	return a
+}
+
+// assign gives a flight to the partner, and forgets what any has said of it.
+func (s *Sequencer) assign(f *flight, again bool) {
+	if f.answer = (answer{assignedAt: s.now, heardAt: s.now}); f.assignment == nil || s.Partner.IsZero() {
+		return
+	}
+	a := *f.assignment
+	if a.Base, a.Seal, a.Again = f.base, f.baseSeal, again || f.inherited; f.after != nil {
+		a.After = f.after.number
+	}
+	s.sendMuster()
+	s.send(s.Partner, epoch.Down{Assignment: &a})
+}
+
+// rewind takes a flight back to before its plan. Its base must be sealed.
+func (s *Sequencer) rewind(f *flight) {
+	ended := *f
+	f.number, f.name, f.assembler, f.failure, f.taken, f.try = 0, epoch.Name{}, nil, nil, nil, try{}
+	f.worked, f.lacking, f.stalled = 0, 0, false
+	s.end(&ended)
+}
+
+// takeOutcome takes what the partner says of a flight.
+func (s *Sequencer) takeOutcome(from member.ID, o epoch.Outcome) {
+	f := s.flight(o.Flight)
+	if from != s.Partner || f == nil || f.assignment == nil || !f.isUnsealed() {
+		return
+	}
+	switch f.partnerLacks = o.Lacks; {
+	case o.Account != nil || o.Failure != nil:
+		f.account, f.refusal = o.Account, o.Failure
+	case o.Half != nil && f.half == nil:
+		f.half, f.locations, f.heardAt = o.Half, o.Locations, s.now
+	case o.Moved:
+		s.notePartnerMoved(f)
+	}
+}
+
+func (s *Sequencer) notePartnerMoved(f *flight) {
+	s.noteMoved(f)
+	for _, other := range s.unsealed() { // which may be waiting for the same cores
+		other.heardAt = s.now
+	}
+}
+
+// seekSeal takes a lane's first flight that is not sealed, once this side has its root. It reports whether it changed the lanes.
+func (s *Sequencer) seekSeal(l *lane, i int) bool {
+	f := l.flights[i]
+	if f.rootedAt == 0 {
+		f.rootedAt, f.took = s.now, s.now-f.assignedAt
+	}
+	agrees := s.alone || f.half != nil && f.half.Terms.Root == f.root().Hash
+	switch {
+	case !s.hasSides() || agrees && f.asked:
+	case agrees:
+		f.asked = true
+		s.out.Do(epoch.Countersign{Flight: f.number, Root: *f.root(), Sides: f.sides, Partner: s.Partner, Stamp: f.assignment.Stamp, Half: f.half})
+	case f.account != nil:
+		s.dispute(l, i)
+		return true
+	case f.refusal != nil:
+		return s.blamePartner(l, i, f.refusal.Why)
+	case f.half != nil && !f.asked:
+		f.asked = true
+		s.send(s.Partner, epoch.Down{Explain: new(f.number)})
+	case s.isOverdue(f):
+		return s.blamePartner(l, i, "it has stopped getting anywhere")
+	}
+	return false
+}
+
+func (s *Sequencer) isOverdue(f *flight) bool {
+	slack := member.Slack(s.Size())
+	return s.now-f.heardAt > partnerStall+slack && s.now-f.rootedAt > time.Second ||
+		s.now-max(f.assignedAt, f.rootedAt) > (partnerTime+slack+lagFactor*f.took)<<f.tries
+}
+
+// blamePartner has another station lead the other side. If none can, or several have tried, the epoch fails, so that its calls are told why.
+func (s *Sequencer) blamePartner(l *lane, i int, why string) bool {
+	f, partner := l.flights[i], s.Partner
+	why = fmt.Sprintf("station %s, which leads the other side, has not made the root: %s", partner, why)
+	s.stations[partner].failedTo = s.now + suspectTime
+	if f.tries++; f.tries >= mostTries || len(s.able()) <= 2 {
+		s.fail(l, i, epoch.Failure{Why: why})
+		s.reviewSides(false)
+		return true
+	}
+	s.out.Do(epoch.Warn{Text: "the other side has failed at an epoch", Calls: len(f.calls), Why: why})
+	appointment := s.Number
+	if s.reviewSides(false); s.Number == appointment {
+		s.appoint(s.Partner)
+	}
+	return true
+}
+
+// able lists the stations that can work at all.
+func (s *Sequencer) able() []member.ID {
+	return slices.DeleteFunc(slices.Clone(s.succession), func(id member.ID) bool { return s.fitnessOf(id) == unable })
+}
+
+// Sealed takes a flight's seal, or why the partner's half is of no use.
+func (s *Sequencer) Sealed(now epoch.Time, e epoch.Sealed) {
+	f := s.flight(e.Flight)
+	if s.now = now; f == nil || !f.isUnsealed() {
+		return
+	}
+	defer s.advance(now)
+	if e.Err != "" {
+		if f.asked {
+			f.half, f.asked, f.refusal = nil, false, &epoch.Failure{Why: e.Err}
+		}
+		return
+	}
+	f.seal, f.assignment.Offers = e.Seal, nil
+	f.assembler.Twinned()
+	for _, later := range s.inLanes() {
+		if later.after == f {
+			later.after, later.baseSeal = nil, f.seal
+		}
+	}
+	if f.large {
+		s.notePace(f)
+	}
+	s.judge(f)
+}

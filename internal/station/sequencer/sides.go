@@ -1,0 +1,255 @@
+package sequencer
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
+)
+
+// The sequencer leads the side that it is on, and appoints a partner to lead the other. The sides change only where
+// every base is sealed, or one station could spoil the base on one side and the epoch on the other. Better sides
+// therefore wait until the epochs in flight have their seals. Only if a side has nobody left to work are those begun again.
+// Another partner needs no such wait, and finds its side's finished jobs by name.
+
+// vacancyTimeout is how long calls are kept while there is no second station. That outlasts a restart.
+const vacancyTimeout = 4 * time.Second
+
+type siding struct {
+	epoch.Appointment
+	drawn     bool         // Sides counts
+	alone     bool         // and was drawn for an only station
+	workers   []member.ID  // as they were when the sides were last judged
+	judgedBy  epoch.Name   // and the roster
+	next      *epoch.Sides // that wait for the seals
+	vacancy   string       // why there can't be two sides
+	vacantAt  epoch.Time
+	muster    epoch.Muster // as the partner was told
+	musterFor uint64       // that appointment
+}
+
+// A fitness ranks a station for the work of a side, best first.
+type fitness int
+
+const (
+	fit      fitness = iota
+	spared           // or suspected
+	slow             // or it has failed as a partner
+	doubtful         // it is passed over
+	unable
+)
+
+func (s *Sequencer) fitnessOf(id member.ID) fitness {
+	switch st := s.stations[id]; {
+	case !s.Up(id) || st.disk != "":
+		return unable
+	case s.PassedOver(id):
+		return doubtful
+	case st.benched != 0 || s.now < st.failedTo:
+		return slow
+	case s.Spared(id) || st.suspect > 0:
+		return spared
+	}
+	return fit
+}
+
+// pickWorkers returns the fittest stations, of which there are two if there can be, and how fit they are at least.
+func (s *Sequencer) pickWorkers() (workers []member.ID, worst fitness) {
+	for ; ; worst++ {
+		workers = slices.DeleteFunc(slices.Clone(s.succession), func(id member.ID) bool { return s.fitnessOf(id) > worst })
+		if len(workers) >= 2 || worst == doubtful {
+			return workers, worst
+		}
+	}
+}
+
+// isOnly reports whether the atlas has no other station.
+func (s *Sequencer) isOnly() bool {
+	return s.oneSided || !slices.ContainsFunc(s.succession, func(id member.ID) bool { return id != s.self })
+}
+
+// hasSides reports whether epochs can be cut.
+func (s *Sequencer) hasSides() bool { return s.drawn && (s.alone || !s.Partner.IsZero()) }
+
+// reviewSides is called at each tick, and whenever a station is found at fault. With afresh, no unsealed work is kept.
+func (s *Sequencer) reviewSides(afresh bool) {
+	if s.isOnly() {
+		if s.vacancy = ""; !s.alone {
+			s.setSides(epoch.Sides{})
+		}
+		return
+	}
+	workers, worst := s.pickWorkers()
+	if len(workers) < 2 {
+		s.noteVacancy(workers, afresh || s.alone)
+		return
+	}
+	afresh = afresh || !s.drawn || s.alone || !s.isManned(max(worst, spared))
+	if s.vacancy = ""; afresh || !slices.Equal(workers, s.workers) || s.judgedBy != s.rosterName {
+		s.workers, s.judgedBy, s.next = workers, s.rosterName, s.draw(workers, afresh)
+	}
+	if afresh {
+		s.setSides(*s.next)
+	} else if best := s.pickPartner(); best != s.Partner {
+		s.appoint(best)
+	}
+	if len(s.unsealed()) > 0 {
+		s.sendMuster()
+	}
+}
+
+// isManned reports whether each side has a station that is so fit.
+func (s *Sequencer) isManned(worst fitness) bool {
+	var manned [2]bool
+	for _, id := range s.succession {
+		if s.fitnessOf(id) <= worst {
+			manned[sideOf(s.Sides.OnSecond(id))] = true
+		}
+	}
+	return manned[0] && manned[1]
+}
+
+// draw returns new sides. Unless it must, it does so only if they are worth a pause in the lanes.
+func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
+	d := newDrawing(s.roster, workers)
+	d.set(func(i int) bool { return s.Sides.OnSecond(workers[i]) })
+	present := d.flaw()
+	if d.search(s.roster, s.Sides); !must && d.flaw()+d.groups/50 >= present {
+		return nil
+	}
+	return new(d.sides(s.newNumber(), s.succession, s.Sides))
+}
+
+// newNumber returns one that no sequencer is likely to have used.
+func (s *Sequencer) newNumber() uint64 {
+	s.flights++
+	return xxh3.Hash(fmt.Append(s.self[:], s.now, s.flights, s.tip.Hash))
+}
+
+// changeSides takes up better sides once all that is in flight is sealed.
+func (s *Sequencer) changeSides() {
+	if s.next != nil && s.vacancy == "" && len(s.unsealed())+len(s.script) == 0 {
+		s.setSides(*s.next)
+	}
+}
+
+// awaitsSides reports whether a lane must not cut an epoch. Small calls go on for as long as a large epoch holds up the change.
+func (s *Sequencer) awaitsSides(l *lane) bool {
+	return !s.hasSides() || s.next != nil && len(s.script) == 0 && (l.large || !slices.ContainsFunc(s.large.flights, (*flight).isUnsealed))
+}
+
+// setSides begins again each lane's first epoch that is not sealed, and gives up those that build on it.
+func (s *Sequencer) setSides(sides epoch.Sides) {
+	var again []*flight
+	for _, l := range []*lane{&s.large, &s.small} {
+		if i := slices.IndexFunc(l.flights, (*flight).isUnsealed); i >= 0 {
+			s.abandon(l, i+1)
+			l.noteFailed(s.now, l.flights[i])
+			again = append(again, l.flights[i])
+			s.rewind(l.flights[i])
+		}
+	}
+	s.Sides, s.drawn, s.alone, s.next = sides, true, s.isOnly(), nil
+	s.appoint(s.pickPartner())
+	for _, f := range again {
+		s.askForPlan(f)
+	}
+}
+
+// pickPartner keeps the present one unless another is clearly fitter. In a large fleet the first in line have enough to do.
+func (s *Sequencer) pickPartner() member.ID {
+	var others []member.ID
+	busy := map[member.ID]int{}
+	for rank, id := range s.succession {
+		if s.Sides.Apart(id, s.self) && s.fitnessOf(id) < unable {
+			if others = append(others, id); rank < member.MaxWitnesses && s.Size() > member.SmallFleet {
+				busy[id] = 1
+			}
+		}
+	}
+	if len(others) == 0 {
+		return member.ID{}
+	}
+	best := slices.MinFunc(others, func(a, b member.ID) int {
+		return cmp.Or(cmp.Compare(s.fitnessOf(a), s.fitnessOf(b)), busy[a]-busy[b], cmp.Compare(s.Distance(a), s.Distance(b)))
+	})
+	if slices.Contains(others, s.Partner) && s.fitnessOf(s.Partner) <= max(s.fitnessOf(best), spared) {
+		return s.Partner
+	}
+	return best
+}
+
+// appoint has a station, or none, lead the other side from now on, and gives it all that is not sealed.
+func (s *Sequencer) appoint(partner member.ID) {
+	if !s.Partner.IsZero() && partner != s.Partner && len(s.unsealed()) > 0 {
+		s.out.Do(epoch.Overdue{Text: "the other side gets a new lead", Awaited: "station " + s.Partner.String()})
+	}
+	s.Partner, s.Number = partner, s.newNumber()
+	for _, st := range s.listed() {
+		if st.attached && !s.alone {
+			s.send(st.id, epoch.Down{Appointment: new(s.Appointment)})
+		}
+	}
+	for _, f := range s.unsealed() {
+		s.assign(f, true)
+	}
+}
+
+// attachToSides takes a station's hello. A partner that says it anew has dropped its assignments.
+func (s *Sequencer) attachToSides(id member.ID) {
+	if id == s.Partner {
+		s.appoint(id)
+	} else if s.drawn && !s.alone {
+		s.send(id, epoch.Down{Appointment: new(s.Appointment)})
+	}
+}
+
+// sendMuster tells the partner of any change in how the stations are.
+func (s *Sequencer) sendMuster() {
+	muster := epoch.Muster{}
+	for _, id := range s.succession {
+		st := epoch.Standing{Station: id, Down: !s.Up(id)}
+		if !st.Down {
+			st.PassedOver, st.Suspected = s.PassedOver(id), s.stations[id].suspect > 0
+			st.Spared, st.Slower = s.Spared(id), int8(math.Round((1-s.Speed(id))*epoch.SpeedSteps))
+		}
+		if st != (epoch.Standing{Station: id}) {
+			muster = append(muster, st)
+		}
+	}
+	if s.musterFor != s.Number || !slices.Equal(muster, s.muster) {
+		s.muster, s.musterFor = muster, s.Number
+		s.send(s.Partner, epoch.Down{Muster: &muster})
+	}
+}
+
+// noteVacancy takes fewer than two stations that can work. Their commits are safe, but can't be settled.
+func (s *Sequencer) noteVacancy(workers []member.ID, atOnce bool) {
+	if s.vacancy == "" {
+		s.vacantAt = s.now
+	}
+	s.vacancy = "a root must be made by two stations, and no second one is in reach; start another, or retire those that are lost for good"
+	if i := slices.IndexFunc(s.succession, func(id member.ID) bool { return s.Up(id) && !slices.Contains(workers, id) }); i >= 0 {
+		s.vacancy = fmt.Sprintf("a root must be made by two stations, and station %s is given no work, as %s", s.succession[i], s.whyPassedOver(s.succession[i]))
+	}
+	if !s.Partner.IsZero() {
+		s.appoint(member.ID{})
+	}
+	if atOnce || s.now-s.vacantAt >= vacancyTimeout {
+		s.drawn, s.alone, s.next = false, false, nil
+		s.abandon(&s.large, 0)
+		s.abandon(&s.small, 0)
+		for _, l := range []*lane{&s.small, &s.large} {
+			for _, c := range l.queue {
+				s.giveBack(c, epoch.Failure{Why: s.vacancy})
+			}
+			l.queue = nil
+		}
+	}
+}
