@@ -90,6 +90,17 @@ Two changes to the product were read for ways to lose data, and none was found.
 Those are random, so the log of 50 is sometimes one leaf, and that of 450 sometimes three levels. A level costs six reads, and the test now counts as if there were two.
 The reads do grow a little with the writers, from about 29 to 41.
 
+## A missing upper node counted as one
+`TestTopNodes/a_call_fetches_its_own` failed in two full runs of two, and in none of 30 by itself: "the station lacked 1 nodes when
+the call ended, and 282 after reading one record". It usually lacks 283, and then 282.
+
+The test counted the highest nodes that are missing. A station that is told of late top nodes stores the vote's upper nodes only
+after that, and may meanwhile learn the root by another way. It then lacks the tree's first node, which hides the rest. That is
+allowed: a read fetches what it needs. A pause of 4.5 s at that point in `putFrames` gave "lacked 1 nodes" twice in two runs.
+
+The test now reads the tree at the sequencer, and counts the lowest top nodes that the station lacks, with the same limits. It
+passes with that pause and without it.
+
 ## Not explained, as of folder 10
 | Test | How often | What is known |
 |---|---|---|

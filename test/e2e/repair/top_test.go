@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
+	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -23,9 +24,22 @@ func refuseAll(p *TestPeer, methods ...string) {
 	}
 }
 
-// lackedTopNodes counts the nodes of its head's top tree that a station lacks.
+// lackedTopNodes counts the highest nodes of its head's top tree that a station lacks.
 func lackedTopNodes(s *TestPeer) int {
 	return len(Must(fetch.Missing(Patient, s.Core().Store, history.Tree(s.Core().WorkingStation().Head().Top), nil, fetch.Top)))
+}
+
+// lackedLowestNodes counts the top nodes of its head that list segments, and that a station lacks. It reads the tree at
+// another station, as the upper nodes may still be on their way too.
+func lackedLowestNodes(t *testing.T, s, holder *TestPeer) (lacked int) {
+	tree := history.Tree(s.Core().WorkingStation().Head().Top)
+	Check(t, prolly.Walk(Patient, holder.Core().Store, tree, nil, fetch.Top.Reaches, func(at prolly.Subtree, n *prolly.Node) error {
+		if !fetch.Top.Reaches(n.Children(at)[0]) && !s.Core().Store.Has(at.Hash) {
+			lacked++
+		}
+		return nil
+	}))
+	return lacked
 }
 
 // fleetWithLargeCommit returns a fleet of small segments, and a boat whose commit changes too many top nodes for a vote.
@@ -72,11 +86,11 @@ func TestTopNodes(t *testing.T) {
 		}
 		at := f.Stations[2]
 		boat.SyncWith(at.Addr())
-		before := lackedTopNodes(at)
+		before := lackedLowestNodes(t, at, f.Stations[0])
 		if !at.Has(IDOf(8000)) {
 			t.Error("a new record is not found")
 		}
-		if after := lackedTopNodes(at); before < 100 || after < before-5 {
+		if after := lackedLowestNodes(t, at, f.Stations[0]); before < 100 || after < before-5 {
 			t.Errorf("the station lacked %d nodes when the call ended, and %d after reading one record", before, after)
 		}
 	})
