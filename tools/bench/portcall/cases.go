@@ -20,6 +20,9 @@ var presets = []preset{
 	// A call edits one record in 1,000, as a full one does at 200 million records.
 	{"quick-sparse", "case=quick,scattered records=1000000 edits=1000 results=1000 warm-up=1 waves=4"},
 	{"burst-sparse", "case=burst,scattered edits=5000 results=5000 warm-up=1 waves=2"},
+	// One of 250 stations at 3 billion records. It has four copies' worth, and builds for one side of a burst of 100.
+	{"share", "case=scattered stations=1 procs=1 records=48000000 earlier=0 boats=4 edits=40000 results=20000 " +
+		"station-rtt=0 page-cache=3000 upkeep=true timeout=30m"},
 	// These two are for --fault.
 	{"faults-6", "stations=6 sites=3 procs=1 records=480000 earlier=0 boats=6 edits=80000 results=80000 small=8"},
 	{"faults-26", "case=faults-6 stations=26 records=1500000 boats=10"},

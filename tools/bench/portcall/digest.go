@@ -89,7 +89,17 @@ func (d *digest) addCosts(r *report) {
 	d.note("CPU in all, s", r.meanOfWaves(func(w waveReport) float64 { return w.InAll.CPU }))
 	d.note("between stations, MB", r.meanOfWaves(func(w waveReport) float64 { return mb(w.InAll.BetweenStations) }))
 	d.note("written, MB", mb(r.Shore.Written)/float64(len(r.Waves)))
-	d.note("disk at rest, MB", mb(r.Waves[len(r.Waves)-1].DiskAtRest))
+	last := r.Waves[len(r.Waves)-1]
+	d.note("disk at rest, MB", mb(last.DiskAtRest))
+	if r.Options.PageCache > 0 {
+		d.note("read, MB", mb(r.Shore.Read)/float64(len(r.Waves)))
+		d.note("most cached, MB", mb(last.MostCached))
+	}
+	for _, c := range last.Chores {
+		d.note(c.Name+", s", c.Seconds)
+		d.note(c.Name+", CPU s", c.CPU)
+		d.note(c.Name+", peak MiB", mib(c.PeakMemory))
+	}
 }
 
 func (r *report) meanOfWaves(of func(waveReport) float64) (mean float64) {

@@ -47,6 +47,8 @@ type options struct {
 	Moves       bool   `json:"moves"`
 	Small       int    `json:"small"`
 	Herd        int    `json:"herd"`
+	Upkeep      bool   `json:"upkeep"`
+	PageCache   int64  `json:"page_cache_mb"`
 
 	Sustain   time.Duration `json:"sustain_ns"`
 	Every     time.Duration `json:"every_ns"`
@@ -133,6 +135,9 @@ func parseOptions(args []string) (*options, error) {
 	fs.BoolVar(&o.Moves, "moves", false, "unkind: corrections move whole ranges of every index")
 	fs.IntVar(&o.Small, "small", 0, "small calls (1,000 edits, 2,000 results, 150 ms) spread over each burst")
 	fs.IntVar(&o.Herd, "herd", 0, "instead of waves, have this many boats only sync and query at once: first the same query, then different ones")
+	// Off, as they are no part of a call, and gain no speed. Turn them on after a change to the store (journal/the-real-share.md).
+	fs.BoolVar(&o.Upkeep, "upkeep", false, "after each wave, time a restart and a collection of all stations")
+	fs.Int64Var(&o.PageCache, "page-cache", 0, "`MB` of each station's files that may be in memory during a wave (default: no limit)")
 
 	fs.DurationVar(&o.Sustain, "sustain", 0, "instead of waves, have new boats call at a steady rate for this long")
 	fs.DurationVar(&o.Every, "every", 30*time.Second, "with --sustain: the time from one call to the next")
@@ -167,8 +172,10 @@ func (o *options) validate() error {
 	switch {
 	case min(o.Stations, o.Boats, o.Waves, o.Edits, o.EarlierEdits, o.repeat) < 1 || min(o.Records, o.Results) < 1 || min(o.Down, o.Up) <= 0:
 		return errors.New("stations, boats, waves, repeats, records, edits, results and link rates must be above 0")
-	case min(o.Small, o.Earlier, o.WarmUp) < 0:
-		return errors.New("--small, --earlier and --warm-up must not be negative")
+	case min(o.Small, o.Earlier, o.WarmUp) < 0 || o.PageCache < 0:
+		return errors.New("--small, --earlier, --warm-up and --page-cache must not be negative")
+	case (o.Upkeep || o.PageCache > 0) && (o.Herd > 0 || o.Sustain > 0):
+		return errors.New("--upkeep and --page-cache don't go with --herd or --sustain")
 	case o.cpuProfile != "" && (o.Faults != nil || o.Herd > 0 || o.Sustain > 0):
 		return errors.New("--cpu-profile doesn't go with --fault, --herd or --sustain")
 	case o.Shape != allShapes && !slices.Contains(survey.Shapes(), survey.Shape(o.Shape)):

@@ -50,6 +50,7 @@ func TestARunAndItsReuse(t *testing.T) {
 	}
 	checkProfiles(t, args)
 	checkFaults(t, args, path)
+	checkUpkeep(t, args, path)
 	if err := Run(t.Context(), append(args, strings.Fields("--sustain 900ms --every 300ms --lead 1s --slice 600ms")...)); err != nil {
 		t.Fatal(err)
 	}
@@ -80,6 +81,16 @@ func checkFaults(t *testing.T, args []string, reportPath string) {
 	}
 	if w := readReport(t, reportPath).Waves; len(w) != 2 || w[0].Victim == "" || w[1].Victim == "" || w[1].Fault != slowDisk {
 		t.Errorf("a run of two faults reports %+v", w)
+	}
+}
+
+func checkUpkeep(t *testing.T, args []string, reportPath string) {
+	t.Helper()
+	if err := Run(t.Context(), append(args, "--upkeep")); err != nil {
+		t.Fatal(err)
+	}
+	if c := readReport(t, reportPath).Waves[0].Chores; len(c) != 2 || c[0].PeakMemory == 0 || c[1].DiskAfter == 0 {
+		t.Errorf("a restart and a collection are reported as %+v", c)
 	}
 }
 

@@ -41,10 +41,12 @@ type waveReport struct {
 	MachineBusy  float64 `json:"machine_busy"`  // fraction of all cores, during the calls
 	EmulatorCPU  float64 `json:"emulator_cpu_seconds"`
 	faultReport
-	Stations   []stationReport `json:"stations"`           // until quiet
-	UntilRoot  shoreCost       `json:"until_root"`         // until the last large call's sync ended
-	DiskAtRest int64           `json:"disk_at_rest_bytes"` // of the stations' folders, once quiet
-	InAll      shoreCost       `json:"in_all"`             // until quiet
+	Stations   []stationReport `json:"stations"`                    // until quiet
+	UntilRoot  shoreCost       `json:"until_root"`                  // until the last large call's sync ended
+	DiskAtRest int64           `json:"disk_at_rest_bytes"`          // of the stations' folders, once quiet
+	InAll      shoreCost       `json:"in_all"`                      // until quiet
+	MostCached int64           `json:"most_cached_bytes,omitempty"` // of one station's files, under --page-cache
+	Chores     []chore         `json:"chores,omitempty"`
 }
 
 // A shoreCost is the work of all stations together, from link up until some moment.

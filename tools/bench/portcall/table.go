@@ -171,6 +171,10 @@ func (r *report) printShore(w io.Writer) {
 			fmt.Fprintf(w, "  until the last root\t%.1f CPU s and %.0f MB between stations, of %.1f and %.0f in all\n",
 				wave.UntilRoot.CPU, mb(wave.UntilRoot.BetweenStations), wave.InAll.CPU, mb(wave.InAll.BetweenStations))
 		}
+		for _, c := range wave.Chores {
+			fmt.Fprintf(w, "  %s\t%.1f s, %.1f CPU s, peak %.0f MiB; %.0f MB read, %.0f written, %.0f left\n",
+				c.Name, c.Seconds, c.CPU, mib(c.PeakMemory), mb(c.Read), mb(c.Written), mb(c.DiskAfter))
+		}
 	}
 	if l := r.Load; l != nil {
 		fmt.Fprintf(w, "the load before\t%.0f s, %.0f CPU s, peak %.0f MiB, %.0f bytes a record on all disks\n",

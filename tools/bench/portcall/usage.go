@@ -65,8 +65,7 @@ func (m *meter) cost() shoreCost {
 	return c
 }
 
-// finish waits for a second in which the stations are idle, and reports what they did before it. Work that they put
-// off until they have said that all is replicated is thus counted too.
+// finish waits for a second in which the stations are idle, and reports what they did before it.
 func (m *meter) finish(ctx context.Context, result *waveReport) {
 	const (
 		idleCPU    = 0.1 // of a core, on the busiest
@@ -83,9 +82,14 @@ func (m *meter) finish(ctx context.Context, result *waveReport) {
 			break
 		}
 	}
-	for _, p := range m.shore.Fleet {
-		result.DiskAtRest += fleet.Measure(p.Dir).OnDisk
+	result.DiskAtRest = m.shore.diskBytes()
+}
+
+func (g *group) diskBytes() (total int64) {
+	for _, p := range g.Fleet {
+		total += fleet.Measure(p.Dir).OnDisk
 	}
+	return total
 }
 
 func (m *meter) read() []stationReport {

@@ -187,7 +187,8 @@ type Report struct {
 	Pending     int64         `json:"pending"`
 	Coordinator string        `json:"coordinator"`
 	Replicated  bool          `json:"replicated"`
-	Unsettled   int64         `json:"unsettled"` // runs handed over to this station
+	AllCopies   *bool         `json:"all_copies"` // nil if the build doesn't say
+	Unsettled   int64         `json:"unsettled"`  // runs handed over to this station
 	DiskBytes   int64         `json:"disk_bytes"`
 	Segments    int64         `json:"segments"`
 	Peers       []RosterEntry `json:"peers"` // the stations on the roster

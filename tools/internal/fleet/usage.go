@@ -19,6 +19,7 @@ type Usage struct {
 	CPU        float64 `json:"cpu_seconds"`
 	PeakMemory int64   `json:"peak_memory_bytes"` // resident
 	Written    int64   `json:"disk_written_bytes"`
+	Read       int64   `json:"disk_read_bytes"`
 	Memory     int64   `json:"-"` // resident now
 }
 
@@ -46,7 +47,7 @@ func ProcessUsage(pid int) (u Usage) {
 		u.PeakMemory, u.Memory = int64(status.VmHWM), int64(status.VmRSS)
 	}
 	if io, err := proc.IO(); err == nil {
-		u.Written = int64(io.WriteBytes)
+		u.Written, u.Read = int64(io.WriteBytes), int64(io.ReadBytes)
 	}
 	return u
 }
@@ -61,6 +62,7 @@ func (p *Peer) ResetPeak() {
 func (u Usage) Since(earlier Usage) Usage {
 	u.CPU -= earlier.CPU
 	u.Written -= earlier.Written
+	u.Read -= earlier.Read
 	return u
 }
 
@@ -68,6 +70,7 @@ func (u Usage) Since(earlier Usage) Usage {
 func (u *Usage) Add(o Usage) {
 	u.CPU += o.CPU
 	u.Written += o.Written
+	u.Read += o.Read
 	u.PeakMemory = max(u.PeakMemory, o.PeakMemory)
 }
 

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package slow slows down the CPU or the disk of one process, and of nothing else on the machine. It needs no root.
+// Package slow slows down the CPU, the disk or the reads of one process, and of nothing else on the machine. It needs no root.
 package slow
 
 import (

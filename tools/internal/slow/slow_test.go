@@ -3,6 +3,8 @@
 package slow
 
 import (
+	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -47,5 +49,30 @@ func TestCPU(t *testing.T) {
 	heal()
 	for used := fleet.ProcessUsage(pid).CPU; fleet.ProcessUsage(pid).CPU < used+0.05; { // never ends if it stays stopped
 		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestTrimCache_dropsTheSparsestFileFirst(t *testing.T) {
+	const size = 1 << 20
+	dir := t.TempDir()
+	for name, length := range map[string]int64{"dense": size, "sparse": 8 * size} {
+		f, err := os.Create(filepath.Join(dir, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = f.Write(make([]byte, size))
+		if err := errors.Join(err, f.Truncate(length), f.Sync(), f.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var disk unix.Statfs_t
+	found, err := TrimCache(dir, size)
+	if errors.Is(err, unix.ENOSYS) || unix.Statfs(dir, &disk) == nil && disk.Type == unix.TMPFS_MAGIC {
+		t.Skip("it needs Linux 6.5, and a folder on a disk")
+	} else if err != nil || found != 2*size {
+		t.Fatalf("found %d bytes cached, want %d: %v", found, 2*size, err)
+	}
+	if left, err := cachedFiles(dir); err != nil || len(left) != 1 || filepath.Base(left[0].path) != "dense" {
+		t.Errorf("these are left: %v, %v", left, err)
 	}
 }
