@@ -101,12 +101,12 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	cfg := atlas.Config{
 		Store: p.Store, Space: space, Bits: self.SegmentBits(), Now: o.Now,
 		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
-		HadHead:        !isNew,
-		Online:         p.Online,
-		AbsentFrom:     blame.AbsentFrom,
-		ReplayJournal:  recovery.ReplayJournal,
-		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.Exchange, h) },
-		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
+		HadHead:       !isNew,
+		Online:        p.Online,
+		AbsentFrom:    blame.AbsentFrom,
+		ReplayJournal: recovery.ReplayJournal,
+		HasSeal:       p.Exchange.Seals.Holds,
+		Authorize:     func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	cfg.Revoked = func(m member.Member) bool { return p.Rosters.Roster().Revoked(m) }
 	cfg.Retired = p.hasRetired
@@ -132,6 +132,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if p.DB, err = atlas.Open(p.Ctx, cfg); err != nil {
 		return nil, err
 	}
+	p.Exchange.Seals.Summaries = p.DB.Ancestry().Summaries
 	if p.stamp.Foreign && !p.IsStation() {
 		importer.NoteRestored(p.Store)
 	}

@@ -28,7 +28,7 @@ const (
 // isUnsettled reports whether a root is not listed here as one that the shore has settled.
 func (s *Station) isUnsettled(h chunk.Hash) bool {
 	named, known, _ := history.Names{Store: s.store}.Get(h)
-	return !known || named.MergedHere()
+	return !known || !named.IsVouchedFor()
 }
 
 // watchBases says that the call is handed over once the heads hold its bases, if its runs have been taken.

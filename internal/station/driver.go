@@ -150,7 +150,7 @@ func (d *driver) perform(action epoch.Action) {
 		d.flights.Perform(a)
 	case epoch.Vote:
 		frames, late := d.flights.TakeFrames(a.Flights)
-		d.answer(func(ctx context.Context) epoch.Event { return d.publish(ctx, a, frames, late) })
+		d.answer(func(ctx context.Context) epoch.Event { return d.countersignAndPublish(ctx, a, frames, late) })
 	case epoch.Compare:
 		d.answer(func(ctx context.Context) epoch.Event { return d.compare(ctx, a) })
 	case epoch.Gather:

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
@@ -24,7 +25,7 @@ const lossEndedKey = "station/loss-ended"
 
 // A forgottenRoot is one that a caller has, and its station doesn't.
 type forgottenRoot struct {
-	Root history.Named // with its attestation
+	Root history.Named // with its seal
 	// ByAll says that every station has denied knowing it.
 	ByAll bool
 }
@@ -41,7 +42,7 @@ func (s *Station) noteLossEnded(at int64) {
 	}
 }
 
-// reportIfForgotten tells the witnesses of a caller's base that is unknown here, if a station has signed for it.
+// reportIfForgotten tells the witnesses of a caller's base that is unknown here, if it has a seal.
 func (s *Station) reportIfForgotten(ctx context.Context, root chunk.Hash) {
 	ctx, cancel := context.WithTimeout(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), 4*peers.FetchTimeout(s.x))
 	defer cancel()
@@ -50,17 +51,19 @@ func (s *Station) reportIfForgotten(ctx context.Context, root chunk.Hash) {
 	}
 	byAll := s.custody.NoOtherKnows(ctx, root) // first, as the call may make the same root again
 	claims, _ := s.x.Locate(ctx, root.String())
-	if i := slices.IndexFunc(claims, func(c history.Named) bool { return c.Hash == root && c.Hearsay && len(c.Attestation) > 0 }); i >= 0 {
+	if i := slices.IndexFunc(claims, func(c history.Named) bool { return c.Hash == root && c.Hearsay && len(c.Seal) > 0 }); i >= 0 {
 		peers.AskEach[forgottenRoot, bool](ctx, s.x, s.roster().Witnesses(), forgottenMethod, forgottenRoot{claims[i], byAll})
 	}
 }
 
-// serveForgotten has a witness withhold fresh roots if a root's own signer has forgotten it. A signer that has
+// serveForgotten has a witness withhold fresh roots if a root's first signer has forgotten it. A signer that has
 // not rebooted with the others catches up again.
 func (s *Station) serveForgotten(_ context.Context, from member.Member, f forgottenRoot) (bool, error) {
-	signer := s.x.Attester(f.Root)
-	ended := s.lossEnded()
-	if signer.IsZero() || ended != 0 && (f.Root.Time <= ended || f.Root.Time > time.Now().Unix()) {
+	sealed, ended := seal.Decode(f.Root.Seal), s.lossEnded()
+	signer := sealed.Terms.Leads[0] // the other lead may not have heard that the root was published
+	if _, listed := s.roster().Station(signer); !listed || sealed.Terms.Root != f.Root.Hash || !sealed.IsSigned() {
+		return false, nil
+	} else if ended != 0 && (f.Root.Time <= ended || f.Root.Time > time.Now().Unix()) {
 		return false, nil
 	}
 	// The call may have made the same root again by now. One whose signer has retired may have gone with that station.

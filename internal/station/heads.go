@@ -31,6 +31,8 @@ type heads struct {
 	changed  task.Bell
 	missed   atomic.Pointer[[]history.Root] // the roots as they were when another last failed to join them
 	stuck    atomic.Bool                    // this peer's own head has failed to follow
+	proving  op.Lock                        // held while a root without a seal is settled again
+	refuted  map[member.ID]refutation       // guarded by proving
 
 	mu    sync.Mutex
 	roots []history.Root
@@ -43,6 +45,7 @@ func (h *heads) list() []history.Root {
 }
 
 func (s *Station) loadHeads() (err error) {
+	s.heads.refuted = map[member.ID]refutation{}
 	if s.heads.roots, _, err = history.ReadMeta[[]history.Root](s.store, headsKey); len(s.heads.roots) == 0 {
 		s.heads.roots = []history.Root{s.db.Empty()}
 	}
@@ -95,8 +98,8 @@ func (s *Station) holdBase(ctx context.Context, h chunk.Hash, from ...[32]byte) 
 
 // isUnknownRoot reports whether a root is not among those that this station has listed as settled.
 func (s *Station) isUnknownRoot(h chunk.Hash) bool {
-	_, named, _ := history.Names{Store: s.store}.Get(h)
-	return !named
+	named, listed, _ := history.Names{Store: s.store}.Get(h)
+	return !listed || named.Unsealed
 }
 
 // hear learns those of another station's heads that are news.
@@ -135,18 +138,21 @@ func (s *Station) supersedes(ctx context.Context, a, b history.Root) (bool, erro
 	return len(maximal) == 1 && maximal[0] == a, err
 }
 
-// learn takes in a root that a station has settled, durably, with what holdTop gets of it.
+// learn takes in a settled root if it is proved, durably, with what holdTop gets of it.
 func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) (err error) {
 	heads := s.heads.list()
 	if slices.Contains(heads, root) {
 		return nil
 	}
 	defer func() {
-		if err != nil {
+		if err != nil && !errors.Is(err, atlas.ErrMadeUp) {
 			s.noteMissed(ctx, root, heads, err)
 		}
 	}()
 	ctx = op.WithTimeout(ctx, peers.FetchTimeout(s.x))
+	if err := s.admit(ctx, root, from); err != nil {
+		return err
+	}
 	if err := s.holdTop(ctx, root, from); err != nil {
 		return err
 	}

@@ -85,8 +85,11 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 		s.welcome(ctx, r.Member.ID)
 	}
 	s.directory.NoteCall(r.Member)
-	head := s.Head()
-	result := exchange.Result{Root: head, Attestation: s.x.Vouch(head.Hash, s.ancestry.Summaries.Of(head.Hash)), Roster: s.roster().Encode()}
+	result := exchange.Result{Root: s.Head()}
+	if result.Seal, err = s.sealFor(ctx, result.Root); err != nil {
+		return err
+	}
+	result.Roster = s.roster().Encode()
 	result.Proof = s.proveJoin(ctx, r.Member)
 	return stream.Queue(result)
 }

@@ -122,7 +122,11 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		_ = c.sendTop(ctx, head, result.Root) // the boat asks for what it lacks
 	}
 	if !slices.Contains(c.hello.Bases, result.Root.Hash) {
-		result.Attestation = s.x.Vouch(result.Root.Hash, s.ancestry.Summaries.Of(result.Root.Hash))
+		if result.Seal, err = s.sealFor(ctx, result.Root); err != nil {
+			return err
+		}
+	} else if c.hello.LacksSeal && s.x.HasCurrentSeal(result.Root.Hash) {
+		result.Seal = s.x.Seals.Of(result.Root.Hash)
 	}
 	result.Stale = !result.Fresh && s.IsStale()
 	if roster := s.roster(); roster.Digest() != c.hello.Roster {
@@ -277,6 +281,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if req.Offer, withdraw, err = s.newOffer(ctx, lot, runs); err != nil {
 		return result, err
 	}
+	req.Nonce = c.hello.Nonce
 	if err := upload.Secure(op.WithTimeout(s.ctx, peers.FetchTimeout(s.x)), runs); err != nil {
 		withdraw()
 		return result, err
@@ -308,7 +313,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 			"taking", uploaded.Sub(began).Round(time.Millisecond), "securing", offered.Sub(uploaded).Round(time.Millisecond),
 			"settling", time.Since(offered).Round(time.Millisecond))
 	}
-	result.Root, result.Fresh = answer.root, answer.fresh
+	result.Root, result.Fresh, result.Freshness = answer.root, answer.fresh, answer.freshness
 	if answer.counted && len(runs) == len(c.hello.Runs) {
 		result.Suspects, result.Listed = listConflicts(answer.conflicts)
 	}

@@ -90,7 +90,7 @@ func Open(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marker
 	s.flights = flight.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.inbox = inbox.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.broadcast = broadcast.New(x, s.ancestry, s.custody, host{s})
-	s.heartbeat = heartbeat.New(x, s.ancestry, s.broadcast, s.tasks, host{s})
+	s.heartbeat = heartbeat.New(x, s.broadcast, s.tasks, host{s})
 	s.opened = time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
@@ -130,6 +130,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	s.custody.Serve()
 	s.heartbeat.Serve()
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
+	link.HandleCall(x.Node, countersignMethod, s.serveCountersign)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
 	link.HandleCall(x.Node, forgottenMethod, s.serveForgotten)
 	s.inbox.Serve()

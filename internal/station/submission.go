@@ -90,7 +90,7 @@ func (s *Station) submitAfter(ctx context.Context, sub *submission, earlier []*s
 		if r, err = s.driver.submit(ctx, req, tell, sub.advance); err != nil {
 			return r, err
 		}
-		req = request{needs: []history.Root{r.root}, trusted: req.trusted}
+		req = request{Offer: epoch.Offer{Nonce: req.Nonce}, needs: []history.Root{r.root}, trusted: req.trusted}
 	}
 	if err := sub.queueBehind(earlier, &req); err != nil {
 		return r, err

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/inbox"
@@ -36,6 +37,7 @@ type request struct {
 type reply struct {
 	root      history.Root
 	fresh     bool
+	freshness seal.Freshness
 	conflicts []settle.Conflicts
 	counted   bool // as in epoch.Settled
 }
@@ -103,7 +105,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 	for {
 		select {
 		case f := <-w.finished:
-			r.root, r.fresh = f.Answer.Root, f.Answer.Fresh
+			r.root, r.fresh, r.freshness = f.Answer.Root, f.Answer.Fresh, f.Freshness
 			r.conflicts, r.counted = f.Conflicts, f.Counted
 			taking := op.WithTimeout(ctx, peers.FetchTimeout(d.x))
 			if w.state().Waiting == "" { // else it may be the same root again
@@ -137,7 +139,8 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 // takeAnswer learns a root, and fails unless that holds all that the request asks for.
 func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (runsHeld bool, err error) {
 	root := f.Answer.Root
-	s.ancestry.Summaries.Add(root.Hash, f.Answer.Ancestry)
+	s.x.Seals.Take(f.Answer.Seal)
+	s.meetVoters(ctx, req.Nonce, f)
 	if f.Answer.Spreading {
 		s.broadcast.AwaitFrames(ctx, root, epoch.SpreadTime)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/broadcast"
@@ -21,22 +22,28 @@ var voteMethod = link.Method{Name: "vote", MaxBytes: 256 << 20}
 
 type voteRequest struct {
 	Root      history.Root
-	Ancestry  history.AncestrySummary
+	Seal      seal.Seal     `cbor:",omitzero"`
+	Calls     chunk.Hash    `cbor:",omitzero"` // see seal.HashCalls
 	Frames    []chunk.Frame // what the sequencer wrote for it; the rest is fetched
 	Witnesses []member.ID
 	Lives     quorum.Lives
 	Copies    *broadcast.CopyNews `cbor:",omitempty"`
 }
 
+func (r voteRequest) motion() seal.Motion {
+	return seal.Motion{Root: r.Root.Hash, Calls: r.Calls, Witnesses: r.Witnesses}
+}
+
 // putToVote sends a root to the witnesses and, if that is cheap, to the stations that
 // wait for it. It returns as soon as the outcome is clear, and the other calls go on.
-func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, copies *broadcast.CopyNews, askers []member.ID) quorum.Outcome {
+// The ayes are as in seal.Freshness.
+func (s *Station) putToVote(ctx context.Context, req voteRequest, askers []member.ID) (_ quorum.Outcome, ayes [][]byte) {
 	roster := quorum.Roster{Witnesses: s.roster().Witnesses(), Others: s.others()}
 	proposal := quorum.Proposal{Self: s.self, Roster: roster, Askers: askers, Down: s.x.Health.Down}
-	frames, proposal.Bytes = firstFrames(frames)
-	proposal.Bytes += copies.Bytes()
+	req.Frames, proposal.Bytes = firstFrames(req.Frames)
+	proposal.Bytes += req.Copies.Bytes()
 	tally := quorum.NewTally(proposal)
-	req := voteRequest{root, s.ancestry.Summaries.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives), copies}
+	req.Witnesses, req.Lives = roster.Witnesses, readWitness(s, (*quorum.Witness).Lives)
 	type reply struct {
 		from   member.ID
 		ballot quorum.Ballot
@@ -52,11 +59,12 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 			replies <- reply{id, ballot, err}
 		})
 	}
-	for {
+	for signed := map[member.ID][]byte{}; ; {
 		select {
 		case r := <-replies:
 			if r.err == nil {
 				tally.Count(r.from, r.ballot)
+				signed[r.from] = r.ballot.Aye
 			} else {
 				tally.Fail(r.from)
 			}
@@ -64,10 +72,16 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 				s.x.Health.Failed(r.from)
 			}
 		case <-ctx.Done():
-			return quorum.Outcome{}
+			return quorum.Outcome{}, nil
 		}
 		if outcome, clear := tally.Outcome(); clear {
-			return outcome
+			ayes = make([][]byte, len(req.Witnesses))
+			for i, id := range req.Witnesses {
+				if tally.Agrees(id) {
+					ayes[i] = signed[id]
+				}
+			}
+			return outcome, ayes
 		}
 	}
 }
@@ -93,6 +107,7 @@ func (s *Station) askForBallot(ctx context.Context, id member.ID, req voteReques
 	defer cancel()
 	ballot, err := link.Call[voteRequest, quorum.Ballot](ctx, s.x.Node, link.Target{ID: id}, voteMethod, req)
 	if err == nil {
+		ballot.Counts = ballot.Counts && req.motion().SignedBy(id, ballot.Aye)
 		err = s.hear(ctx, ballot.Beyond, id)
 	}
 	return ballot, err
@@ -100,7 +115,7 @@ func (s *Station) askForBallot(ctx context.Context, id member.ID, req voteReques
 
 // serveVote saves the root, casts a ballot and reads the heads. Package quorum explains why it must be in that order.
 func (s *Station) serveVote(ctx context.Context, from member.Member, req voteRequest) (ballot quorum.Ballot, err error) {
-	if err := s.broadcast.TakeRoot(ctx, from.ID, req.Root, req.Ancestry, req.Frames, req.Copies); err != nil {
+	if err := s.broadcast.TakeRoot(ctx, from.ID, req.Root, req.Seal, req.Frames, req.Copies); err != nil {
 		return ballot, err
 	}
 	w, cast := &s.witness, make(chan quorum.Ballot, 1)
@@ -125,12 +140,17 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 			ballot.Beyond = append(ballot.Beyond, head)
 		}
 	}
+	if ballot.Counts && len(ballot.Beyond) == 0 {
+		ballot.Aye = req.motion().Sign(s.x.Self)
+	}
 	return ballot, nil
 }
 
-// publish puts a root to the vote. The late frames follow once the outcome is clear.
-func (d *driver) publish(ctx context.Context, a epoch.Vote, frames, late []chunk.Frame) epoch.Event {
-	ancestrySummary := d.ancestry.Publish(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), a.Root)
+// publish puts a sealed root to the vote. The late frames follow once the outcome is clear.
+func (d *driver) publish(ctx context.Context, a epoch.Vote, sealed seal.Seal, frames, late []chunk.Frame) epoch.Event {
+	if sealed.IsZero() { // it is one of the heads
+		sealed = d.x.Seals.Of(a.Root.Hash)
+	}
 	var copies *broadcast.CopyNews
 	if len(a.Locations)+len(late) > 0 {
 		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}
@@ -139,6 +159,24 @@ func (d *driver) publish(ctx context.Context, a epoch.Vote, frames, late []chunk
 		copies.Top = &broadcast.LateTop{Root: a.Root.Hash, From: d.self}
 		defer d.spawn(func(ctx context.Context) { d.broadcast.SendTop(ctx, a.Root.Hash, late) })
 	}
-	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
-	return epoch.Voted{Number: a.Number, Ancestry: ancestrySummary, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
+	calls, paths := seal.HashCalls(a.Nonces)
+	outcome, ayes := d.putToVote(ctx, voteRequest{Root: a.Root, Seal: sealed, Calls: calls, Frames: frames, Copies: copies}, a.Askers)
+	voted := epoch.Voted{Number: a.Number, Seal: sealed, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
+	if outcome.Fresh {
+		voted.Proofs = map[seal.Nonce]seal.Freshness{}
+		for nonce, path := range paths {
+			voted.Proofs[nonce] = seal.Freshness{Path: path, Ayes: ayes}
+		}
+	}
+	return voted
+}
+
+// meetVoters takes the sequencer's roster if a caller with this station's would refuse an answer's proof that it is fresh.
+// The witnesses have then just changed.
+func (s *Station) meetVoters(ctx context.Context, nonce seal.Nonce, f epoch.Finish) {
+	if len(f.Freshness.Ayes) > 0 && !f.Freshness.Proves(f.Answer.Root.Hash, nonce, s.roster().Witnesses()) {
+		ctx, cancel := context.WithTimeout(ctx, peers.PingTimeout)
+		defer cancel()
+		_ = s.x.ShareRosterNews(ctx, link.Target{ID: f.Sequencer}) // or the root is not fresh for that caller
+	}
 }

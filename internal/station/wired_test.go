@@ -136,7 +136,7 @@ func TestAVoteGoesWithoutTheFramesThatDoNotFit(t *testing.T) {
 		return quorum.Ballot{}, nil
 	})
 	frames := []chunk.Frame{{Body: []byte{1}}, {Body: make([]byte, link.MaxMessage)}}
-	s.putToVote(t.Context(), history.Root{Hash: chunk.Hash{1}}, frames, nil, nil)
+	s.putToVote(t.Context(), voteRequest{Root: history.Root{Hash: chunk.Hash{1}}, Frames: frames}, nil)
 	if len(came) == 0 || <-came != 1 {
 		t.Error("the witness was not sent the root with its first frame")
 	}

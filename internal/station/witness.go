@@ -112,6 +112,9 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 				cancel()
 			}
 			w.calls, w.alibi.heard = nil, w.alibi.backed
+			if a.CaughtUp {
+				_ = s.x.Seals.SetSponsor(member.ID{}) // or the next start does
+			}
 			w.heard.Ring()
 		case quorum.Cast:
 			w.ballots[a.Vote] <- a.Ballot
@@ -207,7 +210,7 @@ func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	}
 	if err == nil {
 		known = answer.Recollection
-		s.heartbeat.TakeAncestrySummaries(answer.Ping)
+		s.heartbeat.TakeSeals(answer.Ping)
 		err = s.heartbeat.Hear(ctx, answer.Ping.Heads, call.To)
 	}
 	if err == nil && call.Records {

@@ -37,7 +37,7 @@ func (m *mangler) built() exchange.Built {
 }
 
 func voteWith(root history.Root, built []exchange.Built, bases []history.Root, frames ...chunk.Frame) any {
-	return map[string]any{"Root": root, "Frames": frames, "Ancestry": history.AncestrySummary{}, "Witnesses": nil, "Lives": nil, "Copies": map[string]any{"Built": built, "Bases": bases}}
+	return map[string]any{"Root": root, "Frames": frames, "Witnesses": nil, "Lives": nil, "Copies": map[string]any{"Built": built, "Bases": bases}}
 }
 
 func TestMangledRequestsForCopiesAndFalseHintsCrashNoStation(t *testing.T) {

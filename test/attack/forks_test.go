@@ -14,7 +14,7 @@ import (
 	"tidewater"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
-	"tidewater/internal/net/exchange"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/test/harness"
@@ -382,8 +382,8 @@ func TestABoatsWordIsNoProofOfAnAncestor(t *testing.T) {
 	base := r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(b.PrevTip())))
 	bait := r.start(base, "bait")
 	r.runs = []history.Info{b.Info}
-	r.attestations = []*exchange.Attestation{r.Vouch(base.Bases[0], history.AncestrySummary{Own: history.Stamp{Line: 1, N: 1}, Holds: []history.Stamp{{Line: 1, N: 1}}}),
-		r.Vouch(must(chunk.ParseHash(must(boat.Status(patient)).Root)), history.AncestrySummary{Holds: []history.Stamp{{Line: 1, N: 2}}})}
+	r.seals = []seal.Seal{r.sealAlone(base.Bases[0], history.AncestrySummary{Own: history.Stamp{Line: 1, N: 1}, Holds: []history.Stamp{{Line: 1, N: 1}}}),
+		r.sealAlone(must(chunk.ParseHash(must(boat.Status(patient)).Root)), history.AncestrySummary{Holds: []history.Stamp{{Line: 1, N: 2}}})}
 	f.alone(nil, func() {
 		_, _ = boat.Sync(patient, tidewater.SyncOptions{Peer: l.Addr().String()}) // they have met
 		r.swap(boat, tipsOf(bait), []signed{bait}, base.Bases[0], must(history.LoadRoot(patient, r.Store, base.Bases[0])).Log)

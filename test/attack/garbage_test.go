@@ -228,7 +228,7 @@ func (m *mangler) stationRequests() map[string]any {
 		"in-hand": some(m, func() record.Writer { return record.Writer{byte(m.number())} }),
 		"relay":   map[int]any{2: m.part().Info},
 		"ping":    pingOf([]history.Root{{}, {Hash: m.root.Hash, Bits: -1}}[:m.IntN(3)]),
-		"vote":    map[string]any{"Root": history.Root{Hash: m.node().Hash}, "Frames": []chunk.Frame{{Hash: chunk.Sum(nil), Body: m.key()}}, "Ancestry": history.AncestrySummary{}, "Witnesses": nil, "Lives": nil},
+		"vote":    map[string]any{"Root": history.Root{Hash: m.node().Hash}, "Frames": []chunk.Frame{{Hash: chunk.Sum(nil), Body: m.key()}}, "Witnesses": nil, "Lives": nil},
 		"holds":   map[string]any{"Runs": []any{[]any{m.number(), history.Tip{Seq: m.number()}}}, "Roster": chunk.Hash{}, "Segments": nil, "Root": chunk.Hash{}},
 	}
 }

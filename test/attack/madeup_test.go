@@ -76,11 +76,11 @@ func TestMadeUpRoot(t *testing.T) {
 		"said_to_be_a_merge": func(g forgery) (history.Root, history.Named) {
 			return stale(g), history.Named{MadeOf: new(history.Settled(g.newer.Root.Hash)), Time: 1}
 		},
-		"with_another_roots_attestation": func(g forgery) (history.Root, history.Named) {
-			return stale(g), history.Named{Attestation: history.Marshal(g.newer.Attestation)}
+		"with_another_roots_seal": func(g forgery) (history.Root, history.Named) {
+			return stale(g), history.Named{Seal: history.Marshal(g.newer.Seal)}
 		},
-		"with_a_boats_attestation": func(g forgery) (history.Root, history.Named) {
-			return stale(g), history.Named{Attestation: history.Marshal(g.Vouch(stale(g).Hash, g.newer.Attestation.Ancestry)), Attester: g.Credential()}
+		"with_a_boats_seal": func(g forgery) (history.Root, history.Named) {
+			return stale(g), history.Named{Seal: history.Marshal(g.sealAlone(stale(g).Hash, g.newer.Seal.Terms.Ancestry)), Signers: g.Credential()}
 		},
 		"with_a_commit_that_nobody_has": func(g forgery) (history.Root, history.Named) {
 			return history.NewRoot(segmentBits, g.older.Root.Top, g.logOf(never())), history.Named{}

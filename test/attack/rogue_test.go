@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -30,8 +31,8 @@ type rogue struct {
 	empty history.Version
 	key   *member.Identity // that it signs runs with
 
-	proof        []byte                  // of its join
-	attestations []*exchange.Attestation // that it shows in a swap
+	proof []byte      // of its join
+	seals []seal.Seal // that it shows in a swap
 
 	mu     sync.Mutex
 	runs   []history.Info
@@ -113,6 +114,12 @@ func (r *rogue) put(c chunk.Chunk) chunk.Hash {
 }
 
 func (r *rogue) keep(root history.Root) history.Version { return history.Settled(r.put(root.Chunk())) }
+
+// sealAlone signs for a root as an only station would.
+func (r *rogue) sealAlone(root chunk.Hash, ancestry history.AncestrySummary) seal.Seal {
+	terms := seal.Terms{Root: root, Ancestry: ancestry, Leads: [2]member.ID{r.Self.ID()}}
+	return seal.Seal{Terms: terms, Signatures: [2][]byte{terms.Sign(r.Self)}}
+}
 
 // logOf makes up a log.
 func (r *rogue) logOf(tips ...history.Tip) chunk.Hash {
@@ -232,10 +239,10 @@ func (r *rogue) jam(at *peer, head history.Version, runs ...signed) {
 // Whether the boat says that it took them is of no interest.
 func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chunk.Hash) {
 	type item struct {
-		Hash        chunk.Hash            `cbor:"1,keyasint,omitzero"`
-		Frame       []byte                `cbor:"2,keyasint,omitempty"`
-		Parcel      *atlas.Parcel         `cbor:"3,keyasint,omitempty"`
-		Attestation *exchange.Attestation `cbor:"4,keyasint,omitempty"`
+		Hash   chunk.Hash    `cbor:"1,keyasint,omitzero"`
+		Frame  []byte        `cbor:"2,keyasint,omitempty"`
+		Parcel *atlas.Parcel `cbor:"3,keyasint,omitempty"`
+		Seal   *seal.Seal    `cbor:"4,keyasint,omitempty"`
 	}
 	t := r.f.t
 	stream := must(r.Node.Open(patient, with.target(), link.Method{Name: "swap"}))
@@ -248,8 +255,8 @@ func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chun
 	for _, c := range chunks {
 		check(t, stream.Queue(item{Hash: c.Hash, Frame: chunk.Raw(c).Body}))
 	}
-	for _, v := range r.attestations {
-		check(t, stream.Queue(item{Attestation: v}))
+	for _, s := range r.seals {
+		check(t, stream.Queue(item{Seal: &s}))
 	}
 	check(t, stream.Queue(item{Parcel: &parcel}))
 	check(t, stream.Send(true))

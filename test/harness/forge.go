@@ -8,6 +8,8 @@ import (
 	"tidewater"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
+	"tidewater/internal/model/seal"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -56,7 +58,11 @@ func NewWrongFleet(t *testing.T, stations int) (*Fleet, string) {
 	}
 	var b chunk.Batch
 	b.Set("station/heads", history.Marshal([]history.Root{wrong}))
+	history.Names{}.AddRoot(&b, wrong.Hash)
 	Check(t, errors.Join(p.Core().Store.Apply(&b), p.Core().Store.Sync()))
+	// As if both sides had made the same mistake.
+	terms := seal.Terms{Root: wrong.Hash, Leads: [2]member.ID{p.Core().Self.ID(), f.Stations[1].Core().Self.ID()}}
+	p.Core().Exchange.Seals.Take(seal.Seal{Terms: terms, Signatures: [2][]byte{terms.Sign(p.Core().Self), terms.Sign(f.Stations[1].Core().Self)}})
 	p.Reopen(p.Options())
 	Eventually(t, "the wrong root spread", func() bool { return Must(f.Stations[1].Status(Patient)).Base == wrong.Hash.String() })
 	f.AwaitAllCopies()

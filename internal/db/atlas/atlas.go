@@ -81,9 +81,9 @@ type Config struct {
 	Restored bool
 	// BeforeLeaving, unless it is nil, is called before commits that no other peer has had go to one.
 	BeforeLeaving func()
-	// HasAttestation, unless it is nil, reports whether this peer holds a station's signed word on a settled root.
-	HasAttestation func(chunk.Hash) bool
-	// Online reports whether this peer is in touch with a station. It may be nil if HasAttestation is.
+	// HasSeal, unless it is nil, reports whether this peer holds the seal of a settled root.
+	HasSeal func(chunk.Hash) bool
+	// Online reports whether this peer is in touch with a station. It may be nil if HasSeal is.
 	Online func() bool
 	// OthersWrite, unless it is nil, reports whether another member may have made roots. Only a peer that is alone asks.
 	OthersWrite func() bool

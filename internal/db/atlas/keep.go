@@ -226,7 +226,7 @@ func (db *DB) moveBase(ctx context.Context, old history.Version, root history.Ro
 	var b chunk.Batch
 	if named, ok, err := db.names.Get(root.Hash); err != nil {
 		return err
-	} else if !ok || named.MergedHere() || named.Collected {
+	} else if !ok || !named.IsVouchedFor() || named.Collected {
 		db.names.AddRoot(&b, root.Hash)
 	}
 	if err := db.names.Renew(&b, old.Bases...); err != nil {

@@ -195,7 +195,7 @@ func (db *DB) NoteParent(named history.Named) {
 		return
 	}
 	// If this fails, the commit is saved all the same.
-	if key := parentPrefix + named.Hash.String(); !listed && !named.MergedHere() && !named.Collected {
+	if key := parentPrefix + named.Hash.String(); !listed && named.IsVouchedFor() && !named.Collected {
 		named.Time = min(named.Time, time.Now().Unix())
 		_ = db.list(named)
 	} else if _, noted, _ := history.ReadMeta[history.Named](db.store, key); !noted {
@@ -303,7 +303,7 @@ func (db *DB) settledImport(ctx context.Context, named history.Named) (history.N
 	}
 	found := false
 	_ = db.names.Each("", func(other history.Named) error { // without the list, the root is read from its commits
-		if other.Version.IsSettled() && !other.Collected && !other.MergedHere() && !found {
+		if other.Version.IsSettled() && !other.Collected && other.IsVouchedFor() && !found {
 			if root, err := history.LoadRoot(Offline(ctx), db.reader, other.Hash); err == nil && root.Log == log {
 				named, found = other, true
 			}
@@ -318,11 +318,11 @@ const unmistakablePrefix = 6
 
 // Resolve returns the root that ref stands for: a tag, a hash or a unique
 // prefix of one, or the head if ref is empty. It asks other peers if it must.
-// A settled root that only a boat has named must be what its commits make, or the error is ErrMadeUp.
+// A settled root without a seal must be what its commits make, or the error is ErrMadeUp.
 func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 	named, err := db.ResolveUnproved(ctx, ref)
 	if err == nil {
-		err = db.prove(ctx, named)
+		err = db.Prove(ctx, named)
 	}
 	return named, err
 }
@@ -481,7 +481,7 @@ func (db *DB) locateOrTagged(ctx context.Context, prefix string) ([]history.Name
 		return db.locate(ctx, prefix)
 	}
 	found, err := db.locate(op.WithTimeout(ctx, op.Share(ctx, AskTimeout)), prefix)
-	if len(found) > 1 || len(found) == 1 && !found[0].Hearsay {
+	if len(found) > 1 || len(found) == 1 && !found[0].Hearsay && (found[0].Collected || !found[0].Unsealed) {
 		return found, err
 	}
 	return tagged, context.Cause(ctx)
@@ -522,7 +522,7 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 			search = fetch.OnABoatsWord(ctx)
 		}
 		h, claimErr := db.hashOf(search, claim.Version)
-		if claimErr == nil && h == claim.Hash && claim.Hearsay {
+		if claim.Seal, claim.Signers = nil, nil; claimErr == nil && h == claim.Hash && claim.IsDoubted() {
 			claim, claimErr = db.confirm(ctx, claim)
 		}
 		if claimErr != nil {

@@ -11,14 +11,16 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// A settled root's records are believed on a station's word, which a boat may pass on signed, or once its commits have been settled again here.
+// A settled root's records are believed if it is sealed, or once its commits have been settled again here.
 
 // ErrMadeUp marks a root whose records are not those of its commits.
 var ErrMadeUp = errors.New("its records can't be used")
 
-// prove fails unless the records of a root that has just been looked up can be believed.
-func (db *DB) prove(ctx context.Context, named history.Named) error {
-	if !named.Hearsay || !named.Version.IsSettled() || len(named.Attestation) > 0 || db.believes(named.Hash) {
+// Prove fails unless the records of a root that has just been looked up can be believed.
+func (db *DB) Prove(ctx context.Context, named history.Named) error {
+	if !named.IsDoubted() || !named.Version.IsSettled() || db.believes(named.Hash) {
+		return nil
+	} else if _, listed, _ := db.names.Get(named.Hash); listed && db.hasWordOn(ctx, named.Hash) { // nobody has been asked yet
 		return nil
 	}
 	var report Report
@@ -27,7 +29,7 @@ func (db *DB) prove(ctx context.Context, named history.Named) error {
 		err = db.settleAgain(ctx, named, root, &report)
 	}
 	if err != nil {
-		return fmt.Errorf("no station has vouched for root %s, and it can't be checked against its commits: %w", named.Hash.Short(), err)
+		return fmt.Errorf("root %s has no seal, and it can't be checked against its commits: %w", named.Hash.Short(), err)
 	} else if len(report.Problems) > 0 {
 		return fmt.Errorf("%s, so %w; merge gives the root of those commits", report.Problems[0], ErrMadeUp)
 	}
@@ -65,15 +67,15 @@ func (db *DB) settleAgain(ctx context.Context, named history.Named, root history
 // believes reports whether this peer needs nobody's word on a settled root.
 func (db *DB) believes(h chunk.Hash) bool {
 	_, proved := db.proved.Load(h)
-	_, listed, _ := db.names.Get(h)
-	return proved || listed || slices.Contains(db.Head().Bases, h) || db.hasAttestation(h)
+	known, _ := db.knows(h)
+	return proved || known || slices.Contains(db.Head().Bases, h) || db.hasSeal(h)
 }
 
-// hasWordOn is believes, but also asks for a station's word.
+// hasWordOn is believes, but also asks for a seal.
 func (db *DB) hasWordOn(ctx context.Context, h chunk.Hash) bool {
 	if believed := db.believes(h); believed || db.reader.Alone() {
 		return believed
 	}
 	claims, _ := db.cfg.Network.Locate(op.Within(ctx, AskTimeout), h.String())
-	return slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == h && (!c.Hearsay || len(c.Attestation) > 0) })
+	return db.hasSeal(h) || slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == h && !c.IsDoubted() })
 }

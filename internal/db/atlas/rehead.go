@@ -80,7 +80,7 @@ func (db *DB) latestRoot(ctx context.Context) (history.Root, error) {
 		return history.Root{}, err
 	}
 	latest := db.Empty()
-	for _, named := range slices.DeleteFunc(retained, func(n history.Named) bool { return n.MergedHere() || db.hasOutgrown(n.Hash) }) {
+	for _, named := range slices.DeleteFunc(retained, func(n history.Named) bool { return !n.IsVouchedFor() || db.hasOutgrown(n.Hash) }) {
 		if root, err := history.LoadRoot(ctx, db.store, named.Hash); err == nil {
 			if later, err := root.Contains(ctx, db.store, latest); later && err == nil {
 				latest = root

@@ -283,14 +283,14 @@ func (db *DB) Tags() (map[string]history.Named, error) {
 	return tags, err
 }
 
-// withTagged adds to roots the settled roots with a prefix that a boat has tagged on a station's word.
+// withTagged adds to roots the settled roots with a prefix that a boat has tagged on proof.
 // Only those that have been its head are listed among its names.
 func (db *DB) withTagged(roots []history.Named, prefix string) []history.Named {
 	if db.cfg.Ashore {
 		return roots
 	}
 	_ = history.ScanMeta(db.store, tagPrefix, func(_ string, t tag) error { // others are asked for what can't be read
-		if t.Version.IsSettled() && t.MadeOf == nil && strings.HasPrefix(t.Hash.String(), prefix) && (!t.Hearsay || db.hasAttestation(t.Hash)) &&
+		if t.Version.IsSettled() && t.MadeOf == nil && strings.HasPrefix(t.Hash.String(), prefix) && (!t.IsDoubted() || db.hasSeal(t.Hash)) &&
 			!slices.ContainsFunc(roots, func(n history.Named) bool { return n.Hash == t.Hash }) {
 			roots = append(roots, history.Named{Hash: t.Hash, Version: t.Version, Time: t.Time, Hearsay: t.Hearsay})
 		}

@@ -16,7 +16,7 @@ import (
 // Anyone can make up a settled root: a true log over a false tree. The hash of a
 // root proves what it contains, but not that its commits lead there. So a root
 // that a boat has named is read for its log alone, as a claim of which commits
-// came before. Its tree counts only on a station's word.
+// came before. Its tree counts only if a station knows it, and it is sealed.
 
 // CheckBase fails unless the root that some commit builds on has a log that any peer can read.
 func (db *DB) CheckBase(ctx context.Context, h chunk.Hash) error {
@@ -49,14 +49,20 @@ func (db *DB) checkBases(ctx context.Context, parts []history.Part, checked map[
 	return nil
 }
 
-// vouch fails unless this peer knows a settled root, or a station does.
+// knows reports whether this peer lists a root whose records it believes.
+func (db *DB) knows(h chunk.Hash) (bool, error) {
+	named, listed, err := db.names.Get(h)
+	return listed && (!named.Unsealed || db.hasSeal(h)), err
+}
+
+// vouch fails unless this peer knows a settled root, or a station does and proves it.
 func (db *DB) vouch(ctx context.Context, h chunk.Hash) error {
-	if _, known, err := db.names.Get(h); err != nil || known {
+	if known, err := db.knows(h); err != nil || known {
 		return err
 	}
 	if !db.reader.Alone() {
 		claims, err := db.cfg.Network.Locate(ctx, h.String())
-		if err != nil || slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == h && !c.Hearsay }) {
+		if err != nil || slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == h && !c.IsDoubted() }) {
 			return err
 		}
 	}
@@ -67,7 +73,7 @@ func (db *DB) vouch(ctx context.Context, h chunk.Hash) error {
 // commits that it holds, and no sync hands them over, so it isn't enough that this peer merged it.
 func (db *DB) vouchBase(ctx context.Context, root history.Root) error {
 	named, known, err := db.names.Get(root.Hash)
-	if err != nil || !known {
+	if err != nil || !known || named.Unsealed {
 		return cmp.Or(err, db.vouch(ctx, root.Hash))
 	}
 	doubted := named.Hearsay
@@ -90,7 +96,7 @@ func (db *DB) SettledAshore(ctx context.Context, root chunk.Hash) bool {
 		return false
 	}
 	claims, _ := db.cfg.Network.Locate(op.Within(ctx, AskTimeout), root.String())
-	return slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == root && !c.MergedHere() })
+	return slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == root && c.IsVouchedFor() })
 }
 
 // vouchTimeout bounds the wait for a station's word on a root that can't be done without. Nobody ever says that a root is made up.
@@ -125,27 +131,27 @@ func (db *DB) ResolveToMerge(ctx context.Context, ref string) (history.Version, 
 	if named.Collected && named.MadeOf != nil { // its own nodes are gone from here, and no station keeps them
 		return db.Trusted(ctx, *named.MadeOf)
 	}
-	if _, listed, err := db.names.Get(named.Hash); err != nil || listed || db.hasAttestation(named.Hash) || len(named.Attestation) > 0 {
+	if known, err := db.knows(named.Hash); err != nil || known || db.hasSeal(named.Hash) {
 		return named.Version, err
 	}
-	if named.Hearsay && named.MadeOf != nil {
+	if named.IsDoubted() && named.MadeOf != nil {
 		named.Version = *named.MadeOf
 	} else if sound, err := db.isSoundFork(ctx, named); sound || err != nil {
 		return named.Version, err
 	}
-	if !slices.ContainsFunc(named.Version.Bases, func(h chunk.Hash) bool { return !db.hasAttestation(h) }) {
+	if !slices.ContainsFunc(named.Version.Bases, func(h chunk.Hash) bool { return !db.hasSeal(h) }) {
 		return named.Version, nil
 	}
 	return db.Trusted(ctx, named.Version)
 }
 
-func (db *DB) hasAttestation(h chunk.Hash) bool {
-	return db.cfg.HasAttestation != nil && db.cfg.HasAttestation(h)
+func (db *DB) hasSeal(h chunk.Hash) bool {
+	return db.cfg.HasSeal != nil && db.cfg.HasSeal(h)
 }
 
 // isSoundFork reports whether a root that a boat has named joins two branches of a writer, and is what its commits settle to. No other version can stand in for such a root.
 func (db *DB) isSoundFork(ctx context.Context, named history.Named) (bool, error) {
-	if !named.Hearsay {
+	if !named.IsDoubted() {
 		return false, nil
 	}
 	root, err := history.LoadRoot(ctx, db.reader, named.Hash)
@@ -160,7 +166,7 @@ func (db *DB) isSoundFork(ctx context.Context, named history.Named) (bool, error
 	return err == nil && len(report.Problems) == 0, err
 }
 
-// CheckKnown fails if nobody but a boat has named a settled root.
+// CheckKnown fails if nobody but a boat has named a settled root. Resolve has proved any that a station names.
 func (db *DB) CheckKnown(ctx context.Context, named history.Named) error {
 	if !named.Hearsay {
 		return nil
@@ -175,27 +181,27 @@ func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, e
 	v := history.Settled(h)
 	err := db.vouch(op.Within(ctx, AskTimeout), h)
 	if errors.Is(err, op.ErrUnreachable) {
-		if db.isAttestedAtSea(h) && db.prefersTrees(ctx, h) {
+		if db.isSealedAtSea(h) && db.prefersTrees(ctx, h) {
 			return v, nil
 		}
 		v, err = db.standIn(ctx, h, nil)
-		if tooFar := errors.Is(err, errTooFar); (tooFar || errors.Is(err, op.ErrUnreachable)) && db.isAttestedAtSea(h) {
+		if tooFar := errors.Is(err, errTooFar); (tooFar || errors.Is(err, op.ErrUnreachable)) && db.isSealedAtSea(h) {
 			db.searched.Store(h, true)
 			return history.Settled(h), nil
 		} else if tooFar {
 			v, err = history.Settled(h), db.vouch(op.Within(ctx, vouchTimeout), h)
 		}
 	}
-	if _, listed, _ := db.names.Get(h); err == nil && !listed {
+	if known, _ := db.knows(h); err == nil && !known {
 		db.trusted.Store(h, v)
 	}
 	return v, err
 }
 
-// isAttestedAtSea reports whether a station's signature must do for its word on a root, as none can be asked.
-// In port it doesn't: if the stations don't know a root that one has signed, they have lost its trees.
-func (db *DB) isAttestedAtSea(h chunk.Hash) bool {
-	return !db.cfg.Ashore && db.hasAttestation(h) && !db.cfg.Online()
+// isSealedAtSea reports whether a seal must do for a station's word on a root, as none can be asked.
+// In port it doesn't: if the stations don't know a root that is sealed, they have lost its trees.
+func (db *DB) isSealedAtSea(h chunk.Hash) bool {
+	return !db.cfg.Ashore && db.hasSeal(h) && !db.cfg.Online()
 }
 
 // prefersTrees reports whether such a root is read from its own trees, without waiting the whole timeout for its commits.
@@ -241,6 +247,7 @@ func (db *DB) newestUnder(ctx context.Context, claimed history.Root, unwanted fu
 	if err != nil {
 		return base, err
 	}
+	known = slices.DeleteFunc(known, func(n history.Named) bool { return n.Unsealed })
 	slices.SortFunc(known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
 	for i, named := range known {
 		if base != db.Empty() && named.Time < known[i-1].Time {
@@ -318,7 +325,7 @@ func (db *DB) confirm(ctx context.Context, claim history.Named) (history.Named, 
 	// The name of several commits covers their log, and not the tree under them.
 	claim.MadeOf = nil
 	for _, h := range claim.Version.Bases {
-		if err := db.vouch(ctx, h); err != nil && !db.isAttestedAtSea(h) {
+		if err := db.vouch(ctx, h); err != nil && !db.isSealedAtSea(h) {
 			return claim, err
 		}
 	}

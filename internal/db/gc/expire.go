@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/store/chunk"
 )
 
@@ -32,7 +33,11 @@ func ExpireAmong(ctx context.Context, db *atlas.DB, retained []history.Named, re
 	}
 	// Times are in whole seconds.
 	cutoff := time.Now().Add(-retention - time.Second)
-	return db.GiveUp(slices.DeleteFunc(retained, func(n history.Named) bool {
+	given, err := db.GiveUp(slices.DeleteFunc(retained, func(n history.Named) bool {
 		return spared[n.Hash] || time.Unix(n.Time, 0).After(cutoff)
 	})...)
+	if err == nil {
+		_ = seal.Collect(db.Store(), inUse) // a full disk must not stop the collection, and the next one tries again
+	}
+	return given, err
 }

@@ -33,7 +33,7 @@ func ShoreRoot(ctx context.Context, db *atlas.DB, prefix string) (history.Root, 
 		return history.Root{}, err
 	case len(found) > 1:
 		return history.Root{}, op.BadInput("%q could be root %s or %s; give more digits", prefix, found[0].Hash, found[1].Hash)
-	case len(found) == 0 || !found[0].Version.IsSettled() || found[0].MergedHere() || found[0].Collected:
+	case len(found) == 0 || !found[0].Version.IsSettled() || !found[0].IsVouchedFor() || found[0].Collected:
 		return history.Root{}, op.BadInput("this folder retains no settled root %s; give one that every station retains", prefix)
 	}
 	return history.LoadRoot(ctx, db.Config().Store, found[0].Hash)

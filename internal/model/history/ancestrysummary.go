@@ -74,7 +74,7 @@ func (ps *AncestrySummaries) get(root chunk.Hash) AncestrySummary {
 	return p
 }
 
-// Add takes in what a station says of a root.
+// Add takes in what a root's seal says.
 func (ps *AncestrySummaries) Add(root chunk.Hash, told AncestrySummary) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

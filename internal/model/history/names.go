@@ -99,10 +99,13 @@ type Named struct {
 	Branches []Tip `cbor:",omitempty"`
 	// OnCollected marks the root of a commit that reached a station after its base had been collected.
 	OnCollected bool `cbor:",omitempty"`
-	// Attestation is, in an answer, a station's signed word that the root was settled ashore. The network drops one that is false.
-	Attestation []byte `cbor:",omitempty"`
-	// Attester is that station's credential, for an asker that sailed before it joined.
-	Attester []byte `cbor:",omitempty"`
+	// Unsealed marks a settled root that this peer has no proof of, in an answer or among the names that a station has
+	// from another's list. It is kept like any other, but its records are not believed.
+	Unsealed bool `cbor:",omitempty"`
+	// Seal is, in an answer, what the peer can show of the root: see package seal. Only the network may go by it.
+	// Signers has the credentials, for an asker that sailed before those stations joined. Saved tags have these keys.
+	Seal    []byte `cbor:"Attestation,omitempty"`
+	Signers []byte `cbor:"Attester,omitempty"`
 }
 
 // Tip returns the commit that the root names, if it is that of a commit.
@@ -115,6 +118,12 @@ func (n Named) Tip() (Tip, bool) {
 
 // MergedHere reports whether a listed root is one that this peer merged, and not one that the shore has settled.
 func (n Named) MergedHere() bool { return n.MadeOf != nil || n.Hearsay }
+
+// IsVouchedFor reports whether a settled root is the shore's, and this peer has had proof of it.
+func (n Named) IsVouchedFor() bool { return !n.MergedHere() && !n.Unsealed }
+
+// IsDoubted reports whether an answer about a root rests on the word of a boat, or of one station.
+func (n Named) IsDoubted() bool { return n.Hearsay || n.Unsealed }
 
 // OnlyCached is the answer of a peer that has chunks of a root, but no name for it. Its version is not well formed, so nobody takes it for one.
 func OnlyCached(h chunk.Hash) Named { return Named{Hash: h, Time: -1} }

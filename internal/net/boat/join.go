@@ -41,7 +41,7 @@ func (b Boat) Join(ctx context.Context, addr string) error {
 	if !result.Root.Valid() {
 		return fmt.Errorf("%s answered with something that is no root", addr)
 	}
-	if err := b.keepAttestation(result.Attestation); err != nil {
+	if err := b.takeFirstRoot(station.ID, result); err != nil {
 		return err
 	}
 	if err := b.keepProof(result.Proof); err != nil {

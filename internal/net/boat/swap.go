@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -37,14 +38,14 @@ type swapHello struct {
 	Proof    []byte                 `cbor:",omitempty"` // of the sender's join
 }
 
-// A swapItem is a chunk, an attestation, some runs of a large parcel, or the parcel that the items before it belong to.
+// A swapItem is a chunk, a seal, some runs of a large parcel, or the parcel that the items before it belong to.
 type swapItem struct {
-	Hash        chunk.Hash            `cbor:"1,keyasint,omitzero"`
-	Frame       []byte                `cbor:"2,keyasint,omitempty"`
-	Parcel      *atlas.Parcel         `cbor:"3,keyasint,omitempty"`
-	Attestation *exchange.Attestation `cbor:"4,keyasint,omitempty"`
-	Runs        []history.Info        `cbor:"5,keyasint,omitempty"`
-	Names       []directory.Entry     `cbor:"6,keyasint,omitempty"` // with the parcel, of its authors
+	Hash   chunk.Hash        `cbor:"1,keyasint,omitzero"`
+	Frame  []byte            `cbor:"2,keyasint,omitempty"`
+	Parcel *atlas.Parcel     `cbor:"3,keyasint,omitempty"`
+	Seal   *seal.Seal        `cbor:"4,keyasint,omitempty"`
+	Runs   []history.Info    `cbor:"5,keyasint,omitempty"`
+	Names  []directory.Entry `cbor:"6,keyasint,omitempty"` // with the parcel, of its authors
 }
 
 // Serve starts answering other boats. It takes a casual swap only if this boat syncs by itself.
@@ -230,12 +231,8 @@ func (b Boat) sendParcel(ctx context.Context, stream sender, theirs atlas.Holdin
 		return err
 	}
 	given.add(parcel.Runs)
-	attestations, err := b.attestationsUnder(parcel.Runs)
-	if err != nil {
-		return err
-	}
-	for _, v := range attestations {
-		if err := stream.Queue(swapItem{Attestation: &v}); err != nil {
+	for _, s := range b.sealsUnder(parcel.Runs) {
+		if err := stream.Queue(swapItem{Seal: &s}); err != nil {
 			return err
 		}
 	}
@@ -291,10 +288,8 @@ func (b Boat) receiveParcel(ctx context.Context, stream receiver, taken *Given) 
 			op.Report(ctx, op.Progress{Stage: "checking commits", Done: checked})
 			continue
 		}
-		if item.Attestation != nil {
-			if err := b.keepAttestation(item.Attestation); err != nil {
-				return atlas.Parcel{}, err
-			}
+		if item.Seal != nil {
+			b.X.Seals.TakeAtSea(*item.Seal, nil)
 			continue
 		}
 		frame := chunk.Frame{Hash: item.Hash, Body: item.Frame}

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -153,7 +154,7 @@ func (b Boat) NewestWith(ctx context.Context, first member.ID, bases ...chunk.Ha
 // newCall returns a call that brings parts, and whose root must hold bases.
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs, began: time.Now()}
-	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil}
+	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil, Nonce: seal.NewNonce()}
 	if b.Prefetcher != nil {
 		c.hello.Fetches = b.Prefetcher.foreseen
 	}
@@ -167,7 +168,7 @@ func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chun
 	return c
 }
 
-// run makes attempts until one ends the call, and takes in the roster that comes with the result.
+// run makes attempts until one ends the call, and tells the station what its roster lacks.
 func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
 	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero() && c.hello.Edits >= exchange.LeastSentOn
 	err = exchange.RetryWatched(ctx, "sync", func(ctx context.Context, wait *op.Watchdog) (bool, error) {
@@ -298,16 +299,6 @@ func (c *call) why(err error) any {
 }
 
 func (c *call) shareRosters(ctx context.Context, report Report) error {
-	if len(report.Roster) > 0 {
-		if _, err := c.X.Rosters.MergeEncoded(report.Roster); err != nil {
-			return err
-		}
-		if c.X.Self.Role() != member.Station { // a boat may have been told of a station's rival at sea
-			if err := c.X.Rosters.Defer(map[member.ID][]byte{report.Station: report.Roster}, 1); err != nil {
-				return err
-			}
-		}
-	}
 	if len(report.Roster) > 0 && !bytes.Equal(c.X.Rosters.Roster().Encode(), report.Roster) {
 		// This boat knows something that the station doesn't, such as a revocation.
 		_ = c.X.ShareRoster(ctx, link.Target{ID: report.Station})
@@ -320,9 +311,6 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 	root := report.Root
 	if !root.Valid() || root.Bits != c.DB.Empty().Bits {
 		return nil, fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
-	}
-	if err := c.keepAttestation(report.Attestation); err != nil {
-		return nil, err
 	}
 	left := report.LeftOut()
 	for _, p := range c.parts[:len(c.parts)-len(c.heirs)] {
@@ -393,6 +381,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 	defer stream.Close()
 	hello, roster := c.hello, c.X.Rosters.Roster()
 	hello.Roster, hello.Stations = roster.Digest(), roster.Listed()
+	hello.LacksSeal = !c.X.HasCurrentSeal(hello.Bases[0])
 	up := newUpload(c.DB, stream, c.parts)
 	repeated, resumed := c.uploaded.Load(), station == c.cutAt && !c.handedOver
 	uploading.Go(func() {
@@ -440,9 +429,10 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 			if err := c.meetRoster(ctx, station, n.Roster); err != nil {
 				return exchange.Result{}, err
 			}
+			roster = c.X.Rosters.Roster()
 		}
 		if n.Result != nil {
-			return *n.Result, nil
+			return c.checkResult(*n.Result, roster)
 		}
 		if n.Elsewhere != nil && hello.Movable {
 			return exchange.Result{}, sentOn(*n.Elsewhere)

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -35,6 +36,7 @@ type Exchange struct {
 	Rosters *member.RosterStore
 	Node    *link.Node
 	Store   *chunk.Store
+	Seals   *seal.Keeper
 	Health  *Health
 	Log     *slog.Logger
 	// Builders says who has the segments that may not have reached their custodians yet.
@@ -73,6 +75,7 @@ type Exchange struct {
 // New returns an exchange that can ask, but answers nothing until Serve.
 func New(self *member.Identity, rosters *member.RosterStore, node *link.Node, store *chunk.Store, log *slog.Logger) *Exchange {
 	return &Exchange{Self: self, Rosters: rosters, Node: node, Store: store, Health: newHealth(), Log: log, packers: newPackers(),
+		Seals:       &seal.Keeper{Self: self, Rosters: rosters, Store: store},
 		locateLimit: askAllTimeout, rtt: node.RTT, slowBoats: slowBoats{open: map[link.Target][]chunk.Hash{}}}
 }
 
@@ -87,6 +90,7 @@ func (x *Exchange) Serve(library Library) {
 	if x.isStation() {
 		x.Node.Handle(deliverMethod, x.serveDeliver)
 		x.Node.Handle(parcelMethod, x.serveParcel)
+		link.HandleCall(x.Node, sealsMethod, x.serveSeals)
 	}
 	x.Node.Handle(recipesMethod, x.serveRecipes)
 	x.Node.Handle(pagesMethod, x.servePages)

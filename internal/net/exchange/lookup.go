@@ -291,6 +291,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 				found = nil
 				return false, errors.New("the peer that retains it has not answered")
 			}
+			found = x.renewSeals(ctx, found)
 			conclude(ctx, watchdog, found)
 			return true, nil
 		}
@@ -304,7 +305,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 				req.Timeout = op.Timeout(ctx)
 			}
 			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, req)
-			markHearsay(found, station)
+			x.hearAnswer(found, station)
 			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
 				err = fmt.Errorf("%s knows of no such root", to)
 			} else if err == nil {
@@ -316,7 +317,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			return err == nil, err
 		})
 	})
-	return x.checkAttestations(found), err
+	return x.markUnsealed(found), err
 }
 
 // AnyHasCollected implements atlas.Network. In a large fleet only the witnesses are asked.
@@ -352,7 +353,7 @@ func (x *Exchange) known(ctx context.Context, prefix string) ([]history.Named, e
 	for i, n := range found {
 		found[i].Hearsay = n.Hearsay || n.Collected && doubted
 	}
-	return x.attest(found), err
+	return x.showSeals(found), err
 }
 
 func (x *Exchange) isCatchingUp() bool {
@@ -400,13 +401,18 @@ func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateR
 	if h, notWhole := chunk.ParseHash(req.Prefix); len(found) == 0 && notWhole == nil && !x.isStation() && history.HasTop(ctx, x.Store, h) {
 		return []history.Named{history.OnlyCached(h)}, err // it can't say what the root stands for, but may have the last copy in its cache
 	}
-	if err != nil || len(found) > 0 && !slices.ContainsFunc(found, isCollected) || req.Reach == itself || !x.isStation() {
+	if err != nil || req.Reach == itself || !x.isStation() {
 		return found, err
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
-	own := x.withAliases(ctx, req.Prefix, found)
-	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req, own, func() {}), nil
+	if len(found) == 0 || slices.ContainsFunc(found, isCollected) {
+		found = x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req, x.withAliases(ctx, req.Prefix, found), func() {})
+	}
+	if req.Reach == everyone {
+		found = x.renewSeals(ctx, found)
+	}
+	return found, nil
 }
 
 // distinctPrefix is how many digits it takes for two roots to have them in common only by a very rare chance.
@@ -490,7 +496,7 @@ func (x *Exchange) locate(ctx context.Context, req locateRequest, own []history.
 	}
 	askAllAndSlowBoats(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, x.locateLimit, func(from link.Target, named []history.Named) bool {
 		_, station := x.Rosters.Roster().Station(from.ID)
-		markHearsay(named, station)
+		x.hearAnswer(named, station)
 		return take(from.ID, named)
 	})
 	if root, err := chunk.ParseHash(prefix); err == nil && r == everyone && collected[root] > len(witnesses)/2 && x.mayHideBoats(began) {

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -72,6 +73,10 @@ type Hello struct {
 	Carried []chunk.Hash `cbor:",omitempty"` // those of the runs that are not in its head
 	Edits   int64        // in those runs
 	Roster  chunk.Hash   // digest
+	// Nonce is what the witnesses must sign over, if the root is to be fresh.
+	Nonce seal.Nonce `cbor:",omitzero"`
+	// LacksSeal asks for the root's seal even if that is one of Bases.
+	LacksSeal bool `cbor:",omitempty"`
 	// Casual says that, if there are no runs, any recent root will do.
 	Casual bool `cbor:",omitempty"`
 	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call.
@@ -133,9 +138,10 @@ type Held struct {
 
 // Result ends a port call, or answers a join.
 type Result struct {
-	Root        history.Root
-	Attestation *Attestation `cbor:",omitempty"` // for the root
-	Fresh       bool         `cbor:",omitempty"`
+	Root      history.Root
+	Seal      seal.Seal      `cbor:",omitzero"` // unless the caller has the root
+	Fresh     bool           `cbor:",omitempty"`
+	Freshness seal.Freshness `cbor:",omitzero"` // which proves that
 	// Stale says that the station isn't following the others, which may be settling without it.
 	Stale bool `cbor:",omitempty"`
 	// Suspects is, if Listed, all the records in which the call's commits may have a conflict at the root.

@@ -60,6 +60,7 @@ var steps = []step{
 	{"unsettled commits", recovery.Migrate},
 	{"unused metadata", dropUnusedKeys},
 	{"log of imports", importer.Migrate},
+	{"attestations", inheritAttestations},
 }
 
 // Run rewrites what earlier builds stored, unless that has been done. Only the use of spares comes before it.

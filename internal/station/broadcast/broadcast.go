@@ -19,6 +19,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -43,10 +44,10 @@ const (
 
 // A bulletin is some new nodes of top trees and logs, or a root that the sender holds whole.
 type bulletin struct {
-	Frames   []chunk.Frame           `cbor:"1,keyasint,omitempty"`
-	Root     *history.Root           `cbor:"2,keyasint,omitempty"`
-	Ancestry history.AncestrySummary `cbor:"3,keyasint,omitzero"`
-	Copies   *CopyNews               `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
+	Frames []chunk.Frame `cbor:"1,keyasint,omitempty"`
+	Root   *history.Root `cbor:"2,keyasint,omitempty"`
+	Seal   seal.Seal     `cbor:"3,keyasint,omitzero"`
+	Copies *CopyNews     `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
 }
 
 // CopyNews is what custodians must know to copy a root's new segments. See epoch.Vote.
@@ -188,12 +189,12 @@ func (r *Relay) putFrames(frames []chunk.Frame, copies *CopyNews) {
 }
 
 // TakeRoot learns the root of a vote. A station that follows nobody starts its broadcast.
-func (r *Relay) TakeRoot(ctx context.Context, sequencer member.ID, root history.Root, ancestrySummary history.AncestrySummary, frames []chunk.Frame, copies *CopyNews) error {
+func (r *Relay) TakeRoot(ctx context.Context, sequencer member.ID, root history.Root, sealed seal.Seal, frames []chunk.Frame, copies *CopyNews) error {
 	if !r.Following() && len(frames) > 0 {
 		r.passFrames(frames, copies)
 	}
 	r.putFrames(frames, copies)
-	r.ancestry.Summaries.Add(root.Hash, ancestrySummary)
+	r.x.Seals.Take(sealed)
 	return r.host.Learn(ctx, root, sequencer)
 }
 
@@ -205,7 +206,7 @@ func (r *Relay) Learned(root history.Root) {
 }
 
 func (r *Relay) bulletinOf(root history.Root) bulletin {
-	return bulletin{Root: &root, Ancestry: r.ancestry.Summaries.Of(root.Hash)}
+	return bulletin{Root: &root, Seal: r.x.Seals.Of(root.Hash)}
 }
 
 // AwaitFrames waits for a root that is on its way, or for a later one. A root's own chunk comes last.
@@ -327,7 +328,7 @@ func (r *Relay) read(ctx context.Context, source member.ID, latest chan history.
 		r.passFrames(b.Frames, b.Copies)
 		r.putFrames(b.Frames, b.Copies)
 		if b.Root != nil {
-			r.ancestry.Summaries.Add(b.Root.Hash, b.Ancestry)
+			r.x.Seals.Take(b.Seal)
 			select {
 			case <-latest:
 			default:

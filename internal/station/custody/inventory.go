@@ -342,7 +342,7 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 		err = stream.Recv(&page)
 		early := len(roots) >= maxRootsHeld && report.Roster == cu.roster().Digest() &&
 			!slices.ContainsFunc(page, func(r listedRoot) bool { return !r.Collected })
-		if !early || hear() != nil || cu.listRoots(page) != nil {
+		if !early || hear() != nil || cu.listRoots(page, id) != nil {
 			roots = append(roots, page...)
 		}
 	}
@@ -361,7 +361,10 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 		cu.host.CheckTokens(disputed)
 	}
 	if err = hear(); err == nil {
-		err = cu.listRoots(roots)
+		err = cu.pullSeals(ctx, id, roots)
+	}
+	if err == nil {
+		err = cu.listRoots(roots, id)
 	}
 	for page := range slices.Chunk(aliases, aliasesAtOnce) {
 		if err == nil {
@@ -380,8 +383,20 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	return report, err
 }
 
-// listRoots names the roots that are news, takes back those that it must keep, and has custody see to them.
-func (cu *Custodian) listRoots(roots []listedRoot) error {
+// pullSeals asks a station for the seals of the roots that it retains, unless this one has them or has done with those roots.
+func (cu *Custodian) pullSeals(ctx context.Context, from member.ID, roots []listedRoot) error {
+	var retained []chunk.Hash
+	for _, r := range roots {
+		if !r.Collected && (r.Keep || !cu.db.IsCollected(r.Root.Hash)) {
+			retained = append(retained, r.Root.Hash)
+		}
+	}
+	return cu.x.PullSeals(ctx, from, retained...)
+}
+
+// listRoots names the roots of a station's list that are news, takes back those that it must keep, and has custody see
+// to them. One without a seal is kept too, as its proof may come later, but is marked so that nobody believes it.
+func (cu *Custodian) listRoots(roots []listedRoot, from member.ID) error {
 	cu.host.NamesLock().Lock()
 	defer cu.host.NamesLock().Unlock()
 	defer cu.db.Work()()
@@ -389,6 +404,7 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 	if time.Since(inv.adoptedAt) > inventoryInterval && cu.Safe() {
 		cu.forgetAdopted()
 	}
+	isSponsor := from == cu.x.Seals.Sponsor()
 	for _, r := range roots {
 		known, ok, err := names.Get(r.Root.Hash)
 		if err != nil {
@@ -407,10 +423,20 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 				inv.outdated.watch(known.Hash, lead)
 			}
 		}
+		isProved := func() bool { return isSponsor || ok && !known.Unsealed || cu.x.Seals.Holds(r.Root.Hash) }
+		if known.Unsealed && !takeBack && isProved() {
+			var b chunk.Batch
+			known.Unsealed = false
+			names.Set(&b, known)
+			if err := cu.store.Apply(&b); err != nil {
+				return err
+			}
+		}
 		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != cu.db.Merger().Bits {
 			continue
 		}
 		named := history.Named{Hash: r.Root.Hash, Version: history.Settled(r.Root.Hash), Time: time.Now().Unix() - r.Age, Collected: r.Collected}
+		named.Unsealed = !isProved()
 		if ok && !known.Collected || takeBack {
 			named.Time, named.Collected = max(named.Time, known.Time), false
 		}

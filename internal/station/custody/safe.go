@@ -70,7 +70,7 @@ func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req kee
 			return keepsAnswer{}, err
 		}
 	}
-	a, err := cu.answerKeeps(ctx, req)
+	a, err := cu.answerKeeps(ctx, from.ID, req)
 	if err != nil {
 		cu.log.Debug("can't take in or look up another station's roots", "peer", from.ID, "error", err)
 		cu.inventory.forget()
@@ -79,8 +79,9 @@ func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req kee
 	return a, nil
 }
 
-func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keepsAnswer, err error) {
-	if err := cu.listRoots(req.Take); err != nil {
+func (cu *Custodian) answerKeeps(ctx context.Context, from member.ID, req keepsRequest) (a keepsAnswer, err error) {
+	_ = cu.pullSeals(ctx, from, req.Take) // or they come with another station's list
+	if err := cu.listRoots(req.Take, from); err != nil {
 		return a, err
 	} else if err := cu.keepAliases(req.Aliases); err != nil {
 		return a, err

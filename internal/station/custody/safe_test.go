@@ -101,7 +101,7 @@ func TestAnswerKeeps_ReadsTreesOnlyIfAskedAfterThem(t *testing.T) {
 	}
 	for tops, held := range map[bool][]int{false: nil, true: {1}} {
 		before := cu.store.Stats().ChunksRead
-		a, err := cu.answerKeeps(t.Context(), keepsRequest{Roots: []chunk.Hash{treeless.Hash, whole.Hash, {9}}, Tops: tops})
+		a, err := cu.answerKeeps(t.Context(), cu.self, keepsRequest{Roots: []chunk.Hash{treeless.Hash, whole.Hash, {9}}, Tops: tops})
 		if err != nil || !slices.Equal(a.Roots, held) || !slices.Equal(a.Unknown, []int{2}) {
 			t.Errorf("with Tops %t, it holds %v and doesn't know %v: %v", tops, a.Roots, a.Unknown, err)
 		}

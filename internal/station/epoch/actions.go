@@ -3,6 +3,7 @@ package epoch
 import (
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -98,6 +99,7 @@ type (
 		Root    history.Root
 		Flights []Flight
 		Askers  []member.ID
+		Nonces  []seal.Nonce // of the calls that it answers
 		// Locations go to every station with the root, so that readers find its new segments. Later ones override earlier.
 		Locations []Location
 		// Bases are roots of those flights that will never be published, but that later epochs have started from. Stations

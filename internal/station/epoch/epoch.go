@@ -25,6 +25,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -152,6 +153,8 @@ type Offer struct {
 	Runs    []history.Info  `cbor:",omitempty"`
 	Anchors []settle.Anchor `cbor:",omitempty"`
 	Rows    Rows            `cbor:",omitzero"`
+	// Nonce is the caller's, for the witnesses to sign over.
+	Nonce seal.Nonce `cbor:",omitzero"`
 	// Casual says that the root need not be fresh.
 	Casual bool `cbor:",omitempty"`
 	// WaitsFor lists the stations for want of which the offer was last returned.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -132,11 +133,12 @@ type (
 	}
 	// Voted answers Vote.
 	Voted struct {
-		Number   Flight
-		Ancestry history.AncestrySummary
-		Safe     bool // the root and its log are on two stations
-		Fresh    bool
-		Hopeful  bool // most witnesses answered, so another vote may find a root fresh
+		Number  Flight
+		Seal    seal.Seal
+		Proofs  map[seal.Nonce]seal.Freshness // if it is fresh
+		Safe    bool                          // the root and its log are on two stations
+		Fresh   bool
+		Hopeful bool // most witnesses answered, so another vote may find a root fresh
 	}
 	// Compared answers Compare, with about how many edits each root has that the other lacks.
 	// A count is 0 only if it is proved that there are none.

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 )
@@ -175,9 +176,9 @@ type Returned struct {
 // An Answer is a root that was put to the vote after the sequencer had taken
 // the calls' offers. Their station must check that it holds all that they need.
 type Answer struct {
-	Root     history.Root
-	Ancestry history.AncestrySummary
-	Fresh    bool
+	Root  history.Root
+	Seal  seal.Seal `cbor:",omitzero"`
+	Fresh bool
 	// Spreading says that the root is new, and its nodes are on their way to every station.
 	Spreading bool
 	Calls     []Settled
@@ -196,6 +197,8 @@ type Settled struct {
 	Conflicts []settle.Conflicts `cbor:",omitempty"`
 	// Counted says that Conflicts has those of the epoch that brought in all the call's commits, and of every later one up to the root.
 	Counted bool `cbor:",omitempty"`
+	// Freshness proves to the caller that the root is fresh, if it is.
+	Freshness seal.Freshness `cbor:",omitzero"`
 }
 
 // PassedOver is a station that gets no work, although it follows the sequencer.

@@ -20,6 +20,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -45,16 +46,16 @@ const (
 
 // A Ping is both question and answer.
 type Ping struct {
-	Roster    chunk.Hash                `cbor:"1,keyasint"`
-	Heads     []history.Root            `cbor:"2,keyasint"`
-	Summaries []history.AncestrySummary `cbor:"15,keyasint"` // of the heads
-	CaughtUp  bool                      `cbor:"3,keyasint,omitempty"`
-	Whole     bool                      `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
-	Life      uint64                    `cbor:"7,keyasint,omitempty"` // changes when it restarts
-	Records   custody.Records           `cbor:"8,keyasint,omitzero"`
-	Withholds bool                      `cbor:"17,keyasint,omitempty"` // it is a witness, and fears a loss
-	Load      Load                      `cbor:"24,keyasint,omitzero"`
-	Homes     member.HomesSum           `cbor:"30,keyasint,omitzero"`
+	Roster    chunk.Hash      `cbor:"1,keyasint"`
+	Heads     []history.Root  `cbor:"2,keyasint"`
+	Seals     []seal.Seal     `cbor:"15,keyasint"` // of the heads
+	CaughtUp  bool            `cbor:"3,keyasint,omitempty"`
+	Whole     bool            `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
+	Life      uint64          `cbor:"7,keyasint,omitempty"` // changes when it restarts
+	Records   custody.Records `cbor:"8,keyasint,omitzero"`
+	Withholds bool            `cbor:"17,keyasint,omitempty"` // it is a witness, and fears a loss
+	Load      Load            `cbor:"24,keyasint,omitzero"`
+	Homes     member.HomesSum `cbor:"30,keyasint,omitzero"`
 	// In the answer to a roll call:
 	Unchecked bool `cbor:"31,keyasint,omitempty"` // so Whole proves nothing
 	// From any sequencer:
@@ -92,7 +93,6 @@ type Host interface {
 type Monitor struct {
 	host      Host
 	x         *exchange.Exchange
-	ancestry  history.Ancestry
 	self      member.ID
 	life      uint64 // tells this start of the station from any other
 	broadcast *broadcast.Relay
@@ -114,8 +114,8 @@ type Monitor struct {
 }
 
 // New returns a monitor that has heard from nobody. A running station also calls Serve, and runs Loop and WarmLoop.
-func New(x *exchange.Exchange, ancestry history.Ancestry, relay *broadcast.Relay, tasks *task.Group, host Host) *Monitor {
-	return &Monitor{host: host, x: x, ancestry: ancestry, self: x.Self.ID(), life: rand.Uint64(), broadcast: relay, tasks: tasks}
+func New(x *exchange.Exchange, relay *broadcast.Relay, tasks *task.Group, host Host) *Monitor {
+	return &Monitor{host: host, x: x, self: x.Self.ID(), life: rand.Uint64(), broadcast: relay, tasks: tasks}
 }
 
 // Serve answers other stations, until the node closes.
@@ -220,7 +220,7 @@ func (m *Monitor) OwnPing() Ping {
 	p := Ping{Records: records, Roster: m.roster().Digest(), Heads: m.host.Heads(), CaughtUp: m.host.CaughtUp(), Whole: m.host.Whole(), Life: m.life}
 	p.Withholds, p.Load, p.Homes = m.host.Withholds(), m.LoadOf(m.self), homes
 	for _, head := range p.Heads {
-		p.Summaries = append(p.Summaries, m.ancestry.Summaries.Of(head.Hash))
+		p.Seals = append(p.Seals, m.x.Seals.Of(head.Hash))
 	}
 	p.PassedOver = m.host.PassedOver()
 	if m.InLargeFleet() && m.host.Sequencer() == m.self {
@@ -240,8 +240,9 @@ func (m *Monitor) ping(ctx context.Context, id member.ID) (Ping, error) {
 	if err != nil {
 		return answer, err
 	}
-	m.TakeAncestrySummaries(answer)
-	return answer, m.MatchRoster(ctx, id, answer.Roster)
+	err = m.MatchRoster(ctx, id, answer.Roster)
+	m.TakeSeals(answer)
+	return answer, err
 }
 
 // MatchRoster shares the roster with a station whose own has another digest.
@@ -255,7 +256,7 @@ func (m *Monitor) MatchRoster(ctx context.Context, id member.ID, digest chunk.Ha
 }
 
 func (m *Monitor) servePing(_ context.Context, from member.Member, p Ping) (Ping, error) {
-	m.TakeAncestrySummaries(p)
+	m.TakeSeals(p)
 	m.heed(from.ID, p)
 	return m.OwnPing(), nil
 }
@@ -274,10 +275,12 @@ func (m *Monitor) expectsFrames(from member.ID) bool {
 	return m.broadcast.Following() || from == m.host.Sequencer() && slices.Contains(m.roster().Witnesses(), m.self)
 }
 
-// TakeAncestrySummaries notes the ancestry summaries of a ping's heads.
-func (m *Monitor) TakeAncestrySummaries(p Ping) {
-	for i, ancestrySummary := range p.Summaries[:min(len(p.Summaries), len(p.Heads))] {
-		m.ancestry.Summaries.Add(p.Heads[i].Hash, ancestrySummary)
+// TakeSeals takes in those of a ping's heads.
+func (m *Monitor) TakeSeals(p Ping) {
+	for i, s := range p.Seals[:min(len(p.Seals), len(p.Heads))] {
+		if s.Terms.Root == p.Heads[i].Hash {
+			m.x.Seals.Take(s)
+		}
 	}
 }
 

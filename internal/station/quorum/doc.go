@@ -24,7 +24,7 @@
 //     Then it saves its restart marker and casts a ballot, which counts only if it has caught
 //     up under the same list of witnesses.
 //  4. The receiver's driver reads its heads after that, lists in [Ballot.Beyond]
-//     those that the root doesn't hold, and replies.
+//     those that the root doesn't hold, and replies. If there are none, it signs that for the callers.
 //  5. The first driver saves those heads, so that its next root can hold them. It
 //     gives the ballot to [Tally.Count] and its lives to [Witness.Meet], or calls
 //     [Tally.Fail] if any of this failed or took longer than [VoteTimeout].

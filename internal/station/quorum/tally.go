@@ -22,6 +22,8 @@ type Ballot struct {
 	Stuck  bool           // it has long failed to catch up, so another vote would be no use
 	Beyond []history.Root // its heads that the root does not hold
 	Lives  Lives
+	// Aye is its signature of the vote's seal.Motion, if the ballot counts and has nothing beyond. The driver sees to that.
+	Aye []byte `cbor:",omitempty"`
 }
 
 // An Outcome is how a vote went.
@@ -109,6 +111,12 @@ func (t *Tally) Fail(from member.ID) {
 
 // Outcome returns how the vote stands, and whether that is clear, so that there is no need to wait for more ballots.
 func (t *Tally) Outcome() (o Outcome, clear bool) { return t.outcome, t.clear }
+
+// Agrees reports whether a witness is among those that make the root fresh.
+func (t *Tally) Agrees(id member.ID) bool {
+	_, aye := t.ayes[id]
+	return aye
+}
 
 func (t *Tally) decide() {
 	needed, silent := Majority(len(t.roster.Witnesses)), count(t.pending, t.isWitness)

@@ -50,7 +50,7 @@ func (s *Sequencer) vote() {
 		}
 	}
 	for _, c := range s.voters {
-		s.ballot.Askers = append(s.ballot.Askers, c.From())
+		s.ballot.Askers, s.ballot.Nonces = append(s.ballot.Askers, c.From()), append(s.ballot.Nonces, c.Nonce)
 	}
 	slices.SortFunc(s.ballot.Askers, member.ID.Compare)
 	s.ballot.Askers = slices.Compact(s.ballot.Askers)
@@ -71,7 +71,7 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	}
 	answers := map[member.ID][]epoch.Settled{}
 	answer := func(spreading bool, calls ...epoch.Settled) epoch.Down {
-		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Ancestry: e.Ancestry, Fresh: e.Fresh, Spreading: spreading, Calls: calls}}
+		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Seal: e.Seal, Fresh: e.Fresh, Spreading: spreading, Calls: calls}}
 	}
 	for _, c := range voters {
 		if c.staleAt == 0 || s.merging() {
@@ -81,7 +81,7 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 		case !e.Safe:
 			s.giveBack(c, epoch.Failure{Why: "no second station has taken the root"})
 		case e.Fresh || !e.Hopeful || c.Casual || now >= c.staleAt:
-			if settled := (epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts, Counted: c.counted}); c.Via.IsZero() {
+			if settled := (epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts, Counted: c.counted, Freshness: e.Proofs[c.Nonce]}); c.Via.IsZero() {
 				answers[c.Station] = append(answers[c.Station], settled)
 			} else {
 				s.send(c.Reply(answer(false, settled))) // its station may get no broadcast, and fetches the root from the relay

@@ -11,6 +11,7 @@ import (
 	. "tidewater"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -191,6 +192,7 @@ func TestAllCopiesWaitsForTheCommitsOfASecondHead(t *testing.T) {
 	// The station hears of a root that was settled apart, with a commit that it can't get.
 	s, far := f.Stations[0], history.Tip{Writer: record.Writer{1}, Seq: 1, Hash: chunk.Hash{1}}
 	apart := history.NewRoot(5, chunk.Hash{}, Must(history.Root{}.AdvanceLog(Patient, s.Core().Store, s.Core().Store, []history.Tip{far})))
+	s.Core().Exchange.Seals.Take(seal.Word(s.Core().Self, apart.Hash))
 	Must(link.Call[map[int]any, any](Patient, s.Core().Node, link.Target{ID: s.Core().Self.ID()}, link.Method{Name: "ping"}, map[int]any{1: chunk.Hash{}, 2: []history.Root{apart}, 15: nil}))
 	var st Status
 	Eventually(t, "it held its share of both roots", func() bool {

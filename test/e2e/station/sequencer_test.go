@@ -73,10 +73,10 @@ func TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot(t *testing.T) {
 	defer time.AfterFunc(time.Minute, func() { feed.Close() }).Stop()
 	for announced := ""; announced != root; {
 		var bulletin struct {
-			Frames   any                     `cbor:"1,keyasint,omitempty"`
-			Root     history.Root            `cbor:"2,keyasint,omitzero"`
-			Ancestry history.AncestrySummary `cbor:"3,keyasint,omitzero"`
-			Copies   any                     `cbor:"4,keyasint,omitempty"`
+			Frames any          `cbor:"1,keyasint,omitempty"`
+			Root   history.Root `cbor:"2,keyasint,omitzero"`
+			Seal   any          `cbor:"3,keyasint,omitempty"`
+			Copies any          `cbor:"4,keyasint,omitempty"`
 		}
 		if err := feed.Recv(&bulletin); err != nil {
 			t.Fatalf("the root was never announced: %v", err)
@@ -102,10 +102,10 @@ func TestAWitnessDoesNotAnnounceARootThatItLearnsAfterALaterOne(t *testing.T) {
 	announced := func() (root history.Root) {
 		for root.Hash.IsZero() {
 			var bulletin struct {
-				Frames   any                     `cbor:"1,keyasint,omitempty"`
-				Root     history.Root            `cbor:"2,keyasint,omitzero"`
-				Ancestry history.AncestrySummary `cbor:"3,keyasint,omitzero"`
-				Copies   any                     `cbor:"4,keyasint,omitempty"`
+				Frames any          `cbor:"1,keyasint,omitempty"`
+				Root   history.Root `cbor:"2,keyasint,omitzero"`
+				Seal   any          `cbor:"3,keyasint,omitempty"`
+				Copies any          `cbor:"4,keyasint,omitempty"`
 			}
 			Check(t, feed.Recv(&bulletin))
 			root = bulletin.Root
@@ -114,7 +114,7 @@ func TestAWitnessDoesNotAnnounceARootThatItLearnsAfterALaterOne(t *testing.T) {
 	}
 	announced() // the head, with which every feed begins
 
-	late := map[string]any{"Root": old, "Ancestry": history.AncestrySummary{}, "Frames": nil, "Witnesses": witness.Core().Exchange.Rosters.Roster().Witnesses(), "Lives": nil}
+	late := map[string]any{"Root": old, "Frames": nil, "Witnesses": witness.Core().Exchange.Rosters.Roster().Witnesses(), "Lives": nil}
 	Must(link.Call[any, quorum.Ballot](Patient, sequencer.Core().Node, to, link.Method{Name: "vote"}, late))
 	sequencer.MustCommit(Put(51))
 	for newest, root := sequencer.MustSync().Root, old; root.Hash.String() != newest; {

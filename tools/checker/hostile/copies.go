@@ -169,7 +169,7 @@ func (t *thief) mislead(ctx context.Context, built []exchange.Built) {
 		hints = append(hints, exchange.Built{Station: t.self.ID(), Anchors: b.Anchors})
 	}
 	nowhere := chunk.Sum(noise(8))
-	vote := map[string]any{"Root": commits.Root{}, "Ancestry": commits.AncestrySummary{}, "Frames": nil, "Witnesses": nil, "Lives": nil,
+	vote := map[string]any{"Root": commits.Root{}, "Frames": nil, "Witnesses": nil, "Lives": nil,
 		"Copies": copyNews{hints, []commits.Root{commits.NewRoot(t.self.SegmentBits(), nowhere, nowhere)}}}
 	var wg sync.WaitGroup
 	for _, station := range t.stations() {
