@@ -28,7 +28,7 @@ type driver struct {
 	sequencer  atomic.Pointer[member.ID] // that the station follows
 	copying    atomic.Bool               // custody has fetched something since watchFitness last looked
 	stalled    atomic.Bool
-	inDemand   atomic.Bool                        // it sequences an epoch of a large fleet, so that every station waits for this one
+	inDemand   atomic.Bool                        // it leads a side in an epoch of a large fleet, so that every station waits for this one
 	passedOver atomic.Pointer[[]epoch.PassedOver] // by this station, as sequencer
 	bench      atomic.Pointer[epoch.Bench]
 	disk       diskWatch
@@ -146,7 +146,7 @@ func (d *driver) perform(action epoch.Action) {
 			return epoch.DiskChecked{}
 		})
 
-	case epoch.Plan, epoch.Divide, epoch.Assemble, epoch.End:
+	case epoch.Plan, epoch.Divide, epoch.Assemble, epoch.Sign, epoch.Countersign, epoch.End:
 		d.flights.Perform(a)
 	case epoch.Vote:
 		frames, late := d.flights.TakeFrames(a.Flights)

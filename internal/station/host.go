@@ -56,6 +56,18 @@ func (h host) HoldTop(ctx context.Context, root history.Root, from member.ID) er
 	return h.s.holdTop(ctx, root, from)
 }
 
+// HoldClaimed fails unless a root that another station has named is sealed. It makes the store hold what a plan reads.
+func (h host) HoldClaimed(ctx context.Context, root history.Root, from member.ID) error {
+	if !h.s.isUnknownRoot(root.Hash) && h.s.x.Seals.Believes(root.Hash) {
+		return nil
+	} else if err := h.s.admit(ctx, root, from); err != nil {
+		return err
+	}
+	return h.s.holdTop(ctx, root, from)
+}
+
+func (h host) IsUnknown(root chunk.Hash) bool { return h.s.isUnknownRoot(root) }
+
 func (h host) HoldLog(ctx context.Context, root history.Root) error { return h.s.holdLog(ctx, root) }
 
 func (h host) SourcesOfRoots() [][32]byte { return h.s.sourcesOfRoots(h.s.Sequencer()) }
@@ -99,7 +111,7 @@ func (s *Station) working() bool {
 }
 
 func (s *Station) computing() bool {
-	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "confirm", "deliver", "parcel", "recipes")
+	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
 }
 
 // crunching reports whether an epoch or an upload is held up by this station now. A job that waits for others' rows doesn't count.

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/inbox"
@@ -36,6 +37,7 @@ type request struct {
 type reply struct {
 	root      history.Root
 	fresh     bool
+	freshness seal.Freshness
 	conflicts []settle.Conflicts
 	counted   bool // as in epoch.Settled
 }
@@ -103,7 +105,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 	for {
 		select {
 		case f := <-w.finished:
-			r.root, r.fresh = f.Answer.Root, f.Answer.Fresh
+			r.root, r.fresh, r.freshness = f.Answer.Root, f.Answer.Fresh, f.Freshness
 			r.conflicts, r.counted = f.Conflicts, f.Counted
 			taking := op.WithTimeout(ctx, peers.FetchTimeout(d.x))
 			if w.state().Waiting == "" { // else it may be the same root again
@@ -137,7 +139,8 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 // takeAnswer learns a root, and fails unless that holds all that the request asks for.
 func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (runsHeld bool, err error) {
 	root := f.Answer.Root
-	s.ancestry.Summaries.Add(root.Hash, f.Answer.Ancestry)
+	s.x.Seals.Take(f.Answer.Seal)
+	s.meetVoters(ctx, req.Nonce, f)
 	if f.Answer.Spreading {
 		s.broadcast.AwaitFrames(ctx, root, epoch.SpreadTime)
 	}
@@ -224,7 +227,7 @@ func (d *driver) deliver(ctx context.Context, base history.Root, runs []history.
 		}
 		req.needs = append(req.needs, root)
 	}
-	lot, err := d.merger.Stage(ctx, runs)
+	lot, err := builder.Sort(ctx, d.merger, d.x, runs, nil)
 	if err != nil {
 		return err
 	}
@@ -257,14 +260,20 @@ func firstRuns(ctx context.Context, src chunk.Source, base history.Root, runs []
 	return history.WholeInstalments(runs, bytes)[0], err
 }
 
-// newOffer describes the sorted edits of some runs. Jobs may pull from them until withdraw is called.
+// newOffer describes some runs that this station has checked. If they are not small, it holds their sorted edits until withdraw is called.
 func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.Info) (o epoch.Offer, withdraw func(), err error) {
 	s.ancestry.Remember(runs)
-	o, withdraw = epoch.Offer{Runs: runs, Anchors: lot.Anchors}, func() {}
-	if len(runs) > 0 && lot.Rows.Bytes() > builder.InlineBytes {
-		o.Rows, withdraw, err = s.builder.HoldRows(ctx, epoch.NameOfRuns(runs), lot.Rows, lot.Sample)
-	} else if len(runs) > 0 {
-		o.Rows.Inline, err = builder.InlineRows(lot.Rows, builder.Everything)
+	o, withdraw = epoch.Offer{Runs: runs, Held: len(runs) > 0 && lot.Rows.Bytes() > builder.InlineBytes}, func() {}
+	for i, bytes := 0, 0; i < len(runs) && !o.Held && err == nil; i++ {
+		err = s.db.EachRunChunk(ctx, runs[i], func(c chunk.Chunk) error {
+			o.Chunks, bytes = append(o.Chunks, c.Data), bytes+len(c.Data)
+			return nil
+		})
+		o.Held = bytes > builder.InlineBytes
+	}
+	if o.Held && err == nil {
+		o.Chunks = nil
+		withdraw, err = s.builder.HoldLot(ctx, runs, lot)
 	}
 	return o, withdraw, err
 }

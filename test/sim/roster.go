@@ -54,6 +54,13 @@ func (r *roster) SiteOf(id member.ID) string { return string(rune('a' + numberOf
 
 func (r *roster) Copies() int { return member.CopiesFor(member.CopiesBySize, len(r.ids)) }
 
+func (r *roster) Groups() (groups [][]member.ID) {
+	for first := range r.ids {
+		groups = append(groups, slices.Concat(r.ids[first:], r.ids[:first])[:min(r.Copies(), len(r.ids))])
+	}
+	return groups
+}
+
 func (r *roster) Order(key []byte) iter.Seq[member.ID] {
 	h := xxh3.Hash(key)
 	// The group is that of the next station by number, so a change of roster moves only some keys.

@@ -64,6 +64,10 @@ func (m *model) plan(a epoch.Plan) epoch.Planned {
 		}
 		planned.Verdicts = append(planned.Verdicts, v)
 	}
+	planned.SetLots(a.Offers, func(i int) *epoch.Result {
+		rows, anchors := m.sort(a.Offers[i].Runs)
+		return &epoch.Result{Rows: epoch.Rows{Inline: [][]byte{encodeRows(rows)}}, Anchors: anchors}
+	})
 	return planned
 }
 
@@ -211,6 +215,7 @@ func (m *model) edit(commits *epoch.Commits, values map[string]uint64, rows []ro
 		}
 		for ; len(rows) > 0 && rows[0].key == is.key; rows = rows[1:] {
 			r, twin := rows[0], m.commits[rows[0].commit].twin
+			result.Sums.Applied[0] += hashOf(r.key, r.value)
 			if weight += r.weight; !base.has(r.commit) {
 				is.value += r.value
 			}

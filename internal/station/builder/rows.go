@@ -32,29 +32,45 @@ type heldRows struct {
 	pullers atomic.Int32
 
 	mu     sync.Mutex
-	byName map[epoch.Name][]*extsort.Set // any of which will do
+	byName map[epoch.Name][]heldSet // any of which will do
 }
 
-// HoldRows lets jobs pull from a set until withdraw is called, and describes it for the sequencer.
-func (b *Builder) HoldRows(ctx context.Context, name epoch.Name, set *extsort.Set, sample [][]byte) (_ epoch.Rows, withdraw func(), err error) {
+type heldSet struct {
+	set    *extsort.Set
+	sorted *epoch.Result // what a job of sorting reports of it; nil for derived rows
+}
+
+// describe says where the rows of a set lie, for a lead.
+func (b *Builder) describe(ctx context.Context, name epoch.Name, set *extsort.Set, sample [][]byte) (epoch.Rows, error) {
 	cover, err := b.cover(ctx, set)
-	if err != nil {
-		return epoch.Rows{}, nil, err
-	}
-	h := &b.held
+	return epoch.Rows{Name: name, Cover: cover, Sample: sample}, err
+}
+
+// add lets jobs pull from a set until withdraw is called. It may be added more than once.
+func (h *heldRows) add(name epoch.Name, held heldSet) (withdraw func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.byName == nil {
-		h.byName = map[epoch.Name][]*extsort.Set{}
+		h.byName = map[epoch.Name][]heldSet{}
 	}
-	h.byName[name] = append(h.byName[name], set)
-	return epoch.Rows{Name: name, Cover: cover, Sample: sample}, func() {
+	h.byName[name] = append(h.byName[name], held)
+	return sync.OnceFunc(func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if h.byName[name] = slices.DeleteFunc(h.byName[name], func(other *extsort.Set) bool { return other == set }); len(h.byName[name]) == 0 {
+		i := slices.Index(h.byName[name], held)
+		if h.byName[name] = slices.Delete(h.byName[name], i, i+1); len(h.byName[name]) == 0 {
 			delete(h.byName, name)
 		}
-	}, nil
+	})
+}
+
+func (h *heldRows) newest(name epoch.Name) (_ heldSet, ok bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if held := h.byName[name]; len(held) > 0 {
+		return held[len(held)-1], true
+	}
+	return heldSet{}, false
 }
 
 // ServesRows reports whether any job is pulling rows from this station.
@@ -62,15 +78,11 @@ func (b *Builder) ServesRows() bool { return b.held.pullers.Load() > 0 }
 
 // find returns the sets with the given names, or the first name that has none.
 func (h *heldRows) find(names []epoch.Name) (sets []*extsort.Set, gone epoch.Name) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	for _, name := range names {
-		held := h.byName[name]
-		if len(held) == 0 {
+		if held, ok := h.newest(name); !ok {
 			return nil, name
-		}
-		if newest := held[len(held)-1]; !slices.Contains(sets, newest) {
-			sets = append(sets, newest)
+		} else if !slices.Contains(sets, held.set) {
+			sets = append(sets, held.set)
 		}
 	}
 	return sets, gone
@@ -239,17 +251,14 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 	if err != nil {
 		return err
 	}
-	return b.sendRows(ctx, stream, &packer{sets: sets, spans: spans, most: blockBytesFor(sets, len(b.x.Rosters.Roster().Succession()))}, true)
-}
-
-// sendRows sends all that a packer has, and closes it.
-func (b *Builder) sendRows(ctx context.Context, stream *link.Stream, p *packer, large bool) error {
+	pullers := (len(b.x.Rosters.Roster().Succession()) + 1) / 2 // one side
+	p := packer{sets: sets, spans: spans, most: blockBytesFor(sets, pullers)}
 	defer p.close()
 	b.held.pullers.Add(1)
 	defer b.held.pullers.Add(-1)
 	for {
 		var block []byte
-		err := b.scheduler.Do(ctx, large, func() (err error) {
+		err := b.scheduler.Do(ctx, true, func() (err error) {
 			block, err = p.next()
 			return err
 		})

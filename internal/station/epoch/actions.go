@@ -62,8 +62,8 @@ type (
 		Flight Flight
 		Base   history.Root
 		Offers []Offer
-		// Claim is set if Base is another station's word. The plan then fails unless that root is sealed.
-		Claim *Claim
+		// Claimed says that Base is another station's word. The plan then fails unless that root is sealed.
+		Claimed bool
 		// Sequencer is set if the plan is the partner's.
 		Sequencer member.ID
 		// Tip, if set, is a root that the epoch's will hold, for Planned.Holds.
@@ -122,9 +122,9 @@ type (
 	Vote struct {
 		Number  Flight
 		Root    history.Root
-		Seal    *seal.Seal // nil if the root is one of the station's heads, and so has one already
 		Flights []Flight
 		Askers  []member.ID
+		Nonces  []seal.Nonce // of the calls that it answers
 		// Locations go to every station with the root, so that readers find its new segments. Later ones override earlier.
 		Locations []Location
 		// Bases are roots of those flights that will never be published, but that later epochs have started from. Stations
@@ -146,9 +146,6 @@ type (
 		From member.ID
 	}
 )
-
-// A Claim is what shows that a root is sealed. One that the station has listed as settled needs no Seal.
-type Claim struct{ Seal *seal.Seal }
 
 // Warn is for the log.
 type Warn struct {

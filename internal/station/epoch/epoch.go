@@ -27,6 +27,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -44,6 +45,7 @@ type Roster interface {
 	// Copies is how many custodians a key has, if there are so many stations.
 	Copies() int
 	// Groups lists the sets of stations that are some keys' custodians. Each has about as many keys.
+	// A model that lists none is worked as one side, like an only station.
 	Groups() [][]member.ID
 	// SiteOf returns where a station is. Those of one site may be cut off together.
 	SiteOf(member.ID) string
@@ -159,6 +161,8 @@ type Offer struct {
 	// Chunks is all of the runs, if they are small. Otherwise Held says that the station has their edits sorted.
 	Chunks [][]byte `cbor:",omitempty"`
 	Held   bool     `cbor:",omitempty"`
+	// Nonce is the caller's, for the witnesses to sign over.
+	Nonce seal.Nonce `cbor:",omitzero"`
 	// Casual says that the root need not be fresh.
 	Casual bool `cbor:",omitempty"`
 	// WaitsFor lists the stations for want of which the offer was last returned.

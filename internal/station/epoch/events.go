@@ -136,7 +136,6 @@ type (
 	// Sealed answers Countersign.
 	Sealed struct {
 		Flight Flight
-		Seal   *seal.Seal
 		Err    string
 	}
 	// Stalled says that a Plan, Divide or Assemble is waiting for other stations, or no longer is.
@@ -146,11 +145,12 @@ type (
 	}
 	// Voted answers Vote.
 	Voted struct {
-		Number   Flight
-		Ancestry history.AncestrySummary
-		Safe     bool // the root and its log are on two stations
-		Fresh    bool
-		Hopeful  bool // most witnesses answered, so another vote may find a root fresh
+		Number  Flight
+		Seal    seal.Seal
+		Proofs  map[seal.Nonce]seal.Freshness // if it is fresh
+		Safe    bool                          // the root and its log are on two stations
+		Fresh   bool
+		Hopeful bool // most witnesses answered, so another vote may find a root fresh
 	}
 	// Compared answers Compare, with about how many edits each root has that the other lacks.
 	// A count is 0 only if it is proved that there are none.

@@ -85,7 +85,6 @@ type Job struct {
 // sequencer makes the same epochs, and finds their finished jobs by name.
 type Backup struct {
 	Base   history.Root // of the first
-	Seal   *seal.Seal   `cbor:",omitempty"` // of Base, unless that was a head
 	Sides  Sides        `cbor:",omitzero"`
 	Epochs []Batch
 }
@@ -102,8 +101,7 @@ type Batch struct {
 type Uncopied struct {
 	Name   Name
 	Base   history.Root
-	Seal   *seal.Seal `cbor:",omitempty"` // as in Backup
-	Sides  Sides      `cbor:",omitzero"`
+	Sides  Sides `cbor:",omitzero"`
 	Offers []Offer
 	Large  bool `cbor:",omitempty"`
 	// Minor says that it is neither large nor a rebase, so that a replay of it costs only round trips.
@@ -114,7 +112,7 @@ type Uncopied struct {
 // MaxUncopied is how many of them a standby keeps. It drops minor ones first, and then the oldest. Those are replayed if need be.
 const MaxUncopied = 16
 
-// Down is a message from a station that is, or might become, the sequencer. It has one field set, apart from For.
+// Down is a message from a station that is, or might become, the sequencer. It has one field set, apart from Seal and For.
 type Down struct {
 	Heartbeat   *Heartbeat   `cbor:"1,keyasint,omitempty"`
 	Live        *[]Name      `cbor:"2,keyasint,omitempty"` // answers Hello: the jobs of all other epochs may go
@@ -135,8 +133,23 @@ type Down struct {
 	Dismiss    *Flight     `cbor:"16,keyasint,omitempty"` // this assignment is over
 	Explain    *Flight     `cbor:"17,keyasint,omitempty"` // asks for its account
 	Bench      *Bench      `cbor:"19,keyasint,omitempty"` // in place of the last
+	// Seal goes with a message that names a base. The driver adds it, and takes it in.
+	Seal seal.Seal `cbor:"18,keyasint,omitzero"`
 	// For is the station to pass the message on to, if it is about an offer that was relayed.
 	For member.ID `cbor:"20,keyasint,omitzero"`
+}
+
+// Base returns the root that the message's receiver may have to build on, and must first know to be sealed.
+func (d Down) Base() (root history.Root, ok bool) {
+	switch {
+	case d.Assignment != nil:
+		return d.Assignment.Base, d.Assignment.After == 0
+	case d.Backup != nil:
+		return d.Backup.Base, len(d.Backup.Epochs) > 0
+	case d.Uncopied != nil:
+		return d.Uncopied.Base, !d.Uncopied.Minor
+	}
+	return root, false
 }
 
 // Routine reports whether the message may wait until its receiver's next pulse has come.
@@ -188,9 +201,9 @@ type Returned struct {
 // An Answer is a root that was put to the vote after the sequencer had taken
 // the calls' offers. Their station must check that it holds all that they need.
 type Answer struct {
-	Root     history.Root
-	Ancestry history.AncestrySummary
-	Fresh    bool
+	Root  history.Root
+	Seal  seal.Seal `cbor:",omitzero"`
+	Fresh bool
 	// Spreading says that the root is new, and its nodes are on their way to every station.
 	Spreading bool
 	Calls     []Settled
@@ -205,6 +218,8 @@ type Settled struct {
 	Conflicts []settle.Conflicts `cbor:",omitempty"`
 	// Counted says that Conflicts has those of the epoch that brought in all the call's commits, and of every later one up to the root.
 	Counted bool `cbor:",omitempty"`
+	// Freshness proves to the caller that the root is fresh, if it is.
+	Freshness seal.Freshness `cbor:",omitzero"`
 }
 
 // PassedOver is a station that gets no work, although it follows the sequencer.

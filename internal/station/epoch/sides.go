@@ -95,7 +95,6 @@ type Assignment struct {
 	// After is the earlier assignment on whose root this one builds, unless that is sealed.
 	After   Flight `cbor:",omitempty"`
 	Base    history.Root
-	Seal    *seal.Seal    `cbor:",omitempty"` // of Base; the driver adds that of a head
 	Offers  []Offer       `cbor:",omitempty"` // with only the runs to take
 	Holding *history.Root `cbor:",omitempty"` // as in Plan
 	Log     chunk.Hash    // that the sequencer's plan leads to
@@ -108,7 +107,7 @@ type Assignment struct {
 
 // A Stamping is the sequencer's part in a root's ancestry summary.
 type Stamping struct {
-	Seed  uint64          // added by the driver; see history.LineOf
+	Seed  uint64          // added by the driver: see package flight
 	Holds []history.Stamp `cbor:",omitempty"` // that it knows the root to hold
 }
 
@@ -129,7 +128,7 @@ type Outcome struct {
 type Half struct {
 	Terms     seal.Terms
 	Signature []byte
-	Salt      uint64 // see history.LineOf
+	Salt      uint64 // the partner's counterpart of Stamping.Seed
 }
 
 // An Account is who made what on one side. It serves only to guess who is at fault when the sides differ.

@@ -258,11 +258,7 @@ func (p *Partner) plan(f *flight) {
 	}
 	p.numbered++
 	f.number = p.numbered
-	plan := epoch.Plan{Flight: f.number, Base: f.Base, Offers: f.Offers, Holding: f.Holding, Thorough: true, Sequencer: p.sequencer}
-	if f.After == 0 {
-		plan.Claim = &epoch.Claim{Seal: f.Seal}
-	}
-	p.out.Do(plan)
+	p.out.Do(epoch.Plan{Flight: f.number, Base: f.Base, Claimed: f.After == 0, Offers: f.Offers, Holding: f.Holding, Thorough: true, Sequencer: p.sequencer})
 }
 
 // Tick notes that time has passed, and tells the sequencer which flights have got somewhere.

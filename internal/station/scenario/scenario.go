@@ -226,6 +226,9 @@ func (r Roster) Succession() []member.ID { return IDs(string(r)) }
 // Copies implements epoch.Roster.
 func (Roster) Copies() int { return member.MinCopies }
 
+// Groups implements epoch.Roster. There are none, so a sequencer has all the stations on its side.
+func (Roster) Groups() [][]member.ID { return nil }
+
 // SiteOf implements epoch.Roster.
 func (Roster) SiteOf(member.ID) string { return "" }
 

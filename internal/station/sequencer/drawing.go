@@ -26,13 +26,13 @@ type drawing struct {
 	counts [][2]int // by group, its workers on each side
 }
 
-func newDrawing(roster epoch.Roster, workers []member.ID) *drawing {
+func newDrawing(groups [][]member.ID, workers []member.ID) *drawing {
 	d := &drawing{workers: workers, groupsOf: make([][]int, len(workers)), second: make([]bool, len(workers))}
 	places := map[member.ID]int{}
 	for i, id := range workers {
 		places[id] = i
 	}
-	for _, group := range roster.Groups() {
+	for _, group := range groups {
 		for _, id := range group {
 			if i, works := places[id]; works {
 				d.groupsOf[i] = append(d.groupsOf[i], d.groups)

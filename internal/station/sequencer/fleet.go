@@ -34,6 +34,7 @@ type fleet struct {
 	roster     epoch.Roster
 	rosterName epoch.Name
 	succession []member.ID
+	groups     [][]member.ID
 	stations   map[member.ID]*station
 	inOrder    []*station
 	attached   int
@@ -76,7 +77,7 @@ type station struct {
 }
 
 func (f *fleet) setRoster(roster epoch.Roster) {
-	f.roster, f.succession, f.down = roster, roster.Succession(), nil
+	f.roster, f.succession, f.groups, f.down = roster, roster.Succession(), roster.Groups(), nil
 	if name := epoch.NameOfRoster(roster); name != f.rosterName {
 		f.rosterName = name
 		for _, st := range f.listed() {

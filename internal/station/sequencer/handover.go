@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
@@ -62,7 +61,6 @@ type handover struct {
 type scripted struct {
 	name    epoch.Name
 	base    *history.Root // of the first
-	seal    *seal.Seal    // of that
 	calls   []*call
 	carried []epoch.Offer
 }
@@ -75,7 +73,7 @@ func (s *Sequencer) backUp() {
 			continue
 		}
 		if len(backup.Epochs) == 0 {
-			backup.Base, backup.Seal, backup.Sides = f.base, f.baseSeal, s.Sides
+			backup.Base, backup.Sides = f.base, s.Sides
 		}
 		batch := epoch.Batch{Name: f.name, Carried: f.carried}
 		for _, c := range f.calls {
@@ -115,7 +113,7 @@ func (f *flight) minor() bool { return !f.large && f.onto == nil && f.adopted ==
 func (s *Sequencer) backUpPublished(f *flight) {
 	u := f.adopted
 	if u == nil {
-		u = &epoch.Uncopied{Name: f.name, Base: f.base, Seal: f.baseSeal, Sides: f.sides, Offers: slices.Concat(f.carried, f.taken),
+		u = &epoch.Uncopied{Name: f.name, Base: f.base, Sides: f.sides, Offers: slices.Concat(f.carried, f.taken),
 			Large: f.large, Minor: f.minor(), Builders: f.assembler.Owners()}
 	}
 	bytes := 0
@@ -153,7 +151,7 @@ func (s *Sequencer) reviveIf(due func(*epoch.Uncopied) bool) (revived bool) {
 		} else if f.number == 0 && due(f.adopted) {
 			s.flights++
 			f.number, s.repairing, revived = s.flights, append(s.repairing, f), true
-			s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Claim: &epoch.Claim{Seal: f.adopted.Seal}, Offers: f.carried, Thorough: true})
+			s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Claimed: true, Offers: f.carried, Thorough: true})
 		}
 	}
 	return revived
@@ -198,7 +196,7 @@ func (s *Sequencer) resume() {
 		}
 		s.script = append(s.script, next)
 	}
-	s.script[0].base, s.script[0].seal = &backup.Base, backup.Seal
+	s.script[0].base = &backup.Base
 	s.Sides, s.drawn = backup.Sides, true
 	for _, l := range []*lane{&s.small, &s.large} {
 		l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return inScript[c] })
@@ -210,7 +208,7 @@ func (s *Sequencer) follow(f *flight) {
 	next := s.script[0]
 	f.name = next.name // keeps its jobs while it is planned
 	if f.calls, f.carried, f.inherited, s.script = next.calls, next.carried, true, s.script[1:]; next.base != nil {
-		f.base, f.baseSeal = *next.base, next.seal
+		f.base = *next.base
 	}
 }
 

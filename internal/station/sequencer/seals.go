@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
@@ -31,12 +30,11 @@ const (
 // sealing is a flight's dealings with the other side.
 type sealing struct {
 	after    *flight       // on whose root it builds, until that is sealed
-	baseSeal *seal.Seal    // nil for one of the station's heads
 	holding  *history.Root // as in epoch.Plan
 	tries    int           // partners that have failed at it
 	disputes int
 	accounts []epoch.Account // of the tries at which the sides differed
-	seal     *seal.Seal
+	sealed   bool
 	try
 }
 
@@ -60,10 +58,10 @@ type answer struct {
 	asked               bool // for the seal or the account
 }
 
-func (f *flight) isUnsealed() bool { return f.seal == nil }
+func (f *flight) isUnsealed() bool { return !f.sealed }
 
 func (s *Sequencer) unsealed() []*flight {
-	return slices.DeleteFunc(s.inLanes(), func(f *flight) bool { return !f.isUnsealed() })
+	return slices.DeleteFunc(s.inLanes(), func(f *flight) bool { return f.sealed })
 }
 
 // newAssignment describes a flight that has just been planned.
@@ -87,7 +85,7 @@ func (s *Sequencer) assign(f *flight, again bool) {
 		return
 	}
 	a := *f.assignment
-	if a.Base, a.Seal, a.Again = f.base, f.baseSeal, again || f.inherited; f.after != nil {
+	if a.Base, a.Again = f.base, again || f.inherited; f.after != nil {
 		a.After = f.after.number
 	}
 	s.sendMuster()
@@ -105,7 +103,7 @@ func (s *Sequencer) rewind(f *flight) {
 // takeOutcome takes what the partner says of a flight.
 func (s *Sequencer) takeOutcome(from member.ID, o epoch.Outcome) {
 	f := s.flight(o.Flight)
-	if from != s.Partner || f == nil || f.assignment == nil || !f.isUnsealed() {
+	if from != s.Partner || f == nil || f.assignment == nil || f.sealed {
 		return
 	}
 	switch f.partnerLacks = o.Lacks; {
@@ -180,10 +178,10 @@ func (s *Sequencer) able() []member.ID {
 	return slices.DeleteFunc(slices.Clone(s.succession), func(id member.ID) bool { return s.fitnessOf(id) == unable })
 }
 
-// Sealed takes a flight's seal, or why the partner's half is of no use.
+// Sealed says that a flight has its seal, or why the partner's half is of no use.
 func (s *Sequencer) Sealed(now epoch.Time, e epoch.Sealed) {
 	f := s.flight(e.Flight)
-	if s.now = now; f == nil || !f.isUnsealed() {
+	if s.now = now; f == nil || f.sealed {
 		return
 	}
 	defer s.advance(now)
@@ -193,11 +191,11 @@ func (s *Sequencer) Sealed(now epoch.Time, e epoch.Sealed) {
 		}
 		return
 	}
-	f.seal, f.assignment.Offers = e.Seal, nil
+	f.sealed, f.assignment.Offers = true, nil
 	f.assembler.Twinned()
 	for _, later := range s.inLanes() {
 		if later.after == f {
-			later.after, later.baseSeal = nil, f.seal
+			later.after = nil
 		}
 	}
 	if f.large {

@@ -76,7 +76,6 @@ import (
 	"time"
 
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
@@ -92,7 +91,6 @@ type Sequencer struct {
 	heads     []history.Root
 	pastHeads []chunk.Hash // the latest, oldest first
 	flights   epoch.Flight // how many there have been
-	oneSided  bool         // for tests of the lanes: it works like an only station, whatever the roster
 	*term                  // nil unless it leads
 }
 
@@ -101,7 +99,6 @@ type term struct {
 	began   epoch.Time
 	started bool // the stations have had time to attach
 	tip     history.Root
-	tipSeal *seal.Seal // nil if the tip is one of the station's heads
 	calls   map[callID]*call
 
 	small, large lane

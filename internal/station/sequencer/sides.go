@@ -71,7 +71,7 @@ func (s *Sequencer) pickWorkers() (workers []member.ID, worst fitness) {
 
 // isOnly reports whether the atlas has no other station.
 func (s *Sequencer) isOnly() bool {
-	return s.oneSided || !slices.ContainsFunc(s.succession, func(id member.ID) bool { return id != s.self })
+	return len(s.groups) == 0 || !slices.ContainsFunc(s.succession, func(id member.ID) bool { return id != s.self })
 }
 
 // hasSides reports whether epochs can be cut.
@@ -117,7 +117,7 @@ func (s *Sequencer) isManned(worst fitness) bool {
 
 // draw returns new sides. Unless it must, it does so only if they are worth a pause in the lanes.
 func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
-	d := newDrawing(s.roster, workers)
+	d := newDrawing(s.groups, workers)
 	d.set(func(i int) bool { return s.Sides.OnSecond(workers[i]) })
 	present := d.flaw()
 	if d.search(s.roster, s.Sides); !must && d.flaw()+d.groups/50 >= present {
