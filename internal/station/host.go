@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
@@ -35,6 +36,15 @@ func (h host) Withholds() bool               { return h.s.loss().Any() }
 func (h host) PeerWithholds()                { h.s.inquire() }
 func (h host) PeerRestarted()                { h.s.inbox.DoubtCopies() }
 func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
+
+func (h host) Foresee(steps func() int64) *builder.Foresight { return h.s.builder.Foresee(steps) }
+
+func (h host) Sides() epoch.Sides {
+	d := h.s.driver
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.machine.Sides()
+}
 
 func (h host) QueriedWithin(d time.Duration) bool {
 	return peers.ServedWithin(h.s.x, d, "deliver", "parcel", "recipes")

@@ -282,6 +282,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return result, err
 	}
 	req.Nonce = c.hello.Nonce
+	req.Sorter = upload.Sorter()
 	if err := upload.Secure(op.WithTimeout(s.ctx, peers.FetchTimeout(s.x)), runs); err != nil {
 		withdraw()
 		return result, err

@@ -41,14 +41,14 @@ func TestTheInlineRowsOfAnEpochAreBounded(t *testing.T) {
 	var e assembler.Epoch
 	block := make([]byte, 2<<20)
 	for n := range 50 {
-		e.Offers = append(e.Offers, epoch.Offer{Station: scenario.IDs("a")[0], Runs: []history.Info{numberedRun(n, 0)}, Rows: epoch.Rows{Inline: [][]byte{block}}})
+		e.Lots = append(e.Lots, epoch.Lot{Runs: []history.Info{numberedRun(n, 0)}, Sorted: &epoch.Result{Rows: epoch.Rows{Inline: [][]byte{block}}}})
 	}
 	w, _, divide := begin(e)
 	edits := 0
 	for _, in := range divide.Inputs {
 		edits += in.Rows.InlineBytes()
 	}
-	if len(divide.Inputs) != len(e.Offers) || edits > epoch.MaxInline {
+	if len(divide.Inputs) != len(e.Lots) || edits > epoch.MaxInline {
 		t.Errorf("%d inputs have %d bytes of edits inline", len(divide.Inputs), edits)
 	}
 	divided := epoch.Divided{Stage: epoch.Documents, Touches: make([]epoch.Bits, len(divide.Inputs))}

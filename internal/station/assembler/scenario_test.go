@@ -28,7 +28,8 @@ import (
 //	epoch 1@g 2@h             starts an epoch on {0}, from commits that g and h have sorted; "3" alone is unsorted.
 //	                          It may be "large" or "patient", or have a "partial" base, a job "found=D-abc@c", or stations
 //	                          "down=gh", or leave alone its "sequencer=a". It is a replay if some segments are "lost=D-abc,I-def",
-//	                          or the nodes of a root's "top=01"
+//	                          or the nodes of a root's "top=01". Some stations may be "across=abc", on the other side from its lead j
+//	twinned                   says that the other side has the same root; it may have only a part of "D-abc"
 //	base                      makes the base whole
 //	uncopied D-abc@h          says that h has built that old segment, and its custodians may not have it yet
 //	divided D-abc D-def       answers Divide; D-abc<run1 needs only those rows, D-def*9 weighs 9 times as much,
@@ -173,6 +174,11 @@ func (w *world) Do(c scenario.Command) bool {
 			w.down = slices.DeleteFunc(w.down, func(other member.ID) bool { return other == id })
 			w.assembler.Attached(w.Now, id, jobs)
 		}
+	case "twinned":
+		w.assembler.Complement(w.Now, bytes.Fields([]byte(c.Word(1))))
+		if w.assembler.Whole() {
+			w.assembler.Twinned()
+		}
 	case "distrust":
 		w.suspected = scenario.IDs(c[1])
 	case "spare":
@@ -220,6 +226,9 @@ func (w *world) start(c scenario.Command) {
 	w.labels, w.down, w.spared, w.ended = map[epoch.Name]string{}, scenario.IDs(c.Value("down")), nil, ""
 	w.builders = map[chunk.Hash]assembler.Builder{}
 	e := assembler.Epoch{Large: c.Has("large"), Patient: c.Has("patient"), Log: scenario.Root("0").Log, Commits: epoch.Commits{Base: scenario.Root("0")}}
+	if other := c.Value("across"); other != "" {
+		e.Here, e.Sides = scenario.IDs("j")[0], epoch.NewSides(0, scenario.IDs(other))
+	}
 	e.Spare = append(scenario.IDs(c.Value("sequencer")), member.ID{})[0]
 	if e.Partial = c.Has("partial"); e.Partial {
 		e.Base = scenario.Partial(e.Base)
@@ -245,10 +254,20 @@ func (w *world) start(c scenario.Command) {
 				continue
 			}
 			source, _ := w.source("run" + word)
-			e.Offers = append(e.Offers, epoch.Offer{Station: source.Holder, Runs: runs, Rows: epoch.Rows{Name: source.Name}})
+			e.Lots = append(e.Lots, epoch.Lot{Holders: []member.ID{source.Holder}, Runs: runs})
 		}
 	}
 	w.assembler = assembler.New(w.Now, e, w, &w.out)
+	for _, action := range w.out.Take() { // a station that has the rows says so at once
+		sent, _ := action.(epoch.SendDown)
+		if slices.ContainsFunc(e.Lots, func(lot epoch.Lot) bool {
+			return lot.Holders[0] == sent.To && epoch.NameOfRuns(lot.Runs) == sent.Order.Name
+		}) {
+			w.assembler.Report(w.Now, sent.To, epoch.Report{Name: sent.Order.Name, Result: &epoch.Result{Rows: epoch.Rows{Name: sent.Order.Name}}})
+		} else {
+			w.out.Do(action)
+		}
+	}
 }
 
 func (w *world) divided(words []string) epoch.Divided {
@@ -265,7 +284,7 @@ func (w *world) divided(words []string) epoch.Divided {
 			tasks[0].Old = []prolly.Subtree{segment(old, "old")}
 		}
 		e.Tasks.Add(tasks[0])
-		e.Weights = append(e.Weights, usualRows*int(scenario.Number(cmp.Or(weight, "1"))))
+		e.Weights = append(e.Weights, max(usualRows*int(scenario.Number(cmp.Or(weight, "1"))), epoch.TaskRows))
 		for i, in := range w.divide.Inputs {
 			if in.Rows.Held() && strings.HasPrefix(w.labels[in.Rows.Name], needs) {
 				e.Touches[i].Set(t)
@@ -347,5 +366,5 @@ func (w *world) showOrder(to member.ID, o *epoch.Order) {
 	found := scenario.Join(o.Locations, " and ", func(at epoch.Location) string {
 		return string(bytes.Join(at.Anchors, []byte(","))) + " at " + scenario.Letters(at.Station)
 	})
-	w.Say("order %s to do %s%s%s", to, label, scenario.If(manifest != "", ", from "+manifest), scenario.If(found != "", "; it finds "+found))
+	w.Say("order %s to do %s%s%s", to, label+scenario.If(o.Partly != nil, " in part"), scenario.If(manifest != "", ", from "+manifest), scenario.If(found != "", "; it finds "+found))
 }

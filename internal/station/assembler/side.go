@@ -75,6 +75,43 @@ func (a *Assembler) LocationsAlone() []epoch.Location {
 	return a.locations(func(sh *share, i int) bool { return sh.alone.Has(i) })
 }
 
+// Partly returns the anchors of the segments of which this side has only a part.
+func (a *Assembler) Partly() (anchors [][]byte) {
+	for _, at := range a.locations(func(sh *share, i int) bool { return sh.partly.Has(i) }) {
+		anchors = append(anchors, at.Anchors...)
+	}
+	return anchors
+}
+
+// Complement takes the other side's Partly, once both have the root. The two leads may have seen the stations
+// differently, so it has those segments built again that neither has whole.
+func (a *Assembler) Complement(now epoch.Time, anchors [][]byte) {
+	lacked := map[string]bool{}
+	for _, anchor := range anchors {
+		lacked[string(anchor)] = true
+	}
+	for st, sh := range a.shares() {
+		for i := 0; i < len(sh.tasks) && len(lacked) > 0; i++ {
+			if !lacked[string(st.tasks.Anchor(sh.tasks[i]))] {
+				continue
+			} else if sh.only = true; sh.partly.Has(i) {
+				sh.lose("neither side has all of a segment")
+			}
+		}
+	}
+	a.advance(now)
+}
+
+// Whole reports whether every segment is on the disk of one side or the other, as far as is known.
+func (a *Assembler) Whole() bool {
+	for _, sh := range a.shares() {
+		if sh.only && sh.partly != nil && !sh.safe() {
+			return false
+		}
+	}
+	return true
+}
+
 // twin is what is known of the other side's copy of the new segments.
 type twin struct{ built, doubted bool }
 
@@ -87,7 +124,7 @@ func (a *Assembler) doubtTwin(id member.ID) {
 }
 
 func (sh *share) twinned() bool {
-	return sh.stage.twin.built && !sh.stage.twin.doubted && sh.result != nil && sh.alone == nil
+	return sh.stage.twin.built && !sh.stage.twin.doubted && sh.result != nil && !sh.only
 }
 
 // Account says who has made what so far.

@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/task"
-	"tidewater/internal/store/extsort"
 )
 
 func TestJob_HoldsTheRowsThatItHasBorrowed(t *testing.T) {
@@ -20,11 +19,11 @@ func TestJob_HoldsTheRowsThatItHasBorrowed(t *testing.T) {
 	w := rows.NewWriter()
 	must(0, w.Add([]byte("key"), []byte("row")))
 	must(0, w.Close())
-	b.held.byName = map[epoch.Name][]*extsort.Set{name: {rows}}
+	b.held.add(name, heldSet{set: rows})
 	j := b.beginJob(epoch.Fetch{Order: &epoch.Order{Inputs: []epoch.Input{{Name: name, Sources: []epoch.Source{{Name: name}}}}}})
 	defer b.tasks.Wait()
 	defer b.dropJob(j.attempt)
-	rows.Close() // as their call does, once they have lingered
+	rows.Close() // as their job does, once it is dropped
 	it := j.local[name].Read(nil, nil)
 	defer it.Close()
 	if !it.Next() {

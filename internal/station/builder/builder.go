@@ -4,7 +4,7 @@
 // (oldsegments.go), pulls its rows from the stations that hold them (job.go), and applies the one to the other.
 // Rows come in key order, so the building starts before they have all arrived (inflow.go).
 //
-// A station holds rows for others to pull (rows.go): the edits of a large call (sorting.go), and the changes to
+// A station holds rows for others to pull (rows.go): the edits of a large call (sorting.go, foresight.go), and the changes to
 // the indexes that a job of documents has derived. Rows travel in packed blocks (rowblock.go).
 package builder
 
@@ -44,9 +44,10 @@ type Builder struct {
 	tasks     *task.Group
 	scheduler *task.Scheduler
 
-	jobs    map[epoch.Attempt]*job
-	held    heldRows
-	missing missingSegments
+	jobs       map[epoch.Attempt]*job
+	held       heldRows
+	foresights foresights
+	missing    missingSegments
 }
 
 // New returns a builder that has no jobs.

@@ -10,7 +10,6 @@ import (
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
-	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
@@ -23,10 +22,6 @@ type unsigned struct{}
 func (unsigned) PublicKey() (key [32]byte) { return key }
 func (unsigned) Credential() []byte        { return nil }
 func (unsigned) Sign([]byte) []byte        { return make([]byte, 64) }
-
-type leaderlessHost struct{ deafHost }
-
-func (leaderlessHost) Sequencer() (id member.ID) { return id }
 
 func TestAJobListsNoMoreIDsOfConflictsThanFit(t *testing.T) {
 	const writers = 15
@@ -59,8 +54,8 @@ func TestAJobListsNoMoreIDsOfConflictsThanFit(t *testing.T) {
 			return prolly.BuildSegment(ctx, merger.Source(t), store, t.Span, t.Old, e)
 		},
 	}
-	j := &job{Builder: &Builder{host: leaderlessHost{}, merger: merger}}
-	result := must(j.applyDocuments(ctx, &epoch.Commits{Plan: plan, Base: empty}, work, nil))
+	j := &job{Builder: &Builder{merger: merger}}
+	result := must(j.applyDocuments(ctx, &epoch.Order{Commits: &epoch.Commits{Plan: plan, Base: empty}}, work, nil))
 	counted, listed := 0, 0
 	for _, c := range result.Conflicts {
 		counted, listed = counted+int(c.Count), listed+len(c.IDs)

@@ -300,16 +300,17 @@ func (j *job) apply(ctx context.Context, order *epoch.Order, rows []*extsort.Set
 		work.Consume = len(peers.Others(j.x)) == 0 // else others may be reading the same rows
 		return j.merger.Indexes(ctx, work)
 	}
-	return j.applyDocuments(ctx, order.Commits, work, derived)
+	return j.applyDocuments(ctx, order, work, derived)
 }
 
-func (j *job) applyDocuments(ctx context.Context, c *epoch.Commits, work settle.Job, derived *extsort.Set) (settle.Outcome, error) {
+func (j *job) applyDocuments(ctx context.Context, order *epoch.Order, work settle.Job, derived *extsort.Set) (settle.Outcome, error) {
+	c := order.Commits
 	// The base is seldom published yet, so reading its log would cost round trips. Only forks need it.
 	var forks history.Root
 	if work.Base, work.Partial = c.Base, c.Partial; c.Forked {
 		forks = c.Base
 	}
-	src := j.merger.Reader.Source(nil, j.order.Lead)
+	src := j.merger.Reader.Source(nil, order.Lead)
 	plan, err := PlanOf(ctx, src, c)
 	if err != nil {
 		return settle.Outcome{}, err

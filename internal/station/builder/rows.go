@@ -37,7 +37,7 @@ type heldRows struct {
 
 type heldSet struct {
 	set    *extsort.Set
-	sorted *epoch.Result // what a job of sorting reports of it; nil for derived rows
+	sorted *sortedLot // nil for derived rows
 }
 
 // describe says where the rows of a set lie, for a lead.

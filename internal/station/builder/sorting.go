@@ -22,14 +22,24 @@ func Sort(ctx context.Context, merger settle.Merger, x *exchange.Exchange, runs 
 	})
 }
 
+// A sortedLot is what a job of sorting reports.
+type sortedLot struct {
+	epoch.Result
+	taken func() // may be nil; is called when a job has taken the rows over
+}
+
 // HoldLot keeps the sorted edits of runs that this station has checked, for a job to find, until withdraw is called.
 func (b *Builder) HoldLot(ctx context.Context, runs []history.Info, lot *settle.Lot) (withdraw func(), err error) {
+	return b.holdLot(ctx, runs, lot, nil)
+}
+
+func (b *Builder) holdLot(ctx context.Context, runs []history.Info, lot *settle.Lot, taken func()) (withdraw func(), err error) {
 	name := epoch.NameOfRuns(runs)
 	rows, err := b.describe(ctx, name, lot.Rows, lot.Sample)
 	if err != nil {
 		return nil, err
 	}
-	return b.held.add(name, heldSet{lot.Rows, &epoch.Result{Rows: rows, Anchors: lot.Anchors}}), nil
+	return b.held.add(name, heldSet{lot.Rows, &sortedLot{epoch.Result{Rows: rows, Anchors: lot.Anchors}, taken}}), nil
 }
 
 // sort does an order to sort. It takes over the rows if the station has them already.
@@ -37,10 +47,14 @@ func (j *job) sort(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 	if order.Name != epoch.NameOfRuns(order.Runs) {
 		return nil, errors.New("the order is not named for its runs")
 	}
-	if held, ok := j.held.newest(order.Name); ok {
+	j.awaitForesight(ctx, order.Runs)
+	if held, ok := j.held.newest(order.Name); ok && held.sorted != nil {
 		if giveBack, ok := held.set.Borrow(); ok {
 			j.free = append(j.free, giveBack, j.held.add(order.Name, held))
-			return held.sorted, nil
+			if held.sorted.taken != nil {
+				held.sorted.taken()
+			}
+			return &held.sorted.Result, nil
 		}
 	}
 	lot, err := Sort(ctx, j.merger, j.x, order.Runs, nil)
@@ -54,5 +68,5 @@ func (j *job) sort(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 	}
 	j.free = append(j.free, withdraw)
 	held, _ := j.held.newest(order.Name)
-	return held.sorted, nil
+	return &held.sorted.Result, nil
 }

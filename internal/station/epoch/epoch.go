@@ -161,6 +161,8 @@ type Offer struct {
 	// Chunks is all of the runs, if they are small. Otherwise Held says that the station has their edits sorted.
 	Chunks [][]byte `cbor:",omitempty"`
 	Held   bool     `cbor:",omitempty"`
+	// Sorter is a station on the other side that may have them sorted too.
+	Sorter member.ID `cbor:",omitzero"`
 	// Nonce is the caller's, for the witnesses to sign over.
 	Nonce seal.Nonce `cbor:",omitzero"`
 	// Casual says that the root need not be fresh.
@@ -213,9 +215,9 @@ func WithinInline(offers []Offer) []Offer {
 
 // A Lot is some runs whose edits are sorted together.
 type Lot struct {
-	Runs   []history.Info
-	Sorted *Result   // inline, if the lead has done that itself
-	Holder member.ID // or else a station that is said to have them sorted, if any is
+	Runs    []history.Info
+	Sorted  *Result     // inline, if the lead has done that itself
+	Holders []member.ID // or else stations that are said to have them sorted
 }
 
 // Edits counts the edits of the offer's runs.
@@ -337,6 +339,8 @@ type Failure struct {
 	WaitsFor []member.ID `cbor:",omitempty"`
 	// Lacked, for data that is late, is as in a Report.
 	Lacked []chunk.Hash `cbor:"-"`
+	// Lone is the station that has failed at one job again and again, if its side had no other to try.
+	Lone member.ID `cbor:"-"`
 }
 
 // A FailureKind says what would help.

@@ -181,7 +181,7 @@ func (p *Planned) SetLots(offers []Offer, sorted func(offer int) *Result) {
 		switch {
 		case !p.Verdicts[i].Used:
 		case o.Held:
-			p.Lots = append(p.Lots, Lot{Runs: o.Runs, Holder: o.Station})
+			p.Lots = append(p.Lots, Lot{Runs: o.Runs, Holders: []member.ID{o.Station, o.Sorter}})
 		case len(o.Chunks) > 0:
 			p.Lots = append(p.Lots, Lot{Runs: o.Runs, Sorted: sorted(i)})
 		default:

@@ -118,7 +118,9 @@ type Outcome struct {
 	Lacks   string   `cbor:",omitempty"` // why its side stands still, if that is for want of old segments
 	Half    *Half    `cbor:",omitempty"`
 	Failure *Failure `cbor:",omitempty"`
-	// Locations comes with Half. It has the segments of which the sequencer's side may have only a part.
+	// These come with Half: the anchors of the segments of which the partner's side has only a part, and
+	// where those are of which the sequencer's side may have.
+	Partly    [][]byte   `cbor:",omitempty"`
 	Locations []Location `cbor:",omitempty"`
 	// Account comes when it is asked for, and with a failure of the sums.
 	Account *Account `cbor:",omitempty"`
@@ -172,7 +174,7 @@ func (a Account) Against(other Account) []member.ID {
 		})}
 		switch builders := differing.Stations(); {
 		case a.Took[stage] != other.Took[stage] && len(builders) == 1:
-			return append(a.Stations(stage-1), builders...)
+			return append(slices.DeleteFunc(a.Stations(stage-1), func(id member.ID) bool { return id == builders[0] }), builders...)
 		case a.Took[stage] != other.Took[stage]: // one station's fault shows at several builders only if it gave them their rows
 			return a.Stations(stage - 1)
 		case len(builders) > 0:

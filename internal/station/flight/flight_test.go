@@ -153,7 +153,7 @@ func (l *largeFleet) settle() {
 	}
 	// One offer stands for all the calls, as the sequencer would start on the first alone.
 	l.calls, l.derived = l.calls+1, nil
-	offer := epoch.Offer{Call: l.calls, Rows: l.rows(epoch.Name{1}, base.Top, true, 50_000, 10_000)}
+	offer, sorted := epoch.Offer{Call: l.calls, Held: true}, l.rows(epoch.Name{1}, base.Top, true, 50_000, 10_000)
 	var plan history.Plan
 	for range fleetCalls {
 		run := history.Info{Hash: l.hash(), First: 1, Last: 1, Tip: l.hash(), Parent: history.Settled(base.Hash), Edits: 100_000}
@@ -166,6 +166,7 @@ func (l *largeFleet) settle() {
 			planned := epoch.Planned{Flight: a.Flight, Log: a.Base.Log}
 			if len(a.Offers) > 0 {
 				planned.Plan, planned.Log, planned.Verdicts = plan, l.hash(), []epoch.Verdict{{Used: true}}
+				planned.Lots = []epoch.Lot{{Runs: offer.Runs, Sorted: &epoch.Result{Rows: sorted}}}
 				planned.PackedPlan = sure(builder.PackPlan(l.store, plan))
 			}
 			l.machine.Planned(0, planned)

@@ -52,7 +52,7 @@ func (f *flight) sortInline(ctx context.Context, runs []history.Info, src chunk.
 // sortRest sorts here the runs that no offer has, if they are few and the store has them. That saves its side two round trips.
 func (f *flight) sortRest(ctx context.Context, p *epoch.Planned) {
 	runs := history.Distinct(slices.Clone(p.Unsorted))
-	if len(runs) == 0 {
+	if len(runs) == 0 || slices.ContainsFunc(runs, func(r history.Info) bool { return !f.store.Has(r.Hash) }) {
 		return
 	}
 	if sorted, _ := f.sortInline(ctx, runs, f.store); sorted != nil { // or else a job does, and meets any error

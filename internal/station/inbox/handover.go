@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,7 @@ type Upload struct {
 	replication *replication
 	securing    atomic.Bool
 	holders     map[string][]member.ID // by the runs' keys
+	sorter      member.ID              // on the other side; it gets all the runs
 	runs        []*takenRun
 }
 
@@ -170,11 +172,20 @@ func (u *Upload) takeRun(ctx context.Context, checkers *errgroup.Group, l exchan
 func (u *Upload) relayTo(key []byte) func(chunk.Chunk) {
 	if u.replication == nil {
 		u.replication, u.holders = u.ib.newReplication(relayMethod(u.bulk), u.relayed), map[string][]member.ID{}
+		if u.bulk {
+			u.sorter = u.ib.pickSorter(key)
+		}
+		if !u.sorter.IsZero() {
+			u.replication.to(u.sorter).post(relayed{Sort: true}, 0)
+		}
 	}
 	if _, ok := u.holders[string(key)]; !ok {
 		holders := u.ib.copyHolders(key, nil, member.MinCopies)
 		if u.bulk {
 			holders = holders[:min(len(holders), exchange.RelayedTo)]
+		}
+		if !u.sorter.IsZero() && !slices.Contains(holders, u.sorter) {
+			holders = append(holders, u.sorter)
 		}
 		u.holders[string(key)] = holders
 	}
@@ -230,6 +241,9 @@ func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, bloc
 	taken.info = history.NewInfo(h, run, commits)
 	return nil
 }
+
+// Sorter returns the station that has been asked to sort the runs too, if any has.
+func (u *Upload) Sorter() member.ID { return u.sorter }
 
 // Edited returns the range of the ids in the runs that Take has checked.
 func (u *Upload) Edited() (all exchange.IDRange) {

@@ -32,6 +32,7 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
@@ -71,6 +72,8 @@ type relayed struct {
 	Caller *member.Member `cbor:"3,keyasint,omitempty"`
 	// Taker is, with Run, the station to ask whether that is in hand, unless it is the sender. It is seldom a custodian.
 	Taker member.ID `cbor:"4,keyasint,omitzero"`
+	// Sort comes first and alone, and asks the receiver to sort what follows.
+	Sort bool `cbor:"5,keyasint,omitempty"`
 }
 
 // A sighting is when the inbox first found a run, and since when it has left that to others without a word.
@@ -88,6 +91,10 @@ type Host interface {
 	HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error
 	// Settle has runs that the store holds settled, and waits for that.
 	Settle(ctx context.Context, runs []history.Info) error
+	// Sides returns those that the sequencer last told of.
+	Sides() epoch.Sides
+	// Foresee begins a sort that no job has asked for yet.
+	Foresee(steps func() int64) *builder.Foresight
 	// TokenHolder returns the one member that a token has made, which is r's if the token is new.
 	TokenHolder(ctx context.Context, r custody.Redemption) (member.ID, error)
 }
@@ -155,6 +162,9 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 		}
 	}
 	stream.Watch(0, heartbeat)
+	var sorting *foresort
+	var handedOver []history.Info
+	defer func() { sorting.end(handedOver) }()
 	for {
 		var m relayed
 		if err := stream.Recv(&m); err == io.EOF {
@@ -167,10 +177,14 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 			return op.BadInput("a relayed run is malformed")
 		} else if m.Run != nil {
 			runs, takers[m.Run.Hash] = append(runs, *m.Run), cmp.Or(m.Taker, stream.Peer().ID)
+		} else if m.Sort && sorting == nil {
+			sorting = ib.newForesort()
 		} else if m.Caller == nil {
-			if err := ib.store.PutFrame(chunk.Raw(chunk.New(m.Chunk))); err != nil {
+			c := chunk.New(m.Chunk)
+			if err := ib.store.PutFrame(chunk.Raw(c)); err != nil {
 				return err
 			}
+			sorting.take(c)
 		}
 		if m.Caller != nil && ib.roster().Revoked(*m.Caller) {
 			return op.Unreachable("%s %s is %w", m.Caller.Role, m.Caller.ID, member.ErrRevoked)
@@ -186,6 +200,7 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 		return err
 	}
 	defer ib.noteTakers(takers)
+	handedOver = runs
 	return ib.admit(runs)
 }
 

@@ -95,9 +95,9 @@ func (w *world) Do(c scenario.Command) bool {
 		}
 	case "submit":
 		offer := epoch.Offer{Call: first, Runs: scenario.Runs(scenario.If(!c.Has("empty"), c[1]), 1)}
-		offer.Rows.Name = scenario.Name(scenario.If(c.Has("large"), c[1]))
+		offer.Held = c.Has("large")
 		if c.Has("bulky") {
-			offer.Rows.Cover.Cells = bulk
+			offer.Chunks = [][]byte{bulk}
 		}
 		w.step(epoch.Submit{Offer: offer})
 	case "withdraw":

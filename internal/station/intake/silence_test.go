@@ -14,6 +14,7 @@ type pairOfStations [2]member.ID
 
 func (p pairOfStations) Succession() []member.ID          { return p[:] }
 func (pairOfStations) SiteOf(member.ID) string            { return "" }
+func (pairOfStations) Groups() [][]member.ID              { return nil }
 func (pairOfStations) Copies() int                        { return member.MinCopies }
 func (p pairOfStations) Order([]byte) iter.Seq[member.ID] { return slices.Values(p[:]) }
 
@@ -58,6 +59,7 @@ type manyStations []member.ID
 
 func (s manyStations) Succession() []member.ID          { return s }
 func (manyStations) SiteOf(member.ID) string            { return "" }
+func (manyStations) Groups() [][]member.ID              { return nil }
 func (manyStations) Copies() int                        { return member.MinCopies }
 func (s manyStations) Order([]byte) iter.Seq[member.ID] { return slices.Values(s) }
 

@@ -21,24 +21,26 @@ import (
 //	pulled E1 b              ends a pull well; "at=k" breaks it at key k, and "gone=x" for want of rows x
 //	moved E1                 says that its work has got somewhere
 //	follow t                 changes the sequencer, and "follow" leaves it with none
+//	join p                   names the partner. An order or a release may be "from=p", and an order have "second=pm" on that side
 //	jobs                     shows what a new sequencer would be told
 //	release E                ends an epoch, and "live E F" all but these
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine {
 		w := &world{Script: s, attempts: map[string]epoch.Attempt{}, jobs: map[epoch.Attempt]string{}, pulls: map[string]int{}}
 		w.owner = owner.New(member.ID{'m'}, &w.out)
-		w.owner.Follow(member.ID{'s'})
+		w.Do(scenario.Command{"follow", "s"})
 		return w
 	})
 }
 
 type world struct {
 	*scenario.Script
-	out      epoch.Outbox
-	owner    *owner.Owner
-	attempts map[string]epoch.Attempt // the latest at each job
-	jobs     map[epoch.Attempt]string
-	pulls    map[string]int // the latest, by job and holder
+	sequencer member.ID
+	out       epoch.Outbox
+	owner     *owner.Owner
+	attempts  map[string]epoch.Attempt // the latest at each job
+	jobs      map[epoch.Attempt]string
+	pulls     map[string]int // the latest, by job and holder
 }
 
 func (w *world) Tick() {
@@ -57,7 +59,7 @@ func (w *world) Do(c scenario.Command) bool {
 	}
 	switch c[0] {
 	case "order":
-		w.owner.Order(w.Now, orderOf(c))
+		w.owner.Order(w.Now, w.sender(c), orderOf(c))
 	case "fetched":
 		w.owner.Fetched(w.Now, epoch.Fetched{Attempt: attempt, Failure: failure})
 	case "pulled":
@@ -68,11 +70,14 @@ func (w *world) Do(c scenario.Command) bool {
 	case "moved":
 		w.owner.Moved(w.Now, epoch.Moved{Attempt: attempt})
 	case "follow":
-		w.owner.Follow(append(scenario.IDs(c.Word(1)), member.ID{})[0])
+		w.sequencer = append(scenario.IDs(c.Word(1)), member.ID{})[0]
+		w.owner.Follow(w.sequencer)
+	case "join":
+		w.owner.Join(w.Now, append(scenario.IDs(c.Word(1)), member.ID{})[0])
 	case "jobs":
 		w.Say("jobs: %s", scenario.Join(w.owner.Jobs(), " ", func(j epoch.Job) string { return scenario.Spell(j.Name) }))
 	case "release":
-		w.owner.Release(scenario.Name(c[1]))
+		w.owner.Release(w.sender(c), scenario.Name(c[1]))
 	case "live":
 		var live []epoch.Name
 		for _, word := range c[1:] {
@@ -85,8 +90,13 @@ func (w *world) Do(c scenario.Command) bool {
 	return true
 }
 
+func (w *world) sender(c scenario.Command) member.ID {
+	return append(scenario.IDs(c.Value("from")), w.sequencer)[0]
+}
+
 func orderOf(c scenario.Command) *epoch.Order {
 	order := &epoch.Order{Epoch: scenario.Name(c[1][:1]), Name: scenario.Name(c[1]), Hold: c.Has("hold"), Urgent: c.Has("urgent")}
+	order.Sides = epoch.NewSides(0, scenario.IDs(c.Value("second")))
 	if key := c.Value("key"); key != "" {
 		order.Tasks = []prolly.Task{{Span: prolly.Span{Lo: []byte(key)}}}
 	}

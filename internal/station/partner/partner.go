@@ -189,7 +189,7 @@ func (p *Partner) Step(now epoch.Time, number epoch.Flight, event epoch.Event) {
 		f.stalled = e.Waits
 	case epoch.Signed:
 		f.ended = true
-		p.tell(f, epoch.Outcome{Half: &e.Half, Locations: f.assembler.LocationsAlone()})
+		p.tell(f, epoch.Outcome{Half: &e.Half, Partly: f.assembler.Partly(), Locations: f.assembler.LocationsAlone()})
 	}
 	p.advance()
 }

@@ -6,40 +6,59 @@ import (
 
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 // If the sides come to different roots, the leads' accounts show who built the first segments that differ, and who gave
 // them their rows. The same epoch is then made again on new sides, without some of those stations, so that others do their work.
 // The root that is sealed in the end shows which account was wrong, and so which station.
 //
+// The same is done if one side's sums don't agree.
+//
 // An account is a lead's word, and a lead may spoil the root itself. So both leads are suspects too, and are the last to be left out.
 
 // mostDisputes bounds how often one epoch is made again.
 const mostDisputes = 8
 
-// dispute takes the flight at place i of a lane, of which the partner has given an account.
+// dispute takes the flight at place i of a lane, whose sums have failed here, or of which the partner has given an account.
 func (s *Sequencer) dispute(l *lane, i int) {
-	f, partner := l.flights[i], s.Partner
-	ours, theirs := f.assembler.Account(), *f.account
-	ours.Works = append(ours.Works, epoch.Work{Station: s.self, Stage: leading})
-	theirs.Works = append(theirs.Works, epoch.Work{Station: partner, Stage: leading})
-	why := fmt.Sprintf("the sides of stations %s and %s have made different roots; check their stations' memory and disks", s.self, partner)
-	suspects := slices.Concat(ours.Against(theirs), theirs.Against(ours), []member.ID{partner, s.self})
-	if f.refusal != nil {
-		why, suspects = fmt.Sprintf("on the side of station %s, %s", partner, f.refusal.Why), theirs.Stations()
-	} else {
-		f.accounts = append(f.accounts, ours, theirs)
-	}
-	able := s.able()
+	f, able := l.flights[i], s.able()
+	suspects, why := s.hear(f)
 	if f.disputes++; f.disputes > mostDisputes || len(able) <= 2 && f.disputes > 1 {
 		s.fail(l, i, epoch.Failure{Why: why})
 	} else {
-		s.out.Do(epoch.Warn{Text: "the sides differ, and the epoch is made again", Calls: len(f.calls), Why: why})
+		s.out.Do(epoch.Warn{Text: "an epoch went wrong, and is made again", Calls: len(f.calls), Why: why})
 	}
 	if len(able) > 2 {
-		s.narrow(among(suspects, able), max((len(able)-1)/2, 1))
+		s.narrow(among(suspects, able), (len(able)-1)/2)
 	}
 	s.reviewSides(true)
+}
+
+// hear keeps the accounts that may be wrong, and returns whom they put in doubt, likeliest first.
+func (s *Sequencer) hear(f *flight) (suspects []member.ID, why string) {
+	ours := withLead(f.assembler.Account(), s.self)
+	if s.inquiry.sides = f.failed() == nil && f.refusal == nil; f.failed() != nil {
+		f.accounts = append(f.accounts, ours)
+		return ours.Stations(), f.failed().Why
+	}
+	theirs := withLead(*f.account, s.Partner)
+	if f.refusal != nil {
+		theirs.Root = chunk.Hash{}
+		f.accounts = append(f.accounts, theirs)
+		return slices.Concat(theirs.Against(ours), theirs.Stations()), fmt.Sprintf("on the side of station %s, %s", s.Partner, f.refusal.Why)
+	}
+	if f.half != nil {
+		theirs.Root = f.half.Terms.Root
+	}
+	f.accounts = append(f.accounts, ours, theirs)
+	return slices.Concat(theirs.Against(ours), ours.Against(theirs), []member.ID{s.Partner, s.self}),
+		fmt.Sprintf("the sides of stations %s and %s have made different roots; check their stations' memory and disks", s.self, s.Partner)
+}
+
+func withLead(a epoch.Account, lead member.ID) epoch.Account {
+	a.Works = append(slices.Clip(a.Works), epoch.Work{Station: lead, Stage: leading})
+	return a
 }
 
 // leading is the stage of a lead's own entry in an account.
@@ -89,11 +108,8 @@ func (s *Sequencer) judge(f *flight) {
 			culprits = among(found, s.succession)
 		}
 	}
-	if left := among(culprits, s.leftOut); len(left) > 0 {
-		culprits = left
-	}
 	if f.accounts = nil; len(culprits) > 0 {
-		s.leaveOut(culprits, min(len(culprits), max((len(s.able())-1)/2, 1)))
-		s.outvoted = len(culprits) == 1
+		s.leaveOut(culprits, countToLeaveOut(culprits))
+		s.outvoted = len(culprits) == 1 && s.inquiry.sides
 	}
 }

@@ -67,7 +67,7 @@ type station struct {
 	unreached time.Duration // for how long it has been up, and yet has not answered this station, or some others
 	calls     int
 	suspect   epoch.Time   // until when; 0 if it is not
-	failedTo  epoch.Time   // until when it is held against it that it has failed as a partner
+	failedTo  epoch.Time   // until when it is held against it that it has failed its side
 	holds     []chunk.Hash // the latest roots of which it has its share
 	copied    uint64       // the number of the latest of them that this term has published
 	holdsBy   epoch.Name   // the roster by which it has them

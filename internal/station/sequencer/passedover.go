@@ -37,6 +37,7 @@ type inquiry struct {
 	suspects []member.ID // that took part in every epoch that went wrong
 	leftOut  []member.ID // of those
 	outvoted bool        // it is one, whose work a sealed root has shown to be wrong
+	sides    bool        // it was they that did not agree, and not the sums
 	until    epoch.Time
 	// The only one that is left out may have opened a new stream. It still takes no part in the epochs that are cut before retryBy.
 	reopened bool
@@ -45,10 +46,14 @@ type inquiry struct {
 
 // inquire takes a flight that has failed.
 func (s *Sequencer) inquire(f *flight) {
+	if st := s.stations[f.failed().Lone]; st != nil {
+		st.failedTo = s.now + suspectTime
+	}
 	if f.failed().Kind != epoch.Wrong {
 		return
 	}
 	tookPart := f.assembler.Contributors()
+	s.inquiry.sides = false
 	suspects := slices.DeleteFunc(slices.Clone(s.suspects), func(id member.ID) bool { return !slices.Contains(tookPart, id) })
 	if len(suspects) == 0 && len(s.leftOut) > 0 {
 		lot := func(id member.ID) []byte { return new(chunk.Sum(fmt.Append(id[:], f.number)))[:] }
@@ -58,14 +63,17 @@ func (s *Sequencer) inquire(f *flight) {
 	} else if len(suspects) == 0 {
 		suspects = tookPart
 	}
-	if len(suspects) <= fewSuspects {
-		s.leaveOut(suspects, min(len(suspects), 1))
-	} else {
-		s.leaveOut(suspects, len(suspects)/2)
-	}
+	s.leaveOut(suspects, countToLeaveOut(suspects))
 	if len(f.calls) == 0 || slices.ContainsFunc(f.calls, func(c *call) bool { return !slices.Contains(s.leftOut, c.From()) }) {
 		s.retryBy = s.now + retryTime
 	}
+}
+
+func countToLeaveOut(suspects []member.ID) int {
+	if len(suspects) <= fewSuspects {
+		return min(len(suspects), 1)
+	}
+	return len(suspects) / 2
 }
 
 func (s *Sequencer) leaveOut(suspects []member.ID, n int) {
@@ -73,6 +81,13 @@ func (s *Sequencer) leaveOut(suspects []member.ID, n int) {
 	if s.suspects, s.leftOut, s.until = suspects, suspects[:n], s.now+groupTime; n == 1 {
 		s.until = s.now + culpritTime
 	}
+}
+
+func (i *inquiry) what() string {
+	if i.sides {
+		return "sides"
+	}
+	return "sums"
 }
 
 func (f *fleet) isLeftOut(id member.ID) bool { return slices.Contains(f.leftOut, id) }
@@ -157,9 +172,9 @@ func (f *fleet) whyPassedOver(id member.ID) string {
 	case st.benched == epoch.Outvoted || f.outvoted && f.isLeftOut(id):
 		return epoch.Outvoted.String()
 	case f.isLeftOut(id) && len(f.leftOut) > 1:
-		return fmt.Sprintf("the sums or the sides did not agree, and it is one of %d that are left out to find which is at fault", len(f.leftOut))
+		return fmt.Sprintf("the %s did not agree, and it is one of %d that are left out to find which is at fault", f.what(), len(f.leftOut))
 	case f.isLeftOut(id):
-		return "the sums or the sides did not agree when it took part; if commits settle without it, check its memory and disk, or retire it"
+		return "the " + f.what() + " did not agree when it took part; if commits settle without it, check its memory and disk, or retire it"
 	}
 	return ""
 }

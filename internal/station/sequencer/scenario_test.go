@@ -83,6 +83,7 @@ type world struct {
 	planning  *epoch.Flight              // the epoch whose plan is
 	ballot    epoch.Vote
 	lastPlan  epoch.Plan
+	sides     epoch.Sides
 	sorted    string // the commits that stations were ordered to sort
 	twoShares bool
 	slow      bool // the next comparison
@@ -232,14 +233,15 @@ func (w *world) offer(c scenario.Command) *epoch.Offer {
 		offer.Runs[0].Writer[0], offer.Runs[0].Writer[1] = 0xff, 0xff
 	}
 	if mib := scenario.Number(c.Value("mib")); mib > 0 {
-		offer.Rows.Inline = [][]byte{make([]byte, mib<<20)}
+		offer.Chunks = [][]byte{make([]byte, mib<<20)}
 	}
 	if c.Has(lostRow) {
-		offer.Rows.Inline = [][]byte{[]byte(lostRow)}
+		offer.Chunks = [][]byte{[]byte(lostRow)}
 	}
 	if c.Has("large") {
-		offer.Rows.Name = epoch.NameOfRuns(offer.Runs)
-		w.needs[offer.Rows.Name] = c.Value("needs")
+		offer.Held, w.needs[epoch.NameOfRuns(offer.Runs)] = true, c.Value("needs")
+	} else if offer.Chunks == nil && len(offer.Runs) > 0 {
+		offer.Chunks = [][]byte{{}}
 	}
 	return offer
 }
@@ -296,7 +298,8 @@ func (w *world) finish(sent epoch.SendDown) {
 			}
 		}
 	}
-	w.report(sent, epoch.Report{Result: result, Moved: true})
+	_, held := w.needs[sent.Order.Name] // its rows were there already
+	w.report(sent, epoch.Report{Result: result, Moved: !held})
 }
 
 // carryOut shows the sequencer's actions, and answers those that take no time.
@@ -340,6 +343,8 @@ func (w *world) carryOut() {
 			} else {
 				w.sequencer.Assembled(w.Now, e)
 			}
+		case epoch.Countersign:
+			w.sequencer.Sealed(w.Now, epoch.Sealed{Flight: a.Flight})
 		case epoch.Compare:
 			w.compare = epoch.Compared{Tip: a.Tip, Head: a.Head, Ahead: w.edits(beyond(a.Head, a.Tip)), Behind: w.edits(beyond(a.Tip, a.Head))}
 			if !w.slow {
@@ -411,8 +416,11 @@ func (w *world) plan(a epoch.Plan) epoch.Planned {
 	for _, run := range p.Unsorted {
 		take(run)
 	}
+	p.SetLots(a.Offers, func(i int) *epoch.Result {
+		return &epoch.Result{Rows: epoch.Rows{Inline: [][]byte{a.Offers[i].Chunks[0][:min(len(a.Offers[i].Chunks[0]), len(lostRow))]}}}
+	})
 	p.Log = scenario.Root(has).Log
-	name := epoch.NameOf(a.Base, p.Log)
+	name := epoch.NameOf(a.Base, p.Log, w.sides)
 	w.labels[name] = cmp.Or(w.labels[name], fmt.Sprint("E", len(w.labels)+1))
 	w.Say("cut %s: %s + {%s}", w.labels[name], scenario.Show(a.Base), scenario.Commits(history.RunsOf(p.Plan.Parts)))
 	return p
@@ -431,7 +439,9 @@ func (w *world) deliver(m epoch.SendDown) {
 	}
 	switch {
 	case m.Order != nil && m.Order.Stage == epoch.Sort:
-		w.sorted += scenario.Commits(m.Order.Runs)
+		if _, held := w.needs[m.Order.Name]; !held {
+			w.sorted += scenario.Commits(m.Order.Runs)
+		}
 		w.finish(m)
 	case m.Order != nil:
 		w.orders[w.labels[m.Order.Epoch]+m.Order.Stage.String()] = m

@@ -54,6 +54,7 @@ type answer struct {
 	half                *epoch.Half
 	refusal             *epoch.Failure
 	account             *epoch.Account
+	partly              [][]byte // until the assembler has it
 	locations           []epoch.Location
 	asked               bool // for the seal or the account
 }
@@ -110,7 +111,7 @@ func (s *Sequencer) takeOutcome(from member.ID, o epoch.Outcome) {
 	case o.Account != nil || o.Failure != nil:
 		f.account, f.refusal = o.Account, o.Failure
 	case o.Half != nil && f.half == nil:
-		f.half, f.locations, f.heardAt = o.Half, o.Locations, s.now
+		f.half, f.partly, f.locations, f.heardAt = o.Half, o.Partly, o.Locations, s.now
 	case o.Moved:
 		s.notePartnerMoved(f)
 	}
@@ -130,8 +131,12 @@ func (s *Sequencer) seekSeal(l *lane, i int) bool {
 		f.rootedAt, f.took = s.now, s.now-f.assignedAt
 	}
 	agrees := s.alone || f.half != nil && f.half.Terms.Root == f.root().Hash
+	if agrees && f.partly != nil {
+		f.assembler.Complement(s.now, f.partly)
+		f.partly = nil
+	}
 	switch {
-	case !s.hasSides() || agrees && f.asked:
+	case !s.hasSides() || agrees && (f.asked || !f.assembler.Whole()):
 	case agrees:
 		f.asked = true
 		s.out.Do(epoch.Countersign{Flight: f.number, Root: *f.root(), Sides: f.sides, Partner: s.Partner, Stamp: f.assignment.Stamp, Half: f.half})

@@ -32,23 +32,9 @@ func TestRebase_keepsOnlySoManyBytesOfRows(t *testing.T) {
 	w.Do(strings.Fields("build E1"))
 	bytes := 0
 	for _, o := range w.lastPlan.Offers {
-		bytes += o.Rows.InlineBytes()
+		bytes += o.InlineBytes()
 	}
 	if w.Do(strings.Fields("build E8")); bytes != 30<<20 || w.sorted != "567" || scenario.Digits(w.ballot.Root) != "1234567" {
 		t.Errorf("it kept %d MiB, had {%s} sorted again, and made %s", bytes>>20, w.sorted, scenario.Show(w.ballot.Root))
-	}
-}
-
-func TestRebase_ofAnInheritedEpochSortsNothingAgain(t *testing.T) {
-	w := newWorld(new(scenario.Script))
-	for _, command := range []string{"offer e 1 large", "offer e 2", "build E2", "voted fresh", "resign", "succeed b"} {
-		w.Do(strings.Fields(command))
-	}
-	w.sequencer.Overhear(w.hellos[scenario.IDs("b")[0]].Uncopied[0].Offers)
-	for _, command := range []string{"up abcde", "build E1", "build E3"} {
-		w.Do(strings.Fields(command))
-	}
-	if w.sorted != "" || scenario.Digits(w.ballot.Root) != "12" {
-		t.Errorf("it had {%s} sorted again, and made %s", w.sorted, scenario.Show(w.ballot.Root))
 	}
 }

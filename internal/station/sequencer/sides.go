@@ -40,7 +40,7 @@ type fitness int
 const (
 	fit      fitness = iota
 	spared           // or suspected
-	slow             // or it has failed as a partner
+	slow             // or it has failed its side
 	doubtful         // it is passed over
 	unable
 )

@@ -167,7 +167,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.intake.Unmet(now, e)
 	}
 	m.follow(now)
-	m.join()
+	m.join(now)
 	m.intake.Advance(now)
 	return m.out.Take()
 }

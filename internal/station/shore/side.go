@@ -13,6 +13,9 @@ type side struct {
 	joinedOn    epoch.Time // on the stream that was dialled then
 }
 
+// Sides returns those that the sequencer last told of.
+func (m *Machine) Sides() epoch.Sides { return m.appointment.Sides }
+
 func (m *Machine) appoint(now epoch.Time, sequencer member.ID, a epoch.Appointment) {
 	if m.side = (side{appointment: a}); a.Sides.Apart(a.Partner, sequencer) && !a.Sides.Apart(a.Partner, m.self) {
 		m.lead = a.Partner
@@ -23,9 +26,10 @@ func (m *Machine) appoint(now epoch.Time, sequencer member.ID, a epoch.Appointme
 }
 
 // join tells the partner of the station's jobs, on each new stream.
-func (m *Machine) join() {
+func (m *Machine) join(now epoch.Time) {
 	if at, open := m.intake.Dialled(m.lead); open && (!m.joined || at != m.joinedOn) {
 		m.joined, m.joinedOn = true, at
+		m.owner.Join(now, m.lead) // a release may have been lost with the last stream
 		m.out.Do(epoch.SendUp{To: m.lead, Up: epoch.Up{Join: &epoch.Join{Appointment: m.appointment.Number, Jobs: m.owner.Jobs()}}})
 	}
 }

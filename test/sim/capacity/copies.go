@@ -65,7 +65,7 @@ type copier struct {
 func (w *world) publish(a epoch.Vote) {
 	p := publication{vote: int(a.Number), root: a.Root, at: w.now, shares: make([][]*task, len(w.fleet))}
 	for _, number := range a.Flights {
-		for _, t := range slices.Concat(w.flights[number].tasks[:]...) {
+		for _, t := range slices.Concat(w.flights[number].both.tasks[:]...) {
 			for _, st := range w.custodians(t.key) {
 				p.shares[st.number] = append(p.shares[st.number], t)
 			}
