@@ -37,9 +37,13 @@ func TestAStationsFalseRowsMakeNoRoot(t *testing.T) {
 	r.relay(run)
 	s := must(r.attach(t.Context()))
 	check(t, s.Send(heldOffer(1, run)))
-	if down := outcome(t, s, failing(s, epoch.Broken)); down.Answer != nil {
-		t.Errorf("the settled record is %s", must(f.stations[0].Get(patient, "cod", down.Answer.Root.Hash.String())).Doc)
-	} else if !strings.Contains(down.Returned.Why, "other edits than the commits have") {
-		t.Errorf("the offer was returned because %s", down.Returned.Why)
+	down := outcome(t, s, holding(s, run, failing(s, epoch.Broken)))
+	if down.Answer == nil {
+		t.Fatalf("the offer was returned because %s", down.Returned.Why)
+	} else if doc := must(f.stations[0].Get(patient, "cod", down.Answer.Root.Hash.String())).Doc; strings.Contains(string(doc), "planted") {
+		t.Errorf("the settled record is %s", doc)
+	}
+	for _, at := range f.stations {
+		at.awaitStatus(r.Self.ID().String() + " is given no work")
 	}
 }

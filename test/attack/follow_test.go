@@ -131,7 +131,7 @@ func (m *mangler) sorted(name epoch.Name) epoch.Rows {
 }
 
 func (m *mangler) offer() epoch.Offer {
-	return epoch.Offer{Station: m.station(), Call: m.Uint64(), Runs: some(m, m.run), Anchors: some(m, m.anchor), Rows: m.sorted(m.name()),
+	return epoch.Offer{Station: m.station(), Call: m.Uint64(), Runs: some(m, m.run), Chunks: some(m, m.rows), Held: m.flag(), Sorter: m.station(),
 		Casual: m.flag(), WaitsFor: oneOf(m, nil, some(m, m.station))}
 }
 
@@ -145,7 +145,7 @@ func (m *mangler) backup() *epoch.Backup {
 // uncopied may have the name that its base gives it if no offer adds anything. One with a wrong name gets no further than its plan.
 func (m *mangler) uncopied() epoch.Uncopied {
 	base := m.validRoot()
-	return epoch.Uncopied{Name: oneOf(m, m.name(), epoch.NameOf(base, base.Log)), Base: base, Offers: some(m, m.offer), Large: m.flag()}
+	return epoch.Uncopied{Name: oneOf(m, m.name(), epoch.NameOf(base, base.Log, epoch.Sides{})), Base: base, Offers: some(m, m.offer), Large: m.flag()}
 }
 
 func (m *mangler) hello() *epoch.Hello {
@@ -301,13 +301,23 @@ func TestACustodianThatGotARunFromAnotherHolderAsksItsTaker(t *testing.T) {
 
 // heldOffer offers a run whose sorted edits the rogue says that it holds.
 func heldOffer(call uint64, run signed) epoch.Up {
-	offer := epoch.Offer{Call: call, Runs: []history.Info{run.Info}, Rows: epoch.Rows{Name: epoch.Name{1}, Cover: settle.Cover{Cells: []byte{0, 1}}}}
-	for _, e := range run.edits {
-		if key := append([]byte("d"), e.ID...); prolly.IsAnchor(key, segmentBits) {
-			offer.Anchors = append(offer.Anchors, settle.Anchor{Key: key, Run: settle.RunTag(run.Hash[:]), Seq: 1})
+	return epoch.Up{Offer: &epoch.Offer{Call: call, Runs: []history.Info{run.Info}, Held: true}}
+}
+
+// holding answers an order to sort a run as if the rogue had its rows, and leaves other orders to another.
+func holding(s *link.Stream, run signed, other func(*epoch.Order) error) func(*epoch.Order) error {
+	return func(o *epoch.Order) error {
+		if o.Stage != epoch.Sort {
+			return other(o)
 		}
+		result := epoch.Result{Rows: epoch.Rows{Name: o.Name, Cover: settle.Cover{Cells: []byte{0, 1}}}}
+		for _, e := range run.edits {
+			if key := append([]byte("d"), e.ID...); prolly.IsAnchor(key, segmentBits) {
+				result.Anchors = append(result.Anchors, settle.Anchor{Key: key, Run: settle.RunTag(run.Hash[:]), Seq: 1})
+			}
+		}
+		return report(s, o, epoch.Report{Result: &result})
 	}
-	return epoch.Up{Offer: &offer}
 }
 
 // outcome reads until the sequencer answers an offer or returns it. Meanwhile it passes orders to do.
@@ -331,20 +341,16 @@ func TestRowsThatAreGarbageMakeNoRoot(t *testing.T) {
 		return func(_ context.Context, s *link.Stream) error { return s.Send(message) }
 	}
 	block := func(key, value string) any { return map[int]any{1: blockOf([2][]byte{[]byte(key), []byte(value)})} }
-	for name, holder := range map[string]struct {
-		serve func(context.Context, *link.Stream) error
-		// blamed says that the stations can tell whose fault it is, and so sort the run again in the same epoch.
-		blamed bool
-	}{
-		"noise":              {endless, true},
-		"silence":            {func(ctx context.Context, _ *link.Stream) error { return op.Sleep(ctx, time.Hour) }, true},
-		"gone":               {sending(map[int]any{2: epoch.Name{1}}), true},
-		"others are gone":    {sending(map[int]any{2: epoch.Name{2}}), true},
-		"a wrong checksum":   {sending(map[int]any{1: append(blockOf(), 0)}), true},
-		"empty blocks":       {repeating(map[int]any{1: blockOf()}), true},
-		"one block for ever": {repeating(block("dr1", "\x01another run.\x01\x00\x00")), true},
-		"no rows":            {swallow, false},
-		"rows of no edit":    {sending(block("dr1", "x")), false},
+	for name, serve := range map[string]func(context.Context, *link.Stream) error{
+		"noise":              endless,
+		"silence":            func(ctx context.Context, _ *link.Stream) error { return op.Sleep(ctx, time.Hour) },
+		"gone":               rowsAreGone,
+		"others are gone":    sending(map[int]any{2: epoch.Name{2}}),
+		"a wrong checksum":   sending(map[int]any{1: append(blockOf(), 0)}),
+		"empty blocks":       repeating(map[int]any{1: blockOf()}),
+		"one block for ever": repeating(block("dr1", "\x01another run.\x01\x00\x00")),
+		"no rows":            swallow,
+		"rows of no edit":    sending(block("dr1", "x")),
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 2)
@@ -352,7 +358,7 @@ func TestRowsThatAreGarbageMakeNoRoot(t *testing.T) {
 			var asked atomic.Bool
 			r.Node.Handle(link.Method{Name: "rows", Bulk: true}, func(ctx context.Context, s *link.Stream) error {
 				asked.Store(true)
-				return holder.serve(ctx, s)
+				return serve(ctx, s)
 			})
 			run := r.start(r.empty, ids...)
 			r.answer("in-hand", []record.Writer{run.Writer}) // or the custodians would settle it themselves
@@ -361,7 +367,7 @@ func TestRowsThatAreGarbageMakeNoRoot(t *testing.T) {
 			defer cancel()
 			s := must(r.attach(ctx))
 			check(t, s.Send(heldOffer(1, run)))
-			if down := outcome(t, s, failing(s, epoch.Broken)); !asked.Load() || holder.blamed != (down.Answer != nil) {
+			if down := outcome(t, s, holding(s, run, failing(s, epoch.Broken))); !asked.Load() || down.Answer == nil {
 				t.Errorf("the rogue was asked: %v; its offer was returned: %+v", asked.Load(), down.Returned)
 			}
 			check(t, r.Node.Close())

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"tidewater/internal/model/history"
@@ -74,20 +73,9 @@ func TestFalseUncopiedEpochsMakeNoRoot(t *testing.T) {
 		run := r.start(r.empty, more...)
 		r.relayChunks(run) // so that only the false epoch could settle it
 		offer := *heldOffer(1, run).Offer
-		offer.Station, offer.Rows.Name[1] = r.Self.ID(), byte(i) // the true epochs of earlier turns are revived too, and pull their own rows
-		var pulled atomic.Bool
-		r.Node.Handle(link.Method{Name: "rows"}, func(_ context.Context, s *link.Stream) error {
-			var req rowsRequest
-			if err := s.Recv(&req); err != nil {
-				return err
-			}
-			if slices.Contains(req.Names, offer.Rows.Name) {
-				pulled.Store(true)
-			}
-			return s.Send(map[int]any{2: req.Names[0]})
-		})
+		offer.Station = r.Self.ID()
 		log := must(m.root.AdvanceLog(patient, r.reader(), r.Store, tipsOf(run)))
-		name, base := epoch.NameOf(m.root, log), falsify(m.root)
+		name, base := epoch.NameOf(m.root, log, epoch.Sides{}), falsify(m.root)
 		hello := &epoch.Hello{Uncopied: []epoch.Uncopied{{Name: name, Base: base, Offers: []epoch.Offer{offer}, Large: true}}}
 		for len(hello.Uncopied) < epoch.MaxUncopied {
 			hello.Uncopied = append(hello.Uncopied, m.uncopied())
@@ -105,17 +93,17 @@ func TestFalseUncopiedEpochsMakeNoRoot(t *testing.T) {
 		lost := history.NewRoot(segmentBits, r.treeOf(fmt.Sprint("lost", i)), m.root.Log)
 		r.keep(lost)
 		check(t, s.Send(epoch.Up{Replay: &epoch.Replay{Base: history.NewRoot(segmentBits, chunk.Hash{}, chunk.Hash{}), Root: lost}}))
-		givenUp := false
-		for down := (epoch.Down{}); down.Replayed == nil; {
-			down = epoch.Down{}
+		var replayed, ordered, givenUp bool // an epoch that stayed dormant would be neither of the last two
+		for !replayed || !ordered && !givenUp {
+			var down epoch.Down
 			if check(t, s.Recv(&down)); down.Order != nil {
+				ordered = ordered || down.Order.Epoch == name
 				check(t, failing(s, epoch.Broken)(down.Order))
 			}
-			givenUp = givenUp || down.Release != nil && *down.Release == name
+			replayed, givenUp = replayed || down.Replayed != nil, givenUp || down.Release != nil && *down.Release == name
 		}
-		// An epoch whose base has no top tree fails before it has jobs. One that stayed dormant would not be given up.
-		if noTop := base.Top == base.Log; noTop && !givenUp || !noTop && !pulled.Load() {
-			t.Fatalf("the epoch on base %d was not taken up", i)
+		if ordered != (base == m.root) {
+			t.Fatalf("the epoch on base %d was given jobs: %t", i, ordered)
 		}
 		if root := first.sync(first).Root; root != m.root.Hash.String() {
 			t.Fatalf("after base %d, the root went from %s to %s", i, m.root.Hash, root)

@@ -65,6 +65,7 @@ type world struct {
 	out       epoch.Outbox
 	assembler *assembler.Assembler
 	labels    map[epoch.Name]string
+	ordered   map[string]epoch.Name // by label, which leaves out the old segments
 	divide    epoch.Divide
 	assemble  epoch.Assemble
 	ended     string // the outcome that was last shown
@@ -135,7 +136,7 @@ func (w *world) Do(c scenario.Command) bool {
 		anchor, builder, _ := strings.Cut(c[1], "@")
 		w.Built(segment(anchor, "old").Hash, assembler.Builder{Station: scenario.IDs(builder)[0], Rows: usualRows})
 	case "bench":
-		w.benched = scenario.IDs(c[1])
+		w.benched = scenario.IDs(c.Word(1))
 	case "slow":
 		w.assembler.Benched(w.Now, c.Station(1), epoch.SlowProcessor)
 	case "busy":
@@ -224,6 +225,7 @@ func (w *world) source(text string) (epoch.Source, []prolly.Task) {
 
 func (w *world) start(c scenario.Command) {
 	w.labels, w.down, w.spared, w.ended = map[epoch.Name]string{}, scenario.IDs(c.Value("down")), nil, ""
+	w.ordered = map[string]epoch.Name{}
 	w.builders = map[chunk.Hash]assembler.Builder{}
 	e := assembler.Epoch{Large: c.Has("large"), Patient: c.Has("patient"), Log: scenario.Root("0").Log, Commits: epoch.Commits{Base: scenario.Root("0")}}
 	if other := c.Value("across"); other != "" {
@@ -296,6 +298,7 @@ func (w *world) divided(words []string) epoch.Divided {
 
 func (w *world) report(c scenario.Command) epoch.Report {
 	name, tasks := w.job(c[2])
+	name = cmp.Or(w.ordered[c[2]], name)
 	r := epoch.Report{Name: name, Moved: c[0] != "awaits" && c[0] != "lacks", Gone: c.Has("gone")}
 	switch c[0] {
 	case "built":
@@ -360,6 +363,7 @@ var hashes = regexp.MustCompile(`\b[0-9a-f]{12}\b`)
 func (w *world) showOrder(to member.ID, o *epoch.Order) {
 	label := cmp.Or(scenario.Join(o.Tasks, ",", func(t prolly.Task) string { return string(t.Span.Lo) }), "run"+scenario.Commits(o.Runs))
 	w.job(label)
+	w.labels[o.Name], w.ordered[label] = label, o.Name
 	manifest := scenario.Join(o.Inputs, " and ", func(in epoch.Input) string {
 		return scenario.Join(in.Sources, "+", func(s epoch.Source) string { return w.labels[s.Name] + "@" + scenario.Letters(s.Holder) })
 	})
