@@ -583,10 +583,10 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | [Fixed](bugs/count-rests-on-one-station.md) | `TestALyingStation_whoseFellowsAreDown` |
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
 | K53 | A manual boat's first `status` after its link has broken says `online` | [Fixed](bugs/manual-boat-online-after-a-break.md) | `TestAManualBoatIsOfflineOnceItsLinkHasBroken` |
-| K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | [Open](bugs/what-a-hostile-station-can-send.md#why-it-needs-a-new-protocol) | `TestKnownBugAHostileStationPutsAWrongRootToTheVote` |
-| K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | [Open](bugs/what-a-hostile-station-can-send.md#why-no-check-between-the-stations-is-enough) | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
+| K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | [Fixed](the-seal.md) | `TestAHostileStationPutsNoWrongRootToTheVote` |
+| K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | [Fixed](the-seal.md) | `TestABoatRefusesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | [Fixed](bugs/made-up-root-is-read.md) | `TestMadeUpRoot` |
-| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | [Open](bugs/a-station-is-believed.md) | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` |
+| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | [Partly fixed](bugs/a-station-is-believed.md) | `TestABoatDoesNotBelieveAHostileStationThatARootIsFresh`, `TestKnownBugABoatBelievesAHostileStationThatASyncHasNoConflicts` |
 | K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | [Partly fixed](bugs/revocation-that-has-not-arrived.md) | `TestRevoke_HoldsAtAStationThatHasJustComeBack`; the rest is a proved limit, `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
 | K59 | A boat at sea serves a member that was revoked since it sailed | [Open](bugs/revocation-that-has-not-arrived.md) | A proved limit: `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
 | K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | [Partly fixed](bugs/used-token-passes-at-sea.md) | `TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember`, `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` |

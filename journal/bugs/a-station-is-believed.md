@@ -1,6 +1,8 @@
 # A station that lies is believed
 
-**Open.** Found by reading the threat model against the promises. Each case was gone through again once [a second station confirmed every root](../second-opinions.md).
+**Partly fixed.** [The seal](../the-seal.md) has since closed the first row below, and the second among four or six witnesses. The rest is as it was written.
+
+Found by reading the threat model against the promises. Each case was gone through again once [a second station confirmed every root](../second-opinions.md).
 That stops a fault, as a faulty station still asks. None of the ways below was built.
 
 | A hostile station can | What it would take | Why that is another design |

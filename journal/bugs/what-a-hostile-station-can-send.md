@@ -47,3 +47,6 @@ so neither could anyone. That is another design, and was not built. Until it is,
 The one check that needs no new message is to take a vote only from the sequencer. But a liar needs no vote. In a trial it only listed the same forged root among its heads, in its answer to a ping.
 Within a second an honest station's head had the planted record. Stations must take each other's heads, as that is how a split heals and a restored disk catches up. And nothing that comes with a head shows
 that a second station has confirmed it. That takes the signatures above, in votes, pings and saved heads, and so new versions of both the protocol and the folder.
+
+## Since the seal
+That protocol has been built: see [the seal](../the-seal.md), which also names the successors of the tests above.

@@ -24,6 +24,7 @@ import (
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 // A forger is a hostile station with a false root: a true commit of the record cod, over a tree with the record planted.
@@ -351,4 +352,46 @@ func TestNobodyJoinsOnAFalseRoot(t *testing.T) {
 			t.Errorf("a %s's join gives %v", role, err)
 		}
 	}
+}
+
+// The two honest witnesses have not met since one of them and the hostile one called the newer root fresh.
+func TestKnownBugAmongThreeWitnessesAHostileOneCallsAnOldRootFresh(t *testing.T) {
+	knownbug.Expect(t, "is called fresh", func(t *testing.T) {
+		f, boat, older, _ := twoRoots(t)
+		r, lagging := f.enlist(), inner.Of(f.stations[1].Peer)
+		r.keep(older)
+		roster := r.Rosters.Roster()
+		addr := r.answerCalls(func(hello exchange.Hello) exchange.Result {
+			calls, _ := seal.HashCalls([]seal.Nonce{hello.Nonce})
+			motion := seal.Motion{Root: older.Hash, Calls: calls, Witnesses: roster.Witnesses()}
+			proof := seal.Freshness{Ayes: [][]byte{nil, motion.Sign(lagging.Self), motion.Sign(r.Self)}} // as its ballot would be
+			return exchange.Result{Root: older, Seal: lagging.Exchange.Seals.Of(older.Hash), Fresh: true, Freshness: proof, Roster: roster.Encode()}
+		})
+		if result := must(boat.Sync(patient, tidewater.SyncOptions{Peer: addr})); result.Fresh {
+			t.Errorf("root %s is called fresh, and lacks b", result.Root)
+		}
+	})
+}
+
+func TestKnownBugABoatBelievesAHostileStationThatASyncHasNoConflicts(t *testing.T) {
+	knownbug.Expect(t, "the sync reports 0 conflicts", func(t *testing.T) {
+		f := newFleet(t, 2)
+		station, boat, reader := f.stations[0], f.join("boat"), f.rogue("reader")
+		boat.put("shared")
+		boat.sync(station)
+		must(boat.Keep(patient, tidewater.Filter{}))
+		station.sync(station)
+		station.set("ashore")
+		boat.set("at sea")
+		var file bytes.Buffer // so that the commit settles, as it would by way of the rogue
+		must(boat.SyncToFile(patient, &file))
+		must(station.SyncFromFile(patient, &file))
+		station.sync(station)
+		result := must(reader.call(station, reader.empty))
+		result.Listed, result.Suspects = true, nil
+		addr := f.enlist().answerCalls(func(exchange.Hello) exchange.Result { return result })
+		if got := must(boat.Sync(patient, tidewater.SyncOptions{Peer: addr})); got.Conflicts != 1 {
+			t.Errorf("the sync reports %d conflicts, and has one", got.Conflicts)
+		}
+	})
 }

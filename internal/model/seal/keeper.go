@@ -29,6 +29,7 @@ type Keeper struct {
 	// Summaries, unless it is nil, is given the ancestry summary of each seal that is taken.
 	Summaries *history.AncestrySummaries
 
+	writing sync.Mutex
 	mu      sync.Mutex
 	unsaved map[chunk.Hash]note // that the disk has refused
 }
@@ -48,8 +49,13 @@ func (k *Keeper) read(root chunk.Hash) note {
 }
 
 // write keeps a note in memory if it can't be saved, as a peer with a full disk must still read and hand its commits over.
-// Every note that is written is true, so if two writes cross, the one that is lost costs only a question.
+// It puts no mere word in the place of a seal that has come meanwhile.
 func (k *Keeper) write(b *chunk.Batch, root chunk.Hash, n note) {
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	if !n.Word.IsZero() {
+		n.Seal = k.read(root).Seal
+	}
 	b.Set(notePrefix+root.String(), history.Marshal(n))
 	err := k.Store.Apply(b)
 	k.mu.Lock()
@@ -116,8 +122,9 @@ func (k *Keeper) take(s Seal, isProof bool) {
 		return
 	}
 	n := k.read(s.Terms.Root)
-	// The leads' seal takes the place of two words, as it has an ancestry summary.
-	if k.IsCurrent(n.Seal) && (s.Listed || !n.Seal.Listed || !k.IsCurrent(s)) || !isProof && n.Word.Terms.Leads[0] == signer || !s.IsSigned() {
+	isNews := !k.IsCurrent(n.Seal) && (isProof || n.Word.Terms.Leads[0] != signer)
+	isBetter := n.Seal.Listed && !s.Listed && k.IsCurrent(s) // as the leads' seal has an ancestry summary
+	if !isNews && !isBetter || !s.IsSigned() {
 		return
 	}
 	var b chunk.Batch
