@@ -49,6 +49,11 @@ A hostile station can use the last two to cost time and room. It could already, 
 Their seals go with them, but their names stay, and stations take those from each other's lists. A forged root could thus be listed
 as collected, then taken back as tagged, and would have counted as "listed already". Such a name is now unsealed from the start.
 
+### Roots that the stations have forgotten
+A boat's attestation used to show up a station that had gone back to a snapshot. Its seal does that now, for either signer. The first version
+went by the sequencer alone, as the other lead may never hear that its root was published. `TestAWitnessResumedWithItsMemoryIsShownUpByABoat` failed.
+A lead that is wrongly shown up only catches up again.
+
 ## Fresh
 | Option | Signatures a witness makes for a vote of 1,000 calls | Bytes to one boat |
 |---|---|---|
@@ -81,5 +86,6 @@ A shared tag has the same proof, with "endorse" for "sign": H and A endorse one 
 | `TestKnownBugABoatBelievesAHostileStationThatARootIsFresh` | `TestABoatDoesNotBelieveAHostileStationThatARootIsFresh`. The old root has its true seal, and the liar holds real votes. A true vote must be believed, and a replayed one not |
 | `TestMadeUpRoot`, `TestABoatsWordIsNoProofOfAnAncestor` | They forge seals where they forged attestations |
 | `harness.NewWrongFleet` | Its wrong root has two stations' seal, as if both sides had erred. It would not spread otherwise |
+| `TestRetireHandsOnRootsThatHaveNoSegmentOfTheirOwn` | Its root is made up, and the heir rightly refused to read it. The heir now has its seal, and still neither its name nor its nodes |
 | `TestAllCopiesWaitsForTheCommitsOfASecondHead` | The only station signs for the root that it is told of |
 | Tests and the checker's thief that spell out a vote or a bulletin | They lose the field `Ancestry` |

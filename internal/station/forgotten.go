@@ -56,19 +56,17 @@ func (s *Station) reportIfForgotten(ctx context.Context, root chunk.Hash) {
 	}
 }
 
-// serveForgotten has a witness withhold fresh roots if a root's first signer has forgotten it. A signer that has
+// serveForgotten has a witness withhold fresh roots if one of a root's own signers has forgotten it. A signer that has
 // not rebooted with the others catches up again.
 func (s *Station) serveForgotten(_ context.Context, from member.Member, f forgottenRoot) (bool, error) {
 	sealed, ended := seal.Decode(f.Root.Seal), s.lossEnded()
-	signer := sealed.Terms.Leads[0] // the other lead may not have heard that the root was published
-	if _, listed := s.roster().Station(signer); !listed || sealed.Terms.Root != f.Root.Hash || !sealed.IsSigned() {
-		return false, nil
-	} else if ended != 0 && (f.Root.Time <= ended || f.Root.Time > time.Now().Unix()) {
+	signers := sealed.Terms.Leads[:]
+	if sealed.Terms.Root != f.Root.Hash || !sealed.IsSigned() || ended != 0 && (f.Root.Time <= ended || f.Root.Time > time.Now().Unix()) {
 		return false, nil
 	}
-	// The call may have made the same root again by now. One whose signer has retired may have gone with that station.
-	own := signer == s.self && (from.ID == s.self || s.isUnknownRoot(f.Root.Hash))
-	denied := own || f.ByAll && slices.Contains(s.roster().Succession(), signer)
+	// The call may have made the same root again by now. One whose signers have retired may have gone with those stations.
+	own := slices.Contains(signers, s.self) && (from.ID == s.self || s.isUnknownRoot(f.Root.Hash))
+	denied := own || f.ByAll && slices.ContainsFunc(s.roster().Succession(), func(id member.ID) bool { return slices.Contains(signers, id) })
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) (actions []quorum.Action) {
 		if denied {
 			actions = m.AllForgot()

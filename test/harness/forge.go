@@ -38,6 +38,13 @@ const (
 	StaleSighting = 19
 )
 
+// GiveSeal shows p a seal of any root, by two leads.
+func (p *TestPeer) GiveSeal(root chunk.Hash, first, second *TestPeer) {
+	a, b := first.Core().Self, second.Core().Self
+	terms := seal.Terms{Root: root, Leads: [2]member.ID{a.ID(), b.ID()}}
+	p.Core().Exchange.Seals.Take(seal.Seal{Terms: terms, Signatures: [2][]byte{terms.Sign(a), terms.Sign(b)}})
+}
+
 // NewWrongFleet returns a fleet whose head is wrong, and that root. Its cell
 // index lacks LostSighting, and its documents lack an edit of StaleSighting.
 func NewWrongFleet(t *testing.T, stations int) (*Fleet, string) {
@@ -60,9 +67,7 @@ func NewWrongFleet(t *testing.T, stations int) (*Fleet, string) {
 	b.Set("station/heads", history.Marshal([]history.Root{wrong}))
 	history.Names{}.AddRoot(&b, wrong.Hash)
 	Check(t, errors.Join(p.Core().Store.Apply(&b), p.Core().Store.Sync()))
-	// As if both sides had made the same mistake.
-	terms := seal.Terms{Root: wrong.Hash, Leads: [2]member.ID{p.Core().Self.ID(), f.Stations[1].Core().Self.ID()}}
-	p.Core().Exchange.Seals.Take(seal.Seal{Terms: terms, Signatures: [2][]byte{terms.Sign(p.Core().Self), terms.Sign(f.Stations[1].Core().Self)}})
+	p.GiveSeal(wrong.Hash, p, f.Stations[1]) // as if both sides had made the same mistake
 	p.Reopen(p.Options())
 	Eventually(t, "the wrong root spread", func() bool { return Must(f.Stations[1].Status(Patient)).Base == wrong.Hash.String() })
 	f.AwaitAllCopies()

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -86,7 +87,8 @@ func TestRetireHandsOnRootsThatHaveNoSegmentOfTheirOwn(t *testing.T) {
 	founder.Rewrite(20, 2)
 	f.AwaitAllCopies()
 	old := founder.RetainAlone(f.Loaded, time.Now().Add(-time.Hour))
-	heir.NoteAsGivenUp(middle) // as if its clock were fast
+	heir.GiveSeal(Must(chunk.ParseHash(old)), founder, heir) // as a lead that never heard of the vote
+	heir.NoteAsGivenUp(middle)                               // as if its clock were fast
 	Check(t, founder.Retire(Patient, ""))
 	Stop(founder)
 	for root, want := range map[string][]string{old: want, middle: wantMiddle} {
