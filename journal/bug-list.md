@@ -338,7 +338,7 @@ Each group has its worst first.
 | `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | [Fixed](bugs/one-of-two-reverts-vanishes.md) | `TestListedHistories` |
 | `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | [Fixed](bugs/import-between-two-deletes.md) | `TestListedHistories` |
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |
-| `benched-sequencer-keeps-the-lead` | Calls can wait for as long as the sequencer has a thin link, though it has benched itself | the checker | [Open](bugs/benched-sequencer-keeps-the-lead.md) | `TestKnownBugAFitStationFollowsABenchedSequencer` |
+| `benched-sequencer-keeps-the-lead` | Calls can wait for as long as the sequencer has a thin link, though it has benched itself | the checker | [Fixed](bugs/benched-sequencer-keeps-the-lead.md) | `TestElection_PutsAFitStationBeforeABenchedSequencer` |
 | `original-shows-beside-a-pending-put` | A rescued row's original shows beside a pending put, until that settles | the oracle | [Fixed](bugs/original-shows-beside-a-pending-put.md) | `TestSequences` |
 | `revert-deletes-an-old-record-with-no-fields` | A revert deletes an earlier build's record that has only its id | the oracle | [Fixed](bugs/revert-deletes-an-old-record-with-no-fields.md) | `TestSequences` |
 | `dry-run-downloads-the-atlas` | With one custodian up, a dry run downloads the atlas | fixes | [Fixed](bugs/dry-run-downloads-the-atlas.md) | `TestADryRunFetchesNoRecordsFromALoneCustodian` |
@@ -590,7 +590,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | [Partly fixed](bugs/revocation-that-has-not-arrived.md) | `TestRevoke_HoldsAtAStationThatHasJustComeBack`; the rest is a proved limit, `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
 | K59 | A boat at sea serves a member that was revoked since it sailed | [Open](bugs/revocation-that-has-not-arrived.md) | A proved limit: `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
 | K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | [Partly fixed](bugs/used-token-passes-at-sea.md) | `TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember`, `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` |
-| K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | [Open](bugs/a-greeting-ends-a-term.md#still-open) | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
+| K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | [Fixed](deposing.md) | `TestASequencerThatDoesNothingIsReplaced` |
 | K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | [Partly fixed](bugs/uploads-and-unread-answers-fill-memory.md) | `TestUploadQueue`, `TestHundredsOfMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory`, `TestCrowd_AFewMembersDoNotRunHundredsOfRequests`, `TestKnownBugManyMembersRunHundredsOfRequestsAtOnce` |
 | K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | [Open](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses) | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
 | K64 | A hostile station splits the witnesses evenly over a shared tag | [Open](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses) | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |

@@ -96,7 +96,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		delete(d.calls, req.Call)
-		d.stepLocked(epoch.Withdraw{Call: req.Call})
+		d.stepLocked(epoch.Withdraw{Call: req.Call, GaveUp: err != nil})
 	}()
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()

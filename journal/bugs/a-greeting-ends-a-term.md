@@ -17,6 +17,8 @@ The scenario fails without the fix.
 A hostile station that is first in line, and sends two or three heartbeats on each stream, still counts as back. That was run with three honest stations: each of 16 calls ended well, after about 7 s.
 
 ## Still open
+This was [mended later](../deposing.md).
+
 Such a station needs no trick. If it goes on saying that it leads, and does nothing, commits are handed over but none settles, and `sync` exits 3 (`TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` in `internal/attack`).
 So a longer probation would gain nothing, and would keep an honest station out for longer after a pause.
 

@@ -21,6 +21,6 @@ What kept renewing the syncs' timeouts was not traced.
 
 All seven passed, and the long ones were not traced. They are too few to show whether a change between the two has made it likelier.
 
-**Open.** No fix was tried. One to try is for `choose` to put a fit station's claim before an unfit one's.
+**Fix.** `choose` puts a fit station's claim before an unfit one's, by the rule that also serves [deposing](../deposing.md).
 
-**Test.** `TestKnownBugAFitStationFollowsABenchedSequencer` in `intake` shows the rule in `choose`, and not the whole stall.
+**Test.** `TestElection_PutsAFitStationBeforeABenchedSequencer` in `intake`, which was `TestKnownBugAFitStationFollowsABenchedSequencer`, shows the rule in `choose`, and not the whole stall.

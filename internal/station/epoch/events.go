@@ -78,7 +78,10 @@ type (
 	// Submit begins a call.
 	Submit struct{ Offer Offer }
 	// Withdraw ends one.
-	Withdraw struct{ Call uint64 }
+	Withdraw struct {
+		Call   uint64
+		GaveUp bool // even if it has an answer, it has not found that to be good
+	}
 	// Unmet says that the root of a Finish lacks something that the call needs.
 	Unmet struct {
 		Call uint64

@@ -28,6 +28,13 @@ type Up struct {
 	Holds     []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
 	Replay    *Replay      `cbor:"11,keyasint,omitempty"`
 	Upload    *Upload      `cbor:"12,keyasint,omitempty"`
+	Deposal   *Deposal     `cbor:"30,keyasint,omitempty"` // to any station
+}
+
+// A Deposal says that a station has kept a call waiting for too long, and should rank last for a while.
+type Deposal struct {
+	Station member.ID
+	Left    time.Duration
 }
 
 // Routine reports whether the message may wait for the next pulse.
@@ -137,7 +144,7 @@ type Heartbeat struct {
 	Sequencer member.ID `cbor:",omitzero"`
 	// Firm says that most stations follow that sequencer, and that it is not handing back the lead.
 	Firm bool `cbor:",omitempty"`
-	// Unfit says that the sender can't write to its disk or is benched, and so leads only if no other station can.
+	// Unfit says that the sender can't write to its disk, is benched or is deposed, and so leads only if no other station can.
 	Unfit bool `cbor:",omitempty"`
 	// Term changes when the sender has forgotten, or may have lost, the hello and the offers that it was sent.
 	Term uint64

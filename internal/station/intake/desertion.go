@@ -28,8 +28,10 @@ type desertion struct {
 // SetCallers says how many stations have streams to this one.
 func (e *election) SetCallers(n int) { e.callers = n }
 
-// Doubts reports whether this station follows a sequencer for which it can't vouch.
-func (e *election) Doubts() bool { return e.doubts }
+// Doubts reports whether this station follows a sequencer for which it can't vouch, or only for want of a better.
+func (e *election) Doubts() bool {
+	return e.doubts || !e.sequencer.IsZero() && e.ranksLast(e.peers[e.sequencer])
+}
 
 // Alive notes that anything at all has come from a station.
 func (e *election) Alive(now epoch.Time, id member.ID) {

@@ -41,7 +41,9 @@ type election struct {
 	session   int       // counts the streams on which a leader has been followed
 	leading   bool
 	ledAt     epoch.Time // when it last had a leader, or began to look for one
+	awaited   member.ID  // the station that is to blame if calls don't end
 	desertion
+	deposal
 }
 
 type peer struct {
@@ -55,10 +57,23 @@ type peer struct {
 	first   epoch.Time // when
 	says    epoch.Heartbeat
 	failed  bool // the last stream broke, and no later one has been greeted and then heard again
+
+	retellAt epoch.Time // when it is next told of a deposal
 }
 
 // standsAside reports whether stations of lower rank needn't wait for this one to lead.
-func (p *peer) standsAside() bool { return p.failed || p.says.Unfit }
+func (e *election) standsAside(p *peer) bool { return p.failed || e.ranksLast(p) }
+
+// ranksLast reports whether a station should lead only if no other can.
+func (e *election) ranksLast(p *peer) bool {
+	if p.id == e.self {
+		return e.Unfit()
+	}
+	return p.says.Unfit || e.Deposed(p.id)
+}
+
+// Unfit reports the same of this station.
+func (e *election) Unfit() bool { return e.unfit || e.Deposed(e.self) }
 
 // SetUnfit says whether this station's disk refuses writes, or it is benched.
 func (e *election) SetUnfit(unfit bool) { e.unfit = unfit }
@@ -169,7 +184,9 @@ func (e *election) Elect(now epoch.Time, own Candidate) {
 	if !e.leader.IsZero() || e.Stalled() || len(e.asked) == 0 {
 		e.ledAt = now
 	}
+	e.awaited = e.whoIsAwaited(best)
 	e.askOnly(e.whomToAsk(now, best, own))
+	e.tellDeposal(now)
 	for _, p := range e.asked {
 		if !p.open && (!p.failed || now-p.since >= redialPause) {
 			p.open, p.since, p.heard = true, now, now
@@ -182,11 +199,17 @@ func (e *election) Elect(now epoch.Time, own Candidate) {
 type claim struct {
 	sequencer, by *peer
 	firm          bool
+	lastResort    bool // the sequencer ranks last, or the word is a deposed station's
 }
 
 func (c claim) beats(other claim) bool {
-	if other.sequencer == nil || c.firm != other.firm {
-		return other.sequencer == nil || c.firm
+	switch {
+	case other.sequencer == nil:
+		return true
+	case c.lastResort != other.lastResort:
+		return other.lastResort
+	case c.firm != other.firm:
+		return c.firm
 	}
 	return c.sequencer.rank < other.sequencer.rank
 }
@@ -198,11 +221,14 @@ func (e *election) choose(own Candidate) (best claim) {
 	}
 	self, answers := e.peers[e.self], func(p *peer) bool { return p.greeted && !p.failed }
 	if firm := own.Firm(); e.stands(firm) {
-		best = claim{self, self, firm}
+		best = claim{self, self, firm, e.Unfit()}
 	}
 	for _, p := range e.asked {
-		c := claim{e.peers[p.says.Sequencer], p, p.says.Firm}
-		if answers(p) && c.sequencer != nil && c.sequencer != self && p != self && (c.sequencer == p || !answers(c.sequencer)) && c.beats(best) {
+		named := e.peers[p.says.Sequencer]
+		if !answers(p) || named == nil || named == self || p == self || named != p && answers(named) {
+			continue
+		}
+		if c := (claim{named, p, p.says.Firm, e.ranksLast(named) || e.Deposed(p.id)}); c.beats(best) {
 			best = c
 		}
 	}
@@ -213,29 +239,33 @@ func (e *election) choose(own Candidate) (best claim) {
 // if no other could either, so that calls without commits still get their roots.
 func (e *election) stands(firm bool) bool {
 	self := e.peers[e.self]
-	if !e.unfit {
-		return firm || !slices.ContainsFunc(e.line[:self.rank], func(p *peer) bool { return !p.standsAside() })
+	if !e.Unfit() {
+		return firm || !slices.ContainsFunc(e.line[:self.rank], func(p *peer) bool { return !e.standsAside(p) })
 	}
-	return !slices.ContainsFunc(e.line, func(p *peer) bool { return p.rank < self.rank && !p.failed || p.rank > self.rank && !p.standsAside() })
+	return !slices.ContainsFunc(e.line, func(p *peer) bool { return p.rank < self.rank && !p.failed || p.rank > self.rank && !e.standsAside(p) })
 }
 
 // whomToAsk lists the stations to keep streams to. A follower keeps trying all that rank above its sequencer.
 // Any other station asks the first two that don't follow it, and two more for each that fails or can't write.
 // Those may all be using relays themselves, so it asks more the longer that it has no leader.
+// One that leads in a deposed station's place asks all that don't follow it, so as to tell them.
 // Where either of two stations can't write, it matters to the other whether that is still so, even if one follows the other.
 func (e *election) whomToAsk(now epoch.Time, best claim, own Candidate) (ask []*peer) {
 	self := e.peers[e.self]
 	if e.Stalled() {
 		return []*peer{self}
 	}
-	following, room := !e.leader.IsZero() && !e.leading, 2+int((now-e.ledAt)/widenInterval)
+	following, room := !e.leader.IsZero() && !e.leading && !best.lastResort, 2+int((now-e.ledAt)/widenInterval)
+	if e.leading && !e.deposed.IsZero() {
+		room = len(e.line)
+	}
 	for _, p := range e.line {
 		if room == 0 || following && p == best.sequencer {
 			break
-		} else if p == self || own.Attached(p.id) && !e.unfit && !p.says.Unfit {
+		} else if p == self || own.Attached(p.id) && !e.Unfit() && !p.says.Unfit {
 			continue
 		}
-		if ask = append(ask, p); p.standsAside() {
+		if ask = append(ask, p); e.standsAside(p) {
 			room++
 		} else if !following {
 			room--

@@ -6,10 +6,11 @@
 // that names its sequencer. One that falls silent has failed, whether it has stopped, is
 // cut off, or its disk hangs. A station puts itself forward once all of higher rank have failed.
 // One whose disk is full or gives errors says so in its heartbeat, and then ranks after all that can write.
-// So does one that is benched. A large fleet gives up a silent sequencer once most stations doubt it (desertion.go).
+// So does one that is benched, and one that has kept a call waiting for too long (deposal.go).
+// A large fleet gives up a silent sequencer once most stations doubt it (desertion.go).
 //
-// One rule then picks the sequencer from all that a station hears of, itself included: a firm
-// one, or else the one of highest rank. A sequencer is firm while most stations follow it. So one that
+// One rule then picks the sequencer from all that a station hears of, itself included: of those that don't rank
+// last, if any, a firm one, or else the one of highest rank. A sequencer is firm while most stations follow it. So one that
 // comes back follows its stand-in, until that hands back the lead between two large epochs. Each side
 // of a split gets a sequencer of its own, and afterwards the larger side is not disturbed. If a station can't reach
 // the sequencer that it has picked, it sends its offers through the station that named it, and takes no jobs.
@@ -35,6 +36,7 @@ import (
 
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -63,6 +65,7 @@ type Intake struct {
 	issued    uint64           // likewise, as far as this station has heard
 	stuck     string           // why the sequencer's large lane is getting nowhere
 	heard     epoch.Time
+	patience
 }
 
 type state uint8
@@ -93,7 +96,8 @@ type call struct {
 
 // New returns an intake with no calls, which has yet to look for a sequencer.
 func New(self member.ID, out *epoch.Outbox) *Intake {
-	return &Intake{out: out, withdrawn: map[uint64]*call{}, election: election{self: self, out: out}}
+	return &Intake{out: out, withdrawn: map[uint64]*call{}, election: election{self: self, out: out},
+		patience: patience{waits: map[chunk.Hash]*wait{}}}
 }
 
 // Submit begins a call.
@@ -115,11 +119,13 @@ func sizeOf(o epoch.Offer) int {
 }
 
 // Withdraw ends a call.
-func (in *Intake) Withdraw(number uint64) {
-	if c := in.find(number, offered); c != nil {
-		in.withdrawn[number] = c
+func (in *Intake) Withdraw(e epoch.Withdraw) {
+	if c := in.find(e.Call, offered); c != nil {
+		in.withdrawn[e.Call] = c
+	} else if c := in.find(e.Call, answered); c != nil && !e.GaveUp {
+		in.noteServed(c)
 	}
-	in.calls = slices.DeleteFunc(in.calls, func(c *call) bool { return c.offer.Call == number })
+	in.calls = slices.DeleteFunc(in.calls, func(c *call) bool { return c.offer.Call == e.Call })
 }
 
 // find returns a call, if it is in the given state.
@@ -153,7 +159,7 @@ func (c *call) putBack(now epoch.Time, why string, waitsFor []member.ID) {
 
 // Got takes a message from the sequencer that the station follows.
 func (in *Intake) Got(now epoch.Time, m epoch.Down) {
-	switch in.heard = now; {
+	switch in.heard, in.mute = now, false; {
 	case m.Queue != nil:
 		in.served, in.issued, in.stuck = max(in.served, m.Queue.Served), max(in.issued, m.Queue.Ticket), m.Queue.Stuck
 		if c := in.find(m.Queue.Call, offered); c != nil && m.Queue.Ticket > 0 {
@@ -187,6 +193,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 // Restart has all offers made again, as the stream to the sequencer is new or gone.
 func (in *Intake) Restart(now epoch.Time) {
 	in.heard, in.served, in.issued, in.stuck = now, 0, 0, ""
+	in.mute, in.followedAt = true, now
 	clear(in.withdrawn)
 	for _, c := range in.calls {
 		if c.bring(true); c.state == offered {
@@ -197,6 +204,7 @@ func (in *Intake) Restart(now epoch.Time) {
 
 // Advance makes the offers for which there is room, and tells the calls how they are doing.
 func (in *Intake) Advance(now epoch.Time) {
+	in.countWaits(now)
 	var out, behind [2]int // by lane: the bytes at the sequencer, and the calls that wait for room
 	for _, c := range in.calls {
 		if c.state == offered {
@@ -214,7 +222,7 @@ func (in *Intake) Advance(now epoch.Time) {
 			c.why = ""
 		}
 		tell, lane := epoch.Tell{Call: c.offer.Call, Waiting: cmp.Or(c.why, in.trouble(now))}, c.lane()
-		if c.state != answered && (c.ticket > 0 || c.offer.Rows.Held()) {
+		if c.state != answered && c.isLarge() {
 			tell.Waiting = cmp.Or(tell.Waiting, in.stuck)
 		}
 		switch {
@@ -237,11 +245,14 @@ func (in *Intake) Advance(now epoch.Time) {
 }
 
 func (c *call) isIn(lanes epoch.Lanes) bool {
-	if c.ticket > 0 || c.offer.Rows.Held() {
+	if c.isLarge() {
 		return lanes.Large
 	}
 	return lanes.Small
 }
+
+// isLarge reports whether the call is for the sequencer's large lane, or has been moved there.
+func (c *call) isLarge() bool { return c.ticket > 0 || c.offer.Rows.Held() }
 
 func (c *call) lane() int {
 	if c.offer.Rows.Held() {

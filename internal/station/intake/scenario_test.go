@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
@@ -19,7 +20,8 @@ import (
 // Call 1 hands in commit 1.
 //
 //	start c abcde         starts station c, with this roster; "roster abd" changes that
-//	leads a               has a say on its stream that it leads, in a new term, perhaps as "firm"
+//	leads a               has a say on its stream that it leads, in a new term, perhaps as "firm" or "unfit"; if "mute", it answers no hello
+//	deposal d a           has d say that a is deposed; "bench a bc" has a bench these stations
 //	stands-by b           has b say that it doesn't, or that it follows another: "for=a"
 //	silent a              stops the heartbeats in which a goes on saying so
 //	arriving a            says that a long message from a is getting on, and "order a" that an order has come
@@ -27,7 +29,7 @@ import (
 //	disk hangs            leaves the checks of this station's disk unanswered, until "disk works"
 //	relay d 1             has d send this station its offer 1, and "answer a 1 for=d" has a answer that
 //	submit 1              begins a call, which may be "large", "empty", or so "bulky" that it fills the station's share
-//	withdraw 1            ends it
+//	withdraw 1            ends it, perhaps as one that "gave-up"
 //	ticket a 1 7          has a give call 1 ticket 7, and "served a 5" say that it has served five; either may add "stuck=why"
 //	moved a large         has a say that this lane has moved, or the "small" one
 //	return a 1 why=text   has a return the offer; "for=d" says for want of whom
@@ -45,6 +47,7 @@ type world struct {
 	silent  map[member.ID]bool
 	terms   uint64
 	hung    bool
+	mute    bool
 	leads   bool
 	said    epoch.Heartbeat
 }
@@ -69,12 +72,21 @@ func (w *world) Do(c scenario.Command) bool {
 		w.step(epoch.RosterChanged{Roster: scenario.Roster(c[1])})
 	case "leads", "stands-by":
 		w.terms++
-		h := epoch.Heartbeat{Firm: c.Has("firm"), Term: w.terms}
+		h := epoch.Heartbeat{Firm: c.Has("firm"), Unfit: c.Has("unfit"), Term: w.terms}
 		if named := scenario.IDs(c.Value("for") + scenario.If(c[0] == "leads", c[1])); len(named) > 0 {
 			h.Sequencer = named[0]
 		}
 		w.says[c.Station(1)], w.silent[c.Station(1)] = h, false
+		w.mute = c.Has("mute")
 		hear(epoch.Down{Heartbeat: &h})
+	case "deposal":
+		w.step(epoch.GotUp{From: c.Station(1), Up: epoch.Up{Deposal: &epoch.Deposal{Station: c.Station(2), Left: 24 * time.Hour}}})
+	case "bench":
+		var bench epoch.Bench
+		for _, id := range scenario.IDs(c[2]) {
+			bench = append(bench, epoch.Benched{Station: id, Why: epoch.SlowDisk})
+		}
+		hear(epoch.Down{Bench: &bench})
 	case "silent":
 		w.silent[c.Station(1)] = true
 	case "arriving":
@@ -101,7 +113,7 @@ func (w *world) Do(c scenario.Command) bool {
 		}
 		w.step(epoch.Submit{Offer: offer})
 	case "withdraw":
-		w.step(epoch.Withdraw{Call: first})
+		w.step(epoch.Withdraw{Call: first, GaveUp: c.Has("gave-up")})
 	case "ticket":
 		hear(epoch.Down{Queue: &epoch.Queue{Call: second, Ticket: scenario.Number(c[3]), Stuck: c.Value("stuck")}})
 	case "served":
@@ -149,8 +161,12 @@ func (w *world) step(e epoch.Event) {
 				w.Say("say that the sequencer is %s, in term %d", cmp.Or(strings.Trim(scenario.Letters(h.Sequencer), "\x00"), "unknown"), h.Term)
 			}
 		case epoch.SendUp:
-			if o := a.Offer; o == nil {
-				w.Say("follow %s", a.To)
+			if o := a.Offer; a.Deposal != nil {
+				w.Say("report %s to %s", a.Deposal.Station, a.To)
+			} else if o == nil {
+				if w.Say("follow %s", a.To); !w.mute {
+					defer w.step(epoch.GotDown{From: a.To, Down: epoch.Down{Live: new([]epoch.Name)}})
+				}
 			} else {
 				w.Say("offer %d to %s%s%s%s", o.Call, a.To, scenario.If(!o.Via.IsZero(), ", for "+scenario.Letters(o.Station)), scenario.If(len(o.Runs) == 0, ", without commits"),
 					scenario.If(len(o.WaitsFor) > 0, ", waiting for "+scenario.Letters(o.WaitsFor...)))
@@ -158,6 +174,8 @@ func (w *world) step(e epoch.Event) {
 		case epoch.Tell:
 			w.Say("tell %d:%s%s%s", a.Call, scenario.If(a.Place > 0, fmt.Sprint(" place ", a.Place)),
 				scenario.If(a.Waiting != "", " "+a.Waiting), scenario.If(a == epoch.Tell{Call: a.Call}, " under way"))
+		case epoch.Overdue:
+			w.Say("depose %s", a.Awaited)
 		case epoch.Advanced:
 			w.Say("advance %d", a.Call)
 		case epoch.Finish:

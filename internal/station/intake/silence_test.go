@@ -38,7 +38,7 @@ func TestACallIsToldOfASequencerThatSaysNothing(t *testing.T) {
 	}
 	in.SetRoster(stations)
 	advance(0)
-	in.Submit(0, epoch.Offer{Call: 1})
+	in.Submit(0, epoch.Offer{Call: 1, Rows: epoch.Rows{Name: epoch.Name{1}}}) // a small one would depose it first
 	now := epoch.Time(0)
 	for ; now <= silenceTimeout; now += time.Second {
 		if advance(now); waiting != "" {

@@ -20,7 +20,9 @@ func (m *Machine) setBench(bench epoch.Bench) {
 func (m *Machine) unfit() bool { return m.disk != "" || m.bench.Of(m.self) != 0 }
 
 func (m *Machine) expireBench(now epoch.Time) {
-	if sequencer, _ := m.intake.Following(); !sequencer.IsZero() {
+	if sequencer, _ := m.intake.Following(); len(m.bench) > 0 && m.intake.Deposed(sequencer) {
+		m.setBench(nil) // it may have benched all that could take its place
+	} else if !sequencer.IsZero() {
 		m.followedAt = now
 	} else if len(m.bench) > 0 && now-m.followedAt > benchLife {
 		m.setBench(nil)

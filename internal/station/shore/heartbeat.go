@@ -43,7 +43,7 @@ func (m *Machine) closed(id member.ID) {
 
 // announce tells of a change of sequencer. A new term has the callers make their offers again.
 func (m *Machine) announce(now epoch.Time, newTerm bool) {
-	h := epoch.Heartbeat{Term: m.current.Term, Unfit: m.unfit()}
+	h := epoch.Heartbeat{Term: m.current.Term, Unfit: m.intake.Unfit()}
 	if h.Sequencer, h.Firm = m.intake.Following(); m.Leading() {
 		h.Sequencer, h.Firm = m.self, m.sequencer.Firm()
 	} else if m.intake.Doubts() {

@@ -155,7 +155,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	case epoch.Submit:
 		m.intake.Submit(now, e.Offer)
 	case epoch.Withdraw:
-		m.intake.Withdraw(e.Call)
+		m.intake.Withdraw(e)
 	case epoch.Unmet:
 		m.intake.Unmet(now, e)
 	}
@@ -201,6 +201,10 @@ func (m *Machine) stepSequencer(now epoch.Time, event epoch.Event) bool {
 		m.closed(e.From)
 		m.sequencer.Closed(now, e.From, e.Silent)
 	case epoch.GotUp:
+		if e.Deposal != nil {
+			m.intake.HeardDeposal(now, e.From, *e.Deposal)
+			return false // for the election
+		}
 		if m.sequencer.Got(now, e.From, e.Up); e.Offer != nil && !m.Leading() {
 			m.relayOffer(e.From, *e.Offer)
 		}
@@ -264,7 +268,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.forget(*e.Release)
 	case e.Uncopied != nil:
 		m.remember(*e.Uncopied)
-	case e.Bench != nil:
+	case e.Bench != nil && !m.intake.Deposed(e.From):
 		m.setBench(*e.Bench)
 	case e.Lag != nil:
 		m.out.Do(*e.Lag)

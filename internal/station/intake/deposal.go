@@ -1,0 +1,106 @@
+package intake
+
+import (
+	"time"
+
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
+)
+
+// A station that keeps a call waiting for too long (patience.go) is deposed: for a while it ranks after all others.
+// The call's station tells those next in line, and the one that takes over tells the rest. One station's word is
+// enough, as no other may have a call, or a hostile sequencer may starve only one.
+//
+// That word may be false, or the sequencer only busy, so a deposal must cost little and grow rare. The next sequencer
+// takes over the large epochs, as after a crash. Only one station is deposed at a time, so a liar can't depose
+// its way to the lead, and nobody heeds that one. Each deposal doubles both the gap before the next, and its term.
+
+const (
+	// firstGap gives a new sequencer as long as a small call gave the last. Others heed a deposal after half the gap.
+	firstGap = smallPatience
+	// firstTerm keeps a hostile station from stalling the shore for more than a twentieth of the time, at first.
+	firstTerm = 20 * firstGap
+	// maxDoublings makes the longest gap 16 minutes. A liar can bring that about, and then stall for so long.
+	maxDoublings = 5
+	// retellInterval is how often a deposal is told again to a station that may have found it too early.
+	retellInterval = 5 * time.Second
+)
+
+type deposal struct {
+	deposed   member.ID // zero once its term is over
+	deposedAt epoch.Time
+	until     epoch.Time
+	doublings int
+	calmAt    epoch.Time // from when the next counts as the first
+	// formerRelay says that the deposed station was only this one's relay.
+	formerRelay bool
+}
+
+// Deposed reports whether a station is.
+func (e *election) Deposed(id member.ID) bool { return !id.IsZero() && id == e.deposed }
+
+// gap returns the least time between the last deposal and the next.
+func (d *deposal) gap(now epoch.Time) time.Duration {
+	if now >= d.calmAt {
+		return 0
+	}
+	return firstGap << d.doublings
+}
+
+// depose puts a station last, for no longer than atMost.
+func (e *election) depose(now epoch.Time, id, by member.ID, atMost time.Duration) {
+	if e.doublings = min(e.doublings+1, maxDoublings); now >= e.calmAt {
+		e.doublings = 0
+	}
+	term := firstTerm << e.doublings
+	e.deposed, e.deposedAt, e.until, e.calmAt = id, now, now+min(term, atMost), now+2*term
+	e.formerRelay = id == e.leader && id != e.sequencer
+	for _, p := range e.asked {
+		p.retellAt = 0
+	}
+	e.out.Do(epoch.Overdue{
+		Text:    "a station keeps calls waiting, and another leads in its place; revoke it if this goes on",
+		Awaited: "station " + id.String() + ", by the word of station " + by.String(),
+	})
+}
+
+// HeardDeposal takes another station's word. It counts only against one on which this station depends too.
+func (e *election) HeardDeposal(now epoch.Time, from member.ID, d epoch.Deposal) {
+	depends := d.Station == e.sequencer || d.Station == e.awaited || d.Station == e.self && e.leading
+	if depends && e.peers[d.Station] != nil && !e.Deposed(d.Station) && !e.Deposed(from) && d.Left > 0 &&
+		now-e.deposedAt >= e.gap(now)/2 {
+		e.depose(now, d.Station, from, d.Left)
+	}
+}
+
+// tellDeposal tells the stations that have yet to act on it. It stops early, or it might begin again where it has ended.
+func (e *election) tellDeposal(now epoch.Time) {
+	if now >= e.until {
+		e.deposed = member.ID{}
+	}
+	if e.until-now < firstGap || !e.leading && !e.Deposed(e.awaited) && !e.leader.IsZero() {
+		return
+	}
+	for _, p := range e.asked {
+		if p.greeted && p.id != e.self && now >= p.retellAt {
+			p.retellAt = now + retellInterval
+			e.out.Do(epoch.SendUp{To: p.id, Up: epoch.Up{Deposal: &epoch.Deposal{Station: e.deposed, Left: e.until - now}}})
+		}
+	}
+}
+
+// whoIsAwaited returns the station that this one's calls depend on: the one whose claim it goes by,
+// or else the first that should make one. A relay is blamed before the sequencer behind it.
+func (e *election) whoIsAwaited(best claim) member.ID {
+	if best.by != nil && !e.deposed.IsZero() && !e.Deposed(best.by.id) && e.formerRelay {
+		return best.sequencer.id
+	} else if best.by != nil {
+		return best.by.id
+	}
+	for _, p := range e.line {
+		if !e.standsAside(p) {
+			return p.id
+		}
+	}
+	return member.ID{}
+}

@@ -1,0 +1,25 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/station/epoch"
+)
+
+// A benched station claims the lead if its own streams to all others fail, as they can on a thin link.
+func TestElection_PutsAFitStationBeforeABenchedSequencer(t *testing.T) {
+	fleet := manyStations{{1}, {2}, {3}, {4}, {5}}
+	benched, next := fleet[0], fleet[1]
+	in := New(next, new(epoch.Outbox))
+	in.SetRoster(fleet)
+	for now := epoch.Time(0); now < time.Minute; now += time.Second {
+		for _, id := range fleet {
+			in.Heard(now, id, epoch.Heartbeat{Sequencer: benched, Unfit: id == benched})
+		}
+		in.Elect(now, idle{})
+	}
+	if in.Sequencer() == benched || !in.Leading() {
+		t.Error("after a minute, the fit station that is next in line still follows the benched one")
+	}
+}

@@ -1,0 +1,133 @@
+package intake
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+)
+
+// All that a sequencer says of its progress may be a lie. What it can't fake is a call that ends well. So a station
+// counts how long each of its calls has waited, since one that was ahead of it ended well, and on whom.
+// That may also be an honest sequencer with a long epoch, or with data out of reach. No station can tell which,
+// so it has another try once, and then has far more patience with the same commits.
+
+const (
+	// smallPatience outlasts a small epoch in which a job hangs and is done again. A large fleet adds its slack.
+	smallPatience = 30 * time.Second
+	// largePatience outlasts the two large epochs that a call in a burst may wait for. A call that has been returned
+	// gets it too, as the next sequencer would have to find out again which calls need what is out of reach.
+	largePatience = 3 * time.Minute
+	// mutePatience is for a sequencer that has not even answered the station's hello.
+	mutePatience = 6 * time.Second
+	// patienceGrowth is the factor after each deposal for the same commits, and at a station that is slow itself.
+	patienceGrowth = 8
+	// A wait is forgotten when its commits have not been offered for waitMemory.
+	waitMemory = time.Hour
+	// countInterval is how often the waits are counted. A gap of over longestCount was a pause of this station's own.
+	countInterval = 250 * time.Millisecond
+	longestCount  = time.Second
+)
+
+type patience struct {
+	waits      map[chunk.Hash]*wait // by key, as boats and the inbox make new calls for the same commits
+	countedAt  epoch.Time
+	blamed     member.ID  // then
+	mute       bool       // the leader has sent only heartbeats
+	followedAt epoch.Time // since when
+}
+
+type wait struct {
+	on        map[member.ID]time.Duration
+	factor    time.Duration
+	long      bool // it has been large, or returned
+	countedAt epoch.Time
+}
+
+// key names a call's first run. All calls without commits are alike.
+func (c *call) key() (first chunk.Hash) {
+	if len(c.whole.Runs) > 0 {
+		first = c.whole.Runs[0].Hash
+	}
+	return first
+}
+
+// noteServed starts the count again for the calls behind one that has ended well.
+func (in *Intake) noteServed(served *call) {
+	delete(in.waits, served.key())
+	behind := false
+	for _, c := range in.calls {
+		if w := in.waits[c.key()]; w != nil && behind && c.isLarge() == served.isLarge() {
+			clear(w.on)
+		}
+		behind = behind || c == served
+	}
+}
+
+// countWaits deposes the station that the calls depend on, once one of them has waited on it for too long.
+func (in *Intake) countWaits(now epoch.Time) {
+	passed := min(now-in.countedAt, longestCount)
+	if passed < countInterval && in.awaited == in.blamed {
+		return
+	}
+	blamed, interrupted := in.awaited, in.interrupted()
+	in.countedAt, in.blamed = now, blamed
+	maps.DeleteFunc(in.waits, func(_ chunk.Hash, w *wait) bool { return now-w.countedAt > waitMemory })
+	if blamed.IsZero() || blamed == in.self || in.Deposed(blamed) || in.Stalled() {
+		return
+	}
+	overdue := false
+	for _, c := range in.calls {
+		w := in.waits[c.key()]
+		if w == nil {
+			w = &wait{on: map[member.ID]time.Duration{}, factor: 1}
+			in.waits[c.key()] = w
+		} else if w.countedAt < now {
+			w.on[blamed] += passed
+		}
+		w.countedAt, w.on[blamed] = now, w.on[blamed]+w.on[interrupted]
+		delete(w.on, interrupted)
+		w.long = w.long || c.isLarge() || c.returns > 0
+		overdue = overdue || w.on[blamed]/w.factor >= in.patienceFor(now, w)
+	}
+	if overdue && now-in.deposedAt >= in.gap(now) {
+		in.depose(now, blamed, in.self, math.MaxInt64)
+		in.noteDeposed()
+	}
+}
+
+// interrupted returns the station that was blamed until now, if one of higher rank has taken over while it was well.
+// The wait is then that one's fault, or it could keep anything from ending by leading for a moment now and then.
+func (in *Intake) interrupted() member.ID {
+	was, is := in.peers[in.blamed], in.peers[in.awaited]
+	if was != nil && is != nil && is.rank < was.rank && !in.standsAside(was) {
+		return was.id
+	}
+	return member.ID{}
+}
+
+func (in *Intake) patienceFor(now epoch.Time, w *wait) time.Duration {
+	limit, slack := smallPatience, member.Slack(in.stations)
+	if followed, _ := in.Following(); !followed.IsZero() && in.mute && now-in.followedAt >= mutePatience+slack {
+		limit = mutePatience
+	} else if w.long {
+		limit = largePatience
+	}
+	if in.unfit {
+		limit *= patienceGrowth
+	}
+	return limit + slack
+}
+
+// noteDeposed gives the calls that are waiting more patience. The next sequencer is another chance for all of them.
+func (in *Intake) noteDeposed() {
+	for _, w := range in.waits {
+		if w.countedAt == in.countedAt {
+			w.factor = min(w.factor*patienceGrowth, math.MaxInt32)
+			clear(w.on)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+# Deposing a sequencer that stalls
+
+**Problem.** A station followed any sequencer whose heartbeats came. One that was first in line could say that it led and
+do nothing, and no commit settled until it was revoked. [An earlier try](bugs/a-greeting-ends-a-term.md#still-open) deposed one that
+gave no answer for 6 s. One more message beat it, and it deposed honest ones that were only waiting.
+A [benched sequencer](bugs/benched-sequencer-keeps-the-lead.md) on a thin link kept the lead for a like reason: its claim won by rank.
+
+## What a follower can know
+| Evidence of progress | How a hostile sequencer makes it |
+|---|---|
+| `Moved`, `Queue`, `Returned` | It says so |
+| The follower's own jobs move | It orders work that leads nowhere |
+| An empty call, as a probe, is answered | It answers those, which takes one vote |
+| New sealed roots | It settles others' calls, and starves this one |
+| The call ends well | It can't |
+
+So only the last counts, and a long epoch or a lost segment looks the same as a stall. **No rule can tell them apart.** What is
+left is the usual way out: a deadline, a mistake that costs little, and mistakes that grow rare. A new sequencer already takes
+over the large epochs from the backup, so a mistake costs about what a killed sequencer does, [1 to 8 s](replacing-the-sequencer.md#measurements).
+
+## The choices
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| Whose word? | One station's | Most stations'. In a quiet harbour only one has a call. Having the others watch its offer too proves nothing more, as a liar can offer commits that never settle |
+| What is timed? | Each call, by its first run, since the last call ahead of it ended well | The call's number: a boat with a short timeout makes new ones. Its whole wait: a backlog of 3,750 calls rightly takes 25 minutes. Any call of the station's: the sequencer would answer the easy ones |
+| How many are deposed? | One. The next deposal pardons it | A list. A hostile follower could depose all the others in turn, and then lead for good |
+| What does it mean? | It ranks last, like one that is unfit | Hanging up. A station whose word nobody heeds would then lead alone, with no owners |
+| What stops it happening over and over? | The gap between deposals doubles from 30 s to 16 minutes, and the same commits wait eight times as long each time | Only the gap, with no cap. One commit whose parent never comes would make it endless, and leave the shore open to a staller |
+
+The benched sequencer is mended by the same rule: a claim for one that ranks last loses to any other, firm or not. Its
+followers go on asking down the line, and don't vouch for it to others.
+
+A sequencer that has not even answered the hello gets 6 s. That only spares a `sync` with a short timeout from a sequencer
+that is wedged or lazy. One that lies gets 30 s.
+
+## Wrong guesses
+- That a mistake always costs little. With a whole group down, `TestGroupDown_smallCallsAreHeldTogether` had 65 failed epochs where 20 are
+  allowed, as the next sequencer had to find out again which calls were blocked. A returned call now gets 3 minutes.
+  A liar can use that excuse, but gains only the 3 minutes that a ticket would give it anyway.
+- That a benched station could leave the judging to others. A hostile sequencer would bench them all. It only waits eight times as long,
+  and drops the bench of one that it has deposed.
+
+## What is left
+A hostile station that leads costs 30 s to 3 minutes in each term, which starts at 10 minutes and doubles to 5 hours. By benching the others it can make that 24 minutes, or 16
+by spending the gap on false deposals. As a follower it can have the lead moved once in 8 minutes. It can also answer with roots that it never
+has called fresh. Two that take turns stall for good. An honest large epoch of over 3 minutes moves the lead once. None of this has run on a large fleet.
+
+## Tests
+| Was | Is |
+|---|---|
+| `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` | `TestASequencerThatDoesNothingIsReplaced`, with the same body |
+| `TestKnownBugAFitStationFollowsABenchedSequencer` | `TestElection_PutsAFitStationBeforeABenchedSequencer`, which also wants the fit station to lead |
+
+`TestASequencerThatStallsIsReplacedWhateverItSays` and the scenarios `stalling` and `busy` are new. These were changed:
+- The scenarios' sequencers now answer a hello, as real ones do. No expected line changed.
+- `trouble` had a small call wait for an hour on a station that never led, and for 30 minutes on one that only said that it was serving. Those are
+  the bug. The call is now large, and waits 20 s and 100 s, which still pass the two timeouts that it tests. It expects the same lines.
+- `TestACallIsToldOfASequencerThatSaysNothing` has a large call, as a small one would depose the sequencer before the 45 s that it tests.
