@@ -367,7 +367,8 @@ func TestRowsThatAreGarbageMakeNoRoot(t *testing.T) {
 			defer cancel()
 			s := must(r.attach(ctx))
 			check(t, s.Send(heldOffer(1, run)))
-			if down := outcome(t, s, holding(s, run, failing(s, epoch.Broken))); !asked.Load() || down.Answer == nil {
+			blamed := name != "rows of no edit" // which fail every job that reads them, so the stations can't tell whose fault it is
+			if down := outcome(t, s, holding(s, run, failing(s, epoch.Broken))); !asked.Load() || blamed != (down.Answer != nil) {
 				t.Errorf("the rogue was asked: %v; its offer was returned: %+v", asked.Load(), down.Returned)
 			}
 			check(t, r.Node.Close())

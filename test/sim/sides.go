@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/seal"
@@ -22,6 +23,45 @@ var lies = []flaw{lyingSource, lyingBuilder, lyingLead}
 func (w *world) liar() *station {
 	if i := slices.IndexFunc(w.fleet, func(st *station) bool { return slices.Contains(lies, st.flaw) }); i >= 0 {
 		return w.fleet[i]
+	}
+	return nil
+}
+
+// lie checks that calls get right roots while one station lies, and counts whom the sequencer names.
+func (s *storm) lie(f flaw, liar *station) {
+	ids := s.roster().Succession()
+	for _, id := range ids {
+		s.station(id).process.refill()
+	}
+	if partner := s.partner(); s.chance(0.4) && partner != nil {
+		liar = partner
+	}
+	s.counts[string(f)]++
+	s.record(liar, "!", string(f))
+	liar.flaw = f
+	s.demandProgress("a "+string(f), ids)
+	for _, id := range ids {
+		for _, p := range s.station(id).process.machine.PassedOver() {
+			if p.Why == epoch.Outvoted.String() && p.Station == liar.id {
+				s.counts["liar named"]++
+			} else if p.Why == epoch.Outvoted.String() {
+				s.counts["another named in place of the liar"]++
+			}
+		}
+	}
+	s.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(s.fleet, (*station).isSequencing) })
+	liar.flaw = ""
+	// An operator repairs it, and restarts all, so that nobody is left out.
+	s.takeDown(false, s.stationsOf(ids)...)()
+	s.run(2 * silenceTimeout)
+	s.checkEnd()
+}
+
+func (st *station) isSequencing() bool { return st.process != nil && st.process.machine.Sequencing() }
+
+func (w *world) partner() *station {
+	if id := w.station(w.roster().ids[0]).process.machine.Partner(); !id.IsZero() {
+		return w.station(id)
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func TestACallIsToldOfASequencerThatSaysNothing(t *testing.T) {
 	}
 	in.SetRoster(stations)
 	advance(0)
-	in.Submit(0, epoch.Offer{Call: 1})
+	in.Submit(0, epoch.Offer{Call: 1, Held: true}) // a small one would depose it first
 	now := epoch.Time(0)
 	for ; now <= silenceTimeout; now += time.Second {
 		if advance(now); waiting != "" {

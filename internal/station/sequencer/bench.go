@@ -256,6 +256,9 @@ func (s *Sequencer) attachToBench(st *station, hello epoch.Hello) {
 	}
 	for _, b := range hello.Bench {
 		believed := b.Station == st.id || st.id == s.self || !s.Up(b.Station) && slices.Contains(s.above(), b.Station)
+		if b.Why == epoch.Outvoted { // which lasts long, and only a sequencer is
+			believed = believed && slices.Contains(s.above(), b.Station)
+		}
 		if believed && b.Why != epoch.Silent && s.Benched(b.Station) == 0 && s.now-s.began < seatTime {
 			s.seatStation(s.station(b.Station), b.Why)
 		}

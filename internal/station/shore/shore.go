@@ -162,7 +162,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	case epoch.Submit:
 		m.intake.Submit(now, e.Offer)
 	case epoch.Withdraw:
-		m.intake.Withdraw(e.Call)
+		m.intake.Withdraw(e)
 	case epoch.Unmet:
 		m.intake.Unmet(now, e)
 	}
@@ -211,6 +211,10 @@ func (m *Machine) stepSequencer(now epoch.Time, event epoch.Event) bool {
 		m.sequencer.Closed(now, e.From, e.Silent)
 		m.partner.Closed(now, e.From, e.Silent)
 	case epoch.GotUp:
+		if e.Deposal != nil {
+			m.intake.HeardDeposal(now, e.From, *e.Deposal)
+			return false // for the election
+		}
 		m.partner.GotUp(now, e.From, e.Up)
 		if m.sequencer.Got(now, e.From, e.Up); e.Offer != nil && !m.Leading() {
 			m.relayOffer(e.From, *e.Offer)
@@ -284,7 +288,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	case e.Muster != nil, e.Assignment != nil, e.Dismiss != nil, e.Explain != nil:
 		m.intake.Busy(now, e.From)
 		m.partner.GotDown(now, e.Down)
-	case e.Bench != nil:
+	case e.Bench != nil && !m.intake.Deposed(e.From):
 		m.setBench(now, *e.Bench)
 	case e.Lag != nil:
 		m.out.Do(*e.Lag)

@@ -16,6 +16,9 @@ type side struct {
 // Sides returns those that the sequencer last told of.
 func (m *Machine) Sides() epoch.Sides { return m.appointment.Sides }
 
+// Partner returns the station that leads the other side from the sequencer, or zero.
+func (m *Machine) Partner() member.ID { return m.appointment.Partner }
+
 func (m *Machine) appoint(now epoch.Time, sequencer member.ID, a epoch.Appointment) {
 	if m.side = (side{appointment: a}); a.Sides.Apart(a.Partner, sequencer) && !a.Sides.Apart(a.Partner, m.self) {
 		m.lead = a.Partner
