@@ -251,7 +251,7 @@ func (s *Sequencer) showBench() {
 // Anyone's word does for one that has given up the lead and is yet to attach, as this station may not have heard why.
 func (s *Sequencer) attachToBench(st *station, hello epoch.Hello) {
 	st.pulsing, st.quiet, st.ailing = false, 0, 0
-	if st.absent {
+	if st.absent || st.benched == epoch.Outvoted && len(hello.Bench) == 0 { // it has restarted, and may have been repaired
 		st.seat = seat{}
 	}
 	for _, b := range hello.Bench {

@@ -74,19 +74,24 @@ func among(ids, others []member.ID) (both []member.ID) {
 	return both
 }
 
-// narrow leaves out up to so many of those that have been suspects each time. If that is only this station, it gives up the lead.
+// narrow leaves out up to so many of those that have been suspects each time. This station is the last. If it has
+// been left out already, then the fault lies in its leading, so it gives that up.
 func (s *Sequencer) narrow(suspects []member.ID, most int) {
-	if again := among(suspects, slices.DeleteFunc(slices.Clone(s.suspects), s.isLeftOut)); len(again) > 0 {
+	self := []member.ID{s.self}
+	cleared := func(id member.ID) bool { return id != s.self && s.isLeftOut(id) }
+	if again := among(suspects, slices.DeleteFunc(slices.Clone(s.suspects), cleared)); len(again) > 0 {
 		suspects = again
 	}
-	others := slices.DeleteFunc(slices.Clone(suspects), func(id member.ID) bool { return id == s.self })
-	if len(others) > 0 {
-		s.leaveOut(append(others, among(suspects, []member.ID{s.self})...), min(len(others), most))
-		s.retryBy = s.now + retryTime
-	} else if len(suspects) > 0 {
+	switch others := slices.DeleteFunc(slices.Clone(suspects), func(id member.ID) bool { return id == s.self }); {
+	case len(others) > 0:
+		s.leaveOut(append(others, among(suspects, self)...), min(len(others), most))
+	case !s.isLeftOut(s.self):
+		s.leaveOut(suspects, len(suspects))
+	case len(suspects) > 0:
 		s.seatStation(s.station(s.self), epoch.Outvoted)
 		s.showBench()
 	}
+	s.retryBy = s.now + retryTime
 }
 
 // judge takes a flight that has been sealed, and names whoever made it wrongly before.

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/scenario"
@@ -54,6 +55,10 @@ import (
 //	passed-over        shows the stations that get no work
 //	roots              shows what collections must spare
 //	copied abc 12      says that these stations have their shares of that root. All say so of a new head, unless it is "uncopied"
+//	sides              has the fleet work on two sides from now on. Until then, all are on the sequencer's
+//	signed E1          has the partner sign that epoch's root, or a "wrong" one, of which "by=e" has built a segment
+//	refuses E1         has the partner fail at it, and "toils E1" say that it moves
+//	full d             says that d can't write
 //	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost", or its "lost top".
 //	                   The root "-" is the empty one. A "slow" one is being planned until "no-commits" fails it
 func TestScenarios(t *testing.T) {
@@ -84,7 +89,10 @@ type world struct {
 	ballot    epoch.Vote
 	lastPlan  epoch.Plan
 	sides     epoch.Sides
-	sorted    string // the commits that stations were ordered to sort
+	partner   member.ID
+	assigned  map[string]*epoch.Assignment
+	blamed    member.ID // by the next account
+	sorted    string    // the commits that stations were ordered to sort
 	twoShares bool
 	slow      bool // the next comparison
 	compare   epoch.Compared
@@ -132,6 +140,16 @@ func (w *world) Do(c scenario.Command) bool {
 			w.pending = new(epoch.Flight)
 		}
 		s.Got(w.Now, c.Station(1), epoch.Up{Replay: &epoch.Replay{Base: scenario.Root(strings.Trim(c[2], "-")), Root: scenario.Root(c[3])}})
+	case "sides":
+		w.assigned = map[string]*epoch.Assignment{}
+		s.SetRoster(w.Now, twoSided{fleet})
+		s.Tick(w.Now)
+	case "signed", "refuses", "toils":
+		s.Got(w.Now, w.partner, epoch.Up{Outcome: w.outcome(c)})
+	case "full":
+		for _, id := range scenario.IDs(c[1]) {
+			s.Got(w.Now, id, epoch.Up{Disk: new("it is full")})
+		}
 	case "two-shares":
 		w.twoShares = true
 	case "slow-plan":
@@ -208,6 +226,33 @@ func (w *world) Do(c scenario.Command) bool {
 		w.copied(fleet.Succession(), w.heads...)
 	}
 	return true
+}
+
+// twoSided has all the stations in one group.
+type twoSided struct{ scenario.Roster }
+
+func (r twoSided) Groups() [][]member.ID { return [][]member.ID{r.Succession()} }
+
+func (w *world) outcome(c scenario.Command) *epoch.Outcome {
+	a := w.assigned[c[1]]
+	o := &epoch.Outcome{Flight: a.Flight, Moved: c[0] == "toils"}
+	switch c[0] {
+	case "signed":
+		if o.Half = (&epoch.Half{Terms: seal.Terms{Root: a.Log}}); c.Has("wrong") {
+			o.Half.Terms.Root[31], w.blamed = 1, append(scenario.IDs(c.Value("by")), member.ID{})[0]
+		}
+	case "refuses":
+		o.Failure = &epoch.Failure{Why: "its disk is broken"}
+	}
+	return o
+}
+
+// account differs from the sequencer's at most in one segment more.
+func (w *world) account() *epoch.Account {
+	if w.blamed.IsZero() {
+		return new(epoch.Account)
+	}
+	return &epoch.Account{Works: []epoch.Work{{Station: w.blamed, Stage: epoch.Documents, Made: [][2]uint64{{1, 1}}}}}
 }
 
 func (w *world) copied(stations []member.ID, roots ...history.Root) {
@@ -450,6 +495,19 @@ func (w *world) deliver(m epoch.SendDown) {
 			hello.Jobs = append(hello.Jobs, epoch.Job{Epoch: m.Order.Epoch, Name: m.Order.Name, Anchors: [][]byte{m.Order.Tasks[0].Span.Lo}})
 		}
 		w.Say("order the %s of %s from %s%s", m.Order.Stage, w.labels[m.Order.Epoch], m.To, scenario.If(had, ", which has that job"))
+	case m.Appointment != nil && m.To == fleet.Succession()[0]:
+		w.sides, w.partner = m.Appointment.Sides, m.Appointment.Partner
+		apart := slices.DeleteFunc(fleet.Succession(), func(id member.ID) bool { return !w.sides.Apart(id, m.To) })
+		w.Say("appoint %s to lead %s", scenario.If(w.partner.IsZero(), "nobody")+strings.Trim(scenario.Letters(w.partner), "\x00"), scenario.Letters(apart...))
+	case m.Assignment != nil:
+		a := m.Assignment
+		label := w.labels[epoch.NameOf(a.Base, a.Log, w.sides)]
+		w.assigned[label] = a
+		w.Say("assign %s to %s%s", label, m.To, scenario.If(a.After != 0, ", on its own last root"))
+	case m.Explain != nil:
+		w.sequencer.Got(w.Now, m.To, epoch.Up{Outcome: &epoch.Outcome{Flight: *m.Explain, Account: w.account()}})
+	case m.Bench != nil && m.To == fleet.Succession()[0]:
+		w.Say("bench %s", scenario.Join(*m.Bench, "", func(b epoch.Benched) string { return b.Station.String() + ": " + b.Why.String() }))
 	case m.Live != nil:
 		hello.Backup = nil
 		keep(func(name epoch.Name) bool { return slices.Contains(*m.Live, name) })
