@@ -78,10 +78,10 @@ func among(ids, others []member.ID) (both []member.ID) {
 // been left out already, then the fault lies in its leading, so it gives that up.
 func (s *Sequencer) narrow(suspects []member.ID, most int) {
 	self := []member.ID{s.self}
-	cleared := func(id member.ID) bool { return id != s.self && s.isLeftOut(id) }
-	if again := among(suspects, slices.DeleteFunc(slices.Clone(s.suspects), cleared)); len(again) > 0 {
+	if again := among(suspects, s.suspects); len(again) > 0 {
 		suspects = again
 	}
+	suspects = among(append(slices.DeleteFunc(slices.Clone(suspects), s.isLeftOut), suspects...), suspects) // it did no good to leave those out
 	switch others := slices.DeleteFunc(slices.Clone(suspects), func(id member.ID) bool { return id == s.self }); {
 	case len(others) > 0:
 		s.leaveOut(append(others, among(suspects, self)...), min(len(others), most))

@@ -38,10 +38,11 @@ type siding struct {
 type fitness int
 
 const (
-	fit      fitness = iota
-	spared           // or suspected
-	slow             // or it has failed its side
-	doubtful         // it is passed over
+	fit    fitness = iota
+	spared         // or suspected
+	slow
+	doubtful // it is passed over
+	failed   // as a lead, or as the only station of its side
 	unable
 )
 
@@ -49,9 +50,11 @@ func (s *Sequencer) fitnessOf(id member.ID) fitness {
 	switch st := s.stations[id]; {
 	case !s.Up(id) || st.disk != "":
 		return unable
+	case s.now < st.failedTo:
+		return failed
 	case s.PassedOver(id):
 		return doubtful
-	case st.benched != 0 || s.now < st.failedTo:
+	case st.benched != 0:
 		return slow
 	case s.Spared(id) || st.suspect > 0:
 		return spared
@@ -63,7 +66,7 @@ func (s *Sequencer) fitnessOf(id member.ID) fitness {
 func (s *Sequencer) pickWorkers() (workers []member.ID, worst fitness) {
 	for ; ; worst++ {
 		workers = slices.DeleteFunc(slices.Clone(s.succession), func(id member.ID) bool { return s.fitnessOf(id) > worst })
-		if len(workers) >= 2 || worst == doubtful {
+		if len(workers) >= 2 || worst == failed {
 			return workers, worst
 		}
 	}

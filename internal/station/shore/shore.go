@@ -80,6 +80,9 @@ func (m *Machine) Sequencer() member.ID { return m.intake.Sequencer() }
 // Leading reports whether this station's own sequencer is at work.
 func (m *Machine) Leading() bool { return m.intake.Leading() }
 
+// Deposes reports whether this station ranks another last for a while.
+func (m *Machine) Deposes(id member.ID) bool { return m.intake.Deposed(id) }
+
 // Stalled reports whether the station has left off settling because its disk hangs.
 func (m *Machine) Stalled() bool { return m.intake.Stalled() }
 
