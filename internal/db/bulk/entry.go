@@ -19,7 +19,8 @@ type entry struct {
 	was, now record.State
 	own      []ownEdit // that earlier imports of the same export have made, oldest first
 
-	held map[string][]record.Value // see values
+	held      map[string][]record.Value // see values
+	shortList string                    // the measurements in its cell, if the record has others too
 }
 
 func (s *sheet) newEntry(key []byte, sorted [][]byte, was, now record.State) (e *entry, err error) {
@@ -34,6 +35,7 @@ func (s *sheet) newEntry(key []byte, sorted [][]byte, was, now record.State) (e 
 	if s.geometry != nil && e.Point == nil {
 		e.takePointFrom(s.geometry)
 	}
+	s.completeMeasurements(e)
 	return e, err
 }
 
@@ -173,8 +175,14 @@ func (s *sheet) patchOf(e *entry, changes map[string]string) (record.Edit, error
 }
 
 // write commits a row's whole patch, which replaces only what the sheet has shown.
-func (s *sheet) write(c *correction, e *entry, patch record.Edit) error {
+func (s *sheet) write(c *correction, e *entry, patch record.Edit) (err error) {
 	scope, contested := e.scopeOf(patch.Fields)
+	if s.roots == nil {
+		patch = patch.WithWholePosition(e.now)
+		if scope, contested, err = s.corrections.scopeOf(e, patch.Fields); err != nil {
+			return err
+		}
+	}
 	if s.wrote = true; contested {
 		s.contested++
 	}

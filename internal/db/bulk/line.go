@@ -25,6 +25,8 @@ type Cells struct {
 	Headings map[string]string   `json:"headings,omitempty"` // that the names were made of
 	Numbers  []string            `json:"numbers,omitempty"`  // see resave.Cell
 	Point    []float64           `json:"point,omitempty"`    // the longitude and latitude of its geometry, in WGS 84
+	// SomeRows says that its measurements are all from another table, which need not have every one of the record's.
+	SomeRows bool `json:"some_rows,omitempty"`
 }
 
 // AppendLineStart opens a row's object with its root, which may be empty, and its cells. It may append nothing.
@@ -119,7 +121,7 @@ func (r *row) join(id []byte, other row) error {
 	case r.Point == nil:
 		r.Point = other.Point
 	}
-	r.fields, r.Numbers = both, append(r.Numbers, other.Numbers...)
+	r.fields, r.Numbers, r.SomeRows = both, append(r.Numbers, other.Numbers...), r.SomeRows || other.SomeRows
 	r.Texts, r.Beside = joined(r.Texts, other.Texts), joined(r.Beside, other.Beside)
 	return nil
 }

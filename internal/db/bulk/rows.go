@@ -42,22 +42,24 @@ type sheet struct {
 	hasPoints bool
 	table     resave.Table
 
-	fields     map[string]string // the records' name for each column, where it is another; "" if it is no field
-	geometry   []string          // the columns in which a GIS has saved an export's points, if any: one of WKT, or X and Y
-	points     struct{ moved, stayed int }
-	rowNumbers []string // the columns in which a program has numbered an export's rows
-	sides      sides
-	earlier    earlierImports
-	moves      *extsort.Writer // see writeOrHold
-	wrote      bool
-	triedIDs   int // by checkID
-	parser     record.Parser
+	fields      map[string]string // the records' name for each column, where it is another; "" if it is no field
+	geometry    []string          // the columns in which a GIS has saved an export's points, if any: one of WKT, or X and Y
+	points      struct{ moved, stayed int }
+	rowNumbers  []string // the columns in which a program has numbered an export's rows
+	sides       sides
+	earlier     earlierImports
+	corrections *corrections
+	moves       *extsort.Writer // see writeOrHold
+	wrote       bool
+	triedIDs    int // by checkID
+	parser      record.Parser
 	report
 }
 
 // UpdateRows writes what somebody has changed in each NDJSON row to the record with its id. It compares three ways: a
 // cell with the value that was exported, and that with the head's. An untouched cell writes nothing, and a changed one
-// replaces only what the sheet has shown. Rows that name no root are compared with the head.
+// replaces only what the sheet has shown. Rows that name no root are compared with the head, and replace no other
+// member's correction.
 func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, o SheetOptions) (SheetResult, error) {
 	s := &sheet{SheetOptions: o, db: db, in: db.NewInput(), headings: map[string]string{}}
 	defer s.in.Close()
@@ -99,11 +101,14 @@ func (s *sheet) parse(p *record.Parser, _ uint64, text []byte, last atlas.Sorted
 	}
 	e, err := p.LargeDoc(text)
 	sorted := atlas.SortedRow{Key: index.DocKey(last.Key[:0], e.ID), Value: appendRow(last.Value[:0], root, cells, e.Fields)}
-	if err == nil && (s.Untyped || root != "" || cells != nil) {
+	if err == nil && (s.Untyped || root != "" || cells != nil && string(cells) != onlySomeRows) {
 		err = s.survey(sorted.Value)
 	}
 	return record.Edit{}, sorted, err
 }
+
+// onlySomeRows is the cells of a line that is exact JSON, but for having its measurements from a table.
+const onlySomeRows = `{"some_rows":true}`
 
 // survey notes what a line says of the whole sheet.
 func (s *sheet) survey(sorted []byte) error {
@@ -122,6 +127,8 @@ func (s *sheet) isExact() bool {
 func (s *sheet) plan(ctx context.Context, c *correction) error {
 	defer s.sides.close()
 	defer s.earlier.close()
+	s.corrections = newCorrections(ctx, s.db)
+	defer s.corrections.close()
 	if err := s.openSides(ctx, c); err != nil {
 		return err
 	} else if err := s.findFields(ctx); err != nil {
@@ -145,6 +152,7 @@ func (s *sheet) compare(ctx context.Context, c *correction) error {
 	w := differing.NewWriter()
 	err := s.eachEntry(ctx, s.in.Rows(), func(e *entry) error {
 		c.result.Records++
+		s.noteLackedRows(e)
 		if s.isExact() {
 			return s.writeExactly(c, e)
 		} else if s.observe(e) {

@@ -99,6 +99,7 @@ type join struct {
 	scratch keyspace
 	sum     *Summary
 	oldest  bool // rows are to have their oldest form too
+	update  bool // the rows are to update records
 	whole   bool // the occurrences have all their fields, as an export's do, and inherit none
 
 	outliner *outliner
@@ -126,7 +127,7 @@ func newJoin(d dataset, o Options, memory *scratch, sum *Summary) *join {
 	oldest := o.marked && o.namesADate() && d.events != nil
 	return &join{
 		dataset: d.respelt(o.Spelling, o.update), scratch: keyspace{memory, ""}, sum: sum, oldest: oldest,
-		whole: o.update && d.exported, differs: slices.ContainsFunc(d.extensions, extension.hasRecords),
+		update: o.update, whole: o.update && d.exported, differs: slices.ContainsFunc(d.extensions, extension.hasRecords),
 		literal: &join{dataset: d, scratch: keyspace{memory, literalKey}, sum: new(Summary), oldest: oldest},
 	}
 }
@@ -364,7 +365,9 @@ func (j *join) complete(r *row, owner, link string) error {
 		if j.exported {
 			items = withoutOthers(items, r.fields.text(labelsField))
 		}
-		if items != "" {
+		if items != "" && j.update && !j.exported && x.field == measurementsField {
+			r.updateMeasurements("[" + strings.TrimSuffix(items, ",") + "]")
+		} else if items != "" {
 			r.fields = extend(r.fields, x.field, strings.TrimSuffix(items, ","))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/db/bulk"
+	"tidewater/internal/model/combine"
 	"tidewater/internal/model/resave"
 	"tidewater/internal/model/spelling"
 )
@@ -82,6 +83,15 @@ func (r *row) startUpdate(line []byte) []byte {
 		}
 	}
 	return bulk.AppendLineStart(line, r.root, r.written)
+}
+
+// updateMeasurements writes the rows of a table to the list in a row's own cell. With no such cell, only the database
+// has the list.
+func (r *row) updateMeasurements(rows string) {
+	cell := plain(r.fields.get(measurementsField))
+	list, _ := combine.Update(cell, rows)
+	r.fields, r.written.SomeRows = r.fields.set(measurementsField, list), !strings.HasPrefix(cell, "[")
+	delete(r.written.Texts, measurementsField)
 }
 
 // withoutOpen returns the fields of an update's row that are read already, and so can be checked for flaws.

@@ -1,5 +1,6 @@
 // Package combine merges concurrent edits of a list of measurements. The database merges each
 // field as a unit, so those are a conflict. This only proposes the value that would resolve it.
+// It also writes a file's rows to such a list (update.go).
 package combine
 
 import (

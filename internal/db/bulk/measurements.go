@@ -1,0 +1,59 @@
+package bulk
+
+import (
+	"slices"
+
+	"tidewater/internal/model/combine"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/resave"
+)
+
+// An export has shown each record's whole list of measurements, so a row that is gone from it was removed. Any other
+// file may have only some, and changes only those that it names.
+
+var measurementsName = record.NameOf(combine.Field)
+
+const otherMeasurements = "the file lacks some of its rows, which only an export or a patch removes"
+
+// completeMeasurements puts in a row the whole list that its measurements make of the record's.
+func (s *sheet) completeMeasurements(e *entry) {
+	if s.roots != nil && !e.SomeRows || !record.Names(e.fields, measurementsName) {
+		return
+	}
+	var fields []byte
+	for it := record.Iterate(e.fields); it.Next(); {
+		value := it.Value
+		if slices.Equal(it.Name, measurementsName) {
+			given := resave.Plain(string(value.AppendJSON(nil)))
+			list, unnamed := combine.Update(e.shownMeasurements(), given)
+			if list != given {
+				value = record.TextOfJSON([]byte(list))
+				delete(e.Texts, combine.Field)
+			}
+			if unnamed > 0 && !e.SomeRows {
+				e.shortList = given
+			}
+		}
+		fields = record.AppendField(fields, it.Name, value)
+	}
+	e.fields = fields
+}
+
+// shownMeasurements returns the list as the sheet's export, or an earlier import of that, has it.
+func (e *entry) shownMeasurements() string {
+	if e.showsOwn(combine.Field) {
+		return valueIn(e.now, combine.Field)
+	}
+	return valueIn(e.was, combine.Field)
+}
+
+func (s *sheet) noteLackedRows(e *entry) {
+	if e.shortList != "" {
+		s.unwritten.add(e.id, combine.Field, otherMeasurements, e.shortList, valueIn(e.now, combine.Field))
+	}
+}
+
+// onlyAdds reports whether a value is the record's list with more rows from a table, which undoes nobody's correction.
+func (e *entry) onlyAdds(field string, value record.Text) bool {
+	return field == combine.Field && e.SomeRows && combine.Extends(string(value.AppendJSON(nil)), valueIn(e.now, field))
+}

@@ -1,0 +1,165 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// A sheet that names no root may be older than any correction, so a cell that differs from one may be an edit or stale.
+// Both are kept, as a conflict. No sheet is older than its records' first values, so it replaces those, and its own
+// member's. See journal/sheets-keep-both-readings.md.
+
+// corrections finds the values that other members have corrected. It must be closed.
+type corrections struct {
+	db      *atlas.DB
+	reach   context.Context // offline once a lookup has failed, so that only one waits
+	authors *atlas.Authors
+	runs    map[record.Writer][]history.Info
+
+	opened record.Dot // the first commit of the run whose parent is open. Neighbours mostly share it
+	parent *atlas.Snapshot
+}
+
+func newCorrections(ctx context.Context, db *atlas.DB) *corrections {
+	return &corrections{
+		db: db, reach: op.Within(ctx, atlas.LookupTimeout), authors: atlas.NewAuthors(db),
+		runs: map[record.Writer][]history.Info{},
+	}
+}
+
+func (c *corrections) close() {
+	if c.parent != nil {
+		c.parent.Close()
+		c.parent = nil
+	}
+}
+
+// scopeOf returns the scope in which a patch spares them, and reports whether any differs from the patch's value.
+func (c *corrections) scopeOf(e *entry, fields []byte) (_ record.Scope, contested bool, err error) {
+	if e.now.Crowded() { // a summary doesn't say whose its values are
+		return record.ScopeOf(), true, nil
+	}
+	origins := map[string][]record.Dot{}
+	for it := record.Iterate(fields); it.Next(); {
+		field := it.Name.String()
+		if e.onlyAdds(field, it.Value) {
+			continue
+		}
+		found, err := c.of(e.key, e.now, it.Name)
+		if err != nil {
+			return record.Scope{}, false, err
+		}
+		origins[wholeOf(field)] = append(origins[wholeOf(field)], found...)
+	}
+	var spared []record.Spare
+	for it := record.Iterate(fields); it.Next(); {
+		for _, origin := range origins[wholeOf(it.Name.String())] {
+			spared = append(spared, record.Spare{Origin: origin, Name: it.Name})
+			contested = contested || !it.Value.Equal(e.now.Lookup(it.Name))
+		}
+	}
+	return record.Scope{}.Sparing(spared...), contested, nil
+}
+
+// of returns the origins of other members' corrections of a field. One may have removed it, or left it out.
+func (c *corrections) of(key []byte, state record.State, name record.Name) (origins []record.Dot, err error) {
+	shares, _ := state.ActiveShares() // a crowded record has none to give
+	rows := rowsAmong(shares)
+	for _, s := range shares {
+		if !record.Names(s.Fields, name) && (!s.Omits || record.Names(s.Answered, name)) {
+			continue
+		}
+		corrects := s.Part != 0 && !c.isOwn(s.Dot) // a revert has brought it back
+		switch at := slices.Index(rows, s.Origin); {
+		case corrects || c.isOwn(s.Origin):
+		case at < 0:
+			corrects = true
+		default:
+			var known bool
+			if corrects, known, err = c.rowCorrects(key, s.Origin, name, state.Lookup(name)); err != nil {
+				return nil, err
+			}
+			corrects = corrects || !known && at > 0
+		}
+		if corrects {
+			origins = append(origins, s.Origin)
+		}
+	}
+	return origins, nil
+}
+
+// rowsAmong returns the origins of a record's whole writes. An old commit has no stamp to show that.
+func rowsAmong(shares []record.Share) (origins []record.Dot) {
+	for _, s := range shares {
+		if s.Stamp != 0 {
+			origins = append(origins, s.Origin)
+		}
+	}
+	if origins == nil && len(shares) > 0 {
+		return []record.Dot{shares[0].Origin}
+	}
+	return origins
+}
+
+func (c *corrections) isOwn(d record.Dot) bool {
+	return c.db.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach, d)
+}
+
+// rowCorrects reports whether a whole write has changed a field, or has repeated a correction of it. It leaves no trace
+// of what it replaced, so that is read at its parent, if that is in reach.
+func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, value record.Text) (corrects, known bool, err error) {
+	earlier, err := c.before(key, row)
+	switch {
+	case errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected):
+		c.reach = atlas.Offline(c.reach)
+		return false, false, nil
+	case err != nil || !earlier.Live():
+		return false, true, err
+	case !earlier.Lookup(name).Equal(value):
+		return true, true, nil
+	}
+	origins, err := c.of(key, earlier, name)
+	return origins != nil, true, err
+}
+
+// before returns a record as it was before the run that has a commit. A run leaves its writer whole, so no other member
+// has seen a state in between.
+func (c *corrections) before(key []byte, d record.Dot) (record.State, error) {
+	run, err := c.runOf(d)
+	if err != nil {
+		return nil, err
+	}
+	if first := (record.Dot{Writer: run.Writer, Seq: run.First}); c.parent == nil || c.opened != first {
+		c.close()
+		if c.parent, err = c.db.Snapshot(c.reach, run.Parent, atlas.SnapshotOptions{}); err != nil {
+			return nil, err
+		}
+		c.opened = first
+	}
+	states, err := c.parent.States(c.reach, prolly.Keys{key})
+	if err != nil {
+		return nil, err
+	}
+	return slices.Clone(states[0]), nil
+}
+
+func (c *corrections) runOf(d record.Dot) (history.Info, error) {
+	has := func(run history.Info) bool { return run.First <= d.Seq && d.Seq <= run.Last }
+	if at := slices.IndexFunc(c.runs[d.Writer], has); at >= 0 {
+		return c.runs[d.Writer][at], nil
+	}
+	runs, err := c.db.FindRuns(c.reach, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+	if err != nil || !slices.ContainsFunc(runs, has) {
+		return history.Info{}, cmp.Or(err, op.ErrUnreachable)
+	}
+	c.runs[d.Writer] = append(c.runs[d.Writer], runs...)
+	return runs[slices.IndexFunc(runs, has)], nil
+}

@@ -1,0 +1,61 @@
+package dwc
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+
+	"tidewater"
+)
+
+// measured spells out the short names in a list, or in a table's headings.
+var measured = strings.NewReplacer("ID", "measurementID", "TYPE", "measurementType", "CODE", "measurementTypeID",
+	"VALUE", "measurementValue", "UNIT", "measurementUnit", "EVENT", "eventID").Replace
+
+func TestUpdateOfMeasurements(t *testing.T) {
+	const (
+		length = `{"ID":"m1","TYPE":"length","CODE":"L01","VALUE":67,"UNIT":"cm"}`
+		rings  = `{"TYPE":"ring","VALUE":1},{"TYPE":"ring","VALUE":2}`
+		catch  = `{"TYPE":"weight","VALUE":500,"EVENT":"h1"}`
+		all    = length + "," + rings + "," + catch
+	)
+	for name, c := range map[string]struct{ table, want string }{
+		"another_type":    {"TYPE,VALUE\nf,age,4", all + `,{"TYPE":"age","VALUE":4}`},
+		"by_id":           {"ID,VALUE\nf,m1,68", strings.Replace(all, "67", "68", 1)},
+		"another_id":      {"ID,TYPE,VALUE\nf,m2,length,68", all + `,{"ID":"m2","TYPE":"length","VALUE":68}`},
+		"a_smaller_set":   {"TYPE,VALUE\nf,ring,5", length + `,{"TYPE":"ring","VALUE":5},` + catch},
+		"a_larger_set":    {"TYPE,VALUE\nf,ring,1\nf,ring,2\nf,ring,2", all + `,{"TYPE":"ring","VALUE":2}`},
+		"by_code":         {"CODE,VALUE\nf,L01,68", `{"CODE":"L01","VALUE":68},` + rings + "," + catch},
+		"nothing_new":     {"TYPE,VALUE\nf,length,67.0", all},
+		"not_the_event's": {"TYPE,VALUE\nf,weight,3", all + `,{"TYPE":"weight","VALUE":3}`},
+	} {
+		for _, file := range []string{"ids.csv", "ids.ndjson", "export.csv", "rooted.csv"} {
+			t.Run(name+"/"+file, func(t *testing.T) {
+				d := newDesk(t, `{"occurrenceID":"f","eventID":"h1","measurements":[`+measured(all)+`]}`)
+				export, root := d.export(CSV)
+				content := cmp.Or(map[string]string{
+					"ids.csv": "occurrenceID\nf\n", "ids.ndjson": `{"occurrenceID":"f"}`, "rooted.csv": "occurrenceID,_root\nf," + root,
+				}[file], export)
+				table := Options{Measurements: writeFile(t, "m.csv", "occurrenceID,"+measured(c.table)+"\n")}
+				for range 2 {
+					_, err := d.try(file, content, tidewater.ImportOptions{}, table)
+					must(t, err)
+					d.want(measurementsField, "["+measured(c.want)+"]")
+					d.wantConflicts("")
+				}
+			})
+		}
+	}
+	t.Run("in_a_cell", func(t *testing.T) {
+		d := newDesk(t, `{"occurrenceID":"f","measurements":[`+measured(length)+`]}`)
+		r := d.update("a.ndjson", `{"occurrenceID":"f","measurements":[`+measured(rings)+`]}`)
+		if d.want(measurementsField, measured("["+length+","+rings+"]")); !strings.Contains(r.Summary.String(), "lacks some of its rows") {
+			t.Error(r.Summary)
+		}
+	})
+	t.Run("an_export_removes_them", func(t *testing.T) {
+		d := newDesk(t, `{"occurrenceID":"f","measurements":[`+measured(length+","+rings)+`]}`)
+		d.update("a.csv", strings.Replace(d.sheetOf(measurementsField, measured("["+rings+"]"), true), "r0", "f", 1))
+		d.want(measurementsField, measured("["+rings+"]"))
+	})
+}

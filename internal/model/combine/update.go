@@ -1,0 +1,136 @@
+package combine
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/spelling"
+)
+
+// Field is a record's list of measurements.
+const Field = "measurements"
+
+// Update returns a list with some rows written to it, and counts the old rows that those don't name.
+//
+// A row whose measurementID is in the list sets its members in that row, and one with another id is added. The rows
+// without an id replace those of their type as a set. An event's rows are no record's own, so the eventID is part of a
+// type. If either value is no list of objects, the result is rows.
+func Update(list, rows string) (updated string, unnamed int) {
+	old, isList := objectsOf(list)
+	given, areRows := objectsOf(rows)
+	if !isList || !areRows {
+		return rows, 0
+	}
+	byID, byType, written := map[string]int{}, map[string][]gjson.Result{}, make([]string, len(old))
+	for i, row := range old {
+		byID[textOf(row, "measurementID")] = i
+	}
+	var types []string
+	for _, row := range given {
+		id := textOf(row, "measurementID")
+		if at, known := byID[id]; known && id != "" && written[at] == "" {
+			written[at] = withMembers(old[at], row)
+			continue
+		}
+		key := typesOf(row)[0]
+		if id != "" {
+			key = id // which no old row has for a type
+		}
+		if byType[key] == nil {
+			types = append(types, key)
+		}
+		byType[key] = append(byType[key], row)
+	}
+	return replaceSets(old, written, types, byType)
+}
+
+// replaceSets puts the rows of each type in the places of the old ones, but for those that are written already.
+func replaceSets(old []gjson.Result, written, types []string, byType map[string][]gjson.Result) (_ string, unnamed int) {
+	places := map[string][]int{}
+	for i, row := range old {
+		switch keys := typesOf(row); {
+		case written[i] != "":
+		case byType[keys[0]] != nil:
+			places[keys[0]] = append(places[keys[0]], i)
+		case byType[keys[1]] != nil:
+			places[keys[1]] = append(places[keys[1]], i)
+		default:
+			written[i], unnamed = row.Raw, unnamed+1
+		}
+	}
+	for _, key := range types {
+		for n, row := range byType[key] {
+			if n >= len(places[key]) {
+				written = append(written, row.Raw)
+			} else if at := places[key][n]; withMembers(old[at], row) == old[at].Raw { // it says nothing new, but may say less
+				written[at] = old[at].Raw
+			} else {
+				written[at] = row.Raw
+			}
+		}
+	}
+	var kept []string
+	for _, row := range written {
+		if row != "" {
+			kept = append(kept, row)
+		}
+	}
+	return "[" + strings.Join(kept, ",") + "]", unnamed
+}
+
+// Extends reports whether a list only has more rows at its end than an old one, which may be none.
+func Extends(list, old string) bool {
+	return old == "" || old == "[]" || strings.HasPrefix(list, strings.TrimSuffix(old, "]")+",")
+}
+
+func objectsOf(list string) (rows []gjson.Result, ok bool) {
+	if !strings.HasPrefix(list, "[") || !gjson.Valid(list) {
+		return nil, false
+	}
+	for _, row := range gjson.Parse(list).ForEach {
+		if rows = append(rows, row); !row.IsObject() {
+			return nil, false
+		}
+	}
+	return rows, true
+}
+
+// textOf returns a member as a cell has it, since a table doesn't say whether 7 is a number.
+func textOf(row gjson.Result, name string) string { return cellOf(row.Get(name)) }
+
+func cellOf(value gjson.Result) string {
+	if value.Type == gjson.String || value.Type == gjson.Null {
+		return spelling.Name(value.Str)
+	}
+	return value.Raw
+}
+
+// typesOf returns a row's type by its name, or else its code, and by its code.
+func typesOf(row gjson.Result) [2]string {
+	name, code, event := textOf(row, "measurementType"), textOf(row, "measurementTypeID"), "\x00"+textOf(row, "eventID")
+	return [2]string{cmp.Or(name, code) + event, cmp.Or(code, name) + event}
+}
+
+// withMembers sets in an old row those members of another that differ. Null is an empty cell, and changes nothing.
+func withMembers(old, row gjson.Result) string {
+	given, changed := row.Map(), false
+	var members []string
+	for name, value := range old.ForEach {
+		if to := given[name.Str]; to.Type != gjson.Null && cellOf(to) != cellOf(value) && !sameValue(to, value) {
+			value, changed = to, true
+		}
+		members = append(members, name.Raw+":"+value.Raw)
+		delete(given, name.Str)
+	}
+	for name, value := range row.ForEach {
+		if given[name.Str].Type != gjson.Null {
+			members, changed = append(members, name.Raw+":"+value.Raw), true
+		}
+	}
+	if !changed {
+		return old.Raw
+	}
+	return "{" + strings.Join(members, ",") + "}"
+}

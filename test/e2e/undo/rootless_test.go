@@ -1,0 +1,83 @@
+package undo_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+func TestRootlessSheet(t *testing.T) {
+	const (
+		fish  = `{"occurrenceID":"a","n":1,"sex":"male","decimalLatitude":55,"decimalLongitude":3,"measurements":[{"measurementType":"length"}]}`
+		stale = `{"occurrenceID":"a","n":1,"sex":"female"}`
+		ages  = `{"_cells":{"some_rows":true},"occurrenceID":"a","sex":"female","measurements":[{"measurementType":"age"}]}`
+	)
+	with := func(oldNew ...string) string { return strings.NewReplacer(oldNew...).Replace(fish) }
+	commits := func(lines ...string) func(*testing.T, *TestPeer) {
+		return func(_ *testing.T, p *TestPeer) {
+			for _, line := range lines {
+				p.MustCommit(line)
+				p.MustSync()
+			}
+		}
+	}
+	put := func(oldNew ...string) string { return `{"op":"put","doc":` + with(oldNew...) + "}" }
+	weighed := commits(SetA(`"measurements":[{"measurementType":"length"},{"measurementType":"weight"}]`))
+	for name, c := range map[string]struct {
+		later            func(*testing.T, *TestPeer)
+		own              bool
+		sheet, conflicts string
+	}{
+		"first_values":    {commits(), false, stale, ""},
+		"a_patch":         {commits(SetA(`"n":2`)), false, stale, "n"},
+		"its_own_patch":   {commits(SetA(`"n":2`)), true, stale, ""},
+		"another_field":   {commits(SetA(`"m":2`)), false, stale, ""},
+		"a_removal":       {commits(SetA(`"n":null`)), false, stale, "n"},
+		"a_put":           {commits(put(`"n":1`, `"n":2`)), false, stale, "n"},
+		"a_put_without":   {commits(put(`"n":1,`, "")), false, stale, "n"},
+		"two_puts":        {commits(put(`"n":1`, `"n":2`), put(`"n":1`, `"n":2,"m":1`)), false, stale, "n"},
+		"a_put_of_others": {commits(put(`"n":1`, `"n":1,"m":1`)), false, `{"occurrenceID":"a","n":3,"sex":"female","new":1}`, ""},
+		"a_corrected_row": {func(t *testing.T, p *TestPeer) { desk{p.Peer, t}.bring("", with(`"n":1`, `"n":2`)) }, false, stale, "n"},
+		"a_revert": {func(_ *testing.T, p *TestPeer) {
+			Must(p.Revert(Patient, RevertOptions{Root: p.MustCommit(SetA(`"n":2`))}))
+		}, false, `{"occurrenceID":"a","n":2,"sex":"female"}`, "n"},
+		"a_move": {commits(put(":3,", ":4,")), false, `{"occurrenceID":"a","sex":"female","decimalLatitude":56}`,
+			"decimalLongitude decimalLatitude"},
+		"more_measurements":  {weighed, false, ages, ""},
+		"stale_measurements": {commits(SetA(`"measurements":[]`)), false, with(`"male"`, `"female"`), "measurements"},
+	} {
+		for _, untyped := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				f := NewFleet(t, 1, 4)
+				skua, tern := f.Join("boat"), f.Join("boat")
+				desk{tern.Peer, t}.bring("", fish)
+				tern.MustSync()
+				if skua.MustSync(); c.own {
+					tern = skua
+				}
+				c.later(t, tern)
+				tern.MustSync()
+				skua.MustSync()
+				r := Must(skua.Import(Patient, strings.NewReader(c.sheet), ImportOptions{Update: true, Untyped: untyped}))
+				skua.MustSync()
+				var lines strings.Builder
+				if err := skua.Conflicts(Patient, "", &lines); err != nil {
+					t.Fatal(err)
+				}
+				var fields []string
+				for _, field := range gjson.Get(lines.String(), "..#.field").Array() {
+					fields = append(fields, field.Str)
+				}
+				if strings.Join(fields, " ") != c.conflicts || (r.Contested == 1) != (c.conflicts != "") ||
+					gjson.Get(skua.All("")[0], "sex").Str != "female" {
+					t.Errorf("the record is %s, with %d contested and the conflicts\n%s", skua.All(""), r.Contested, &lines)
+				}
+			})
+		}
+	}
+}
