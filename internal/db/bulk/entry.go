@@ -147,10 +147,10 @@ func (s *sheet) changesIn(e *entry, records int64) (changes map[string]string, u
 		if failed != nil {
 			err = cmp.Or(err, op.BadInput("nothing was changed, as %q of record %q is %.80s, %w", field, e.id, resave.Plain(c.Value), failed))
 		}
-		if was == "" && c.Value == `"NA"` && s.roots != nil && int64(s.table.Cells(field)) == records && !slices.Contains(s.table.Edited, field) {
+		if was == "" && c.Value == `"NA"` && s.roots != nil && int64(s.table.Cells(field)) == records && !s.table.IsMeant(field) {
 			v = resave.Verdict{Loss: "R writes NA for an empty cell", Cell: "NA", Doubt: !slices.Contains(s.table.Untouched, field)}
 		}
-		if slices.Contains(s.rowNumbers, field) && !slices.Contains(s.table.Edited, field) {
+		if slices.Contains(s.rowNumbers, field) && !s.table.IsMeant(field) {
 			v = resave.Verdict{Loss: "a program has numbered the rows", Cell: resave.Plain(c.Value)}
 		}
 		if s.noteLoss(e, field, v); v.Value != "" && v.Value != was {
@@ -179,7 +179,7 @@ func (s *sheet) write(c *correction, e *entry, patch record.Edit) (err error) {
 	scope, contested := e.scopeOf(patch.Fields)
 	if s.roots == nil {
 		patch = patch.WithWholePosition(e.now)
-		if scope, contested, err = s.corrections.scopeOf(e, patch.Fields); err != nil {
+		if scope, contested, err = s.corrections.scopeOf(e, s.sides.parent.snapshot, patch.Fields); err != nil {
 			return err
 		}
 	}

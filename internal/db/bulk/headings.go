@@ -193,8 +193,6 @@ func (s *sheet) readOptions() error {
 			return op.BadInput("--edited and --untouched are for tables; every value of JSON that differs is written")
 		case !columns[name] && !(columns[geometryColumn] && record.OtherCoordinate(name) != ""):
 			return op.BadInput("--edited or --untouched names %q, and the file has no values in such a column", name)
-		case slices.Contains(s.table.Edited, name) && slices.Contains(s.table.Untouched, name):
-			return op.BadInput("both --edited and --untouched name %q; choose one", name)
 		}
 	}
 	return nil

@@ -49,7 +49,7 @@ func (s *sheet) meetLaterEdits(e *entry, changes map[string]string, untouched []
 		case isAboveAChange(field, changes) && (!e.showsOwn(field) || e.wasBroughtAlong(field)):
 		case !e.showsOwn(field) || slices.Contains(s.table.Untouched, field):
 			s.unwritten.add(e.id, field, laterEdit, was, now)
-		case slices.Contains(s.table.Edited, field):
+		case s.table.IsMeant(field):
 			changes[field] = was
 		case e.wasBroughtAlong(field):
 			s.unwritten.add(e.id, field, followsEvent, was, now)

@@ -50,7 +50,7 @@ func (s *sheet) addGivenEvents(e *entry, changes, sheetShows map[string]string, 
 		case changes[field] != "" || !isAboveAChange(field, changes):
 		case sheetShows[field] != "":
 			changes[field] = sheetShows[field]
-		case inRow && was != "" && (s.roots == nil || slices.Contains(s.table.Edited, field)):
+		case inRow && was != "" && (s.roots == nil || s.table.IsMeant(field)):
 			changes[field] = was
 		}
 	}

@@ -120,6 +120,8 @@ func (s *sheet) hasMovedPoint(e *entry) bool {
 		v, _ := s.table.Decide(geometryColumn, c, was[i], "") // a number can always be read
 		if v.Value != "" {
 			return true
+		} else if v.Damaged {
+			loss = v
 		} else if v.Loss != "" && !loss.Doubt {
 			loss = v
 		}
@@ -137,7 +139,7 @@ func (s *sheet) decidePoint(e *entry, changes map[string]string, untouched []str
 		typed, _, ok := position(e.was, changes)
 		onlyPoint := changes[axes[0]] == "" && changes[axes[1]] == ""
 		switch doubt := s.doubtOfPoints(untouched); {
-		case onlyPoint && doubt != "" && !slices.Contains(s.table.Edited, geometryColumn):
+		case onlyPoint && doubt != "" && !s.table.IsMeant(geometryColumn):
 			s.noteLoss(e, geometryColumn, resave.Verdict{
 				Loss: doubt, Doubt: !slices.Contains(s.table.Untouched, geometryColumn),
 				Cell: degrees(e.Point[1]) + ", " + degrees(e.Point[0]), Was: degrees(typed[1]) + ", " + degrees(typed[0]),

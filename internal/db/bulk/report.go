@@ -22,6 +22,7 @@ type Unwritten struct {
 type report struct {
 	contested         int64
 	unwritten, doubts cellCounts
+	damaged           cellCounts // edits that a program may have changed too
 }
 
 type cellCounts map[[2]string]*Unwritten // by field and reason
@@ -61,7 +62,9 @@ func (c cellCounts) list() (all []Unwritten) {
 }
 
 func (r *report) noteLoss(e *entry, field string, v resave.Verdict) {
-	if v.Doubt {
+	if v.Damaged {
+		r.damaged.addTexts(e.id, field, v.Loss, v.Cell, v.Was)
+	} else if v.Doubt {
 		r.doubts.addTexts(e.id, field, v.Loss, v.Cell, v.Was)
 	} else if v.Loss != "" {
 		r.unwritten.addTexts(e.id, field, v.Loss, v.Cell, v.Was)
@@ -70,19 +73,28 @@ func (r *report) noteLoss(e *entry, field string, v resave.Verdict) {
 
 // refusal names every column that is in doubt, so that one more try can settle them all.
 func (r *report) refusal() error {
-	doubts := r.doubts.list()
-	if len(doubts) == 0 {
-		return nil
+	const start = "%q of record %q is %q, and the file has %q"
+	if d, cells, fields := r.doubts.sum(); cells > 0 {
+		return op.BadInput(start+": %s. Nothing shows whether that is meant (cells in doubt: %d), so nothing was changed; "+
+			"give --edited %q to write such cells, or --untouched %[7]q to keep the records' values, or some columns to each",
+			d.Field, d.ID, d.Value, d.Cell, d.Reason, cells, fields)
 	}
-	var fields []string
-	var cells int64
-	for _, d := range doubts {
-		fields, cells = append(fields, d.Field), cells+d.Count
+	if d, cells, fields := r.damaged.sum(); cells > 0 {
+		return op.BadInput(start+". That is an edit, but a program seems to have changed its column (%s), so it may not be what was "+
+			"typed (cells in doubt: %d), and nothing was changed; type such cells again and save their columns as text, or add "+
+			"--edited %q to write them as they are",
+			d.Field, d.ID, d.Value, d.Cell, d.Reason, cells, fields)
+	}
+	return nil
+}
+
+// sum returns the first of the cells, their number, and their fields as a line of CSV.
+func (c cellCounts) sum() (first Unwritten, cells int64, fields string) {
+	var names []string
+	for _, u := range slices.Backward(c.list()) {
+		first, cells, names = u, cells+u.Count, slices.Insert(names, 0, u.Field)
 	}
 	var list strings.Builder
-	_ = csv.NewWriter(&list).WriteAll([][]string{slices.Compact(fields)}) // a Builder can't fail
-	d := doubts[0]
-	return op.BadInput("%q of record %q is %q, and the file has %q: %s. Nothing shows whether that is meant (cells in doubt: %d), so "+
-		"nothing was changed; give --edited %q to write such cells, or --untouched %[7]q to keep the records' values, or some columns to each",
-		d.Field, d.ID, d.Value, d.Cell, d.Reason, cells, strings.TrimSuffix(list.String(), "\n"))
+	_ = csv.NewWriter(&list).WriteAll([][]string{slices.Compact(names)}) // a Builder can't fail
+	return first, cells, strings.TrimSuffix(list.String(), "\n")
 }

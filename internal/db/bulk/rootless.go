@@ -20,6 +20,7 @@ import (
 // corrections finds the values that other members have corrected. It must be closed.
 type corrections struct {
 	db      *atlas.DB
+	ctx     context.Context
 	reach   context.Context // offline once a lookup has failed, so that only one waits
 	authors *atlas.Authors
 	runs    map[record.Writer][]history.Info
@@ -30,7 +31,7 @@ type corrections struct {
 
 func newCorrections(ctx context.Context, db *atlas.DB) *corrections {
 	return &corrections{
-		db: db, reach: op.Within(ctx, atlas.LookupTimeout), authors: atlas.NewAuthors(db),
+		db: db, ctx: ctx, reach: op.Within(ctx, atlas.LookupTimeout), authors: atlas.NewAuthors(db),
 		runs: map[record.Writer][]history.Info{},
 	}
 }
@@ -43,9 +44,16 @@ func (c *corrections) close() {
 }
 
 // scopeOf returns the scope in which a patch spares them, and reports whether any differs from the patch's value.
-func (c *corrections) scopeOf(e *entry, fields []byte) (_ record.Scope, contested bool, err error) {
+func (c *corrections) scopeOf(e *entry, head *atlas.Snapshot, fields []byte) (_ record.Scope, contested bool, err error) {
+	shares, _ := e.now.ActiveShares()
 	if e.now.Crowded() { // a summary doesn't say whose its values are
-		return record.ScopeOf(), true, nil
+		err = head.EachShare(c.ctx, e.key, func(s record.Share) error {
+			shares = append(shares, s.Only(func(name record.Name) bool { return record.Names(fields, name) }).Clone())
+			return nil
+		})
+	}
+	if err != nil {
+		return record.Scope{}, false, err
 	}
 	origins := map[string][]record.Dot{}
 	for it := record.Iterate(fields); it.Next(); {
@@ -53,7 +61,7 @@ func (c *corrections) scopeOf(e *entry, fields []byte) (_ record.Scope, conteste
 		if e.onlyAdds(field, it.Value) {
 			continue
 		}
-		found, err := c.of(e.key, e.now, it.Name)
+		found, err := c.of(e.key, shares, it.Name, e.now.Lookup(it.Name))
 		if err != nil {
 			return record.Scope{}, false, err
 		}
@@ -70,8 +78,7 @@ func (c *corrections) scopeOf(e *entry, fields []byte) (_ record.Scope, conteste
 }
 
 // of returns the origins of other members' corrections of a field. One may have removed it, or left it out.
-func (c *corrections) of(key []byte, state record.State, name record.Name) (origins []record.Dot, err error) {
-	shares, _ := state.ActiveShares() // a crowded record has none to give
+func (c *corrections) of(key []byte, shares []record.Share, name record.Name, value record.Text) (origins []record.Dot, err error) {
 	rows := rowsAmong(shares)
 	for _, s := range shares {
 		if !record.Names(s.Fields, name) && (!s.Omits || record.Names(s.Answered, name)) {
@@ -84,7 +91,7 @@ func (c *corrections) of(key []byte, state record.State, name record.Name) (orig
 			corrects = true
 		default:
 			var known bool
-			if corrects, known, err = c.rowCorrects(key, s.Origin, name, state.Lookup(name)); err != nil {
+			if corrects, known, err = c.rowCorrects(key, s.Origin, name, value); err != nil {
 				return nil, err
 			}
 			corrects = corrects || !known && at > 0
@@ -126,7 +133,8 @@ func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, 
 	case !earlier.Lookup(name).Equal(value):
 		return true, true, nil
 	}
-	origins, err := c.of(key, earlier, name)
+	shares, _ := earlier.ActiveShares() // a crowded record has none to give
+	origins, err := c.of(key, shares, name, value)
 	return origins != nil, true, err
 }
 

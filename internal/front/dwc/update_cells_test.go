@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"tidewater"
-	"tidewater/test/knownbug"
 )
 
 // A desk is an atlas whose exports are corrected.
@@ -58,6 +57,7 @@ func wantRefusal(t *testing.T, err error, words string) {
 
 func TestUpdateColumn(t *testing.T) {
 	const depth, date, lat, code = "minimumDepthInMeters", "eventDate", "decimalLatitude", "catalogNumber"
+	const damaged = "That is an edit"
 	edited, untouched := tidewater.ImportOptions{Edited: lat}, tidewater.ImportOptions{Untouched: lat}
 	for name, c := range map[string]struct {
 		field, was, cells string
@@ -85,11 +85,11 @@ func TestUpdateColumn(t *testing.T) {
 		"words_recoded":                    {field: "gravid", was: `"yes"|"no"`, cells: "1|0", want: `"1"|"0"`, how: tidewater.ImportOptions{Edited: "gravid"}},
 		"one_word_recoded":                 {field: "gravid", was: `"yes"|"no"`, cells: "1|no", want: `"1"|"no"`},
 		"one_word_among_others":            {field: "gravid", was: `"no"|"unsure"|"2"`, cells: "0|unsure|2", want: `"0"|"unsure"|"2"`},
-		"doubled_quotes":                   {field: "note", was: `"a 5\" net"|"\"big\""|"none"`, cells: `a 5"" net|""small""|a 3" net`, want: `"a 5\" net"|"\"small\""|"a 3\" net"`},
+		"doubled_quotes":                   {field: "note", was: `"a 5\" net"|"\"big\""|"none"`, cells: `a 5"" net|""small""|a 3" net`, refusal: damaged},
 		"doubled_quotes_of_lists":          {field: "tags", was: `["a",""]|["b"]`, cells: `[""a"",""""]|[""c"",""""]`, want: `["a",""]|["c",""]`},
 		"quotes_doubled_twice":             {field: "tags", was: `["a"]|["b"]`, cells: `[""""a""""]|[""""c""""]`, want: `["a"]|["c"]`},
 		"doubled_quotes_of_an_edit":        {field: "tags", was: `["a"]`, cells: `[""c""]`, want: `["c"]`},
-		"doubled_quotes_of_an_edited_text": {field: "note", was: `"5\" net tron"`, cells: `5"" net torn`, want: `"5\" net torn"`},
+		"doubled_quotes_of_an_edited_text": {field: "note", was: `"5\" net tron"`, cells: `5"" net torn`, refusal: damaged},
 		"one_quote_doubled":                {field: "note", was: `"5\""|"6\""`, cells: `5""|6"`, want: `"5\"\""|"6\""`},
 		"a_letter_removed":                 {field: "station", was: `"12E"|"13E"`, cells: "12|13E", want: `"12"|"13E"`},
 		"padded_by_a_format":               {field: "heading", was: "3|45|104", cells: "003|045|104"},
@@ -101,7 +101,7 @@ func TestUpdateColumn(t *testing.T) {
 		"rounded_to_a_zero":                {field: lat, was: "55.1034|55.25", cells: "55.1|55.25", refusal: "--untouched"},
 		"rounded_to_digits":                {field: depth, was: "123.456789|3.65432", cells: "123.457|3.65432", refusal: "--untouched"},
 		"rounded_on_purpose":               {field: lat, was: "55.123456|56.123456", cells: "55.1|56.1", want: "55.1|56.1", how: edited},
-		"rounded_by_a_format":              {field: lat, was: "55.123456|56.123456", cells: "55.1|57.1", want: "55.123456|57.1", how: untouched},
+		"rounded_by_a_format":              {field: lat, was: "55.123456|56.123456", cells: "55.1|57.1", refusal: damaged, how: untouched},
 		"one_rounded":                      {field: lat, was: "55.123456|56.123456", cells: "55.1|56.123456", want: "55.1|56.123456"},
 		"one_made_whole":                   {field: depth, was: "12.4|3.5", cells: "12|3.5", want: "12|3.5"},
 		"unknown_column":                   {field: depth, was: "1", cells: "2", how: edited, refusal: "no values in such a column"},
@@ -138,10 +138,10 @@ func TestUpdateColumn(t *testing.T) {
 		"an_end_is_changed": {field: date, was: `"2021-03-04/2021-03-06"|"2021-03-04/2021-03-06"`, cells: "2021-03-04|2021-03-04/2021-03-07",
 			want: `"2021-03-04"|"2021-03-04/2021-03-07"`},
 		"garbled":       {field: "locality", was: `"Tromsø"|"Bodø"|"Città"`, cells: "TromsÃ¸|BodÃ¸ øst|CittÃ\u00a0", want: `"Tromsø"|"Bodø øst"|"Città"`},
-		"letters_lost":  {field: "locality", was: `"Łeba"|"Łeba"`, cells: "?eba|?eba port?", want: `"Łeba"|"Łeba port?"`},
+		"letters_lost":  {field: "locality", was: `"Łeba"|"Łeba"`, cells: "?eba|?eba port?", refusal: damaged},
 		"spaces_mended": {field: "scientificName", was: `"Abra  alba"|"Abra "|"Abra "`, cells: "Abra alba|Abra|Abra ", want: `"Abra alba"|"Abra"|"Abra "`},
 		"females_in_R":  {field: "sex", was: `"F"|"F"`, cells: "FALSE|M", want: `"F"|"M"`},
-		"percentages":   {field: "organismQuantity", was: `"25%"|"5%"|"5%"`, cells: "0.25|0.05|0.3", want: `"25%"|"5%"|"30%"`},
+		"percentages":   {field: "organismQuantity", was: `"25%"|"5%"|"5%"`, cells: "0.25|0.05|0.3", refusal: damaged},
 		"open_ranges":   {field: depth, was: "5|3|4", cells: "20-|(5)|4", want: `"20-"|"(5)"|4`},
 		"accounts":      {field: "temp", was: "-5|-3", cells: "(5)|(4)", want: "-5|-4"},
 		"codes_like_months": {field: code, was: `"2021-15"|"2021-11"|"2021-05"|"2021-10"`, cells: "2021-5|21-3-12|2021-5|2021-10",
@@ -155,14 +155,31 @@ func TestUpdateColumn(t *testing.T) {
 		"pandas_with_commas": {field: "station", was: `"10"|"11"|`, cells: "99,0|11,0|", want: `"99"|"11"|`},
 		"bits":               {field: "alive", was: "true|true|5", cells: "0|1|1", want: "false|true|1"},
 		"a_new_female_in_R":  {field: "sex", was: `"F"|`, cells: "FALSE|FALSE", want: `"F"|"F"`},
-		"a_new_percentage":   {field: "cover", was: `"25%"|"5%"|`, cells: "0.25|0.05|0.5", want: `"25%"|"5%"|"50%"`, onlyExports: true},
+		"a_new_percentage":   {field: "cover", was: `"25%"|"5%"|`, cells: "0.25|0.05|0.5", refusal: damaged, onlyExports: true},
 		"a_tag_mended": {field: "tag", was: `"9851210123456781"|"9851210123456793"`, cells: "9851210123456780|9851210123456793",
 			want: `"9851210123456780"|"9851210123456793"`},
-		"tags_rounded":     {field: "tag", was: `"9851210123456781"|"9851210123456792"|"1851210123456793"`, cells: "9851210123456780|9851210123456792|1851210123456793"},
-		"odd_respellings":  {field: "note", was: `"5 PM"|"1 1/2"|"2021-03-04T24:00"`, cells: "05:00:00 PM|1.5|2021-03-05T00:00:00", onlyExports: true},
-		"lists_of_GDAL":    {field: "tags", was: `[true]|["a","b"]|[1]`, cells: "(1:1)|(2:a,7)|(2:1,2)", want: `[true]|["a","7"]|[1,2]`},
-		"a_list_reordered": {field: "multimedia", was: `[{"a":1.50},{"a":2}]`, cells: `[{"a":2},{"a":1.5}]`, want: `[{"a":2},{"a":1.50}]`},
-		"a_new_list":       {field: "tags", was: `["a"]|`, cells: `["a"]|["c"]`, want: `["a"]|["c"]`, onlyExports: true},
+		"tags_rounded":             {field: "tag", was: `"9851210123456781"|"9851210123456792"|"1851210123456793"`, cells: "9851210123456780|9851210123456792|1851210123456793"},
+		"odd_respellings":          {field: "note", was: `"5 PM"|"1 1/2"|"2021-03-04T24:00"`, cells: "05:00:00 PM|1.5|2021-03-05T00:00:00", onlyExports: true},
+		"lists_of_GDAL":            {field: "tags", was: `[true]|["a","b"]|[1]`, cells: "(1:1)|(2:a,7)|(2:1,2)", want: `[true]|["a","7"]|[1,2]`},
+		"a_list_reordered":         {field: "multimedia", was: `[{"a":1.50},{"a":2}]`, cells: `[{"a":2},{"a":1.5}]`, want: `[{"a":2},{"a":1.50}]`},
+		"a_new_list":               {field: "tags", was: `["a"]|`, cells: `["a"]|["c"]`, want: `["a"]|["c"]`, onlyExports: true},
+		"an_edit_made_a_bit":       {field: "ok", was: `"yes"|"no"|"yes"`, cells: "1|0|0", refusal: damaged, how: tidewater.ImportOptions{Untouched: "ok"}},
+		"a_new_word_made_a_bit":    {field: "ok", was: `"yes"|"no"|`, cells: "1|0|0", refusal: damaged, how: tidewater.ImportOptions{Untouched: "ok"}},
+		"the_only_word_made_a_bit": {field: "ok", was: `"yes"`, cells: "0", refusal: damaged},
+		"a_word_beside_bits":       {field: "ok", was: `"yes"|"no"|"yes"`, cells: "1|0|maybe", want: `"yes"|"no"|"maybe"`, how: tidewater.ImportOptions{Untouched: "ok"}},
+		"a_rounded_edit_is_taken":  {field: lat, was: "55.123456|56.123456", cells: "55.1|57.1", want: "55.123456|57.1", how: tidewater.ImportOptions{Edited: lat, Untouched: lat}},
+		"an_edit_lost_zeros":       {field: code, was: `"007"|"008"|"009"`, cells: "7|8|10", refusal: damaged},
+		"a_new_code_lost_zeros":    {field: code, was: `"007"|"008"|`, cells: "7|8|10", refusal: damaged},
+		"long_codes_lost_none":     {field: code, was: `"007"|"008"|"009"|`, cells: "7|8|100|101", want: `"007"|"008"|"100"|"101"`},
+		"a_short_code_is_taken":    {field: code, was: `"007"|"008"|"009"`, cells: "7|8|10", want: `"007"|"008"|"10"`, how: tidewater.ImportOptions{Edited: code}},
+		"an_edit_read_by_R":        {field: "station", was: `"12E"|"13E"`, cells: "12|14", refusal: damaged, how: tidewater.ImportOptions{Untouched: "station"}},
+		"an_edit_made_a_date":      {field: code, was: `"1-2"|"3-4"|"5-6"`, cells: "2-Jan|4-Mar|7-May", refusal: damaged},
+		"an_edit_gained_a_day":     {field: date, was: `"2021-03"|"2021-04"|"2021-05"`, cells: "2021-03-01|2021-04-01|2021-06-01", refusal: damaged},
+		"an_edit_lost_its_zone":    {field: date, was: `"2021-03-04T10:00+02:00"|"2021-03-04T11:00+02:00"`, cells: "2021-03-04T10:00|2021-03-04T12:00", refusal: damaged, how: tidewater.ImportOptions{Untouched: date}},
+		"an_edit_lost_its_point":   {field: lat, was: "55.123456|56.123456|57.123456", cells: "55123456|56123456|58123456", refusal: damaged},
+		"an_edited_tag_rounded":    {field: "tag", was: `"9851210123456781"|"9851210123456793"`, cells: "9.85121E+15|9.85122E+15", refusal: damaged},
+		"quotes_doubled_and_typed": {field: "note", was: `"5\" net"`, cells: `5"" net, 3" hole`, refusal: damaged},
+		"a_question":               {field: "locality", was: `"Łeba"|"Hel"`, cells: "?eba|Hel?", want: `"Łeba"|"Hel?"`},
 		"in_a_list": {field: "measurements", was: `[{"t":"a","v":1.50,"n":3},{"t":"b","v":2.50,"u":"NA"}]`,
 			cells: `[{"n":"3","t":"a","v":1.5},{"t":"c","v":2.5}]`, want: `[{"t":"a","v":1.50,"n":3},{"t":"c","v":2.50,"u":"NA"}]`},
 	} {
@@ -213,15 +230,6 @@ func TestASheetThatIsTypedMendsSpellingsBesideARecodedCell(t *testing.T) {
 	d := newDesk(t, `{"occurrenceID":"a","eventDate":"25/12/2020","ok":"yes","jar":"5L"}`, `{"occurrenceID":"b","ok":"no","jar":"2L"}`)
 	d.update("a.csv", "occurrenceID,eventDate,ok,jar\na,2020-12-25,true,5\nb,,no,2L\n")
 	d.want("eventDate", `"2020-12-25"|`)
-}
-
-func TestKnownBugAnEditedCellKeepsWhatAProgramDid(t *testing.T) {
-	knownbug.Expect(t, "ok is", func(t *testing.T) {
-		d := newDesk(t, `{"occurrenceID":"r0","ok":"yes"}`, `{"occurrenceID":"r1","ok":"no"}`, `{"occurrenceID":"r2","ok":"yes"}`)
-		_, err := d.try("a.csv", d.sheetOf("ok", "1|0|0", true), tidewater.ImportOptions{Untouched: "ok"}, Options{})
-		must(t, err)
-		d.want("ok", `"yes"|"no"|"no"`)
-	})
 }
 
 func TestColumnsThatAreAddedToAnExport(t *testing.T) {

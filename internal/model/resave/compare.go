@@ -3,7 +3,8 @@
 // A cell is compared with the value that was exported (this file, number.go, moment.go, text.go). It may be identical,
 // mean the same, have lost something that programs lose, or be an edit. What a loss means is told by the whole column
 // (table.go, verdict.go), so a Table sees every cell twice: first to observe it, and then to decide it. An edit is read in the
-// spelling that the untouched cells show (read.go). journal/sheets-three-ways.md has the reasons.
+// spelling that the untouched cells show (read.go), and is in doubt if it may have lost what they have (damage.go).
+// journal/sheets-three-ways.md has the reasons.
 //
 // All values are JSON text, and "" is no value.
 package resave

@@ -32,15 +32,19 @@ var answers = map[string]bool{
 
 // isBooleanOf reports whether a text is the boolean that GDAL makes of such a word.
 func isBooleanOf(text, old string) bool {
-	truth, ok := truthOf(text)
-	if !ok {
-		truth, ok = bitOf(text)
-	}
+	truth, ok := booleanOf(text)
 	if !ok {
 		return false
 	}
 	was, isAnswer := answers[strings.ToLower(old)]
 	return isAnswer && truth == was
+}
+
+func booleanOf(text string) (truth, ok bool) {
+	if truth, ok = truthOf(text); ok {
+		return truth, true
+	}
+	return bitOf(text)
 }
 
 func guessedForms(text string, f func(form, extent)) {

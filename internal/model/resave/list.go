@@ -23,6 +23,8 @@ const maxDepth = 4
 
 func isStructure(value string) bool { return value != "" && (value[0] == '[' || value[0] == '{') }
 
+func isJSON(text string) bool { return isStructure(text) && gjson.Valid(text) }
+
 // eachLeaf passes f a cell, or the values in it, and returns the whole with what f has changed, or "" if nothing is.
 // If the cell's lists are joined from other tables, their order says nothing.
 func eachLeaf(column string, c Cell, was string, joined bool, f leafFunc) string {

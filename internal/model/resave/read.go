@@ -15,7 +15,8 @@ import (
 	"tidewater/internal/model/spelling"
 )
 
-// read returns the value of an edited cell, less what a program has done to its whole column.
+// read returns the value of an edited cell, in the spelling that its record has. What a program has taken from it is not
+// made up: see damage.go.
 func (t *Table) read(name string, c Cell, like string, in reading) (string, error) {
 	col, text := t.column(name), Plain(c.Value)
 	if IsError(text) {
@@ -39,11 +40,8 @@ func (t *Table) read(name string, c Cell, like string, in reading) (string, erro
 		text = spelling.Trim(ungarble(c.text(), page))
 		c.Value = quoted(text)
 	}
-	if whole := withLostLetters(t.undoubled(col, text, like), Plain(like)); whole != text {
-		text, c.Value = whole, quoted(whole)
-	}
-	if isStructure(like) && strings.HasPrefix(text, like[:1]) && gjson.Valid(text) {
-		return gjson.Get(text, "@ugly").Raw, nil
+	if json, ok := halvedUntil(text, isJSON); ok && isStructure(like) && json[0] == like[0] {
+		return gjson.Get(json, "@ugly").Raw, nil
 	}
 	return cmp.Or(readGDALList(text, like), c.Value), nil
 }
@@ -88,10 +86,7 @@ func (t *Table) readNumber(col *column, c Cell, like string, mark spelling.Mark)
 	if col.pointZero {
 		number = strings.TrimSuffix(number, ".0")
 	}
-	fractions := col.forms[form{madeFraction, ""}]
-	if x, ok := parseNumeral(number); ok && strings.HasSuffix(like, `%"`) && x.value <= 1 && fractions != nil && fractions.lost > fractions.kept {
-		return quoted(strconv.FormatFloat(100*x.value, 'g', heldDigits-1, 64) + "%"), nil
-	} else if !typed {
+	if !typed {
 		return quoted(number), nil
 	}
 	return number, nil

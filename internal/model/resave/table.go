@@ -36,10 +36,10 @@ type Table struct {
 	columns map[string]*column
 	known   map[comparison]likeness
 	habits
-	tidied    int              // of the signs, as people tidy too
-	points    bool             // some identical cell has a decimal point
-	page      *charmap.Charmap // that has garbled some cell
-	doublings int              // of the quotes in some cell
+	tidied  int              // of the signs, as people tidy too
+	points  bool             // some identical cell has a decimal point
+	page    *charmap.Charmap // that has garbled some cell
+	doubled bool             // the quotes in some cell are
 	// misread says that a coordinate has lost its point, which nobody means.
 	misread bool
 }
@@ -61,8 +61,11 @@ type column struct {
 	sample     string
 	mixed      bool
 	hasNumbers bool
+	codeWidth  int // of the shortest value that has lost its zeros
 	respellings
-	disputed bool // the caller has a doubt of its own
+	// suspicions has those of its edits, and whether each is borne out, once that is known.
+	suspicions map[suspicion]*bool
+	disputed   bool // the caller has a doubt of its own
 	// fitting has, by order, some of the dates that are as exported if they are read in it.
 	fitting map[spelling.Order][]string
 }
@@ -82,7 +85,7 @@ func (t *Table) column(name string) *column {
 		if t.columns == nil {
 			t.columns = map[string]*column{}
 		}
-		c = &column{forms: map[form]*tally{}, fitting: map[spelling.Order][]string{}}
+		c = &column{forms: map[form]*tally{}, suspicions: map[suspicion]*bool{}, fitting: map[spelling.Order][]string{}}
 		t.columns[strings.Clone(name)] = c
 	}
 	return c
@@ -142,6 +145,9 @@ func (t *Table) observe(name string, c Cell, was string) relation {
 		t.observeLoss(name, c, was, like.loss)
 	case edited:
 		col.edits++
+		for _, s := range suspicionsOf(spelling.Trim(c.text()), Plain(was)) {
+			col.suspicions[s] = nil
+		}
 	}
 	text := spelling.Trim(c.text())
 	if like.relation != edited {
@@ -182,10 +188,13 @@ func kindOf(value string) byte {
 
 func (t *Table) observeLoss(name string, c Cell, was string, l *loss) {
 	switch {
+	case l == lostZeros:
+		col := t.column(name)
+		col.codeWidth = min(cmp.Or(col.codeWidth, maxSpelled), len(Plain(was)))
 	case l == tidied:
 		t.tidied++
 	case l == doubledQuotes:
-		t.doublings = max(t.doublings, doublings(c.text(), Plain(was)))
+		t.doubled = true
 	case l == garbled && t.page == nil:
 		t.page = garbledBy(c.text(), Plain(was))
 	case l == lostPoint && record.OtherCoordinate(name) != "" && !readAmount(c.text()).Ambiguous():

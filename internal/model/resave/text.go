@@ -31,7 +31,7 @@ func compareTexts(text, old string) likeness {
 		return lost(garbled, "", unbounded)
 	case len(cell) >= cellLimit && strings.HasPrefix(was, cell) && utf8.RuneCountInString(cell) <= cellLimit+100:
 		return lost(lostLength, "", unbounded)
-	case doublings(cell, was) > 0:
+	case hasDoubled(cell, was):
 		return lost(doubledQuotes, "", extent{})
 	case isComputed(cell, was):
 		return lost(computed, "", unbounded)
@@ -99,19 +99,18 @@ func hasLostLetters(text, old string) bool {
 		func(now, was rune) bool { return now == was || isLost(now) && was >= utf8.RuneSelf })
 }
 
-// withLostLetters gives an edited text back the letters that its unchanged words have lost so.
-func withLostLetters(text, old string) string {
-	const maxBytes = 4 << 10 // as each word is tried against each
-	if isASCII(old) || len(text)+len(old) > maxBytes || !strings.ContainsFunc(text, isLost) {
-		return text
+// halvedUntil undoubles a text's quotes until it is as sought, and reports whether it can. R's data.table leaves a cell's
+// quotes doubled as it reads them, and doubles them again as it saves.
+func halvedUntil(text string, sought func(string) bool) (string, bool) {
+	for !sought(text) && strings.Contains(text, `"`) && 2*strings.Count(text, `""`) == strings.Count(text, `"`) {
+		text = strings.ReplaceAll(text, `""`, `"`)
 	}
-	words, before := strings.Split(text, " "), strings.Fields(old)
-	for i, word := range words {
-		if at := slices.IndexFunc(before, func(was string) bool { return hasLostLetters(word, was) }); at >= 0 && word != "?" {
-			words[i] = before[at]
-		}
-	}
-	return strings.Join(words, " ")
+	return text, sought(text)
+}
+
+func hasDoubled(text, old string) bool {
+	_, ok := halvedUntil(text, func(less string) bool { return less == old })
+	return ok
 }
 
 var beyondASCII = lazyRegexp(`[^\x00-\x7f]+`)

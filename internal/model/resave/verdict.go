@@ -15,10 +15,18 @@ type Verdict struct {
 	Loss, Cell, Was string
 	// Doubt says that somebody may as well have meant that loss.
 	Doubt bool
+	// Damaged says that the cell in doubt is an edit, which may have been through that loss too.
+	Damaged bool
 }
 
 // Dispute notes that the caller has a doubt of its own about a column, which Edited may be meant to settle.
 func (t *Table) Dispute(name string) { t.column(name).disputed = true }
+
+// IsMeant reports whether the user has said to write those cells of a column that may be untouched. If both lists have
+// it, they stay, and only its damaged edits are written.
+func (t *Table) IsMeant(name string) bool {
+	return slices.Contains(t.Edited, name) && !slices.Contains(t.Untouched, name)
+}
 
 // Cells counts the cells that were observed in a column.
 func (t *Table) Cells(name string) int { return t.column(name).cells }
@@ -32,7 +40,7 @@ func (t *Table) Decide(name string, c Cell, was, like string) (v Verdict, err er
 			kind = old
 		}
 		one, failed := t.decide(name, leaf, c, old, kind)
-		if err = cmp.Or(err, failed); one.Loss != "" && !v.Doubt {
+		if err = cmp.Or(err, failed); one.Loss != "" && !v.Doubt || one.Damaged {
 			v = one
 		}
 		return one.Value
@@ -57,7 +65,7 @@ func (t *Table) decide(field, name string, c Cell, was, kind string) (v Verdict,
 	}
 	if like.relation == lossy {
 		by := t.authorOf(col, like.form, like.left)
-		meant := slices.Contains(t.Edited, field) && (by == either || !t.inDoubt(col))
+		meant := t.IsMeant(field) && (by == either || !t.inDoubt(col))
 		if by != person && !meant {
 			return Verdict{Loss: like.loss.what, Cell: c.text(), Was: Plain(was), Doubt: by == either && !slices.Contains(t.Untouched, field)}, nil
 		}
@@ -66,6 +74,8 @@ func (t *Table) decide(field, name string, c Cell, was, kind string) (v Verdict,
 			v = Verdict{Loss: "it is as exported, unless --date-format gives the other order", Cell: text, Was: Plain(was)}
 		}
 		return v, nil
+	} else if l := t.damageIn(col, text, Plain(was)); l != nil && !slices.Contains(t.Edited, field) {
+		return Verdict{Loss: l.what, Cell: c.text(), Was: Plain(was), Doubt: true, Damaged: true}, nil
 	}
 	if t.Export && kind == "" { // its empty cells are of their column's kind
 		kind = col.sample
@@ -109,6 +119,11 @@ func (t *Table) authorOf(col *column, f form, left extent) author {
 func (t *Table) inDoubt(col *column) bool {
 	for f, n := range col.forms {
 		if n.lost > 0 && t.authorOf(col, f, n.left) == either {
+			return true
+		}
+	}
+	for s := range col.suspicions {
+		if t.bearsOut(col, s) {
 			return true
 		}
 	}

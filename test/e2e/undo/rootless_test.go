@@ -45,7 +45,7 @@ func TestRootlessSheet(t *testing.T) {
 		"a_revert": {func(_ *testing.T, p *TestPeer) {
 			Must(p.Revert(Patient, RevertOptions{Root: p.MustCommit(SetA(`"n":2`))}))
 		}, false, `{"occurrenceID":"a","n":2,"sex":"female"}`, "n"},
-		"a_move": {commits(put(":3,", ":4,")), false, `{"occurrenceID":"a","sex":"female","decimalLatitude":56}`,
+		"a_move": {commits(put(":3,", ":4,")), false, `{"occurrenceID":"a","sex":"female","decimalLatitude":56,"decimalLongitude":3}`,
 			"decimalLongitude decimalLatitude"},
 		"more_measurements":  {weighed, false, ages, ""},
 		"stale_measurements": {commits(SetA(`"measurements":[]`)), false, with(`"male"`, `"female"`), "measurements"},
