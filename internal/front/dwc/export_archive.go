@@ -96,6 +96,9 @@ func (a *Answer) chooseCore(wanted string, events *eventSurvey) (flat archiveLay
 	if err == nil && events.nested {
 		err = a.objects(events.withhold)
 	}
+	if err == nil && events.strays && events.obstacle == "" {
+		err = a.objects(func(o object) error { return events.claimStrays(c.splitLists(o)) })
+	}
 	switch {
 	case events.obstacle != "" && wanted == eventCore:
 		return flat, op.BadInput("the archive can't have a core of events, as %s; export fewer records, or occurrences as the core",

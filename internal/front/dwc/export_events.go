@@ -21,6 +21,7 @@ type eventSurvey struct {
 	memory   *scratch
 	outlined outlinedEvents
 	nested   bool   // some event has a parent, or a record of its own
+	strays   bool   // some record has a row of an event that it is not under
 	obstacle string // why the records can't be put under events
 }
 

@@ -11,7 +11,8 @@ import (
 
 // In a record's list, a row that names one of its events is a copy of that event's row, and leaves once, as the event's.
 // Earlier builds left the eventID in a record's own rows too, so there the records must bear that out.
-// A row keeps its event's id when that is renamed, or its record is moved. Such a stray is still no occurrence's.
+// A row keeps its event's id when that is renamed, or its record is moved. Such a stray still leaves once, wherever its
+// copies have got to.
 // See journal/whole-places-and-owners.md.
 
 // An event's row that only some of its records have gets a label, which those records list. So an import gives it to
@@ -24,6 +25,7 @@ const (
 	partialKey = "q" // + the label of any other row: the first record that has it
 	provenKey  = "o" // + table + event: present if some row under it names no event
 	homeKey    = "h" // + a stray's label: the lineage that all its records share, an event a line
+	writerKey  = "w" // + a stray's label: the best claim to write it
 	sharedKey  = "k" // + a kind of row: present if two records have the same such row
 	variedKey  = "v" // + a kind of row: present if the records of some event differ in those
 )
@@ -44,6 +46,15 @@ func (r eventRow) kind() string {
 func (r eventRow) under(event string) eventRow {
 	r.event, r.label = event, "r"+strconv.FormatUint(xxh3.HashString(r.label+event), 36)
 	return r
+}
+
+// asEvents returns the row that its event writes. A filter may have left only records that were moved, so a stray still
+// says whose it was.
+func (r eventRow) asEvents() object {
+	if r.stray {
+		return r.object
+	}
+	return r.without("eventID")
 }
 
 func eventRowsOf(lists []itemList, lineage []string) (rows []eventRow) {
@@ -94,6 +105,7 @@ func (s *eventSurvey) noteStrays(rows []eventRow, lineage []string) {
 		if !r.stray {
 			continue
 		}
+		s.strays = true
 		shared, known := lineage, s.memory.get(homeKey+r.label)
 		for len(shared) > 0 && known != "" && !slices.Contains(strings.Split(known, "\n"), shared[0]) {
 			shared = shared[1:]
@@ -110,15 +122,50 @@ func (s *eventSurvey) allHave(r eventRow) bool {
 	return text != "" && parseObject(nil, text).has(r.label)
 }
 
-// adopted returns a stray as a row of the nearest event that has just its records, or else of the record's own.
-func (s *eventSurvey) adopted(r eventRow, lineage []string) eventRow {
-	if home, _, _ := strings.Cut(s.get(homeKey+r.label), "\n"); s.allHave(r.under(home)) {
-		return r.under(home)
+// The ranks of claims.
+const byOne, bySome, byAll = '0', '1', '2'
+
+// claimOf returns a record's claim to write a stray, as a rank and a writer. The best writer is an event whose records all
+// have it, the next one with several that do, and the last the record itself.
+func (s *eventSurvey) claimOf(r eventRow, id string, lineage []string) string {
+	home, _, _ := strings.Cut(s.get(homeKey+r.label), "\n")
+	for _, event := range []string{home, lineage[0]} {
+		if s.allHave(r.under(event)) {
+			return string(byAll) + event
+		}
 	}
-	if r = r.under(lineage[0]); !s.allHave(r) { // its record was moved there
-		r.event = ""
+	if r = r.under(lineage[0]); s.get(partialKey+r.label) != id { // so another record there has it too
+		return string(bySome) + r.event
 	}
-	return r
+	return string(byOne) + id
+}
+
+// claimStrays notes a record's claims. All records have been added.
+func (s *eventSurvey) claimStrays(record object, lists []itemList) error {
+	lineage := lineageOf(record)
+	for _, r := range eventRowsOf(lists, lineage) {
+		if !r.stray {
+			continue
+		}
+		if claim := s.claimOf(r, record.get(idField), lineage); claim > s.memory.get(writerKey+r.label) {
+			s.memory.set(writerKey+r.label, claim)
+		}
+	}
+	return s.memory.err
+}
+
+// placed returns a stray under the event that is to write it, or under none if its record is. elsewhere says that neither is.
+func (s *eventSurvey) placed(stray eventRow, id string, lineage []string) (r eventRow, elsewhere bool) {
+	if partial := s.get(partialKey+stray.label) != ""; (partial || s.allHave(stray)) && s.isEvents(stray, false, partial) {
+		return stray, true // the records that are still in its event write it
+	}
+	claim := s.get(writerKey + stray.label)
+	if writer := claim[1:]; claim[0] != byOne && slices.Contains(lineage, writer) {
+		return stray.under(writer), false
+	}
+	isCopy := s.ofEvents[stray.list.field] || claim[0] != byOne && s.isEvents(stray.under(claim[1:]), false, claim[0] == bySome)
+	stray.event = ""
+	return stray, isCopy && claim != string(byOne)+id
 }
 
 // sortOut returns those of a record's rows that are among some others too, and notes the rest.
@@ -149,27 +196,24 @@ func (s *eventSurvey) isEvents(r eventRow, ancestor, partial bool) bool {
 func (s *eventSurvey) splitItems(record object, lists []itemList, lineage []string, emit rowFunc) (labels []string, owns bool) {
 	id := record.get(idField)
 	for _, r := range eventRowsOf(lists, lineage) {
-		holder, leftBehind := "", r.stray && s.allHave(r) && s.isEvents(r, false, false)
+		holder, elsewhere := "", false
 		if r.stray {
-			r = s.adopted(r, lineage)
+			r, elsewhere = s.placed(r, id, lineage)
 		}
 		if r.event != "" {
 			holder = s.get(partialKey + r.label)
 		}
 		switch {
-		case leftBehind: // the records that are still in its event write it
+		case elsewhere:
 		case r.event == "" || !s.isEvents(r, r.event != lineage[0] || s.get(recordKey+r.event) != "", holder != ""):
 			owns = true
 			emit(r.list.table, lineage[0], r.set(idField, id))
 		case holder != "":
 			if labels = append(labels, r.label); holder == id {
-				emit(r.list.table, r.event, r.without("eventID").set(labelField, quoted(r.label)))
+				emit(r.list.table, r.event, r.asEvents().set(labelField, quoted(r.label)))
 			}
-		case s.get(firstKey+r.event) != id:
-		case r.stray: // a filter may have left only records that were moved, so it still says whose it was
-			emit(r.list.table, r.event, r.object)
-		default:
-			emit(r.list.table, r.event, r.without("eventID"))
+		case s.get(firstKey+r.event) == id:
+			emit(r.list.table, r.event, r.asEvents())
 		}
 	}
 	return labels, owns

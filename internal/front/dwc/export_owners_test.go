@@ -1,8 +1,11 @@
 package dwc
 
 import (
+	"bytes"
+	"encoding/csv"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -42,5 +45,35 @@ func TestArchiveExport_MeasurementsOfAChangedEvent(t *testing.T) {
 				t.Errorf("the measurements are %s, and not %s", got, c.want)
 			}
 		})
+	}
+}
+
+// Whatever is moved or renamed, in any order, the catches of the hauls add up as they did.
+func TestArchiveExport_HasEachInheritedMeasurementOnce(t *testing.T) {
+	for seed := range uint64(60) {
+		p, r := newPeer(t), rand.New(rand.NewPCG(seed, 0))
+		_, err := Import(t.Context(), p, writeFile(t, "o.csv", "occurrenceID,eventID\na,H1\nb,H1\nc,H1\nd,H2\ne,H2\n"), tidewater.ImportOptions{}, Options{
+			Events:       writeFile(t, "e.csv", "eventID,parentEventID\nC,\nH1,C\nH2,C\n"),
+			Measurements: writeFile(t, "m.csv", "eventID,occurrenceID,measurementValue\nC,,7\nH1,,500\nH2,,90\nH2,,90\nH1,a,40\nH1,b,40\n"),
+		})
+		must(t, err)
+		var edits string
+		cruise := []string{"C", "C9"}[r.IntN(2)]
+		for _, id := range "abcde" {
+			edits += fmt.Sprintf(`{"op":"patch","id":"%c","set":{"eventID":"H%d","parentEventID":%q}}`+"\n", id, 1+r.IntN(4), cruise)
+		}
+		desk{p, t}.commit(edits)
+		_, files, _ := archived(t, p, Publication{})
+		table, err := fs.ReadFile(files, measurementsType.file+".txt")
+		must(t, err)
+		rows, err := csv.NewReader(bytes.NewReader(table)).ReadAll()
+		must(t, err)
+		var values []string
+		for _, row := range rows[1:] {
+			values = append(values, row[slices.Index(rows[0], "measurementValue")])
+		}
+		if slices.Sort(values); strings.Join(values, " ") != "40 40 500 7 90 90" {
+			t.Errorf("after\n%sthe measurements are\n%s", edits, table)
+		}
 	}
 }
