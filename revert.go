@@ -40,7 +40,6 @@ type LeftAlone struct {
 	// It has "_crowded" if the record's values and conflicts are too large to bring back.
 	// It has "_carried" if the target is a rescue that has a current member's edit of the record, and then "_rescued"
 	// if the rescued member's edits of it stand too.
-	// It ends with "_splits_event" if undoing them would leave an event under two parents.
 	Fields []string `json:"fields"`
 }
 

@@ -21,8 +21,8 @@ made it; log lists them. What it replaced comes back, with its conflicts and cre
 
 Fields that have been written since are left alone, and listed on stderr. A record is
 left whole if it has been replaced or deleted since, and so is one that the commit
-added if any of its fields has been written. Nor is a patch's move undone if that would
-leave its haul, or any event, under two parents. Undo the later commits first.
+added if any of its fields has been written. Undo the later commits first. If a haul,
+or any event, is left under two parents, a warning names it.
 
 Where another commit made the same change, or a conflicting one, only this commit's
 values go, and the record is listed. Revert the other too to get back what both replaced.
@@ -71,9 +71,6 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 			a.hint("Left alone, with the rescued member's edits too, as a current member has patched its row: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.CarriedField) {
 			a.hint("Left alone, as the rescue carried a current member's edit of it; history shows the commits: %s", printable(left.ID))
-		} else if n := slices.Index(left.Fields, revert.SplitField); n >= 0 {
-			a.hint("Left alone, as other records of its event have moved or joined it since; revert those commits first: %s: %s",
-				printable(left.ID), printable(strings.Join(left.Fields[:n], ", ")))
 		} else {
 			a.hint("Left alone, as written since: %s: %s", printable(left.ID), printable(strings.Join(left.Fields, ", ")))
 		}

@@ -10,7 +10,6 @@ const reasons = new Map([
   ['_out_of_reach', 'Not aboard'],
   ['_carried', 'Carried for another member'],
   ['_rescued', 'the rescued edits stand too'],
-  ['_splits_event', 'other records of its event have moved or joined it since'],
   ['_undone', 'undone before'],
 ]);
 

@@ -78,19 +78,6 @@ func (r *reader) afterProbe(ctx context.Context) context.Context {
 	return r.context(ctx)
 }
 
-// readBefore returns what any records showed before the target. Offline, that may not be known of all.
-func (r *reader) readBefore(ctx context.Context, keys prolly.Keys) (states []record.State, known []bool, err error) {
-	if r.snapshots[before] == nil {
-		return make([]record.State, len(keys)), make([]bool, len(keys)), nil
-	}
-	s := r.snapshots[before].With(shownStates)
-	if atlas.IsOffline(ctx) {
-		return s.HeldStates(ctx, keys)
-	}
-	states, err = s.States(ctx, keys)
-	return states, slices.Repeat([]bool{true}, len(keys)), err
-}
-
 // read returns a reading for each key. It skips the rows that an import has only seen.
 func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]reading, error) {
 	readings := make([]reading, len(keys))

@@ -3,7 +3,6 @@
 // Each record that the command edits is read before it, after it and at the head, and those three states decide
 // what is written (undo.go). No later commit's edits are read, so the cost doesn't grow with what has happened since.
 // Where the command's values stand beside another's, that one's parent is looked up too (beside.go).
-// A record that goes back to an event is compared with that event's others (moves.go).
 // At sea a record may be out of reach; reach.go says what can be done for it even so.
 package revert
 
@@ -69,9 +68,6 @@ const CarriedField = "_carried"
 // RescuedField follows CarriedField if that member has patched a row of the rescued one, whose edits of it stand too.
 const RescuedField = "_rescued"
 
-// SplitField follows the fields of a record that is left because an event would otherwise be under two parents.
-const SplitField = "_splits_event"
-
 // Run commits, on the head, the undoing of the command that returned root. It makes a commit even if nothing is left to
 // undo, so that every revert has a root of its own. At sea it fails instead, if that is for records that are out of reach.
 func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Result, error) {
@@ -106,7 +102,6 @@ type reverter struct {
 	rivals   *rivals
 	recopies *recopies
 	places   map[place]*occupants
-	moves    moves
 
 	edits   *extsort.Set // by id
 	writer  *extsort.Writer
@@ -123,14 +118,13 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 	}
 	r := &reverter{db: db, target: t, options: o, head: head, authors: atlas.NewAuthors(db)}
 	r.reader, r.edits = &reader{db: db, target: t, head: head, probe: o.Probe}, db.Config().Space.NewSet()
-	r.moves.planned, r.moves.barred = map[string]course{}, map[string]bar{}
 	r.rivals, r.places = &rivals{db: db, head: head, authors: r.authors}, map[place]*occupants{}
 	r.recopies = &recopies{db: db, target: t}
 	defer r.recopies.close()
 	defer r.reader.close()
-	defer func() { r.edits.Close() }()
+	defer r.edits.Close()
 	trees := fetch.AsBestEffort(ctx, nil) // the root before the target may be collected
-	if err := r.workOut(trees); err != nil {
+	if err := r.undoAll(trees); err != nil {
 		return Result{}, err
 	}
 	if r.result.Records == 0 && r.result.OutOfReach > 0 {
@@ -142,23 +136,10 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 	return r.commit(fetch.AsBestEffort(r.reader.context(ctx), nil)) // commits are never collected
 }
 
-// workOut decides on the edits and the result.
-func (r *reverter) workOut(ctx context.Context) error {
-	if err := r.undoAll(ctx); err != nil || len(r.moves.planned) == 0 || r.targetHas(ctx, r.head) {
-		return err
-	}
-	if barred, err := r.barMoves(ctx); !barred {
-		return err
-	}
-	r.edits.Close()
-	r.edits = r.db.Config().Space.NewSet()
-	return r.undoAll(ctx)
-}
-
 // undoAll goes through the target's records, as many at a time as one lookup takes.
 func (r *reverter) undoAll(ctx context.Context) error {
 	var done int64
-	r.writer, r.credits, r.deleted, r.result = r.edits.NewWriter(), credit.Tally{}, 0, Result{}
+	r.writer, r.credits = r.edits.NewWriter(), credit.Tally{}
 	err := r.target.eachBatch(func(keys prolly.Keys, edits []edit) error {
 		verdicts, err := r.decideBatch(ctx, keys, edits)
 		for i := 0; i < len(verdicts) && err == nil; i++ {

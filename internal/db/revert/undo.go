@@ -18,8 +18,6 @@ type undoing struct {
 	sight   sight
 	// leftEvent is set if the target took the record out of an event that still has others, under the old events above.
 	leftEvent bool
-	// keepsEvents is set if moving the record back would split an event.
-	keepsEvents bool
 }
 
 // An outcome is what a revert does with one record.
@@ -35,8 +33,6 @@ func (u undoing) undo() outcome {
 	switch {
 	case len(changed) == 0:
 		return outcome{}
-	case u.keepsEvents:
-		return u.undoInPlace(changed, since)
 	case u.crowded:
 		return u.undoCrowded(changed, since)
 	}

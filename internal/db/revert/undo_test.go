@@ -112,7 +112,7 @@ func (p *person) imports(fields string) int {
 func (p *person) revert(n int) int {
 	target := p.commits[n]
 	read := func(root uint64) state { return must(readState(p.at(root), nil)) }
-	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p, false, p.world, false, false}.undo()
+	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p, false, p.world, false}.undo()
 	if p.left = strings.Join(o.left.strings(), " "); o.listed != (p.left != "") {
 		p.t.Errorf("it lists the fields %q, and the record: %t", p.left, o.listed)
 	}

@@ -104,7 +104,7 @@ func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read 
 	}
 	sight := &recordSight{rivals: r.rivals, ctx: ctx}
 	u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
-	if v := r.keepingEvents(ctx, index.ID(key), u, read.whole); !atlas.NotAboard(ctx, sight.err) {
+	if v := r.restore(ctx, index.ID(key), u, read.whole); !atlas.NotAboard(ctx, sight.err) {
 		return v, sight.err
 	}
 	return waitsForPort, nil
