@@ -45,7 +45,8 @@ type CorrectionResult struct {
 	Sample []RecordChange `json:"sample,omitempty"`
 	Stale  *Stale         `json:"stale,omitempty"`
 
-	Unclassified bool `json:"unclassified,omitempty"` // as in QueryResult
+	Unclassified bool       `json:"unclassified,omitempty"` // as in QueryResult
+	Unjudged     []Unjudged `json:"unjudged,omitempty"`     // as in QueryResult
 }
 
 // A RecordChange is one record before and after. One that isn't there is null.
@@ -116,11 +117,13 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 	}
 	options := bulk.Options{Parent: s.Parent, Message: s.Message, DryRun: s.DryRun}
 	ctx = op.Begin(ctx)
-	if err := p.checkFilterAt(ctx, s.Parent, s.Filter); err != nil {
+	notes, err := p.checkFilterAt(ctx, s.Parent, s.Filter)
+	if err != nil {
 		return CorrectionResult{}, err
 	}
 	stale := p.stale(options.Parent)
 	done, err := run(askIf(ctx, s.Ask), index.Filter(s.Filter), options)
+	done.Unjudged = append(notes, done.Unjudged...)
 	return p.corrected(ctx, options, stale, done, err)
 }
 
@@ -172,7 +175,7 @@ func (p *Peer) corrected(ctx context.Context, o bulk.Options, stale *Stale, done
 		return CorrectionResult{}, p.core.Explain(ctx, err)
 	}
 	result := CorrectionResult{Root: done.Root.String(), Records: done.Records, Changed: done.Changed, Stale: stale}
-	result.Conflicted, result.Unclassified = done.Conflicted, done.Unclassified
+	result.Conflicted, result.Unclassified, result.Unjudged = done.Conflicted, done.Unclassified, done.Unjudged
 	for _, c := range done.Sample {
 		result.Sample = append(result.Sample, RecordChange{c.ID, c.Before, c.After, c.Unshown, c.Conflicted})
 	}

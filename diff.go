@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
@@ -27,6 +29,8 @@ type DiffStat struct {
 	Removed int64            `json:"removed"`
 	Changed int64            `json:"changed"`
 	Fields  map[string]int64 `json:"fields"` // in how many of the changed records each field differs
+
+	Unjudged []Unjudged `json:"unjudged,omitempty"` // as in QueryResult
 }
 
 // add leaves out a record of which only one side is known.
@@ -68,7 +72,7 @@ func (p *Peer) diff(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, er
 		return DiffStat{}, p.core.ExplainIfOffline(ctx, err)
 	}
 	stat, out := DiffStat{Fields: map[string]int64{}}, bufio.NewWriterSize(w, peer.OutputBytes)
-	query := atlas.DiffQuery{From: versions[0], To: versions[1], Filter: index.Filter(q.Filter)}
+	query := atlas.DiffQuery{From: versions[0], To: versions[1], Filter: index.Filter(q.Filter), Unjudged: map[string]Unjudged{}}
 	err = p.core.DB.Diff(ctx, query, func(d atlas.Difference) (err error) {
 		if q.Stat {
 			stat.add(d)
@@ -79,6 +83,9 @@ func (p *Peer) diff(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, er
 	})
 	if err != nil && !errors.Is(err, ErrPartial) {
 		return DiffStat{}, p.core.Explain(ctx, err, versions...)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(query.Unjudged)) {
+		stat.Unjudged = append(stat.Unjudged, query.Unjudged[kind])
 	}
 	const unseen = "records that are not aboard are left out, and so is a side that is marked as unseen"
 	return stat, cmp.Or(out.Flush(), peer.Unseen(err, unseen))

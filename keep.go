@@ -26,7 +26,8 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return KeepResult{}, err
 	}
-	if err := p.checkFilter(ctx, p.core.DB.Head(), f, nil); err != nil {
+	notes, err := p.checkFilter(ctx, p.core.DB.Head(), f, nil)
+	if err != nil {
 		return KeepResult{}, err
 	}
 	tally, stale := credit.Tally{}, p.stale("")
@@ -41,7 +42,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
 	}
 	named, err := p.core.DB.Name(ctx, version)
-	return KeepResult{Root: named.Hash.String(), Records: records, Stale: stale}, err
+	return KeepResult{Root: named.Hash.String(), Records: records, Stale: stale, Unjudged: notes}, err
 }
 
 // Release implements DB.

@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
@@ -47,6 +49,19 @@ type MemberInfo struct {
 	Revoked bool      `json:"revoked"`
 	Yours   bool      `json:"yours,omitempty"`
 	Called  time.Time `json:"called,omitzero"` // when it last joined or synced, as far as the stations that are up have heard
+	// Unheard is set for a station that did not answer. Members may have called there since their Called.
+	Unheard bool `json:"unheard,omitempty"`
+}
+
+// UnjudgedCalls says what a list of members can't tell of their last calls.
+func UnjudgedCalls(members []MemberInfo) []Unjudged {
+	var stations unjudged.Count
+	for _, m := range members {
+		if m.Unheard {
+			stations.Add(1, cmp.Or(m.Name, m.Peer))
+		}
+	}
+	return stations.Notes("calls", "station", "did not answer, so members may have called later than is shown")
 }
 
 // Members implements DB.
@@ -58,7 +73,7 @@ func (p *Peer) Members(ctx context.Context) ([]MemberInfo, error) {
 	for i, c := range calls {
 		a := p.author(c.Member)
 		members[i] = MemberInfo{Peer: a.Peer, Name: a.Name, Role: c.Member.Role.String(), Revoked: roster.Revoked(c.Member), Yours: a.Yours}
-		if c.Time != 0 {
+		if members[i].Unheard = c.Unheard; c.Time != 0 {
 			members[i].Called = time.Unix(c.Time, 0).UTC()
 		}
 	}

@@ -29,8 +29,9 @@ type Overview struct {
 	Cells   [][3]float64 `json:"cells"`   // west, south, count
 	Species []string     `json:"species"` // some of the commonest
 
-	OtherDatums  int64 `json:"other_datums,omitempty"`
-	Unclassified bool  `json:"unclassified,omitempty"` // as in QueryResult
+	OtherDatums  int64      `json:"other_datums,omitempty"`
+	Unclassified bool       `json:"unclassified,omitempty"` // as in QueryResult
+	Unjudged     []Unjudged `json:"unjudged,omitempty"`     // as in QueryResult
 }
 
 // A Point is one record on a map.
@@ -67,7 +68,7 @@ func (p *Peer) Overview(ctx context.Context, q OverviewQuery) (o Overview, err e
 	o = Overview{
 		Root: res.Root, Stale: res.Stale, Count: res.Records, OtherDatums: res.OtherDatums, Placed: chart.Placed,
 		Cell: math.Ldexp(q.Cell, int(chart.Doublings)), Points: []Point{}, Cells: [][3]float64{}, Species: []string{},
-		Unclassified: res.Unclassified,
+		Unclassified: res.Unclassified, Unjudged: res.Unjudged,
 	}
 	o.draw(chart, points)
 	return o, nil

@@ -67,7 +67,7 @@ func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, recor
 		err = p.core.DB.Classify(ctx, p.core.DB.Head(), m, showPending)
 	}
 	if err == nil {
-		err = p.checkFilter(ctx, p.core.DB.Head(), f, showPending)
+		_, err = p.checkFilter(ctx, p.core.DB.Head(), f, showPending)
 	}
 	return func(id []byte, s record.State) bool {
 		if whole, err := p.core.DB.Uncut(ctx, p.core.DB.Head(), id, s); err == nil {

@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/tally"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
@@ -54,8 +55,15 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
+	var notes []Unjudged
 	if err == nil && q.After == "" { // or the first page has been checked
-		err = p.checkFilter(ctx, root.Version, q.Filter, nil)
+		notes, err = p.checkFilter(ctx, root.Version, q.Filter, nil)
+	}
+	if err == nil && q.Credits {
+		var rows unjudged.Count
+		rows, err = p.core.DB.FetchUnderRows(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
+		notes = append(notes, rows.Notes("credits", "pending row", "may have been imported by another member too, so the credits may be "+
+			"incomplete; ask again with a station in reach if that is so")...)
 	}
 	if err != nil {
 		return QueryResult{}, err
@@ -132,7 +140,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	p.core.NoteAuthors(writers)
 	result.OtherDatums = datums.Others
 	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, query.Filter)
-	result.Plan = planOf(reading)
+	result.Plan, result.Unjudged = planOf(reading), append(notes, reading.Unjudged()...)
 	return result, p.core.Explain(ctx, err, root.Version)
 }
 

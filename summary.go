@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -72,8 +73,9 @@ func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error)
 	}
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
+	var notes []Unjudged
 	if err == nil {
-		err = p.checkFilter(ctx, root.Version, q.Filter, nil)
+		notes, err = p.checkFilter(ctx, root.Version, q.Filter, nil)
 	}
 	if err != nil {
 		return QueryResult{}, err
@@ -84,6 +86,7 @@ func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error)
 		t, reading, err := p.core.DB.Tally(ctx, root.Version, query, spec)
 		if result.Plan = planOf(reading); err == nil {
 			result.Records, result.OtherDatums = t.Records, t.OtherDatums()
+			result.Unjudged = slices.Concat(notes, reading.Unjudged())
 		}
 		return t, err
 	})

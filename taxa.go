@@ -43,12 +43,17 @@ func (p *Peer) ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (T
 // AllTaxa returns the filter with which Keep holds the whole classification.
 func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }
 
-// checkFilter refuses a search that looks like a slip, or may miss records of its taxa.
+// checkFilter refuses a search that looks like a slip, or may miss records of its taxa, or else says what it can't judge.
 // It is of all records unless among passes some.
-func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among atlas.Scan) error {
+func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among atlas.Scan) ([]Unjudged, error) {
 	if err := index.CheckSlips(index.Filter(f)); err != nil {
-		return err
+		return nil, err
 	}
+	notes, err := p.core.DB.CheckSearch(ctx, p.searchCheck(ctx, version, f, among))
+	return notes, p.core.Explain(ctx, err, version)
+}
+
+func (p *Peer) searchCheck(ctx context.Context, version history.Version, f Filter, among atlas.Scan) atlas.SearchCheck {
 	atSea := sync.OnceValue(func() bool {
 		probing := ctx
 		if op.Timeout(ctx) > 0 {
@@ -56,20 +61,19 @@ func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filte
 		}
 		return atlas.IsOffline(p.core.OfflineIfAtSea(probing, ""))
 	})
-	err := p.core.DB.CheckSearch(ctx, atlas.SearchCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea})
-	return p.core.Explain(ctx, err, version)
+	return atlas.SearchCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea}
 }
 
 // checkFilterAt is checkFilter for a root by its name.
-func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) error {
-	if len(f.Taxon) == 0 && !f.StatedOnly {
-		return index.CheckSlips(index.Filter(f))
+func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) ([]Unjudged, error) {
+	if len(f.Taxon) == 0 && !f.StatedOnly && f.Event == "" {
+		return nil, index.CheckSlips(index.Filter(f))
 	}
 	ctx = fetch.ForTrees(ctx)
 	root, release, err := p.core.DB.ResolveToRead(ctx, name)
 	defer release()
 	if err != nil {
-		return p.core.Explain(ctx, err)
+		return nil, p.core.Explain(ctx, err)
 	}
 	return p.checkFilter(ctx, root.Version, f, nil)
 }

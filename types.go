@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/credit"
+	"tidewater/internal/model/unjudged"
 )
 
 var (
@@ -114,7 +115,12 @@ type QueryResult struct {
 	// Unclassified says that one of the filter's taxa is in no classification, so that it finds only the records that name
 	// it. At sea, a boat can't tell that if the root has a classification, and the place of that name in it is not aboard.
 	Unclassified bool `json:"unclassified,omitempty"`
+	// Unjudged tells of what may belong in the answer, though nothing shows whether it does. Show each Message to the user.
+	Unjudged []Unjudged `json:"unjudged,omitempty"`
 }
+
+// An Unjudged counts the things of one kind that an answer could not judge. docs/filters.md lists the kinds.
+type Unjudged = unjudged.Note
 
 // Stale comes with an answer from the head of a peer that isn't following the stations,
 // as it isn't serving, syncs manually, is at sea, is a station that can't reach most witnesses, or
@@ -400,6 +406,8 @@ type KeepResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"`
 	Stale   *Stale `json:"stale,omitempty"`
+
+	Unjudged []Unjudged `json:"unjudged,omitempty"` // as in QueryResult
 }
 
 // SyncOptions are the optional parts of a sync.

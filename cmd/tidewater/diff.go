@@ -35,7 +35,8 @@ A side that is not aboard is left out, and named in "unseen". B counts as the ro
 				return a.diffStat(q)
 			}
 			return a.download(stream, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
-				_, err := db.DiffWith(a.checkStale(ctx, db, q.To), q, w)
+				stat, err := db.DiffWith(a.checkStale(ctx, db, q.To), q, w)
+				a.noteUnjudged(stat.Unjudged)
 				return a.orPart(err)
 			})
 		},
@@ -58,6 +59,7 @@ func (a *app) diffStat(q tidewater.DiffQuery) error {
 	if err = a.orPart(err); err != nil {
 		return err
 	}
+	a.noteUnjudged(stat.Unjudged)
 	report := object{"added": stat.Added, "removed": stat.Removed, "changed": stat.Changed, "fields": stat.Fields}
 	return a.report(a.withUnseen(report), func(w io.Writer) {
 		fmt.Fprintf(w, "%d added, %d removed, %d changed\n", stat.Added, stat.Removed, stat.Changed)

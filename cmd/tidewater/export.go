@@ -97,6 +97,7 @@ func (a *app) export(path, formatName string, q tidewater.Query, p dwc.Publicati
 	a.noteStale(answer.Stale)
 	a.noteDatums(answer.QueryResult)
 	a.noteUnclassified(answer.Unclassified)
+	a.noteUnjudged(answer.Unjudged)
 	a.noteCredits(answer.Credits)
 	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format, "credits": answer.Credits}, "%s", answer.Root)

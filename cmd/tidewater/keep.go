@@ -66,6 +66,7 @@ func (a *app) keep(filter tidewater.Filter, dryRun bool) error {
 	if !synced {
 		a.noteStale(kept.Stale)
 	}
+	a.noteUnjudged(kept.Unjudged)
 	a.explainNothing(filter, kept.Records)
 	return a.reportLine(kept, "Keeping %s at root %s.", count(kept.Records, "record"), kept.Root)
 }

@@ -18,8 +18,8 @@ func (a *app) membersCommand() *cobra.Command {
 		Short: "List everyone who has joined",
 		Long: `Members lists everyone who has joined, as a table on a terminal, and anywhere else
 as NDJSON: {"peer", "name", "role", "revoked", "called"}. called is when the member
-last joined or synced. It misses a call only if the station that took it is down,
-and stopped or was cut off before it told the witnesses, a second later.
+last joined or synced. A station that is down may know of a later call, so it is
+named on stderr, and has "unheard".
 
 If no station is in reach, or too few witnesses are, it lists those that this peer
 knows of, says so on stderr, and exits 3.`,
@@ -28,6 +28,7 @@ knows of, says so on stderr, and exits 3.`,
 		RunE: func(*cobra.Command, []string) error {
 			return a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
 				members, err := db.Members(ctx)
+				a.noteUnjudged(tidewater.UnjudgedCalls(members))
 				if err = a.orPart(err); isTerminal(a.stdout) && !a.json {
 					return cmp.Or(describeMembers(w, members), err)
 				}

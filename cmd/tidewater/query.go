@@ -123,6 +123,7 @@ func (a *app) describeAnswer(r tidewater.QueryResult, explain bool) error {
 	a.noteStale(r.Stale)
 	a.noteDatums(r)
 	a.noteUnclassified(r.Unclassified)
+	a.noteUnjudged(r.Unjudged)
 	a.note("root %s", r.Root)
 	if explain {
 		p := r.Plan
@@ -132,4 +133,10 @@ func (a *app) describeAnswer(r tidewater.QueryResult, explain bool) error {
 		a.note("matched: %s", count(r.Records, "record"))
 	}
 	return nil
+}
+
+func (a *app) noteUnjudged(notes []tidewater.Unjudged) {
+	for _, n := range notes {
+		a.note("tidewater: warning: %s", printable(n.Message))
+	}
 }

@@ -88,6 +88,7 @@ func (a *app) correct(s *tidewater.Selection, verb string,
 	}
 	a.stale = r.Stale
 	a.noteUnclassified(r.Unclassified)
+	a.noteUnjudged(r.Unjudged)
 	done := count(r.Records, "record")
 	if verb == "delete" {
 		done = count(r.Records-r.Conflicted, "record")

@@ -144,7 +144,8 @@ export class Results {
       overview.unclassified ? 'only those that name the group, as no classification has it · ' : '',
       unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '',
       overview.other_datums ? `${overview.other_datums.toLocaleString('en')} not on WGS 84, and not shifted · ` : '', `root ${overview.root.slice(0, 10)}`,
-      overview.stale ? ` · ${describeStale(overview.stale)}` : ''));
+      overview.stale ? ` · ${describeStale(overview.stale)}` : '',
+      ...(overview.unjudged ?? []).map(({ message }) => ` · ${message}`)));
     this.chart.onMove();
   }
 

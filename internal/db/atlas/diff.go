@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
 )
@@ -22,6 +23,16 @@ import (
 type DiffQuery struct {
 	From, To history.Version
 	Filter   index.Filter
+	// Unjudged, unless it is nil, gets the largest note of each kind that the filter gives at either version.
+	Unjudged map[string]unjudged.Note
+}
+
+func (q DiffQuery) note(notes []unjudged.Note) {
+	for _, n := range notes {
+		if q.Unjudged != nil && n.Count >= q.Unjudged[n.Kind].Count {
+			q.Unjudged[n.Kind] = n
+		}
+	}
 }
 
 // A Difference is one record at two versions. A state that isn't live stands for no record.

@@ -31,7 +31,7 @@ func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, views []*view, susp
 		return f, nil
 	}
 	for i, version := range []history.Version{q.From, q.To} {
-		if err := db.checkDiffSearch(ctx, version, q.Filter, views[i].scanOf(ctx, suspects)); err != nil {
+		if err := db.checkDiffSearch(ctx, version, q, views[i].scanOf(ctx, suspects)); err != nil {
 			return nil, err
 		}
 	}
@@ -41,16 +41,26 @@ func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, views []*view, susp
 		before, errBefore = views[0].classify(ctx, before, views[0].scanOf(ctx, suspects))
 		after, err = views[1].classify(ctx, after, views[1].scanOf(ctx, suspects))
 	}
+	if err = cmp.Or(errBefore, err); err != nil {
+		return nil, err
+	}
+	var edge Reading
+	wideBefore, wideAfter := before.WithEdge(), after.WithEdge()
 	return func(d Difference) error {
 		if before.Match(d.ID, d.Before) || after.Match(d.ID, d.After) {
 			return f(d)
+		} else if wideBefore.Match(d.ID, d.Before) || wideAfter.Match(d.ID, d.After) {
+			edge.AtEdge.Add(1, string(d.ID))
+			q.note(edge.Unjudged())
 		}
 		return nil
-	}, cmp.Or(errBefore, err)
+	}, nil
 }
 
-func (db *DB) checkDiffSearch(ctx context.Context, version history.Version, f index.Filter, among Scan) error {
-	return db.CheckSearch(ctx, SearchCheck{Version: version, Filter: f, Among: among, AtSea: func() bool { return IsOffline(ctx) }})
+func (db *DB) checkDiffSearch(ctx context.Context, version history.Version, q DiffQuery, among Scan) error {
+	notes, err := db.CheckSearch(ctx, SearchCheck{Version: version, Filter: q.Filter, Among: among, AtSea: func() bool { return IsOffline(ctx) }})
+	q.note(notes)
+	return err
 }
 
 func (q DiffQuery) filtered() bool { return !reflect.ValueOf(q.Filter).IsZero() }
@@ -95,12 +105,12 @@ func (db *DB) differingMatches(ctx context.Context, q DiffQuery, out *extsort.Se
 	digests := db.cfg.Space.NewSet()
 	defer digests.Close()
 	for _, version := range []history.Version{q.From, q.To} {
-		if err := db.checkDiffSearch(ctx, version, q.Filter, nil); err != nil {
+		if err := db.checkDiffSearch(ctx, version, q, nil); err != nil {
 			return err
 		}
 		var key, fields []byte
 		w := digests.NewWriter()
-		_, err := db.Query(ctx, version, Query{Filter: q.Filter}, func(entry []byte, state record.State) error {
+		reading, err := db.Query(ctx, version, Query{Filter: q.Filter}, func(entry []byte, state record.State) error {
 			key, fields = index.DocKey(key[:0], index.ID(entry)), state.AppendShown(fields[:0])
 			if index.MayBeCut(state) {
 				fields = append(fields[:0], state...) // which has a hash of the rest
@@ -108,6 +118,7 @@ func (db *DB) differingMatches(ctx context.Context, q DiffQuery, out *extsort.Se
 			digest := chunk.Sum(fields)
 			return w.Add(key, digest[:])
 		})
+		q.note(reading.Unjudged())
 		if err = cmp.Or(err, w.Close()); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
@@ -39,6 +40,13 @@ type Reading struct {
 	Nodes, Leaves, Entries int64
 	PendingEdits           int64 // documents with pending edits
 	Fetched                fetch.Stats
+	AtEdge                 unjudged.Count // see index.Matcher.WithEdge
+}
+
+// Unjudged says what the reading could not judge.
+func (r Reading) Unjudged() []unjudged.Note {
+	return r.AtEdge.Notes("datum", "record", "just outside the area may lie in it, being on a datum whose shift is not known; "+
+		"widen the area by a kilometre to find them")
 }
 
 func (r *Reading) add(o Reading) {

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/store/prolly"
 )
 
@@ -38,6 +39,7 @@ func (db *DB) search(ctx context.Context, version history.Version, q Query) (_ c
 	if s.matcher, err = index.Compile(q.Filter); err != nil {
 		return ctx, nil, err
 	}
+	s.matcher = s.matcher.WithEdge()
 	ranges := s.matcher.Ranges()
 	if q.Range == 0 && len(ranges) > 1 {
 		s.others = ranges
@@ -70,13 +72,21 @@ func (s *search) chooseAsked() error {
 	if s.exact = len(s.asked.Taxon) == len(s.Filter.Taxon); len(s.Filter.Taxon) == 0 || s.Filter.StatedOnly {
 		return nil
 	}
-	taxa := *s.view
+	pending, err := s.hasPendingTaxa()
+	if pending {
+		s.asked.Taxon, s.exact = nil, false
+	}
+	return err
+}
+
+func (v *view) hasPendingTaxa() (bool, error) {
+	taxa := *v
 	taxa.within = prolly.Spans{index.TaxaSpan}
 	err := taxa.eachEdited(nil, func([]edited) error { return Stop })
 	if errors.Is(err, Stop) {
-		s.asked.Taxon, s.exact, err = nil, false, nil
+		return true, nil
 	}
-	return err
+	return false, err
 }
 
 // A part is one range's share of a search.
@@ -116,7 +126,7 @@ func (s *search) run(ctx context.Context, parts []part, f func(key []byte, state
 	s.matcher, err = s.classify(ctx, s.matcher, func(see func([]byte, record.State) bool) error {
 		return errors.Join(s.scanPending(ctx)(see), s.scanParts(ctx, inexact)(see))
 	})
-	total.Range = s.Range
+	total.Range, f = s.Range, s.unlessAtEdge(&total.AtEdge, f)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		var reading Reading
 		after, pass := s.After, f
@@ -131,6 +141,24 @@ func (s *search) run(ctx context.Context, parts []part, f func(key []byte, state
 		err = nil
 	}
 	return total, err
+}
+
+// unlessAtEdge returns f for just the matches, and counts the other records. Those after the last match that f takes
+// are left for the next page.
+func (s *search) unlessAtEdge(count *unjudged.Count, f func([]byte, record.State) error) func([]byte, record.State) error {
+	var taken unjudged.Count
+	return func(key []byte, state record.State) error {
+		if s.matcher.AtEdge(state) {
+			count.Add(1, string(index.ID(key)))
+			return nil
+		}
+		err := f(key, state)
+		if errors.Is(err, Stop) {
+			*count = taken
+		}
+		taken = *count
+		return err
+	}
 }
 
 // ifMatchesUncut returns f for just the matches among the records that may match.

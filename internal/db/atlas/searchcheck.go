@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/tally"
+	"tidewater/internal/model/taxa"
+	"tidewater/internal/model/unjudged"
 )
 
 // A SearchCheck asks whether a search finds all the records of its taxa. journal/whole-taxa.md has the reasons.
@@ -23,19 +27,53 @@ type SearchCheck struct {
 type searchCheck struct {
 	SearchCheck
 	db       *DB
-	firstTry bool // it reads only what is aboard, and is made again if that fails
+	firstTry bool                 // it reads only what is aboard, and is made again if that fails
+	sought   map[string]taxa.Rank // the check adds the filter's taxa that are listed and may be above a genus
 }
 
 const orStatedOnly = "or ask for only the records that name it with --stated-only (over HTTP, stated_only=true)"
 
-// CheckSearch refuses a search that may find only a part of them.
-func (db *DB) CheckSearch(ctx context.Context, c SearchCheck) error {
+// CheckSearch refuses a search that may find only a part of them, or else says what it will not be able to judge.
+func (db *DB) CheckSearch(ctx context.Context, c SearchCheck) ([]unjudged.Note, error) {
 	if len(c.Filter.Taxon) == 0 && c.Filter.StatedOnly {
-		return op.BadInput("--stated-only says how --taxon matches; give a taxon too, or leave it out")
+		return nil, op.BadInput("--stated-only says how --taxon matches; give a taxon too, or leave it out")
 	} else if len(c.Filter.Taxon) == 0 || c.Filter.StatedOnly {
+		return nil, nil
+	}
+	check := searchCheck{SearchCheck: c, db: db, sought: map[string]taxa.Rank{}}
+	if err := check.checkTaxa(ctx); err != nil {
+		return nil, err
+	}
+	return check.countUnplaced(ctx), nil
+}
+
+// countUnplaced tells of the records that the classification can't place in or outside the sought taxa.
+func (c searchCheck) countUnplaced(ctx context.Context) []unjudged.Note {
+	var spec tally.Spec
+	for _, key := range slices.Sorted(maps.Keys(c.sought)) {
+		if rank := c.sought[key]; rank != taxa.Genus {
+			spec.Sought = append(spec.Sought, taxa.Sought{Key: key, Rank: rank})
+		}
+	}
+	if len(spec.Sought) == 0 {
 		return nil
 	}
-	return db.checkTaxa(ctx, c)
+	const kind = "unplaced"
+	notes := []unjudged.Note{{Kind: kind, Message: "Any records whose names the classification lacks may lie in this taxon too. " +
+		"They are out of reach, and were not counted."}}
+	c.Filter.Taxon = nil
+	_ = c.ifInReach(ctx, func(ctx context.Context) error { // the search needs none of this
+		t, err := c.tally(ctx, c.Filter, spec)
+		if err == nil && t.Len() > 0 {
+			err = c.db.readTaxa(ctx, c.Version, t.Place)
+		}
+		if err == nil {
+			notes = t.Unplaced.Notes(kind, "record", "that the classification can't place may lie in this taxon too; "+
+				"give each name that does as a further taxon, or import a classification that has it")
+		}
+		return err
+	})
+	return notes
 }
 
 // ifInReach runs a check that looks for a sign of missed records. What is not aboard, and can't soon be had, gives none.

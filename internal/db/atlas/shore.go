@@ -58,6 +58,7 @@ func (db *DB) ask(ctx context.Context, base history.Root, q sift.Question) (sift
 	if err != nil || len(o.Unanswered) == 0 {
 		return o, err
 	}
+	ctx = db.toCountHere(ctx, q.Tally)
 	if err := db.reader.Ensure(ctx, fetch.Want{From: o.Unanswered, Select: q.Select}); err != nil && !fetch.MayCarryOn(ctx, err) {
 		return o, err
 	}

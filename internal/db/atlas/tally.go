@@ -20,7 +20,7 @@ func (db *DB) Tally(ctx context.Context, version history.Version, q Query, spec 
 	}
 	for _, id := range t.Cut() {
 		q.Range, q.Filter.IDFrom, q.Filter.IDTo = index.Documents, id, id+"\x00"
-		_, err := db.Query(ctx, version, q, func(_ []byte, s record.State) (err error) {
+		whole, err := db.Query(ctx, version, q, func(_ []byte, s record.State) (err error) {
 			if s, err = db.Uncut(ctx, version, []byte(id), s); err != nil {
 				return err
 			}
@@ -29,8 +29,13 @@ func (db *DB) Tally(ctx context.Context, version history.Version, q Query, spec 
 		if err != nil {
 			return t, reading, err
 		}
+		t.AtEdge.Merge(whole.AtEdge)
 	}
-	return t, reading, nil
+	reading.AtEdge.Merge(t.AtEdge)
+	if len(spec.Sought) > 0 && t.Len() > 0 { // those that were counted here
+		err = db.readTaxa(ctx, version, t.Place)
+	}
+	return t, reading, err
 }
 
 // tallyEntries is Tally, but for the records that tally.Cut lists.
@@ -48,6 +53,10 @@ func (db *DB) tallyEntries(ctx context.Context, version history.Version, q Query
 	if err != nil {
 		return nil, Reading{}, err
 	}
+	if len(spec.Sought) > 0 && s.exact {
+		pending, err := s.hasPendingTaxa()
+		s.exact = !pending && err == nil
+	}
 	if s.exact && slices.ContainsFunc(parts, s.countsAshore) {
 		var reading Reading
 		err := db.doubting(ctx, func(ctx context.Context) (err error) {
@@ -60,8 +69,20 @@ func (db *DB) tallyEntries(ctx context.Context, version history.Version, q Query
 		}
 		t, _ = tally.New(spec)
 	}
+	if slices.ContainsFunc(parts, s.countsAshore) {
+		ctx = db.toCountHere(ctx, &spec)
+	}
 	reading, err := s.run(ctx, parts, func(key []byte, s record.State) error { return t.Add(index.ID(key), s) })
 	return t, reading, err
+}
+
+// toCountHere returns the context in which to count what the shore doesn't. A boat downloads no records only to say how
+// many a search could not place.
+func (db *DB) toCountHere(ctx context.Context, spec *tally.Spec) context.Context {
+	if spec != nil && len(spec.Sought) > 0 && !db.cfg.Ashore {
+		return Offline(ctx)
+	}
+	return ctx
 }
 
 func (s *search) countsAshore(p part) bool {
@@ -85,13 +106,8 @@ func (s *search) tallyAshore(ctx context.Context, parts []part, spec tally.Spec,
 		id := index.ID(key)
 		if reading.PendingEdits++; !pending.Add(id) {
 			return errManyPending
-		} else if !m.MayMatch(id, state) {
-			return nil
-		} else if index.MayBeCut(state) && !m.Match(id, state) {
-			t.AddCut(id)
-			return nil
 		}
-		return t.Add(id, state)
+		return t.AddIfMatch(m, id, state)
 	})
 	for i := 0; i < len(parts) && err == nil; i++ {
 		var o sift.Outcome

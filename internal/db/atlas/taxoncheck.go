@@ -21,16 +21,16 @@ var ErrUnchecked = errors.New("the records that don't name the taxon could not b
 
 // checkTaxa refuses a search by a taxon above a genus that no classification with genera has, if a record that it
 // doesn't find may lie in it, and by any other if records show that one does. At sea it passes one that is kept.
-func (db *DB) checkTaxa(ctx context.Context, c SearchCheck) error {
-	if isKept, mayBeKept := db.keepsTaxa(c.Filter); mayBeKept {
+func (c searchCheck) checkTaxa(ctx context.Context) error {
+	if isKept, mayBeKept := c.db.keepsTaxa(c.Filter); mayBeKept {
 		aboard := c
-		aboard.AtSea = func() bool { return true }
-		err := searchCheck{SearchCheck: aboard, db: db, firstTry: true}.run(Offline(ctx))
+		aboard.AtSea, aboard.firstTry = func() bool { return true }, true
+		err := aboard.run(Offline(ctx))
 		if err == nil || (isKept || !errors.Is(err, op.ErrBadInput)) && c.AtSea() {
 			return nil
 		}
 	}
-	return searchCheck{SearchCheck: c, db: db}.run(ctx)
+	return c.run(ctx)
 }
 
 // keepsTaxa reports whether a filter is within a kept search by taxon, and whether it is if its taxa lie in that one's.
@@ -68,6 +68,11 @@ func (c searchCheck) run(ctx context.Context) error {
 		}
 		return err
 	})
+	for _, key := range keys {
+		if rank := taxa.RankByName(key); slices.Contains(higher, key) || rank > taxa.Genus && !slices.Contains(unlisted, key) {
+			c.sought[key] = rank
+		}
+	}
 	for i := 0; i < len(unlisted) && err == nil; i++ {
 		err = c.checkUnlisted(ctx, unlisted[i])
 	}
@@ -89,6 +94,11 @@ func (c searchCheck) checkStrays(ctx context.Context, keys []string) error {
 		return err
 	}
 	found, strays := t.PlacingCounts(), taxa.StraysAmong(t.Placings(), keys)
+	for _, key := range keys {
+		u := taxa.NewUnlisted(key)
+		u.Learn(t.Placings())
+		c.sought[key] = u.Rank()
+	}
 	confirm := func(lookup taxa.Lookup) error { return strays.Confirm(keys, lookup) }
 	_ = c.db.readTaxa(Offline(ctx), c.Version, confirm) // or else a count is less to fetch than the entries of all those names
 	if len(strays) == 0 {

@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/store/chunk"
 )
 
@@ -35,6 +36,7 @@ type Result struct {
 
 	Conflicted   int64 // the changes that are in conflict with a value which wasn't shown
 	Unclassified bool  // see atlas.DB.LacksTaxa
+	Unjudged     []unjudged.Note
 }
 
 // A Change is a record as JSON, before and after. After is nil if it is deleted.
@@ -103,10 +105,11 @@ func Update(ctx context.Context, db *atlas.DB, f index.Filter, fields []byte, o 
 func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 	edit func(*correction, []byte, record.State) error) (Result, error) {
 	return run(ctx, db, o, func(ctx context.Context, c *correction) error {
-		_, err := db.Query(ctx, c.version, atlas.Query{Filter: f, UnderRows: true}, func(key []byte, state record.State) error {
+		reading, err := db.Query(ctx, c.version, atlas.Query{Filter: f, UnderRows: true}, func(key []byte, state record.State) error {
 			c.result.Records++
 			return edit(c, index.ID(key), state)
 		})
+		c.result.Unjudged = reading.Unjudged()
 		c.result.Unclassified = err == nil && db.LacksTaxa(ctx, c.version, f)
 		return err
 	})

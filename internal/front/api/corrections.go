@@ -59,11 +59,13 @@ func (s *server) diff(out *reply, r *http.Request) (err error) {
 		return err
 	} else if !q.Stat {
 		return out.lines(r, "changes", stale, nil, func(w io.Writer) error {
-			_, err := s.db.DiffWith(r.Context(), q, w)
+			stat, err := s.db.DiffWith(r.Context(), q, w)
+			out.tellUnjudged(stat.Unjudged)
 			return err
 		})
 	}
 	stat, err := s.db.DiffWith(r.Context(), q, io.Discard)
+	out.tellUnjudged(stat.Unjudged)
 	answer := map[string]any{"added": stat.Added, "removed": stat.Removed, "changed": stat.Changed, "fields": stat.Fields}
 	return out.perhapsPartial(r, withStale(answer, stale), err)
 }

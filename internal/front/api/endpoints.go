@@ -99,6 +99,14 @@ func (r *reply) describePage(page tidewater.QueryResult) {
 	if page.Unclassified {
 		r.header.Set("Tidewater-Unclassified", "true")
 	}
+	r.tellUnjudged(page.Unjudged)
+}
+
+// tellUnjudged sets the header, for answers whose bodies have no place for that.
+func (r *reply) tellUnjudged(notes []tidewater.Unjudged) {
+	for _, n := range notes {
+		r.header.Add("Tidewater-Unjudged", fmt.Sprintf("%s=%d", n.Kind, n.Count))
+	}
 }
 
 func publicationOf(p url.Values) dwc.Publication {
@@ -117,12 +125,13 @@ func mediaType(f dwc.Format) string {
 
 func writeRecords(out *reply, a *dwc.Answer) error {
 	head := struct {
-		Root         string           `json:"root"`
-		Count        int64            `json:"count"`
-		Next         string           `json:"next,omitempty"`
-		Stale        *tidewater.Stale `json:"stale,omitempty"`
-		Unclassified bool             `json:"unclassified,omitempty"`
-	}{a.Root, a.Records, a.Next, a.Stale, a.Unclassified}
+		Root         string               `json:"root"`
+		Count        int64                `json:"count"`
+		Next         string               `json:"next,omitempty"`
+		Stale        *tidewater.Stale     `json:"stale,omitempty"`
+		Unclassified bool                 `json:"unclassified,omitempty"`
+		Unjudged     []tidewater.Unjudged `json:"unjudged,omitempty"`
+	}{a.Root, a.Records, a.Next, a.Stale, a.Unclassified, a.Unjudged}
 	return out.object("application/json", head, "records", func() error {
 		_, err := io.WriteString(out, "[")
 		separator := "\n"
@@ -160,6 +169,9 @@ func (s *server) checklist(out *reply, r *http.Request) error {
 	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
 	if c.Stale != nil {
 		answer["stale"] = c.Stale
+	}
+	if len(c.Unjudged) > 0 {
+		answer["unjudged"] = c.Unjudged
 	}
 	if c.Unclassified {
 		answer["unclassified"] = true

@@ -91,7 +91,11 @@ func (s *server) flaws(out *reply, r *http.Request) error {
 	})
 	trim()
 	flaws = flaws[min(wanted.skip, int64(len(flaws))):]
-	return out.result(withStale(map[string]any{"root": res.Root, "flaws": flaws, "count": count}, res.Stale), err)
+	answer := map[string]any{"root": res.Root, "flaws": flaws, "count": count}
+	if len(res.Unjudged) > 0 {
+		answer["unjudged"] = res.Unjudged
+	}
+	return out.result(withStale(answer, res.Stale), err)
 }
 
 func (s *server) credits(out *reply, r *http.Request) error {
@@ -102,6 +106,7 @@ func (s *server) credits(out *reply, r *http.Request) error {
 	}
 	return out.result(struct {
 		*tidewater.Credits
-		Stale *tidewater.Stale `json:"stale,omitempty"`
-	}{res.Credits, res.Stale}, err)
+		Stale    *tidewater.Stale     `json:"stale,omitempty"`
+		Unjudged []tidewater.Unjudged `json:"unjudged,omitempty"`
+	}{res.Credits, res.Stale, res.Unjudged}, err)
 }

@@ -76,6 +76,7 @@ paths:
             Tidewater-Records: {required: true, description: How many records the body holds., schema: {type: integer}}
             Tidewater-Next: {description: "If limit cut the answer short, the after of the next page.", schema: {type: string}}
             Tidewater-Unclassified: {description: As the member unclassified in other answers., schema: {type: boolean}}
+            Tidewater-Unjudged: {description: "KIND=COUNT, once for each item of the member unjudged in other answers.", schema: {type: string}}
             Tidewater-Other-Datums: {description: "Of a search by area or a file, how many records name another datum than WGS 84.", schema: {type: integer}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Records"}}
@@ -137,6 +138,17 @@ paths:
                   root: *hash
                   stale: *stale
                   unclassified: &unclassified {type: boolean, description: "A taxon is in no classification, so it finds only the records that name it."}
+                  unjudged: &unjudged
+                    type: array
+                    description: What may belong in the answer, though nothing shows whether it does.
+                    items:
+                      type: object
+                      required: [kind, count, message]
+                      properties:
+                        kind: {type: string}
+                        count: {type: integer, description: 0 if they could not be counted.}
+                        names: {type: array, items: {type: string}}
+                        message: {type: string}
                   unnamed: {type: integer, description: Matching records with no scientificName.}
                   checklist:
                     type: array
@@ -162,6 +174,7 @@ paths:
                   root: *hash
                   stale: *stale
                   unclassified: *unclassified
+                  unjudged: *unjudged
                   count: {type: integer, description: Matching records.}
                   groups: {type: array, items: {type: object, required: [records], properties: {records: {type: integer}}}}
         default: *error
@@ -198,6 +211,7 @@ paths:
                 required: [datasets]
                 properties:
                   stale: *stale
+                  unjudged: *unjudged
                   incomplete: {type: boolean, description: "Some commits were out of reach, so a data set may be missing."}
                   datasets:
                     type: array
@@ -215,7 +229,7 @@ paths:
           description: The flaws, and how many there are, listed or not.
           content:
             application/json:
-              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, stale: *stale, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
+              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, stale: *stale, unjudged: *unjudged, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
         default: *error
   /api/check:
     post:
@@ -611,6 +625,7 @@ paths:
                   conflicted: {type: integer, description: How many of those changes are left in conflict with a value that was not shown.}
                   stale: *stale
                   unclassified: *unclassified
+                  unjudged: *unjudged
                   sample:
                     type: array
                     description: The first ten changes of a dry run.
@@ -699,7 +714,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [root, records]
-                properties: {root: *hash, records: {type: integer}, stale: *stale}
+                properties: {root: *hash, records: {type: integer}, stale: *stale, unjudged: *unjudged}
         default: *error
   /api/release:
     post:
@@ -894,7 +909,7 @@ components:
       type: object
       additionalProperties: false
       required: [root, count, records]
-      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, unclassified: *unclassified, records: {type: array, items: *record}}
+      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, unclassified: *unclassified, unjudged: *unjudged, records: {type: array, items: *record}}
     Edit:
       type: object
       description: put takes doc. patch takes id, and set or unset. delete takes id.
@@ -1035,6 +1050,7 @@ components:
         stale: *stale
         count: *integer
         unclassified: *unclassified
+        unjudged: *unjudged
         other_datums: {type: integer, description: "In a search by area, those on another datum than WGS 84, which are compared unshifted."}
         placed: {type: integer, description: Those with a usable place.}
         extent: {type: array, description: "West, south, east, north.", minItems: 4, maxItems: 4, items: &number {type: number}}

@@ -23,6 +23,8 @@ type citation struct {
 	Credits *tidewater.Credits `json:"credits,omitempty"`
 	Tables  string             `json:"tables,omitempty"`
 	Datums  string             `json:"datums,omitempty"`
+
+	Unjudged []tidewater.Unjudged `json:"unjudged,omitempty"`
 	// Mixed has GeoParquet's columns of text in which what looks like a number or a boolean is one.
 	Mixed []string `json:"mixed,omitempty"`
 }
@@ -37,7 +39,7 @@ const TablesRemark = "The records are whole, but the outlines of some of their f
 
 func (a *Answer) citation(mixed ...string) string {
 	c := citation{Root: a.Root, Filter: a.query.Filter, Records: a.Records, Partial: a.Next != "" || a.query.After != "", Mixed: mixed}
-	if a.Credits != nil && a.Credits.LacksOutlines {
+	if c.Unjudged = a.Unjudged; a.Credits != nil && a.Credits.LacksOutlines {
 		c.Tables = TablesRemark
 	}
 	if a.OtherDatums > 0 {

@@ -92,21 +92,29 @@ func (r attempt) classify(ctx context.Context, segment prolly.Subtree) ([]string
 	return within, err
 }
 
+const speciesOfASegment = 500
+
+// place comes after a segment's answer is remembered, which thus serves any taxon and classification.
+func (r *run) place(ctx context.Context, a Answer) (Answer, error) {
+	t, _ := tally.New(*r.Tally) // prepare has checked it
+	err := t.Merge(*a.Sums)
+	if err == nil {
+		err = t.Place(func(keys prolly.Keys, f func(int, record.State)) error { return r.lookUp(ctx, keys, f) })
+	}
+	return Answer{Sums: new(t.Sums(speciesOfASegment))}, err
+}
+
 func (r attempt) count(ctx context.Context, segment prolly.Subtree, m *index.Matcher) (Answer, error) {
 	t, _ := tally.New(*r.Tally) // prepare has checked it
 	err := r.scan(ctx, segment, m.Facets(), func(_ *prolly.Subtree, id []byte, s record.State) error {
-		if !m.MayMatch(id, s) || r.excepted(id) {
-			return nil
-		} else if index.MayBeCut(s) && !m.Match(id, s) {
-			t.AddCut(id)
+		if r.excepted(id) {
 			return nil
 		}
-		return t.Add(id, s)
+		return t.AddIfMatch(m, id, s)
 	})
-	if t.Records == 0 && len(t.Cut()) == 0 {
+	if t.Records+t.AtEdge.N == 0 && len(t.Cut()) == 0 {
 		return Answer{}, err
 	}
-	const speciesOfASegment = 500
 	return Answer{Sums: new(t.Sums(speciesOfASegment))}, err
 }
 

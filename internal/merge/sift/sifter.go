@@ -84,10 +84,16 @@ func (s *Sifter) Answer(ctx context.Context, reader fetch.Reader, q Question, se
 }
 
 func (r *run) prepare(ctx context.Context) (err error) {
-	r.digest = chunk.Sum(history.Marshal(Question{Select: r.Select, Tally: r.Tally, Except: r.Except}))
+	asked := Question{Select: r.Select, Tally: r.Tally, Except: r.Except}
+	if r.places() {
+		asked.Tally = new(*r.Tally)
+		asked.Tally.Sought = []taxa.Sought{{}}
+	}
+	r.digest = chunk.Sum(history.Marshal(asked))
 	if r.matcher, err = index.Compile(r.Select.Filter); err != nil {
 		return err
 	}
+	r.matcher = r.matcher.WithEdge()
 	if r.selector, err = r.Select.Selector(); err != nil {
 		return err
 	}
@@ -120,8 +126,14 @@ func (r *run) inTurn(ctx context.Context, segment prolly.Subtree) (Answer, error
 		return Answer{}, context.Cause(ctx)
 	}
 	defer r.workers.Release(1)
-	return r.sift(ctx, segment)
+	a, err := r.sift(ctx, segment)
+	if err != nil || a.Sums == nil || !r.places() {
+		return a, err
+	}
+	return r.place(ctx, a)
 }
+
+func (r *run) places() bool { return r.Tally != nil && len(r.Tally.Sought) > 0 }
 
 func (r *run) add(ctx context.Context, a Answer) error {
 	r.mu.Lock()

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // "Solea Quensel" is a genus and its author, and "Gadus Morhua" a species. No rule on the words can
@@ -17,11 +19,46 @@ import (
 // A doubt is a taxon whose last words may be an author's name, and what the records have shown of them.
 type doubt struct {
 	taxon *taxon
-	sure  int // how many of its words can't be an author's
+	sureness
 
+	shared   int  // the most of its first words that a record's name has
 	isName   bool // a record has them all as its name
 	authorAt int  // where a record's authorship starts with one of them, if it does
 	matters  bool // a record is in the taxon only if they are an author's
+}
+
+// A sureness says how many of a taxon's words can't be an author's.
+type sureness struct {
+	sure int
+	// species, unless it is 0, is where the words start that may be particles of the author who followed them. No list
+	// has all of those, and "bin Ali, 2003" looks just like a subspecies and its author.
+	species int
+}
+
+// readDoubtful is readTaxon for a name that records will settle.
+func readDoubtful(name string) (taxon, sureness, error) {
+	t, err := readTaxon(name)
+	if err != nil {
+		return nil, sureness{}, err
+	}
+	s, named, words := sureness{sure: t.sureWords()}, t.presumed(), nameWords(name)
+	hasRankMark := slices.ContainsFunc(strings.Fields(name), func(word string) bool { return isListed(rankMarks, word) })
+	if len(named) < 2 || len(named) == len(words) || hasRankMark || !mayFollowParticle(words[len(named)]) ||
+		slices.ContainsFunc(named[1:], placeholder.MatchString) {
+		return t, s, nil
+	}
+	if isSmallWord(named[1]) { // or no species could be pasted with its author
+		s.species = 1
+	} else if len(named) > 2 {
+		s.species = 2
+	}
+	s.sure = min(s.sure, cmp.Or(s.species, s.sure))
+	return t, s, nil
+}
+
+// mayFollowParticle is false of a word that can only be the first of an authorship.
+func mayFollowParticle(word string) bool {
+	return !beginsWithAuthor([]string{word}) && !isListed(remarks, bare(word)) && !yearWord.MatchString(bare(word))
 }
 
 // mayBeLinnaeus reports whether the doubtful words are his bare letter, and what may follow an author.
@@ -51,9 +88,8 @@ func (t taxon) mayEndInAuthor(i int) bool {
 func Readings(names []string) []string {
 	readings := slices.Clip(names)
 	for _, name := range names {
-		t, _ := readTaxon(name) // Compile refuses an empty one
-		sure := t.sureWords()
-		for n := sure; n < len(t) && n <= max(sure, maxKeyWords); n++ { // longer ones have the same key
+		t, s, _ := readDoubtful(name)                                       // Compile refuses an empty one
+		for n := s.sure; n < len(t) && n <= max(s.sure, maxKeyWords); n++ { // longer ones have the same key
 			readings = append(readings, strings.Join(t[:n], " "))
 		}
 	}
@@ -66,8 +102,8 @@ func Readings(names []string) []string {
 func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enough bool)) error) error {
 	var doubts []doubt
 	for i, t := range m.taxa {
-		if sure := t.sureWords(); sure < len(t) {
-			doubts = append(doubts, doubt{taxon: &m.taxa[i], sure: sure})
+		if m.sure[i].sure < len(t) {
+			doubts = append(doubts, doubt{taxon: &m.taxa[i], sureness: m.sure[i]})
 		}
 	}
 	if len(doubts) == 0 {
@@ -88,6 +124,12 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 	for _, d := range doubts {
 		if t := *d.taxon; d.authorAt > 0 && t.mayEndInAuthor(d.authorAt) {
 			*d.taxon = t[:d.authorAt]
+		} else if d.species > 0 && d.shared < len(t.presumed()) {
+			*d.taxon = t.presumed()
+			u := Unsettled{t.presumed(), d.species}
+			if m.unsettled = append(m.unsettled, u); d.shared >= d.species {
+				return u.Refusal()
+			}
 		} else if len(t.presumed()) < len(t) {
 			*d.taxon = t.presumed()
 		} else if slices.ContainsFunc(t[d.sure:], surname.MatchString) || d.mayBeLinnaeus() {
@@ -142,7 +184,7 @@ func hasAuthor(s record.State, word string) bool {
 	if !value.Quoted {
 		return false
 	}
-	words := strings.FieldsFunc(string(value.Unescaped(nil)), func(r rune) bool { return strings.ContainsRune("(), ", r) })
+	words := strings.FieldsFunc(spelling.Normal(string(value.Unescaped(nil))), func(r rune) bool { return strings.ContainsRune("(), ", r) })
 	return len(words) > 0 && sameWord(words[0], word)
 }
 
@@ -161,7 +203,12 @@ func (d *doubt) see(s record.State) {
 		name, _ := parseTaxon(string(text)) // it has a word
 		whole := t.begins(text)
 		near, within = true, within || whole
+		for d.shared < len(t) && t[:d.shared+1].begins(text) {
+			d.shared++
+		}
 		switch n := len(name); {
+		case d.species > 0 && t[:d.species].begins(text) && hasAuthor(s, t[d.species]) && field.String() == "scientificName":
+			d.authorAt = max(d.authorAt, d.species)
 		case whole && d.mayBeLinnaeus(): // a record that has it too shows nothing
 		case whole && taxon(nameWords(string(text))[:len(t)]).sureWords() == len(t): // as in "Raja clavata, 1758"
 			d.isName = true

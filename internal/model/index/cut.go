@@ -35,7 +35,9 @@ func (m *Matcher) asFarAs(s record.State) *Matcher {
 		return m
 	}
 	rest := *m
-	rest.conditions = slices.DeleteFunc(slices.Clone(m.conditions), func(c condition) bool { return !c.ofID && MayLack(s, c.field) })
+	rest.conditions = slices.DeleteFunc(slices.Clone(m.conditions), func(c condition) bool {
+		return !c.ofID && (MayLack(s, c.field) || c.listed && c.valueOf(s).IsNull())
+	})
 	rest.memberships = slices.DeleteFunc(slices.Clone(m.memberships), func(c membership) bool { return MayLack(s, c.fields[len(c.fields)-1]) })
 	if _, _, hasDepth := m.readDepths(s); !hasDepth && MayLack(s, m.depthFields[2]) {
 		rest.minDepth, rest.maxDepth = nil, nil

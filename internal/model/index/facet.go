@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 
 	"github.com/zeebo/xxh3"
@@ -73,18 +74,24 @@ func (c membership) facet() Facet {
 	return Facet{
 		Name: kind, Fields: c.fields,
 		Values: func(s record.State, f func([]byte)) {
-			c.each(s, func(name []byte) { f(binary.BigEndian.AppendUint32(scratch, hash(name))) })
+			c.eachNormal(s, func(name []byte) { f(binary.BigEndian.AppendUint32(scratch, hash(name))) })
 		},
 		MayHold: func(hash []byte) bool { return wanted[binary.BigEndian.Uint32(hash)] },
 	}
 }
 
 func (c *condition) facet() Facet {
+	fields := sortedNames(c.forms)
+	if c.listed {
+		fields = nil // a list may have any name
+	}
 	return Facet{
-		Name: "field " + c.field.String(), Fields: []record.Name{c.field},
+		Name: fmt.Sprintf("field %q", c.forms), Fields: fields,
 		Values: func(s record.State, f func([]byte)) {
-			if value := s.Lookup(c.field); !value.IsNull() {
+			if value := c.valueOf(s); !value.IsNull() {
 				f(textOf(value))
+			} else if c.listed {
+				c.eachListed(s, f)
 			}
 		},
 		MayHold: func(text []byte) bool { return c.holdsOf(text, true) || c.holdsOf(text, false) },

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // A Filter is a query's conditions, as they were typed. All that are given must hold.
@@ -72,11 +73,11 @@ func Compile(f Filter) (*Matcher, error) {
 		m.conditions = append(m.conditions, c)
 	}
 	for _, name := range f.Taxon {
-		t, err := readTaxon(name)
+		t, sure, err := readDoubtful(name)
 		if err != nil {
 			return nil, err
 		}
-		m.taxa = append(m.taxa, t)
+		m.taxa, m.sure = append(m.taxa, t), append(m.sure, sure)
 	}
 	m.statedOnly = f.StatedOnly
 	m.listTaxa()
@@ -96,9 +97,14 @@ func Doubts(f Filter) (doubts []string) {
 		doubts = append(doubts, "a record is found by an event above its parent only if it has "+HigherEventsField+
 			", which it lacks if an earlier version imported it, or its import had no table of events")
 	}
+	for _, name := range slices.Concat(f.Species, f.Dataset) {
+		if spelling.Name(name) != spelling.Normal(name) {
+			doubts = append(doubts, fmt.Sprintf("%q has spare spaces, which an import may have dropped", name))
+		}
+	}
 	for _, c := range m.conditions {
-		if !c.ofID && !record.IsTerm(c.field.String()) {
-			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.field))
+		if !c.ofID && !record.IsTerm(c.name) {
+			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.name))
 		}
 	}
 	return doubts
@@ -130,8 +136,10 @@ func compileScope(f Filter) (*Matcher, error) {
 func (m *Matcher) compileSpecies(names []string) {
 	m.species = make(map[string]bool, len(names))
 	for _, name := range names {
-		m.species[name] = true
-		m.scope.names = append(m.scope.names, appendName(nil, []byte(name)))
+		for _, form := range spelling.Forms(name) { // keys have a name's bytes
+			m.species[form] = true
+			m.scope.names = append(m.scope.names, appendName(nil, []byte(form)))
+		}
 	}
 	slices.SortFunc(m.scope.names, bytes.Compare)
 	m.scope.names = slices.CompactFunc(m.scope.names, bytes.Equal)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // An Inner collects the taxa and events that records show to lie under those of a filter.
@@ -44,7 +45,7 @@ func (in *Inner) addTaxa(s record.State) {
 
 func (in *Inner) addEvents(s record.State, wanted map[string]bool) {
 	ids := lineage(s, eventRanks)
-	addAll(in.events, ids[:max(slices.IndexFunc(ids, func(id []byte) bool { return wanted[string(id)] }), 0)])
+	addAll(in.events, ids[:max(slices.IndexFunc(ids, func(id []byte) bool { return wanted[spelling.Normal(string(id))] }), 0)])
 }
 
 // lineage returns a record's values of some fields, in their order.

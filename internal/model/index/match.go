@@ -19,12 +19,14 @@ type Matcher struct {
 	derived            []*derived
 	memberships        []membership
 	taxa               []taxon
+	sure               []sureness // of each of those
 	unsettled          []Unsettled
 	statedOnly         bool             // no classification adds to them
 	taxaByWord         map[string][]int // their places, if they are many
 	classified         map[string]bool  // the names and lineages that a classification puts in those taxa
 	inLineages         map[string]bool  // the lowest name of each of those lineages
 
+	withEdge    bool           // see WithEdge
 	depthFields [3]record.Name // the minimum, the maximum, and a single depth
 }
 
@@ -64,8 +66,12 @@ func (m *Matcher) matchArea(s record.State, longitude, latitude record.Text) boo
 		return true
 	}
 	p, ok := readPosition(longitude, latitude)
+	return ok && (m.hasPosition(s, p) || m.withEdge && m.mayHavePosition(s, p))
+}
+
+func (m *Matcher) hasPosition(s record.State, p position) bool {
 	boxOnWGS84 := m.box != nil && m.box.onWGS84
-	if !ok || m.box != nil && !boxOnWGS84 && !m.box.contains(&p) {
+	if m.box != nil && !boxOnWGS84 && !m.box.contains(&p) {
 		return false
 	}
 	if boxOnWGS84 || m.shape != nil {
@@ -102,8 +108,11 @@ func (m *Matcher) readDepths(s record.State) (top, bottom decimal, ok bool) {
 }
 
 func (m *Matcher) matchConditions(id []byte, s record.State) bool {
+	var lacked []*condition
 	for i := range m.conditions {
-		if !m.conditions[i].holds(id, s) {
+		if holds, has := m.conditions[i].holds(id, s); !has && m.conditions[i].listed {
+			lacked = append(lacked, &m.conditions[i])
+		} else if !holds {
 			return false
 		}
 	}
@@ -117,7 +126,7 @@ func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 			return false
 		}
 	}
-	return true
+	return len(lacked) == 0 || holdInLists(lacked, s)
 }
 
 // shortWindow is the number of days up to which the time index usually reads

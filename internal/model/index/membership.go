@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // HigherEventsField lists the events above a record's parentEventID, the nearest first. An import writes it.
@@ -24,7 +25,14 @@ func (f Filter) events() []string {
 	if f.Event == "" {
 		return nil
 	}
-	return strings.Split(f.Event, eventSeparator)
+	return strings.Split(spelling.Normal(f.Event), eventSeparator)
+}
+
+func (f Filter) datasets() (names []string) {
+	for _, name := range f.Dataset {
+		names = append(names, spelling.Normal(name))
+	}
+	return names
 }
 
 var (
@@ -50,11 +58,11 @@ func (m *Matcher) compileMemberships(f Filter) error {
 		}
 		m.memberships = append(m.memberships, membership{kind, fields, wanted, series})
 	}
-	if slices.Contains(f.Dataset, "") {
+	if slices.Contains(f.datasets(), "") {
 		return op.BadInput("the data set is empty; give its datasetID, datasetKey or datasetName")
 	}
 	if len(f.Dataset) > 0 {
-		add("dataset", datasetFields, nil, f.Dataset...)
+		add("dataset", datasetFields, nil, f.datasets()...)
 	}
 	if f.Event != "" {
 		add(eventKind, eventFields, seriesAmong(f.events()), f.events()...)
@@ -63,8 +71,13 @@ func (m *Matcher) compileMemberships(f Filter) error {
 }
 
 func (c membership) holds(s record.State) (found bool) {
-	c.each(s, func(name []byte) { found = found || c.wanted[string(name)] || c.series.has(name, len(name)) })
+	c.eachNormal(s, func(name []byte) { found = found || c.wanted[string(name)] || c.series.has(name, len(name)) })
 	return found
+}
+
+// eachNormal is each for comparing.
+func (c membership) eachNormal(s record.State, f func(name []byte)) {
+	c.each(s, func(name []byte) { f(spelling.NormalBytes(name)) })
 }
 
 // each passes f the names of the data sets or the events that a record is in.

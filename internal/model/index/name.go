@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/spelling"
 )
 
 // This is the one reader of scientific names, for searches, records and tables of taxa. To drop a word makes a search
@@ -58,7 +59,7 @@ var (
 // nameWords splits a name, and leaves out what only some people write: a subgenus, marks of rank, and the authors of
 // the species that botanists put before such a mark.
 func nameWords(name string) []string {
-	words := strings.Fields(strings.ReplaceAll(name, "(", " ("))
+	words := strings.Fields(strings.ReplaceAll(spelling.Normal(name), "(", " ("))
 	if len(words) > 1 && words[1][0] == '(' && strings.HasSuffix(words[1], ")") {
 		if len(words) > 2 || taxon(words).mayCite(1) { // "Copepoda (nauplii)" has no subgenus
 			words = slices.Delete(words, 1, 2)
@@ -173,7 +174,11 @@ func (t taxon) isAmidAuthors(i int) bool {
 	isAuthors := func(word string) bool {
 		return word != strings.ToLower(word) || isListed(particles, word) || isListed(joiners, word)
 	}
-	return i > 2 && utf8.RuneCountInString(t[i]) <= 3 && !strings.Contains(t[i], ".") && isAuthors(t[i-1]) && isAuthors(t.after(i))
+	return i > 2 && isSmallWord(t[i]) && isAuthors(t[i-1]) && isAuthors(t.after(i))
+}
+
+func isSmallWord(word string) bool {
+	return utf8.RuneCountInString(word) <= 3 && !strings.Contains(word, ".")
 }
 
 // startsAuthorship reports whether a word is plainly the first of an authorship, given that it and all after it can be in one.

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 
@@ -29,9 +30,9 @@ func (f Filter) Within(wider Filter, synonyms bool) bool {
 	m, err := Compile(f)
 	w, errWider := Compile(wider)
 	return err == nil && errWider == nil &&
-		(isAmong(f.Dataset, wider.Dataset) || isAmong(m.required(datasetFields), wider.Dataset)) &&
+		(isAmong(f.datasets(), wider.datasets()) || isAmong(m.required(datasetFields), wider.datasets())) &&
 		(eventsWithin(f.events(), wider.events()) || eventsWithin(m.required(eventRanks[:2]), wider.events())) &&
-		isAmong(f.Species, wider.Species) && (wider.WKT == "" || f.WKT == wider.WKT) &&
+		isAmong(slices.Collect(maps.Keys(m.species)), slices.Collect(maps.Keys(w.species))) && (wider.WKT == "" || f.WKT == wider.WKT) &&
 		all(wider.Where, func(c string) bool { return slices.Contains(f.Where, c) || m.implies(c) }) &&
 		(w.box == nil || m.box != nil && m.box.within(w.box)) && m.boundsWithin(w) && m.taxaWithin(w, synonyms)
 }

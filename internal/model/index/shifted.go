@@ -4,6 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/planar"
+
 	"tidewater/internal/model/datum"
 	"tidewater/internal/model/record"
 )
@@ -47,6 +50,48 @@ func (p position) onWGS84(s record.State) position {
 	p.x, _ = gridOffset(&p.longitude, maxLongitude)
 	p.y, _ = gridOffset(&p.latitude, maxLatitude)
 	return p
+}
+
+// WithEdge returns a matcher that also takes the records which lie outside its area as they are written, and may lie in
+// it, as their datum's shift is not known. AtEdge tells those from the matches.
+func (m *Matcher) WithEdge() *Matcher {
+	with := *m
+	with.withEdge = m.shape != nil || m.box != nil && m.box.onWGS84
+	return &with
+}
+
+// AtEdge reports whether a record is taken only by WithEdge, if it is taken at all.
+func (m *Matcher) AtEdge(s record.State) bool {
+	if !m.withEdge || !datum.IsUnshiftable(s) {
+		return false
+	}
+	_, longitude, latitude, _ := s.Indexed()
+	p, _ := readPosition(longitude, latitude)
+	return !m.hasPosition(s, p)
+}
+
+// mayHavePosition reports whether an unknown shift could bring a record into the area. Its key is then in the margin.
+func (m *Matcher) mayHavePosition(s record.State, p position) bool {
+	return slices.ContainsFunc(m.scope.region, func(r rectangle) bool { return r.contains(p.x, p.y) }) && datum.IsUnshiftable(s) &&
+		(m.box == nil || m.box.onWGS84 || m.box.contains(&p)) && (m.shape == nil || m.shape.contains(&p) || m.shape.isNear(&p))
+}
+
+// isNear reports whether a position is within a shift of an edge.
+func (s *shape) isNear(p *position) bool {
+	longitude, latitude := p.longitude.float(), p.latitude.float()
+	narrowing := math.Cos(latitude * math.Pi / halfTurn)
+	isNear := func(r orb.Ring) bool {
+		for i := 1; i < len(r); i++ {
+			for _, turn := range [...]float64{0, -fullTurn, fullTurn} {
+				from := func(c orb.Point) orb.Point { return orb.Point{(c[0] + turn - longitude) * narrowing, c[1] - latitude} }
+				if planar.DistanceFromSegmentSquared(from(r[i-1]), from(r[i]), orb.Point{}) <= datum.MaxShift*datum.MaxShift {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	return slices.ContainsFunc(s.polygons, func(p orb.Polygon) bool { return slices.ContainsFunc(p, isNear) })
 }
 
 // withMargin returns a region that holds every position that a datum's shift can bring into g.

@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // A taxon is the words of a name, without its authorship. It matches any name that
@@ -19,6 +20,7 @@ var (
 )
 
 func (t taxon) begins(name []byte) bool {
+	name = spelling.NormalBytes(name)
 	// Most names differ in the first word, which can be seen without splitting them.
 	if first := strings.TrimSuffix(t[0], ","); len(name) < len(first) || !bytes.EqualFold(name[:len(first)], []byte(first)) {
 		return false
@@ -90,6 +92,7 @@ func (m *Matcher) taxaLike(name []byte) (like []taxon) {
 }
 
 func foldedFirstWord(name []byte) string {
+	name = spelling.NormalBytes(name)
 	if end := bytes.IndexFunc(name, func(r rune) bool { return unicode.IsSpace(r) || r == '(' || r == ',' }); end >= 0 {
 		name = name[:end]
 	}

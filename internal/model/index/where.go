@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // A condition compares a field with a value. A record that lacks the field meets none, not even !=.
@@ -17,8 +18,11 @@ import (
 // not 7. The other operators order numbers, dates, or quoted text, as the value is.
 type condition struct {
 	field    record.Name
-	ofID     bool // the field is the id, which a state doesn't hold
-	ofDates  bool // it is one of dateFields
+	name     string        // of the field, in its normal form
+	forms    []record.Name // of that
+	listed   bool          // see mayBeListed
+	ofID     bool          // the field is the id, which a state doesn't hold
+	ofDates  bool          // it is one of dateFields
 	operator string
 	text     []byte
 	number   *decimal // if the text is one, and wasn't quoted
@@ -56,7 +60,11 @@ func parseCondition(text string) (c condition, err error) {
 		value = strings.TrimSpace(value)
 	}
 	value, quoted := unquote(value)
-	c.field, c.ofID, c.text = record.NameOf(field), field == record.IDField, []byte(value)
+	c.name, c.forms, c.ofID = spelling.Normal(field), namesOf(spelling.Forms(field)...), field == record.IDField
+	if !c.ofID { // ids are bytes
+		value, c.listed = spelling.Normal(value), mayBeListed(field)
+	}
+	c.field, c.text = record.NameOf(c.name), []byte(value)
 	if term := record.TermLike(field); term != field && !fieldQuoted {
 		return refuse("the standard field is spelled " + term + "; if you mean another, put its name in quotes")
 	}
@@ -126,22 +134,28 @@ func unquote(s string) (_ string, quoted bool) {
 
 func (c *condition) orders() bool { return c.operator != "=" && c.operator != "!=" }
 
-func (c *condition) holds(id []byte, s record.State) bool {
-	text, isString := id, true
-	var scratch textBuffer
-	if !c.ofID {
-		value := s.Lookup(c.field)
-		if value.IsNull() {
-			return false
-		}
-		if text, isString = value.Bytes, value.Quoted; isString {
-			text = value.Unescaped(scratch[:])
-		}
+// valueOf returns a record's own value of the condition's field.
+func (c *condition) valueOf(s record.State) (value record.Text) {
+	for i := 0; i < len(c.forms) && value.IsNull(); i++ {
+		value = s.Lookup(c.forms[i])
 	}
-	return c.holdsOf(text, isString)
+	return value
+}
+
+// holds tests a record's own field, and reports whether it has that.
+func (c *condition) holds(id []byte, s record.State) (holds, has bool) {
+	if c.ofID {
+		return c.holdsOf(id, true), true
+	}
+	var scratch textBuffer
+	value := c.valueOf(s)
+	return !value.IsNull() && c.holdsOf(value.Unescaped(scratch[:]), value.Quoted), !value.IsNull()
 }
 
 func (c *condition) holdsOf(text []byte, isString bool) bool {
+	if !c.ofID {
+		text = spelling.NormalBytes(text)
+	}
 	if !c.orders() {
 		return c.equals(text, isString) == (c.operator == "=")
 	}

@@ -42,12 +42,7 @@ func Label(text string) string {
 	if isTyped(text) {
 		return text
 	}
-	return norm.NFC.String(strings.Map(func(r rune) rune {
-		if unicode.Is(unicode.Zs, r) && r != '\u3000' {
-			return ' '
-		}
-		return visible(r)
-	}, Trim(text)))
+	return norm.NFC.String(strings.Map(plain, Trim(text)))
 }
 
 // isTyped reports whether text is printable ASCII with single spaces between its words.

@@ -1,4 +1,4 @@
-package spelling
+package spelling_test
 
 import (
 	"encoding/json"
@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	. "tidewater/internal/model/spelling"
 	"tidewater/test/corpus"
 )
 

@@ -45,3 +45,13 @@ func (t *Tally) PlacingCounts() taxa.Counts {
 	}
 	return counts
 }
+
+// Place ends the groups of a tally of Sought taxa, and counts in Unplaced what a classification leaves open. It comes
+// before the tally is sent, which thus stays small however many names there are.
+func (t *Tally) Place(lookup taxa.Lookup) error {
+	err := taxa.EachUnplaced(slices.Sorted(maps.Keys(t.groups)), t.spec.Sought, lookup, func(identification, name string) {
+		t.Unplaced.Add(*t.groups[identification], name)
+	})
+	t.groups, t.groupBytes = map[string]*int64{}, 0
+	return err
+}

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/taxa"
+	"tidewater/internal/model/unjudged"
 )
 
 // A Spec says what to count, besides the records.
@@ -26,6 +27,8 @@ type Spec struct {
 	// Placings asks for those in place of groups: all, or only those that leave the rank Open open.
 	Placings bool      `cbor:"6,keyasint,omitempty"`
 	Open     taxa.Rank `cbor:"7,keyasint,omitempty"`
+	// Sought asks, in place of groups, for the records that the classification can't place in or outside those taxa.
+	Sought []taxa.Sought `cbor:"8,keyasint,omitempty"`
 }
 
 // A tally is held in memory, so its groups are bounded.
@@ -40,7 +43,9 @@ var ErrTooManyGroups = op.BadInput("the answer has more than %d groups, or %d Mi
 
 // A Tally counts records, from one goroutine.
 type Tally struct {
-	Records int64
+	Records  int64
+	AtEdge   unjudged.Count // the records of index.Matcher.AtEdge, by id; they are in no other count
+	Unplaced unjudged.Count // see Place
 
 	spec       Spec
 	keys       []key
@@ -76,6 +81,20 @@ func (t *Tally) Cut() []string { return slices.Sorted(slices.Values(t.cut)) }
 // AddCut adds one to those.
 func (t *Tally) AddCut(id []byte) { t.cut = append(t.cut, string(id)) }
 
+// AddIfMatch counts the record of an entry if a matcher takes it.
+func (t *Tally) AddIfMatch(m *index.Matcher, id []byte, s record.State) error {
+	switch {
+	case !m.MayMatch(id, s):
+	case index.MayBeCut(s) && !m.Match(id, s):
+		t.AddCut(id)
+	case m.AtEdge(s):
+		t.AtEdge.Add(1, string(id))
+	default:
+		return t.Add(id, s)
+	}
+	return nil
+}
+
 // Add counts the record of an entry. It fails with op.ErrBadInput once there are too many groups.
 func (t *Tally) Add(id []byte, s record.State) error {
 	if index.MayBeCut(s) && slices.ContainsFunc(t.spec.By, func(key string) bool { return isField(key) && index.MayLack(s, record.NameOf(key)) }) {
@@ -100,6 +119,9 @@ func (t *Tally) AddWhole(id []byte, s record.State) error {
 	}
 	if t.spec.Fields {
 		return t.addFields(s)
+	} else if len(t.spec.Sought) > 0 {
+		t.scratch = taxa.AppendIdentification(t.scratch[:0], s)
+		return t.addToGroup(t.scratch, 1)
 	} else if t.spec.Placings {
 		return t.addPlacing(s)
 	} else if len(t.keys) == 0 {

@@ -34,18 +34,29 @@ type Placer struct {
 
 // Of returns a record's placing.
 func (r *Placer) Of(s record.State) Placing {
-	rank := s.Lookup(rankField).Bytes
-	r.scratch = index.AppendLineage(append(r.scratch[:0], rank...), s)
+	r.scratch = AppendIdentification(r.scratch[:0], s)
 	p, isKnown := r.known[string(r.scratch)]
 	if !isKnown {
 		if r.known == nil || len(r.known) == namesAtOnce {
 			r.known = map[string]Placing{}
 		}
-		if p = placingOf(index.ParseLineage(string(r.scratch[len(rank):])), parseRank(string(rank))); len(r.scratch) <= maxName {
+		if p = placingOf(parseIdentification(string(r.scratch))); len(r.scratch) <= maxName {
 			r.known[string(r.scratch)] = p
 		}
 	}
 	return p
+}
+
+// AppendIdentification appends all that decides where a record lies: a byte for its taxonRank, and its lineage.
+func AppendIdentification(dst []byte, s record.State) []byte {
+	return index.AppendLineage(append(dst, byte(parseRank(string(s.Lookup(rankField).Bytes)))), s)
+}
+
+func parseIdentification(text string) ([]index.Ranked, Rank) {
+	if text == "" {
+		return nil, UnknownRank
+	}
+	return index.ParseLineage(text[1:]), Rank(text[0])
 }
 
 func placingOf(lineage []index.Ranked, stated Rank) (p Placing) {

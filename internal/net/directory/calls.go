@@ -28,6 +28,8 @@ const callPrefix = "called/"
 type Call struct {
 	Member member.Member
 	Time   int64 // Unix seconds by the station's clock; 0 if it isn't known
+	// Unheard marks, in a gathered list, a station that has not given its calls. It is never stored.
+	Unheard bool `cbor:",omitempty"`
 }
 
 type membersQuestion struct {
@@ -53,7 +55,7 @@ func (d *Directory) summary(role member.Role) uint64 {
 func noteCalls(store *chunk.Store, calls ...Call) {
 	var b chunk.Batch
 	for _, c := range calls {
-		b.Set(callPrefix+c.Member.ID.Hex(), history.Marshal(c))
+		b.Set(callPrefix+c.Member.ID.Hex(), history.Marshal(Call{Member: c.Member, Time: c.Time}))
 	}
 	_ = store.Apply(&b) // it is only shown
 }
@@ -72,7 +74,7 @@ func (d *Directory) Known(more ...Call) ([]Call, error) {
 	err := history.ScanMeta(d.x.Store, callPrefix, func(_ string, c Call) error { more = append(more, c); return nil })
 	latest := map[member.ID]Call{}
 	for _, c := range more {
-		latest[c.Member.ID] = Call{c.Member, max(c.Time, latest[c.Member.ID].Time)}
+		latest[c.Member.ID] = Call{c.Member, max(c.Time, latest[c.Member.ID].Time), c.Unheard || latest[c.Member.ID].Unheard}
 	}
 	return slices.SortedFunc(maps.Values(latest), func(a, b Call) int { return a.Member.ID.Compare(b.Member.ID) }), err
 }
@@ -150,8 +152,10 @@ func (d *Directory) askMembers(ctx context.Context, id member.ID, stalled func()
 // serveMembers fails unless enough witnesses answer. Every redemption is told to them. It also takes in their names and revocations.
 func (d *Directory) serveMembers(ctx context.Context, from member.Member, q membersQuestion) (list []listed, err error) {
 	var calls []Call
+	var unheard []member.ID
 	if q.Gather {
 		var mu sync.Mutex
+		unheard = slices.Clone(d.stations())
 		witnesses := d.x.Rosters.Roster().Witnesses()
 		err := d.poll(ctx, d.stations(), enoughToRead(witnesses), min(cmp.Or(q.Linger, stationTimeout), maxLinger), func(ctx context.Context, id member.ID) (bool, error) {
 			var wg sync.WaitGroup
@@ -166,6 +170,7 @@ func (d *Directory) serveMembers(ctx context.Context, from member.Member, q memb
 			mu.Lock()
 			defer mu.Unlock()
 			calls = append(calls, theirs.Calls...)
+			unheard = slices.DeleteFunc(unheard, func(other member.ID) bool { return other == id && err == nil })
 			return theirs.CaughtUp && heard, cmp.Or(err, hearErr)
 		})
 		if err != nil {
@@ -178,6 +183,7 @@ func (d *Directory) serveMembers(ctx context.Context, from member.Member, q memb
 	}
 	calls, err = d.Known(append(calls, own.Calls...)...)
 	for i, c := range calls {
+		c.Unheard = c.Member.ID != d.x.Self.ID() && slices.Contains(unheard, c.Member.ID)
 		list = append(list, listed{c, i == 0 && q.Has != 0 && q.Has == d.summary(from.Role)})
 	}
 	return list, err

@@ -29,7 +29,7 @@ type untoldCalls struct {
 
 // NoteCall notes that a member has joined or synced at this station just now. A crash may lose that.
 func (d *Directory) NoteCall(m member.Member) {
-	call, u := Call{m, time.Now().Unix()}, &d.untold
+	call, u := Call{Member: m, Time: time.Now().Unix()}, &d.untold
 	noteCalls(d.x.Store, call)
 	u.mu.Lock()
 	defer u.mu.Unlock()

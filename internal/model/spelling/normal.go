@@ -1,0 +1,52 @@
+package spelling
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// Normal returns the one form of all texts that look alike: accents are joined to their letters, odd spaces are plain
+// ones, and what is invisible is gone. Filters compare text in this form. ASCII, and what is not UTF-8, stay as they are.
+func Normal(text string) string {
+	if isASCII(text) || !utf8.ValidString(text) {
+		return text
+	}
+	return norm.NFC.String(strings.Map(plain, text))
+}
+
+// NormalBytes is Normal, and copies no ASCII.
+func NormalBytes(text []byte) []byte {
+	if isASCII(text) {
+		return text
+	}
+	return []byte(Normal(string(text)))
+}
+
+// Forms lists the ways in which programs write a text, for looking it up where it is filed by its bytes: as it is,
+// normal, and with all its accents loose.
+func Forms(text string) []string {
+	forms := []string{text, Normal(text), norm.NFD.String(Normal(text))}
+	slices.Sort(forms)
+	return slices.Compact(forms)
+}
+
+func isASCII[T string | []byte](text T) bool {
+	for i := range len(text) {
+		if text[i] >= utf8.RuneSelf {
+			return false
+		}
+	}
+	return true
+}
+
+// plain keeps the wide space of Chinese and Japanese.
+func plain(r rune) rune {
+	if unicode.Is(unicode.Zs, r) && r != '\u3000' {
+		return ' '
+	}
+	return visible(r)
+}
