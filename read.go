@@ -46,7 +46,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if q.Packed && len(q.Fields) > 0 {
 		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
 	}
-	if q.Count && q.Limit == 0 && q.After == "" && !q.Credits {
+	if q.Count && q.Limit == 0 && q.After == "" && !q.Credits && !q.Splits {
 		_, result, err := p.tally(ctx, q, tally.Spec{})
 		if err == nil && q.Total {
 			result.Total = new(result.Records)
@@ -136,6 +136,9 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		if result.Credits, err = finder.Find(ctx, tally); err == nil {
 			result.Credits.AddRights(rights)
 		}
+	}
+	if err == nil && q.Splits {
+		result.Splits, err = p.core.DB.SplitsAmong(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
 	}
 	p.core.NoteAuthors(writers)
 	result.OtherDatums = datums.Others

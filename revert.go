@@ -8,6 +8,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/revert"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/splits"
 )
 
 // RevertOptions say what to undo.
@@ -30,6 +32,8 @@ type RevertResult struct {
 	OutOfReach int64 `json:"out_of_reach,omitempty"`
 	// Ended is always 0, as a revert brings back the conflicts that a commit had ended.
 	Ended int `json:"ended,omitempty"`
+	// Unjudged tells of the events that it has brought records back to, and whose records now give them different parents.
+	Unjudged []Unjudged `json:"unjudged,omitempty"`
 }
 
 // LeftAlone is the fields of a record that were not reverted, as they or the whole record have been written since.
@@ -81,6 +85,10 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	}
 	for _, left := range done.Left {
 		result.LeftAlone = append(result.LeftAlone, LeftAlone(left))
+	}
+	if named, err := p.core.DB.Resolve(ctx, result.Root); err == nil { // it is saved, so nothing may fail it now
+		check := p.searchCheck(ctx, named.Version, Filter{}, nil)
+		result.Unjudged = splits.Notes(p.core.DB.SplitsOf(fetch.ForTrees(ctx), check, done.Regained))
 	}
 	return result, nil
 }

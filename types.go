@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/credit"
+	"tidewater/internal/model/splits"
 	"tidewater/internal/model/unjudged"
 )
 
@@ -90,6 +91,9 @@ type Query struct {
 	// Outlines adds to the Credits what it takes to give an archive the shape that it came in. It is off, as only the
 	// export of an archive reads that. See journal/archives-to-publish.md.
 	Outlines bool `json:"outlines,omitempty"`
+	// Splits also lists the split events that the records are under, which takes two more counts. So it is off. Turn it on to
+	// look for flaws. The cost was not measured. See journal/splits-are-found-by-reading.md.
+	Splits bool `json:"splits,omitempty"`
 }
 
 // A Credit is a data set's title, licence and citation. Pass Credit.Message as the message of an import.
@@ -117,7 +121,11 @@ type QueryResult struct {
 	Unclassified bool `json:"unclassified,omitempty"`
 	// Unjudged tells of what may belong in the answer, though nothing shows whether it does. Show each Message to the user.
 	Unjudged []Unjudged `json:"unjudged,omitempty"`
+	Splits   []Split    `json:"splits,omitempty"` // if the query asked for them
 }
+
+// A Split is an event that the records of one data set put under different parents.
+type Split = splits.Split
 
 // An Unjudged counts the things of one kind that an answer could not judge. docs/filters.md lists the kinds.
 type Unjudged = unjudged.Note
@@ -202,6 +210,7 @@ type ImportOptions struct {
 	Untyped bool `json:"untyped,omitempty"`
 	// Edited and Untouched settle the columns whose cells a program or a person may have changed, as a refusal names them.
 	// Such cells are written in the first, and not in the second. Each lists fields as a line of CSV does.
+	// In a column that is in both, only the edited cells are written, though a program may have changed those too.
 	Edited    string `json:"edited,omitempty"`
 	Untouched string `json:"untouched,omitempty"`
 }

@@ -19,8 +19,9 @@ func (a *app) flawsCommand() *cobra.Command {
 		Short: "List the values that can't be right",
 		Long: `Flaws prints a line of NDJSON for each impossible date, position, depth or count
 among the matching records, for each position at 0,0 or on another datum than
-WGS 84, for each scientific name with odd spaces, and for each field whose name
-differs from a standard one only in case:
+WGS 84, for each scientific name with odd spaces, for each field whose name
+differs from a standard one only in case, and for each record of an event that
+its data set has under two parents:
 
   {"id", "field", "value", "kind", "problem"}
 

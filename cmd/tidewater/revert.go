@@ -80,5 +80,6 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 	if r.OutOfReach > 0 {
 		a.hint("No station is in reach. To undo the other %s, revert %s again in port.", count(r.OutOfReach, "record"), printable(o.Root))
 	}
+	a.noteUnjudged(r.Unjudged)
 	return a.reportSaved(r, r.Root)
 }

@@ -145,7 +145,7 @@ export class Results {
       unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '',
       overview.other_datums ? `${overview.other_datums.toLocaleString('en')} not on WGS 84, and not shifted · ` : '', `root ${overview.root.slice(0, 10)}`,
       overview.stale ? ` · ${describeStale(overview.stale)}` : '',
-      ...(overview.unjudged ?? []).map(({ message }) => ` · ${message}`)));
+      ...(overview.unjudged ?? []).map(({ message }) => ` · ${inPageTerms(message)}`)));
     this.chart.onMove();
   }
 

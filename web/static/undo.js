@@ -45,7 +45,7 @@ export class Undo {
 
 const undoneBefore = listed => listed?.every(({ fields }) => fields?.includes('_undone'));
 
-function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: waiting = 0 }) {
+function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: waiting = 0, unjudged = [] }) {
   const written = left > waiting && !undoneBefore(listed);
   return [
     edits
@@ -57,5 +57,6 @@ function describe({ edits, left_alone: listed, left_alone_count: left, out_of_re
     waiting &&
       `${count(waiting, 'record')} can't be undone at sea. Press the same Undo again when a station is in reach.`,
     left > (listed?.length ?? 0) && `The first ${count(listed.length, 'record')} are listed.`,
+    ...unjudged.map(({ message }) => inPageTerms(message)),
   ].filter(Boolean);
 }

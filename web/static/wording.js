@@ -10,6 +10,7 @@ const controls = new Map([
   ['--stated-only (over HTTP, stated_only=true)', `“${statedOnly}”`],
   ['--stated-only', `“${statedOnly}”`],
   ['`taxa import`', '“Import”'],
+  ['`tidewater flaws`', '“Flaws”, under “Reports”,'],
   ['pending --edits', '“Save the pending edits”'],
   ['run sync', 'press “Sync now”'],
   ['with log', 'under “Changes”'],

@@ -137,6 +137,16 @@ func (s soughtEvents) add(e record.Edit, state record.State) {
 	}
 }
 
+func eventsOfDatasets(events map[string][]string) soughtEvents {
+	sought := soughtEvents{}
+	for dataset, ids := range events {
+		for _, id := range ids {
+			sought[datasetEvent{dataset, id}] = true
+		}
+	}
+	return sought
+}
+
 // filters returns those that find the records of the events that are moved to, and few of other data sets.
 func (s soughtEvents) filters() (filters []index.Filter) {
 	byName := map[bool][]datasetEvent{}
@@ -217,13 +227,7 @@ func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Versio
 
 // EachInEvents passes f the records of some events, which are listed by index.DatasetOf. It may pass others too.
 func (db *DB) EachInEvents(ctx context.Context, version history.Version, events map[string][]string, f func([]byte, record.State) error) error {
-	sought := soughtEvents{}
-	for dataset, ids := range events {
-		for _, id := range ids {
-			sought[datasetEvent{dataset, id}] = true
-		}
-	}
-	for _, filter := range sought.filters() {
+	for _, filter := range eventsOfDatasets(events).filters() {
 		if _, err := db.Query(ctx, version, Query{Filter: filter}, f); err != nil {
 			return err
 		}

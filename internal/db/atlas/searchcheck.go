@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/splits"
 	"tidewater/internal/model/tally"
 	"tidewater/internal/model/taxa"
 	"tidewater/internal/model/unjudged"
@@ -37,14 +38,14 @@ const orStatedOnly = "or ask for only the records that name it with --stated-onl
 func (db *DB) CheckSearch(ctx context.Context, c SearchCheck) ([]unjudged.Note, error) {
 	if len(c.Filter.Taxon) == 0 && c.Filter.StatedOnly {
 		return nil, op.BadInput("--stated-only says how --taxon matches; give a taxon too, or leave it out")
-	} else if len(c.Filter.Taxon) == 0 || c.Filter.StatedOnly {
-		return nil, nil
 	}
 	check := searchCheck{SearchCheck: c, db: db, sought: map[string]taxa.Rank{}}
-	if err := check.checkTaxa(ctx); err != nil {
-		return nil, err
+	if len(c.Filter.Taxon) > 0 && !c.Filter.StatedOnly {
+		if err := check.checkTaxa(ctx); err != nil {
+			return nil, err
+		}
 	}
-	return check.countUnplaced(ctx), nil
+	return append(check.countUnplaced(ctx), splits.Notes(check.splitsBelow(ctx))...), nil
 }
 
 // countUnplaced tells of the records that the classification can't place in or outside the sought taxa.

@@ -1,8 +1,11 @@
 package revert
 
 import (
+	"slices"
+
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/splits"
 )
 
 // withoutLoneEvent takes the fields that could be undone. It leaves out all events if one that the target changed is to
@@ -21,4 +24,17 @@ func (u undoing) withoutLoneEvent(fields names) names {
 
 func (n names) withoutEvents() names {
 	return n.where(func(name record.Name) bool { return !atlas.IsEventField(name) })
+}
+
+// lostPlaces returns where a record was before the target, and is no longer. To bring it back may split those events.
+func (u undoing) lostPlaces() []splits.Place {
+	isSame := func(field string) bool {
+		name := record.NameOf(field)
+		return u.before.stored.Lookup(name).Equal(u.now.stored.Lookup(name))
+	}
+	if !u.before.live() || u.now.live() && !slices.ContainsFunc(splits.Fields, func(field string) bool { return !isSame(field) }) {
+		return nil
+	}
+	now := atlas.PlacesOf(u.now.stored)
+	return slices.DeleteFunc(atlas.PlacesOf(u.before.stored), func(p splits.Place) bool { return slices.Contains(now, p) })
 }

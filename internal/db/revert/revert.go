@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/splits"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
@@ -45,6 +46,8 @@ type Result struct {
 	Left       []Left
 	LeftCount  int64
 	OutOfReach int64 // of those
+	// Regained has the events to which it may have brought records back, with no parents yet.
+	Regained splits.Census
 }
 
 // Left is a record that was not undone, or not wholly.
@@ -139,7 +142,7 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 // undoAll goes through the target's records, as many at a time as one lookup takes.
 func (r *reverter) undoAll(ctx context.Context) error {
 	var done int64
-	r.writer, r.credits = r.edits.NewWriter(), credit.Tally{}
+	r.writer, r.credits, r.result.Regained = r.edits.NewWriter(), credit.Tally{}, splits.Census{}
 	err := r.target.eachBatch(func(keys prolly.Keys, edits []edit) error {
 		verdicts, err := r.decideBatch(ctx, keys, edits)
 		for i := 0; i < len(verdicts) && err == nil; i++ {
@@ -169,6 +172,7 @@ func (r *reverter) record(id []byte, v verdict) error {
 	if v.deletesOthers {
 		r.deleted++
 	}
+	r.result.Regained.Ask(v.regained)
 	for _, d := range v.credits {
 		r.credits.AddDot(d)
 	}

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/splits"
 	"tidewater/internal/store/prolly"
 )
 
@@ -18,6 +19,7 @@ type verdict struct {
 	left          []string    // nil unless the record is listed
 	credits       []record.Dot
 	deletesOthers bool
+	regained      []splits.Place // where the record was, and now is not
 }
 
 var waitsForPort = verdict{left: []string{OutOfReachField}}
@@ -131,7 +133,7 @@ func (r *reverter) restore(ctx context.Context, id []byte, u undoing, whole bool
 	if v.edit, err = o.restore.WithCredits().Edit(id); err != nil { // a crowded record may have more marks than an edit can hold
 		return verdict{left: []string{record.DeletedField}}
 	}
-	v.credits = u.restoredDots(o.restore)
+	v.credits, v.regained = u.restoredDots(o.restore), u.lostPlaces()
 	v.deletesOthers = r.options.Ask && u.now.live() && !u.before.live() && len(o.restore.Scope.Origins) == 0 && r.isOthers(ctx, u.now.stored)
 	return v
 }

@@ -544,6 +544,7 @@ paths:
                   root: *hash
                   edits: {type: integer}
                   left_alone_count: *count
+                  unjudged: *unjudged
                   out_of_reach: {type: integer, description: "How many of those records were left because no station is in reach. The same request in port undoes them."}
                   left_alone:
                     type: array
@@ -892,7 +893,7 @@ components:
         type: object
         additionalProperties: false
         required: [field, value, kind, problem]
-        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, datum, depth, count, name, field_name]}, problem: *string}
+        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, datum, depth, count, name, event, field_name]}, problem: *string}
     Root: {type: string, pattern: "^[0-9a-f]{64}$"}
     Record:
       type: object

@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"tidewater"
 	"tidewater/internal/model/datum"
 	"tidewater/internal/model/spelling"
+	"tidewater/internal/model/splits"
 )
 
 // A Flaw is a value that can't be right. It is stored all the same, as only its writer can correct it.
@@ -19,7 +21,7 @@ type Flaw struct {
 	ID      string `json:"id,omitempty"`
 	Field   string `json:"field"`
 	Value   string `json:"value"`
-	Kind    string `json:"kind"` // "date", "position", "datum", "depth", "count", "name" or "field_name"
+	Kind    string `json:"kind"` // "date", "position", "datum", "depth", "count", "name", "event" or "field_name"
 	Problem string `json:"problem"`
 }
 
@@ -39,20 +41,48 @@ func EditFlaws(edit string) []Flaw {
 
 // EachFlaw calls f with every flaw of the records that match a filter.
 func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, root string, f func(Flaw) error) (tidewater.QueryResult, error) {
-	a, err := Ask(ctx, db, tidewater.Query{Filter: filter, Root: root}, NDJSON)
+	a, err := Ask(ctx, db, tidewater.Query{Filter: filter, Root: root, Splits: true}, NDJSON)
 	if err != nil {
 		return tidewater.QueryResult{}, err
 	}
 	defer a.Close()
 	var in inspector
+	parents := map[splits.Event][]string{}
+	for _, s := range a.Splits {
+		parents[s.Event] = s.Parents
+	}
 	return a.QueryResult, a.objects(func(o object) error {
-		for _, flaw := range in.flaws(o) {
+		for _, flaw := range append(in.flaws(o), o.splitFlaws(parents)...) {
 			if err := f(flaw); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// splitFlaws returns a flaw for each of a record's events that has several parents.
+func (o object) splitFlaws(parents map[splits.Event][]string) (flaws []Flaw) {
+	if len(parents) == 0 {
+		return nil
+	}
+	name := func(parent string) string {
+		if parent == "" {
+			return "no event"
+		}
+		return strconv.Quote(clip(parent, 80))
+	}
+	for _, p := range splits.PlacesOf(o.get) {
+		if all := parents[p.Event]; all != nil {
+			other := all[0]
+			if other == p.Parent {
+				other = all[1]
+			}
+			problem := fmt.Sprintf("puts event %s under %s, and other records of its data set put it under %s", name(p.ID), name(p.Parent), name(other))
+			flaws = append(flaws, Flaw{o.text(idField), p.ParentField, p.Parent, "event", problem})
+		}
+	}
+	return flaws
 }
 
 // flaws doesn't count a missing field as one, so it serves for a patch too.

@@ -386,11 +386,11 @@ func TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem(t *testing.
 	const above = `"parentEventID":"st9","higherEventIDs":["c9"]`
 	move := d.on(d.bring("", hauls...), SetA(above)+"\n"+`{"op":"patch","id":"b","set":{`+above+"}}")
 	d.on(move, SetA(`"eventID":"haul2"`))
-	if r := Must(d.Revert(Patient, RevertOptions{Root: move})); r.LeftAloneCount != 2 {
-		t.Errorf("the revert lists %v", r.LeftAlone)
+	if r := Must(d.Revert(Patient, RevertOptions{Root: move})); r.LeftAloneCount != 1 || splitIn(r.Unjudged) != "haul2" {
+		t.Errorf("the revert lists %v, and says %v", r.LeftAlone, r.Unjudged)
 	}
 	d.wantEvents("a", `["haul2","st9","c9"]`)
-	d.wantEvents("b", `["haul2","st9","c9"]`)
+	d.wantEvents("b", `["haul2","st2","real","2021"]`)
 }
 
 func TestRevertOfAMove_LeavesAllAboveAnEventThatWasConfirmed(t *testing.T) {

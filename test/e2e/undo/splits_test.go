@@ -2,8 +2,8 @@ package undo_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +12,6 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // setIn patches each of some records whose ids are single letters.
@@ -49,26 +48,39 @@ const (
 	toH9 = `"eventID":"h9",` + toS2
 )
 
-func TestRevert_KeepsEventsWhole(t *testing.T) {
-	const start = "a/h1/s1/c1 b/h1/s1/c1 c/h2/s1/c1 d/h1/s2/c1"
-	for name, c := range map[string]struct{ target, later, want, left string }{
-		"the_haul_has_moved": {setIn("a", toH9+`,"n":1`), setIn("b", toS3),
-			"a/h9/s2/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1", "[{a [eventID parentEventID _splits_event]}]"},
-		"the_station_has_moved": {setIn("c", toH9), setIn("ab", `"higherEventIDs":["c2"]`),
-			"a/h1/s1/c2 b/h1/s1/c2 c/h9/s2/c1 d/h1/s2/c1", "[{c [eventID parentEventID _splits_event]}]"},
-		"a_record_has_joined": {setIn("ab", toS3) + setIn("c", `"n":1`), putIn("e", "h1", "s3", `"c1"`),
-			"a/h1/s3/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1 e/h1/s3/c1", "[{a [parentEventID _splits_event]} {b [parentEventID _splits_event]}]"},
-		"one_was_put_since": {setIn("ab", toS3), putIn("b", "h1", "s3", `"c1"`),
-			"a/h1/s3/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1", "[{a [parentEventID _splits_event]} {b [parentEventID]}]"},
+// splitIn returns the events that some notes say are split.
+func splitIn(notes []Unjudged) (events string) {
+	for _, n := range notes {
+		if n.Kind == "split_event" {
+			events += strings.Join(n.Names, " ")
+		}
+	}
+	return events
+}
 
-		"the_rest_joined_a_namesake": {setIn("a", toH9), setIn("b", toS2), "a/h1/s1/c1 b/h1/s2/c1 c/h2/s1/c1 d/h1/s2/c1", "[]"},
-		"a_delete_beside_a_namesake": {`{"op":"delete","id":"a"}`, setIn("b", toS2), "a/h1/s1/c1 b/h1/s2/c1 c/h2/s1/c1 d/h1/s2/c1", "[]"},
-		"a_namesake_has_moved":       {setIn("ab", toH9), setIn("d", toS3), "a/h1/s1/c1 b/h1/s1/c1 c/h2/s1/c1 d/h1/s3/c1", "[]"},
-		"a_namesake_is_new":          {setIn("ab", toH9), putIn("e", "h1", "s3", `"c1"`), start + " e/h1/s3/c1", "[]"},
-		"from_a_namesake_that_grew":  {setIn("ab", toS2), putIn("e", "h1", "s2", `"c1"`), start + " e/h1/s2/c1", "[]"},
-		"the_other_has_left":         {setIn("a", toH9), setIn("b", toH9), "a/h1/s1/c1 b/h9/s2/c1 c/h2/s1/c1 d/h1/s2/c1", "[]"},
-		"another_field_was_written":  {setIn("ab", toS3), setIn("bd", `"n":1`), "a/h1/s1/c1 b/h1/s1/c1/1 c/h2/s1/c1 d/h1/s2/c1/1", "[]"},
-		"the_new_station_has_others": {setIn("ab", toS3), putIn("e", "h5", "s3", `"c1"`), start + " e/h5/s3/c1", "[]"},
+// Station s2 has a haul h1 of its own, which nothing tells from a part of that of s1.
+func TestRevert_TellsOfSplitEvents(t *testing.T) {
+	const start = "a/h1/s1/c1 b/h1/s1/c1 c/h2/s1/c1 d/h1/s2/c1"
+	for name, c := range map[string]struct{ target, later, want, split string }{
+		"the_haul_has_moved": {setIn("a", toH9+`,"n":1`), setIn("b", toS3),
+			"a/h1/s1/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1", "h1"},
+		"the_station_has_moved": {setIn("c", toH9), setIn("ab", `"higherEventIDs":["c2"]`),
+			"a/h1/s1/c2 b/h1/s1/c2 c/h2/s1/c1 d/h1/s2/c1", "s1"},
+		"a_record_has_joined": {setIn("ab", toS3) + setIn("c", `"n":1`), putIn("e", "h1", "s3", `"c1"`),
+			start + " e/h1/s3/c1", "h1"},
+		"one_was_put_since": {setIn("ab", toS3), putIn("b", "h1", "s3", `"c1"`),
+			"a/h1/s1/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1", "h1"},
+		"the_haul_is_whole": {setIn("c", toH9), setIn("d", `"n":1`), start + "/1", ""},
+		"no_record_moves":   {setIn("a", `"n":1`), setIn("b", toS3), "a/h1/s1/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1", ""},
+
+		"the_rest_joined_a_namesake": {setIn("a", toH9), setIn("b", toS2), "a/h1/s1/c1 b/h1/s2/c1 c/h2/s1/c1 d/h1/s2/c1", "h1"},
+		"a_delete_beside_a_namesake": {`{"op":"delete","id":"a"}`, setIn("b", toS2), "a/h1/s1/c1 b/h1/s2/c1 c/h2/s1/c1 d/h1/s2/c1", "h1"},
+		"a_namesake_has_moved":       {setIn("ab", toH9), setIn("d", toS3), "a/h1/s1/c1 b/h1/s1/c1 c/h2/s1/c1 d/h1/s3/c1", "h1"},
+		"a_namesake_is_new":          {setIn("ab", toH9), putIn("e", "h1", "s3", `"c1"`), start + " e/h1/s3/c1", "h1"},
+		"from_a_namesake_that_grew":  {setIn("ab", toS2), putIn("e", "h1", "s2", `"c1"`), start + " e/h1/s2/c1", "h1"},
+		"the_other_has_left":         {setIn("a", toH9), setIn("b", toH9), "a/h1/s1/c1 b/h9/s2/c1 c/h2/s1/c1 d/h1/s2/c1", "h1"},
+		"another_field_was_written":  {setIn("ab", toS3), setIn("bd", `"n":1`), "a/h1/s1/c1 b/h1/s1/c1/1 c/h2/s1/c1 d/h1/s2/c1/1", "h1"},
+		"the_new_station_has_others": {setIn("ab", toS3), putIn("e", "h5", "s3", `"c1"`), start + " e/h5/s3/c1", "h1"},
 	} {
 		for _, where := range []string{"in_port", "in_a_kept_area", "among_pending_rows"} {
 			t.Run(name+"/"+where, func(t *testing.T) {
@@ -89,8 +101,9 @@ func TestRevert_KeepsEventsWhole(t *testing.T) {
 					ctx = Patient
 				}
 				r := Must(boat.Revert(ctx, RevertOptions{Root: target}))
-				if got, left := placesIn(boat), fmt.Sprint(r.LeftAlone); !strings.HasPrefix(got, c.want+" ") || left != c.left {
-					t.Fatalf("the revert leaves %.100s, and lists %s", got, left)
+				if got := placesIn(boat); !strings.HasPrefix(got, c.want+" ") || splitIn(r.Unjudged) != c.split ||
+					r.LeftAloneCount > 0 && name != "one_was_put_since" {
+					t.Fatalf("the revert leaves %.100s, lists %v, and says %v", got, r.LeftAlone, r.Unjudged)
 				}
 				Must(boat.Revert(Patient, RevertOptions{Root: later}))
 				Must(boat.Revert(Patient, RevertOptions{Root: target}))
@@ -173,19 +186,54 @@ func TestRevert_OfOneRecordLeavesItsCruiseAshore(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnUndoneDeleteSplitsAHaulThatHasMoved(t *testing.T) {
-	_, station := withTwoStations(t)
-	root := station.MustCommit(`{"op":"delete","id":"a"}`)
-	station.MustCommit(setIn("b", toS3))
-	r := Must(station.Revert(Patient, RevertOptions{Root: root}))
-	knownbug.Expect(t, "the haul is split", func(t *testing.T) {
-		if got := placesIn(station); strings.HasPrefix(got, "a/h1/s1/c1 b/h1/s3/c1") && r.LeftAloneCount == 0 {
-			t.Errorf("the haul is split, and nothing is listed: %s", got)
-		}
-	})
+// Neither commit splits the haul by itself.
+func TestASplitHaulIsFoundWhenItIsRead(t *testing.T) {
+	for name, split := range map[string]func(*testing.T, *TestPeer, *TestPeer){
+		"an_undone_delete": func(t *testing.T, station, _ *TestPeer) {
+			root := station.MustCommit(`{"op":"delete","id":"a"}`)
+			station.MustCommit(setIn("b", toS3))
+			if r := Must(station.Revert(Patient, RevertOptions{Root: root})); splitIn(r.Unjudged) != "h1" {
+				t.Errorf("the revert says %v", r.Unjudged)
+			}
+		},
+		"a_move_beside_a_new_record": func(_ *testing.T, station, boat *TestPeer) {
+			boat.MustCommit(putIn("e", "h1", "s1", `"c1"`))
+			station.MustCommit(setIn("ab", toS3))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			f.Load(400)
+			station, boat := f.Stations[0], f.Join("boat")
+			desk{station.Peer, t}.bring("", twoStations[0], twoStations[1], twoStations[2], haul("x", "another", "h2", "s7", `"c7"`))
+			boat.MustSync()
+			split(t, station, boat)
+			for _, p := range []*TestPeer{station, boat, station} {
+				p.MustSync()
+			}
+			for _, p := range []*TestPeer{boat, station} {
+				for event, want := range map[string]string{"s1": "h1", "s3": "h1", "h1": "h1", "c1": "h1", "h2": "", "s7": ""} {
+					for _, count := range []bool{true, false} {
+						if r := Must(p.Query(Patient, Query{Filter: Filter{Event: event}, Count: count}, io.Discard)); splitIn(r.Unjudged) != want {
+							t.Errorf("a search for %s says %v", event, r.Unjudged)
+						}
+					}
+				}
+				if r := Must(p.Delete(Patient, Selection{Filter: Filter{Event: "s3"}, DryRun: true})); splitIn(r.Unjudged) != "h1" {
+					t.Errorf("a delete says %v", r.Unjudged)
+				}
+				for _, filter := range []Filter{{}, {IDFrom: "b", IDTo: "c"}} {
+					if r := Must(p.Query(Patient, Query{Filter: filter, Splits: true}, io.Discard)); fmt.Sprint(r.Splits) != "[{{survey h1} [s1 s3]}]" {
+						t.Errorf("the splits of %v are %v", filter, r.Splits)
+					}
+				}
+			}
+		})
+	}
 }
 
-func TestRevert_WaitsForAHaulThatMayHaveMovedAshore(t *testing.T) {
+func TestRevert_OfAMoveAtSeaIsToldOfTheSplitInPort(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
 	f.Load(400)
@@ -197,11 +245,11 @@ func TestRevert_WaitsForAHaulThatMayHaveMovedAshore(t *testing.T) {
 	f.Stations[0].MustCommit(setIn("z", toS3))
 	f.Stations[0].MustSync()
 	boat.MustSync()
-	if r, err := boat.Revert(aboard, RevertOptions{Root: move}); !errors.Is(err, ErrUnreachable) {
-		t.Fatalf("at sea the revert gives %v, %v", r, err)
+	if r := Must(boat.Revert(aboard, RevertOptions{Root: move})); r.Edits != 1 || r.LeftAloneCount != 0 {
+		t.Fatalf("at sea the revert gives %v", r)
 	}
-	if r := Must(boat.Revert(Patient, RevertOptions{Root: move})); r.Edits != 0 || r.LeftAloneCount != 1 {
-		t.Errorf("in port it gives %v", r)
+	if r := Must(boat.Query(Patient, Query{Filter: Filter{Event: "s1"}}, io.Discard)); splitIn(r.Unjudged) != "h1" {
+		t.Errorf("in port a search says %v", r.Unjudged)
 	}
 }
 
@@ -222,22 +270,20 @@ func TestRevert_OfAMoveOnACollectedRoot(t *testing.T) {
 	}
 }
 
-func TestKnownBugTwoRevertsBarEachOther(t *testing.T) {
-	knownbug.Expect(t, "the records are at", func(t *testing.T) {
-		_, station := withTwoStations(t)
-		want := placesIn(station)
-		var rename []string
-		for _, id := range strings.Fields(want) {
-			if strings.Contains(id, "/s1/") {
-				rename = append(rename, fmt.Sprintf(`{"op":"patch","id":%q,"set":{"parentEventID":"s9","higherEventIDs":["c1"]}}`, strings.Split(id, "/")[0]))
-			}
+func TestRevert_OfTwoMovesOldestFirst(t *testing.T) {
+	_, station := withTwoStations(t)
+	want := placesIn(station)
+	var rename []string
+	for _, id := range strings.Fields(want) {
+		if strings.Contains(id, "/s1/") {
+			rename = append(rename, fmt.Sprintf(`{"op":"patch","id":%q,"set":{"parentEventID":"s9","higherEventIDs":["c1"]}}`, strings.Split(id, "/")[0]))
 		}
-		first, second := station.MustCommit(rename...), station.MustCommit(setIn("a", toH9))
-		for _, root := range []string{first, second, first} {
-			Must(station.Revert(Patient, RevertOptions{Root: root}))
-		}
-		if got := placesIn(station); got != want {
-			t.Errorf("the records are at %s, and not %s", got, want)
-		}
-	})
+	}
+	first, second := station.MustCommit(rename...), station.MustCommit(setIn("a", toH9))
+	for _, root := range []string{first, second, first} {
+		Must(station.Revert(Patient, RevertOptions{Root: root}))
+	}
+	if got := placesIn(station); got != want {
+		t.Errorf("the records are at %s, and not %s", got, want)
+	}
 }
