@@ -154,7 +154,7 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 		return ImportResult{}, err
 	}
 	r, err := p.corrected(ctx, options, stale, done.Result, err)
-	result := ImportResult{Root: r.Root, Records: r.Records}
+	result := ImportResult{Root: r.Root, Records: r.Records, Unjudged: r.Unjudged}
 	result.ImportCounts = &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed, Contested: done.Contested}
 	for _, u := range done.Unwritten {
 		result.Unwritten = cmp.Or(result.Unwritten, new(Unwritten))

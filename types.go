@@ -268,6 +268,8 @@ type ImportResult struct {
 	NotMended int64 `json:"not_mended,omitempty"`
 	// Preview comes with the dry run of an update.
 	Preview *CorrectionResult `json:"preview,omitempty"`
+	// Unjudged counts the records in which an update with no root may have replaced another member's correction.
+	Unjudged []Unjudged `json:"unjudged,omitempty"`
 	// Unwritten comes with an update that has left such cells.
 	Unwritten *Unwritten `json:"unwritten,omitempty"`
 	// TakenAsCorrected counts rows that replace ones with another name, position or date, where at least half of the ids

@@ -127,6 +127,7 @@ func (a *app) importFile(path string, f importFlags) (err error) {
 	if err != nil {
 		return err
 	}
+	a.noteUnjudged(result.Unjudged)
 	if f.how.DryRun {
 		return a.report(result, func(w io.Writer) {
 			fmt.Fprintf(w, "%s%s\nThis was a dry run, so nothing was written.\n", result.Summary, describeImport(result.ImportResult, f.how))

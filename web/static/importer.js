@@ -203,5 +203,5 @@ function describe(r) {
     ? ` The file is taken for a correction: it replaces ${count(r.taken_as_corrected, 'record')} that you imported` +
       ' with the same ids and other observations. If it is another table, it needs a prefix for its ids.'
     : '';
-  return `${count(r.records, 'record')}: ${parts.join(', ')}.${doubt}`;
+  return `${count(r.records, 'record')}: ${parts.join(', ')}.${doubt}${(r.unjudged ?? []).map(({ message }) => ` ${message}`).join('')}`;
 }

@@ -8,7 +8,7 @@ import { download } from './download.js';
 import { plain } from './exact.js';
 import { explainNothing } from './nothing.js';
 import { reports } from './reports.js';
-import { needsStatedOnly, statedOnly } from './wording.js';
+import { inPageTerms, needsStatedOnly, statedOnly } from './wording.js';
 
 const pageSize = 100;
 const askAbove = 100_000; // records, some 10 MB, that a search may read unasked

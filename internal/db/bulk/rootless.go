@@ -9,7 +9,9 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/store/prolly"
 )
 
@@ -24,6 +26,9 @@ type corrections struct {
 	reach   context.Context // offline once a lookup has failed, so that only one waits
 	authors *atlas.Authors
 	runs    map[record.Writer][]history.Info
+
+	unjudged unjudged.Count // the records in which it could not tell a correction from a first value
+	lastKey  string         // of those
 
 	opened record.Dot // the first commit of the run whose parent is open. Neighbours mostly share it
 	parent *atlas.Snapshot
@@ -41,6 +46,11 @@ func (c *corrections) close() {
 		c.parent.Close()
 		c.parent = nil
 	}
+}
+
+func (c *corrections) notes() []unjudged.Note {
+	return c.unjudged.Notes("first_values", "record", "had values replaced that another member's put or import may have corrected, "+
+		"as what came before that is out of reach; if the file may be older, check their history")
 }
 
 // scopeOf returns the scope in which a patch spares them, and reports whether any differs from the patch's value.
@@ -94,7 +104,10 @@ func (c *corrections) of(key []byte, shares []record.Share, name record.Name, va
 			if corrects, known, err = c.rowCorrects(key, s.Origin, name, value); err != nil {
 				return nil, err
 			}
-			corrects = corrects || !known && at > 0
+			if corrects = corrects || !known && at > 0; !corrects && !known && c.lastKey != string(key) {
+				c.lastKey = string(key)
+				c.unjudged.Add(1, string(index.ID(key)))
+			}
 		}
 		if corrects {
 			origins = append(origins, s.Origin)

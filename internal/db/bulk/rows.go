@@ -82,6 +82,7 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, o SheetOption
 	} else if s.roots != nil && s.wrote && !o.DryRun {
 		noteImport(ctx, db, s.roots, s.sides.parent.version, done.Root)
 	}
+	done.Unjudged = s.corrections.notes()
 	return SheetResult{done, s.contested, s.unwritten.list()}, nil
 }
 

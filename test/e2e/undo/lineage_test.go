@@ -386,7 +386,7 @@ func TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem(t *testing.
 	const above = `"parentEventID":"st9","higherEventIDs":["c9"]`
 	move := d.on(d.bring("", hauls...), SetA(above)+"\n"+`{"op":"patch","id":"b","set":{`+above+"}}")
 	d.on(move, SetA(`"eventID":"haul2"`))
-	if r := Must(d.Revert(Patient, RevertOptions{Root: move})); r.LeftAloneCount != 1 || splitIn(r.Unjudged) != "haul2" {
+	if r := Must(d.Revert(Patient, RevertOptions{Root: move})); r.LeftAloneCount != 1 || !strings.HasPrefix(splitIn(r.Unjudged), "haul2") {
 		t.Errorf("the revert lists %v, and says %v", r.LeftAlone, r.Unjudged)
 	}
 	d.wantEvents("a", `["haul2","st9","c9"]`)

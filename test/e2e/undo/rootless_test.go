@@ -81,3 +81,22 @@ func TestRootlessSheet(t *testing.T) {
 		}
 	}
 }
+
+func TestRootlessSheet_AtSeaCountsWhatItCannotJudge(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	station, boat := f.Stations[0], f.Join("boat")
+	for _, n := range []string{"1", "2"} {
+		station.MustCommit(`{"op":"put","doc":{"occurrenceID":"a","n":`+n+"}}", `{"op":"put","doc":{"occurrenceID":"b","n":1}}`)
+		station.MustSync()
+	}
+	station.MustCommit(`{"op":"patch","id":"b","set":{"n":2}}`)
+	station.MustSync()
+	boat.MustSync()
+	Must(boat.Keep(Patient, Filter{IDTo: "c"}))
+	r := Must(boat.Import(aboard, strings.NewReader(`{"occurrenceID":"a","n":1}`+"\n"+`{"occurrenceID":"b","n":1}`), ImportOptions{Update: true}))
+	if r.Changed != 2 || r.Contested != 1 || len(r.Unjudged) != 1 || strings.Join(r.Unjudged[0].Names, " ") != "a" {
+		t.Errorf("it counts %+v, and says %v", r.ImportCounts, r.Unjudged)
+	}
+}
