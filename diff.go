@@ -84,6 +84,7 @@ func (p *Peer) diff(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, er
 	if err != nil && !errors.Is(err, ErrPartial) {
 		return DiffStat{}, p.core.Explain(ctx, err, versions...)
 	}
+	stat.Unjudged = p.noteUnclassified(ctx, query.To, q.Filter)
 	for _, kind := range slices.Sorted(maps.Keys(query.Unjudged)) {
 		stat.Unjudged = append(stat.Unjudged, query.Unjudged[kind])
 	}

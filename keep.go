@@ -41,6 +41,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err := finder.Note(noting, tally); err != nil {
 		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
 	}
+	notes = append(notes, p.noteUnclassified(ctx, version, f)...)
 	named, err := p.core.DB.Name(ctx, version)
 	return KeepResult{Root: named.Hash.String(), Records: records, Stale: stale, Unjudged: notes}, err
 }

@@ -77,3 +77,12 @@ func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) ([]Unju
 	}
 	return p.checkFilter(ctx, root.Version, f, nil)
 }
+
+// noteUnclassified is QueryResult.Unclassified for the results that have no such field.
+func (p *Peer) noteUnclassified(ctx context.Context, version history.Version, f Filter) []Unjudged {
+	if !p.core.DB.LacksTaxa(ctx, version, index.Filter(f)) {
+		return nil
+	}
+	return []Unjudged{{Kind: "unclassified", Message: "A taxon is in no classification, so it matches only the records that name it, " +
+		"and no synonyms. To find all that lies under it, import one with `taxa import`."}}
+}

@@ -349,12 +349,12 @@ Each group has its worst first.
 | `genus-is-refused-as-a-higher-taxon` | The genus Pimephales is refused as an order | fixes | [Fixed](bugs/genus-is-refused-as-a-higher-taxon.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
 | `filled-down-kingdom-makes-a-cycle` | A kingdom that is filled down to the root makes a cycle | fixes | [Fixed](bugs/filled-down-kingdom-makes-a-cycle.md) | `TestRead_rows_without_parents` |
 | `classification-without-genera-gives-a-part` | A classification that ends at families gives a part | fixes | [Fixed](bugs/classification-without-genera-gives-a-part.md) | `TestClassification_withoutGenera` |
-| `classification-with-some-genera` | A classification with only some of a family's genera gives a part | fixes | [Partly fixed](bugs/classification-with-some-genera.md) | `TestClassification_withSomeGenera`, `TestKnownBugAClassificationWithSomeOfAFamilysGeneraIsBelieved` |
+| `classification-with-some-genera` | A classification with only some of a family's genera gives a part | fixes | [Fixed](unjudged.md) | `TestClassification_withSomeGenera`, `TestTaxon_countsWhatNothingPlaces` |
 | `later-classification-of-old-build-is-ignored` | An earlier build's classification loses to an older one | fixes | [Open](bugs/later-classification-of-old-build-is-ignored.md) | `TestKnownBugAnEarlierBuildsLaterClassificationLoses` |
 | `unranked-name-passes-for-a-genus` | A higher name whose rank nothing shows passes for a genus | fixes | [Partly fixed](whole-taxa.md#what-is-left) | `TestUnclassifiedTaxon_isWholeOrRefused`, `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
 | `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Open](bugs/upgraded-polygon-gives-a-part.md) | `TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord` |
 | `polygon-without-margin-is-measured-as-aboard` | At sea, a dry run calls a polygon aboard whose query exits 3 | fixes | [Fixed](bugs/polygon-without-margin-is-measured-as-aboard.md) | `TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks` |
-| `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Open](short-answers.md#areas-and-datums) | `TestKnownBugAnAreaMissesARecordOnAnUnknownDatum` |
+| `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Fixed](unjudged.md) | `TestArea_countsUnknownDatumsAtItsEdge` |
 | `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
 | `bycatch-sheet-is-joined-as-events` | A workbook's later sheet of catches is joined as events: a herring gets a porpoise's sex and count, and the porpoise is no record | fixes | [Fixed](bugs/bycatch-sheet-is-joined-as-events.md) | `TestOtherTables` |
 | `closed-stderr-hides-a-commit` | A write with 2>&1 into a pipe that has closed dies of SIGPIPE (141) after its commit is saved (minor) | fixes | [Fixed](bugs/closed-stderr-hides-a-commit.md) | `TestAWriteOutlivesTheReaderOfItsNotes` |

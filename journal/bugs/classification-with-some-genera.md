@@ -17,6 +17,6 @@ Later pages don't. At sea, what is not aboard isn't checked, and a boat may take
 Take that table, and the records *Gadus morhua* and *Aus bus*, with no other names. If *Aus* is *Pollachius*, the answer is both, and if it is *Solea*, the first. Only a dictionary tells those atlases apart.
 In the second the table is whole for the Gadidae, and its answer is promised. To refuse both would let one misspelt genus, or one mussel beside a checklist of fishes, end every search by a higher taxon.
 That was tried: it refused the plain search of `TestAnothersPendingTaxaLeaveAKeptSearchWorking`, and `--stated-only` is no way on, as it reads no classification.
-So a record that nothing places is taken to lie outside.
+So a record that nothing places is left out, and [counted](../unjudged.md).
 
-**Test.** `TestClassification_withSomeGenera`, `TestKnownBugAClassificationWithSomeOfAFamilysGeneraIsBelieved`.
+**Test.** `TestClassification_withSomeGenera`, `TestTaxon_countsWhatNothingPlaces`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestPendingImportThatAgreesKeepsTheCredit`.
 
-**What remains.** If that record is not kept, and has since left the boat's cache, its credit is missing until the sync.
+A record that is not aboard is [now fetched, or counted](../unjudged.md).

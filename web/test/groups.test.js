@@ -62,5 +62,6 @@ test('groups of records', { skip }, async t => {
     await press(page, 'Import these taxa');
     await shows(page, '#panel', /Taxa imported: 2/);
     await shows(page, '#summary', /^2 records(?!.*only those)/s);
+    await shows(page, '#summary', /1 record that the classification can't place .*Gadus/);
   });
 });

@@ -109,12 +109,26 @@ func (db *DB) remember(ctx context.Context, f finding, a sift.Answer) error {
 	}
 	var b chunk.Batch
 	for _, old := range db.unneeded(ctx, all[min(len(all), spareFindings):]) {
-		b.Delete(findingPrefix + old.name())
-		b.Delete(foundLeavesPrefix + old.name())
+		old.drop(&b)
 	}
 	b.Set(findingPrefix+f.name(), history.Marshal(f))
 	b.Set(foundLeavesPrefix+f.name(), history.Marshal(a))
 	return db.store.Apply(&b)
+}
+
+func (f finding) drop(b *chunk.Batch) {
+	b.Delete(findingPrefix + f.name())
+	b.Delete(foundLeavesPrefix + f.name())
+}
+
+// DropFindings has b forget where the matches of some filters lie.
+func (db *DB) DropFindings(b *chunk.Batch, of func(index.Filter) bool) {
+	_ = history.ScanMeta(db.store, findingPrefix, func(_ string, f finding) error { // one that can't be read is not used
+		if of(f.covers()) {
+			f.drop(b)
+		}
+		return nil
+	})
 }
 
 // unneeded leaves out the findings of kept queries at the roots in use, or all if it can't tell which those are.

@@ -58,6 +58,9 @@ func (c searchCheck) countUnplaced(ctx context.Context) []unjudged.Note {
 	if len(spec.Sought) == 0 {
 		return nil
 	}
+	for _, name := range c.Filter.Taxon { // what these find is not missed
+		spec.Sought = append(spec.Sought, taxa.Sought{Key: index.TaxonKey(name), Rank: taxa.Genus})
+	}
 	const kind = "unplaced"
 	notes := []unjudged.Note{{Kind: kind, Message: "Any records whose names the classification lacks may lie in this taxon too. " +
 		"They are out of reach, and were not counted."}}

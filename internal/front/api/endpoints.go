@@ -96,6 +96,10 @@ func (r *reply) describePage(page tidewater.QueryResult) {
 	if page.OtherDatums > 0 {
 		r.header.Set("Tidewater-Other-Datums", strconv.FormatInt(page.OtherDatums, 10))
 	}
+	r.tellDoubts(page)
+}
+
+func (r *reply) tellDoubts(page tidewater.QueryResult) {
 	if page.Unclassified {
 		r.header.Set("Tidewater-Unclassified", "true")
 	}

@@ -295,7 +295,7 @@ func (s *server) items(out *reply, r *http.Request) error {
 		Returned int64  `json:"numberReturned"`
 	}{"FeatureCollection", a.Root, a.Total, a.Records}
 	out.readAt(a.Root, cmp.Or(a.Stale, v.stale))
-	out.tellUnjudged(a.Unjudged)
+	out.tellDoubts(a.QueryResult)
 	// The links come last: GDAL takes a page for empty unless it sees GeoJSON in the first few kilobytes.
 	return out.object(geoJSONType, head, "features", func() error {
 		err := a.WriteFeatures(out, v.layer)

@@ -47,6 +47,20 @@ func TestSortedPage_hasItsNotes(t *testing.T) {
 	}
 }
 
+func TestAnswers_tellWhatIsUnjudged(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, stationOf(t, 2, func(int) string {
+		return `"decimalLongitude":8,"decimalLatitude":54.0005,"geodeticDatum":"EPSG:4314"`
+	}), Options{})
+	const area = "bbox=7,53,9,54&where=_bbox%3DWGS84"
+	for _, path := range []string{"query?", "query?sort=n&limit=1&", "checklist?", "summary?by=year&", "map?", "flaws?", "credits?"} {
+		want(t, s.get("/api/"+path+area), "unjudged.0.kind", `"datum"`, "unjudged.0.count", "2")
+	}
+	if _, r := s.do(http.StatusOK, "GET", "/api/query?format=csv&"+area, ""); r.Header.Get("Tidewater-Unjudged") != "datum=2" {
+		t.Errorf("the headers are %v", r.Header)
+	}
+}
+
 func TestPagesOfFlaws_HaveOneOrder(t *testing.T) {
 	t.Parallel()
 	const flawed, species, area = 40, "species=Gadus+morhua&species=Solea+solea", "bbox=2,55,4,57"

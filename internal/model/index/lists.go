@@ -17,7 +17,14 @@ import (
 
 // mayBeListed is false of the standard's fields of a record. An item's eventID or license is not its record's.
 func mayBeListed(field string) bool {
-	return !record.IsTerm(field) || strings.Contains(strings.ToLower(field), "measurement")
+	isOwn := record.IsTerm(field) || slices.ContainsFunc(datasetFields, func(n record.Name) bool { return n.String() == field })
+	return !isOwn || strings.Contains(strings.ToLower(field), "measurement")
+}
+
+// ReadsLists reports whether a filter has a condition that may be put to them.
+func (f Filter) ReadsLists() bool {
+	m, err := Compile(f)
+	return err == nil && slices.ContainsFunc(m.conditions, func(c condition) bool { return c.listed })
 }
 
 // eachList passes f the items of each of a record's lists of objects.

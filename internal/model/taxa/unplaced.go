@@ -9,7 +9,7 @@ import (
 // A record whose name the classification lacks is found only by the names that it states. No rule can tell whether
 // it lies in a taxon, so the answer counts it.
 
-// A Sought is a taxon above a genus that the classification lists. Its rank may be unknown.
+// A Sought is a taxon of a search. Its rank may be unknown. One with that of a genus finds records, but leaves none open.
 type Sought struct {
 	Key  string `cbor:"1,keyasint"`
 	Rank Rank   `cbor:"2,keyasint,omitempty"`
@@ -62,7 +62,7 @@ func (a *ascent) finds(lineage []index.Ranked) bool {
 // leavesOpen reports whether a record may lie in a taxon: the classification has none of its names but the taxon's
 // ancestors, and it states no rival of those or of the taxon.
 func (a *ascent) leavesOpen(lineage []index.Ranked, p Placing, s Sought) bool {
-	if p.Lowest() == "" || s.Rank != UnknownRank && !p.LeavesOpen(s.Rank) {
+	if s.Rank == Genus || p.Lowest() == "" || s.Rank != UnknownRank && !p.LeavesOpen(s.Rank) {
 		return false
 	}
 	ancestors := a.ancestors(s.Key)

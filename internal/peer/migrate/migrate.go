@@ -58,6 +58,7 @@ type step struct {
 // steps are in the order in which they run.
 var steps = []step{
 	{"unsettled commits", recovery.Migrate},
+	{"findings", dropShortFindings},
 	{"unused metadata", dropUnusedKeys},
 	{"log of imports", importer.Migrate},
 }

@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/model/index"
+	"tidewater/internal/peer/migrate"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -32,5 +35,23 @@ func TestClaim_dropsTheCopyOfAnotherHead(t *testing.T) {
 	}
 	if roots[0] != roots[1] {
 		t.Error("the folder has taken the head that an earlier upgrade had left")
+	}
+}
+
+func TestRun_dropsFindingsThatAreNowShort(t *testing.T) {
+	f := NewFleet(t, 1, 4)
+	f.Load(2000)
+	boat := f.Join("boat")
+	for _, where := range []string{"measurementType=length", "locality=\u00cele", "sex=female"} {
+		Must(boat.Ask(Patient, tidewater.Query{Filter: tidewater.Filter{Where: []string{where}}}))
+	}
+	var b chunk.Batch
+	b.Delete("migrated")
+	Check(t, boat.Core().Store.Apply(&b))
+	Check(t, migrate.Run(Patient, boat.Core().DB))
+	var left []string
+	boat.Core().DB.DropFindings(&b, func(f index.Filter) bool { left = append(left, f.Where...); return false })
+	if len(left) != 1 || left[0] != "sex=female" {
+		t.Errorf("the findings of %q are left", left)
 	}
 }

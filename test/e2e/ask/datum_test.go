@@ -115,15 +115,6 @@ func TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord(t *testing.T
 	})
 }
 
-func TestKnownBugAnAreaMissesARecordOnAnUnknownDatum(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, `finds \[\], want \["a"\]`, func(t *testing.T) {
-		station := NewFleet(t, 1, 4).Stations[0]
-		station.MustCommit(placed("a", 140.013, 35.5, "as on the harbour chart")) // which is on the Tokyo datum
-		finds(t, station, Query{Filter: Filter{WKT: tokyoPolygon}}, "a")
-	})
-}
-
 func TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks(t *testing.T) {
 	t.Parallel()
 	for works, edits := range map[bool][]string{false: {enters, leaves, stays}, true: {stays}} {

@@ -202,15 +202,6 @@ func checkWholeOrRefused(t *testing.T, f *Fleet, taxon string, want int, records
 	}
 }
 
-func TestKnownBugAClassificationWithSomeOfAFamilysGeneraIsBelieved(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "it finds 1 records, <nil>", func(t *testing.T) {
-		f := NewFleet(t, 1, 4)
-		Must(f.Stations[0].ImportTaxa(Patient, taxaOf(gadiformes("5|2||Gadus")...), TaxaOptions{}))
-		checkWholeOrRefused(t, f, "Gadidae", refused, []string{bareCod, `"scientificName":"Pollachius virens"`})
-	})
-}
-
 func TestClassification_withSomeGenera(t *testing.T) {
 	t.Parallel()
 	const saithe, ling, inGadidae = `"scientificName":"Pollachius virens"`, `"scientificName":"Molva molva"`, `,"family":"Gadidae"`

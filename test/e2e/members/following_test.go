@@ -73,6 +73,22 @@ func TestMembers_HasTheCallsOfAStationThatIsDown(t *testing.T) {
 	}
 }
 
+func TestMembers_NamesAStationThatIsDown(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 3)
+	boat := f.Join("boat")
+	if notes := UnjudgedCalls(Must(boat.Members(Patient))); notes != nil {
+		t.Errorf("with all stations up, it says %+v", notes)
+	}
+	down, _ := s[2].Member()
+	Stop(s[2])
+	for _, p := range []*TestPeer{s[0], boat} {
+		if notes := UnjudgedCalls(Must(p.Members(Patient))); len(notes) != 1 || !slices.Equal(notes[0].Names, []string{down}) {
+			t.Errorf("it says %+v", notes)
+		}
+	}
+}
+
 func TestStale_OnAStationThatCannotSaveANewRoot(t *testing.T) {
 	t.Parallel()
 	f, s := Witnesses(t, 4)
