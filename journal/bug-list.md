@@ -376,7 +376,7 @@ Each group has its worst first.
 | `record-moved-to-its-own-cruise-makes-a-cycle` | A record that was moved to its own cruise put that cruise under itself | fixes | [Fixed](bugs/record-moved-to-its-own-cruise-makes-a-cycle.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `upgrade-empties-a-record-that-was-brought-back` | An upgrade empties a record that another member's edit has kept alive | fixes | [Fixed](bugs/upgrade-empties-a-record-that-was-brought-back.md) | `TestUpgradeAtSea_OneRootHasOneAnswer` |
 | `revert-keeps-haul-and-undoes-its-cruise` | A revert leaves a record's new haul, and undoes the events above it | clients | [Fixed](bugs/revert-keeps-haul-and-undoes-its-cruise.md) | `TestRevertOfAMove_LeavesAllAboveAnEventThatWasConfirmed` |
-| `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Partly fixed](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_KeepsEventsWhole`, `TestKnownBugAnUndoneDeleteSplitsAHaulThatHasMoved` |
+| `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Found by reading](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_TellsOfSplitEvents`, `TestASplitHaulIsFoundWhenItIsRead` |
 | `two-halves-of-a-move-never-revert` | Two members' moves of one haul could not be reverted in any order | fixes | [Fixed](bugs/two-halves-of-a-move-never-revert.md) | `TestRevert_OfConcurrentMovesOfOneHaul` |
 | `delete-stays-for-a-namesake-event` | A deleted haul did not come back once its neighbour had moved to a namesake | fixes | [Fixed](bugs/delete-stays-for-a-namesake-event.md) | `TestRevert_KeepsEventsWhole`, `TestRevert_IsWholeThoughTheHaulHasMoved` |
 | `barred-revert-keeps-other-fields` | The revert of an import left its wrong counts, to keep a station whole | fixes | [Fixed](bugs/barred-revert-keeps-other-fields.md) | `TestRevert_IsWholeThoughTheHaulHasMoved` |
@@ -480,13 +480,13 @@ Each group has its worst first.
 | `one-edit-drops-the-mended-dates` | One cell edited from `yes` to `true` keeps a typed sheet's mended dates from being written | fixes | [Fixed](bugs/one-edit-drops-the-mended-dates.md) | `TestASheetThatIsTypedMendsSpellingsBesideARecodedCell` |
 | `undeclared-geometry-overwrites-positions` | An update from Parquet with an undeclared geometry in metres overwrites positions | fixes | [Fixed](bugs/undeclared-geometry-overwrites-positions.md) | `TestUpdateFromParquetWithAGeometryOfItsOwn` |
 | `sheet-move-to-a-colleagues-haul` | A sheet moves a record to another member's haul, and leaves it in its old cruise | fixes | [Fixed](bugs/sheet-move-to-a-colleagues-haul.md) | `TestAMove_ByAnExportToAnotherMembersHaulIsInDoubt` |
-| `edited-cells-keep-the-programs-damage` | An edited cell keeps the quotes that data.table has doubled, or the `0` that GDAL has made of `no` | fixes | [Partly fixed](bugs/edited-cells-keep-the-programs-damage.md) | `TestUpdateColumn/doubled_quotes_of_an_edited_text`, `TestKnownBugAnEditedCellKeepsWhatAProgramDid` |
+| `edited-cells-keep-the-programs-damage` | An edited cell keeps the quotes that data.table has doubled, or the `0` that GDAL has made of `no` | fixes | [Fixed](bugs/edited-cells-keep-the-programs-damage.md) | `TestUpdateColumn/an_edit_made_a_bit` |
 | `rewriter-stores-after-a-failed-check` | A chunk that was made of a damaged one is stored, if its writer is flushed after the error | store | [Fixed](bugs/rewriter-stores-after-a-failed-check.md) | `TestRewriter/stores_nothing_after_a_failed_check` |
 | `query-aboard-fails-while-shore-is-partly-down` | A synced search by a classified taxon exits 3 while the custodians of other records are down | fixes | [Fixed](bugs/query-aboard-fails-while-shore-is-partly-down.md) | `TestSearchCheck_DoesWithoutWhatIsOutOfReachInPort` |
 | `synced-event-query-moves-megabytes` | Each query of a synced cruise with many events moved megabytes | fixes | [Fixed](bugs/synced-event-query-moves-megabytes.md) | None: its cause was undone |
 | `event-count-times-out-on-thin-link` | On a thin link, a count by event exited 3 | fixes | [Fixed](bugs/event-count-times-out-on-thin-link.md) | None: its cause was undone |
 | `namesake-station-refuses-a-whole-cruise` | Another table's station of the same name had a search by event refused | fixes | [Fixed](bugs/namesake-station-refuses-a-whole-cruise.md) | None: its cause was undone |
-| `two-reverts-bar-each-other` | If the older of two moves of a record is reverted first, each revert can leave that record for the other | fixes | [Open](bugs/two-reverts-bar-each-other.md) | `TestKnownBugTwoRevertsBarEachOther` |
+| `two-reverts-bar-each-other` | If the older of two moves of a record is reverted first, each revert can leave that record for the other | fixes | [Fixed](bugs/two-reverts-bar-each-other.md) | `TestRevert_OfTwoMovesOldestFirst` |
 | `rescue-waits-out-its-timeout` | While most witnesses are down, a rescue of several authors waits out its timeout before it succeeds | fixes | [Open](bugs/rescue-waits-out-its-timeout.md) | `TestKnownBugARescueOfTwoAuthorsWaitsOutItsTimeout` |
 | `small-store-cannot-gc` | `gc` exits 1 on a full disk if the store is under about 1 MiB | recorder | [Open](bugs/small-store-cannot-gc.md) | `TestKnownBugASmallStoreCannotCollectOnAFullDisk` |
 | `full-disk-stops-query-by-shared-tag` | With no byte free, a small boat's query at a shared tag that is new to it exits 1 | recorder | [Open](bugs/full-disk-stops-query-by-shared-tag.md) | None: the one that was tried didn't show it every time |

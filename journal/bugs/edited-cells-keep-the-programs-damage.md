@@ -9,3 +9,5 @@
 **Fix.** A cell whose own quotes are all doubled is read back too. Two cases are open, and no fix was tried. A cell with both doubled and single quotes is written as it is. So is the `0`: the column may have no untouched cell that shows which word it was.
 
 **Test.** `TestUpdateColumn/doubled_quotes_of_an_edited_text`, `TestKnownBugAnEditedCellKeepsWhatAProgramDid`
+
+**Since then.** Such a cell [is in doubt, and refused](../sheets-keep-both-readings.md#an-edit-that-may-be-damaged).

@@ -9,3 +9,5 @@
 **What remains.** If the old haul was renamed too, its row leaves both with that and with the moved record.
 
 **Test.** `TestArchiveExport_MeasurementsOfAChangedEvent`
+
+**Since then.** What remained is fixed: [the copies choose one writer](../splits-are-found-by-reading.md#an-archive).

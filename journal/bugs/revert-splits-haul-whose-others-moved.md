@@ -28,3 +28,5 @@ There a pending put or row counts as new if its earlier record is not aboard.
 Commits that the reverting peer has not seen can still split an event, as any two concurrent moves can.
 
 **Test.** `TestKnownBugAnUndoneDeleteSplitsAHaulThatHasMoved`, `TestRevert_KeepsEventsWhole`, `TestRevert_OfAMoveOnACollectedRoot`, `TestRevert_WaitsForAHaulThatMayHaveMovedAshore`. `TestRevertOfAMove_OfTwoHaulsLeavesARecordThatChangedBetweenThem` had asked for such a split, and now checks both records.
+
+**Since then.** The guard is deleted, and [a split is found by reading](../splits-are-found-by-reading.md).

@@ -9,3 +9,5 @@
 **Why it is open.** No fix was tried. The one that caused it stays, as the bug before it was silent.
 
 **Test.** `TestKnownBugTwoRevertsBarEachOther`
+
+**Since then.** Fixed by [deleting the guard](../splits-are-found-by-reading.md).

@@ -122,3 +122,13 @@ func TestSortedPage_HoldsNoWholeRecords(t *testing.T) {
 		t.Errorf("sorting a page of %d MB holds %d MB more", records*each/1_000_000, more/1_000_000)
 	}
 }
+
+func TestASplitEventIsToldOf(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, stationOf(t, 2, func(int) string { return `"eventID":"H1","parentEventID":"S1"` }), Options{})
+	deleted := s.post("/api/delete", `{"filter":{"id_to":"r0001"}}`).Get("root").Str
+	s.post("/api/update", `{"filter":{"event":"H1"},"set":{"parentEventID":"S2"}}`)
+	want(t, s.post("/api/revert", `{"root":"`+deleted+`"}`), "unjudged.0.[kind,names]", `["split_event",["H1"]]`)
+	want(t, s.get("/api/query?event=S2"), "count", "1", "unjudged.0.names", `["H1"]`)
+	want(t, s.get("/api/flaws"), "flaws.#.kind", `["event","event"]`, "flaws.#.value", `["S1","S2"]`)
+}
