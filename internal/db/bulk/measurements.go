@@ -2,8 +2,12 @@ package bulk
 
 import (
 	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
 
 	"tidewater/internal/model/combine"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/resave"
 )
@@ -17,20 +21,25 @@ const otherMeasurements = "the file lacks some of its rows, which only an export
 
 // completeMeasurements puts in a row the whole list that its measurements make of the record's.
 func (s *sheet) completeMeasurements(e *entry) {
-	if s.roots != nil && !e.SomeRows || !record.Names(e.fields, measurementsName) {
+	isWhole := s.roots != nil && !e.SomeRows
+	if isWhole && !s.table.Joined || !record.Names(e.fields, measurementsName) {
 		return
+	}
+	old := e.shownMeasurements()
+	if isWhole {
+		old = e.straysIn(old)
 	}
 	var fields []byte
 	for it := record.Iterate(e.fields); it.Next(); {
 		value := it.Value
 		if slices.Equal(it.Name, measurementsName) {
 			given := resave.Plain(string(value.AppendJSON(nil)))
-			list, unnamed := combine.Update(e.shownMeasurements(), given)
+			list, unnamed := combine.Update(old, given)
 			if list != given {
 				value = record.TextOfJSON([]byte(list))
 				delete(e.Texts, combine.Field)
 			}
-			if unnamed > 0 && !e.SomeRows {
+			if unnamed > 0 && s.roots == nil && !e.SomeRows {
 				e.shortList = given
 			}
 		}
@@ -45,6 +54,21 @@ func (e *entry) shownMeasurements() string {
 		return valueIn(e.now, combine.Field)
 	}
 	return valueIn(e.was, combine.Field)
+}
+
+// straysIn returns the rows of events that the record has left. An archive has each once, and maybe under other records.
+func (e *entry) straysIn(list string) string {
+	events := index.EventsOf(e.was)
+	var strays []string
+	for _, row := range gjson.Parse(list).Array() {
+		if event := row.Get("eventID").String(); event != "" && !slices.Contains(events, event) {
+			strays = append(strays, row.Raw)
+		}
+	}
+	if strays == nil {
+		return ""
+	}
+	return "[" + strings.Join(strays, ",") + "]"
 }
 
 func (s *sheet) noteLackedRows(e *entry) {

@@ -63,7 +63,10 @@ func TestArchiveExport_HasEachInheritedMeasurementOnce(t *testing.T) {
 			edits += fmt.Sprintf(`{"op":"patch","id":"%c","set":{"eventID":"H%d","parentEventID":%q}}`+"\n", id, 1+r.IntN(4), cruise)
 		}
 		desk{p, t}.commit(edits)
-		_, files, _ := archived(t, p, Publication{})
+		path, files, _ := archived(t, p, Publication{})
+		if back, err := Import(t.Context(), p, path, tidewater.ImportOptions{Update: true}, Options{}); err != nil || back.Changed > 0 {
+			t.Errorf("after\n%sthe untouched archive gives %+v, %v", edits, back.ImportCounts, err)
+		}
 		table, err := fs.ReadFile(files, measurementsType.file+".txt")
 		must(t, err)
 		rows, err := csv.NewReader(bytes.NewReader(table)).ReadAll()

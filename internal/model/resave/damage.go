@@ -3,6 +3,7 @@ package resave
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // A program that has taken something from a column's untouched cells has taken it from the edited ones too, and those
@@ -19,7 +20,7 @@ var remnants = []remnant{
 	{madeNumberInR, func(text, _ string) bool { return isAmount(text) || strings.HasSuffix(text, "i") && isAmount(text[:1]) }},
 	{lostWords, func(text, old string) bool { return isAmount(text) && (!isAmount(old) || text == "0") }},
 	{lostZeros, func(text, old string) bool { return isAmount(text) && !hasZeros(text) && (old == "" || hasZeros(old)) }},
-	{madeNumber, func(text, old string) bool { return isAmount(text) && isCodeLikeANumber(old) }},
+	{madeNumber, isRespeltCode},
 	{madeFraction, func(text, old string) bool {
 		return isAmount(text) && !strings.Contains(text, "%") && !isPlainAmount(old)
 	}},
@@ -29,6 +30,7 @@ var remnants = []remnant{
 		n, ok := parseNumeral(readAmount(text).With(0))
 		return ok && (n.scientific && n.exponent > 0 || len(n.whole) > heldDigits)
 	}},
+	{lostLength, func(text, _ string) bool { return len(text) >= cellLimit }},
 	{lostPoint, func(text, _ string) bool {
 		n, ok := parseNumeral(readAmount(text).With(0))
 		return ok && n.fraction == "" && len(n.whole) > len("999") || strings.Count(text, ".") > 1
@@ -39,6 +41,9 @@ var remnants = []remnant{
 	{lostTime, func(text, _ string) bool { return anyMoment(text, func(moment) bool { return true }) }},
 	{lostEnd, func(text, old string) bool {
 		return strings.Contains(old, "/") && anyMoment(text, func(moment) bool { return true })
+	}},
+	{lostFraction, func(text, old string) bool {
+		return anyMoment(old, func(m moment) bool { return m.fraction != "" }) && anyMoment(text, func(m moment) bool { return m.fraction == "" })
 	}},
 	{lostZone, func(text, _ string) bool {
 		return anyMoment(text, func(m moment) bool { return m.clock != "" && m.zone == "" })
@@ -54,8 +59,11 @@ func isAmount(text string) bool { return readAmount(text).With(0) != "" }
 
 func isPlainAmount(text string) bool { return isAmount(text) && readAmount(text).unit == "" }
 
-func isCodeLikeANumber(text string) bool {
-	return isAmount(text) && (text[0] == '+' || strings.ContainsAny(text, "eE"))
+// isRespeltCode reports whether a number has zeros that the old one lacks, or lacks that one's zeros, sign or exponent.
+func isRespeltCode(text, old string) bool {
+	endsInZero := func(text string) bool { return strings.ContainsAny(text, ".,") && strings.HasSuffix(text, "0") }
+	return isAmount(text) && (hasZeros(text) && !hasZeros(old) || endsInZero(withoutPointZero(text)) != endsInZero(old) ||
+		isAmount(old) && (old[0] == '+' || strings.ContainsAny(old, "eE")))
 }
 
 func isBoolean(text, _ string) bool { _, ok := booleanOf(text); return ok }
@@ -127,7 +135,9 @@ func showsLoss(l *loss, text, old string) bool {
 		_, wasAnswer := answers[strings.ToLower(old)]
 		_, wasBoolean := truthOf(old)
 		_, isBit := bitOf(text)
-		return wasAnswer && !wasBoolean && isBit
+		return wasAnswer && !wasBoolean && (isBit || old != "T" && old != "F") // R's TRUE is only T respelt
+	case lostLength:
+		return utf8.RuneCountInString(old) > cellLimit+100 && utf8.RuneCountInString(text) <= cellLimit+100
 	case doubledQuotes:
 		return strings.Contains(old, `"`)
 	case garbled:
