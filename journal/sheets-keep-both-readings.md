@@ -53,3 +53,6 @@ from spreadsheets, whose right value is known. The package has grown by about 10
 ## Tests that changed
 None is a fault test. In `TestUpdateColumn`, six cases now want a refusal where a guess was written: `doubled_quotes`, `doubled_quotes_of_an_edited_text`,
 `letters_lost`, `percentages`, `a_new_percentage` and `rounded_by_a_format`. `TestKnownBugAnEditedCellKeepsWhatAProgramDid` became its case `an_edit_made_a_bit`.
+
+`test/oracle` failed on seeds 13, 15 and 17, as its model let a correction spare only values that are not shown. For a sheet it now also demands that
+another member's patch is spared, and that the member's own values and a record's only row are not. Between two rows it allows either, which `TestRootlessSheet` pins.

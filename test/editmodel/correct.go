@@ -24,8 +24,9 @@ func (r Root) Correct(field, value string, e Edit) (edits map[string]Edit, match
 	return edits, matches
 }
 
-// CheckCorrection judges the scope of an edit in bulk, which must make no choice in a conflict, and spare nothing else.
-func (r Record) CheckCorrection(e Edit) error {
+// CheckCorrection judges the scope of an edit in bulk, which must make no choice in a conflict, and spare nothing else
+// but what corrects says. That takes the commits that first wrote a value and that hold it now.
+func (r Record) CheckCorrection(e Edit, corrects func(origin, holder *Commit) (may, must bool)) error {
 	view := r.View()
 	if r = r.active(); e.Op == Delete && view.Conflicts[e.PickedBy] != nil {
 		if e.Scope == nil {
@@ -38,9 +39,15 @@ func (r Record) CheckCorrection(e Edit) error {
 		isUnshown := func(other string) bool { return other != value && other != view.Shown[field] }
 		for _, v := range r.cellsOf(field) {
 			isSpared := slices.Contains(e.Spared[v.origin], field)
-			if isUnshown(v.value) && !isSpared && (e.Scope == nil || slices.Contains(e.Scope, v.origin)) {
+			mayStay := func(o cell) bool {
+				may, _ := corrects(o.origin, o.by)
+				return o.origin == v.origin && (may || isUnshown(o.value))
+			}
+			if _, must := corrects(v.origin, v.by); must && v.value != value && !isSpared {
+				return fmt.Errorf("the patch replaces the correction %s=%s of %v", field, v.value, view)
+			} else if isUnshown(v.value) && !isSpared && (e.Scope == nil || slices.Contains(e.Scope, v.origin)) {
 				return fmt.Errorf("the patch replaces %s=%s, which %v doesn't show", field, v.value, view)
-			} else if isSpared && !r.cellsOf(field).any(func(o cell) bool { return o.origin == v.origin && isUnshown(o.value) }) {
+			} else if isSpared && !r.cellsOf(field).any(mayStay) {
 				return fmt.Errorf("the patch spares %s=%s of %v", field, v.value, view)
 			}
 		}

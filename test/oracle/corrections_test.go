@@ -3,6 +3,7 @@ package oracle_test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	. "tidewater"
@@ -87,11 +88,29 @@ func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit) {
 	w.met[fmt.Sprintf("%s edits %d records", s.verb, len(c.Edits))]++
 	made := w.newCommit(f, root, c)
 	for id, e := range made.Edits {
-		Check(w, w.Root(made.Past)[id].CheckCorrection(e))
+		Check(w, w.Root(made.Past)[id].CheckCorrection(e, func(origin, holder *model.Commit) (may, must bool) {
+			if s.verb != "fill" {
+				return false, false
+			}
+			return w.corrects(made, id, origin, holder)
+		}))
 	}
 	if f == w.shore { // which settles it by itself
 		w.settle("")
 	}
+}
+
+// corrects says whether a sheet with no root may leave a value in conflict, and whether it must. It must leave another
+// member's patch, and must replace its own member's values and those of a record's only row.
+func (w *world) corrects(sheet *model.Commit, id string, origin, holder *model.Commit) (may, must bool) {
+	if origin.Member == sheet.Member {
+		return holder.Member != sheet.Member, false
+	}
+	isOtherRow := func(c *model.Commit) bool {
+		return c != origin && (c.Edits[id].Op == model.Put || c.Edits[id].Op == model.Import)
+	}
+	must = origin.Edits[id].Op == model.Patch
+	return must || holder != origin && holder.Member != sheet.Member || slices.ContainsFunc(w.Commits(w.Originals(sheet.Past)), isOtherRow), must
 }
 
 // spared returns a scope's spared values as the model has them.

@@ -78,7 +78,8 @@ func (o object) splitFlaws(parents map[splits.Event][]string) (flaws []Flaw) {
 			if other == p.Parent {
 				other = all[1]
 			}
-			problem := fmt.Sprintf("puts event %s under %s, and other records of its data set put it under %s", name(p.ID), name(p.Parent), name(other))
+			problem := fmt.Sprintf("puts event %s under %s, and other records of its data set put it under %s",
+				name(p.ID), name(p.Parent), name(other))
 			flaws = append(flaws, Flaw{o.text(idField), p.ParentField, p.Parent, "event", problem})
 		}
 	}

@@ -3,6 +3,7 @@ package resave
 import (
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 )
 
@@ -36,14 +37,16 @@ var remnants = []remnant{
 		return ok && n.fraction == "" && len(n.whole) > len("999") || strings.Count(text, ".") > 1
 	}},
 	{gainedDay, func(text, old string) bool {
-		return len(old) < len("2006-01-02") && anyMoment(text, func(m moment) bool { return len(m.date) == len(someDay) && m.date[8:] == "01" })
+		isFirstDay := func(m moment) bool { return len(m.date) == len(time.DateOnly) && strings.HasSuffix(m.date, "-01") }
+		return len(old) < len(time.DateOnly) && anyMoment(text, isFirstDay)
 	}},
 	{lostTime, func(text, _ string) bool { return anyMoment(text, func(moment) bool { return true }) }},
 	{lostEnd, func(text, old string) bool {
 		return strings.Contains(old, "/") && anyMoment(text, func(moment) bool { return true })
 	}},
 	{lostFraction, func(text, old string) bool {
-		return anyMoment(old, func(m moment) bool { return m.fraction != "" }) && anyMoment(text, func(m moment) bool { return m.fraction == "" })
+		hasFraction := func(m moment) bool { return m.fraction != "" }
+		return anyMoment(old, hasFraction) && !anyMoment(text, hasFraction)
 	}},
 	{lostZone, func(text, _ string) bool {
 		return anyMoment(text, func(m moment) bool { return m.clock != "" && m.zone == "" })
@@ -141,8 +144,9 @@ func showsLoss(l *loss, text, old string) bool {
 	case doubledQuotes:
 		return strings.Contains(old, `"`)
 	case garbled:
+		before := strings.Fields(old[:min(len(old), maxSpelled)]) // as each word is tried against each
 		return slices.ContainsFunc(strings.Fields(text), func(word string) bool {
-			return slices.ContainsFunc(strings.Fields(old[:min(len(old), maxSpelled)]), func(was string) bool { return hasLostLetters(word, was) })
+			return slices.ContainsFunc(before, func(was string) bool { return hasLostLetters(word, was) })
 		})
 	}
 	return false
