@@ -23,6 +23,9 @@ The run's parent is enough, since a run leaves its writer whole. For first rows 
 At sea, or once that root is collected, this can't be read. Conflicts would then make every correction of another's record at sea
 need a second command. So the values count as first ones, and the answer counts and names those records.
 
+A record from before there were stamps doesn't show which source is its row. Its earliest was taken for that, until the oracle's seed 178 gave a patch
+an earlier clock. Now each is looked up, and out of reach a record with several possible rows keeps both values.
+
 A crowded record first spared all its values. `TestUpdateReplacesOnlyTheValueThatIsShown` failed, as its own shown value stayed too. Its shares are now read.
 
 ## Measurements

@@ -95,16 +95,16 @@ func (c *corrections) of(key []byte, shares []record.Share, name record.Name, va
 			continue
 		}
 		corrects := s.Part != 0 && !c.isOwn(s.Dot) // a revert has brought it back
-		switch at := slices.Index(rows, s.Origin); {
+		switch {
 		case corrects || c.isOwn(s.Origin):
-		case at < 0:
+		case !slices.Contains(rows, s.Origin):
 			corrects = true
 		default:
 			var known bool
 			if corrects, known, err = c.rowCorrects(key, s.Origin, name, value); err != nil {
 				return nil, err
 			}
-			if corrects = corrects || !known && at > 0; !corrects && !known && c.lastKey != string(key) {
+			if corrects = corrects || !known && len(rows) > 1; !corrects && !known && c.lastKey != string(key) {
 				c.lastKey = string(key)
 				c.unjudged.Add(1, string(index.ID(key)))
 			}
@@ -116,17 +116,15 @@ func (c *corrections) of(key []byte, shares []record.Share, name record.Name, va
 	return origins, nil
 }
 
-// rowsAmong returns the origins of a record's whole writes. An old commit has no stamp to show that.
+// rowsAmong returns the origins of a record's whole writes. An old commit has no stamp, so then any may be one.
 func rowsAmong(shares []record.Share) (origins []record.Dot) {
+	stamped := slices.ContainsFunc(shares, func(s record.Share) bool { return s.Stamp != 0 })
 	for _, s := range shares {
-		if s.Stamp != 0 {
+		if s.Stamp != 0 || !stamped {
 			origins = append(origins, s.Origin)
 		}
 	}
-	if origins == nil && len(shares) > 0 {
-		return []record.Dot{shares[0].Origin}
-	}
-	return origins
+	return slices.Compact(origins)
 }
 
 func (c *corrections) isOwn(d record.Dot) bool {
