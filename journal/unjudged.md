@@ -16,7 +16,7 @@ fields stay, as programs read them.
 | Count all in the margin's rectangles | A slanting edge would count records that lie far from it |
 | **Let the one pass take them too, and set them apart** | Chosen: `Matcher.WithEdge`. The shore locates and counts by the same matcher |
 
-A plain box has no margin, so a port call's query does no more work than a test of one flag. The reach is that of the known shifts,
+A plain box has no margin, so a port call's query fetches and reads what it did. The reach is that of the known shifts,
 1,100 m. A local datum can be further off, and then is not counted.
 
 ## Names that nothing places
@@ -51,9 +51,9 @@ A boat remembers which leaves had a filter's matches. For the filters that now m
 
 ## Particles
 `Aus bus cus Smit, 1901` has a subspecies or a particle, and no rule on words tells which. So the records decide, as for `Solea Quensel`, and
-otherwise it is refused. Brackets, a mark of rank, and a famous author leave no doubt. After a genus the same doubt would refuse every species that is
+then the classification, and otherwise it is refused. Brackets and a mark of rank leave no doubt. I first took a famous author to leave none, but `bin Müller` found nothing. After a genus the same doubt would refuse every species that is
 pasted with its author and has no record yet, so there it holds only for the short words that already passed for particles amid authors.
-Two limits remain: a longer particle straight after a genus, and a record that itself has the particle in its name, and no `scientificNameAuthorship`,
+Two limits remain: a longer particle straight after a genus, for which the empty answer only gives a hint, and a record that itself has the particle in its name, and no `scientificNameAuthorship`,
 which then passes for the subspecies.
 
 ## A higher name that passes for a genus

@@ -44,6 +44,9 @@ func (v *view) classify(ctx context.Context, m *index.Matcher, scan Scan) (*inde
 	}
 	lookup, err := v.taxa(ctx)
 	if lookup == nil {
+		if i := slices.IndexFunc(m.Unsettled(), func(u index.Unsettled) bool { return u.Matters }); i >= 0 && err == nil {
+			err = m.Unsettled()[i].Refusal()
+		}
 		return m, err
 	}
 	names := taxa.Names{}

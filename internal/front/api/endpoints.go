@@ -127,16 +127,20 @@ func mediaType(f dwc.Format) string {
 	}[f]
 }
 
-func writeRecords(out *reply, a *dwc.Answer) error {
-	head := struct {
+// pageHead returns the members of a page of records, but for those.
+func pageHead(page tidewater.QueryResult) any {
+	return struct {
 		Root         string               `json:"root"`
 		Count        int64                `json:"count"`
 		Next         string               `json:"next,omitempty"`
 		Stale        *tidewater.Stale     `json:"stale,omitempty"`
 		Unclassified bool                 `json:"unclassified,omitempty"`
 		Unjudged     []tidewater.Unjudged `json:"unjudged,omitempty"`
-	}{a.Root, a.Records, a.Next, a.Stale, a.Unclassified, a.Unjudged}
-	return out.object("application/json", head, "records", func() error {
+	}{page.Root, page.Records, page.Next, page.Stale, page.Unclassified, page.Unjudged}
+}
+
+func writeRecords(out *reply, a *dwc.Answer) error {
+	return out.object("application/json", pageHead(a.QueryResult), "records", func() error {
 		_, err := io.WriteString(out, "[")
 		separator := "\n"
 		err = cmp.Or(err, a.Each(func(record string) error {

@@ -133,15 +133,7 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 	}
 	page.Records = int64(len(rows))
 	out.describePage(page)
-	head := struct {
-		Root         string               `json:"root"`
-		Count        int                  `json:"count"`
-		Next         string               `json:"next,omitempty"`
-		Stale        *tidewater.Stale     `json:"stale,omitempty"`
-		Unclassified bool                 `json:"unclassified,omitempty"`
-		Unjudged     []tidewater.Unjudged `json:"unjudged,omitempty"`
-	}{a.Root, len(rows), page.Next, a.Stale, a.Unclassified, a.Unjudged}
-	return out.object("application/json", head, "records", func() error { return writeRows(out, a, rows, hidesID) })
+	return out.object("application/json", pageHead(page), "records", func() error { return writeRows(out, a, rows, hidesID) })
 }
 
 // writeRows writes the rows' records as an array, holding one at a time.

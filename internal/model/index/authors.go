@@ -58,7 +58,7 @@ func readDoubtful(name string) (taxon, sureness, error) {
 
 // mayFollowParticle is false of a word that can only be the first of an authorship.
 func mayFollowParticle(word string) bool {
-	return !beginsWithAuthor([]string{word}) && !isListed(remarks, bare(word)) && !yearWord.MatchString(bare(word))
+	return word[0] != '(' && word != linnaeus+"." && !isListed(remarks, bare(word))
 }
 
 // mayBeLinnaeus reports whether the doubtful words are his bare letter, and what may follow an author.
@@ -126,14 +126,14 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 			*d.taxon = t[:d.authorAt]
 		} else if d.species > 0 && d.shared < len(t.presumed()) {
 			*d.taxon = t.presumed()
-			u := Unsettled{t.presumed(), d.species}
-			if m.unsettled = append(m.unsettled, u); d.shared >= d.species {
+			u := Unsettled{t.presumed(), d.species, d.shared >= d.species}
+			if m.unsettled = append(m.unsettled, u); u.Matters && m.statedOnly {
 				return u.Refusal()
 			}
 		} else if len(t.presumed()) < len(t) {
 			*d.taxon = t.presumed()
 		} else if slices.ContainsFunc(t[d.sure:], surname.MatchString) || d.mayBeLinnaeus() {
-			u := Unsettled{t, d.sure}
+			u := Unsettled{taxon: t, sure: d.sure}
 			if m.unsettled = append(m.unsettled, u); d.matters {
 				return u.Refusal()
 			}
@@ -146,9 +146,11 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 type Unsettled struct {
 	taxon taxon
 	sure  int
+	// Matters says that a shorter reading finds more. Whoever classifies the search refuses it, unless the whole is listed.
+	Matters bool
 }
 
-// Unsettled returns the taxa that SettleTaxa has left whole, as by the records' own names each reading finds the same.
+// Unsettled returns the taxa that SettleTaxa has left whole, for the classification to decide.
 func (m *Matcher) Unsettled() []Unsettled { return m.unsettled }
 
 // Keys returns the key of the whole, and those of the shorter readings.

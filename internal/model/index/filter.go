@@ -97,6 +97,11 @@ func Doubts(f Filter) (doubts []string) {
 		doubts = append(doubts, "a record is found by an event above its parent only if it has "+HigherEventsField+
 			", which it lacks if an earlier version imported it, or its import had no table of events")
 	}
+	for i, t := range m.taxa {
+		if words := nameWords(f.Taxon[i]); len(t) == 2 && len(words) > 2 && mayFollowParticle(words[2]) {
+			doubts = append(doubts, fmt.Sprintf("%q was read as an epithet; if it is part of the author's name, give %q alone", t[1], t[0]))
+		}
+	}
 	for _, name := range slices.Concat(f.Species, f.Dataset) {
 		if spelling.Name(name) != spelling.Normal(name) {
 			doubts = append(doubts, fmt.Sprintf("%q has spare spaces, which an import may have dropped", name))

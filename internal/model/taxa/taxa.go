@@ -79,7 +79,7 @@ func CheckReadings(names []string, m *index.Matcher, lookup Lookup) error {
 		more, _, err := Within(names, append(shorter, m.TaxonKeys()...), lookup)
 		if err != nil {
 			return err
-		} else if slices.Equal(more, within) {
+		} else if !u.Matters && slices.Equal(more, within) {
 			continue
 		}
 		if lacked, err := Lacked([]string{whole}, lookup); err != nil {

@@ -226,7 +226,8 @@ func TestTaxon_withAnUnlistedParticle(t *testing.T) {
 		"Lanice conchilega uit de Bos, 1950", "Lanice conchilega bin Ali, 2003", "Lanice conchilega ould Ahmed",
 		"Lanice conchilega (bin Ali, 2003)", "lanice conchilega bin ali, 2003", "LANICE CONCHILEGA BIN ALI, 2003", "Lanice bin Ali, 2003",
 		"Lanice conchilega op het Veld & Smit, 1901", "Lanice conchilega bin A. Ali, 2003", "Lanice conchilega 't Hart, 1999",
-		"Lanice conchilega in 't Veld, 1901", "Lanice conchilega abd al-Rahman, 1980",
+		"Lanice conchilega in 't Veld, 1901", "Lanice conchilega abd al-Rahman, 1980", "Lanice conchilega bin Gray, 1950",
+		"Lanice conchilega bell hooks, 2003",
 	} {
 		for _, p := range []*TestPeer{f.Stations[0], f.Join("boat")} {
 			if lines, err := p.Ask(Patient, Query{Filter: ofTaxon(name)}); !errors.Is(err, ErrBadInput) && len(lines) != 1 {
@@ -241,5 +242,11 @@ func TestTaxon_withAnUnlistedParticle(t *testing.T) {
 		"Lanice arakani Hissmann, 2000", "Abra alba bin Ali, 2003",
 	} {
 		findsEverywhere(t, f, ofTaxon(name))
+	}
+	Must(f.Stations[0].ImportTaxa(Patient, taxaOf("1|||Lanice", "2|1||Lanice conchilega", "3|1|2|Lanice conchilega minor"), TaxaOptions{}))
+	f.Stations[0].MustSync()
+	findsEverywhere(t, f, ofTaxon("Lanice conchilega minor Smit, 1901"), "worm")
+	if _, err := f.Stations[0].Ask(Patient, Query{Filter: ofTaxon("Lanice conchilega bin Ali, 2003")}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("with a classification it gives %v", err)
 	}
 }
