@@ -21,7 +21,8 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		return p.importUpdate(ctx, records, o)
 	}
 	options := importer.Options{
-		Message: o.Message, Table: o.NamedAfter.table(), Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun,
+		Message: o.Message, Table: o.NamedAfter.table(), IDPrefix: o.NamedAfter.IDPrefix,
+		Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun,
 	}
 	if !p.core.IsStation() {
 		options.Newest = p.core.NewestRoot
@@ -32,8 +33,11 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	}
 	result := ImportResult{
 		Root: w.Root.String(), Records: w.Lines, Unchecked: w.Unchecked, Removed: w.Removed, NotRemoved: w.NotRemoved,
-		TakenAsCorrected: w.TakenAsCorrected, NotMended: w.NotMended,
+		NotMended: w.NotMended, Dropped: listed(w.Dropped), Replaced: listed(w.Replaced), Gone: listed(w.Gone),
 		ImportCounts: &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested},
+	}
+	if !o.Replace && !o.Corrects {
+		result.TakenAsCorrected = w.Replaced.Count
 	}
 	if o.DryRun {
 		head, err := p.core.DB.Resolve(ctx, "")
@@ -41,6 +45,13 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		return result, err
 	}
 	return result, p.settleIfAlone(ctx, result.Root)
+}
+
+func listed(rows importer.RowList) *RowList {
+	if rows.Count == 0 {
+		return nil
+	}
+	return new(RowList(rows))
 }
 
 // settleIfAlone follows a command that may have written very many records, and returned root.

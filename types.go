@@ -214,6 +214,8 @@ type FileName struct {
 	Title string `json:"title,omitempty"`
 	// File is the file's name, without its version and extension. Under another name, less passes for a correction.
 	File string `json:"file,omitempty"`
+	// IDPrefix starts all of its ids, and so tells it from other tables of that name.
+	IDPrefix string `json:"id_prefix,omitempty"`
 }
 
 func (f FileName) table() importer.Table {
@@ -255,9 +257,21 @@ type ImportResult struct {
 	Preview *CorrectionResult `json:"preview,omitempty"`
 	// Unwritten comes with an update that has left such cells.
 	Unwritten *Unwritten `json:"unwritten,omitempty"`
-	// TakenAsCorrected counts rows that replace ones with another name, position or date, where at least half of the ids
-	// that the input shares with an earlier import do. If it is another table, revert it, and give it other ids.
+	// Dropped has the lines that are in no record, as a later line has their id.
+	Dropped *RowList `json:"dropped,omitempty"`
+	// Replaced has the rows that take the place of other ones which this member has imported.
+	Replaced *RowList `json:"replaced,omitempty"`
+	// TakenAsCorrected counts those, unless an option asked for it. If the input is another table, revert it, and give
+	// it other ids.
 	TakenAsCorrected int64 `json:"taken_as_corrected,omitempty"`
+	// Gone has the rows of this member's earlier imports of the table that the input lacks. Their records stay.
+	Gone *RowList `json:"gone,omitempty"`
+}
+
+// A RowList counts the rows of an import that met one fate.
+type RowList struct {
+	Count int64    `json:"count"`
+	IDs   []string `json:"ids"` // the first 500
 }
 
 // Unwritten lists the cells of an update that differ from their records, and were not taken for changes.
@@ -446,6 +460,9 @@ type SyncResult struct {
 	// RevokedCommits has the roots of revoked members' commits that this peer has brought ashore since a sync last named
 	// any, because a current member's commit builds on them. Each can be reverted. It has the first thousand.
 	RevokedCommits []string `json:"revoked_commits,omitempty"`
+	// ImportAgain has the roots of imports that may have left out rows as unchanged, without knowing what this member had
+	// imported or reverted in another copy of its folder. Each is named once. Import their files again.
+	ImportAgain []string `json:"import_again,omitempty"`
 }
 
 // Status describes a peer.

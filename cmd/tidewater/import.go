@@ -161,7 +161,7 @@ func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) strin
 		text += "\nEdits and deletions since an unchanged row was last imported stay; --replace would undo them."
 	}
 	if r.TakenAsCorrected > 0 {
-		text += fmt.Sprintf("\nThe file is taken for a correction: it replaces %s that you imported with the same ids and other observations. "+
+		text += fmt.Sprintf("\nThe file is taken for a correction: it replaces %s that you imported with the same ids. "+
 			"If it is another table, it needs --id-prefix, and `tidewater revert` undoes an import.", count(r.TakenAsCorrected, "record"))
 	}
 	if r.NotMended > 0 {

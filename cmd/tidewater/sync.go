@@ -72,6 +72,9 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
 				return err
 			}
 			a.noteLost(result.Lost)
+			for _, root := range result.ImportAgain {
+				a.note("The import %s did not know what another copy of this folder had imported, so it may have left out rows; import its file again.", root)
+			}
 			if result.ConflictsError != "" {
 				a.note("The sync is done, but whether your edits met conflicts is not known; run conflicts, or sync again: %s", printable(result.ConflictsError))
 			}

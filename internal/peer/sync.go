@@ -52,6 +52,7 @@ type SyncResult struct {
 	PrefetchError  string
 	SetAside       int64
 	RevokedCommits []string
+	ImportAgain    []string
 }
 
 // A Syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
@@ -222,6 +223,12 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
 	if counts && result.ConflictsError == "" && ctx.Err() == nil {
 		p.Boat.Reported(&calls)
+	}
+	if counts && peer.Role == member.Station {
+		var err error
+		if result.ImportAgain, err = p.Importer.TakeMisjudged(ctx); err != nil {
+			p.Log.Warn("the imports made at sea could not be checked; the next sync tries again", "error", err)
+		}
 	}
 	if len(result.RevokedCommits) > 0 && ctx.Err() == nil {
 		p.Note(broughtKey, []string(nil))

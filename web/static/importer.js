@@ -15,6 +15,8 @@ const previewed = [
   'individualCount',
 ];
 
+const openNotes = ['flaw', 'not_data', 'unwritten', 'event_differs', 'point_elsewhere', 'gone', 'replaced_id', 'missing_code'];
+
 const joiningTables = 'Or put one table of occurrences in a zip with its events and measurements, and import that here.';
 
 export class Importer {
@@ -95,7 +97,7 @@ export class Importer {
         ...notes.map(note =>
           el(
             'details',
-            { open: ['flaw', 'not_data', 'unwritten', 'event_differs', 'point_elsewhere'].includes(note.kind) },
+            { open: openNotes.includes(note.kind) },
             el('summary', {}, `${inPageTerms(withoutFlags(note.meaning))}: ${note.count.toLocaleString('en')}`),
             ...note.examples.map(example => el('p', { className: 'id' }, example)),
           ),
@@ -199,9 +201,11 @@ function describe(r) {
   if (r.removed) parts.push(`and ${r.removed} deleted, as the file has fewer copies of them`);
   if (r.not_mended) parts.push(`${r.not_mended} that are edited or out of reach stay as an earlier version read them`);
   if (r.not_removed) parts.push(`and ${r.not_removed} spare copies stay until the file is imported again in port`);
+  if (r.dropped) parts.push(`${count(r.dropped.count, 'line')} left out for a later one with the same id`);
+  if (r.gone) parts.push(`${count(r.gone.count, 'record')} gone from the file but kept, such as “${r.gone.ids[0]}”`);
   const doubt = r.taken_as_corrected
     ? ` The file is taken for a correction: it replaces ${count(r.taken_as_corrected, 'record')} that you imported` +
-      ' with the same ids and other observations. If it is another table, it needs a prefix for its ids.'
+      ' with the same ids. If it is another table, it needs a prefix for its ids.'
     : '';
   return `${count(r.records, 'record')}: ${parts.join(', ')}.${doubt}`;
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -53,6 +54,14 @@ func (c *cursor) get(ctx context.Context, key []byte) (_ []byte, err error) {
 }
 
 func (c *cursor) descend(ctx context.Context, s prolly.Subtree) error {
+	at, err := c.open(ctx, s)
+	if err == nil {
+		c.path = append(c.path, at)
+	}
+	return err
+}
+
+func (c *cursor) open(ctx context.Context, s prolly.Subtree) (pathNode, error) {
 	at := pathNode{Subtree: s}
 	var read chunk.Chunk
 	err := c.store.Steadily(func() (err error) { read, err = chunk.GetOne(ctx, c.store, s.Hash); return err })
@@ -61,9 +70,32 @@ func (c *cursor) descend(ctx context.Context, s prolly.Subtree) error {
 			at.children = at.node.Children(s)
 		}
 	}
-	if _, lost := errors.AsType[*chunk.MissingError](err); err != nil && !lost {
-		return err
+	if _, lost := errors.AsType[*chunk.MissingError](err); lost {
+		err = nil
 	}
-	c.path = append(c.path, at)
-	return nil
+	return at, err
+}
+
+// each passes f the entries of a span, in order. f may use the cursor, and wait for peers.
+func (c *cursor) each(ctx context.Context, span prolly.Span, f func(key, value []byte) error) error {
+	if c.root.IsZero() {
+		return nil
+	}
+	return c.eachUnder(ctx, prolly.Subtree{Hash: c.root}, span, f)
+}
+
+func (c *cursor) eachUnder(ctx context.Context, s prolly.Subtree, span prolly.Span, f func(key, value []byte) error) error {
+	at, err := c.open(ctx, s)
+	if err != nil || at.node == nil {
+		return cmp.Or(err, errDamaged)
+	}
+	for i := 0; i < at.node.Len() && err == nil; i++ {
+		switch leaf := at.node.Kind() == prolly.Leaf; {
+		case leaf && span.Contains(at.node.Key(i)):
+			err = f(at.node.Key(i), at.node.Value(i))
+		case !leaf && at.children[i].Span.Overlaps(span):
+			err = c.eachUnder(ctx, at.children[i], span, f)
+		}
+	}
+	return cmp.Or(err, context.Cause(ctx))
 }

@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/text/unicode/norm"
 )
 
 // Many publishers number their records from 1. A row replaces what this member has imported under its id, so it must
@@ -122,7 +123,7 @@ var revision = sync.OnceValue(func() *regexp.Regexp {
 
 // FileHash stands for the name of a file, without its version and extension. It is 0 if that says nothing of its table.
 func FileHash(name string) uint32 {
-	if name = revision().ReplaceAllString(strings.ToLower(name), ""); name == "" {
+	if name = revision().ReplaceAllString(strings.ToLower(norm.NFC.String(name)), ""); name == "" {
 		return 0
 	}
 	return max(uint32(xxh3.HashString(name)), 1)
@@ -133,6 +134,7 @@ const maxTableName = 112
 
 // bounded returns t with printable names, of which a long one is cut short and ends with a hash of it all.
 func (t Table) bounded() Table {
+	t = t.joined()
 	for _, name := range []*string{&t.Version, &t.Sheet, &t.Dataset, &t.Title} {
 		printable := strings.Map(func(r rune) rune {
 			if unicode.IsControl(r) {
@@ -144,6 +146,14 @@ func (t Table) bounded() Table {
 			sum := fmt.Sprintf("…%08x", uint32(xxh3.HashString(strings.ToLower(printable))))
 			*name = strings.ToValidUTF8(printable[:maxTableName-len(sum)], "") + sum
 		}
+	}
+	return t
+}
+
+// joined returns t with each accent joined to its letter.
+func (t Table) joined() Table {
+	for _, name := range []*string{&t.Version, &t.Sheet, &t.Dataset, &t.Title} {
+		*name = norm.NFC.String(*name)
 	}
 	return t
 }
@@ -162,7 +172,7 @@ type label struct {
 }
 
 // readingNow is the folder version of the last build that changed how files are read.
-const readingNow = 9
+const readingNow = 11
 
 func (p *plan) label() label {
 	l := label{Table: p.Table, Numbered: p.numbered, Lineage: true, Reading: readingNow}
@@ -185,5 +195,6 @@ func decodeLabel(text string) (l label) {
 	if text != "" && json.Unmarshal([]byte(text), &l) != nil {
 		return label{Table: Table{Version: text}}
 	}
+	l.Table = l.Table.joined()
 	return l
 }

@@ -131,6 +131,9 @@ func (p *plan) relabels(r *row) bool {
 }
 
 func (p *plan) count(r *row) {
+	if !r.same && r.past.stands() && !r.isLastOf(&r.past) && !r.wasMisread(&r.past) {
+		p.result.Replaced.add(r.id())
+	}
 	switch n := &p.result; {
 	case r.same:
 		n.Unchanged++

@@ -38,8 +38,9 @@ func New(db *atlas.DB) *Importer { return &Importer{db: db, store: db.Config().S
 type Options struct {
 	Message  string
 	Table    Table
-	Replace  bool // write puts, over anything that differs
-	Corrects bool // the rows are corrections of whatever table or data set had their ids
+	IDPrefix string // that all the table's ids start with
+	Replace  bool   // write puts, over anything that differs
+	Corrects bool   // the rows are corrections of whatever table or data set had their ids
 	DryRun   bool
 	// Newest, unless it is nil, returns the stations' root. It is asked before a row is left out.
 	Newest func(context.Context) (chunk.Hash, error)
@@ -56,7 +57,10 @@ type Result struct {
 	Removed                 int64 // copies that the input no longer has
 	NotRemoved              int64 // those that were out of reach
 	NotMended               int64 // unchanged rows that keep an earlier build's reading
-	TakenAsCorrected        int64 // written over rows that may be another table's
+
+	Dropped  RowList // lines whose id a later line has
+	Replaced RowList // written over other rows that this member imported
+	Gone     RowList // in an earlier import of this table, and not in the input
 }
 
 // Import writes NDJSON records on the head, as a chain of bounded commits that joins it only when whole. It makes a
@@ -138,6 +142,9 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 	var tree chunk.Hash
 	table := p.label().encode()
 	place := im.readPlace(p.ledger) // while the writer still has its note
+	if p.currency.unasked.Load() && place.Unasked.After == 0 {
+		place.Unasked = noteRef{Epoch: p.ledger.Epoch, After: p.ledger.count() + 1}
+	}
 	var outline []byte
 	if p.edits > 0 { // or no record would lead to it
 		outline = []byte(p.records.outline)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -110,12 +111,13 @@ func TestImportInPort(t *testing.T) {
 			h.bring(h.a, plain, rows(`"n":1`, `"n":1`, `"n":1`)...)
 			h.correct(Patch("h2", `"x":1`))
 			file := rows(`"n":2`, `"n":2`, `"n":1`, `"n":1`)
-			want := importer.Result{Lines: 4, New: 1, Changed: 2, Contested: 1, Unchanged: 1}
-			if w := Must(h.try(h.a, options{DryRun: true}, file...)); w.Result != want || !h.a.Head().IsSettled() {
+			want := importer.Result{Lines: 4, New: 1, Changed: 2, Contested: 1, Unchanged: 1,
+				Replaced: importer.RowList{Count: 2, IDs: []string{"h1", "h2"}}}
+			if w := Must(h.try(h.a, options{DryRun: true}, file...)); !reflect.DeepEqual(w.Result, want) || !h.a.Head().IsSettled() {
 				h.Errorf("a dry run reports %+v", w)
 			}
 			w := h.bring(h.a, plain, file...)
-			if want.Root = w.Root; w.Result != want {
+			if want.Root = w.Root; !reflect.DeepEqual(w.Result, want) {
 				h.Errorf("the import reports %+v", w)
 			}
 		},

@@ -13,11 +13,12 @@ import (
 
 // withEarlierIDs shares out the ids of the like rows that were sorted under one key, and adds their surplus copies.
 func (p *plan) withEarlierIDs(ctx context.Context, key []byte, group []row) ([]row, error) {
-	if !slices.ContainsFunc(group, func(r row) bool { return r.past.exists }) {
-		return group, nil
+	others, err := p.otherSpellings(ctx, key, group)
+	if err != nil || others == nil && !slices.ContainsFunc(group, func(r row) bool { return r.past.exists }) {
+		return group, err
 	}
 	left, err := p.leftOver(ctx, key, group)
-	if err != nil || len(group)+len(left) == 1 {
+	if left = append(left, others...); err != nil || len(group)+len(left) == 1 {
 		return group, err
 	}
 	return keepIDs(group, left), nil

@@ -243,14 +243,3 @@ func (c *comparison) addValues(was, is observation) {
 		}
 	}
 }
-
-// takenAsCorrected counts the rows that differ in an aspect, wherever at least half of an earlier import's do.
-// Nothing tells those from another table's.
-func (p *plan) takenAsCorrected() (n int64) {
-	for _, c := range p.comparisons {
-		if c.one+c.more >= c.none {
-			n += c.one + c.more
-		}
-	}
-	return n
-}

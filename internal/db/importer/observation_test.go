@@ -163,30 +163,6 @@ func TestTablesThatShareIDs(t *testing.T) {
 	inBothPlaces(t, stories)
 }
 
-func TestImportCountsWhatItTakesAsCorrected(t *testing.T) {
-	first, later := counted(1, day(0), day(0), day(0)), counted(1, day(1), day(1), day(1), day(1))
-	stories := map[string]story{}
-	for name, c := range map[string]struct {
-		second []string
-		as     options
-		want   int64
-	}{
-		"every_date":    {later, plain, 3},
-		"one_date":      {counted(1, day(0), day(1), day(0)), plain, 0},
-		"another_field": {counted(1, day(0)+`,"n":1`), plain, 0},
-		"told_so":       {later, corrects, 0},
-		"one_data_set":  {later, named("a"), 0},
-	} {
-		stories[name] = func(h *harbour) {
-			h.bring(h.a, c.as, first...)
-			if w := h.bring(h.a, c.as, c.second...); w.TakenAsCorrected != c.want {
-				h.Errorf("it reports %+v, want %d taken as corrected", w, c.want)
-			}
-		}
-	}
-	inBothPlaces(t, stories)
-}
-
 func TestTablesThatShareIDsWithAnOlderBuilds(t *testing.T) {
 	h, cod := newHarbour(t), sighting("Cod", 60, 1)
 	h.upgradeWith(held|apart, map[string]string{"h1": cod, "h2": cod, "h3": cod})

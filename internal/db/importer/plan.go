@@ -35,10 +35,13 @@ type plan struct {
 	records      *records
 	currency     currency
 	renaming     renaming
+	roll         rollCall
 	scopes       []Scope
 	oldIDsUnread atomic.Bool // some were out of reach
 	oldHash      uint32      // of the table, as the old log has it
 	probe        []byte      // a buffer of leftOver's
+
+	othersAreLoose, tookLooseIDs bool // see accents.go
 
 	entries  *extsort.Set // id → its entry in the ledger
 	removals *extsort.Set // id → the edit that removes a surplus copy
@@ -77,10 +80,18 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	}
 	p.records.input, p.columns.inputFields = &in.fields, &in.fields
 	defer p.records.close()
+	if in.loose.Load() {
+		if p.othersAreLoose, err = p.findLooseRecords(ctx); err != nil {
+			return nil, err
+		}
+	}
 	p.currency = im.currencyOf(ctx, p)
 	p.entries, p.removals, p.replaced = space.NewSet(), space.NewSet(), space.NewSet()
 	p.amender = in.Amend(db)
 	p.newEntries, p.newRemovals, p.newReplaced = p.entries.NewWriter(), p.removals.NewWriter(), p.replaced.NewWriter()
+	p.roll = rollCall{present: space.NewSet(), imports: map[int]bool{}}
+	defer p.roll.present.Close()
+	p.roll.writer = p.roll.present.NewWriter()
 
 	checks, checkCtx := errgroup.WithContext(ctx)
 	checks.SetLimit(min(op.Workers(), batchesAtOnce))
@@ -90,13 +101,15 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 		})
 	})
 	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
-	err = cmp.Or(err, p.columns.check(), p.checkComparisons(), p.columns.checkKnown(), p.checkOldIDsRead())
-	p.result.TakenAsCorrected = p.takenAsCorrected()
-	for i := 0; i < len(p.scopes) && err == nil && p.renaming.from == nil; i++ {
+	err = cmp.Or(err, p.roll.writer.Close(), p.columns.check(), p.checkComparisons(), p.columns.checkKnown(), p.checkOldIDsRead())
+	for i := 0; i < len(p.scopes) && err == nil && p.renaming.from == nil && !p.tookLooseIDs; i++ {
 		err = p.checkDoubles(ctx, p.scopes[i])
 	}
 	if err == nil && p.replaced.Rows() > 0 {
 		err = p.checkRemovedFields()
+	}
+	if err == nil {
+		err = p.findGone(ctx)
 	}
 	if err != nil {
 		p.close()
@@ -148,6 +161,9 @@ func (p *plan) eachBatch(ctx context.Context, check func([]row)) error {
 		}
 		done += int64(len(values))
 		for i := range group {
+			if err := p.notePresent(&group[i]); err != nil {
+				return err
+			}
 			if batch, size = append(batch, group[i]), size+group[i].size; len(batch) < batchRows && size < batchBytes {
 				continue
 			}
@@ -171,7 +187,10 @@ func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values []
 	for i, value := range values {
 		r := readRow(key, value)
 		if i == 0 {
-			if under, renamed, err = p.earlierKey(ctx, key, r); err != nil {
+			if under, renamed, err = p.earlierKey(ctx, key, r); err == nil && !renamed && r.loose != nil {
+				under, renamed, err = p.looseKey(ctx, key, r)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -210,6 +229,7 @@ func (p *plan) supersede(earlier *row, later row) error {
 	if !p.Replace && !p.Corrects && isNumber(later.id()) { // as in tables that were joined end to end
 		p.withinInput.add(&later, later.print.observation().differsFrom(earlier.print.observation()))
 	}
+	p.result.Dropped.add(later.id())
 	line := earlier.line
 	*earlier = later
 	return p.amender.Drop(line)

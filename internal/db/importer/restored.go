@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -25,6 +26,14 @@ type placeNote struct {
 	// The ledger's Epoch and Notes when it was found there. Later notes are of this copy's time.
 	Epoch uint64 `cbor:",omitempty"`
 	Notes int    `cbor:",omitempty"`
+	// Unasked is the first import, since a user's last sync, that left rows out with no station to ask.
+	Unasked noteRef `cbor:",omitempty"`
+}
+
+// A noteRef names a note of the ledger. The zero one names none.
+type noteRef struct {
+	Epoch uint64 `cbor:",omitempty"`
+	After int    `cbor:",omitempty"` // its number, plus one
 }
 
 // readPlace takes a folder without a note for the original.
@@ -34,7 +43,7 @@ func (im *Importer) readPlace(l *ledger) placeNote {
 	if !found || im.db.Config().Ashore { // a station catches up before it imports
 		return placeNote{Place: here}
 	} else if note.Place != here || later != "" && later != note.Later || note.Copied && note.Epoch != l.Epoch {
-		return placeNote{Place: here, Later: later, Copied: true, Epoch: l.Epoch, Notes: l.count()}
+		return placeNote{Place: here, Later: later, Copied: true, Epoch: l.Epoch, Notes: l.count(), Unasked: note.Unasked}
 	}
 	return note
 }
@@ -48,12 +57,70 @@ func NoteRestored(store *chunk.Store) {
 
 // NoteSettled comes after a port call that has settled. The head then has all of its member's imports that the shore has.
 func (im *Importer) NoteSettled() {
-	level := placeNote{Place: im.db.Config().Place, Later: im.db.LaterImport()}
-	if note, _, _ := history.ReadMeta[placeNote](im.store, placeKey); note != level && !im.db.Config().Ashore {
+	im.amendPlace(func(note *placeNote) {
+		*note = placeNote{Place: im.db.Config().Place, Later: im.db.LaterImport(), Unasked: note.Unasked}
+	})
+}
+
+func (im *Importer) amendPlace(amend func(*placeNote)) {
+	was, _, _ := history.ReadMeta[placeNote](im.store, placeKey)
+	note := was
+	if amend(&note); note != was && !im.db.Config().Ashore {
 		var b chunk.Batch
-		b.Set(placeKey, history.Marshal(level))
+		b.Set(placeKey, history.Marshal(note))
 		_ = im.store.Apply(&b) // or else it is only more careful until the next call
 	}
+}
+
+// TakeMisjudged comes after a user's sync has settled. It returns, once, the roots of the imports that left rows out at
+// sea, and did not know of an import or a revert that this member had made in another copy of its folder.
+func (im *Importer) TakeMisjudged(ctx context.Context) (roots []string, err error) {
+	note, _, _ := history.ReadMeta[placeNote](im.store, placeKey)
+	if note.Unasked.After == 0 {
+		return nil, nil
+	}
+	defer im.db.Work()()
+	head, release := im.db.HoldHead()
+	defer release()
+	l, err := im.catchUp(withLookupTimeout(ctx), head, false)
+	if err != nil {
+		return nil, err
+	}
+	first := note.Unasked.After - 1
+	if l.Epoch != note.Unasked.Epoch { // the notes have been numbered anew
+		first = 0
+	}
+	roots, err = l.at(history.NewPast(ctx, im.db.Reader(), head), nil).overtaken(first)
+	if err == nil {
+		im.amendPlace(func(note *placeNote) { note.Unasked = noteRef{} })
+	}
+	return roots, err
+}
+
+// overtaken returns the roots of the imports, from a number on, that a later note's commit has not seen. So neither knew
+// of the other.
+func (r *ledgerReader) overtaken(first int) (roots []string, _ error) {
+	var imports []*heldCommit
+	for n := first; n < r.ledger.count(); n++ {
+		c, err := r.held(n)
+		if err != nil {
+			return nil, err
+		} else if c == nil {
+			continue
+		}
+		if len(c.Behind)+len(c.apart) > 0 {
+			imports = slices.DeleteFunc(imports, func(earlier *heldCommit) bool {
+				if !c.saw(earlier) {
+					roots = append(roots, earlier.Hash.String())
+				}
+				return !c.saw(earlier)
+			})
+		}
+		if c.Kind == history.Import {
+			imports = append(imports, c)
+		}
+	}
+	return roots, nil
 }
 
 // newestTimeout is how long a folder with no sign of being a copy waits to hear that it is behind.
@@ -65,10 +132,12 @@ type currency struct {
 	// These ask the stations, the first time.
 	newest func() (chunk.Hash, error)
 	doubt  func() error
+	// unasked is set once doubt has let rows pass without an answer.
+	unasked *atomic.Bool
 }
 
 func (im *Importer) currencyOf(ctx context.Context, p *plan) currency {
-	c := currency{placeNote: im.readPlace(p.ledger)}
+	c := currency{placeNote: im.readPlace(p.ledger), unasked: new(atomic.Bool)}
 	if !c.Copied {
 		ctx = op.Within(ctx, newestTimeout)
 	}
@@ -86,6 +155,8 @@ func (im *Importer) currencyOf(ctx context.Context, p *plan) currency {
 		case err != nil && c.Copied:
 			return op.Unreachable("this folder has been restored or copied, and may not know of its member's last import, so nothing " +
 				"was imported; run sync first, or give --corrects to write the unchanged rows too, in conflict with any edits since")
+		case err != nil:
+			c.unasked.Store(p.Newest != nil)
 		}
 		return nil
 	})

@@ -34,6 +34,8 @@ const (
 	MadePrefix = `{"_made":true,`
 	// FormerPrefix, a string and a comma give the id that earlier builds read from the same cell, without a repeat's number.
 	FormerPrefix = `{"_former":`
+	// LoosePrefix, a string and a comma give the id that earlier builds may have made with loose accents, likewise.
+	LoosePrefix = `{"_loose":`
 	// WasPrefix, an object and a comma say how an older build read the row, and may be repeated. The object has the
 	// fields that it read otherwise, with null for one that it didn't have. A row that it imported so counts as
 	// unchanged. Or else the object has just the occurrenceID that the oldest builds made for the row.
@@ -63,6 +65,7 @@ type row struct {
 	past   idHistory
 	was    []byte // the digests of older builds' readings
 	former []byte // the key of its FormerPrefix, or nil
+	loose  []byte // the key of its LoosePrefix, or nil
 	oldID  *oldID // nil unless the oldest builds made another id for it
 
 	marks     byte
@@ -102,13 +105,14 @@ type input struct {
 	fields  inputFields
 	scopes  inputScopes
 	replace bool
+	loose   atomic.Bool // some line has a LoosePrefix
 	outline atomic.Pointer[string]
 }
 
 // parseLine is the atlas.LineFunc of an import. Like rows are sorted under one key, each with the rest of its id:
 //
 //	line (64 bits), size (32 bits), marks, number of fields (8 bits), bytes(fingerprint), bytes(was), bytes(old id),
-//	[bytes(its own date)], bytes(former id), the rest of its id
+//	[bytes(its own date)], bytes(former id), bytes(loose id), the rest of its id
 func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
 	if bytes.HasPrefix(text, []byte(OutlinePrefix)) && in.takeOutline(text) {
 		return record.Edit{}, s, atlas.ErrNoEdit
@@ -119,6 +123,10 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	text, repeat := cutPrefix(in.scopes.cut(text), RepeatPrefix)
 	text, made := cutPrefix(text, MadePrefix)
 	text, former := cutValue(text, FormerPrefix, '"')
+	text, loose := cutValue(text, LoosePrefix, '"')
+	if loose.Exists() {
+		in.loose.Store(true)
+	}
 	text, readings := cutReadings(text)
 	e, err := p.LargeDoc(text)
 	if err != nil {
@@ -149,7 +157,7 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	if s.Value = wire.AppendBytes(wire.AppendBytes(s.Value, was), oldID); len(oldID) > 0 {
 		s.Value = wire.AppendBytes(s.Value, appendOwnDate(nil, e.Fields))
 	}
-	s.Value = append(wire.AppendBytes(s.Value, former.Str), e.ID[end:]...)
+	s.Value = append(wire.AppendBytes(wire.AppendBytes(s.Value, former.Str), loose.Str), e.ID[end:]...)
 	if !in.replace {
 		e.Op = record.Import
 	}
@@ -173,6 +181,9 @@ func readRow(key, value []byte) (r row) {
 	}
 	if id := in.Bytes(); len(id) > 0 {
 		r.former = index.DocKey(nil, id)
+	}
+	if id := in.Bytes(); len(id) > 0 {
+		r.loose = index.DocKey(nil, id)
 	}
 	r.size, r.repeat = int(binary.BigEndian.Uint32(value[8:])), in.Len() > 0
 	r.key = append(own[len(value)-sortedHead:], in.Rest()...)

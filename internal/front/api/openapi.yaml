@@ -975,6 +975,7 @@ components:
         carried: {type: integer, description: Commits aboard that the head doesn't hold yet.}
         set_aside: &setAside {type: integer, description: "Commits of shut-out members that this peer keeps for a rescue, and won't hand over."}
         revoked_commits: {type: array, items: *hash, description: "Revoked members' commits that this peer has brought ashore, as others build on them. Each is named once."}
+        import_again: {type: array, items: *hash, description: "Imports that may have left out rows which another copy of this folder had changed. Import their files again."}
         peer: *string
         commits: {type: integer, description: Handed over.}
         edits: *integer

@@ -14,12 +14,13 @@ import (
 
 // A column turns cells into one field. Without a name, it is left out.
 type column struct {
-	name    string
-	kind    kind
-	heading string
-	units   string // what a row of units has under the heading
-	mapped  bool   // by the user
-	updates bool   // as in renamer
+	name      string
+	kind      kind
+	heading   string
+	units     string // what a row of units has under the heading
+	bracketed string // the unit after its term, in the heading
+	mapped    bool   // by the user, or by that
+	updates   bool   // as in renamer
 }
 
 // A renamer applies the user's mapping of columns, and remembers which parts
@@ -29,13 +30,16 @@ type renamer struct {
 	used    map[string]bool
 	named   map[string]bool    // the fields that tables have columns for
 	factors map[string]float64 // of the scales that mapped names in JSON have
+	// formerly has, for each term whose heading ends in a unit, the name that earlier builds gave its column.
+	formerly map[string]string
 	// updates has rows keep their root, and their cells as they are written.
 	updates bool
 	root    string // of the unpacked export that the table lies in, for an update
 }
 
 func newRenamer(mapping map[string]string) *renamer {
-	return &renamer{mapping: mapping, used: map[string]bool{}, named: map[string]bool{}, factors: map[string]float64{}}
+	return &renamer{mapping: mapping, used: map[string]bool{}, named: map[string]bool{},
+		factors: map[string]float64{}, formerly: map[string]string{}}
 }
 
 func (r *renamer) lookup(name string) (to string, ok bool) {

@@ -182,7 +182,7 @@ func (r *row) checkPoint(sum *Summary) error {
 
 // rootOfFeatures returns the root that a GeoJSON collection names outside its features. It reads no further than it must.
 func (t jsonTable) rootOfFeatures() (root string, err error) {
-	err = t.read(&root, func(r row) error {
+	err = t.read(&root, new(Summary), func(r row) error {
 		if cmp.Or(root, r.root) != "" || !r.feature {
 			return errEnough
 		}

@@ -110,9 +110,9 @@ func (o object) problem(f field) (kind, problem string) {
 		return unless(within(1, float64(last), true), "date", "is not a day of that month")
 	case "decimalLatitude":
 		lat, ok := o.number(f.name)
-		if ok && lat == 0 {
-			if lon, ok := o.number("decimalLongitude"); ok && lon == 0 {
-				return "position", "with longitude 0 usually means that the position is missing"
+		if ok && lat <= 0 && lat >= -90 && lat == math.Trunc(lat) {
+			if lon, ok := o.number("decimalLongitude"); ok && lon == lat {
+				return "position", "with longitude " + strconv.Itoa(int(lon)) + " usually means that the position is missing"
 			}
 		}
 		return unless(ok && math.Abs(lat) <= 90, "position", "is not a number from -90 to 90")

@@ -56,6 +56,9 @@ func (r *renamer) plainColumns(headings []string) (cols []column, known int) {
 		if !mapped {
 			name = standardName(heading)
 		}
+		if term, isUnit := termWithUnit(column{heading: heading, mapped: mapped}); isUnit {
+			name = term.name
+		}
 		if cols[i] = (column{name: name, kind: kindOf(name), heading: heading}); mapped || name != "" && terms()[name].name == name {
 			known++
 		}
@@ -91,6 +94,9 @@ func (s *headingSearch) add(l line) bool {
 func readHeader(headings line, above []line, rename *renamer, check tableCheck, sum *Summary) (*header, error) {
 	cols, err := rename.columns(headings.at.file, headings.cells, sum)
 	if err == nil {
+		err = rename.nameTerms(headings.at.file, cols, sum)
+	}
+	if err == nil {
 		err = check(headings.at, cols)
 	}
 	if err != nil {
@@ -125,11 +131,17 @@ func checkOccurrences(at place, cols []column) error {
 	case hasColumn(cols, "eventID"):
 		return op.BadInput("%s holds events, not occurrences: import the occurrences, and add --events %[1]s", at.file)
 	}
-	var names, shown []string
-	for i, c := range cols {
-		if names = append(names, c.name); i < 12 {
-			shown = append(shown, clip(c.name, 30))
-		}
+	var names []string
+	for _, c := range cols {
+		names = append(names, c.name)
+	}
+	return refuseHeadings(at, names)
+}
+
+func refuseHeadings(at place, names []string) error {
+	var shown []string
+	for _, name := range names[:min(len(names), 12)] {
+		shown = append(shown, clip(name, 30))
 	}
 	mapping, advice := suggestMap(names), "say which is with --map COLUMN=scientificName"
 	if flags := mapFlags(mapping); strings.Contains(flags, "=scientificName") || strings.Contains(flags, "="+idField) {

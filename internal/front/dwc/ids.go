@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/text/unicode/norm"
 
 	"tidewater"
 	"tidewater/internal/base/op"
@@ -27,13 +28,20 @@ type identifier struct {
 	found    map[string]bool // for each of the options' IDColumns that was looked for, whether any row had it
 }
 
-// identify returns the row's id, and whether that had to be numbered. key is the publisher's own key for the row, if any.
-func (d *identifier) identify(r row, key string) (id string, repeat bool, err error) {
-	id = r.fields.text(idField)
+// An identity is what a row is known by.
+type identity struct {
+	id     string
+	repeat bool   // it had to be numbered
+	loose  string // the id that earlier builds may have made, without that number, if it is another
+}
+
+// identify returns a row's identity. key is the publisher's own key for the row, if any.
+func (d *identifier) identify(r row, key string) (is identity, err error) {
+	id := r.fields.text(idField)
 	made := id == ""
 	if made {
-		if id, err = d.make(r, key); err != nil {
-			return "", false, err
+		if id, is.loose, err = d.make(r, key); err != nil {
+			return is, err
 		}
 	} else if r.scope != "" {
 		d.noteScope(r.scope, r.fields, true)
@@ -42,7 +50,10 @@ func (d *identifier) identify(r row, key string) (id string, repeat bool, err er
 	if unique != id && !made {
 		d.sum.noteAt(repeatedID, r.at, idField, unique)
 	}
-	return d.options.IDPrefix + unique, unique != id, d.scratch.err
+	if is.id, is.repeat = d.options.IDPrefix+unique, unique != id; is.loose != "" {
+		is.loose = d.options.IDPrefix + is.loose
+	}
+	return is, d.scratch.err
 }
 
 // unique numbers the second and later uses of an id: "a", "a#2", "a#3".
@@ -74,11 +85,13 @@ func (d *identifier) use(id string) int {
 
 // make builds an id from the data set's name and the steadiest thing that the
 // row has. Row numbers are never used: one inserted row would shift them all.
-func (d *identifier) make(r row, key string) (string, error) {
+// Its accents are joined to their letters. loose is the id of the bytes as they are, or else of the name as a Mac hands
+// it out, or "" if both are the same.
+func (d *identifier) make(r row, key string) (id, loose string, err error) {
 	o := r.fieldsForID()
 	scope := cmp.Or(d.options.Dataset, d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName)
 	if scope == "" {
-		return "", op.BadInput("%v: no occurrenceID; name the data set with --dataset NAME to have ids made"+
+		return "", "", op.BadInput("%v: no occurrenceID; name the data set with --dataset NAME to have ids made"+
 			" (if the file was imported before, give the part of its ids before the colon)", r.at)
 	}
 	if len(d.options.IDColumns) > 0 {
@@ -88,18 +101,30 @@ func (d *identifier) make(r row, key string) (string, error) {
 			d.found[name] = d.found[name] || o.has(name) || o.has(standardName(name))
 		}
 		if strings.Join(parts, "") == "" {
-			return "", op.BadInput("%v: nothing in %s to make an id from", r.at, strings.Join(d.options.IDColumns, ", "))
+			return "", "", op.BadInput("%v: nothing in %s to make an id from", r.at, strings.Join(d.options.IDColumns, ", "))
 		}
 		key = strings.Join(parts, ":")
 	}
 	key = cmp.Or(key, o.text("id"), o.text("gbifID"), o.text("catalogNumber"))
-	if d.noteScope(scope, o, key != ""); key != "" {
-		d.sum.noteAt(madeID, r.at, idField, scope+":"+key)
-		return scope + ":" + key, nil
+	scope = toUTF8(scope)
+	name, how, looseKey := norm.NFC.String(scope), madeID, key
+	if d.noteScope(name, o, key != ""); key != "" {
+		key = norm.NFC.String(key)
+	} else if seen := observation(o, r.idDate); norm.NFC.IsNormalString(seen) {
+		how, key = hashedID, fingerprint(seen)
+		looseKey = key
+	} else {
+		how, key, looseKey = hashedID, fingerprint(norm.NFC.String(seen)), fingerprint(seen)
 	}
-	id := scope + ":" + fingerprint(o, r.idDate)
-	d.sum.noteAt(hashedID, r.at, idField, id)
-	return id, nil
+	id = name + ":" + key
+	d.sum.noteAt(how, r.at, idField, id)
+	if scope == name && looseKey == key {
+		scope = norm.NFD.String(name)
+	}
+	if scope != name || looseKey != key {
+		loose = scope + ":" + looseKey
+	}
+	return id, loose, nil
 }
 
 // checkColumns refuses ids that were made of a field which no row has, and no heading names.
@@ -114,14 +139,18 @@ func (d *identifier) checkColumns(file string, named map[string]bool) error {
 	return nil
 }
 
-// fingerprint hashes what was seen and on which occasion, and nothing else, so
+// observation says what was seen and on which occasion, and nothing else, so
 // that a correction to any other field finds the same record.
-func fingerprint(o object, date string) string {
+func observation(o object, date string) string {
 	occasion := o.text("eventID")
 	if occasion == "" {
 		occasion = cmp.Or(date, o.text("eventDate")) + "\x00" + o.text("decimalLatitude") + "\x00" + o.text("decimalLongitude")
 	}
-	sum := sha256.Sum256([]byte(o.text("scientificName") + "\x00" + occasion))
+	return o.text("scientificName") + "\x00" + occasion
+}
+
+func fingerprint(observation string) string {
+	sum := sha256.Sum256([]byte(observation))
 	return hex.EncodeToString(sum[:8])
 }
 
@@ -154,7 +183,7 @@ func nameFromPath(path string, upload bool) (name, version string) {
 
 // namedAfter returns what made ids leave out of the table's name, and what names its data set.
 func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
-	name.Dataset = o.Dataset
+	name.Dataset, name.IDPrefix = o.Dataset, toUTF8(o.IDPrefix)
 	if in.format == formatArchive && !in.data.exported { // an export's package id names a root, and its title may join several
 		name.Dataset, name.Title = cmp.Or(o.Dataset, in.data.name), in.data.credit.Title
 	}

@@ -127,6 +127,9 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 		return Result{}, sum.withAdvice(err)
 	}
 	sum.noteUnwritten(res.Unwritten)
+	sum.noteRows(replacedID, res.Dropped)
+	sum.noteRows(replacedRow, res.Replaced)
+	sum.noteRows(goneRow, res.Gone)
 	res.Summary = *sum
 	return res, nil
 }
@@ -199,7 +202,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 			options: o, metadata: data.name, fileName: fileName, scratch: memory, sum: sum,
 			seen: map[[16]byte]uint32{}, found: map[string]bool{}, scopes: &scopes{named: rename.named},
 		},
-		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore, checker: startChecker(sum),
+		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore, checker: startChecker(sum), formerly: rename.formerly,
 	}
 	defer out.checker.finish(sum)
 	if o.sheet {

@@ -15,7 +15,7 @@ import (
 	"tidewater/internal/base/op"
 )
 
-// A jsonTable is a JSON array of records, or a GeoJSON FeatureCollection. Values are never touched.
+// A jsonTable is a JSON array of records, a wrapper of one, or a GeoJSON FeatureCollection. Values are never touched.
 type jsonTable struct{ ndjsonTable }
 
 // startsJSONTable says whether a file that starts so is a jsonTable, and not NDJSON.
@@ -36,26 +36,33 @@ func (s *source) checkNotFeatures() error {
 		"or give --format ndjson if its lines are records", s.name)
 }
 
-func (t jsonTable) each(_ *Summary, f func(row) error) (err error) {
+func (t jsonTable) each(sum *Summary, f func(row) error) (err error) {
 	root := ""
 	if t.rename.updates { // a program that sorts keys puts it after the features
 		if root, err = t.rootOfFeatures(); err != nil {
 			return err
 		}
 	}
-	return t.read(&root, f)
+	return t.read(&root, sum, f)
 }
 
 // read is each. It sets root when it comes to a member that names one.
-func (t jsonTable) read(root *string, f func(row) error) error {
+func (t jsonTable) read(root *string, sum *Summary, f func(row) error) error {
 	in, err := t.open()
 	if err != nil {
 		return err
 	}
 	defer in.Close()
-	limited := &io.LimitedReader{R: decodeBOM(bufio.NewReader(in)), N: maxRow}
+	text := bufio.NewReaderSize(decodeBOM(bufio.NewReader(in)), maxRecord)
+	list := cmp.Or(wrappedList(text), featureList)
+	other := func(name, value string) error { return readBesideFeatures(name, value, root) }
+	if list != featureList {
+		other = func(name, value string) error { return t.passOver(name, value, sum) }
+	}
+	limited := &io.LimitedReader{R: text, N: maxRow}
 	d := json.NewDecoder(limited)
-	features, err := t.findArray(d, root)
+	wrapped, err := findArray(d, list, other)
+	features := wrapped && list == featureList
 	if errors.Is(err, op.ErrBadInput) {
 		return fmt.Errorf("%s: %w", t.file, err)
 	} else if err != nil {
@@ -70,7 +77,7 @@ func (t jsonTable) read(root *string, f func(row) error) error {
 		r.root = cmp.Or(r.root, *root)
 		return f(r)
 	}
-	if d, err = cutItems(d, limited, features, emit); err != nil {
+	if d, err = cutItems(d, limited, wrapped, emit); err != nil {
 		return err
 	}
 	for ; d.More(); limited.N = maxRow {
@@ -83,10 +90,10 @@ func (t jsonTable) read(root *string, f func(row) error) error {
 		}
 	}
 	_, err = d.Token() // the end of the array
-	if features && err == nil {
+	if wrapped && err == nil {
 		var again bool
-		if again, err = skipTo(d, "features", root); again {
-			return op.BadInput("%s has two lists of features; make them one", t.file)
+		if again, err = skipTo(d, list, other); again {
+			return op.BadInput("%s has two lists of %s; make them one", t.file, clip(list, 80))
 		} else if errors.Is(err, op.ErrBadInput) {
 			return fmt.Errorf("%s: %w", t.file, err)
 		} else if err == nil {
@@ -122,23 +129,24 @@ func (t jsonTable) parseItem(r *row, text string, feature bool) error {
 	return nil
 }
 
-// findArray moves into the array of records, and says whether they are features.
-func (t jsonTable) findArray(d *json.Decoder, root *string) (features bool, err error) {
+const featureList = "features"
+
+// findArray moves into the array of records, and says whether that is an object's member with the given name.
+func findArray(d *json.Decoder, name string, other func(name, value string) error) (wrapped bool, err error) {
 	token, err := d.Token()
 	if token == json.Delim('{') {
-		if features, err = skipTo(d, "features", root); features {
+		if wrapped, err = skipTo(d, name, other); wrapped {
 			token, err = d.Token()
 		}
 	}
 	if err == nil && token != json.Delim('[') {
 		err = errors.New("it has no list of records")
 	}
-	return features, err
+	return wrapped, err
 }
 
-// skipTo passes over an object's members up to the value of the one with a name, or else to its end. It sets
-// root if one of them names it.
-func skipTo(d *json.Decoder, name string, root *string) (found bool, err error) {
+// skipTo passes an object's members to other, up to the value of the one with a name, or else to its end.
+func skipTo(d *json.Decoder, name string, other func(name, value string) error) (found bool, err error) {
 	for d.More() {
 		key, err := d.Token()
 		if err != nil || key == name {
@@ -147,14 +155,21 @@ func skipTo(d *json.Decoder, name string, root *string) (found bool, err error) 
 		var value json.RawMessage
 		if err := d.Decode(&value); err != nil {
 			return false, err
-		}
-		if *root = cmp.Or(*root, citedRoot(key, value)); key == "crs" {
-			if err := checkCRS(gjson.ParseBytes(value)); err != nil {
-				return false, op.BadInput("%w", err)
-			}
+		} else if err := other(fmt.Sprint(key), string(value)); err != nil {
+			return false, err
 		}
 	}
 	return false, nil
+}
+
+// readBesideFeatures reads a member of a FeatureCollection. It sets root if that names one.
+func readBesideFeatures(name, value string, root *string) error {
+	if *root = cmp.Or(*root, citedRoot(name, []byte(value))); name == "crs" {
+		if err := checkCRS(gjson.Parse(value)); err != nil {
+			return op.BadInput("%w", err)
+		}
+	}
+	return nil
 }
 
 // addFeature fills in what a feature says beside its properties.

@@ -12,7 +12,7 @@ import (
 // cutItems passes f the first items of the list that d has just entered, for as long as nothing is odd about them.
 // It is several times as quick as a Decoder (journal/speed-of-files.md), but can't say what is wrong with a file.
 // So it returns one that is about to read the rest, through the same limit.
-func cutItems(d *json.Decoder, limited *io.LimitedReader, features bool, f func(string) error) (*json.Decoder, error) {
+func cutItems(d *json.Decoder, limited *io.LimitedReader, wrapped bool, f func(string) error) (*json.Decoder, error) {
 	in := bufio.NewReaderSize(&stickyReader{Reader: io.MultiReader(d.Buffered(), limited.R)}, blockBytes)
 	first := true
 	for used := -1; used != 0; first = first && used == 0 {
@@ -24,13 +24,13 @@ func cutItems(d *json.Decoder, limited *io.LimitedReader, features bool, f func(
 		_, _ = in.Discard(used) // can't fail after Peek
 	}
 	limited.R, limited.N = in, maxRow
-	return decoderInList(limited, features, first), nil
+	return decoderInList(limited, wrapped, first), nil
 }
 
 // decoderInList returns a Decoder for the rest of a list. It is first shown a short text that leaves it in such a place.
-func decoderInList(rest io.Reader, features, first bool) *json.Decoder {
+func decoderInList(rest io.Reader, wrapped, first bool) *json.Decoder {
 	lead, tokens := "[", 1
-	if features {
+	if wrapped {
 		lead, tokens = `{"features":[`, 3
 	}
 	if !first {

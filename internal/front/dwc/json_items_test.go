@@ -39,7 +39,7 @@ func readList(rest string, fails, features, cut bool) (seen []string) {
 		limited.R = io.MultiReader(limited.R, iotest.ErrReader(errors.New("a bad checksum")))
 	}
 	d := json.NewDecoder(limited)
-	_, err := jsonTable{}.findArray(d, new(string))
+	_, err := findArray(d, featureList, nil)
 	if cut && err == nil {
 		d, err = cutItems(d, limited, features, func(item string) error { seen = append(seen, item); return nil })
 	}

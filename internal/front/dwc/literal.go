@@ -189,13 +189,13 @@ func (d identifier) oldestID(r row) string {
 		r.oldest = r.oldest.set("eventDate", quoted(date))
 	}
 	d.sum, d.found, d.scopes = new(Summary), map[string]bool{}, nil
-	was, err := d.make(row{fields: r.oldest, idReading: idReading{idCells: r.idCells}}, "")
+	was, _, err := d.make(row{fields: r.oldest, idReading: idReading{idCells: r.idCells}}, "")
 	if err != nil {
 		return "" // they refused the file
 	}
 	// A zero keeps these apart from the ids of this import while they are numbered.
 	numbered := d.options.IDPrefix + d.unique("\x00" + was)[1:]
-	if is, _ := d.make(r, ""); is == was {
+	if is, _, _ := d.make(r, ""); is == was {
 		return ""
 	}
 	return numbered

@@ -25,15 +25,14 @@ type passThrough struct {
 	at     place
 	how    Options
 	sum    *Summary
-	seen   map[string]struct{} // ids; nil once the survey is over
-	line   []byte              // what is left of the current one
-	long   []byte              // holds a line that the reader's buffer can't
+	line   []byte // what is left of the current one
+	long   []byte // holds a line that the reader's buffer can't
 	err    error
 	fields object
 }
 
 func newPassThrough(in io.Reader, file string, o Options, sum *Summary) *passThrough {
-	return &passThrough{in: bufio.NewReaderSize(in, 256<<10), at: place{file: file, unit: "line"}, how: o, sum: sum, seen: map[string]struct{}{}}
+	return &passThrough{in: bufio.NewReaderSize(in, 256<<10), at: place{file: file, unit: "line"}, how: o, sum: sum}
 }
 
 func (p *passThrough) Read(b []byte) (n int, _ error) {
@@ -62,7 +61,7 @@ func (p *passThrough) next() {
 		p.long = append(p.long, p.line...)
 	}
 	if p.err == bufio.ErrBufferFull { // the database will refuse so long a line
-		p.err, p.seen = nil, nil
+		p.err = nil
 		return
 	}
 	p.at.n++
@@ -73,20 +72,9 @@ func (p *passThrough) next() {
 			p.sum.noteAt(madeDate, p.at, "eventDate", date)
 		}
 	}
-	if p.seen != nil && len(bytes.TrimSpace(p.line)) > 0 {
-		p.survey(string(p.line))
-	}
-}
-
-func (p *passThrough) survey(line string) {
-	p.fields = parseObject(p.fields, line)
-	p.sum.check(p.fields, p.at)
-	id := p.fields.text(idField)
-	if _, ok := p.seen[id]; ok {
-		p.sum.noteAt(replacedID, p.at, idField, id)
-	}
-	if p.seen[strings.Clone(id)] = struct{}{}; p.sum.Checked == surveyed {
-		p.seen = nil
+	if p.sum.Checked < surveyed && len(bytes.TrimSpace(p.line)) > 0 {
+		p.fields = parseObject(p.fields, string(p.line))
+		p.sum.check(p.fields, p.at)
 	}
 }
 

@@ -72,7 +72,11 @@ func (t parquetTable) newReader(file *parquet.File, sum *Summary) (p *parquetRea
 	for i, c := range p.top {
 		names[i] = c.Name()
 	}
-	if p.cols, err = t.rename.columns(t.file, names, sum); err != nil {
+	cited, exported := file.Lookup(citationKey)
+	if p.cols, err = t.rename.columns(t.file, names, sum); err == nil && !exported {
+		err = t.rename.nameTerms(t.file, p.cols, sum)
+	}
+	if err != nil {
 		return nil, err
 	} else if err := t.check(place{file: t.file}, p.cols); err != nil {
 		return nil, err
@@ -83,7 +87,6 @@ func (t parquetTable) newReader(file *parquet.File, sum *Summary) (p *parquetRea
 				t.file, clip(names[i], 80), kind)
 		}
 	}
-	cited, exported := file.Lookup(citationKey)
 	p.exported, p.root = exported || hasRootColumn(p.cols), citedRoot(citationKey, []byte(cited))
 	if exported && p.root != "" && !t.rename.updates {
 		p.takeAsStored(names, cited)

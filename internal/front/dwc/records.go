@@ -28,9 +28,10 @@ type recordWriter struct {
 	w        *bufio.Writer
 	sum      *Summary
 	ids      identifier
-	verbatim bool            // the rows are records already: only a date is added unasked
-	keyed    bool            // a row's link is its publisher's key for it
-	headings map[string]bool // the fields that a sheet has columns for; nil for other formats
+	verbatim bool              // the rows are records already: only a date is added unasked
+	keyed    bool              // a row's link is its publisher's key for it
+	headings map[string]bool   // the fields that a sheet has columns for; nil for other formats
+	formerly map[string]string // as in renamer
 	line     []byte
 	checker  *checker
 	written  int64
@@ -64,7 +65,7 @@ func (rw *recordWriter) part(r row) error {
 	if id == "" {
 		return op.BadInput("%v: no occurrenceID says which record to update; an export of the records has their ids", r.at)
 	}
-	return rw.write(r, rw.ids.options.IDPrefix+id, false, "")
+	return rw.write(r, identity{id: rw.ids.options.IDPrefix + id}, "")
 }
 
 // addDate gives a row without an eventDate the one that its year, month and day make, if any.
@@ -95,7 +96,7 @@ func (rw *recordWriter) record(r row) error {
 	if rw.ids.unique(id) != id {
 		rw.sum.noteAt(replacedID, r.at, idField, id)
 	}
-	return errors.Join(rw.ids.scratch.err, rw.write(r, rw.ids.options.IDPrefix+id, false, ""))
+	return errors.Join(rw.ids.scratch.err, rw.write(r, identity{id: rw.ids.options.IDPrefix + id}, ""))
 }
 
 // event writes an event as a record of its own.
@@ -105,23 +106,28 @@ func (rw *recordWriter) event(r row) error {
 	}
 	ids, literal := rw.ids, r.asLiteral()
 	ids.options.IDColumns = nil // they name columns of occurrences
-	id, repeat, err := ids.identify(*literal, "event:"+literal.link)
+	is, err := ids.identify(*literal, "event:"+literal.link)
 	if err != nil {
 		return err
 	}
-	return rw.write(r, id, repeat, "")
+	return rw.write(r, is, "")
 }
 
 func (rw *recordWriter) identified(r row, key string) error {
+	if r.header == nil && (rw.verbatim || rw.sum.Format == formatJSON) && !r.feature {
+		if err := checkIsRecord(r, rw.ids.options.IDColumns); err != nil {
+			return err
+		}
+	}
 	named := *r.asLiteral()
 	if r.formerID() != "" {
 		named = r
 	}
-	id, repeat, err := rw.ids.identify(named, key)
+	is, err := rw.ids.identify(named, key)
 	if err != nil {
 		return err
 	}
-	return rw.write(r, id, repeat, rw.ids.oldestID(*r.asLiteral()))
+	return rw.write(r, is, rw.ids.oldestID(*r.asLiteral()))
 }
 
 // formerID returns a row's own id as a workbook stores it, if it shows another, as it does 0007 for 7.
@@ -132,7 +138,8 @@ func (r *row) formerID() string {
 	return r.literal.fields.text(idField)
 }
 
-func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) error {
+func (rw *recordWriter) write(r row, is identity, oldestID string) error {
+	id := is.id
 	if len(id) > maxID {
 		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
 	}
@@ -141,7 +148,7 @@ func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) er
 		r.higherEvents = "" // the row's own stands
 	}
 	if rw.ids.options.marked {
-		rw.mark(r, repeat, oldestID)
+		rw.mark(r, is, oldestID)
 	} else if rw.ids.options.update {
 		rw.line = r.startUpdate(rw.line)
 	}
@@ -178,7 +185,7 @@ func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) er
 }
 
 // mark starts a line with what the database needs to know a row that it has imported before.
-func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
+func (rw *recordWriter) mark(r row, is identity, oldestID string) {
 	prefix := func(text string) { rw.line = append(rw.line, text[min(1, len(rw.line)):]...) }
 	was := func(fields object) {
 		prefix(tidewater.WasPrefix)
@@ -193,7 +200,7 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 		prefix(importer.ScopePrefix)
 		rw.line = append(append(rw.line, scope...), ',')
 	}
-	if repeat {
+	if is.repeat {
 		prefix(tidewater.RepeatPrefix)
 	}
 	if r.fields.text(idField) == "" && rw.ids.options.Dataset == "" && rw.ids.metadata == "" {
@@ -202,6 +209,10 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 	if former := r.formerID(); former != "" {
 		prefix(importer.FormerPrefix)
 		rw.line = append(appendQuoted(rw.line, toUTF8(rw.ids.options.IDPrefix+former)), ',')
+	}
+	if is.loose != "" {
+		prefix(importer.LoosePrefix)
+		rw.line = append(appendQuoted(rw.line, toUTF8(is.loose)), ',')
 	}
 	differences := r.literalDifferences().without(idField)
 	lately := r.changedLately(differences)
@@ -222,6 +233,11 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 	}
 	for _, fields := range lately {
 		was(fields)
+	}
+	if len(rw.formerly) > 0 {
+		if fields := r.withUnitsInNames(rw.formerly); len(fields) > 0 {
+			was(fields)
+		}
 	}
 	if oldestID != "" {
 		was(object{{idField, quoted(toUTF8(oldestID))}})

@@ -171,7 +171,7 @@ func (r *remarks) areUnits(cells []string) bool {
 	found := false
 	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
 		text := strings.TrimSpace(toUTF8(cells[i]))
-		typed, unit := c.isTyped(), unitText().MatchString(text)
+		typed, unit := c.isTyped(), unitText().MatchString(text) || c.kind == dated && countsTime(text)
 		if text != "" && !unit && (identifies(c) || typed && startsAsValue(text)) {
 			return false
 		}

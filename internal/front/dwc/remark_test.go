@@ -86,7 +86,7 @@ func TestLinesThatAreNoData(t *testing.T) {
 		"a fence":               {[]string{"```csv", head, a, "```"}, `"a"`, 2},
 		"records that look odd": {[]string{head, "#1|Cod||", "Total|Cod|55|1", "Note: x|Cod||", "Haul 3|||", "# 4|Cod|55|1"}, `"#1" "Total" "Note: x" "Haul 3" "# 4"`, 0},
 		"ids with a hash":       {[]string{"occurrenceID|scientificName", "#A 1|Cod", "# 1a|Ling"}, `"#A 1" "# 1a"`, 0},
-		"short rows":            {[]string{head, "#A 1|Cod", "Source|Cod", "Generated 1|Cod|"}, `"#A 1" "Source" "Generated 1"`, 0},
+		"short rows":            {[]string{head, "#A 1|Cod", a, "Source|Cod", b, "Generated 1|Cod|"}, `"#A 1" "a" "Source" "b" "Generated 1"`, 0},
 		"more totals":           {[]string{head, a, "Total count|||1", "Sum total|||1"}, `"a"`, 2},
 		"marks of the end":      {[]string{head, a, "END_DATA", "*END_DATA*|||", "[EOF]|||", "-- end of file --"}, `"a"`, 4},
 		"statistics":            {[]string{head, a, "Median||55|1", "Std. dev.||0|0", "Maximum||55|1"}, `"a"`, 3},

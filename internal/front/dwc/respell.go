@@ -78,6 +78,9 @@ type respeller struct {
 	header    *header             // of the last row
 	own       ownFields
 	scales    []scale
+	clocks    []clock
+	united    []column      // whose headings have the unit of a quantity
+	codes     *missingCodes // nil until one is needed
 	positions positions
 	dates     dateReader
 	rows      int64
@@ -141,6 +144,7 @@ func (t respelt) each(sum *Summary, f func(row) error) error {
 func (s *respeller) start(r *row) error {
 	if s.rows++; s.header != r.header {
 		s.header, s.own, s.scales = r.header, findOwnFields(r.header.cols), findScales(r.header.cols)
+		s.clocks, s.united = findClocks(r.header.cols), withUnitFields(r.header.cols)
 		for i, k := range []kind{latitude, longitude} {
 			s.positions.beside[i], s.positions.next[i] = findCompanions(r.header.cols, k)
 		}
@@ -165,7 +169,7 @@ func (s *respeller) respell(r *row) error {
 		return err
 	}
 	for _, c := range r.cells {
-		if c.kind.axis() != "" {
+		if c.kind.axis() != "" || s.isCounted(r, c) {
 			continue
 		}
 		value, change, err := s.read(r, c)
@@ -180,11 +184,14 @@ func (s *respeller) respell(r *row) error {
 			s.sum.noteAt(notNumber, r.at, r.fields[c.field].name, c.text)
 		}
 	}
-	if err := s.readPosition(r); err != nil {
-		return err
-	} else if err := s.rescale(r); err != nil {
-		return err
+	for _, step := range [...]func(*respeller, *row) error{
+		(*respeller).dropMissing, (*respeller).readPosition, (*respeller).rescale, (*respeller).readClocks,
+	} {
+		if err := step(s, r); err != nil {
+			return err
+		}
 	}
+	r.addUnits(s.united)
 	if r.amend(); s.update {
 		s.describe(r)
 	}
@@ -267,7 +274,9 @@ func (s *respeller) observe(r *row) (err error) {
 		case numeric, whole, quantity, numberText:
 			err = s.observeNumber(r, c)
 		case dated:
-			err = s.observeDate(r, c)
+			if !s.isCounted(r, c) {
+				err = s.observeDate(r, c)
+			}
 		}
 		if err != nil {
 			return err

@@ -268,6 +268,9 @@ func (r *renamer) checkUnscaled(f field, record object, at place) error {
 				factor = sc.factor
 			}
 		}
+		if slices.ContainsFunc(findClocks(cols), func(k clock) bool { return k.heading == f.name }) {
+			factor = unclearLength
+		}
 		r.factors[strings.Clone(f.name)] = factor
 	}
 	if factor == 0 {

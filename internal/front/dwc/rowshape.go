@@ -21,7 +21,7 @@ func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary
 		cells, at, err := split.next()
 		switch {
 		case err == io.EOF:
-			return cmp.Or(extra.verdict(), remarks.refusal(), short.verdict())
+			return cmp.Or(extra.verdict(), remarks.refusal())
 		case err != nil:
 			return err
 		case !split.ended && strings.HasSuffix(cells[len(cells)-1], "\x00"):
@@ -53,8 +53,7 @@ func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary
 		if split.unclosed && len(cells) > width && filled(cells[width]) {
 			return op.BadInput("%v: %d cells under %d headings; if a quoted cell has a tab, put quotes around the first heading, which says that cells are quoted", at, len(cells), width)
 		}
-		short.add(cells, width, at)
-		if err := extra.add(cells, width, at, split.delimiter); err != nil {
+		if err := cmp.Or(extra.add(cells, width, at, split.delimiter), short.add(cells, width, at)); err != nil {
 			return err
 		}
 		if err := f(cells[:min(width, len(cells))], at); err != nil {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/importer"
 )
@@ -24,9 +26,9 @@ func (d *identifier) noteScope(name string, o object, keyed bool) {
 	if d.scopes == nil || len(d.scopes.told) == importer.MaxScopes || slices.Contains(d.scopes.told, name) {
 		return
 	}
-	s := &importer.Scope{Prefix: d.options.IDPrefix, Name: toUTF8(name), Package: d.options.Dataset == "" && name == d.metadata}
+	s := &importer.Scope{Prefix: d.options.IDPrefix, Name: toUTF8(name), Package: d.options.Dataset == "" && name == norm.NFC.String(d.metadata)}
 	for _, other := range []string{d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName} {
-		if other != "" && other != name && !slices.Contains(s.Others, other) {
+		if other = norm.NFC.String(other); other != "" && other != name && !slices.Contains(s.Others, other) {
 			s.Others = append(s.Others, other)
 		}
 	}

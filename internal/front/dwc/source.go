@@ -209,7 +209,7 @@ func (s *source) guessFormat(path string) string {
 	head, _ = s.in.Peek(512)
 	start := string(bytes.TrimLeft(head, "\ufeff \t\r\n"))
 	switch {
-	case startsJSONTable(start):
+	case startsJSONTable(start), strings.HasPrefix(start, "{") && s.startsWrapper(start):
 		return formatJSON
 	case start == "" || start[0] == '{' || path == "-" && !namesATerm(start) || ext == ".json":
 		return formatNDJSON

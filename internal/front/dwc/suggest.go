@@ -27,13 +27,15 @@ func suggestMap(names []string) map[string]string {
 		has[name] = true
 	}
 	for _, name := range names { // a term that is written as words, such as "Life stage"
-		if t, ok := terms()[letters(name)]; ok && !has[t.name] && !strings.ContainsAny(name, "0123456789") && name[0] != '_' {
+		words, _, _ := cutUnit(name)
+		if t, ok := terms()[letters(words)]; ok && !has[t.name] && !strings.ContainsAny(words, "0123456789") && name[0] != '_' {
 			mapping[name], has[t.name] = t.name, true
 		}
 	}
 	for _, usual := range usualHeadings {
 		i := slices.IndexFunc(names, func(name string) bool {
-			return strings.Contains(usual[1], " "+letters(name)+" ")
+			words, _, _ := cutUnit(name)
+			return strings.Contains(usual[1], " "+letters(words)+" ") || strings.Contains(usual[1], " "+letters(name)+" ")
 		})
 		if i >= 0 && !has[usual[0]] {
 			mapping[names[i]] = usual[0]

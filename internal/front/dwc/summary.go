@@ -50,10 +50,13 @@ type oddity int
 const (
 	noPlace oddity = iota
 	noDate
+	goneRow
+	replacedRow
 	unwritten
 	eventDiffers
 	pointElsewhere
 	notData
+	missingCode
 	flawed
 	otherDatum
 	unusedEvent
@@ -90,12 +93,16 @@ const (
 
 func (o oddity) describe() (kind, meaning string) {
 	text := [...][2]string{
-		noPlace:           {"no_place", "No usable place, so no search by area finds them"},
-		noDate:            {"no_date", "No usable date, so no search by time finds them"},
+		noPlace: {"no_place", "No usable place, so no search by area finds them"},
+		noDate:  {"no_date", "No usable date, so no search by time finds them"},
+		goneRow: {"gone", "Records of your earlier imports of this table that the file lacks, left as they are. " +
+			"Delete any whose row is now there under another id"},
+		replacedRow:       {"replaced", "Records of your earlier imports that the file's rows replace"},
 		unwritten:         {"unwritten", "Cells that differ from their records, and were not written (--edited COLUMNS writes those that were taken for a program's work)"},
 		eventDiffers:      {"event_differs", "Values in an export's table of events that its occurrences don't have, not written; correct the occurrences"},
 		pointElsewhere:    {"point_elsewhere", "Points that are not at their record's decimalLatitude and decimalLongitude, which were taken"},
 		notData:           {"not_data", "Lines that are no records, such as titles, comments, units and totals, skipped"},
+		missingCode:       {"missing_code", "Coordinates that are the table's code for a missing value, kept only as verbatim ones"},
 		otherDatum:        {"other_datum", "Positions on another datum than WGS 84, imported as they are. Searches by area compare them unshifted"},
 		respeltNumber:     {"respelled_number", "Numbers in a local spelling, converted"},
 		respeltDate:       {"respelled_date", "Dates in another spelling than ISO 8601, converted"},
@@ -124,7 +131,7 @@ func (o oddity) describe() (kind, meaning string) {
 		notUTF8:       {"not_utf8", "Values that are not UTF-8, read as Windows-1252"},
 		shortRow:      {"short_row", "Rows with fewer cells than columns; the rest count as empty"},
 		emptyRow:      {"empty_row", "Rows with nothing in them, skipped"},
-		renamedColumn: {"renamed_column", "Columns renamed, as the name is reserved or taken, or ends in a standard term"},
+		renamedColumn: {"renamed_column", "Columns renamed, as the name is reserved or taken, or has a standard term with a prefix or a unit"},
 		otherTable:    {"other_table", "Files in it that are named like tables, and were not read"},
 		otherSheet:    {"other_sheet", "Sheets after the first, which were not read (--sheet NAME reads one)"},
 	}[o]
@@ -179,6 +186,20 @@ func (s *Summary) noteAt(o oddity, at place, name, value string) {
 		n.Examples = append(n.Examples, fmt.Sprintf("%v: no %s", at, name))
 	default:
 		n.Examples = append(n.Examples, fmt.Sprintf("%v: %s %q", at, name, clip(value, 80)))
+	}
+}
+
+// noteRows notes what only the database can tell, unless the file's reader has.
+func (s *Summary) noteRows(o oddity, rows *tidewater.RowList) {
+	const named = 10 // more than of other kinds, as each may need a command
+	if rows == nil || slices.ContainsFunc(s.Notes, func(n Note) bool { return n.oddity == o }) {
+		return
+	}
+	if n := s.count(o); n != nil {
+		n.Count = rows.Count
+		for _, id := range rows.IDs[:min(len(rows.IDs), named)] {
+			n.Examples = append(n.Examples, fmt.Sprintf("%s %q", idField, id))
+		}
 	}
 }
 

@@ -125,7 +125,7 @@ func TestNDJSONValuesAreNeverTouched(t *testing.T) {
 	text := `{"occurrenceID":"a",` + rest + "\r\n\n" + `{"occurrenceID":"a","decimalLatitude":1,"decimalLongitude":2,"eventDate":"2020"}`
 	var sum Summary
 	got, err := io.ReadAll(newPassThrough(iotest.OneByteReader(strings.NewReader(text)), "a", Options{}, &sum))
-	if err != nil || string(got) != text || sum.Checked != 2 || sum.NoPlace != 1 || sum.NoDate != 1 || noted(sum, "replaced_id") != 1 {
+	if err != nil || string(got) != text || sum.Checked != 2 || sum.NoPlace != 1 || sum.NoDate != 1 {
 		t.Errorf("passed on %q, %v, and found:\n%v", got, err, sum)
 	}
 	lines, _ := converted(t, "-", Options{Stdin: strings.NewReader(text), IDPrefix: "p:"})
@@ -173,6 +173,7 @@ func TestRowsThatWouldMakeUpARecordAreRefused(t *testing.T) {
 		head + sound + "b,net\ntorn,55.1,Bergen\n":      "line 3: this row seems to go on",
 		head + "b,net\nwas\ntorn,55.1,Bergen\n" + sound: "line 2: this row seems to go on",
 		head + "b,,55.1,North of\nBergen\n" + sound:     "line 2: this row seems to go on",
+		head + "a,x\nb,x,55.1\n" + sound:                "line 2: this row seems to go on",
 		head + "1,a,x,55.1,\n2,b,y,56.1,\n":             "line 2: 5 cells under 4", // as R's write.table numbers them
 		head + sound + "\ufeff" + head + sound:          "line 3: the headings come again",
 		head + sound + "b,,55.1,Ber\x00\x00\x00\x00":    "line 3: the file ends in zero bytes",
@@ -180,7 +181,7 @@ func TestRowsThatWouldMakeUpARecordAreRefused(t *testing.T) {
 		refused(t, "a.csv", text, Options{}, want)
 	}
 	for _, untidy := range []string{
-		head + "a,x\nb,x,55.1\nc,x\nd,x\ne,x,55.1,Bergen\n", // some programs leave out the empty cells at a row's end
+		head + "a,x,55.1\nb,x,55.1\nc,x,55.1,Bergen\nd,x\n", // some programs leave out the empty cells at a row's end
 		"occurrenceID,year,month\na,2020,1,\nb,2020,2,\n",
 		"year,occurrenceID\n2019,a,\n2020,b,\n2019,c,\n", // R gives no two rows one number
 		"haul;occurrenceID\n1;a;\n2;b;\n2;c;\n",

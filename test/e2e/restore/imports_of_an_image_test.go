@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,7 +14,6 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestImport_InAFolderThatWasRestoredInPlace(t *testing.T) {
@@ -21,9 +21,23 @@ func TestImport_InAFolderThatWasRestoredInPlace(t *testing.T) {
 	importInAnImage(t, false)
 }
 
-func TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea(t *testing.T) {
+func TestImport_InAnImageAfterARebootIsNamedByTheNextSync(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the last import has n 1, and the record is .*"n":2`, func(t *testing.T) { importInAnImage(t, true) })
+	importInAnImage(t, true)
+}
+
+func TestImport_AtSeaInTheOnlyCopyIsNotNamedByTheNextSync(t *testing.T) {
+	t.Parallel()
+	boat := NewFleet(t, 1, 3).Join("boat")
+	for _, fields := range []string{`"n":1`, `"n":1`, `"n":2`} {
+		root := Must(boat.Import(atlas.Offline(Patient), strings.NewReader(DocA(fields)), ImportOptions{})).Root
+		if boat.Reopen(boat.Options(), func() {}); fields == `"n":2` {
+			Must(boat.Revert(Patient, RevertOptions{Root: root}))
+		}
+	}
+	if again := boat.MustSync().ImportAgain; again != nil {
+		t.Errorf("the sync names %s", again)
+	}
 }
 
 func importInAnImage(t *testing.T, reboots bool) {
@@ -43,12 +57,18 @@ func importInAnImage(t *testing.T, reboots bool) {
 	}
 	boat.Reopen(boat.Options(), rollBack)
 
-	_, err := boat.Import(atlas.Offline(Patient), strings.NewReader(DocA(`"n":1`)), ImportOptions{})
+	w, err := boat.Import(atlas.Offline(Patient), strings.NewReader(DocA(`"n":1`)), ImportOptions{})
 	if errors.Is(err, ErrUnreachable) { // as in a folder that knows that it is a copy
 		return
 	}
 	Check(t, err)
-	boat.MustSync()
+	if again := boat.MustSync().ImportAgain; !slices.Equal(again, []string{w.Root}) {
+		t.Fatalf("the sync names %s, want %s", again, w.Root)
+	}
+	Must(boat.Import(Patient, strings.NewReader(DocA(`"n":1`)), ImportOptions{}))
+	if again := boat.MustSync().ImportAgain; again != nil {
+		t.Errorf("the next sync names %s too", again)
+	}
 	if got := string(Must(boat.Get(Patient, "a", "")).Doc); got != DocA(`"n":1`) {
 		t.Errorf("the last import has n 1, and the record is %s", got)
 	}

@@ -1,0 +1,126 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/model/index"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
+)
+
+// A row that is gone from its file may have been mended, and so have got another id, or the file may be only a part of
+// its table. So its record stays, and the result names it. See journal/files-with-two-readings.md.
+
+// A rollCall notes which of the ledger's ids the input has, and which earlier imports were of its table.
+type rollCall struct {
+	present *extsort.Set
+	writer  *extsort.Writer
+	imports map[int]bool // by their numbers in the ledger
+}
+
+// notePresent takes a row that has its final id.
+func (p *plan) notePresent(r *row) error {
+	if !r.past.exists {
+		return nil
+	}
+	for _, e := range r.past.last {
+		if !p.roll.imports[e.number] && (r.isLastOf(&r.past) || p.Table.isNamedAs(e.label.Table)) {
+			p.roll.imports[e.number] = true
+		}
+	}
+	return p.roll.writer.Add(r.id(), nil)
+}
+
+// isNamedAs reports whether two tables are known to have come under one name.
+func (t Table) isNamedAs(other Table) bool {
+	return t.File != 0 && t.File == other.File && t.Version == other.Version && t.Sheet == other.Sheet &&
+		strings.EqualFold(t.Dataset, other.Dataset)
+}
+
+func (p *plan) isOfThisTable(c *heldCommit) bool {
+	return p.roll.imports[c.number] || p.Table.isNamedAs(c.label.Table)
+}
+
+// tableStarts returns, in order, how the ids of this table's earlier rows may start. An input that shares no id with
+// them is a new table, unless its ids are made, as one correction can change all of those.
+func (p *plan) tableStarts() (starts [][]byte) {
+	if len(p.roll.imports) > 0 {
+		return [][]byte{[]byte(p.IDPrefix)}
+	}
+	for _, s := range p.scopes {
+		starts = append(starts, s.under(s.Name), s.under(norm.NFD.String(s.Name)))
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	return slices.CompactFunc(starts, func(a, b []byte) bool { return bytes.HasPrefix(a, b) || bytes.HasPrefix(b, a) })
+}
+
+// findGone comes after all rows are decided.
+func (p *plan) findGone(ctx context.Context) error {
+	present := p.roll.present.Read(nil, nil)
+	defer present.Close()
+	more := present.Next()
+	var gone prolly.Keys
+	visit := func(id, entries []byte) error {
+		for more && bytes.Compare(present.Key(), id) < 0 {
+			more = present.Next()
+		}
+		if more && bytes.Equal(present.Key(), id) {
+			return nil
+		} else if is, err := p.wasInThisTable(ctx, id, entries); err != nil || !is {
+			return err
+		}
+		if gone = append(gone, index.DocKey(nil, id)); len(gone) < maxListed {
+			return nil
+		}
+		defer func() { gone = nil }()
+		return p.listGone(ctx, gone)
+	}
+	for _, start := range p.tableStarts() {
+		if err := p.reader.tree.each(ctx, prolly.Span{Lo: start, Hi: append(start, 0xff)}, visit); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(present.Err(), p.listGone(ctx, gone))
+}
+
+// wasInThisTable reports whether an id's last import stands, and was of this table.
+func (p *plan) wasInThisTable(ctx context.Context, id, entries []byte) (bool, error) {
+	for in := wire.NewReader(entries); in.Len() > 0; { // most ids are of other tables, which this shows quickly
+		n, _, _ := readEntry(&in)
+		if in.Err() != nil {
+			return false, errDamaged
+		} else if p.Table.File == 0 && !p.roll.imports[n] {
+			continue
+		}
+		if c, err := p.reader.held(n); err != nil {
+			return false, err
+		} else if c != nil && p.isOfThisTable(c) {
+			h, err := p.reader.history(ctx, id)
+			return slices.ContainsFunc(h.last, func(e entry) bool { return len(e.print) > 0 && p.isOfThisTable(e.heldCommit) }), err
+		}
+	}
+	return false, nil
+}
+
+// listGone leaves out the records that are known to be deleted. Once the list is full it only counts, and fetches none.
+func (p *plan) listGone(ctx context.Context, keys prolly.Keys) error {
+	if len(p.result.Gone.IDs) == maxListed {
+		p.result.Gone.Count += int64(len(keys))
+		return nil
+	}
+	states, reached, err := p.records.states(op.Within(ctx, newestTimeout), keys)
+	for i, state := range states {
+		if state.Live() || !reached[i] {
+			p.result.Gone.add(index.ID(keys[i]))
+		}
+	}
+	return err
+}

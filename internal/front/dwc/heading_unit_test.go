@@ -1,0 +1,96 @@
+package dwc
+
+import (
+	"fmt"
+	"testing"
+)
+
+// wantInEachTable checks the records of some rows, as a text and as a workbook.
+func wantInEachTable(t *testing.T, rows []string, want ...string) {
+	t.Helper()
+	for file, content := range tablesOf(t, rows...) {
+		got, _ := converted(t, writeFile(t, file, content), Options{})
+		wantRecords(t, got, want...)
+	}
+}
+
+func TestTermsWithUnits(t *testing.T) {
+	for name, c := range map[string][3]string{
+		"erddap": {"decimalLatitude (degrees_north)|decimalLongitude (degrees_east)|eventDate (UTC)|depth (m)", "42.5|-69.5|2021-03-14|5",
+			`"decimalLatitude":42.5,"decimalLongitude":-69.5,"eventDate":"2021-03-14","depth":"5"`},
+		"converted": {"DecimalLongitude [W]|minimumDepthInMeters(ft)", "3.5|100", `"decimalLongitude":-3.5,"minimumDepthInMeters":30.48`},
+		"quantity":  {"organismQuantity (g/m2)|individualCount (1)", "2.5|3", `"organismQuantity":2.5,"organismQuantityType":"g/m2","individualCount":3`},
+		"no_unit":   {"sex (prey)|year (of birth)", "male|2001", `"sex (prey)":"male","year (of birth)":"2001"`},
+		"taken":     {"eventDate|eventDate (UTC)", "2020|2021", `"eventDate":"2020","eventDate (UTC)":"2021"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			wantInEachTable(t, []string{"occurrenceID|" + c[0], "a|" + c[1]}, `{"occurrenceID":"a",`+c[2]+`}`)
+		})
+	}
+	for _, heading := range []string{"decimalLatitude (radians)", "eventDate (start),eventDate (end)", "minimumDepthInMeters (dbar)"} {
+		refused(t, "a.csv", "occurrenceID,"+heading+"\n", Options{}, "what the brackets in")
+	}
+	_, sum := converted(t, writeFile(t, "a.csv", "occurrenceID,latitude (degrees_north)\na,5\n"), Options{})
+	if sum.SuggestedMap["latitude (degrees_north)"] != "decimalLatitude" {
+		t.Errorf("it suggests %v", sum.SuggestedMap)
+	}
+}
+
+func TestTermsWithUnits_OfAFileThatWasImportedWithoutThem(t *testing.T) {
+	const heading = "eventDate (UTC)"
+	old := func(text string) given { return givenCSV(text, heading+"="+heading) }
+	withIDs, without := "occurrenceID,"+heading+"\na,2020\n", "scientificName,"+heading+"\nCod,2020\n"
+	fileCase{want: `[{"eventDate":"2020","occurrenceID":"a"}]`, got: func(t *testing.T) (string, error) {
+		got, err := importAll(t, "0", old(withIDs), givenCSV(withIDs))
+		must(t, err)
+		return "[" + canonical(t, got) + "]", nil
+	}}.check(t)
+	fileCase{want: "1", mayRefuse: true, got: func(t *testing.T) (string, error) {
+		return importAll(t, "#", old(without), givenCSV(without))
+	}}.check(t)
+}
+
+func TestElapsedTime(t *testing.T) {
+	for _, c := range [][3]string{
+		{"days since 2015-01-01", "1985", "2020-06-08"},
+		{"days since 1900-01-01 00:00:00", "44269.5", "2021-03-16T12:00:00Z"},
+		{"seconds since 1970-01-01T00:00:00Z", "1615716000", "2021-03-14T10:00:00Z"},
+		{"seconds since 2020-1-1", "20210314", "2020-08-21T21:58:34Z"},
+		{"hours after 2020-01-01 00:00 -6:00", "-1", "2020-01-01T05:00:00Z"},
+		{"days since 2015-01-01", "2020-06-08", "2020-06-08"},
+	} {
+		want := fmt.Sprintf(`{"occurrenceID":"a","eventDate":%q}`, c[2])
+		wantInEachTable(t, []string{"occurrenceID|eventDate", "|" + c[0], "a|" + c[1]}, want)
+		wantInEachTable(t, []string{"occurrenceID|eventDate (" + c[0] + ")", "a|" + c[1]}, want)
+	}
+	mapped := Options{Map: map[string]string{"days_since_2015-01-01": "eventDate"}}
+	got, _ := converted(t, writeFile(t, "a.csv", "occurrenceID;days_since_2015-01-01\na;1985,25\n"), mapped)
+	wantRecords(t, got, `{"occurrenceID":"a","eventDate":"2020-06-08T06:00:00Z"}`)
+	refused(t, "a.json", `[{"occurrenceID":"a","days_since_2015-01-01":1985}]`, mapped, "never converted")
+	for _, unit := range []string{"months since 1850-01-01", "days since 0001-01-01", "days since 01/02/2015", "days", "days since launch"} {
+		refused(t, "a.csv", "occurrenceID,eventDate\n,"+unit+"\na,1985\n", Options{}, unit)
+	}
+}
+
+func TestMissingCodes(t *testing.T) {
+	const head = "occurrenceID|decimalLatitude|decimalLongitude|individualCount|warp"
+	const none, placed = `"verbatimLatitude":"%[1]s","verbatimLongitude":"%[1]s"`, `"decimalLatitude":%s,"decimalLongitude":%s`
+	for name, c := range map[string][3]string{
+		"in_a_later_count":  {"-9|-9", "-9|1", fmt.Sprintf(none, "-9")},
+		"in_another_column": {"-1|-1", "1|-1", fmt.Sprintf(none, "-1")},
+		"only_one":          {"55.5|-99", "-99|1", `"decimalLatitude":55.5,"verbatimLongitude":"-99"`},
+		"no_code":           {"-9|-9", "1|1", fmt.Sprintf(placed, "-9", "-9")},
+		"real_longitude":    {"55.5|-9", "1|-9", fmt.Sprintf(placed, "55.5", "-9")},
+		"its_own_letters":   {"9S|9W", "-9|1", fmt.Sprintf(placed, "-9", "-9")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for file, content := range tablesOf(t, head, "a|"+c[0]+"||", "b|55|3|"+c[1]) {
+				got, _ := converted(t, writeFile(t, file, content), Options{})
+				wantRecords(t, got[:1], `{"occurrenceID":"a",`+c[2]+`}`)
+			}
+		})
+	}
+	if flaws := EditFlaws(`{"op":"put","doc":{"occurrenceID":"a","decimalLatitude":-9,"decimalLongitude":-9.0}}`); len(flaws) != 1 {
+		t.Errorf("the flaws are %v", flaws)
+	}
+}

@@ -1,0 +1,89 @@
+package dwc
+
+import (
+	"bufio"
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/op"
+)
+
+// A wrapper is an object that has no field of a record, and a list of records, as the answers of OBIS and GBIF have.
+
+// isRecordField is false for Dublin Core's terms, such as type and license, which describe any document.
+func isRecordField(name string) bool {
+	t, ok := terms()[standardName(name)]
+	return ok && t.space != dcSpace
+}
+
+func namesRecord(name string) bool {
+	name = standardName(name)
+	return name == idField || name == "scientificName"
+}
+
+// listsRecords reports whether a JSON value, which may be cut short, is a list in which something has an id or a name.
+func listsRecords(value string) (found bool) {
+	if value == "" || value[0] != '[' {
+		return false
+	}
+	gjson.Parse(value).ForEach(func(_, item gjson.Result) bool {
+		found = item.IsObject() && slices.ContainsFunc(parseObject(nil, item.Raw), func(f field) bool { return namesRecord(f.name) })
+		return !found
+	})
+	return found
+}
+
+// wrappedList returns the member that has the records, if the text starts with a wrapper.
+func wrappedList(in *bufio.Reader) (member string) {
+	head, _ := in.Peek(maxRecord)
+	if value := gjson.ParseBytes(head); value.IsObject() {
+		for _, f := range parseObject(nil, value.Raw) {
+			if isRecordField(f.name) {
+				return ""
+			} else if member == "" && listsRecords(f.value) {
+				member = f.name
+			}
+		}
+	}
+	return member
+}
+
+// startsWrapper reads ahead only if the first bytes have no id or name.
+func (s *source) startsWrapper(start string) bool {
+	if gjson.Get(start, idField).Exists() || gjson.Get(start, "scientificName").Exists() {
+		return false
+	}
+	member := ""
+	s.lookAhead(func(r *bufio.Reader) { member = wrappedList(bufio.NewReaderSize(r, maxRecord)) })
+	return member != ""
+}
+
+// passOver notes a member of a wrapper, such as the total of which the list may be only a page.
+func (t jsonTable) passOver(name, value string, sum *Summary) error {
+	if to := t.rename.mapping[name]; isRecordField(name) || isRecordField(to) || listsRecords(value) {
+		return op.BadInput("beside its list of records it has %q, which would be lost; make them one list of whole records, "+
+			"or give --format ndjson if each line is one record", clip(name, 80))
+	}
+	sum.note(notData, fmt.Sprintf("%s: %q is %s", t.file, clip(name, 80), printable(clip(compact(value), 80))))
+	return nil
+}
+
+// checkIsRecord refuses to make an id for a JSON object that is no record, or that only holds some.
+func checkIsRecord(r row, idColumns []string) error {
+	if slices.ContainsFunc(r.fields, func(f field) bool { return namesRecord(f.name) }) {
+		return nil
+	}
+	var names []string
+	for _, f := range r.fields {
+		if names = append(names, f.name); listsRecords(f.value) && f.name != measurementsField && f.name != "identification" {
+			return op.BadInput("%v: this is no record, but has a list of them in %q; save them by themselves, as with jq -c %q",
+				r.at, clip(f.name, 80), "."+clip(f.name, 80)+"[]")
+		}
+	}
+	if len(idColumns) > 0 || slices.ContainsFunc(names, isRecordField) {
+		return nil
+	}
+	return refuseHeadings(r.at, names)
+}

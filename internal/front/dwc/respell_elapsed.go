@@ -1,0 +1,89 @@
+package dwc
+
+import (
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/spelling"
+)
+
+// A clock is a column of dates whose heading, or the row of units under it, says that its numbers count time.
+type clock struct {
+	column
+	spelling.Elapsed // zero if it can't be read
+}
+
+// countsTime reports whether a unit is one of time, with an origin or without.
+func countsTime(unit string) bool {
+	_, found := spelling.FindElapsed(unit)
+	return found || spelling.IsStep(unit)
+}
+
+func findClocks(cols []column) (clocks []clock) {
+	for _, c := range cols {
+		if c.kind != dated && c.name != "year" {
+			continue
+		}
+		e, found := spelling.FindElapsed(c.units)
+		if !found {
+			e, found = spelling.FindElapsed(c.heading)
+		}
+		_, unit, _ := cutUnit(c.heading)
+		if c.kind != dated {
+			e = spelling.Elapsed{}
+		} else if spelling.IsStep(unit) || spelling.IsStep(trimBrackets(c.units)) {
+			found = true
+		}
+		if found {
+			clocks = append(clocks, clock{c, e})
+		}
+	}
+	return clocks
+}
+
+func trimBrackets(text string) string {
+	if _, unit, found := cutUnit("- " + text); found {
+		return unit
+	}
+	return text
+}
+
+// isCounted reports whether a cell is a number under a clock, and so no date by itself.
+func (s *respeller) isCounted(r *row, c cell) bool {
+	return slices.ContainsFunc(s.clocks, func(k clock) bool { return k.name == r.fields[c.field].name }) && isNumber(c.text)
+}
+
+// readClocks turns a row's counts of time into dates.
+func (s *respeller) readClocks(r *row) error {
+	for _, k := range s.clocks {
+		at := slices.IndexFunc(r.fields, func(f field) bool { return f.name == k.name })
+		if at < 0 {
+			continue
+		}
+		c := cell{at, plain(r.fields[at].value), k.kind}
+		n, isNumber := r.fields.number(k.name)
+		if read := spelling.ReadNumber(c.text); !isNumber && read != (spelling.Number{}) { // as 1985,5
+			mark, err := spelling.Point, error(nil)
+			if read.Ambiguous() {
+				if mark, err = s.decimalMark(r, c); err == nil && mark == 0 {
+					err = refuseNumber(r.quote(c), s.habit(r, c))
+				}
+			}
+			if err != nil {
+				return err
+			}
+			n, isNumber = object{{k.name, read.With(mark)}}.number(k.name)
+		}
+		if !isNumber {
+			continue
+		} else if k.Elapsed == (spelling.Elapsed{}) {
+			return op.BadInput("%v is under %q, which can't be read as days, hours, minutes or seconds since a day after 1582; "+
+				"write the unit like \"days since 2015-01-01\", or convert the column to dates", r.quote(c), k.title())
+		}
+		if date := k.After(n); date != "" {
+			s.sum.noteRead(respeltDate, r.at, k.name, c.text, date)
+			r.change(at, quoted(date))
+		}
+	}
+	return nil
+}
