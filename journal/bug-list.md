@@ -64,14 +64,14 @@ Each group has its worst first.
 |---|---|---|---|---|
 | `correction-at-sea-destroys-hidden-record` | At sea, `delete FILTERS` and `update` of one's own imported rows destroy another member's records that share their ids | edits | [Fixed](bugs/correction-at-sea-destroys-hidden-record.md) | `TestDeletedRow_LeavesWhatLiesUnderIt`, `test/editcheck` |
 | `revert-takes-anothers-import` | Undoing your own import or patch also takes away another member's later import of the same values, for good | edits | [Fixed](bugs/revert-takes-anothers-import.md) | `TestImportThatAgrees`, `TestRescue_LostBase` |
-| `second-table-replaces-first` | A second table with the same ids replaces the first one's rows, and the summary doesn't say so | K1 | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestKnownBugALikeTableIsTakenForACorrection` |
+| `second-table-replaces-first` | A second table with the same ids replaces the first one's rows, and the summary doesn't say so | K1 | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestImport_ListsTheRowsThatItReplaces` |
 | `narrow-sheet-strips-fields` | A sheet of a few columns, imported without `--update`, strips all other fields from your own records | K2 | [Fixed](bugs/narrow-sheet-strips-fields.md) | `TestSheetThatLacksAColumn`, `TestColumnsThatNoRowFills` |
 | `same-correction-twice-cannot-be-undone` | A bulk delete or update that was made twice can't be undone: each `revert` leaves the records to the other | page | [Fixed](bugs/same-correction-twice-cannot-be-undone.md) | `TestUndoBothOfTwoCommits` |
 | `record-hides-its-conflict` | At a pending import, `/api/record` lacks `conflicted` although the record has a conflict, so the page's Save drops a value unasked | page | [Fixed](bugs/record-hides-its-conflict.md) | `TestConflictsOfAPendingImport`, `web/test/unshown.test.js` |
 | `update-ends-unshown-conflict` | `update` ends a conflict whose other value its preview never showed | page | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | `bulk-update-drops-open-deletes` | An `update` of another field, even one that changes nothing, ends every open conflict with a delete among its records | edits | [Fixed](bugs/bulk-update-drops-open-deletes.md) | `TestExactEdits`, `test/editcheck` |
 | `resolve-replaces-unlisted-values` | `resolve` without a root replaces values that have come since the conflict was listed | edits | [Fixed](bugs/resolve-replaces-unlisted-values.md) | `TestResolveRefusesWhatHasComeSince`, `TestResolveRefusesIfTheNoteOfTheListIsDamaged` |
-| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestImport_InAnImageAfterARebootIsNamedByTheNextSync` |
 | `put-removal-vanishes` | A put's removal of a field vanishes if another member sets that field meanwhile | K3 | [Fixed](bugs/put-removal-vanishes.md) | `TestExactEdits`, `test/editcheck` |
 | `revert-brings-back-removed-field` | Undoing a put brings back a field that another member has removed, though the put had not changed it | K6 | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
 | `a-revert-vanishes-beside-a-concurrent-edit` | A revert that only removes a field, or only brings a record back, vanishes beside another member's concurrent edit | edits | [Fixed](bugs/a-revert-vanishes-beside-a-concurrent-edit.md) | `TestUndo/added_field_beside_anothers_value`, `TestUndo/one_of_two_reverts_of_a_delete` |
@@ -117,7 +117,7 @@ Each group has its worst first.
 | `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
 | `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | [Fixed](bugs/haul-takes-wrong-hemisphere-column.md) | `TestHemisphereColumns` |
 | `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | [Fixed](bugs/unknown-hemisphere-is-north-east.md) | `TestHemisphereColumns` |
-| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | [Partly fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes`, `TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords` |
+| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
 | `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | [Fixed](bugs/depth-in-inches-is-metres.md) | `TestUnitsInHeadings` |
 | `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
 | `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | [Fixed](bugs/percent-cell-is-a-hundredth.md) | `TestNumberFormats` |
@@ -530,13 +530,13 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 
 | Id | What goes wrong | State | Test |
 |---|---|---|---|
-| K1 | See `second-table-replaces-first` | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestKnownBugALikeTableIsTakenForACorrection` |
+| K1 | See `second-table-replaces-first` | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestImport_ListsTheRowsThatItReplaces` |
 | K2 | See `narrow-sheet-strips-fields` | [Fixed](bugs/narrow-sheet-strips-fields.md) | `TestSheetThatLacksAColumn`, `TestColumnsThatNoRowFills` |
 | K3 | See `put-removal-vanishes` | [Fixed](bugs/put-removal-vanishes.md) | `TestExactEdits`, `test/editcheck` |
 | K4 | See `update-writes-rounded-cells` | [Fixed](bugs/update-writes-rounded-cells.md) | `TestUpdateColumn/rounded`, `TestUpdateColumn/seconds_cut` |
 | K5 | See `update-drops-meant-edit` | [Fixed](bugs/update-drops-meant-edit.md) | `TestUpdateColumn/zeros_kept_elsewhere` |
 | K6 | See `revert-brings-back-removed-field` | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
-| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestImport_InAnImageAfterARebootIsNamedByTheNextSync` |
 | K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | [Partly fixed](limits-of-recovery.md#a-commit-that-was-given-up-settles-by-way-of-another-boat) | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
 | K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
 | K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | [Open](limits-of-recovery.md#a-tag-lapses-for-a-copy-that-has-never-called) | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
@@ -558,7 +558,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | [Fixed](bugs/table-in-another-folder-left-out.md) | `TestOtherTables`, `TestContainers` |
 | K27 | See `statistics-become-records` | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
 | K28 | See `descriptions-become-a-record` | [Fixed](bugs/descriptions-become-a-record.md) | `TestDescriptions` |
-| K29 | See `split-row-becomes-two-records` | [Partly fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes`, `TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords` |
+| K29 | See `split-row-becomes-two-records` | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
 | K30 | See `depth-at-3-nm-is-converted` | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
 | K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | [Fixed](bugs/count-with-a-point-is-a-fraction.md) | `TestRespellNumbers` |
 | K32 | See `geojson-line-is-dropped` | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/width"
+
 	"tidewater/internal/base/op"
 )
 
@@ -14,10 +16,10 @@ var bracketed = lazyRegexp(`^(.*\S)\s*(?:\(([^()]*)\)|\[([^\[\]]*)\])$`)
 
 // cutUnit returns a heading without the brackets at its end, and what they hold.
 func cutUnit(heading string) (name, unit string, found bool) {
-	if !strings.HasSuffix(heading, ")") && !strings.HasSuffix(heading, "]") {
+	if !strings.ContainsAny(heading, ")]）］") {
 		return heading, "", false
 	}
-	m := bracketed().FindStringSubmatch(heading)
+	m := bracketed().FindStringSubmatch(width.Fold.String(heading))
 	if m == nil {
 		return heading, "", false
 	}
@@ -36,7 +38,8 @@ func termWithUnit(c column) (term column, isUnit bool) {
 	if name = standardName(name); !found || c.mapped || name == idField || terms()[name].name != name && name != "depth" {
 		return column{}, false
 	}
-	term = column{name: name, kind: kindOf(name), heading: c.heading, mapped: true, updates: c.updates, bracketed: unit}
+	term = column{name: name, kind: kindOf(name), heading: width.Fold.String(c.heading), mapped: true, updates: c.updates,
+		bracketed: unit}
 	return term, unit == "" || unit == "1" || unitText().MatchString(unit) || unitFields[name] != "" ||
 		term.isLength() && unitLength(strings.ToLower(unit)) != 0 ||
 		term.kind.axis() != "" && term.kind.axis().Hemisphere(unit) != "" || term.kind == dated && countsTime(unit)
@@ -87,16 +90,23 @@ func withUnitFields(cols []column) []column {
 	return slices.DeleteFunc(slices.Clone(cols), func(c column) bool { return c.bracketed == "" || unitFields[c.name] == "" })
 }
 
-// withUnitsInNames returns how builds up to folder version 10 read a row otherwise: those columns were text under their
-// whole headings.
-func (r *row) withUnitsInNames(formerly map[string]string) (reading object) {
-	for _, f := range r.asLiteral().fields {
-		if heading := formerly[f.name]; heading != "" {
-			reading = append(reading, field{f.name, "null"}, field{heading, quoted(plain(f.value))})
-			if unit := unitFields[f.name]; unit != "" && !r.asLiteral().fields.has(unit) {
-				reading = append(reading, field{unit, "null"})
-			}
+// withUnitsInNames returns how builds up to folder version 10 may have read a row otherwise: those columns were text under
+// their whole headings, and a number that is absent may have been the text NaN.
+func (r *row) withUnitsInNames(formerly map[string]string) []object {
+	var reading, absent object
+	literal := r.asLiteral().fields
+	for name, heading := range formerly {
+		if value := literal.get(name); value != "" {
+			reading = append(reading, field{name, "null"}, field{heading, quoted(plain(value))})
+		} else if kindOf(name).isNumeric() {
+			absent = append(absent, field{heading, `"NaN"`})
+		}
+		if unit := unitFields[name]; unit != "" && r.fields.has(unit) && !literal.has(unit) {
+			reading = append(reading, field{unit, "null"})
 		}
 	}
-	return reading
+	if absent != nil {
+		absent = append(absent, reading...)
+	}
+	return slices.DeleteFunc([]object{reading.sorted(), absent.sorted()}, func(o object) bool { return o == nil })
 }

@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -18,7 +19,7 @@ func TestTermsWithUnits(t *testing.T) {
 	for name, c := range map[string][3]string{
 		"erddap": {"decimalLatitude (degrees_north)|decimalLongitude (degrees_east)|eventDate (UTC)|depth (m)", "42.5|-69.5|2021-03-14|5",
 			`"decimalLatitude":42.5,"decimalLongitude":-69.5,"eventDate":"2021-03-14","depth":"5"`},
-		"converted": {"DecimalLongitude [W]|minimumDepthInMeters(ft)", "3.5|100", `"decimalLongitude":-3.5,"minimumDepthInMeters":30.48`},
+		"converted": {"DecimalLongitude [W]|minimumDepthInMeters（ft）", "3.5|100", `"decimalLongitude":-3.5,"minimumDepthInMeters":30.48`},
 		"quantity":  {"organismQuantity (g/m2)|individualCount (1)", "2.5|3", `"organismQuantity":2.5,"organismQuantityType":"g/m2","individualCount":3`},
 		"no_unit":   {"sex (prey)|year (of birth)", "male|2001", `"sex (prey)":"male","year (of birth)":"2001"`},
 		"taken":     {"eventDate|eventDate (UTC)", "2020|2021", `"eventDate":"2020","eventDate (UTC)":"2021"`},
@@ -38,8 +39,8 @@ func TestTermsWithUnits(t *testing.T) {
 
 func TestTermsWithUnits_OfAFileThatWasImportedWithoutThem(t *testing.T) {
 	const heading = "eventDate (UTC)"
-	old := func(text string) given { return givenCSV(text, heading+"="+heading) }
-	withIDs, without := "occurrenceID,"+heading+"\na,2020\n", "scientificName,"+heading+"\nCod,2020\n"
+	old := func(text string) given { return givenCSV(text, heading+"="+heading, "year (1)=year (1)") }
+	withIDs, without := "occurrenceID,"+heading+",year (1)\na,2020,NaN\n", "scientificName,"+heading+",year (1)\nCod,2020,NaN\n"
 	fileCase{want: `[{"eventDate":"2020","occurrenceID":"a"}]`, got: func(t *testing.T) (string, error) {
 		got, err := importAll(t, "0", old(withIDs), givenCSV(withIDs))
 		must(t, err)
@@ -66,6 +67,8 @@ func TestElapsedTime(t *testing.T) {
 	mapped := Options{Map: map[string]string{"days_since_2015-01-01": "eventDate"}}
 	got, _ := converted(t, writeFile(t, "a.csv", "occurrenceID;days_since_2015-01-01\na;1985,25\n"), mapped)
 	wantRecords(t, got, `{"occurrenceID":"a","eventDate":"2020-06-08T06:00:00Z"}`)
+	got, _ = converted(t, writeFile(t, "a.csv", "occurrenceID;days_since_2015-01-01\na;1.985\nb;2,5\n"), mapped)
+	wantRecords(t, got[:1], `{"occurrenceID":"a","eventDate":"2020-06-08"}`)
 	refused(t, "a.json", `[{"occurrenceID":"a","days_since_2015-01-01":1985}]`, mapped, "never converted")
 	for _, unit := range []string{"months since 1850-01-01", "days since 0001-01-01", "days since 01/02/2015", "days", "days since launch"} {
 		refused(t, "a.csv", "occurrenceID,eventDate\n,"+unit+"\na,1985\n", Options{}, unit)
@@ -78,13 +81,14 @@ func TestMissingCodes(t *testing.T) {
 	for name, c := range map[string][3]string{
 		"in_a_later_count":  {"-9|-9", "-9|1", fmt.Sprintf(none, "-9")},
 		"in_another_column": {"-1|-1", "1|-1", fmt.Sprintf(none, "-1")},
-		"only_one":          {"55.5|-99", "-99|1", `"decimalLatitude":55.5,"verbatimLongitude":"-99"`},
+		"typeset":           {"−9|−9.0", "−9|1", `"verbatimLatitude":"−9","verbatimLongitude":"−9.0"`},
+		"only_one":          {"55.5|-99", "1|-99", `"decimalLatitude":55.5,"verbatimLongitude":"-99"`},
 		"no_code":           {"-9|-9", "1|1", fmt.Sprintf(placed, "-9", "-9")},
-		"real_longitude":    {"55.5|-9", "1|-9", fmt.Sprintf(placed, "55.5", "-9")},
+		"real_longitude":    {"55.5|-9", "1|-9\nc|55|3|1|-2.5", fmt.Sprintf(placed, "55.5", "-9")},
 		"its_own_letters":   {"9S|9W", "-9|1", fmt.Sprintf(placed, "-9", "-9")},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for file, content := range tablesOf(t, head, "a|"+c[0]+"||", "b|55|3|"+c[1]) {
+			for file, content := range tablesOf(t, strings.Fields(head+" a|"+c[0]+"|| b|55|3|"+c[1])...) {
 				got, _ := converted(t, writeFile(t, file, content), Options{})
 				wantRecords(t, got[:1], `{"occurrenceID":"a",`+c[2]+`}`)
 			}

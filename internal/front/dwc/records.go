@@ -235,7 +235,7 @@ func (rw *recordWriter) mark(r row, is identity, oldestID string) {
 		was(fields)
 	}
 	if len(rw.formerly) > 0 {
-		if fields := r.withUnitsInNames(rw.formerly); len(fields) > 0 {
+		for _, fields := range r.withUnitsInNames(rw.formerly) {
 			was(fields)
 		}
 	}

@@ -274,7 +274,9 @@ func (s *respeller) observe(r *row) (err error) {
 		case numeric, whole, quantity, numberText:
 			err = s.observeNumber(r, c)
 		case dated:
-			if !s.isCounted(r, c) {
+			if s.isCounted(r, c) {
+				err = s.observeNumber(r, cell{c.field, c.text, numeric})
+			} else {
 				err = s.observeDate(r, c)
 			}
 		}

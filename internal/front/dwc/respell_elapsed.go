@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"slices"
+	"strconv"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/spelling"
@@ -50,31 +51,26 @@ func trimBrackets(text string) string {
 
 // isCounted reports whether a cell is a number under a clock, and so no date by itself.
 func (s *respeller) isCounted(r *row, c cell) bool {
-	return slices.ContainsFunc(s.clocks, func(k clock) bool { return k.name == r.fields[c.field].name }) && isNumber(c.text)
+	return slices.ContainsFunc(s.clocks, func(k clock) bool { return k.name == r.fields[c.field].name }) &&
+		spelling.ReadNumber(c.text) != spelling.Number{}
 }
 
 // readClocks turns a row's counts of time into dates.
 func (s *respeller) readClocks(r *row) error {
 	for _, k := range s.clocks {
 		at := slices.IndexFunc(r.fields, func(f field) bool { return f.name == k.name })
-		if at < 0 {
+		if at < 0 || r.fields[at].value == "" {
 			continue
 		}
-		c := cell{at, plain(r.fields[at].value), k.kind}
-		n, isNumber := r.fields.number(k.name)
-		if read := spelling.ReadNumber(c.text); !isNumber && read != (spelling.Number{}) { // as 1985,5
-			mark, err := spelling.Point, error(nil)
-			if read.Ambiguous() {
-				if mark, err = s.decimalMark(r, c); err == nil && mark == 0 {
-					err = refuseNumber(r.quote(c), s.habit(r, c))
-				}
-			}
-			if err != nil {
+		c, value := cell{at, plain(r.fields[at].value), numeric}, r.fields[at].value
+		if value[0] == '"' && s.isCounted(r, c) {
+			var err error
+			if value, err = s.readNumber(r, c); err != nil {
 				return err
 			}
-			n, isNumber = object{{k.name, read.With(mark)}}.number(k.name)
 		}
-		if !isNumber {
+		n, err := strconv.ParseFloat(value, 64)
+		if err != nil {
 			continue
 		} else if k.Elapsed == (spelling.Elapsed{}) {
 			return op.BadInput("%v is under %q, which can't be read as days, hours, minutes or seconds since a day after 1582; "+

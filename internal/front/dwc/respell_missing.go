@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,17 +12,28 @@ import (
 // Some tables write a number such as -9 for whatever is missing. That is in range for a coordinate, so only the rest of
 // the table tells it from one.
 
-// missingCodes has the numbers that a table shows to be such codes, of those that may be.
+// missingCodes finds the numbers that a table shows to be such codes: those under a term that is never negative, and
+// the only negative number of a column.
 type missingCodes struct {
-	elsewhere  map[float64]bool // in any column that is not of a position
-	impossible map[float64]bool // under a term that is never negative
-	paired     map[float64]bool // as both coordinates of a row
+	shown map[float64]bool
+	only  map[string]float64 // by column; 0 if it has several, or one that is no code
+}
+
+// negative spells a cell plainly if it is a negative number, and else returns "".
+func negative(text string) string {
+	if !strings.HasPrefix(text, "-") && !strings.HasPrefix(text, "−") && !strings.HasPrefix(text, "–") {
+		return ""
+	} else if whole, _, _ := spelling.Plain(text); whole != "" {
+		return text
+	}
+	n := spelling.ReadNumber(text)
+	return cmp.Or(n.WithPoint, n.WithComma)
 }
 
 // asCode returns a cell that is written as codes are, as a negative whole number or with only nines, or else 0.
 func asCode(text string) (n float64, nines bool) {
-	whole, fraction, _ := spelling.Plain(text)
-	if !strings.HasPrefix(text, "-") || whole == "" {
+	whole, fraction, _ := spelling.Plain(negative(text))
+	if whole == "" {
 		return 0, false
 	}
 	fraction = strings.TrimRight(fraction, "0")
@@ -47,15 +59,19 @@ func codesIn(r *row) (both [2]float64) {
 }
 
 func (m *missingCodes) observe(r row) error {
-	if both := codesIn(&r); both[0] == both[1] {
-		m.paired[both[0]] = true
-	}
 	for _, f := range r.fields {
-		if n, _ := asCode(plain(f.value)); n != 0 {
-			group, role := groupOf(f.name)
-			m.elsewhere[n] = m.elsewhere[n] || group != placeGroup || role == qualifies
-			m.impossible[n] = m.impossible[n] || kindOf(f.name) == whole || f.name == uncertaintyField
+		text := plain(f.value)
+		if group, role := groupOf(f.name); negative(text) == "" || group == placeGroup && role != qualifies {
+			continue
 		}
+		n, _ := asCode(text)
+		if kindOf(f.name) == whole {
+			m.shown[n] = true
+		}
+		if only, seen := m.only[f.name]; seen && only != n {
+			n = 0
+		}
+		m.only[f.name] = n
 	}
 	return nil
 }
@@ -67,11 +83,14 @@ func (s *respeller) findMissing(r *row) (missing [2]bool, err error) {
 		return missing, nil
 	}
 	if s.codes == nil {
-		s.codes = &missingCodes{map[float64]bool{}, map[float64]bool{}, map[float64]bool{}}
+		s.codes = &missingCodes{map[float64]bool{}, map[string]float64{}}
 		err = s.literal.each(new(Summary), s.codes.observe)
+		for _, n := range s.codes.only {
+			s.codes.shown[n] = true
+		}
 	}
 	for i, n := range both {
-		missing[i] = s.codes.impossible[n] || s.codes.paired[n] && s.codes.elsewhere[n]
+		missing[i] = n != 0 && s.codes.shown[n]
 	}
 	return missing, err
 }

@@ -56,7 +56,7 @@ const firstGregorianYear = 1583
 // FindElapsed reports whether a text says that numbers count time from an origin. The Elapsed is zero if its unit or its
 // origin has no one meaning.
 func FindElapsed(text string) (e Elapsed, found bool) {
-	m := elapsedText().FindStringSubmatch(text)
+	m := elapsedText().FindStringSubmatch(fold(text))
 	if m == nil || stepOf(m[1]) == 0 && !strings.Contains(strings.ToLower(m[2]), "since") {
 		return e, false
 	}
