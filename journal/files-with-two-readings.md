@@ -46,7 +46,7 @@ The test of how well cells fit their columns is deleted, with the count of how o
 | Rule | |
 |---|---|
 | Refuse lines that add up to a row | Misses a split row that is also short, which the old test caught |
-| Refuse any two lines that fit in a row | Also refused `h3,Cod,,2020-05-05` before a line of one cell, and would refuse most sparse logs |
+| Refuse any two lines that fit in a row | Would refuse most sparse logs, such as `h5,Cod,,2020-05-05` before `h6,Cod` |
 | That, unless they fall short and the first ends in a number or a date (chosen) | Sound files with very short rows that end in text are refused |
 
 ## Wrappers
