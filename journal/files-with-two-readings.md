@@ -51,7 +51,7 @@ The test of how well cells fit their columns is deleted, with the count of how o
 
 ## Wrappers
 A list of names such as `results` would miss the next API. An object is a wrapper if it has no Darwin Core term, and a list in which
-something has an id or a name. A term beside the list, or a second such list, would be lost, so it is refused.
+something has an id, a name, a place or a date. A term beside the list, or a second such list, would be lost, so it is refused.
 
 ## Units in headings
 Such a column is treated as if it were mapped, so units, joins and checks need nothing new. That changes a made id that hashes it.
@@ -62,7 +62,7 @@ Such a column is treated as if it were mapped, so units, joins and checks need n
 | New ids (chosen) | The row carries its old reading, so the same member's earlier import is refused as a double, or mended if the ids are its own. Another member's is not noticed |
 
 `days since` follows section 4.4 of the CF conventions. An origin before 1583 is refused, as CF's calendar is Julian there and many
-writers' is not. A table can't state another calendar. Wrong guess: that `1.985` under such a unit has one reading. It now goes through the reader of numbers.
+writers' is not. So is a unit that names another calendar. Wrong guess: that `1.985` under such a unit has one reading. It now goes through the reader of numbers.
 
 ## Codes for what is missing
 A list of codes would take -9 from a real haul off Ireland. So the table must show the code itself, and the coordinate stays as a verbatim one.

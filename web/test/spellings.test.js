@@ -43,3 +43,17 @@ test("the advice on a refused import names the page's options", { skip }, async 
   const datasets = ['1 --replace', 'b:1 --replace'].map(id => JSON.parse(station.run(['get', id])).datasetID);
   assert.deepEqual(datasets, ['A', 'B']);
 });
+
+test('an import names the records that it replaces, and those that are gone from its file', { skip }, async t => {
+  const { station, open } = await shore(t);
+  const table = rows => `occurrenceID,scientificName,individualCount\n${rows}`;
+  station.run(['import', '-', '--format', 'csv'], table('kept,Abra,1\nmended,Abra,2\nlost,Abra,3\n'));
+  await station.serve();
+  const page = await open(station.url, laptop);
+  await press(page, 'Import');
+  const buffer = Buffer.from(table('kept,Abra,1\nmended,Abra,4\n'));
+  await page.locator('[name=file]').setInputFiles({ name: 'log.csv', mimeType: 'text/csv', buffer });
+  await shows(page, '#preview details[open]', /that the file lacks.*"lost"/s);
+  await press(page, 'Import these records');
+  await shows(page, '#notice', /1 record gone from the file but kept, such as “lost”.*it replaces 1 record/);
+});

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"tidewater"
 )
 
 // wantInEachTable checks the records of some rows, as a text and as a workbook.
@@ -58,6 +60,7 @@ func TestElapsedTime(t *testing.T) {
 		{"seconds since 1970-01-01T00:00:00Z", "1615716000", "2021-03-14T10:00:00Z"},
 		{"seconds since 2020-1-1", "20210314", "2020-08-21T21:58:34Z"},
 		{"hours after 2020-01-01 00:00 -6:00", "-1", "2020-01-01T05:00:00Z"},
+		{"days since 2015-01-01", "-999", "-999"},
 		{"days since 2015-01-01", "2020-06-08", "2020-06-08"},
 	} {
 		want := fmt.Sprintf(`{"occurrenceID":"a","eventDate":%q}`, c[2])
@@ -70,7 +73,8 @@ func TestElapsedTime(t *testing.T) {
 	got, _ = converted(t, writeFile(t, "a.csv", "occurrenceID;days_since_2015-01-01\na;1.985\nb;2,5\n"), mapped)
 	wantRecords(t, got[:1], `{"occurrenceID":"a","eventDate":"2020-06-08"}`)
 	refused(t, "a.json", `[{"occurrenceID":"a","days_since_2015-01-01":1985}]`, mapped, "never converted")
-	for _, unit := range []string{"months since 1850-01-01", "days since 0001-01-01", "days since 01/02/2015", "days", "days since launch"} {
+	for _, unit := range []string{"months since 1850-01-01", "days since 0001-01-01", "days since 01/02/2015", "days",
+		"days since launch", "days since 2015-01-01 (noleap)"} {
 		refused(t, "a.csv", "occurrenceID,eventDate\n,"+unit+"\na,1985\n", Options{}, unit)
 	}
 }
@@ -97,4 +101,18 @@ func TestMissingCodes(t *testing.T) {
 	if flaws := EditFlaws(`{"op":"put","doc":{"occurrenceID":"a","decimalLatitude":-9,"decimalLongitude":-9.0}}`); len(flaws) != 1 {
 		t.Errorf("the flaws are %v", flaws)
 	}
+}
+
+// The record stands for another member's import, which is in no ledger here either.
+func TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubled(t *testing.T) {
+	expectBugs(t, map[string]fileCase{"in_no_ledger": {want: "1", wrong: "2", mayRefuse: true, got: func(t *testing.T) (string, error) {
+		const text = "scientificName,eventDate (UTC)\nCod,2020\n"
+		p := newPeer(t)
+		old, _ := converted(t, writeFile(t, "log.csv", text), Options{Map: map[string]string{"eventDate (UTC)": "eventDate (UTC)"}})
+		_, err := p.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":`+old[0]+"}"), tidewater.CommitOptions{})
+		must(t, err)
+		err = givenCSV(text).into(t, p)
+		lines, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{})
+		return fmt.Sprint(strings.Count(lines, "\n")), err
+	}}})
 }

@@ -23,13 +23,16 @@ func namesRecord(name string) bool {
 	return name == idField || name == "scientificName"
 }
 
-// listsRecords reports whether a JSON value, which may be cut short, is a list in which something has an id or a name.
+// listsRecords reports whether a JSON value, which may be cut short, is a list in which something has an id, a name, a
+// place or a date.
 func listsRecords(value string) (found bool) {
 	if value == "" || value[0] != '[' {
 		return false
 	}
 	gjson.Parse(value).ForEach(func(_, item gjson.Result) bool {
-		found = item.IsObject() && slices.ContainsFunc(parseObject(nil, item.Raw), func(f field) bool { return namesRecord(f.name) })
+		found = item.IsObject() && slices.ContainsFunc(parseObject(nil, item.Raw), func(f field) bool {
+			return namesRecord(f.name) || column{name: f.name}.isSought()
+		})
 		return !found
 	})
 	return found

@@ -31,6 +31,7 @@ func TestWrappers(t *testing.T) {
 		{"a.ndjson", page + page, `has a list of them in "results"`},
 		{"a.json", "[" + page + "]", `has a list of them in "results"`},
 		{"a.json", `{"eventID":"h1","occurrences":` + list + `}`, `has a list of them in "occurrences"`},
+		{"a.json", `{"datasetID":"x","results":[{"decimalLatitude":5}]}`, `has a list of them in "results"`},
 		{"a.json", `{"fish":` + list + `,"birds":` + list + `}`, `it has "birds"`},
 		{"a.json", `{"total":0,"results":[]}`, "no column is occurrenceID"},
 		{"a.json", `{"data":{"results":` + list + `}}`, "no column is occurrenceID"},

@@ -76,7 +76,13 @@ func (s *respeller) readClocks(r *row) error {
 			return op.BadInput("%v is under %q, which can't be read as days, hours, minutes or seconds since a day after 1582; "+
 				"write the unit like \"days since 2015-01-01\", or convert the column to dates", r.quote(c), k.title())
 		}
-		if date := k.After(n); date != "" {
+		missing := false
+		if code, nines := asCode(c.text); nines {
+			if missing, err = s.isMissing(code); err != nil {
+				return err
+			}
+		}
+		if date := k.After(n); date != "" && !missing { // or else it stays, as a flaw
 			s.sum.noteRead(respeltDate, r.at, k.name, c.text, date)
 			r.change(at, quoted(date))
 		}

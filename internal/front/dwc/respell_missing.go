@@ -38,21 +38,21 @@ func asCode(text string) (n float64, nines bool) {
 	}
 	fraction = strings.TrimRight(fraction, "0")
 	nines = strings.Trim(whole+fraction, "9") == ""
-	if n, _ = strconv.ParseFloat("-"+whole+"."+fraction, 64); n < -180 || fraction != "" && !nines {
+	if n, _ = strconv.ParseFloat("-"+whole+"."+fraction, 64); !nines && (n < -180 || fraction != "") {
 		return 0, false
 	}
 	return n, nines
 }
 
-// codesIn returns what a row's latitude and longitude may be codes for. One that is not all nines is so only in both.
-func codesIn(r *row) (both [2]float64) {
-	cells := r.coordinates()
+// codesIn returns what a row's latitude and longitude may be codes for. One that is not all nines is so only in both,
+// and one that is out of range is a flaw anyway.
+func codesIn(cells [2]coordinate) (both [2]float64) {
 	lat, latNines := asCode(cells[0].text)
 	lon, lonNines := asCode(cells[1].text)
-	if latNines || lat == lon {
+	if (latNines || lat == lon) && lat >= -90 {
 		both[0] = lat
 	}
-	if lonNines || lat == lon {
+	if (lonNines || lat == lon) && lon >= -180 {
 		both[1] = lon
 	}
 	return both
@@ -76,11 +76,10 @@ func (m *missingCodes) observe(r row) error {
 	return nil
 }
 
-// findMissing says which of a row's coordinates are codes. The first that may be has the whole table read.
-func (s *respeller) findMissing(r *row) (missing [2]bool, err error) {
-	both := codesIn(r)
-	if both == [2]float64{} || r.header.exported || s.update {
-		return missing, nil
+// isMissing reports whether a number that may be a code is one. The first has the whole table read.
+func (s *respeller) isMissing(n float64) (_ bool, err error) {
+	if n == 0 || s.header.exported || s.update {
+		return false, nil
 	}
 	if s.codes == nil {
 		s.codes = &missingCodes{map[float64]bool{}, map[string]float64{}}
@@ -89,29 +88,26 @@ func (s *respeller) findMissing(r *row) (missing [2]bool, err error) {
 			s.codes.shown[n] = true
 		}
 	}
-	for i, n := range both {
-		missing[i] = n != 0 && s.codes.shown[n]
-	}
-	return missing, err
+	return s.codes.shown[n], err
 }
 
 // dropMissing takes such coordinates out of a row. As one may be real after all, it stays as the verbatim one.
 func (s *respeller) dropMissing(r *row) error {
-	missing, err := s.findMissing(r)
-	if missing == [2]bool{} {
-		return err
-	}
-	for i, c := range r.coordinates() {
-		if !missing[i] {
+	both := r.coordinates()
+	for i, code := range codesIn(both) {
+		if missing, err := s.isMissing(code); err != nil {
+			return err
+		} else if !missing {
 			continue
 		}
+		c := both[i]
 		name := r.fields[c.field].name
 		s.sum.noteAt(missingCode, r.at, name, c.text)
 		if verbatim := strings.Replace(name, "decimal", "verbatim", 1); !r.fields.has(verbatim) {
 			r.amended = append(r.amended, field{verbatim, quoted(c.text)})
 		}
 		r.change(c.field, "")
+		r.cells = slices.DeleteFunc(r.cells, func(other cell) bool { return other.field == c.field })
 	}
-	r.cells = slices.DeleteFunc(r.cells, func(c cell) bool { return r.fields[c.field].value == "" && c.kind.axis() != "" })
-	return err
+	return nil
 }

@@ -21,7 +21,8 @@ var (
 	elapsedText = sync.OnceValue(func() *regexp.Regexp {
 		return regexp.MustCompile(`(?i)(\pL+)[ _]*([ _](?:since|after|from|ref)[ _]|@)([^()\[\]]*)`)
 	})
-	originText = sync.OnceValue(func() *regexp.Regexp {
+	otherCalendar = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)leap|36\d_day|julian`) })
+	originText    = sync.OnceValue(func() *regexp.Regexp {
 		return regexp.MustCompile(`(?i)^(\d{4})-(\d\d?)-(\d\d?)(?:[T ]+(\d\d?)(?::(\d\d?)(?::(\d\d?)(\.\d*)?)?)?)?` +
 			` *(?:Z|UTC|GMT)? *(?:([+-]?)(\d\d?):?(\d\d)?)?$`)
 	})
@@ -61,7 +62,7 @@ func FindElapsed(text string) (e Elapsed, found bool) {
 		return e, false
 	}
 	parts := originText().FindStringSubmatch(strings.TrimSpace(strings.ReplaceAll(m[3], "_", " ")))
-	if parts == nil || stepOf(m[1]) == 0 {
+	if parts == nil || stepOf(m[1]) == 0 || otherCalendar().MatchString(text) {
 		return e, true
 	}
 	n := func(i int) int { n, _ := strconv.Atoi(parts[i]); return n }
