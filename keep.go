@@ -26,7 +26,8 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return KeepResult{}, err
 	}
-	if err := p.checkFilter(ctx, p.core.DB.Head(), f, nil); err != nil {
+	notes, err := p.checkFilter(ctx, p.core.DB.Head(), f, nil)
+	if err != nil {
 		return KeepResult{}, err
 	}
 	tally, stale := credit.Tally{}, p.stale("")
@@ -40,8 +41,9 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err := finder.Note(noting, tally); err != nil {
 		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
 	}
+	notes = append(notes, p.noteUnclassified(ctx, version, f)...)
 	named, err := p.core.DB.Name(ctx, version)
-	return KeepResult{Root: named.Hash.String(), Records: records, Stale: stale}, err
+	return KeepResult{Root: named.Hash.String(), Records: records, Stale: stale, Unjudged: notes}, err
 }
 
 // Release implements DB.
