@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -25,6 +26,7 @@ func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairRe
 		return result, err
 	}
 	op.Report(ctx, op.Progress{Stage: "fetching what is missing"})
+	strayErr := p.core.DB.TakeInStrays(ctx)
 	err = recovery.Repair(ctx, p.core.DB, recovery.RepairOptions{GiveUp: o.GiveUp})
 	if result.Lost = p.core.Lost(); err == nil && p.core.IsStation() {
 		err = p.core.WithStation(func(s *station.Station) error { return s.Custody().Repair(ctx) })
@@ -35,6 +37,7 @@ func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairRe
 	if err == nil {
 		err = p.core.RepairOwn(ctx)
 	}
+	err = cmp.Or(err, strayErr)
 	result.Whole = err == nil
 	return result, err
 }

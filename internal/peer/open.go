@@ -139,7 +139,10 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.renewStamp()
 	}
 	p.Importer = importer.New(p.DB)
-	if len(p.Store.Lost()) > 0 { // the head may have gone back to before some commits
+	if err := p.DB.TakeInStrays(atlas.Offline(p.Ctx)); err != nil { // sync and repair try again, and fail
+		p.Log.Warn("this folder may lack some of its saved commits", "error", err)
+	}
+	if len(p.Store.Lost()) > 0 || p.DB.HasUnlistedSpares() { // the head may have gone back to before some commits
 		if err := p.DB.UseSpares(p.Ctx, false); err != nil {
 			p.Log.Warn("the spares of pending commits could not be used; run repair", "error", err)
 		}

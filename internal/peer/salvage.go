@@ -56,6 +56,9 @@ func SalvageEdits(ctx context.Context, dir string, o Options, w io.Writer) (err 
 		return err
 	}
 	defer db.Close()
+	if err := db.TakeInStrays(ctx); err != nil {
+		log.Warn("the file may lack some of this folder's saved commits", "error", err)
+	}
 	if err := db.UseSpares(ctx, false); err != nil {
 		log.Warn("the spares of pending commits could not be used", "error", err)
 	}

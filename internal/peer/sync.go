@@ -112,6 +112,9 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	}
 	result, err := p.RunSync(ctx, o, false)
 	if err == nil {
+		if !o.unread {
+			err = p.DB.TakeInStrays(ctx) // the new root may have the commits that they lacked
+		}
 		result.Lost = p.Lost()
 	} else if _, stranded := recovery.Stranded(p.Ctx, p.DB); stranded {
 		err = fmt.Errorf("%w; %v", err, recovery.ErrStranded)
@@ -140,6 +143,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		return result, err
 	}
 	defer end()
+	_ = p.DB.TakeInStrays(ctx) // the other commits don't wait for those, and Sync tells of them
 	if !p.IsStation() {
 		defer func() { _ = p.Store.Sync() }() // for the notes of what was sent, which only a repair needs
 	}

@@ -20,6 +20,7 @@ import (
 // script of one-record commits thus costs as little to store and send as one
 // large commit.
 const (
+	journalName      = "commits"
 	smallCommitBytes = 128 << 10
 	blockBytes       = 4 << 20
 )
@@ -111,15 +112,29 @@ func (o *openRun) with(entry journalEntry) (*openRun, error) {
 
 // replayJournal opens the journal, and adds its commits to the head.
 func (db *DB) replayJournal(ctx context.Context) error {
-	journal, entries, err := db.store.Journal("commits")
+	journal, entries, err := db.store.Journal(journalName)
 	if err != nil {
 		return err
 	}
 	db.journal = journal
-	var open *openRun
-	failed := false
-	for entries = ownEntries(entries); len(entries) > 0; entries = entries[1:] {
-		entry, err := decodeJournalEntry(entries[0])
+	open, rest, failed := db.readOpenRun(entries)
+	if open != nil {
+		err = db.reopenRun(ctx, open)
+	}
+	if err == nil && len(rest) > 0 {
+		err = db.replayDamagedJournal(ctx, rest)
+	}
+	if err == nil && failed {
+		_ = db.seal() // or else the next commit does, as the failed one has ended its writer
+	}
+	return err
+}
+
+// readOpenRun returns a journal's commits up to the first that is lost, and the entries from that one on.
+// It leaves out a last commit that is known to have failed.
+func (db *DB) readOpenRun(entries [][]byte) (open *openRun, rest [][]byte, failed bool) {
+	for rest = ownEntries(entries); len(rest) > 0; rest = rest[1:] {
+		entry, err := decodeJournalEntry(rest[0])
 		if err != nil {
 			break
 		}
@@ -127,20 +142,11 @@ func (db *DB) replayJournal(ctx context.Context) error {
 		if err != nil {
 			break
 		}
-		if failed = len(entries) == 1 && db.continuity.hasFailed(next.info.LastTip()); !failed {
+		if failed = len(rest) == 1 && db.continuity.hasFailed(next.info.LastTip()); !failed {
 			open = next
 		}
 	}
-	if open != nil {
-		err = db.reopenRun(ctx, open)
-	}
-	if err == nil && len(entries) > 0 {
-		err = db.replayDamagedJournal(ctx, entries)
-	}
-	if err == nil && failed {
-		_ = db.seal() // or else the next commit does, as the failed one has ended its writer
-	}
-	return err
+	return open, rest, failed
 }
 
 // ownEntries takes for lost each entry whose writer and number don't follow from the first's, and leaves those at the
@@ -329,7 +335,7 @@ func (db *DB) seal() error {
 	defer db.Work()()
 	if db.open != nil {
 		var b chunk.Batch
-		if err := db.putOpen(&b, db.open); err != nil {
+		if _, err := db.putOpen(&b, db.open); err != nil {
 			return err
 		}
 		if err := db.save(&b, db.state); err != nil {
@@ -360,7 +366,7 @@ func (db *DB) sealToSend(ctx context.Context) (Holdings, error) {
 	}
 	err := db.store.InMemory(func() error {
 		var b chunk.Batch
-		if err := db.putOpen(&b, db.open); err != nil {
+		if _, err := db.putOpen(&b, db.open); err != nil {
 			return err
 		}
 		return db.store.Apply(&b)
@@ -372,16 +378,16 @@ func (db *DB) sealToSend(ctx context.Context) (Holdings, error) {
 }
 
 // putOpen stores a journal's commits as a run, and shelves it as part of b.
-func (db *DB) putOpen(b *chunk.Batch, open *openRun) error {
+func (db *DB) putOpen(b *chunk.Batch, open *openRun) (history.Info, error) {
 	if db.cfg.Salvage {
-		return errors.New("commits can't be signed without the folder's identity")
+		return history.Info{}, errors.New("commits can't be signed without the folder's identity")
 	}
 	run := open.run
 	if len(open.edits) > 0 {
 		block := chunk.New(editblock.Encode(open.edits))
 		run.Blocks = []chunk.Hash{block.Hash}
 		if err := db.store.PutInReserve(block); err != nil {
-			return err
+			return history.Info{}, err
 		}
 	}
 	return db.putRun(b, &run, open.hashes)
@@ -393,12 +399,12 @@ func (db *DB) putBlock(encoded []byte) (chunk.Hash, error) {
 }
 
 // putRun signs and stores a run whose blocks are stored, and shelves it as part of b.
-func (db *DB) putRun(b *chunk.Batch, run *history.Run, commits []chunk.Hash) error {
+func (db *DB) putRun(b *chunk.Batch, run *history.Run, commits []chunk.Hash) (history.Info, error) {
 	c := run.Sign(db.cfg.Signer)
 	info := history.NewInfo(c.Hash, run, commits)
 	if !db.runIndex.Has(info) { // a journal can be sealed twice
 		NoteUnsent(b, info)
 	}
 	db.runIndex.Add(b, info)
-	return db.store.PutInReserve(c)
+	return info, db.store.PutInReserve(c)
 }

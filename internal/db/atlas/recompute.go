@@ -27,7 +27,7 @@ func (db *DB) RequestRecompute(ctx context.Context) error {
 	}
 	run.Tip = run.CommitHash(run.Writer(), 0, run.Prev, new(history.EditDigest).Sum())
 	var b chunk.Batch
-	if err := db.putRun(&b, &run, []chunk.Hash{run.Tip}); err != nil {
+	if _, err := db.putRun(&b, &run, []chunk.Hash{run.Tip}); err != nil {
 		return err
 	}
 	next.Head = next.Head.With(history.Tip{Writer: run.Writer(), Seq: 1, Hash: run.Tip})

@@ -81,6 +81,12 @@ func (db *DB) restore(run history.Info) (spareIsIntact bool, err error) {
 	return db.store.ReadSpare(spareName(run), db.store.PutInReserve)
 }
 
+// HasUnlistedSpares reports whether a spare is of a run that the store has never had, or has forgotten.
+func (db *DB) HasUnlistedSpares() bool {
+	names, _ := db.store.Spares() // UseSpares could not list them either
+	return slices.ContainsFunc(names, func(name string) bool { run, ok := runOfSpare(name); return ok && !db.runIndex.Has(run) })
+}
+
 // UseSpares brings back what the store has lost of the commits aboard: their chunks, their runs' listings, and their
 // place in the head. With check it reads every spare, and writes again those that are damaged.
 func (db *DB) UseSpares(ctx context.Context, check bool) error {
@@ -130,14 +136,15 @@ func (db *DB) holdsRun(ctx context.Context, run history.Info) bool {
 }
 
 // adopt lists runs that are in the store, and takes them on as a swap does, unless the head holds them.
-func (db *DB) adopt(ctx context.Context, found []history.Info) error {
+// It takes on the given tips in any case.
+func (db *DB) adopt(ctx context.Context, found []history.Info, tips ...history.Tip) error {
 	runs, err := db.checkRuns(ctx, found, func(context.Context, history.Info) error { return nil })
 	if err != nil {
 		return err
 	}
 	head := db.Head()
 	held := history.NewPast(ctx, db.store, head) // if its log is lost too, all are carried
-	tips := slices.DeleteFunc(history.LastTips(runs), func(t history.Tip) bool { return held.Seq(t.Writer) >= t.Seq })
+	tips = append(tips, slices.DeleteFunc(history.LastTips(runs), func(t history.Tip) bool { return held.Seq(t.Writer) >= t.Seq })...)
 	// They are carried before they are listed, as a run that is listed and not aboard loses its spare.
 	if err := cmp.Or(db.takeOn(ctx, head, head, tips), db.ShelveChecked(new(chunk.Batch), runs)); err != nil {
 		return err

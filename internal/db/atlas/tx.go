@@ -103,7 +103,7 @@ func (c *Chain) Append(parent history.Version, d Draft) ([]Logged, error) {
 		run.Tip = run.CommitHash(last.Writer, i, run.Tip, d.digests[i])
 		hashes[i] = run.Tip
 	}
-	if err := db.putRun(c.tx.Batch, &run, hashes); err != nil {
+	if _, err := db.putRun(c.tx.Batch, &run, hashes); err != nil {
 		return nil, err
 	}
 	c.last.Tip = history.Tip{Writer: last.Writer, Seq: run.Last(), Hash: run.Tip}

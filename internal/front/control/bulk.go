@@ -3,14 +3,13 @@ package control
 import (
 	"context"
 	"io"
-	"net/http"
 
 	"tidewater"
 )
 
 // The two ends of the calls that correct records in bulk, compare roots, and hand commits over by file.
 
-func bulkRoutes(mux *http.ServeMux, db tidewater.FullDB) {
+func bulkRoutes(mux *router, db tidewater.FullDB) {
 	handle(mux, "update", db.Update)
 	handle(mux, "delete", db.Delete)
 	handleDownload(mux, "diff-with", db.DiffWith)

@@ -34,7 +34,7 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 		in = input
 	}
 	clock := op.Read(ctx)
-	request, err := newRequest(method, arguments[A]{args, clock, op.User(ctx)}, in, cancel)
+	request, err := newRequest(method, arguments[A]{c.folder, args, clock, op.User(ctx)}, in, cancel)
 	if err != nil {
 		return result, err
 	}
@@ -52,6 +52,9 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 		return result, context.Cause(ctx)
 	case err != nil && answer.silent:
 		return result, silenceError(c.dir, method, isDryRun(args) || in != nil && input.withhold())
+	case err == errMisdirected:
+		return result, fmt.Errorf("%s: %w, so nothing was done: its %s is a link to that of another folder, which is being served; "+
+			"copy that folder again without links, or stop its peer", c.dir, tidewater.ErrBusy, socketName)
 	case errors.Is(err, errGone):
 		return result, goneError(err, method, isDryRun(args) || in != nil && input.withhold())
 	case err != nil:
@@ -194,7 +197,9 @@ func readResponse[R any](ctx context.Context, conn *watchedConn, out io.Writer) 
 	if err != nil {
 		return outcome[R]{}, cutShort(err)
 	}
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusMisdirectedRequest {
+		return outcome[R]{}, errMisdirected
+	} else if response.StatusCode != http.StatusOK {
 		return outcome[R]{}, fmt.Errorf("the running peer is another version of tidewater, and didn't understand the command (%s): restart it with this version, or use its own; nothing was changed", response.Status)
 	}
 	return readAnswer[R](ctx, response.Body, out, &conn.clock)
@@ -253,7 +258,10 @@ func copyData(out io.Writer, r io.Reader, size int64, buffer []byte) error {
 	return nil
 }
 
-var errGone = errors.New("the running peer went away before it had answered")
+var (
+	errGone        = errors.New("the running peer went away before it had answered")
+	errMisdirected = errors.New("the peer serves another folder")
+)
 
 // cutShort doesn't wrap its cause, which is often io.EOF.
 func cutShort(cause error) error { return fmt.Errorf("%w (%v)", errGone, cause) }

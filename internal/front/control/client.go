@@ -15,7 +15,8 @@ import (
 // for concurrent use. When Commit or Import fails before its input has ended,
 // a read of that input may still be under way.
 type Client struct {
-	dir string
+	dir    string
+	folder folderID
 
 	mu    sync.Mutex
 	spare net.Conn // the connection that Dial made, until a call takes it
@@ -25,11 +26,15 @@ var _ tidewater.FullDB = (*Client)(nil)
 
 // Dial returns a client of the peer that serves dir, or an error if none does.
 func Dial(ctx context.Context, dir string) (*Client, error) {
-	conn, err := dial(ctx, dir)
+	var conn net.Conn
+	folder, err := identify(dir)
+	if err == nil {
+		conn, err = dial(ctx, dir)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("no peer is serving %s: %w", dir, err)
 	}
-	return &Client{dir: dir, spare: conn}, nil
+	return &Client{dir: dir, folder: folder, spare: conn}, nil
 }
 
 // connection returns a connection that no other call has used.

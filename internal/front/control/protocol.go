@@ -56,9 +56,10 @@ const (
 
 // arguments is what a call passes besides its upload.
 type arguments[A any] struct {
-	Args  A
-	Clock op.Reading
-	User  string
+	Folder folderID // that the command is meant for
+	Args   A
+	Clock  op.Reading
+	User   string
 }
 
 // outcome ends an answer. A DB may return a result beside an error, as Sync

@@ -31,6 +31,10 @@ type Server struct {
 
 // Serve starts answering for db in dir, which the caller must have open.
 func Serve(dir string, db tidewater.FullDB) (*Server, error) {
+	folder, err := identify(dir)
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{dir: dir, served: make(chan struct{})}
 	l, err := s.listen()
 	if err != nil {
@@ -39,7 +43,7 @@ func Serve(dir string, db tidewater.FullDB) (*Server, error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	s.cancel = cancel
 	s.http = &http.Server{
-		Handler:     routes(db),
+		Handler:     routes(&router{http.NewServeMux(), folder}, db),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnState:   s.countConn,
 	}
@@ -74,9 +78,14 @@ func (s *Server) Close() error {
 	return err
 }
 
+// A router takes only the calls that are meant for one folder.
+type router struct {
+	*http.ServeMux
+	folder folderID
+}
+
 // routes has one entry for each method of the DB, and one that does nothing.
-func routes(db tidewater.FullDB) http.Handler {
-	mux := http.NewServeMux()
+func routes(mux *router, db tidewater.FullDB) http.Handler {
 	handle(mux, "ping", noResult(func(context.Context, none) error { return nil }))
 	handleUpload(mux, "commit", db.Commit)
 	handleUpload(mux, "import", db.Import)
@@ -152,11 +161,11 @@ func noResult[A any](f func(context.Context, A) error) func(context.Context, A) 
 	return func(ctx context.Context, a A) (none, error) { return none{}, f(ctx, a) }
 }
 
-func handle[A, R any](mux *http.ServeMux, method string, f func(context.Context, A) (R, error)) {
+func handle[A, R any](mux *router, method string, f func(context.Context, A) (R, error)) {
 	handleDownload(mux, method, func(ctx context.Context, a A, _ io.Writer) (R, error) { return f(ctx, a) })
 }
 
-func handleDownload[A, R any](mux *http.ServeMux, method string, f func(context.Context, A, io.Writer) (R, error)) {
+func handleDownload[A, R any](mux *router, method string, f func(context.Context, A, io.Writer) (R, error)) {
 	handleCall(mux, method, func(ctx context.Context, a A, in io.Reader, out io.Writer) (result R, err error) {
 		// net/http notices a vanished client only once the request has been read to its end.
 		if _, err := io.Copy(io.Discard, in); err != nil {
@@ -166,15 +175,19 @@ func handleDownload[A, R any](mux *http.ServeMux, method string, f func(context.
 	})
 }
 
-func handleUpload[A, R any](mux *http.ServeMux, method string, f func(context.Context, io.Reader, A) (R, error)) {
+func handleUpload[A, R any](mux *router, method string, f func(context.Context, io.Reader, A) (R, error)) {
 	handleCall(mux, method, func(ctx context.Context, a A, in io.Reader, _ io.Writer) (R, error) { return f(ctx, in, a) })
 }
 
-func handleCall[A, R any](mux *http.ServeMux, method string, f func(context.Context, A, io.Reader, io.Writer) (R, error)) {
+func handleCall[A, R any](mux *router, method string, f func(context.Context, A, io.Reader, io.Writer) (R, error)) {
 	mux.HandleFunc("POST "+pathPrefix+method, func(w http.ResponseWriter, r *http.Request) {
 		call, err := readArguments[A](r.Body)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		} else if call.Folder != mux.folder {
+			w.Header().Set("Connection", "close") // or the answer would wait for the upload
+			http.Error(w, errMisdirected.Error(), http.StatusMisdirectedRequest)
 			return
 		}
 		ctx := op.Resume(op.WithUser(r.Context(), call.User), call.Clock)

@@ -20,6 +20,18 @@ const (
 	maxAddress = 103
 )
 
+// A folderID tells a directory from its copies, by whatever path, link or mount it is reached. A socket can't: a copy
+// that is made of links has its original's.
+type folderID struct{ Device, Inode uint64 }
+
+func identify(dir string) (folderID, error) {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return folderID{}, err
+	}
+	return idOf(info), nil
+}
+
 // socketAddress returns an address for the folder's socket, good until done is called.
 func socketAddress(dir string) (address string, done func(), err error) {
 	path := filepath.Join(dir, socketName)

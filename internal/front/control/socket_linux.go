@@ -31,8 +31,8 @@ var memory = "/dev/shm" // tests replace it
 // elsewhere returns the directory in memory for the socket of a folder on a full disk, and the folder's owner.
 // It goes by the inode, so that every path to the folder leads to it, and none to a copy.
 func elsewhere(folder os.FileInfo) (dir string, owner uint32) {
-	stat := folder.Sys().(*syscall.Stat_t)
-	return filepath.Join(memory, fmt.Sprintf("tidewater-%d-socket-%x-%x", stat.Uid, stat.Dev, stat.Ino)), stat.Uid
+	id, owner := idOf(folder), folder.Sys().(*syscall.Stat_t).Uid
+	return filepath.Join(memory, fmt.Sprintf("tidewater-%d-socket-%x-%x", owner, id.Device, id.Inode)), owner
 }
 
 // isPrivate reports whether dir is one user's alone, and no link. Anybody may have made it.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -228,6 +229,12 @@ func (RunIndex) Add(b *chunk.Batch, info Info) { b.Set(runIndexKey(info), Marsha
 
 // Remove unlists a run as part of b.
 func (RunIndex) Remove(b *chunk.Batch, info Info) { b.Delete(runIndexKey(info)) }
+
+// ListedRun returns the run that a note of any store lists, if it lists one.
+func ListedRun(key string, value []byte) (info Info, ok bool) {
+	ok = strings.HasPrefix(key, runIndexPrefix) && Unmarshal(value, &info) == nil
+	return info, ok
+}
 
 // Has reports whether the run is listed.
 func (s RunIndex) Has(info Info) bool {

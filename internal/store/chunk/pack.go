@@ -81,13 +81,14 @@ func openPackSet(disk vfs.FS, dir string) (*packSet, error) {
 	slices.Sort(names)
 	sh, packs := &packSet{disk: disk, dir: dir}, map[uint32]*pack{}
 	for _, name := range names {
-		var id, salt uint32
-		if _, err := fmt.Sscanf(name, packName, &id, &salt); err != nil || name != fmt.Sprintf(packName, id, salt) {
-			continue
+		id, salt, ok := parsePackName(name)
+		if !ok {
+			continue // see Strays
 		}
 		p := sh.describe(id, salt)
 		if other := packs[id]; other != nil {
-			return nil, fmt.Errorf("%s and %s come from different copies of the folder; restore one copy into an empty folder", other.path, p.path)
+			return nil, fmt.Errorf("%s and %s come from different copies of the folder; restore one copy into an empty folder "+
+				"or, to keep the commits of both, add .other to the name of either file", other.path, p.path)
 		}
 		info, err := disk.Stat(p.path)
 		if err != nil {
@@ -102,6 +103,11 @@ func openPackSet(disk vfs.FS, dir string) (*packSet, error) {
 	}
 	sh.packs.Store(&packs)
 	return sh, nil
+}
+
+func parsePackName(name string) (id, salt uint32, ok bool) {
+	_, err := fmt.Sscanf(name, packName, &id, &salt)
+	return id, salt, err == nil && name == fmt.Sprintf(packName, id, salt)
 }
 
 func (sh *packSet) describe(id, salt uint32) *pack {

@@ -1,0 +1,163 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// Two copies of a folder may both be written to, and their files then put together, as a synced drive does. The store
+// opens with those that have its names. The commits of the others, its strays, are taken on as a swap would bring them.
+
+// A fork is what the files of another copy have.
+type fork struct {
+	db    *DB
+	tips  []history.Tip
+	runs  []history.Info
+	roots []chunk.Hash    // its settled heads
+	left  map[string]bool // its tags and kept queries that this copy lacks
+}
+
+// TakeInStrays takes on the commits of the store's strays, and then puts those away. If some commits can't be had, it
+// takes on the rest, leaves the files, and fails with their names.
+func (db *DB) TakeInStrays(ctx context.Context) error {
+	strays, err := db.store.Strays(journalName)
+	if err != nil {
+		return fmt.Errorf("look whether %s has files of another copy of this folder: %w", db.store.Dir(), err)
+	} else if len(strays) == 0 {
+		return nil
+	}
+	defer db.Work()()
+	f := fork{db: db, left: map[string]bool{}}
+	names := make([]string, len(strays))
+	err = f.readSpares(ctx)
+	for i, stray := range strays {
+		if names[i] = fmt.Sprintf("%q", stray.Name); ctx.Err() == nil {
+			err = cmp.Or(err, f.read(stray))
+		}
+	}
+	if err = cmp.Or(err, ctx.Err(), f.takeOn(ctx)); err != nil {
+		return fmt.Errorf("%s has files of another copy of this folder (%s), and not all of their commits could be taken in: %v; "+
+			"sync on the machine that wrote them, or bring the rest of its files, and only then move these out of the folder",
+			db.store.Dir(), strings.Join(names, ", "), err)
+	}
+	if len(f.left) > 0 {
+		db.store.NoteLoss(fmt.Sprintf("the commits of another copy of this folder were taken in from its files (%s), but not its %s",
+			strings.Join(names, ", "), strings.Join(slices.Sorted(maps.Keys(f.left)), ", or its ")))
+	}
+	return db.store.PutAway(strays)
+}
+
+// readSpares adds the runs that have spares. Those of both copies are there, whichever's head has stayed.
+func (f *fork) readSpares(ctx context.Context) error {
+	names, err := f.db.store.Spares()
+	for _, name := range names {
+		if run, ok := runOfSpare(name); ok {
+			listed, listErr := f.db.runIndex.Runs(history.Stretch{Writer: run.Writer, From: run.Last, To: run.Last})
+			f.tips, err = append(f.tips, history.LastTips(listed)...), cmp.Or(err, listErr)
+		}
+	}
+	return cmp.Or(err, f.db.UseSpares(ctx, false))
+}
+
+func (f *fork) read(stray chunk.Stray) error {
+	c, err := f.db.store.ReadStray(stray)
+	if err == nil && c.Damaged {
+		err = errors.New("it is damaged")
+	}
+	err = cmp.Or(err, f.readJournal(c.Entries), f.readHead(c.Copy), f.readHead(c.Notes[stateKey]))
+	for key, value := range c.Notes {
+		if run, ok := history.ListedRun(key, value); ok {
+			f.runs = append(f.runs, run)
+		} else if name, isTag := strings.CutPrefix(key, tagPrefix); isTag && !f.hasNote(key, value) {
+			f.left["tag "+name] = true
+		} else if strings.HasPrefix(key, keepPrefix) && !f.hasNote(key, value) {
+			f.left["kept queries"] = true
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%q: %w", stray.Name, err)
+	}
+	return nil
+}
+
+func (f *fork) hasNote(key string, value []byte) bool {
+	own, _, _ := f.db.store.Meta(key)
+	return slices.Equal(own, value)
+}
+
+func (f *fork) readHead(note []byte) error {
+	if note == nil {
+		return nil
+	}
+	var s state
+	err := history.Unmarshal(note, &s)
+	f.tips, f.roots = slices.Concat(f.tips, s.Head.Tips, s.Carried, s.Aside), append(f.roots, s.Head.Bases...)
+	return err
+}
+
+// readJournal seals a journal's commits, up to any that is lost. They are not noted as unsent: the other copy may have sent them.
+func (f *fork) readJournal(entries [][]byte) error {
+	open, rest, _ := f.db.readOpenRun(entries)
+	if open != nil {
+		if f.db.cfg.Signer == nil || open.run.Author != f.db.cfg.Signer.PublicKey() {
+			return errors.New("its commits are another member's")
+		}
+		run, err := f.db.putOpen(new(chunk.Batch), open)
+		if err != nil {
+			return err
+		}
+		f.runs, f.tips = append(f.runs, run), append(f.tips, open.version().Tips...)
+	}
+	if len(rest) > 0 {
+		return errors.New("it is damaged")
+	}
+	return nil
+}
+
+// takeOn adopts the commits that the head's base lacks, but for those that follow one which is nowhere.
+func (f *fork) takeOn(ctx context.Context) error {
+	db := f.db
+	base, err := db.Base(ctx, history.Version{Bases: db.Head().Bases})
+	if err != nil {
+		return err
+	}
+	missed := f.addSettled(ctx, base)
+	var runs []history.Info
+	var tips []history.Tip
+	for _, tip := range history.DistinctTips(f.tips) {
+		parts, lacking, err := db.coverLocally(ctx, base, []history.Tip{tip}, nil, f.runs...)
+		if len(lacking) > 0 {
+			err = fmt.Errorf("no file has all the commits of writer %s", tip.Writer)
+		}
+		if missed = cmp.Or(missed, err); err == nil && len(parts) > 0 {
+			runs, tips = append(runs, history.RunsOf(parts)...), append(tips, tip)
+		}
+	}
+	return cmp.Or(db.adopt(ctx, history.Distinct(runs), tips...), missed)
+}
+
+// addSettled adds the commits that another copy of a station has settled, as no other station may know of them.
+func (f *fork) addSettled(ctx context.Context, base history.Root) error {
+	if !f.db.cfg.Ashore {
+		return nil
+	}
+	for _, h := range f.roots {
+		root, err := history.LoadRoot(ctx, f.db.reader, h)
+		if err != nil {
+			return err
+		}
+		tips, err := history.Beyond(ctx, f.db.reader, base, root)
+		if f.tips = append(f.tips, tips...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

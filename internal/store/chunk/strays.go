@@ -1,0 +1,170 @@
+package chunk
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"tidewater/internal/base/wire"
+)
+
+// A synced drive that finds a file changed in two copies of a folder keeps one, and gives the other a name of its own
+// making. Such a stray is known by its first record, whatever it is called. Any other file is left alone.
+
+// takenInDir is where strays go once their commits are the store's own.
+const takenInDir = "taken-in"
+
+// A Stray is a file of a store's, under a name that this store doesn't read.
+type Stray struct {
+	Name string
+	kind kind   // of its first record
+	salt uint32 // which only a pack has
+}
+
+// Strays lists those in the store's folder. journals are the names that its user opens.
+func (s *Store) Strays(journals ...string) (strays []Stray, err error) {
+	names, err := s.disk.List(s.dir)
+	slices.Sort(names)
+	for _, name := range names {
+		if isOwnName(name, journals) {
+			continue
+		}
+		first, readErr := s.firstRecord(name)
+		if err = cmp.Or(err, readErr); first != nil {
+			strays = append(strays, Stray{name, kind(first[0]), saltOf(first)})
+		}
+	}
+	return strays, err
+}
+
+func isOwnName(name string, journals []string) bool {
+	name = strings.TrimSuffix(strings.TrimSuffix(name, ".tmp"), hiddenSuffix)
+	for _, j := range journals {
+		if name == j+".journal" || name == j+".mirror" {
+			return true
+		}
+	}
+	_, _, isPack := parsePackName(name)
+	return isPack || strings.HasSuffix(name, spareSuffix) ||
+		slices.Contains([]string{"LOCK", "pack", "spare", "head.copy", receiptFile, lossFile, ballastFile, foundName, sparedName}, name)
+}
+
+// firstRecord returns the record that a file starts with, under any salt, or nil if there is none.
+func (s *Store) firstRecord(name string) ([]byte, error) {
+	path := s.disk.PathJoin(s.dir, name)
+	info, err := s.disk.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (!info.Mode().IsRegular() || info.Size() <= headerSize) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	f, err := s.disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	header := make([]byte, headerSize)
+	if err := readFull(f, header, 0); err != nil {
+		return nil, err
+	}
+	size := int64(recordSize(header, saltOf(header), 0))
+	if kind(header[0]) > kindEntry || size <= headerSize || size > info.Size() {
+		return nil, nil
+	}
+	rec := make([]byte, size)
+	if err := readFull(f, rec, 0); err != nil || syndrome(rec) != 0 {
+		return nil, err
+	}
+	return rec, nil
+}
+
+// saltOf returns the salt under which a file's first header is sealed, by running its checksum backwards.
+func saltOf(header []byte) uint32 {
+	crc := ^binary.LittleEndian.Uint32(header[9:])
+	for _, b := range slices.Backward(header[:9]) {
+		for range 8 {
+			low := crc >> 31
+			crc = (crc^-low&crc32.Castagnoli)<<1 | low
+		}
+		crc ^= uint32(b)
+	}
+	return ^crc
+}
+
+// StrayContents is what a stray has that its store may lack.
+type StrayContents struct {
+	Entries [][]byte          // of a journal; one that is lost is nil
+	Notes   map[string][]byte // the metadata of a pack, as its last batch left it
+	Copy    []byte            // the note that a file of KeepCopy has
+	Damaged bool              // some metadata of a pack may be lost
+}
+
+// ReadStray returns a stray's contents. It puts a pack's chunks in the store.
+func (s *Store) ReadStray(stray Stray) (c StrayContents, err error) {
+	data, whole, err := readWhatIsThere(s.disk, s.disk.PathJoin(s.dir, stray.Name))
+	switch {
+	case err != nil:
+	case stray.salt != 0:
+		c, err = s.readStrayPack(data, stray.salt)
+	case stray.kind == kindEntry || stray.kind == kindOldEntry:
+		c.Entries, _ = generationOf(data, nil).decode(data)
+	case stray.kind == kindMeta && intact(data, 0, 0):
+		c.Copy = data[headerSize:]
+	}
+	c.Damaged = c.Damaged || !whole
+	return c, err
+}
+
+func (s *Store) readStrayPack(data []byte, salt uint32) (c StrayContents, err error) {
+	c.Notes = map[string][]byte{}
+	var last uint64
+	sv := &survey{scanner: newScanner(bytes.NewReader(data), salt, 0, int64(len(data)))}
+	for err == nil && sv.next() && !sv.torn {
+		if sv.rec == nil && !sv.takeRepaired() {
+			continue
+		}
+		in := wire.NewReader(sv.payload())
+		if f, isChunk := frameOf(sv.rec); isChunk && !s.Has(f.Hash) {
+			_, err = s.PutFrames([]Frame{f}) // a delta whose base is not held can be fetched
+		} else if sv.kind() == kindSynced {
+			_, ordinal := decodeMark(sv.payload())
+			c.Damaged = c.Damaged || ordinal > last
+		} else if sv.kind() == kindMeta {
+			ordinal := in.Uvarint()
+			c.Damaged, last = c.Damaged || ordinal > last+1, ordinal
+			err = applyBatch(c.Notes, in.Rest())
+		}
+	}
+	return c, cmp.Or(err, sv.err)
+}
+
+func applyBatch(notes map[string][]byte, body []byte) error {
+	changes, err := decodeBatch(body)
+	for _, c := range changes {
+		if notes[c.name] = c.value; c.value == nil {
+			delete(notes, c.name)
+		}
+	}
+	return err
+}
+
+// Dir returns the store's folder.
+func (s *Store) Dir() string { return s.dir }
+
+// PutAway moves strays to a new folder inside the store's, which nothing reads.
+func (s *Store) PutAway(strays []Stray) error {
+	dir := s.disk.PathJoin(s.dir, takenInDir, fmt.Sprint(s.now()))
+	err := s.disk.MkdirAll(dir, 0o700)
+	for _, stray := range strays {
+		if err == nil {
+			err = s.disk.Rename(s.disk.PathJoin(s.dir, stray.Name), s.disk.PathJoin(dir, stray.Name))
+		}
+	}
+	return writeError(dir, err) // if a power cut brings them back, they are read again
+}
