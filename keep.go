@@ -34,7 +34,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err != nil {
 		return KeepResult{}, p.core.ExplainAtHead(ctx, err)
 	}
-	p.core.LearnKeptAuthors(ctx, tally) // before Note uses the tally up
+	p.core.LearnKeptAuthors(ctx, tally)
 	noting, finder := p.core.CreditFinder(ctx, version)
 	finder.Outlines = true // which a sync leaves ashore
 	if err := finder.Note(noting, tally); err != nil {

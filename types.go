@@ -172,6 +172,10 @@ type CommitResult struct {
 	Edits int64  `json:"edits"`
 	// Skipped counts the commits of a rescue that the head had already, as originals or from an earlier rescue.
 	Skipped int64 `json:"skipped,omitempty"`
+	// UndoneBy has the roots of the reverts that keep some of a rescue's commits undone. To bring those back, revert each in turn.
+	UndoneBy []string `json:"undone_by,omitempty"`
+	// UndoneUnknown says that there may be such reverts, as later commits were out of reach.
+	UndoneUnknown bool `json:"undone_unknown,omitempty"`
 }
 
 // ImportOptions are the optional parts of an import.

@@ -40,7 +40,7 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to the commit's root
 	}
 	p.core.NoteWrite()
-	return CommitResult{Root: w.Root.String(), Edits: w.Edits, Skipped: w.Skipped}, nil
+	return CommitResult{Root: w.Root.String(), Edits: w.Edits, Skipped: w.Skipped, UndoneBy: w.Undone.By, UndoneUnknown: w.Undone.Unknown}, nil
 }
 
 func (p *Peer) rescueOptions(o CommitOptions) rescue.Options {

@@ -406,12 +406,12 @@ Each group has its worst first.
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
 | `rescue-revert-undoes-the-wrong-member` | Undoing a rescue undoes the current member's work, if its folder had not heard of the revocation | operations | [Fixed](bugs/rescue-revert-undoes-the-wrong-member.md) | `TestRescue_FromAFolderThatHasNotHeardOfTheRevocation` |
 | `rescue-after-restore-never-commits` | After a restore of all stations, a rescue exits 3 at any timeout | operations | [Fixed](bugs/rescue-after-restore-never-commits.md) | `TestRescue_OnRootsWhoseCommitsHaveComeBackWithoutThem` |
-| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Partly fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
+| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
 | `redone-rescue-is-cut-by-a-kill` | A kill left a part of a file whose earlier rescues had been reverted | fixes | [Fixed](bugs/redone-rescue-is-cut-by-a-kill.md) | `TestRescue_OfNewCommitsUndoesNoRevert` |
 | `carriers-file-brings-back-reverted-edits` | A carrier's file brought back a revoked boat's reverted edits | fixes | [Fixed](bugs/carriers-file-brings-back-reverted-edits.md) | `TestRescue_OfNewCommitsUndoesNoRevert` |
 | `second-redo-revives-a-deleted-record` | A later file revived the record that it deleted | fixes | [Fixed](bugs/second-redo-revives-a-deleted-record.md) | `TestRescue_OfNewCommitsUndoesNoRevert` |
 | `redone-rescue-drops-records-in-silence` | A reverted rescue's file left out records whose haul had moved | fixes | [Fixed](bugs/redone-rescue-drops-records-in-silence.md) | `TestRescue_AfterItsRevert` |
-| `undone-edit-hides-the-reverted-rescue` | An undone edit hides the revert of a rescue | fixes | [Open](bugs/undone-edit-hides-the-reverted-rescue.md) | `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
+| `undone-edit-hides-the-reverted-rescue` | An undone edit hides the revert of a rescue | fixes | [Fixed](bugs/undone-edit-hides-the-reverted-rescue.md) | `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
 | `remade-shared-tag-dies-with-its-member` | A shared tag that a boat brought back after a restore is collected once that boat is revoked | operations | [Fixed](bugs/remade-shared-tag-dies-with-its-member.md) | `TestRestore_aRemadeSharedTagOutlivesItsClaim` |

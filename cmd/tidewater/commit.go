@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,8 +26,9 @@ They take effect in order, and one bad line rejects them all. Each is a line:
 A file that pending --edits printed has several commits. Each is made again, all or
 none, on the root that the file names. --root then only stands in for one that is lost.
 It needs a station in reach, and may move the head to the newest root, so that commits
-which have settled, or been rescued before, are skipped. The root that it prints is
-that of the whole rescue, which one revert undoes, but for current members' commits.
+which have settled, or been rescued before, are skipped. It names any revert that keeps
+one of them undone. The root that it prints is that of the whole rescue, which one
+revert undoes, but for current members' commits.
 
 Once the root is printed, the commit survives any crash of this peer. On a terminal,
 it asks before it deletes or replaces ten or more records of other members.`,
@@ -61,8 +63,13 @@ func (a *app) commit(edits func(context.Context) io.Reader, options tidewater.Co
 		return err
 	}
 	if a.warnOfFlaws(start.text); result.Skipped > 0 {
-		a.note("Skipped %s that this peer had already. Any that were reverted stay undone: revert that revert to bring them back.",
-			count(result.Skipped, "commit"))
+		a.note("Skipped %s that this peer had already.", count(result.Skipped, "commit"))
+	}
+	if len(result.UndoneBy) > 0 {
+		a.note("Some of the file's commits were reverted, and stay undone. To bring them back, sync, and revert %s.",
+			strings.Join(result.UndoneBy, ", and then "))
+	} else if result.UndoneUnknown {
+		a.note("Later commits are out of reach, so some of the file's may have been reverted. To find out, commit it again later.")
 	}
 	return a.reportSaved(result, result.Root)
 }

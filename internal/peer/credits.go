@@ -3,8 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -71,7 +69,11 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 func (p *Peer) wantAuthors(b *chunk.Batch, tally credit.Tally) {
 	authors := atlas.NewAuthors(p.DB)
 	for w, commits := range tally {
-		authors.Want(b, record.Dot{Writer: w, Seq: slices.Max(slices.Collect(maps.Keys(commits)))})
+		last := record.Dot{Writer: w}
+		for c := range commits {
+			last.Seq = max(last.Seq, c.Seq)
+		}
+		authors.Want(b, last)
 	}
 }
 

@@ -8,4 +8,6 @@
 
 **Why it is open.** No fix was tried. A look behind each later revert would also find reverts that have since been undone, and so refuse files that stand. Only a reading of all later commits would be sure.
 
-**Test.** `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone`.
+**Fixed later,** by [reading the headers](../reverts-of-a-rescue.md#naming-the-reverts).
+
+**Test.** `TestRescue_NamesTheRevertsThatKeepItsCommitsUndone`.

@@ -24,4 +24,6 @@ But it refused a later file of the same boat too, whose new commits could then n
 
 If the revert is undone before a later file comes, that file's edits of the same records are in conflict, [as with any redo](redo-or-keep-conflicts-with-corrections.md).
 
-**Test.** `TestRescue_AfterItsRevert`, `TestRescue_AgainLeavesOneCopyThatWasReverted`, `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone`.
+**Since then** the reverts are [found by their headers, and named](../reverts-of-a-rescue.md#naming-the-reverts).
+
+**Test.** `TestRescue_AfterItsRevert`, `TestRescue_AgainLeavesOneCopyThatWasReverted`, `TestRescue_NamesTheRevertsThatKeepItsCommitsUndone`.

@@ -133,15 +133,27 @@ func (f *fork) takeOn(ctx context.Context) error {
 	var runs []history.Info
 	var tips []history.Tip
 	for _, tip := range history.DistinctTips(f.tips) {
-		parts, lacking, err := db.coverLocally(ctx, base, []history.Tip{tip}, nil, f.runs...)
-		if len(lacking) > 0 {
-			err = fmt.Errorf("no file has all the commits of writer %s", tip.Writer)
-		}
+		parts, err := f.unsettled(ctx, base, tip)
 		if missed = cmp.Or(missed, err); err == nil && len(parts) > 0 {
 			runs, tips = append(runs, history.RunsOf(parts)...), append(tips, tip)
 		}
 	}
 	return cmp.Or(db.adopt(ctx, history.Distinct(runs), tips...), missed)
+}
+
+// unsettled returns the commits up to tip that base lacks.
+func (f *fork) unsettled(ctx context.Context, base history.Root, tip history.Tip) ([]history.Part, error) {
+	tips := []history.Tip{tip}
+	parts, lacking, err := f.db.coverLocally(ctx, base, tips, nil, f.runs...)
+	if err == nil && len(parts)+len(lacking) == 0 { // base has that number, but both copies may have used it
+		if tips, err = f.db.Lacks(ctx, history.Settled(base.Hash), tips); err == nil && len(tips) > 0 {
+			parts, _, err = f.db.coverLocally(ctx, f.db.Empty(), tips, nil, f.runs...)
+		}
+	}
+	if err == nil && (len(lacking) > 0 || len(tips) > 0 && len(parts) == 0) {
+		err = fmt.Errorf("no file has all the commits of writer %s", tip.Writer)
+	}
+	return parts, err
 }
 
 // addSettled adds the commits that another copy of a station has settled, as no other station may know of them.

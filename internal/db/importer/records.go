@@ -279,7 +279,7 @@ func askOnce[T any](answers *sync.Map, d record.Dot, ask func() T) T {
 
 func (rs *records) mayHaveCredit(ctx context.Context, d record.Dot) bool {
 	finder := credit.Finder{Reader: rs.db.Reader(), FindRuns: rs.db.FindRuns, Outlines: rs.outline != ""}
-	c, err := finder.Find(rs.within(ctx), credit.Tally{d.Writer: {d.Seq: 1}})
+	c, err := finder.Find(rs.within(ctx), credit.Tally{d.Writer: {{Seq: d.Seq}: 1}})
 	if err != nil || c.Incomplete || c.LacksOutlines {
 		rs.blind.Store(true)
 		return true

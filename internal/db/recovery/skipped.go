@@ -5,25 +5,37 @@ import (
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 )
 
-// EarlierCopy returns a commit of the head that has an origin of the script. scripted is false for any other origin.
-// The number is 0 if there is none, or if the head has the script's own commit.
-func (r *Replay) EarlierCopy(origin record.Dot) (_ history.Tip, scripted bool) {
-	i, scripted := r.held.origins[origin]
-	if !scripted || len(r.held.commits[i]) == 0 ||
-		slices.ContainsFunc(r.held.commits[i], func(s standIn) bool { return s.tip == r.script.commits[i].Tip }) {
-		return history.Tip{}, scripted
-	}
-	return r.held.commits[i][0].tip, true
+// An Earlier is what the head had already of one of a script's commits.
+type Earlier struct {
+	Tip      history.Tip  // of the commit itself, or of a copy
+	Bases    []chunk.Hash // of its parent
+	OnlyCopy bool         // the head lacks the script's own commit
+	Changes  bool         // it has an edit that is no record.Seen
 }
 
-// EachHeld passes f the edits of the script's commits that the head had already, in whole or in part, with their origins.
-func (r *Replay) EachHeld(f func(origin record.Dot, e record.Edit) error) error {
-	return r.script.EachEdit(0, r.script.Len(), func(i int, e record.Edit) error {
-		if len(r.held.commits[i]) == 0 {
-			return nil
+// Earlier returns those, by origin.
+func (r *Replay) Earlier() (map[record.Dot]Earlier, error) {
+	found := map[record.Dot]Earlier{}
+	for i, held := range r.held.commits {
+		c := r.script.commits[i]
+		e := Earlier{Tip: held[0].tip, Bases: held[0].parent.Bases, OnlyCopy: true}
+		if slices.ContainsFunc(held, func(s standIn) bool { return s.tip == c.Tip }) {
+			e = Earlier{Tip: c.Tip, Bases: c.Parent.Bases}
 		}
-		return f(r.script.commits[i].Origin(), e)
+		found[c.Origin()] = e
+	}
+	if len(found) == 0 {
+		return nil, nil
+	}
+	return found, r.script.EachEdit(0, r.script.Len(), func(i int, edit record.Edit) error {
+		origin := r.script.commits[i].Origin()
+		if e, held := found[origin]; held && edit.Op != record.Seen {
+			e.Changes = true
+			found[origin] = e
+		}
+		return nil
 	})
 }

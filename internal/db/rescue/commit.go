@@ -35,6 +35,7 @@ type Result struct {
 	// Replayed says that the input was a rescue. Skipped counts its commits that the head had already, or had copies of.
 	Replayed bool
 	Skipped  int64
+	Undone   Undone
 }
 
 // Commit commits NDJSON edits, all or none. It replays a file of [Write], and makes one commit of ordinary lines.
@@ -201,13 +202,15 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 	if err != nil || c.onlyCopies && replay.Copies() == 0 {
 		return Result{}, err
 	}
-	if err := c.refuseIfUndone(ctx, script, replay, head); err != nil {
+	undone, err := c.findUndone(ctx, replay, head)
+	if err != nil {
 		return Result{}, err
 	}
 	result, err := c.save(ctx, replay, head)
 	if err != nil {
 		return Result{}, err
 	}
+	result.Undone = undone
 	for _, named := range c.named {
 		c.db.NoteParent(named)
 	}

@@ -4,186 +4,152 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/extsort"
-	"tidewater/internal/store/prolly"
 )
 
-// A replay skips the commits that an earlier rescue has copied, even if that has been reverted: another copy would lose whatever
-// its kin have lost. A file that has no others is refused, with the reverts to undo. Any other is taken, as a refusal would
-// strand its new commits, or fail a retry. Nothing leads from a commit to its reverts, but they leave their dots in the records.
+// A replay skips the commits that the head has, even if they have been reverted: another copy would lose whatever its
+// kin have lost. So it names those reverts, which it finds by the headers of the commits that have come since.
 
-// refuseIfUndone looks at the head and ashore. It refuses nothing for what is out of reach.
-func (c *committer) refuseIfUndone(ctx context.Context, script *recovery.Script, replay *recovery.Replay, head history.Version) (err error) {
-	if !c.isFile || replay.Copies() > 0 {
-		return nil
+// Undone says what keeps some of a file's commits undone.
+type Undone struct {
+	By      []string // the roots of the reverts, the newest first
+	Unknown bool     // later commits were out of reach, so there may be such reverts
+}
+
+// findUndone looks at the head and ashore. It refuses a file that has nothing but undone copies. Any other is taken, as
+// a refusal would strand its new commits, or fail a retry.
+func (c *committer) findUndone(ctx context.Context, replay *recovery.Replay, head history.Version) (u Undone, err error) {
+	if !c.isFile {
+		return u, nil
 	}
-	ctx = op.Within(fetch.AsBestEffort(op.Afresh(ctx), nil), atlas.LookupTimeout)
+	t := undoTracker{db: c.db, later: map[record.Dot]atlas.Logged{}, effects: map[record.Dot]effects{}}
+	if t.held, err = replay.Earlier(); len(t.held) == 0 || err != nil {
+		return u, err
+	}
+	ctx = fetch.AsBestEffort(op.Afresh(ctx), nil)
 	if !c.ashore.IsZero() {
 		head, err = history.Join(ctx, c.db.Reader(), head, history.Settled(c.ashore))
 	}
-	var roots []string
 	if err == nil {
-		roots, err = findUndoers(ctx, c.db, script, replay, head)
+		u.By, err = t.undoers(ctx, head)
 	}
 	switch {
 	case errors.Is(err, atlas.ErrCollected), errors.Is(err, op.ErrUnreachable):
-		return nil
-	case len(roots) == 0:
-		return err
+		return Undone{Unknown: true}, nil
+	case err == nil && len(u.By) > 0 && replay.Copies() == 0 && t.onlyUndoneCopies():
+		err = op.BadInput("the file's commits have been rescued before, and reverted, so nothing was committed; "+
+			"to bring back all that was undone, sync, and revert %s", strings.Join(u.By, ", and then "))
 	}
-	return op.BadInput("the file's commits have been rescued before, and reverted, so nothing was committed; "+
-		"to bring back all that was undone, sync, and revert %s", strings.Join(roots, ", and then "))
+	return u, err
 }
 
-// An undoerSearch finds the reverts that have taken back the copies of one script's commits.
-type undoerSearch struct {
-	db       *atlas.DB
-	replay   *recovery.Replay
-	past     *history.Past                // of the version that is searched
-	earlier  *history.Past                // of the file's bases
-	keys     *extsort.Set                 // of the records that the commits edit
-	stands   map[record.Dot]bool          // the origins that are not known to be undone
-	runs     map[history.Tip]atlas.Logged // those that have been read, by writer and number
-	traced   map[record.Dot]bool
-	reverted map[record.Dot]bool // the targets of those
-	found    []atlas.Logged      // the newest first
+// effects are those of a revert on a file's commits, by their origins: true if it undoes one, and false if it redoes it.
+type effects map[record.Dot]bool
+
+// An undoTracker follows the reverts that have come since a file's commits. Its maps are by origin.
+type undoTracker struct {
+	db      *atlas.DB
+	held    map[record.Dot]recovery.Earlier
+	later   map[record.Dot]atlas.Logged // the last commits of reverts and rescues, but for the file's own
+	effects map[record.Dot]effects      // of those reverts
+
+	reverted map[record.Dot]bool
+	undone   map[record.Dot]bool
 }
 
-// findUndoers returns the roots of those in a version, the newest first. It returns none if any of the commits may stand.
-func findUndoers(ctx context.Context, db *atlas.DB, script *recovery.Script, replay *recovery.Replay, at history.Version) ([]string, error) {
-	s := undoerSearch{
-		db: db, replay: replay, past: history.NewPast(ctx, db.Reader(), at),
-		earlier: history.NewPast(ctx, db.Reader(), history.Union(history.Version{Bases: script.Bases()})),
-		keys:    db.Config().Space.NewSet(), runs: map[history.Tip]atlas.Logged{},
-		stands: map[record.Dot]bool{}, traced: map[record.Dot]bool{}, reverted: map[record.Dot]bool{},
+// undoers returns the roots of the reverts that keep some commit undone in a version, the newest first.
+func (t *undoTracker) undoers(ctx context.Context, at history.Version) (roots []string, err error) {
+	t.reverted, t.undone = map[record.Dot]bool{}, map[record.Dot]bool{}
+	reverts, err := t.readLater(ctx, at)
+	for i := 0; i < len(reverts) && err == nil; i++ {
+		_, err = t.effectsOf(ctx, reverts[i])
 	}
-	defer s.keys.Close()
-	if onlyCopies, err := s.listHeld(); err != nil || !onlyCopies || len(s.stands) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	if err := s.search(ctx, at); err != nil || len(s.stands) > 0 {
-		return nil, err
-	}
-	var roots []string
-	for _, c := range s.found {
-		if s.reverted[c.Origin()] {
-			return nil, nil
+	reverts = slices.DeleteFunc(reverts, func(c atlas.Logged) bool { return t.reverted[c.Origin()] || len(t.effects[c.Origin()]) == 0 })
+	for _, c := range reverts {
+		keeps := false
+		for origin, undoes := range t.effects[c.Origin()] {
+			redoes := func(other atlas.Logged) bool {
+				undid, has := t.effects[other.Origin()][origin]
+				return has && !undid && history.NewPast(ctx, t.db.Reader(), other.Parent).Has(c.Dot)
+			}
+			if undoes && !slices.ContainsFunc(reverts, redoes) {
+				keeps, t.undone[origin] = true, true
+			}
 		}
-		roots = append(roots, c.Hash.String())
+		if keeps {
+			roots = append(roots, c.Hash.String())
+		}
 	}
 	return roots, nil
 }
 
-// listHeld notes the commits and their records. It reports whether the head has only copies of them.
-func (s *undoerSearch) listHeld() (bool, error) {
-	w, onlyCopies := s.keys.NewWriter(), true
-	err := s.replay.EachHeld(func(origin record.Dot, e record.Edit) error {
-		copied, _ := s.replay.EarlierCopy(origin)
-		if onlyCopies = onlyCopies && copied.Seq > 0; !onlyCopies || e.Op == record.Seen {
-			return nil
-		}
-		s.stands[origin] = true
-		return w.Add(index.DocKey(nil, e.ID), nil)
+// readLater fills later, and returns the reverts among those that have changed something, the newest first.
+func (t *undoTracker) readLater(ctx context.Context, at history.Version) (reverts []atlas.Logged, err error) {
+	var since history.Version
+	for _, e := range t.held {
+		since = history.Union(since, history.Version{Bases: e.Bases})
+	}
+	commits, err := blame.CommandsSince(ctx, t.db, since.Bases, at, func(c history.Commit) bool {
+		endsRescue := c.Kind == history.Edit && c.Before == 1 && c.Edits == 0
+		return endsRescue || c.Kind == history.Revert && (c.Edits > 0 || c.Before > 0)
 	})
-	return onlyCopies, cmp.Or(err, w.Close())
-}
-
-// search adds the undoers that show in a version's records, and then those that they have written over.
-func (s *undoerSearch) search(ctx context.Context, at history.Version) error {
-	dots, err := s.restoresAt(ctx, at)
-	for i := 0; i < len(dots) && err == nil; i++ {
-		var c atlas.Logged
-		if c, err = s.commit(ctx, dots[i]); err == nil && c.After > 0 {
-			c, err = s.commit(ctx, record.Dot{Writer: c.Dot.Writer, Seq: c.Dot.Seq + uint64(c.After)})
-		}
-		if _, scripted := s.replay.EarlierCopy(c.Origin()); err == nil && !scripted && !s.traced[c.Dot] {
-			s.traced[c.Dot] = true
-			err = s.trace(ctx, c)
-		}
-	}
-	return err
-}
-
-// restoresAt returns the commits that have restored or withdrawn something in the records, the oldest first.
-func (s *undoerSearch) restoresAt(ctx context.Context, at history.Version) ([]record.Dot, error) {
-	snapshot, err := s.db.Snapshot(ctx, at, atlas.SnapshotOptions{Tombstones: true})
-	if err != nil {
-		return nil, err
-	}
-	defer snapshot.Close()
-	dots := map[record.Dot]bool{}
-	err = atlas.EachKeys(s.keys, func(keys prolly.Keys) error {
-		return snapshot.Visit(ctx, keys, func(_ int, state record.State) {
-			state.Sources(func(source record.Source) {
-				if source.Part > 0 || source.Mark == record.MarkWithdrawn || state.Crowded() {
-					dots[source.Dot] = true
-				}
-			})
-		})
-	})
-	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(dots), record.Dot.Compare), s.earlier.Has), err
-}
-
-func (s *undoerSearch) commit(ctx context.Context, d record.Dot) (atlas.Logged, error) {
-	at := history.Tip{Writer: d.Writer, Seq: d.Seq}
-	if c, read := s.runs[at]; read || !s.past.Has(d) {
-		return c, s.past.Err()
-	}
-	_, run, err := s.db.RunOf(ctx, d)
-	if err != nil {
-		return atlas.Logged{}, err
-	}
-	commits, err := s.db.ReadRun(ctx, run, nil)
 	for _, c := range commits {
-		s.runs[history.Tip{Writer: d.Writer, Seq: c.Dot.Seq}] = c
+		_, inFile := t.held[c.Origin()]
+		if _, met := t.later[c.Origin()]; !met && !inFile {
+			if t.later[c.Origin()] = c; c.Kind == history.Revert {
+				reverts = append(reverts, c)
+			}
+		}
 	}
-	return s.runs[at], err
+	return reverts, err
 }
 
-// target returns the commit that a revert has named by its origin.
-func (s *undoerSearch) target(ctx context.Context, origin record.Dot) (atlas.Logged, bool, error) {
-	d := origin
-	if copied, _ := s.replay.EarlierCopy(origin); copied.Seq > 0 {
-		d = record.Dot{Writer: copied.Writer, Seq: copied.Seq}
+// effectsOf follows a revert to the file's commits, by way of any rescues and reverts that it undoes.
+func (t *undoTracker) effectsOf(ctx context.Context, c atlas.Logged) (effects, error) {
+	did, known := t.effects[c.Origin()]
+	if known {
+		return did, nil
 	}
-	c, err := s.commit(ctx, d)
-	return c, c.Origin() == origin, err
+	did = effects{}
+	t.effects[c.Origin()] = did // at once, as a member could close a chain of reverts into a ring
+	target := cmp.Or(t.held[c.Target].Tip, t.later[c.Target].Tip())
+	if target.Seq == 0 {
+		return did, nil
+	}
+	commits, err := revert.Undoes(ctx, t.db, target)
+	for i := 0; i < len(commits) && err == nil; i++ {
+		origin := commits[i].Origin()
+		if t.reverted[origin] = true; t.held[origin].Changes {
+			did[origin] = true
+		} else if earlier := t.later[origin]; earlier.Kind == history.Revert {
+			var undid effects
+			undid, err = t.effectsOf(ctx, earlier)
+			for origin := range undid {
+				did[origin] = !undid[origin]
+			}
+		}
+	}
+	return did, err
 }
 
-// trace adds a commit if it is an undoer, ahead of those that it had seen.
-func (s *undoerSearch) trace(ctx context.Context, c atlas.Logged) error {
-	if c.Kind != history.Revert {
-		return nil
+func (t *undoTracker) onlyUndoneCopies() bool {
+	for origin, e := range t.held {
+		if !e.OnlyCopy || e.Changes && !t.undone[origin] {
+			return false
+		}
 	}
-	s.reverted[c.Target] = true
-	undoes := false
-	err := revert.UndoneCopies{
-		DB:   s.db,
-		Find: func(origin record.Dot) (atlas.Logged, bool, error) { return s.target(ctx, origin) },
-		Visit: func(origin record.Dot) {
-			_, scripted := s.replay.EarlierCopy(origin)
-			undoes = undoes || scripted
-			delete(s.stands, origin)
-		},
-	}.Of(ctx, c)
-	if err != nil || !undoes {
-		return err
-	}
-	if len(s.stands) > 0 {
-		err = s.search(ctx, c.Parent)
-	}
-	s.found = slices.Insert(s.found, 0, c)
-	return err
+	return true
 }

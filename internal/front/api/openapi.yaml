@@ -484,7 +484,9 @@ paths:
                 additionalProperties: false
                 required: [root, edits]
                 properties: {root: *hash, edits: {type: integer},
-                  skipped: {type: integer, description: The commits of a rescue that this peer had already.}}
+                  skipped: {type: integer, description: The commits of a rescue that this peer had already.},
+                  undone_by: {type: array, items: *hash, description: "The reverts that keep some of those undone, the newest first."},
+                  undone_unknown: {type: boolean, description: "There may be such reverts, as later commits were out of reach."}}
         default: *error
   /api/resolve:
     post:

@@ -82,24 +82,6 @@ func (c *Credits) Joined() (all Credit) {
 	return all
 }
 
-// A Tally counts records by the commits that wrote them.
-type Tally map[record.Writer]map[uint64]int64
-
-// Add counts one record.
-func (t Tally) Add(s record.State) {
-	s.Credits(func(d record.Dot) { t.add(source{d.Writer, d.Seq}, 1) })
-}
-
-// AddDot counts one record for one commit.
-func (t Tally) AddDot(d record.Dot) { t.add(source{d.Writer, d.Seq}, 1) }
-
-func (t Tally) add(s source, records int64) {
-	if t[s.Writer] == nil {
-		t[s.Writer] = map[uint64]int64{}
-	}
-	t[s.Writer][s.Seq] += records
-}
-
 // A Finder looks credits up. It notes what it learns in the store, so that it can answer again at sea.
 type Finder struct {
 	Reader   fetch.Reader
@@ -120,6 +102,8 @@ type note struct {
 	First, Last uint64
 	Credit      Credit
 	Sources     []source   `cbor:",omitempty"` // whose credits they have instead
+	StandIns    []standIn  `cbor:",omitempty"` // the copies that were made with it, or that it names
+	Import      bool       `cbor:",omitempty"` // and so restores no values
 	Copy        bool       `cbor:",omitempty"` // of a commit whose sources may have been lost since
 	Events      bool       `cbor:",omitempty"` // its records came under events
 	Outline     outlineRef `cbor:",omitzero"`
@@ -173,13 +157,21 @@ type finding struct {
 }
 
 // find looks up the tallied commits, and then those whose credits they have taken over.
-func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
+func (f Finder) find(ctx context.Context, tally Tally) (finding, error) {
+	t, origins := tally.byCommit()
 	found := finding{records: map[Credit]int64{}, sources: map[Credit]source{}, outlines: outlineSet{}}
 	for followed := map[source]bool{}; len(t) > 0; {
-		next := Tally{}
+		next := counts{}
 		take := func(w record.Writer, n note) {
 			for seq := n.First; seq <= n.Last; seq++ {
 				at, records := source{w, seq}, t[w][seq]
+				for origin, restored := range origins[at] {
+					if s, ok := f.creditedFor(n, origin); ok {
+						next.add(s, restored)
+						records -= restored
+					}
+				}
+				delete(origins, at)
 				if delete(t[w], seq); records == 0 {
 					continue
 				}
@@ -232,7 +224,7 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 }
 
 // learn notes in b the credits of as many of the stretches' runs as can be reached, and passes each to take.
-func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, b *chunk.Batch, take func(record.Writer, note)) error {
+func (f Finder) learn(ctx context.Context, t counts, want []history.Stretch, b *chunk.Batch, take func(record.Writer, note)) error {
 	runs, err := f.FindRuns(ctx, want)
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return r.First == r.Last && t[r.Writer][r.First] == 0 })
 	var mu sync.Mutex
@@ -270,26 +262,9 @@ func (f Finder) read(ctx context.Context, info history.Info) (n note, err error)
 	}
 	n = note{First: info.First, Last: info.Last, Copy: run.Commits[0].IsCopy(), Events: hasEventsMark(run.Commits[0].Message)}
 	n.Outline = outlineOf(run)
-	if n.Credit, n.Sources = parseWithSources(run.Commits[0].Message); n.Copy && len(n.Sources) > 0 {
-		err = f.renameCopied(ctx, run.Parent, n.Sources)
+	n.Credit, n.Sources = parseWithSources(run.Commits[0].Message)
+	if n.Import = run.Commits[0].Kind == history.Import; n.Copy && (len(n.Sources) > 0 || run.Commits[0].Kind == history.Revert) {
+		err = f.findStandIns(ctx, run.Parent, &n)
 	}
 	return n, err
-}
-
-// renameCopied replaces the sources that were copied together with the commit that names them. A copy keeps its
-// original's message, and has the other copies among the pending commits of its parent.
-func (f Finder) renameCopied(ctx context.Context, parent history.Version, sources []source) error {
-	var want []history.Stretch
-	for _, t := range parent.Tips {
-		want = append(want, history.StretchTo(0, t))
-	}
-	runs, err := f.FindRuns(ctx, want)
-	for i, s := range sources {
-		for _, r := range runs {
-			if at := s.Seq - r.OriginFirst; r.OriginFirst > 0 && r.OriginWriter == s.Writer && at <= r.Last-r.First {
-				sources[i] = source{r.Writer, r.First + at}
-			}
-		}
-	}
-	return err
 }

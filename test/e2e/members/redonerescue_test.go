@@ -2,15 +2,16 @@ package members_test
 
 import (
 	"errors"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	. "tidewater"
+	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // A wreck is a boat whose commits are rescued. Records 0 to 3 are ashore.
@@ -214,22 +215,105 @@ func TestRescue_AgainLeavesOneCopyThatWasReverted(t *testing.T) {
 	showsWithoutConflict(w.station, want)
 }
 
-func TestKnownBugAFileIsTakenThoughItsCommitsStayUndone(t *testing.T) {
-	for name, meanwhile := range map[string]func(wreck){
-		"a_later_file":   func(w wreck) { w.MustCommit(Put(6)) },
-		"an_undone_edit": func(w wreck) { mustRevert(w.station, w.station.MustCommit(Patch(1, `"n":5`))) },
+func TestRescue_NamesTheRevertsThatKeepItsCommitsUndone(t *testing.T) {
+	commit := func(w wreck) CommitResult {
+		return Must(w.station.Commit(Patient, strings.NewReader(w.print()), CommitOptions{}))
+	}
+	// Each returns the reverts that stand at its end, the newest first. The boat has patched record 1.
+	for name, story := range map[string]func(w wreck, rescue string) []string{
+		"none": func(wreck, string) []string { return nil },
+		"one":  func(w wreck, rescue string) []string { return []string{mustRevert(w.station, rescue)} },
+		"under_an_undone_edit": func(w wreck, rescue string) []string {
+			undoer := mustRevert(w.station, rescue)
+			mustRevert(w.station, w.station.MustCommit(Patch(1, `"n":5`)))
+			return []string{undoer}
+		},
+		"redone": func(w wreck, rescue string) []string {
+			mustRevert(w.station, mustRevert(w.station, rescue))
+			return nil
+		},
+		"redone_and_undone_again": func(w wreck, rescue string) []string {
+			mustRevert(w.station, mustRevert(w.station, rescue))
+			w.station.MustSync()
+			return []string{mustRevert(w.station, rescue)}
+		},
+		"of_two_rescues": func(w wreck, rescue string) []string {
+			first := mustRevert(w.station, rescue)
+			w.station.MustSync()
+			w.MustCommit(Put(7), Put(8))
+			w.MustCommit(Put(9))
+			return []string{mustRevert(w.station, commit(w).Root), first}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWreck(t)
 			w.MustCommit(Patch(1, `"n":1`))
-			mustRevert(w.station, w.station.MustCommit(w.print()))
-			meanwhile(w)
-			_, err := w.station.Commit(Patient, strings.NewReader(w.print()), CommitOptions{})
-			knownbug.Expect(t, "the head has", func(t *testing.T) {
-				if got := w.station.All(""); err == nil && !slices.Equal(got, w.All("")) {
-					t.Errorf("the head has %q", got)
+			want := story(w, commit(w).Root)
+			w.MustCommit(Put(6))
+			r := commit(w)
+			if !slices.Equal(r.UndoneBy, want) || r.UndoneUnknown || !w.station.Has(IDOf(6)) {
+				t.Fatalf("the file gives %+v, and the reverts are %q", r, want)
+			}
+			for _, undoer := range r.UndoneBy {
+				mustRevert(w.station, undoer)
+			}
+			if name != "under_an_undone_edit" && !slices.Equal(w.station.All(""), w.All("")) {
+				t.Errorf("the head has %q", w.station.All(""))
+			}
+		})
+	}
+	t.Run("in_its_refusal_although_they_are_written_over", func(t *testing.T) {
+		w := newWreck(t)
+		w.MustCommit(Patch(1, `"n":1`))
+		undoer := mustRevert(w.station, commit(w).Root)
+		mustRevert(w.station, w.station.MustCommit(Patch(1, `"n":5`)))
+		_, err := w.station.Commit(Patient, strings.NewReader(w.print()), CommitOptions{})
+		if !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), undoer) {
+			t.Errorf("the file gives %v", err)
+		}
+	})
+}
+
+func TestRescue_OfARevertKeepsEachValuesCredit(t *testing.T) {
+	for _, by := range []string{"the_station", "the_boat", "an_earlier_rescue"} {
+		t.Run("imported_by_"+by, func(t *testing.T) {
+			w := newWreck(t)
+			importer := w.TestPeer
+			if by == "the_station" {
+				importer = w.station
+			}
+			titles := map[int]string{10: "Cod survey", 11: "Sole survey", 12: ""}
+			for n, title := range titles {
+				Must(importer.Import(Patient, Sightings(n, n+1), ImportOptions{Message: credit.Credit{Title: title}.Message("")}))
+			}
+			if by == "an_earlier_rescue" {
+				w.station.MustCommit(w.print())
+			}
+			if w.station.MustSync(); by != "the_boat" {
+				w.TestPeer = w.fleet.Join("boat")
+				w.MustSync()
+			}
+			mistake := w.MustCommit(Remove(10), Remove(11), Remove(12))
+			mustRevert(w.TestPeer, mistake)
+			w.station.MustCommit(w.print())
+			check := func(when string) {
+				for n, title := range titles {
+					q := Query{Filter: Filter{IDFrom: IDOf(n), IDTo: IDOf(n) + "0"}, Credits: true}
+					var got []string
+					r := Must(w.station.Query(Patient, q, io.Discard))
+					for _, d := range r.Credits.Datasets {
+						got = append(got, d.Title)
+					}
+					if strings.Join(got, ", ") != title || r.Records != 1 || r.Credits.Incomplete {
+						t.Errorf("%s, the record of %q has the credits %+v", when, title, r.Credits)
+					}
 				}
-			})
+			}
+			check("at once")
+			w.station.MustSync()
+			check("once settled")
+			mustRevert(w.station, w.station.MustCommit(Remove(10), Remove(11), Remove(12)))
+			check("after another revert")
 		})
 	}
 }

@@ -222,7 +222,7 @@ func TestTheCreditOfALargeRunIsReadFromItsOwnCustodians(t *testing.T) {
 	}
 	tally := credit.Tally{runs[0].Writer: {}}
 	for _, run := range runs {
-		tally[run.Writer][run.First] = 1
+		tally[run.Writer][credit.Written{Seq: run.First}] = 1
 	}
 	finder := credit.Finder{Reader: reader.Core().DB.Merger().Reader, FindRuns: reader.Core().DB.FindRuns}
 	if credits, err := finder.Find(op.WithTimeout(t.Context(), 20*time.Second), tally); err != nil || credits.Incomplete {

@@ -1,0 +1,182 @@
+package restore_test
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+// useOnTwoMachines has one and other work on two copies of a peer's folder, and puts their files together as a synced
+// drive does. Of a file that both have changed, one's keeps the name if keeps says so, and the loser is renamed.
+func useOnTwoMachines(p *TestPeer, one, other func(), keeps func(name string) bool, rename func(name string) string) {
+	read := func() map[string][]byte {
+		Stop(p)
+		files := map[string][]byte{}
+		Check(p.T, fs.WalkDir(os.DirFS(p.Dir), ".", func(path string, d fs.DirEntry, err error) error {
+			if err == nil && d.Type().IsRegular() {
+				files[path], err = os.ReadFile(filepath.Join(p.Dir, path))
+			}
+			return err
+		}))
+		return files
+	}
+	open := func(files map[string][]byte) {
+		Check(p.T, os.RemoveAll(p.Dir))
+		for path, data := range files {
+			Check(p.T, os.MkdirAll(filepath.Dir(filepath.Join(p.Dir, path)), 0o700))
+			Check(p.T, os.WriteFile(filepath.Join(p.Dir, path), data, 0o600))
+		}
+		p.Gate = nil
+		p.OpenAtRest()
+	}
+	before := read()
+	open(before)
+	one()
+	ours := read()
+	open(before)
+	other()
+	for path, theirs := range read() {
+		mine, has := ours[path]
+		old, had := before[path]
+		switch dir, name := filepath.Split(path); {
+		case had && bytes.Equal(theirs, old) || has && bytes.Equal(theirs, mine):
+		case !has || had && bytes.Equal(mine, old):
+			ours[path] = theirs
+		case keeps(name):
+			ours[dir+rename(name)] = theirs
+		default:
+			ours[path], ours[dir+rename(name)] = theirs, mine
+		}
+	}
+	open(ours)
+}
+
+func always(string) bool { return true }
+
+func conflicted(name string) string {
+	ext := filepath.Ext(name)
+	return strings.TrimSuffix(name, ext) + " (conflicted copy 2024-05-09)" + ext
+}
+
+func TestSyncedDrive_LosesNoCommit(t *testing.T) {
+	works := map[string]func(p *TestPeer, n int){
+		"puts":   func(p *TestPeer, n int) { p.MustCommit(Put(n)); p.MustCommit(Put(n + 1)) },
+		"import": func(p *TestPeer, n int) { Must(p.Import(Patient, Sightings(n, n+2), ImportOptions{})) },
+		"sealed_without_a_spare": func(p *TestPeer, n int) {
+			Must(p.Import(Patient, Sightings(n, n+1), ImportOptions{}))
+			p.MustCommit(Put(n + 1))
+			Check(p.T, p.Core().Store.DropSpares(Must(p.Core().Store.Spares())))
+		},
+		"put_after_a_sync": func(p *TestPeer, n int) { p.MustCommit(Put(n)); p.MustSync(); p.MustCommit(Put(n + 1)) },
+	}
+	drives := map[string]struct {
+		keeps  func(string) bool
+		rename func(string) string
+	}{
+		"one_side_stays": {always, conflicted},
+		"packs_stay":     {func(name string) bool { return strings.HasSuffix(name, ".pack") }, func(name string) string { return name + "..path2" }},
+		"journals_stay": {
+			func(name string) bool { return strings.HasSuffix(name, ".journal") },
+			func(name string) string {
+				return string(bytes.ToUpper([]byte(strings.ReplaceAll(name, ".", "~")))) + "1"
+			},
+		},
+	}
+	for first, one := range works {
+		for second, other := range works {
+			for name, drive := range drives {
+				t.Run(first+"/"+second+"/"+name, func(t *testing.T) {
+					t.Parallel()
+					f := NewFleet(t, 1, 4)
+					boat := f.Join("boat")
+					boat.MustCommit(Put(0))
+					useOnTwoMachines(boat, func() { one(boat, 1) }, func() { other(boat, 3) }, drive.keeps, drive.rename)
+					if r := boat.MustSync(); r.Carried > 0 || r.Conflicts > 0 {
+						t.Errorf("sync gives %+v", r)
+					}
+					for n := range 5 {
+						if !boat.Has(IDOf(n)) || !f.Stations[0].Has(IDOf(n)) {
+							t.Errorf("record %d is missing", n)
+						}
+					}
+					if r := boat.MustSync(); r.Commits > 0 || !Must(boat.Repair(Patient)).Whole {
+						t.Errorf("the next sync gives %+v", r)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestSyncedDrive(t *testing.T) {
+	newBoat := func(t *testing.T) (*Fleet, *TestPeer) {
+		t.Parallel()
+		f := NewFleet(t, 1, 4)
+		return f, f.Join("boat")
+	}
+	t.Run("shows_both_sides_at_sea", func(t *testing.T) {
+		f, boat := newBoat(t)
+		f.CutOff(true)
+		useOnTwoMachines(boat, func() { boat.MustCommit(Put(1)) }, func() { boat.MustCommit(Put(2)) }, always, conflicted)
+		if !boat.Has(IDOf(1)) || !boat.Has(IDOf(2)) || len(boat.Core().Lost()) > 0 {
+			t.Errorf("the boat has %q, and warns of %q", boat.All(""), boat.Core().Lost())
+		}
+	})
+	t.Run("names_the_other_sides_tag", func(t *testing.T) {
+		_, boat := newBoat(t)
+		tag := func() { Must(boat.Tag(Patient, "leg-2", boat.MustCommit(Put(2)))) }
+		useOnTwoMachines(boat, func() { boat.MustCommit(Put(1)) }, tag, always, conflicted)
+		if lost := boat.MustSync().Lost; !slices.ContainsFunc(lost, func(l string) bool { return strings.Contains(l, "tag leg-2") }) {
+			t.Errorf("sync warns of %q", lost)
+		}
+	})
+	t.Run("keeps_what_both_copies_of_an_only_station_have_settled", func(t *testing.T) {
+		f, _ := newBoat(t)
+		s := f.Stations[0]
+		settle := func(n int) func() { return func() { Must(s.Import(Patient, Sightings(n, n+1), ImportOptions{})) } }
+		useOnTwoMachines(s, settle(1), settle(2), always, conflicted)
+		if s.MustSync(); !s.Has(IDOf(1)) || !s.Has(IDOf(2)) {
+			t.Errorf("the station has %q", s.All(""))
+		}
+	})
+	t.Run("fails_for_commits_that_it_cannot_take_in", func(t *testing.T) {
+		f, boat := newBoat(t)
+		other := f.Join("boat")
+		other.MustCommit(Put(2))
+		boat.MustCommit(Put(1))
+		stray := filepath.Join(boat.Dir, "store", "theirs")
+		Check(t, os.WriteFile(stray, Must(os.ReadFile(filepath.Join(other.Dir, "store", "commits.journal"))), 0o600))
+		_, syncErr := boat.Sync(Patient, SyncOptions{})
+		_, repairErr := boat.Repair(Patient)
+		for _, err := range []error{syncErr, repairErr} {
+			if err == nil || !strings.Contains(err.Error(), `"theirs"`) {
+				t.Errorf("it gives %v", err)
+			}
+		}
+		if Check(t, os.Remove(stray)); !f.Stations[0].Has(IDOf(1)) || boat.MustSync().Commits > 0 {
+			t.Error("the boat's own commit has waited")
+		}
+	})
+	t.Run("leaves_other_files_alone", func(t *testing.T) {
+		_, boat := newBoat(t)
+		files := map[string]string{".DS_Store": "\x00\x00\x00\x01Bud1\x00\x00\x10\x00\x00\x00\x08\x00", "._commits.journal": string(Noise(1, 4096)),
+			"desktop.ini": "[.ShellClassInfo]\r\n", "empty.pack": "", "zeros.pack": "\x01" + strings.Repeat("\x00", 99)}
+		for name, text := range files {
+			Check(t, os.WriteFile(filepath.Join(boat.Dir, "store", name), []byte(text), 0o600))
+		}
+		boat.Reopen(boat.Options())
+		if lost := boat.MustSync().Lost; len(lost) > 0 || !Must(boat.Repair(Patient)).Whole {
+			t.Errorf("sync warns of %q", lost)
+		}
+		for name := range files {
+			Must(os.Stat(filepath.Join(boat.Dir, "store", name)))
+		}
+	})
+}
