@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/tally"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
@@ -45,7 +46,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if q.Packed && len(q.Fields) > 0 {
 		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
 	}
-	if q.Count && q.Limit == 0 && q.After == "" && !q.Credits {
+	if q.Count && q.Limit == 0 && q.After == "" && !q.Credits && !q.Splits {
 		_, result, err := p.tally(ctx, q, tally.Spec{})
 		if err == nil && q.Total {
 			result.Total = new(result.Records)
@@ -54,8 +55,15 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
+	var notes []Unjudged
 	if err == nil && q.After == "" { // or the first page has been checked
-		err = p.checkFilter(ctx, root.Version, q.Filter, nil)
+		notes, err = p.checkFilter(ctx, root.Version, q.Filter, nil)
+	}
+	if err == nil && q.Credits {
+		var rows unjudged.Count
+		rows, err = p.core.DB.FetchUnderRows(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
+		notes = append(notes, rows.Notes("credits", "pending row", "may have been imported by another member too, so the credits may be "+
+			"incomplete; ask again with a station in reach if that is so")...)
 	}
 	if err != nil {
 		return QueryResult{}, err
@@ -129,10 +137,13 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 			result.Credits.AddRights(rights)
 		}
 	}
+	if err == nil && q.Splits {
+		result.Splits, err = p.core.DB.SplitsAmong(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
+	}
 	p.core.NoteAuthors(writers)
 	result.OtherDatums = datums.Others
 	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, query.Filter)
-	result.Plan = planOf(reading)
+	result.Plan, result.Unjudged = planOf(reading), append(notes, reading.Unjudged()...)
 	return result, p.core.Explain(ctx, err, root.Version)
 }
 

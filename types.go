@@ -10,6 +10,8 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/credit"
+	"tidewater/internal/model/splits"
+	"tidewater/internal/model/unjudged"
 )
 
 var (
@@ -89,6 +91,9 @@ type Query struct {
 	// Outlines adds to the Credits what it takes to give an archive the shape that it came in. It is off, as only the
 	// export of an archive reads that. See journal/archives-to-publish.md.
 	Outlines bool `json:"outlines,omitempty"`
+	// Splits also lists the split events that the records are under, which takes two more counts. So it is off. Turn it on to
+	// look for flaws. The cost was not measured. See journal/splits-are-found-by-reading.md.
+	Splits bool `json:"splits,omitempty"`
 }
 
 // A Credit is a data set's title, licence and citation. Pass Credit.Message as the message of an import.
@@ -114,7 +119,16 @@ type QueryResult struct {
 	// Unclassified says that one of the filter's taxa is in no classification, so that it finds only the records that name
 	// it. At sea, a boat can't tell that if the root has a classification, and the place of that name in it is not aboard.
 	Unclassified bool `json:"unclassified,omitempty"`
+	// Unjudged tells of what may belong in the answer, though nothing shows whether it does. Show each Message to the user.
+	Unjudged []Unjudged `json:"unjudged,omitempty"`
+	Splits   []Split    `json:"splits,omitempty"` // if the query asked for them
 }
+
+// A Split is an event that the records of one data set put under different parents.
+type Split = splits.Split
+
+// An Unjudged counts the things of one kind that an answer could not judge. docs/filters.md lists the kinds.
+type Unjudged = unjudged.Note
 
 // Stale comes with an answer from the head of a peer that isn't following the stations,
 // as it isn't serving, syncs manually, is at sea, is a station that can't reach most witnesses, or
@@ -172,6 +186,10 @@ type CommitResult struct {
 	Edits int64  `json:"edits"`
 	// Skipped counts the commits of a rescue that the head had already, as originals or from an earlier rescue.
 	Skipped int64 `json:"skipped,omitempty"`
+	// UndoneBy has the roots of the reverts that keep some of a rescue's commits undone. To bring those back, revert each in turn.
+	UndoneBy []string `json:"undone_by,omitempty"`
+	// UndoneUnknown says that there may be such reverts, as later commits were out of reach.
+	UndoneUnknown bool `json:"undone_unknown,omitempty"`
 }
 
 // ImportOptions are the optional parts of an import.
@@ -196,6 +214,7 @@ type ImportOptions struct {
 	Untyped bool `json:"untyped,omitempty"`
 	// Edited and Untouched settle the columns whose cells a program or a person may have changed, as a refusal names them.
 	// Such cells are written in the first, and not in the second. Each lists fields as a line of CSV does.
+	// In a column that is in both, only the edited cells are written, though a program may have changed those too.
 	Edited    string `json:"edited,omitempty"`
 	Untouched string `json:"untouched,omitempty"`
 }
@@ -214,6 +233,8 @@ type FileName struct {
 	Title string `json:"title,omitempty"`
 	// File is the file's name, without its version and extension. Under another name, less passes for a correction.
 	File string `json:"file,omitempty"`
+	// IDPrefix starts all of its ids, and so tells it from other tables of that name.
+	IDPrefix string `json:"id_prefix,omitempty"`
 }
 
 func (f FileName) table() importer.Table {
@@ -253,11 +274,25 @@ type ImportResult struct {
 	NotMended int64 `json:"not_mended,omitempty"`
 	// Preview comes with the dry run of an update.
 	Preview *CorrectionResult `json:"preview,omitempty"`
+	// Unjudged counts the records in which an update with no root may have replaced another member's correction.
+	Unjudged []Unjudged `json:"unjudged,omitempty"`
 	// Unwritten comes with an update that has left such cells.
 	Unwritten *Unwritten `json:"unwritten,omitempty"`
-	// TakenAsCorrected counts rows that replace ones with another name, position or date, where at least half of the ids
-	// that the input shares with an earlier import do. If it is another table, revert it, and give it other ids.
+	// Dropped has the lines that are in no record, as a later line has their id.
+	Dropped *RowList `json:"dropped,omitempty"`
+	// Replaced has the rows that take the place of other ones which this member has imported.
+	Replaced *RowList `json:"replaced,omitempty"`
+	// TakenAsCorrected counts those, unless an option asked for it. If the input is another table, revert it, and give
+	// it other ids.
 	TakenAsCorrected int64 `json:"taken_as_corrected,omitempty"`
+	// Gone has the rows of this member's earlier imports of the table that the input lacks. Their records stay.
+	Gone *RowList `json:"gone,omitempty"`
+}
+
+// A RowList counts the rows of an import that met one fate.
+type RowList struct {
+	Count int64    `json:"count"`
+	IDs   []string `json:"ids"` // the first 500
 }
 
 // Unwritten lists the cells of an update that differ from their records, and were not taken for changes.
@@ -400,6 +435,8 @@ type KeepResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"`
 	Stale   *Stale `json:"stale,omitempty"`
+
+	Unjudged []Unjudged `json:"unjudged,omitempty"` // as in QueryResult
 }
 
 // SyncOptions are the optional parts of a sync.
@@ -446,6 +483,9 @@ type SyncResult struct {
 	// RevokedCommits has the roots of revoked members' commits that this peer has brought ashore since a sync last named
 	// any, because a current member's commit builds on them. Each can be reverted. It has the first thousand.
 	RevokedCommits []string `json:"revoked_commits,omitempty"`
+	// ImportAgain has the roots of imports that may have left out rows as unchanged, without knowing what this member had
+	// imported or reverted in another copy of its folder. Each is named once. Import their files again.
+	ImportAgain []string `json:"import_again,omitempty"`
 }
 
 // Status describes a peer.

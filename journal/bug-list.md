@@ -64,14 +64,14 @@ Each group has its worst first.
 |---|---|---|---|---|
 | `correction-at-sea-destroys-hidden-record` | At sea, `delete FILTERS` and `update` of one's own imported rows destroy another member's records that share their ids | edits | [Fixed](bugs/correction-at-sea-destroys-hidden-record.md) | `TestDeletedRow_LeavesWhatLiesUnderIt`, `test/editcheck` |
 | `revert-takes-anothers-import` | Undoing your own import or patch also takes away another member's later import of the same values, for good | edits | [Fixed](bugs/revert-takes-anothers-import.md) | `TestImportThatAgrees`, `TestRescue_LostBase` |
-| `second-table-replaces-first` | A second table with the same ids replaces the first one's rows, and the summary doesn't say so | K1 | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestKnownBugALikeTableIsTakenForACorrection` |
+| `second-table-replaces-first` | A second table with the same ids replaces the first one's rows, and the summary doesn't say so | K1 | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestImport_ListsTheRowsThatItReplaces` |
 | `narrow-sheet-strips-fields` | A sheet of a few columns, imported without `--update`, strips all other fields from your own records | K2 | [Fixed](bugs/narrow-sheet-strips-fields.md) | `TestSheetThatLacksAColumn`, `TestColumnsThatNoRowFills` |
 | `same-correction-twice-cannot-be-undone` | A bulk delete or update that was made twice can't be undone: each `revert` leaves the records to the other | page | [Fixed](bugs/same-correction-twice-cannot-be-undone.md) | `TestUndoBothOfTwoCommits` |
 | `record-hides-its-conflict` | At a pending import, `/api/record` lacks `conflicted` although the record has a conflict, so the page's Save drops a value unasked | page | [Fixed](bugs/record-hides-its-conflict.md) | `TestConflictsOfAPendingImport`, `web/test/unshown.test.js` |
 | `update-ends-unshown-conflict` | `update` ends a conflict whose other value its preview never showed | page | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | `bulk-update-drops-open-deletes` | An `update` of another field, even one that changes nothing, ends every open conflict with a delete among its records | edits | [Fixed](bugs/bulk-update-drops-open-deletes.md) | `TestExactEdits`, `test/editcheck` |
 | `resolve-replaces-unlisted-values` | `resolve` without a root replaces values that have come since the conflict was listed | edits | [Fixed](bugs/resolve-replaces-unlisted-values.md) | `TestResolveRefusesWhatHasComeSince`, `TestResolveRefusesIfTheNoteOfTheListIsDamaged` |
-| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestImport_InAnImageAfterARebootIsNamedByTheNextSync` |
 | `put-removal-vanishes` | A put's removal of a field vanishes if another member sets that field meanwhile | K3 | [Fixed](bugs/put-removal-vanishes.md) | `TestExactEdits`, `test/editcheck` |
 | `revert-brings-back-removed-field` | Undoing a put brings back a field that another member has removed, though the put had not changed it | K6 | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
 | `a-revert-vanishes-beside-a-concurrent-edit` | A revert that only removes a field, or only brings a record back, vanishes beside another member's concurrent edit | edits | [Fixed](bugs/a-revert-vanishes-beside-a-concurrent-edit.md) | `TestUndo/added_field_beside_anothers_value`, `TestUndo/one_of_two_reverts_of_a_delete` |
@@ -117,7 +117,7 @@ Each group has its worst first.
 | `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
 | `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | [Fixed](bugs/haul-takes-wrong-hemisphere-column.md) | `TestHemisphereColumns` |
 | `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | [Fixed](bugs/unknown-hemisphere-is-north-east.md) | `TestHemisphereColumns` |
-| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | [Partly fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes`, `TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords` |
+| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
 | `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | [Fixed](bugs/depth-in-inches-is-metres.md) | `TestUnitsInHeadings` |
 | `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
 | `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | [Fixed](bugs/percent-cell-is-a-hundredth.md) | `TestNumberFormats` |
@@ -349,12 +349,12 @@ Each group has its worst first.
 | `genus-is-refused-as-a-higher-taxon` | The genus Pimephales is refused as an order | fixes | [Fixed](bugs/genus-is-refused-as-a-higher-taxon.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
 | `filled-down-kingdom-makes-a-cycle` | A kingdom that is filled down to the root makes a cycle | fixes | [Fixed](bugs/filled-down-kingdom-makes-a-cycle.md) | `TestRead_rows_without_parents` |
 | `classification-without-genera-gives-a-part` | A classification that ends at families gives a part | fixes | [Fixed](bugs/classification-without-genera-gives-a-part.md) | `TestClassification_withoutGenera` |
-| `classification-with-some-genera` | A classification with only some of a family's genera gives a part | fixes | [Partly fixed](bugs/classification-with-some-genera.md) | `TestClassification_withSomeGenera`, `TestKnownBugAClassificationWithSomeOfAFamilysGeneraIsBelieved` |
+| `classification-with-some-genera` | A classification with only some of a family's genera gives a part | fixes | [Fixed](unjudged.md) | `TestClassification_withSomeGenera`, `TestTaxon_countsWhatNothingPlaces` |
 | `later-classification-of-old-build-is-ignored` | An earlier build's classification loses to an older one | fixes | [Open](bugs/later-classification-of-old-build-is-ignored.md) | `TestKnownBugAnEarlierBuildsLaterClassificationLoses` |
 | `unranked-name-passes-for-a-genus` | A higher name whose rank nothing shows passes for a genus | fixes | [Partly fixed](whole-taxa.md#what-is-left) | `TestUnclassifiedTaxon_isWholeOrRefused`, `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
 | `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Open](bugs/upgraded-polygon-gives-a-part.md) | `TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord` |
 | `polygon-without-margin-is-measured-as-aboard` | At sea, a dry run calls a polygon aboard whose query exits 3 | fixes | [Fixed](bugs/polygon-without-margin-is-measured-as-aboard.md) | `TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks` |
-| `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Open](short-answers.md#areas-and-datums) | `TestKnownBugAnAreaMissesARecordOnAnUnknownDatum` |
+| `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Fixed](unjudged.md) | `TestArea_countsUnknownDatumsAtItsEdge` |
 | `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
 | `bycatch-sheet-is-joined-as-events` | A workbook's later sheet of catches is joined as events: a herring gets a porpoise's sex and count, and the porpoise is no record | fixes | [Fixed](bugs/bycatch-sheet-is-joined-as-events.md) | `TestOtherTables` |
 | `closed-stderr-hides-a-commit` | A write with 2>&1 into a pipe that has closed dies of SIGPIPE (141) after its commit is saved (minor) | fixes | [Fixed](bugs/closed-stderr-hides-a-commit.md) | `TestAWriteOutlivesTheReaderOfItsNotes` |
@@ -376,7 +376,7 @@ Each group has its worst first.
 | `record-moved-to-its-own-cruise-makes-a-cycle` | A record that was moved to its own cruise put that cruise under itself | fixes | [Fixed](bugs/record-moved-to-its-own-cruise-makes-a-cycle.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `upgrade-empties-a-record-that-was-brought-back` | An upgrade empties a record that another member's edit has kept alive | fixes | [Fixed](bugs/upgrade-empties-a-record-that-was-brought-back.md) | `TestUpgradeAtSea_OneRootHasOneAnswer` |
 | `revert-keeps-haul-and-undoes-its-cruise` | A revert leaves a record's new haul, and undoes the events above it | clients | [Fixed](bugs/revert-keeps-haul-and-undoes-its-cruise.md) | `TestRevertOfAMove_LeavesAllAboveAnEventThatWasConfirmed` |
-| `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Partly fixed](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_KeepsEventsWhole`, `TestKnownBugAnUndoneDeleteSplitsAHaulThatHasMoved` |
+| `revert-splits-haul-whose-others-moved` | A revert splits a haul between two cruises, if the haul's other records have moved since | fixes | [Found by reading](bugs/revert-splits-haul-whose-others-moved.md) | `TestRevert_TellsOfSplitEvents`, `TestASplitHaulIsFoundWhenItIsRead` |
 | `two-halves-of-a-move-never-revert` | Two members' moves of one haul could not be reverted in any order | fixes | [Fixed](bugs/two-halves-of-a-move-never-revert.md) | `TestRevert_OfConcurrentMovesOfOneHaul` |
 | `delete-stays-for-a-namesake-event` | A deleted haul did not come back once its neighbour had moved to a namesake | fixes | [Fixed](bugs/delete-stays-for-a-namesake-event.md) | `TestRevert_KeepsEventsWhole`, `TestRevert_IsWholeThoughTheHaulHasMoved` |
 | `barred-revert-keeps-other-fields` | The revert of an import left its wrong counts, to keep a station whole | fixes | [Fixed](bugs/barred-revert-keeps-other-fields.md) | `TestRevert_IsWholeThoughTheHaulHasMoved` |
@@ -406,12 +406,12 @@ Each group has its worst first.
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
 | `rescue-revert-undoes-the-wrong-member` | Undoing a rescue undoes the current member's work, if its folder had not heard of the revocation | operations | [Fixed](bugs/rescue-revert-undoes-the-wrong-member.md) | `TestRescue_FromAFolderThatHasNotHeardOfTheRevocation` |
 | `rescue-after-restore-never-commits` | After a restore of all stations, a rescue exits 3 at any timeout | operations | [Fixed](bugs/rescue-after-restore-never-commits.md) | `TestRescue_OnRootsWhoseCommitsHaveComeBackWithoutThem` |
-| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Partly fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
+| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
 | `redone-rescue-is-cut-by-a-kill` | A kill left a part of a file whose earlier rescues had been reverted | fixes | [Fixed](bugs/redone-rescue-is-cut-by-a-kill.md) | `TestRescue_OfNewCommitsUndoesNoRevert` |
 | `carriers-file-brings-back-reverted-edits` | A carrier's file brought back a revoked boat's reverted edits | fixes | [Fixed](bugs/carriers-file-brings-back-reverted-edits.md) | `TestRescue_OfNewCommitsUndoesNoRevert` |
 | `second-redo-revives-a-deleted-record` | A later file revived the record that it deleted | fixes | [Fixed](bugs/second-redo-revives-a-deleted-record.md) | `TestRescue_OfNewCommitsUndoesNoRevert` |
 | `redone-rescue-drops-records-in-silence` | A reverted rescue's file left out records whose haul had moved | fixes | [Fixed](bugs/redone-rescue-drops-records-in-silence.md) | `TestRescue_AfterItsRevert` |
-| `undone-edit-hides-the-reverted-rescue` | An undone edit hides the revert of a rescue | fixes | [Open](bugs/undone-edit-hides-the-reverted-rescue.md) | `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
+| `undone-edit-hides-the-reverted-rescue` | An undone edit hides the revert of a rescue | fixes | [Fixed](bugs/undone-edit-hides-the-reverted-rescue.md) | `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
 | `remade-shared-tag-dies-with-its-member` | A shared tag that a boat brought back after a restore is collected once that boat is revoked | operations | [Fixed](bugs/remade-shared-tag-dies-with-its-member.md) | `TestRestore_aRemadeSharedTagOutlivesItsClaim` |
@@ -480,13 +480,13 @@ Each group has its worst first.
 | `one-edit-drops-the-mended-dates` | One cell edited from `yes` to `true` keeps a typed sheet's mended dates from being written | fixes | [Fixed](bugs/one-edit-drops-the-mended-dates.md) | `TestASheetThatIsTypedMendsSpellingsBesideARecodedCell` |
 | `undeclared-geometry-overwrites-positions` | An update from Parquet with an undeclared geometry in metres overwrites positions | fixes | [Fixed](bugs/undeclared-geometry-overwrites-positions.md) | `TestUpdateFromParquetWithAGeometryOfItsOwn` |
 | `sheet-move-to-a-colleagues-haul` | A sheet moves a record to another member's haul, and leaves it in its old cruise | fixes | [Fixed](bugs/sheet-move-to-a-colleagues-haul.md) | `TestAMove_ByAnExportToAnotherMembersHaulIsInDoubt` |
-| `edited-cells-keep-the-programs-damage` | An edited cell keeps the quotes that data.table has doubled, or the `0` that GDAL has made of `no` | fixes | [Partly fixed](bugs/edited-cells-keep-the-programs-damage.md) | `TestUpdateColumn/doubled_quotes_of_an_edited_text`, `TestKnownBugAnEditedCellKeepsWhatAProgramDid` |
+| `edited-cells-keep-the-programs-damage` | An edited cell keeps the quotes that data.table has doubled, or the `0` that GDAL has made of `no` | fixes | [Fixed](bugs/edited-cells-keep-the-programs-damage.md) | `TestUpdateColumn/an_edit_made_a_bit` |
 | `rewriter-stores-after-a-failed-check` | A chunk that was made of a damaged one is stored, if its writer is flushed after the error | store | [Fixed](bugs/rewriter-stores-after-a-failed-check.md) | `TestRewriter/stores_nothing_after_a_failed_check` |
 | `query-aboard-fails-while-shore-is-partly-down` | A synced search by a classified taxon exits 3 while the custodians of other records are down | fixes | [Fixed](bugs/query-aboard-fails-while-shore-is-partly-down.md) | `TestSearchCheck_DoesWithoutWhatIsOutOfReachInPort` |
 | `synced-event-query-moves-megabytes` | Each query of a synced cruise with many events moved megabytes | fixes | [Fixed](bugs/synced-event-query-moves-megabytes.md) | None: its cause was undone |
 | `event-count-times-out-on-thin-link` | On a thin link, a count by event exited 3 | fixes | [Fixed](bugs/event-count-times-out-on-thin-link.md) | None: its cause was undone |
 | `namesake-station-refuses-a-whole-cruise` | Another table's station of the same name had a search by event refused | fixes | [Fixed](bugs/namesake-station-refuses-a-whole-cruise.md) | None: its cause was undone |
-| `two-reverts-bar-each-other` | If the older of two moves of a record is reverted first, each revert can leave that record for the other | fixes | [Open](bugs/two-reverts-bar-each-other.md) | `TestKnownBugTwoRevertsBarEachOther` |
+| `two-reverts-bar-each-other` | If the older of two moves of a record is reverted first, each revert can leave that record for the other | fixes | [Fixed](bugs/two-reverts-bar-each-other.md) | `TestRevert_OfTwoMovesOldestFirst` |
 | `rescue-waits-out-its-timeout` | While most witnesses are down, a rescue of several authors waits out its timeout before it succeeds | fixes | [Open](bugs/rescue-waits-out-its-timeout.md) | `TestKnownBugARescueOfTwoAuthorsWaitsOutItsTimeout` |
 | `small-store-cannot-gc` | `gc` exits 1 on a full disk if the store is under about 1 MiB | recorder | [Open](bugs/small-store-cannot-gc.md) | `TestKnownBugASmallStoreCannotCollectOnAFullDisk` |
 | `full-disk-stops-query-by-shared-tag` | With no byte free, a small boat's query at a shared tag that is new to it exits 1 | recorder | [Open](bugs/full-disk-stops-query-by-shared-tag.md) | None: the one that was tried didn't show it every time |
@@ -530,13 +530,13 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 
 | Id | What goes wrong | State | Test |
 |---|---|---|---|
-| K1 | See `second-table-replaces-first` | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestKnownBugALikeTableIsTakenForACorrection` |
+| K1 | See `second-table-replaces-first` | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestImport_ListsTheRowsThatItReplaces` |
 | K2 | See `narrow-sheet-strips-fields` | [Fixed](bugs/narrow-sheet-strips-fields.md) | `TestSheetThatLacksAColumn`, `TestColumnsThatNoRowFills` |
 | K3 | See `put-removal-vanishes` | [Fixed](bugs/put-removal-vanishes.md) | `TestExactEdits`, `test/editcheck` |
 | K4 | See `update-writes-rounded-cells` | [Fixed](bugs/update-writes-rounded-cells.md) | `TestUpdateColumn/rounded`, `TestUpdateColumn/seconds_cut` |
 | K5 | See `update-drops-meant-edit` | [Fixed](bugs/update-drops-meant-edit.md) | `TestUpdateColumn/zeros_kept_elsewhere` |
 | K6 | See `revert-brings-back-removed-field` | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
-| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestImport_InAFolderThatABackupWasCopiedOver`, `TestImport_InAnImageAfterARebootIsNamedByTheNextSync` |
 | K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | [Partly fixed](limits-of-recovery.md#a-commit-that-was-given-up-settles-by-way-of-another-boat) | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
 | K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
 | K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | [Open](limits-of-recovery.md#a-tag-lapses-for-a-copy-that-has-never-called) | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
@@ -558,7 +558,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | [Fixed](bugs/table-in-another-folder-left-out.md) | `TestOtherTables`, `TestContainers` |
 | K27 | See `statistics-become-records` | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
 | K28 | See `descriptions-become-a-record` | [Fixed](bugs/descriptions-become-a-record.md) | `TestDescriptions` |
-| K29 | See `split-row-becomes-two-records` | [Partly fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes`, `TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords` |
+| K29 | See `split-row-becomes-two-records` | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
 | K30 | See `depth-at-3-nm-is-converted` | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
 | K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | [Fixed](bugs/count-with-a-point-is-a-fraction.md) | `TestRespellNumbers` |
 | K32 | See `geojson-line-is-dropped` | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |

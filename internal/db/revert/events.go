@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/splits"
 )
 
 // withoutLoneEvent takes the fields that could be undone. It leaves out all events if one that the target changed is to
@@ -25,30 +26,15 @@ func (n names) withoutEvents() names {
 	return n.where(func(name record.Name) bool { return !atlas.IsEventField(name) })
 }
 
-// mayMove is false for most of the records that their undoing brings to no other place.
-func (u undoing) mayMove() bool {
-	return string(u.now.stored) != string(u.after.stored) || u.before.live() && !slices.Equal(livePlaces(u.before.stored), livePlaces(u.now.stored))
-}
-
-// mayStay reports whether the rest of the target's change can be undone without its move. That of a put, a row or a delete can't.
-func (u undoing) mayStay() bool {
-	changed := disagreeing(u.before, u.after)
-	return u.now.live() && !u.crowded && !changed.has(stampField) && !changed.has(markField)
-}
-
-// undoInPlace takes back only what leaves the record in its events.
-func (u undoing) undoInPlace(changed, since names) outcome {
-	rest, o := changed.withoutEvents(), outcome{listed: true}
-	if len(rest) > 0 {
-		o.restore = u.restoration(rest, since)
+// lostPlaces returns where a record was before the target, and is no longer. To bring it back may split those events.
+func (u undoing) lostPlaces() []splits.Place {
+	isSame := func(field string) bool {
+		name := record.NameOf(field)
+		return u.before.stored.Lookup(name).Equal(u.now.stored.Lookup(name))
 	}
-	if o.restore != nil {
-		if next := u.now.after(o.restore); slices.Equal(livePlaces(next.stored), livePlaces(u.now.stored)) {
-			u.now = next
-		} else {
-			o.restore = nil
-		}
+	if !u.before.live() || u.now.live() && !slices.ContainsFunc(splits.Fields, func(field string) bool { return !isSame(field) }) {
+		return nil
 	}
-	o.left = changed.where(u.stillShows)
-	return o
+	now := atlas.PlacesOf(u.now.stored)
+	return slices.DeleteFunc(atlas.PlacesOf(u.before.stored), func(p splits.Place) bool { return slices.Contains(now, p) })
 }

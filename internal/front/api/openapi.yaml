@@ -76,6 +76,7 @@ paths:
             Tidewater-Records: {required: true, description: How many records the body holds., schema: {type: integer}}
             Tidewater-Next: {description: "If limit cut the answer short, the after of the next page.", schema: {type: string}}
             Tidewater-Unclassified: {description: As the member unclassified in other answers., schema: {type: boolean}}
+            Tidewater-Unjudged: {description: "KIND=COUNT, once for each item of the member unjudged in other answers.", schema: {type: string}}
             Tidewater-Other-Datums: {description: "Of a search by area or a file, how many records name another datum than WGS 84.", schema: {type: integer}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Records"}}
@@ -137,6 +138,17 @@ paths:
                   root: *hash
                   stale: *stale
                   unclassified: &unclassified {type: boolean, description: "A taxon is in no classification, so it finds only the records that name it."}
+                  unjudged: &unjudged
+                    type: array
+                    description: What may belong in the answer, though nothing shows whether it does.
+                    items:
+                      type: object
+                      required: [kind, count, message]
+                      properties:
+                        kind: {type: string}
+                        count: {type: integer, description: 0 if they could not be counted.}
+                        names: {type: array, items: {type: string}}
+                        message: {type: string}
                   unnamed: {type: integer, description: Matching records with no scientificName.}
                   checklist:
                     type: array
@@ -162,6 +174,7 @@ paths:
                   root: *hash
                   stale: *stale
                   unclassified: *unclassified
+                  unjudged: *unjudged
                   count: {type: integer, description: Matching records.}
                   groups: {type: array, items: {type: object, required: [records], properties: {records: {type: integer}}}}
         default: *error
@@ -198,6 +211,7 @@ paths:
                 required: [datasets]
                 properties:
                   stale: *stale
+                  unjudged: *unjudged
                   incomplete: {type: boolean, description: "Some commits were out of reach, so a data set may be missing."}
                   datasets:
                     type: array
@@ -215,7 +229,7 @@ paths:
           description: The flaws, and how many there are, listed or not.
           content:
             application/json:
-              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, stale: *stale, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
+              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, stale: *stale, unjudged: *unjudged, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
         default: *error
   /api/check:
     post:
@@ -484,7 +498,9 @@ paths:
                 additionalProperties: false
                 required: [root, edits]
                 properties: {root: *hash, edits: {type: integer},
-                  skipped: {type: integer, description: The commits of a rescue that this peer had already.}}
+                  skipped: {type: integer, description: The commits of a rescue that this peer had already.},
+                  undone_by: {type: array, items: *hash, description: "The reverts that keep some of those undone, the newest first."},
+                  undone_unknown: {type: boolean, description: "There may be such reverts, as later commits were out of reach."}}
         default: *error
   /api/resolve:
     post:
@@ -530,6 +546,7 @@ paths:
                   root: *hash
                   edits: {type: integer}
                   left_alone_count: *count
+                  unjudged: *unjudged
                   out_of_reach: {type: integer, description: "How many of those records were left because no station is in reach. The same request in port undoes them."}
                   left_alone:
                     type: array
@@ -611,6 +628,7 @@ paths:
                   conflicted: {type: integer, description: How many of those changes are left in conflict with a value that was not shown.}
                   stale: *stale
                   unclassified: *unclassified
+                  unjudged: *unjudged
                   sample:
                     type: array
                     description: The first ten changes of a dry run.
@@ -699,7 +717,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [root, records]
-                properties: {root: *hash, records: {type: integer}, stale: *stale}
+                properties: {root: *hash, records: {type: integer}, stale: *stale, unjudged: *unjudged}
         default: *error
   /api/release:
     post:
@@ -877,7 +895,7 @@ components:
         type: object
         additionalProperties: false
         required: [field, value, kind, problem]
-        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, datum, depth, count, name, field_name]}, problem: *string}
+        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, datum, depth, count, name, event, field_name]}, problem: *string}
     Root: {type: string, pattern: "^[0-9a-f]{64}$"}
     Record:
       type: object
@@ -894,7 +912,7 @@ components:
       type: object
       additionalProperties: false
       required: [root, count, records]
-      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, unclassified: *unclassified, records: {type: array, items: *record}}
+      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, unclassified: *unclassified, unjudged: *unjudged, records: {type: array, items: *record}}
     Edit:
       type: object
       description: put takes doc. patch takes id, and set or unset. delete takes id.
@@ -975,6 +993,7 @@ components:
         carried: {type: integer, description: Commits aboard that the head doesn't hold yet.}
         set_aside: &setAside {type: integer, description: "Commits of shut-out members that this peer keeps for a rescue, and won't hand over."}
         revoked_commits: {type: array, items: *hash, description: "Revoked members' commits that this peer has brought ashore, as others build on them. Each is named once."}
+        import_again: {type: array, items: *hash, description: "Imports that may have left out rows which another copy of this folder had changed. Import their files again."}
         peer: *string
         commits: {type: integer, description: Handed over.}
         edits: *integer
@@ -1035,6 +1054,7 @@ components:
         stale: *stale
         count: *integer
         unclassified: *unclassified
+        unjudged: *unjudged
         other_datums: {type: integer, description: "In a search by area, those on another datum than WGS 84, which are compared unshifted."}
         placed: {type: integer, description: Those with a usable place.}
         extent: {type: array, description: "West, south, east, north.", minItems: 4, maxItems: 4, items: &number {type: number}}

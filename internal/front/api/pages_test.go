@@ -47,6 +47,20 @@ func TestSortedPage_hasItsNotes(t *testing.T) {
 	}
 }
 
+func TestAnswers_tellWhatIsUnjudged(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, stationOf(t, 2, func(int) string {
+		return `"decimalLongitude":8,"decimalLatitude":54.0005,"geodeticDatum":"EPSG:4314"`
+	}), Options{})
+	const area = "bbox=7,53,9,54&where=_bbox%3DWGS84"
+	for _, path := range []string{"query?", "query?sort=n&limit=1&", "checklist?", "summary?by=year&", "map?", "flaws?", "credits?"} {
+		want(t, s.get("/api/"+path+area), "unjudged.0.kind", `"datum"`, "unjudged.0.count", "2")
+	}
+	if _, r := s.do(http.StatusOK, "GET", "/api/query?format=csv&"+area, ""); r.Header.Get("Tidewater-Unjudged") != "datum=2" {
+		t.Errorf("the headers are %v", r.Header)
+	}
+}
+
 func TestPagesOfFlaws_HaveOneOrder(t *testing.T) {
 	t.Parallel()
 	const flawed, species, area = 40, "species=Gadus+morhua&species=Solea+solea", "bbox=2,55,4,57"
@@ -107,4 +121,14 @@ func TestSortedPage_HoldsNoWholeRecords(t *testing.T) {
 	if more := heapOf("&sort=n") - min(plain, heapOf("")); more > records*each/4 {
 		t.Errorf("sorting a page of %d MB holds %d MB more", records*each/1_000_000, more/1_000_000)
 	}
+}
+
+func TestASplitEventIsToldOf(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, stationOf(t, 2, func(int) string { return `"eventID":"H1","parentEventID":"S1"` }), Options{})
+	deleted := s.post("/api/delete", `{"filter":{"id_to":"r0001"}}`).Get("root").Str
+	s.post("/api/update", `{"filter":{"event":"H1"},"set":{"parentEventID":"S2"}}`)
+	want(t, s.post("/api/revert", `{"root":"`+deleted+`"}`), "unjudged.0.[kind,names]", `["split_event",["H1"]]`)
+	want(t, s.get("/api/query?event=S2"), "count", "1", "unjudged.0.names", `["H1"]`)
+	want(t, s.get("/api/flaws"), "flaws.#.kind", `["event","event"]`, "flaws.#.value", `["S1","S2"]`)
 }
