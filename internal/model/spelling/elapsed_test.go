@@ -1,10 +1,11 @@
-package spelling
+package spelling_test
 
 import (
 	"testing"
 
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	. "tidewater/internal/model/spelling"
 	"tidewater/test/corpus"
 )
 
