@@ -40,10 +40,8 @@ func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
 func (h host) Foresee(steps func() int64) *builder.Foresight { return h.s.builder.Foresee(steps) }
 
 func (h host) Sides() epoch.Sides {
-	d := h.s.driver
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.machine.Sides()
+	sides, _ := h.s.Sides()
+	return sides
 }
 
 func (h host) QueriedWithin(d time.Duration) bool {

@@ -28,6 +28,7 @@ import (
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/flight"
 	"tidewater/internal/station/heartbeat"
 	"tidewater/internal/station/inbox"
@@ -183,6 +184,13 @@ func (s *Station) Sequencer() member.ID {
 	}
 	ids := peers.Succession(s.x)
 	return ids[slices.IndexFunc(ids, func(id member.ID) bool { return id == s.self || !s.x.Health.Down(id) })]
+}
+
+// Sides returns the two sides as this station last heard of them, and the lead of the one that the sequencer is not on.
+func (s *Station) Sides() (sides epoch.Sides, partner member.ID) {
+	s.driver.mu.Lock()
+	defer s.driver.mu.Unlock()
+	return s.driver.machine.Sides(), s.driver.machine.Partner()
 }
 
 // Claim has the stations retain roots for this station's own member. It needn't be serving.

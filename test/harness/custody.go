@@ -1,7 +1,6 @@
 package harness
 
 import (
-	"context"
 	"errors"
 	"io"
 	"slices"
@@ -138,11 +137,22 @@ func (p *TestPeer) RetainAlone(treeOf string, at time.Time) string {
 	return root.Hash.String()
 }
 
-// BuildOnce leaves each new segment on one station until it is copied. Until they restart, the stations say that they have no room to confirm a job.
-func (f *Fleet) BuildOnce() {
-	for _, s := range f.Stations {
-		for _, m := range []link.Method{{Name: "confirm.job"}, {Name: "confirm.job.bulk", Bulk: true}} {
-			s.Core().Node.Handle(m, func(_ context.Context, stream *link.Stream) error { return stream.Send(map[int]bool{2: true}) })
+// Partner returns the station that leads the second side, once the first station has heard of one.
+func (f *Fleet) Partner() (partner *TestPeer) {
+	Eventually(f.T, "a partner was appointed", func() bool {
+		_, id := f.Stations[0].Core().WorkingStation().Sides()
+		at := slices.IndexFunc(f.Stations, func(s *TestPeer) bool { return s.Core().Self.ID() == id })
+		if at >= 0 {
+			partner = f.Stations[at]
 		}
-	}
+		return at >= 0
+	})
+	return partner
+}
+
+// Across returns the stations of the side that one is not on.
+func (f *Fleet) Across(from *TestPeer) []*TestPeer {
+	f.Partner()
+	sides, _ := f.Stations[0].Core().WorkingStation().Sides()
+	return slices.DeleteFunc(slices.Clone(f.Stations), func(s *TestPeer) bool { return !sides.Apart(s.Core().Self.ID(), from.Core().Self.ID()) })
 }

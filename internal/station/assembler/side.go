@@ -14,7 +14,7 @@ import (
 // and goes by that only for where copies are.
 //
 // A side may have no custodian of some group. Its stand-in then fetches the old segments, which their hashes vouch for.
-// For a few rows it fetches only the nodes that those touch, as the other side's custodian makes the whole copy.
+// For a few rows it fetches only the nodes that those touch, as long as the other side has two sound custodians for the whole copies.
 
 // up reports whether a station can be given a job.
 func (a *Assembler) up(id member.ID) bool { return a.fleet.Up(id) && !a.Sides.Apart(id, a.Here) }
@@ -27,6 +27,16 @@ func (a *Assembler) crew() (n int) {
 		}
 	}
 	return n
+}
+
+// AwaitsOthers reports whether some job is with another station than the lead. If that stands still, the lead will see to it.
+func (a *Assembler) AwaitsOthers() bool {
+	for _, sh := range a.shares() {
+		if sh.open() && sh.owner != a.Here {
+			return true
+		}
+	}
+	return false
 }
 
 // sound reports whether a station, on either side, would be given the work on its own segments.
@@ -46,17 +56,19 @@ func (a *Assembler) noteParts(st *stage, sh *share) {
 		if old := st.old(t); len(old) != 1 || !bytes.Equal(old[0].Anchor, st.tasks.Anchor(t)) {
 			continue
 		}
-		own, across, rank := false, false, 0
+		own, across, rank := false, 0, 0
 		for id := range a.fleet.Order(st.tasks.Anchor(t)) {
 			own = own || id == sh.owner && !a.fleet.Spared(id)
-			across = across || a.Sides.Apart(id, a.Here) && a.sound(id)
+			if a.Sides.Apart(id, a.Here) && a.sound(id) {
+				across++
+			}
 			if rank++; rank == a.fleet.Copies() {
 				break
 			}
 		}
-		if !across {
+		if across == 0 {
 			sh.alone = withBit(sh.alone, i, len(sh.tasks))
-		} else if !own && len(sh.inputs) == 0 && st.rowsOf(t) <= partRows {
+		} else if !own && across > 1 && len(sh.inputs) == 0 && st.rowsOf(t) <= partRows {
 			sh.partly = withBit(sh.partly, i, len(sh.tasks))
 		}
 	}

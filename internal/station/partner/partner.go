@@ -262,6 +262,7 @@ func (p *Partner) plan(f *flight) {
 }
 
 // Tick notes that time has passed, and tells the sequencer which flights have got somewhere.
+// So has one that waits for another station's job, as a new partner would only wait for that again.
 func (p *Partner) Tick(now epoch.Time) {
 	if p.now = now; p.sequencer.IsZero() {
 		return
@@ -278,7 +279,7 @@ func (p *Partner) Tick(now epoch.Time) {
 		if f.assembler != nil {
 			lacks = f.assembler.Lacks()
 		}
-		f.moved = f.moved || f.number != 0 && !f.stalled && (f.assembler == nil || f.assembler.Computing())
+		f.moved = f.moved || f.number != 0 && !f.stalled && (f.assembler == nil || f.assembler.Computing() || f.assembler.AwaitsOthers())
 		if (f.moved || lacks != f.lacks) && now-f.toldAt >= epoch.MovedInterval {
 			p.tell(f, epoch.Outcome{Moved: f.moved, Lacks: lacks})
 			f.moved, f.lacks, f.toldAt = false, lacks, now

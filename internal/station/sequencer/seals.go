@@ -18,7 +18,7 @@ import (
 const (
 	// mostUnsealed bounds how far one side may run ahead of the other, in epochs of a lane.
 	mostUnsealed = 3
-	// partnerStall is how long the other side may stand still. Its lead first waits 10 s for a job that does.
+	// partnerStall is how long the other side may stand still. Its lead first waits 10 s for a job of its own that does.
 	partnerStall = 12 * time.Second
 	// While it moves, it gets partnerTime, and lagFactor times as long as the sequencer's side took. Each try gets twice that of the last.
 	partnerTime = 30 * time.Second

@@ -109,18 +109,16 @@ func copyBesideASlowBuilder(t *testing.T, partnerSeemsDown bool) {
 	}
 }
 
-// withEachNumberOfCopies runs a test on three stations. One that confirms a segment has built it too, and is sent no copy.
+// withEachNumberOfCopies runs a test on stations that each keep everything. Two build each segment, and the rest are sent copies.
 func withEachNumberOfCopies(t *testing.T, test func(t *testing.T, f *Fleet, copies float64)) {
 	t.Parallel()
-	for name, copies := range map[string]float64{"confirmed": 1, "built_once": 2} {
+	for name, copies := range map[string]float64{"three_stations": 1, "four_stations": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := NewFleet(t, 3, 10)
+			f := NewFleet(t, 2+int(copies), 10)
+			Check(t, f.Stations[0].SetCopies(Patient, len(f.Stations)))
 			f.Load(8000)
 			f.AwaitAllCopies()
-			if copies == 2 {
-				f.BuildOnce()
-			}
 			test(t, f, copies)
 		})
 	}
@@ -135,7 +133,7 @@ func checkListedAndCompressedOnce(t *testing.T, f *Fleet, copies float64) {
 		return f.Total("tidewater_custody_compared_segments_total"), f.Total("tidewater_custody_sealed_bytes_total"), f.Total("tidewater_custody_served_bytes_total")
 	}
 	compared, sealed, served := totals()
-	f.Stations[0].MustCommit(Patch(1, `"count":1`), Patch(5000, `"count":2`))
+	f.Stations[0].MustCommit(Patch(1, `"remarks":"one segment, so that all who lack it lack the same"`))
 	f.Stations[0].MustSync()
 	f.AwaitAllCopies()
 	if nowCompared, nowSealed, nowServed := totals(); nowCompared != compared || nowServed == served || nowServed-served != copies*(nowSealed-sealed) {

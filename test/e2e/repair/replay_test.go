@@ -27,26 +27,30 @@ import (
 	. "tidewater/test/harness"
 )
 
-// hoard makes a station keep what it builds from all other stations' copiers and repair passes, until it restarts.
-// They wait for it, as they would for one that is busy.
-func hoard(f *Fleet, p *TestPeer) {
-	f.BuildOnce()
+// hoard makes some stations keep what they build from all other stations' copiers and repair passes, until they restart.
+// Those wait, as they would for one that is busy.
+func hoard(f *Fleet, hoarders ...*TestPeer) {
 	for _, s := range f.Stations {
 		s.Core().WorkingStation().Custody().WaitForCopier()
 	}
-	p.Core().Node.Handle(link.Method{Name: "copy"}, func(ctx context.Context, stream *link.Stream) error {
-		for op.Sleep(ctx, time.Second) == nil && stream.Send([]any{nil, nil}) == nil {
-		}
-		return errors.New("no")
-	})
+	for _, p := range hoarders {
+		p.Core().Node.Handle(link.Method{Name: "copy"}, func(ctx context.Context, stream *link.Stream) error {
+			for op.Sleep(ctx, time.Second) == nil && stream.Send([]any{nil, nil}) == nil {
+			}
+			return errors.New("no")
+		})
+	}
 }
 
-// holdsAlone returns the segments of some roots that no other station has.
-func holdsAlone(f *Fleet, holder *TestPeer, roots ...string) (segments []prolly.Subtree) {
-	for _, name := range roots {
-		root := Must(history.LoadRoot(Patient, holder.Core().DB.Merger().Reader, Must(chunk.ParseHash(name))))
-		for _, seg := range Must(prolly.Segments(Patient, holder.Core().DB.Merger().Reader, root.Top, nil)) {
-			if !slices.ContainsFunc(f.Stations, func(s *TestPeer) bool { return s.Core().Store.Has(seg.Hash) != (s == holder) }) {
+func holdersOf(f *Fleet, seg prolly.Subtree) []*TestPeer {
+	return slices.DeleteFunc(slices.Clone(f.Stations), func(s *TestPeer) bool { return !s.Core().Store.Has(seg.Hash) })
+}
+
+// holdAlone returns the segments of some roots that two builders have, one of each side, and no other station.
+func holdAlone(f *Fleet, builders []*TestPeer, roots ...string) (segments []prolly.Subtree) {
+	for _, root := range roots {
+		for _, seg := range segmentsOf(builders[0], root) {
+			if !slices.ContainsFunc(f.Stations, func(s *TestPeer) bool { return s.Core().Store.Has(seg.Hash) != slices.Contains(builders, s) }) {
 				segments = append(segments, seg)
 			}
 		}
@@ -54,7 +58,36 @@ func holdsAlone(f *Fleet, holder *TestPeer, roots ...string) (segments []prolly.
 	return segments
 }
 
-// placeBuilder moves to a place in the list the station from there on that has built most of the head since load.
+// withTwin returns a station and the one of the other side that shares the most custody with it. That goes to the end of the list.
+func withTwin(f *Fleet, builder *TestPeer) []*TestPeer {
+	shared := map[*TestPeer]int{}
+	for _, seg := range segmentsOf(builder, f.Loaded) {
+		if custodians := f.CustodiansOf(seg.Anchor); slices.Contains(custodians, builder) {
+			for _, s := range custodians {
+				shared[s]++
+			}
+		}
+	}
+	twin := slices.MaxFunc(f.Across(builder), func(a, b *TestPeer) int { return shared[a] - shared[b] })
+	f.Stations = append(slices.DeleteFunc(f.Stations, func(s *TestPeer) bool { return s == twin }), twin)
+	return []*TestPeer{builder, twin}
+}
+
+// dropAll loses some stations at once, or the last would make the segments again before it stops.
+func dropAll(f *Fleet, stations ...*TestPeer) {
+	stopAtOnce(f, stations...)
+	f.Stations = slices.DeleteFunc(slices.Clone(f.Stations), func(s *TestPeer) bool { return slices.Contains(stations, s) })
+}
+
+func stopAtOnce(f *Fleet, stations ...*TestPeer) {
+	var stopping errgroup.Group
+	for _, s := range stations {
+		stopping.Go(s.Close)
+	}
+	Check(f.T, stopping.Wait())
+}
+
+// placeBuilder moves to a place in the list the station of the sequencer's side, from there on, that has built most of the head since load.
 // Small epochs go to the custodians that are nearest to the sequencer. That is measured in the
 // handshakes, which a busy machine slows unevenly, and two stations of five may then build next to nothing.
 func placeBuilder(f *Fleet, place int) {
@@ -62,10 +95,10 @@ func placeBuilder(f *Fleet, place int) {
 	loaded := Must(history.LoadRoot(Patient, sequencer.Core().Store, Must(chunk.ParseHash(f.Loaded))))
 	built := Must(prolly.AddedSegments(Patient, sequencer.Core().Store, sequencer.Core().WorkingStation().Head().Top, loaded.Top, func([]byte) bool { return true }))
 	rest := f.Stations[place:]
-	counts := make([]int, len(rest))
+	counts, across := make([]int, len(rest)), f.Across(sequencer)
 	for _, seg := range built {
 		for i, s := range rest {
-			if slices.Index(sequencer.Core().Exchange.Builders.Of(seg.Anchor), s.Core().Self.ID()) == 0 {
+			if slices.Index(sequencer.Core().Exchange.Builders.Of(seg.Anchor), s.Core().Self.ID()) >= 0 && !slices.Contains(across, s) {
 				counts[i]++
 			}
 		}
@@ -80,9 +113,9 @@ func placeBuilder(f *Fleet, place int) {
 	rest[0], rest[at] = rest[at], rest[0]
 }
 
-// uncopiedFleet returns a fleet in which one station alone has segments of a large root and of some small ones
-// after it. It also returns the checkpoint and those roots, and what each must hold.
-func uncopiedFleet(t *testing.T, holder int) (f *Fleet, roots []string, want [][]string) {
+// uncopiedFleet returns a fleet in which two builders alone have segments of a large root and of some small ones
+// after it. It also returns the builders, the checkpoint and those roots, and what each must hold.
+func uncopiedFleet(t *testing.T, holder int) (f *Fleet, builders []*TestPeer, roots []string, want [][]string) {
 	t.Parallel()
 	f = NewFleet(t, 5, 6)
 	f.Load(3000)
@@ -90,22 +123,23 @@ func uncopiedFleet(t *testing.T, holder int) (f *Fleet, roots []string, want [][
 	f.Stations[0].Rewrite(100, 1)
 	f.AwaitCheckpoint()
 	placeBuilder(f, holder)
+	builders = withTwin(f, f.Stations[holder])
 	boat := f.Join("boat")
 	Must(boat.Keep(Patient, Filter{}))
-	hoard(f, f.Stations[holder])
+	hoard(f, builders...)
 	roots, want = []string{boat.MustSync().Root}, [][]string{boat.All("")}
 	for n, edits := range [][]string{Puts(3000, 14_000), {Patch(1, `"count":1`), Remove(2)}, Puts(20_000, 20_050)} {
 		boat.MustCommit(edits...)
 		want = append(want, boat.All("")) // from the commits aboard, and not from anything that the stations have built since
 		roots = append(roots, boat.SyncWith(f.Stations[n+2].Addr()).Root)
 	}
-	if len(holdsAlone(f, f.Stations[holder], roots[1:]...)) == 0 {
-		t.Fatal("every segment is on a second station")
+	if len(holdAlone(f, builders, roots[1:]...)) == 0 {
+		t.Fatal("every segment is on a third station")
 	}
 	if st := Must(f.Stations[2].Status(Patient)); st.AllCopies || st.CheckpointLag == 0 {
 		t.Fatalf("a station says that nothing is left to copy: %+v", st)
 	}
-	return f, roots, want
+	return f, builders, roots, want
 }
 
 // ShowsAll checks each root's documents and indexes, and that all then get their copies.
@@ -122,8 +156,8 @@ func showsAll(f *Fleet, roots []string, want [][]string) {
 }
 
 func TestALostBuildersShareIsBuiltAgainAfterItsRootsWereReturned(t *testing.T) {
-	f, roots, want := uncopiedFleet(t, 1)
-	f.Drop(f.Stations[1])
+	f, builders, roots, want := uncopiedFleet(t, 1)
+	dropAll(f, builders...)
 	showsAll(f, roots, want)
 	if n := f.Total("tidewater_replays_total"); n > 0 {
 		t.Errorf("%v roots were replayed, although the sequencer still had their epochs", n)
@@ -131,8 +165,8 @@ func TestALostBuildersShareIsBuiltAgainAfterItsRootsWereReturned(t *testing.T) {
 }
 
 func TestSegmentsThatAreLostWithTheSequencerAreReplayed(t *testing.T) {
-	f, roots, want := uncopiedFleet(t, 0)
-	f.Drop(f.Stations[0])
+	f, builders, roots, want := uncopiedFleet(t, 0)
+	dropAll(f, builders...)
 	f.Stations[2].MustCommit(Puts(30_000, 30_200)...) // a call that needs them waits
 	f.Stations[2].MustSync()
 	showsAll(f, roots, want)
@@ -148,17 +182,18 @@ func TestALargeEpochThatIsLostWithItsSequencerIsNotReplayedInFull(t *testing.T) 
 	f.AwaitAllCopies()
 	boat, first := f.Join("boat"), f.Stations[0]
 	Must(boat.Keep(Patient, Filter{}))
-	hoard(f, first)
+	builders := withTwin(f, first)
+	hoard(f, builders...)
 	boat.MustCommit(Puts(2000, 70_000)...)
 	want := boat.All("")
 	root := boat.SyncWith(f.Stations[1].Addr()).Root
 	for _, s := range f.Stations[1:] {
 		boat.SyncWith(s.Addr()) // whichever is the standby has heard of the epoch before this answer
 	}
-	if len(holdsAlone(f, first, root)) == 0 {
-		t.Fatal("every segment is on a second station")
+	if len(holdAlone(f, builders, root)) == 0 {
+		t.Fatal("every segment is on a third station")
 	}
-	f.Drop(first)
+	dropAll(f, builders...)
 	showsAll(f, []string{root}, [][]string{want})
 	if n := f.Total("tidewater_replays_total"); n > 0 {
 		t.Errorf("its commits were replayed %v times", n)
@@ -171,29 +206,25 @@ func TestSegmentsOfARecomputedRootAreReplayedFromTheFirstCommit(t *testing.T) {
 	f.Stations[2].MustCommit(Patch(StaleSighting-1, `"count":1`), Patch(StaleSighting+1, `"count":1`))
 	f.Stations[2].MustSync()
 	f.AwaitAllCopies()
-	for _, s := range f.Stations {
-		hoard(f, s)
-	}
+	hoard(f, f.Stations...)
 	root := f.Stations[2].Recompute().Root
-	holder := slices.IndexFunc(f.Stations, func(s *TestPeer) bool { return len(holdsAlone(f, s, root)) > 0 })
-	if holder < 0 {
-		t.Fatal("every segment is on a second station")
+	segments := segmentsOf(f.Stations[2], root)
+	uncopied := slices.IndexFunc(segments, func(seg prolly.Subtree) bool { return len(holdersOf(f, seg)) <= 2 })
+	if uncopied < 0 {
+		t.Fatal("every segment is on a third station")
 	}
-	f.Drop(f.Stations[holder])
+	dropAll(f, holdersOf(f, segments[uncopied])...)
 	Stop(f.Stations...)
 	Start(f.Stations...)
 	Eventually(t, "the root was whole", func() bool { v, _ := f.Stations[0].Verify(Hasty, root, VerifyOptions{}); return v.OK })
 }
 
 // No station remembers an epoch, or who built what.
-func TestSegmentsAreReplayedAfterAllStationsStopAndTheirBuilderIsWiped(t *testing.T) {
-	f, roots, want := uncopiedFleet(t, 1)
-	var stopping errgroup.Group // at once, or the last ones would make the segments again before they stop
-	for _, s := range f.Stations {
-		stopping.Go(s.Close)
-	}
-	Check(t, stopping.Wait())
-	f.Stations[1].Wipe()
+func TestSegmentsAreReplayedAfterAllStationsStopAndTheirBuildersAreWiped(t *testing.T) {
+	f, builders, roots, want := uncopiedFleet(t, 1)
+	stopAtOnce(f, f.Stations...)
+	builders[0].Wipe()
+	builders[1].Wipe()
 	Start(f.Stations...)
 	f.AwaitAllCopies()
 	showsAll(f, roots, want)
@@ -203,14 +234,14 @@ func TestSegmentsAreReplayedAfterAllStationsStopAndTheirBuilderIsWiped(t *testin
 }
 
 func TestACollectionSparesTheCheckpoint(t *testing.T) {
-	f, roots, want := uncopiedFleet(t, 1)
+	f, builders, roots, want := uncopiedFleet(t, 1)
 	sequencer := f.Stations[0]
 	sequencer.Reopen(Options{Retention: time.Nanosecond}) // so that no epoch in flight needs it
 	expired := func(root string) bool {
 		named, _, err := history.Names{Store: sequencer.Core().Store}.Get(Must(chunk.ParseHash(root)))
 		return Must(named, err).Collected
 	}
-	alone := holdsAlone(f, f.Stations[1], roots[len(roots)-1])
+	alone := holdAlone(f, builders, roots[len(roots)-1])
 	for _, retention := range []time.Duration{time.Hour, Brief, Brief} { // the nodes get times, which then run out
 		for _, s := range f.Stations[:2] {
 			Eventually(t, "a collection ran", func() bool {
@@ -255,7 +286,7 @@ func checkOnlyChangesAreSent(t *testing.T, f *Fleet, copies float64) {
 		t.Errorf("%v segments were copied, not %v of each of a document's four", n, copies)
 	}
 	if grown := stored() - before; grown <= 0 || grown > 64<<10 {
-		t.Errorf("one edit took %d bytes on the three stations", grown)
+		t.Errorf("one edit took %d bytes on all the stations", grown)
 	}
 	if sent := f.Entrusted() - entrusted; sent > 64<<10 {
 		t.Errorf("one edit had %d bytes built and copied", sent)
@@ -369,9 +400,7 @@ func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testin
 	f := NewFleet(t, 12, 6)
 	f.Load(3000)
 	f.AwaitCheckpoint()
-	for _, s := range f.Stations {
-		hoard(f, s)
-	}
+	hoard(f, f.Stations...)
 	boat := f.Join("boat")
 	Must(boat.Keep(Patient, Filter{}))
 	for _, seg := range segmentsOf(boat, Must(boat.Merge(Patient, []string{boat.MustCommit(Puts(3000, 6000)...)}))) {
@@ -381,9 +410,9 @@ func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testin
 	}
 	want, root := boat.All(""), boat.MustSync().Root
 	Stop(boat)
-	if !slices.ContainsFunc(f.Stations, func(s *TestPeer) bool {
-		return slices.ContainsFunc(holdsAlone(f, s, root), func(seg prolly.Subtree) bool {
-			return slices.Index(s.Core().Exchange.Rosters.Roster().Rank(seg.Anchor), s.Core().Self.ID()) >= member.MinCopies+2
+	if !slices.ContainsFunc(segmentsOf(f.Stations[0], root), func(seg prolly.Subtree) bool {
+		return !slices.ContainsFunc(holdersOf(f, seg), func(s *TestPeer) bool {
+			return slices.Index(s.Core().Exchange.Rosters.Roster().Rank(seg.Anchor), s.Core().Self.ID()) < member.MinCopies+2
 		})
 	}) {
 		t.Fatal("every segment is on one of its likely holders")

@@ -3,8 +3,6 @@ package repair_test
 import (
 	"context"
 	"errors"
-	"io"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -85,6 +83,9 @@ func TestTopNodes(t *testing.T) {
 			})
 		}
 		at := f.Stations[2]
+		if at == f.Partner() { // which makes the top tree itself
+			at = f.Stations[1]
+		}
 		boat.SyncWith(at.Addr())
 		before := lackedLowestNodes(t, at, f.Stations[0])
 		if !at.Has(IDOf(8000)) {
@@ -94,18 +95,18 @@ func TestTopNodes(t *testing.T) {
 			t.Errorf("the station lacked %d nodes when the call ended, and %d after reading one record", before, after)
 		}
 	})
-	for name, restart := range map[string]bool{"lost_with_the_sequencer": false, "lost_and_all_restart": true} {
+	for name, restart := range map[string]bool{"lost_with_both_leads": false, "lost_and_all_restart": true} {
 		t.Run(name, func(t *testing.T) {
 			f, boat := fleetWithLargeCommit(t, 5)
 			want := boat.All("")
-			refuseAll(f.Stations[0], "walk", "walk.bulk", "seek")
+			partner := f.Partner()
+			f.Stations = append(slices.DeleteFunc(f.Stations, func(s *TestPeer) bool { return s == partner }), partner)
+			leads := []*TestPeer{f.Stations[0], partner}
+			for _, s := range leads {
+				refuseAll(s, "walk", "walk.bulk", "seek")
+			}
 			for _, s := range f.Stations[1:] {
 				refuseAll(s, "top")
-				// One that made the root again would keep its nodes, so each says that its disk is full.
-				s.Core().Node.Handle(link.Method{Name: "confirm.root", MaxBytes: math.MaxInt64}, func(_ context.Context, stream *link.Stream) error {
-					_, err := io.Copy(io.Discard, stream)
-					return errors.Join(err, stream.Send(map[int]bool{2: true}))
-				})
 			}
 			founder := f.Stations[0].Core().Self.ID()
 			for _, s := range f.Stations { // on a busy machine it may have benched itself
@@ -113,7 +114,7 @@ func TestTopNodes(t *testing.T) {
 			}
 			root := boat.SyncWith(f.Stations[2].Addr()).Root
 			led := f.Stations[1].Core().WorkingStation().Sequencer() == founder
-			f.Drop(f.Stations[0])
+			dropAll(f, leads...)
 			if lackedTopNodes(f.Stations[1]) == 0 {
 				t.Fatalf("the boat's station has the whole top tree; the founder had kept the lead: %t", led)
 			}

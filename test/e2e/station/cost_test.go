@@ -28,12 +28,12 @@ var (
 )
 
 // A station is of the first kind that fits it. The feeder is the witness that passes new roots on to those that are none.
-var stationKinds = []string{"the boat's station", "the sequencer", "the feeder", "an owner", "another custodian", "a witness", "a bystander"}
+var stationKinds = []string{"the boat's station", "the sequencer", "the partner", "the feeder", "an owner", "another custodian", "a witness", "a bystander"}
 
 // The trees are wholly real. Their segments have four entries on average, so there are about as many as records.
 func TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments(t *testing.T) {
 	t.Parallel()
-	f, fewSegments := NewFleet(t, 9, 2), *manySegments*48/730
+	f, fewSegments := NewFleet(t, 10, 2), *manySegments*48/730
 	boat := f.Join("boat")
 	f.Load(fewSegments)
 	few := countSmallCalls(f, boat)
@@ -118,15 +118,18 @@ func costs(f *Fleet) (costs []Cost) {
 // kinds says what part each station had in the call that followed a root.
 func kinds(f *Fleet, boatsStation *TestPeer, old history.Root) (kinds []string) {
 	roster, now := boatsStation.Core().Rosters.Roster(), boatsStation.Core().WorkingStation().Head()
+	sides, partner := boatsStation.Core().WorkingStation().Sides()
 	var owners, custodians []member.ID
 	Check(f.T, prolly.Diff(Patient, boatsStation.Core().DB.Merger().Reader, history.Tree(old.Top), history.Tree(now.Top), nil, func(key, _, _ []byte) error {
-		ids := roster.Custodians(Must(prolly.Segments(Patient, boatsStation.Core().Store, now.Top, prolly.Keys{key}))[0].Anchor)
-		owners, custodians = append(owners, ids[0]), append(custodians, ids...) // all are equally near, so the first builds
+		ranked := roster.Rank(Must(prolly.Segments(Patient, boatsStation.Core().Store, now.Top, prolly.Keys{key}))[0].Anchor)
+		across := slices.IndexFunc(ranked, func(id member.ID) bool { return sides.Apart(id, ranked[0]) })
+		owners = append(owners, ranked[0], ranked[across]) // all are equally near, so the first of each side builds
+		custodians = append(custodians, ranked[:roster.Copies()]...)
 		return nil
 	}))
 	for _, s := range f.Stations {
 		id := s.Core().Self.ID()
-		is := []bool{s == boatsStation, id == s.Core().WorkingStation().Sequencer(), s.Usage("feed").Running > 0,
+		is := []bool{s == boatsStation, id == s.Core().WorkingStation().Sequencer(), id == partner, s.Usage("feed").Running > 0,
 			slices.Contains(owners, id), slices.Contains(custodians, id), slices.Contains(roster.Witnesses(), id), true}
 		kinds = append(kinds, stationKinds[slices.Index(is, true)])
 	}

@@ -17,7 +17,7 @@ func TestCallsSettleWhileTheSecondStationFills(t *testing.T) {
 	f.Load(8000)
 	refuseAll(first, "copy", "walk.bulk")
 	Stop(f.Stations[1])
-	Start(f.Stations[1]) // so that it has room again
+	Start(f.Stations[1])
 	root := boat.MustSync().Root
 	for _, edits := range [][]string{{Patch(1, `"count":1`)}, Puts(7000, 20_000), {Remove(2)}} {
 		boat.MustCommit(edits...)
