@@ -127,6 +127,7 @@ func (a *app) importFile(path string, f importFlags) (err error) {
 	if err != nil {
 		return err
 	}
+	a.noteUnjudged(result.Unjudged)
 	if f.how.DryRun {
 		return a.report(result, func(w io.Writer) {
 			fmt.Fprintf(w, "%s%s\nThis was a dry run, so nothing was written.\n", result.Summary, describeImport(result.ImportResult, f.how))
@@ -161,7 +162,7 @@ func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) strin
 		text += "\nEdits and deletions since an unchanged row was last imported stay; --replace would undo them."
 	}
 	if r.TakenAsCorrected > 0 {
-		text += fmt.Sprintf("\nThe file is taken for a correction: it replaces %s that you imported with the same ids and other observations. "+
+		text += fmt.Sprintf("\nThe file is taken for a correction: it replaces %s that you imported with the same ids. "+
 			"If it is another table, it needs --id-prefix, and `tidewater revert` undoes an import.", count(r.TakenAsCorrected, "record"))
 	}
 	if r.NotMended > 0 {

@@ -52,6 +52,7 @@ type SyncResult struct {
 	PrefetchError  string
 	SetAside       int64
 	RevokedCommits []string
+	ImportAgain    []string
 }
 
 // A Syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
@@ -112,6 +113,9 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	}
 	result, err := p.RunSync(ctx, o, false)
 	if err == nil {
+		if !o.unread {
+			err = p.DB.TakeInStrays(ctx) // the new root may have the commits that they lacked
+		}
 		result.Lost = p.Lost()
 	} else if _, stranded := recovery.Stranded(p.Ctx, p.DB); stranded {
 		err = fmt.Errorf("%w; %v", err, recovery.ErrStranded)
@@ -140,6 +144,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		return result, err
 	}
 	defer end()
+	_ = p.DB.TakeInStrays(ctx) // the other commits don't wait for those, and Sync tells of them
 	if !p.IsStation() {
 		defer func() { _ = p.Store.Sync() }() // for the notes of what was sent, which only a repair needs
 	}
@@ -222,6 +227,12 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
 	if counts && result.ConflictsError == "" && ctx.Err() == nil {
 		p.Boat.Reported(&calls)
+	}
+	if counts && peer.Role == member.Station {
+		var err error
+		if result.ImportAgain, err = p.Importer.TakeMisjudged(ctx); err != nil {
+			p.Log.Warn("the imports made at sea could not be checked; the next sync tries again", "error", err)
+		}
 	}
 	if len(result.RevokedCommits) > 0 && ctx.Err() == nil {
 		p.Note(broughtKey, []string(nil))

@@ -8,7 +8,7 @@ import { download } from './download.js';
 import { plain } from './exact.js';
 import { explainNothing } from './nothing.js';
 import { reports } from './reports.js';
-import { needsStatedOnly, statedOnly } from './wording.js';
+import { inPageTerms, needsStatedOnly, statedOnly } from './wording.js';
 
 const pageSize = 100;
 const askAbove = 100_000; // records, some 10 MB, that a search may read unasked
@@ -144,7 +144,8 @@ export class Results {
       overview.unclassified ? 'only those that name the group, as no classification has it · ' : '',
       unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '',
       overview.other_datums ? `${overview.other_datums.toLocaleString('en')} not on WGS 84, and not shifted · ` : '', `root ${overview.root.slice(0, 10)}`,
-      overview.stale ? ` · ${describeStale(overview.stale)}` : ''));
+      overview.stale ? ` · ${describeStale(overview.stale)}` : '',
+      ...(overview.unjudged ?? []).map(({ message }) => ` · ${inPageTerms(message)}`)));
     this.chart.onMove();
   }
 
