@@ -242,7 +242,7 @@ func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chun
 		Hash   chunk.Hash    `cbor:"1,keyasint,omitzero"`
 		Frame  []byte        `cbor:"2,keyasint,omitempty"`
 		Parcel *atlas.Parcel `cbor:"3,keyasint,omitempty"`
-		Seal   *seal.Seal    `cbor:"4,keyasint,omitempty"`
+		Seal   *seal.Seal    `cbor:"7,keyasint,omitempty"`
 	}
 	t := r.f.t
 	stream := must(r.Node.Open(patient, with.target(), link.Method{Name: "swap"}))

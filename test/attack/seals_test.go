@@ -316,7 +316,10 @@ func TestABoatTakesNoFalseRoot(t *testing.T) {
 		"from_a_file": func(g *forger, boat *peer) {
 			file := bytes.NewBufferString("Tidewater commits 1\n")
 			hello := map[string]any{"Holdings": atlas.Holdings{Head: g.empty}, "Roster": g.Rosters.Roster().Encode()}
-			for _, message := range []any{g.Self.Credential(), hello, map[int]any{4: g.seal}, map[int]any{3: atlas.Parcel{}}} {
+			// A file of an earlier build has these in the place of seals, and is still read.
+			attestation := []any{g.root.Hash, history.AncestrySummary{}, g.Self.ID(), g.seal.Signatures[0]}
+			items := []any{map[int]any{7: g.seal}, map[int]any{4: attestation}, map[int]any{3: atlas.Parcel{}}}
+			for _, message := range append([]any{g.Self.Credential(), hello}, items...) {
 				body := history.Marshal(message)
 				file.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
 			}

@@ -43,9 +43,11 @@ type swapItem struct {
 	Hash   chunk.Hash        `cbor:"1,keyasint,omitzero"`
 	Frame  []byte            `cbor:"2,keyasint,omitempty"`
 	Parcel *atlas.Parcel     `cbor:"3,keyasint,omitempty"`
-	Seal   *seal.Seal        `cbor:"4,keyasint,omitempty"`
 	Runs   []history.Info    `cbor:"5,keyasint,omitempty"`
 	Names  []directory.Entry `cbor:"6,keyasint,omitempty"` // with the parcel, of its authors
+	Seal   *seal.Seal        `cbor:"7,keyasint,omitempty"`
+	// Attestation is in files from before there were seals, and is ignored.
+	Attestation any `cbor:"4,keyasint,omitempty"`
 }
 
 // Serve starts answering other boats. It takes a casual swap only if this boat syncs by itself.
@@ -290,6 +292,8 @@ func (b Boat) receiveParcel(ctx context.Context, stream receiver, taken *Given) 
 		}
 		if item.Seal != nil {
 			b.X.Seals.TakeAtSea(*item.Seal, nil)
+		}
+		if item.Seal != nil || item.Attestation != nil {
 			continue
 		}
 		frame := chunk.Frame{Hash: item.Hash, Body: item.Frame}
