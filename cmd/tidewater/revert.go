@@ -36,7 +36,8 @@ same command again in port. If it can undo none of them, it makes no commit and 
 
 A large import is several commits, and only the last can be given. The root that a sync
 printed is no command's, and is refused. A commit that an older version made needs
---anyway, as an import that wrote nothing may have printed its root too.
+--anyway, as an import that wrote nothing may have printed its root too. So does
+such a version's rescue of several writers, as it may have current members' commits.
 
 After you revert an import of your own, importing the file again adds its rows.`,
 		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"`,
@@ -48,7 +49,7 @@ After you revert an import of your own, importing the file again adds its rows.`
 	}
 	// It lets a commit from before there were headers be undone. It is off, as the root may have been printed by a later command
 	// that wrote nothing. Turn it on once log shows that the commit is the right one. See journal/revert-by-states.md.
-	cmd.Flags().BoolVar(&o.Anyway, "anyway", false, "undo the commit even if another command may have printed its root too")
+	cmd.Flags().BoolVar(&o.Anyway, "anyway", false, "undo an earlier version's commit or rescue, which may not be what you mean")
 	addMessageFlag(cmd, &o.Message)
 	return cmd
 }

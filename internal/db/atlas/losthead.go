@@ -41,6 +41,12 @@ func (db *DB) copyState() {
 	}
 }
 
+// HasHead is false for a store that has never been opened as a DB.
+func HasHead(store *chunk.Store) bool {
+	_, found, _ := store.Meta(stateKey) // if that can't be read, the store doesn't open
+	return found
+}
+
 // DropHeadCopy comes before a folder is upgraded. Earlier builds don't keep the copy, so any is of another time.
 func DropHeadCopy(store *chunk.Store) error { return store.DropCopy(stateKey) }
 

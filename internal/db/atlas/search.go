@@ -31,7 +31,7 @@ type search struct {
 }
 
 func (db *DB) search(ctx context.Context, version history.Version, q Query) (_ context.Context, _ *search, err error) {
-	if q.Filter, err = db.asKept(ctx, version, q.Filter); err != nil {
+	if err = db.fetchMargin(ctx, version, q.Filter); err != nil {
 		return ctx, nil, err
 	}
 	s := &search{Query: q, at: version, mayAsk: q.Range == 0 && db.cfg.Shore != nil}

@@ -125,9 +125,9 @@ func (p *plan) decide(r *row) error {
 	return p.addEntry(r, record.Seen, r.print)
 }
 
-// relabels reports whether an unchanged row is to be noted as this table's, so that it needs Corrects only once.
+// relabels reports whether an unchanged row is to be noted as this table's, so that it needs Corrects, or its record, only once.
 func (p *plan) relabels(r *row) bool {
-	return p.Corrects && (r.marks&markMade != 0 && !p.isOfSameTable(&r.past) || p.otherDataset(r) != "")
+	return r.past.mayBeBehind || p.Corrects && (r.marks&markMade != 0 && !p.isOfSameTable(&r.past) || p.otherDataset(r) != "")
 }
 
 func (p *plan) count(r *row) {

@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
-	"tidewater/test/knownbug"
 )
 
 // importedByVersion8 has boat a import a row as a build of that folder version did, and call.
@@ -68,13 +67,12 @@ func TestDoubles_OfAnEarlierBuildsImport(t *testing.T) {
 }
 
 // removedAfterARescue has a row imported, copied and then removed by a writer without its member's mark, as earlier builds' reverts were.
-// ties says whether the rescuer's build tied the copy's writer to the original's.
-func removedAfterARescue(t *testing.T, kind history.Kind, ties bool) *harbour {
+func removedAfterARescue(t *testing.T, kind history.Kind) *harbour {
 	h := newHarbour(t)
 	h.importedByVersion8("h", `"n":1`)
 	target := Must(Must(h.station.Get(ctx, h.station.Head(), "h")).Shares())[0].Origin
 	nonce := history.NewNonce(h.station.Cfg.Now())
-	for ties != (xxh3.HashSeed(new(nonce.Writer(h.station.Cfg.Signer.PublicKey()))[:], xxh3.Hash(target.Writer[:]))%(1<<14) == 0) {
+	for xxh3.HashSeed(new(nonce.Writer(h.station.Cfg.Signer.PublicKey()))[:], xxh3.Hash(target.Writer[:]))%(1<<14) != 0 { // until it is tied
 		nonce = history.NewNonce(h.station.Cfg.Now())
 		copy(nonce[:2], target.Writer[:])
 	}
@@ -104,7 +102,7 @@ func removedAfterARescue(t *testing.T, kind history.Kind, ties bool) *harbour {
 func TestImport_AfterAnEarlierBuildsRevertOfACopy(t *testing.T) {
 	for kind, want := range map[history.Kind][]string{history.Revert: one(`"n":1`), history.Edit: nil} {
 		t.Run(kind.String(), func(t *testing.T) {
-			h := removedAfterARescue(t, kind, true)
+			h := removedAfterARescue(t, kind)
 			h.bring(h.a, plain, one(`"n":1`)...)
 			h.shows(want)
 		})
@@ -114,7 +112,7 @@ func TestImport_AfterAnEarlierBuildsRevertOfACopy(t *testing.T) {
 func TestImport_AtSeaAfterAnEarlierBuildsRevertOfACopy(t *testing.T) {
 	for name, force := range map[string]options{"corrects": corrects, "replace": replace} {
 		t.Run(name, func(t *testing.T) {
-			h, row := removedAfterARescue(t, history.Revert, true), one(`"n":1`)
+			h, row := removedAfterARescue(t, history.Revert), one(`"n":1`)
 			h.atSea = true
 			h.call(h.a)
 			h.refuses(h.a, plain, op.ErrUnreachable, "--corrects", row...)
@@ -134,12 +132,4 @@ func TestImport_LeavesOutAnEarlierBuildsRowThatNobodyCopied(t *testing.T) {
 		h.leavesOut(one(`"n":1`)...)
 		h.shows(nil)
 	}})
-}
-
-func TestKnownBugARevertOfAnUntiedCopyIsUnknown(t *testing.T) {
-	knownbug.Expect(t, `the atlas shows \[\]`, func(t *testing.T) {
-		h := removedAfterARescue(t, history.Revert, false)
-		h.bring(h.a, plain, one(`"n":1`)...)
-		h.shows(one(`"n":1`))
-	})
 }

@@ -50,19 +50,23 @@ func (rs *records) noteUnmarkedReverts(ctx context.Context, r *row, state record
 	})
 }
 
-// checkUnmarkedReverts refuses the rows that would be left out although their records, which are out of reach, may have
-// such a revert. A correction writes them again.
-func (p *plan) checkUnmarkedReverts(ctx context.Context, rows []*row) error {
+// checkUnclearRows refuses the rows that would be left out although their records, which are out of reach, may have such
+// a revert, or a later import that no ledger knows of. After a revert, a correction writes them again.
+func (p *plan) checkUnclearRows(ctx context.Context, rows []*row) error {
 	for _, r := range rows {
-		if !r.unchecked || !p.leavesOut(r) || !p.records.mayBeUndone(ctx, r) {
-			continue
-		}
-		if !p.Corrects {
+		switch {
+		case !r.unchecked || !p.leavesOut(r):
+		case r.past.mayBeBehind:
+			return op.Unreachable("record %q is out of reach, and was imported by a version that left no trace of later imports in "+
+				"a backup, so nothing was imported; import the file once with a station in reach", r.id())
+		case !p.records.mayBeUndone(ctx, r):
+		case p.Corrects:
+			r.rewritten = true
+		default:
 			return op.Unreachable("record %q is out of reach, and an earlier build may have reverted a rescued copy of its import, "+
 				"so nothing was imported; import the file with a station in reach, or give --corrects to write the unchanged rows too, "+
 				"in conflict with any edits since", r.id())
 		}
-		r.rewritten = true
 	}
 	return nil
 }

@@ -226,7 +226,7 @@ func (p *plan) check(ctx context.Context, rows []row) error {
 	if err := p.records.lookUp(ctx, unsure, p.Replace); err != nil {
 		return err
 	}
-	if err := cmp.Or(p.checkOldIDs(ctx, unsure), p.checkFormerIDs(ctx, unsure), p.checkUnmarkedReverts(ctx, unsure)); err != nil {
+	if err := cmp.Or(p.checkOldIDs(ctx, unsure), p.checkFormerIDs(ctx, unsure), p.checkUnclearRows(ctx, unsure)); err != nil {
 		return err
 	}
 	for _, r := range unsure {

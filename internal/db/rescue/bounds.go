@@ -19,8 +19,8 @@ import (
 // bounds are the drafts of those commits.
 type bounds []atlas.Draft
 
-func draftBounds(ctx context.Context, db *atlas.DB, message string, copies bool, carried []record.Writer) (b bounds, err error) {
-	now, messages := db.Config().Now().UnixMilli(), []string{history.StartOfRescue(carried), cmp.Or(message, "Rescue")}
+func draftBounds(ctx context.Context, db *atlas.DB, start, message string, copies bool) (b bounds, err error) {
+	now, messages := db.Config().Now().UnixMilli(), []string{start, cmp.Or(message, "Rescue")}
 	if !copies {
 		messages = messages[1:]
 	}

@@ -89,6 +89,15 @@ func (c *committer) stillCurrent(ctx context.Context, f *file) map[[32]byte]bool
 	return current
 }
 
+func (f *file) hasSeveralAuthors() bool {
+	for i := range f.script.Len() {
+		if f.script.At(i).Author != f.script.At(0).Author {
+			return true
+		}
+	}
+	return false
+}
+
 // carriedWriters returns the origins' writers of those members' commits that a replay copies.
 func (c *committer) carriedWriters(replay *recovery.Replay) (writers []record.Writer) {
 	for o := range replay.Copied {

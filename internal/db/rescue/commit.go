@@ -82,6 +82,7 @@ type committer struct {
 	ashore     chunk.Hash        // the stations' newest root, unless the head follows that by itself
 	isFile     bool              // a person has given a file of [Write]
 	current    map[[32]byte]bool // see begin
+	unclear    bool              // the file has several authors, and nothing tells which are current
 	onlyCopies bool              // a replay that copies nothing makes no commit
 	back       *wayBack          // nil unless the head gives up its base
 }
@@ -118,6 +119,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 		return Result{}, err
 	}
 	c.current, c.isFile = c.stillCurrent(ctx, f), c.back == nil
+	c.unclear = c.current == nil && f.hasSeveralAuthors()
 	replaced, err := c.resolveBases(ctx, f)
 	if err != nil {
 		return Result{}, err
@@ -245,7 +247,11 @@ func (c *committer) prepare(ctx context.Context, tx *atlas.Tx, planned history.V
 // save appends a replay that was planned for a head.
 func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned history.Version) (Result, error) {
 	carried := c.carriedWriters(replay)
-	bounds, err := draftBounds(ctx, c.db, c.options.Message, replay.Copies() > 0, carried)
+	start := history.StartOfRescue(carried)
+	if c.unclear {
+		start = history.StartOfUnclearRescue
+	}
+	bounds, err := draftBounds(ctx, c.db, start, c.options.Message, replay.Copies() > 0)
 	if err != nil {
 		return Result{}, err
 	}

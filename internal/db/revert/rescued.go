@@ -23,15 +23,9 @@ func (t *target) readRescued(ctx context.Context, db *atlas.DB, add func(part in
 	if err != nil {
 		return err
 	}
-	var current map[record.Writer]bool
-	if !history.TellsOfCarried(first.Message) {
-		if current, err = currentOrigins(ctx, db, parts); err != nil {
-			return err
-		}
-	}
 	parts, t.commits, t.rescue = history.PastFirst(parts), t.commits[:1], true
 	for _, p := range slices.Backward(parts) {
-		carried := current[p.OriginWriter] || history.IsCarriedIn(first.Message, p.OriginWriter)
+		carried := history.IsCarriedIn(first.Message, p.OriginWriter)
 		commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
 			switch {
 			case d.Seq < p.From || d.Seq > p.To || e.Op == record.Seen:
@@ -53,30 +47,6 @@ func (t *target) readRescued(ctx context.Context, db *atlas.DB, add func(part in
 	}
 	t.commits = append(t.commits, first)
 	return nil
-}
-
-// currentOrigins returns the writers of those copies' originals that have since arrived, and are current members'. If that
-// is so of all, nothing tells whom the rescue was for, and it returns none.
-func currentOrigins(ctx context.Context, db *atlas.DB, copies []history.Part) (map[record.Writer]bool, error) {
-	head, current, rescued := history.NewPast(ctx, db.Reader(), db.Head()), map[record.Writer]bool{}, false
-	for _, p := range copies {
-		if _, known := current[p.OriginWriter]; known {
-			continue
-		}
-		current[p.OriginWriter] = false
-		if original := (record.Dot{Writer: p.OriginWriter, Seq: p.OriginFirst}); original.Seq > 0 && head.Has(original) {
-			_, run, err := db.RunOf(ctx, original)
-			if err != nil {
-				return nil, err
-			}
-			current[p.OriginWriter] = !db.IsRevoked(ctx, run)
-		}
-		rescued = rescued || !current[p.OriginWriter]
-	}
-	if !rescued {
-		clear(current)
-	}
-	return current, head.Err()
 }
 
 // undoneWriters returns the writers of a rescue's copies that are undone. None of them has any other commit.
@@ -118,6 +88,18 @@ func partsBetween(ctx context.Context, db *atlas.DB, earlier, later history.Vers
 		parts = append(parts, own...)
 	}
 	return parts, nil
+}
+
+// checkWhoseCopies refuses a rescue that doesn't say which of its writers' commits were only carried.
+func (t *target) checkWhoseCopies() error {
+	copies := t.commits[1 : len(t.commits)-1]
+	isOthers := func(c atlas.Logged) bool { return c.Origin().Writer != copies[0].Origin().Writer }
+	if history.TellsOfCarried(t.first().Message) || !slices.ContainsFunc(copies, isOthers) {
+		return nil
+	}
+	return op.BadInput("rescue %s or its file is from an earlier version, which didn't note the commits that a folder only carried for "+
+		"current members, so nothing was undone; revert the unwanted commits as log lists them, the newest first, or give --anyway "+
+		"to undo all %d", t.last().Hash.Short(), len(copies))
 }
 
 // checkOutsideLedger refuses a rescue of this member's own imports. Its ledger must learn of each that is undone, or the

@@ -89,6 +89,9 @@ func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bo
 	if err == nil && t.rescue {
 		err = t.checkOutsideLedger(db.Config().Signer.PublicKey())
 	}
+	if err == nil && t.rescue && !anyway {
+		err = t.checkWhoseCopies()
+	}
 	if err != nil {
 		t.close()
 		return nil, err

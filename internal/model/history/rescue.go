@@ -10,6 +10,9 @@ import (
 // A rescue may copy commits whose own members can still hand them over. What is undone in a copy is undone in its
 // original, so a revert of the rescue must leave those alone. The message of its first commit names their writers.
 const (
+	// StartOfUnclearRescue is the whole message if that is not known, as in all rescues up to folder version 9.
+	StartOfUnclearRescue = startOfRescue
+
 	startOfRescue = "Start of a rescue"
 	carriedFor    = "\n\nCarried for current members, by the ends of their writers: "
 	carriedNone   = "\n\nNothing was carried for current members"
@@ -39,5 +42,5 @@ func IsCarriedIn(message string, w record.Writer) bool {
 	return ok && slices.ContainsFunc(strings.Fields(ends), func(end string) bool { return strings.HasSuffix(digits, end) })
 }
 
-// TellsOfCarried is false for the message of an earlier build, which doesn't say whether anything was carried.
+// TellsOfCarried is false for a message that doesn't say whether anything was carried.
 func TellsOfCarried(message string) bool { return message != startOfRescue }

@@ -2,9 +2,11 @@ package taxa
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
 )
@@ -69,11 +71,12 @@ func (e Edition) put() record.Edit {
 type reader struct {
 	lookup  Lookup
 	edition Edition
+	time    int64 // of its import
 }
 
 func newReader(lookup Lookup) (reader, error) {
 	r := reader{lookup: lookup}
-	err := lookup(prolly.Keys{docKey("")}, func(_ int, s record.State) { r.edition = EditionIn(s) })
+	err := lookup(prolly.Keys{docKey("")}, func(_ int, s record.State) { r.edition, r.time = EditionIn(s), writtenAt(s, editionField) })
 	return r, err
 }
 
@@ -86,10 +89,31 @@ func (r reader) read(names []string, f func(name string, usages []usage)) error 
 	for i, name := range names {
 		keys[i] = docKey(name)
 	}
-	return r.lookup(keys, func(i int, s record.State) {
+	var unclear error
+	err := r.lookup(keys, func(i int, s record.State) {
 		var usages []usage
-		if json.Unmarshal(r.edition.Usages(s), &usages) == nil {
+		if r.edition != "" && writtenAt(s, Edition("").field()) > r.time {
+			unclear = op.BadInput("two classifications were imported at once, the later by an earlier version, and they differ on %q; "+
+				"run taxa import with the table that you want, or search with --stated-only", names[i])
+		} else if json.Unmarshal(r.edition.Usages(s), &usages) == nil {
 			f(names[i], usages)
 		}
 	})
+	return cmp.Or(err, unclear)
+}
+
+// writtenAt returns the time of the latest value of an entry's field, or 0. An import replaces all that it has seen.
+func writtenAt(s record.State, field record.Name) (latest int64) {
+	if !s.Live() {
+		return 0
+	}
+	shares, _ := s.ActiveShares() // no entry is crowded
+	for _, share := range shares {
+		for it := record.Iterate(share.Fields); it.Next(); {
+			if bytes.Equal(it.Name, field) && !it.Value.IsNull() {
+				latest = max(latest, share.Origin.Time)
+			}
+		}
+	}
+	return latest
 }

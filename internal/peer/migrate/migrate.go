@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/stamp"
 )
 
 // Claim marks a folder of an earlier version with this build's, unless it is too old to be read. The caller has the
@@ -47,6 +48,17 @@ func Claim(dir string, store *chunk.Store, log *slog.Logger) error {
 	}
 	log.Warn("upgraded the folder; earlier builds can no longer open it", "folder", dir, "from", from, "to", version.Folder)
 	return nil
+}
+
+// firstStamped is the first folder version that could tell a store from its backups.
+const firstStamped = 8
+
+// MarkUnstamped has a store from before that count as restored. It comes before the stamp is read.
+func MarkUnstamped(store *chunk.Store) error {
+	if done, _, _ := history.ReadMeta[int](store, doneKey); done >= firstStamped || !atlas.HasHead(store) {
+		return nil
+	}
+	return stamp.Doubt(store)
 }
 
 // A step rewrites one kind of thing that earlier builds stored. It does nothing to a store that has none of those.

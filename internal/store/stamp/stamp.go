@@ -63,10 +63,9 @@ type Stamp struct {
 // Open looks at the stamp of the store in dir.
 func Open(dir string, store *chunk.Store) (*Stamp, error) {
 	s := &Stamp{store: store, path: filepath.Join(dir, File)}
-	noted, found, noteErr := history.ReadMeta[stampNote](store, stampKey)
+	noted, _, noteErr := history.ReadMeta[stampNote](store, stampKey)
 	file, err := identify(s.path)
-	// A backup of folder 7 has neither the file nor the note, so only the directory can tell of those.
-	s.Foreign = noteErr != nil || file != noted.New && file != noted.Old || !found && isMarked(dir)
+	s.Foreign = noteErr != nil || file != noted.New && file != noted.Old
 	s.Missing = file == fileID{}
 	return s, err
 }
@@ -91,8 +90,16 @@ func (s *Stamp) Renew() error {
 		b.Set(stampKey, history.Marshal(stampNote{next, old}))
 		err = s.store.Save(&b)
 	}
-	if err = atomicfile.Finish(vfs.Default, draft, path, s.path, err); err == nil {
-		markDirectory(filepath.Dir(s.path))
+	return atomicfile.Finish(vfs.Default, draft, path, s.path, err)
+}
+
+// Doubt has a store that has never had a stamp count as restored, as nothing tells it from its backups.
+func Doubt(store *chunk.Store) error {
+	if _, found, err := store.Meta(stampKey); found || err != nil {
+		return err
 	}
-	return err
+	var b chunk.Batch
+	noFile := fileID{Modified: -1}
+	b.Set(stampKey, history.Marshal(stampNote{noFile, noFile}))
+	return store.Apply(&b)
 }

@@ -45,25 +45,22 @@ func keeperWithoutMargin(f *Fleet) *TestPeer {
 }
 
 func TestAreaKeptWithoutMargin(t *testing.T) {
-	t.Parallel()
 	q := Query{Filter: Filter{WKT: tokyoPolygon}}
-	t.Run("among_other_datums", func(t *testing.T) {
-		f, _ := fleetOffTokyo(t, enters, leaves, stays)
-		boat := keeperWithoutMargin(f)
-		if lines, err := boat.Ask(Hasty, q); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "_margin=none") {
-			t.Errorf("at sea it finds %q, %v", idsOf(lines), err)
-		}
-		f.CutOff(false)
-		finds(t, boat, q, "m1000-enters", "stays")
-	})
-	t.Run("all_on_WGS_84", func(t *testing.T) {
-		f, _ := fleetOffTokyo(t, stays)
-		boat := keeperWithoutMargin(f)
-		Must(boat.Keep(Hasty, q.Filter))
-		if lines, err := boat.Ask(Hasty, q); err != nil || len(lines) != 1 {
-			t.Errorf("at sea it finds %q, %v", idsOf(lines), err)
-		}
-	})
+	for name, edits := range map[string][]string{"among_other_datums": {enters, leaves, stays}, "with_one_in_the_margin": {enters, stays}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, _ := fleetOffTokyo(t, edits...)
+			boat := keeperWithoutMargin(f)
+			if lines, err := boat.Ask(Hasty, q); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "_margin=none") {
+				t.Errorf("at sea it finds %q, %v", idsOf(lines), err)
+			}
+			if lines, err := boat.Ask(Hasty, Query{Filter: Filter{WKT: tokyoPolygon, Where: []string{"_margin=none"}}}); err != nil || len(lines) != 1 {
+				t.Errorf("without the margin it finds %q, %v", idsOf(lines), err)
+			}
+			f.CutOff(false)
+			finds(t, boat, q, "m1000-enters", "stays")
+		})
+	}
 }
 
 func TestAreasOnWGS84(t *testing.T) {
@@ -107,14 +104,6 @@ func TestAreasOnWGS84(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, `finds \["stays"\], <nil>`, func(t *testing.T) {
-		f, _ := fleetOffTokyo(t, enters, stays)
-		findsAtSea(t, "without its margin", keeperWithoutMargin(f), Filter{WKT: tokyoPolygon}, "m1000-enters", "stays")
-	})
-}
-
 func TestKnownBugAnAreaMissesARecordOnAnUnknownDatum(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, `finds \[\], want \["a"\]`, func(t *testing.T) {
@@ -126,12 +115,12 @@ func TestKnownBugAnAreaMissesARecordOnAnUnknownDatum(t *testing.T) {
 
 func TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks(t *testing.T) {
 	t.Parallel()
-	for works, edits := range map[bool][]string{false: {enters, leaves, stays}, true: {stays}} {
+	for _, edits := range [][]string{{enters, leaves, stays}, {stays}} {
 		f, _ := fleetOffTokyo(t, edits...)
 		boat := keeperWithoutMargin(f)
 		for _, filter := range []Filter{{WKT: tokyoPolygon}, {BBox: tokyoBox, Where: []string{"_bbox=WGS84"}}} {
-			if size, err := boat.Measure(Hasty, filter); size.Aboard != works {
-				t.Errorf("at sea %+v measures %+v, %v; want Aboard %v", filter, size, err, works)
+			if size, err := boat.Measure(Hasty, filter); size.Aboard {
+				t.Errorf("at sea %+v measures %+v, %v", filter, size, err)
 			}
 		}
 	}

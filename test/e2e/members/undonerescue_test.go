@@ -3,6 +3,7 @@ package members_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,7 +15,6 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // rescueAndRevert commits a folder's file, with another text for its list of current members, and reverts that.
@@ -129,29 +129,42 @@ func rescueAsEarlierBuild(t *testing.T, folder, station *TestPeer) (root string)
 	return root
 }
 
-func undoesOnlyTheRescued(t *testing.T, originalsFirst bool) {
-	f, skua, tern := carrying(t)
-	station, want := f.Stations[0], tern.All("")
-	root := rescueAsEarlierBuild(t, skua, station)
-	if originalsFirst {
-		tern.MustSync()
+func TestRescue_ThatDoesNotTellOfCarriedCommitsIsUndoneOnlyAnyway(t *testing.T) {
+	for name, rescue := range map[string]func(t *testing.T) (root string, station, current *TestPeer){
+		"by_an_earlier_build": func(t *testing.T) (string, *TestPeer, *TestPeer) {
+			f, skua, tern := carrying(t)
+			return rescueAsEarlierBuild(t, skua, f.Stations[0]), f.Stations[0], tern
+		},
+		"whose_originals_have_arrived": func(t *testing.T) (string, *TestPeer, *TestPeer) {
+			f, skua, tern := carrying(t)
+			root := rescueAsEarlierBuild(t, skua, f.Stations[0])
+			tern.MustSync()
+			return root, f.Stations[0], tern
+		},
+		"of_an_earlier_builds_file_with_no_revoked_author": func(t *testing.T) (string, *TestPeer, *TestPeer) {
+			f := NewFleet(t, 1, 4)
+			skua, tern := f.Join("boat"), f.Join("boat")
+			tern.MustCommit(Put(1))
+			skua.MustCommit(Put(2))
+			byFile(tern, skua)
+			file := regexp.MustCompile(`,"current":\[.*?]`).ReplaceAllString(wreck{TestPeer: skua, t: t}.print(), "")
+			return f.Stations[0].MustCommit(file), f.Stations[0], tern
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			root, station, current := rescue(t)
+			want := station.All("")
+			if _, err := station.Revert(Patient, RevertOptions{Root: root}); !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "--anyway") {
+				t.Fatalf("the revert gives %v", err)
+			}
+			station.MustSync()
+			current.MustSync()
+			showsWithoutConflict(current, want)
+			Must(station.Revert(Patient, RevertOptions{Root: root, Anyway: true}))
+			showsWithoutConflict(station, nil)
+		})
 	}
-	mustRevert(station, root)
-	station.MustSync()
-	tern.MustSync()
-	if got := tern.All(""); !slices.Equal(got, want) {
-		t.Errorf("the current member has %q, want %q", got, want)
-	}
-}
-
-func TestRescue_ByAnEarlierBuildIsUndoneWithoutCommitsThatHaveArrived(t *testing.T) {
-	t.Parallel()
-	undoesOnlyTheRescued(t, true)
-}
-
-func TestKnownBugAnEarlierBuildsRescueIsUndoneWithItsCarriedCommits(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, `the current member has \[\]`, func(t *testing.T) { undoesOnlyTheRescued(t, false) })
 }
 
 func TestRescue_FromAFolderThatHasNotHeardOfTheRevocation(t *testing.T) {
