@@ -239,7 +239,7 @@ Each group has its worst first.
 | `only-station-untag-has-no-grace` | On an only station that isn't serving, a deleted tag's root is collected at once | operations | [Fixed](bugs/only-station-untag-has-no-grace.md) | `TestUntag_renews_the_root_on_an_only_station`, `test/e2e/tags` |
 | `padded-numbers-become-text` | An export's numbers that are only shown as 003 or 045 are rewritten as text | fixes | [Fixed](bugs/padded-numbers-become-text.md) | `TestUpdateColumn/padded_by_a_format` |
 | `patch-of-latitude-ends-longitude-conflict` | `patch` of a latitude silently ends an open conflict in the longitude | clients | [Fixed](bugs/patch-of-latitude-ends-longitude-conflict.md) | `TestPatchOfOneCoordinateLeavesTheOtherInConflict` |
-| `pre-upgrade-backup-restored-unnoticed` | A backup from before the upgrade, restored in place, goes unnoticed: `fresh` lacks a commit, and a shared tag moves | fixes | [Fixed](bugs/pre-upgrade-backup-restored-unnoticed.md) | `TestForeign_afterABackupThatHasNoStamp` |
+| `pre-upgrade-backup-restored-unnoticed` | A backup from before the upgrade, restored in place, goes unnoticed: `fresh` lacks a commit, and a shared tag moves | fixes | [Fixed](bugs/pre-upgrade-backup-restored-unnoticed.md) | `TestMarkUnstamped` |
 | `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | [Fixed](bugs/query-misses-record-under-deleted-row.md) | `TestDeletedRow_LeavesWhatLiesUnderIt`, `TestCorrectedRow_DeletedInAKeptArea` |
 | `r-makes-numbers-of-codes` | An untouched export that has been through R turns station `12E` into `12`, and `2i` into `0+2i` | fixes | [Fixed](bugs/r-makes-numbers-of-codes.md) | `TestUpdateColumn/codes_in_R` |
 | `recent-offers-fill-memory` | The small calls that pass a large epoch take any amount of the sequencer's memory | leads | [Fixed](bugs/recent-offers-fill-memory.md) | `TestRebase_keepsOnlySoManyBytesOfRows` |
@@ -350,9 +350,9 @@ Each group has its worst first.
 | `filled-down-kingdom-makes-a-cycle` | A kingdom that is filled down to the root makes a cycle | fixes | [Fixed](bugs/filled-down-kingdom-makes-a-cycle.md) | `TestRead_rows_without_parents` |
 | `classification-without-genera-gives-a-part` | A classification that ends at families gives a part | fixes | [Fixed](bugs/classification-without-genera-gives-a-part.md) | `TestClassification_withoutGenera` |
 | `classification-with-some-genera` | A classification with only some of a family's genera gives a part | fixes | [Partly fixed](bugs/classification-with-some-genera.md) | `TestClassification_withSomeGenera`, `TestKnownBugAClassificationWithSomeOfAFamilysGeneraIsBelieved` |
-| `later-classification-of-old-build-is-ignored` | An earlier build's classification loses to an older one | fixes | [Open](bugs/later-classification-of-old-build-is-ignored.md) | `TestKnownBugAnEarlierBuildsLaterClassificationLoses` |
+| `later-classification-of-old-build-is-ignored` | An earlier build's classification loses to an older one | fixes | [Partly fixed](bugs/later-classification-of-old-build-is-ignored.md) | `TestClassification_OfAnEarlierBuildBesideAnEdition` |
 | `unranked-name-passes-for-a-genus` | A higher name whose rank nothing shows passes for a genus | fixes | [Partly fixed](whole-taxa.md#what-is-left) | `TestUnclassifiedTaxon_isWholeOrRefused`, `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
-| `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Open](bugs/upgraded-polygon-gives-a-part.md) | `TestKnownBugAnAreaKeptWithoutItsMarginMissesALoneShiftedRecord` |
+| `lone-shifted-record-in-a-lacked-margin` | At sea, an area kept without its margin misses a lone record on another datum | fixes | [Fixed](bugs/upgraded-polygon-gives-a-part.md) | `TestAreaKeptWithoutMargin` |
 | `polygon-without-margin-is-measured-as-aboard` | At sea, a dry run calls a polygon aboard whose query exits 3 | fixes | [Fixed](bugs/polygon-without-margin-is-measured-as-aboard.md) | `TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks` |
 | `unknown-datum-is-not-shifted` | A polygon misses a record on an unknown datum near its edge | fixes | [Open](short-answers.md#areas-and-datums) | `TestKnownBugAnAreaMissesARecordOnAnUnknownDatum` |
 | `own-taxa-end-kept-search` | A boat's own pending classification ends its kept search at sea | fixes | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
@@ -406,18 +406,18 @@ Each group has its worst first.
 | `retire-forgets-built-on` | After retire exits 0, a young commit's root is collected early and the commit can't be reverted | fixes | [Fixed](bugs/retire-forgets-built-on.md) | `TestRetire_HandsOnWhichRootsWereBuiltOn` |
 | `rescue-revert-undoes-the-wrong-member` | Undoing a rescue undoes the current member's work, if its folder had not heard of the revocation | operations | [Fixed](bugs/rescue-revert-undoes-the-wrong-member.md) | `TestRescue_FromAFolderThatHasNotHeardOfTheRevocation` |
 | `rescue-after-restore-never-commits` | After a restore of all stations, a rescue exits 3 at any timeout | operations | [Fixed](bugs/rescue-after-restore-never-commits.md) | `TestRescue_OnRootsWhoseCommitsHaveComeBackWithoutThem` |
-| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
+| `undone-rescue-is-skipped` | After the revert of a rescue, the same file exits 0 and brings nothing back | fixes | [Fixed](bugs/undone-rescue-is-skipped.md) | `TestRescue_AfterItsRevert`, `TestRescue_NamesTheRevertsThatKeepItsCommitsUndone` |
 | `redone-rescue-is-cut-by-a-kill` | A kill left a part of a file whose earlier rescues had been reverted | fixes | [Fixed](bugs/redone-rescue-is-cut-by-a-kill.md) | `TestRescue_OfNewCommitsUndoesNoRevert` |
 | `carriers-file-brings-back-reverted-edits` | A carrier's file brought back a revoked boat's reverted edits | fixes | [Fixed](bugs/carriers-file-brings-back-reverted-edits.md) | `TestRescue_OfNewCommitsUndoesNoRevert` |
 | `second-redo-revives-a-deleted-record` | A later file revived the record that it deleted | fixes | [Fixed](bugs/second-redo-revives-a-deleted-record.md) | `TestRescue_OfNewCommitsUndoesNoRevert` |
 | `redone-rescue-drops-records-in-silence` | A reverted rescue's file left out records whose haul had moved | fixes | [Fixed](bugs/redone-rescue-drops-records-in-silence.md) | `TestRescue_AfterItsRevert` |
-| `undone-edit-hides-the-reverted-rescue` | An undone edit hides the revert of a rescue | fixes | [Fixed](bugs/undone-edit-hides-the-reverted-rescue.md) | `TestKnownBugAFileIsTakenThoughItsCommitsStayUndone` |
+| `undone-edit-hides-the-reverted-rescue` | An undone edit hides the revert of a rescue | fixes | [Fixed](bugs/undone-edit-hides-the-reverted-rescue.md) | `TestRescue_NamesTheRevertsThatKeepItsCommitsUndone` |
 | `sync-waits-a-timeout-per-lost-root` | After a restore, `sync` waits 15 s for each lost root under a tag | operations | [Fixed](bugs/sync-waits-a-timeout-per-lost-root.md) | `TestRestore_lostRootsAreNotSoughtOneByOne` |
 | `remade-tag-stands-on-a-remade-root` | After a restore, a query on a station keeps later tagged roots from coming back | operations | [Fixed](bugs/remade-tag-stands-on-a-remade-root.md) | `TestRestore_noRootIsRemadeOverAnotherThatWas` |
 | `remade-shared-tag-dies-with-its-member` | A shared tag that a boat brought back after a restore is collected once that boat is revoked | operations | [Fixed](bugs/remade-shared-tag-dies-with-its-member.md) | `TestRestore_aRemadeSharedTagOutlivesItsClaim` |
 | `undone-rescue-erases-carried-commits` | Undoing a rescue erases a current member's work that the folder carried | recorder | [Fixed](bugs/undone-rescue-erases-carried-commits.md) | `TestRescue_ThatIsUndoneLeavesACurrentMembersWork` |
 | `undone-rescue-keeps-revoked-boats-deletes` | Undoing a rescue leaves the revoked boat's edits of a current one's records, if the two had swapped both ways (regression) | fixes | [Fixed](bugs/undone-rescue-keeps-revoked-boats-deletes.md) | `TestRescue_IsUndoneAfterSwapsBothWays` |
-| `earlier-rescue-is-undone-with-carried-commits` | Undoing a rescue that an earlier build printed or committed erases a current member's work that the folder carried | fixes | [Partly fixed](bugs/earlier-rescue-is-undone-with-carried-commits.md) | `TestRescue_OfAnEarlierBuildsFileIsUndoneWithoutCarriedCommits`, `TestKnownBugAnEarlierBuildsRescueIsUndoneWithItsCarriedCommits` |
+| `earlier-rescue-is-undone-with-carried-commits` | Undoing a rescue that an earlier build printed or committed erases a current member's work that the folder carried | fixes | [Fixed](bugs/earlier-rescue-is-undone-with-carried-commits.md) | `TestRescue_ThatDoesNotTellOfCarriedCommitsIsUndoneOnlyAnyway` |
 | `rescue-omits-carried-commits-on-a-newer-root` | A rescue leaves out the commits that the folder carries for a boat with a newer root | fixes | [Fixed](bugs/rescue-omits-carried-commits-on-a-newer-root.md) | `TestRescue_OfWhatIsCarriedOnANewerRoot` |
 | `retire-exits-0-without-last-commits` | `retire` exits 0 while commits that the station has confirmed are on no other | operations | [Fixed](bugs/retire-exits-0-without-last-commits.md) | `TestRetire_ConfirmsNothingMore` |
 | `same-archive-after-upgrade-undoes-corrections` | After the upgrade, importing the very same archive brings back deleted records and covers corrected names and positions | fixes | [Fixed](bugs/same-archive-after-upgrade-undoes-corrections.md) | `TestMending`, `TestARowCarriesTheReadingOfFolderVersion8` |
@@ -546,7 +546,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | [Partly fixed](bugs/restore-leaves-dead-tags.md) | `TestRestore_aTaggedRootIsMadeAgain`, `TestRestore_aTaggedRootWithManyEditsIsMadeAgainByItsTag`, `TestKnownBugALostTaggedRootWithAForkIsNotMadeAgain` |
 | K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_OnAFullDiskCostsNoKeptData` |
 | K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_ASecondOneCostsNoNewerData` |
-| K17 | A backup from before folder version 4 doesn't learn of the imports that such a build made later | [Partly fixed](bugs/old-backup-misses-an-edited-import.md) | `TestOldLogInPort` |
+| K17 | A backup from before folder version 4 doesn't learn of the imports that such a build made later | [Fixed](bugs/old-backup-misses-an-edited-import.md) | `TestOldLog_ThatABackupMayBeBehindOnIsCheckedOnceInPort` |
 | K18 | See `revert-ends-conflict-with-null` | [Fixed](bugs/revert-ends-conflict-with-null.md) | `test/editcheck`, `TestUndo/choice_against_a_puts_removal` |
 | K19 | Of two names that are given to a member apart, the later can lose in silence. The same for tags is fixed | Partly fixed | `TestOfManyThatShareOneNameAtOnceJustOneGetsIt` |
 | K20 | See `revoke-strands-swapped-commits` | [Fixed](bugs/revoke-strands-swapped-commits.md) | `TestRevoke_SetsAsideWhatOthersHold` |
@@ -569,7 +569,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K37 | See `undone-import-leaves-a-stump` | [Fixed](bugs/undone-import-leaves-a-stump.md) | `test/editcheck` |
 | K38 | Needless conflicts: after importing over an undone put or an undone rescued copy; after two members import different columns; after import, `--replace`, revert and redo, when the same file overrides a later patch and revives a deleted record | [Partly fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
 | K39 | Undoing your own edit by an earlier version has an unchanged row imported again, or the file refused (oracle seeds 5172, 5231, 92216) | [Fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
-| K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | [Partly fixed](bugs/old-revert-of-a-copy.md) | `TestImport_AfterAnEarlierBuildsRevertOfACopy`, `TestImport_AtSeaAfterAnEarlierBuildsRevertOfACopy`, `TestKnownBugARevertOfAnUntiedCopyIsUnknown` |
+| K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | [Fixed](bugs/old-revert-of-a-copy.md) | `TestImport_AfterAnEarlierBuildsRevertOfACopy` |
 | K41 | Rows that another member imported with folder version 1 are doubled, if their ids were made of their event's date | [Fixed](bugs/anothers-old-rows-are-doubled.md) | `TestOldID_OfAnotherMembersImport`, `TestOldID_OutOfReach` |
 | K42 | A value remembers only 256 writers that imported over it | [Fixed: it is a conflict](exact-edits.md) | `TestImportBeyondTheHidersIsAConflict` |
 | K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | [Fixed](bugs/archive-leaves-in-another-shape.md) | `TestOutline` |

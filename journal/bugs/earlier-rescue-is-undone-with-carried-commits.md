@@ -18,4 +18,6 @@ An old file takes one more call. If that fails, the rescue goes on with what its
 **What is left.** An old file with no revoked author doesn't say whose folder printed it. A committed copy has only its original's writer, whose member no station knows until the original arrives.
 So a revert sees the same copies whether one boat wrote as two writers or carried another's commits. Refusing such reverts would stop the ordinary ones too, as a boat's imports and edits have different writers.
 
-**Test.** `TestRescue_OfAnEarlierBuildsFileIsUndoneWithoutCarriedCommits`, `TestRescue_ByAnEarlierBuildIsUndoneWithoutCommitsThatHaveArrived`, `TestKnownBugAnEarlierBuildsRescueIsUndoneWithItsCarriedCommits`.
+**Test.** `TestRescue_OfAnEarlierBuildsFileIsUndoneWithoutCarriedCommits`, `TestRescue_ThatDoesNotTellOfCarriedCommitsIsUndoneOnlyAnyway`.
+
+**Since then** such a revert is refused: see [what earlier builds left unclear](../unclear-old-data.md).

@@ -11,3 +11,5 @@
 **Test.** `edited_import_since_the_backup` in `TestOldLogInPort`.
 
 **What remains.** At sea, with the record out of reach, the row is still left out. To write every such row would put all corrections since in conflict.
+
+**Since then** that row is refused at sea: see [what earlier builds left unclear](../unclear-old-data.md).

@@ -15,4 +15,6 @@ A record that is out of reach tells nothing, so the import then exits 3. `--corr
 
 **What remains.** A copy is not found if its build tied no writers, as none did before 8e1bb49f. The test writes such a revert itself: no such build was run.
 
-**Test.** `TestImport_AfterAnEarlierBuildsRevertOfACopy`, `TestImport_AtSeaAfterAnEarlierBuildsRevertOfACopy` and `TestKnownBugARevertOfAnUntiedCopyIsUnknown`.
+**Test.** `TestImport_AfterAnEarlierBuildsRevertOfACopy` and `TestImport_AtSeaAfterAnEarlierBuildsRevertOfACopy`.
+
+**Since then** it turned out that no build made such a copy: see [what earlier builds left unclear](../unclear-old-data.md).

@@ -10,4 +10,6 @@
 
 **Limit.** It takes Linux, a file system with such attributes, and a restore that leaves them: `rsync -X` removes this one.
 
-**Test.** `TestForeign_afterABackupThatHasNoStamp` in `stamp`.
+**Test.** `TestMarkUnstamped` in `migrate`.
+
+**Since then** every such folder counts as restored, and the attribute is gone: see [what earlier builds left unclear](../unclear-old-data.md).

@@ -13,3 +13,5 @@
 ## What no rule can tell
 Take two atlases that differ in the datum of one record, in a leaf just beyond the area. The boat has only that leaf's hash, from which no field can be read. Its answer is whole in one, and lacks that record in the other.
 To refuse both was tried, and ended the kept search of `TestAreaKeptWithoutMargin/all_on_WGS_84`, which `keep` had promised for the voyage. That is by far the commoner atlas, and one sync ends the doubt.
+
+**Since then** both are refused: see [what earlier builds left unclear](../unclear-old-data.md).

@@ -340,10 +340,11 @@ func TestOldLogInPort(t *testing.T) {
 			})
 			h.call(h.a)
 			h.correct(Put("h2", `"n":5`))
-			if w := h.bring(h.a, plain, rows(`"n":1`, `"n":1`, `"n":1`)...); w.Changed != 1 || w.Edits != 1 {
+			if w := h.bring(h.a, plain, rows(`"n":1`, `"n":1`, `"n":1`)...); w.Changed != 1 || w.Unchanged != 2 {
 				h.Errorf("it reports %+v", w)
 			}
 			h.shows(rows(`"n":1`, `"n":5`, `"n":1`))
+			h.leavesOut(rows(`"n":1`, `"n":1`, `"n":1`)...)
 		},
 		"edited_import_since_the_backup": func(h *harbour) {
 			c := h.unmarkedImport("h", `"n":1,"x":1`)
@@ -368,6 +369,9 @@ func TestOldLogInPort(t *testing.T) {
 			c1, c2 := h.unmarkedImport("h", `"n":1`), h.unmarkedImport("h#2", `"n":1`)
 			h.unmarkedImport("h#2", `"n":2`, c2.Dot.Writer)
 			h.upgrade(map[string][]byte{"h": oldEntry(held|apart, `"n":1`, c1), "h#2": oldEntry(held|apart|repeat, `"n":1`, c2)})
+			if w := h.bring(h.a, plain, one(`"n":1`)...); w.Unchanged != 1 || w.Removed > 0 {
+				h.Errorf("it reports %+v", w)
+			}
 			h.leavesOut(one(`"n":1`)...)
 			h.shows(numbered("1 2"))
 		},
@@ -390,4 +394,26 @@ func TestOldLogInPort(t *testing.T) {
 			h.shows(one(`"datasetID":"a","n":2`))
 		},
 	})
+}
+
+func TestOldLog_ThatABackupMayBeBehindOnIsCheckedOnceInPort(t *testing.T) {
+	for name, since := range map[string][]string{"a_later_import": {`"n":2`}, "none": nil} {
+		t.Run(name, func(t *testing.T) {
+			h, row := newHarbour(t), one(`"n":1`)
+			c := h.unmarkedImport("h", `"n":1`)
+			for _, fields := range since {
+				h.unmarkedImport("h", fields, c.Dot.Writer)
+			}
+			h.upgrade(map[string][]byte{"h": oldEntry(held|apart, `"n":1`, c)})
+			h.atSea = true
+			h.call(h.a)
+			h.refuses(h.a, plain, op.ErrUnreachable, "once with a station in reach", row...)
+			h.atSea = false
+			h.bring(h.a, plain, row...)
+			h.shows(row)
+			h.atSea = true
+			h.call(h.a)
+			h.leavesOut(row...)
+		})
+	}
 }

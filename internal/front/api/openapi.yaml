@@ -518,7 +518,7 @@ paths:
         content:
           application/json:
             schema: {type: object, additionalProperties: false, required: [root], properties: {root: {type: string}, message: {type: string}, ask: *ask,
-              anyway: {type: boolean, description: "Take a root that another command may have returned too: that of a commit which an older version made, or the settled root of another station's import."}}}
+              anyway: {type: boolean, description: "Take a root that another command may have returned too: that of a commit which an older version made, or the settled root of another station's import. Also undo all of a rescue that doesn't say which commits were only carried."}}}
       responses:
         "200":
           description: The commit, which is made even if there was nothing to undo.

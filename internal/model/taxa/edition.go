@@ -2,7 +2,6 @@ package taxa
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"encoding/json"
 
@@ -72,6 +71,8 @@ type reader struct {
 	lookup  Lookup
 	edition Edition
 	time    int64 // of its import
+	// disputed, unless it is nil, gets any name that a later import has changed, which had no edition and hadn't seen this one.
+	disputed *string
 }
 
 func newReader(lookup Lookup) (reader, error) {
@@ -89,17 +90,20 @@ func (r reader) read(names []string, f func(name string, usages []usage)) error 
 	for i, name := range names {
 		keys[i] = docKey(name)
 	}
-	var unclear error
-	err := r.lookup(keys, func(i int, s record.State) {
+	return r.lookup(keys, func(i int, s record.State) {
 		var usages []usage
-		if r.edition != "" && writtenAt(s, Edition("").field()) > r.time {
-			unclear = op.BadInput("two classifications were imported at once, the later by an earlier version, and they differ on %q; "+
-				"run taxa import with the table that you want, or search with --stated-only", names[i])
-		} else if json.Unmarshal(r.edition.Usages(s), &usages) == nil {
+		if r.disputed != nil && r.edition != "" && writtenAt(s, Edition("").field()) > r.time {
+			*r.disputed = names[i]
+		}
+		if json.Unmarshal(r.edition.Usages(s), &usages) == nil {
 			f(names[i], usages)
 		}
 	})
-	return cmp.Or(err, unclear)
+}
+
+func errDisputed(name string) error {
+	return op.BadInput("two classifications were imported at once, the later by an earlier version, and they differ on %q; "+
+		"run taxa import with the table that you want, or search with --stated-only", name)
 }
 
 // writtenAt returns the time of the latest value of an entry's field, or 0. An import replaces all that it has seen.
