@@ -12,17 +12,13 @@ Most of the doubt is in commits, which never change and which reach a folder lon
 | [An area without its margin](bugs/upgraded-polygon-gives-a-part.md) | The kept area | Any search that reads the margin, at sea | A sync, or `_margin=none`. The scan for other datums is gone |
 | [A backup from before folder 8](bugs/pre-upgrade-backup-restored-unnoticed.md) | The migration notes a stamp that matches no file | All that a restored folder does | A sync. The extended attribute, which took Linux, is gone |
 | [A backup from before folder 4](bugs/old-backup-misses-an-edited-import.md) | The old log's writer has no mark | An import that would leave the row out unchecked | One import in port, which notes the row as seen |
-| [A later classification with no edition](bugs/later-classification-of-old-build-is-ignored.md) | An entry has a value with no edition, later than the edition shown. An import replaces all that it has seen | A search by taxon that meets that name | `taxa import` |
 
 **Costs.** An old rescue of one boat's imports and edits has two writers, and needs `--anyway` though nothing was carried.
 A polygon in an area without its margin is refused although most atlases have only WGS 84; that had been
 [tried and turned down](bugs/upgraded-polygon-gives-a-part.md#what-no-rule-can-tell), but the other choice is a short answer with exit 0.
 A fleet that comes from folder 7 and reboots most witnesses meanwhile needs `repair --accept-loss`.
 
-**A wrong first try.** The classification refused wherever an entry was read, and so failed the `sync` of a boat that keeps a taxon. Now only a search does.
-A name that the old import only dropped still shows, as a deletion doesn't say that it had no edition.
-
-## The other three
+## The other four
 **[A revert of an untied copy](bugs/old-revert-of-a-copy.md) can't exist.** The account assumed that builds before `8e1bb49f` made copies without tying their writers.
 They made none: in no commit that lacks `8e1bb49f` does any code but the decoder set a header's `Original`, and that commit has `nonceFor` with today's tie.
 Its only untied copies are a member's own, whose reverts have the member's mark. The test made up such a commit by hand.
@@ -30,6 +26,11 @@ Its only untied copies are a member's own, whose reverts have the member's mark.
 **[Events above an old record's parent](bugs/event-misses-older-imports.md#what-no-rule-can-tell) stay a limit.** The proof holds: two tables give the same commit.
 A refusal would have no way out, as importing a survey of two levels again writes nothing that could clear the mark. And only a pass over the
 whole atlas could set it, which a boat's migration can't make.
+
+**[A later classification with no edition](bugs/later-classification-of-old-build-is-ignored.md) still loses, and has no proof.** It can be seen: an entry has a value with
+no edition, later than the edition that is shown. A refusal wherever such an entry is read was built, and taken out. The stations place names by one code for
+a search and for the refresh of a kept taxon, so it failed the `sync` of a boat that had nothing to do with either import. To refuse only searches, the
+doubt must travel in every answer and be stored with every finding. It would still miss a name that the old import only dropped.
 
 **[A broken link after an old import's hand-over](bugs/upgraded-no-wait-undoes-removal.md) still delays a conflict** until that boat's next sync. The migration has marked those
 commits already. They settle once they are handed over, by a rule that can't change, and a put may settle in the same epoch, so no check beforehand is whole.
@@ -60,4 +61,4 @@ To refuse the hand-over would strand saved commits. This is no proof that nothin
 | `TestAreaKeptWithoutMargin/all_on_WGS_84`, the like case of `TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks` | They demanded the answer that is now refused. The known bug's atlas, which a boat can't tell from theirs, takes the first's place |
 | `TestForeign_afterABackupThatHasNoStamp` | `TestMarkUnstamped`: the first opening counts as restored too, on any system |
 | Two cases of `TestOldLogInPort` | The first import notes its unchanged rows as seen. They check the same counts and records, and that the next import writes nothing |
-| The known bugs' tests of the classification, and of the untied copy | `TestClassification_OfAnEarlierBuildBesideAnEdition`; deleted, as above |
+| The known bug's test of the untied copy | Deleted, as no build could write its commit |

@@ -8,6 +8,4 @@
 
 **Still open.** No fix was built. The commit can't be changed, as its root is known. A second one at the upgrade would have the upgrade's time, and so beat tables that are truly later. To date that one back would order them rightly, but a `revert` of the root that the import printed would then undo nothing. Nor can the merged root show the earlier build's table, as the other import has replaced every entry that it left unchanged. To keep those would change the merge rule, and so roots. For readers to compare times would take a pass over all entries, as such an import wrote only those that it changed. Nothing is lost: a revert of the other, or a new import, shows the table.
 
-**Test.** `TestClassification_OfAnEarlierBuildBesideAnEdition`.
-
-**Since then** a search that meets such a name is refused: see [what earlier builds left unclear](../unclear-old-data.md).
+**Test.** `TestKnownBugAnEarlierBuildsLaterClassificationLoses`.

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
 )
@@ -70,14 +69,11 @@ func (e Edition) put() record.Edit {
 type reader struct {
 	lookup  Lookup
 	edition Edition
-	time    int64 // of its import
-	// disputed, unless it is nil, gets any name that a later import has changed, which had no edition and hadn't seen this one.
-	disputed *string
 }
 
 func newReader(lookup Lookup) (reader, error) {
 	r := reader{lookup: lookup}
-	err := lookup(prolly.Keys{docKey("")}, func(_ int, s record.State) { r.edition, r.time = EditionIn(s), writtenAt(s, editionField) })
+	err := lookup(prolly.Keys{docKey("")}, func(_ int, s record.State) { r.edition = EditionIn(s) })
 	return r, err
 }
 
@@ -92,32 +88,8 @@ func (r reader) read(names []string, f func(name string, usages []usage)) error 
 	}
 	return r.lookup(keys, func(i int, s record.State) {
 		var usages []usage
-		if r.disputed != nil && r.edition != "" && writtenAt(s, Edition("").field()) > r.time {
-			*r.disputed = names[i]
-		}
 		if json.Unmarshal(r.edition.Usages(s), &usages) == nil {
 			f(names[i], usages)
 		}
 	})
-}
-
-func errDisputed(name string) error {
-	return op.BadInput("two classifications were imported at once, the later by an earlier version, and they differ on %q; "+
-		"run taxa import with the table that you want, or search with --stated-only", name)
-}
-
-// writtenAt returns the time of the latest value of an entry's field, or 0. An import replaces all that it has seen.
-func writtenAt(s record.State, field record.Name) (latest int64) {
-	if !s.Live() {
-		return 0
-	}
-	shares, _ := s.ActiveShares() // no entry is crowded
-	for _, share := range shares {
-		for it := record.Iterate(share.Fields); it.Next(); {
-			if bytes.Equal(it.Name, field) && !it.Value.IsNull() {
-				latest = max(latest, share.Origin.Time)
-			}
-		}
-	}
-	return latest
 }

@@ -6,7 +6,6 @@
 package taxa
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -44,9 +43,7 @@ const namesAtOnce = 16 << 10
 // in which it has such a meaning. Within reports whether it has met one.
 func Within(names, taxa []string, lookup Lookup) (within []string, homonyms bool, err error) {
 	inPart := map[string]bool{}
-	var disputed string
 	err = ascend(names, taxa, lookup, func(a *ascent, batch []string, starts [][]string) {
-		disputed = cmp.Or(disputed, a.disputed)
 		for i, name := range batch {
 			usages, inside := a.entries[a.listedAs(starts[i])], 0
 			for j := range usages {
@@ -61,9 +58,6 @@ func Within(names, taxa []string, lookup Lookup) (within []string, homonyms bool
 			}
 		}
 	})
-	if err == nil && disputed != "" && len(taxa) > 0 { // without taxa it only fetches
-		err = errDisputed(disputed)
-	}
 	if err != nil || len(inPart) == 0 {
 		return within, false, err
 	}
@@ -154,7 +148,6 @@ type ascent struct {
 	taxa     map[string]bool
 	entries  map[string][]usage
 	verdicts map[*usage]bool
-	disputed string // see reader
 }
 
 func (a *ascent) load(names []string, lookup Lookup) error {
@@ -162,7 +155,6 @@ func (a *ascent) load(names []string, lookup Lookup) error {
 	if err != nil {
 		return err
 	}
-	r.disputed = &a.disputed
 	slices.Sort(names)
 	for names = slices.Compact(names); len(names) > 0; {
 		above := map[string]bool{}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func TestClassifiedFamily_withADoubtfulAuthor(t *testing.T) {
@@ -169,38 +169,25 @@ func TestTaxa_entriesDoNotGrowWithEachImport(t *testing.T) {
 	}
 }
 
-func TestClassification_OfAnEarlierBuildBesideAnEdition(t *testing.T) {
-	for name, after := range map[string]time.Duration{"later_is_refused": time.Hour, "earlier_loses": -time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := NewFleet(t, 1, 4)
-			station, boat := f.Stations[0], f.Join("boat")
-			boat.MustCommit(seen("ling", "Molva molva", 1))
-			Must(station.ImportTaxa(Patient, taxaOf(gadiformes("5|2||Molva")...), TaxaOptions{}))
-			station.MustSync()
-			cods := Query{Filter: Filter{Taxon: []string{"Gadidae"}}}
-			keeper := f.Join("boat")
-			Must(keeper.Keep(Patient, cods.Filter))
-			db, usages := boat.Core().DB, record.Text{Bytes: []byte(`[{"up":"lotidae"}]`)}
-			Must(db.Write(Patient, atlas.Command{ // as folder version 8 wrote it, with no edition
-				Parent: db.Head(), Writer: atlas.TaxaWriter, Header: history.Header{Kind: history.Edit}, Time: time.Now().Add(after).UnixMilli(),
-				Edits: func(f func(record.Edit) error) error {
-					fields := record.AppendField(nil, record.NameOf("usages"), usages)
-					return f(record.Edit{Op: record.Put, ID: []byte(record.TaxonPrefix + "molva"), Fields: fields})
-				},
-			}))
-			boat.MustSync()
-			if keeper.MustSync(); after > 0 {
-				for _, p := range []*TestPeer{boat, keeper, station} {
-					if lines, err := p.Ask(Patient, cods); !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "taxa import") {
-						t.Errorf("the search finds %q, %v", idsOf(lines), err)
-					}
-				}
-				Must(boat.ImportTaxa(Patient, taxaOf(gadiformes("5|2||Molva")...), TaxaOptions{}))
-			}
-			if got := taxaOfTheLing(boat); !slices.Contains(got, "Gadidae") {
-				t.Errorf("the ling is in %v", got)
-			}
-		})
-	}
+func TestKnownBugAnEarlierBuildsLaterClassificationLoses(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `the ling is in \[Gadiformes Gadidae\]`, func(t *testing.T) {
+		f := NewFleet(t, 1, 4)
+		station, boat := f.Stations[0], f.Join("boat")
+		boat.MustCommit(seen("ling", "Molva molva", 1))
+		Must(station.ImportTaxa(Patient, taxaOf(gadiformes("5|2||Molva")...), TaxaOptions{}))
+		station.MustSync()
+		db, usages := boat.Core().DB, record.Text{Bytes: []byte(`[{"up":"lotidae"}]`)}
+		Must(db.Write(Patient, atlas.Command{ // as folder version 8 wrote it, with no edition
+			Parent: db.Head(), Writer: atlas.TaxaWriter, Header: history.Header{Kind: history.Edit},
+			Edits: func(f func(record.Edit) error) error {
+				fields := record.AppendField(nil, record.NameOf("usages"), usages)
+				return f(record.Edit{Op: record.Put, ID: []byte(record.TaxonPrefix + "molva"), Fields: fields})
+			},
+		}))
+		boat.MustSync()
+		if got := taxaOfTheLing(boat); !slices.Contains(got, "Lotidae") {
+			t.Errorf("the ling is in %v", got)
+		}
+	})
 }
