@@ -10,13 +10,16 @@ Most of the doubt is in commits, which never change and which reach a folder lon
 |---|---|---|---|
 | [A rescue that may have carried commits](bugs/earlier-rescue-is-undone-with-carried-commits.md) | Its first message. A rescue of an old file of several authors now writes the same, where it claimed that nothing was carried | `revert`, if it copied several writers | One by one, or `--anyway`. The lookup of originals that have arrived is gone |
 | [An area without its margin](bugs/upgraded-polygon-gives-a-part.md) | The kept area | Any search that reads the margin, at sea | A sync, or `_margin=none`. The scan for other datums is gone |
-| [A backup from before folder 8](bugs/pre-upgrade-backup-restored-unnoticed.md) | The migration notes a stamp that matches no file | All that a restored folder does | A sync. The extended attribute, which took Linux, is gone |
+| [A station's backup from before folder 8](bugs/pre-upgrade-backup-restored-unnoticed.md) | The migration notes a stamp that matches no file | It doesn't vote, unless its machine has stayed up | Catching up, or `repair --accept-loss` |
 | [A backup from before folder 4](bugs/old-backup-misses-an-edited-import.md) | The old log's writer has no mark | An import that would leave the row out unchecked | One import in port, which notes the row as seen |
 
 **Costs.** An old rescue of one boat's imports and edits has two writers, and needs `--anyway` though nothing was carried.
 A polygon in an area without its margin is refused although most atlases have only WGS 84; that had been
 [tried and turned down](bugs/upgraded-polygon-gives-a-part.md#what-no-rule-can-tell), but the other choice is a short answer with exit 0.
 A fleet that comes from folder 7 and reboots most witnesses meanwhile needs `repair --accept-loss`.
+
+**A wrong first try.** Boats got that mark too, so that the directory's extended attribute could go. `TestGoldenImports/rows_at_sea` failed: a boat that is
+upgraded at sea could no longer import its logbook again. So boats still go by the attribute. Without it they are as [one restored from an image](bugs/restored-folder-skips-rows.md).
 
 ## The other four
 **[A revert of an untied copy](bugs/old-revert-of-a-copy.md) can't exist.** The account assumed that builds before `8e1bb49f` made copies without tying their writers.
@@ -59,6 +62,5 @@ To refuse the hand-over would strand saved commits. This is no proof that nothin
 |---|---|
 | `TestRescue_ByAnEarlierBuildIsUndoneWithoutCommitsThatHaveArrived`, and the known bug's | `TestRescue_ThatDoesNotTellOfCarriedCommitsIsUndoneOnlyAnyway` has both cases, and a third. The current member must keep its records, as before |
 | `TestAreaKeptWithoutMargin/all_on_WGS_84`, the like case of `TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks` | They demanded the answer that is now refused. The known bug's atlas, which a boat can't tell from theirs, takes the first's place |
-| `TestForeign_afterABackupThatHasNoStamp` | `TestMarkUnstamped`: the first opening counts as restored too, on any system |
 | Two cases of `TestOldLogInPort` | The first import notes its unchanged rows as seen. They check the same counts and records, and that the next import writes nothing |
 | The known bug's test of the untied copy | Deleted, as no build could write its commit |

@@ -62,8 +62,10 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if err := migrate.Claim(dir, p.Store, o.Log); err != nil {
 		return nil, err
 	}
-	if err := migrate.MarkUnstamped(p.Store); err != nil {
-		return nil, err
+	if p.IsStation() {
+		if err := migrate.MarkUnstamped(p.Store); err != nil {
+			return nil, err
+		}
 	}
 	if p.stamp, err = stamp.Open(filepath.Join(dir, "store"), p.Store); err != nil {
 		return nil, err

@@ -10,6 +10,6 @@
 
 **Limit.** It takes Linux, a file system with such attributes, and a restore that leaves them: `rsync -X` removes this one.
 
-**Test.** `TestMarkUnstamped` in `migrate`.
+**Test.** `TestForeign_afterABackupThatHasNoStamp` in `stamp`, and `TestMarkUnstamped` in `migrate`.
 
-**Since then** every such folder counts as restored, and the attribute is gone: see [what earlier builds left unclear](../unclear-old-data.md).
+**Since then** every such station's folder counts as restored, on any system: see [what earlier builds left unclear](../unclear-old-data.md).

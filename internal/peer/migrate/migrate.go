@@ -53,7 +53,7 @@ func Claim(dir string, store *chunk.Store, log *slog.Logger) error {
 // firstStamped is the first folder version that could tell a store from its backups.
 const firstStamped = 8
 
-// MarkUnstamped has a store from before that count as restored. It comes before the stamp is read.
+// MarkUnstamped has a station's store from before that count as restored. It comes before the stamp is read.
 func MarkUnstamped(store *chunk.Store) error {
 	if done, _, _ := history.ReadMeta[int](store, doneKey); done >= firstStamped || !atlas.HasHead(store) {
 		return nil

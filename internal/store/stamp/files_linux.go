@@ -14,3 +14,17 @@ func BirthTime(path string) int64 {
 	}
 	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()
 }
+
+const attribute = "user.tidewater.stamped"
+
+// markDirectory notes in the directory itself that it has had a stamp, if the file system has extended attributes.
+func markDirectory(dir string) {
+	if !isMarked(dir) {
+		_ = unix.Setxattr(dir, attribute, []byte{'1'}, 0)
+	}
+}
+
+func isMarked(dir string) bool {
+	_, err := unix.Getxattr(dir, attribute, nil)
+	return err == nil
+}

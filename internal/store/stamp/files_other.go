@@ -4,3 +4,7 @@ package stamp
 
 // BirthTime returns 0, as only Linux is asked when a file was made.
 func BirthTime(string) int64 { return 0 }
+
+func markDirectory(string) {}
+
+func isMarked(string) bool { return false }

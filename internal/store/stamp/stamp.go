@@ -63,9 +63,10 @@ type Stamp struct {
 // Open looks at the stamp of the store in dir.
 func Open(dir string, store *chunk.Store) (*Stamp, error) {
 	s := &Stamp{store: store, path: filepath.Join(dir, File)}
-	noted, _, noteErr := history.ReadMeta[stampNote](store, stampKey)
+	noted, found, noteErr := history.ReadMeta[stampNote](store, stampKey)
 	file, err := identify(s.path)
-	s.Foreign = noteErr != nil || file != noted.New && file != noted.Old
+	// A backup of folder 7 has neither the file nor the note, so only the directory can tell of those.
+	s.Foreign = noteErr != nil || file != noted.New && file != noted.Old || !found && isMarked(dir)
 	s.Missing = file == fileID{}
 	return s, err
 }
@@ -90,10 +91,13 @@ func (s *Stamp) Renew() error {
 		b.Set(stampKey, history.Marshal(stampNote{next, old}))
 		err = s.store.Save(&b)
 	}
-	return atomicfile.Finish(vfs.Default, draft, path, s.path, err)
+	if err = atomicfile.Finish(vfs.Default, draft, path, s.path, err); err == nil {
+		markDirectory(filepath.Dir(s.path))
+	}
+	return err
 }
 
-// Doubt has a store that has never had a stamp count as restored, as nothing tells it from its backups.
+// Doubt has a store that has never had a stamp count as restored.
 func Doubt(store *chunk.Store) error {
 	if _, found, err := store.Meta(stampKey); found || err != nil {
 		return err
