@@ -70,8 +70,10 @@ type step struct {
 // steps are in the order in which they run.
 var steps = []step{
 	{"unsettled commits", recovery.Migrate},
+	{"findings", dropShortFindings},
 	{"unused metadata", dropUnusedKeys},
 	{"log of imports", importer.Migrate},
+	{"attestations", inheritAttestations},
 }
 
 // Run rewrites what earlier builds stored, unless that has been done. Only the use of spares comes before it.

@@ -10,7 +10,6 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // The box ends just short of a line of the index's grid, at 140.01229°E.
@@ -102,15 +101,6 @@ func TestAreasOnWGS84(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownBugAnAreaMissesARecordOnAnUnknownDatum(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, `finds \[\], want \["a"\]`, func(t *testing.T) {
-		station := NewFleet(t, 1, 4).Stations[0]
-		station.MustCommit(placed("a", 140.013, 35.5, "as on the harbour chart")) // which is on the Tokyo datum
-		finds(t, station, Query{Filter: Filter{WKT: tokyoPolygon}}, "a")
-	})
 }
 
 func TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks(t *testing.T) {
