@@ -1,5 +1,7 @@
 # A second station confirms every root
 
+[Two sides](two-sides.md) have replaced this.
+
 **The problem.** [The sums](sums.md) show that no row was lost between the stages. But each step was done by one machine, which also took the sums of it. One that altered an entry
 afterwards, applied an edit wrongly or got a hash wrong published a wrong root, and every `sync` exited 0.
 

@@ -241,7 +241,12 @@ func TestACollectionSparesTheCheckpoint(t *testing.T) {
 		named, _, err := history.Names{Store: sequencer.Core().Store}.Get(Must(chunk.ParseHash(root)))
 		return Must(named, err).Collected
 	}
-	alone := holdAlone(f, builders, roots[len(roots)-1])
+	alone := slices.DeleteFunc(holdAlone(f, builders, roots[len(roots)-1]), func(seg prolly.Subtree) bool {
+		return !builders[0].Core().WorkingStation().Custody().HoldsWhole(seg.Hash) // it was a stand-in for a few rows
+	})
+	if len(alone) == 0 {
+		t.Fatal("the builder has no whole segment that is not copied")
+	}
 	for _, retention := range []time.Duration{time.Hour, Brief, Brief} { // the nodes get times, which then run out
 		for _, s := range f.Stations[:2] {
 			Eventually(t, "a collection ran", func() bool {
