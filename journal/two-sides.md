@@ -43,10 +43,12 @@ and tells the others why they wait. So does an atlas of two while one is full.
 | | A job stayed for ever if the partner's `Release` was lost |
 | | The only station of a side failed for ever, and was never drawn out |
 | | An honest sequencer gave up the lead before its builder had been tried without it |
+| | A liar was drawn again and again while the honest stations were under older doubts |
 | The tests of repair | A stand-in built a part while only one custodian was left, so the segment was on one disk |
 | | A partner was replaced for a builder's stall, and its successor met the same |
+| | A small job waited for a copy that hung, although its source served nodes |
 
-In 300 seeds with a liar, no wrong root was put to the vote. The liar was named in 227, and another station in 17. In the rest it had no work that it could spoil, or
+In 300 seeds with a liar, no wrong root was put to the vote. The liar was named in 235, and another station in 2. In the rest it had no work that it could spoil, or
 the calls ended first.
 
 ## Cost
@@ -57,10 +59,10 @@ COST
 |---|---|---|
 | Those of `test/e2e/repair/replay_test.go` that lose a builder | They lose one of each side, and the harness's `BuildOnce` is gone | They still check first that no other station has the segments |
 | `TestTopNodes` | It loses both leads. The call that fetches its own nodes is not at the partner | The partner has the whole top tree. The checks are the same |
-| `TestCopiesAreListedAndCompressedOnce`, `TestACustodianIsSentOnlyWhatHasChanged` | Two copies come from four stations with four copies. The first edits one segment | The counts are the same. Two takers of several segments no longer lack the same ones |
+| `TestCopiesAreListedAndCompressedOnce`, `TestACustodianIsSentOnlyWhatHasChanged` | Two copies come from four stations with four copies. The first has larger segments, and more edits | The counts are the same. Small segments share bundles, and two takers no longer lack the same ones |
 | `TestAStationsFalseRowsMakeNoRoot`, `TestRowsThatAreGarbageMakeNoRoot` | The rogue gives its rows in answer to an order, and the call is now settled | They demand the right root, and the first that the rogue is named |
 | `TestFalseUncopiedEpochsMakeNoRoot` | A false base must get no job, where it had to get one | It still demands that each epoch is taken up or given up, and that no such root is made |
-| The simulator's `unrest` | The first station may end up deposed | Its calls must still end, and the stations agree on one sequencer |
+| The simulator's `unrest` | The first station may end up deposed, or outvoted | Its calls must still end, and the stations agree on one sequencer |
 | The scripts `lost-rows`, `new-sequencer` and `revival` | Orders come in another sequence, and a run is sorted by an order | They pin every action, as before |
 | `TestRebase_ofAnInheritedEpochSortsNothingAgain`, and those of `opinion` | Deleted | They tested what is gone: a standby that kept offers' rows, and polls |
 
@@ -68,7 +70,9 @@ COST
 - Both leads believe [a station's description of a run](the-seal.md#still-open-descriptions-of-runs) when they judge a fork.
 - The counts of conflicts are the word of the sequencer's side.
 - A hostile builder can say that rows or old segments are missing, and so have an epoch fail until it is suspected.
-- Among three stations, one side is a single station, which builds everything.
+- Among three stations, one side is a single station, which builds everything. With a backlog of four recomputations, such a fleet
+  outlasted the simulator's bound on time in one seed of 300, while it was still at work. That bound is still the one for a single side.
+- A station that alone deposes the sequencer leads alone, and so can't settle its own calls until the others heed it.
 - The same fault on both sides, such as a bug in this program, gives the same wrong root.
 - A line's number has 64 bits.
 - The model of capacity has two sides, but its prices were fitted to one. It charges the second sort after the cut, so it is somewhat gloomy.

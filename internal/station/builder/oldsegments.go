@@ -69,7 +69,7 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	if order.Large { // most large jobs lack one or two of hundreds
 		j.begin(order)
 	}
-	whole := j.copyOwn(ctx, slices.DeleteFunc(slices.Clone(old), j.isInPart))
+	whole := j.copyOwn(ctx, slices.DeleteFunc(slices.Clone(old), j.isInPart), order.Large)
 	if !j.tried { // a job whose segment is lost tries again and again, and must not seem to be getting anywhere
 		ctx, j.tried = op.WithAdvances(ctx, j.moved), true
 	}
@@ -137,9 +137,17 @@ func (j *job) fetchTouched(ctx context.Context, order *epoch.Order, old []prolly
 	return j.x.Glancing().Ensure(ctx, fetch.Want{From: old, Select: index.Selection{Keys: keys}})
 }
 
+// smallCopyTime is how long a small job waits for copies. It then asks for the nodes, before its lead takes it for stalled.
+const smallCopyTime = 5 * time.Second
+
 // copyOwn copies those segments that are in the station's custody, and returns all that it may still lack.
 // A custodian that is merely an epoch behind has nearly every leaf, and must copy the rest anyway.
-func (b *Builder) copyOwn(ctx context.Context, old []prolly.Subtree) []prolly.Subtree {
+func (b *Builder) copyOwn(ctx context.Context, old []prolly.Subtree, large bool) []prolly.Subtree {
+	if !large {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, smallCopyTime)
+		defer cancel()
+	}
 	b.custody.CopyNow(ctx, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !b.custody.InCustody(seg.Anchor) }))
 	return slices.DeleteFunc(old, func(seg prolly.Subtree) bool { return !b.mayLack(seg) })
 }

@@ -29,6 +29,9 @@ func (s *Sequencer) dispute(l *lane, i int) {
 	} else {
 		s.out.Do(epoch.Warn{Text: "an epoch went wrong, and is made again", Calls: len(f.calls), Why: why})
 	}
+	if f.disputes == 1 && slices.Equal(s.suspects, []member.ID{s.self}) && !s.outvoted {
+		s.leaveOut(nil, 0) // a lead is always a suspect, so an earlier doubt of it proves nothing
+	}
 	if len(able) > 2 {
 		s.narrow(among(suspects, able), (len(able)-1)/2)
 	}

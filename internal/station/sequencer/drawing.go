@@ -165,11 +165,11 @@ func (d *drawing) search(roster epoch.Roster, present epoch.Sides) {
 	d.set(func(i int) bool { return best[i] })
 }
 
-// sides returns the drawing. Stations that do no work stay where they are, as they may be back soon.
-func (d *drawing) sides(number uint64, all []member.ID, present epoch.Sides) epoch.Sides {
+// sides returns the drawing. The caller places the stations that do no work.
+func (d *drawing) sides(number uint64, all []member.ID, onSecond func(member.ID) bool) epoch.Sides {
 	var second []member.ID
 	for _, id := range all {
-		if i := slices.Index(d.workers, id); i >= 0 && d.second[i] || i < 0 && present.OnSecond(id) {
+		if i := slices.Index(d.workers, id); i >= 0 && d.second[i] || i < 0 && onSecond(id) {
 			second = append(second, id)
 		}
 	}

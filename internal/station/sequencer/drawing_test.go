@@ -45,7 +45,7 @@ func TestDrawing_leavesFewGroupsOnOneSide(t *testing.T) {
 		groups := randomGroups(ids, c.copies, c.sites)
 		d := newDrawing(groups, ids)
 		d.search(sited{sites: c.sites}, epoch.Sides{})
-		sides, onOne := d.sides(1, ids, epoch.Sides{}), 0
+		sides, onOne := d.sides(1, ids, epoch.Sides{}.OnSecond), 0
 		for _, group := range groups {
 			if !slices.ContainsFunc(group, func(id member.ID) bool { return sides.Apart(id, group[0]) }) {
 				onOne++

@@ -34,11 +34,12 @@ const (
 
 // An inquiry is the search for a station whose results are wrong.
 type inquiry struct {
-	suspects []member.ID // that took part in every epoch that went wrong
-	leftOut  []member.ID // of those
-	outvoted bool        // it is one, whose work a sealed root has shown to be wrong
-	sides    bool        // it was they that did not agree, and not the sums
-	until    epoch.Time
+	suspects  []member.ID // that took part in every epoch that went wrong
+	leftOut   []member.ID // of those
+	outvoted  bool        // it is one, whose work a sealed root has shown to be wrong
+	sides     bool        // it was they that did not agree, and not the sums
+	leftOutAt epoch.Time
+	until     epoch.Time
 	// The only one that is left out may have opened a new stream. It still takes no part in the epochs that are cut before retryBy.
 	reopened bool
 	retryBy  epoch.Time
@@ -77,7 +78,7 @@ func countToLeaveOut(suspects []member.ID) int {
 }
 
 func (s *Sequencer) leaveOut(suspects []member.ID, n int) {
-	s.reopened, s.outvoted = false, false
+	s.reopened, s.outvoted, s.leftOutAt = false, false, s.now
 	if s.suspects, s.leftOut, s.until = suspects, suspects[:n], s.now+groupTime; n == 1 {
 		s.until = s.now + culpritTime
 	}

@@ -42,7 +42,7 @@ const (
 	spared         // or suspected
 	slow
 	doubtful // it is passed over
-	failed   // as a lead, or as the only station of its side
+	failed   // as a lead, or as the only station of its side; or it is left out
 	unable
 )
 
@@ -50,7 +50,7 @@ func (s *Sequencer) fitnessOf(id member.ID) fitness {
 	switch st := s.stations[id]; {
 	case !s.Up(id) || st.disk != "":
 		return unable
-	case s.now < st.failedTo:
+	case s.blamedAt(id) != 0:
 		return failed
 	case s.PassedOver(id):
 		return doubtful
@@ -62,14 +62,30 @@ func (s *Sequencer) fitnessOf(id member.ID) fitness {
 	return fit
 }
 
-// pickWorkers returns the fittest stations, of which there are two if there can be, and how fit they are at least.
-func (s *Sequencer) pickWorkers() (workers []member.ID, worst fitness) {
-	for ; ; worst++ {
-		workers = slices.DeleteFunc(slices.Clone(s.succession), func(id member.ID) bool { return s.fitnessOf(id) > worst })
-		if len(workers) >= 2 || worst == failed {
-			return workers, worst
-		}
+// blamedAt returns when a station has last failed or been left out, if that still counts.
+// Any of those may be innocent, so they take turns if one is needed.
+func (s *Sequencer) blamedAt(id member.ID) (at epoch.Time) {
+	if st := s.stations[id]; s.now < st.failedTo {
+		at = st.failedTo - suspectTime
 	}
+	if s.isLeftOut(id) {
+		return max(at, s.leftOutAt)
+	}
+	return at
+}
+
+func (s *Sequencer) compareFitness(a, b member.ID) int {
+	return cmp.Or(cmp.Compare(s.fitnessOf(a), s.fitnessOf(b)), cmp.Compare(s.blamedAt(a), s.blamedAt(b)))
+}
+
+// pickWorkers returns the stations that are as fit as the second fittest.
+func (s *Sequencer) pickWorkers() []member.ID {
+	able := s.able()
+	if len(able) <= 2 {
+		return able
+	}
+	second := slices.SortedFunc(slices.Values(able), s.compareFitness)[1]
+	return slices.DeleteFunc(able, func(id member.ID) bool { return s.compareFitness(id, second) > 0 })
 }
 
 // isOnly reports whether the atlas has no other station.
@@ -88,12 +104,12 @@ func (s *Sequencer) reviewSides(afresh bool) {
 		}
 		return
 	}
-	workers, worst := s.pickWorkers()
+	workers := s.pickWorkers()
 	if len(workers) < 2 {
 		s.noteVacancy(workers, afresh || s.alone)
 		return
 	}
-	afresh = afresh || !s.drawn || s.alone || !s.isManned(max(worst, spared))
+	afresh = afresh || !s.drawn || s.alone || !s.isManned(workers)
 	if s.vacancy = ""; afresh || !slices.Equal(workers, s.workers) || s.judgedBy != s.rosterName {
 		s.workers, s.judgedBy, s.next = workers, s.rosterName, s.draw(workers, afresh)
 	}
@@ -107,11 +123,11 @@ func (s *Sequencer) reviewSides(afresh bool) {
 	}
 }
 
-// isManned reports whether each side has a station that is so fit.
-func (s *Sequencer) isManned(worst fitness) bool {
+// isManned reports whether each side has a sound station, or one of the workers.
+func (s *Sequencer) isManned(workers []member.ID) bool {
 	var manned [2]bool
 	for _, id := range s.succession {
-		if s.fitnessOf(id) <= worst {
+		if s.fitnessOf(id) <= spared || slices.Contains(workers, id) {
 			manned[sideOf(s.Sides.OnSecond(id))] = true
 		}
 	}
@@ -126,7 +142,11 @@ func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
 	if d.search(s.roster, s.Sides); !must && d.flaw()+d.groups/50 >= present {
 		return nil
 	}
-	return new(d.sides(s.newNumber(), s.succession, s.Sides))
+	// One that is left out goes beside the fittest, where it is not needed. Any other may be back soon, and stays.
+	beside := d.second[slices.Index(workers, slices.MinFunc(workers, s.compareFitness))]
+	return new(d.sides(s.newNumber(), s.succession, func(id member.ID) bool {
+		return s.isLeftOut(id) && beside || !s.isLeftOut(id) && s.Sides.OnSecond(id)
+	}))
 }
 
 // newNumber returns one that no sequencer is likely to have used.
@@ -180,9 +200,9 @@ func (s *Sequencer) pickPartner() member.ID {
 		return member.ID{}
 	}
 	best := slices.MinFunc(others, func(a, b member.ID) int {
-		return cmp.Or(cmp.Compare(s.fitnessOf(a), s.fitnessOf(b)), busy[a]-busy[b], cmp.Compare(s.Distance(a), s.Distance(b)))
+		return cmp.Or(s.compareFitness(a, b), busy[a]-busy[b], cmp.Compare(s.Distance(a), s.Distance(b)))
 	})
-	if slices.Contains(others, s.Partner) && s.fitnessOf(s.Partner) <= max(s.fitnessOf(best), spared) {
+	if slices.Contains(others, s.Partner) && (s.fitnessOf(s.Partner) <= spared || s.compareFitness(s.Partner, best) == 0) {
 		return s.Partner
 	}
 	return best

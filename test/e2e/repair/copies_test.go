@@ -110,12 +110,12 @@ func copyBesideASlowBuilder(t *testing.T, partnerSeemsDown bool) {
 }
 
 // withEachNumberOfCopies runs a test on stations that each keep everything. Two build each segment, and the rest are sent copies.
-func withEachNumberOfCopies(t *testing.T, test func(t *testing.T, f *Fleet, copies float64)) {
+func withEachNumberOfCopies(t *testing.T, segmentBits int, test func(t *testing.T, f *Fleet, copies float64)) {
 	t.Parallel()
 	for name, copies := range map[string]float64{"three_stations": 1, "four_stations": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := NewFleet(t, 2+int(copies), 10)
+			f := NewFleet(t, 2+int(copies), segmentBits)
 			Check(t, f.Stations[0].SetCopies(Patient, len(f.Stations)))
 			f.Load(8000)
 			f.AwaitAllCopies()
@@ -124,8 +124,9 @@ func withEachNumberOfCopies(t *testing.T, test func(t *testing.T, f *Fleet, copi
 	}
 }
 
+// Each segment has many new nodes, and so bundles of its own. Smaller ones share those, and no two stations need lack the same.
 func TestCopiesAreListedAndCompressedOnce(t *testing.T) {
-	withEachNumberOfCopies(t, checkListedAndCompressedOnce)
+	withEachNumberOfCopies(t, 20, checkListedAndCompressedOnce)
 }
 
 func checkListedAndCompressedOnce(t *testing.T, f *Fleet, copies float64) {
@@ -133,7 +134,11 @@ func checkListedAndCompressedOnce(t *testing.T, f *Fleet, copies float64) {
 		return f.Total("tidewater_custody_compared_segments_total"), f.Total("tidewater_custody_sealed_bytes_total"), f.Total("tidewater_custody_served_bytes_total")
 	}
 	compared, sealed, served := totals()
-	f.Stations[0].MustCommit(Patch(1, `"remarks":"one segment, so that all who lack it lack the same"`))
+	var edits []string
+	for id := 0; id < 8000; id += 50 {
+		edits = append(edits, Patch(id, `"count":1`))
+	}
+	f.Stations[0].MustCommit(edits...)
 	f.Stations[0].MustSync()
 	f.AwaitAllCopies()
 	if nowCompared, nowSealed, nowServed := totals(); nowCompared != compared || nowServed == served || nowServed-served != copies*(nowSealed-sealed) {

@@ -269,7 +269,7 @@ func TestACollectionSparesTheCheckpoint(t *testing.T) {
 }
 
 func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
-	withEachNumberOfCopies(t, checkOnlyChangesAreSent)
+	withEachNumberOfCopies(t, 10, checkOnlyChangesAreSent)
 }
 
 func checkOnlyChangesAreSent(t *testing.T, f *Fleet, copies float64) {

@@ -28,12 +28,12 @@ var (
 )
 
 // A station is of the first kind that fits it. The feeder is the witness that passes new roots on to those that are none.
-var stationKinds = []string{"the boat's station", "the sequencer", "the partner", "the feeder", "an owner", "another custodian", "a witness", "a bystander"}
+var stationKinds = []string{"the boat's station", "the sequencer", "the feeder", "the partner", "an owner", "another custodian", "a witness", "a bystander"}
 
 // The trees are wholly real. Their segments have four entries on average, so there are about as many as records.
 func TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments(t *testing.T) {
 	t.Parallel()
-	f, fewSegments := NewFleet(t, 10, 2), *manySegments*48/730
+	f, fewSegments := NewFleet(t, 9, 2), *manySegments*48/730
 	boat := f.Join("boat")
 	f.Load(fewSegments)
 	few := countSmallCalls(f, boat)
@@ -67,7 +67,8 @@ func countSmallCalls(f *Fleet, boat *TestPeer) map[string]Cost {
 		return slices.EqualFunc(before, costs(f), func(a, b Cost) bool { return b[chunksRead]-a[chunksRead] < 100 })
 	})
 	sums, samples, calls := map[string]Cost{}, map[string]int64{}, map[string]int{}
-	rare := func(kind string) bool { return calls[kind] < 6 }
+	// The partner is the same in every call, and may be of an earlier kind.
+	rare := func(kind string) bool { return calls[kind] < 6 && (kind != "the partner" || calls[kind] > 0) }
 	for record := 0; slices.ContainsFunc(stationKinds, rare); {
 		if record == 100 {
 			f.T.Fatalf("the calls did not show every kind of station: %v", calls)
@@ -129,7 +130,7 @@ func kinds(f *Fleet, boatsStation *TestPeer, old history.Root) (kinds []string) 
 	}))
 	for _, s := range f.Stations {
 		id := s.Core().Self.ID()
-		is := []bool{s == boatsStation, id == s.Core().WorkingStation().Sequencer(), id == partner, s.Usage("feed").Running > 0,
+		is := []bool{s == boatsStation, id == s.Core().WorkingStation().Sequencer(), s.Usage("feed").Running > 0, id == partner,
 			slices.Contains(owners, id), slices.Contains(custodians, id), slices.Contains(roster.Witnesses(), id), true}
 		kinds = append(kinds, stationKinds[slices.Index(is, true)])
 	}
