@@ -104,10 +104,18 @@ func Update(ctx context.Context, db *atlas.DB, f index.Filter, fields []byte, o 
 
 func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 	edit func(*correction, []byte, record.State) error) (Result, error) {
+	m, err := index.Compile(f)
+	if err != nil {
+		return Result{}, err
+	}
 	return run(ctx, db, o, func(ctx context.Context, c *correction) error {
 		reading, err := db.Query(ctx, c.version, atlas.Query{Filter: f, UnderRows: true}, func(key []byte, state record.State) error {
 			c.result.Records++
-			return edit(c, index.ID(key), state)
+			changed := c.result.Changed
+			if err := edit(c, index.ID(key), state); err != nil || c.result.Changed == changed {
+				return err
+			}
+			return m.CheckEdit(index.ID(key), state)
 		})
 		c.result.Unjudged = reading.Unjudged()
 		c.result.Unclassified = err == nil && db.LacksTaxa(ctx, c.version, f)

@@ -60,6 +60,9 @@ func Compile(f Filter) (*Matcher, error) {
 	for _, text := range f.Where {
 		if isOfArea(text) && f.BBox+f.WKT != "" {
 			continue
+		} else if (text == withLists || text == withoutLists) && cmp.Or(m.lists, text) == text {
+			m.lists = text
+			continue
 		} else if test, err := parseDerived(text); err != nil {
 			return nil, err
 		} else if test != nil {
@@ -72,6 +75,10 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 		m.conditions = append(m.conditions, c)
 	}
+	if m.lists != "" && len(m.conditions) == 0 {
+		return nil, op.BadInput("where %q says how conditions on fields are read; give one too, or leave it out", m.lists)
+	}
+	m.noteAbnormal(f)
 	for _, name := range f.Taxon {
 		t, sure, err := readDoubtful(name)
 		if err != nil {

@@ -15,6 +15,9 @@ import (
 // field that the record lacks is put to those. All that are put to one list must hold of one of its items, or
 // measurementType=length with measurementValue>50 would find a short fish that is heavy.
 
+// These conditions say whether the others are put to lists. Without either they are, but see Matcher.CheckEdit.
+const withLists, withoutLists = "_lists=true", "_lists=false"
+
 // mayBeListed is false of the standard's fields of a record. An item's eventID or license is not its record's.
 func mayBeListed(field string) bool {
 	isOwn := record.IsTerm(field) || slices.ContainsFunc(datasetFields, func(n record.Name) bool { return n.String() == field })

@@ -26,6 +26,8 @@ type Matcher struct {
 	classified         map[string]bool  // the names and lineages that a classification puts in those taxa
 	inLineages         map[string]bool  // the lowest name of each of those lineages
 
+	lists       string         // withLists or withoutLists, if one was given
+	abnormal    []string       // see noteAbnormal
 	withEdge    bool           // see WithEdge
 	depthFields [3]record.Name // the minimum, the maximum, and a single depth
 }
@@ -110,7 +112,7 @@ func (m *Matcher) readDepths(s record.State) (top, bottom decimal, ok bool) {
 func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 	var lacked []*condition
 	for i := range m.conditions {
-		if holds, has := m.conditions[i].holds(id, s); !has && m.conditions[i].listed {
+		if holds, has := m.conditions[i].holds(id, s); !has && m.conditions[i].listed && m.lists != withoutLists {
 			lacked = append(lacked, &m.conditions[i])
 		} else if !holds {
 			return false

@@ -24,6 +24,7 @@ type condition struct {
 	ofID     bool          // the field is the id, which a state doesn't hold
 	ofDates  bool          // it is one of dateFields
 	operator string
+	given    string // the value, before it is made normal
 	text     []byte
 	number   *decimal // if the text is one, and wasn't quoted
 	date     *instant // likewise; a year is both
@@ -62,7 +63,7 @@ func parseCondition(text string) (c condition, err error) {
 	value, quoted := unquote(value)
 	c.name, c.forms, c.ofID = spelling.Normal(field), namesOf(spelling.Forms(field)...), field == record.IDField
 	if !c.ofID { // ids are bytes
-		value, c.listed = spelling.Normal(value), mayBeListed(field)
+		c.given, value, c.listed = value, spelling.Normal(value), mayBeListed(field)
 	}
 	c.field, c.text = record.NameOf(c.name), []byte(value)
 	if term := record.TermLike(field); term != field && !fieldQuoted {

@@ -26,10 +26,25 @@ func NormalBytes(text []byte) []byte {
 	return []byte(Normal(string(text)))
 }
 
+// maxMixedForms are those of a text with four accents. Each costs a lookup, and no name needs more.
+const maxMixedForms = 16
+
 // Forms lists the ways in which programs write a text, for looking it up where it is filed by its bytes: as it is,
-// normal, and with all its accents loose.
+// and normal with any of its letters' accents loose.
 func Forms(text string) []string {
-	forms := []string{text, Normal(text), norm.NFD.String(Normal(text))}
+	forms := []string{""}
+	for _, r := range Normal(text) {
+		letter, starts := string(r), len(forms)
+		if loose := norm.NFD.String(letter); loose != letter && starts < maxMixedForms {
+			for _, start := range forms {
+				forms = append(forms, start+loose)
+			}
+		}
+		for i := range starts {
+			forms[i] += letter
+		}
+	}
+	forms = append(forms, text, Normal(text), norm.NFD.String(Normal(text)))
 	slices.Sort(forms)
 	return slices.Compact(forms)
 }
