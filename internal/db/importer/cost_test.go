@@ -39,3 +39,33 @@ func TestImport_ReadsNoNoteOfAnUnrelatedOne(t *testing.T) {
 		})
 	})
 }
+
+func TestImport_ScansNoIDsOfAnotherTable(t *testing.T) {
+	const ids = 40_000
+	for name, c := range map[string]struct {
+		before []string
+		gone   int64
+	}{
+		"none_gone": {[]string{Doc("a", ""), Doc("z", "")}, 0},
+		"one_gone":  {[]string{Doc("a", ""), Doc("b", "")}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbour(t)
+			h.bring(h.a, file("log"), c.before...)
+			work := func() {
+				if w := Must(h.now(h.a, options{DryRun: true}, c.before[:2-c.gone]...)); w.Gone.Count != c.gone {
+					t.Errorf("it lists %+v as gone", w.Gone)
+				}
+			}
+			first := testing.AllocsPerRun(5, work)
+			var others []string
+			for i := range ids {
+				others = append(others, Doc(fmt.Sprint("m", i), ""))
+			}
+			h.bring(h.a, file("other"), others...)
+			if later := testing.AllocsPerRun(5, work); later >= first+ids/100 {
+				t.Errorf("the work grows with other ids: %v allocations, and then %v", first, later)
+			}
+		})
+	}
+}

@@ -189,6 +189,7 @@ func (p *plan) decideCopy(r *row) error {
 
 func (p *plan) addEntry(r *row, o record.Op, print fingerprint) error {
 	p.edits, p.numbered = p.edits+1, p.numbered || r.repeat
+	p.extent.add(r.id())
 	p.entry = appendEntry(p.entry[:0], 0, o, print)
 	return p.newEntries.Add(r.id(), p.entry)
 }

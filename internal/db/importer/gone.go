@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
@@ -23,11 +24,28 @@ import (
 type rollCall struct {
 	present *extsort.Set
 	writer  *extsort.Writer
-	imports map[int]bool // by their numbers in the ledger
+	imports map[int]bool  // by their numbers in the ledger
+	counts  map[int]int64 // of each note's ids that are present
+}
+
+// An extent says which ids have an import's entries, so that few imports need a scan.
+type extent struct {
+	_           struct{} `cbor:",toarray"`
+	Count       int64
+	First, Last string
+}
+
+func (e *extent) add(id []byte) {
+	if e.Count++; e.Count == 1 || string(id) < e.First {
+		e.First = string(id)
+	}
+	if string(id) > e.Last {
+		e.Last = string(id)
+	}
 }
 
 // notePresent takes a row that has its final id.
-func (p *plan) notePresent(r *row) error {
+func (p *plan) notePresent(ctx context.Context, r *row) error {
 	if !r.past.exists {
 		return nil
 	}
@@ -36,7 +54,12 @@ func (p *plan) notePresent(r *row) error {
 			p.roll.imports[e.number] = true
 		}
 	}
-	return p.roll.writer.Add(r.id(), nil)
+	entries, err := p.reader.tree.get(ctx, r.id())
+	for in := wire.NewReader(entries); in.Len() > 0 && in.Err() == nil; {
+		n, _, _ := readEntry(&in)
+		p.roll.counts[n]++
+	}
+	return cmp.Or(err, p.roll.writer.Add(r.id(), nil))
 }
 
 // isNamedAs reports whether two tables are known to have come under one name.
@@ -49,17 +72,47 @@ func (p *plan) isOfThisTable(c *heldCommit) bool {
 	return p.roll.imports[c.number] || p.Table.isNamedAs(c.label.Table)
 }
 
-// tableStarts returns, in order, how the ids of this table's earlier rows may start. An input that shares no id with
-// them is a new table, unless its ids are made, as one correction can change all of those.
-func (p *plan) tableStarts() (starts [][]byte) {
+// spansToScan returns, in order, where the ids of this table's gone rows may lie. An input that shares no id with the
+// earlier ones is a new table, unless its ids are made, as one correction can change all of those.
+func (p *plan) spansToScan() (spans []prolly.Span, _ error) {
 	if len(p.roll.imports) > 0 {
-		return [][]byte{[]byte(p.IDPrefix)}
+		return p.spanOfAbsentIDs()
 	}
+	var starts [][]byte
 	for _, s := range p.scopes {
 		starts = append(starts, s.under(s.Name), s.under(norm.NFD.String(s.Name)))
 	}
 	slices.SortFunc(starts, bytes.Compare)
-	return slices.CompactFunc(starts, func(a, b []byte) bool { return bytes.HasPrefix(a, b) || bytes.HasPrefix(b, a) })
+	for _, start := range slices.CompactFunc(starts, func(a, b []byte) bool { return bytes.HasPrefix(a, b) || bytes.HasPrefix(b, a) }) {
+		spans = append(spans, prolly.Span{Lo: start, Hi: append(start, 0xff)})
+	}
+	return spans, nil
+}
+
+// spanOfAbsentIDs covers the imports of this table of which the input lacks an id.
+func (p *plan) spanOfAbsentIDs() ([]prolly.Span, error) {
+	lo, hi := "\xff", ""
+	for n := range p.ledger.count() {
+		if p.Table.File == 0 && !p.roll.imports[n] {
+			continue
+		}
+		c, err := p.reader.held(n)
+		if err != nil {
+			return nil, err
+		} else if c == nil || !p.isOfThisTable(c) {
+			continue
+		}
+		e, known, err := history.ReadMeta[extent](p.ledger.store, extentKey(n))
+		if !known || err != nil {
+			lo, hi = "", "\xff"
+		} else if p.roll.counts[n] < e.Count {
+			lo, hi = min(lo, e.First), max(hi, e.Last+"\x00")
+		}
+	}
+	if lo, hi = max(lo, p.IDPrefix), min(hi, p.IDPrefix+"\xff"); lo >= hi {
+		return nil, nil
+	}
+	return []prolly.Span{{Lo: []byte(lo), Hi: []byte(hi)}}, nil
 }
 
 // findGone comes after all rows are decided.
@@ -83,12 +136,11 @@ func (p *plan) findGone(ctx context.Context) error {
 		defer func() { gone = nil }()
 		return p.listGone(ctx, gone)
 	}
-	for _, start := range p.tableStarts() {
-		if err := p.reader.tree.each(ctx, prolly.Span{Lo: start, Hi: append(start, 0xff)}, visit); err != nil {
-			return err
-		}
+	spans, err := p.spansToScan()
+	for i := 0; i < len(spans) && err == nil; i++ {
+		err = p.reader.tree.each(ctx, spans[i], visit)
 	}
-	return cmp.Or(present.Err(), p.listGone(ctx, gone))
+	return cmp.Or(err, present.Err(), p.listGone(ctx, gone))
 }
 
 // wasInThisTable reports whether an id's last import stands, and was of this table.

@@ -167,7 +167,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 			if err := cmp.Or(context.Cause(ctx), im.checkStillHeld(ctx, p.head)); err != nil || !indexed {
 				return err
 			}
-			return im.saveNote(b, commits, history.NewPast(ctx, im.db.Reader(), p.head), tree, p.columns.filled.list())
+			return im.saveNote(b, commits, history.NewPast(ctx, im.db.Reader(), p.head), tree, p)
 		},
 	})
 	if err != nil {
@@ -177,16 +177,16 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 }
 
 // saveNote has b store the note of an import's commits, and the tree that has their entries.
-func (im *Importer) saveNote(b *chunk.Batch, commits []atlas.Logged, past *history.Past, tree chunk.Hash,
-	fields []record.Name) error {
+func (im *Importer) saveNote(b *chunk.Batch, commits []atlas.Logged, past *history.Past, tree chunk.Hash, p *plan) error {
 	c := noteOf(commits[len(commits)-1])
-	c.First, c.fields = commits[0].Dot.Seq, fields
+	c.First, c.fields = commits[0].Dot.Seq, p.columns.filled.list()
 	l, err := openLedger(im.store)
 	if err == nil {
 		err = l.add(c, past)
 	}
 	if l.Tree = tree; err == nil { // or else the next catching up reads the commits
 		l.save(b)
+		b.Set(extentKey(l.count()-1), history.Marshal(p.extent))
 	}
 	return past.Err()
 }

@@ -8,6 +8,8 @@ const (
 	commitPrefix = "ledger/commit/"
 	// fieldsPrefix, and that number, holds the fields of the note.
 	fieldsPrefix = "ledger/fields/"
+	// extentPrefix, and that number, holds the extent of an import that this folder made.
+	extentPrefix = "ledger/extent/"
 	// writerPrefix holds, for each writer of those commits, the greatest number among its own.
 	writerPrefix = "ledger/writer/"
 	// strangerPrefix lists the writers that have this member's mark by chance, so that each is asked about once.

@@ -133,7 +133,7 @@ func (l *ledger) save(b *chunk.Batch) {
 // empty drops all entries, and the old log unless it is to be kept, so that catching up reads every commit.
 func (l *ledger) empty(keepOld bool) error {
 	var b chunk.Batch
-	for _, prefix := range []string{commitPrefix, fieldsPrefix, writerPrefix} {
+	for _, prefix := range []string{commitPrefix, fieldsPrefix, extentPrefix, writerPrefix} {
 		if err := l.store.ScanMeta(prefix, func(key string, _ []byte) error { b.Delete(key); return nil }); err != nil {
 			return err
 		}

@@ -16,6 +16,8 @@ func commitKey(n int) string { return fmt.Sprintf("%s%08x", commitPrefix, n) }
 
 func fieldsKey(n int) string { return fmt.Sprintf("%s%08x", fieldsPrefix, n) }
 
+func extentKey(n int) string { return fmt.Sprintf("%s%08x", extentPrefix, n) }
+
 // count returns the number of notes, with those that are not saved yet.
 func (l *ledger) count() int { return l.Notes + len(l.added) }
 

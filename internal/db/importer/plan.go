@@ -53,6 +53,7 @@ type plan struct {
 	newEntries, newRemovals, newReplaced *extsort.Writer
 	entry                                []byte // a buffer
 	result                               Result
+	extent                               extent // of the new entries
 	edits                                int64
 	numbered                             bool // one of them is of a repeat
 
@@ -89,7 +90,7 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	p.entries, p.removals, p.replaced = space.NewSet(), space.NewSet(), space.NewSet()
 	p.amender = in.Amend(db)
 	p.newEntries, p.newRemovals, p.newReplaced = p.entries.NewWriter(), p.removals.NewWriter(), p.replaced.NewWriter()
-	p.roll = rollCall{present: space.NewSet(), imports: map[int]bool{}}
+	p.roll = rollCall{present: space.NewSet(), imports: map[int]bool{}, counts: map[int]int64{}}
 	defer p.roll.present.Close()
 	p.roll.writer = p.roll.present.NewWriter()
 
@@ -161,7 +162,7 @@ func (p *plan) eachBatch(ctx context.Context, check func([]row)) error {
 		}
 		done += int64(len(values))
 		for i := range group {
-			if err := p.notePresent(&group[i]); err != nil {
+			if err := p.notePresent(ctx, &group[i]); err != nil {
 				return err
 			}
 			if batch, size = append(batch, group[i]), size+group[i].size; len(batch) < batchRows && size < batchBytes {
@@ -244,6 +245,9 @@ func (p *plan) check(ctx context.Context, rows []row) error {
 		}
 	}
 	if err := p.records.lookUp(ctx, unsure, p.Replace); err != nil {
+		return err
+	}
+	if err := p.checkUnreadIDs(ctx, unsure); err != nil {
 		return err
 	}
 	if err := cmp.Or(p.checkOldIDs(ctx, unsure), p.checkFormerIDs(ctx, unsure), p.checkUnmarkedReverts(ctx, unsure)); err != nil {

@@ -36,6 +36,8 @@ const (
 	FormerPrefix = `{"_former":`
 	// LoosePrefix, a string and a comma give the id that earlier builds may have made with loose accents, likewise.
 	LoosePrefix = `{"_loose":`
+	// UnreadPrefix, a list and a comma give the ids that earlier builds may have made without a Scope's Unread, likewise.
+	UnreadPrefix = `{"_unread":`
 	// WasPrefix, an object and a comma say how an older build read the row, and may be repeated. The object has the
 	// fields that it read otherwise, with null for one that it didn't have. A row that it imported so counts as
 	// unchanged. Or else the object has just the occurrenceID that the oldest builds made for the row.
@@ -63,10 +65,11 @@ type row struct {
 	size   int // of its edit
 	print  fingerprint
 	past   idHistory
-	was    []byte // the digests of older builds' readings
-	former []byte // the key of its FormerPrefix, or nil
-	loose  []byte // the key of its LoosePrefix, or nil
-	oldID  *oldID // nil unless the oldest builds made another id for it
+	was    []byte   // the digests of older builds' readings
+	former []byte   // the key of its FormerPrefix, or nil
+	loose  []byte   // the key of its LoosePrefix, or nil
+	unread [][]byte // the keys of its UnreadPrefix
+	oldID  *oldID   // nil unless the oldest builds made another id for it
 
 	marks     byte
 	width     byte // how many fields it has, up to maxCells
@@ -112,7 +115,7 @@ type input struct {
 // parseLine is the atlas.LineFunc of an import. Like rows are sorted under one key, each with the rest of its id:
 //
 //	line (64 bits), size (32 bits), marks, number of fields (8 bits), bytes(fingerprint), bytes(was), bytes(old id),
-//	[bytes(its own date)], bytes(former id), bytes(loose id), the rest of its id
+//	[bytes(its own date)], bytes(former id), bytes(loose id), bytes(list of unread ids), the rest of its id
 func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
 	if bytes.HasPrefix(text, []byte(OutlinePrefix)) && in.takeOutline(text) {
 		return record.Edit{}, s, atlas.ErrNoEdit
@@ -127,6 +130,7 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	if loose.Exists() {
 		in.loose.Store(true)
 	}
+	text, unread := cutValue(text, UnreadPrefix, '[')
 	text, readings := cutReadings(text)
 	e, err := p.LargeDoc(text)
 	if err != nil {
@@ -157,7 +161,8 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	if s.Value = wire.AppendBytes(wire.AppendBytes(s.Value, was), oldID); len(oldID) > 0 {
 		s.Value = wire.AppendBytes(s.Value, appendOwnDate(nil, e.Fields))
 	}
-	s.Value = append(wire.AppendBytes(wire.AppendBytes(s.Value, former.Str), loose.Str), e.ID[end:]...)
+	s.Value = wire.AppendBytes(wire.AppendBytes(s.Value, former.Str), loose.Str)
+	s.Value = append(wire.AppendBytes(s.Value, unread.Raw), e.ID[end:]...)
 	if !in.replace {
 		e.Op = record.Import
 	}
@@ -184,6 +189,11 @@ func readRow(key, value []byte) (r row) {
 	}
 	if id := in.Bytes(); len(id) > 0 {
 		r.loose = index.DocKey(nil, id)
+	}
+	if ids := in.Bytes(); len(ids) > 0 {
+		for _, id := range gjson.ParseBytes(ids).Array() {
+			r.unread = append(r.unread, index.DocKey(nil, []byte(id.Str)))
+		}
 	}
 	r.size, r.repeat = int(binary.BigEndian.Uint32(value[8:])), in.Len() > 0
 	r.key = append(own[len(value)-sortedHead:], in.Rest()...)

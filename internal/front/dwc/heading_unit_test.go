@@ -24,7 +24,11 @@ func TestTermsWithUnits(t *testing.T) {
 		"converted": {"DecimalLongitude [W]|minimumDepthInMeters（ft）", "3.5|100", `"decimalLongitude":-3.5,"minimumDepthInMeters":30.48`},
 		"quantity":  {"organismQuantity (g/m2)|individualCount (1)", "2.5|3", `"organismQuantity":2.5,"organismQuantityType":"g/m2","individualCount":3`},
 		"no_unit":   {"sex (prey)|year (of birth)", "male|2001", `"sex (prey)":"male","year (of birth)":"2001"`},
-		"taken":     {"eventDate|eventDate (UTC)", "2020|2021", `"eventDate":"2020","eventDate (UTC)":"2021"`},
+		"other_unit": {"organismQuantity (kg)|organismQuantityType", "3|biomass",
+			`"organismQuantity":3,"organismQuantityType":"biomass","organismQuantity (kg)":"3"`},
+		"unfit_unit": {"individualCount (kg)|class (cm)|order (n)", "3|30|1", `"individualCount (kg)":"3","class (cm)":"30","order (n)":"1"`},
+		"fit_unit":   {"individualCount (n)|sex (unitless)|eventTime (UTC)", "3|male|10:00", `"individualCount":3,"sex":"male","eventTime":"10:00"`},
+		"taken":      {"eventDate|eventDate (UTC)", "2020|2021", `"eventDate":"2020","eventDate (UTC)":"2021"`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			wantInEachTable(t, []string{"occurrenceID|" + c[0], "a|" + c[1]}, `{"occurrenceID":"a",`+c[2]+`}`)
@@ -103,16 +107,61 @@ func TestMissingCodes(t *testing.T) {
 	}
 }
 
-// The record stands for another member's import, which is in no ledger here either.
-func TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubled(t *testing.T) {
-	expectBugs(t, map[string]fileCase{"in_no_ledger": {want: "1", wrong: "2", mayRefuse: true, got: func(t *testing.T) (string, error) {
-		const text = "scientificName,eventDate (UTC)\nCod,2020\n"
-		p := newPeer(t)
-		old, _ := converted(t, writeFile(t, "log.csv", text), Options{Map: map[string]string{"eventDate (UTC)": "eventDate (UTC)"}})
-		_, err := p.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":`+old[0]+"}"), tidewater.CommitOptions{})
-		must(t, err)
-		err = givenCSV(text).into(t, p)
-		lines, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{})
-		return fmt.Sprint(strings.Count(lines, "\n")), err
-	}}})
+// keepingApart has a text read as builds up to folder version 10 did.
+func keepingApart(text string, o Options) Options {
+	o.Map = map[string]string{}
+	head, _, _ := strings.Cut(text, "\n")
+	for heading := range strings.SplitSeq(head, ";") {
+		if strings.HasSuffix(heading, ")") {
+			o.Map[heading] = heading
+		}
+	}
+	return o
+}
+
+func TestTermsWithUnits_DoubleNoEarlierImport(t *testing.T) {
+	for name, text := range map[string]string{
+		"date":         "scientificName;eventDate (UTC)\nCod;2020\nCod;2021\n",
+		"beside_parts": "scientificName;eventDate (UTC);year;month;day\nCod;2020-01-02T10:00Z;2020;1;2\n",
+		"position":     "scientificName;eventDate;decimalLatitude (deg);decimalLongitude (deg)\nCod;2020;55,5;3,5\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			path, p := writeFile(t, "log.csv", text), newPeer(t)
+			old, _ := converted(t, path, keepingApart(text, Options{}))
+			desk{p, t}.commit(`{"op":"put","doc":` + old[0] + "}") // it is in no ledger, like another member's
+			_, err := Import(t.Context(), p, path, tidewater.ImportOptions{}, Options{})
+			wantRefusal(t, err, "with ids that were made without")
+			for _, o := range []Options{keepingApart(text, Options{}), {IDPrefix: "other-"}} {
+				_, err = Import(t.Context(), p, path, tidewater.ImportOptions{DryRun: true}, o)
+				must(t, err)
+			}
+		})
+	}
+	t.Run("beside_a_row_without_a_date", func(t *testing.T) {
+		const head = "scientificName,eventDate (UTC)\nCod,\n"
+		fileCase{want: "2", got: func(t *testing.T) (string, error) {
+			return importAll(t, "#", givenCSV(head), givenCSV(head+"Cod,2020\n"))
+		}}.check(t)
+	})
+}
+
+func TestTermsWithUnits_MendAnEarlierImportThatKeepsItsIDs(t *testing.T) {
+	for name, c := range map[string]struct {
+		text string
+		how  Options
+	}{
+		"decimal_commas": {text: "occurrenceID;decimalLatitude (deg);decimalLongitude (deg)\na;55,5;3,5\n"},
+		"date_parts":     {text: "occurrenceID;eventDate (UTC);year\na;2020-01-02;2020\n"},
+		"id_columns":     {"scientificName;eventDate (UTC)\nCod;2020\n", Options{IDColumns: []string{"eventDate (UTC)"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path, p := writeFile(t, "log.csv", c.text), newPeer(t)
+			_, err := Import(t.Context(), p, path, tidewater.ImportOptions{}, keepingApart(c.text, c.how))
+			must(t, err)
+			w, err := Import(t.Context(), p, path, tidewater.ImportOptions{}, c.how)
+			if must(t, err); w.Changed != 1 || w.New != 0 {
+				t.Errorf("it gives %+v", w.ImportCounts)
+			}
+		})
+	}
 }

@@ -25,14 +25,16 @@ type identifier struct {
 	seen     map[[16]byte]uint32
 	sum      *Summary
 	scopes   *scopes
-	found    map[string]bool // for each of the options' IDColumns that was looked for, whether any row had it
+	formerly map[string]string // as in renamer
+	found    map[string]bool   // for each of the options' IDColumns that was looked for, whether any row had it
 }
 
 // An identity is what a row is known by.
 type identity struct {
 	id     string
-	repeat bool   // it had to be numbered
-	loose  string // the id that earlier builds may have made, without that number, if it is another
+	repeat bool     // it had to be numbered
+	loose  string   // the id that earlier builds may have made, without that number, if it is another
+	unread []string // see unreadIDs
 }
 
 // identify returns a row's identity. key is the publisher's own key for the row, if any.
@@ -43,6 +45,7 @@ func (d *identifier) identify(r row, key string) (is identity, err error) {
 		if id, is.loose, err = d.make(r, key); err != nil {
 			return is, err
 		}
+		is.unread = d.unreadIDs(r, key)
 	} else if r.scope != "" {
 		d.noteScope(r.scope, r.fields, true)
 	}
@@ -97,8 +100,8 @@ func (d *identifier) make(r row, key string) (id, loose string, err error) {
 	if len(d.options.IDColumns) > 0 {
 		parts := make([]string, len(d.options.IDColumns))
 		for i, name := range d.options.IDColumns {
-			parts[i] = cmp.Or(o.text(name), o.text(standardName(name)))
-			d.found[name] = d.found[name] || o.has(name) || o.has(standardName(name))
+			text, found := d.cellForID(r, o, name)
+			parts[i], d.found[name] = text, d.found[name] || found
 		}
 		if strings.Join(parts, "") == "" {
 			return "", "", op.BadInput("%v: nothing in %s to make an id from", r.at, strings.Join(d.options.IDColumns, ", "))

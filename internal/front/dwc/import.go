@@ -199,10 +199,10 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	out := &recordWriter{
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
 		ids: identifier{
-			options: o, metadata: data.name, fileName: fileName, scratch: memory, sum: sum,
+			options: o, metadata: data.name, fileName: fileName, scratch: memory, sum: sum, formerly: rename.formerly,
 			seen: map[[16]byte]uint32{}, found: map[string]bool{}, scopes: &scopes{named: rename.named},
 		},
-		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore, checker: startChecker(sum), formerly: rename.formerly,
+		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore, checker: startChecker(sum),
 	}
 	defer out.checker.finish(sum)
 	if o.sheet {

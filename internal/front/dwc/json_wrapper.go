@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -73,16 +74,40 @@ func (t jsonTable) passOver(name, value string, sum *Summary) error {
 	return nil
 }
 
+func isNested(value string) bool {
+	return strings.HasPrefix(value, "[") || strings.HasPrefix(value, "{")
+}
+
+// maxWrappers bounds how often pathToRecords parses a value, however deeply that is nested.
+const maxWrappers = 4
+
+// pathToRecords returns the names that lead through a member to a list of records, or "".
+func pathToRecords(f field, depth int) string {
+	if listsRecords(f.value) {
+		return clip(f.name, 80)
+	} else if depth > 1 && strings.HasPrefix(f.value, "{") {
+		for _, inner := range parseObject(nil, f.value) {
+			if path := pathToRecords(inner, depth-1); path != "" {
+				return clip(f.name, 80) + "." + path
+			}
+		}
+	}
+	return ""
+}
+
 // checkIsRecord refuses to make an id for a JSON object that is no record, or that only holds some.
 func checkIsRecord(r row, idColumns []string) error {
-	if slices.ContainsFunc(r.fields, func(f field) bool { return namesRecord(f.name) }) {
+	if slices.ContainsFunc(r.fields, func(f field) bool { return namesRecord(f.name) && !isNested(f.value) }) {
 		return nil
 	}
 	var names []string
 	for _, f := range r.fields {
-		if names = append(names, f.name); listsRecords(f.value) && f.name != measurementsField && f.name != "identification" {
+		if names = append(names, f.name); namesRecord(f.name) {
+			return op.BadInput("%v: this is no record, as its %s is a whole column; save a list of records, "+
+				"as pandas does with orient=\"records\"", r.at, f.name)
+		} else if path := pathToRecords(f, maxWrappers); path != "" && f.name != measurementsField && f.name != "identification" {
 			return op.BadInput("%v: this is no record, but has a list of them in %q; save them by themselves, as with jq -c %q",
-				r.at, clip(f.name, 80), "."+clip(f.name, 80)+"[]")
+				r.at, path, "."+path+"[]")
 		}
 	}
 	if len(idColumns) > 0 || slices.ContainsFunc(names, isRecordField) {

@@ -34,7 +34,10 @@ func TestWrappers(t *testing.T) {
 		{"a.json", `{"datasetID":"x","results":[{"decimalLatitude":5}]}`, `has a list of them in "results"`},
 		{"a.json", `{"fish":` + list + `,"birds":` + list + `}`, `it has "birds"`},
 		{"a.json", `{"total":0,"results":[]}`, "no column is occurrenceID"},
-		{"a.json", `{"data":{"results":` + list + `}}`, "no column is occurrenceID"},
+		{"a.json", `{"data":{"results":` + list + `}}`, `has a list of them in "data.results"`},
+		{"a.json", `{"year":2019,"data":{"results":` + list + `}}`, `has a list of them in "data.results"`},
+		{"a.json", `{"scientificName":["Cod","Ling"]}`, "is a whole column"},
+		{"a.json", `{"scientificName":{"0":"Cod","1":"Ling"}}`, "is a whole column"},
 		{"a.ndjson", `{"species":"Mola mola"}`, "--map species=scientificName"},
 	} {
 		refused(t, c[0], c[1], Options{Dataset: "d"}, c[2])

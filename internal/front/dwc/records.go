@@ -28,10 +28,9 @@ type recordWriter struct {
 	w        *bufio.Writer
 	sum      *Summary
 	ids      identifier
-	verbatim bool              // the rows are records already: only a date is added unasked
-	keyed    bool              // a row's link is its publisher's key for it
-	headings map[string]bool   // the fields that a sheet has columns for; nil for other formats
-	formerly map[string]string // as in renamer
+	verbatim bool            // the rows are records already: only a date is added unasked
+	keyed    bool            // a row's link is its publisher's key for it
+	headings map[string]bool // the fields that a sheet has columns for; nil for other formats
 	line     []byte
 	checker  *checker
 	written  int64
@@ -214,6 +213,11 @@ func (rw *recordWriter) mark(r row, is identity, oldestID string) {
 		prefix(importer.LoosePrefix)
 		rw.line = append(appendQuoted(rw.line, toUTF8(is.loose)), ',')
 	}
+	if is.unread != nil {
+		prefix(importer.UnreadPrefix)
+		ids, _ := json.Marshal(is.unread) // plain data can't fail
+		rw.line = append(append(rw.line, ids...), ',')
+	}
 	differences := r.literalDifferences().without(idField)
 	lately := r.changedLately(differences)
 	if r.higherEvents != "" { // which builds up to folder version 5 left out
@@ -234,8 +238,8 @@ func (rw *recordWriter) mark(r row, is identity, oldestID string) {
 	for _, fields := range lately {
 		was(fields)
 	}
-	if len(rw.formerly) > 0 {
-		for _, fields := range r.withUnitsInNames(rw.formerly) {
+	if len(rw.ids.formerly) > 0 {
+		for _, fields := range rw.ids.withUnitsInNames(&r) {
 			was(fields)
 		}
 	}

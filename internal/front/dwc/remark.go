@@ -36,11 +36,13 @@ var (
 		`(sources?|notes?|licen[cs]e|citation|contact|comments?) ?(:|$)|` +
 		`(exported|generated|downloaded|created|printed|compiled|updated|last updated|copyright|end of) |` +
 		`©|\*+ |\(?\d+ (rows?|records?)\b|(end|eof)$|` + "```" + `|[-=_*]{3,}$)`)
-	unitText = lazyRegexp(`(?i)^([\[(].*[\])]|-+|#|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?([nsewc]|north|south|east|west))?|` +
+	unitText = lazyRegexp(`(?i)^([\[(].*[\])]|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?([nsewc]|north|south|east|west))?|` +
 		`dd(\.d+)?|wgs ?84|[ckm]?m|met(er|re)s?|ft|feet|in\.?|inch(es)?|fms?|fathoms?|k?g|(n|no|ind|g|kg)\.? ?/ ?(k?m[23²³]?|l|h)|` +
-		`utc|iso[ -]?8601|[dmy]{2,4}[-/.][dmy]{2,3}[-/.][dmy]{2,4}.*|` +
-		`n|no\.?|count|number|ind(ividuals|\.)?|units?|unitless|none|n/a|text|string|date|id|name)$`)
+		`utc|iso[ -]?8601|[dmy]{2,4}[-/.][dmy]{2,3}[-/.][dmy]{2,4}.*|date|` + countUnits + `|` + noUnits + `)$`)
+	countText, noUnitText = lazyRegexp(`(?i)^(` + countUnits + `)$`), lazyRegexp(`(?i)^(|1|` + noUnits + `)$`)
 )
+
+const countUnits, noUnits = `#|n|no\.?|count|number|ind(ividuals|\.)?`, `-+|units?|unitless|none|n/a|text|string|id|name`
 
 // skip reports whether a row that ends at a line is a remark, and notes it if so.
 func (r *remarks) skip(cells []string, at place, end int64) bool {

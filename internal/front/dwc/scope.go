@@ -27,6 +27,7 @@ func (d *identifier) noteScope(name string, o object, keyed bool) {
 		return
 	}
 	s := &importer.Scope{Prefix: d.options.IDPrefix, Name: toUTF8(name), Package: d.options.Dataset == "" && name == norm.NFC.String(d.metadata)}
+	s.Unread = slices.Sorted(maps.Values(d.formerly))
 	for _, other := range []string{d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName} {
 		if other = norm.NFC.String(other); other != "" && other != name && !slices.Contains(s.Others, other) {
 			s.Others = append(s.Others, other)
