@@ -101,6 +101,8 @@ type FullDB interface {
 	// PendingEdits writes the unsettled commits themselves, with the edits of the matching records, as NDJSON that
 	// Commit replays on any member. That rescues the work of a peer that can't hand it over.
 	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
+	// PendingUnjudged says what Pending and PendingEdits can't judge with a filter.
+	PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error)
 	// Summary writes a line of NDJSON for each group of matching records, in order: each key's value, and "records".
 	Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error)
 	// Overview returns what a map needs of the matching records. Like a count, a summary and FieldTypes, it fetches only

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,18 +47,21 @@ func (p *Peer) showAboard(ctx context.Context, f Filter, see func([]byte, record
 	})
 }
 
-// pendingMatcher returns the test of a filter for pending records' values, which is nil if it bounds only their ids.
-func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, record.State) bool, error) {
-	m, err := index.Compile(index.Filter(f))
-	if err != nil || !testsValues(f) {
-		return nil, err
-	}
-	if err := p.core.AwaitHead(ctx); err != nil {
-		return nil, err
-	}
-	showPending := func(see func([]byte, record.State) bool) error {
+func (p *Peer) scanPending(ctx context.Context) atlas.Scan {
+	return func(see func([]byte, record.State) bool) error {
 		return atlas.EachPending(ctx, p.core.DB, func(r atlas.PendingRecord) error { see(r.ID, r.State); return nil })
 	}
+}
+
+// compilePending prepares a filter for pending records' values. The matcher is nil if it bounds only their ids.
+func (p *Peer) compilePending(ctx context.Context, f Filter) (m *index.Matcher, notes []Unjudged, err error) {
+	if m, err = index.Compile(index.Filter(f)); err != nil || !testsValues(f) {
+		return nil, nil, err
+	}
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return nil, nil, err
+	}
+	showPending := p.scanPending(ctx)
 	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
 		err := showPending(see)
 		p.showAboard(ctx, f, see)
@@ -67,7 +71,38 @@ func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, recor
 		err = p.core.DB.Classify(ctx, p.core.DB.Head(), m, showPending)
 	}
 	if err == nil {
-		_, err = p.checkFilter(ctx, p.core.DB.Head(), f, showPending)
+		notes, err = p.checkFilter(ctx, p.core.DB.Head(), f, showPending)
+	}
+	return m, notes, err
+}
+
+// PendingUnjudged implements FullDB.
+func (p *Peer) PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error) {
+	if len(f.Taxon) == 0 && f.WKT+f.BBox+f.Event == "" {
+		return nil, nil
+	}
+	ctx = fetch.ForReading(op.Begin(ctx))
+	m, notes, err := p.compilePending(ctx, f)
+	if err != nil {
+		return nil, p.core.Explain(ctx, err)
+	}
+	var reading atlas.Reading
+	if m = m.WithEdge(); f.WKT+f.BBox != "" {
+		err = p.scanPending(ctx)(func(id []byte, s record.State) bool {
+			if m.AtEdge(s) && m.Match(id, s) {
+				reading.AtEdge.Add(1, string(id))
+			}
+			return false
+		})
+	}
+	return slices.Concat(p.noteUnclassified(ctx, p.core.DB.Head(), f), notes, reading.Unjudged()), p.core.Explain(ctx, err)
+}
+
+// pendingMatcher returns the test of such a filter, or nil.
+func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, record.State) bool, error) {
+	m, _, err := p.compilePending(ctx, f)
+	if m == nil {
+		return nil, err
 	}
 	return func(id []byte, s record.State) bool {
 		if whole, err := p.core.DB.Uncut(ctx, p.core.DB.Head(), id, s); err == nil {

@@ -702,3 +702,23 @@ The reader wrote none of these changes. A fault was planted only where a row say
 | The four changes of the reading above | Yes, too loose | Stricter. But one dropped a sequence with a fork, which is back (c), and passed 30 of 30 |
 | The random searches, outside this repository | Yes. A taxon may be refused, and a polygon holds on every turn of the world | For polygons. **It excused refusing a family where all records state theirs,** and failed on the refusal for names that a classification lacks. A copy that mends both passed three seeds, one with faults. Neither demands a refusal |
 | The upgrade drill's `--replace`, outside this repository | Yes. `docs/formats.md` asks for it after a revert of a version 1 import, as it did at `d98252e2` | Yes. Only that case gets it, and the checks are the same |
+
+## The tests of files with two readings and short answers, by a second reader
+These changed after `d3ab02e9`. None has another limit, timing, workload or seed.
+
+| Test | As strict as before? |
+|---|---|
+| `TestImportInPort` | Stricter: it asks for the replaced ids too |
+| `TestImportCountsWhatItTakesAsCorrected` is gone | Yes. `TestImport_ListsTheRowsThatItReplaces` has its five cases, with exact ids. Four that counted 0 now count, on purpose |
+| `TestKnownBugALikeTableIsTakenForACorrection` is gone | **It asks for less:** a list of the six ids, where it had asked for a refusal. The first table is still replaced |
+| `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` | **It asks for less:** the fault is the same, but the value is right only after a second import. That the sync names that import, once, is new. |
+| `TestImport_InAFolderThatWasRestoredInPlace` | **No, and put right.** It shared those lines, and so would have let a folder that can tell skip the row too |
+| The known bugs of an unknown datum and of an unlisted genus | **They ask for less:** an exact count and names, where they had asked for the record or a refusal. They cover more kinds of answer |
+| `TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords` | Stricter: the same bytes must be refused |
+| `TestSplitRows_amongShortOnes`, `TestRowsThatWouldMakeUpARecordAreRefused`, `TestLinesThatAreNoData` | **Looser for sound files.** Five tables of short rows that had to be read are refused, or were rewritten. That is the price of the fix, and the changelog has it. Every refusal stays |
+| `TestNDJSONValuesAreNeverTouched` | Yes. Its note of a repeated id moved to `TestSummary_NamesALineThatIsDroppedPastTheSurvey` |
+| `TestUpdateColumn` | Six edits that were mended by a guess are now refused, so those sheets need an option. The known bug of an edited cell is its case `an_edit_made_a_bit` |
+| `json_items_test.go`, `spelling_test.go`, `following_test.go`, `export_owners_test.go` | Yes: a new signature, a package's name, and added tests. No test of `index` or `taxa` changed |
+
+Changed by that reader: `TestWrappers` asks a nested wrapper's refusal to name its path, and the known bug of a row whose id was made without its date
+is now `TestTermsWithUnits_DoubleNoEarlierImport`, with a new one for what is left at sea.

@@ -31,6 +31,7 @@ The ledger goes from ids to imports, and not back. So the ids that the input has
 The last grows with the member's own ledger. Beside 2 million other ids, a dry run of three known rows took 1.0 s, and one of
 new rows 0.02 s (one run each, on a busy machine). A range of ids for each import would not help with UUIDs, and the import's
 own commit may not be aboard. A second tree, from tables to ids, would end that cost and nearly double the ledger. It was not built.
+[A count and a range](testing-from-outside.md#files-with-two-readings-and-short-answers) now spare most imports the scan.
 
 Wrong guess: that a shared id shows the same table. A file of two corrections would then list all the rest as gone, so it takes an
 unchanged row or the name too. Rows that only the log of folder version 5 knows are not listed, as it doesn't say which import had them.
@@ -59,7 +60,7 @@ Such a column is treated as if it were mapped, so units, joins and checks need n
 | Option | |
 |---|---|
 | Keep the old ids | They hash only the species, so each day's file of one name would replace the last |
-| New ids (chosen) | The row carries its old reading, so the same member's earlier import is refused as a double, or mended if the ids are its own. Another member's is not noticed |
+| New ids (chosen) | The row carries its old reading, so the same member's earlier import is refused as a double, or mended if the ids are its own. Another member's is [looked up](testing-from-outside.md#files-with-two-readings-and-short-answers) |
 
 `days since` follows section 4.4 of the CF conventions. An origin before 1583 is refused, as CF's calendar is Julian there and many
 writers' is not. So is a unit that names another calendar. Wrong guess: that `1.985` under such a unit has one reading. It now goes through the reader of numbers.

@@ -140,3 +140,38 @@ These were seen once, or only read in the code. None has a reproduction.
 - In the model, undone or replaced values can come back beside a rescue's copy.
 
 **Not tried:** Excel itself, Parquet that another program wrote, QGIS, real power cuts on the salted journals, an upgrade that is cut short, and roll calls on slow links.
+
+## Files with two readings, and short answers
+The fixes of [those files](files-with-two-readings.md) and [answers](unjudged.md) were tried by someone who had not written them, beside the binary of `d3ab02e9`.
+Some 60 small files went into a folder of each build, and then again into the old build's folder. 32 filters ran in both, with `--scan` and as dry runs of `delete`.
+A station and three boats of the old build were upgraded, and used in port, at sea and over HTTP.
+
+| Found | Now |
+|---|---|
+| `delete --species` with a no-break space, which had removed the slip, removed every cod. So did `--dataset` with loose accents, and `--where` | Refused if it would change a record that has only the clean text. To mend the slip by `update` still works, as that changes no clean record |
+| `delete --where 'measurementType!=length'` took each fish with a weight, and `qc=bad` each with one bad measurement | Refused unless `_lists` says which is meant. To go by a record's own fields unasked would have made `delete` disagree with `query`. `eventDate` and `type` never reached lists |
+| `individualCount (kg)` became a count, and `Class (cm)` a taxon | A unit must fit its term. The list of units was split in three, and gained no word |
+| `organismQuantity (kg)` lost its unit beside a column of types | The cell stays under its heading too |
+| `--id-columns "eventDate (UTC)"` was refused, with advice that would have merged rows | It makes the ids that it made |
+| Another member's file with `eventDate (UTC)` and no ids was doubled. So was one's own, if it had a year, month and day too | The row carries its old id, and is refused if that record has the heading as a field. Wrong guess: to compare the rows' digests, which an edit or a shifted `#2` defeats |
+| A table with ids and decimal commas under such headings could not be imported again | The old reading has the cell as it was written |
+| With `--dataset`, the default JSON of pandas, and a wrapper in a wrapper beside a `year`, were still one record | Refused by name |
+| `--species` missed a name with only some accents loose | It looks up each mixture, for up to four accents. An ASCII name costs what it did |
+| A small import scanned the whole ledger for gone rows | Each import notes how many ids it has, and its first and last. If the file has them all there is no scan, and otherwise only of that range. Imports of earlier builds or other folders have no such note, and a gone UUID still costs a whole scan |
+| `pending` had no notes | `PendingUnjudged` gives them, as `DB.Pending` can't change |
+
+**Held:** answers of OBIS and GBIF, repeated ids in NDJSON and JSON, degrees south and west, kilometres, `days since` with and without ids, accents in names and cells
+(one's own, and another member's in port), gone rows over HTTP, and the count at a polygon's edge. No search differed from its scan. The old boat's kept filters
+with accents or measurements exited 3 at sea until it had synced, and were then whole.
+
+**Refused now, as designed:** sparse rows that end in text, `eventDate (local)`, `eventDate (dd/mm/yyyy)` with only doubtful days, a subspecies with its author that has no record,
+and another member's old import of a table with ids that is now read otherwise. A real longitude of exactly -9 becomes verbatim if another column has -9 for its only negative number, even a time zone.
+
+### What is left of them
+- **Old ids at sea.** An atlas with the old records and one without look the same from there, so one of them gets the wrong result. To refuse would stop
+  every such log at sea for ever, to guard against imports from before one upgrade. The rows count as `unchecked`.
+- **`Lanice ould Ahmed, 2003`** has the shape of `Clupea pallasii Valenciennes, 1847`. To refuse it refuses each pasted species in an area that has only its kin.
+- **No-break spaces in stored names.** The index has a name's bytes. To look those forms up would add a range to every search by species.
+
+Only read in the code: a kept filter in ASCII keeps its old findings, so it may go on missing a look-alike with a no-break space. If a table's rows lie partly under
+loose ids and partly under joined ones, a third member doubles the latter.

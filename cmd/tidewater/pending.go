@@ -46,6 +46,7 @@ commits that were lost with it count as unsettled too. Their records have no doc
 				return a.pendingEdits(filter)
 			}
 			return a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
+				a.notePendingUnjudged(ctx, db, filter)
 				return a.orPart(db.Pending(ctx, filter, w))
 			})
 		},
@@ -57,9 +58,15 @@ commits that were lost with it count as unsettled too. Their records have no doc
 	return cmd
 }
 
+func (a *app) notePendingUnjudged(ctx context.Context, db tidewater.FullDB, filter tidewater.Filter) {
+	notes, _ := db.PendingUnjudged(ctx, filter) // the list fails likewise
+	a.noteUnjudged(notes)
+}
+
 func (a *app) pendingEdits(filter tidewater.Filter) error {
 	var status tidewater.Status
 	err := a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
+		a.notePendingUnjudged(ctx, db, filter)
 		err := db.PendingEdits(ctx, filter, w)
 		if err == nil {
 			status, _ = db.Status(ctx) // it is only for the note, and needs the head

@@ -172,12 +172,19 @@ func secondCoordinates() func(line []byte) bool {
 func (s *server) pending(out *reply, r *http.Request) error {
 	p := r.URL.Query()
 	listed := func(line []byte) bool { return gjson.GetBytes(line, "id").Str <= p.Get("after") }
+	s.tellPendingUnjudged(out, r)
 	return out.lines(r, "pending", nil, listed, func(w io.Writer) error { return s.db.Pending(r.Context(), filterOf(p), w) })
 }
 
 func (s *server) pendingEdits(out *reply, r *http.Request) error {
 	out.header.Set("Content-Type", ndjsonType)
+	s.tellPendingUnjudged(out, r)
 	return s.db.PendingEdits(r.Context(), filterOf(r.URL.Query()), out)
+}
+
+func (s *server) tellPendingUnjudged(out *reply, r *http.Request) {
+	notes, _ := s.db.PendingUnjudged(r.Context(), filterOf(r.URL.Query())) // the list fails likewise
+	out.tellUnjudged(notes)
 }
 
 func (s *server) commits(out *reply, r *http.Request) error {

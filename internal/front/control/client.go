@@ -120,6 +120,10 @@ func (c *Client) Pending(ctx context.Context, f tidewater.Filter, w io.Writer) e
 	return errorOf(exchange[none](ctx, c, "pending", f, nil, w))
 }
 
+func (c *Client) PendingUnjudged(ctx context.Context, f tidewater.Filter) ([]tidewater.Unjudged, error) {
+	return call[[]tidewater.Unjudged](ctx, c, "pending-unjudged", f)
+}
+
 func (c *Client) PendingEdits(ctx context.Context, f tidewater.Filter, w io.Writer) error {
 	return errorOf(exchange[none](ctx, c, "pending-edits", f, nil, w))
 }

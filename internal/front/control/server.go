@@ -110,6 +110,7 @@ func routes(mux *router, db tidewater.FullDB) http.Handler {
 	handleDownload(mux, "pending", func(ctx context.Context, f tidewater.Filter, w io.Writer) (none, error) {
 		return none{}, db.Pending(ctx, f, w)
 	})
+	handle(mux, "pending-unjudged", db.PendingUnjudged)
 	handleDownload(mux, "pending-edits", func(ctx context.Context, f tidewater.Filter, w io.Writer) (none, error) {
 		return none{}, db.PendingEdits(ctx, f, w)
 	})

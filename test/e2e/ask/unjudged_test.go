@@ -1,9 +1,12 @@
 package ask_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +15,9 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/front/dwc"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func unjudgedOf(notes []Unjudged) string {
@@ -249,4 +254,99 @@ func TestTaxon_withAnUnlistedParticle(t *testing.T) {
 	if _, err := f.Stations[0].Ask(Patient, Query{Filter: ofTaxon("Lanice conchilega bin Ali, 2003")}); !errors.Is(err, ErrBadInput) {
 		t.Errorf("with a classification it gives %v", err)
 	}
+}
+
+func TestKnownBugALongParticleAfterAGenusPassesForAnEpithet(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `it finds \[\], <nil>`, func(t *testing.T) {
+		station := fleetWith(t, putOf("worm", `"scientificName":"Lanice conchilega"`)).Stations[0]
+		if lines, err := station.Ask(Patient, Query{Filter: ofTaxon("Lanice ould Ahmed, 2003")}); !errors.Is(err, ErrBadInput) && len(lines) != 1 {
+			t.Errorf("it finds %q, %v", lines, err)
+		}
+	})
+}
+
+func TestSpecies_findsANameWithSomeAccentsLoose(t *testing.T) {
+	t.Parallel()
+	f := fleetWith(t, putOf("first", "\"scientificName\":\"Isoe\u0308tes m\u00fclleri\""),
+		putOf("second", "\"scientificName\":\"Iso\u00ebtes mu\u0308lleri\""), putOf("plain", `"scientificName":"Isoetes mulleri"`))
+	findsEverywhere(t, f, Filter{Species: []string{"Iso\u00ebtes m\u00fclleri"}}, "first", "second")
+}
+
+func TestKnownBugASpeciesMissesItsNameWithANoBreakSpace(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `finds \[\], want \["slip"\]`, func(t *testing.T) {
+		f := fleetWith(t, putOf("slip", "\"scientificName\":\"Mola\u00a0tecta\""))
+		finds(t, f.Stations[0], Query{Filter: Filter{Species: []string{"Mola tecta"}}}, "slip")
+	})
+}
+
+func TestCorrections_takeNoWiderReadingUnasked(t *testing.T) {
+	t.Parallel()
+	const clean, slip, refusal = "Mola tecta", "Mola\u00a0tecta", -1
+	fields := func(text string) string {
+		return strings.ReplaceAll(`"scientificName":"@","datasetName":"@","eventID":"@","locality":"@"`, "@", text)
+	}
+	f := fleetWith(t, putOf("fish", fields(clean)+`,"measurements":[{"measurementType":"length","qc":"bad"},{"measurementType":"age"}]`),
+		putOf("slip", fields(slip)+`,"qc":"bad"`))
+	where := func(conditions ...string) Filter { return Filter{Where: conditions} }
+	for _, p := range []*TestPeer{f.Stations[0], f.Join("boat")} {
+		for _, c := range []struct {
+			filter Filter
+			want   int64
+		}{
+			{where("qc=bad"), refusal}, {where("measurementType!=length"), refusal},
+			{where("qc=bad", "_lists=true"), 2}, {where("qc=bad", "_lists=false"), 1},
+			{where("_lists=true"), refusal}, {where("qc=bad", "_lists=true", "_lists=false"), refusal},
+			{Filter{Species: []string{slip}}, refusal}, {Filter{Dataset: []string{slip}}, refusal},
+			{Filter{Event: slip}, refusal}, {where("locality=" + slip), refusal},
+			{where("locality=" + clean), 2}, {Filter{Species: []string{slip}, IDFrom: "s"}, 1},
+		} {
+			if r, err := p.Delete(Patient, Selection{Filter: c.filter, DryRun: true}); errors.Is(err, ErrBadInput) != (c.want == refusal) ||
+				c.want != refusal && r.Changed != c.want {
+				t.Errorf("%+q deletes %d records, %v; want %d", fmt.Sprint(c.filter), r.Changed, err, c.want)
+			}
+		}
+	}
+	findsEverywhere(t, f, where("qc=bad", "_lists=false"), "slip")
+	findsEverywhere(t, f, where("qc=bad"), "fish", "slip")
+	update := func(name string) (CorrectionResult, error) {
+		set := map[string]json.RawMessage{"scientificName": json.RawMessage(`"` + name + `"`)}
+		return f.Stations[0].Update(Patient, Update{Selection: Selection{Filter: Filter{Species: []string{slip}}}, Set: set})
+	}
+	if _, err := update("Mola mola"); !errors.Is(err, ErrBadInput) {
+		t.Errorf("to rename the slip gives %v", err)
+	}
+	if r := Must(update(clean)); r.Changed != 1 {
+		t.Errorf("to mend the slip gives %+v", r)
+	}
+}
+
+func TestPending_saysWhatItCannotJudge(t *testing.T) {
+	t.Parallel()
+	boat := NewFleet(t, 1, 4).Join("boat")
+	boat.MustCommit(placed("a", 140.013, 35.5, "as on the harbour chart"), placed("far", 141, 35.5, "as on the harbour chart"))
+	for want, filter := range map[string]Filter{"datum 1 [a]": {WKT: tokyoPolygon}, "unclassified 0 []": ofTaxon("Scolecida"), "": {BBox: tokyoBox}} {
+		if got := unjudgedOf(Must(boat.PendingUnjudged(Patient, filter))); got != want {
+			t.Errorf("of %+v it says %q, want %q", filter, got, want)
+		}
+	}
+}
+
+func TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubledAtSea(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "there are 2 records", func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "log.csv")
+		Check(t, os.WriteFile(path, []byte("scientificName,eventDate (UTC)\nMola tecta,2020\n"), 0o600))
+		f := fleetWith(t, putOf("other", `"n":1`))
+		asBefore := dwc.Options{Map: map[string]string{"eventDate (UTC)": "eventDate (UTC)"}}
+		Must(dwc.Import(Patient, f.Stations[0], path, ImportOptions{}, asBefore))
+		f.Stations[0].MustSync()
+		boat := f.Join("boat")
+		Must(dwc.Import(atlas.Offline(Patient), boat, path, ImportOptions{}, dwc.Options{}))
+		boat.MustSync()
+		if n := Must(boat.Query(Patient, Query{Filter: Filter{Species: []string{"Mola tecta"}}}, io.Discard)).Records; n != 1 {
+			t.Errorf("there are %d records", n)
+		}
+	})
 }

@@ -62,10 +62,12 @@ func importInAnImage(t *testing.T, reboots bool) {
 		return
 	}
 	Check(t, err)
-	if again := boat.MustSync().ImportAgain; !slices.Equal(again, []string{w.Root}) {
-		t.Fatalf("the sync names %s, want %s", again, w.Root)
+	if reboots { // or else the folder can tell, and must be right at once
+		if again := boat.MustSync().ImportAgain; !slices.Equal(again, []string{w.Root}) {
+			t.Fatalf("the sync names %s, want %s", again, w.Root)
+		}
+		Must(boat.Import(Patient, strings.NewReader(DocA(`"n":1`)), ImportOptions{}))
 	}
-	Must(boat.Import(Patient, strings.NewReader(DocA(`"n":1`)), ImportOptions{}))
 	if again := boat.MustSync().ImportAgain; again != nil {
 		t.Errorf("the next sync names %s too", again)
 	}
