@@ -161,7 +161,7 @@ A station and three boats of the old build were upgraded, and used in port, at s
 | `pending` had no notes | `PendingUnjudged` gives them, as `DB.Pending` can't change |
 
 **Held:** answers of OBIS and GBIF, repeated ids in NDJSON and JSON, degrees south and west, kilometres, `days since` with and without ids, accents in names and cells
-(one's own, and another member's in port), gone rows over HTTP, and the count at a polygon's edge. No search differed from its scan. The old boat's kept filters
+(one's own, and another member's in port), gone rows over HTTP, the count at a polygon's edge, unplaced genera in each kind of answer, a licence under pending rows, a frozen station in `members`, and the published files, which give the same records and are unchanged when imported again. A restored image was not tried. No search differed from its scan. The old boat's kept filters
 with accents or measurements exited 3 at sea until it had synced, and were then whole.
 
 **Refused now, as designed:** sparse rows that end in text, `eventDate (local)`, `eventDate (dd/mm/yyyy)` with only doubtful days, a subspecies with its author that has no record,
