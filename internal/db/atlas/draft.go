@@ -31,6 +31,7 @@ type Draft struct {
 
 	blocks  []*chunk.Hash // filled in as they are encoded
 	digests []chunk.Hash  // of each commit's edits
+	imports bool          // some edit is an import
 }
 
 // DraftOptions say how a command's edits are stored.
@@ -137,6 +138,7 @@ func (w *drafter) add(e record.Edit) error {
 	w.arena = e.Append(w.arena)
 	e, err := record.DecodeEdit(w.arena[start:])
 	w.digest.Add(e)
+	w.draft.imports = w.draft.imports || e.Op == record.Import
 	w.block, w.edits, w.size = append(w.block, e), w.edits+1, w.size+len(w.arena)-start
 	return err
 }

@@ -225,6 +225,9 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 		if failed == nil && state.HasConflict() {
 			e, failed = v.sparing(ctx, e, f.chosen(edits[i].Edit), state)
 		}
+		if failed == nil && e.Op == record.Patch && !f.later { // a later state may have other rows
+			e, failed = e.Naming(state, v.eachShareOf(ctx, keys[i], state))
+		}
 		if !bytes.Equal(e.Fields, edits[i].Fields) {
 			edits[i].Edit, edits[i].size, edits[i].amended = e, e.Size(), true
 		}

@@ -97,6 +97,7 @@ func (c *Chain) Append(parent history.Version, d Draft) ([]Logged, error) {
 	for i := range run.Commits {
 		commit := &run.Commits[i]
 		commit.Exact, commit.Stays = commit.Exact || commit.Kind != history.Old && !commit.IsCopy(), commit.IsCopy()
+		commit.Hides = commit.Hides || commit.Exact && d.imports && !commit.IsCopy()
 		if !commit.WellFormed(run.First+uint64(i)) || !commit.MayFollow(run.Commits[:i]) {
 			return nil, fmt.Errorf("commit %d of a draft is malformed: %+v", i, commit.Header)
 		}

@@ -120,7 +120,7 @@ func foldsWell(edits []atlas.PendingEdit) bool {
 		switch {
 		case e.Op > record.Delete, e.Credit != credit.Credit{}, i > 0 && size > record.MaxSize/2:
 			return false
-		case len(e.Plain()) < len(e.Fields): // a line has no scope
+		case !e.IsLine(): // a line has no scope
 			return false
 		case i > 0 && edits[i-1].Op == record.Delete && e.Op != record.Put:
 			return false

@@ -66,20 +66,10 @@ func (u undoing) undoRow(changed names) *record.Restoration {
 	r := u.undone(changed, mark)
 	undone := u.before.undone() // the target may have removed the marks that took those rows back, and another revert may restore one
 	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() && undone[c.origin] && !u.now.has(c) }) {
-		s.Mark = record.MarkWithdrawn
+		s.Source = u.again(s.Source)
 		r.Shares = append(r.Shares, s)
 	}
-	staysLive := func(s record.Share) bool { return s.Mark == record.MarkLive && !r.Scope.Has(s.Origin) }
-	if u.before.live() && !slices.ContainsFunc(u.after.shares, staysLive) { // a later commit of the target has patched the row
-		r.Shares = append(r.Shares, record.Share{Source: record.Source{Mark: record.MarkLive}})
-	}
 	return r
-}
-
-// undone leaves the target's row undone, under a mark with its origin.
-func (u undoing) undone(changed names, mark record.Source) *record.Restoration {
-	mark.Origin = u.added(stampField)[0].origin
-	return &record.Restoration{Shares: []record.Share{{Source: mark}}, Scope: record.Scope{Origins: u.scope(changed, nil).Origins, Undoes: true}}
 }
 
 // scope returns that of what the target wrote to some fields, and of more origins.
@@ -158,7 +148,7 @@ func (u undoing) under(rival record.Dot, s record.Share) record.Source {
 		switch saw := !u.now.live() || u.sight.saw(by.Dot, s.Origin) || s.Dot.Seq > 0 && u.sight.saw(by.Dot, s.Dot); {
 		case !saw:
 		case hides && u.now.live() && (s.Pinned || !u.sight.imported(by.Dot, s.Origin.Writer)):
-			s.Source = s.Hide(record.HiderOf(rival))
+			s.Source = s.Hide(rival, false)
 		default:
 			s.Behind = rival
 			return s.Source
@@ -232,7 +222,9 @@ func (u undoing) doubled(changed names) names {
 	known := map[record.Dot]bool{}
 	u.after.stored.Sources(func(s record.Source) { known[s.Kin().Commit] = true })
 	for _, s := range u.now.shares {
-		if by := s.Kin().Commit; s.Part > 0 && by == u.origin {
+		if by := s.Kin().Commit; s.Undone && u.now.stamps.HasStandingRow() {
+			continue // it is left over from before its row was redone
+		} else if s.Part > 0 && by == u.origin {
 			own = append(own, heldBy(s)...)
 		} else if s.Part > 0 && !known[by] {
 			others = append(others, heldBy(s)...)

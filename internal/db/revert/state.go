@@ -78,19 +78,28 @@ type state struct {
 	stored record.State
 	stamps *record.Stamps
 	spares []record.Share // those that are idle behind a rival
-	shares []record.Share // those that count. Of a crowded record, only those with a mark, and without their values
-	cells  []cell         // in order, and distinct
+	// idle has the others that count for nothing.
+	idle      []record.Share
+	hasUndone bool
+	shares    []record.Share // those that count. Of a crowded record, only those with a mark, and without their values
+	cells     []cell         // in order, and distinct
 }
 
 // readState takes apart a record that is not crowded. Its cells are put in room's memory.
 func readState(stored record.State, room []cell) (state, error) {
 	shares, err := stored.Shares()
 	s := state{stored: stored, stamps: record.StampsOf(shares), shares: shares[:0], cells: room[:0]}
+	// Under a tombstone, as in a live record, the mark that took back another row says nothing.
+	buried := slices.ContainsFunc(shares, func(o record.Share) bool { return o.Mark == record.MarkDeleted && s.stamps.Deletes(&o.Source) }) &&
+		slices.ContainsFunc(shares, func(o record.Share) bool { return hasValues(o) && !o.Undone })
 	for _, share := range shares {
-		if share, active := s.stamps.Active(share, s.live()); active && (s.live() || !share.Undone) {
-			s.shares, s.cells = append(s.shares, share), slices.AppendSeq(s.cells, s.cellsIn(share))
-		} else if !share.Undone && hasValues(share) {
-			s.spares = append(s.spares, share)
+		s.hasUndone = s.hasUndone || share.Undone
+		if left, active := s.stamps.Active(share, s.live() || buried && share.Mark == record.MarkWithdrawn); active && (s.live() || !share.Undone || s.stamps.HasStandingRow()) {
+			s.shares, s.cells = append(s.shares, left), slices.AppendSeq(s.cells, s.cellsIn(left))
+		} else if !share.Undone && hasValues(left) {
+			s.spares = append(s.spares, left)
+		} else if share.Undone || share.Mark.Stands() && share.Behind == (record.Dot{}) {
+			s.idle = append(s.idle, share)
 		}
 	}
 	if s.sort(); len(s.shares) > 1 {
@@ -265,7 +274,9 @@ func alone(shares ...record.Share) state {
 func (s state) sharesOf(wanted func(cell) bool) (shares []record.Share) {
 	for _, share := range s.shares {
 		kept := record.Share{Source: share.Unmark()}
-		kept.Stamp, kept.Behind = 0, record.Dot{}
+		if kept.Stamp, kept.Behind, kept.Undone = 0, (record.Dot{}), kept.Undone && !s.stamps.HasStandingRow(); kept.Yields() {
+			kept.Rows = kept.Rows.Without(kept.Origin)
+		}
 		for c := range s.cellsIn(share) {
 			switch {
 			case c.removal || !wanted(c):
@@ -276,6 +287,9 @@ func (s state) sharesOf(wanted func(cell) bool) (shares []record.Share) {
 			default:
 				kept.Stamp = share.Stamp
 			}
+		}
+		if kept.Stamp != share.Stamp { // only a stamp answers for others
+			kept.Rows = record.Rows{}
 		}
 		if kept.Holds() {
 			shares = append(shares, kept)

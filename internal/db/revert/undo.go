@@ -25,12 +25,24 @@ type undoing struct {
 // An outcome is what a revert does with one record.
 type outcome struct {
 	restore *record.Restoration // nil if nothing is written
+	deletes bool                // that ends a record, whoever has written to it
 	listed  bool                // some of the target's change stays
 	left    names               // where it stays, as far as that is known
 }
 
 // undo takes back the change from before to after, wherever that still stands.
 func (u undoing) undo() outcome {
+	o := u.decide()
+	if o.restore == nil {
+		return o
+	}
+	if o.deletes = u.now.live() && !u.before.live() && !o.listed; !u.crowded {
+		u.keepRows(o.restore)
+	}
+	return o
+}
+
+func (u undoing) decide() outcome {
 	changed, since := disagreeing(u.before, u.after), u.writtenSince()
 	switch {
 	case len(changed) == 0:
@@ -41,7 +53,7 @@ func (u undoing) undo() outcome {
 		return u.undoCrowded(changed, since)
 	}
 	r := u.restoration(changed, since)
-	if r == nil || !u.before.live() && len(r.Scope.Origins) > 0 {
+	if r == nil || !u.before.live() && len(since) > 0 && len(r.Scope.Origins) > 0 {
 		o := u.leaveWhole(changed, since)
 		o.restore = r
 		return o
@@ -65,7 +77,9 @@ func (u undoing) restoration(changed, since names) *record.Restoration {
 		u.before, u.pin = u.now, false // the two become one, which a revert of the other then finds
 		return u.restoring(doubled, nil)
 	}
-	if r := u.undoRow(changed); r != nil {
+	if len(since) == 0 && u.onlyHid() {
+		return u.uncovering(changed)
+	} else if r := u.undoRow(changed); r != nil {
 		return r
 	}
 	switch {
@@ -166,7 +180,7 @@ func (u undoing) deletion() *record.Restoration {
 	deleted := false
 	for _, s := range u.before.sharesOf(func(cell) bool { return u.before.blank() }) {
 		if s.Pinned = s.Pinned || u.pin; undone[s.Origin] { // that row may be gone, and its mark is to count only if it comes back
-			mark.Pinned, s.Mark = mark.Pinned || s.Pinned, record.MarkWithdrawn
+			mark.Pinned, s.Source = mark.Pinned || s.Pinned, u.again(s.Source)
 		}
 		marks, deleted = append(marks, s), deleted || s.Mark == record.MarkDeleted
 	}
@@ -176,6 +190,14 @@ func (u undoing) deletion() *record.Restoration {
 	marks = append(marks, u.marksOfPins()...)
 	// To redo an undone row is to write it again, for which a crowded one is too large.
 	return &record.Restoration{Shares: marks, Scope: record.Scope{Undoes: !u.crowded}}
+}
+
+// again returns the mark that undid a row, as it is written again. It names the undo, which a redo may have answered meanwhile.
+func (u undoing) again(mark record.Source) record.Source {
+	if mark.Mark, mark.Rows = record.MarkWithdrawn, (record.Rows{mark.Undoer()}); u.after.hasRow(mark.Origin) {
+		mark.Rows = record.Rows{} // to undo a redo is a new undoing
+	}
+	return mark
 }
 
 // marksOfPins returns a mark for each commit that has pinned another member's imported row. That member's next import
@@ -191,7 +213,7 @@ func (u undoing) marksOfPins() (marks []record.Share) {
 
 // restoring brings back the marks from before, and the given fields.
 func (u undoing) restoring(fields, since names) *record.Restoration {
-	fields = u.withUndoneRows(fields, since).withWholePosition()
+	fields = fields.withWholePosition()
 	r := &record.Restoration{Names: fields.where(isField), Stamps: fields.has(stampField)}
 	answered := since.where(isField).list() // a stamp that comes back has no null for those
 	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() || fields.has(c.field) }) {
@@ -205,23 +227,6 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 		r.Shares = append(r.Shares, u.waiting(fields.where(spared.has), record.ScopeOf(u.origin))...)
 	}
 	return r
-}
-
-// withUndoneRows adds the fields of the undone rows, if their stamps are to go and no row will stand. Without its stamp
-// such a row would pass for an edit of the one that counts.
-func (u undoing) withUndoneRows(fields, since names) names {
-	stands := func(s record.Share) bool { return s.Stamp != 0 && !s.Undone }
-	if !fields.has(stampField) || !u.before.live() || slices.ContainsFunc(u.before.shares, stands) {
-		return fields
-	}
-	shares, _ := u.now.stored.Shares() // a crowded record has none to give
-	for _, s := range shares {
-		if s.Undone && s.Stamp != 0 {
-			untouched := unite(heldBy(s)).where(func(name record.Name) bool { return isField(name) && !since.has(name) })
-			fields = unite(fields, untouched.withoutLoneCoordinate(nil, since))
-		}
-	}
-	return fields
 }
 
 // undoneSince returns the marks by which others have taken back the rows among some shares, while the target had replaced them.

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"tidewater/internal/model/record"
-	"tidewater/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -39,6 +38,7 @@ type person struct {
 	head    uint64
 	old     bool   // its commits have no header
 	inexact bool   // they are those of folder version 7
+	unnamed bool   // or of 8 to 10
 	left    string // what its last revert listed
 }
 
@@ -86,7 +86,8 @@ func (p *person) writer(imports bool) record.Writer {
 func (p *person) commit(parent uint64, e record.Edit) int {
 	n := len(p.commits)
 	dot := record.Dot{Time: int64(n + 1), Writer: p.writer(e.Op == record.Import), Seq: uint64(n + 1)}
-	p.commits = append(p.commits, played{record.Commit{Dot: dot, Old: p.old, Exact: !p.old && !p.inexact}, e, parent, p})
+	exact := !p.old && !p.inexact
+	p.commits = append(p.commits, played{record.Commit{Dot: dot, Old: p.old, Exact: exact, Hides: exact && !p.unnamed}, e, parent, p})
 	p.head |= 1 << n
 	return n
 }
@@ -101,18 +102,31 @@ func editOf(kind record.Op, fields string) record.Edit {
 	return e
 }
 
-func (p *person) put(fields string) int   { return p.commit(p.head, editOf(record.Put, fields)) }
-func (p *person) patch(fields string) int { return p.commit(p.head, editOf(record.Patch, fields)) }
-func (p *person) delete() int             { return p.commit(p.head, editOf(record.Delete, "")) }
+func (p *person) put(fields string) int { return p.commit(p.head, editOf(record.Put, fields)) }
+func (p *person) delete() int           { return p.commit(p.head, editOf(record.Delete, "")) }
+
+func (p *person) patch(fields string) int {
+	e := editOf(record.Patch, fields)
+	if !p.old && !p.inexact && !p.unnamed {
+		e = must(e.Naming(p.at(p.head), nil))
+	}
+	return p.commit(p.head, e)
+}
 
 func (p *person) imports(fields string) int {
 	return p.commit(p.head, editOf(record.Import, fields).Replacing(p.writer(true)))
 }
 
+func (w *world) undoing(n int, head uint64) undoing {
+	target := w.commits[n]
+	read := func(root uint64) state { return must(readState(w.at(root), nil)) }
+	return undoing{before: read(target.parent), after: read(target.parent | 1<<n), now: read(head), origin: target.Origin(), sight: w}
+}
+
 func (p *person) revert(n int) int {
-	target := p.commits[n]
-	read := func(root uint64) state { return must(readState(p.at(root), nil)) }
-	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p, false, p.world, false, false}.undo()
+	u := p.undoing(n, p.head)
+	u.pin = p.commits[n].by != p
+	o := u.undo()
 	if p.left = strings.Join(o.left.strings(), " "); o.listed != (p.left != "") {
 		p.t.Errorf("it lists the fields %q, and the record: %t", p.left, o.listed)
 	}
@@ -389,7 +403,7 @@ func TestUndo(t *testing.T) {
 			a.revert(a.revert(n))
 			a.revert(n)
 			swap(a, b)
-		}, "_deleted=|false,true x=5|1,5 y=1", ""},
+		}, "_deleted=|false,true x=5 y=1", ""},
 		"one_side_while_another_chooses_the_other": {func(a, b *person) {
 			a.put("x=0")
 			swap(a, b)
@@ -422,7 +436,7 @@ func TestUndo(t *testing.T) {
 			a.revert(n)
 			a.revert(a.imports("x=1 y=2"))
 			swap(a, b)
-		}, "_deleted=|false,true x=1 y=2|2,7", ""},
+		}, "_deleted=|false,true x=1 y=7", ""},
 		"put_over_a_row_that_was_undone_meanwhile": {func(a, b *person) {
 			n := b.imports("x=1")
 			swap(a, b)
@@ -545,18 +559,25 @@ func TestUndoBothOfTwoCommits(t *testing.T) {
 	}
 }
 
-// See journal/bugs/redo-or-keep-conflicts-with-corrections.md.
-func TestKnownBugARedoneRowConflictsWithACorrectionMadeMeanwhile(t *testing.T) {
-	knownbug.Expect(t, "the record is x=1|0,1", func(t *testing.T) {
+func TestRedo_LeavesACorrectionThatWasMadeMeanwhile(t *testing.T) {
+	for name, bringBack := range map[string]func(a, b *person, undo int){
+		"redone": func(a, _ *person, undo int) { a.revert(undo) },
+		"kept": func(a, b *person, _ int) {
+			a.head |= 1 << 1
+			kept, _ := a.at(a.head).Keeping([]byte("r"))
+			a.commit(a.head, kept)
+		},
+	} {
 		a, b := newWorld(t)
-		n := a.imports("x=0")
+		n := a.imports("x=0 y=0")
 		swap(a, b)
-		b.patch("x=1")
-		a.revert(a.revert(n))
-		if swap(a, b); a.sees() != "x=1" {
-			t.Errorf("the record is %s", a.sees())
+		b.patch("y=1")
+		b.patch("x=1 y=2 z=1")
+		bringBack(a, b, a.revert(n))
+		if swap(a, b); a.sees() != "x=1 y=2 z=1" {
+			t.Errorf("once it is %s, the record is %s", name, a.sees())
 		}
-	})
+	}
 }
 
 // act makes any commit. There are few values, so that equal writes are common.
@@ -594,7 +615,7 @@ func randomWorld(t *testing.T, dice *rand.Rand) (a, b *person, either func() *pe
 	a, b = newWorld(t)
 	either = func() *person { return []*person{a, b}[dice.IntN(2)] }
 	for n := range 8 {
-		a.inexact = n < 3
+		a.inexact, a.unnamed = n < 3, n < 5
 		if either().act(dice); dice.IntN(3) == 0 {
 			swap(a, b)
 		}

@@ -132,7 +132,7 @@ func (r *reverter) restore(ctx context.Context, id []byte, u undoing, whole bool
 		return verdict{left: []string{record.DeletedField}}
 	}
 	v.credits = u.restoredDots(o.restore)
-	v.deletesOthers = r.options.Ask && u.now.live() && !u.before.live() && len(o.restore.Scope.Origins) == 0 && r.isOthers(ctx, u.now.stored)
+	v.deletesOthers = r.options.Ask && whole && o.deletes && r.isOthers(ctx, u.now.stored)
 	return v
 }
 

@@ -160,7 +160,7 @@ func (b *Batch) Digest(id, row []byte) (Digest, bool) {
 func (b *Batch) commit(part int, seq uint64, time int64) record.Commit {
 	p := &b.parts[part]
 	d := record.Dot{Time: time, Writer: p.Writer, Twin: b.sight.Twin(part, seq), Seq: seq}
-	return record.Commit{Dot: d, Original: p.Origin(d), Old: p.IsOld(), Exact: p.Exact, Stays: p.Stays}
+	return record.Commit{Dot: d, Original: p.Origin(d), Old: p.IsOld(), Exact: p.Exact, Stays: p.Stays, Hides: p.Hides}
 }
 
 // Saw reports whether a step's commit had seen a dot.

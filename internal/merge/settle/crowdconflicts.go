@@ -72,7 +72,7 @@ func (t *valueTable) add(w *extsort.Writer, s record.Share) (err error) {
 	if t.stamps.Idle(&s.Source) {
 		return nil
 	}
-	if s.Mark == record.MarkLive {
+	if s = t.stamps.Unyielded(s); s.Mark == record.MarkLive {
 		err = w.Add(s.AppendKey([]byte{liveMark}), []byte("false"))
 	} else if t.stamps.Deletes(&s.Source) {
 		err = w.Add(s.AppendKey([]byte{deletedMark}), []byte("true"))

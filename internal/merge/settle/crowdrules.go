@@ -127,6 +127,7 @@ type replacers struct {
 	ofLiveMarks      []replacer                      // the patches, deletes and restores that list no origins
 	ofMarks          []replacer                      // those of them that remove deletes too
 	undoing          []replacer                      // those that leave sources undone
+	unnamed          []replacer                      // those that name no row
 	ofStamps         []replacer                      // the restores that name them
 	byName           map[string][]replacer           // the patches and restores
 	byWriter         map[record.Writer][]replacer    // the imports, under each writer whose values they remove
@@ -188,6 +189,9 @@ func (r *replacers) add(s Step) {
 		}
 		if effect.Undoes {
 			r.undoing = r.join(r.undoing, by)
+		}
+		if effect.NamesNoRow() {
+			r.unnamed = r.join(r.unnamed, by)
 		}
 		if effect.Stamps {
 			r.ofStamps = r.join(r.ofStamps, by)
@@ -258,12 +262,12 @@ func (r *replacers) leave(s record.Share) record.Share {
 			s = edit.On(s)
 		}
 	}
-	if some(r.ofStamps) {
+	if s.Named = s.Named && !some(r.unnamed); some(r.ofStamps) {
 		s.Stamp = 0
 	}
 	for part, seqs := range r.hiding { // a part's origins have one writer, and ascend
 		if i := sort.Search(len(seqs), func(i int) bool { return r.sight.Saw(part, seqs[i], dot) }); i < len(seqs) {
-			s.Source = s.Hide(record.HiderOf(r.commit(part, seqs[i], 0).Origin()))
+			s.Source = s.Hide(r.commit(part, seqs[i], 0).Origin(), r.parts[part].Hides)
 		}
 	}
 	return s

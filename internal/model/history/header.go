@@ -31,8 +31,9 @@ const MaxTable, MaxOutline = 1024, 512 << 10
 type Header struct {
 	Kind Kind
 	// Exact is set for every commit with a header that is made today, but for a copy of one that lacks it.
-	// Stays is set for every copy that is made today. See record.Commit.
-	Exact, Stays bool
+	// Stays is set for every copy that is made today.
+	// Hides is set for every such commit that has an import op, and is no copy. See record.Commit.
+	Exact, Stays, Hides bool
 	// Before and After count the commits of the same command on either side of this one. They are one writer's, in a row.
 	Before, After uint32
 	// Table is what the ids that an import makes leave out of its file's name, in a form that the importer chooses.
@@ -65,6 +66,7 @@ const (
 	isExact  = 0x10
 	stays    = 0x20
 	outlined = 0x40
+	hides    = 0x80
 )
 
 // Append adds the header's canonical bytes to dst.
@@ -76,6 +78,9 @@ func (h Header) Append(dst []byte) []byte {
 	}
 	if h.Stays {
 		dst[at] |= stays
+	}
+	if h.Hides {
+		dst[at] |= hides
 	}
 	if h.Before > 0 || h.After > 0 {
 		dst[at] |= hasParts
@@ -105,7 +110,7 @@ func appendOrigin(dst []byte, d record.Dot) []byte {
 // ReadHeader reads what Append wrote. It fails in unless the header is well formed.
 func ReadHeader(in *wire.Reader) Header {
 	first := in.Byte()
-	h := Header{Kind: Kind(first & kindMask), Exact: first&isExact != 0, Stays: first&stays != 0}
+	h := Header{Kind: Kind(first & kindMask), Exact: first&isExact != 0, Stays: first&stays != 0, Hides: first&hides != 0}
 	if first&hasParts != 0 {
 		before, after := in.Uvarint(), in.Uvarint()
 		if h.Before, h.After = uint32(before), uint32(after); before|after == 0 || before|after > math.MaxUint32 {
@@ -126,7 +131,7 @@ func ReadHeader(in *wire.Reader) Header {
 			in.Fail()
 		}
 	}
-	if first&^(kindMask|hasParts|isCopy|isExact|stays|outlined) != 0 || h.IsCopy() != (first&isCopy != 0) || !h.WellFormed() {
+	if h.IsCopy() != (first&isCopy != 0) || !h.WellFormed() {
 		in.Fail()
 	}
 	return h
@@ -142,7 +147,7 @@ func readOrigin(in *wire.Reader) (d record.Dot) {
 // WellFormed reports whether the header has what its kind calls for, and nothing else.
 func (h Header) WellFormed() bool {
 	switch {
-	case h.Kind > Revert, h.Kind == Old && (h.Before|h.After != 0 || h.Exact), h.Stays && !h.IsCopy():
+	case h.Kind > Revert, h.Kind == Old && (h.Before|h.After != 0 || h.Exact), h.Stays && !h.IsCopy(), h.Hides && !h.Exact:
 		return false
 	case h.Kind != Import && (h.Table != "" || !h.Outline.IsZero()), len(h.Table) > MaxTable:
 		return false
@@ -163,11 +168,12 @@ type Lineage struct {
 	OriginFirst  uint64        `cbor:"3,keyasint,omitempty"`
 	Exact        bool          `cbor:"4,keyasint,omitempty"`
 	Stays        bool          `cbor:"5,keyasint,omitempty"`
+	Hides        bool          `cbor:"6,keyasint,omitempty"`
 }
 
 // lineage returns that of a run which has c after so many other commits.
 func (c Commit) lineage(after int) Lineage {
-	l := Lineage{Headed: c.Kind != Old, Exact: c.Exact, Stays: c.Stays}
+	l := Lineage{Headed: c.Kind != Old, Exact: c.Exact, Stays: c.Stays, Hides: c.Hides}
 	if c.IsCopy() {
 		l.OriginWriter, l.OriginFirst = c.Original.Writer, c.Original.Seq-uint64(after)
 	}

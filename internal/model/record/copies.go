@@ -92,6 +92,7 @@ func (s Share) Like(kin Share) Share {
 	}
 	s.Hiders, s.Omits, s.Undone = s.Hiders.Union(kin.Hiders), s.Omits && kin.Omits, s.Undone || kin.Undone
 	s.Source = s.Answer(kin.Answered)
+	s.Named = s.Named && kin.Named
 	return s.leaving(appendNamed(nil, s.Fields, kin.Fields, true))
 }
 

@@ -15,14 +15,19 @@ func (s *Source) Credit() Dot {
 
 // WithCredits returns r with each share that is from a state keeping its credit.
 func (r Restoration) WithCredits() Restoration {
-	r.Shares = slices.Clone(r.Shares)
-	for i := range r.Shares {
-		s, credit := &r.Shares[i], r.Shares[i].Credit()
+	r.Shares, r.Besides = withCredits(r.Shares), withCredits(r.Besides)
+	return r
+}
+
+func withCredits(shares []Share) []Share {
+	shares = slices.Clone(shares)
+	for i := range shares {
+		s, credit := &shares[i], shares[i].Credit()
 		if s.Copy, s.Lost, s.Credited, s.Original = false, nil, credit != (Dot{}), credit; credit == s.Origin {
 			s.Original = Dot{}
 		}
 	}
-	return r
+	return shares
 }
 
 // Credits calls f with each distinct commit that the record has values of. A summary has only its greatest dot.

@@ -82,6 +82,8 @@ type Commit struct {
 	// Exact is set if the commit's header says so. Its stamps omit, its patches leave deletes standing,
 	// and its withdraws leave rows undone. A copy is exact if its original is.
 	Exact bool
+	// Hides is set if the header says so. Its imports then leave withdrawn marks standing, and their rows are named.
+	Hides bool
 	// Stays is set if the header of a copy says so. Its sources then stay, and act on their kin.
 	Stays bool
 }

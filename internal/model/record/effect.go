@@ -10,7 +10,8 @@ import (
 type Effect struct {
 	Op         Op
 	Old, Exact bool
-	Origin     Dot // of the commit
+	OnlyHides  bool // see Commit.Hides
+	Origin     Dot  // of the commit
 	// Fields are those that the edit writes, or that a Restore names.
 	Fields []byte
 	Scope
@@ -24,7 +25,7 @@ type Effect struct {
 
 // EffectOf returns what e does in commit c.
 func EffectOf(c Commit, e Edit) Effect {
-	f := Effect{Op: e.Op, Old: c.Old, Exact: c.Exact, Origin: c.Origin()}
+	f := Effect{Op: e.Op, Old: c.Old, Exact: c.Exact, OnlyHides: c.Hides, Origin: c.Origin()}
 	if c.Exact && e.Op.Whole() {
 		e = e.WithWholePosition(nil)
 	}
@@ -40,7 +41,10 @@ func EffectOf(c Commit, e Edit) Effect {
 	case Restore:
 		f.Fields, data = cutData(e.Fields)
 		in := wire.NewReader(data)
-		f.Stamps, f.Scope = readRestoreHead(&in)
+		head := readRestoreHead(&in)
+		if f.Stamps, f.Scope = head.stamps, head.scope; head.largest >= head.named {
+			f.Fields = nil
+		}
 	case Withdraw:
 		f.Withdrawn = e.Withdrawn()
 	}
@@ -49,6 +53,9 @@ func EffectOf(c Commit, e Edit) Effect {
 
 // LeavesDeletes reports whether the edit removes only live marks. A patch of no field is the choice to keep a record.
 func (f *Effect) LeavesDeletes() bool { return f.Exact && f.Op == Patch && len(f.Fields) > 0 }
+
+// NamesNoRow reports whether the edit may keep the record alive, and doesn't say with which rows.
+func (f *Effect) NamesNoRow() bool { return f.Op != Delete && !f.Undoes && !f.Rows.Any() }
 
 // A loss says which of a source's fields an edit removes.
 type loss byte
@@ -73,7 +80,7 @@ func (f *Effect) on(s *Source) loss {
 	case f.Op == Import && f.Old:
 		*s = s.Displace()
 	case f.Op == Import:
-		*s = s.Hide(HiderOf(f.Origin))
+		*s = s.Hide(f.Origin, f.OnlyHides)
 	case f.Op == Patch, f.Op == Delete, f.Op == Restore:
 		if s.Mark == MarkLive || !f.LeavesDeletes() {
 			*s = s.Unmark()
@@ -84,6 +91,7 @@ func (f *Effect) on(s *Source) loss {
 		if s.Undone = s.Undone || f.Undoes; f.Stamps {
 			s.Stamp = 0
 		}
+		s.Named = s.Named && !f.NamesNoRow()
 		*s = s.Answer(f.replacedOf(s.Origin))
 		return losesNamed
 	}
@@ -110,15 +118,17 @@ func (f *Effect) On(s Share) Share {
 }
 
 // set makes the zero s the one source that an edit writes, unless that is a Restore or a Seen.
-func (s *Source) set(c *Commit, e Edit) {
+func (s *Source) set(c *Commit, f *Effect) {
 	s.Dot, s.Origin, s.Mark = c.Dot, c.Origin(), MarkLive
 	switch {
-	case e.Op == Delete:
+	case f.Op == Patch:
+		s.Rows = f.Rows
+	case f.Op == Delete:
 		s.Mark = MarkDeleted
-	case e.Op == Withdraw:
-		s.Origin, s.Mark = e.Withdrawn(), MarkWithdrawn
-	case e.Op.Whole() && !c.Old:
-		s.Stamp, s.Omits = e.Op, c.Exact
+	case f.Op == Withdraw:
+		s.Origin, s.Mark = f.Withdrawn, MarkWithdrawn
+	case f.Op.Whole() && !c.Old:
+		s.Stamp, s.Omits, s.Named = f.Op, c.Exact, c.Hides && f.Op == Import
 	}
 	s.writtenBy(c)
 }
@@ -131,7 +141,8 @@ func Written(c Commit, e Edit) []Share {
 	case Restore:
 		return restored(c, e)
 	}
-	share := Share{Fields: EffectOf(c, e).Fields}
-	share.set(&c, e)
+	effect := EffectOf(c, e)
+	share := Share{Fields: effect.Fields}
+	share.set(&c, &effect)
 	return []Share{share}
 }

@@ -5,45 +5,63 @@ import "slices"
 // An undo can't know what others are doing meanwhile. So it leaves values in the record that count only if it turns out
 // to need them. Until then their sources are idle: they are not shown, are in no conflict and hide nothing.
 
-// idleness is what must be known of all of a record's sources to say which are idle.
+// idleness is what must be known of all of a record's sources to say which are idle. Its maps are nil unless some may be.
 type idleness struct {
 	rivals
+	ranks
 
 	// These are of the sources that are not undone, and not idle behind a rival.
 	stamped, live, hidden bool
-	firstHiders           map[Writer]uint64 // nil unless some source may be idle
-	deletes               map[Dot]bool      // the origins of their marks that aren't live; nil likewise
+	held                  map[RowName]bool // what their live marks name
 
-	best      int          // the highest rank of an undone row
-	ranking   imports      // the rows that have it
-	rows      map[Dot]bool // the origins of the undone stamps that are idle
-	rowCounts bool         // and whether there is another
+	present  map[RowName]bool // the rows
+	known    map[RowName]bool // those, and what they answer for
+	counting map[RowName]bool // the rows that count, and what they answer for
+	redone   map[Dot]bool     // the origins of those that name anything
+	rows     map[Dot]bool     // the origins of the undone stamps that are idle
+	owning   map[Dot]bool     // the undone rows whose values go with them, whatever the other rows do
+	// Any other undone value is idle if some row may be its own, and no undone row counts.
+	rowIdles, rowCounts bool
+
+	edited      map[RowName][]byte // for each row that yields, nulls for the fields that its edits have
+	uncontested bool               // a row counts by its name, and no mark says that it was undone
 }
 
-func (s *Source) mayIdle() bool { return s.Undone || s.Behind != Dot{} }
+// mayIdle reports whether a source, or some of it or of another, may count for nothing.
+func (s *Source) mayIdle() bool {
+	return s.Undone || s.Behind != Dot{} || s.Part > 0 && s.Rows.Any() && (s.Stamp != 0 || s.Yields())
+}
 
-// Idle reports whether a source counts for nothing. An undone row counts only for an edit that has no other record.
+// Idle reports whether a source counts for nothing. An undone row counts only if no row stands, and an edit names it.
 func (d *idleness) Idle(s *Source) bool {
 	switch {
-	case d.waits(s), s.Undone && d.stamped:
+	case d.waits(s):
 		return true
-	case !s.Undone || !d.live:
+	case !s.Undone, !d.stamped && !d.live:
 		return false
-	case s.Stamp == 0: // it goes with its row
-		return len(d.rows) > 0 && !d.rowCounts
+	case s.Stamp != 0:
+		return d.stamped || !d.holds(s) && !d.picks(s)
+	case slices.ContainsFunc(s.Rows.List(), func(name RowName) bool { return d.known[name] }): // it goes with its row
+		return !slices.ContainsFunc(s.Rows.List(), d.counts)
+	case d.stamped:
+		return !d.redone[s.Origin]
+	case d.owning[s.Origin]:
+		return !d.counting[RowNameOf(s.Origin)]
 	}
-	return !d.mayCount(s) || d.ranking.hide(s.Hiders)
+	return d.rowIdles && !d.rowCounts
 }
 
-// rank says how likely an undone row is to be the one that was edited. It is 0 if the row can't be.
-func (d *idleness) rank(s *Source) int {
-	if first, hides := d.firstHiders[s.Origin.Writer]; hides && first <= s.Origin.Seq || d.waits(s) { // a record of old commits has no stamp
-		return 0
-	}
-	return 1 + int(bitIf(!s.Omits || len(s.Answered) > 0, 2)|bitIf(d.deletes[s.Origin], 1))
+// holds reports whether a live mark names a row, or one that is gone and that this answers for.
+func (d *idleness) holds(row *Source) bool {
+	return d.held[RowNameOf(row.Origin)] ||
+		slices.ContainsFunc(row.Rows.List(), func(name RowName) bool { return d.held[name] && !d.present[name] })
 }
 
-func (d *idleness) mayCount(s *Source) bool { return d.best > 0 && d.rank(s) == d.best }
+// counts reports whether a name is that of a row that counts, or of one that such a row answers for.
+func (d *idleness) counts(name RowName) bool { return d.counting[name] }
+
+// HasStandingRow reports whether the record has a stamp that is not undone.
+func (d *idleness) HasStandingRow() bool { return d.stamped }
 
 // note takes a source, once the rivals are known.
 func (d *idleness) note(s *Source) {
@@ -51,14 +69,12 @@ func (d *idleness) note(s *Source) {
 		return
 	}
 	d.stamped, d.live, d.hidden = d.stamped || s.Stamp != 0, d.live || s.Mark == MarkLive, d.hidden || len(s.Hiders) > 0
-	if d.deletes == nil {
+	if d.held == nil {
 		return
-	} else if s.Mark.Stands() && s.Mark != MarkLive {
-		d.deletes[s.Origin] = true
 	}
-	for w, seq := range s.Hiders.All() {
-		if first, ok := d.firstHiders[w]; !ok || seq < first {
-			d.firstHiders[w] = seq
+	if d.ranks.note(s); s.Mark == MarkLive {
+		for _, name := range s.Rows.List() {
+			d.held[name] = true
 		}
 	}
 }
@@ -79,27 +95,130 @@ func Survey(each func(func(Share) error) error) (st *Stamps, err error) {
 	if !mayIdle {
 		return st, err
 	}
-	st = &Stamps{idleness: idleness{rivals: findRivals(pass), firstHiders: map[Writer]uint64{}, deletes: map[Dot]bool{}, rows: map[Dot]bool{}}}
-	pass(func(s Share) { st.note(&s.Source) })
+	st = &Stamps{idleness: idleness{
+		rivals: findRivals(pass), ranks: ranks{firstHiders: map[Writer]uint64{}, deletes: map[Dot]bool{}},
+		held: map[RowName]bool{}, present: map[RowName]bool{}, known: map[RowName]bool{},
+		counting: map[RowName]bool{}, edited: map[RowName][]byte{},
+		redone: map[Dot]bool{}, rows: map[Dot]bool{}, owning: map[Dot]bool{},
+	}}
+	if st.findHeld(pass) {
+		st.findBest(func(f func(*Source)) {
+			pass(func(s Share) {
+				if s.Undone && s.Stamp != 0 && !st.waits(&s.Source) {
+					f(&s.Source)
+				}
+			})
+		})
+	}
+	st.findCounting(pass)
+	st.findEdited(pass)
+	st.findStamps(pass)
+	return st, err
+}
+
+// findHeld reports whether some live mark names no row that the record has, so that the ranks must find one.
+func (d *idleness) findHeld(pass func(func(Share))) (unnamed bool) {
+	standIns := map[RowName]bool{} // for the row of a record that has no stamp
 	pass(func(s Share) {
-		if s.Undone && s.Stamp != 0 {
-			st.best = max(st.best, st.rank(&s.Source))
+		if d.note(&s.Source); s.Stamp != 0 {
+			d.present[RowNameOf(s.Origin)], d.known[RowNameOf(s.Origin)] = true, true
+			for _, name := range s.Rows.List() {
+				d.known[name] = true
+			}
+		} else if len(s.Fields) > 0 && s.Mark != MarkDisplaced {
+			standIns[RowNameOf(s.Origin)] = true
 		}
 	})
+	isFound := func(name RowName) bool { return d.known[name] || standIns[name] }
 	pass(func(s Share) {
-		if s.Undone && s.Stamp == Import && st.mayCount(&s.Source) {
-			st.ranking.add(s.Origin)
+		unnamed = unnamed || s.Mark == MarkLive && !s.Undone && !d.waits(&s.Source) && !slices.ContainsFunc(s.Rows.List(), isFound)
+	})
+	return unnamed
+}
+
+// findCounting judges the rows.
+func (d *idleness) findCounting(pass func(func(Share))) {
+	named := map[Dot]bool{} // the idle rows that count only by name, as hiders have them
+	pass(func(s Share) {
+		if s.Stamp == 0 {
+			d.rowCounts = d.rowCounts || s.Undone && d.held[RowNameOf(s.Origin)] // of a record that has no stamp
+			return
+		}
+		if s.Undone && (s.Named || s.Rows.Any() || len(d.held) > 0) {
+			d.owning[s.Origin] = true
+		}
+		if !d.Idle(&s.Source) {
+			d.rowCounts, d.redone[s.Origin] = d.rowCounts || s.Undone, d.redone[s.Origin] || s.Rows.Any()
+			d.uncontested = d.uncontested || s.Undone && d.holds(&s.Source)
+			d.counting[RowNameOf(s.Origin)] = true
+			for _, name := range s.Rows.List() {
+				d.counting[name] = d.counting[name] || !d.present[name]
+			}
+		} else if s.Undone {
+			if d.rows[s.Origin], d.rowIdles = true, d.rowIdles || !s.Named; s.Named {
+				named[Dot{Writer: s.Origin.Writer, Seq: s.Origin.Seq}] = true
+			}
 		}
 	})
+	if len(named) > 0 { // such a row leaves no trace
+		d.hidden = false
+		for w, seq := range d.firstHiders {
+			d.hidden = d.hidden || !named[Dot{Writer: w, Seq: seq}]
+		}
+	}
+}
+
+// findEdited collects the fields that rows yield. One that would yield more than MaxAnswered bytes of names yields none.
+func (d *idleness) findEdited(pass func(func(Share))) {
+	pass(func(s Share) {
+		if s.Yields() {
+			d.edited[RowNameOf(s.Origin)] = nil
+		}
+	})
+	if len(d.edited) == 0 {
+		return
+	}
+	pass(func(s Share) {
+		if s.Stamp != 0 || s.Yields() || d.Idle(&s.Source) {
+			return
+		}
+		for _, name := range s.Rows.List() {
+			if fields, yields := d.edited[name]; yields {
+				if d.edited[name] = overlay(fields, appendNulls(nil, s.Fields)); len(d.edited[name]) > MaxAnswered {
+					delete(d.edited, name)
+				}
+			}
+		}
+	})
+}
+
+// findStamps takes those that count.
+func (st *Stamps) findStamps(pass func(func(Share))) {
 	pass(func(s Share) {
 		if s.Stamp != 0 && !st.Idle(&s.Source) {
+			s.Answered = overlay(s.Answered, st.yielded(&s.Source))
 			st.add(&s.Source)
-			st.rowCounts = st.rowCounts || s.Undone
-		} else if s.Stamp != 0 && s.Undone {
-			st.rows[s.Origin] = true
 		}
 	})
-	return st, err
+	if st.uncontested {
+		pass(func(s Share) { st.uncontested = st.uncontested && (st.Idle(&s.Source) || !st.contests(&s.Source)) })
+	}
+}
+
+// yielded returns nulls for the fields in which a source gives way to the edits of its row.
+func (d *idleness) yielded(s *Source) []byte {
+	if len(d.edited) == 0 || !s.Yields() {
+		return nil
+	}
+	return d.edited[RowNameOf(s.Origin)]
+}
+
+// Unyielded returns a share less the fields in which it gives way to the edits of its row.
+func (st *Stamps) Unyielded(s Share) Share {
+	if fields := st.yielded(&s.Source); fields != nil {
+		s.Source, s.Fields = s.Answer(fields), Without(s.Fields, fields)
+	}
+	return s
 }
 
 // Active returns what counts of a share, and whether that is anything. A mark doesn't, if it only took back another row.
@@ -107,6 +226,7 @@ func (st *Stamps) Active(s Share, live bool) (_ Share, ok bool) {
 	if live && s.Mark != MarkLive && !st.Deletes(&s.Source) {
 		s.Source = s.Unmark()
 	}
+	s = st.Unyielded(s)
 	return s, s.Holds() && !st.Idle(&s.Source)
 }
 
@@ -127,10 +247,11 @@ func (s State) ActiveShares() ([]Share, error) {
 
 // active returns a judged table with its idle sources emptied.
 func (t table) active() table {
-	if !slices.ContainsFunc(t.sources, func(s source) bool { return s.idle }) {
+	if !slices.ContainsFunc(t.sources, func(s source) bool { return s.idle || s.yielded != nil }) {
 		return t
 	}
-	left := table{slices.Clone(t.sources), slices.DeleteFunc(slices.Clone(t.cells), func(c cell) bool { return t.sources[c.source].idle })}
+	isIdle := func(c cell) bool { return t.sources[c.source].idle || t.sources[c.source].yields(c.name) }
+	left := table{slices.Clone(t.sources), slices.DeleteFunc(slices.Clone(t.cells), isIdle)}
 	for i := range left.sources {
 		if left.sources[i].idle {
 			left.sources[i].clear()
@@ -139,21 +260,41 @@ func (t table) active() table {
 	return left
 }
 
-// Keeping returns the edit that keeps a record which is an undone row and edits of it. It writes the values again, so
-// that they count from then on, whatever else comes. For any other record ok is false, and a patch of no field will do.
+// Undoers returns the names of the commits that first wrote the record's marks that aren't live.
+func (s State) Undoers() (names []RowName) {
+	s.Sources(func(src Source) {
+		if src.Mark.Stands() && src.Mark != MarkLive {
+			names = append(names, src.Undoer())
+		}
+	})
+	return names
+}
+
+// Keeping returns the edit that keeps a record which is an undone row and edits of it. It writes the row again, so
+// that it counts from then on, whatever else comes. For any other record ok is false, and a patch of no field will do.
 func (s State) Keeping(id []byte) (_ Edit, ok bool) {
 	if !s.HasConflict() {
 		return Edit{}, false
 	}
 	shares, _ := s.ActiveShares() // a crowded record can't be written again
-	for i := range shares {
-		if ok, shares[i].Undone = ok || shares[i].Undone, false; shares[i].Mark != MarkLive {
-			shares[i].Source = shares[i].Unmark()
-		}
+	r := Restoration{Shares: []Share{{Source: Source{Mark: MarkLive}}}, Scope: Scope{Rows: s.Rows()}}
+	isRow := map[Dot]bool{}
+	for _, share := range shares {
+		isRow[share.Origin] = isRow[share.Origin] || share.Stamp != 0
 	}
-	if !ok {
+	for _, share := range shares {
+		// The values that go with a row count once that does.
+		if !share.Undone || share.Stamp == 0 && (share.Rows.Any() || isRow[share.Origin]) {
+			continue
+		}
+		if share.Undone, share.Behind = false, (Dot{}); share.Stamp != 0 {
+			share.Rows = share.Yielding().Rows.With(s.Undoers()...)
+		}
+		r.Besides = append(r.Besides, share)
+	}
+	if len(r.Besides) == 0 {
 		return Edit{}, false
 	}
-	e, err := Restoration{Shares: shares}.WithCredits().Edit(id)
+	e, err := r.WithCredits().Edit(id)
 	return e, err == nil
 }

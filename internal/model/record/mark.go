@@ -16,8 +16,19 @@ const (
 	markSummary   // stands in a summary's history where a whole state has its first mark
 	MarkDisplaced // an old commit's Import replaced it, and the source's values are not shown
 	MarkWithdrawn // an Import was taken back; it is not live
-	markOmitting  // stands in a mark byte for MarkLive, if the source omits and has no other extras
+	markOmitting  // stands in a mark byte for MarkLive, if the source omits and has no other extras; see also below
+	markShort
 )
+
+// Names of rows take no room in a plain record, as these marks were free:
+//
+//	markOmitting with both stamp bits  a byte with the mark and the number of rows follows, and then those
+//	markOmitting with neither          MarkLive, and the one row is the state's first origin
+//	markShort with neither             Unmarked, likewise
+//	markShort with the import bit      markOmitting, and the row is named
+//
+// Only a state has the last three. The value of a share would pass for an amendment.
+const rowsShift = 3
 
 // Stands reports whether the mark is a value of DeletedField.
 func (m Mark) Stands() bool { return m == MarkLive || m == MarkDeleted || m == MarkWithdrawn }
@@ -35,7 +46,7 @@ const (
 
 // The bits of the byte that starts the extras.
 const (
-	stampBits   = byte(Put | Import)
+	stampBits   = byte(Put | Import) // both, for an import that is named
 	creditedBit = 0x02
 	omitsBit    = 0x08 // the answered fields follow
 	undoneBit   = 0x10
@@ -59,7 +70,7 @@ func (s *Source) extras() byte {
 
 func (s *Source) appendExtras(dst []byte) []byte {
 	b := s.extras()
-	if dst = append(dst, b|byte(s.Stamp)); s.Omits {
+	if dst = append(dst, b|byte(s.Stamp)|bitIf(s.Named, stampBits)); s.Omits {
 		dst = wire.AppendBytes(dst, s.Answered)
 	}
 	if b&behindBit != 0 {
@@ -79,6 +90,9 @@ func (s *Source) readExtras(r *wire.Reader) {
 	if s.Stamp, s.Omits, s.Undone, s.Copy = Op(b&stampBits), b&omitsBit != 0, b&undoneBit != 0, b&copyBit != 0; s.Omits {
 		s.Answered = r.Bytes()
 	}
+	if s.Named = b&stampBits == stampBits; s.Named {
+		s.Stamp = Import
+	}
 	if b&behindBit != 0 {
 		s.Behind = readOrigin(r)
 	}
@@ -89,7 +103,7 @@ func (s *Source) readExtras(r *wire.Reader) {
 		s.Lost = r.Bytes()
 	}
 	if len(s.Lost)%digestSize != 0 || len(s.Answered) > MaxAnswered || !areNames(s.Answered) ||
-		b&originalBit != 0 && s.Copy == s.Credited || s.Stamp != 0 && !s.Stamp.Whole() {
+		b&originalBit != 0 && s.Copy == s.Credited {
 		r.Fail()
 	}
 }
@@ -106,11 +120,20 @@ func areNames(list []byte) bool {
 	return true
 }
 
-func (s *Source) markByte() byte {
-	b := byte(s.Mark)
-	if extras := s.extras(); extras == omitsBit && s.Mark == MarkLive && len(s.Answered) == 0 {
+// markByte takes the first origin of the source's state, which is zero for its first source, and nil outside a state.
+func (s *Source) markByte(first *Dot) byte {
+	b, extras := byte(s.Mark), s.extras()
+	onlyOmits := extras == omitsBit && s.Mark == MarkLive && len(s.Answered) == 0
+	switch {
+	case s.Rows.Any() && s.namesOnly(first):
+		b = byte(markShort - s.Mark)
+	case s.Rows.Any():
+		b = byte(markOmitting) | bothStampBits
+	case onlyOmits && !s.Named:
 		b = byte(markOmitting)
-	} else if extras != 0 {
+	case onlyOmits && first != nil:
+		b = byte(markShort)
+	case extras != 0 || s.Named:
 		b |= bothStampBits
 	}
 	switch s.Stamp {
@@ -122,10 +145,18 @@ func (s *Source) markByte() byte {
 	return b | bitIf(s.storesOrigin(), originBit) | bitIf(s.Pinned, pinnedBit) | bitIf(len(s.Hiders) > 0, hidersBit)
 }
 
-// appendMark appends the mark byte, the extras and the hiders. The origin is for the caller to store.
-func (s *Source) appendMark(dst []byte) []byte {
-	b := s.markByte()
+// namesOnly reports whether the source is a plain edit of a state's first origin.
+func (s *Source) namesOnly(first *Dot) bool {
+	return first != nil && *first != Dot{} && s.Stamp == 0 && s.Mark <= MarkLive && s.extras() == 0 && s.Rows == Rows{RowNameOf(*first)}
+}
+
+// appendMark appends the mark byte, the rows, the extras and the hiders. The origin is for the caller to store.
+func (s *Source) appendMark(dst []byte, first *Dot) []byte {
+	b := s.markByte(first)
 	if dst = append(dst, b); b&bothStampBits == bothStampBits {
+		if s.Rows.Any() {
+			dst = s.Rows.append(append(dst, byte(s.Mark)|byte(len(s.Rows.List())<<rowsShift)))
+		}
 		dst = s.appendExtras(dst)
 	}
 	if len(s.Hiders) > 0 {
@@ -135,15 +166,25 @@ func (s *Source) appendMark(dst []byte) []byte {
 }
 
 // readMark reads what appendMark wrote, and reports whether an origin is stored.
-func (s *Source) readMark(r *wire.Reader) (stored bool) {
+func (s *Source) readMark(r *wire.Reader, first *Dot) (stored bool) {
 	b := r.Byte()
 	s.Mark, s.Pinned = Mark(b&markBits), b&pinnedBit != 0
 	switch b & bothStampBits {
+	case 0:
+		if s.Mark >= markOmitting && first != nil {
+			s.Mark, s.Rows = markShort-s.Mark, Rows{RowNameOf(*first)}
+		}
 	case putBit:
 		s.Stamp = Put
 	case importBit:
-		s.Stamp = Import
+		if s.Stamp = Import; s.Mark == markShort && first != nil {
+			s.Mark, s.Named = markOmitting, true
+		}
 	case bothStampBits:
+		if s.Mark == markOmitting {
+			more := r.Byte()
+			s.Mark, s.Rows = Mark(more&markBits), readRows(r, int(more>>rowsShift))
+		}
 		s.readExtras(r)
 	}
 	if s.Mark == markOmitting {
@@ -161,15 +202,15 @@ func (s *Source) readMark(r *wire.Reader) (stored bool) {
 }
 
 // appendAfterDot appends all of the source but its dot, as a state has it.
-func (s *Source) appendAfterDot(dst []byte) []byte {
-	if dst = s.appendMark(dst); s.storesOrigin() {
+func (s *Source) appendAfterDot(dst []byte, first *Dot) []byte {
+	if dst = s.appendMark(dst, first); s.storesOrigin() {
 		dst = binary.AppendUvarint(s.Origin.append(dst), uint64(s.Part))
 	}
 	return dst
 }
 
-func (s *Source) readAfterDot(r *wire.Reader) {
-	if s.Origin = s.Dot.untwinned(); s.readMark(r) {
+func (s *Source) readAfterDot(r *wire.Reader, first *Dot) {
+	if s.Origin = s.Dot.untwinned(); s.readMark(r, first) {
 		s.Origin = readOrigin(r)
 		s.Part = uint32(r.Uvarint())
 	}
@@ -177,12 +218,13 @@ func (s *Source) readAfterDot(r *wire.Reader) {
 
 // appendLone appends the history of a state that has only this source, and shows all its values.
 func (s *Source) appendLone(dst []byte) []byte {
+	var first Dot
 	dst = s.Dot.append(dst)
-	switch b := s.markByte(); {
+	switch b := s.markByte(&first); {
 	case Mark(b) == MarkLive, Mark(b) == MarkDeleted: // the state's flags say which
 		return dst
 	case b&(originBit|hidersBit) == 0 && b&bothStampBits != bothStampBits:
 		return append(dst, b)
 	}
-	return s.appendAfterDot(dst)
+	return s.appendAfterDot(dst, &first)
 }

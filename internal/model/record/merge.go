@@ -24,14 +24,15 @@ func Apply(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State,
 	// Nothing old survives, so the edit's fields are the state's.
 	var own Source
 	var flags byte
-	if own.set(&c, e); own.Mark != MarkLive {
+	effect := Effect{Op: Put, Fields: e.Fields}
+	if e.Op != Put || LackingCoordinate(e.Fields) != nil {
+		effect = EffectOf(c, e)
+	}
+	if own.set(&c, &effect); own.Mark != MarkLive {
 		flags = flagDeleted
 	}
 	var buf [2*maxDotSize + 2]byte
-	history, fields := own.appendLone(buf[:0]), e.Fields
-	if e.Op != Put || LackingCoordinate(fields) != nil {
-		fields = EffectOf(c, e).Fields
-	}
+	history, fields := own.appendLone(buf[:0]), effect.Fields
 	dst = slices.Grow(dst[:0], 2+len(history)+len(fields))
 	return append(appendHead(dst, flags, history), fields...), nil
 }
@@ -60,7 +61,7 @@ func applyOver(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (St
 		return applyToShares(dst, old, e, c, past)
 	}
 	var own Source
-	own.set(&c, e)
+	own.set(&c, &effect)
 	t, self := t.withSource(&own)
 	var buf [fewDots]loss
 	losses := buf[:0]

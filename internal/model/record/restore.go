@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"tidewater/internal/base/op"
@@ -15,7 +16,9 @@ type Restoration struct {
 	Names  []Name  // the fields to remove; Edit adds those of Shares
 	Stamps bool    // whether to remove the stamps; Edit sets it if a share has one
 	Shares []Share // their dots and parts are the commit's to give
-	Scope  Scope
+	// Besides are more shares, which have no mark. Edit doesn't name their fields or stamps.
+	Besides []Share
+	Scope   Scope // its rows are the live mark's
 }
 
 // MaxRestore is the most bytes of fields in a Restore. That has room for a whole state in base64, and fits in a block.
@@ -24,21 +27,45 @@ const MaxRestore = 7 << 20
 // The edit's plain fields are the names, with the values of its largest share, so that they are
 // packed by column. Its data has the rest, and is the same for the records of one earlier commit:
 //
-//	data  = flags, the scope if it has one, the number of the largest share, share ...
+//	data  = flags, the scope if it has one, the number of named shares unless all are, that of the largest, share ...
 //	share = mark, origin unless the mark is live, bytes(fields)
 //
-// The fields of the largest share are only its nulls there.
+// The fields of the largest share are only its nulls there. It is among those besides only if the edit names no field.
 const (
 	namesStamps = 1 << iota
 	hasScope
+	hasBesides
 )
 
-func readRestoreHead(in *wire.Reader) (stamps bool, scope Scope) {
+type restoreHead struct {
+	stamps         bool
+	scope          Scope
+	named, largest uint64
+}
+
+func readRestoreHead(in *wire.Reader) restoreHead {
 	flags := in.Byte()
+	h := restoreHead{stamps: flags&namesStamps != 0, named: math.MaxUint64}
 	if flags&hasScope != 0 {
-		scope = readScope(in.Bytes())
+		h.scope = readScope(in.Bytes())
 	}
-	return flags&namesStamps != 0, scope
+	if flags&hasBesides != 0 {
+		h.named = in.Uvarint()
+	}
+	h.largest = in.Uvarint()
+	return h
+}
+
+func (h restoreHead) bytes(shares int) []byte {
+	scope, besides := h.scope.bytes(), h.named < uint64(shares)
+	data := []byte{bitIf(h.stamps, namesStamps) | bitIf(scope != nil, hasScope) | bitIf(besides, hasBesides)}
+	if scope != nil {
+		data = wire.AppendBytes(data, scope)
+	}
+	if besides {
+		data = binary.AppendUvarint(data, h.named)
+	}
+	return binary.AppendUvarint(data, h.largest)
 }
 
 // Edit returns the Restore. It gives each mark a share of its own, and makes one of all live marks. That
@@ -48,23 +75,25 @@ func (r Restoration) Edit(id []byte) (Edit, error) {
 	if !marked {
 		return Edit{}, op.BadInput("a restore of record %q must say whether it is deleted", clip(id))
 	}
-	names, largest, stamps := slices.Clone(r.Names), 0, r.Stamps
-	for i, s := range shares {
-		if stamps = stamps || s.Stamp != 0; len(s.Fields) > len(shares[largest].Fields) {
-			largest = i
-		}
+	names, stamps, named := slices.Clone(r.Names), r.Stamps, len(shares)
+	for _, s := range shares {
+		stamps = stamps || s.Stamp != 0
 		for it := Iterate(s.Fields); it.Next(); {
 			names = append(names, it.Name)
 		}
 	}
-	scope := Scope{Origins: r.Scope.Origins, Undoes: r.Scope.Undoes}.bytes()
-	data := []byte{bitIf(stamps, namesStamps) | bitIf(scope != nil, hasScope)}
-	if scope != nil {
-		data = wire.AppendBytes(data, scope)
-	}
-	data = binary.AppendUvarint(data, uint64(largest))
+	besides, _ := separate(r.Besides)
+	shares = append(shares, slices.DeleteFunc(besides, func(s Share) bool { return s.Mark.Stands() })...)
+	largest := 0
 	for i, s := range shares {
-		if data = s.appendMark(data); s.Mark != MarkLive {
+		if len(s.Fields) > len(shares[largest].Fields) && (i < named || len(names) == 0) {
+			largest = i
+		}
+	}
+	scope := Scope{Origins: r.Scope.Origins, Undoes: r.Scope.Undoes, Rows: r.Scope.Rows}
+	data := restoreHead{stamps, scope, uint64(named), uint64(largest)}.bytes(len(shares))
+	for i, s := range shares {
+		if data = s.appendMark(data, nil); s.Mark != MarkLive {
 			data = s.Origin.append(data)
 		}
 		if i == largest {
@@ -86,7 +115,7 @@ func separate(given []Share) (shares []Share, marked bool) {
 		if s.Mark == MarkLive && !live {
 			shares, live = append(shares, Share{Source: Source{Part: 1, Mark: MarkLive, Pinned: true, Behind: s.Behind}}), true
 		} else if s.Mark.Stands() && s.Mark != MarkLive {
-			shares = append(shares, Share{Source: Source{Origin: s.Origin, Part: 1, Mark: s.Mark, Pinned: s.Pinned, Behind: s.Behind}})
+			shares = append(shares, Share{Source: Source{Origin: s.Origin, Part: 1, Mark: s.Mark, Pinned: s.Pinned, Behind: s.Behind, Rows: s.Rows}})
 		}
 		marked = marked || s.Mark.Stands()
 		if s.Source = s.Unmark(); s.tidy(len(s.Fields) > 0) {
@@ -115,20 +144,24 @@ func (e Edit) checkRestoreSize() error {
 // Restoration returns what a Restore says, with its parts numbered. It aliases e, and checks only the framing.
 func (e Edit) Restoration() (r Restoration, ok bool) {
 	plain, data := cutData(e.Fields)
-	for it := Iterate(plain); it.Next(); {
+	in := wire.NewReader(data)
+	head := readRestoreHead(&in)
+	r.Stamps, r.Scope = head.stamps, head.scope
+	for it := Iterate(plain); head.largest < head.named && it.Next(); {
 		r.Names = append(r.Names, it.Name)
 	}
-	in := wire.NewReader(data)
-	r.Stamps, r.Scope = readRestoreHead(&in)
-	for largest := in.Uvarint(); in.Len() > 0 && in.Err() == nil; {
+	for in.Len() > 0 && in.Err() == nil {
 		s := Share{Source: Source{Part: uint32(len(r.Shares) + 1)}}
-		if s.readMark(&in); s.Mark != MarkLive {
+		if s.readMark(&in, nil); s.Mark != MarkLive {
 			s.Origin = readOrigin(&in)
 		}
-		if s.Fields = in.Bytes(); uint64(len(r.Shares)) == largest {
+		if s.Fields = in.Bytes(); uint64(len(r.Shares)) == head.largest {
 			s.Fields = overlay(appendSet(nil, plain), s.Fields)
 		}
 		r.Shares, ok = append(r.Shares, s), ok || s.Mark.Stands()
+	}
+	if head.named < uint64(len(r.Shares)) {
+		r.Shares, r.Besides = r.Shares[:head.named:head.named], r.Shares[head.named:]
 	}
 	return r, ok && e.Op == Restore && in.Close() == nil
 }
@@ -139,7 +172,7 @@ func (e Edit) validateRestore() error {
 		return err
 	}
 	r, ok := e.Restoration()
-	ok = ok && !slices.ContainsFunc(r.Shares, func(s Share) bool { return s.Validate() != nil })
+	ok = ok && !slices.ContainsFunc(slices.Concat(r.Shares, r.Besides), func(s Share) bool { return s.Validate() != nil })
 	if !ok || slices.ContainsFunc(r.Names, func(n Name) bool { return checkField(n, Text{}) != nil }) {
 		return e.malformed()
 	}
@@ -153,12 +186,12 @@ func (e Edit) validateRestore() error {
 // station takes in, writes a live mark, as every record must be left with some mark.
 func restored(c Commit, e Edit) []Share {
 	r, ok := e.Restoration()
-	if !ok {
+	if r.Shares = append(r.Shares, r.Besides...); !ok {
 		r.Shares = []Share{{Source: Source{Part: 1, Mark: MarkLive}}}
 	}
 	for i := range r.Shares {
 		if r.Shares[i].Dot = c.Dot; r.Shares[i].Mark == MarkLive {
-			r.Shares[i].Origin = c.Origin()
+			r.Shares[i].Origin, r.Shares[i].Rows = c.Origin(), r.Scope.Rows
 		}
 		r.Shares[i].writtenBy(&c)
 	}

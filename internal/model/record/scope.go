@@ -22,6 +22,8 @@ type Scope struct {
 	Undoes bool
 	// Spared are values that a patch leaves alone, although it acts on their sources. They ascend.
 	Spared []Spare
+	// Rows are those that the author of a patch or a restore was shown. They don't narrow the scope.
+	Rows Rows
 }
 
 // A Spare is one origin's value of a field, or its omission of that.
@@ -77,15 +79,16 @@ const (
 	scopeSpares
 	scopeHides
 	scopeWriters
+	scopeRowsShift = iota // the number of rows is above them
 )
 
 // bytes returns nothing for the zero Scope.
 func (s Scope) bytes() []byte {
 	b := []byte{bitIf(s.Undoes, scopeUndoes) | bitIf(len(s.Spared) > 0, scopeSpares) |
-		bitIf(s.Hides, scopeHides) | bitIf(len(s.Writers) > 0, scopeWriters)}
+		bitIf(s.Hides, scopeHides) | bitIf(len(s.Writers) > 0, scopeWriters) | byte(len(s.Rows.List())<<scopeRowsShift)}
 	if b[0] == 0 && len(s.Origins) == 0 {
 		return nil
-	} else if len(s.Spared) > 0 {
+	} else if b = s.Rows.append(b); len(s.Spared) > 0 {
 		b = binary.AppendUvarint(b, uint64(len(s.Spared)))
 	}
 	for _, spare := range s.Spared {
@@ -107,6 +110,7 @@ func (s Scope) bytes() []byte {
 func readScope(b []byte) (s Scope) {
 	r := wire.NewReader(b)
 	flags := r.Byte()
+	s.Rows = readRows(&r, int(flags>>scopeRowsShift))
 	if s.Undoes = flags&scopeUndoes != 0; flags&scopeSpares != 0 {
 		var spared []Spare
 		for n := min(r.Uvarint(), maxScopeBytes); n > 0 && r.Err() == nil; n-- {
@@ -132,7 +136,7 @@ func readScope(b []byte) (s Scope) {
 // Within returns a patch or a delete with the given scope in place of its own.
 func (e Edit) Within(s Scope) Edit {
 	if s.Undoes = s.Undoes && e.Op == Delete; e.Op != Patch {
-		s.Spared = nil
+		s.Spared, s.Rows = nil, Rows{}
 	}
 	if s.Hides = s.Hides && e.Op == Delete; len(s.Origins) == 0 {
 		s.Hides, s.Writers = false, nil
@@ -140,6 +144,13 @@ func (e Edit) Within(s Scope) Edit {
 	s.Writers = slices.Compact(slices.SortedFunc(slices.Values(s.Writers), func(a, b Writer) int { return bytes.Compare(a[:], b[:]) }))
 	e.Fields = withData(e.Plain(), s.bytes())
 	return e
+}
+
+// IsLine reports whether a put, patch or delete says no more than its line does, but for the rows that it names.
+func (e Edit) IsLine() bool {
+	s := e.Scope()
+	s.Rows = Rows{}
+	return e.Op <= Delete && s.bytes() == nil
 }
 
 // Scope returns the edit's scope.

@@ -66,14 +66,14 @@ func SourceOfKey(key []byte) (s Source, ok bool) {
 // AppendValue appends the rest of the share, which is at least one byte.
 func (s Share) AppendValue(dst []byte) []byte {
 	s.tidy(len(s.Fields) > 0)
-	return append(s.appendMark(dst), s.Fields...)
+	return append(s.appendMark(dst, nil), s.Fields...)
 }
 
 // ReadShare reads what AppendKey and AppendValue wrote. It aliases value, and checks only the framing.
 func ReadShare(key, value []byte) (Share, error) {
 	src, ok := SourceOfKey(key)
 	r := wire.NewReader(value)
-	ok = src.readMark(&r) == src.storesOrigin() && ok
+	ok = src.readMark(&r, nil) == src.storesOrigin() && ok
 	s := Share{src, r.Rest()}
 	if !ok || r.Err() != nil || len(s.Hiders) > 0 && len(s.Fields) == 0 && s.Stamp == 0 {
 		return Share{}, errMalformedState()

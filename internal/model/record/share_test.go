@@ -13,7 +13,7 @@ func FuzzShare(f *testing.F) {
 	for _, c := range []record.Commit{old(record.Dot{Time: -1, Seq: 2}), {Dot: dot(1)}, {Dot: dot(1), Original: dot(2)}} {
 		s := record.Written(c, edit)[0]
 		corpus.Add(f, s.AppendKey(nil), s.AppendValue(nil))
-		s.Source = s.Hide(hider)
+		s.Hiders = hider
 		corpus.Add(f, s.AppendKey(nil), s.AppendValue(nil))
 	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {

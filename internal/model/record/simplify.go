@@ -16,7 +16,7 @@ func (e Edit) Simplified() Edit {
 			return Edit{Op: Delete, ID: e.ID}
 		}
 		var names []Name
-		for it := Iterate(e.Plain()); it.Next(); {
+		for it := Iterate(EffectOf(Commit{}, e).Fields); it.Next(); {
 			names = append(names, it.Name)
 		}
 		return Edit{Op: Patch, ID: e.ID, Fields: overlay(nulls(names), state.AppendShown(nil))}

@@ -24,6 +24,11 @@ type Source struct {
 	Answered []byte
 	// Undone is set if the source is of a row that was taken back. It is idle, unless someone has edited that row.
 	Undone bool
+	// Rows are those of an edit. A restored row has the commits that it answers for: rows whose place it has taken, undos
+	// that it has overruled, and itself if it yields. A restored mark may have the commit that first wrote it.
+	Rows Rows
+	// Named is set for an imported row, until an edit that names no row has seen it. The ranks pass it over.
+	Named bool
 	// Behind, unless it is zero, is the origin of a rival. The source is idle until that is undone.
 	Behind Dot
 	// Copy is set if the commit is a copy that stays. Original is then that commit's origin, unless Origin is.
@@ -44,14 +49,18 @@ func (s Source) Answer(fields []byte) Source {
 		return s
 	}
 	var buf [64]byte
-	names := buf[:0]
-	for it := Iterate(fields); len(names) <= MaxAnswered && it.Next(); {
-		names = AppendField(names, it.Name, Text{})
-	}
-	if s.Answered = overlay(s.Answered, names); len(s.Answered) > MaxAnswered {
+	if s.Answered = overlay(s.Answered, appendNulls(buf[:0], fields)); len(s.Answered) > MaxAnswered {
 		s.Omits, s.Answered = false, nil
 	}
 	return s
+}
+
+// appendNulls appends a null for each of some fields, until that makes more than MaxAnswered bytes.
+func appendNulls(dst, fields []byte) []byte {
+	for it := Iterate(fields); len(dst) <= MaxAnswered && it.Next(); {
+		dst = AppendField(dst, it.Name, Text{})
+	}
+	return dst
 }
 
 // storesOrigin reports whether the origin doesn't follow from the dot.
@@ -92,9 +101,9 @@ func (s Source) Displace() Source {
 	return s
 }
 
-// Hide returns s once some Imports of new commits have come after it.
-func (s Source) Hide(by Hiders) Source {
-	if s.Hiders = s.Hiders.Union(by); s.Mark == MarkWithdrawn {
+// Hide returns s once the Import of a commit that isn't old has come after it. onlyHides is said of that commit.
+func (s Source) Hide(by Dot, onlyHides bool) Source {
+	if s.Hiders = s.Hiders.Union(HiderOf(by)); s.Mark == MarkWithdrawn && !onlyHides {
 		s.Mark = Unmarked
 	}
 	return s
@@ -111,12 +120,13 @@ func (s Source) common(o *Source) Source {
 	}
 	s.Stamp, s.Pinned, s.Hiders = min(s.Stamp, o.Stamp), s.Pinned || o.Pinned, s.Hiders.Union(o.Hiders)
 	s.Omits, s.Undone, s.Lost = s.Omits && o.Omits, s.Undone || o.Undone, s.Lost.union(o.Lost)
+	s.Named = s.Named && o.Named
 	return s.Answer(o.Answered)
 }
 
 // tidy drops what a source says of values that it no longer has. It reports whether a state lists the source.
 func (s *Source) tidy(hasFields bool) bool {
-	if s.Omits = s.Omits && s.Stamp != 0; !s.Omits {
+	if s.Omits, s.Named = s.Omits && s.Stamp != 0, s.Named && s.Stamp == Import; !s.Omits {
 		s.Answered = nil
 	}
 	if hasFields || s.Stamp != 0 {
@@ -125,6 +135,6 @@ func (s *Source) tidy(hasFields bool) bool {
 	if s.Hiders, s.Undone = nil, false; s.Mark.Stands() {
 		return true
 	}
-	s.Mark, s.Behind = Unmarked, Dot{}
+	s.Mark, s.Behind, s.Rows = Unmarked, Dot{}, Rows{}
 	return s.Copy
 }

@@ -28,12 +28,7 @@ func (s *stamp) leavesOut(name Name) bool {
 
 // StampsOf returns the stamps of all of a record's shares.
 func StampsOf(shares []Share) *Stamps {
-	st, _ := Survey(func(f func(Share) error) error {
-		for _, s := range shares {
-			_ = f(s) // Survey's own never fails
-		}
-		return nil
-	})
+	st, _ := Survey(eachOf(shares)) // its own passes never fail
 	return st
 }
 
@@ -62,12 +57,17 @@ func (st *Stamps) displaces(mark Mark, hiders Hiders) bool {
 	return mark == MarkDisplaced || st.imports.hide(hiders)
 }
 
-// Deletes reports whether the mark of s is in conflict with a live one. A withdrawn mark is so in two cases. If the record
+// Deletes reports whether s is in conflict with a live mark. An undone row that counts is so itself, if its mark is gone.
+func (st *Stamps) Deletes(s *Source) bool {
+	return st.contests(s) || st.uncontested && s.Undone && s.Stamp != 0 && !st.Idle(s)
+}
+
+// contests reports whether the mark of s is in conflict with a live one. A withdrawn mark is so in two cases. If the record
 // has no stamp and no hider, it was no more than the row that was taken back, and someone has edited that. If it has a
 // stamp of the mark's origin, that row is there by way of a commit which the withdraw had not seen, such as a copy.
-// Otherwise no mark is that only took back a row which is idle.
-func (st *Stamps) Deletes(s *Source) bool {
-	if !s.Mark.Stands() || s.Mark == MarkLive {
+// Otherwise no mark is that only took back a row which is idle, and none that was written again after a redo had answered it.
+func (st *Stamps) contests(s *Source) bool {
+	if !s.Mark.Stands() || s.Mark == MarkLive || s.Rows.Any() && st.counting[s.Rows[0]] {
 		return false
 	}
 	row := st.of(s.Origin)

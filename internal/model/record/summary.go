@@ -54,7 +54,9 @@ func Summarize(each func(func(Share) error) error) (State, error) {
 		if weight == 0 || s.Dot.Compare(z.greatest) > 0 {
 			z.greatest = s.Dot
 		}
-		z.buf = s.appendAfterDot(s.Dot.append(z.buf[:0]))
+		unnamed := s.Source // a state may leave those bytes out
+		unnamed.Rows, unnamed.Named = Rows{}, false
+		z.buf = unnamed.appendAfterDot(s.Dot.append(z.buf[:0]), nil)
 		if weight += len(z.buf) - 1 + len(s.Fields); weight <= MaxState {
 			whole = append(whole, s.Clone())
 		}
@@ -98,10 +100,11 @@ type shownField struct {
 
 // add takes the next share. It keeps none of its memory.
 func (z *summarizer) add(s Share) {
-	z.buf = wire.AppendBytes(s.appendMark(s.AppendKey(z.buf[:0])), s.Fields)
+	z.buf = wire.AppendBytes(s.appendMark(s.AppendKey(z.buf[:0]), nil), s.Fields)
 	if z.digest.Write(z.buf); z.stamps.Idle(&s.Source) {
 		return
 	}
+	s = z.stamps.Unyielded(s)
 	z.live, z.differs = z.live || s.Mark == MarkLive, z.differs || z.stamps.Deletes(&s.Source)
 	if z.stamps.Displaces(s.Source) {
 		z.differs = z.differs || len(s.Fields) > 0 // comparing would take another pass

@@ -19,8 +19,11 @@ type table struct {
 
 type source struct {
 	Source
-	displaced, idle bool // set by table.judge. An idle source is displaced too
+	displaced, idle bool   // set by table.judge. An idle source is displaced too
+	yielded         []byte // likewise; see idleness.yielded
 }
+
+func (s *source) yields(name Name) bool { return s.yielded != nil && Names(s.yielded, name) }
 
 // A cell is one value of one field.
 type cell struct {
@@ -49,6 +52,7 @@ type sourceReader struct {
 	started bool
 	lone    bool // the history has one source, and nothing else
 	left    int
+	first   Dot // the origin of the first source
 }
 
 func readSources(history []byte, flags byte) sourceReader {
@@ -66,10 +70,10 @@ func (r *sourceReader) next(s *Source) bool {
 	if r.Len() == 0 && !r.started {
 		s.Origin, s.Mark = s.Dot.untwinned(), MarkLive+Mark(r.flags&flagDeleted)
 	} else {
-		s.readAfterDot(&r.Reader)
+		s.readAfterDot(&r.Reader, &r.first)
 	}
 	if r.left--; !r.started {
-		if r.started, r.lone = true, r.Len() == 0; !r.lone {
+		if r.started, r.lone, r.first = true, r.Len() == 0, s.Origin; !r.lone {
 			r.left = r.Count(minDotSize + 1)
 		}
 	}
@@ -177,7 +181,10 @@ func (t *table) last(i int) bool {
 	return name[0] != next[0] || string(name) != string(next)
 }
 
-func (t *table) displaced(i int) bool { return t.sources[t.cells[i].source].displaced }
+func (t *table) displaced(i int) bool {
+	s := &t.sources[t.cells[i].source]
+	return s.displaced || s.yields(t.cells[i].name)
+}
 
 // shown reports whether cell i is the last of its field, but for displaced ones.
 func (t *table) shown(i int) bool {
@@ -206,7 +213,7 @@ func (t table) judge() (st Stamps) {
 	}
 	for i := range t.sources {
 		s := &t.sources[i]
-		s.idle = st.Idle(&s.Source)
+		s.idle, s.yielded = st.Idle(&s.Source), st.yielded(&s.Source)
 		s.displaced = s.idle || st.displaces(s.Mark, s.Hiders)
 	}
 	return st
@@ -321,9 +328,10 @@ func (t table) appendHistory(dst []byte) []byte {
 	if len(t.sources) == 1 && !t.sources[0].displaced {
 		return t.sources[0].appendLone(dst)
 	}
+	var first Dot
 	for i := range t.sources {
-		if dst = t.sources[i].appendAfterDot(t.sources[i].Dot.append(dst)); i == 0 {
-			dst = binary.AppendUvarint(dst, uint64(len(t.sources)-1))
+		if dst = t.sources[i].appendAfterDot(t.sources[i].Dot.append(dst), &first); i == 0 {
+			dst, first = binary.AppendUvarint(dst, uint64(len(t.sources)-1)), t.sources[0].Origin
 		}
 	}
 	var ownerSpace, hiddenSpace [128]byte
