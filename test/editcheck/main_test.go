@@ -15,7 +15,6 @@ import (
 	"testing"
 
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 	"tidewater/test/testnet"
 )
 
@@ -47,18 +46,6 @@ func TestListedHistories(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestKnownBugAnEditOfAnUndoneRowRevivesALaterOne(t *testing.T) {
-	knownbug.Expect(t, "undone: q has", func(t *testing.T) {
-		check(t, parseHistory("1 B put q:a=1; 2 B sync; 3 A sync; 4 A revert 1; 5 A put q:a=4,b=5; 6 A revert 5; 7 B patch q:a=8"))
-	})
-}
-
-func TestKnownBugAnUndonePutContestsARowThatWasRedoneMeanwhile(t *testing.T) {
-	knownbug.Expect(t, "undone: q has _deleted", func(t *testing.T) {
-		check(t, parseHistory("1 A sea import q:a=1,lat=7,lon=8,sp=A; 2 A sea revert 1; 3 A sync; 4 B sync; 5 A revert 2; 6 B put q:a=1,b=2,lat=7,lon=8,sp=A; 7 B revert 6"))
-	})
 }
 
 func TestReplay(t *testing.T) {

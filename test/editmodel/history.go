@@ -55,6 +55,9 @@ type Edit struct {
 	Row      Row
 	listed   []string          // the writers whose values an import removes
 	restored map[string][]cell // for each field that a restore names
+	besides  []cell            // that it writes without naming their fields
+	// Rows are those that the author of a patch or a restore was shown.
+	Rows []*Commit
 	// PickedBy is the field by which a correction in bulk found the record.
 	PickedBy string
 	// Spared has, for some origins, the fields in which a patch leaves their values alone.

@@ -123,7 +123,8 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 		p.Edit = seen
 	}
 	for _, v := range record {
-		if !p.Unchanged && !o.Replace && !m.known && (v.field != Mark || v.value != withdrawn) {
+		isUndone := !record.live() && record.any(func(s cell) bool { return s.undone && s.origin == v.origin && (v.undone || s.field == stamp) })
+		if !p.Unchanged && !o.Replace && !m.known && !isUndone && (v.field != Mark || v.value != withdrawn) {
 			p.Others = p.Others || v.by.Member != f.Member || v.origin.Member != f.Member
 			p.Theirs = p.Theirs || v.by.Member != f.Member && record.live()
 		}

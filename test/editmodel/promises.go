@@ -186,11 +186,7 @@ func (h *History) checkWithdrawal(c, target *Commit, id string) error {
 	if len(where(h.Commits(c.Past), func(d *Commit) bool { return d.Original == target.Original })) > 1 {
 		return nil
 	}
-	record := h.Without(c.Past, Only(target), id)
-	want, is := record.View(), h.Root(c.Version())[id].View()
-	if len(record.cellsOf(stamp)) == 0 { // an edit of a row that was taken back may have a conflict with that
-		want.Conflicts = is.Conflicts
-	}
+	want, is := h.Without(c.Past, Only(target), id).View(), h.Root(c.Version())[id].View()
 	if want.String() != is.String() {
 		return fmt.Errorf("the withdrawal left %s as %v, and without the import it would be %v", id, is, want)
 	}

@@ -34,6 +34,8 @@ type cell struct {
 	answered     []string          // for a stamp, the fields that later edits have written
 	undone       bool              // it is of a row that was taken back
 	behind       *Commit           // it is idle while that origin has a value
+	rows         []*Commit         // that an edit names, that a stamp answers for, or the first writer of a mark
+	named        bool              // it is a stamp that the ranks pass over
 }
 
 func (c cell) compare(o cell) int {
@@ -65,7 +67,7 @@ func fate(c *Commit, e Edit, v cell) (_ cell, stays bool) {
 	}
 	named := distinct(slices.Collect(maps.Keys(e.Row)), slices.Collect(maps.Keys(e.restored)))
 	named = where(named, func(field string) bool { return !slices.Contains(e.Spared[v.origin], field) })
-	v.flagged = v.flagged || e.Hides
+	v.flagged, v.named = v.flagged || e.Hides, v.named && (e.Op != Patch && e.Op != Restore || e.Undoes || e.Rows != nil)
 	if v.undone = v.undone || e.Undoes || e.Op == Withdraw; v.field == stamp {
 		v.answered = distinct(v.answered, where(named, isField))
 	}
@@ -78,7 +80,7 @@ func fateUnderImport(c *Commit, e Edit, v cell) (_ cell, stays bool) {
 	case !v.pinned && (slices.Contains(e.listed, writer) || c.Old && writer == own.Writer):
 		return v, false
 	case v.field == Mark:
-		return v, v.value != withdrawn && !(v.value == Live && c.Old)
+		return v, v.value == Deleted || !c.Old
 	case c.Old:
 		v.flagged = true
 	case v.hiders[own.Writer] == 0 || own.Seq < v.hiders[own.Writer]:
@@ -92,13 +94,11 @@ func fateUnderImport(c *Commit, e Edit, v cell) (_ cell, stays bool) {
 // written returns the cells that an edit adds.
 func written(c *Commit, e Edit) (cells []cell) {
 	if e.Op == Restore {
-		for _, restored := range e.restored {
-			for _, v := range restored {
-				if v.by, v.restored = c, true; v.field == Mark && v.value == Live {
-					v.origin = c.Original
-				}
-				cells = append(cells, v)
+		for _, v := range append(e.cells(), e.besides...) {
+			if v.by, v.restored = c, true; v.isLiveMark() {
+				v.origin, v.rows = c.Original, e.Rows
 			}
+			cells = append(cells, v)
 		}
 		return cells
 	}
@@ -111,7 +111,7 @@ func written(c *Commit, e Edit) (cells []cell) {
 		origin = c.Target
 	}
 	for field, value := range row {
-		cells = append(cells, cell{field: field, value: value, by: c, origin: origin})
+		cells = append(cells, cell{field: field, value: value, by: c, origin: origin, rows: e.Rows, named: field == stamp && e.Op == Import})
 	}
 	return cells
 }
@@ -205,8 +205,11 @@ func (r Record) View() View {
 	if !r.live() {
 		return View{}
 	}
-	r = r.active()
 	view := View{Row{}, map[string][]string{}}
+	if r.isRevived() {
+		view.Conflicts[Mark] = []string{Live, Deleted}
+	}
+	r = r.active()
 	for _, v := range r {
 		if isField(v.field) && !r.displaces(v) {
 			view.Shown[v.field] = v.value

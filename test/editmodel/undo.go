@@ -11,9 +11,12 @@ func (c cell) isRemoval() bool { return c.flagged && c.value == "" }
 // counting returns what a revert compares: the active cells, with the null of each whole write beside a field's values.
 // A removal with no value beside it is as good as none, and a deleted record has no undone row.
 func (r Record) counting() Record {
-	active := r.active()
+	active, stamped := r.active(), r.survey().stamped
 	r = r.held()
 	all := Record(where(r, func(v cell) bool { return r.cellsOf(v.field).any(func(o cell) bool { return !o.isRemoval() }) }))
+	for i := range all {
+		all[i].undone = all[i].undone && !stamped
+	}
 	for _, field := range where(all.fields(), isField) {
 		for _, origin := range active.omitters(field) {
 			all = append(all, cell{field: field, origin: origin, flagged: true})
@@ -22,10 +25,14 @@ func (r Record) counting() Record {
 	return all
 }
 
-// held returns the active cells, less the undone rows of a deleted record.
+// held returns the active cells, less the undone rows of a deleted record. Under a tombstone, their marks go too.
 func (r Record) held() Record {
-	live := r.live()
-	return where(r.active(), func(v cell) bool { return live || !v.undone })
+	k := r.survey()
+	buried := r.any(func(v cell) bool { return v.field == Mark && v.value == Deleted && k.contests(v) }) &&
+		r.any(func(v cell) bool { return v.field != Mark && !v.undone })
+	return where(r.active(), func(v cell) bool {
+		return (k.live || k.stamped || !v.undone) && (!buried || v.field != Mark || v.value != withdrawn || k.contests(v))
+	})
 }
 
 // spares returns the values that are idle behind a rival.
@@ -157,6 +164,14 @@ func (s states) scope(fields ...string) (origins []*Commit) {
 }
 
 func (s states) undo() Undoing {
+	u := s.decide()
+	if u.Edit.Op == Restore {
+		u.Edit = s.keepRows(u.Edit)
+	}
+	return u
+}
+
+func (s states) decide() Undoing {
 	changed, since := disagreeing(s.before, s.after), s.writtenSince()
 	isSince := func(field string) bool { return slices.Contains(since, field) }
 	untouched := where(changed, func(field string) bool { return !isSince(field) })
@@ -167,6 +182,10 @@ func (s states) undo() Undoing {
 	case doubled != nil:
 		s.before, s.whole[0], s.pin = s.now, s.whole[2], false
 		return Undoing{Edit: s.restoring(doubled, nil), Left: doubled}
+	case since == nil && s.onlyHid() && isBlank(s.before):
+		u.Edit = s.undone(changed, Deleted, s.pin)
+	case since == nil && s.onlyHid():
+		u.Edit = s.undone(changed, withdrawn, false)
 	case row.Op != "":
 		u.Edit = row
 	case since == nil && isBlank(s.before):
@@ -200,8 +219,8 @@ func (r Record) unhidden() Record {
 
 // isDoubled reports whether the target is a revert, and a concurrent one has restored a field too.
 func (s states) isDoubled(field string) bool {
-	live := s.whole[2].live()
-	restored := Record(where(s.whole[2].active().cellsOf(field), func(v cell) bool { return v.restored && (live || !v.undone) }))
+	live, stamped := s.whole[2].live(), s.whole[2].survey().stamped
+	restored := Record(where(s.whole[2].held().cellsOf(field), func(v cell) bool { return v.restored && (live && !stamped || !v.undone) }))
 	return restored.any(func(v cell) bool { return v.by.Original == s.origin }) && restored.any(func(v cell) bool {
 		return v.by.Original != s.origin && !s.whole[1].any(func(o cell) bool { return o.by.Original == v.by.Original })
 	})
@@ -220,7 +239,7 @@ func (s states) deletion() Edit {
 	marks := Record(where(s.before, func(cell) bool { return isBlank(s.before) }))
 	for i, v := range marks {
 		if marks[i].pinned = v.pinned || s.pin; s.whole[0].any(func(o cell) bool { return o.undone && o.origin == v.origin }) {
-			mark.pinned, marks[i].value = mark.pinned || v.pinned, withdrawn
+			mark.pinned, marks[i] = mark.pinned || v.pinned, s.undoingAgain(marks[i])
 		}
 	}
 	if !marks.any(func(v cell) bool { return v.value == Deleted }) {
@@ -250,18 +269,15 @@ func (s states) undoRow(changed []string) Edit {
 		}
 		return s.deletion()
 	}
-	e, mark := newRestore(), cell{field: Mark, value: withdrawn, origin: s.added(stamp)[0].origin}
+	e := s.undone(changed, withdrawn, false)
 	if !exists(s.before) && !isDeleted {
-		mark.value, mark.pinned = Deleted, s.pin
+		e = s.undone(changed, Deleted, s.pin)
 	}
-	e.restore(mark)
 	for _, v := range s.before.cellsOf(Mark).lackedBy(s.now) {
 		if !isDeleted && v.value != Live && s.whole[0].any(func(o cell) bool { return o.undone && o.origin == v.origin }) {
-			v.value = withdrawn
-			e.restore(again(v, false, nil))
+			e.restore(again(s.undoingAgain(v), false, nil))
 		}
 	}
-	e.Scope, e.Undoes = s.scope(changed...), true
 	return e
 }
 
@@ -278,14 +294,6 @@ func again(v cell, pin bool, left []string) cell {
 
 // restoring brings back the marks and some fields.
 func (s states) restoring(fields, since []string) Edit {
-	if slices.Contains(fields, stamp) && exists(s.before) && !s.before.cellsOf(stamp).any(func(v cell) bool { return !v.undone }) {
-		for _, v := range s.whole[2] { // an undone row goes whole, or it would pass for an edit of the one that counts
-			isRow := s.whole[2].cellsOf(stamp).any(func(o cell) bool { return o.undone && o.origin == v.origin })
-			if v.undone && isRow && isField(v.field) && !slices.Contains(since, v.field) {
-				fields = distinct(fields, []string{v.field})
-			}
-		}
-	}
 	e, isNamed := newRestore(fields...), func(v cell) bool { return slices.Contains(fields, v.field) }
 	for _, v := range where(s.before, func(v cell) bool { return v.field == Mark || isNamed(v) }) {
 		e.restore(again(v, s.pin, since))
@@ -294,7 +302,10 @@ func (s states) restoring(fields, since []string) Edit {
 	for _, row := range e.restored[stamp] { // another member may have undone it while the target had replaced it
 		takesBack := func(v cell) bool { return v.field == Mark && v.value != Live && v.origin == row.origin }
 		if !s.whole[1].any(takesBack) {
-			e.restore(where(s.whole[2], takesBack)...)
+			for _, v := range where(s.whole[2], takesBack) {
+				v.rows = nil
+				e.restore(v)
+			}
 		}
 	}
 	e.restore(where(s.whole[0].spares(), isNamed)...)

@@ -127,6 +127,26 @@ func (w *world) readScopes(f *folder, tip history.Tip, c model.Commit) {
 	}))
 }
 
+// readRows gives a commit's patches their rows, which they must have named unless their parent may have been collected.
+func (w *world) readRows(f *folder, tip history.Tip, c model.Commit) {
+	Must(f.Core().DB.ReadCommit(offline, tip, func(real record.Edit) error {
+		id, got := string(real.ID), real.Scope().Rows
+		e := c.Edits[id]
+		if real.Op != record.Patch || c.Old || w.collected && !got.Any() {
+			return nil
+		}
+		var want record.Rows
+		e.Rows = w.Root(c.Past)[id].RowsOf(e)
+		for _, row := range e.Rows {
+			want = want.With(record.RowNameOf(record.Dot{Time: row.Dot.Time, Writer: record.Writer([]byte(row.Dot.Writer)), Seq: row.Dot.Seq}))
+		}
+		if c.Edits[id] = e; got != want {
+			return fmt.Errorf("the patch of %s names the rows %x, and the model %x", id, got.List(), want.List())
+		}
+		return nil
+	}))
+}
+
 // opsOf reads what a command chose to write.
 func (w *world) opsOf(f *folder, root string) map[string]model.Op {
 	names := map[record.Op]model.Op{

@@ -180,6 +180,7 @@ func (w *world) newCommit(f *folder, root string, c model.Commit) *model.Commit 
 	c.Member, c.Past = f.Member, cmp.Or(c.Past, f.Head)
 	c.Dot = modelDot(record.Dot{Time: w.began.UnixMilli() + w.clock.Load(), Writer: tip.Writer, Seq: tip.Seq})
 	w.readScopes(f, tip, c)
+	w.readRows(f, tip, c)
 	added := w.note(tip, c)
 	if len(w.steps) > 0 {
 		w.labels[cmp.Or(parseStep(w.steps[len(w.steps)-1]).label, fmt.Sprint("step", len(w.steps)))] = added

@@ -99,7 +99,7 @@ func (w *walk) plan(s Step) (e edit, ok bool) {
 		}
 	case UndoAtSea:
 		stands := func(o source) bool { return o.origin == only(s.Target) && o.isRow() && o.mark == live && o.hiders == 0 }
-		return withdrawal(e, self, s.Target), w.History[s.Target].Verb == Import && slices.ContainsFunc(now.state, stands)
+		return withdrawal(e, self, only(s.Target)), w.History[s.Target].Verb == Import && slices.ContainsFunc(now.state, stands)
 	case Undo:
 		return w.undo(e, own, s.Target)
 	}
@@ -123,8 +123,8 @@ func (h History) RowAlone(past Set) (row Set) {
 	return 0
 }
 
-func withdrawal(e edit, self Set, target int) edit {
-	e.scope, e.undoes, e.writes = only(target), true, []source{{by: self, origin: only(target), mark: withdrawn}}
+func withdrawal(e edit, self, row Set) edit {
+	e.scope, e.undoes, e.writes = row, true, []source{{by: self, origin: row, mark: withdrawn}}
 	return e
 }
 
@@ -160,14 +160,19 @@ func (w *walk) undo(e edit, own source, target int) (_ edit, ok bool) {
 	if now.View != after.View || before.View == after.View || w.isDoubled(target, now) {
 		return e, false
 	}
-	onlyHid := w.History[target].Imports() && after.hasAllOf(before.state)
+	rows, added := after.Values[Stamp]&^before.Values[Stamp], Set(0)
+	onlyHid := before.Live && rows != 0 && before.marks[0]&^after.marks[0]|before.marks[1]&^after.marks[1] == 0
+	for f := range cells {
+		added, onlyHid = added|after.Values[f]&^before.Values[f], onlyHid && before.Values[f]&^after.Values[f] == 0
+	}
+	onlyHid = onlyHid || w.History[target].Imports() && after.hasAllOf(before.state)
 	switch blank := !before.Live && before.Values == [cells]Set{}; {
 	case onlyHid:
-		if e = withdrawal(e, own.by, target); blank {
+		if e = withdrawal(e, own.by, rows&-rows); blank {
 			e.writes[0].mark = deleted
 		}
-		e.scope |= now.holders(only(target)) // those of later undos
-		if before.Live && e.scope != only(target) {
+		holders := now.holders(rows&-rows, now.Rows()&^rows) // those of later undos
+		if e.scope = added | holders; before.Live && holders != 0 {
 			e.writes = append(e.writes, now.marksOutside(e.scope, own, before.Rows())...)
 		}
 	case blank:
@@ -226,11 +231,14 @@ func restoring(e edit, own source, before, after, now *root) edit {
 		if s.mark > live {
 			e.writes = append(e.writes, source{by: own.by, origin: s.origin, mark: s.mark})
 		}
-		if s.by, s.mark, s.cells = own.by, 0, s.cells&e.cells; before.revived&s.origin != 0 && e.cells&(1<<Stamp) != 0 {
+		if s.by, s.mark, s.names = own.by, 0, s.names&^s.origin; s.isRow() && e.cells&(1<<Stamp) == 0 {
+			s.names = 0
+		}
+		if s.cells, s.undone = s.cells&e.cells, s.undone && u.standing == 0; before.revived&s.origin != 0 && e.cells&(1<<Stamp) != 0 {
 			s.names |= s.origin
 		} else if redone&s.origin != 0 {
 			if s.names |= s.origin; s.isRow() {
-				s.names |= now.undoers()
+				s.names |= now.undoers() | now.answered(s.origin)
 			}
 		}
 		if s.cells != 0 {
@@ -269,7 +277,7 @@ func shelve(e edit, self Set, now, before state) edit {
 	}
 	for i, s := range e.writes {
 		if s.isRow() {
-			e.writes[i].names |= gone
+			e.writes[i].names |= gone &^ s.origin
 		}
 	}
 	if before = slices.Clone(before); !slices.ContainsFunc(e.writes, source.isRow) {
@@ -290,7 +298,7 @@ func shelve(e edit, self Set, now, before state) edit {
 	return e
 }
 
-// idle returns the origins of the undone values, of which none counts, and of the bare live marks that name no row that does.
+// idle returns the origins of the undone values, of which none counts, and of the bare live marks that it can do without.
 func (st state) idle() (idle Set) {
 	u, active := st.survey(), Set(0)
 	for _, s := range st {
@@ -300,11 +308,15 @@ func (st state) idle() (idle Set) {
 			idle |= s.origin
 		}
 	}
-	idle &^= active
+	spare, isAlive := Set(0), false
 	for _, s := range st {
-		if s.mark == live && s.cells == 0 && s.names&(u.counting|u.answering) == 0 {
-			idle |= s.origin
+		holds := s.isRow() || s.names&(u.counting|u.answering) != 0
+		if isAlive = isAlive || s.mark == live && holds; s.mark == live && s.cells == 0 && !holds {
+			spare |= s.origin
 		}
+	}
+	if idle &^= active; isAlive {
+		idle |= spare
 	}
 	return idle
 }
@@ -319,10 +331,10 @@ func (st state) lacks(s source) bool {
 	return s.cells != 0
 }
 
-// holders returns the origins of the bare live marks that name a row.
-func (st state) holders(row Set) (set Set) {
+// holders returns the origins of the bare live marks that name a row, and none of some others.
+func (st state) holders(row, others Set) (set Set) {
 	for _, s := range st {
-		if s.mark == live && s.cells == 0 && s.names&row != 0 {
+		if s.mark == live && s.cells == 0 && s.names&row != 0 && s.names&others == 0 {
 			set |= s.origin
 		}
 	}
@@ -344,6 +356,16 @@ func (st state) hasAllOf(other state) bool {
 		left := u.active(s)
 		return (left.cells != 0 || left.mark != 0) && !slices.ContainsFunc(st, func(o source) bool { return o.by == s.by && o.origin == s.origin })
 	})
+}
+
+// answered returns what the rows with an origin answer for.
+func (st state) answered(origin Set) (names Set) {
+	for _, s := range st {
+		if s.isRow() && s.origin == origin {
+			names |= s.names
+		}
+	}
+	return names
 }
 
 func (st state) hasMark(origin Set) bool {

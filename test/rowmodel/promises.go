@@ -174,7 +174,7 @@ func (w *walk) staysCorrected(n int, end View) error {
 			continue
 		}
 		was, left := w.before(o.Target), w.after(o.Target)
-		if isRedo := !left.Live && left.Values[Stamp]&back == 0; w.History[o.Target].patches() || !isRedo && back&^was.revived != 0 {
+		if isRedo := !left.Live && left.Values[Stamp] == 0; w.History[o.Target].patches() || !isRedo && back&^was.revived != 0 {
 			return nil
 		}
 	}

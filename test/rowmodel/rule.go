@@ -72,6 +72,9 @@ func (e *edit) apply(dst, old state) state {
 		case e.removes&s.origin != 0:
 			continue
 		case e.scope&s.origin != 0:
+			if s.isRow() && e.cells&(1<<Stamp) != 0 { // only a stamp answers for others
+				s.names &= s.origin
+			}
 			if s.cells, s.undone = s.cells&^e.cells, s.undone || e.undoes; s.mark == live || !e.keeps {
 				s.mark = 0
 			}

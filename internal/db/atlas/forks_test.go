@@ -109,6 +109,7 @@ func (s *saga) newCommit(r sagaRun, i int) sagaCommit {
 			change = ballast()
 		}
 		change.Original, change.Exact, change.Stays = r.header(i, c.time).Original, r.lineage.Exact, r.lineage.Stays
+		change.Hides = r.lineage.Hides
 		c.edits[Pick(s.rng, s.ids)] = change
 	}
 	return c
@@ -127,7 +128,7 @@ func ballast() model.Change {
 }
 
 func (r sagaRun) header(i int, time int64) (h history.Header) {
-	if h.Exact, h.Stays = r.lineage.Exact, r.lineage.Stays; r.lineage.Headed {
+	if h.Exact, h.Stays, h.Hides = r.lineage.Exact, r.lineage.Stays, r.lineage.Hides; r.lineage.Headed {
 		h.Kind = history.Edit
 	}
 	if r.lineage.OriginFirst > 0 {
@@ -145,6 +146,7 @@ func (s *saga) start() (r sagaRun, line commitSet) {
 		r.lineage.OriginWriter, r.lineage.OriginFirst = original.Writer, original.Seq
 	}
 	r.lineage.Exact, r.lineage.Stays = r.lineage.Headed && s.rng.IntN(4) > 0, r.lineage.OriginFirst > 0 && s.rng.IntN(4) > 0
+	r.lineage.Hides = r.lineage.Exact && s.rng.IntN(3) > 0
 	for _, n := range s.rng.Perm(len(s.commits)) {
 		c := s.commits[n]
 		switch own := c.Writer == r.run.Writer(); {

@@ -106,9 +106,10 @@ func (s *story) commit(p *Peer, on replica) replica {
 	}
 	tip := p.OwnWriter().Tip
 	dot := record.Dot{Time: p.Clock.Load(), Writer: tip.Writer, Seq: tip.Seq}
+	logged := Must(p.ReadCommit(ctx, tip, nil))
 	Must(p.ReadCommit(ctx, tip, func(e record.Edit) error { // a line gets a scope if its record's base is not aboard
 		c := edits[string(e.ID)]
-		c.Dot, c.Exact, c.Scope = dot, true, e.Scope()
+		c.Dot, c.Exact, c.Hides, c.Scope = dot, true, logged.Hides, e.Scope()
 		edits[string(e.ID)] = c
 		return nil
 	}))

@@ -215,6 +215,9 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 	if r.past.restsOnOld {
 		r.noteOldFinds(state, shares, shown)
 	}
+	if !r.live {
+		shares, _ = state.SharesBesideRow(r.past.replaces) // it has just been decoded
+	}
 	rs.noteReplaced(r, shares)
 	for _, s := range shares {
 		rs.noteShare(ctx, r, s)

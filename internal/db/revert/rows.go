@@ -15,6 +15,9 @@ func (u undoing) keepRows(r *record.Restoration) {
 	if slices.ContainsFunc(r.Shares, func(s record.Share) bool { return s.Mark == record.MarkLive }) {
 		r.Scope.Rows = u.rowsLeft(r)
 	}
+	if u.before.live() && !u.after.live() && u.now.live() && u.now.hasUndone {
+		r.Besides = u.redoneInPlace(r)
+	}
 	if !r.Stamps && len(u.now.idle) == 0 && !u.before.hasUndone {
 		return
 	}
@@ -51,11 +54,22 @@ func (u undoing) rowsLeft(r *record.Restoration) record.Rows {
 	return rows
 }
 
+// redoneInPlace returns the rows that an edit has kept alive, written again, if the revert takes away all that had undone them.
+func (u undoing) redoneInPlace(r *record.Restoration) []record.Share {
+	next := u.now.after(r)
+	if slices.ContainsFunc(next.cellsOf(markField), func(c cell) bool { return !c.isLiveMark() }) {
+		return nil
+	}
+	return next.stored.Kept(u.now.stored.Undoers())
+}
+
 // markRewritten has the undone rows that come back yield to their edits. One that is redone answers for the undos that it ends.
 func (u undoing) markRewritten(r *record.Restoration) {
-	redone, revived := map[record.Dot]bool{}, map[record.Dot]bool{}
+	redone, revived, answered := map[record.Dot]bool{}, map[record.Dot]bool{}, map[record.Dot]record.Rows{}
 	for _, s := range u.now.idle {
-		redone[s.Origin] = redone[s.Origin] || s.Stamp != 0 && !u.now.hasRow(s.Origin)
+		if s.Stamp != 0 && !u.now.hasRow(s.Origin) {
+			redone[s.Origin], answered[s.Origin] = true, answered[s.Origin].With(s.Rows.List()...)
+		}
 	}
 	for _, s := range r.Shares {
 		revived[s.Origin] = revived[s.Origin] || s.Stamp != 0 && s.Undone
@@ -65,7 +79,8 @@ func (u undoing) markRewritten(r *record.Restoration) {
 			r.Shares[i].Source = s.Yielding()
 		}
 		if s.Stamp != 0 && !s.Undone && redone[s.Origin] {
-			r.Shares[i].Rows = r.Shares[i].Rows.With(u.now.stored.Undoers()...)
+			earlier := answered[s.Origin]
+			r.Shares[i].Rows = r.Shares[i].Rows.With(u.now.stored.Undoers()...).With(earlier.List()...)
 		}
 	}
 }
@@ -77,10 +92,15 @@ func (u undoing) spareIdle(r *record.Restoration) {
 		idle[s.Origin] = true
 	}
 	for _, s := range u.now.shares {
-		idle[s.Origin] = idle[s.Origin] || u.holdsIdleRow(s)
+		idle[s.Origin] = idle[s.Origin] || u.holdsIdleRow(s, r)
 	}
 	for _, s := range slices.Concat(u.now.shares, u.now.spares, r.Shares) {
 		if hasValues(s) {
+			delete(idle, s.Origin)
+		}
+	}
+	for _, s := range r.Shares {
+		if s.Mark == record.MarkDeleted && r.Stamps && u.before.live() { // beside its idle row it would be in no conflict
 			delete(idle, s.Origin)
 		}
 	}
@@ -104,11 +124,13 @@ func (u undoing) spareIdle(r *record.Restoration) {
 	}
 }
 
-// holdsIdleRow reports whether a share is a bare live mark that the record can do without, and that names only undone rows.
-func (u undoing) holdsIdleRow(mark record.Share) bool {
+// holdsIdleRow reports whether a share is a bare live mark that the record can do without, and that names only rows which are
+// undone, or which come back.
+func (u undoing) holdsIdleRow(mark record.Share, r *record.Restoration) bool {
 	isLive := func(s record.Share) bool { return s.Mark == record.MarkLive }
-	isNamed := func(s record.Share) bool { return s.Undone && mark.Rows.Has(s.Origin) }
-	return isLive(mark) && !hasValues(mark) && !u.now.holdsRow(mark) && slices.ContainsFunc(slices.Concat(u.now.idle, u.before.idle), isNamed) &&
+	isNamed := func(s record.Share) bool { return hasValues(s) && mark.Rows.Has(s.Origin) }
+	isIt := func(s record.Share) bool { return s.Dot == mark.Dot }
+	return isLive(mark) && !hasValues(mark) && !slices.ContainsFunc(u.before.shares, isIt) && !u.now.holdsRow(mark) && slices.ContainsFunc(slices.Concat(u.now.idle, u.before.idle, r.Shares), isNamed) &&
 		slices.ContainsFunc(u.now.shares, func(s record.Share) bool { return isLive(s) && (s.Stamp != 0 || u.now.holdsRow(s)) })
 }
 
@@ -122,7 +144,8 @@ func (u undoing) bequeath(r *record.Restoration) (heirless []record.Share) {
 		hasHeir := false
 		for i, s := range r.Shares {
 			if s.Stamp != 0 {
-				r.Shares[i].Rows = s.Rows.With(record.RowNameOf(row.Origin)).With(row.Rows.List()...)
+				earlier := row.Rows.Without(s.Origin)
+				r.Shares[i].Rows = s.Rows.With(record.RowNameOf(row.Origin)).With(earlier.List()...)
 				hasHeir = hasHeir || r.Shares[i].Rows.Has(row.Origin)
 			}
 		}

@@ -254,6 +254,7 @@ func (s Merger) checkCrowded(t *testing.T, shares []record.Share) {
 // randomRun stores a few commits with headers, which may be copies.
 func (s Merger) randomRun(g *model.Generator, writer byte, time int64, parent history.Root) history.Part {
 	first := history.Commit{Time: time, Header: history.Header{Kind: history.Edit, Exact: g.Rand.IntN(4) > 0}}
+	first.Hides = first.Exact && g.Rand.IntN(3) > 0
 	if g.Rand.IntN(4) == 0 {
 		first.Original = g.Origins[g.Rand.IntN(len(g.Origins))]
 		first.Time, first.Stays = first.Original.Time, g.Rand.IntN(4) > 0

@@ -235,7 +235,8 @@ func (r *replacers) leave(s record.Share) record.Share {
 		return slices.ContainsFunc(list, func(by replacer) bool { return r.sight.Saw(by.part, by.seq, dot) })
 	}
 	if some(r.puts) || !s.Pinned && (some(r.byWriter[s.Origin.Writer]) || some(r.byOrigin[s.Origin])) {
-		s.Mark, s.Stamp = record.Unmarked, 0
+		s.Source = s.Unstamp()
+		s.Mark = record.Unmarked
 		return s.Only(func(record.Name) bool { return false })
 	}
 	if some(r.oldImports) {
@@ -263,7 +264,7 @@ func (r *replacers) leave(s record.Share) record.Share {
 		}
 	}
 	if s.Named = s.Named && !some(r.unnamed); some(r.ofStamps) {
-		s.Stamp = 0
+		s.Source = s.Unstamp()
 	}
 	for part, seqs := range r.hiding { // a part's origins have one writer, and ascend
 		if i := sort.Search(len(seqs), func(i int) bool { return r.sight.Saw(part, seqs[i], dot) }); i < len(seqs) {

@@ -88,7 +88,7 @@ func (s Share) Like(kin Share) Share {
 		s.Source = s.Displace()
 	}
 	if kin.Stamp == 0 {
-		s.Stamp = 0
+		s.Source = s.Unstamp()
 	}
 	s.Hiders, s.Omits, s.Undone = s.Hiders.Union(kin.Hiders), s.Omits && kin.Omits, s.Undone || kin.Undone
 	s.Source = s.Answer(kin.Answered)

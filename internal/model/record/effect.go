@@ -89,7 +89,7 @@ func (f *Effect) on(s *Source) loss {
 			*s = s.Displace()
 		}
 		if s.Undone = s.Undone || f.Undoes; f.Stamps {
-			s.Stamp = 0
+			*s = s.Unstamp()
 		}
 		s.Named = s.Named && !f.NamesNoRow()
 		*s = s.Answer(f.replacedOf(s.Origin))

@@ -29,7 +29,7 @@ type idleness struct {
 
 // mayIdle reports whether a source, or some of it or of another, may count for nothing.
 func (s *Source) mayIdle() bool {
-	return s.Undone || s.Behind != Dot{} || s.Part > 0 && s.Rows.Any() && (s.Stamp != 0 || s.Yields())
+	return s.Undone || s.Behind != Dot{} || s.Part > 0 && s.Rows.Any() && (s.Stamp != 0 || s.Mark > MarkLive && s.Mark.Stands() || s.Yields())
 }
 
 // Idle reports whether a source counts for nothing. An undone row counts only if no row stands, and an edit names it.
@@ -196,7 +196,7 @@ func (d *idleness) findEdited(pass func(func(Share))) {
 func (st *Stamps) findStamps(pass func(func(Share))) {
 	pass(func(s Share) {
 		if s.Stamp != 0 && !st.Idle(&s.Source) {
-			s.Answered = overlay(s.Answered, st.yielded(&s.Source))
+			s.Source = s.Answer(st.yielded(&s.Source))
 			st.add(&s.Source)
 		}
 	})
@@ -260,41 +260,3 @@ func (t table) active() table {
 	return left
 }
 
-// Undoers returns the names of the commits that first wrote the record's marks that aren't live.
-func (s State) Undoers() (names []RowName) {
-	s.Sources(func(src Source) {
-		if src.Mark.Stands() && src.Mark != MarkLive {
-			names = append(names, src.Undoer())
-		}
-	})
-	return names
-}
-
-// Keeping returns the edit that keeps a record which is an undone row and edits of it. It writes the row again, so
-// that it counts from then on, whatever else comes. For any other record ok is false, and a patch of no field will do.
-func (s State) Keeping(id []byte) (_ Edit, ok bool) {
-	if !s.HasConflict() {
-		return Edit{}, false
-	}
-	shares, _ := s.ActiveShares() // a crowded record can't be written again
-	r := Restoration{Shares: []Share{{Source: Source{Mark: MarkLive}}}, Scope: Scope{Rows: s.Rows()}}
-	isRow := map[Dot]bool{}
-	for _, share := range shares {
-		isRow[share.Origin] = isRow[share.Origin] || share.Stamp != 0
-	}
-	for _, share := range shares {
-		// The values that go with a row count once that does.
-		if !share.Undone || share.Stamp == 0 && (share.Rows.Any() || isRow[share.Origin]) {
-			continue
-		}
-		if share.Undone, share.Behind = false, (Dot{}); share.Stamp != 0 {
-			share.Rows = share.Yielding().Rows.With(s.Undoers()...)
-		}
-		r.Besides = append(r.Besides, share)
-	}
-	if len(r.Besides) == 0 {
-		return Edit{}, false
-	}
-	e, err := r.WithCredits().Edit(id)
-	return e, err == nil
-}

@@ -32,7 +32,7 @@ func findRivals(pass func(func(Share))) rivals {
 		}
 	})
 	pass(func(s Share) {
-		if _, isRival := r.stands[s.Origin]; isRival && !s.mayIdle() && s.makesStand(r.undone[s.Origin]) {
+		if _, isRival := r.stands[s.Origin]; isRival && !s.Undone && s.Behind == (Dot{}) && s.makesStand(r.undone[s.Origin]) {
 			r.stands[s.Origin] = true
 		}
 	})

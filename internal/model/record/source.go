@@ -1,6 +1,9 @@
 package record
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // A Source is what one commit still holds of a record, less its fields. A Restore makes several.
 type Source struct {
@@ -109,14 +112,33 @@ func (s Source) Hide(by Dot, onlyHides bool) Source {
 	return s
 }
 
+// Unstamp returns s without its stamp, and so without what that answered for.
+func (s Source) Unstamp() Source {
+	if s.Stamp != 0 && s.Yields() {
+		s.Rows = Rows{RowNameOf(s.Origin)}
+	} else if s.Stamp != 0 {
+		s.Rows = Rows{}
+	}
+	s.Stamp = 0
+	return s
+}
+
 // clear removes the mark and the stamp.
-func (s *Source) clear() { s.Mark, s.Stamp = Unmarked, 0 }
+func (s *Source) clear() {
+	if s.Mark = Unmarked; s.Stamp != 0 {
+		*s = s.Unstamp()
+	}
+}
 
 // common merges what two roots hold of one source: what neither has removed, hidden as far as in either.
 func (s Source) common(o *Source) Source {
 	unmarked := s.Mark == Unmarked || o.Mark == Unmarked
 	if s.Mark = max(s.Mark, o.Mark); unmarked {
 		s = s.Unmark()
+	}
+	// Rows go with the stamp. Otherwise these differ only if a root is made up, and even then the order must not matter.
+	if cmp.Or(cmp.Compare(o.Stamp, s.Stamp), slices.Compare(o.Rows[:], s.Rows[:]), o.Behind.Compare(s.Behind)) < 0 {
+		s.Rows, s.Behind = o.Rows, o.Behind
 	}
 	s.Stamp, s.Pinned, s.Hiders = min(s.Stamp, o.Stamp), s.Pinned || o.Pinned, s.Hiders.Union(o.Hiders)
 	s.Omits, s.Undone, s.Lost = s.Omits && o.Omits, s.Undone || o.Undone, s.Lost.union(o.Lost)

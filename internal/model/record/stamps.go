@@ -59,7 +59,7 @@ func (st *Stamps) displaces(mark Mark, hiders Hiders) bool {
 
 // Deletes reports whether s is in conflict with a live mark. An undone row that counts is so itself, if its mark is gone.
 func (st *Stamps) Deletes(s *Source) bool {
-	return st.contests(s) || st.uncontested && s.Undone && s.Stamp != 0 && !st.Idle(s)
+	return st.contests(s) || st.uncontested && s.Undone && s.Stamp != 0 && st.holds(s)
 }
 
 // contests reports whether the mark of s is in conflict with a live one. A withdrawn mark is so in two cases. If the record

@@ -10,7 +10,6 @@ import (
 	. "tidewater"
 	"tidewater/internal/db/atlas"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 var aboard = atlas.Offline(Patient)
@@ -84,27 +83,25 @@ func TestPending_OfADeletedRowThatLivesOn(t *testing.T) {
 	}
 }
 
-func TestKnownBugAQueryMisreadsAnUndoneRowUnderADeletedOne(t *testing.T) {
+func TestQueryAtSea_IsAsAfterTheSyncOverAnEditOfAnUndoneRow(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "one root has", func(t *testing.T) {
-		f := NewFleet(t, 1, 4)
-		f.Load(400)
-		station := desk{f.Stations[0].Peer, t}
-		put := station.on("", PutA(`"scientificName":"Zeus faber"`))
-		station.undo(put)
-		station.on(put, SetA(`"x":1`))
-		f.Stations[0].MustSync()
-		boat := f.Join("boat")
-		boat.MustSync()
-		f.CutOff(true)
-		trip{TestPeer: boat}.imports(DocA(`"y":1`))
-		boat.MustCommit(SetA(`"y":2`))
-		boat.MustCommit(deleteA)
-		f.CutOff(false)
-		pending := Must(boat.Ask(Patient, itsSpecies))
-		boat.MustSync()
-		if settled := Must(boat.Ask(Patient, itsSpecies)); !slices.Equal(pending, settled) {
-			t.Errorf("one root has %v, and then %v", pending, settled)
-		}
-	})
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	station := desk{f.Stations[0].Peer, t}
+	put := station.on("", PutA(`"scientificName":"Zeus faber"`))
+	station.undo(put)
+	station.on(put, SetA(`"x":1`))
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	boat.MustSync()
+	f.CutOff(true)
+	trip{TestPeer: boat}.imports(DocA(`"y":1`))
+	boat.MustCommit(SetA(`"y":2`))
+	boat.MustCommit(deleteA)
+	f.CutOff(false)
+	pending := Must(boat.Ask(Patient, itsSpecies))
+	boat.MustSync()
+	if settled := Must(boat.Ask(Patient, itsSpecies)); !slices.Equal(pending, settled) || len(settled) != 1 {
+		t.Errorf("one root has %v, and then %v", pending, settled)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"tidewater/internal/model/record"
 )
@@ -35,6 +36,8 @@ type Cell struct {
 	Undone          bool
 	Behind          record.Dot
 	By              record.Dot // of a value that is behind: its commit or, if that is a copy that stays, the original
+	Rows            record.Rows
+	Named           bool // of a stamp
 	// Answered is nil, but for a stamp that omits.
 	Answered map[string]bool
 }
@@ -53,6 +56,7 @@ type Change struct {
 	Scope  record.Scope    // of a patch, a delete or a restore
 	// Sources are what a restore writes. Each is either one mark, or cells that differ only in their values.
 	Sources []map[string]Cell
+	Besides int // how many of the last of those it doesn't name
 }
 
 // fate returns what c leaves of a value that it has seen.
@@ -76,11 +80,12 @@ func (c Change) fate(field string, v Cell) (_ Cell, stays bool) {
 		return v, c.Exact && hasValues && v.Value != "false"
 	case c.Op != record.Import:
 		v.Undone, v.Flagged = v.Undone || c.Scope.Undoes, v.Flagged || c.Scope.Hides
+		v.Named = v.Named && (c.Op == record.Delete || c.Scope.Undoes || c.Scope.Rows.Any())
 		return v.answer(maps.Keys(c.Values)), c.Op != record.Put && !isMark && !named
 	case !v.Pinned && (slices.Contains(c.Listed, v.Origin.Writer) || c.Old && v.Origin.Writer == by.Writer):
 		return v, false
 	case isMark:
-		return v, v.Value == "true" || v.Value == "false" && !c.Old
+		return v, v.Value == "true" || v.Value == "false" && !c.Old || c.Hides
 	case c.Old:
 		v.Flagged = true
 	default:
@@ -112,7 +117,10 @@ func (c Change) written() Cells {
 	for i, source := range c.Sources {
 		for field, v := range source {
 			if field == record.DeletedField && v.Value == "false" {
-				v.Origin, v.Pinned = c.Origin(), true
+				v.Origin, v.Pinned, v.Rows = c.Origin(), true, c.Scope.Rows
+			}
+			if _, inRow := source[StampField]; inRow && field != StampField { // only the stamp answers for others
+				v.Rows = record.Rows{}.With(slices.DeleteFunc(v.Rows.List(), func(n record.RowName) bool { return n != record.RowNameOf(v.Origin) })...)
 			}
 			if v.Behind != (record.Dot{}) && c.Stays {
 				v.By = c.Origin()
@@ -137,9 +145,9 @@ func (c Change) written() Cells {
 		}
 	}
 	for field, value := range values {
-		v := Cell{Origin: origin, Value: value}
+		v := Cell{Origin: origin, Value: value, Rows: c.Scope.Rows}
 		if field == StampField && c.Exact {
-			v.Answered = map[string]bool{}
+			v.Answered, v.Named = map[string]bool{}, c.Hides && c.Op == record.Import
 		}
 		cells[Place{Field: field, Dot: c.Dot}] = v
 	}
@@ -196,7 +204,7 @@ func Outcomes(commits map[int]map[string]Change, saw func(later, earlier int) bo
 func CellsOf(shares []record.Share) Cells {
 	cells := Cells{}
 	for _, s := range shares {
-		v := Cell{Origin: s.Origin, Pinned: s.Pinned, Behind: s.Behind}
+		v := Cell{Origin: s.Origin, Pinned: s.Pinned, Behind: s.Behind, Rows: s.Rows}
 		if s.Behind != (record.Dot{}) {
 			v.By = s.Kin().Commit
 		}
@@ -208,8 +216,9 @@ func CellsOf(shares []record.Share) Cells {
 			v.Hiders = maps.Collect(s.Hiders.All())
 		}
 		for it := record.Iterate(s.Fields); it.Next(); {
-			v.Value = string(it.Value.AppendJSON(nil))
-			cells[Place{it.Name.String(), s.Dot, s.Part}] = v
+			field := v
+			field.Value, field.Rows = string(it.Value.AppendJSON(nil)), s.Unstamp().Rows
+			cells[Place{it.Name.String(), s.Dot, s.Part}] = field
 		}
 		if s.Omits {
 			v.Answered = map[string]bool{}
@@ -217,7 +226,7 @@ func CellsOf(shares []record.Share) Cells {
 		for it := record.Iterate(s.Answered); it.Next(); {
 			v.Answered[it.Name.String()] = true
 		}
-		if v.Value = s.Stamp.String(); s.Stamp != 0 {
+		if v.Value, v.Named = s.Stamp.String(), s.Named; s.Stamp != 0 {
 			cells[Place{StampField, s.Dot, s.Part}] = v
 		}
 	}
@@ -293,11 +302,7 @@ func (r Cells) Conflicts() map[string][]string {
 	for field, cells := range r.byField() {
 		var values []string
 		for _, v := range cells {
-			if v.Value != Withdrawn {
-				values = append(values, v.Value)
-			} else if !r.written() || r.hasRow(v.Origin) {
-				values = append(values, "true")
-			}
+			values = append(values, strings.Replace(v.Value, Withdrawn, "true", 1))
 		}
 		shows := slices.ContainsFunc(cells, func(v Cell) bool { return !r.displaced(v) })
 		if !shows || field != record.DeletedField && r.omitted(field, cells) {

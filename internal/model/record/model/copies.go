@@ -46,6 +46,7 @@ func (r Cells) makeLike(c, copied Change) {
 		if v.Flagged, v.Undone = v.Flagged || like.Flagged, v.Undone || like.Undone; like.Answered == nil {
 			v.Answered = nil
 		}
+		v.Named = v.Named && like.Named
 		for w, seq := range like.Hiders {
 			v = v.hide(record.Dot{Writer: w, Seq: seq})
 		}

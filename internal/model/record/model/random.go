@@ -24,6 +24,7 @@ func (g *Generator) Change(old bool) Change {
 		ops = append(ops, record.Restore, record.Restore, record.Withdraw, record.Seen)
 	}
 	c := Change{Commit: record.Commit{Old: old, Exact: !old && g.Rand.IntN(4) > 0}, Op: pick(g, ops...)}
+	c.Hides = c.Exact && g.Rand.IntN(3) > 0
 	switch c.Op {
 	case record.Put, record.Patch:
 		c.Values = g.row(c.Op == record.Patch)
@@ -50,8 +51,19 @@ func (g *Generator) Change(old bool) Change {
 			}
 		}
 		c.Scope.Undoes = !old && c.Op != record.Patch && g.Rand.IntN(3) == 0
+		if !old && c.Op != record.Delete {
+			c.Scope.Rows = g.rows()
+		}
 	}
 	return c
+}
+
+// rows draws up to two names, mostly of recent origins.
+func (g *Generator) rows() (rows record.Rows) {
+	for range g.Rand.IntN(3) {
+		rows = rows.With(record.RowNameOf(pick(g, g.Origins[max(len(g.Origins)-6, 0):]...)))
+	}
+	return rows
 }
 
 func (g *Generator) row(nulls bool) map[string]string {
@@ -70,25 +82,41 @@ func (g *Generator) restore(c *Change) {
 		c.Values[StampField] = ""
 	}
 	for range g.Rand.IntN(4) {
-		row, source, v := g.row(true), map[string]Cell{}, g.cell()
-		if g.Rand.IntN(3) == 0 {
-			row[StampField] = pick(g, "put", "import")
-		}
-		omitting, answered := pick(g, "put", "import"), g.row(false)
-		for field, value := range row {
-			if v.Value, v.Answered = value, nil; field == StampField && row[field] == omitting {
-				v.Answered = map[string]bool{}
+		if source := g.source(); len(source) > 0 {
+			for field := range source {
+				c.Values[field] = ""
 			}
-			source[field], c.Values[field] = v.answer(maps.Keys(answered)), ""
-		}
-		if len(source) > 0 {
 			c.Sources = append(c.Sources, source)
 		}
 	}
 	for _, value := range pick(g, []string{"false"}, []string{"true"}, []string{Withdrawn}, []string{"true", "false"}, []string{"false", Withdrawn}) {
 		mark := Cell{Origin: pick(g, g.Origins...), Value: value, Pinned: g.Rand.IntN(3) == 0, Behind: g.behind()}
+		if value == Withdrawn {
+			mark.Rows = g.rows()
+		}
 		c.Sources = slices.Insert(c.Sources, g.Rand.IntN(len(c.Sources)+1), map[string]Cell{record.DeletedField: mark})
 	}
+	for g.Rand.IntN(3) == 0 {
+		if source := g.source(); len(source) > 0 {
+			c.Sources, c.Besides = append(c.Sources, source), c.Besides+1
+		}
+	}
+}
+
+func (g *Generator) source() map[string]Cell {
+	row, source, v := g.row(true), map[string]Cell{}, g.cell()
+	if g.Rand.IntN(3) == 0 {
+		row[StampField] = pick(g, "put", "import")
+	}
+	omitting, answered := pick(g, "put", "import"), g.row(false)
+	for _, field := range slices.Sorted(maps.Keys(row)) {
+		if v.Value, v.Answered = row[field], nil; field == StampField && row[field] == omitting {
+			v.Answered = map[string]bool{}
+		}
+		v.Named = field == StampField && row[field] == "import" && g.Rand.IntN(2) == 0
+		source[field] = v.answer(maps.Keys(answered))
+	}
+	return source
 }
 
 func (g *Generator) behind() record.Dot {
@@ -97,7 +125,9 @@ func (g *Generator) behind() record.Dot {
 
 func (g *Generator) cell() Cell {
 	v := Cell{Origin: pick(g, g.Origins...), Flagged: g.Rand.IntN(5) == 0, Pinned: g.Rand.IntN(3) == 0}
-	v.Undone, v.Behind = g.Rand.IntN(6) == 0, g.behind()
+	if v.Undone, v.Behind, v.Rows = g.Rand.IntN(6) == 0, g.behind(), g.rows(); g.Rand.IntN(4) == 0 {
+		v.Rows = v.Rows.With(record.RowNameOf(v.Origin))
+	}
 	for range g.Rand.IntN(3) {
 		by := pick(g, g.Origins...)
 		v.Hiders = clone(v.Hiders)
@@ -125,6 +155,8 @@ func (c Change) Edit(id string) (record.Edit, error) {
 		for _, source := range c.Sources {
 			r.Shares = append(r.Shares, shareOf(source))
 		}
+		named := len(r.Shares) - c.Besides
+		r.Shares, r.Besides = r.Shares[:named], r.Shares[named:]
 		return r.Edit([]byte(id))
 	}
 	e, err := Edit{c.Op, c.Values, c.Listed}.Edit(id)
@@ -138,7 +170,7 @@ func shareOf(source map[string]Cell) (s record.Share) {
 	byName := func(a, b string) int { return record.NameOf(a).Compare(record.NameOf(b)) }
 	for _, field := range slices.SortedFunc(maps.Keys(source), byName) {
 		v := source[field]
-		if s.Origin, s.Pinned, s.Undone, s.Behind = v.Origin, v.Pinned, v.Undone, v.Behind; v.Flagged {
+		if s.Origin, s.Pinned, s.Undone, s.Behind, s.Rows = v.Origin, v.Pinned, v.Undone, v.Behind, v.Rows; v.Flagged {
 			s.Mark = record.MarkDisplaced
 		}
 		for w, seq := range v.Hiders {
@@ -149,7 +181,7 @@ func shareOf(source map[string]Cell) (s record.Share) {
 			s.Mark = map[string]record.Mark{"false": record.MarkLive, "true": record.MarkDeleted, Withdrawn: record.MarkWithdrawn}[v.Value]
 		case StampField:
 			s.Stamp = map[string]record.Op{"put": record.Put, "import": record.Import}[v.Value]
-			s.Omits = v.Answered != nil
+			s.Omits, s.Named = v.Answered != nil, v.Named
 			for name := range v.Answered {
 				s.Source = s.Answer(record.AppendField(nil, record.NameOf(name), record.Text{}))
 			}
