@@ -243,7 +243,7 @@ Each group has its worst first.
 | `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | [Fixed](bugs/query-misses-record-under-deleted-row.md) | `TestDeletedRow_LeavesWhatLiesUnderIt`, `TestCorrectedRow_DeletedInAKeptArea` |
 | `r-makes-numbers-of-codes` | An untouched export that has been through R turns station `12E` into `12`, and `2i` into `0+2i` | fixes | [Fixed](bugs/r-makes-numbers-of-codes.md) | `TestUpdateColumn/codes_in_R` |
 | `recent-offers-fill-memory` | The small calls that pass a large epoch take any amount of the sequencer's memory | leads | [Fixed](bugs/recent-offers-fill-memory.md) | `TestRebase_keepsOnlySoManyBytesOfRows` |
-| `redo-or-keep-conflicts-with-corrections` | Redoing an import, or `resolve _deleted=false`, conflicts with every correction made meanwhile | fixes | [Open](bugs/redo-or-keep-conflicts-with-corrections.md) | `TestKnownBugARedoneRowConflictsWithACorrectionMadeMeanwhile` |
+| `redo-or-keep-conflicts-with-corrections` | Redoing an import, or `resolve _deleted=false`, conflicts with every correction made meanwhile | fixes | [Fixed](bugs/redo-or-keep-conflicts-with-corrections.md) | `TestRedo_LeavesACorrectionThatWasMadeMeanwhile` |
 | `refused-tag-moves-all-the-same` | A `tag NAME ROOT` that is refused has moved the tag all the same, and the root that it held is collected | operations | [Fixed](bugs/refused-tag-moves-all-the-same.md) | `TestTag_is_not_moved/to_a_collected_root`, `test/e2e/tags` |
 | `renamed-edited-column-becomes-new-field` | If most cells of a column whose heading a program has changed are edited, they go to a new field and the old values stay | fixes | [Fixed](bugs/renamed-edited-column-becomes-new-field.md) | `TestARenamedColumnThatIsEditedThroughout` |
 | `repair-gives-up-sent-commit-after-restore` | After a restore in place, `repair` gives up a commit that has left, without `--give-up`, and a deleted record comes back | operations | [Fixed](bugs/repair-gives-up-sent-commit-after-restore.md) | `TestRestore_overABoatTakesNoCommitForUnsent`, `test/e2e/restore` |
@@ -387,8 +387,8 @@ Each group has its worst first.
 | `undoing-a-put-and-its-delete-revives-a-record` | Undoing a put and then its delete revives a record that had been deleted before both | the oracle | [Fixed](bugs/undoing-a-put-and-its-delete-revives-a-record.md) | `test/oracle` |
 | `repair-reorders-around-a-lost-commit` | A repair lost the order of the commits on either side of a second lost one | the oracle | [Fixed](bugs/repair-reorders-around-a-lost-commit.md) | `TestSequences` |
 | `undone-delete-wakes-an-undone-row` | Undoing a delete brings back the values of an undone row | the oracle | [Fixed](bugs/undone-delete-wakes-an-undone-row.md) | `TestRevert_OfADeleteWakesNoOtherUndoneRow` |
-| `undone-put-contests-a-redone-row` | An undone put leaves a `_deleted` conflict in a row that was redone meanwhile | the oracle | [Open](bugs/undone-put-contests-a-redone-row.md) | `TestKnownBugAnUndonePutContestsARowThatWasRedoneMeanwhile` |
-| `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Open](bugs/undone-rows-are-misjudged.md) | `TestKnownBugUndoneRowsAreMisjudged` |
+| `undone-put-contests-a-redone-row` | An undone put leaves a `_deleted` conflict in a row that was redone meanwhile | the oracle | [Fixed](bugs/undone-put-contests-a-redone-row.md) | The history `undone_put_beside_a_redo` |
+| `undone-rows-are-misjudged` | An undone row is misjudged beside an old record, or another undone row | the oracle | [Fixed](bugs/undone-rows-are-misjudged.md) | The sequences that start `row_undone_at_sea` |
 | `ask-skips-a-rescued-revert` | A rescued revert deleted many records of others without asking | edits | [Fixed](bugs/ask-skips-a-rescued-revert.md) | `TestRescue_AsksBeforeARevertDeletesOthersRecords` |
 | `sync-after-failed-count-omits-a-conflict` | After a sync that couldn't count, the next left out a conflict of the meantime | edits | [Fixed](bugs/sync-after-failed-count-omits-a-conflict.md) | `TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime` |
 | `rescue-refuses-a-message-not-in-utf8` | A long message that is not UTF-8 makes a rescue's file unusable | edits | [Fixed](bugs/rescue-refuses-a-message-not-in-utf8.md) | `TestRescue_OfALongMessageThatIsNotUTF8` |

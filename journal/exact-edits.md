@@ -74,6 +74,7 @@ Users pay in conflicts: a put or a corrected row now conflicts with a field that
 - An edit that saw *only an original* is concurrent with its copy, and a lost commit that has no copy is with all later copies. Both are listed conflicts.
   To end the first, every removed source of every record would have to be kept.
 - [A redone row conflicts with corrections](bugs/redo-or-keep-conflicts-with-corrections.md), and [an edit may revive a later row than it saw](bugs/second-undo-leaves-a-silent-stump.md).
+  [Names of rows](rows-that-hide.md) have ended both.
 - A value that counts as its rival is undone is idle again if the last undone source of that rival is removed. Only a random state has shown that (`TestRandomEdits`, seed 639).
 
 ## How it is checked

@@ -48,10 +48,10 @@ so roots converge. The random tests of `record`, `settle` and `atlas` now draw b
 - A query takes an undone row to leave the base as it showed. That can be wrong, until the sync, if the base's record under that id has no value at all, or is itself an edit of an undone row.
   In the second case the row's own patches count with that other row. Having the delete of a patched row displace it was built, and mends that. It was dropped: a colleague's
   edit of such a row, which is far likelier, would be left without the row's fields. A patch would have to name its row, which no stored source can.
-  A second attempt wrote that delete as a restore, which gives the patched values the row's origin and stamp, so that they lie idle with it. It mends `TestKnownBugAQueryMisreadsAnUndoneRowUnderADeletedOne`,
+  A second attempt wrote that delete as a restore, which gives the patched values the row's origin and stamp, so that they lie idle with it. It mends the bug,
   and passes the usual seeds of `test/oracle` and `test/editcheck`. But a colleague's edit has not seen the values that are written again. A boat imports `x=1 y=1`, patches `y=2`, swaps and deletes the row,
   while the other patches `x=3 y=3`. Both fields were then in conflict with the values that had been corrected. That is likelier than the bug, so this was dropped too.
-  Nor can the query alone mend it at sea: a patch of the position would carry the unseen record into a kept area.
+  Nor can the query alone mend it at sea: a patch of the position would carry the unseen record into a kept area. [A patch now names its row](rows-that-hide.md).
 
 ## Tests that were changed
 `test/editcheck` now lets a patch or delete of a corrected row replace its own author's values, and a delete also those that were in the record when its author last edited that.

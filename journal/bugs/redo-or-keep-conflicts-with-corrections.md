@@ -16,4 +16,6 @@
 | It is written again as well, but displaced or behind a rival | A displaced value is still in conflict. One behind a rival would have to wake when another row comes, but it goes only by an origin that it names, and that row's is not known |
 | The first revert doesn't leave the source undone | [Its values show in another member's record](undone-rows-show-in-anothers-records.md) |
 
-**Test.** `TestKnownBugARedoneRowConflictsWithACorrectionMadeMeanwhile`.
+**Test.** `TestRedo_LeavesACorrectionThatWasMadeMeanwhile`.
+
+**Since then** it has been fixed, by a change of format: [an edit names its row](../rows-that-hide.md).

@@ -8,4 +8,4 @@
 
 **Fix.** Over a record that is only marks, a revert removes the fields and restores the mark. At sea a withdraw can't know that: the undone row then shows, with a `_deleted` conflict.
 
-**Test.** The sequence `undoing_an_import_over_an_old_record_with_no_fields`. `TestKnownBugUndoneRowsAreMisjudged` has what is left.
+**Test.** The sequence `undoing_an_import_over_an_old_record_with_no_fields`. What was left ended when [edits came to name their rows](../rows-that-hide.md).

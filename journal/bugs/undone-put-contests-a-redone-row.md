@@ -16,4 +16,6 @@
 In that last story the row is restored by a member who never saw its undoing, so the conflict is true. Its state has the same sources as this bug's, but for their dots: the row, a live mark, the withdrawn mark
 and the undone put. The put's revert has seen the same commits in both, so nothing that it writes can tell them apart. A redo would have to record which undoing it answers, which takes a change of format.
 
-**Test.** `TestKnownBugAnUndonePutContestsARowThatWasRedoneMeanwhile`.
+**Test.** The history `undone_put_beside_a_redo`.
+
+**Since then** it has been fixed, by a change of format: [an edit names its row](../rows-that-hide.md).

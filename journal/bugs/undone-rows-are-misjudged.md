@@ -24,4 +24,6 @@ Existing commits must keep their roots, which rules out reading these states in 
 | Such a revert waits for port | A boat can't know what lies under its row, so no import could be undone at sea |
 | A new kind of import leaves its hider on a bare mark, and hides a withdrawn one in place of removing it | It should mend both. It is a third generation of the merge rule, for crowded records and copies too, for outcomes that lose nothing |
 
-**Test.** `TestKnownBugUndoneRowsAreMisjudged`
+**Test.** The sequences that start `row_undone_at_sea`
+
+**Since then** it has been fixed, by a change of format: [an edit names its row](../rows-that-hide.md).

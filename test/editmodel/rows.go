@@ -197,10 +197,14 @@ func (s states) undone(changed []string, value string, pinned bool) Edit {
 	e.restore(cell{field: Mark, value: value, origin: row, pinned: pinned})
 	own, others := with(s.scope(changed...), row), where(s.whole[2].rowsShown(), func(o *Commit) bool { return o != row })
 	e.Scope, e.Undoes = own, true
+	k := s.whole[2].survey()
+	isIts := func(name *Commit) bool {
+		return k.answersFor(where(k.counting, func(v cell) bool { return v.origin == row }), name)
+	}
 	staysLive, replaced := false, false
 	for _, v := range where(s.whole[2].held(), func(v cell) bool { return v.isLiveMark() && v.origin != row }) {
-		isAlone := !exists(s.before) && others == nil || v.names(row) && !slices.ContainsFunc(others, v.names)
-		if slices.Contains(own, v.origin) || isAlone && s.whole[2].isBare(v) && (v.names(row) || v.rows == nil) {
+		holdsIt := slices.ContainsFunc(v.rows, isIts) || v.rows == nil && !exists(s.before) && others == nil
+		if slices.Contains(own, v.origin) || holdsIt && s.whole[2].isBare(v) && !slices.ContainsFunc(others, v.names) {
 			e.Scope, replaced = with(e.Scope, v.origin), true
 		} else {
 			staysLive = true

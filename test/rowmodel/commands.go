@@ -165,13 +165,13 @@ func (w *walk) undo(e edit, own source, target int) (_ edit, ok bool) {
 	for f := range cells {
 		added, onlyHid = added|after.Values[f]&^before.Values[f], onlyHid && before.Values[f]&^after.Values[f] == 0
 	}
-	onlyHid = onlyHid || w.History[target].Imports() && after.hasAllOf(before.state)
+	onlyHid = onlyHid || w.History[target].Imports() && len(before.state) > 0 && after.hasAllOf(before.state)
 	switch blank := !before.Live && before.Values == [cells]Set{}; {
 	case onlyHid:
 		if e = withdrawal(e, own.by, rows&-rows); blank {
 			e.writes[0].mark = deleted
 		}
-		holders := now.holders(rows&-rows, now.Rows()&^rows) // those of later undos
+		holders := now.holders(rows&-rows|now.answered(rows&-rows)&^now.survey().rows, now.Rows()&^rows) // those of later undos
 		if e.scope = added | holders; before.Live && holders != 0 {
 			e.writes = append(e.writes, now.marksOutside(e.scope, own, before.Rows())...)
 		}

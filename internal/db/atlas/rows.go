@@ -80,9 +80,10 @@ func (v *view) rowOf(steps []settle.Step) (row record.State) {
 // judgeRow takes all of a document's steps, which import a row and may end it. known is false if the base could make
 // it show anything.
 func (v *view) judgeRow(steps []settle.Step, replaces bool) (_ deletion, known bool) {
-	covering := map[record.Dot]bool{}
+	covering, named := map[record.Dot]bool{}, map[record.Dot]bool{}
 	for i, s := range steps {
 		covering[s.Origin()] = covering[s.Origin()] || s.Edit.Op == record.Import && v.holdsBase(&steps[i])
+		named[s.Origin()] = s.Hides
 	}
 	row := v.rowOf(steps)
 	shares, _ := row.Shares()
@@ -93,6 +94,8 @@ func (v *view) judgeRow(steps []settle.Step, replaces bool) (_ deletion, known b
 			return notDeleted, false
 		}
 		hidden = hidden || s.Stamp == record.Import && !s.Undone && covering[s.Origin]
+		// A row that has lost its name, to an edit that has none, might count with what lies under it.
+		undone = undone && (s.Stamp == 0 || s.Named || !named[s.Origin])
 		undone = undone && (s.Undone || len(s.Fields) == 0) && (s.Stamp == 0 || s.Undone && covering[s.Origin])
 	}
 	switch {

@@ -222,15 +222,14 @@ func (u undoing) uncovering(changed names) *record.Restoration {
 func (u undoing) undone(changed names, mark record.Source) *record.Restoration {
 	mark.Origin = u.added(stampField)[0].origin
 	own := u.scope(changed, []record.Dot{mark.Origin})
+	row, others := u.now.answeredBy(mark.Origin), u.now.stored.Rows().Without(mark.Origin)
 	var holders []record.Dot
 	staysLive := false
 	for _, s := range u.now.shares {
-		others := u.now.stored.Rows().Without(mark.Origin)
-		isAlone := !u.before.live() && !others.Any() || s.Rows.Has(mark.Origin) && !slices.ContainsFunc(others.List(), s.Rows.Names)
+		holdsIt := slices.ContainsFunc(s.Rows.List(), row.Names) || !s.Rows.Any() && !u.before.live() && !others.Any()
 		switch {
-		case s.Mark != record.MarkLive:
-		case own.Has(s.Origin) && s.Origin == mark.Origin:
-		case own.Has(s.Origin), isAlone && !hasValues(s) && (s.Rows.Has(mark.Origin) || !s.Rows.Any()):
+		case s.Mark != record.MarkLive, s.Origin == mark.Origin:
+		case own.Has(s.Origin), holdsIt && !hasValues(s) && !slices.ContainsFunc(others.List(), s.Rows.Names):
 			holders = append(holders, s.Origin)
 		default:
 			staysLive = true
@@ -246,6 +245,22 @@ func (u undoing) undone(changed names, mark record.Source) *record.Restoration {
 // hasRow reports whether a stamp with an origin counts.
 func (s state) hasRow(origin record.Dot) bool {
 	return slices.ContainsFunc(s.cellsOf(stampField), func(c cell) bool { return c.origin == origin })
+}
+
+// answeredBy returns the name of a row, and those that it has of rows which are gone.
+func (s state) answeredBy(origin record.Dot) record.Rows {
+	var names record.Rows
+	for _, row := range s.shares {
+		if row.Stamp != 0 && row.Origin == origin {
+			names = names.With(row.Rows.List()...)
+		}
+	}
+	for _, row := range slices.Concat(s.shares, s.idle, s.spares) {
+		if row.Stamp != 0 {
+			names = names.Without(row.Origin)
+		}
+	}
+	return record.Rows{record.RowNameOf(origin)}.With(names.List()...)
 }
 
 // holdsRow reports whether a live mark names a row that counts.

@@ -259,4 +259,3 @@ func (t table) active() table {
 	}
 	return left
 }
-

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 
 	. "tidewater"
@@ -103,5 +104,28 @@ func TestQueryAtSea_IsAsAfterTheSyncOverAnEditOfAnUndoneRow(t *testing.T) {
 	boat.MustSync()
 	if settled := Must(boat.Ask(Patient, itsSpecies)); !slices.Equal(pending, settled) || len(settled) != 1 {
 		t.Errorf("one root has %v, and then %v", pending, settled)
+	}
+}
+
+func TestImport_CountsTheRowsOfAnUndoneImportAsNew(t *testing.T) {
+	for name, atSea := range map[string]bool{"undone_at_sea": true, "undone_in_port": false} {
+		t.Run(name, func(t *testing.T) {
+			v, rows := sail(t, nil), []string{westerly("new1", 1), westerly("new2", 1)}
+			v.fleet.CutOff(atSea)
+			v.undoes(map[bool]context.Context{true: aboard, false: Patient}[atSea], v.imports(rows...), 2, "[]")
+			v.fleet.CutOff(false)
+			v.MustSync()
+			other := v.fleet.Join("boat")
+			other.MustSync()
+			for _, p := range []*TestPeer{v.TestPeer, other} {
+				r, err := p.Import(Patient, strings.NewReader(strings.Join(rows, "\n")), ImportOptions{DryRun: p != other})
+				if want := (ImportCounts{New: 2}); err != nil || *r.ImportCounts != want {
+					t.Fatalf("the import reports %+v: %v", r.ImportCounts, err)
+				}
+			}
+			if r := Must(other.Get(Patient, "new1", "")); r.Conflicted {
+				t.Errorf("the new record is in conflict")
+			}
+		})
 	}
 }
