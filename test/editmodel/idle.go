@@ -168,7 +168,8 @@ func (r Record) rowsShown() (rows []*Commit) {
 func (r Record) RowsOf(e Edit) []*Commit {
 	return where(r.rowsShown(), func(row *Commit) bool {
 		spares := e.Spared[row] != nil || e.Scope != nil && !slices.Contains(e.Scope, row)
-		return !spares || r.active().cellsOf(stamp).any(func(s cell) bool { return s.origin == row && !s.yields() })
+		stamps := Record(where(r.active().cellsOf(stamp), func(s cell) bool { return s.origin == row }))
+		return !spares || stamps == nil || stamps.any(func(s cell) bool { return !s.yields() })
 	})
 }
 

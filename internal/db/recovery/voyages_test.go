@@ -34,7 +34,7 @@ func sightWithout(boat *Peer, lost history.Info) map[string]string {
 					states[string(e.ID)] = Must(boat.Get(ctx, base, string(e.ID)))
 				}
 				past := history.NewPast(ctx, boat.Reader(), c.Parent)
-				states[string(e.ID)], err = record.Apply(nil, states[string(e.ID)], e, record.Commit{Dot: d, Original: c.Original, Exact: true}, past.Has)
+				states[string(e.ID)], err = record.Apply(nil, states[string(e.ID)], e, record.Commit{Dot: d, Original: c.Original, Exact: true, Hides: c.Hides}, past.Has)
 			}
 			return err
 		}))

@@ -172,7 +172,7 @@ func (u undoing) shelve(r *record.Restoration, rows []record.Share) {
 		stands[name] = stands[name] || hasValues(s) && !s.Undone && s.Behind == record.Dot{} && (s.Stamp != 0 || !isRow[s.Origin])
 	}
 	for _, s := range slices.Concat(earlier, rows) {
-		names := append(s.Rows.List(), record.RowNameOf(s.Origin))
+		names := append([]record.RowName{record.RowNameOf(s.Origin)}, s.Rows.List()...)
 		if !s.Undone || slices.ContainsFunc(names, func(n record.RowName) bool { return stands[n] }) || !isLacked(s, next) {
 			continue
 		}

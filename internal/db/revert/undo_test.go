@@ -85,6 +85,9 @@ func (p *person) writer(imports bool) record.Writer {
 
 func (p *person) commit(parent uint64, e record.Edit) int {
 	n := len(p.commits)
+	if err := e.Validate(); e.Op != 0 && err != nil {
+		p.t.Errorf("commit %d: %v%v", n, err, p.world)
+	}
 	dot := record.Dot{Time: int64(n + 1), Writer: p.writer(e.Op == record.Import), Seq: uint64(n + 1)}
 	exact := !p.old && !p.inexact
 	p.commits = append(p.commits, played{record.Commit{Dot: dot, Old: p.old, Exact: exact, Hides: exact && !p.unnamed}, e, parent, p})

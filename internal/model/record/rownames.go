@@ -30,7 +30,7 @@ type Rows [MaxRows]RowName
 // List returns the names.
 func (r *Rows) List() []RowName {
 	if n := slices.Index(r[:], 0); n >= 0 {
-		return r[:n]
+		return r[:n:n]
 	}
 	return r[:]
 }
