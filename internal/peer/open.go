@@ -101,12 +101,12 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	cfg := atlas.Config{
 		Store: p.Store, Space: space, Bits: self.SegmentBits(), Now: o.Now,
 		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
-		HadHead:        !isNew,
-		Online:         p.Online,
-		AbsentFrom:     blame.AbsentFrom,
-		ReplayJournal:  recovery.ReplayJournal,
-		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.Exchange, h) },
-		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
+		HadHead:       !isNew,
+		Online:        p.Online,
+		AbsentFrom:    blame.AbsentFrom,
+		ReplayJournal: recovery.ReplayJournal,
+		HasSeal:       p.Exchange.Seals.Holds,
+		Authorize:     func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	cfg.Revoked = func(m member.Member) bool { return p.Rosters.Roster().Revoked(m) }
 	cfg.Retired = p.hasRetired
@@ -132,6 +132,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if p.DB, err = atlas.Open(p.Ctx, cfg); err != nil {
 		return nil, err
 	}
+	p.Exchange.Seals.Summaries = p.DB.Ancestry().Summaries
 	if p.stamp.Foreign && !p.IsStation() {
 		importer.NoteRestored(p.Store)
 	}
@@ -139,7 +140,10 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.renewStamp()
 	}
 	p.Importer = importer.New(p.DB)
-	if len(p.Store.Lost()) > 0 { // the head may have gone back to before some commits
+	if err := p.DB.TakeInStrays(atlas.Offline(p.Ctx)); err != nil { // sync and repair try again, and fail
+		p.Log.Warn("this folder may lack some of its saved commits", "error", err)
+	}
+	if len(p.Store.Lost()) > 0 || p.DB.HasUnlistedSpares() { // the head may have gone back to before some commits
 		if err := p.DB.UseSpares(p.Ctx, false); err != nil {
 			p.Log.Warn("the spares of pending commits could not be used; run repair", "error", err)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
@@ -24,7 +25,7 @@ const lossEndedKey = "station/loss-ended"
 
 // A forgottenRoot is one that a caller has, and its station doesn't.
 type forgottenRoot struct {
-	Root history.Named // with its attestation
+	Root history.Named // with its seal
 	// ByAll says that every station has denied knowing it.
 	ByAll bool
 }
@@ -41,7 +42,7 @@ func (s *Station) noteLossEnded(at int64) {
 	}
 }
 
-// reportIfForgotten tells the witnesses of a caller's base that is unknown here, if a station has signed for it.
+// reportIfForgotten tells the witnesses of a caller's base that is unknown here, if it has a seal.
 func (s *Station) reportIfForgotten(ctx context.Context, root chunk.Hash) {
 	ctx, cancel := context.WithTimeout(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), 4*peers.FetchTimeout(s.x))
 	defer cancel()
@@ -50,22 +51,22 @@ func (s *Station) reportIfForgotten(ctx context.Context, root chunk.Hash) {
 	}
 	byAll := s.custody.NoOtherKnows(ctx, root) // first, as the call may make the same root again
 	claims, _ := s.x.Locate(ctx, root.String())
-	if i := slices.IndexFunc(claims, func(c history.Named) bool { return c.Hash == root && c.Hearsay && len(c.Attestation) > 0 }); i >= 0 {
+	if i := slices.IndexFunc(claims, func(c history.Named) bool { return c.Hash == root && c.Hearsay && len(c.Seal) > 0 }); i >= 0 {
 		peers.AskEach[forgottenRoot, bool](ctx, s.x, s.roster().Witnesses(), forgottenMethod, forgottenRoot{claims[i], byAll})
 	}
 }
 
-// serveForgotten has a witness withhold fresh roots if a root's own signer has forgotten it. A signer that has
+// serveForgotten has a witness withhold fresh roots if one of a root's own signers has forgotten it. A signer that has
 // not rebooted with the others catches up again.
 func (s *Station) serveForgotten(_ context.Context, from member.Member, f forgottenRoot) (bool, error) {
-	signer := s.x.Attester(f.Root)
-	ended := s.lossEnded()
-	if signer.IsZero() || ended != 0 && (f.Root.Time <= ended || f.Root.Time > time.Now().Unix()) {
+	sealed, ended := seal.Decode(f.Root.Seal), s.lossEnded()
+	signers := sealed.Terms.Leads[:]
+	if sealed.Terms.Root != f.Root.Hash || !sealed.IsSigned() || ended != 0 && (f.Root.Time <= ended || f.Root.Time > time.Now().Unix()) {
 		return false, nil
 	}
-	// The call may have made the same root again by now. One whose signer has retired may have gone with that station.
-	own := signer == s.self && (from.ID == s.self || s.isUnknownRoot(f.Root.Hash))
-	denied := own || f.ByAll && slices.Contains(s.roster().Succession(), signer)
+	// The call may have made the same root again by now. One whose signers have retired may have gone with those stations.
+	own := slices.Contains(signers, s.self) && (from.ID == s.self || s.isUnknownRoot(f.Root.Hash))
+	denied := own || f.ByAll && slices.ContainsFunc(s.roster().Succession(), func(id member.ID) bool { return slices.Contains(signers, id) })
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) (actions []quorum.Action) {
 		if denied {
 			actions = m.AllForgot()

@@ -10,7 +10,6 @@ const reasons = new Map([
   ['_out_of_reach', 'Not aboard'],
   ['_carried', 'Carried for another member'],
   ['_rescued', 'the rescued edits stand too'],
-  ['_splits_event', 'other records of its event have moved or joined it since'],
   ['_undone', 'undone before'],
 ]);
 
@@ -46,7 +45,7 @@ export class Undo {
 
 const undoneBefore = listed => listed?.every(({ fields }) => fields?.includes('_undone'));
 
-function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: waiting = 0 }) {
+function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: waiting = 0, unjudged = [] }) {
   const written = left > waiting && !undoneBefore(listed);
   return [
     edits
@@ -58,5 +57,6 @@ function describe({ edits, left_alone: listed, left_alone_count: left, out_of_re
     waiting &&
       `${count(waiting, 'record')} can't be undone at sea. Press the same Undo again when a station is in reach.`,
     left > (listed?.length ?? 0) && `The first ${count(listed.length, 'record')} are listed.`,
+    ...unjudged.map(({ message }) => inPageTerms(message)),
   ].filter(Boolean);
 }

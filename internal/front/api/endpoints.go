@@ -96,8 +96,20 @@ func (r *reply) describePage(page tidewater.QueryResult) {
 	if page.OtherDatums > 0 {
 		r.header.Set("Tidewater-Other-Datums", strconv.FormatInt(page.OtherDatums, 10))
 	}
+	r.tellDoubts(page)
+}
+
+func (r *reply) tellDoubts(page tidewater.QueryResult) {
 	if page.Unclassified {
 		r.header.Set("Tidewater-Unclassified", "true")
+	}
+	r.tellUnjudged(page.Unjudged)
+}
+
+// tellUnjudged sets the header, for answers whose bodies have no place for that.
+func (r *reply) tellUnjudged(notes []tidewater.Unjudged) {
+	for _, n := range notes {
+		r.header.Add("Tidewater-Unjudged", fmt.Sprintf("%s=%d", n.Kind, n.Count))
 	}
 }
 
@@ -115,15 +127,20 @@ func mediaType(f dwc.Format) string {
 	}[f]
 }
 
+// pageHead returns the members of a page of records, but for those.
+func pageHead(page tidewater.QueryResult) any {
+	return struct {
+		Root         string               `json:"root"`
+		Count        int64                `json:"count"`
+		Next         string               `json:"next,omitempty"`
+		Stale        *tidewater.Stale     `json:"stale,omitempty"`
+		Unclassified bool                 `json:"unclassified,omitempty"`
+		Unjudged     []tidewater.Unjudged `json:"unjudged,omitempty"`
+	}{page.Root, page.Records, page.Next, page.Stale, page.Unclassified, page.Unjudged}
+}
+
 func writeRecords(out *reply, a *dwc.Answer) error {
-	head := struct {
-		Root         string           `json:"root"`
-		Count        int64            `json:"count"`
-		Next         string           `json:"next,omitempty"`
-		Stale        *tidewater.Stale `json:"stale,omitempty"`
-		Unclassified bool             `json:"unclassified,omitempty"`
-	}{a.Root, a.Records, a.Next, a.Stale, a.Unclassified}
-	return out.object("application/json", head, "records", func() error {
+	return out.object("application/json", pageHead(a.QueryResult), "records", func() error {
 		_, err := io.WriteString(out, "[")
 		separator := "\n"
 		err = cmp.Or(err, a.Each(func(record string) error {
@@ -160,6 +177,9 @@ func (s *server) checklist(out *reply, r *http.Request) error {
 	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
 	if c.Stale != nil {
 		answer["stale"] = c.Stale
+	}
+	if len(c.Unjudged) > 0 {
+		answer["unjudged"] = c.Unjudged
 	}
 	if c.Unclassified {
 		answer["unclassified"] = true

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 )
@@ -28,6 +29,13 @@ type Up struct {
 	Holds     []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
 	Replay    *Replay      `cbor:"11,keyasint,omitempty"`
 	Upload    *Upload      `cbor:"12,keyasint,omitempty"`
+	Deposal   *Deposal     `cbor:"30,keyasint,omitempty"` // to any station
+}
+
+// A Deposal says that a station has kept a call waiting for too long, and should rank last for a while.
+type Deposal struct {
+	Station member.ID
+	Left    time.Duration
 }
 
 // Routine reports whether the message may wait for the next pulse.
@@ -137,7 +145,7 @@ type Heartbeat struct {
 	Sequencer member.ID `cbor:",omitzero"`
 	// Firm says that most stations follow that sequencer, and that it is not handing back the lead.
 	Firm bool `cbor:",omitempty"`
-	// Unfit says that the sender can't write to its disk or is benched, and so leads only if no other station can.
+	// Unfit says that the sender can't write to its disk, is benched or is deposed, and so leads only if no other station can.
 	Unfit bool `cbor:",omitempty"`
 	// Term changes when the sender has forgotten, or may have lost, the hello and the offers that it was sent.
 	Term uint64
@@ -175,9 +183,9 @@ type Returned struct {
 // An Answer is a root that was put to the vote after the sequencer had taken
 // the calls' offers. Their station must check that it holds all that they need.
 type Answer struct {
-	Root     history.Root
-	Ancestry history.AncestrySummary
-	Fresh    bool
+	Root  history.Root
+	Seal  seal.Seal `cbor:",omitzero"`
+	Fresh bool
 	// Spreading says that the root is new, and its nodes are on their way to every station.
 	Spreading bool
 	Calls     []Settled
@@ -196,6 +204,8 @@ type Settled struct {
 	Conflicts []settle.Conflicts `cbor:",omitempty"`
 	// Counted says that Conflicts has those of the epoch that brought in all the call's commits, and of every later one up to the root.
 	Counted bool `cbor:",omitempty"`
+	// Freshness proves to the caller that the root is fresh, if it is.
+	Freshness seal.Freshness `cbor:",omitzero"`
 }
 
 // PassedOver is a station that gets no work, although it follows the sequencer.
