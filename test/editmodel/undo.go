@@ -18,7 +18,7 @@ func (r Record) counting() Record {
 		all[i].undone = all[i].undone && !stamped
 	}
 	for _, field := range where(all.fields(), isField) {
-		for _, origin := range active.omitters(field) {
+		for _, origin := range where(active.omitters(field), r.cellsOf(stamp).hasOrigin) {
 			all = append(all, cell{field: field, origin: origin, flagged: true})
 		}
 	}

@@ -131,6 +131,10 @@ const maxOmitters = 16
 func (s *state) findRemovals() {
 	var omissions []cell
 	var origins []record.Dot
+	idle := map[record.Dot]bool{} // under a tombstone, the stamps have those too
+	for _, row := range s.idle {
+		idle[row.Origin] = idle[row.Origin] || row.Stamp != 0 && !s.hasRow(row.Origin)
+	}
 	kept := s.cells[:0]
 	for rest := (state{cells: s.cells}); len(rest.cells) > 0; {
 		name := rest.cells[0].field
@@ -142,7 +146,7 @@ func (s *state) findRemovals() {
 			kept, origins = append(kept, c), append(origins, c.origin)
 		}
 		for _, origin := range s.stamps.Omitters(name, origins, maxOmitters) {
-			if isField(name) {
+			if isField(name) && !idle[origin] {
 				omissions = append(omissions, cell{field: name, displaced: true, origin: origin, removal: true})
 			}
 		}
