@@ -34,8 +34,7 @@ func EffectOf(c Commit, e Edit) Effect {
 	case Put:
 		f.Fields = e.Fields
 	case Patch, Delete:
-		f.Fields, data = cutData(e.Fields)
-		f.Scope = readScope(data)
+		f.Fields, f.Scope = cutScope(e.Fields)
 	case Import:
 		f.Fields, f.Listed = CutReplaced(e.Fields)
 	case Restore:

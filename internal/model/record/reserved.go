@@ -53,7 +53,7 @@ func cutReserved(list []byte) (plain []byte, value Text) {
 }
 
 // Bytes go into the reserved field as base64, as the columns of a block hold no zeros.
-var dataEncoding = base64.RawStdEncoding
+var dataEncoding, strictData = base64.RawStdEncoding, base64.RawStdEncoding.Strict()
 
 func withData(list, data []byte) []byte {
 	if len(data) == 0 {
@@ -65,9 +65,13 @@ func withData(list, data []byte) []byte {
 // cutData undoes withData. Malformed data counts as none.
 func cutData(list []byte) (plain, data []byte) {
 	plain, value := cutReserved(list)
+	return plain, decodeData(value)
+}
+
+func decodeData(value Text) []byte {
 	data, err := dataEncoding.AppendDecode(nil, value.Bytes)
 	if err != nil {
-		return plain, nil
+		return nil
 	}
-	return plain, data
+	return data
 }

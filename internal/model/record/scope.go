@@ -133,6 +133,26 @@ func readScope(b []byte) (s Scope) {
 	return s
 }
 
+// cutScope returns the fields and the scope of a patch or a delete.
+func cutScope(list []byte) ([]byte, Scope) {
+	plain, text := cutReserved(list)
+	if rows, ok := readOneRow(text); ok {
+		return plain, Scope{Rows: rows}
+	}
+	return plain, readScope(decodeData(text))
+}
+
+// readOneRow reads, without allocating, the scope that nearly every patch has: the name of one row, as Within writes it.
+func readOneRow(text Text) (_ Rows, ok bool) {
+	var b [1 + rowNameSize]byte
+	if !text.Quoted || len(text.Bytes) != dataEncoding.EncodedLen(len(b)) {
+		return Rows{}, false
+	}
+	n, err := strictData.Decode(b[:], text.Bytes)
+	rows := Rows{RowName(b[1])<<16 | RowName(b[2])<<8 | RowName(b[3])}
+	return rows, err == nil && n == len(b) && b[0] == 1<<scopeRowsShift && rows.Any()
+}
+
 // Within returns a patch or a delete with the given scope in place of its own.
 func (e Edit) Within(s Scope) Edit {
 	if s.Undoes = s.Undoes && e.Op == Delete; e.Op != Patch {
@@ -158,5 +178,7 @@ func (e Edit) Scope() Scope { return EffectOf(Commit{}, e).Scope }
 
 // hasValidScope reports whether the reserved field of a patch or a delete, if it has one, is as Within writes it.
 func (e Edit) hasValidScope() bool {
-	return len(e.Plain()) == len(e.Fields) || e.Scope().Fits() && bytes.Equal(e.Within(e.Scope()).Fields, e.Fields)
+	plain, text := cutReserved(e.Fields)
+	_, isOneRow := readOneRow(text)
+	return len(plain) == len(e.Fields) || isOneRow && e.Op == Patch || e.Scope().Fits() && bytes.Equal(e.Within(e.Scope()).Fields, e.Fields)
 }

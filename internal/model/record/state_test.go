@@ -137,22 +137,28 @@ func hotPaths(t testing.TB) map[string]func() {
 	whole, patch := mustEdit(t, fish), mustEdit(t, recount)
 	plain, patched := stateOf(t, always, fish), stateOf(t, always, fish, recount)
 	name := record.NameOf("maximumDepthInMeters")
+	row := must(record.Apply(nil, nil, whole, exactly(1), always))
+	named := must(patch.Naming(row, nil))
 	return map[string]func(){
-		"Parse":        func() { p.Edit(line) },
-		"ValidateEdit": func() { whole.Validate() },
-		"PutNew":       func() { record.Apply(buf, nil, whole, record.Commit{Dot: dot(9)}, always) },
-		"PutOver":      func() { record.Apply(buf, patched, whole, record.Commit{Dot: dot(9)}, always) },
-		"Patch":        func() { record.Apply(buf, plain, patch, record.Commit{Dot: dot(9)}, always) },
-		"Merge":        func() { record.Merge(buf, plain, patched, never, always) },
-		"AppendJSON":   func() { patched.AppendJSON(buf, id) },
-		"Indexed":      func() { patched.Indexed() },
-		"Lookup":       func() { patched.Lookup(name) },
+		"ValidateNamed": func() { named.Validate() },
+		"PatchNamed":    func() { record.Apply(buf, row, named, exactly(2), always) },
+		"PatchUnnamed":  func() { record.Apply(buf, row, patch, exactly(2), always) },
+		"Parse":         func() { p.Edit(line) },
+		"ValidateEdit":  func() { whole.Validate() },
+		"PutNew":        func() { record.Apply(buf, nil, whole, record.Commit{Dot: dot(9)}, always) },
+		"PutOver":       func() { record.Apply(buf, patched, whole, record.Commit{Dot: dot(9)}, always) },
+		"Patch":         func() { record.Apply(buf, plain, patch, record.Commit{Dot: dot(9)}, always) },
+		"Merge":         func() { record.Merge(buf, plain, patched, never, always) },
+		"AppendJSON":    func() { patched.AppendJSON(buf, id) },
+		"Indexed":       func() { patched.Indexed() },
+		"Lookup":        func() { patched.Lookup(name) },
 	}
 }
 
 func TestHotPathsDoNotAllocate(t *testing.T) {
 	for name, f := range hotPaths(t) {
-		if n := testing.AllocsPerRun(10, f); n > 0 {
+		// A row that omits has to note the fields that a patch answers.
+		if n := testing.AllocsPerRun(10, f); n > map[string]float64{"PatchNamed": 2, "PatchUnnamed": 2}[name] {
 			t.Errorf("%s allocates %v times", name, n)
 		}
 	}
