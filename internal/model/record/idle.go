@@ -247,10 +247,10 @@ func (s State) ActiveShares() ([]Share, error) {
 
 // active returns a judged table with its idle sources emptied.
 func (t table) active() table {
-	if !slices.ContainsFunc(t.sources, func(s source) bool { return s.idle || s.yielded != nil }) {
+	if !slices.ContainsFunc(t.sources, func(s source) bool { return s.idle || s.Yields() }) {
 		return t
 	}
-	isIdle := func(c cell) bool { return t.sources[c.source].idle || t.sources[c.source].yields(c.name) }
+	isIdle := func(c cell) bool { return t.sources[c.source].idle || c.yielded }
 	left := table{slices.Clone(t.sources), slices.DeleteFunc(slices.Clone(t.cells), isIdle)}
 	for i := range left.sources {
 		if left.sources[i].idle {

@@ -220,7 +220,7 @@ func mergeCells(dst, a, b []cell, aFates, bFates []fate) []cell {
 			f, a, b = fate{index: aFates[a[0].source].index}, a[1:], b[1:]
 		}
 		if !f.known {
-			dst = append(dst, cell{c.name, c.value, f.index})
+			dst = append(dst, cell{name: c.name, value: c.value, source: f.index})
 		}
 	}
 	return dst

@@ -161,7 +161,7 @@ func union(dst []byte, shares []Share) State {
 func tableOf(t table, shares []Share) table {
 	for _, s := range shares {
 		for it := Iterate(s.Fields); it.Next(); {
-			t.cells = append(t.cells, cell{it.Name, it.Value, len(t.sources)})
+			t.cells = append(t.cells, cell{name: it.Name, value: it.Value, source: len(t.sources)})
 		}
 		t.sources = append(t.sources, source{Source: s.Source})
 	}

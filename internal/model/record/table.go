@@ -19,17 +19,15 @@ type table struct {
 
 type source struct {
 	Source
-	displaced, idle bool   // set by table.judge. An idle source is displaced too
-	yielded         []byte // likewise; see idleness.yielded
+	displaced, idle bool // set by table.judge. An idle source is displaced too
 }
-
-func (s *source) yields(name Name) bool { return s.yielded != nil && Names(s.yielded, name) }
 
 // A cell is one value of one field.
 type cell struct {
-	name   Name
-	value  Text
-	source int // index in table.sources
+	name    Name
+	value   Text
+	source  int  // index in table.sources
+	yielded bool // set by table.judge: it gives way to an edit of its row
 }
 
 func (c *cell) compare(o *cell) int {
@@ -182,8 +180,7 @@ func (t *table) last(i int) bool {
 }
 
 func (t *table) displaced(i int) bool {
-	s := &t.sources[t.cells[i].source]
-	return s.displaced || s.yields(t.cells[i].name)
+	return t.cells[i].yielded || t.sources[t.cells[i].source].displaced
 }
 
 // shown reports whether cell i is the last of its field, but for displaced ones.
@@ -213,8 +210,12 @@ func (t table) judge() (st Stamps) {
 	}
 	for i := range t.sources {
 		s := &t.sources[i]
-		s.idle, s.yielded = st.Idle(&s.Source), st.yielded(&s.Source)
+		s.idle = st.Idle(&s.Source)
 		s.displaced = s.idle || st.displaces(s.Mark, s.Hiders)
+	}
+	for i := 0; i < len(t.cells) && len(st.edited) > 0; i++ {
+		c := &t.cells[i]
+		c.yielded = Names(st.yielded(&t.sources[c.source].Source), c.name)
 	}
 	return st
 }
