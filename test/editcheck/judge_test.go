@@ -159,6 +159,9 @@ func (t trial) apartFrom(r *act) acts {
 	return t.where(func(a *act) bool { return a.undoes != r.undoes && a.follows(r.undoes) && !a.follows(r) })
 }
 
+// isContested reports whether someone edited the row that a revert took away, not knowing of the revert.
+func (t trial) isContested(r *act) bool { return len(t.apartFrom(r)) > 0 }
+
 func (t trial) positionWasReported() *breach {
 	lat, lon := t.end.value(latitude), t.end.value(longitude)
 	reported := func(a *act) bool {
@@ -179,6 +182,9 @@ func (t trial) editedRecordIsWhole() *breach {
 	for _, a := range t.where(t.isShownAmendment) {
 		for _, field := range fieldNames {
 			removes := func(o *act) bool {
+				if o.givesRow() && o.mayCreate() && t.isUndone(o) && !t.undoers(o).any(t.isContested) {
+					return false // a row that came and went leaves no trace
+				}
 				return o.wrote()[field] == null || o.givesRow() && o.gave[field] == "" ||
 					o.verb == revert && !o.undoes.mayCreate() && o.undoes.saw.has(field, null)
 			}
