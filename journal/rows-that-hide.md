@@ -26,7 +26,7 @@ edit does to a value depends on that edit and that value alone, which is why roo
 A put and a corrected import still *remove* what they replace. It is their undo that makes them as good as hiding. See the options below.
 
 ## The model came first
-`test/rowmodel` has the rule and the commands in about 500 lines, on bit sets. Its commands are put, import, corrected import, a patch of either of two fields, delete,
+`test/rowmodel` has the rule and the commands in under 600 lines, on bit sets. Its commands are put, import, corrected import, a patch of either of two fields, delete,
 keep and undo, and a patch, a delete and an undo at sea. An undo is tried on each commit whose change still stands whole, which includes undos.
 
 Three things make every history of seven edits feasible. Three writers can make a history if and only if no four commits are all concurrent, so writers need no names.
@@ -79,6 +79,7 @@ And in the real code, found by the random tests:
 
 - **That a source's names can outlive its stamp.** What was left of a row then passed for an edit of the rows that it had answered for.
 - **That any live mark of an idle row may be spared.** After a redo was undone, such a mark was all that kept the record alive.
+- **That an import which leaves every source in place has removed nothing.** A copy's source stays when it is empty, so its stamp must be compared too (seed 2213 of the oracle).
 - **That appending to a list of names is harmless.** It wrote into the source, and a station refused the revert as malformed (seed 1240 of the oracle). The stories of `revert` now validate each edit.
 
 ## What it costs

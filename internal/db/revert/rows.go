@@ -205,7 +205,8 @@ func (u undoing) onlyHid() bool {
 	left, _ := u.after.stored.Shares()
 	return !slices.ContainsFunc(slices.Concat(u.before.shares, u.before.spares), func(was record.Share) bool {
 		return !slices.ContainsFunc(left, func(is record.Share) bool {
-			return is.Dot == was.Dot && is.Part == was.Part && len(is.Fields) >= len(was.Fields) && (is.Mark == was.Mark || !was.Mark.Stands())
+			hasAll := is.Stamp == was.Stamp && len(is.Fields) >= len(was.Fields) && (is.Mark == was.Mark || !was.Mark.Stands())
+			return is.Dot == was.Dot && is.Part == was.Part && hasAll // a copy's source stays even when it is empty
 		})
 	})
 }
