@@ -22,6 +22,8 @@ type Scope struct {
 	Undoes bool
 	// Spared are values that a patch leaves alone, although it acts on their sources. They ascend.
 	Spared []Spare
+	// Rows are those that the author of a patch or a restore was shown. They don't narrow the scope.
+	Rows Rows
 }
 
 // A Spare is one origin's value of a field, or its omission of that.
@@ -77,15 +79,16 @@ const (
 	scopeSpares
 	scopeHides
 	scopeWriters
+	scopeRowsShift = iota // the number of rows is above them
 )
 
 // bytes returns nothing for the zero Scope.
 func (s Scope) bytes() []byte {
 	b := []byte{bitIf(s.Undoes, scopeUndoes) | bitIf(len(s.Spared) > 0, scopeSpares) |
-		bitIf(s.Hides, scopeHides) | bitIf(len(s.Writers) > 0, scopeWriters)}
+		bitIf(s.Hides, scopeHides) | bitIf(len(s.Writers) > 0, scopeWriters) | byte(len(s.Rows.List())<<scopeRowsShift)}
 	if b[0] == 0 && len(s.Origins) == 0 {
 		return nil
-	} else if len(s.Spared) > 0 {
+	} else if b = s.Rows.append(b); len(s.Spared) > 0 {
 		b = binary.AppendUvarint(b, uint64(len(s.Spared)))
 	}
 	for _, spare := range s.Spared {
@@ -107,6 +110,7 @@ func (s Scope) bytes() []byte {
 func readScope(b []byte) (s Scope) {
 	r := wire.NewReader(b)
 	flags := r.Byte()
+	s.Rows = readRows(&r, int(flags>>scopeRowsShift))
 	if s.Undoes = flags&scopeUndoes != 0; flags&scopeSpares != 0 {
 		var spared []Spare
 		for n := min(r.Uvarint(), maxScopeBytes); n > 0 && r.Err() == nil; n-- {
@@ -129,10 +133,30 @@ func readScope(b []byte) (s Scope) {
 	return s
 }
 
+// cutScope returns the fields and the scope of a patch or a delete.
+func cutScope(list []byte) ([]byte, Scope) {
+	plain, text := cutReserved(list)
+	if rows, ok := readOneRow(text); ok {
+		return plain, Scope{Rows: rows}
+	}
+	return plain, readScope(decodeData(text))
+}
+
+// readOneRow reads, without allocating, the scope that nearly every patch has: the name of one row, as Within writes it.
+func readOneRow(text Text) (_ Rows, ok bool) {
+	var b [1 + rowNameSize]byte
+	if !text.Quoted || len(text.Bytes) != dataEncoding.EncodedLen(len(b)) {
+		return Rows{}, false
+	}
+	n, err := strictData.Decode(b[:], text.Bytes)
+	rows := Rows{RowName(b[1])<<16 | RowName(b[2])<<8 | RowName(b[3])}
+	return rows, err == nil && n == len(b) && b[0] == 1<<scopeRowsShift && rows.Any()
+}
+
 // Within returns a patch or a delete with the given scope in place of its own.
 func (e Edit) Within(s Scope) Edit {
 	if s.Undoes = s.Undoes && e.Op == Delete; e.Op != Patch {
-		s.Spared = nil
+		s.Spared, s.Rows = nil, Rows{}
 	}
 	if s.Hides = s.Hides && e.Op == Delete; len(s.Origins) == 0 {
 		s.Hides, s.Writers = false, nil
@@ -142,10 +166,19 @@ func (e Edit) Within(s Scope) Edit {
 	return e
 }
 
+// IsLine reports whether a put, patch or delete says no more than its line does, but for the rows that it names.
+func (e Edit) IsLine() bool {
+	s := e.Scope()
+	s.Rows = Rows{}
+	return e.Op <= Delete && s.bytes() == nil
+}
+
 // Scope returns the edit's scope.
 func (e Edit) Scope() Scope { return EffectOf(Commit{}, e).Scope }
 
 // hasValidScope reports whether the reserved field of a patch or a delete, if it has one, is as Within writes it.
 func (e Edit) hasValidScope() bool {
-	return len(e.Plain()) == len(e.Fields) || e.Scope().Fits() && bytes.Equal(e.Within(e.Scope()).Fields, e.Fields)
+	plain, text := cutReserved(e.Fields)
+	_, isOneRow := readOneRow(text)
+	return len(plain) == len(e.Fields) || isOneRow && e.Op == Patch || e.Scope().Fits() && bytes.Equal(e.Within(e.Scope()).Fields, e.Fields)
 }

@@ -24,9 +24,10 @@ type source struct {
 
 // A cell is one value of one field.
 type cell struct {
-	name   Name
-	value  Text
-	source int // index in table.sources
+	name    Name
+	value   Text
+	source  int  // index in table.sources
+	yielded bool // set by table.judge: it gives way to an edit of its row
 }
 
 func (c *cell) compare(o *cell) int {
@@ -49,6 +50,7 @@ type sourceReader struct {
 	started bool
 	lone    bool // the history has one source, and nothing else
 	left    int
+	first   Dot // the origin of the first source
 }
 
 func readSources(history []byte, flags byte) sourceReader {
@@ -66,10 +68,10 @@ func (r *sourceReader) next(s *Source) bool {
 	if r.Len() == 0 && !r.started {
 		s.Origin, s.Mark = s.Dot.untwinned(), MarkLive+Mark(r.flags&flagDeleted)
 	} else {
-		s.readAfterDot(&r.Reader)
+		s.readAfterDot(&r.Reader, &r.first)
 	}
 	if r.left--; !r.started {
-		if r.started, r.lone = true, r.Len() == 0; !r.lone {
+		if r.started, r.lone, r.first = true, r.Len() == 0, s.Origin; !r.lone {
 			r.left = r.Count(minDotSize + 1)
 		}
 	}
@@ -177,7 +179,9 @@ func (t *table) last(i int) bool {
 	return name[0] != next[0] || string(name) != string(next)
 }
 
-func (t *table) displaced(i int) bool { return t.sources[t.cells[i].source].displaced }
+func (t *table) displaced(i int) bool {
+	return t.cells[i].yielded || t.sources[t.cells[i].source].displaced
+}
 
 // shown reports whether cell i is the last of its field, but for displaced ones.
 func (t *table) shown(i int) bool {
@@ -208,6 +212,10 @@ func (t table) judge() (st Stamps) {
 		s := &t.sources[i]
 		s.idle = st.Idle(&s.Source)
 		s.displaced = s.idle || st.displaces(s.Mark, s.Hiders)
+	}
+	for i := 0; i < len(t.cells) && len(st.edited) > 0; i++ {
+		c := &t.cells[i]
+		c.yielded = Names(st.yielded(&t.sources[c.source].Source), c.name)
 	}
 	return st
 }
@@ -321,9 +329,10 @@ func (t table) appendHistory(dst []byte) []byte {
 	if len(t.sources) == 1 && !t.sources[0].displaced {
 		return t.sources[0].appendLone(dst)
 	}
+	var first Dot
 	for i := range t.sources {
-		if dst = t.sources[i].appendAfterDot(t.sources[i].Dot.append(dst)); i == 0 {
-			dst = binary.AppendUvarint(dst, uint64(len(t.sources)-1))
+		if dst = t.sources[i].appendAfterDot(t.sources[i].Dot.append(dst), &first); i == 0 {
+			dst, first = binary.AppendUvarint(dst, uint64(len(t.sources)-1)), t.sources[0].Origin
 		}
 	}
 	var ownerSpace, hiddenSpace [128]byte
