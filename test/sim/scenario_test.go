@@ -48,10 +48,11 @@ type ledger struct {
 	lacked    []string // why epochs have failed for want of a segment that no station in reach had
 }
 
-// A piece is one segment of one epoch.
+// A piece is one segment of one epoch, on one side.
 type piece struct {
 	epoch  epoch.Name
 	anchor string
+	second bool
 }
 
 // keepLedger leaves out the calls, votes and failures at one station, which may be nil.
@@ -61,7 +62,7 @@ func keepLedger(w *world, except *station) *ledger {
 		switch a := action.(type) {
 		case epoch.Build:
 			for _, t := range a.Order.Tasks {
-				if at := (piece{a.Order.Epoch, string(t.Span.Lo)}); a.Order.Large {
+				if at := (piece{a.Order.Epoch, string(t.Span.Lo), a.Order.Sides.OnSecond(p.id)}); a.Order.Large {
 					l.builders[at] = append(l.builders[at], p.station)
 				}
 			}

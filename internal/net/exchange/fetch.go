@@ -85,6 +85,8 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 	err = RetryWatched(ctx, "fetch the data", func(ctx context.Context, wait *op.Watchdog) (done bool, err error) {
 		if first {
 			j.advanced, first = func() { moved.Store(true); j.requests.holdUp.noteNode(); wait.Advanced() }, false
+		} else if x.isStation() {
+			todo = j.lessMadeHere(ctx, todo)
 		}
 		j.cause, j.unsought, j.unheard, j.searched = nil, nil, false, false
 		bestEffort := fetch.BestEffort(ctx)
@@ -130,6 +132,18 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		return cmp.Or(j.requests.gaveUp, err)
 	}
 	return err
+}
+
+// lessMadeHere leaves out what has come by other ways. A lost segment may be made again on this very station, and on no other.
+func (j *job) lessMadeHere(ctx context.Context, todo []prolly.Subtree) []prolly.Subtree {
+	if !slices.ContainsFunc(todo, func(s prolly.Subtree) bool { return j.x.Store.Has(s.Hash) }) {
+		return todo
+	}
+	missing, err := fetch.Missing(ctx, j.x.Store, todo, j.sel, j.want.Depth)
+	if err != nil {
+		return todo
+	}
+	return missing
 }
 
 // denied reports whether everyone in reach has said in this pass that they have no more. A boat goes by its station's word.

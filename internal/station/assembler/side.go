@@ -82,9 +82,21 @@ func withBit(bits epoch.Bits, i, room int) epoch.Bits {
 	return bits
 }
 
-// LocationsAlone is Locations for the segments of which the other side may have only a part.
+// LocationsAlone is Locations for the segments of which the other side may have only a part, and those that a reader would not look for here.
 func (a *Assembler) LocationsAlone() []epoch.Location {
-	return a.locations(func(sh *share, i int) bool { return sh.alone.Has(i) })
+	return a.locations(func(sh *share, i int) bool {
+		return sh.alone.Has(i) || !sh.partly.Has(i) && !a.hasCustody(sh.owner, sh.stage.tasks.Anchor(sh.tasks[i]))
+	})
+}
+
+func (a *Assembler) hasCustody(owner member.ID, key []byte) bool {
+	rank := 0
+	for id := range a.fleet.Order(key) {
+		if rank++; id == owner || rank == a.fleet.Copies() {
+			return id == owner
+		}
+	}
+	return false
 }
 
 // Partly returns the anchors of the segments of which this side has only a part.

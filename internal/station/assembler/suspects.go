@@ -39,9 +39,12 @@ func (a *Assembler) Needs() map[epoch.Name]Need {
 			}
 		}
 	}
-	verdicts := map[epoch.Name]Need{}
+	// This side may have had a stand-in's copies of the documents, which the other lacks.
+	verdicts, downBefore := map[epoch.Name]Need{}, a.outOfReach(documents)
 	for i, in := range documents.inputs {
 		switch traced, name := a.Traces && !in.result.Rows.Held(), epoch.NameOfRuns(in.runs); {
+		case traced && slices.ContainsFunc(downBefore, documents.needs[i].Has):
+			verdicts[name] = NeedsGroup
 		case len(sources) == 0:
 		case traced && slices.ContainsFunc(down, last.needs[i].Has):
 			verdicts[name] = NeedsGroup

@@ -119,7 +119,7 @@ type Outcome struct {
 	Half    *Half    `cbor:",omitempty"`
 	Failure *Failure `cbor:",omitempty"`
 	// These come with Half: the anchors of the segments of which the partner's side has only a part, and
-	// where those are of which the sequencer's side may have.
+	// where those are of which the sequencer's side may have, or that are on no custodian.
 	Partly    [][]byte   `cbor:",omitempty"`
 	Locations []Location `cbor:",omitempty"`
 	// Account comes when it is asked for, and with a failure of the sums.

@@ -34,7 +34,7 @@ type heldCall struct {
 
 // hold takes a failed epoch, and returns those of its suspects that are to be cut again.
 func (s *Sequencer) hold(f *flight, suspects []*call, failure epoch.Failure) []*call {
-	if !f.large || failure.Kind != epoch.Missing || f.root() != nil {
+	if !f.large || failure.Kind != epoch.Missing || f.sealed || f.assembler == nil {
 		return suspects
 	}
 	blocked, edits := uint64(f.assembler.Blocked()), uint64(0)

@@ -143,6 +143,9 @@ func (s *Sequencer) seekSeal(l *lane, i int) bool {
 	case f.account != nil:
 		s.dispute(l, i)
 		return true
+	case f.refusal != nil && f.refusal.Kind == epoch.Missing && f.assembler.Blocked() > 0: // no other partner would find them
+		s.fail(l, i, epoch.Failure{Kind: epoch.Missing, Why: f.refusal.Why})
+		return true
 	case f.refusal != nil:
 		return s.blamePartner(l, i, f.refusal.Why)
 	case f.half != nil && !f.asked:

@@ -21,12 +21,16 @@ import (
 // vacancyTimeout is how long calls are kept while there is no second station. That outlasts a restart.
 const vacancyTimeout = 4 * time.Second
 
+// settleTime is how long the workers must have been other than they were, before the sides are judged again. Most faults are over by then.
+const settleTime = 20 * time.Second
+
 type siding struct {
 	epoch.Appointment
 	drawn     bool         // Sides counts
 	alone     bool         // and was drawn for an only station
 	workers   []member.ID  // as they were when the sides were last judged
 	judgedBy  epoch.Name   // and the roster
+	sameAt    epoch.Time   // when they last were those
 	next      *epoch.Sides // that wait for the seals
 	vacancy   string       // why there can't be two sides
 	vacantAt  epoch.Time
@@ -109,9 +113,13 @@ func (s *Sequencer) reviewSides(afresh bool) {
 		s.noteVacancy(workers, afresh || s.alone)
 		return
 	}
-	afresh = afresh || !s.drawn || s.alone || !s.isManned(workers)
-	if s.vacancy = ""; afresh || !slices.Equal(workers, s.workers) || s.judgedBy != s.rosterName {
-		s.workers, s.judgedBy, s.next = workers, s.rosterName, s.draw(workers, afresh)
+	afresh = afresh || !s.drawn || s.alone || !s.isManned(workers) || s.isCrippled(workers)
+	if slices.Equal(workers, s.workers) {
+		s.sameAt = s.now
+	}
+	idle := len(s.calls) == 0
+	if s.vacancy = ""; afresh || s.sameAt < s.now && (idle || s.now-s.sameAt > settleTime) || s.judgedBy != s.rosterName {
+		s.workers, s.judgedBy, s.sameAt, s.next = workers, s.rosterName, s.now, s.draw(workers, afresh)
 	}
 	if afresh {
 		s.setSides(*s.next)
@@ -121,6 +129,19 @@ func (s *Sequencer) reviewSides(afresh bool) {
 	if len(s.unsealed()) > 0 {
 		s.sendMuster()
 	}
+}
+
+// isCrippled reports whether a side has just lost so many stations that it would take longer to finish than new sides to begin again.
+func (s *Sequencer) isCrippled(workers []member.ID) bool {
+	var had, has [2]int
+	for _, id := range s.workers {
+		side := sideOf(s.Sides.OnSecond(id))
+		if had[side]++; slices.Contains(workers, id) {
+			has[side]++
+		}
+	}
+	crippled := func(side int) bool { return had[side]-has[side] > 1 && 2*has[side] <= has[1-side] }
+	return crippled(0) || crippled(1)
 }
 
 // isManned reports whether each side has a sound station, or one of the workers.

@@ -9,6 +9,10 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
+// longMerge is how long a small call waits for another root's commits before it is told that it waits for the large lane.
+// Its station would otherwise depose this one, and the next would begin the merge again.
+const longMerge = 10 * time.Second
+
 const (
 	// freshTimeout is how long a call is held back for a root that the witnesses
 	// will call fresh, when they can be reached but aren't satisfied yet.
@@ -89,6 +93,10 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 			s.forget(c)
 		default:
 			s.due, s.rejected, s.revoteAt = append(s.due, c), ballot.Root, now+votePause
+			if c.ticket == 0 && s.merging() && now-c.came > longMerge {
+				c.ticket = max(s.served, 1)
+				s.tellTicket(c)
+			}
 		}
 	}
 	for _, id := range ballot.Askers {

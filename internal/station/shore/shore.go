@@ -288,8 +288,10 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.remember(*e.Uncopied)
 	case e.Appointment != nil:
 		m.appoint(now, e.From, *e.Appointment)
-	case e.Muster != nil, e.Assignment != nil, e.Dismiss != nil, e.Explain != nil:
+	case e.Assignment != nil:
 		m.intake.Busy(now, e.From)
+		m.partner.GotDown(now, e.Down)
+	case e.Muster != nil, e.Dismiss != nil, e.Explain != nil:
 		m.partner.GotDown(now, e.Down)
 	case e.Bench != nil && !m.intake.Deposed(e.From):
 		m.setBench(now, *e.Bench)

@@ -59,6 +59,7 @@ func holdAlone(f *Fleet, builders []*TestPeer, roots ...string) (segments []prol
 }
 
 // withTwin returns a station and the one of the other side that shares the most custody with it. That goes to the end of the list.
+// It is not the standby, which must remember the epochs.
 func withTwin(f *Fleet, builder *TestPeer) []*TestPeer {
 	shared := map[*TestPeer]int{}
 	for _, seg := range segmentsOf(builder, f.Loaded) {
@@ -68,7 +69,9 @@ func withTwin(f *Fleet, builder *TestPeer) []*TestPeer {
 			}
 		}
 	}
-	twin := slices.MaxFunc(f.Across(builder), func(a, b *TestPeer) int { return shared[a] - shared[b] })
+	standby := builder.Core().Rosters.Roster().Succession()[1]
+	across := slices.DeleteFunc(f.Across(builder), func(s *TestPeer) bool { return s.Core().Self.ID() == standby })
+	twin := slices.MaxFunc(across, func(a, b *TestPeer) int { return shared[a] - shared[b] })
 	f.Stations = append(slices.DeleteFunc(f.Stations, func(s *TestPeer) bool { return s == twin }), twin)
 	return []*TestPeer{builder, twin}
 }
