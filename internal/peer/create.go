@@ -31,7 +31,10 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	}
 	p.marker.Level(p.Store)
 	p.marker.Found(self.ID())
-	if err := p.noteCopies(member.CopiesBySize, time.Time{}); err != nil {
+	startChain := func(r *member.Roster) (*member.Roster, error) {
+		return r.WithWarrant(p.Self, time.Now(), self.Member())
+	}
+	if err := errors.Join(p.noteCopies(member.CopiesBySize, time.Time{}), p.AmendRoster(startChain)); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil

@@ -128,9 +128,6 @@ func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish fun
 			beside(p.Exchange.RefreshHolders)
 			beside(p.Boat.RenewProof)
 		}
-		if due && p.Self.Role() == member.Boat {
-			beside(p.Exchange.RefreshStationLists)
-		}
 		if due && p.Directory.Refresh(ctx, op.FirstContactTimeout) == nil {
 			p.Syncer.refreshed.Store(new(time.Now()))
 		}

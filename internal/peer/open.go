@@ -72,7 +72,6 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	}
 	if !p.IsStation() {
 		p.Rosters.MayLag()
-		p.Rosters.KnowTokens(func(member.Member) bool { return true }) // for all that it knows, any token has been used
 	} else {
 		if err := p.marker.Open(dir, self.ID(), p.Store, changes, p.Rosters); err != nil {
 			return nil, err
@@ -151,7 +150,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if !p.IsStation() {
 		p.Node.Guard(p.admitAtSea)
 	} else {
-		p.Node.Guard(admitOnlyStations)
+		p.Node.Guard(p.admitOnlyStations)
 		shore.Lookups(p.ids).Serve(p.DB)
 	}
 	p.Exchange.Serve(library{p.DB, p})

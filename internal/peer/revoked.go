@@ -40,18 +40,16 @@ func (p *Peer) recallRevocation() {
 }
 
 // admitOnlyStations is the gate of a station that listens, but has yet to start, and so can't check a token.
-func admitOnlyStations(_ context.Context, _ string, caller member.Member, _ []byte) error {
-	if caller.Role != member.Station {
+func (p *Peer) admitOnlyStations(_ context.Context, _ string, caller member.Member, _ []byte) error {
+	if caller.Role != member.Station || !p.Rosters.IsProved(caller) {
 		return op.Unreachable("this station is starting")
 	}
 	return nil
 }
 
-// admitAtSea is the gate of a boat or reader. A station asks only those that have called it, so an unknown one that
-// calls by itself, with no proof, may be the thief of a station's token.
+// admitAtSea is the gate of a boat or reader.
 func (p *Peer) admitAtSea(ctx context.Context, _ string, caller member.Member, _ []byte) error {
-	_, listed := p.Rosters.Roster().Station(caller.ID)
-	if caller.Role == member.Station && !listed && !p.Node.HasAlias(caller.ID) && !p.Exchange.ProvesJoin(link.Shown(ctx), caller) {
+	if caller.Role == member.Station && !p.Rosters.IsProved(caller) {
 		return op.Unreachable("member %s has not heard of station %s, and must sync first", p.Self.ID(), caller.ID)
 	}
 	return p.Exchange.CheckHolder(caller, link.Shown(ctx))

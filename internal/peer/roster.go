@@ -186,17 +186,19 @@ func (p *Peer) tellStations(ctx context.Context, mayMiss int) error {
 	})
 }
 
-// Enlist puts this station on the roster.
+// Enlist puts this station on the roster. If it is a witness, it vouches for all that it lists.
 func (p *Peer) Enlist(addr, site string) error {
-	return p.AmendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithStation(p.Self, addr, site, time.Now()) })
+	return p.AmendRoster(func(r *member.Roster) (*member.Roster, error) {
+		r, err := r.WithStation(p.Self, addr, site, time.Now())
+		if err != nil || !slices.Contains(r.Witnesses(), p.Self.ID()) {
+			return r, err
+		}
+		return r.WithWarrant(p.Self, time.Now())
+	})
 }
 
 func (p *Peer) AmendRoster(amend func(*member.Roster) (*member.Roster, error)) error {
-	roster, err := amend(p.Rosters.Roster())
-	if err == nil {
-		err = p.Rosters.State(roster)
-	}
-	return err
+	return p.Rosters.Amend(amend)
 }
 
 // Invite makes a token for one new member.
@@ -205,5 +207,5 @@ func (p *Peer) Invite(role string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return p.Self.Invite(r)
+	return p.Self.Invite(r, p.Rosters.Roster().Anchors()...)
 }

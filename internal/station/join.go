@@ -82,6 +82,9 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 		return op.Unreachable("most witnesses have yet to note this token as used")
 	}
 	if r.Member.Role == member.Station {
+		if err := s.gatherWarrants(ctx, r.Member); err != nil {
+			return err
+		}
 		s.welcome(ctx, r.Member.ID)
 	}
 	s.directory.NoteCall(r.Member)
@@ -104,9 +107,9 @@ func (s *Station) serveWelcome(_ context.Context, _ member.Member, id member.ID)
 	return true, nil
 }
 
-// admitCaller refuses a member whose token has made another. The roster does that once it lists a station.
+// admitCaller refuses a member whose token has made another, and a station for which the witnesses don't vouch.
 func (s *Station) admitCaller(ctx context.Context, method string, caller member.Member, credential []byte) error {
-	if method == exchange.JoinMethod.Name {
+	if method == exchange.JoinMethod.Name || method == exchange.RosterNewsMethod.Name {
 		return nil
 	}
 	// A restored disk may have lost a revocation. Rosters still pass, also by way of a call, as they may be what it needs.
@@ -115,8 +118,8 @@ func (s *Station) admitCaller(ctx context.Context, method string, caller member.
 			return err
 		}
 	}
-	// Stations catch up from each other, so they wait for no witness unless there is cause.
-	if _, listed := s.roster().Station(caller.ID); listed || caller.Role == member.Station && !s.tokenTaken(caller) {
+	// Stations catch up from each other, so one that is proved waits for no witness.
+	if caller.Role == member.Station && s.x.Rosters.IsProved(caller) {
 		return nil
 	}
 	first, err := s.tokenHolder(ctx, custody.Redemption{Member: caller, Credential: credential})
@@ -125,6 +128,8 @@ func (s *Station) admitCaller(ctx context.Context, method string, caller member.
 	}
 	if refusal := s.roster().Admit(caller); refusal != nil { // the witnesses have just said so
 		return fmt.Errorf("%w: %v", link.ErrDenied, refusal)
+	} else if err == nil && caller.Role == member.Station {
+		return s.gatherWarrants(ctx, caller)
 	}
 	return err
 }

@@ -82,10 +82,7 @@ func Open(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marker
 	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
 	s.custody = custody.New(x, db, host{s})
 	s.refused = make(chan custody.Redemption, 16)
-	// The entry of a revoked token lists nobody, and a boat that has it would find this roster too short for good.
-	x.Rosters.KnowTokens(func(m member.Member) bool {
-		return s.tokenTaken(m) && !s.roster().Revoked(member.Member{Invite: m.Invite})
-	})
+	x.Rosters.BelongsTo(s.self, s.tokenTaken)
 	s.builder = builder.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.flights = flight.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.inbox = inbox.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
@@ -122,7 +119,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	link.HandleCall(x.Node, recountMethod, s.serveRecount)
 	link.HandleCall(x.Node, secondMethod, s.serveSecond)
 	link.HandleCall(x.Node, exchange.HoldersMethod, s.serveHolders)
-	link.HandleCall(x.Node, exchange.StationListMethod, x.ServeStationList)
+	link.HandleCall(x.Node, warrantMethod, s.serveWarrant)
 	link.HandleCall(x.Node, welcomeMethod, s.serveWelcome)
 	link.HandleCall(x.Node, stayMethod, s.serveStay)
 	link.HandleCall(x.Node, bookMethod, s.serveBook)

@@ -97,21 +97,21 @@ func TestABoatAtSea_ServesNoStationThatItHasNotHeardOf(t *testing.T) {
 	}
 }
 
-func TestKnownBugAStationThatMissedAStationsJoinServesItsThief(t *testing.T) {
+func TestAStationThatMissedAStationsJoin_ServesItAndNotItsThief(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the thief is served", func(t *testing.T) {
-		f := startFleet(t, 3)
-		for _, s := range f.stations {
-			s.sync(s)
-		}
-		away, token := f.stations[2], must(f.stations[0].Invite(patient, "station"))
-		check(t, away.Close())
-		f.joinWith(token)
-		check(t, errors.Join(f.stations[0].Close(), f.stations[1].Close()))
-		if f.unjoined(token).ShareRoster(patient, away.reopen().serve().target()) == nil {
-			t.Error("the thief is served")
-		}
-	})
+	f := startFleet(t, 3)
+	for _, s := range f.stations {
+		s.sync(s)
+	}
+	away, token := f.stations[2], must(f.stations[0].Invite(patient, "station"))
+	check(t, away.Close())
+	joined := f.joinWith(token)
+	check(t, errors.Join(f.stations[0].Close(), f.stations[1].Close()))
+	if f.unjoined(token).ShareRoster(patient, away.reopen().serve().target()) == nil {
+		t.Error("the thief is served")
+	}
+	joined.serve()
+	eventually(t, "the station that had joined was listed", func() bool { return lists(away, inner.Of(joined.Peer).Self) })
 }
 
 func TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince(t *testing.T) {

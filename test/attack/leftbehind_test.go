@@ -35,35 +35,6 @@ func TestAFalseProofOfAJoinDoesNotOutlastItsStation(t *testing.T) {
 	boat.holds(boat.sync(founder).Root, "cod")
 }
 
-// A boat shows its lists in the greeting of each swap.
-func TestAHostileStationLeavesNoListThatWeighsDownSwaps(t *testing.T) {
-	f := caughtUpFleet(t, 2)
-	founder, boat, r := f.stations[0], f.rogue("boat"), f.enlist()
-	check(t, boat.ShareRoster(patient, founder.target()))
-	check(t, boat.Node.Close())
-	boat.Node = link.New(boat.Self, boat.Rosters, nil) // which is connected to the rogue alone
-	defer boat.Node.Close()
-	must(boat.Node.Connect(patient, link.Target{ID: r.Self.ID()}))
-	keeps := func(signer member.ID, bytes int) bool {
-		link.HandleCall(r.Node, exchange.StationListMethod, func(context.Context, member.Member, chunk.Hash) (exchange.StationList, error) {
-			rows := make([]byte, bytes)
-			return exchange.StationList{Signer: signer, Stations: rows, Signature: r.Self.Sign(append([]byte("stations\x00"), rows...))}, nil
-		})
-		check(t, boat.RefreshStationLists(patient))
-		return len(boat.StationLists()) > 0
-	}
-	if keeps(r.Self.ID(), 1<<20) || keeps(must(member.Load(founder.dir)).ID(), 16) {
-		t.Fatal("the boat keeps a list that is too long, or in another's name")
-	}
-	if !keeps(r.Self.ID(), 16) {
-		t.Fatal("the boat keeps no list")
-	}
-	check(t, founder.Revoke(patient, r.Self.ID().Hex()))
-	if check(t, boat.ShareRoster(patient, founder.target())); len(boat.StationLists()) > 0 {
-		t.Error("the boat still shows the list of a revoked station")
-	}
-}
-
 // carryingAStranger returns four stations, of which two are down, and a boat that carries a commit by one whose token they have not heard of.
 // That builds on a revoked member's commit, if so asked.
 func carryingAStranger(t *testing.T, onRevoked bool) (f *fleet, carrier *peer, want []string) {

@@ -12,7 +12,6 @@ import (
 	"tidewater"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
-	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
@@ -28,8 +27,9 @@ func (f *fleet) joinWith(token string) *peer {
 
 // certifiedBy returns the credential that a token gives to any key.
 func certifiedBy(token string, id member.ID) []byte {
+	const grantSize = 99
 	raw := must(base64.RawURLEncoding.DecodeString(token[len("tw1"):]))
-	grant, seed := raw[len(id):len(raw)-ed25519.SeedSize], raw[len(raw)-ed25519.SeedSize:]
+	grant, seed := raw[len(id):][:grantSize], raw[len(id)+grantSize:][:ed25519.SeedSize]
 	certified := slices.Concat(grant, id[:])
 	return append(certified, ed25519.Sign(ed25519.NewKeyFromSeed(seed), append([]byte("tidewater member\x00"), certified...))...)
 }
@@ -119,7 +119,7 @@ func TestABoatLearnsOfNewStationsOnlyFromAStation(t *testing.T) {
 	}
 }
 
-func TestABoatLearnsOfAStationInASwapOnTheWordOfOneThatItLists(t *testing.T) {
+func TestABoatLearnsOfAStationInASwapOnTheWordOfThoseThatItLists(t *testing.T) {
 	f := newFleet(t, 1)
 	founder := f.stations[0]
 	far, near, forger := f.join("boat").serve(), f.join("boat").serve(), f.rogue("boat")
@@ -135,14 +135,10 @@ func TestABoatLearnsOfAStationInASwapOnTheWordOfOneThatItLists(t *testing.T) {
 
 	thief := must(member.Redeem(must(founder.Invite(patient, "station"))))
 	roster := must(forger.Rosters.Roster().WithStation(thief, "127.0.0.1:1", "", time.Now()))
-	genuine := must(link.Call[chunk.Hash, exchange.StationList](patient, forger.Node, founder.target(), exchange.StationListMethod, chunk.Hash{}))
-	altered := genuine
-	altered.Stations = slices.Concat(exchange.ListHolders([]member.Member{thief.Member()})[:]...)
-	own := exchange.StationList{Stations: altered.Stations, Signer: thief.ID(), Signature: thief.Sign(append([]byte("stations\x00"), altered.Stations...))}
+	roster = must(roster.WithWarrant(thief, time.Now(), thief.Member()))
 	s := must(forger.Node.Open(patient, far.target(), link.Method{Name: "swap"}))
 	defer s.Close()
-	check(t, s.Send(map[string]any{"Holdings": atlas.Holdings{Head: forger.empty}, "Roster": roster.Encode(), "Proof": forger.proof,
-		"Stations": []exchange.StationList{genuine, altered, own}}))
+	check(t, s.Send(map[string]any{"Holdings": atlas.Holdings{Head: forger.empty}, "Roster": roster.Encode(), "Proof": forger.proof}))
 	check(t, errors.Join(s.Recv(new(any)), s.Recv(new(any)))) // the second comes once it has taken in the greeting
 	if len(stations()) != 2 {
 		t.Errorf("the boat would call at a thief: %v", stations())

@@ -27,12 +27,15 @@ func (b Boat) Join(ctx context.Context, addr string) error {
 			b.X.Node.Alias(station.ID, addr)
 			result, err = link.Call[bool, exchange.Result](ctx, b.X.Node, link.Target{ID: station.ID}, exchange.JoinMethod, true)
 		}
+		if err == nil {
+			err = b.X.Rosters.MergeAnchored(station.ID, result.Roster, b.X.Self.Anchors())
+		}
 		return !errors.Is(err, op.ErrUnreachable), err
 	})
 	if err != nil {
 		return err
 	}
-	if _, err := b.X.Rosters.MergeEncoded(result.Roster); err != nil {
+	if err := b.checkProved(station); err != nil {
 		return err
 	}
 	if err := b.Remember(station.ID, addr); err != nil {

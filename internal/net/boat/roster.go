@@ -3,6 +3,7 @@ package boat
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -16,10 +17,13 @@ var errOldRoster = errors.New("the station knew of fewer stations than this peer
 
 // meetRoster takes in the roster under which a station has begun the call, and tells the station what that lacks.
 func (c *call) meetRoster(ctx context.Context, station member.ID, theirs []byte) error {
-	if _, err := c.X.Rosters.MergeEncoded(theirs); err != nil {
+	if _, err := c.X.Rosters.MergeFrom(station, theirs); err != nil {
 		return err
 	}
 	ours := c.X.Rosters.Roster()
+	if !ours.Lists(station) {
+		return notProved(station)
+	}
 	if ours.Digest() == chunk.Sum(theirs) {
 		return nil
 	}
@@ -28,4 +32,17 @@ func (c *call) meetRoster(ctx context.Context, station member.ID, theirs []byte)
 		return errors.Join(errOldRoster, err)
 	}
 	return nil
+}
+
+// checkProved refuses a member with a station's credential, unless the stations have vouched for it.
+func (b Boat) checkProved(m member.Member) error {
+	if m.Role == member.Station && !b.X.Rosters.IsProved(m) {
+		return notProved(m.ID)
+	}
+	return nil
+}
+
+func notProved(station member.ID) error {
+	return fmt.Errorf("%w: the stations that this peer knows have not vouched for station %s, which may have a used token; "+
+		"sync with another station first", link.ErrDenied, station)
 }

@@ -33,8 +33,7 @@ var casualSwapMethod = link.Method{Name: "swap.casual", Least: member.Boat, MaxC
 type swapHello struct {
 	Holdings atlas.Holdings
 	Roster   []byte
-	Stations []exchange.StationList `cbor:",omitempty"`
-	Proof    []byte                 `cbor:",omitempty"` // of the sender's join
+	Proof    []byte `cbor:",omitempty"` // of the sender's join
 }
 
 // A swapItem is a chunk, an attestation, some runs of a large parcel, or the parcel that the items before it belong to.
@@ -153,7 +152,7 @@ func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, e
 }
 
 func (b Boat) hello(ours atlas.Holdings) swapHello {
-	return swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Stations: b.X.StationLists(), Proof: b.proof()}
+	return swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Proof: b.proof()}
 }
 
 // takeHello learns what another member knows of the roster, and refuses that member if it is shut out.
@@ -167,9 +166,6 @@ func (b Boat) takeHello(from member.Member, theirs swapHello) error {
 	if _, err := b.X.Rosters.MergeFrom(from.ID, theirs.Roster); err != nil {
 		return err
 	}
-	if err := b.X.LearnStations(theirs.Roster, theirs.Stations); err != nil { // after the revocations, which may be of a signer
-		return err
-	}
 	return b.admit(from)
 }
 
@@ -177,7 +173,7 @@ func (b Boat) admit(m member.Member) error {
 	if err := b.X.Rosters.Roster().Admit(m); err != nil {
 		return errors.Join(err, link.ErrDenied)
 	}
-	return nil
+	return b.checkProved(m)
 }
 
 // A parcel goes by a stream or by a file.

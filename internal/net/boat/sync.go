@@ -299,13 +299,8 @@ func (c *call) why(err error) any {
 
 func (c *call) shareRosters(ctx context.Context, report Report) error {
 	if len(report.Roster) > 0 {
-		if _, err := c.X.Rosters.MergeEncoded(report.Roster); err != nil {
+		if _, err := c.X.Rosters.MergeFrom(report.Station, report.Roster); err != nil {
 			return err
-		}
-		if c.X.Self.Role() != member.Station { // a boat may have been told of a station's rival at sea
-			if err := c.X.Rosters.Defer(map[member.ID][]byte{report.Station: report.Roster}, 1); err != nil {
-				return err
-			}
 		}
 	}
 	if len(report.Roster) > 0 && !bytes.Equal(c.X.Rosters.Roster().Encode(), report.Roster) {

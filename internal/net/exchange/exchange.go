@@ -98,7 +98,7 @@ func (x *Exchange) Serve(library Library) {
 	link.HandleCall(x.Node, runsMethod, x.serveRuns)
 	link.HandleCall(x.Node, locateMethod, x.serveLocate)
 	link.HandleCall(x.Node, rosterMethod, x.serveRoster)
-	link.HandleCall(x.Node, rosterNewsMethod, x.serveRosterNews)
+	link.HandleCall(x.Node, RosterNewsMethod, x.serveRosterNews)
 }
 
 func (x *Exchange) isStation() bool { return x.Self.Role() == member.Station }

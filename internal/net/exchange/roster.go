@@ -2,15 +2,13 @@ package exchange
 
 import (
 	"context"
-	"slices"
 
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
 
-// While many stations join, every ping finds that the rosters differ. So stations send each
-// other only the statements that are news.
-var rosterNewsMethod = link.Method{Name: "roster.news", MaxConcurrent: 4, MaxBytes: 4 << 20}
+// RosterNewsMethod sends only the statements that are news. While many stations join, every ping finds that the rosters differ.
+var RosterNewsMethod = link.Method{Name: "roster.news", MaxConcurrent: 4, MaxBytes: 4 << 20}
 
 // rosterNews is both question and answer.
 type rosterNews struct {
@@ -22,14 +20,9 @@ type rosterNews struct {
 func (x *Exchange) ShareRosterNews(ctx context.Context, with link.Target) error {
 	var news []byte
 	for range 2 {
-		answer, err := link.Call[rosterNews, rosterNews](ctx, x.Node, with, rosterNewsMethod, rosterNews{x.Rosters.Roster().Prints(), news})
+		answer, err := link.Call[rosterNews, rosterNews](ctx, x.Node, with, RosterNewsMethod, rosterNews{x.Rosters.Roster().Prints(), news})
 		if err != nil {
 			return err
-		}
-		if x.Rosters.Roster().Disputes(answer.News) {
-			if err := x.deferToWitnesses(ctx); err != nil {
-				return err
-			}
 		}
 		if news, err = x.takeRosterNews(with.ID, answer); news == nil || err != nil {
 			return err
@@ -38,20 +31,12 @@ func (x *Exchange) ShareRosterNews(ctx context.Context, with link.Target) error 
 	return nil
 }
 
-// deferToWitnesses lists, of two stations with one token, the one that most witnesses list.
-func (x *Exchange) deferToWitnesses(ctx context.Context) error {
-	roster, theirs := x.Rosters.Roster(), map[member.ID][]byte{}
-	witnesses := roster.Witnesses()
-	others := slices.DeleteFunc(slices.Clone(witnesses), func(id member.ID) bool { return id == x.Self.ID() })
-	askAll(ctx, x, targets(others), rosterNewsMethod, rosterNews{Known: roster.Prints()}, askAllTimeout, func(from link.Target, answer rosterNews) bool {
-		theirs[from.ID] = answer.News
-		return false
-	})
-	return x.Rosters.Defer(theirs, (len(witnesses)+1)/2) // most of them but one, as the station in dispute has no say
-}
-
+// serveRosterNews also takes the call of a station that is not proved yet, as its news may prove it. It tells that one none.
 func (x *Exchange) serveRosterNews(_ context.Context, from member.Member, theirs rosterNews) (rosterNews, error) {
 	news, err := x.takeRosterNews(from.ID, theirs)
+	if !x.Rosters.IsProved(from) {
+		news = nil
+	}
 	return rosterNews{x.Rosters.Roster().Prints(), news}, err
 }
 

@@ -185,13 +185,6 @@ func (n *Node) Alias(id member.ID, addr string) {
 	n.aliases[id] = all[max(len(all)-maxAliases, 0):]
 }
 
-// HasAlias reports whether a member has been given one.
-func (n *Node) HasAlias(id member.ID) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return len(n.aliases[id]) > 0
-}
-
 // Gateway is Alias for the address by which the user knows a station, and the roster doesn't.
 func (n *Node) Gateway(station member.ID, addr string) {
 	n.Alias(station, addr)

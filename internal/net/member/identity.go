@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -46,6 +47,7 @@ type Identity struct {
 	credential []byte
 	redeemed   int64              // Unix ns; the earlier of two stations with one token keeps it
 	atlasKey   ed25519.PrivateKey // nil on all peers but the founder
+	anchors    []Mark             // that its token names, until it has joined
 	dir        string             // where the atlas key may be put later, if that is known
 	folder     int                // the version of the folder that it was loaded from
 }
@@ -85,8 +87,9 @@ func Create(dir string, segmentBits int) (*Identity, error) {
 	return i, nil
 }
 
-// Invite makes a token for one new member. It stores nothing.
-func (i *Identity) Invite(r Role) (token string, err error) {
+// Invite makes a token for one new member. It stores nothing. The newcomer lists the stations with these marks,
+// and others only as they prove. Without any, it believes the station that it joins at.
+func (i *Identity) Invite(r Role, anchors ...Mark) (token string, err error) {
 	if !r.valid() {
 		return "", op.BadInput("%d is not a role", r)
 	}
@@ -95,7 +98,12 @@ func (i *Identity) Invite(r Role) (token string, err error) {
 		return "", err
 	}
 	grant, inviteKey := newGrant(key, r, i.SegmentBits())
-	return tokenPrefix + base64.RawURLEncoding.EncodeToString(slices.Concat(i.atlas[:], grant, inviteKey.Seed())), nil
+	b := slices.Concat(i.atlas[:], grant, inviteKey.Seed())
+	if len(anchors) > 0 {
+		b = appendMarks(b, anchors)
+		b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+	}
+	return tokenPrefix + base64.RawURLEncoding.EncodeToString(b), nil
 }
 
 // In returns i as it is when open in dir: it can use an atlas key that is put there later.
@@ -121,9 +129,18 @@ func (i *Identity) needAtlasKey(verb string) (ed25519.PrivateKey, error) {
 func Redeem(token string) (*Identity, error) {
 	text, prefixed := strings.CutPrefix(strings.TrimSpace(token), tokenPrefix)
 	b, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	if prefixed && err == nil && len(b) == len(ID{})+grantSize+ed25519.SeedSize {
-		atlas, grant, seed := ID(b), b[len(ID{}):][:grantSize], b[len(ID{})+grantSize:]
-		if i, err := newIdentity(atlas, grant, ed25519.NewKeyFromSeed(seed)); err == nil {
+	r := wire.NewReader(b)
+	atlas, grant, seed := r.Take(len(ID{})), r.Take(grantSize), r.Take(ed25519.SeedSize)
+	var anchors []Mark
+	if len(b) > len(ID{})+grantSize+ed25519.SeedSize {
+		anchors = readMarks(&r)
+		if sum := crc32.ChecksumIEEE(b[:len(b)-4]); !bytes.Equal(r.Take(4), binary.BigEndian.AppendUint32(nil, sum)) {
+			r.Fail()
+		}
+	}
+	if prefixed && err == nil && r.Close() == nil {
+		if i, err := newIdentity(ID(atlas), grant, ed25519.NewKeyFromSeed(seed)); err == nil {
+			i.anchors = anchors
 			return i, nil
 		}
 	}
@@ -189,7 +206,7 @@ func (i *Identity) Resume(dir string) (_ *Identity, resumed bool) {
 	if !ok || earlier.member.Invite != i.member.Invite {
 		return i, false
 	}
-	earlier.folder = i.folder
+	earlier.folder, earlier.anchors = i.folder, i.anchors
 	return earlier, true
 }
 
@@ -287,6 +304,9 @@ func (i *Identity) Atlas() ID { return i.atlas }
 
 // SegmentBits is the atlas's anchor rate, fixed when it was created.
 func (i *Identity) SegmentBits() int { return int(i.credential[2]) }
+
+// Anchors returns the marks of the stations that a newcomer's token names.
+func (i *Identity) Anchors() []Mark { return i.anchors }
 
 // Credential is what Verify checks. The caller must not change it.
 func (i *Identity) Credential() []byte { return i.credential }

@@ -39,30 +39,23 @@ func TestABookThatHeardOfARivalFirstIsPutRight(t *testing.T) {
 	token := must(founder.Invite(Station))
 	honest, rival, other := must(Redeem(token)), must(Redeem(token)), invited(founder, Station)
 	rival.redeemed = 1
-	both := must(must(NewRoster(founder.Atlas()).WithStation(founder, "f:1", "", at(0))).WithStation(other, "o:1", "", at(0)))
-	right := must(both.WithStation(honest, "honest:1", "", at(1)))
-	misled := func() *RosterStore {
-		book := must(OpenRosterStore(t.TempDir(), founder.Atlas()))
-		must(book.Merge(must(both.WithStation(rival, "rival:1", "", at(0)))))
-		return book
-	}
-	for want, voters := range map[bool][]ID{true: {founder.ID(), other.ID()}, false: {founder.ID(), honest.ID(), rival.ID()}} {
-		book, rosters := misled(), map[ID][]byte{}
-		for _, id := range voters {
-			rosters[id] = right.Encode()
-		}
-		if err := book.Defer(rosters, 2); err != nil || (book.Roster().Digest() == right.Digest()) != want {
-			t.Errorf("on the word of %v the stations are %v (%v)", voters, book.Roster().Stations(), err)
+	both := listing(NewRoster(founder.Atlas()), founder, other)
+	right := listing(both, honest)
+	misled := func() *RosterStore { return storeOf(t, listing(both, rival)) }
+	for want, voters := range map[bool][]*Identity{true: {founder, other}, false: {founder, honest}} {
+		book, vouched := misled(), warranting(right, voters...)
+		must(book.MergeFrom(founder.ID(), vouched.Encode()))
+		if (book.Roster().Digest() == vouched.Digest()) != want || book.IsProved(honest.Member()) != want {
+			t.Errorf("the stations are %v, and should be right: %v", book.Roster().Stations(), want)
 		}
 	}
 
 	// Revoking the token ends the dispute without a vote.
-	ended, a, b := must(both.WithRevoked(founder, honest.Member().Invite)), misled(), must(OpenRosterStore(t.TempDir(), founder.Atlas()))
-	must(b.Merge(right))
+	ended, a, b := must(both.WithRevoked(founder, honest.Member().Invite)), misled(), storeOf(t, right)
 	must(a.Merge(ended))
 	must(b.Merge(ended))
-	must(a.Merge(b.Roster()))
-	must(b.Merge(a.Roster()))
+	must(a.MergeFrom(ID{}, b.Roster().Encode()))
+	must(b.MergeFrom(ID{}, a.Roster().Encode()))
 	if a.Roster().Digest() != b.Roster().Digest() {
 		t.Error("the rosters still differ")
 	}

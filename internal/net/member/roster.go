@@ -37,7 +37,7 @@ type Entry struct {
 
 // A Roster lists an atlas's stations and revocations, and its number of copies.
 // It is an immutable set of
-// self-verifying statements, so it may come from anyone (see Book.MergeFrom), and rosters merge to
+// self-verifying statements, so it may come from anyone (see RosterStore.MergeFrom), and rosters merge to
 // the same result in any order. Callers must not change the slices that it returns.
 type Roster struct {
 	atlas      ID
@@ -87,8 +87,7 @@ func (r *Roster) list(s *statement) {
 		ID: s.member.ID, Invite: s.key, Addr: s.addr, Site: s.site,
 		Joined: time.Unix(0, s.joined), Version: s.version,
 	}
-	leave := r.statements[slot{kindLeave, s.key}]
-	e.Retired = leave != nil && leave.member.ID == e.ID || r.has(kindRetire, s.key)
+	e.Retired = r.retired(s)
 	if _, listed := r.byID[e.ID]; listed {
 		return // one key with two tokens must not count as two copies
 	}
@@ -98,6 +97,11 @@ func (r *Roster) list(s *statement) {
 	} else {
 		r.active = append(r.active, e)
 	}
+}
+
+func (r *Roster) retired(entry *statement) bool {
+	leave := r.statements[slot{kindLeave, entry.key}]
+	return leave != nil && leave.member.ID == entry.member.ID || r.has(kindRetire, entry.key)
 }
 
 func (r *Roster) has(k kind, key ID) bool { return r.statements[slot{k, key}] != nil }
@@ -184,20 +188,29 @@ func (r *Roster) Encode() []byte {
 
 // MergeEncoded merges an encoded roster, verifying only the statements that are news.
 func (r *Roster) MergeEncoded(b []byte) (*Roster, error) {
+	news, err := r.newsIn(b, (*Roster).knows)
+	if err != nil {
+		return nil, err
+	}
+	return r.with(news), nil
+}
+
+// newsIn returns the statements of an encoded roster that are not old, with their signatures checked.
+func (r *Roster) newsIn(b []byte, old func(*Roster, *statement) bool) ([]*statement, error) {
 	if chunk.Sum(b) == r.digest {
-		return r, nil
+		return nil, nil
 	}
 	all, err := parseStatements(b)
 	if err != nil {
 		return nil, fmt.Errorf("reading a roster: %w", err)
 	}
-	news := slices.DeleteFunc(all, r.knows)
+	news := slices.DeleteFunc(all, func(s *statement) bool { return old(r, s) })
 	for _, s := range news {
 		if err := s.verify(r.atlas); err != nil {
 			return nil, fmt.Errorf("reading a roster: %w", err)
 		}
 	}
-	return r.with(news), nil
+	return news, nil
 }
 
 // parseStatements checks all of an encoded roster but its signatures.

@@ -184,6 +184,7 @@ func FuzzDecodeRoster(f *testing.F) {
 	for _, r := range story(founder) {
 		corpus.Add(f, r.Encode())
 	}
+	corpus.Add(f, warranting(listing(NewRoster(founder.Atlas()), founder, invited(founder, Station), invited(founder, Station)), founder).Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if r, err := decodeRoster(founder.Atlas(), b); err == nil && !bytes.Equal(r.Encode(), b) {
 			t.Fatal("accepted bytes that are not canonical")

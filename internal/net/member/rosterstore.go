@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,7 +27,7 @@ type RosterStore struct {
 	mayLag  bool
 	page    atomic.Pointer[page]
 	notOnly ID // a station that is known not to be the only one that there has been
-	taken   atomic.Pointer[func(Member) bool]
+	own     atomic.Pointer[ownStation]
 }
 
 type page struct {
@@ -103,10 +104,17 @@ func (b *RosterStore) Merge(o *Roster) (changed bool, err error) {
 // otherwise hand its commits over once the roster has changed. Nobody relies on its copy. Call it before the book is shared.
 func (b *RosterStore) MayLag() { b.mayLag = true }
 
-// State is Merge for this peer's own statements, which never lag.
-func (b *RosterStore) State(o *Roster) error {
-	_, err := b.changeOrLag(false, func(r *Roster) *Roster { return r.withoutRivals(o) })
-	return err
+// Amend adds this peer's own statements, which never lag. No other change comes between.
+func (b *RosterStore) Amend(state func(*Roster) (*Roster, error)) error {
+	var refusal error
+	_, err := b.changeOrLag(false, func(r *Roster) *Roster {
+		var next *Roster
+		if next, refusal = state(r); refusal != nil {
+			return r
+		}
+		return r.withoutRivals(next)
+	})
+	return cmp.Or(refusal, err)
 }
 
 // Flush saves a roster that lags, if there is room by now.

@@ -139,7 +139,7 @@ func (b *RosterStore) mergeStations(roster []byte) error {
 	if err != nil {
 		return nil
 	}
-	return b.MergeEntries(roster, func(m Member) bool {
+	return b.mergeEntries(known, func(m Member) bool {
 		return !r.has(kindEntry, m.Invite) && slices.ContainsFunc(known.Stations(), func(e Entry) bool { return e.ID == m.ID })
 	})
 }

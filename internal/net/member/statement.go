@@ -18,12 +18,13 @@ import (
 type kind byte
 
 const (
-	kindEntry  kind = 1 // credential, redeemed, joined, version, address, site; signed by the station
-	kindLeave  kind = 2 // credential; signed by the station
-	kindRetire kind = 3 // invite key; signed by the atlas key
-	kindRevoke kind = 4 // short id of a member or an invite; signed by the atlas key
-	kindBar    kind = 5 // a revoked member's credential, which names its invite; unsigned, and so taken only from stations
-	kindCopies kind = 6 // the setting for the number of copies, version; signed by the atlas key
+	kindEntry   kind = 1 // credential, redeemed, joined, version, address, site; signed by the station
+	kindLeave   kind = 2 // credential; signed by the station
+	kindRetire  kind = 3 // invite key; signed by the atlas key
+	kindRevoke  kind = 4 // short id of a member or an invite; signed by the atlas key
+	kindBar     kind = 5 // a revoked member's credential, which names its invite; unsigned, and so taken only from stations
+	kindCopies  kind = 6 // the setting for the number of copies, version; signed by the atlas key
+	kindWarrant kind = 7 // credential, version, the marks of the stations that it vouches for; signed by the station
 )
 
 const maxName = 255 // of an address or a site
@@ -45,8 +46,9 @@ type statement struct {
 	credential []byte // nil in those signed by the atlas key
 	member     Member // what the credential claims
 
-	version uint64 // of an entry or a setting
+	version uint64 // of an entry, a warrant or a setting
 	copies  int    // the setting
+	marks   []Mark // of a warrant
 
 	// Entries only.
 	redeemed, joined int64 // Unix ns
@@ -55,7 +57,7 @@ type statement struct {
 
 // beats is a total order on the statements of a slot, which makes merging
 // commutative and associative. A member's highest version counts. Between two members
-// of one token the order proves nothing, so a RosterStore doesn't go by it: see rivals.go.
+// of one token the order proves nothing, so a RosterStore doesn't go by it: see chain.go.
 func (s *statement) beats(o *statement) bool {
 	return s != o && cmp.Or(
 		cmp.Compare(s.redeemed, o.redeemed),
@@ -77,6 +79,9 @@ func parseStatement(raw []byte) (*statement, error) {
 		s.addr, s.site = string(r.Bytes()), string(r.Bytes())
 	case kindLeave:
 		s.readCredential(&r, Station)
+	case kindWarrant:
+		s.readCredential(&r, Station)
+		s.version, s.marks = r.Uvarint(), readMarks(&r)
 	case kindRetire:
 		r.Fill(s.key[:])
 	case kindRevoke:
@@ -133,6 +138,12 @@ func signStatement(atlas ID, key ed25519.PrivateKey, k kind, body []byte) []byte
 }
 
 func barStatement(credential []byte) []byte { return append([]byte{byte(kindBar)}, credential...) }
+
+func warrantStatement(i *Identity, version uint64, marks []Mark) []byte {
+	return signStatement(i.atlas, i.key, kindWarrant, appendMarks(binary.AppendUvarint(bytes.Clone(i.credential), version), marks))
+}
+
+func (s *statement) isEntryOf(id ID) bool { return s.kind == kindEntry && s.member.ID == id }
 
 // versionAfter returns the version that follows that of old, which may be nil. Versions keep up with the clock, so
 // that a peer which has forgotten its latest statement still beats it; and they exceed old's, in case the clock is behind.

@@ -237,6 +237,9 @@ func (m *Monitor) ping(ctx context.Context, id member.ID) (Ping, error) {
 	answer, err := peers.Probe[Ping, Ping](ctx, m.x, id, pingMethod, m.OwnPing())
 	_, refused := errors.AsType[*link.RemoteError](err)
 	m.unreached.Store(id, err != nil && !refused)
+	if refused && errors.Is(err, op.ErrUnreachable) { // it may have missed this station's join
+		_ = m.MatchRoster(ctx, id, chunk.Hash{})
+	}
 	if err != nil {
 		return answer, err
 	}
