@@ -518,8 +518,12 @@ func markHearsay(answers []history.Named, fromStation bool) {
 // ShareRoster leaves this peer and another with all that either knows of the roster.
 func (x *Exchange) ShareRoster(ctx context.Context, with link.Target) error {
 	theirs, err := link.Call[[]byte, []byte](ctx, x.Node, with, rosterMethod, x.Rosters.Roster().Encode())
+	sender := member.Member{ID: with.ID}
+	if err == nil && with.ID.IsZero() {
+		sender, err = x.Node.Connect(ctx, with)
+	}
 	if err == nil {
-		_, err = x.Rosters.MergeFrom(with.ID, theirs)
+		_, err = x.Rosters.MergeFrom(sender.ID, theirs)
 	}
 	return err
 }

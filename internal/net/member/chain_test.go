@@ -2,6 +2,7 @@ package member
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"tidewater/internal/base/op"
@@ -85,8 +86,8 @@ func TestChain(t *testing.T) {
 		must(store.MergeFrom(sender, c.theirs.Encode()))
 		if r := store.Roster(); r.Lists(e.ID()) != c.want || store.IsProved(e.Member()) != c.want {
 			t.Errorf("%s: listed %v, and proved %v", name, r.Lists(e.ID()), store.IsProved(e.Member()))
-		} else if c.want && r.Merge(c.theirs) != r {
-			t.Errorf("%s: some statements were left out", name)
+		} else if c.want && !slices.Equal(r.Stations(), c.theirs.Stations()) {
+			t.Errorf("%s: the stations are %v", name, r.Stations())
 		}
 	}
 }

@@ -104,7 +104,9 @@ func TestEveryByteOfACredentialAndATokenIsProtected(t *testing.T) {
 }
 
 func FuzzRedeem(f *testing.F) {
-	corpus.Add(f, must(found(f).Invite(Boat)))
+	founder := found(f)
+	corpus.Add(f, must(founder.Invite(Boat)))
+	corpus.Add(f, must(founder.Invite(Boat, founder.Member().Mark(), invited(founder, Station).Member().Mark())))
 	f.Fuzz(func(t *testing.T, token string) {
 		if i, err := Redeem(token); err == nil {
 			must(Verify(i.Atlas(), i.Credential()))

@@ -65,8 +65,8 @@ func TestABarCountsOnlyOnAStationsWord(t *testing.T) {
 	founder := found(t)
 	token := must(founder.Invite(Boat))
 	honest, outcast := must(Redeem(token)), invited(founder, Boat)
-	revoked := must(must(NewRoster(founder.Atlas()).WithStation(founder, "f:1", "", at(0))).WithRevoked(founder, outcast.ID()))
-	rosters := must(OpenRosterStore(t.TempDir(), founder.Atlas()))
+	listed := listing(NewRoster(founder.Atlas()), founder)
+	revoked, rosters := must(listed.WithRevoked(founder, outcast.ID())), storeOf(t, listed)
 	must(rosters.MergeFrom(invited(founder, Station).ID(), revoked.WithBarred(certify(honest.credential[:grantSize], inviteKeyIn(token), outcast.ID())).Encode()))
 	if r := rosters.Roster(); r.Digest() != revoked.Digest() {
 		t.Errorf("more or less than the revocation was taken in; of the honest boat the roster says: %v", r.Admit(honest.Member()))
