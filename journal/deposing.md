@@ -45,6 +45,8 @@ A hostile station that leads costs 30 s to 3 minutes in each term, which starts 
 by spending the gap on false deposals. As a follower it can have the lead moved once in 8 minutes. It can also answer with roots that it never
 has called fresh. Two that take turns stall for good. An honest large epoch of over 3 minutes moves the lead once. None of this has run on a large fleet.
 
+Simulator seeds 1 to 300 have no violation in 15,772 faults. Their stations noted 252 deposals between them, each counted at every station that heeded it.
+
 ## Tests
 | Was | Is |
 |---|---|

@@ -186,11 +186,11 @@ func (p *Peer) tellStations(ctx context.Context, mayMiss int) error {
 	})
 }
 
-// Enlist puts this station on the roster. If it is a witness, it vouches for all that it lists.
+// Enlist puts this station on the roster. If it keeps a warrant, it vouches for all that it lists.
 func (p *Peer) Enlist(addr, site string) error {
 	return p.AmendRoster(func(r *member.Roster) (*member.Roster, error) {
 		r, err := r.WithStation(p.Self, addr, site, time.Now())
-		if err != nil || !slices.Contains(r.Witnesses(), p.Self.ID()) {
+		if err != nil || !r.KeepsWarrant(p.Self.ID()) {
 			return r, err
 		}
 		return r.WithWarrant(p.Self, time.Now())

@@ -20,6 +20,8 @@ The attack tests' rogues now get a proof, as a member does, or boats would not l
 A member that joined after a boat's last call is refused by it in two cases: its file was written by an older build, or it has only an older proof, from a station that the boat doesn't list. A sync of that boat ends both.
 
 ## Still open
+The chain was [built later](../chain-of-warrants.md).
+
 The thief of a *station's* token passes where that station is unknown (`TestKnownBugAStationThatMissedAStationsJoinServesItsThief`), and can vouch for the thief of a boat's there.
 Stations could want proofs of each other too. But one that is restored from an old backup must catch up from stations that all joined later, at stations that it never knew, and it would then refuse the only copies of the atlas.
 That needs a chain of words back to the founder, which existing stations don't have. It was not built.

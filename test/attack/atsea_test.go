@@ -128,3 +128,22 @@ func TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince(t *testing.T) {
 		}
 	})
 }
+
+// The boat must take an unknown station's word on a join, as all that it knows may have been replaced.
+func TestKnownBugABoatAtSeaServesAThiefOnTheWordOfAStationsThief(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the thief is served", func(t *testing.T) {
+		f := startFleet(t, 1)
+		founder, boat := f.stations[0], f.join("boat")
+		check(t, boat.Close())
+		forStation, forBoat := must(founder.Invite(patient, "station")), must(founder.Invite(patient, "boat"))
+		f.joinWith(forStation)
+		f.joinWith(forBoat)
+		check(t, founder.Close())
+		thief := f.unjoined(forBoat)
+		thief.Node.Show(f.unjoined(forStation).JoinProof(thief.Self.Member(), nil))
+		if thief.ShareRoster(patient, boat.reopen().serve().target()) == nil {
+			t.Error("the thief is served")
+		}
+	})
+}

@@ -1,12 +1,15 @@
 package attack
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater"
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -14,6 +17,7 @@ import (
 	inner "tidewater/internal/peer"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 	"tidewater/test/testnet"
 )
 
@@ -92,4 +96,35 @@ func TestStationsThatAllJoinBeforeAnyServesAreListed(t *testing.T) {
 			return len(inner.Of(p.Peer).Rosters.Roster().Stations()) == len(f.stations)
 		})
 	}
+}
+
+// To the station that was away, the puppet's is a first join, with one witness of three down.
+func TestKnownBugAHostileWitnessOfThreeMakesAStationWithOneThatMissedAJoin(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the puppet is served", func(t *testing.T) {
+		f := startFleet(t, 2)
+		founder, misled, hostile := f.stations[0], f.stations[1], f.enlist()
+		token := must(founder.Invite(patient, "station"))
+		var holder atomic.Pointer[custody.Redemption]
+		link.HandleCall(hostile.Node, link.Method{Name: "redeem"}, func(_ context.Context, _ member.Member, q custody.Redemption) (any, error) {
+			if !q.Member.ID.IsZero() {
+				holder.Store(&q)
+			}
+			return map[string]any{"First": cmp.Or(holder.Load(), &q), "CaughtUp": true}, nil
+		})
+		link.HandleCall(hostile.Node, link.Method{Name: "join.warrant"}, func(_ context.Context, _, m member.Member) ([]byte, error) {
+			return must(hostile.Rosters.Roster().WithWarrant(hostile.Self, time.Now(), m)).Warrant(hostile.Self.Member()), nil
+		})
+		check(t, misled.Close())
+		f.joinWith(token)
+		check(t, founder.Close())
+		holder.Store(nil)
+		puppet, target := f.unjoined(token), misled.reopen().serve().target()
+		if exchange.Retry(patient, "be served", func(ctx context.Context, _ func()) (bool, error) {
+			err := puppet.ShareRoster(ctx, target)
+			return !errors.Is(err, op.ErrUnreachable), err
+		}) == nil {
+			t.Error("the puppet is served")
+		}
+	})
 }

@@ -214,10 +214,17 @@ func (r *Roster) isOwnWord(s *statement) bool {
 	return s.credential == nil || r.isEnded(s.key) || s.kind != kindBar && holder == s.member.ID
 }
 
-// Anchors returns the marks for a token: those of the witnesses. Any two of them can prove the other stations.
+// KeepsWarrant reports whether a station should. Beside the witnesses, the oldest three do. A roster from before
+// there were warrants lists those, if it lists any current station.
+func (r *Roster) KeepsWarrant(id ID) bool {
+	oldest := r.active[:min(len(r.active), 3)]
+	return slices.Contains(r.witnesses, id) || slices.ContainsFunc(oldest, func(e Entry) bool { return e.ID == id })
+}
+
+// Anchors returns the marks for a token: those of the stations that keep warrants.
 func (r *Roster) Anchors() (marks []Mark) {
 	for _, e := range r.active {
-		if slices.Contains(r.witnesses, e.ID) {
+		if r.KeepsWarrant(e.ID) {
 			marks = append(marks, Member{ID: e.ID, Invite: e.Invite}.Mark())
 		}
 	}
