@@ -46,4 +46,6 @@ The code is longer all the same.
 | `TestABarCountsOnlyOnAStationsWord` | The store lists the founder from the start | It took that entry from a stranger before, which it now refuses. The checks are the same |
 | `TestABoatLearnsOfAStationInASwapOnTheWordOfThoseThatItLists` | Renamed. The forger shows the thief's own warrant in place of its list | An altered warrant can't be sent, as the whole roster is then refused |
 | `TestAHostileStationLeavesNoListThatWeighsDownSwaps` | Deleted with those lists | A station has one warrant, of 64 KiB at most |
+| The rogue stations of `test/attack` | They start with the founder's roster, and vouch for those that join | A real one does both. With a roster of only itself, a rogue would list nobody |
+| `TestABoatCannotActAsAStation` | `roster.signed` is no longer open to boats | The method is gone |
 | `certifiedBy`, in `test/attack` | It finds the seed by its place from the start | Tokens have a tail now |

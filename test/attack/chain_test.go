@@ -112,9 +112,6 @@ func TestKnownBugAHostileWitnessOfThreeMakesAStationWithOneThatMissedAJoin(t *te
 			}
 			return map[string]any{"First": cmp.Or(holder.Load(), &q), "CaughtUp": true}, nil
 		})
-		link.HandleCall(hostile.Node, link.Method{Name: "join.warrant"}, func(_ context.Context, _, m member.Member) ([]byte, error) {
-			return must(hostile.Rosters.Roster().WithWarrant(hostile.Self, time.Now(), m)).Warrant(hostile.Self.Member()), nil
-		})
 		check(t, misled.Close())
 		f.joinWith(token)
 		check(t, founder.Close())

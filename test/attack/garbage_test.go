@@ -61,6 +61,10 @@ func (f *fleet) enlistSince(joined time.Time) *rogue {
 	link.HandleCall(r.Node, link.Method{Name: "redeem"}, func(_ context.Context, _ member.Member, q custody.Redemption) (any, error) {
 		return map[string]any{"First": q, "CaughtUp": true}, nil
 	})
+	link.HandleCall(r.Node, link.Method{Name: "join.warrant"}, func(_ context.Context, _, m member.Member) ([]byte, error) {
+		err := r.Rosters.Amend(func(roster *member.Roster) (*member.Roster, error) { return roster.WithWarrant(r.Self, time.Now(), m) })
+		return r.Rosters.Roster().Warrant(r.Self.Member()), err
+	})
 	// As when a station joins. A witness that missed this might wait to hear what the rogue knows, which it never tells.
 	for _, s := range f.stations {
 		check(f.t, exchange.Retry(patient, "be welcomed", func(ctx context.Context, _ func()) (bool, error) {

@@ -56,6 +56,8 @@ func (f *fleet) rogue(role string) *rogue {
 			return !errors.Is(err, op.ErrUnreachable), err
 		}))
 		r.proveAt(founder)
+	} else {
+		must(rosters.Merge(inner.Of(founder.Peer).Rosters.Roster())) // as its join would
 	}
 	return r
 }

@@ -33,6 +33,7 @@ var casualSwapMethod = link.Method{Name: "swap.casual", Least: member.Boat, MaxC
 type swapHello struct {
 	Holdings atlas.Holdings
 	Roster   []byte
+	Stations any    `cbor:",omitempty"` // unused, but in the files that earlier builds wrote
 	Proof    []byte `cbor:",omitempty"` // of the sender's join
 }
 

@@ -13,8 +13,9 @@ const doneKey = "migrated"
 // unusedPrefixes start the keys that earlier builds wrote, and that nothing reads.
 var unusedPrefixes = []string{
 	"idle/", "untold/", "returned/", // roots that commands returned, and that were not their own commits
-	"sent/",     // the last commits that a boat had sent
-	"inherited", // the commits that were pending at the upgrade to version 9
+	"sent/",         // the last commits that a boat had sent
+	"inherited",     // the commits that were pending at the upgrade to version 9
+	"station-lists", // stations' signed lists, from before there were warrants
 }
 
 // keysAtOnce keeps a batch of deletions far below the store's limit.
