@@ -49,7 +49,7 @@ func (p *Peer) admitOnlyStations(_ context.Context, _ string, caller member.Memb
 
 // admitAtSea is the gate of a boat or reader.
 func (p *Peer) admitAtSea(ctx context.Context, _ string, caller member.Member, _ []byte) error {
-	if caller.Role == member.Station && !p.Rosters.IsProved(caller) {
+	if caller.Role == member.Station && !p.Rosters.IsProved(caller) && !p.Exchange.ProvesJoin(link.Shown(ctx), caller) {
 		return op.Unreachable("member %s has not heard of station %s, and must sync first", p.Self.ID(), caller.ID)
 	}
 	return p.Exchange.CheckHolder(caller, link.Shown(ctx))

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/station/quorum"
 )
 
 // warrantMethod takes a new station, and returns the witness's warrant as a roster, if it vouches for that one.
@@ -43,9 +44,23 @@ func (s *Station) serveWarrant(ctx context.Context, _, m member.Member) ([]byte,
 		return nil, nil
 	}
 	answers, err := s.askHolder(ctx, redeemTimeout, peers.Up(s.x, peers.RecordKeepers(s.x)), m.Invite)
-	if first, sure := s.mostName(answers); err != nil || !sure || first.Member != m {
+	if err != nil || !s.mostStandBy(m, answers) {
 		return nil, err
 	}
 	err = s.x.Rosters.Amend(func(r *member.Roster) (*member.Roster, error) { return r.WithWarrant(s.x.Self, time.Now(), m) })
 	return s.roster().Warrant(s.x.Self.Member()), err
+}
+
+// mostStandBy reports whether most witnesses name m or have vouched for it. Stations that don't list each other
+// may be unable to catch up, so this one counts its own note as long as it can't have forgotten another.
+func (s *Station) mostStandBy(m member.Member, answers map[member.ID]redeemAnswer) bool {
+	roster, n := s.roster(), 0
+	for _, id := range roster.Witnesses() {
+		a := answers[id]
+		sound := a.CaughtUp || id == s.self && readWitness(s, (*quorum.Witness).Intact)
+		if sound && a.First.Member == m || roster.Vouches(id, m) {
+			n++
+		}
+	}
+	return n >= quorum.Majority(len(roster.Witnesses()))
 }

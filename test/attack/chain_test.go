@@ -1,7 +1,6 @@
 package attack
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -25,11 +24,28 @@ func lists(p *peer, station *member.Identity) bool {
 	return inner.Of(p.Peer).Rosters.Roster().Lists(station.ID())
 }
 
+// noteToken has a rogue witness name the member that it was last told of.
+func (r *rogue) noteToken() *atomic.Pointer[custody.Redemption] {
+	holder := new(atomic.Pointer[custody.Redemption])
+	link.HandleCall(r.Node, link.Method{Name: "redeem"}, func(_ context.Context, _ member.Member, q custody.Redemption) (any, error) {
+		if !q.Member.ID.IsZero() {
+			holder.Store(&q)
+		}
+		if noted := holder.Load(); noted != nil && noted.Member.Invite == q.Member.Invite {
+			q = *noted
+		}
+		return map[string]any{"First": q, "CaughtUp": true}, nil
+	})
+	return holder
+}
+
 // The true station has joined and has yet to serve, so that no roster has an entry for its token.
 func TestAHostileWitnessWithAUsedTokenMakesNoSecondStation(t *testing.T) {
 	f := caughtUpFleet(t, 3)
 	founder, away, boat := f.stations[0], f.stations[2], f.join("boat").serve()
 	hostile, token := f.enlist(), must(founder.Invite(patient, "station"))
+	boat.sync(founder)
+	hostile.noteToken()
 	check(t, away.Close())
 	honest, puppet, l := f.joinWith(token), f.unjoined(token), testnet.Listen()
 	go puppet.Node.Serve(l)
@@ -105,13 +121,7 @@ func TestKnownBugAHostileWitnessOfThreeMakesAStationWithOneThatMissedAJoin(t *te
 		f := startFleet(t, 2)
 		founder, misled, hostile := f.stations[0], f.stations[1], f.enlist()
 		token := must(founder.Invite(patient, "station"))
-		var holder atomic.Pointer[custody.Redemption]
-		link.HandleCall(hostile.Node, link.Method{Name: "redeem"}, func(_ context.Context, _ member.Member, q custody.Redemption) (any, error) {
-			if !q.Member.ID.IsZero() {
-				holder.Store(&q)
-			}
-			return map[string]any{"First": cmp.Or(holder.Load(), &q), "CaughtUp": true}, nil
-		})
+		holder := hostile.noteToken()
 		check(t, misled.Close())
 		f.joinWith(token)
 		check(t, founder.Close())

@@ -83,6 +83,12 @@ func (r *Roster) WithWarrant(i *Identity, now time.Time, members ...Member) (*Ro
 	return r.state(warrantStatement(i, versionAfter(old, now), marks))
 }
 
+// Vouches reports whether a station's warrant has m.
+func (r *Roster) Vouches(station ID, m Member) bool {
+	w := r.statements[slot{kindWarrant, r.byID[station].Invite}]
+	return w != nil && w.vouchesFor(m)
+}
+
 // Warrant encodes a station's warrant as a roster. It is nil if there is none.
 func (r *Roster) Warrant(station Member) []byte {
 	if s := r.statements[slot{kindWarrant, station.Invite}]; s != nil {
@@ -142,10 +148,10 @@ func (j jury) vouchers(m Member) (ids []ID) {
 	return ids
 }
 
-// proves reports whether two stations vouch for m, or one does and there is no other to ask.
+// proves reports whether two stations vouch for m, or this one does, or one does and there is no other to ask.
 func (j jury) proves(m Member) bool {
 	ids := j.vouchers(m)
-	if len(ids) > 1 && len(j.current) > 0 {
+	if len(ids) > 1 && len(j.current) > 0 || slices.Contains(ids, j.self) {
 		return true
 	}
 	return len(ids) > 0 && !slices.ContainsFunc(j.current, func(id ID) bool { return id != ids[0] }) && !j.taken(m)

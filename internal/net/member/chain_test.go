@@ -55,6 +55,7 @@ func TestChain(t *testing.T) {
 	}{
 		"two vouch":                             {ours: three, theirs: warranting(listing(three, e), b, c), want: true},
 		"two vouch, against a note":             {ours: three, theirs: warranting(listing(three, e), b, c), self: a, noted: true, want: true},
+		"the station itself has vouched":        {ours: three, theirs: warranting(listing(three, e), a), self: a, want: true},
 		"one vouches":                           {ours: three, theirs: warranting(listing(three, e), b), sender: b},
 		"one of two vouches":                    {ours: two, theirs: warranting(listing(two, e), b), sender: b},
 		"one and the newcomer vouch":            {ours: three, theirs: must(warranting(listing(three, e), b).WithWarrant(e, at(0), e.Member())), sender: e},

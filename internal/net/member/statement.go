@@ -62,6 +62,7 @@ func (s *statement) beats(o *statement) bool {
 	return s != o && cmp.Or(
 		cmp.Compare(s.redeemed, o.redeemed),
 		s.member.ID.Compare(o.member.ID),
+		cmp.Compare(len(o.marks), len(s.marks)), // a restored station gets back the warrant that it has forgotten
 		cmp.Compare(o.version, s.version),
 		bytes.Compare(s.raw, o.raw)) < 0
 }
