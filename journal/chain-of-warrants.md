@@ -26,6 +26,14 @@ already vouch for it. [The protocol](../docs/protocol.md#warrants) has the rule,
 By hand, with real processes: a fleet of `d3ab02e9` had four stations, a fifth that had joined and not served, and two boats that knew only one and two of them. The founder retired, and the rest were upgraded.
 Both boats got fresh roots at a station that they had never heard of. An unused old token still joined, and so did a new station, with a token from a boat that knew only the founder.
 
+## Wrong guesses
+Existing tests found each of these.
+- **That a station should judge its own warrant like any other.** A founder then could not list the third station that had joined at it, once the second was listed and down.
+- **That the newest warrant should stand.** A founder that was restored to when it was alone took in a new station, and its new warrant replaced the one that had the old stations.
+  It never listed the one that was down, which alone had the newest root. Now the longer warrant stands, a station goes by any of its own that it is shown, and it admits no unknown
+  station as a newcomer before it has seen that one's roster. A boat can still carry a longer new warrant to the old stations first. The founder then lists each of them when it calls, or when two vouch for it.
+- **That a witness should count only those that have caught up.** Stations that don't list each other can't catch up. It now also counts their warrants, and its own note if its disk is not an old one.
+
 ## What went
 The signed lists that boats carried and showed in swaps (`roster.signed`), the poll of the witnesses about a rival (`Defer`), a boat's taking one station's word on a rival,
 the test of hearsay, and a boat's trust in any station that it had dialled. Keeping the first station of a token stays: two hostile stations could otherwise displace a true one.
@@ -46,6 +54,6 @@ The code is longer all the same.
 | `TestABarCountsOnlyOnAStationsWord` | The store lists the founder from the start | It took that entry from a stranger before, which it now refuses. The checks are the same |
 | `TestABoatLearnsOfAStationInASwapOnTheWordOfThoseThatItLists` | Renamed. The forger shows the thief's own warrant in place of its list | An altered warrant can't be sent, as the whole roster is then refused |
 | `TestAHostileStationLeavesNoListThatWeighsDownSwaps` | Deleted with those lists | A station has one warrant, of 64 KiB at most |
-| The rogue stations of `test/attack` | They start with the founder's roster, and vouch for those that join | A real one does both. With a roster of only itself, a rogue would list nobody |
+| The rogue stations of `test/attack` | They call `join`, and vouch for those that join | A real one does both. With a roster of only itself, a rogue would list nobody |
 | `TestABoatCannotActAsAStation` | `roster.signed` is no longer open to boats | The method is gone |
 | `certifiedBy`, in `test/attack` | It finds the seed by its place from the start | Tokens have a tail now |

@@ -122,6 +122,10 @@ func (s *Station) admitCaller(ctx context.Context, method string, caller member.
 	if caller.Role == member.Station && s.x.Rosters.IsProved(caller) {
 		return nil
 	}
+	// A restored station would take it for a newcomer, and its new warrant might replace the one that it has forgotten.
+	if _, noted, _ := s.custody.Redeemed(caller.Invite); caller.Role == member.Station && !noted && !s.x.HasShownRoster(caller) {
+		return op.Unreachable("this station has not heard of station %s, which must serve, or join, first", caller.ID)
+	}
 	first, err := s.tokenHolder(ctx, custody.Redemption{Member: caller, Credential: credential})
 	if err == nil && first != caller.ID {
 		err = fmt.Errorf("%w: the token of %s has been used, by member %s; join with a new one", link.ErrDenied, caller.ID, first)

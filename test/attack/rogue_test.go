@@ -57,7 +57,13 @@ func (f *fleet) rogue(role string) *rogue {
 		}))
 		r.proveAt(founder)
 	} else {
-		must(rosters.Merge(inner.Of(founder.Peer).Rosters.Roster())) // as its join would
+		check(f.t, exchange.Retry(patient, "join", func(ctx context.Context, _ func()) (bool, error) {
+			joined, err := link.Call[bool, exchange.Result](ctx, node, founder.target(), exchange.JoinMethod, true)
+			if err == nil {
+				_, err = rosters.MergeEncoded(joined.Roster)
+			}
+			return !errors.Is(err, op.ErrUnreachable), err
+		}))
 	}
 	return r
 }

@@ -68,6 +68,8 @@ type Exchange struct {
 	mu         sync.Mutex
 	neighbours []link.Target // boats that have answered lately
 	adrift     time.Time     // when a search for a station last outlasted dialTimeout
+
+	unproved sync.Map // invite key → the station that last showed a roster which did not prove it
 }
 
 // New returns an exchange that can ask, but answers nothing until Serve.

@@ -35,9 +35,17 @@ func (x *Exchange) ShareRosterNews(ctx context.Context, with link.Target) error 
 func (x *Exchange) serveRosterNews(_ context.Context, from member.Member, theirs rosterNews) (rosterNews, error) {
 	news, err := x.takeRosterNews(from.ID, theirs)
 	if !x.Rosters.IsProved(from) {
-		news = nil
+		if news = nil; len(theirs.News) > 0 {
+			x.unproved.Store(from.Invite, from.ID)
+		}
 	}
 	return rosterNews{x.Rosters.Roster().Prints(), news}, err
+}
+
+// HasShownRoster reports whether a station has sent its news, and those did not prove it.
+func (x *Exchange) HasShownRoster(m member.Member) bool {
+	id, _ := x.unproved.Load(m.Invite)
+	return id == m.ID
 }
 
 // takeRosterNews returns what the sender lacks.

@@ -129,19 +129,27 @@ func (b *RosterStore) juryOf(r *Roster) jury {
 		}
 	}
 	for _, s := range r.ofKind(kindWarrant) {
-		// A revoked station's counts only where there is nobody else to go by. One key with two tokens counts once.
-		twice := slices.ContainsFunc(j.warrants, func(w *statement) bool { return w.member.ID == s.member.ID })
-		if (!r.Revoked(s.member) || len(j.current) == 0) && !twice {
+		if !r.Revoked(s.member) || len(j.current) == 0 { // there is then nobody else to go by
 			j.warrants = append(j.warrants, s)
 		}
 	}
 	return j
 }
 
-// vouchers returns the stations other than m that vouch for it.
+// recalling has a station go by a warrant of its own that it has forgotten in a restore, even if it has made a newer one.
+func (j jury) recalling(news []*statement) jury {
+	for _, s := range news {
+		if s.kind == kindWarrant && s.member.ID == j.self {
+			j.warrants = append(j.warrants, s)
+		}
+	}
+	return j
+}
+
+// vouchers returns the stations other than m that vouch for it. One key with two tokens counts once.
 func (j jury) vouchers(m Member) (ids []ID) {
 	for _, w := range j.warrants {
-		if w.member.ID != m.ID && w.vouchesFor(m) {
+		if w.member.ID != m.ID && w.vouchesFor(m) && !slices.Contains(ids, w.member.ID) {
 			ids = append(ids, w.member.ID)
 		}
 	}
@@ -186,7 +194,10 @@ func (b *RosterStore) IsProved(m Member) bool {
 // MergeFrom merges a roster, or part of one, from another peer. It leaves out what a used token can forge: the
 // statements of a station that is not proved, and bars unless a listed station sends them.
 func (b *RosterStore) MergeFrom(sender ID, encoded []byte) (changed bool, err error) {
-	news, err := b.Roster().newsIn(encoded, func(r *Roster, s *statement) bool { return r.knows(s) && !r.isRival(s) })
+	news, err := b.Roster().newsIn(encoded, func(r *Roster, s *statement) bool {
+		held := r.statements[s.slot]
+		return held != nil && held.print == s.print
+	})
 	if err != nil || len(news) == 0 {
 		return false, err
 	}
@@ -201,7 +212,7 @@ func (b *RosterStore) followChain(r *Roster, sender ID, news []*statement) *Rost
 		_, fromStation := r.Station(sender)
 		next := r.withAll(news, func(s *statement) bool { return r.isOwnWord(s) || s.kind == kindBar && fromStation })
 		if next == r { // whoever has left is known by now
-			j := b.juryOf(r)
+			j := b.juryOf(r).recalling(news)
 			next = r.withAll(news, func(s *statement) bool {
 				return s.kind == kindEntry && (j.proves(s.member) || believes && len(j.current) == 0 && !j.taken(s.member))
 			}).withTrueHolders(j, news)

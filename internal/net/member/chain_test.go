@@ -56,6 +56,7 @@ func TestChain(t *testing.T) {
 		"two vouch":                             {ours: three, theirs: warranting(listing(three, e), b, c), want: true},
 		"two vouch, against a note":             {ours: three, theirs: warranting(listing(three, e), b, c), self: a, noted: true, want: true},
 		"the station itself has vouched":        {ours: three, theirs: warranting(listing(three, e), a), self: a, want: true},
+		"it has forgotten that it did":          {ours: warranting(listing(one, c, d), a), theirs: warranting(listing(one, e), a), self: a, want: true},
 		"one vouches":                           {ours: three, theirs: warranting(listing(three, e), b), sender: b},
 		"one of two vouches":                    {ours: two, theirs: warranting(listing(two, e), b), sender: b},
 		"one and the newcomer vouch":            {ours: three, theirs: must(warranting(listing(three, e), b).WithWarrant(e, at(0), e.Member())), sender: e},
@@ -87,7 +88,7 @@ func TestChain(t *testing.T) {
 		must(store.MergeFrom(sender, c.theirs.Encode()))
 		if r := store.Roster(); r.Lists(e.ID()) != c.want || store.IsProved(e.Member()) != c.want {
 			t.Errorf("%s: listed %v, and proved %v", name, r.Lists(e.ID()), store.IsProved(e.Member()))
-		} else if c.want && !slices.Equal(r.Stations(), c.theirs.Stations()) {
+		} else if c.want && !slices.Equal(r.Stations(), c.ours.Merge(c.theirs).Stations()) {
 			t.Errorf("%s: the stations are %v", name, r.Stations())
 		}
 	}
