@@ -56,4 +56,5 @@ The code is longer all the same.
 | `TestAHostileStationLeavesNoListThatWeighsDownSwaps` | Deleted with those lists | A station has one warrant, of 64 KiB at most |
 | The rogue stations of `test/attack` | They call `join`, and vouch for those that join | A real one does both. With a roster of only itself, a rogue would list nobody |
 | `TestABoatCannotActAsAStation` | `roster.signed` is no longer open to boats | The method is gone |
+| `TestKeeper_TakesAtSea` | Its new stations are vouched for | It has a further case: one that is not, and is refused |
 | `certifiedBy`, in `test/attack` | It finds the seed by its place from the start | Tokens have a tail now |

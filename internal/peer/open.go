@@ -62,6 +62,11 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if err := migrate.Claim(dir, p.Store, o.Log); err != nil {
 		return nil, err
 	}
+	if p.IsStation() {
+		if err := migrate.MarkUnstamped(p.Store); err != nil {
+			return nil, err
+		}
+	}
 	if p.stamp, err = stamp.Open(filepath.Join(dir, "store"), p.Store); err != nil {
 		return nil, err
 	}
@@ -100,12 +105,12 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	cfg := atlas.Config{
 		Store: p.Store, Space: space, Bits: self.SegmentBits(), Now: o.Now,
 		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
-		HadHead:        !isNew,
-		Online:         p.Online,
-		AbsentFrom:     blame.AbsentFrom,
-		ReplayJournal:  recovery.ReplayJournal,
-		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.Exchange, h) },
-		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
+		HadHead:       !isNew,
+		Online:        p.Online,
+		AbsentFrom:    blame.AbsentFrom,
+		ReplayJournal: recovery.ReplayJournal,
+		HasSeal:       p.Exchange.Seals.Holds,
+		Authorize:     func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	cfg.Revoked = func(m member.Member) bool { return p.Rosters.Roster().Revoked(m) }
 	cfg.Retired = p.hasRetired
@@ -131,6 +136,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if p.DB, err = atlas.Open(p.Ctx, cfg); err != nil {
 		return nil, err
 	}
+	p.Exchange.Seals.Summaries = p.DB.Ancestry().Summaries
 	if p.stamp.Foreign && !p.IsStation() {
 		importer.NoteRestored(p.Store)
 	}
@@ -138,7 +144,10 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.renewStamp()
 	}
 	p.Importer = importer.New(p.DB)
-	if len(p.Store.Lost()) > 0 { // the head may have gone back to before some commits
+	if err := p.DB.TakeInStrays(atlas.Offline(p.Ctx)); err != nil { // sync and repair try again, and fail
+		p.Log.Warn("this folder may lack some of its saved commits", "error", err)
+	}
+	if len(p.Store.Lost()) > 0 || p.DB.HasUnlistedSpares() { // the head may have gone back to before some commits
 		if err := p.DB.UseSpares(p.Ctx, false); err != nil {
 			p.Log.Warn("the spares of pending commits could not be used; run repair", "error", err)
 		}

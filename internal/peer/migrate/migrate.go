@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/stamp"
 )
 
 // Claim marks a folder of an earlier version with this build's, unless it is too old to be read. The caller has the
@@ -49,6 +50,17 @@ func Claim(dir string, store *chunk.Store, log *slog.Logger) error {
 	return nil
 }
 
+// firstStamped is the first folder version that could tell a store from its backups.
+const firstStamped = 8
+
+// MarkUnstamped has a station's store from before that count as restored. It comes before the stamp is read.
+func MarkUnstamped(store *chunk.Store) error {
+	if done, _, _ := history.ReadMeta[int](store, doneKey); done >= firstStamped || !atlas.HasHead(store) {
+		return nil
+	}
+	return stamp.Doubt(store)
+}
+
 // A step rewrites one kind of thing that earlier builds stored. It does nothing to a store that has none of those.
 type step struct {
 	what string
@@ -58,8 +70,10 @@ type step struct {
 // steps are in the order in which they run.
 var steps = []step{
 	{"unsettled commits", recovery.Migrate},
+	{"findings", dropShortFindings},
 	{"unused metadata", dropUnusedKeys},
 	{"log of imports", importer.Migrate},
+	{"attestations", inheritAttestations},
 }
 
 // Run rewrites what earlier builds stored, unless that has been done. Only the use of spares comes before it.
