@@ -17,7 +17,6 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/seal"
 	"tidewater/internal/net/directory"
-	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
