@@ -33,6 +33,7 @@ Existing tests found each of these.
   It never listed the one that was down, which alone had the newest root. Now the longer warrant stands, a station goes by any of its own that it is shown, and it admits no unknown
   station as a newcomer before it has seen that one's roster. A boat can still carry a longer new warrant to the old stations first. The founder then lists each of them when it calls, or when two vouch for it.
 - **That a witness should count only those that have caught up.** Stations that don't list each other can't catch up. It now also counts their warrants, and its own note if its disk is not an old one.
+- **That the witnesses would soon vouch for all that joined at a lone founder.** The first few listed each other, could not catch up without the rest, and so never vouched. A peer now remembers, while it runs, whom its only other station had vouched for.
 
 ## What went
 The signed lists that boats carried and showed in swaps (`roster.signed`), the poll of the witnesses about a rival (`Defer`), a boat's taking one station's word on a rival,
@@ -57,4 +58,5 @@ The code is longer all the same.
 | The rogue stations of `test/attack` | They call `join`, and vouch for those that join | A real one does both. With a roster of only itself, a rogue would list nobody |
 | `TestABoatCannotActAsAStation` | `roster.signed` is no longer open to boats | The method is gone |
 | `TestKeeper_TakesAtSea` | Its new stations are vouched for | It has a further case: one that is not, and is refused |
+| `TestAStationThatNobodySawJoinStopsNobodyAfterAPowerCut` | Its rogue still makes no `join`, and sends its roster first, as a real station does | It is listed, and the checks are the same |
 | `certifiedBy`, in `test/attack` | It finds the seed by its place from the start | Tokens have a tail now |

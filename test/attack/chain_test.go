@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -128,7 +129,8 @@ func TestKnownBugAHostileWitnessOfThreeMakesAStationWithOneThatMissedAJoin(t *te
 		holder.Store(nil)
 		puppet, target := f.unjoined(token), misled.reopen().serve().target()
 		if exchange.Retry(patient, "be served", func(ctx context.Context, _ func()) (bool, error) {
-			err := puppet.ShareRoster(ctx, target)
+			_, err := link.Call[bool, exchange.Result](ctx, puppet.Node, target, exchange.JoinMethod, true)
+			err = cmp.Or(err, puppet.ShareRoster(ctx, target))
 			return !errors.Is(err, op.ErrUnreachable), err
 		}) == nil {
 			t.Error("the puppet is served")

@@ -32,9 +32,11 @@ func TestAStationThatNobodySawJoinStopsNobodyAfterAPowerCut(t *testing.T) {
 		s.holds("", "a") // so it has caught up
 	}
 
-	r := f.rogue("station")
+	r := f.unjoined(must(first.Invite(patient, "station")))
 	must(r.Rosters.Merge(must(r.Rosters.Roster().WithStation(r.Self, "127.0.0.1:1", "", time.Now()))))
-	eventually(t, "a station listed the rogue", func() bool { return r.ShareRoster(patient, first.target()) == nil })
+	eventually(t, "a station listed the rogue", func() bool {
+		return r.ShareRosterNews(patient, first.target()) == nil && r.ShareRoster(patient, first.target()) == nil
+	})
 	first.holds("", "a")
 	boat.put("b")
 	result := must(boat.Sync(patient, tidewater.SyncOptions{}))

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -116,10 +117,12 @@ type jury struct {
 	self    ID
 	// taken reports whether the peer has noted another member for a token. One warrant is then not enough.
 	taken func(Member) bool
+	// believed has the marks that a station vouched for while it was the only other one.
+	believed *sync.Map
 }
 
 func (b *RosterStore) juryOf(r *Roster) jury {
-	j := jury{taken: func(Member) bool { return false }}
+	j := jury{taken: func(Member) bool { return false }, believed: &b.believed}
 	if own := b.own.Load(); own != nil {
 		j.self, j.taken = own.self, own.taken
 	}
@@ -162,7 +165,20 @@ func (j jury) proves(m Member) bool {
 	if len(ids) > 1 && len(j.current) > 0 || slices.Contains(ids, j.self) {
 		return true
 	}
-	return len(ids) > 0 && !slices.ContainsFunc(j.current, func(id ID) bool { return id != ids[0] }) && !j.taken(m)
+	_, believed := j.believed.Load(m.Mark())
+	return (believed || len(ids) > 0 && !slices.ContainsFunc(j.current, func(id ID) bool { return id != ids[0] })) && !j.taken(m)
+}
+
+// believeOnly notes whom the only other station vouches for. They may serve only after another has been listed,
+// and stations that don't list each other can't catch up, and so can't vouch either.
+func (j jury) believeOnly() {
+	for _, w := range j.warrants {
+		if len(j.current) == 1 && w.member.ID == j.current[0] {
+			for _, m := range w.marks {
+				j.believed.Store(m, true)
+			}
+		}
+	}
 }
 
 // hasChain is false for a roster from before there were warrants, and for one that has been lost.
@@ -213,6 +229,7 @@ func (b *RosterStore) followChain(r *Roster, sender ID, news []*statement) *Rost
 		next := r.withAll(news, func(s *statement) bool { return r.isOwnWord(s) || s.kind == kindBar && fromStation })
 		if next == r { // whoever has left is known by now
 			j := b.juryOf(r).recalling(news)
+			j.believeOnly()
 			next = r.withAll(news, func(s *statement) bool {
 				return s.kind == kindEntry && (j.proves(s.member) || believes && len(j.current) == 0 && !j.taken(s.member))
 			}).withTrueHolders(j, news)

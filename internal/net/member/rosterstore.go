@@ -18,16 +18,17 @@ const rosterFile = "roster"
 // A RosterStore is a folder's current roster. It only ever learns more. It is safe
 // for concurrent use, and reading never waits for the disk.
 type RosterStore struct {
-	path    string
-	damage  error // of the file and its copy, as the folder opened
-	writing sync.Mutex
-	saved   func(*Roster) // guarded by writing
-	spare   *spare        // likewise, but for what it awaits
-	unsaved bool          // likewise: the roster is newer than its file
-	mayLag  bool
-	page    atomic.Pointer[page]
-	notOnly ID // a station that is known not to be the only one that there has been
-	own     atomic.Pointer[ownStation]
+	path     string
+	damage   error // of the file and its copy, as the folder opened
+	writing  sync.Mutex
+	saved    func(*Roster) // guarded by writing
+	spare    *spare        // likewise, but for what it awaits
+	unsaved  bool          // likewise: the roster is newer than its file
+	mayLag   bool
+	page     atomic.Pointer[page]
+	notOnly  ID // a station that is known not to be the only one that there has been
+	own      atomic.Pointer[ownStation]
+	believed sync.Map // of marks: see jury
 }
 
 type page struct {
