@@ -305,6 +305,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 				req.Timeout = op.Timeout(ctx)
 			}
 			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, req)
+			x.learnSigners(ctx, to, found)
 			x.hearAnswer(found, station)
 			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
 				err = fmt.Errorf("%s knows of no such root", to)

@@ -2,7 +2,9 @@ package exchange
 
 import (
 	"context"
+	"slices"
 
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
@@ -54,4 +56,16 @@ func (x *Exchange) takeRosterNews(from member.ID, theirs rosterNews) (news []byt
 		_, err = x.Rosters.MergeFrom(from, theirs.News)
 	}
 	return x.Rosters.Roster().News(theirs.Known), err
+}
+
+// learnSigners takes the roster of a boat whose answer has seals by stations that are not listed here. It has their warrants.
+func (x *Exchange) learnSigners(ctx context.Context, from link.Target, answer []history.Named) {
+	for _, n := range answer {
+		for credential := range slices.Chunk(n.Signers, member.CredentialSize) {
+			if !x.Rosters.IsProved(member.Claimed(credential)) {
+				_ = x.ShareRoster(ctx, from) // or else the root is checked against its commits
+				return
+			}
+		}
+	}
 }
