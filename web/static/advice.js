@@ -3,7 +3,7 @@ import * as api from './api.js';
 import { isAllTaxa } from './filter.js';
 
 const unasked = 20_000; // records, some 2 MB, that may be read without the user asking
-const timeout = '2s';
+const timeout = '2s'; // for advice, which the user can do without
 const day = 86_400_000;
 export const without = (filter, ...names) => Object.fromEntries(Object.entries(filter).filter(([name]) => !names.includes(name)));
 
@@ -11,14 +11,14 @@ export const without = (filter, ...names) => Object.fromEntries(Object.entries(f
 export async function opening(kept, signal) {
   const last = kept.findLast(filter => !isAllTaxa(filter));
   if (last) return { filter: last };
-  const all = await api.get('measure', { timeout }, signal);
+  const all = await api.get('measure', {}, signal);
   if (all.records <= (all.aboard ? 50 : 5) * unasked) return { filter: {} };
   // Bisect for a day since which there are a few thousand. Measuring downloads no records.
   let [early, late] = [Date.UTC(1900) / day, Math.ceil(Date.now() / day) + 1];
   const since = days => ({ from: new Date(days * day).toISOString().slice(0, 10) });
   while (late - early > 1) {
     const middle = Math.floor((early + late) / 2);
-    const { records } = await api.get('measure', { ...since(middle), timeout }, signal);
+    const { records } = await api.get('measure', since(middle), signal);
     if (records > unasked) early = middle;
     else if (late = middle, records > unasked / 5) break;
   }
@@ -44,7 +44,7 @@ export async function* alternatives(filter, knownNames, signal) {
     ...alike.map(name => [`Spelled “${name}”`, { ...without(filter, 'taxon', 'stated_only'), species: [name] }]),
     species.length && !taxon.length && ['As a group, in any case and with any author', { ...without(filter, 'species'), taxon: species }],
     filter.absences !== 'include' && [filter.absences === 'only' ? 'With presences' : 'With absences', { ...filter, absences: 'include' }],
-    ...[['At any date', 'from', 'to'], ['Anywhere', 'bbox', 'wkt'], ['Without the conditions', 'where'],
+    ...[['At any date', 'from', 'to'], ['Anywhere', 'bbox', 'wkt'], ['At any depth', 'min_depth', 'max_depth'], ['Without the conditions', 'where'],
       ['In any data set', 'dataset'], ['Of any event', 'event'], ['Of any species', 'species', 'taxon', 'stated_only']]
       .map(([text, ...names]) => names.some(name => filter[name]) && [text, without(filter, ...names)]),
   ];

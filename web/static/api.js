@@ -6,14 +6,17 @@ import { inPageTerms } from './wording.js';
 
 export const notAnswering = 'Tidewater is not answering. Is "tidewater serve" still running?';
 export const notAboard = 'That needs records which are not aboard, and no station that has them is in reach.';
+const notInTime = 'That needs records which are not aboard, and they did not come in time: the link is slow, or the stations that have them are down. Try again.';
 const shutOut = 'That needs records which are not aboard, and the stations refuse this member.';
 
-// These wait for a station, which at sea doesn't help. Other reads answer from what is aboard, unless they name a timeout.
+// These wait for a station: as long as the peer will while there is a link, however slow, and only briefly at sea.
+// Other reads answer from what is aboard, unless they name a timeout.
 const readsOfRecords = ['map', 'query', 'record', 'measure', 'checklist', 'summary', 'flaws', 'credits'];
 const writes = ['commit', 'resolve', 'revert', 'tag', 'revoke', 'taxa/import']; // whose callers can't find out what became of them
 
 export const heartbeat = new Heartbeat();
 let link = { online: true }; // as the last status had it
+let linked = new AbortController(); // aborts when that link is lost
 let asking; // the one question for a token, however many requests want it
 let atlas; // that first answered this page. The peer refuses a request for another than its own
 
@@ -28,7 +31,7 @@ export function queryString(params) {
   return query.toString();
 }
 
-export const outOfReach = () => link.refused ? shutOut : notAboard;
+export const outOfReach = () => link.refused ? shutOut : link.online && link.role !== 'station' ? notInTime : notAboard;
 
 /** A link that is only slow is not online at first either. */
 export const atSea = () => !link.online && !link.connecting;
@@ -68,8 +71,9 @@ async function failureToSend(path, { body }) {
   return new Error(notAnswering + (writes.includes(path) ? ' The change may have been saved.' : ''));
 }
 
-async function refusal({ blob, statusText }) {
+async function refusal(path, { blob, statusText }) {
   const failure = await blob.text().then(JSON.parse).catch(() => ({ description: statusText }));
+  if (failure.code === 'unreachable' && link.online && path !== 'status') await status().catch(() => {}); // it may just have been lost
   // Being out of reach is normal, and the peer's account of what it dialled is for its operator.
   const message = failure.code !== 'unreachable' ? inPageTerms(failure.description) : outOfReach();
   return Object.assign(new Error(message), failure);
@@ -79,16 +83,20 @@ async function send(path, params, init) {
   const token = localStorage.getItem('token');
   const headers = { ...init.headers, ...token && { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(token))}` } }; // a header is bytes
   if (atlas && path !== 'status') headers['Tidewater-Atlas'] = atlas; // the status tells the page to reload
-  const timeout = params.timeout ?? (atSea() && readsOfRecords.includes(path) ? '2s' : undefined);
-  const answer = await exchange(`api/${path}?${queryString({ ...params, timeout })}`, { ...init, headers }).catch(async () => {
+  const waits = !params.timeout && readsOfRecords.includes(path);
+  const timeout = waits && atSea() ? '2s' : params.timeout;
+  const lost = waits && !atSea() && linked.signal;
+  const signal = AbortSignal.any([init.signal, lost].filter(Boolean));
+  const answer = await exchange(`api/${path}?${queryString({ ...params, timeout })}`, { ...init, headers, signal }).catch(async () => {
     init.signal?.throwIfAborted();
-    throw await failureToSend(path, init);
+    if (!lost.aborted) throw await failureToSend(path, init);
   });
+  if (!answer) return send(path, params, init); // this time as at sea
   atlas ??= answer.headers.get('Tidewater-Atlas');
   if (answer.status === 401 && await (asking ??= askForToken(token))) {
     return send(path, params, init);
   }
-  if (!answer.ok) throw await refusal(answer);
+  if (!answer.ok) throw await refusal(path, answer);
   return answer;
 }
 
@@ -110,7 +118,18 @@ async function askForToken(refused) {
 
 export const get = (path, params = {}, signal) => call(path, params, { signal });
 
-export const status = async () => link = await get('status');
+export async function status() {
+  link = await get('status');
+  if (atSea()) {
+    linked.abort();
+    linked = new AbortController();
+  }
+  return link;
+}
+
+/** Counts what has become of a search's records between two roots. */
+export const changesOf = ({ from, to, ...search }, earlier, later) =>
+  get('diff', { ...search, from: earlier, to: later, date_from: from, date_to: to, stat: true, partial: true });
 
 export const post = (path, body = {}) =>
   call(path, {}, { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: stringify(body) });

@@ -29,6 +29,20 @@ export function formatBox(box, digits = 6) {
   return [west, upTo(90, s), east, upTo(90, n)].map(round).join(',');
 }
 
+/** 180 and -180 are one meridian, but a box compares numbers. So one that ends there must cross it to have both. */
+export function withAntimeridian(text) {
+  const [w, s, e, n] = text.split(',');
+  return w === '-180' && e === '180' ? text : [w === '-180' ? 180 : w, s, e === '180' ? -180 : e, n].join(',');
+}
+
+/** The text of the part of a search's box, if it has one, that is in view; or null if there is none. */
+export function partInView(text, view) {
+  const part = text ? within(parseBox(text), view) : view;
+  if (!part) return null;
+  const [w, , e] = edges(text ?? '-180,-90,180,90');
+  return e < w || e - w === 360 ? withAntimeridian(formatBox(part, 9)) : formatBox(part, 9);
+}
+
 /** The copy of a box that is nearest to a longitude. */
 export function near([w, s, e, n], lon) {
   const shift = nearest((w + e) / 2, lon) - (w + e) / 2;

@@ -1,6 +1,6 @@
 // The map: records as points or density, the search's area, and the kept areas.
 // It is in plain degrees (plate carrée), which shows the poles and keeps cells square.
-import { formatBox, near, nearest, parseBox, wrap } from './box.js';
+import { formatBox, near, nearest, parseBox, withAntimeridian, wrap } from './box.js';
 import { coastLayer } from './coast.js';
 import { $, el } from './dom.js';
 import { drawPoints } from './points.js';
@@ -86,7 +86,7 @@ export class Chart {
       on('pointermove', event => start && stretch(event));
       on('pointerup', event => {
         if (start && Math.abs(event.clientX - start.clientX) > 3 && Math.abs(event.clientY - start.clientY) > 3) {
-          finish(formatBox(boxOf(stretch(event).getBounds()), this.#digits()));
+          finish(withAntimeridian(formatBox(boxOf(stretch(event).getBounds()), this.#digits())));
         }
         start = undefined;
       });

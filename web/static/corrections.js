@@ -1,9 +1,9 @@
 // Changing or deleting all the records of a search. Only what has been previewed can be written, and on the root
 // that the preview read.
 import * as api from './api.js';
-import { $, busy, count, el, notify, table } from './dom.js';
+import { $, busy, count, el, holdingOpen, notify, table } from './dom.js';
 import { Exact, isNumeral, plain, stringify } from './exact.js';
-import { labelOf, labels, valueOf } from './fields.js';
+import { fieldToWrite, labelOf, valueOf } from './fields.js';
 import { describeFilter } from './filter.js';
 import { newFlaws } from './warnings.js';
 
@@ -11,17 +11,15 @@ export class Corrections {
   onCorrected = () => {};
   #form = $('#corrector form');
   #go = $('#corrector .primary');
-  #cancel = $('#corrector .close');
   #search;
-  #previewed; // [path, body]
+  #previewed; // [path, body, how many records it changes]
 
   constructor() {
     const complain = error => $('#correction').replaceChildren(el('p', { className: 'error', role: 'alert' }, error.message));
     this.#form.oninput = () => this.#forget();
     this.#form.onsubmit = busy($('#corrector [type=submit]'), () => this.#preview(), complain);
     this.#go.onclick = busy(this.#go, () => this.#write(), complain);
-    this.#cancel.onclick = () => $('#corrector').close();
-    $('#corrector').addEventListener('cancel', event => this.#cancel.disabled && event.preventDefault());
+    $('#corrector .close').onclick = () => $('#corrector').close();
   }
 
   open(search) {
@@ -44,19 +42,21 @@ export class Corrections {
     this.#forget();
     const request = (this.#previewed = []);
     const { how, field = '', value = '' } = Object.fromEntries(new FormData(this.#form));
-    const name = [...labels].find(([, label]) => label === field.trim())?.[0] ?? field.trim();
     const [path, body] = [how === 'delete' ? 'delete' : 'update', { filter: filterOf(this.#search) }];
-    if (how === 'unset') body.unset = [name];
     if (how === 'set' && !value.trim()) throw new Error('The value is only spaces. To empty the field, choose “Remove a field”.');
-    if (how !== 'delete' && !name) throw new Error('Name the field.');
+    if (how !== 'delete' && !field.trim()) throw new Error('Name the field.');
     $('#correction').replaceChildren(api.waitingFor('the preview'));
-    if (how === 'set') body.set = { [name]: await this.#typed(name, value.trim()) };
+    const [first] = how === 'delete' ? [] : (await api.get('query', { ...this.#search, limit: 1 })).records;
+    const name = fieldToWrite(field, first);
+    if (how === 'unset') body.unset = [name];
+    if (how === 'set') body.set = { [name]: typed(name, value.trim(), first) };
     const { root, records, changed, conflicted, sample } = await api.post(path, { ...body, dry_run: true });
     const flaws = sample?.[0]?.after ? await newFlaws(sample[0].before, sample[0].after) : [];
     if (request !== this.#previewed) return; // the form has changed meanwhile
-    request.push(path, { ...body, parent: root, message: how === 'delete' ? 'Delete a search' : `Correct ${name}` });
+    request.push(path, { ...body, parent: root, message: how === 'delete' ? 'Delete a search' : `Correct ${name}` }, changed);
     $('#correction').replaceChildren(
       el('h3', {}, `${count(records, 'record')} found, of which this changes ${changed.toLocaleString('en')}.`),
+      field.includes(name) ? '' : el('p', { className: 'advice' }, `“${field.trim()}” is taken for the field ${name}. To mean it as it is spelled, put it in quotes.`),
       ...[...flaws, ...leftInConflict(path, conflicted)].map(flaw => el('p', { className: 'error', role: 'alert' }, flaw)),
       changesTable(sample),
     );
@@ -64,18 +64,20 @@ export class Corrections {
     this.#go.hidden = !changed;
   }
 
-  /** Reads a value as the kind that the first record of the search has in that field. */
-  async #typed(name, text) {
-    const { records } = await api.get('query', { ...this.#search, limit: 1 });
-    return valueOf(name, text, records[0]?.[name] ?? (isNumeral(text) && !/(ID|Number)$/.test(name) ? new Exact(text) : undefined));
+  /** Tells whether a correction would now do less than its preview said. A delete would spare each record that has been edited. */
+  async #isOutdated(path, body, changed) {
+    const now = await api.post(path, { ...body, parent: undefined, dry_run: true });
+    if (now.changed < changed) return true;
+    if (path !== 'delete' || now.root === body.parent) return false;
+    const since = await api.changesOf(this.#search, body.parent, now.root);
+    return since.changed + since.removed > 0;
   }
 
-  /** Sends a previewed correction, unless another tab or an earlier try has made it. */
-  async #send(path, body) {
-    const left = await api.post(path, { ...body, parent: undefined, dry_run: true });
-    if (!left.changed) {
+  async #send(path, body, changed) {
+    if (await this.#isOutdated(path, body, changed)) {
       this.#forget();
-      throw new Error('This has been done since the preview, so nothing was written.');
+      this.onCorrected();
+      throw new Error('The records have changed since the preview, so nothing was written. Preview again to see what is left.');
     }
     return api.askingFirst('Delete anyway', options => api.post(path, { ...body, ...options })).catch(error => {
       if (error.code) throw error;
@@ -86,9 +88,9 @@ export class Corrections {
   }
 
   async #write() {
-    const [path, body] = this.#previewed;
-    this.#cancel.disabled = true; // a write that has been sent can't be called back
-    const done = await this.#send(path, body).finally(() => (this.#cancel.disabled = false));
+    const [path] = this.#previewed;
+    const writing = $('#correction').appendChild(el('p', { className: 'advice' }, 'Writing… This can\'t be cancelled, but “Changes” can undo it.'));
+    const done = await holdingOpen($('#corrector'), () => this.#send(...this.#previewed)).finally(() => writing.remove());
     if (!done) return;
     $('#corrector').close();
     const [n, verb] = path === 'delete' ? [done.changed - (done.conflicted ?? 0), 'deleted'] : [done.changed, 'changed'];
@@ -97,6 +99,10 @@ export class Corrections {
     this.onCorrected();
   }
 }
+
+/** Reads a value as the kind that a record of the search has in that field. */
+const typed = (name, text, record) =>
+  valueOf(name, text, record?.[name] ?? (isNumeral(text) && !/(ID|Number)$/.test(name) ? new Exact(text) : undefined));
 
 function leftInConflict(path, n) {
   const why =

@@ -79,6 +79,29 @@ export const busy = (button, work, report = error => notify(error.message, true)
   }
 };
 
+const held = new Set(); // dialogs whose write is under way
+
+/** Runs a write that can't be called back. Meanwhile its dialog takes no input, and stays open, so as not to look cancelled. */
+export async function holdingOpen(dialog, write) {
+  const [form, cancel] = [dialog.querySelector('form'), dialog.querySelector('.close')];
+  held.add(dialog);
+  form.inert = cancel.disabled = true;
+  try {
+    return await write();
+  } finally {
+    held.delete(dialog);
+    form.inert = cancel.disabled = false;
+  }
+}
+addEventListener('cancel', event => held.has(event.target) && event.preventDefault(), { capture: true });
+// A browser lets a page refuse only one Escape in a row.
+addEventListener('close', ({ target }) => held.has(target) && !target.open && target.showModal(), { capture: true });
+
+/** Closes the dialogs that may be about a search. A question is thereby declined. */
+export function closeDialogsOfSearch() {
+  for (const dialog of document.querySelectorAll('#question, #panel, #corrector')) if (!held.has(dialog)) dialog.close();
+}
+
 // By the second half of a double click, another conflict, another question or the map may be under the pointer.
 let beganInDialog;
 addEventListener('click', event => {

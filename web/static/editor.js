@@ -13,7 +13,7 @@ import { describeChange, describeConflicts, overtaken, replaced, shortcomings } 
 
 const complain = complainIn('#editor-error');
 
-async function read(id, timeout = '5s') {
+async function read(id, timeout) {
   const { doc, root, conflicted, conflicts_unknown: unknown } = await api.get('record', { id, timeout });
   const { conflicts = [], unseen } = conflicted ? await api.get('conflicts', { id, root, partial: true }) : {};
   return { doc, root, conflicts, unlisted: unknown ? 'spared' : unseen && 'replaced' };
@@ -112,7 +112,7 @@ export class Editor {
       .then(async () => {
         if (!draft || draft !== this.#draft || !(draft.root || this.#maybeSaved)) return;
         // At sea, to look for a record that was never saved takes the whole timeout.
-        const reading = await read(draft.id, draft.root ? undefined : '1s').catch(error => ({ error }));
+        const reading = await read(draft.id, draft.root ? '5s' : '1s').catch(error => ({ error }));
         if (draft !== this.#draft) return;
         const wasDirty = draft.dirty;
         if (draft.root) this.#take(reading);
@@ -325,12 +325,17 @@ export class Editor {
 
   async #commit(draft, request) {
     [this.#maybeSaved, this.#sent] = [true, draft];
-    const { root } = await api.post('commit', request).catch(error => {
+    $('#cancel').disabled = true; // a write that has been sent can't be called back
+    try {
+      const { root } = await api.post('commit', request);
+      this.#saved(draft, `Saved, as commit ${root.slice(0, 10)}.`);
+    } catch (error) {
       for (const name of draft.changes.keys()) draft.unsure.add(name);
       if (draft === this.#draft && draft.dirty) this.#store();
       throw error;
-    });
-    this.#saved(draft, `Saved, as commit ${root.slice(0, 10)}.`);
+    } finally {
+      $('#cancel').disabled = false;
+    }
   }
 
   #saved(draft, notice) {

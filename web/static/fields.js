@@ -12,6 +12,29 @@ export const labels = new Map([
 ]);
 export const labelOf = name => labels.get(name) ?? name;
 
+/** Stands for a record's depths, in whichever of these fields it has them. */
+export const depth = '_depth';
+export const depthFields = ['minimumDepthInMeters', 'maximumDepthInMeters', 'depth'];
+
+/** Returns the field, or `depth`, that the page heads or offers by a name, whatever its case and punctuation. */
+export function fieldCalled(name, others = []) {
+  const letters = text => text.toLowerCase().replace(/[^\p{L}\p{N}]/gu, '');
+  const headings = [...document.querySelectorAll('[data-sort]')].map(th => [th.dataset.sort, th.textContent]);
+  const known = [...headings, ...labels].flatMap(([field, label]) => [[field, label], [field, field]]);
+  const offered = [...[...document.querySelectorAll('#usual-fields option')].map(option => option.value), ...others];
+  return [...known, ...offered.map(field => [field, field])].find(([, label]) => letters(label) === letters(name))?.[0];
+}
+
+/** Reads the name of a field to write in a record. One that the record has, or one in quotes, is meant as it is spelled. */
+export function fieldToWrite(typed, doc = {}) {
+  const name = typed.trim();
+  const quoted = name.match(/^["“](.+)["”]$/)?.[1];
+  if (quoted || !name || name.startsWith('_') || Object.hasOwn(doc, name)) return quoted ?? name;
+  const field = fieldCalled(name, Object.keys(doc)) ?? name;
+  if (field !== depth) return field;
+  throw new Error(`Name ${depthFields[0]} or ${depthFields[1]}, as the table shows both. For a new field called “${name}”, put that in quotes.`);
+}
+
 /** How the id of a record that was added on the page starts. The rest is random. */
 export const addedPrefix = 'tidewater:';
 

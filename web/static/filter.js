@@ -3,17 +3,24 @@
 import { describeBox } from './box.js';
 import { $, el } from './dom.js';
 
-const formParts = ['species', 'taxon', 'dataset', 'event', 'bbox', 'from', 'to', 'where', 'absences'];
 const lists = ['species', 'taxon', 'dataset', 'where'];
+const texts = ['event', 'min_depth', 'max_depth'];
+const formParts = [...lists, ...texts, 'bbox', 'from', 'to', 'absences'];
 const maxNames = 5000;
 const otherParts = filter => Object.keys(filter).filter(name => !formParts.includes(name));
 const partsInWords = new Map([['wkt', 'inside a polygon'], ['stated_only', 'only records that name the group']]);
 const describePart = (name, value) => partsInWords.get(name) ?? `${name.replace('_', ' ')} ${value}`;
 
+export function describeDepths({ min_depth: least, max_depth: most }) {
+  if (least && most) return `at a depth of ${least === most ? least : `${least} to ${most}`} m`;
+  return (least || most) && `at a depth of ${least || most} m or ${least ? 'more' : 'less'}`;
+}
+
 export function describeFilter(f) {
   if (isAllTaxa(f)) return 'The whole classification';
   const parts = [f.species?.join(' or '), f.taxon?.join(' or '), f.bbox && describeBox(f.bbox), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
-    f.dataset && `data set ${f.dataset.join(' or ')}`, f.event && `event ${f.event}`, ...f.where ?? [], ...otherParts(f).map(name => describePart(name, f[name]))];
+    describeDepths(f), f.dataset && `data set ${f.dataset.join(' or ')}`, f.event && `event ${f.event}`, ...f.where ?? [],
+    ...otherParts(f).map(name => describePart(name, f[name]))];
   return parts.filter(Boolean).join(' · ') || 'Everything';
 }
 
@@ -57,7 +64,7 @@ export class FilterForm {
   get filter() {
     const withTyped = name => [...new Set([...this.#filter[name] ?? [], ...[$(`#${name}`).value.trim()].filter(Boolean)])];
     const filter = { ...this.#filter, ...Object.fromEntries(lists.map(name => [name, withTyped(name)])),
-      event: $('#event').value.trim(), absences: $('#absences').value };
+      ...Object.fromEntries(texts.map(name => [name, $(`#${name}`).value.trim()])), absences: $('#absences').value };
     filter.stated_only = filter.taxon.length > 0 && String(filter.stated_only) === 'true';
     return Object.fromEntries(Object.entries(filter).filter(([, value]) => value === true || value?.length));
   }
@@ -85,7 +92,7 @@ export class FilterForm {
   show(filter) {
     this.#filter = { ...filter };
     for (const name of lists) $(`#${name}`).value = '';
-    $('#event').value = filter.event ?? '';
+    for (const name of texts) $(`#${name}`).value = filter[name] ?? '';
     $('#absences').value = filter.absences ?? 'exclude';
     this.#render();
   }

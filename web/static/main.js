@@ -2,10 +2,11 @@
 // index.html, and tells the others what happened through its on… properties.
 import { Activity } from './activity.js';
 import { names, opening } from './advice.js';
-import { queryString, unanswered } from './api.js';
+import { notAboard, queryString, unanswered } from './api.js';
 import { Chart, NoChart } from './chart.js';
 import { Conflicts } from './conflicts.js';
 import { Corrections } from './corrections.js';
+import { closeDialogsOfSearch } from './dom.js';
 import { Editor } from './editor.js';
 import { FilterForm, filterInAddress } from './filter.js';
 import { HandOver } from './handover.js';
@@ -46,7 +47,7 @@ form.onReset = async () => {
   } catch (error) {
     if (signal.aborted) return;
     if (location.hash) history.pushState(null, '', location.pathname);
-    results.forget(error.code === 'unreachable' ? 'No area is kept aboard, and no station is in reach. You can still add and import records.' : error.message);
+    results.forget(error.message === notAboard ? 'No area is kept aboard, and no station is in reach. You can still add and import records.' : error.message);
   }
 };
 form.onFirstTyping = async () => {
@@ -57,7 +58,11 @@ form.onFirstTyping = async () => {
   }
 };
 const followAddress = () => filterInAddress() ? form.search(filterInAddress(), { followed: true }) : form.onReset();
-addEventListener('popstate', followAddress);
+addEventListener('popstate', () => {
+  results.stop();
+  closeDialogsOfSearch();
+  followAddress();
+});
 
 results.onRecord = chart.onRecord = activity.onRecord = undo.onRecord = id => editor.open(id);
 activity.onUndo = importer.onUndo = root => undo.revert(root);

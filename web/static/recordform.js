@@ -1,8 +1,8 @@
 // The fields of the open record, to read or to fill in. What is typed goes straight into the draft.
 import { degrees } from './degrees.js';
-import { $, el, onEnter } from './dom.js';
+import { $, complainIn, el, onEnter } from './dom.js';
 import { plain } from './exact.js';
-import { hemispheres, isNumber, isNumeric, labelOf, labels } from './fields.js';
+import { fieldToWrite, hemispheres, isNumber, isNumeric, labelOf, labels } from './fields.js';
 import { isMeasurements, MeasurementEditor, measurementTable } from './measurements.js';
 
 export class RecordForm {
@@ -13,8 +13,8 @@ export class RecordForm {
 
   constructor(chart) {
     this.chart = chart;
-    $('#add-field').onclick = () => this.#addField();
-    onEnter($('#new-field'), () => this.#addField());
+    $('#add-field').onclick = () => this.#addField().catch(complainIn('#editor-error'));
+    onEnter($('#new-field'), $('#add-field').onclick);
   }
 
   read(draft) {
@@ -116,13 +116,12 @@ export class RecordForm {
     this.#inputs.set(name, input);
   }
 
-  #addField() {
-    const name = $('#new-field').value.trim();
-    const reserved = name === 'occurrenceID' || name.startsWith('_');
-    $('#editor-error').textContent = reserved
-      ? `A field can't be called “${name}”: the id, and names that start with _, are reserved.`
-      : '';
-    if (!name || reserved) return;
+  async #addField() {
+    const name = fieldToWrite($('#new-field').value, this.#draft.doc);
+    if (name === 'occurrenceID' || name.startsWith('_'))
+      throw new Error(`A field can't be called “${name}”: the id, and names that start with _, are reserved.`);
+    $('#editor-error').textContent = '';
+    if (!name) return;
     $('#new-field').value = '';
     if (name === 'measurements' && this.#isTable())
       return this.#measurements.element.querySelector('input, button').focus();

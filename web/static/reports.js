@@ -22,11 +22,11 @@ export const reports = {
     ...await pagedTable(['Record', 'Field', 'Value', 'Problem'], pages, f => [link(f.id, () => onRecord(f.id)), f.field, f.value, f.problem])];
   }),
 
-  changes: async ({ root, from, to, ...search }) => {
+  changes: async ({ root, ...search }) => {
     const since = await ask('Since which snapshot? Give its name, or its root.', 'Compare', { input: 'Snapshot' });
     if (!since) return;
     await panel(`Changes since ${since}`, async () => {
-      const stat = await api.get('diff', { ...search, from: since, to: root, date_from: from, date_to: to, stat: true, partial: true });
+      const stat = await api.changesOf(search, since, root);
       return [unseen(stat), el('p', {}, `${count(stat.added, 'record')} added, ${stat.removed} removed and ${stat.changed} changed.`),
         table(['Field', 'Records changed'], Object.entries(stat.fields))];
     });

@@ -2,17 +2,19 @@
 // first names that one's root, so the count, the map, each page and a download
 // are all of one snapshot.
 import * as api from './api.js';
-import { formatBox, parseBox, within } from './box.js';
+import { parseBox, partInView } from './box.js';
 import { $, ask, busy, bytes, count, describeStale, el, link, notify, onEnter } from './dom.js';
 import { download } from './download.js';
 import { plain } from './exact.js';
+import { depthFields } from './fields.js';
 import { explainNothing } from './nothing.js';
 import { reports } from './reports.js';
 import { inPageTerms, needsStatedOnly, statedOnly } from './wording.js';
 
 const pageSize = 100;
 const askAbove = 100_000; // records, some 10 MB, that a search may read unasked
-const fields = 'occurrenceID,scientificName,eventDate,decimalLatitude,decimalLongitude,minimumDepthInMeters,maximumDepthInMeters,individualCount';
+const slowAfter = 5000; // ms
+const fields = `occurrenceID,scientificName,eventDate,decimalLatitude,decimalLongitude,${depthFields},individualCount`;
 
 export class Results {
   onRecord = () => {};
@@ -38,21 +40,18 @@ export class Results {
     }
   }
 
-  /** How long a read may make no progress. */
-  get #timeout() { return this.online ? '5s' : undefined; }
-
   /** Searches, which fetches only a map and a page of rows. `note` says why, if the page chose the search. */
   async search(filter, { again = false, note } = {}) {
-    this.#run.abort();
-    this.#zoom.abort();
+    this.stop();
     const { signal } = this.#run = new AbortController();
     this.filter = filter;
     this.#shown = undefined;
     this.#say('Searching…');
     $('#more-rows').hidden = true;
+    const slow = setTimeout(() => this.online && !signal.aborted && this.#say('Still searching: the link or the stations are slow…'), slowAfter);
     try {
       if (!again && filter.bbox) this.chart.fit(parseBox(filter.bbox));
-      const overview = await api.get('map', { ...filter, cell: this.chart.view.cell, timeout: this.#timeout }, signal);
+      const overview = await api.get('map', { ...filter, cell: this.chart.view.cell }, signal);
       const shown = { filter, root: overview.root, overview, signal, note };
       if (this.#sort && !again && !await this.#affordable(shown)) this.#setSort(undefined);
       await this.#addPage(shown);
@@ -67,7 +66,15 @@ export class Results {
         $('#advice').replaceChildren(el('p', {}, link(statedOnly, () => this.form.search({ ...filter, stated_only: true }))));
       }
       if (!again) $('#summary').scrollIntoView({ block: 'nearest' });
+    } finally {
+      clearTimeout(slow);
     }
+  }
+
+  /** Calls off whatever is being read for the search. */
+  stop() {
+    this.#run.abort();
+    this.#zoom.abort();
   }
 
   /** Repeats the last search, if there was one. One that was declined or failed is asked about again. */
@@ -96,8 +103,8 @@ export class Results {
   /** Asks before the whole of the search that is shown is read, if that would download much. */
   async #affordable({ filter, signal } = this.#shown) {
     if (!this.online) return true;
-    // Only a search that isn't aboard needs a station to be measured. If the link is merely slow, the search itself may do better.
-    const size = await api.get('measure', { ...filter, timeout: '2s' }, signal).catch(error => {
+    // Only a search that isn't aboard needs a station to be measured. If that fails, the search itself will say so.
+    const size = await api.get('measure', filter, signal).catch(error => {
       if (error.code !== 'unreachable') throw error;
     });
     return !(size?.records > askAbove) || size.aboard ||
@@ -168,8 +175,7 @@ export class Results {
 
   /** Ends the search, so that no refresh brings it back. */
   forget(reason) {
-    this.#run.abort();
-    this.#zoom.abort();
+    this.stop();
     this.filter = undefined;
     this.#clear(reason);
   }
@@ -192,11 +198,10 @@ export class Results {
     if (cell === Number(overview.cell)) return this.chart.show({ records: overview });
     const { signal } = this.#zoom = new AbortController();
     const margin = box.map((edge, i) => edge + (i < 2 ? -cell : cell));
-    const part = filter.bbox ? within(parseBox(filter.bbox), margin) : margin;
-    if (!part) return;
-    const bbox = formatBox(part, 9);
+    const bbox = partInView(filter.bbox, margin);
+    if (!bbox) return;
     $('#map-note').textContent = 'Loading this part of the map…';
-    const records = await api.get('map', { ...filter, root, cell, bbox, timeout: this.#timeout }, signal).catch(error => ({ error }));
+    const records = await api.get('map', { ...filter, root, cell, bbox }, signal).catch(error => ({ error }));
     if (signal.aborted) return;
     this.chart.show({ records: records.error ? overview : records });
     $('#map-note').textContent = records.error
@@ -206,7 +211,7 @@ export class Results {
   async #addPage(shown) {
     const { filter, root, next: after, signal } = shown;
     const sort = this.#sort;
-    const page = await api.get('query', { ...filter, root, after, fields, limit: pageSize, sort, timeout: this.#timeout }, signal);
+    const page = await api.get('query', { ...filter, root, after, fields, limit: pageSize, sort }, signal);
     if (sort !== this.#sort) return this.#addPage(Object.assign(shown, { next: undefined }));
     if (after && after !== shown.next) return; // the list has begun again meanwhile
     if (!after) $('#scroller').scrollTop = 0;
@@ -216,11 +221,12 @@ export class Results {
   }
 
   #row(r) {
-    const depths = new Set([r.minimumDepthInMeters, r.maximumDepthInMeters].map(plain).filter(Boolean));
+    const [least, most, only] = depthFields.map(name => plain(r[name]));
+    const depths = [...new Set([least, most].filter(Boolean))].join('–') || only;
     const open = () => this.onRecord(r.occurrenceID);
     const row = el('tr', { tabIndex: 0, onclick: open },
       ...[r.scientificName, r.eventDate].map(value => el('td', {}, plain(value))),
-      ...[r.decimalLatitude, r.decimalLongitude, [...depths].join('–'), r.individualCount].map(value => el('td', { className: 'number' }, plain(value))),
+      ...[r.decimalLatitude, r.decimalLongitude, depths, r.individualCount].map(value => el('td', { className: 'number' }, plain(value))),
       el('td', { title: r.occurrenceID }, r.occurrenceID));
     onEnter(row, open);
     return row;

@@ -16,6 +16,7 @@ export const launch = () => chromium.launch({ executablePath: browserPath, args:
 export class Peer {
   listen = '127.0.0.1:0';
   api = '127.0.0.1:0';
+  flags = []; // more for serve
 
   constructor(dir) { this.dir = dir; }
 
@@ -26,7 +27,7 @@ export class Peer {
   commit(...edits) { return this.run(['commit', '-'], edits.map(edit => JSON.stringify(edit)).join('\n')); }
 
   async serve(env = {}) {
-    this.process = spawn(binary, ['serve', '--dir', this.dir, '--listen', this.listen, '--api', this.api, '--sync', 'manual', '--log-level', 'error'],
+    this.process = spawn(binary, ['serve', '--dir', this.dir, '--listen', this.listen, '--api', this.api, '--sync', 'manual', '--log-level', 'error', ...this.flags],
       { stdio: ['ignore', 'pipe', 'inherit'], env: { ...process.env, ...env } });
     for await (const line of createInterface(this.process.stdout)) {
       this.listen = line.split(' ')[1];

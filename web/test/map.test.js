@@ -58,6 +58,27 @@ test('the map', { skip }, async t => {
   });
 });
 
+test('an area that is drawn up to the antimeridian has the records on it, whichever their sign', { skip }, async t => {
+  const { station, open } = await shore(t);
+  station.commit(...[175, 180, -180, -175].map(lon => put(`at ${lon}`, { decimalLongitude: lon, decimalLatitude: 0 })));
+  await station.serve();
+  for (const [beside, side] of [[175, -1], [-175, 1]]) {
+    const page = await open(`${station.url}#bbox=30,-90,-30,90`, laptop); // so the middle of the map is on 180°
+    await shows(page, '#summary', /^4 records/);
+    const { x, y, width, height } = await page.locator('#map').boundingBox();
+    await press(page, 'Draw an area');
+    await page.mouse.move(x + width / 2 + side * 80, y + height * 0.35);
+    await page.mouse.down();
+    await page.mouse.move(x + width / 2, y + height * 0.65);
+    await page.mouse.up();
+    await shows(page, '#summary', /^[0-3] record/);
+    await shows(page, '#area', '180°');
+    await picture(page, 'up-to-180');
+    const ids = await page.locator('#rows td[title]').allTextContents();
+    assert.deepEqual(ids.sort(), ['at 180', 'at -180', `at ${beside}`].sort());
+  }
+});
+
 test('stacked records are counted, and each can be opened', { skip }, async t => {
   const { station, open } = await shore(t);
   station.commit(...['Abra', 'Beroe', 'Cancer'].map(name => put(name, { scientificName: name })), put('apart', { decimalLongitude: 4 }));

@@ -105,12 +105,12 @@ test('the form', { skip }, async t => {
 
   await t.test('doubts a field that is not standard, and offers that of a heading', async () => {
     const page = await opened();
-    await page.fill('#where', 'depth > 50');
+    await page.fill('#where', 'latitude > 50');
     await press(page, 'Show the new one');
-    await shows(page, '#advice', '"depth" is not a standard field');
+    await shows(page, '#advice', '"latitude" is not a standard field');
     await picture(page, 'doubted');
-    await press(page, 'minimumDepthInMeters > 50');
-    await shows(page, '#summary', /^1 record/);
+    await press(page, 'decimalLatitude > 50');
+    await shows(page, '#summary', /^2 records/);
   });
 
   await t.test('says how a data set is found, and lists their names', async () => {

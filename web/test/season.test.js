@@ -430,15 +430,15 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
     assert.equal(JSON.parse(skua.run(['get', 'a'])).occurrenceRemarks, shown);
   });
 
-  await part('a save or an undo that fails after its form was closed says so', async page => {
+  await part('a save that fails says so, and so does an undo whose panel was closed', async page => {
     await refusing(page, /api\/(commit|revert)/);
     await row(page, 'b');
     await press(page, 'Edit');
     await page.getByLabel('Remarks').fill('thin');
     let release = await holding(page, /api\/commit/, () => press(page, 'Save'));
-    await press(page, 'Cancel');
     await release();
-    await shows(page, '#notice', /Save.*the disk is full/);
+    await shows(page, '#editor-error', 'the disk is full');
+    await press(page, 'Cancel');
     await press(page, 'Changes');
     await page.locator('#panel tr button').first().click();
     release = await holding(page, /api\/revert/, () => page.locator('#question .primary').click());

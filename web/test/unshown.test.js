@@ -80,7 +80,7 @@ test('a correction is made once', { skip }, async t => {
     await shows(page, '#corrector .primary', 'Change 1 record');
     station.run(['update', '--species', 'Gadus morhua', 'individualCount=3']);
     await press(page, 'Change 1 record');
-    await shows(page, '#correction .error', 'done since the preview');
+    await shows(page, '#correction .error', 'changed since the preview, so nothing was written');
     await page.keyboard.press('Escape');
     assert.equal(await commits(), 3);
   });

@@ -159,8 +159,11 @@ func HeldConflicts(ctx context.Context, db *DB, version history.Version, f func(
 	defer settled.Close()
 	err = EachKeys(suspects, func(keys prolly.Keys) error {
 		states, held, err := v.heldStates(ctx, keys)
+		if err == nil {
+			err = v.addRowsAlone(ctx, keys, states, held)
+		}
 		for i := 0; i < len(keys) && err == nil; i++ {
-			if !held[i] {
+			if !held[i] && states[i] == nil {
 				states[i], held[i] = onlyState(settled, keys[i])
 			}
 			if whole = whole && held[i]; states[i].HasConflict() {
@@ -171,6 +174,23 @@ func HeldConflicts(ctx context.Context, db *DB, version history.Version, f func(
 	})
 	if err == nil && !whole {
 		return ErrPartial
+	}
+	return err
+}
+
+// addRowsAlone fills in the states that are not held, but that pending rows give without what lies under them.
+// Those have the conflicts among their pending edits, and may lack others.
+func (v *view) addRowsAlone(ctx context.Context, keys prolly.Keys, states []record.State, held []bool) error {
+	if !slices.Contains(held, false) {
+		return nil
+	}
+	rows := *v
+	rows.conflicts = false
+	shown, _, err := rows.heldStates(ctx, keys)
+	for i, state := range shown {
+		if !held[i] {
+			states[i] = state
+		}
 	}
 	return err
 }

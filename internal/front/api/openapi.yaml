@@ -58,7 +58,7 @@ paths:
         [*timeout, *root, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
-         {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. Needs a limit of at most 10,000.", schema: {type: string}},
+         {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. _depth is the depths that min_depth and max_depth go by. Needs a limit of at most 10,000.", schema: {type: string}},
          {name: fields, in: query, description: Only these fields., explode: false, schema: {type: array, items: {type: string}}},
          {name: format, in: query, schema: {type: string, default: json, enum: [json, ndjson, csv, geojson, geoparquet, dwca, table]}},
          {name: title, in: query, description: "With this and the next five, an archive's metadata, as in the command export.", schema: {type: string}},

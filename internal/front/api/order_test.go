@@ -22,6 +22,22 @@ func TestSortGoesByWhatFiltersCompare(t *testing.T) {
 	want(t, s.get("/api/query?sort=n&limit=9"), "records.#.occurrenceID", `["a","b","c","d","e","f"]`)
 }
 
+func TestSortByDepthGoesByWhicheverFieldARecordHas(t *testing.T) {
+	s := newSite(t, newStation(t, 0), Options{})
+	for id, fields := range map[string]string{
+		"a": `"maximumDepthInMeters":"9.2"`, "b": `"depth":2`, "c": `"minimumDepthInMeters":4,"maximumDepthInMeters":30`,
+		"d": `"minimumDepthInMeters":5,"maximumDepthInMeters":4`, "e": `"depth":"deep"`, "f": `"minimumDepthInMeters":12,"depth":1`,
+	} {
+		s.post("/api/commit", fmt.Sprintf(`{"edits":[{"op":"put","doc":{"occurrenceID":%q,%s}}]}`, id, fields))
+	}
+	first := s.get("/api/query?sort=_depth&limit=2")
+	want(t, first, "records.#.occurrenceID", `["b","d"]`)
+	rest := fmt.Sprintf("/api/query?sort=_depth&limit=9&root=%s&after=%s", first.Get("root").Str, first.Get("next").Str)
+	want(t, s.get(rest), "records.#.occurrenceID", `["c","a","f","e"]`)
+	want(t, s.get("/api/query?sort=-_depth&limit=9"), "records.#.occurrenceID", `["f","a","c","d","b","e"]`)
+	s.do(400, "GET", "/api/query?sort=_depth&limit=9&fields=depth", "")
+}
+
 func TestABodyThatNamesAMemberTwiceIsRefused(t *testing.T) {
 	s := newSite(t, newStation(t, 0), Options{})
 	const edits = `[{"op":"put","doc":{"occurrenceID":"a"}}]`

@@ -21,6 +21,9 @@ import (
 const (
 	maxSorted   = 10_000
 	maxSortText = 2048 // bytes of a text that decide its place
+
+	// byDepth stands in the place of a field for the depths that filters go by: the least, and then the greatest.
+	byDepth = "_depth"
 )
 
 // An order is that of a field, and then of ids.
@@ -33,7 +36,7 @@ type order struct {
 type sortedRow struct {
 	offset, length int64 // of the record, in its answer
 	id, text       string
-	number         float64
+	number, second float64
 	rank           int // numbers or dates, then text, then records without the field
 }
 
@@ -41,16 +44,31 @@ func (o order) rowOf(doc string) sortedRow {
 	text := gjson.Get(doc, gjson.Escape(o.field)).String()
 	row := sortedRow{id: strings.Clone(gjson.Get(doc, record.IDField).Str), length: int64(len(doc)), rank: 1}
 	row.text = strings.Clone(strings.ToLower(text[:min(len(text), maxSortText)]))
-	if n, ok := index.Magnitude(o.field, []byte(text)); ok {
-		row.number, row.rank = n, 0
-	} else if text == "" {
+	var ok bool
+	if o.field == byDepth {
+		row.number, row.second, ok = index.Depths(func(field string) string { return gjson.Get(doc, field).String() })
+	} else {
+		row.number, ok = index.Magnitude(o.field, []byte(text))
+	}
+	if ok {
+		row.rank = 0
+	} else if row.number = 0; text == "" {
 		row.rank = 2
 	}
 	return row
 }
 
+// isAmong reports whether a query's fields have all that decide the order.
+func (o order) isAmong(fields []string) bool {
+	needed := []string{o.field}
+	if o.field == byDepth {
+		needed = index.DepthFields[:]
+	}
+	return len(fields) == 0 || !slices.ContainsFunc(needed, func(field string) bool { return !slices.Contains(fields, field) })
+}
+
 func (o order) compare(a, b sortedRow) int {
-	byField := cmp.Or(cmp.Compare(a.number, b.number), strings.Compare(a.text, b.text))
+	byField := cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.second, b.second), strings.Compare(a.text, b.text))
 	if o.descending {
 		byField = -byField
 	}
@@ -105,8 +123,8 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 	var o order
 	o.field, o.descending = strings.CutPrefix(r.URL.Query().Get("sort"), "-")
 	limit := int(q.Limit)
-	if limit < 1 || limit > maxSorted || r.URL.Query().Has("format") || len(q.Fields) > 0 && !slices.Contains(q.Fields, o.field) {
-		return op.BadInput("sort needs a limit of at most %d and its field among any fields, and can't have format", maxSorted)
+	if limit < 1 || limit > maxSorted || r.URL.Query().Has("format") || !o.isAmong(q.Fields) {
+		return op.BadInput("sort needs a limit of at most %d and the fields that it goes by among any fields, and can't have format", maxSorted)
 	}
 	hidesID := len(q.Fields) > 0 && !slices.Contains(q.Fields, record.IDField)
 	if hidesID { // the order and the next page need it

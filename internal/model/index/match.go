@@ -88,25 +88,6 @@ func (m *Matcher) matchDepth(s record.State) bool {
 	return ok && (m.minDepth == nil || bottom.compare(m.minDepth) >= 0) && (m.maxDepth == nil || top.compare(m.maxDepth) <= 0)
 }
 
-// readDepths returns a record's depths in order. One readable end stands for
-// both, and with neither, the field depth does.
-func (m *Matcher) readDepths(s record.State) (top, bottom decimal, ok bool) {
-	top, hasTop := readDecimal(s.Lookup(m.depthFields[0]))
-	bottom, hasBottom := readDecimal(s.Lookup(m.depthFields[1]))
-	switch {
-	case hasTop && hasBottom && top.compare(&bottom) > 0:
-		return bottom, top, true
-	case hasTop && hasBottom:
-		return top, bottom, true
-	case hasTop:
-		return top, top, true
-	case hasBottom:
-		return bottom, bottom, true
-	}
-	top, ok = readDecimal(s.Lookup(m.depthFields[2]))
-	return top, top, ok
-}
-
 func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 	var lacked []*condition
 	for i := range m.conditions {

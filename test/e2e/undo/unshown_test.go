@@ -287,6 +287,19 @@ func TestConflictsOfAPendingImport(t *testing.T) {
 			t.Errorf("the record is %s", doc)
 		}
 	})
+	t.Run("among_its_own_edits_at_sea", func(t *testing.T) {
+		f, boat := start(t)
+		f.CutOff(true)
+		trip{TestPeer: boat}.imports(DocA(`"x":0`))
+		d, base := desk{boat.Peer, t}, Must(boat.Get(Hasty, "a", "")).Root
+		d.on(base, SetA(`"x":1`))
+		d.on(base, SetA(`"x":2`))
+		var lines bytes.Buffer
+		err := boat.Conflicts(Hasty, "", &lines)
+		if listed := decodeLines[Conflict](&lines); !errors.Is(err, ErrPartial) || len(listed) != 1 || len(listed[0].Values) != 2 {
+			t.Errorf("the conflicts are %+v, and %v", listed, err)
+		}
+	})
 	t.Run("over_a_record_ashore", func(t *testing.T) {
 		f, boat := start(t)
 		f.Stations[0].MustCommit(PutA(`"x":1`))
