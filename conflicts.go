@@ -111,13 +111,16 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 		return nil
 	}
 	if atlas.IsOffline(ctx) {
-		err = atlas.HeldConflicts(ctx, p.core.DB, named.Version, write)
-		if errors.Is(err, ErrPartial) && found {
-			err = nil
-		} else if errors.Is(err, ErrPartial) && q.ID != "" {
+		read := false // the one record, by itself
+		if q.ID != "" {
 			if state, whole, getErr := p.core.DB.GetWhole(ctx, named.Version, q.ID); getErr == nil {
-				lacked = !whole
+				read, lacked = true, !whole
 				err = write(index.DocKey(nil, []byte(q.ID)), state)
+			}
+		}
+		if !read {
+			if err = atlas.HeldConflicts(ctx, p.core.DB, named.Version, write); errors.Is(err, ErrPartial) && found {
+				err = nil
 			}
 		}
 		if err == nil && lacked {
@@ -280,6 +283,25 @@ func (p *Peer) resolving(ctx context.Context, version history.Version, r Resolut
 	return set, err
 }
 
+// eachToResolve passes f the values in conflict that a resolution would end. Of a pending row whose record is out of
+// reach, those are the row's own, as an edit then stays within the row.
+func (p *Peer) eachToResolve(ctx context.Context, version history.Version, id string, f func(string, record.Value) error) error {
+	state, whole, err := p.getWithConflicts(ctx, version, id)
+	if err != nil {
+		return err
+	} else if whole || state.Crowded() {
+		return p.core.DB.EachConflict(ctx, version, id, f)
+	}
+	for _, c := range state.Conflicts() {
+		for _, v := range c.Values {
+			if err := f(c.Field, v); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // mayReplace reports whether a field is in conflict. It fails if the resolution may not replace that conflict's values.
 func (p *Peer) mayReplace(ctx context.Context, version history.Version, r Resolution, field string) (found bool, err error) {
 	var listed []uint64
@@ -287,7 +309,7 @@ func (p *Peer) mayReplace(ctx context.Context, version history.Version, r Resolu
 	if r.Root == "" {
 		listed, wasListed = p.core.LastShown(ctx, r.ID, field)
 	}
-	err = p.core.DB.EachConflict(ctx, version, r.ID, func(name string, v record.Value) error {
+	err = p.eachToResolve(ctx, version, r.ID, func(name string, v record.Value) error {
 		if deleted = deleted || name == record.DeletedField; name == field {
 			found, unseen = true, unseen || wasListed && !slices.Contains(listed, peer.ShownValueOf(field, v))
 		}

@@ -51,12 +51,12 @@ func (r Resolution) chosen() (map[string]json.RawMessage, error) {
 
 // otherCoordinate returns the coordinate that goes with the one that a resolution has chosen.
 func (p *Peer) otherCoordinate(ctx context.Context, version history.Version, r Resolution) ([]byte, error) {
-	state, _, err := p.core.DB.GetWhole(ctx, version, r.ID) // if it isn't whole, EachConflict fails
+	state, _, err := p.getWithConflicts(ctx, version, r.ID)
 	if err != nil {
 		return nil, err
 	}
 	c := record.Conflict{Field: r.Field}
-	err = p.core.DB.EachConflict(ctx, version, r.ID, func(field string, v record.Value) error {
+	err = p.eachToResolve(ctx, version, r.ID, func(field string, v record.Value) error {
 		if field == r.Field && len(c.Values) < maxPositions {
 			v.JSON = bytes.Clone(v.JSON)
 			c.Values = append(c.Values, v)

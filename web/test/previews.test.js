@@ -68,7 +68,6 @@ test('a field that is typed', { skip }, async t => {
 
 test('a preview whose records have changed', { skip }, async t => {
   const { station, open } = await shore(t);
-  station.commit(put('c'));
   await station.serve();
   const patch = (id, set) => ({ op: 'patch', id, set });
   const renamed = id => patch(id, { scientificName: 'Molva molva' });
@@ -81,7 +80,7 @@ test('a preview whose records have changed', { skip }, async t => {
     ['sets nothing if all are renamed', ['sex', 'female'], [renamed('a'), renamed('b')]],
   ]) {
     await t.test(what, async () => {
-      station.commit(put('a'), put('b'), { op: 'delete', id: 'c' });
+      station.commit(put('a'), put('b'), put('c', { scientificName: 'Molva molva' }));
       const page = await open(`${station.url}#species=Gadus+morhua`, laptop);
       await preview(page, ...args);
       station.commit(...edits);
@@ -107,8 +106,6 @@ test('a conflict in a record that was added at sea', { skip }, async t => {
   await press(page, 'Add a record');
   await fill(page, { Species: 'Molva molva', Latitude: '55', Longitude: '3' });
   await press(page, 'Save');
-  await shows(page, '#summary, #question[open]', /^1 record|Save anyway/);
-  if (await page.locator('#question').isVisible()) await press(page, 'Save anyway');
   await shows(page, '#summary', /^1 record/);
   const id = await page.locator('#rows td[title]').getAttribute('title');
   const chooseAmong = async values => {
@@ -118,7 +115,7 @@ test('a conflict in a record that was added at sea', { skip }, async t => {
     assert.deepEqual((await page.locator('#conflict-list .value').allTextContents()).sort(), values);
     await picture(page, 'conflict-at-sea');
     await page.locator('.side', { hasText: values[0] }).getByRole('button').click();
-    await shows(page, '#conflict-list', /No record aboard has a conflict/);
+    await shows(page, '#conflict-list', 'No record aboard has a conflict');
     await page.keyboard.press('Escape');
     assert.equal(JSON.parse(tern.run(['get', id])).individualCount, Number(values[0]));
   };

@@ -289,6 +289,9 @@ func TestConflictsOfAPendingImport(t *testing.T) {
 	})
 	t.Run("among_its_own_edits_at_sea", func(t *testing.T) {
 		f, boat := start(t)
+		f.Stations[0].MustCommit(PutA(`"x":111`))
+		f.Stations[0].MustSync()
+		boat.MustSync()
 		f.CutOff(true)
 		trip{TestPeer: boat}.imports(DocA(`"x":0`))
 		d, base := desk{boat.Peer, t}, Must(boat.Get(Hasty, "a", "")).Root
@@ -299,6 +302,13 @@ func TestConflictsOfAPendingImport(t *testing.T) {
 		if listed := decodeLines[Conflict](&lines); !errors.Is(err, ErrPartial) || len(listed) != 1 || len(listed[0].Values) != 2 {
 			t.Errorf("the conflicts are %+v, and %v", listed, err)
 		}
+		if err := boat.ExplainConflicts(Hasty, ConflictQuery{ID: "a"}, io.Discard); !errors.Is(err, ErrPartial) {
+			t.Errorf("those of its id give %v", err)
+		}
+		Must(boat.Resolve(Hasty, Resolution{ID: "a", Field: "x", Value: json.RawMessage("1")}))
+		f.CutOff(false)
+		boat.MustSync()
+		hasConflicts(t, boat.Peer, "x=1|111") // the choice has spared what it could not see
 	})
 	t.Run("over_a_record_ashore", func(t *testing.T) {
 		f, boat := start(t)
