@@ -191,6 +191,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`log --writers` listed a writer twice](a-writer-is-listed-twice.md)
 - [Slips and odd values gave wrong answers](small-wrong-answers.md)
 - [A second trial of the page: tabs, lost answers and other atlases](page-second-trial.md)
+- [Ten wrong answers of the page](page-third-trial.md)
 
 ## Waits and stalls
 - [Large calls waited for copies that were done](large-calls-wait-for-copies-that-are-done.md)

@@ -72,7 +72,7 @@ export const busy = (button, work, report = error => notify(error.message, true)
     await work();
   } catch (error) {
     if (error.name === 'AbortError') return; // a new search has overtaken it
-    if (!button.getClientRects().length) notify(`“${button.textContent}” did not finish: ${error.message}`, true); // its form has been closed, and so has the place for errors
+    if (!(button.form ?? button).getClientRects().length) notify(`“${button.textContent}” did not finish: ${error.message}`, true); // its form has been closed, and so has the place for errors
     report(error);
   } finally {
     button.disabled = false;

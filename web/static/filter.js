@@ -11,7 +11,7 @@ const otherParts = filter => Object.keys(filter).filter(name => !formParts.inclu
 const partsInWords = new Map([['wkt', 'inside a polygon'], ['stated_only', 'only records that name the group']]);
 const describePart = (name, value) => partsInWords.get(name) ?? `${name.replace('_', ' ')} ${value}`;
 
-export function describeDepths({ min_depth: least, max_depth: most }) {
+function describeDepths({ min_depth: least, max_depth: most }) {
   if (least && most) return `at a depth of ${least === most ? least : `${least} to ${most}`} m`;
   return (least || most) && `at a depth of ${least || most} m or ${least ? 'more' : 'less'}`;
 }

@@ -9,7 +9,6 @@ export const needsStatedOnly = error => error.description?.includes('--stated-on
 const controls = new Map([
   ['--stated-only (over HTTP, stated_only=true)', `“${statedOnly}”`],
   ['--stated-only', `“${statedOnly}”`],
-  ['--min-depth and --max-depth', '“Depth from” and “Depth to”'],
   ['`taxa import`', '“Import”'],
   ['`tidewater flaws`', '“Flaws”, under “Reports”,'],
   ['pending --edits', '“Save the pending edits”'],

@@ -23,10 +23,9 @@ test('depth', { skip }, async t => {
   };
   const ids = async page => (await page.locator('#rows td[title]').allTextContents()).join('');
 
-  for (const condition of ['depth > 3', 'Depth, m>=3', 'minimumDepthInMeters > 20']) {
+  for (const [condition, found] of [['depth > 5', 'ace'], ['Depth, m>=5', 'acde'], ['minimumDepthInMeters > 20', 'c']]) {
     await t.test(`is offered in the place of the condition ${condition}`, async () => {
       const page = await opened();
-      const [least, found] = condition.endsWith('20') ? [20, 'c'] : [3, 'acde'];
       await page.fill('#where', condition);
       await press(page, 'Search');
       await shows(page, '#advice', 'Try');
@@ -34,14 +33,13 @@ test('depth', { skip }, async t => {
       await page.locator('#advice p', { hasText: 'Try' }).getByRole('button').click();
       await shows(page, '#summary', new RegExp(`^${found.length} record`));
       assert.equal(await ids(page), found);
-      assert.equal(await page.inputValue('#min_depth'), String(least));
     });
   }
 
   await t.test('has fields in the form, which the address holds', async () => {
     const page = await opened();
-    await page.getByLabel('Depth from, m').fill('0');
-    await page.getByLabel('Depth to, m').fill('4.5');
+    await page.getByLabel('Least depth, m').fill('0');
+    await page.getByLabel('Greatest depth, m').fill('4.5');
     await shows(page, '#outdated', 'earlier answer');
     await press(page, 'Search');
     await shows(page, '#summary', /^4 records/);

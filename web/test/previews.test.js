@@ -89,6 +89,7 @@ test('a preview whose records have changed', { skip }, async t => {
       await shows(page, '#correction .error', 'The records have changed since the preview');
       await picture(page, 'changed');
       assert.equal(station.run(['log']), log);
+      assert.ok(await page.locator('#notice').isHidden());
     });
   }
 });

@@ -21,9 +21,6 @@ import (
 const (
 	maxSorted   = 10_000
 	maxSortText = 2048 // bytes of a text that decide its place
-
-	// byDepth stands in the place of a field for the depths that filters go by: the least, and then the greatest.
-	byDepth = "_depth"
 )
 
 // An order is that of a field, and then of ids.
@@ -45,7 +42,7 @@ func (o order) rowOf(doc string) sortedRow {
 	row := sortedRow{id: strings.Clone(gjson.Get(doc, record.IDField).Str), length: int64(len(doc)), rank: 1}
 	row.text = strings.Clone(strings.ToLower(text[:min(len(text), maxSortText)]))
 	var ok bool
-	if o.field == byDepth {
+	if o.field == index.Depth {
 		row.number, row.second, ok = index.Depths(func(field string) string { return gjson.Get(doc, field).String() })
 	} else {
 		row.number, ok = index.Magnitude(o.field, []byte(text))
@@ -61,7 +58,7 @@ func (o order) rowOf(doc string) sortedRow {
 // isAmong reports whether a query's fields have all that decide the order.
 func (o order) isAmong(fields []string) bool {
 	needed := []string{o.field}
-	if o.field == byDepth {
+	if o.field == index.Depth {
 		needed = index.DepthFields[:]
 	}
 	return len(fields) == 0 || !slices.ContainsFunc(needed, func(field string) bool { return !slices.Contains(fields, field) })

@@ -39,8 +39,9 @@ func (m *Matcher) asFarAs(s record.State) *Matcher {
 		return !c.ofID && (MayLack(s, c.field) || c.listed && c.valueOf(s).IsNull())
 	})
 	rest.memberships = slices.DeleteFunc(slices.Clone(m.memberships), func(c membership) bool { return MayLack(s, c.fields[len(c.fields)-1]) })
-	if _, _, hasDepth := m.readDepths(s); !hasDepth && MayLack(s, m.depthFields[2]) {
+	if _, _, hasDepth := readDepths(s); !hasDepth && MayLack(s, depthNames[2]) {
 		rest.minDepth, rest.maxDepth = nil, nil
+		rest.derived = slices.DeleteFunc(slices.Clone(m.derived), func(d *derived) bool { return d.facet.Name == depthFacetName })
 	}
 	return &rest
 }

@@ -45,6 +45,8 @@ func parseDerived(text string) (*derived, error) {
 	}
 	if bounds, ok := strings.CutPrefix(text, duringPrefix); ok {
 		return parseDuring(bounds)
+	} else if parts := depthCondition.FindStringSubmatch(text); parts != nil {
+		return parseDepth(parts[1], parts[2])
 	}
 	return nil, nil
 }

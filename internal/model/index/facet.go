@@ -45,7 +45,7 @@ func (m *Matcher) Facets() (facets []Facet) {
 		facets = append(facets, d.facet)
 	}
 	if m.minDepth != nil || m.maxDepth != nil {
-		facets = append(facets, m.depthFacet())
+		facets = append(facets, depthFacet(m.minDepth, m.maxDepth))
 	}
 	if len(m.taxa) > 0 {
 		facets = append(facets, Facet{Name: NamesFacet, Fields: taxonFields, Values: EachName, MayHold: m.mayBeInTaxa})
@@ -96,22 +96,6 @@ func (c *condition) facet() Facet {
 		},
 		MayHold: func(text []byte) bool { return c.holdsOf(text, true) || c.holdsOf(text, false) },
 	}
-}
-
-// depthFacet rounds to floats, which keeps the order of numbers but for making some equal.
-func (m *Matcher) depthFacet() Facet {
-	f := Facet{Name: "depth", Fields: m.depthFields[:], Lo: math.Inf(-1), Hi: math.Inf(1)}
-	f.Bounds = func(s record.State) (float64, float64, bool) {
-		top, bottom, ok := m.readDepths(s)
-		return top.float(), bottom.float(), ok
-	}
-	if m.minDepth != nil {
-		f.Lo = m.minDepth.float()
-	}
-	if m.maxDepth != nil {
-		f.Hi = m.maxDepth.float()
-	}
-	return f
 }
 
 // UnnamedFacet returns the facet of OnlyUnnamed.

@@ -110,7 +110,7 @@ func Doubts(f Filter) (doubts []string) {
 	for _, c := range m.conditions {
 		if slices.Contains(DepthFields[:], c.name) {
 			doubts = append(doubts, fmt.Sprintf("records may have their depth in another field than %q; "+
-				"--min-depth and --max-depth go by whichever they have", c.name))
+				"a condition on %s goes by whichever they have", c.name, Depth))
 		} else if !c.ofID && !record.IsTerm(c.name) {
 			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.name))
 		}
@@ -209,9 +209,6 @@ func filterInstant(name, text string) (*instant, error) {
 }
 
 func (m *Matcher) compileDepth(f Filter) (err error) {
-	for i, term := range DepthFields {
-		m.depthFields[i] = record.NameOf(term)
-	}
 	if m.minDepth, err = filterDepth(f.MinDepth); err != nil {
 		return err
 	}

@@ -26,8 +26,7 @@ type Matcher struct {
 	classified         map[string]bool  // the names and lineages that a classification puts in those taxa
 	inLineages         map[string]bool  // the lowest name of each of those lineages
 
-	withEdge    bool           // see WithEdge
-	depthFields [3]record.Name // the minimum, the maximum, and a single depth
+	withEdge bool // see WithEdge
 }
 
 // Match reports whether a record is live and meets every condition.
@@ -84,7 +83,7 @@ func (m *Matcher) matchDepth(s record.State) bool {
 	if m.minDepth == nil && m.maxDepth == nil {
 		return true
 	}
-	top, bottom, ok := m.readDepths(s)
+	top, bottom, ok := readDepths(s)
 	return ok && (m.minDepth == nil || bottom.compare(m.minDepth) >= 0) && (m.maxDepth == nil || top.compare(m.maxDepth) <= 0)
 }
 
