@@ -28,6 +28,7 @@ fail on the build before.
   16,846 records of the North Sea Benthos Survey in 16 s.
 
 ## Tests that changed
-- `season`: a save can no longer be cancelled once it is sent, so its failure is looked for in the form.
+- `season`: a save can no longer be cancelled once it is sent, so its failure is looked for in the form. Two requests that
+  it holds were known by their timeouts.
 - `unshown`: the refusal of a correction that another tab has made has the new words. It still counts the commits.
 - `searches`: the heading that is offered as a field is Latitude. Depth has its own tests.

@@ -297,6 +297,7 @@ test('the page does what was asked of it while the peer is slow to answer', { sk
 
   await t.test('one answer is not taken for that of two questions', async () => {
     const page = await open(station.url, laptop);
+    await shows(page, '#summary', 'records'); // the page measures the atlas on opening too
     const release = await holding(page, /api\/measure\?$/, () => press(page, 'Keep this search'));
     await row(page, 'b');
     await press(page, 'Edit');
@@ -330,7 +331,7 @@ test('the page does what was asked of it while the peer is slow to answer', { sk
   await t.test('a record that arrives late is not deleted in place of the one that was shown', async () => {
     station.run(['put', JSON.stringify({ occurrenceID: 'twice', ...cod })]);
     const page = await open(station.url, laptop);
-    const release = await holding(page, /api\/record\?id=a&/, () => row(page, 'a'));
+    const release = await holding(page, /api\/record\?id=a$/, () => row(page, 'a'));
     await row(page, 'twice');
     await press(page, 'Edit');
     await press(page, 'Delete');
