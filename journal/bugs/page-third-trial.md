@@ -31,4 +31,5 @@ fail on the build before.
 - `season`: a save can no longer be cancelled once it is sent, so its failure is looked for in the form. Two requests that
   it holds were known by their timeouts.
 - `unshown`: the refusal of a correction that another tab has made has the new words. It still counts the commits.
-- `searches`: the heading that is offered as a field is Latitude. Depth has its own tests.
+- `searches`: the heading that is offered as a field is Latitude. Depth has its own tests. A reset at sea now has its
+  station stopped too, as a failure with a station in reach is called a slow link.

@@ -64,11 +64,14 @@ test('a search', { skip }, async t => {
     tern.run(['sync', '--bbox=0,50,1,51']);
     const page = await open(`${tern.url}#bbox=0,50,1,51`, laptop);
     await shows(page, '#summary', /^121 records/);
+    await station.stop();
+    await shows(page, '#link', 'Offline');
     await page.route(/api\/measure/, route => route.fulfill({ status: 503, json: { code: 'unreachable' } }));
     await press(page, 'Reset');
     await shows(page, '#summary', 'No area is kept');
     assert.equal(new URL(page.url()).hash, '');
     await page.unroute(/api\/measure/);
+    await station.serve();
     await press(page, 'Sync now');
     await shows(page, '#summary', /^3,000 records/);
   });
