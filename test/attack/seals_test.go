@@ -316,7 +316,10 @@ func TestABoatTakesNoFalseRoot(t *testing.T) {
 		"from_a_file": func(g *forger, boat *peer) {
 			file := bytes.NewBufferString("Tidewater commits 1\n")
 			hello := map[string]any{"Holdings": atlas.Holdings{Head: g.empty}, "Roster": g.Rosters.Roster().Encode()}
-			for _, message := range []any{g.Self.Credential(), hello, map[int]any{4: g.seal}, map[int]any{3: atlas.Parcel{}}} {
+			// A file of an earlier build has these in the place of seals, and is still read.
+			attestation := []any{g.root.Hash, history.AncestrySummary{}, g.Self.ID(), g.seal.Signatures[0]}
+			items := []any{map[int]any{7: g.seal}, map[int]any{4: attestation}, map[int]any{3: atlas.Parcel{}}}
+			for _, message := range append([]any{g.Self.Credential(), hello}, items...) {
 				body := history.Marshal(message)
 				file.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
 			}
@@ -393,5 +396,29 @@ func TestKnownBugABoatBelievesAHostileStationThatASyncHasNoConflicts(t *testing.
 		if got := must(boat.Sync(patient, tidewater.SyncOptions{Peer: addr})); got.Conflicts != 1 {
 			t.Errorf("the sync reports %d conflicts, and has one", got.Conflicts)
 		}
+	})
+}
+
+// As TestABoatsWordIsNoProofOfAnAncestor, but a station gives the false description of the run.
+func TestKnownBugAStationsWordIsProofOfAnAncestor(t *testing.T) {
+	knownbug.Expect(t, `the head has \[a b bait\]`, func(t *testing.T) {
+		f := newFleet(t, 2)
+		r, boat := f.rogue("boat"), f.join("boat").serve()
+		a := r.start(r.empty, "a")
+		b := r.follow(a, "b")
+		must(r.call(f.stations[0], r.empty, a, b))
+		hostile := f.enlist()
+		boat.sync(f.stations[0])
+		must(boat.Keep(patient, tidewater.Filter{}))
+		b.Prev = chunk.Hash{1}
+		base := r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(b.PrevTip())))
+		bait := r.start(base, "bait")
+		hostile.runs = []history.Info{b.Info}
+		f.alone(nil, func() {
+			r.swap(boat, tipsOf(bait), []signed{bait}, base.Bases[0], must(history.LoadRoot(patient, r.Store, base.Bases[0])).Log)
+			if ids := must(boat.ids(patient, "")); len(ids) != 2 {
+				t.Errorf("the head has %v, and the last builds on a commit that was never made", ids)
+			}
+		})
 	})
 }

@@ -26,7 +26,9 @@ type Matcher struct {
 	classified         map[string]bool  // the names and lineages that a classification puts in those taxa
 	inLineages         map[string]bool  // the lowest name of each of those lineages
 
-	withEdge bool // see WithEdge
+	lists    string   // withLists or withoutLists, if one was given
+	abnormal []string // see noteAbnormal
+	withEdge bool     // see WithEdge
 }
 
 // Match reports whether a record is live and meets every condition.
@@ -90,7 +92,7 @@ func (m *Matcher) matchDepth(s record.State) bool {
 func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 	var lacked []*condition
 	for i := range m.conditions {
-		if holds, has := m.conditions[i].holds(id, s); !has && m.conditions[i].listed {
+		if holds, has := m.conditions[i].holds(id, s); !has && m.conditions[i].listed && m.lists != withoutLists {
 			lacked = append(lacked, &m.conditions[i])
 		} else if !holds {
 			return false

@@ -96,3 +96,14 @@ func (s *Stamp) Renew() error {
 	}
 	return err
 }
+
+// Doubt has a store that has never had a stamp count as restored.
+func Doubt(store *chunk.Store) error {
+	if _, found, err := store.Meta(stampKey); found || err != nil {
+		return err
+	}
+	var b chunk.Batch
+	noFile := fileID{Modified: -1}
+	b.Set(stampKey, history.Marshal(stampNote{noFile, noFile}))
+	return store.Apply(&b)
+}
