@@ -72,12 +72,35 @@ export const busy = (button, work, report = error => notify(error.message, true)
     await work();
   } catch (error) {
     if (error.name === 'AbortError') return; // a new search has overtaken it
-    if (!button.getClientRects().length) notify(`“${button.textContent}” did not finish: ${error.message}`, true); // its form has been closed, and so has the place for errors
+    if (!(button.form ?? button).getClientRects().length) notify(`“${button.textContent}” did not finish: ${error.message}`, true); // its form has been closed, and so has the place for errors
     report(error);
   } finally {
     button.disabled = false;
   }
 };
+
+const held = new Set(); // dialogs whose write is under way
+
+/** Runs a write that can't be called back. Meanwhile its dialog takes no input, and stays open, so as not to look cancelled. */
+export async function holdingOpen(dialog, write) {
+  const [form, cancel] = [dialog.querySelector('form'), dialog.querySelector('.close')];
+  held.add(dialog);
+  form.inert = cancel.disabled = true;
+  try {
+    return await write();
+  } finally {
+    held.delete(dialog);
+    form.inert = cancel.disabled = false;
+  }
+}
+addEventListener('cancel', event => held.has(event.target) && event.preventDefault(), { capture: true });
+// A browser lets a page refuse only one Escape in a row.
+addEventListener('close', ({ target }) => held.has(target) && !target.open && target.showModal(), { capture: true });
+
+/** Closes the dialogs that may be about a search. A question is thereby declined. */
+export function closeDialogsOfSearch() {
+  for (const dialog of document.querySelectorAll('#question, #panel, #corrector')) if (!held.has(dialog)) dialog.close();
+}
 
 // By the second half of a double click, another conflict, another question or the map may be under the pointer.
 let beganInDialog;

@@ -1,6 +1,7 @@
 // Why a search may have found nothing, and what to try in its place.
 import { alternatives, without } from './advice.js';
 import { count, el, link } from './dom.js';
+import { depth, depthFields, fieldCalled } from './fields.js';
 import { summary } from './reports.js';
 
 /** Yields paragraphs about an empty answer. Their links search with `form`. */
@@ -23,10 +24,8 @@ export async function* explainNothing({ filter, root, overview: { doubts = [] },
   }
 }
 
-/** Puts the field in the place of a heading of the table, with which a condition starts. */
-function withField(condition) {
-  const name = condition.match(/^[^<>=!~]*/)[0].trim();
-  const firstWord = text => text.split(/[ ,]/)[0].toLowerCase();
-  const heading = [...document.querySelectorAll('[data-sort]')].find(th => firstWord(th.textContent) === firstWord(name));
-  return heading ? condition.replace(name, heading.dataset.sort) : condition;
-}
+/** Puts the field in the place of a heading of the table, with which a condition starts, and all depths in the place of one. */
+const withField = condition => condition.replace(/^[^<>=!"']*[^<>=!"'\s](?=\s*(!?)[<>=])/, (name, not) => {
+  const field = fieldCalled(name) ?? name;
+  return [depth, ...depthFields].includes(field) ? not ? name : depth : field;
+});

@@ -64,11 +64,14 @@ test('a search', { skip }, async t => {
     tern.run(['sync', '--bbox=0,50,1,51']);
     const page = await open(`${tern.url}#bbox=0,50,1,51`, laptop);
     await shows(page, '#summary', /^121 records/);
+    await station.stop();
+    await shows(page, '#link', 'Offline');
     await page.route(/api\/measure/, route => route.fulfill({ status: 503, json: { code: 'unreachable' } }));
     await press(page, 'Reset');
     await shows(page, '#summary', 'No area is kept');
     assert.equal(new URL(page.url()).hash, '');
     await page.unroute(/api\/measure/);
+    await station.serve();
     await press(page, 'Sync now');
     await shows(page, '#summary', /^3,000 records/);
   });
@@ -105,12 +108,12 @@ test('the form', { skip }, async t => {
 
   await t.test('doubts a field that is not standard, and offers that of a heading', async () => {
     const page = await opened();
-    await page.fill('#where', 'depth > 50');
+    await page.fill('#where', 'latitude > 50');
     await press(page, 'Show the new one');
-    await shows(page, '#advice', '"depth" is not a standard field');
+    await shows(page, '#advice', '"latitude" is not a standard field');
     await picture(page, 'doubted');
-    await press(page, 'minimumDepthInMeters > 50');
-    await shows(page, '#summary', /^1 record/);
+    await press(page, 'decimalLatitude > 50');
+    await shows(page, '#summary', /^2 records/);
   });
 
   await t.test('says how a data set is found, and lists their names', async () => {

@@ -115,7 +115,10 @@ func Doubts(f Filter) (doubts []string) {
 		}
 	}
 	for _, c := range m.conditions {
-		if !c.ofID && !record.IsTerm(c.name) {
+		if slices.Contains(DepthFields[:], c.name) {
+			doubts = append(doubts, fmt.Sprintf("records may have their depth in another field than %q; "+
+				"a condition on %s goes by whichever they have", c.name, Depth))
+		} else if !c.ofID && !record.IsTerm(c.name) {
 			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.name))
 		}
 	}
@@ -213,9 +216,6 @@ func filterInstant(name, text string) (*instant, error) {
 }
 
 func (m *Matcher) compileDepth(f Filter) (err error) {
-	for i, term := range []string{"minimumDepthInMeters", "maximumDepthInMeters", "depth"} {
-		m.depthFields[i] = record.NameOf(term)
-	}
 	if m.minDepth, err = filterDepth(f.MinDepth); err != nil {
 		return err
 	}
