@@ -34,7 +34,7 @@ func (s *sheet) completeMeasurements(e *entry) {
 		value := it.Value
 		if slices.Equal(it.Name, measurementsName) {
 			given := resave.Plain(string(value.AppendJSON(nil)))
-			list, unnamed := combine.Update(old, given)
+			list, unnamed := combine.Update(old, e.asImported(given))
 			if list != given {
 				value = record.TextOfJSON([]byte(list))
 				delete(e.Texts, combine.Field)
@@ -46,6 +46,15 @@ func (s *sheet) completeMeasurements(e *entry) {
 		fields = record.AppendField(fields, it.Name, value)
 	}
 	e.fields = fields
+}
+
+// asImported returns a table's rows as an import has them. If the record's row names no event, all were joined by its id,
+// and nothing showed that their eventID only repeats the record's.
+func (e *entry) asImported(rows string) string {
+	if !e.SomeRows || record.Names(e.fields, record.NameOf("eventID")) {
+		return rows
+	}
+	return combine.WithoutEvents(rows, index.EventsOf(e.was))
 }
 
 // shownMeasurements returns the list as the sheet's export, or an earlier import of that, has it.

@@ -32,6 +32,8 @@ type corrections struct {
 
 	opened record.Dot // the first commit of the run whose parent is open. Neighbours mostly share it
 	parent *atlas.Snapshot
+
+	former formerRoots
 }
 
 func newCorrections(ctx context.Context, db *atlas.DB) *corrections {
@@ -42,6 +44,11 @@ func newCorrections(ctx context.Context, db *atlas.DB) *corrections {
 }
 
 func (c *corrections) close() {
+	c.former.close()
+	c.closeParent()
+}
+
+func (c *corrections) closeParent() {
 	if c.parent != nil {
 		c.parent.Close()
 		c.parent = nil
@@ -132,13 +139,16 @@ func (c *corrections) isOwn(d record.Dot) bool {
 }
 
 // rowCorrects reports whether a whole write has changed a field, or has repeated a correction of it. It leaves no trace
-// of what it replaced, so that is read at its parent, if that is in reach.
+// of what it replaced, so that is read at its parent or, if that is out of reach, as this peer had it before.
 func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, value record.Text) (corrects, known bool, err error) {
 	earlier, err := c.before(key, row)
-	switch {
-	case errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected):
+	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected) {
 		c.reach = atlas.Offline(c.reach)
-		return false, false, nil
+		if earlier, err = c.former.before(c.reach, c.db, key, row); !earlier.Live() {
+			return false, false, err
+		}
+	}
+	switch {
 	case err != nil || !earlier.Live():
 		return false, true, err
 	case !earlier.Lookup(name).Equal(value):
@@ -157,7 +167,7 @@ func (c *corrections) before(key []byte, d record.Dot) (record.State, error) {
 		return nil, err
 	}
 	if first := (record.Dot{Writer: run.Writer, Seq: run.First}); c.parent == nil || c.opened != first {
-		c.close()
+		c.closeParent()
 		if c.parent, err = c.db.Snapshot(c.reach, run.Parent, atlas.SnapshotOptions{}); err != nil {
 			return nil, err
 		}

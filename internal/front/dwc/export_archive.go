@@ -93,7 +93,10 @@ func (a *Answer) chooseCore(wanted string, events *eventSurvey) (flat archiveLay
 		}
 	}
 	err = a.objects(func(o object) error { return events.add(c.splitLists(o)) })
-	if err == nil && events.nested {
+	if events.weighParted(); err == nil && events.parted != "" && events.obstacle == "" {
+		err = a.objects(func(o object) error { return events.checkParted(c.splitLists(o)) })
+	}
+	if err == nil && events.nested && events.obstacle == "" {
 		err = a.objects(events.withhold)
 	}
 	if err == nil && events.strays && events.obstacle == "" {

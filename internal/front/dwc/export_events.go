@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/index"
 )
 
@@ -22,18 +23,20 @@ type eventSurvey struct {
 	outlined outlinedEvents
 	nested   bool   // some event has a parent, or a record of its own
 	strays   bool   // some record has a row of an event that it is not under
+	shared   bool   // two records have one row of an event, which a core of occurrences would repeat
+	parted   string // the first event that has two parents
 	obstacle string // why the records can't be put under events
 }
 
 // The prefixes of keys in an eventSurvey's memory. An event's id follows, as JSON.
 const (
 	agreedKey = "a" // the event's fields that all its records have alike
-	parentKey = "p" // its parent's id, or noParent
+	parentKey = "p" // its parent's id, noParent or twoParents
 	firstKey  = "f" // the id of the first record under it, which writes its rows
 	recordKey = "r" // the id of the record that is the event itself
 	rowKey    = "e" // its row, where that is not what its records agree on
 
-	noParent = "-"
+	noParent, twoParents = "-", "+"
 )
 
 // hasTraces reports whether a record is an event, names the events above its parent, or has rows that are copies of an
@@ -107,16 +110,40 @@ func (s *eventSurvey) note(key string) {
 
 func (s *eventSurvey) link(event, parent string) {
 	known := s.memory.get(parentKey + event)
-	if known == parent {
+	if known == parent || known == twoParents {
 		return
+	} else if known != "" {
+		s.parted, parent = cmp.Or(s.parted, event), twoParents
 	}
 	s.memory.set(parentKey+event, parent)
 	for n := 1; n < maxGenerations && parent != ""; n++ {
 		parent = s.memory.get(parentKey + parent)
 	}
-	if known != "" || parent != "" {
-		s.obstacle = fmt.Sprintf("event %s has two parents, or lies under itself", clip(event, 80))
+	if parent != "" {
+		s.obstacle = fmt.Sprintf("event %s lies under itself", clip(event, 80))
 	}
+}
+
+// weighParted makes an obstacle of an event with two parents, unless the other core would repeat some row. The event then
+// leaves with no parent, and each occurrence still names its own. All records have been added.
+func (s *eventSurvey) weighParted() {
+	if s.parted != "" && !s.shared {
+		s.obstacle = cmp.Or(s.obstacle, fmt.Sprintf("event %s has two parents", clip(s.parted, 80)))
+	}
+}
+
+// checkParted refuses a record with a row that would be cut off from it, as its event is above one that has no parent.
+func (s *eventSurvey) checkParted(record object, lists []itemList) error {
+	lineage := lineageOf(record)
+	linked := s.linked(lineage)
+	for _, r := range eventRowsOf(lists, lineage) {
+		if slices.Contains(lineage[len(linked):], r.event) {
+			return op.BadInput("event %s has two parents, so an archive would repeat the measurements of events, or part those of %s "+
+				"from its records; give the records that `tidewater flaws` lists one parent or, to repeat them, take occurrences as the core",
+				clip(linked[len(linked)-1], 80), clip(r.event, 80))
+		}
+	}
+	return nil
 }
 
 // eventRecordField has, in an exported event, the id of the record that left as just that event.
@@ -180,8 +207,8 @@ func (s *eventSurvey) split(record object, lists []itemList, emit rowFunc) {
 		if cmp.Or(s.get(recordKey+event), s.get(firstKey+event)) != id {
 			continue
 		}
-		row := s.withoutInherited(s.rowOf(event), lineage[i+1:])
-		if parent := s.get(parentKey + event); parent != "" && parent != noParent {
+		row := s.withoutInherited(s.rowOf(event), s.linked(lineage[i:])[1:])
+		if parent := s.get(parentKey + event); parent != "" && parent != noParent && parent != twoParents {
 			row = row.set("parentEventID", parent)
 		}
 		if i == 0 && onlyEvent {
@@ -189,6 +216,16 @@ func (s *eventSurvey) split(record object, lists []itemList, emit rowFunc) {
 		}
 		emit(eventType, event, row)
 	}
+}
+
+// linked returns a lineage as far as the archive has it, which is up to any event with two parents.
+func (s *eventSurvey) linked(lineage []string) []string {
+	for i := 0; s.parted != "" && i < len(lineage); i++ {
+		if s.get(parentKey+lineage[i]) == twoParents {
+			return lineage[:i+1]
+		}
+	}
+	return lineage
 }
 
 func (s *eventSurvey) get(key string) string {

@@ -174,6 +174,7 @@ func (s *eventSurvey) sortOut(rows, others object, id string) object {
 	return slices.DeleteFunc(rows, func(f field) bool {
 		if kindOf(f.name) != "" {
 			s.note(sharedKey + plain(f.value))
+			s.shared = true
 			return false
 		}
 		if s.note(variedKey + plain(f.value)); s.memory.get(partialKey+f.name) == "" {

@@ -50,7 +50,7 @@ func TestArchiveExport_MeasurementsOfAChangedEvent(t *testing.T) {
 
 // Whatever is moved or renamed, in any order, the catches of the hauls add up as they did.
 func TestArchiveExport_HasEachInheritedMeasurementOnce(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(90) {
 		p, r := newPeer(t), rand.New(rand.NewPCG(seed, 0))
 		_, err := Import(t.Context(), p, writeFile(t, "o.csv", "occurrenceID,eventID\na,H1\nb,H1\nc,H1\nd,H2\ne,H2\n"), tidewater.ImportOptions{}, Options{
 			Events:       writeFile(t, "e.csv", "eventID,parentEventID\nC,\nH1,C\nH2,C\n"),
@@ -60,6 +60,9 @@ func TestArchiveExport_HasEachInheritedMeasurementOnce(t *testing.T) {
 		var edits string
 		cruise := []string{"C", "C9"}[r.IntN(2)]
 		for _, id := range "abcde" {
+			if seed >= 60 { // which splits hauls
+				cruise = []string{"C8", "C9"}[r.IntN(2)]
+			}
 			edits += fmt.Sprintf(`{"op":"patch","id":"%c","set":{"eventID":"H%d","parentEventID":%q}}`+"\n", id, 1+r.IntN(4), cruise)
 		}
 		desk{p, t}.commit(edits)
@@ -79,4 +82,39 @@ func TestArchiveExport_HasEachInheritedMeasurementOnce(t *testing.T) {
 			t.Errorf("after\n%sthe measurements are\n%s", edits, table)
 		}
 	}
+}
+
+func TestArchiveExport_OfASplitHaul(t *testing.T) {
+	split := func(t *testing.T, measurements string) *tidewater.Peer {
+		p := newPeer(t)
+		_, err := Import(t.Context(), p, writeFile(t, "o.csv", "occurrenceID,eventID\na,H1\nb,H1\nc,H1\n"), tidewater.ImportOptions{}, Options{
+			Events:       writeFile(t, "e.csv", "eventID,parentEventID,eventDate\nS1,,2020\nH1,S1,\n"),
+			Measurements: writeFile(t, "m.csv", "eventID,measurementValue\n"+measurements),
+		})
+		must(t, err)
+		desk{p, t}.commit(`{"op":"patch","id":"a","set":{"parentEventID":"S2"}}`)
+		return p
+	}
+	t.Run("has_its_catch_once_and_is_read_back_whole", func(t *testing.T) {
+		p, back := split(t, "H1,500\n"), newPeer(t)
+		path, files, _ := archived(t, p, Publication{})
+		table, err := fs.ReadFile(files, measurementsType.file+".txt")
+		if must(t, err); bytes.Count(table, []byte("500")) != 1 {
+			t.Errorf("the measurements are\n%s", table)
+		}
+		_, err = Import(t.Context(), back, path, tidewater.ImportOptions{}, Options{})
+		must(t, err)
+		d := desk{back, t}
+		d.want("parentEventID", `"S2"|"S1"|"S1"`)
+		d.want("eventDate", `"2020"|"2020"|"2020"`)
+		if got := d.values(measurementsField); strings.Count(got, "500") != 3 {
+			t.Errorf("the measurements are %s", got)
+		}
+	})
+	t.Run("is_refused_if_its_station_has_measurements", func(t *testing.T) {
+		a, err := Ask(t.Context(), split(t, "H1,500\nS1,7\n"), tidewater.Query{}, Archive)
+		must(t, err)
+		defer a.Close()
+		wantRefusal(t, a.Write(new(bytes.Buffer), Layout{}), `event "H1" has two parents`)
+	})
 }

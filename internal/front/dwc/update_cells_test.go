@@ -181,6 +181,7 @@ func TestUpdateColumn(t *testing.T) {
 		"quotes_doubled_and_typed":   {field: "note", was: `"5\" net"`, cells: `5"" net, 3" hole`, refusal: damaged},
 		"an_edit_padded":             {field: "heading", was: "3|45|5", cells: "003|045|006", refusal: damaged},
 		"an_edit_lost_its_last_zero": {field: "station", was: `"1.10"|"2.10"|"3.10"`, cells: "1.1|2.1|4.1", refusal: damaged},
+		"an_edit_has_all_decimals":   {field: "station", was: `"1.50"|"2.50"|"3.20"`, cells: "1.5|2.5|4.75", want: `"1.50"|"2.50"|"4.75"`},
 		"the_only_word_made_false":   {field: "ok", was: `"yes"`, cells: "false", refusal: damaged},
 		"a_question":                 {field: "locality", was: `"Łeba"|"Hel"`, cells: "?eba|Hel?", want: `"Łeba"|"Hel?"`},
 		"in_a_list": {field: "measurements", was: `[{"t":"a","v":1.50,"n":3},{"t":"b","v":2.50,"u":"NA"}]`,

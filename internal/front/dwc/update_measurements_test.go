@@ -20,13 +20,17 @@ func TestUpdateOfMeasurements(t *testing.T) {
 		all    = length + "," + rings + "," + catch
 	)
 	for name, c := range map[string]struct{ table, want string }{
-		"another_type":    {"TYPE,VALUE\nf,age,4", all + `,{"TYPE":"age","VALUE":4}`},
-		"by_id":           {"ID,VALUE\nf,m1,68", strings.Replace(all, "67", "68", 1)},
-		"another_id":      {"ID,TYPE,VALUE\nf,m2,length,68", all + `,{"ID":"m2","TYPE":"length","VALUE":68}`},
-		"a_smaller_set":   {"TYPE,VALUE\nf,ring,5", length + `,{"TYPE":"ring","VALUE":5},` + catch},
-		"a_larger_set":    {"TYPE,VALUE\nf,ring,1\nf,ring,2\nf,ring,2", all + `,{"TYPE":"ring","VALUE":2}`},
-		"by_code":         {"CODE,VALUE\nf,L01,68", `{"CODE":"L01","VALUE":68},` + rings + "," + catch},
-		"nothing_new":     {"TYPE,VALUE\nf,length,67.0", all},
+		"another_type":   {"TYPE,VALUE\nf,age,4", all + `,{"TYPE":"age","VALUE":4}`},
+		"by_id":          {"ID,VALUE\nf,m1,68", strings.Replace(all, "67", "68", 1)},
+		"another_id":     {"ID,TYPE,VALUE\nf,m2,length,68", all + `,{"ID":"m2","TYPE":"length","VALUE":68}`},
+		"a_smaller_set":  {"TYPE,VALUE\nf,ring,5", length + `,{"TYPE":"ring","VALUE":5},` + catch},
+		"a_larger_set":   {"TYPE,VALUE\nf,ring,1\nf,ring,2\nf,ring,2", all + `,{"TYPE":"ring","VALUE":2}`},
+		"by_code":        {"CODE,VALUE\nf,L01,68", `{"CODE":"L01","VALUE":68},` + rings + "," + catch},
+		"nothing_new":    {"TYPE,VALUE\nf,length,67.0", all},
+		"with_its_event": {"EVENT,TYPE,VALUE\nf,h1,ring,5", length + `,{"TYPE":"ring","VALUE":5},` + catch},
+		"a_shared_id": {"ID,TYPE,VALUE\nf,m1,age,4\nf,m1,length,68",
+			strings.Replace(all, "67", "68", 1) + `,{"ID":"m1","TYPE":"age","VALUE":4}`},
+		"a_repeated_id":   {"ID,TYPE,VALUE\nf,m2,age,4\nf,m2,age,5", all + `,{"ID":"m2","TYPE":"age","VALUE":4},{"ID":"m2","TYPE":"age","VALUE":5}`},
 		"not_the_event's": {"TYPE,VALUE\nf,weight,3", all + `,{"TYPE":"weight","VALUE":3}`},
 	} {
 		for _, file := range []string{"ids.csv", "ids.ndjson", "export.csv", "rooted.csv"} {
@@ -53,6 +57,13 @@ func TestUpdateOfMeasurements(t *testing.T) {
 			t.Error(r.Summary)
 		}
 	})
+	for old, stays := range map[string]string{length: length, "[" + length + `,"thin"]`: length + `,"thin"`} {
+		t.Run("beside_what_is_no_list_of_rows", func(t *testing.T) {
+			d := newDesk(t, `{"occurrenceID":"f","measurements":`+measured(old)+`}`)
+			d.update("a.ndjson", `{"occurrenceID":"f","measurements":[`+measured(rings)+`]}`)
+			d.want(measurementsField, measured("["+stays+","+rings+"]"))
+		})
+	}
 	t.Run("an_export_removes_them", func(t *testing.T) {
 		d := newDesk(t, `{"occurrenceID":"f","measurements":[`+measured(length+","+rings)+`]}`)
 		d.update("a.csv", strings.Replace(d.sheetOf(measurementsField, measured("["+rings+"]"), true), "r0", "f", 1))

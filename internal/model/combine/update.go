@@ -2,6 +2,7 @@ package combine
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -14,28 +15,21 @@ const Field = "measurements"
 
 // Update returns a list with some rows written to it, and counts the old rows that those don't name.
 //
-// A row whose measurementID is in the list sets its members in that row, and one with another id is added. The rows
-// without an id replace those of their type as a set. An event's rows are no record's own, so the eventID is part of a
-// type. If either value is no list of objects, the result is rows.
+// A row whose measurementID is in the list sets its members in that row, and one with another id is added. Rows that
+// share an id are told apart by their types, and then by their order. The rows without an id replace those of their type
+// as a set. An event's rows are no record's own, so the eventID is part of a type. An old value that is no row stays.
+// If rows is no list of objects, it is the result.
 func Update(list, rows string) (updated string, unnamed int) {
-	old, isList := objectsOf(list)
 	given, areRows := objectsOf(rows)
-	if !isList || !areRows {
+	if !areRows {
 		return rows, 0
 	}
-	byID, byType, written := map[string]int{}, map[string][]gjson.Result{}, make([]string, len(old))
-	for i, row := range old {
-		byID[textOf(row, "measurementID")] = i
-	}
+	old := gjson.Parse(list).Array()
+	byType, written := map[string][]gjson.Result{}, make([]string, len(old))
 	var types []string
-	for _, row := range given {
-		id := textOf(row, "measurementID")
-		if at, known := byID[id]; known && id != "" && written[at] == "" {
-			written[at] = withMembers(old[at], row)
-			continue
-		}
+	for _, row := range writeByID(old, given, written) {
 		key := typesOf(row)[0]
-		if id != "" {
+		if id := idOf(row); id != "" {
 			key = id // which no old row has for a type
 		}
 		if byType[key] == nil {
@@ -46,12 +40,73 @@ func Update(list, rows string) (updated string, unnamed int) {
 	return replaceSets(old, written, types, byType)
 }
 
+// writeByID writes the given rows over the old ones that their ids name, and returns the others.
+func writeByID(old, given []gjson.Result, written []string) (others []gjson.Result) {
+	isShared := sharedIDs(old, given)
+	keyOf := func(row gjson.Result) (key [2]string) {
+		if key[0] = idOf(row); isShared[key[0]] {
+			key[1] = typesOf(row)[0]
+		}
+		return key
+	}
+	places := map[[2]string][]int{}
+	for i, row := range old {
+		places[keyOf(row)] = append(places[keyOf(row)], i)
+	}
+	for _, row := range given {
+		if key := keyOf(row); key[0] != "" && len(places[key]) > 0 {
+			at := places[key][0]
+			written[at], places[key] = withMembers(old[at], row), places[key][1:]
+		} else {
+			others = append(others, row)
+		}
+	}
+	return others
+}
+
+// sharedIDs finds the ids that any one list has twice.
+func sharedIDs(lists ...[]gjson.Result) map[string]bool {
+	shared := map[string]bool{}
+	for _, list := range lists {
+		seen := map[string]bool{}
+		for _, row := range list {
+			id := idOf(row)
+			shared[id], seen[id] = shared[id] || seen[id], true
+		}
+	}
+	return shared
+}
+
+func idOf(row gjson.Result) string { return textOf(row, "measurementID") }
+
+// WithoutEvents returns a record's own rows without the eventID that is one of some, by which they would pass for that event's.
+func WithoutEvents(rows string, events []string) string {
+	given, areRows := objectsOf(rows)
+	isAmong := func(row gjson.Result) bool { return slices.Contains(events, row.Get("eventID").String()) }
+	if !areRows || !slices.ContainsFunc(given, isAmong) {
+		return rows
+	}
+	var own []string
+	for _, row := range given {
+		var members []string
+		for name, value := range row.ForEach {
+			if name.Str != "eventID" || !isAmong(row) {
+				members = append(members, name.Raw+":"+value.Raw)
+			}
+		}
+		own = append(own, "{"+strings.Join(members, ",")+"}")
+	}
+	return "[" + strings.Join(own, ",") + "]"
+}
+
 // replaceSets puts the rows of each type in the places of the old ones, but for those that are written already.
 func replaceSets(old []gjson.Result, written, types []string, byType map[string][]gjson.Result) (_ string, unnamed int) {
 	places := map[string][]int{}
 	for i, row := range old {
 		switch keys := typesOf(row); {
 		case written[i] != "":
+		case !row.IsObject():
+			written[i], unnamed = row.Raw, unnamed+1
 		case byType[keys[0]] != nil:
 			places[keys[0]] = append(places[keys[0]], i)
 		case byType[keys[1]] != nil:

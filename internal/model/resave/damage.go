@@ -65,8 +65,16 @@ func isPlainAmount(text string) bool { return isAmount(text) && readAmount(text)
 // isRespeltCode reports whether a number has zeros that the old one lacks, or lacks that one's zeros, sign or exponent.
 func isRespeltCode(text, old string) bool {
 	endsInZero := func(text string) bool { return strings.ContainsAny(text, ".,") && strings.HasSuffix(text, "0") }
-	return isAmount(text) && (hasZeros(text) && !hasZeros(old) || endsInZero(withoutPointZero(text)) != endsInZero(old) ||
+	lostOrGained := endsInZero(withoutPointZero(text)) != endsInZero(old) && decimalsOf(withoutPointZero(text)) != decimalsOf(old)
+	return isAmount(text) && (hasZeros(text) && !hasZeros(old) || lostOrGained ||
 		isAmount(old) && (old[0] == '+' || strings.ContainsAny(old, "eE")))
+}
+
+func decimalsOf(text string) int {
+	if mark := strings.LastIndexAny(text, ".,"); mark >= 0 {
+		return len(text) - mark - 1
+	}
+	return 0
 }
 
 func isBoolean(text, _ string) bool { _, ok := booleanOf(text); return ok }

@@ -30,7 +30,11 @@ type receipt struct {
 }
 
 func loadReceipt(disk vfs.FS, dir string) *receipt {
-	rc := &receipt{disk: disk, path: disk.PathJoin(dir, receiptFile), ordinals: map[uint32]uint64{}}
+	return readReceipt(disk, disk.PathJoin(dir, receiptFile))
+}
+
+func readReceipt(disk vfs.FS, path string) *receipt {
+	rc := &receipt{disk: disk, path: path, ordinals: map[uint32]uint64{}}
 	data, _, _ := readWhatIsThere(disk, rc.path) // without it, the packs speak for themselves
 	if len(data) < headerSize {
 		return rc

@@ -25,6 +25,7 @@ type Stray struct {
 	Name string
 	kind kind   // of its first record
 	salt uint32 // which only a pack has
+	own  bool   // it has its name after all: see overtaken
 }
 
 // Strays lists those in the store's folder. journals are the names that its user opens.
@@ -37,10 +38,32 @@ func (s *Store) Strays(journals ...string) (strays []Stray, err error) {
 		}
 		first, readErr := s.firstRecord(name)
 		if err = cmp.Or(err, readErr); first != nil {
-			strays = append(strays, Stray{name, kind(first[0]), saltOf(first)})
+			strays = append(strays, Stray{Name: name, kind: kind(first[0]), salt: saltOf(first)})
 		}
 	}
-	return strays, err
+	return append(strays, s.overtaken(strays)...), err
+}
+
+// overtaken returns the packs but the newest on which another copy's receipt disagrees with this one's. One copy may have
+// gone on writing to a pack that the other had left, and its last notes are then hidden by those of the later pack.
+func (s *Store) overtaken(strays []Stray) (packs []Stray) {
+	var others []*receipt
+	for _, stray := range strays {
+		if stray.kind == kindSynced && stray.salt == 0 {
+			others = append(others, readReceipt(s.disk, s.disk.PathJoin(s.dir, stray.Name)))
+		}
+	}
+	if others == nil {
+		return nil
+	}
+	own := loadReceipt(s.disk, s.dir)
+	for _, p := range s.packs.all() {
+		differs := func(other *receipt) bool { return other.ordinals[p.id] != own.ordinals[p.id] }
+		if p.id < s.packs.newest.Load() && slices.ContainsFunc(others, differs) {
+			packs = append(packs, Stray{Name: s.disk.PathBase(p.path), salt: p.salt, own: true})
+		}
+	}
+	return packs
 }
 
 func isOwnName(name string, journals []string) bool {
@@ -162,7 +185,7 @@ func (s *Store) PutAway(strays []Stray) error {
 	dir := s.disk.PathJoin(s.dir, takenInDir, fmt.Sprint(s.now()))
 	err := s.disk.MkdirAll(dir, 0o700)
 	for _, stray := range strays {
-		if err == nil {
+		if err == nil && !stray.own {
 			err = s.disk.Rename(s.disk.PathJoin(s.dir, stray.Name), s.disk.PathJoin(dir, stray.Name))
 		}
 	}

@@ -146,6 +146,17 @@ func TestSyncedDrive(t *testing.T) {
 			t.Errorf("the station has %q", s.All(""))
 		}
 	})
+	for name, keeps := range map[string]func(string) bool{"the_earlier": always, "the_later": func(string) bool { return false }} {
+		t.Run("keeps_what_a_station_wrote_to_a_pack_that_the_other_copy_had_left/with_the_receipt_of_"+name, func(t *testing.T) {
+			f, _ := newBoat(t)
+			s := f.Stations[0]
+			settle := func(n int) { Must(s.Import(Patient, Sightings(n, n+1), ImportOptions{})) }
+			useOnTwoMachines(s, func() { settle(1) }, func() { settle(2); s.MustCollect() }, keeps, conflicted)
+			if s.MustSync(); !s.Has(IDOf(1)) || !s.Has(IDOf(2)) {
+				t.Errorf("the station has %q", s.All(""))
+			}
+		})
+	}
 	t.Run("fails_for_commits_that_it_cannot_take_in", func(t *testing.T) {
 		f, boat := newBoat(t)
 		other := f.Join("boat")

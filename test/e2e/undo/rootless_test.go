@@ -100,3 +100,35 @@ func TestRootlessSheet_AtSeaCountsWhatItCannotJudge(t *testing.T) {
 		t.Errorf("it counts %+v, and says %v", r.ImportCounts, r.Unjudged)
 	}
 }
+
+func TestRootlessSheet_AtSeaIsComparedWithWhatThisPeerHad(t *testing.T) {
+	row := func(id, fields string) string { return `{"occurrenceID":"` + id + `",` + fields + "}\n" }
+	for name, correct := range map[string]func(*testing.T, *TestPeer){
+		"a_put": func(_ *testing.T, p *TestPeer) { p.MustCommit(`{"op":"put","doc":` + DocA(`"n":2,"m":1`) + "}") },
+		"a_corrected_row": func(t *testing.T, p *TestPeer) {
+			desk{p.Peer, t}.bring("", DocA(`"n":2,"m":1`))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			f.Load(400)
+			station, boat := f.Stations[0], f.Join("boat")
+			desk{station.Peer, t}.bring("", DocA(`"n":1,"m":1`))
+			station.MustCommit(`{"op":"put","doc":{"occurrenceID":"b","n":1}}`)
+			station.MustSync()
+			boat.MustSync()
+			Must(boat.Keep(Patient, Filter{IDTo: "c"}))
+			correct(t, station)
+			station.MustSync()
+			boat.MustSync()
+			r := Must(boat.Import(aboard, strings.NewReader(row("a", `"n":1,"m":5`)+row("b", `"n":5`)), ImportOptions{Update: true}))
+			boat.MustSync()
+			var lines strings.Builder
+			Check(t, boat.Conflicts(Patient, "", &lines))
+			if fields := gjson.Get(lines.String(), "..#.field").Raw; r.Changed != 2 || r.Contested != 1 || fields != `["n"]` {
+				t.Errorf("it counts %+v, and the conflicts are\n%s", r.ImportCounts, &lines)
+			}
+		})
+	}
+}
