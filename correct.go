@@ -148,8 +148,10 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 	}
 	options := bulk.Options{Parent: o.Parent, Message: o.Message, DryRun: o.DryRun}
 	stale := p.stale(o.Parent)
-	done, err := bulk.UpdateRows(ctx, p.core.DB, rows,
-		bulk.SheetOptions{Options: options, Untyped: o.Untyped, Edited: o.Edited, Untouched: o.Untouched})
+	done, err := bulk.UpdateRows(ctx, p.core.DB, rows, bulk.SheetOptions{
+		Options: options, Untyped: o.Untyped, Edited: o.Edited, Untouched: o.Untouched,
+		OfflineIfAtSea: func(ctx context.Context) context.Context { return p.core.OfflineIfAtSea(ctx, "") },
+	})
 	if errors.Is(err, bulk.ErrExportUnread) { // which says more than Explain would
 		return ImportResult{}, err
 	}

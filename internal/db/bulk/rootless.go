@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -23,9 +24,10 @@ import (
 type corrections struct {
 	db      *atlas.DB
 	ctx     context.Context
-	reach   context.Context // offline once a lookup has failed, so that only one waits
+	reach   func() context.Context // offline at sea, and once a lookup has failed, so that only one waits
 	authors *atlas.Authors
 	runs    map[record.Writer][]history.Info
+	missed  record.Dot // the last commit whose run, or its parent, could not be found
 
 	unjudged unjudged.Count // the records in which it could not tell a correction from a first value
 	lastKey  string         // of those
@@ -36,11 +38,13 @@ type corrections struct {
 	former formerRoots
 }
 
-func newCorrections(ctx context.Context, db *atlas.DB) *corrections {
-	return &corrections{
-		db: db, ctx: ctx, reach: op.Within(ctx, atlas.LookupTimeout), authors: atlas.NewAuthors(db),
-		runs: map[record.Writer][]history.Info{},
+func newCorrections(ctx context.Context, db *atlas.DB, offlineIfAtSea func(context.Context) context.Context) *corrections {
+	probing := ctx
+	if op.Timeout(ctx) > 0 { // a probe would take all of it
+		probing = op.Within(ctx, atlas.LookupTimeout)
 	}
+	reach := sync.OnceValue(func() context.Context { return op.Within(offlineIfAtSea(probing), atlas.LookupTimeout) })
+	return &corrections{db: db, ctx: ctx, reach: reach, authors: atlas.NewAuthors(db), runs: map[record.Writer][]history.Info{}}
 }
 
 func (c *corrections) close() {
@@ -135,7 +139,7 @@ func rowsAmong(shares []record.Share) (origins []record.Dot) {
 }
 
 func (c *corrections) isOwn(d record.Dot) bool {
-	return c.db.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach, d)
+	return c.db.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach(), d)
 }
 
 // rowCorrects reports whether a whole write has changed a field, or has repeated a correction of it. It leaves no trace
@@ -143,8 +147,8 @@ func (c *corrections) isOwn(d record.Dot) bool {
 func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, value record.Text) (corrects, known bool, err error) {
 	earlier, err := c.before(key, row)
 	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected) {
-		c.reach = atlas.Offline(c.reach)
-		if earlier, err = c.former.before(c.reach, c.db, key, row); !earlier.Live() {
+		c.reach = func() context.Context { return atlas.Offline(c.ctx) }
+		if earlier, err = c.former.before(c.reach(), c.db, key, row); !earlier.Live() {
 			return false, false, err
 		}
 	}
@@ -162,18 +166,23 @@ func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, 
 // before returns a record as it was before the run that has a commit. A run leaves its writer whole, so no other member
 // has seen a state in between.
 func (c *corrections) before(key []byte, d record.Dot) (record.State, error) {
+	if d == c.missed {
+		return nil, op.ErrUnreachable
+	}
 	run, err := c.runOf(d)
 	if err != nil {
+		c.missed = d
 		return nil, err
 	}
 	if first := (record.Dot{Writer: run.Writer, Seq: run.First}); c.parent == nil || c.opened != first {
 		c.closeParent()
-		if c.parent, err = c.db.Snapshot(c.reach, run.Parent, atlas.SnapshotOptions{}); err != nil {
+		if c.parent, err = c.db.Snapshot(c.reach(), run.Parent, atlas.SnapshotOptions{}); err != nil {
+			c.missed = d
 			return nil, err
 		}
 		c.opened = first
 	}
-	states, err := c.parent.States(c.reach, prolly.Keys{key})
+	states, err := c.parent.States(c.reach(), prolly.Keys{key})
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +194,7 @@ func (c *corrections) runOf(d record.Dot) (history.Info, error) {
 	if at := slices.IndexFunc(c.runs[d.Writer], has); at >= 0 {
 		return c.runs[d.Writer][at], nil
 	}
-	runs, err := c.db.FindRuns(c.reach, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+	runs, err := c.db.FindRuns(c.reach(), []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
 	if err != nil || !slices.ContainsFunc(runs, has) {
 		return history.Info{}, cmp.Or(err, op.ErrUnreachable)
 	}

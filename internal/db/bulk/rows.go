@@ -21,6 +21,8 @@ type SheetOptions struct {
 	// Edited and Untouched name the columns whose doubtful cells were changed on purpose, and those whose were not.
 	// Each is a line of CSV.
 	Edited, Untouched string
+	// OfflineIfAtSea is asked once, and only if another member's records are written to, so that nothing waits at sea.
+	OfflineIfAtSea func(context.Context) context.Context
 }
 
 // A SheetResult describes the correction that a sheet has made. The Root of a dry run is its export's, if it has one.
@@ -128,7 +130,7 @@ func (s *sheet) isExact() bool {
 func (s *sheet) plan(ctx context.Context, c *correction) error {
 	defer s.sides.close()
 	defer s.earlier.close()
-	s.corrections = newCorrections(ctx, s.db)
+	s.corrections = newCorrections(ctx, s.db, s.OfflineIfAtSea)
 	defer s.corrections.close()
 	if err := s.openSides(ctx, c); err != nil {
 		return err
