@@ -702,3 +702,21 @@ The reader wrote none of these changes. A fault was planted only where a row say
 | The four changes of the reading above | Yes, too loose | Stricter. But one dropped a sequence with a fork, which is back (c), and passed 30 of 30 |
 | The random searches, outside this repository | Yes. A taxon may be refused, and a polygon holds on every turn of the world | For polygons. **It excused refusing a family where all records state theirs,** and failed on the refusal for names that a classification lacks. A copy that mends both passed three seeds, one with faults. Neither demands a refusal |
 | The upgrade drill's `--replace`, outside this repository | Yes. `docs/formats.md` asks for it after a revert of a version 1 import, as it did at `d98252e2` | Yes. Only that case gets it, and the checks are the same |
+
+## A reading of the tests of sheets, splits, rescues and old data, after d3ab02e9
+The reader wrote none of these changes. Its own two (a and b) only add checks, and have had no second reader.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The oracle's `CheckCorrection` | Yes, for a sheet with no root | For `update` and `delete` it is the same. For a sheet it demands more of patches, and **allows either outcome if the id has had two rows.** `TestRootlessSheet` pins those. Sparing a first row, and replacing a patch, each fail the oracle. Replacing a put fails that test |
+| `TestRevert_TellsOfSplitEvents` | It demanded the deleted guard | **It wasn't:** `one_was_put_since` could list anything, or nothing. It must list `b` again (a) |
+| `TestRevert_OfAMoveAtSea…`, `TestRevertOfAMove_OfTwoHauls…` | Likewise | Yes. They want the places and the warning |
+| `TestRevert_OfTwoMovesOldestFirst`, `TestASplitHaulIsFoundWhenItIsRead` | No | The same, and stricter |
+| `TestAreaKeptWithoutMargin` | It demanded an answer that can be short | Yes |
+| `…_isAboardOnlyIfItsQueryWorks` | Likewise | **It wasn't:** it passed if nothing was ever aboard. The query without a margin must be (b) |
+| Six cases of `TestUpdateColumn`, and the known bug of the edited cell | They demanded a guess | They ask for a refusal, by its words, in place of a value |
+| `TestRescue_NamesTheReverts…` | No | It takes a report where the old took only a refusal, and wants the exact reverts. In `under_an_undone_edit` it doesn't check that undoing them gives the boat's records |
+| `TestRescue_ThatDoesNotTellOfCarriedCommits…` | No | The member keeps its records, as before. **It asks less** where the originals have arrived: the revert used to spare them, and is now refused |
+| Two cases of `TestOldLogInPort` | The first import now writes notes | They no longer count its edits, but check the records, and that the next writes nothing |
+| `TestKnownBugARevertOfAnUntiedCopyIsUnknown`, deleted | Its commit was made by hand | The tied cases are unchanged. That no build wrote the other rests on its author's reading of the history |
+| `TestImportInPort`, the images' imports, `revert`'s `undo_test.go` | No | Stricter; a report and a second import in place of the known bug; the same |

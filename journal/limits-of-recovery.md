@@ -29,6 +29,9 @@ as beside any concurrent put. A rescue is the same choice, made by a person.
 ## A tag lapses for a copy that has never called
 `TestKnownBugATagLapsesForACopyThatHasNeverCalled`
 
+This proves only that the stations must collect the root. They keep its commits, so the copy could have it made again, and
+the known issues list it as [a bug](breaking-sheets-and-folders.md#what-stays-open).
+
 A folder tags a root, and later deletes the tag.
 
 | Run | Needs |

@@ -34,6 +34,8 @@ The copies of one row have one label. One more pass, made only if there are such
 or else an event whose records all have it, or one with several, or a record. A seeded test moves five fish at random among four hauls, 60 times.
 A record that was moved away from that writer lacks the row when the archive is imported again.
 
+An archive of a haul that is still split came [later](breaking-sheets-and-folders.md#an-archive-of-a-split-haul).
+
 ## Tests that changed
 None is a fault test. Three demanded the guard, and now demand the warning:
 

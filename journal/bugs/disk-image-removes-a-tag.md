@@ -12,3 +12,5 @@ It doesn't hold for an image and an original that have both called, yet those st
 **Cost.** One more claim after each boot, for a member that has tags. A machine that goes back to an image never frees the roots that it had tagged, as with a restored folder.
 
 **Test.** `TestTag_OutlastsItsRemovalByAnImageOnceBothHaveCalled`.
+
+**Still open, and no proved limit.** [A rule could do better](../breaking-sheets-and-folders.md#what-stays-open). `TestKnownBugADiskImageRemovesItsOriginalsTag`.

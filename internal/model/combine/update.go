@@ -54,7 +54,7 @@ func writeByID(old, given []gjson.Result, written []string) (others []gjson.Resu
 		places[keyOf(row)] = append(places[keyOf(row)], i)
 	}
 	for _, row := range given {
-		if key := keyOf(row); key[0] != "" && len(places[key]) > 0 {
+		if key := keyOf(row); key[0] != "" && len(places[key]) > 0 && !isAnother(old[places[key][0]], row) {
 			at := places[key][0]
 			written[at], places[key] = withMembers(old[at], row), places[key][1:]
 		} else {
@@ -62,6 +62,15 @@ func writeByID(old, given []gjson.Result, written []string) (others []gjson.Resu
 		}
 	}
 	return others
+}
+
+// isAnother reports whether two rows differ in both type and value, as when each of two tables numbers its rows from 1.
+func isAnother(old, row gjson.Result) bool {
+	differs := func(name string) bool {
+		was, now := old.Get(name), row.Get(name)
+		return cellOf(was) != "" && cellOf(now) != "" && cellOf(was) != cellOf(now) && !sameValue(was, now)
+	}
+	return differs("measurementType") && differs("measurementValue")
 }
 
 // sharedIDs finds the ids that any one list has twice.

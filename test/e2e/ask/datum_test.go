@@ -113,5 +113,8 @@ func TestAreaKeptWithoutMargin_isAboardOnlyIfItsQueryWorks(t *testing.T) {
 				t.Errorf("at sea %+v measures %+v, %v", filter, size, err)
 			}
 		}
+		if size, err := boat.Measure(Hasty, Filter{WKT: tokyoPolygon, Where: []string{"_margin=none"}}); !size.Aboard {
+			t.Errorf("without the margin it measures %+v, %v", size, err)
+		}
 	}
 }

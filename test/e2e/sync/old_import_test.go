@@ -8,11 +8,29 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer/importertest"
 	"tidewater/internal/model/record"
+	"tidewater/internal/net/link"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func TestNoWaitChecksAnOldImport(t *testing.T) {
 	t.Parallel()
+	conflictsWithAnOldImport(t, func(boat *TestPeer) { Must(boat.Sync(Patient, SyncOptions{NoWait: true})) })
+}
+
+// A bare call that doesn't wait stands for a sync whose link breaks after the hand-over.
+func TestKnownBugAnOldImportThatIsOnlyHandedOverHasNoConflict(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `the conflicts are \n`, func(t *testing.T) {
+		conflictsWithAnOldImport(t, func(boat *TestPeer) {
+			caller := boat.Core().Boat
+			caller.NoWait = true
+			Must(caller.Sync(Patient, Must(boat.Core().Partner(Patient, link.Target{})).ID, false))
+		})
+	})
+}
+
+func conflictsWithAnOldImport(t *testing.T, handOver func(boat *TestPeer)) {
 	f := NewFleet(t, 1, 3)
 	station, boat := f.Stations[0], f.Join("boat")
 	write := func(p *TestPeer, op record.Op, fields string, replaces ...record.Writer) record.Writer {
@@ -25,7 +43,7 @@ func TestNoWaitChecksAnOldImport(t *testing.T) {
 	write(station, record.Put, `"n":1`)
 	station.MustSync()
 	write(boat, record.Import, `"n":2,"sex":"male"`, first)
-	Must(boat.Sync(Patient, SyncOptions{NoWait: true}))
+	handOver(boat)
 	var conflicts strings.Builder
 	if Check(t, station.Conflicts(Patient, station.MustSync().Root, &conflicts)); !strings.Contains(conflicts.String(), `"field":"sex"`) {
 		t.Errorf("the conflicts are %s", &conflicts)

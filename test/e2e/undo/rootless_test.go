@@ -8,6 +8,7 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func TestRootlessSheet(t *testing.T) {
@@ -99,6 +100,26 @@ func TestRootlessSheet_AtSeaCountsWhatItCannotJudge(t *testing.T) {
 	if r.Changed != 2 || r.Contested != 1 || len(r.Unjudged) != 1 || strings.Join(r.Unjudged[0].Names, " ") != "a" {
 		t.Errorf("it counts %+v, and says %v", r.ImportCounts, r.Unjudged)
 	}
+}
+
+func TestKnownBugASheetFromAnotherPeerUndoesAPutAtSea(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the put is gone", func(t *testing.T) {
+		f := NewFleet(t, 1, 4)
+		f.Load(400)
+		station := f.Stations[0]
+		for _, n := range []string{"1", "2"} {
+			station.MustCommit(`{"op":"put","doc":` + DocA(`"n":`+n) + "}")
+			station.MustSync()
+		}
+		boat := f.Join("boat")
+		boat.MustSync()
+		Must(boat.Keep(Patient, Filter{IDTo: "c"}))
+		Must(boat.Import(aboard, strings.NewReader(DocA(`"n":1`)), ImportOptions{Update: true}))
+		if boat.MustSync().Conflicts == 0 {
+			t.Error("the put is gone, with no conflict")
+		}
+	})
 }
 
 func TestRootlessSheet_AtSeaIsComparedWithWhatThisPeerHad(t *testing.T) {

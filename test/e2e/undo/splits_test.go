@@ -1,6 +1,7 @@
 package undo_test
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -61,6 +62,7 @@ func splitIn(notes []Unjudged) (events string) {
 // Station s2 has a haul h1 of its own, which nothing tells from a part of that of s1.
 func TestRevert_TellsOfSplitEvents(t *testing.T) {
 	const start = "a/h1/s1/c1 b/h1/s1/c1 c/h2/s1/c1 d/h1/s2/c1"
+	leftAlone := map[string]string{"one_was_put_since": "[{b [parentEventID]}]"}
 	for name, c := range map[string]struct{ target, later, want, split string }{
 		"the_haul_has_moved": {setIn("a", toH9+`,"n":1`), setIn("b", toS3),
 			"a/h1/s1/c1 b/h1/s3/c1 c/h2/s1/c1 d/h1/s2/c1", "h1"},
@@ -102,7 +104,7 @@ func TestRevert_TellsOfSplitEvents(t *testing.T) {
 				}
 				r := Must(boat.Revert(ctx, RevertOptions{Root: target}))
 				if got := placesIn(boat); !strings.HasPrefix(got, c.want+" ") || splitIn(r.Unjudged) != c.split ||
-					r.LeftAloneCount > 0 && name != "one_was_put_since" {
+					fmt.Sprint(r.LeftAlone) != cmp.Or(leftAlone[name], "[]") {
 					t.Fatalf("the revert leaves %.100s, lists %v, and says %v", got, r.LeftAlone, r.Unjudged)
 				}
 				Must(boat.Revert(Patient, RevertOptions{Root: later}))
