@@ -720,3 +720,23 @@ The reader wrote none of these changes. Its own two (a and b) only add checks, a
 | Two cases of `TestOldLogInPort` | The first import now writes notes | They no longer count its edits, but check the records, and that the next writes nothing |
 | `TestKnownBugARevertOfAnUntiedCopyIsUnknown`, deleted | Its commit was made by hand | The tied cases are unchanged. That no build wrote the other rests on its author's reading of the history |
 | `TestImportInPort`, the images' imports, `revert`'s `undo_test.go` | No | Stricter; a report and a second import in place of the known bug; the same |
+
+## The tests of files with two readings and short answers, by a second reader
+These changed after `d3ab02e9`. None has another limit, timing, workload or seed.
+
+| Test | As strict as before? |
+|---|---|
+| `TestImportInPort` | Stricter: it asks for the replaced ids too |
+| `TestImportCountsWhatItTakesAsCorrected` is gone | Yes. `TestImport_ListsTheRowsThatItReplaces` has its five cases, with exact ids. Four that counted 0 now count, on purpose |
+| `TestKnownBugALikeTableIsTakenForACorrection` is gone | **It asks for less:** a list of the six ids, where it had asked for a refusal. The first table is still replaced |
+| `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` | **It asks for less:** the fault is the same, but the value is right only after a second import. That the sync names that import, once, is new. |
+| `TestImport_InAFolderThatWasRestoredInPlace` | **No, and put right.** It shared those lines, and so would have let a folder that can tell skip the row too |
+| The known bugs of an unknown datum and of an unlisted genus | **They ask for less:** an exact count and names, where they had asked for the record or a refusal. They cover more kinds of answer |
+| `TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords` | Stricter: the same bytes must be refused |
+| `TestSplitRows_amongShortOnes`, `TestRowsThatWouldMakeUpARecordAreRefused`, `TestLinesThatAreNoData` | **Looser for sound files.** Five tables of short rows that had to be read are refused, or were rewritten. That is the price of the fix, and the changelog has it. Every refusal stays |
+| `TestNDJSONValuesAreNeverTouched` | Yes. Its note of a repeated id moved to `TestSummary_NamesALineThatIsDroppedPastTheSurvey` |
+| `TestUpdateColumn` | Six edits that were mended by a guess are now refused, so those sheets need an option. The known bug of an edited cell is its case `an_edit_made_a_bit` |
+| `json_items_test.go`, `spelling_test.go`, `following_test.go`, `export_owners_test.go` | Yes: a new signature, a package's name, and added tests. No test of `index` or `taxa` changed |
+
+Changed by that reader: `TestWrappers` asks a nested wrapper's refusal to name its path, and the known bug of a row whose id was made without its date
+is now `TestTermsWithUnits_DoubleNoEarlierImport`, with a new one for what is left at sea.

@@ -2,6 +2,7 @@ package revert
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -134,7 +135,7 @@ func (r *reverter) restore(ctx context.Context, id []byte, u undoing, whole bool
 		return verdict{left: []string{record.DeletedField}}
 	}
 	v.credits, v.regained = u.restoredDots(o.restore), u.lostPlaces()
-	v.deletesOthers = r.options.Ask && u.now.live() && !u.before.live() && len(o.restore.Scope.Origins) == 0 && r.isOthers(ctx, u.now.stored)
+	v.deletesOthers = r.options.Ask && whole && o.deletes && r.isOthers(ctx, u.now.stored)
 	return v
 }
 
@@ -161,7 +162,7 @@ func (u undoing) restoredDots(r *record.Restoration) (dots []record.Dot) {
 			has[s.Credit()] = true
 		}
 	}
-	for _, s := range r.Shares {
+	for _, s := range slices.Concat(r.Shares, r.Besides) {
 		if d := s.Credit(); hasValues(s) && !has[d] && d != (record.Dot{}) {
 			dots, has[d] = append(dots, d), true
 		}
