@@ -13,6 +13,7 @@ Times are single runs on a busy machine.
 | `4.75` over `3.20`, in a column of text that has lost its last zeros | A refusal | A number with as many decimals as the old one has lost none |
 | Any sheet with no root, at sea | 33 s for 20,000 records, of which 6 s were two waits | It asks once whether it is at sea, and remembers a run that it can't find. 10,000 take 0.7 s, and took 0.5 before the fix that was tested |
 | A station on a synced drive, where one copy had collected | The other's 300 settled records were missing. `sync` and `repair` exited 0, and warned of a backup | Both packs had their own names. One on which the two receipts disagree is now read as a stray too |
+| A station that keeps one copy's journal and the other's pack | `sync` exited 1 in 5 runs of 14, as its head had commits that only the stray listed | Those are listed too. None of 14 fails |
 
 ## A sheet at sea
 A put leaves no trace of what it replaced, and at sea its parent is out of reach.
@@ -43,8 +44,8 @@ Hauls that only share a name leave as one event then. Their differing rows have 
 | Tried | Outcome |
 |---|---|
 | 36 columns as Excel, pandas and R save them, with and without a root | 32 give what they gave. One is above. Three are refused by the rule: `6` among `3` and `4` that were `03` and `04`, `15` among texts that have lost `.0`, and a typed `""` beside a quote |
-| Boats and only stations, mixed with Syncthing's and OneDrive's names, after puts, imports, tags, collections and killed servers | Every commit settled, but for the row above. Also with five kills during the opening, and with strays that arrive while the folder is served |
-| Both copies have collected | It doesn't open, and names both packs. The renaming that it advises loses nothing. In one run of four the first `sync` after it exited 1, with every record there. That was not traced |
+| Boats and only stations, mixed with Syncthing's and OneDrive's names, after puts, imports, tags, collections and killed servers | Every commit settled, but for the two rows above. Also with five kills during the opening, and with strays that arrive while the folder is served |
+| Both copies have collected | It doesn't open, and names both packs. The renaming that it advises loses nothing. |
 | `cp -n` | The other copy's journal never reaches the folder, so nothing can tell of it |
 | `cp -al` with nothing serving, five kinds of work, either way round; `cp -as` | No byte of the linked folder changes. With links the original station takes itself for a copy, as before |
 | A rescue of imports, a delete and its revert, by either build; reverted, repeated with more, and redone | The revert is named, and the cod keeps its own credit throughout |

@@ -130,7 +130,7 @@ func (f *fork) takeOn(ctx context.Context) error {
 		return err
 	}
 	missed := f.addSettled(ctx, base)
-	var runs []history.Info
+	runs := f.unlistedRunsOf(ctx, base)
 	var tips []history.Tip
 	for _, tip := range history.DistinctTips(f.tips) {
 		parts, err := f.unsettled(ctx, base, tip)
@@ -139,6 +139,17 @@ func (f *fork) takeOn(ctx context.Context) error {
 		}
 	}
 	return cmp.Or(db.adopt(ctx, history.Distinct(runs), tips...), missed)
+}
+
+// unlistedRunsOf returns a station's runs that base has and only a stray lists, as when the journal is the other copy's.
+func (f *fork) unlistedRunsOf(ctx context.Context, base history.Root) []history.Info {
+	if !f.db.cfg.Ashore {
+		return nil
+	}
+	settled := history.NewPast(ctx, f.db.reader, history.Settled(base.Hash))
+	return slices.DeleteFunc(slices.Clone(f.runs), func(run history.Info) bool {
+		return settled.Seq(run.Writer) < run.Last || f.db.runIndex.Has(run) || !f.db.holdsRun(ctx, run)
+	})
 }
 
 // unsettled returns the commits up to tip that base lacks.

@@ -157,6 +157,19 @@ func TestSyncedDrive(t *testing.T) {
 			}
 		})
 	}
+	for _, stays := range []string{".journal", ".pack"} {
+		t.Run("settles_a_stations_commit_on_the_other_copys_root/with_its_own"+stays, func(t *testing.T) {
+			f, _ := newBoat(t)
+			s := f.Stations[0]
+			work := func(n int) func() {
+				return func() { Must(s.Import(Patient, Sightings(n, n+1), ImportOptions{})); s.MustCommit(Put(n + 1)) }
+			}
+			useOnTwoMachines(s, work(1), work(3), func(name string) bool { return strings.HasSuffix(name, stays) }, conflicted)
+			if r := s.MustSync(); !r.Settled || len(s.All("")) != 4 {
+				t.Errorf("the sync gives %+v, and the station has %q", r, s.All(""))
+			}
+		})
+	}
 	t.Run("fails_for_commits_that_it_cannot_take_in", func(t *testing.T) {
 		f, boat := newBoat(t)
 		other := f.Join("boat")
