@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -23,25 +24,35 @@ import (
 type corrections struct {
 	db      *atlas.DB
 	ctx     context.Context
-	reach   context.Context // offline once a lookup has failed, so that only one waits
+	reach   func() context.Context // offline at sea, and once a lookup has failed, so that only one waits
 	authors *atlas.Authors
 	runs    map[record.Writer][]history.Info
+	missed  record.Dot // the last commit whose run, or its parent, could not be found
 
 	unjudged unjudged.Count // the records in which it could not tell a correction from a first value
 	lastKey  string         // of those
 
 	opened record.Dot // the first commit of the run whose parent is open. Neighbours mostly share it
 	parent *atlas.Snapshot
+
+	former formerRoots
 }
 
-func newCorrections(ctx context.Context, db *atlas.DB) *corrections {
-	return &corrections{
-		db: db, ctx: ctx, reach: op.Within(ctx, atlas.LookupTimeout), authors: atlas.NewAuthors(db),
-		runs: map[record.Writer][]history.Info{},
+func newCorrections(ctx context.Context, db *atlas.DB, offlineIfAtSea func(context.Context) context.Context) *corrections {
+	probing := ctx
+	if op.Timeout(ctx) > 0 { // a probe would take all of it
+		probing = op.Within(ctx, atlas.LookupTimeout)
 	}
+	reach := sync.OnceValue(func() context.Context { return op.Within(offlineIfAtSea(probing), atlas.LookupTimeout) })
+	return &corrections{db: db, ctx: ctx, reach: reach, authors: atlas.NewAuthors(db), runs: map[record.Writer][]history.Info{}}
 }
 
 func (c *corrections) close() {
+	c.former.close()
+	c.closeParent()
+}
+
+func (c *corrections) closeParent() {
 	if c.parent != nil {
 		c.parent.Close()
 		c.parent = nil
@@ -128,17 +139,20 @@ func rowsAmong(shares []record.Share) (origins []record.Dot) {
 }
 
 func (c *corrections) isOwn(d record.Dot) bool {
-	return c.db.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach, d)
+	return c.db.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach(), d)
 }
 
 // rowCorrects reports whether a whole write has changed a field, or has repeated a correction of it. It leaves no trace
-// of what it replaced, so that is read at its parent, if that is in reach.
+// of what it replaced, so that is read at its parent or, if that is out of reach, as this peer had it before.
 func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, value record.Text) (corrects, known bool, err error) {
 	earlier, err := c.before(key, row)
+	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected) {
+		c.reach = func() context.Context { return atlas.Offline(c.ctx) }
+		if earlier, err = c.former.before(c.reach(), c.db, key, row); !earlier.Live() {
+			return false, false, err
+		}
+	}
 	switch {
-	case errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected):
-		c.reach = atlas.Offline(c.reach)
-		return false, false, nil
 	case err != nil || !earlier.Live():
 		return false, true, err
 	case !earlier.Lookup(name).Equal(value):
@@ -152,18 +166,23 @@ func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, 
 // before returns a record as it was before the run that has a commit. A run leaves its writer whole, so no other member
 // has seen a state in between.
 func (c *corrections) before(key []byte, d record.Dot) (record.State, error) {
+	if d == c.missed {
+		return nil, op.ErrUnreachable
+	}
 	run, err := c.runOf(d)
 	if err != nil {
+		c.missed = d
 		return nil, err
 	}
 	if first := (record.Dot{Writer: run.Writer, Seq: run.First}); c.parent == nil || c.opened != first {
-		c.close()
-		if c.parent, err = c.db.Snapshot(c.reach, run.Parent, atlas.SnapshotOptions{}); err != nil {
+		c.closeParent()
+		if c.parent, err = c.db.Snapshot(c.reach(), run.Parent, atlas.SnapshotOptions{}); err != nil {
+			c.missed = d
 			return nil, err
 		}
 		c.opened = first
 	}
-	states, err := c.parent.States(c.reach, prolly.Keys{key})
+	states, err := c.parent.States(c.reach(), prolly.Keys{key})
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +194,7 @@ func (c *corrections) runOf(d record.Dot) (history.Info, error) {
 	if at := slices.IndexFunc(c.runs[d.Writer], has); at >= 0 {
 		return c.runs[d.Writer][at], nil
 	}
-	runs, err := c.db.FindRuns(c.reach, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+	runs, err := c.db.FindRuns(c.reach(), []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
 	if err != nil || !slices.ContainsFunc(runs, has) {
 		return history.Info{}, cmp.Or(err, op.ErrUnreachable)
 	}
