@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -162,6 +163,59 @@ func TestGoldenRootsWithHeaders(t *testing.T) {
 		diffed = must(s.Merge(ctx, root, diffed))
 	}
 	if _, shares := s.stored(applied); applied.Hash.String() != want || diffed != applied || shares != 6 {
+		t.Errorf("applying gives %s with %d shares, and diffing %s, want %s", applied.Hash, shares, diffed.Hash, want)
+	}
+}
+
+// These pin the names of rows, rows that yield or are stored besides, and imports that hide, in a crowded record too.
+func TestGoldenRootsWithNames(t *testing.T) {
+	const want = "b8e895a9a57d97748843c4158ca7da04ad8a295b5160980a97d06f6475bd5819"
+	s, empty := newMerger(t, 4, 64<<10)
+	origin := func(writer byte) record.Dot { return record.Dot{Time: int64(writer), Writer: writerOf(writer), Seq: 1} }
+	var parts []history.Part
+	add := func(parent history.Root, lines []string, change func(record.Edit) record.Edit) history.Root {
+		edits, writer := editsOf(lines), byte(len(parts)+1)
+		for i := range edits {
+			edits[i] = change(edits[i])
+			must(0, edits[i].Validate())
+		}
+		header := history.Header{Kind: history.Edit, Exact: true, Hides: edits[0].Op == record.Import}
+		parts = append(parts, s.run(writer, history.Commit{Time: int64(writer), Header: header}, parent, edits))
+		return must(s.Apply(ctx, parent, planOf(parts[len(parts)-1])))
+	}
+	imports := func(e record.Edit) record.Edit { e.Op = record.Import; return e }
+	first := record.Scope{Rows: record.Rows{record.RowNameOf(origin(1))}}
+	names := func(e record.Edit) record.Edit { return e.Within(first) }
+	again := func(e record.Edit, undone bool) []record.Share {
+		row := record.Written(record.Commit{Dot: origin(1), Exact: true, Hides: true}, imports(e))[0]
+		row.Source, row.Undone = row.Yielding(), undone
+		return []record.Share{row}
+	}
+	base := add(empty, every(1, 600, puts), imports)
+	undone := add(base, every(2, 600, puts), func(e record.Edit) record.Edit { return record.NewWithdraw(e.ID, origin(1)) })
+	replaced := add(undone, every(14, 600, puts), func(e record.Edit) record.Edit { return imports(e).Replacing(writerOf(1)) })
+	roots := []history.Root{
+		add(replaced, every(28, 600, puts)[1:], func(e record.Edit) record.Edit {
+			mark := record.Share{Source: record.Source{Origin: origin(3), Mark: record.MarkDeleted}}
+			undo := record.Restoration{Shares: []record.Share{mark}, Besides: again(e, true), Scope: record.Scope{Undoes: true}}
+			return must(undo.Edit(e.ID))
+		}),
+		add(undone, every(10, 600, puts), func(e record.Edit) record.Edit {
+			redo := record.Restoration{Shares: again(e, false), Scope: first}
+			redo.Shares[0].Rows = redo.Shares[0].Rows.With(record.RowNameOf(origin(2)))
+			return must(redo.Edit(e.ID))
+		}),
+		add(undone, every(22, 600, puts), imports),
+		add(base, every(3, 600, renames), names),
+	}
+	for n := range 5 {
+		roots = append(roots, add(base, []string{strings.Replace(setBig("photo", n), `"a"`, `"r30"`, 1)}, names))
+	}
+	applied, diffed := must(s.Apply(ctx, empty, planOf(parts...))), empty
+	for _, root := range roots {
+		diffed = must(s.Merge(ctx, root, diffed))
+	}
+	if _, shares := s.stored(applied); applied.Hash.String() != want || diffed != applied || shares != 8 {
 		t.Errorf("applying gives %s with %d shares, and diffing %s, want %s", applied.Hash, shares, diffed.Hash, want)
 	}
 }

@@ -39,6 +39,7 @@ var goldenHeaders = map[string]struct {
 }{
 	"edit":        {Header{Kind: Edit}, "f02f3dd581ac0aac35c11fb33f2726945457ef13b3e881b976ba6fab262a54ce"},
 	"import":      {Header{Kind: Import, After: 2, Table: "v2"}, "843b438ccf4c547102f43ed00340d7bd4c743b1ae5b94d9ab9a2b068f82a21a7"},
+	"hiding":      {Header{Kind: Import, Exact: true, Hides: true}, "5f44b7582c9e39d60043df681b6b3c3cf50b89da0e3f71b2d38b53741110f2dd"},
 	"revert":      {Header{Kind: Revert, Target: target}, "5da56a644f050f7eea0b286ceee68c2bfe9b7b471e85a5ee923fceb1e5f8eb7e"},
 	"copy_of_old": {Header{Original: original}, "f6a84d4d4c5200930cebbad30d9059c04a7550026e4f1bfb73164d9dd85e1f8e"},
 	"copied_part": {Header{Kind: Import, Before: 3, Original: original}, "7a57c10e8f030929f0c71c38c1d244044be8ebf1071241dd595a31f690de1323"},
@@ -102,6 +103,8 @@ func TestMalformedHeadersAreRefused(t *testing.T) {
 		"old_after_new":            {{Kind: Edit}, {}},
 		"old_copy_after_new_copy":  {copyOf(Edit, 1), copyOf(Old, 2)},
 		"copy_after_original":      {{Kind: Edit}, copyOf(Edit, 1)},
+		"hiding_but_not_exact":     {{Kind: Import, Hides: true}},
+		"hiding_after_not_hiding":  {{Kind: Import, Exact: true}, {Kind: Import, Exact: true, Hides: true}},
 		"copies_with_gap":          {copyOf(Edit, 1), copyOf(Edit, 3)},
 	} {
 		if _, signed, _ := runOf(headers...); !isRefused(signed) {

@@ -1,11 +1,13 @@
 package record_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 	"tidewater/test/knownbug"
 )
 
@@ -70,6 +72,70 @@ func TestARowThatIsTakenBackLeavesAnyRecordAsItWas(t *testing.T) {
 		deleted := next(patched, record.Edit{Op: record.Delete}.Within(record.Scope{Origins: origins, Undoes: true}), 3)
 		if got, want := deleted.AppendJSON(nil, nil), base.AppendJSON(nil, nil); string(got) != string(want) || deleted.Live() != base.Live() {
 			t.Fatalf("seed %d: the record was %s, and after a delete it is %s", seed, want, got)
+		}
+	}
+}
+
+// FuzzScope checks that a patch or a delete with any data is refused, or else gives one valid state in any order.
+func FuzzScope(f *testing.F) {
+	w := newWorld(3)
+	for range 24 {
+		w.add(false)
+		if e := must(w.changes[len(w.changes)-1].Edit("r")); e.Op == record.Patch || e.Op == record.Delete {
+			corpus.Add(f, byte(e.Op), dataOf(e), uint32(w.some(w.all())))
+		}
+	}
+	corpus.Add(f, byte(record.Patch), []byte{0x10, 0, 0, 0}, uint32(1))
+	corpus.Add(f, byte(record.Patch), []byte{0x20, 1, 2, 3, 1, 2, 3}, uint32(1))
+	x1 := []byte{0xff, 1, 'x', 2, '1'}
+	f.Fuzz(func(t *testing.T, flags byte, data []byte, seen uint32) {
+		e := withData(record.Patch+record.Op(flags&1), data)
+		if e.Op == record.Patch {
+			e.Fields = append(e.Fields, x1...)
+		}
+		var past commitSet
+		for _, n := range (commitSet(seen) & w.all()).list() {
+			past |= w.pasts[n] | 1<<n
+		}
+		c := record.Commit{Dot: record.Dot{Time: 1, Writer: record.Writer{9}, Seq: 1, Twin: 24}, Old: flags&12 == 4, Exact: flags&8 != 0}
+		all := w.build(w.all(), 0)
+		late, early := must(record.Apply(nil, all, e, c, covers(past))), must(record.Apply(nil, w.build(past, 0), e, c, covers(past)))
+		if late.Conflicts(); e.Validate() != nil {
+			return
+		}
+		merged := must(record.Merge(nil, all, early, covers(w.all()), covers(past|1<<c.Twin)))
+		if !bytes.Equal(late, merged) || late.Validate() != nil {
+			t.Fatalf("applying gave %x, and merging %x", late, merged)
+		}
+	})
+}
+
+func TestMalformedNamesAreRefused(t *testing.T) {
+	const nine = "000001000002000003000004000005000006000007000008000009"
+	const d1, live = "0201000000000000000000000001", "6100"
+	for name, c := range map[string]struct {
+		op    record.Op
+		data  string
+		valid bool
+	}{
+		"one":            {record.Patch, "10000001", true},
+		"eight":          {record.Patch, "80" + nine[:48], true},
+		"nine":           {record.Patch, "90" + nine, false},
+		"zero":           {record.Patch, "10000000", false},
+		"twice":          {record.Patch, "20000001000001", false},
+		"cut_short":      {record.Patch, "200000010000", false},
+		"of_a_delete":    {record.Delete, "10000001", false},
+		"of_a_mark":      {record.Restore, "0000" + "3e0d00000100" + d1 + "00", true},
+		"none_of_a_mark": {record.Restore, "0000" + "3e0500" + d1 + "00", false},
+		"nine_of_a_mark": {record.Restore, "0000" + "3e4d" + nine + "00" + d1 + "00", false},
+		"of_a_live_mark": {record.Restore, "0000" + "7e0900000100" + "00", false},
+		"of_a_summary":   {record.Restore, "0000" + live + "3e0b00000100" + d1 + "00", false},
+		"in_short_form":  {record.Restore, "0100" + live + "37" + d1 + "00", false},
+		"a_mark_besides": {record.Restore, "040100" + live + "25" + d1 + "00", false},
+		"none_besides":   {record.Restore, "040100" + live, false},
+	} {
+		if err := withData(c.op, must(hex.DecodeString(c.data))).Validate(); (err == nil) != c.valid {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
