@@ -161,7 +161,8 @@ func (u undoing) bequeath(r *record.Restoration) (heirless []record.Share) {
 
 // shelve writes again, undone, what the record would lack of some rows and of those that were undone before the target.
 func (u undoing) shelve(r *record.Restoration, rows []record.Share) {
-	next, _ := u.now.after(r).stored.Shares()
+	left := u.now.after(r).stored
+	next, _ := left.Shares()
 	earlier, _ := u.before.stored.Shares()
 	isRow, stands := map[record.Dot]bool{}, map[record.RowName]bool{}
 	for _, s := range slices.Concat(earlier, rows) {
@@ -171,6 +172,7 @@ func (u undoing) shelve(r *record.Restoration, rows []record.Share) {
 		name := record.RowNameOf(s.Origin)
 		stands[name] = stands[name] || hasValues(s) && !s.Undone && s.Behind == record.Dot{} && (s.Stamp != 0 || !isRow[s.Origin])
 	}
+	var lacked []record.Share
 	for _, s := range slices.Concat(earlier, rows) {
 		names := append([]record.RowName{record.RowNameOf(s.Origin)}, s.Rows.List()...)
 		if !s.Undone || slices.ContainsFunc(names, func(n record.RowName) bool { return stands[n] }) || !isLacked(s, next) {
@@ -179,8 +181,29 @@ func (u undoing) shelve(r *record.Restoration, rows []record.Share) {
 		if s.Source = s.Unmark(); isRow[s.Origin] {
 			s.Source = s.Yielding()
 		}
-		r.Besides, next = append(r.Besides, s), append(next, s)
+		lacked, next = append(lacked, s), append(next, s)
 	}
+	// No revert can write a crowded record's values, so the next row must still fit.
+	r.Besides = append(r.Besides, latestWithin(lacked, record.MaxState-record.MaxSize-len(left))...)
+}
+
+// latestWithin drops the first rows of some shares, each with its edits, until the others take no more than room bytes.
+func latestWithin(shares []record.Share, room int) []record.Share {
+	size := func(s record.Share) int { return len(s.AppendValue(s.AppendKey(nil))) }
+	for _, s := range shares {
+		room -= size(s)
+	}
+	for room < 0 && len(shares) > 0 {
+		first := shares[0].Origin
+		shares = slices.DeleteFunc(shares, func(s record.Share) bool {
+			goes := s.Origin == first || s.Stamp == 0 && s.Rows.Has(first)
+			if goes {
+				room += size(s)
+			}
+			return goes
+		})
+	}
+	return shares
 }
 
 // isLacked reports whether some of an undone share is not among a record's shares, and no edit has taken its place.

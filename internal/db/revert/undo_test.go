@@ -583,6 +583,29 @@ func TestRedo_LeavesACorrectionThatWasMadeMeanwhile(t *testing.T) {
 	}
 }
 
+func TestUndoneRowsCrowdNoRecord(t *testing.T) {
+	for name, write := range map[string]func(*person, string) int{"put": (*person).put, "import": (*person).imports} {
+		a, b := newWorld(t)
+		for n := range 7 {
+			row := write(a, fmt.Sprintf("n=%d photo=%s", n, strings.Repeat("1", 900_000)))
+			if size := len(a.at(a.head)); size > record.MaxState {
+				t.Fatalf("%s %d makes a state of %d bytes", name, n, size)
+			}
+			if n == 5 {
+				swap(a, b)
+			}
+			a.revert(row)
+			if size := len(a.at(a.head)); size > record.MaxState-record.MaxSize || a.at(a.head).Live() {
+				t.Fatalf("the undo of %s %d leaves a state of %d bytes, or a record", name, n, size)
+			}
+		}
+		b.patch("photo=2")
+		if swap(a, b); a.sees() != "_deleted=|false,true n=5 photo=2" {
+			t.Errorf("an edit of a recent %s shows %.80s", name, a.sees())
+		}
+	}
+}
+
 // act makes any commit. There are few values, so that equal writes are common.
 func (p *person) act(dice *rand.Rand) int {
 	var row []string
