@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -69,13 +70,14 @@ func (s Share) AppendValue(dst []byte) []byte {
 	return append(s.appendMark(dst, nil), s.Fields...)
 }
 
-// ReadShare reads what AppendKey and AppendValue wrote. It aliases value, and checks only the framing.
+// ReadShare reads what AppendKey and AppendValue wrote. It aliases value, and checks all but the fields.
 func ReadShare(key, value []byte) (Share, error) {
 	src, ok := SourceOfKey(key)
 	r := wire.NewReader(value)
 	ok = src.readMark(&r, nil) == src.storesOrigin() && ok
 	s := Share{src, r.Rest()}
-	if !ok || r.Err() != nil || len(s.Hiders) > 0 && len(s.Fields) == 0 && s.Stamp == 0 {
+	var buf [128]byte
+	if src.tidy(len(s.Fields) > 0); !ok || r.Err() != nil || !bytes.Equal(src.appendMark(buf[:0], nil), value[:len(value)-len(s.Fields)]) {
 		return Share{}, errMalformedState()
 	}
 	return s, nil

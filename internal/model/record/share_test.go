@@ -16,6 +16,9 @@ func FuzzShare(f *testing.F) {
 		s.Hiders = hider
 		corpus.Add(f, s.AppendKey(nil), s.AppendValue(nil))
 	}
+	for _, untidy := range []string{"\x58\x12", "\x1e\x01\x00", "\x1e\x11\x00\x00\x01\x00\x00\x01\x00"} { // undone, and names
+		corpus.Add(f, dot(1).AppendKey(nil), []byte(untidy))
+	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		s, err := record.ReadShare(key, value)
 		if err != nil {
