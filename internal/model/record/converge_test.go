@@ -125,8 +125,10 @@ func (w *world) check(set commitSet) (record.State, error) {
 
 func TestRandomEdits(t *testing.T) {
 	t.Run("converge", func(t *testing.T) {
-		for seed := range uint64(5 * *histories) {
+		for n := range uint64(10 * *histories) {
+			seed := n / 2
 			w := newWorld(seed)
+			w.Unnamed = n%2 == 0
 			for range 16 {
 				w.add(w.Rand.IntN(10) < 3)
 			}
@@ -134,7 +136,7 @@ func TestRandomEdits(t *testing.T) {
 			for _, set := range []commitSet{few, few | w.some(w.all()), w.all()} {
 				state, err := w.check(set)
 				if err = cmp.Or(err, checkResolving(state, false), checkResolving(state, true)); err != nil {
-					t.Fatalf("seed %d: %v", seed, err)
+					t.Fatalf("seed %d, unnamed %t: %v", seed, w.Unnamed, err)
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package record_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"testing"
@@ -35,6 +36,24 @@ func TestNamesOfRowsAreFrozen(t *testing.T) {
 		if got := hex.EncodeToString(c.got); got != c.want {
 			t.Errorf("%s is\n%s, want\n%s", name, got, c.want)
 		}
+	}
+}
+
+// Roots of earlier builds keep their hashes. The digest is from the last build whose edits named no row.
+func TestStatesOfUnnamedEditsAreFrozen(t *testing.T) {
+	const want = "6601e4fabe4e87432bb17ef701d35cdab32faa9d62658514034249c7ba25bf71"
+	digest := sha256.New()
+	for seed := range uint64(2000) {
+		w := newWorld(seed)
+		w.Unnamed = true
+		for range 2 + seed%11 {
+			w.add(w.Rand.IntN(10) < 2)
+		}
+		state := w.build(w.all(), 1)
+		fmt.Fprintf(digest, "%x %s\n", state, describe(state))
+	}
+	if got := hex.EncodeToString(digest.Sum(nil)); got != want {
+		t.Errorf("the states have the digest %s, want %s", got, want)
 	}
 }
 

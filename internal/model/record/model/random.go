@@ -13,6 +13,7 @@ type Generator struct {
 	Rand    *rand.Rand
 	Values  map[string][]string // by field, as JSON text other than null
 	Origins []record.Dot        // that changes may name; there must be one
+	Unnamed bool                // draws only what folder version 10 could write: no names, and no commit that hides
 }
 
 func pick[T any](g *Generator, from ...T) T { return from[g.Rand.IntN(len(from))] }
@@ -24,7 +25,7 @@ func (g *Generator) Change(old bool) Change {
 		ops = append(ops, record.Restore, record.Restore, record.Withdraw, record.Seen)
 	}
 	c := Change{Commit: record.Commit{Old: old, Exact: !old && g.Rand.IntN(4) > 0}, Op: pick(g, ops...)}
-	c.Hides = c.Exact && g.Rand.IntN(3) > 0
+	c.Hides = c.Exact && !g.Unnamed && g.Rand.IntN(3) > 0
 	switch c.Op {
 	case record.Put, record.Patch:
 		c.Values = g.row(c.Op == record.Patch)
@@ -60,6 +61,9 @@ func (g *Generator) Change(old bool) Change {
 
 // rows draws up to two names, mostly of recent origins.
 func (g *Generator) rows() (rows record.Rows) {
+	if g.Unnamed {
+		return rows
+	}
 	for range g.Rand.IntN(3) {
 		rows = rows.With(record.RowNameOf(pick(g, g.Origins[max(len(g.Origins)-6, 0):]...)))
 	}
@@ -96,7 +100,7 @@ func (g *Generator) restore(c *Change) {
 		}
 		c.Sources = slices.Insert(c.Sources, g.Rand.IntN(len(c.Sources)+1), map[string]Cell{record.DeletedField: mark})
 	}
-	for g.Rand.IntN(3) == 0 {
+	for !g.Unnamed && g.Rand.IntN(3) == 0 {
 		if source := g.source(); len(source) > 0 {
 			c.Sources, c.Besides = append(c.Sources, source), c.Besides+1
 		}
@@ -113,7 +117,7 @@ func (g *Generator) source() map[string]Cell {
 		if v.Value, v.Answered = row[field], nil; field == StampField && row[field] == omitting {
 			v.Answered = map[string]bool{}
 		}
-		v.Named = field == StampField && row[field] == "import" && g.Rand.IntN(2) == 0
+		v.Named = field == StampField && row[field] == "import" && !g.Unnamed && g.Rand.IntN(2) == 0
 		source[field] = v.answer(maps.Keys(answered))
 	}
 	return source
@@ -125,7 +129,7 @@ func (g *Generator) behind() record.Dot {
 
 func (g *Generator) cell() Cell {
 	v := Cell{Origin: pick(g, g.Origins...), Flagged: g.Rand.IntN(5) == 0, Pinned: g.Rand.IntN(3) == 0}
-	if v.Undone, v.Behind, v.Rows = g.Rand.IntN(6) == 0, g.behind(), g.rows(); g.Rand.IntN(4) == 0 {
+	if v.Undone, v.Behind, v.Rows = g.Rand.IntN(6) == 0, g.behind(), g.rows(); !g.Unnamed && g.Rand.IntN(4) == 0 {
 		v.Rows = v.Rows.With(record.RowNameOf(v.Origin))
 	}
 	for range g.Rand.IntN(3) {
