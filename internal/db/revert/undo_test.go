@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -603,6 +604,28 @@ func TestUndoneRowsCrowdNoRecord(t *testing.T) {
 		if swap(a, b); a.sees() != "_deleted=|false,true n=5 photo=2" {
 			t.Errorf("an edit of a recent %s shows %.80s", name, a.sees())
 		}
+	}
+}
+
+// See journal/rows-that-hide.md.
+func TestKnownBugAnEditMissesALargeRowThatWasUndoneLongAgo(t *testing.T) {
+	for name, write := range map[string]func(*person, string) int{"put": (*person).put, "import": (*person).imports} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "the record is _deleted=|false,true", func(t *testing.T) {
+				a, b := newWorld(t)
+				for n := range 4 {
+					row := write(a, fmt.Sprintf("n=%d photo=%s", n, strings.Repeat("1", 900_000)))
+					if n == 0 {
+						swap(a, b)
+					}
+					a.revert(row)
+				}
+				b.patch("photo=2")
+				if swap(a, b); a.sees() != "_deleted=|false,true n=0 photo=2" {
+					t.Errorf("the record is %.80s", a.sees())
+				}
+			})
+		})
 	}
 }
 
