@@ -121,6 +121,14 @@ To undo an import that has replaced an undone one uploads the earlier rows again
 - A list has 8 names. A patch of more rows names the last, and a row that would answer for more leaves those to the ranks.
 - Two origins of one record share a name once in 17 million pairs. If both are undone, an edit of one then shows both.
 
+## Random histories of whole peers
+| Check | New seeds | Failed by this change, and were fixed | Fail without it too |
+|---|---|---|---|
+| `test/oracle` | 1,200 | 1079, 1219 (the model), 1240, 2213, 3328 | 2076, 2078, 2297, 3176 and 3294, of sheets. 2004 and 2352, of imports. 2367, of forks, on some runs |
+| `test/editcheck` | 2,100 | None | 2280 and 2337. In each a revert found nothing to do, and the judge took it to have acted |
+
+The last column was not traced further. The runs were spread over the work, so only the last 500 seeds of each saw nearly the final code.
+
 ## A preview counted undone rows
 A deleted record's undone row is not idle, as its fields are kept for an edit that revives it. The importer took it for a record: it said "changed" for new rows, and refused another member's file.
 `State.SharesBesideRow` now says what would count beside a new row (`TestImport_CountsTheRowsOfAnUndoneImportAsNew`).

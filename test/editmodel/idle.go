@@ -154,8 +154,9 @@ func (r Record) isRevived() bool {
 // rowsShown returns the rows that an edit names: those that are shown, or else the origin of the oldest values.
 func (r Record) rowsShown() (rows []*Commit) {
 	r = r.active()
-	for _, v := range slices.Backward(where(r, func(v cell) bool { return v.field != Mark && !r.displaces(v) })) {
-		if len(r.cellsOf(stamp)) == 0 {
+	shown := Record(where(r, func(v cell) bool { return v.field != Mark && !r.displaces(v) }))
+	for _, v := range slices.Backward(shown) {
+		if len(shown.cellsOf(stamp)) == 0 {
 			rows = []*Commit{v.origin}
 		} else if v.field == stamp {
 			rows = with(rows, v.origin)

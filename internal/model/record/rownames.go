@@ -96,21 +96,24 @@ func (s *Source) Undoer() RowName {
 }
 
 // rowsOf returns the names of the rows that a record shows, the last first. Its oldest values stand in for the row of a
-// record that has no stamp. each passes on its shares, in either order.
+// record that shows none. each passes on its shares, in either order.
 func rowsOf(st *Stamps, each func(func(Share) error) error, wanted func(*Source) bool) (rows Rows, err error) {
 	var origins []Dot
 	var oldest Dot
+	showsRow := false
 	err = each(func(s Share) error {
 		switch {
 		case st.Idle(&s.Source) || st.Displaces(s.Source):
-		case s.Stamp != 0 && wanted(&s.Source):
-			origins = append(origins, s.Origin)
-		case len(st.list) == 0 && len(s.Fields) > 0 && (oldest == Dot{} || s.Origin.Compare(oldest) < 0):
+		case s.Stamp != 0:
+			if showsRow = true; wanted(&s.Source) {
+				origins = append(origins, s.Origin)
+			}
+		case len(s.Fields) > 0 && (oldest == Dot{} || s.Origin.Compare(oldest) < 0):
 			oldest = s.Origin
 		}
 		return nil
 	})
-	if oldest != (Dot{}) {
+	if !showsRow && oldest != (Dot{}) {
 		origins = append(origins, oldest)
 	}
 	slices.SortFunc(origins, func(a, b Dot) int { return b.Compare(a) })
