@@ -722,3 +722,18 @@ These changed after `d3ab02e9`. None has another limit, timing, workload or seed
 
 Changed by that reader: `TestWrappers` asks a nested wrapper's refusal to name its path, and the known bug of a row whose id was made without its date
 is now `TestTermsWithUnits_DoubleNoEarlierImport`, with a new one for what is left at sea.
+
+## The tests of named rows, by a second reader
+None has another limit or timing. See [the rule](rows-that-hide.md).
+
+| Test | As strict as before? |
+|---|---|
+| The five known bugs | Yes. Each input is an ordinary test, a listed history or a sequence, with the right value. That of the query at sea also counts its records. The redo has other patches, and a keep too |
+| Two cases of `TestUndo` | Yes. They still want exact values, and the conflicts that went were between a value and its own correction |
+| The generator of `record/model`, in `TestRandomEdits` | **No, and put right.** It drew names in nearly every history, so few were left that only the ranks decide. Its earlier streams run again beside the new. `TestStatesOfUnnamedEditsAreFrozen` pins 2,000 of them to the bytes and conflicts that `d3ab02e9` gives |
+| The same generator in `settle` and `atlas`, and the stories of `revert` | The checks are the same, on other streams. They still draw commits that name no row, but seldom a whole history of those |
+| The model's `waits` | Yes. It now says what the format did already, and the product's rule is unchanged |
+| `TestRandomHistories` of `atlas`, `TestRepair_CostsOnlyTheLostRun`, the seeds of `FuzzShare` | Yes: a new flag, and a new signature |
+| `TestHotPathsDoNotAllocate` | Yes. Every earlier path still allocates nothing. Two new ones may allocate twice |
+| `test/editcheck`'s judge, and the oracle's `checkWithdrawal` | Stricter: each has lost an excuse |
+| The oracle's `PlanRow` | It follows the product: another member's undone row no longer refuses a file |

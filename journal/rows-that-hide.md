@@ -143,3 +143,40 @@ No test's limits, seeds or workload were loosened.
 | They draw names, the new flag and unnamed shares too, beside all that they drew | The random tests of `record`, `settle`, `atlas` and `revert`. Their streams of numbers differ, which showed two older faults. The model's `waits` was narrower than the format. And made-up roots with different rivals merged differently by order |
 | They pass on a commit's new flag | `TestRandomHistories` of `atlas`, `TestRepair_CostsOnlyTheLostRun` |
 | Stricter | The oracle checks each patch's names, demands a withdrawal's conflicts too, and lets no undone row refuse a file. `test/editcheck` lets no row that came and went excuse a stump |
+
+## Tried from outside
+A second author tried to break the rule on the real programs, before its bytes were frozen. **Nothing was found that needed other bytes.**
+
+**Undone rows piled up.** Each undo writes again all the undone rows that its target had removed, and nothing ever dropped one. The fifth put and undo of a 900 kB record
+crowded it. Its redo was then left alone, and the sixth revert left the record in place. `d3ab02e9` did all eight rounds. Now the oldest rows go once there is no room for
+another (`TestUndoneRowsCrowdNoRecord`). An edit of a row that went is shown without it, but always in a conflict.
+
+The same cause makes the undos of a file that is imported again and again grow. These are the bytes of `sync --to-file` for the undo of 5,000 rows, with one column corrected each time:
+
+| Round | 1 | 2 | 3 | 5 | 10 |
+|---|---|---|---|---|---|
+| Before | 2,866 | 2,879 | 2,890 | 2,911 | 2,948 |
+| After | 2,939 | 40,460 | 157,098 | 323,280 | 527,032 |
+
+A bound on the number of rows would cap that. It was rejected, as it would bring the wrong row back for small records too. Either is a matter of `revert` alone, and changes no root.
+
+**`ReadShare` took bytes that nothing writes,** such as an undone share with no values. Fuzzing found that in two seconds. It now compares them with what it would write.
+
+**The new bytes were in no golden root,** and the new flag in no golden commit. They are now (`TestGoldenRootsWithNames`, and `hiding` in `TestHeaderIsHashedAndSigned`, whose hash
+was computed from the format's text). Names were not computed apart from the product, and no second implementation was written.
+
+| What held | How much |
+|---|---|
+| Three boats, with puts, imports, patches, deletes, keeps, undos and redos of one id. Each row has a tag, and each patch writes the tag that it saw. No stump, lost value or wrong row; one root; `verify --commits`; index against scan | 660 histories, half with rescues. 120 more mostly at sea, with caches emptied. The same check finds a wrong row in `d3ab02e9`, but only in 1 of 60 |
+| The same, begun by `d3ab02e9` and upgraded with commits pending. The upgrade changes no head, record or conflict | 90 histories |
+| Every kind of write on three ids, with swaps, files, rescues and restored folders: at sea against in port, pending against settled, merges in any order, `recompute` | 18 runs of 50 to 70 steps: 5 with forks, 5 upgraded midway, 1 with 900 kB values |
+| A crowded record against a small twin | 8 episodes |
+| An edit of the first of two or three undone rows, by `update`, a sheet, `--root`, a file of commits, a rescue and a copied folder. Most were then kept | 12 cases, of puts and imports. `d3ab02e9` shows the wrong row in all |
+| Fuzzing of scopes (`FuzzScope`, new), restores, states, shares, headers and runs | A minute each, on a busy machine: 26,000 to 460,000 inputs |
+
+Five histories of the first kind were flagged and read. Three undid one commit twice, and one took back a corrected import under its own later patch. In the fifth a rescued copy of a
+corrected import contests the original's undo, as in `d3ab02e9`.
+
+The recorder of calls under faults has the earlier rules. Two runs of its mixed workload disagreed with the product on six records. Five had been changed by a sheet that
+names no root, which is now a conflict. The sixth was three puts, of which the last two were undone. The product brings back the whole first record, as `d3ab02e9` does, and the recorder's model
+left out a field, against its own check of that promise.
