@@ -169,14 +169,15 @@ was computed from the format's text). Names were not computed apart from the pro
 |---|---|
 | Three boats, with puts, imports, patches, deletes, keeps, undos and redos of one id. Each row has a tag, and each patch writes the tag that it saw. No stump, lost value or wrong row; one root; `verify --commits`; index against scan | 660 histories, half with rescues. 120 more mostly at sea, with caches emptied. The same check finds a wrong row in `d3ab02e9`, but only in 1 of 60 |
 | The same, begun by `d3ab02e9` and upgraded with commits pending. The upgrade changes no head, record or conflict | 90 histories |
-| Every kind of write on three ids, with swaps, files, rescues and restored folders: at sea against in port, pending against settled, merges in any order, `recompute` | 18 runs of 50 to 70 steps: 5 with forks, 5 upgraded midway, 1 with 900 kB values |
+| Every kind of write on three ids, with swaps, files, rescues and restored folders: at sea against in port, pending against settled, merges in any order, `recompute` | 19 runs of 50 to 70 steps: 5 with forks, 5 upgraded midway, 1 with 900 kB values |
 | A crowded record against a small twin | 8 episodes |
 | An edit of the first of two or three undone rows, by `update`, a sheet, `--root`, a file of commits, a rescue and a copied folder. Most were then kept | 12 cases, of puts and imports. `d3ab02e9` shows the wrong row in all |
 | Fuzzing of scopes (`FuzzScope`, new), restores, states, shares, headers and runs | A minute each, on a busy machine: 26,000 to 460,000 inputs |
 
 Five histories of the first kind were flagged and read. Three undid one commit twice, and one took back a corrected import under its own later patch. In the fifth a rescued copy of a
-corrected import contests the original's undo, as in `d3ab02e9`.
+corrected import contests the original's undo, as in `d3ab02e9`. Six of the 19 runs ended on a wrong check, that `recompute` keeps the head: it is itself a commit.
+The others compare the records instead.
 
 The recorder of calls under faults has the earlier rules. Two runs of its mixed workload disagreed with the product on six records. Five had been changed by a sheet that
 names no root, which is now a conflict. The sixth was three puts, of which the last two were undone. The product brings back the whole first record, as `d3ab02e9` does, and the recorder's model
-left out a field, against its own check of that promise.
+left out a field, against its own check of that promise. The second run had no sheets. Nor had a third, with flipped bits and repairs, which passed but for two late exits of a known kind.
