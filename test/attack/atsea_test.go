@@ -97,21 +97,21 @@ func TestABoatAtSea_ServesNoStationThatItHasNotHeardOf(t *testing.T) {
 	}
 }
 
-func TestKnownBugAStationThatMissedAStationsJoinServesItsThief(t *testing.T) {
+func TestAStationThatMissedAStationsJoin_ServesItAndNotItsThief(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the thief is served", func(t *testing.T) {
-		f := startFleet(t, 3)
-		for _, s := range f.stations {
-			s.sync(s)
-		}
-		away, token := f.stations[2], must(f.stations[0].Invite(patient, "station"))
-		check(t, away.Close())
-		f.joinWith(token)
-		check(t, errors.Join(f.stations[0].Close(), f.stations[1].Close()))
-		if f.unjoined(token).ShareRoster(patient, away.reopen().serve().target()) == nil {
-			t.Error("the thief is served")
-		}
-	})
+	f := startFleet(t, 3)
+	for _, s := range f.stations {
+		s.sync(s)
+	}
+	away, token := f.stations[2], must(f.stations[0].Invite(patient, "station"))
+	check(t, away.Close())
+	joined := f.joinWith(token)
+	check(t, errors.Join(f.stations[0].Close(), f.stations[1].Close()))
+	if f.unjoined(token).ShareRoster(patient, away.reopen().serve().target()) == nil {
+		t.Error("the thief is served")
+	}
+	joined.serve()
+	eventually(t, "the station that had joined was listed", func() bool { return lists(away, inner.Of(joined.Peer).Self) })
 }
 
 func TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince(t *testing.T) {
@@ -125,6 +125,25 @@ func TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince(t *testing.T) {
 		check(t, f.stations[0].Close())
 		if _, err := stolen.Sync(patient, tidewater.SyncOptions{Peer: boat.reopen().serve().addr}); err == nil {
 			t.Error("a revoked boat has swapped")
+		}
+	})
+}
+
+// The boat must take an unknown station's word on a join, as all that it knows may have been replaced.
+func TestKnownBugABoatAtSeaServesAThiefOnTheWordOfAStationsThief(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the thief is served", func(t *testing.T) {
+		f := startFleet(t, 1)
+		founder, boat := f.stations[0], f.join("boat")
+		check(t, boat.Close())
+		forStation, forBoat := must(founder.Invite(patient, "station")), must(founder.Invite(patient, "boat"))
+		f.joinWith(forStation)
+		f.joinWith(forBoat)
+		check(t, founder.Close())
+		thief := f.unjoined(forBoat)
+		thief.Node.Show(f.unjoined(forStation).JoinProof(thief.Self.Member(), nil))
+		if thief.ShareRoster(patient, boat.reopen().serve().target()) == nil {
+			t.Error("the thief is served")
 		}
 	})
 }

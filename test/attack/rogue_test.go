@@ -57,6 +57,14 @@ func (f *fleet) rogue(role string) *rogue {
 			return !errors.Is(err, op.ErrUnreachable), err
 		}))
 		r.proveAt(founder)
+	} else {
+		check(f.t, exchange.Retry(patient, "join", func(ctx context.Context, _ func()) (bool, error) {
+			joined, err := link.Call[bool, exchange.Result](ctx, node, founder.target(), exchange.JoinMethod, true)
+			if err == nil {
+				_, err = rosters.MergeEncoded(joined.Roster)
+			}
+			return !errors.Is(err, op.ErrUnreachable), err
+		}))
 	}
 	return r
 }

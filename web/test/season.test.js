@@ -297,6 +297,7 @@ test('the page does what was asked of it while the peer is slow to answer', { sk
 
   await t.test('one answer is not taken for that of two questions', async () => {
     const page = await open(station.url, laptop);
+    await shows(page, '#summary', 'records'); // the page measures the atlas on opening too
     const release = await holding(page, /api\/measure\?$/, () => press(page, 'Keep this search'));
     await row(page, 'b');
     await press(page, 'Edit');
@@ -330,7 +331,7 @@ test('the page does what was asked of it while the peer is slow to answer', { sk
   await t.test('a record that arrives late is not deleted in place of the one that was shown', async () => {
     station.run(['put', JSON.stringify({ occurrenceID: 'twice', ...cod })]);
     const page = await open(station.url, laptop);
-    const release = await holding(page, /api\/record\?id=a&/, () => row(page, 'a'));
+    const release = await holding(page, /api\/record\?id=a$/, () => row(page, 'a'));
     await row(page, 'twice');
     await press(page, 'Edit');
     await press(page, 'Delete');
@@ -430,15 +431,15 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
     assert.equal(JSON.parse(skua.run(['get', 'a'])).occurrenceRemarks, shown);
   });
 
-  await part('a save or an undo that fails after its form was closed says so', async page => {
+  await part('a save that fails says so, and so does an undo whose panel was closed', async page => {
     await refusing(page, /api\/(commit|revert)/);
     await row(page, 'b');
     await press(page, 'Edit');
     await page.getByLabel('Remarks').fill('thin');
     let release = await holding(page, /api\/commit/, () => press(page, 'Save'));
-    await press(page, 'Cancel');
     await release();
-    await shows(page, '#notice', /Save.*the disk is full/);
+    await shows(page, '#editor-error', 'the disk is full');
+    await press(page, 'Cancel');
     await press(page, 'Changes');
     await page.locator('#panel tr button').first().click();
     release = await holding(page, /api\/revert/, () => page.locator('#question .primary').click());

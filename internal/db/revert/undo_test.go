@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -580,6 +581,51 @@ func TestRedo_LeavesACorrectionThatWasMadeMeanwhile(t *testing.T) {
 		if swap(a, b); a.sees() != "x=1 y=2 z=1" {
 			t.Errorf("once it is %s, the record is %s", name, a.sees())
 		}
+	}
+}
+
+func TestUndoneRowsCrowdNoRecord(t *testing.T) {
+	for name, write := range map[string]func(*person, string) int{"put": (*person).put, "import": (*person).imports} {
+		a, b := newWorld(t)
+		for n := range 7 {
+			row := write(a, fmt.Sprintf("n=%d photo=%s", n, strings.Repeat("1", 900_000)))
+			if size := len(a.at(a.head)); size > record.MaxState {
+				t.Fatalf("%s %d makes a state of %d bytes", name, n, size)
+			}
+			if n == 5 {
+				swap(a, b)
+			}
+			a.revert(row)
+			if size := len(a.at(a.head)); size > record.MaxState-record.MaxSize || a.at(a.head).Live() {
+				t.Fatalf("the undo of %s %d leaves a state of %d bytes, or a record", name, n, size)
+			}
+		}
+		b.patch("photo=2")
+		if swap(a, b); a.sees() != "_deleted=|false,true n=5 photo=2" {
+			t.Errorf("an edit of a recent %s shows %.80s", name, a.sees())
+		}
+	}
+}
+
+// See journal/rows-that-hide.md.
+func TestKnownBugAnEditMissesALargeRowThatWasUndoneLongAgo(t *testing.T) {
+	for name, write := range map[string]func(*person, string) int{"put": (*person).put, "import": (*person).imports} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "the record is _deleted=|false,true", func(t *testing.T) {
+				a, b := newWorld(t)
+				for n := range 4 {
+					row := write(a, fmt.Sprintf("n=%d photo=%s", n, strings.Repeat("1", 900_000)))
+					if n == 0 {
+						swap(a, b)
+					}
+					a.revert(row)
+				}
+				b.patch("photo=2")
+				if swap(a, b); a.sees() != "_deleted=|false,true n=0 photo=2" {
+					t.Errorf("the record is %.80s", a.sees())
+				}
+			})
+		})
 	}
 }
 

@@ -26,10 +26,9 @@ type Matcher struct {
 	classified         map[string]bool  // the names and lineages that a classification puts in those taxa
 	inLineages         map[string]bool  // the lowest name of each of those lineages
 
-	lists       string         // withLists or withoutLists, if one was given
-	abnormal    []string       // see noteAbnormal
-	withEdge    bool           // see WithEdge
-	depthFields [3]record.Name // the minimum, the maximum, and a single depth
+	lists    string   // withLists or withoutLists, if one was given
+	abnormal []string // see noteAbnormal
+	withEdge bool     // see WithEdge
 }
 
 // Match reports whether a record is live and meets every condition.
@@ -86,27 +85,8 @@ func (m *Matcher) matchDepth(s record.State) bool {
 	if m.minDepth == nil && m.maxDepth == nil {
 		return true
 	}
-	top, bottom, ok := m.readDepths(s)
+	top, bottom, ok := readDepths(s)
 	return ok && (m.minDepth == nil || bottom.compare(m.minDepth) >= 0) && (m.maxDepth == nil || top.compare(m.maxDepth) <= 0)
-}
-
-// readDepths returns a record's depths in order. One readable end stands for
-// both, and with neither, the field depth does.
-func (m *Matcher) readDepths(s record.State) (top, bottom decimal, ok bool) {
-	top, hasTop := readDecimal(s.Lookup(m.depthFields[0]))
-	bottom, hasBottom := readDecimal(s.Lookup(m.depthFields[1]))
-	switch {
-	case hasTop && hasBottom && top.compare(&bottom) > 0:
-		return bottom, top, true
-	case hasTop && hasBottom:
-		return top, bottom, true
-	case hasTop:
-		return top, top, true
-	case hasBottom:
-		return bottom, bottom, true
-	}
-	top, ok = readDecimal(s.Lookup(m.depthFields[2]))
-	return top, top, ok
 }
 
 func (m *Matcher) matchConditions(id []byte, s record.State) bool {

@@ -86,14 +86,14 @@ func (k *Keeper) IsCurrent(s Seal) bool {
 func (k *Keeper) Take(s Seal) { k.take(s, k.IsCurrent(s)) }
 
 // TakeAtSea takes in what a boat or reader shows. No seal can be renewed at sea, so two signers also count if they have
-// retired, or if they joined after this peer sailed and their credentials are given.
+// retired, or if they joined after this peer sailed, warrants prove them, and their credentials are given.
 func (k *Keeper) TakeAtSea(s Seal, credentials []byte) {
 	first, second := k.tokenOf(s.Terms.Leads[0], credentials), k.tokenOf(s.Terms.Leads[1], credentials)
 	apart := !first.IsZero() && !second.IsZero() && first != second // a token can certify any number of keys
 	k.take(s, k.IsCurrent(s) || apart && k.Self.Role() != member.Station)
 }
 
-// tokenOf returns the invite key of a station that is not known to be shut out, or zero.
+// tokenOf returns the invite key of a station that is proved, and not known to be shut out, or zero.
 func (k *Keeper) tokenOf(id member.ID, credentials []byte) member.ID {
 	roster := k.Rosters.Roster()
 	if e, listed := roster.Station(id); listed {
@@ -101,7 +101,7 @@ func (k *Keeper) tokenOf(id member.ID, credentials []byte) member.ID {
 	}
 	for credential := range slices.Chunk(credentials[:min(len(credentials), 2*member.CredentialSize)], member.CredentialSize) {
 		m, err := member.Verify(k.Self.Atlas(), credential)
-		if err == nil && m.ID == id && m.Role == member.Station && roster.Admit(m) == nil {
+		if err == nil && m.ID == id && m.Role == member.Station && roster.Admit(m) == nil && k.Rosters.IsProved(m) {
 			return m.Invite
 		}
 	}

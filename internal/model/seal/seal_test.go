@@ -170,11 +170,12 @@ func TestKeeper_TakesAtSea(t *testing.T) {
 		leads    []*member.Identity
 		believed bool
 	}{
-		"a retired station":     {[]*member.Identity{s[0], s[1]}, true},
-		"two new stations":      {[]*member.Identity{newer, other}, true},
-		"one new station":       {[]*member.Identity{newer}, false},
-		"two keys of one token": {[]*member.Identity{newer, twin}, false},
-		"a boat":                {[]*member.Identity{newer, s.invite(member.Boat)}, false},
+		"a retired station":      {[]*member.Identity{s[0], s[1]}, true},
+		"two new stations":       {[]*member.Identity{newer, other}, true},
+		"one that is not proved": {[]*member.Identity{s[0], s.invite(member.Station)}, false},
+		"one new station":        {[]*member.Identity{newer}, false},
+		"two keys of one token":  {[]*member.Identity{newer, twin}, false},
+		"a boat":                 {[]*member.Identity{newer, s.invite(member.Boat)}, false},
 	} {
 		var credentials []byte
 		for _, lead := range c.leads {
@@ -183,6 +184,7 @@ func TestKeeper_TakesAtSea(t *testing.T) {
 		for _, self := range []*member.Identity{s.invite(member.Boat), s[0]} {
 			k := s.keeper(t, self)
 			must(k.Rosters.Merge(must(k.Rosters.Roster().WithRetired(s[0], s[1].ID()))))
+			must(k.Rosters.Merge(must(k.Rosters.Roster().WithWarrant(s[0], time.Time{}, newer.Member(), other.Member()))))
 			if k.TakeAtSea(sealedBy(c.leads...), credentials); k.Believes(root) != (c.believed && self != s[0]) {
 				t.Errorf("%s: a %s believes it: %v", name, self.Role(), k.Believes(root))
 			}

@@ -25,13 +25,8 @@ func (b Boat) checkSeal(result exchange.Result) error {
 // began is the roster under which the station began the call. The witnesses may have changed since.
 func (c *call) checkResult(result exchange.Result, began *member.Roster) (exchange.Result, error) {
 	if len(result.Roster) > 0 {
-		if _, err := c.X.Rosters.MergeEncoded(result.Roster); err != nil {
+		if _, err := c.X.Rosters.MergeFrom(c.last, result.Roster); err != nil {
 			return exchange.Result{}, err
-		}
-		if c.X.Self.Role() != member.Station { // a boat may have been told of a station's rival at sea
-			if err := c.X.Rosters.Defer(map[member.ID][]byte{c.last: result.Roster}, 1); err != nil {
-				return exchange.Result{}, err
-			}
 		}
 	}
 	if err := c.checkSeal(result); err != nil {

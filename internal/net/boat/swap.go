@@ -17,7 +17,6 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/seal"
 	"tidewater/internal/net/directory"
-	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -34,8 +33,8 @@ var casualSwapMethod = link.Method{Name: "swap.casual", Least: member.Boat, MaxC
 type swapHello struct {
 	Holdings atlas.Holdings
 	Roster   []byte
-	Stations []exchange.StationList `cbor:",omitempty"`
-	Proof    []byte                 `cbor:",omitempty"` // of the sender's join
+	Stations any    `cbor:",omitempty"` // unused, but in the files that earlier builds wrote
+	Proof    []byte `cbor:",omitempty"` // of the sender's join
 }
 
 // A swapItem is a chunk, a seal, some runs of a large parcel, or the parcel that the items before it belong to.
@@ -156,7 +155,7 @@ func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, e
 }
 
 func (b Boat) hello(ours atlas.Holdings) swapHello {
-	return swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Stations: b.X.StationLists(), Proof: b.proof()}
+	return swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Proof: b.proof()}
 }
 
 // takeHello learns what another member knows of the roster, and refuses that member if it is shut out.
@@ -170,9 +169,6 @@ func (b Boat) takeHello(from member.Member, theirs swapHello) error {
 	if _, err := b.X.Rosters.MergeFrom(from.ID, theirs.Roster); err != nil {
 		return err
 	}
-	if err := b.X.LearnStations(theirs.Roster, theirs.Stations); err != nil { // after the revocations, which may be of a signer
-		return err
-	}
 	return b.admit(from)
 }
 
@@ -180,7 +176,7 @@ func (b Boat) admit(m member.Member) error {
 	if err := b.X.Rosters.Roster().Admit(m); err != nil {
 		return errors.Join(err, link.ErrDenied)
 	}
-	return nil
+	return b.checkProved(m)
 }
 
 // A parcel goes by a stream or by a file.

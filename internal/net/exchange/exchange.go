@@ -70,6 +70,8 @@ type Exchange struct {
 	mu         sync.Mutex
 	neighbours []link.Target // boats that have answered lately
 	adrift     time.Time     // when a search for a station last outlasted dialTimeout
+
+	unproved sync.Map // invite key → the station that last showed a roster which did not prove it
 }
 
 // New returns an exchange that can ask, but answers nothing until Serve.
@@ -102,7 +104,7 @@ func (x *Exchange) Serve(library Library) {
 	link.HandleCall(x.Node, runsMethod, x.serveRuns)
 	link.HandleCall(x.Node, locateMethod, x.serveLocate)
 	link.HandleCall(x.Node, rosterMethod, x.serveRoster)
-	link.HandleCall(x.Node, rosterNewsMethod, x.serveRosterNews)
+	link.HandleCall(x.Node, RosterNewsMethod, x.serveRosterNews)
 }
 
 func (x *Exchange) isStation() bool { return x.Self.Role() == member.Station }

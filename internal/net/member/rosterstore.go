@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,16 +18,17 @@ const rosterFile = "roster"
 // A RosterStore is a folder's current roster. It only ever learns more. It is safe
 // for concurrent use, and reading never waits for the disk.
 type RosterStore struct {
-	path    string
-	damage  error // of the file and its copy, as the folder opened
-	writing sync.Mutex
-	saved   func(*Roster) // guarded by writing
-	spare   *spare        // likewise, but for what it awaits
-	unsaved bool          // likewise: the roster is newer than its file
-	mayLag  bool
-	page    atomic.Pointer[page]
-	notOnly ID // a station that is known not to be the only one that there has been
-	taken   atomic.Pointer[func(Member) bool]
+	path     string
+	damage   error // of the file and its copy, as the folder opened
+	writing  sync.Mutex
+	saved    func(*Roster) // guarded by writing
+	spare    *spare        // likewise, but for what it awaits
+	unsaved  bool          // likewise: the roster is newer than its file
+	mayLag   bool
+	page     atomic.Pointer[page]
+	notOnly  ID // a station that is known not to be the only one that there has been
+	own      atomic.Pointer[ownStation]
+	believed sync.Map // of marks: see jury
 }
 
 type page struct {
@@ -103,10 +105,17 @@ func (b *RosterStore) Merge(o *Roster) (changed bool, err error) {
 // otherwise hand its commits over once the roster has changed. Nobody relies on its copy. Call it before the book is shared.
 func (b *RosterStore) MayLag() { b.mayLag = true }
 
-// State is Merge for this peer's own statements, which never lag.
-func (b *RosterStore) State(o *Roster) error {
-	_, err := b.changeOrLag(false, func(r *Roster) *Roster { return r.withoutRivals(o) })
-	return err
+// Amend adds this peer's own statements, which never lag. No other change comes between.
+func (b *RosterStore) Amend(state func(*Roster) (*Roster, error)) error {
+	var refusal error
+	_, err := b.changeOrLag(false, func(r *Roster) *Roster {
+		var next *Roster
+		if next, refusal = state(r); refusal != nil {
+			return r
+		}
+		return r.withoutRivals(next)
+	})
+	return cmp.Or(refusal, err)
 }
 
 // Flush saves a roster that lags, if there is room by now.
