@@ -89,8 +89,8 @@ func (h host) HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]
 	return h.s.holdBasesOf(ctx, runs, from...)
 }
 
-func (h host) RunsBeyond(ctx context.Context, base, root history.Root) ([]history.Info, error) {
-	return h.s.runsBeyond(ctx, base, root)
+func (h host) RunsBeyond(ctx context.Context, base, root history.Root, had ...history.Tip) ([]history.Info, error) {
+	return h.s.runsBeyond(ctx, base, root, had...)
 }
 
 func (h host) Settle(ctx context.Context, runs []history.Info) error {

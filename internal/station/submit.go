@@ -198,13 +198,17 @@ func (d *driver) bringIn(ctx context.Context, base, root history.Root) error {
 	})
 }
 
-// runsBeyond returns, fetched and checked, the runs with the commits of root that base lacks.
-func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) ([]history.Info, error) {
+// runsBeyond returns, fetched and checked, the runs with the commits of root that base lacks, apart from the branches that end in had.
+func (s *Station) runsBeyond(ctx context.Context, base, root history.Root, had ...history.Tip) ([]history.Info, error) {
 	tips, err := s.ancestry.Beyond(ctx, base, root)
 	if err != nil {
 		return nil, err
 	}
-	parts, err := s.db.Gather(ctx, base, tips)
+	isHad := map[history.Tip]bool{}
+	for _, t := range had {
+		isHad[t] = true
+	}
+	parts, err := s.db.Gather(ctx, base, slices.DeleteFunc(tips, func(t history.Tip) bool { return isHad[t] }))
 	return history.RunsOf(parts), err
 }
 

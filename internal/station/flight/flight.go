@@ -154,12 +154,8 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		return p, err
 	}
 	if a.Holding != nil {
-		// The base comes from a backup. If the plan adds nothing to it, nothing else would read it before it was the tip.
-		if err := f.host.HoldTop(ctx, a.Base, f.self); err != nil {
-			return p, err
-		}
-		runs, err := f.host.RunsBeyond(ctx, a.Base, *a.Holding)
-		if err = cmp.Or(err, f.host.HoldBasesOf(ctx, runs)); err != nil {
+		runs, err := f.runsToHold(ctx, a, offered)
+		if err != nil {
 			return p, err
 		}
 		for _, r := range runs {
@@ -240,6 +236,23 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	p.SetLots(a.Offers, func(i int) *epoch.Result { return sorted[i] })
 	f.sortRest(ctx, &p)
 	return p, context.Cause(ctx)
+}
+
+// runsToHold returns the runs that a plan needs beyond its offers to hold all of a.Holding. Mostly there are none, and nothing is fetched.
+func (f *flight) runsToHold(ctx context.Context, a epoch.Plan, offered []history.Part) ([]history.Info, error) {
+	// The base comes from a backup. If the plan adds nothing to it, nothing else would read it before it was the tip.
+	if err := f.host.HoldTop(ctx, a.Base, f.self); err != nil {
+		return nil, err
+	}
+	plan, _, err := f.ancestry.AtHand().Plan(ctx, a.Base, offered)
+	if err != nil {
+		return nil, err
+	}
+	runs, err := f.host.RunsBeyond(ctx, a.Base, *a.Holding, history.EndsOf(plan.Parts)...)
+	if err != nil {
+		return nil, err
+	}
+	return runs, f.host.HoldBasesOf(ctx, runs)
 }
 
 // holdClaims checks a base that is another station's word. The partner also fetches the logs that the runs build on.

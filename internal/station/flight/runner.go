@@ -39,8 +39,8 @@ type Host interface {
 	IsUnknown(root chunk.Hash) bool
 	// HoldBasesOf makes the store hold the logs of the roots that some runs build on.
 	HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error
-	// RunsBeyond returns, fetched and checked, the runs with the commits of root that base lacks.
-	RunsBeyond(ctx context.Context, base, root history.Root) ([]history.Info, error)
+	// RunsBeyond returns, fetched and checked, the runs with the commits of root that base lacks, apart from the branches that end in had.
+	RunsBeyond(ctx context.Context, base, root history.Root, had ...history.Tip) ([]history.Info, error)
 }
 
 // A Runner runs one station's flights. Calls of its methods must not overlap, except those of Metrics, Seed and Foresee.

@@ -197,7 +197,7 @@ func (s *Sequencer) resume() {
 		s.script = append(s.script, next)
 	}
 	s.script[0].base = &backup.Base
-	s.Sides, s.drawn = backup.Sides, true
+	s.inheritSides(backup.Sides)
 	for _, l := range []*lane{&s.small, &s.large} {
 		l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return inScript[c] })
 	}

@@ -131,6 +131,13 @@ func (s *Sequencer) reviewSides(afresh bool) {
 	}
 }
 
+// inheritSides takes up the last sequencer's, and judges them no sooner than it would have after the loss of any other
+// station. New sides would hold up the calls that wait, whose runs have been sorted for these.
+func (s *Sequencer) inheritSides(sides epoch.Sides) {
+	s.Sides, s.drawn = sides, true
+	s.workers, s.judgedBy, s.sameAt = s.succession, s.rosterName, s.now
+}
+
 // isCrippled reports whether a side has just lost so many stations that it would take longer to finish than new sides to begin again.
 func (s *Sequencer) isCrippled(workers []member.ID) bool {
 	var had, has [2]int
