@@ -143,6 +143,16 @@ type twin struct{ built, doubted bool }
 // to make again, for as long as all of the other side stays.
 func (a *Assembler) Twinned() { a.twin.built = len(a.Sides.Second) > 0 }
 
+// HasTwin reports whether that holds for every builder.
+func (a *Assembler) HasTwin() bool {
+	for _, sh := range a.shares() {
+		if sh.only {
+			return false
+		}
+	}
+	return a.twin.built && !a.twin.doubted
+}
+
 func (a *Assembler) doubtTwin(id member.ID) {
 	a.twin.doubted = a.twin.doubted || a.Sides.Apart(id, a.Here)
 }

@@ -114,6 +114,8 @@ type Uncopied struct {
 	// Minor says that it is neither large nor a rebase, so that a replay of it costs only round trips.
 	Minor    bool        `cbor:",omitempty"`
 	Builders []member.ID `cbor:",omitempty"`
+	// Twinned says that the side which those are not on has all its segments too.
+	Twinned bool `cbor:",omitempty"`
 }
 
 // MaxUncopied is how many of them a standby keeps. It drops minor ones first, and then the oldest. Those are replayed if need be.

@@ -114,7 +114,7 @@ func (s *Sequencer) backUpPublished(f *flight) {
 	u := f.adopted
 	if u == nil {
 		u = &epoch.Uncopied{Name: f.name, Base: f.base, Sides: f.sides, Offers: slices.Concat(f.carried, f.taken),
-			Large: f.large, Minor: f.minor(), Builders: f.assembler.Owners()}
+			Large: f.large, Minor: f.minor(), Builders: f.assembler.Owners(), Twinned: f.assembler.HasTwin()}
 	}
 	bytes := 0
 	for _, o := range u.Offers {
@@ -128,9 +128,13 @@ func (s *Sequencer) backUpPublished(f *flight) {
 	s.found[f.name] = append(s.found[f.name], assembler.Found{Owner: s.standby}) // so that it hears of the release
 }
 
-// reviveLost plans the dormant epochs that have lost a builder.
+// reviveLost plans the dormant epochs that have lost a builder, unless the other side has their segments and is whole.
 func (s *Sequencer) reviveLost() {
-	s.reviveIf(func(u *epoch.Uncopied) bool { return slices.ContainsFunc(u.Builders, s.isLost) })
+	s.reviveIf(func(u *epoch.Uncopied) bool {
+		i := slices.IndexFunc(u.Builders, s.isLost)
+		mayBeTwin := func(id member.ID) bool { return u.Sides.Apart(id, u.Builders[i]) && s.isLost(id) }
+		return i >= 0 && (!u.Twinned || slices.ContainsFunc(s.succession, mayBeTwin))
+	})
 }
 
 // isLost reports whether a station's segments must be made again. In a large fleet, one may only be late to attach.
