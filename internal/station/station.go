@@ -130,13 +130,11 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	s.custody.Serve()
 	s.heartbeat.Serve()
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
-	link.HandleCall(x.Node, countersignMethod, s.serveCountersign)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
 	link.HandleCall(x.Node, forgottenMethod, s.serveForgotten)
 	s.inbox.Serve()
 	s.broadcast.Serve()
 	s.builder.Serve()
-	s.flights.Serve()
 
 	s.startWitness()
 	s.followHead(s.ctx)

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
@@ -52,7 +51,7 @@ func (s *Station) startSubmission(call context.Context, req request, earlier []*
 	sub := &submission{cancel: cancel, told: make(chan epoch.Tell, 1), advanced: make(chan struct{}, 1), ended: make(chan struct{})}
 	sub.runs = req.Runs
 	sub.lastTold.Store(new(epoch.Tell))
-	sub.inLane = req.Rows.Held() && !slices.ContainsFunc(earlier, func(other *submission) bool { return !other.inLane })
+	sub.inLane = req.Held && !slices.ContainsFunc(earlier, func(other *submission) bool { return !other.inLane })
 	for _, other := range earlier {
 		other.followers.Add(1)
 		context.AfterFunc(call, func() { other.followers.Add(-1) })
@@ -72,9 +71,8 @@ func (s *Station) startSubmission(call context.Context, req request, earlier []*
 		for _, r := range req.Runs {
 			s.submitted.byRun.CompareAndDelete(r.Hash, sub)
 		}
-		if close(sub.ended); sub.err == nil && req.Rows.Held() {
+		if close(sub.ended); sub.err == nil && req.Held {
 			time.AfterFunc(epoch.SpreadTime, s.inbox.Begin(req.Runs)) // a holder that has yet to learn the root would sort them again
-			_ = op.Sleep(s.ctx, epoch.RowsLinger)
 		}
 	}
 	if !s.spawn(run) {

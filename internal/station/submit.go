@@ -227,7 +227,7 @@ func (d *driver) deliver(ctx context.Context, base history.Root, runs []history.
 		}
 		req.needs = append(req.needs, root)
 	}
-	lot, err := d.merger.Stage(ctx, runs)
+	lot, err := builder.Sort(ctx, d.merger, d.x, runs, nil)
 	if err != nil {
 		return err
 	}
@@ -260,14 +260,20 @@ func firstRuns(ctx context.Context, src chunk.Source, base history.Root, runs []
 	return history.WholeInstalments(runs, bytes)[0], err
 }
 
-// newOffer describes the sorted edits of some runs. Jobs may pull from them until withdraw is called.
+// newOffer describes some runs that this station has checked. If they are not small, it holds their sorted edits until withdraw is called.
 func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.Info) (o epoch.Offer, withdraw func(), err error) {
 	s.ancestry.Remember(runs)
-	o, withdraw = epoch.Offer{Runs: runs, Anchors: lot.Anchors}, func() {}
-	if len(runs) > 0 && lot.Rows.Bytes() > builder.InlineBytes {
-		o.Rows, withdraw, err = s.builder.HoldRows(ctx, epoch.NameOfRuns(runs), lot.Rows, lot.Sample)
-	} else if len(runs) > 0 {
-		o.Rows.Inline, err = builder.InlineRows(lot.Rows, builder.Everything)
+	o, withdraw = epoch.Offer{Runs: runs, Held: len(runs) > 0 && lot.Rows.Bytes() > builder.InlineBytes}, func() {}
+	for i, bytes := 0, 0; i < len(runs) && !o.Held && err == nil; i++ {
+		err = s.db.EachRunChunk(ctx, runs[i], func(c chunk.Chunk) error {
+			o.Chunks, bytes = append(o.Chunks, c.Data), bytes+len(c.Data)
+			return nil
+		})
+		o.Held = bytes > builder.InlineBytes
+	}
+	if o.Held && err == nil {
+		o.Chunks = nil
+		withdraw, err = s.builder.HoldLot(ctx, runs, lot)
 	}
 	return o, withdraw, err
 }

@@ -37,11 +37,11 @@ func (p *process) submit(c *call) {
 	p.compute(&work{left: times(offer.Edits(), p.w.costs.sortEdit), large: offer.Edits() > p.w.costs.inlineEdits, dropped: &c.over, done: func() {
 		p.calls++
 		c.at, c.number, c.floor, offer.Call, p.waiting[p.calls] = p, p.calls, p.w.checker.fresh, p.calls, c
-		if len(offer.Runs) > 0 {
-			var rows []row
-			rows, offer.Anchors = m.sort(offer.Runs)
-			offer.Rows = p.offerRows(epoch.NameOfRuns(offer.Runs), rows, false)
-			c.rows = offer.Rows.Name
+		if rows, _ := m.sort(offer.Runs); weightOf(rows) > p.w.costs.inlineEdits {
+			offer.Held, c.rows = true, epoch.NameOfRuns(offer.Runs)
+			p.hold(c.rows, rows)
+		} else if len(offer.Runs) > 0 {
+			offer.Chunks = [][]byte{encodeRows(rows)} // of which only the size is read
 		}
 		p.step(epoch.Submit{Offer: offer})
 	}})
@@ -56,11 +56,7 @@ func (c *call) end(answer *epoch.Answer) {
 	if p := c.at; c.number > 0 {
 		p.do(func() {
 			delete(p.waiting, c.number)
-			if answer == nil {
-				p.releaseRows(c.rows)
-			} else {
-				p.after(epoch.RowsLinger, func() { p.releaseRows(c.rows) })
-			}
+			p.releaseRows(c.rows)
 			p.step(epoch.Withdraw{Call: c.number})
 		})
 	}

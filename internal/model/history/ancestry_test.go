@@ -27,22 +27,27 @@ func TestAncestrySummariesProveWhatLogsOnlyPresume(t *testing.T) {
 	second, _ := newAncestry(&logs)
 	bystander, store := newAncestry(&logs)
 
+	firsts, seconds := &Line{ID: 1}, &Line{ID: 2}
+	publish := func(l *Line, k Ancestry, root Root) AncestrySummary {
+		return l.Stamp(k, root, k.Summaries.Of(root.Hash).Holds)
+	}
+
 	var b chunk.Batch
-	bystander.Summaries.Add(roots[0].Hash, first.Publish(ctx, roots[0]))
+	bystander.Summaries.Add(roots[0].Hash, publish(firsts, first, roots[0]))
 	bystander.Summaries.Save(&b, roots[0].Hash)
 	must(0, store.Apply(&b))
 	// It restarts, and misses a root and a change of coordinator.
 	bystander = NewAncestry(&logs, store, nil)
 	first.Summaries.Inherit(roots[1].Hash, roots[0].Hash)
-	second.Summaries.Add(roots[1].Hash, first.Publish(ctx, roots[1]))
+	second.Summaries.Add(roots[1].Hash, publish(firsts, first, roots[1]))
 	second.Summaries.Inherit(roots[2].Hash, roots[1].Hash)
-	bystander.Summaries.Add(roots[2].Hash, second.Publish(ctx, roots[2]))
+	bystander.Summaries.Add(roots[2].Hash, publish(seconds, second, roots[2]))
 	if held, err := bystander.Contains(ctx, roots[2], roots[0]); !held {
 		t.Errorf("a later root of another coordinator was not proved to hold an earlier one: %v", err)
 	}
 	// The first coordinator has gone on by itself.
 	first.Summaries.Inherit(roots[3].Hash, roots[1].Hash)
-	bystander.Summaries.Add(roots[3].Hash, first.Publish(ctx, roots[3]))
+	bystander.Summaries.Add(roots[3].Hash, publish(firsts, first, roots[3]))
 	if held, err := bystander.Contains(ctx, roots[3], roots[2]); held || err == nil {
 		t.Errorf("numbers were taken for proof: %v, %v", held, err)
 	}
@@ -50,8 +55,8 @@ func TestAncestrySummariesProveWhatLogsOnlyPresume(t *testing.T) {
 		t.Error("of two roots in one line, it is not just the later that holds the other")
 	}
 	// It adopts a root that lacks its last one.
-	if again := first.Publish(ctx, roots[2]); again.holds(first.Summaries.Of(roots[3].Hash).Own) {
-		t.Errorf("a root is said to hold all that was published before it: %v", again)
+	if firsts.Extends(ctx, first, roots[2]) {
+		t.Error("a root is said to hold all that was published before it")
 	}
 }
 

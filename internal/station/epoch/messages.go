@@ -29,6 +29,8 @@ type Up struct {
 	Holds     []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
 	Replay    *Replay      `cbor:"11,keyasint,omitempty"`
 	Upload    *Upload      `cbor:"12,keyasint,omitempty"`
+	Outcome   *Outcome     `cbor:"13,keyasint,omitempty"` // from the partner
+	Join      *Join        `cbor:"14,keyasint,omitempty"` // to the partner, which gets reports too
 	Deposal   *Deposal     `cbor:"30,keyasint,omitempty"` // to any station
 }
 
@@ -90,6 +92,7 @@ type Job struct {
 // sequencer makes the same epochs, and finds their finished jobs by name.
 type Backup struct {
 	Base   history.Root // of the first
+	Sides  Sides        `cbor:",omitzero"`
 	Epochs []Batch
 }
 
@@ -105,6 +108,7 @@ type Batch struct {
 type Uncopied struct {
 	Name   Name
 	Base   history.Root
+	Sides  Sides `cbor:",omitzero"`
 	Offers []Offer
 	Large  bool `cbor:",omitempty"`
 	// Minor says that it is neither large nor a rebase, so that a replay of it costs only round trips.
@@ -115,23 +119,44 @@ type Uncopied struct {
 // MaxUncopied is how many of them a standby keeps. It drops minor ones first, and then the oldest. Those are replayed if need be.
 const MaxUncopied = 16
 
-// Down is a message from a station that is, or might become, the sequencer. It has one field set, apart from For.
+// Down is a message from a station that is, or might become, the sequencer. It has one field set, apart from Seal and For.
 type Down struct {
-	Heartbeat *Heartbeat `cbor:"1,keyasint,omitempty"`
-	Live      *[]Name    `cbor:"2,keyasint,omitempty"` // answers Hello: the jobs of all other epochs may go
-	Order     *Order     `cbor:"3,keyasint,omitempty"`
-	Release   *Name      `cbor:"4,keyasint,omitempty"` // the jobs of this epoch may go
-	Backup    *Backup    `cbor:"5,keyasint,omitempty"`
-	Queue     *Queue     `cbor:"6,keyasint,omitempty"`
-	Returned  *Returned  `cbor:"7,keyasint,omitempty"`
-	Answer    *Answer    `cbor:"8,keyasint,omitempty"`
-	Moved     *Lanes     `cbor:"9,keyasint,omitempty"` // that have got somewhere since the last such message
-	Replayed  *Replayed  `cbor:"10,keyasint,omitempty"`
-	Lag       *Lag       `cbor:"11,keyasint,omitempty"`
-	Uncopied  *Uncopied  `cbor:"12,keyasint,omitempty"`
-	Bench     *Bench     `cbor:"19,keyasint,omitempty"` // in place of the last
+	Heartbeat   *Heartbeat   `cbor:"1,keyasint,omitempty"`
+	Live        *[]Name      `cbor:"2,keyasint,omitempty"` // answers Hello: the jobs of all other epochs may go
+	Order       *Order       `cbor:"3,keyasint,omitempty"`
+	Release     *Name        `cbor:"4,keyasint,omitempty"` // the jobs of this epoch may go
+	Backup      *Backup      `cbor:"5,keyasint,omitempty"`
+	Queue       *Queue       `cbor:"6,keyasint,omitempty"`
+	Returned    *Returned    `cbor:"7,keyasint,omitempty"`
+	Answer      *Answer      `cbor:"8,keyasint,omitempty"`
+	Moved       *Lanes       `cbor:"9,keyasint,omitempty"` // that have got somewhere since the last such message
+	Replayed    *Replayed    `cbor:"10,keyasint,omitempty"`
+	Lag         *Lag         `cbor:"11,keyasint,omitempty"`
+	Uncopied    *Uncopied    `cbor:"12,keyasint,omitempty"`
+	Appointment *Appointment `cbor:"13,keyasint,omitempty"`
+	// These go to the partner. It sends orders and releases itself.
+	Muster     *Muster     `cbor:"14,keyasint,omitempty"`
+	Assignment *Assignment `cbor:"15,keyasint,omitempty"`
+	Dismiss    *Flight     `cbor:"16,keyasint,omitempty"` // this assignment is over
+	Explain    *Flight     `cbor:"17,keyasint,omitempty"` // asks for its account
+	Bench      *Bench      `cbor:"19,keyasint,omitempty"` // in place of the last
+	// Seal goes with a message that names a base. The driver adds it, and takes it in.
+	Seal seal.Seal `cbor:"18,keyasint,omitzero"`
 	// For is the station to pass the message on to, if it is about an offer that was relayed.
 	For member.ID `cbor:"20,keyasint,omitzero"`
+}
+
+// Base returns the root that the message's receiver may have to build on, and must first know to be sealed.
+func (d Down) Base() (root history.Root, ok bool) {
+	switch {
+	case d.Assignment != nil:
+		return d.Assignment.Base, d.Assignment.After == 0
+	case d.Backup != nil:
+		return d.Backup.Base, len(d.Backup.Epochs) > 0
+	case d.Uncopied != nil:
+		return d.Uncopied.Base, !d.Uncopied.Minor
+	}
+	return root, false
 }
 
 // Routine reports whether the message may wait until its receiver's next pulse has come.
@@ -193,10 +218,6 @@ type Answer struct {
 
 // SpreadTime is how long a station waits for more of a new root before it fetches that.
 const SpreadTime = 3 * time.Second
-
-// RowsLinger is how long a call's held rows outlast its answer. That is about as long as the new segments
-// are on one disk, and a lost share of them would otherwise wait for all the epoch's calls to be sorted again.
-const RowsLinger = 30 * time.Second
 
 // Settled is one call of an Answer.
 type Settled struct {

@@ -34,6 +34,7 @@ type fleet struct {
 	roster     epoch.Roster
 	rosterName epoch.Name
 	succession []member.ID
+	groups     [][]member.ID
 	stations   map[member.ID]*station
 	inOrder    []*station
 	attached   int
@@ -43,7 +44,7 @@ type fleet struct {
 	inquiry
 	bench
 
-	builders
+	assembler.Builders
 	lacks   map[chunk.Hash]lack // the old segments that jobs have not found
 	stalled []member.ID         // since the last tick
 	// How the making of lost segments is getting on: all of it, and what may be of use to the epochs in flight.
@@ -66,6 +67,7 @@ type station struct {
 	unreached time.Duration // for how long it has been up, and yet has not answered this station, or some others
 	calls     int
 	suspect   epoch.Time   // until when; 0 if it is not
+	failedTo  epoch.Time   // until when it is held against it that it has failed its side
 	holds     []chunk.Hash // the latest roots of which it has its share
 	copied    uint64       // the number of the latest of them that this term has published
 	holdsBy   epoch.Name   // the roster by which it has them
@@ -75,7 +77,7 @@ type station struct {
 }
 
 func (f *fleet) setRoster(roster epoch.Roster) {
-	f.roster, f.succession, f.down = roster, roster.Succession(), nil
+	f.roster, f.succession, f.groups, f.down = roster, roster.Succession(), roster.Groups(), nil
 	if name := epoch.NameOfRoster(roster); name != f.rosterName {
 		f.rosterName = name
 		for _, st := range f.listed() {
@@ -190,6 +192,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 		return
 	}
 	s.sendLive(st.id)
+	s.attachToSides(st.id)
 	s.tellAll(func(a *assembler.Assembler) { a.Attached(s.now, st.id, hello.Jobs) })
 	if st.id == s.standby || st.id == s.reserve {
 		s.backUp()
@@ -221,6 +224,7 @@ func (s *Sequencer) start() bool {
 			s.sendLive(st.id)
 		}
 	}
+	s.reviewSides(false)
 	return true
 }
 
