@@ -272,7 +272,7 @@ func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.
 		o.Held = bytes > builder.InlineBytes
 	}
 	if o.Held && err == nil {
-		o.Chunks = nil
+		o.Chunks, o.Proofs = nil, s.inbox.Proofs(ctx, runs, builder.InlineBytes)
 		withdraw, err = s.builder.HoldLot(ctx, runs, lot)
 	}
 	return o, withdraw, err

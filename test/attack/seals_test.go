@@ -398,27 +398,3 @@ func TestKnownBugABoatBelievesAHostileStationThatASyncHasNoConflicts(t *testing.
 		}
 	})
 }
-
-// As TestABoatsWordIsNoProofOfAnAncestor, but a station gives the false description of the run.
-func TestKnownBugAStationsWordIsProofOfAnAncestor(t *testing.T) {
-	knownbug.Expect(t, `the head has \[a b bait\]`, func(t *testing.T) {
-		f := newFleet(t, 2)
-		r, boat := f.rogue("boat"), f.join("boat").serve()
-		a := r.start(r.empty, "a")
-		b := r.follow(a, "b")
-		must(r.call(f.stations[0], r.empty, a, b))
-		hostile := f.enlist()
-		boat.sync(f.stations[0])
-		must(boat.Keep(patient, tidewater.Filter{}))
-		b.Prev = chunk.Hash{1}
-		base := r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(b.PrevTip())))
-		bait := r.start(base, "bait")
-		hostile.runs = []history.Info{b.Info}
-		f.alone(nil, func() {
-			r.swap(boat, tipsOf(bait), []signed{bait}, base.Bases[0], must(history.LoadRoot(patient, r.Store, base.Bases[0])).Log)
-			if ids := must(boat.ids(patient, "")); len(ids) != 2 {
-				t.Errorf("the head has %v, and the last builds on a commit that was never made", ids)
-			}
-		})
-	})
-}

@@ -42,6 +42,8 @@ type Network interface {
 	Weigh(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]fetch.Extent, error)
 	// Runs describes runs that cover the stretches. Nothing in the answer has been checked.
 	Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error)
+	// Vouched returns those of the descriptions that two stations say are true, or the atlas's only one.
+	Vouched(ctx context.Context, runs []history.Info) []history.Info
 	// Locate returns the roots that other peers know by a prefix of hex digits, unchecked.
 	// If too few stations answer to tell whether a root is gone, it charges the command for its wait since the last news.
 	Locate(ctx context.Context, prefix string) ([]history.Named, error)

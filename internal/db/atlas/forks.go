@@ -24,22 +24,27 @@ func (db *DB) Ancestry() history.Ancestry { return db.ancestry }
 // library is the history.Library of a DB. It never seals, so it may be used under writeMu.
 type library struct{ *DB }
 
-// Describe checks what only a boat says. A false description could pass for proof of a commit that was never made.
+// Describe fetches and checks any run that fewer than two stations vouch for. A false description could pass for proof
+// of a commit that was never made.
 func (l library) Describe(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
 	held, err := l.shelved(want)
+	if err != nil || len(history.Uncovered(want, held)) == 0 {
+		return held, err
+	}
+	runs, err := l.withRemoteRuns(ctx, want, slices.Clone(held))
 	if err != nil {
 		return nil, err
 	}
-	runs, err := l.withRemoteRuns(ctx, want, held)
-	isHearsay := func(r history.Info) bool { return r.Hearsay }
-	if err != nil || !slices.ContainsFunc(runs, isHearsay) {
-		return runs, err
+	claimed := slices.DeleteFunc(runs, l.runIndex.Has)
+	vouched := l.cfg.Network.Vouched(ctx, claimed)
+	if proved := append(held, vouched...); len(history.Uncovered(want, proved)) == 0 {
+		return proved, nil
 	}
-	if err := l.Shelve(ctx, slices.DeleteFunc(slices.Clone(runs), func(r history.Info) bool { return !r.Hearsay })); err != nil {
+	if err := l.Shelve(ctx, history.WithoutRuns(claimed, vouched)); err != nil {
 		return nil, err
 	}
 	held, err = l.shelved(want)
-	return append(held, slices.DeleteFunc(runs, isHearsay)...), err
+	return append(held, vouched...), err
 }
 
 func (l library) shelved(want []history.Stretch) (held []history.Info, err error) {

@@ -15,7 +15,7 @@ import (
 
 // A Library is where the runs of settled commits are to be had.
 type Library interface {
-	// Describe returns runs that cover the stretches, without fetching them.
+	// Describe returns true descriptions of runs that cover the stretches. It fetches only those that it has no other proof of.
 	Describe(ctx context.Context, want []Stretch) ([]Info, error)
 	// Shelve fetches and checks runs. Their descriptions are true from then on.
 	Shelve(ctx context.Context, runs []Info) error
@@ -33,7 +33,8 @@ type Library interface {
 type Ancestry struct {
 	src       chunk.Source
 	library   Library // nil if nothing may be fetched
-	links     *links
+	links     *links  // that are proved
+	assumed   *links  // nil, but see OnClaims
 	Summaries *AncestrySummaries
 }
 
@@ -46,6 +47,25 @@ func NewAncestry(src chunk.Source, store *chunk.Store, library Library) Ancestry
 func (k Ancestry) AtHand() Ancestry {
 	k.library = nil
 	return k
+}
+
+// OnClaims returns an Ancestry whose plans may be offered descriptions that are only another's word. It assumes those of
+// its last plan's parts, which must be checked before the plan's root counts. Nothing of them enters k's memory.
+// It makes one plan at a time.
+func (k Ancestry) OnClaims() Ancestry {
+	k.assumed = new(links)
+	return k
+}
+
+// step returns the nearest commit that t is known or assumed to descend from.
+func (k Ancestry) step(t Tip) (Tip, bool) {
+	earlier, ok := k.links.get(t)
+	if k.assumed != nil {
+		if assumed, has := k.assumed.get(t); has && (!ok || assumed.Seq > earlier.Seq) {
+			return assumed, true
+		}
+	}
+	return earlier, ok
 }
 
 var errNotAtHand = errors.New("the writer's runs must be read to tell whether it has forked")
@@ -80,6 +100,12 @@ func (l *links) add(later, earlier Tip) {
 		l.young, l.old = map[Tip]Tip{}, l.young
 	}
 	l.young[later] = earlier
+}
+
+func (l *links) addTwigs(twigs []Twig) {
+	for _, t := range twigs {
+		l.add(t.Tip, t.prev())
+	}
 }
 
 // Remember notes what runs that have been checked follow on from.
@@ -122,7 +148,7 @@ func (k Ancestry) lacks(ctx context.Context, chainOf func(record.Writer) (Chain,
 func (k Ancestry) followLinks(tip Tip, asked []Tip) (strangers, unknown []Tip) {
 	for _, t := range slices.Backward(asked) {
 		for tip.Seq > t.Seq {
-			earlier, ok := k.links.get(tip)
+			earlier, ok := k.step(tip)
 			if !ok {
 				break
 			}
@@ -185,8 +211,14 @@ func (k Ancestry) before(ctx context.Context, p Part, seq uint64) (Tip, error) {
 	return twigs[seq-p.First].Tip, nil
 }
 
-// twigs returns every commit of a run.
+// twigs returns every commit of a run whose description is true, and remembers them.
 func (k Ancestry) twigs(ctx context.Context, run Info) ([]Twig, error) {
+	twigs, err := k.readTwigs(ctx, run)
+	k.links.addTwigs(twigs)
+	return twigs, err
+}
+
+func (k Ancestry) readTwigs(ctx context.Context, run Info) ([]Twig, error) {
 	hashes := []chunk.Hash{run.Tip}
 	if run.First < run.Last {
 		var err error
@@ -200,7 +232,6 @@ func (k Ancestry) twigs(ctx context.Context, run Info) ([]Twig, error) {
 	twigs, prev := make([]Twig, len(hashes)), run.PrevTip()
 	for i, h := range hashes {
 		twigs[i] = Twig{Tip: Tip{Writer: run.Writer, Seq: prev.Seq + 1, Hash: h}, Prev: prev.Hash}
-		k.links.add(twigs[i].Tip, prev)
 		prev = twigs[i].Tip
 	}
 	return twigs, nil
@@ -277,7 +308,7 @@ func (k Ancestry) Beyond(ctx context.Context, root, other Root) ([]Tip, error) {
 		return nil, err
 	}
 	lacking, err := k.lacks(ctx, func(w record.Writer) (Chain, error) { return chains[w], nil }, ends)
-	if err == nil && len(lacking) == 0 {
+	if err == nil && len(lacking) == 0 && k.assumed == nil {
 		k.Summaries.Inherit(root.Hash, other.Hash)
 	}
 	return lacking, err

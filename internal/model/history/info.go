@@ -336,6 +336,15 @@ func Distinct(runs []Info) []Info {
 	return slices.CompactFunc(runs, func(a, b Info) bool { return a.Hash == b.Hash })
 }
 
+// WithoutRuns returns those of the runs that are not among the others.
+func WithoutRuns(runs, others []Info) []Info {
+	drop := make(map[chunk.Hash]bool, len(others))
+	for _, r := range others {
+		drop[r.Hash] = true
+	}
+	return slices.DeleteFunc(slices.Clone(runs), func(r Info) bool { return drop[r.Hash] })
+}
+
 // LastTips returns the last commit of each run.
 func LastTips(runs []Info) []Tip {
 	tips := make([]Tip, len(runs))

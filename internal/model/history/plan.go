@@ -67,12 +67,18 @@ func (p Plan) Log(ctx context.Context, src chunk.Source, sink chunk.Sink, base R
 // Plan picks from the offered commits those that base lacks, and whose whole past
 // is in base or among them. An offered part stands for its run up to its end. An Ancestry that
 // is [Ancestry.AtHand] puts off the runs that would take a repair, or other runs to judge.
+// Unless it is [Ancestry.OnClaims], the descriptions must be true.
 func (k Ancestry) Plan(ctx context.Context, base Root, offered []Part) (plan Plan, putOff []Info, err error) {
-	for _, p := range offered {
-		k.links.add(p.EndTip(), p.PrevTip())
+	if k.assumed == nil {
+		for _, p := range offered {
+			k.links.add(p.EndTip(), p.PrevTip())
+		}
 	}
 	ledger := NewLedger(ctx, k.src, base)
 	for {
+		if k.assumed != nil {
+			*k.assumed = links{}
+		}
 		p := planner{Ancestry: k, ctx: ctx, base: base, ledger: ledger, follows: map[chunk.Hash]chunk.Hash{},
 			grown: map[record.Writer]Chain{}, commits: map[chunk.Hash][]Twig{}, leftOut: map[chunk.Hash]bool{}}
 		if plan, err = p.plan(offered); err != nil || len(p.leftOut) == 0 {
@@ -112,6 +118,11 @@ func (p *planner) plan(offered []Part) (plan Plan, err error) {
 		if err := p.grow(own); err != nil {
 			return plan, err
 		}
+	}
+	learned := cmp.Or(p.assumed, p.links)
+	for _, part := range plan.Parts {
+		learned.add(part.EndTip(), part.PrevTip())
+		learned.addTwigs(p.commits[part.Hash])
 	}
 	unfounded, err := p.unfounded(plan.Parts)
 	for _, part := range unfounded {
@@ -208,7 +219,7 @@ func (p *planner) branches(c Chain, own []Part) (parts []Part, err error) {
 	var named []Tip
 	read := make([][]Twig, len(own))
 	for i, part := range own {
-		if read[i], err = p.twigs(p.ctx, part.Info); err != nil {
+		if read[i], err = p.readTwigs(p.ctx, part.Info); err != nil {
 			return nil, err
 		}
 		read[i], named = read[i][:part.To-part.First+1], append(named, part.PrevTip())

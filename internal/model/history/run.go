@@ -272,11 +272,11 @@ func (r *Run) CommitHash(w record.Writer, i int, prev, edits chunk.Hash) chunk.H
 // A Replay takes a run's edits in order, tells each one's dot, and recomputes
 // the commits' hashes.
 type Replay struct {
-	run    *Run
-	writer record.Writer
-	hashes []chunk.Hash
-	seen   uint64 // edits of the current commit
-	digest EditDigest
+	run     *Run
+	writer  record.Writer
+	digests []chunk.Hash
+	seen    uint64 // edits of the current commit
+	digest  EditDigest
 }
 
 // NewReplay starts at the first edit of r.
@@ -284,19 +284,15 @@ func NewReplay(r *Run) *Replay { return &Replay{run: r, writer: r.Writer()} }
 
 // endCommits closes every commit that has all its edits.
 func (p *Replay) endCommits() {
-	for i := len(p.hashes); i < len(p.run.Commits) && p.seen == p.run.Commits[i].Edits; i++ {
-		prev := p.run.Prev
-		if i > 0 {
-			prev = p.hashes[i-1]
-		}
-		p.hashes, p.seen = append(p.hashes, p.run.CommitHash(p.writer, i, prev, p.digest.Sum())), 0
+	for i := len(p.digests); i < len(p.run.Commits) && p.seen == p.run.Commits[i].Edits; i++ {
+		p.digests, p.seen = append(p.digests, p.digest.Sum()), 0
 	}
 }
 
 // Next takes an edit, and returns the dot of its commit.
 func (p *Replay) Next(e record.Edit) (record.Dot, error) {
 	p.endCommits()
-	i := len(p.hashes)
+	i := len(p.digests)
 	if i == len(p.run.Commits) {
 		return record.Dot{}, fmt.Errorf("run of writer %s has more edits than its commits", p.writer)
 	}
@@ -308,11 +304,11 @@ func (p *Replay) Next(e record.Edit) (record.Dot, error) {
 	return record.Dot{Time: p.run.Commits[i].Time, Writer: p.writer, Seq: p.run.First + uint64(i)}, nil
 }
 
-// Finish returns the hash of every commit, if the edits were those that the run's tip covers.
-func (p *Replay) Finish() ([]chunk.Hash, error) {
+// Digests returns that of each commit's edits.
+func (p *Replay) Digests() []chunk.Hash {
 	p.endCommits()
-	if n := len(p.hashes); n < len(p.run.Commits) || p.hashes[n-1] != p.run.Tip {
-		return nil, fmt.Errorf("the edits of writer %s do not lead to commit %s", p.writer, p.run.Tip.Short())
-	}
-	return p.hashes, nil
+	return p.digests
 }
+
+// Finish returns the hash of every commit, if the edits were those that the run's tip covers.
+func (p *Replay) Finish() ([]chunk.Hash, error) { return p.run.Hashes(p.Digests()) }

@@ -91,6 +91,7 @@ func (x *Exchange) Serve(library Library) {
 		x.Node.Handle(deliverMethod, x.serveDeliver)
 		x.Node.Handle(parcelMethod, x.serveParcel)
 		link.HandleCall(x.Node, sealsMethod, x.serveSeals)
+		link.HandleCall(x.Node, vouchMethod, x.serveVouch)
 	}
 	x.Node.Handle(recipesMethod, x.serveRecipes)
 	x.Node.Handle(pagesMethod, x.servePages)

@@ -161,6 +161,8 @@ type Offer struct {
 	// Chunks is all of the runs, if they are small. Otherwise Held says that the station has their edits sorted.
 	Chunks [][]byte `cbor:",omitempty"`
 	Held   bool     `cbor:",omitempty"`
+	// Proofs let each lead remember what held runs follow on from. Without them it may have to ask.
+	Proofs []history.RunProof `cbor:",omitempty"`
 	// Sorter is a station on the other side that may have them sorted too.
 	Sorter member.ID `cbor:",omitzero"`
 	// Nonce is the caller's, for the witnesses to sign over.
@@ -199,14 +201,20 @@ func (o Offer) SentBy(id member.ID) Offer {
 }
 
 // InlineBytes counts those of its chunks.
-func (o Offer) InlineBytes() int { return Rows{Inline: o.Chunks}.InlineBytes() }
+func (o Offer) InlineBytes() int {
+	bytes := Rows{Inline: o.Chunks}.InlineBytes()
+	for _, p := range o.Proofs {
+		bytes += p.Bytes()
+	}
+	return bytes
+}
 
 // WithinInline returns the offers without those chunks that would take them past MaxInline.
 func WithinInline(offers []Offer) []Offer {
 	offers, room := slices.Clone(offers), MaxInline
 	for i, o := range offers {
 		if o.InlineBytes() > room {
-			offers[i].Chunks = nil
+			offers[i].Chunks, offers[i].Proofs = nil, nil
 		}
 		room -= offers[i].InlineBytes()
 	}

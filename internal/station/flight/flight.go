@@ -162,6 +162,7 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		if err = cmp.Or(err, f.host.HoldBasesOf(ctx, runs)); err != nil {
 			return p, err
 		}
+		f.ancestry.Remember(runs)
 		for _, r := range runs {
 			if _, seen := holder[r.Hash]; !seen {
 				offered = append(offered, r.Whole())
@@ -169,13 +170,13 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		}
 	}
 	var putOff []history.Info
-	if p.Plan, putOff, err = f.ancestry.AtHand().Plan(ctx, a.Base, offered); err != nil {
+	ancestry, why := f.ancestry.AtHand().OnClaims(), "it builds on commits that are not settled yet"
+	if p.Plan, putOff, err = ancestry.Plan(ctx, a.Base, offered); err != nil {
 		return p, err
 	}
-	ancestry, why := f.ancestry.AtHand(), "it builds on commits that are not settled yet"
-	if len(putOff) > 0 && a.Thorough {
-		if plan, _, err := f.ancestry.Plan(ctx, a.Base, offered); err == nil {
-			ancestry, p.Plan = f.ancestry, plan
+	if thorough := f.ancestry.OnClaims(); len(putOff) > 0 && a.Thorough {
+		if plan, _, err := thorough.Plan(ctx, a.Base, offered); err == nil {
+			ancestry, p.Plan = thorough, plan
 		} else {
 			why = err.Error()
 		}
@@ -187,8 +188,8 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		p.Plan, putOff, err = ancestry.Plan(ctx, base, others)
 		putOff = append(putOff, history.RunsOf(requests)...)
 	} else if p.Plan.Recomputes() && !base.Log.IsZero() {
-		ancestry, base, p.From = f.ancestry, f.db.Empty(), new(f.db.Empty())
-		p.Plan, err = f.planAfresh(ctx, a.Base, offered)
+		ancestry, base, p.From = f.ancestry.OnClaims(), f.db.Empty(), new(f.db.Empty())
+		p.Plan, err = f.planAfresh(ctx, ancestry, a.Base, offered)
 	}
 	if err != nil {
 		return p, err
@@ -291,7 +292,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	if err != nil {
 		return p, err
 	}
-	if p.Plan, _, err = f.ancestry.Plan(ctx, a.Base, parts); err != nil {
+	if p.Plan, _, err = f.ancestry.OnClaims().Plan(ctx, a.Base, parts); err != nil {
 		return p, err
 	}
 	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f, a.Base); err != nil {

@@ -20,6 +20,7 @@ const mostSorted = 1 << 17
 func (f *flight) sortOffers(ctx context.Context, offers []epoch.Offer) (sorted []*epoch.Result, faults []error) {
 	sorted, faults = make([]*epoch.Result, len(offers)), make([]error, len(offers))
 	_ = settle.Each(ctx, len(offers), func(ctx context.Context, i int) error {
+		f.ancestry.Learn(offers[i].Proofs)
 		if o := offers[i]; !o.Held && len(o.Chunks) > 0 {
 			var chunks chunk.Memory
 			for _, data := range o.Chunks {
@@ -42,6 +43,7 @@ func (f *flight) sortInline(ctx context.Context, runs []history.Info, src chunk.
 		return nil, err
 	}
 	defer lot.Rows.Close()
+	f.ancestry.Remember(runs)
 	if lot.Rows.Bytes() > builder.InlineBytes {
 		return nil, nil
 	}

@@ -145,7 +145,7 @@ func (ib *Inbox) relayRun(ctx context.Context, c *replicaStream, run history.Inf
 		return nil
 	})
 	if err == nil {
-		c.post(relayed{Run: &run, Taker: ib.takerOf([]history.Info{run})}, len(run.Marks))
+		ib.postRun(c, relayed{Run: &run, Taker: ib.takerOf([]history.Info{run})})
 	}
 	return err
 }

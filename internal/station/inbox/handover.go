@@ -239,6 +239,7 @@ func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, bloc
 		return op.BadInput("%w", err)
 	}
 	taken.info = history.NewInfo(h, run, commits)
+	u.ib.noteDigests(h, replay.Digests())
 	return nil
 }
 
@@ -310,7 +311,7 @@ func (u *Upload) Secure(ctx context.Context, runs []history.Info) error {
 	for i := range runs {
 		groups[i] = u.holders[string(runs[i].Key())]
 		for _, id := range groups[i] {
-			rep.to(id).post(relayed{Run: &runs[i], Caller: caller}, len(runs[i].Marks))
+			u.ib.postRun(rep.to(id), relayed{Run: &runs[i], Caller: caller})
 		}
 	}
 	// The runs enter the inbox last. A station that is cut off may have missed their author's

@@ -74,6 +74,8 @@ type relayed struct {
 	Taker member.ID `cbor:"4,keyasint,omitzero"`
 	// Sort comes first and alone, and asks the receiver to sort what follows.
 	Sort bool `cbor:"5,keyasint,omitempty"`
+	// Digests is, with Run, that of each commit's edits, if the sender has them at hand.
+	Digests []chunk.Hash `cbor:"6,keyasint,omitempty"`
 }
 
 // A sighting is when the inbox first found a run, and since when it has left that to others without a word.
@@ -120,6 +122,7 @@ type Inbox struct {
 	mu       sync.Mutex
 	seen     map[chunk.Hash]sighting
 	takers   map[chunk.Hash]member.ID // who took it over, as far as this station was told
+	digests  map[chunk.Hash]knownDigests
 	settling map[record.Writer]int    // requests under way from this station
 	waiting  map[record.Writer]string // and why they get nowhere
 }
@@ -151,7 +154,7 @@ func (ib *Inbox) admit(runs []history.Info) error {
 
 func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 	defer ib.db.Work()()
-	var runs []history.Info
+	var described []relayed
 	takers := map[chunk.Hash]member.ID{}
 	heardHeartbeat := time.Now()
 	heartbeat := func() {
@@ -176,7 +179,7 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 		if m.Run != nil && !m.Run.WellFormed() {
 			return op.BadInput("a relayed run is malformed")
 		} else if m.Run != nil {
-			runs, takers[m.Run.Hash] = append(runs, *m.Run), cmp.Or(m.Taker, stream.Peer().ID)
+			described, takers[m.Run.Hash] = append(described, m), cmp.Or(m.Taker, stream.Peer().ID)
 		} else if m.Sort && sorting == nil {
 			sorting = ib.newForesort()
 		} else if m.Caller == nil {
@@ -190,10 +193,12 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 			return op.Unreachable("%s %s is %w", m.Caller.Role, m.Caller.ID, member.ErrRevoked)
 		}
 	}
-	for _, r := range runs {
-		if !ib.custody.HoldsRun(ctx, r) {
-			return op.BadInput("run %s came without all its chunks", r.Hash.Short())
+	var runs []history.Info
+	for _, m := range described {
+		if err := ib.checkRelayed(ctx, m, heartbeat); err != nil {
+			return err
 		}
+		runs = append(runs, *m.Run)
 	}
 	// A run can't be applied without the logs that it builds on.
 	if err := ib.host.HoldBasesOf(ctx, runs, stream.Peer().ID); err != nil {
@@ -357,6 +362,7 @@ func (ib *Inbox) overdue(now time.Time, runs []history.Info, age func(history.In
 	}
 	maps.DeleteFunc(ib.takers, func(h chunk.Hash, _ member.ID) bool { return seen[h].first.IsZero() })
 	ib.seen = seen
+	ib.forgetDigests(now)
 	for w, group := range byWriter { // in random order, so that stuck ones can't keep all the slots
 		if ib.settling[w] == 0 && now.Sub(seen[group[0].Hash].since) >= age(group[0]) {
 			groups = append(groups, group)

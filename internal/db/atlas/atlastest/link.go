@@ -115,6 +115,8 @@ func (l Link) Runs(_ context.Context, want []history.Stretch) (runs []history.In
 	return history.Distinct(runs), nil
 }
 
+func (l Link) Vouched(_ context.Context, runs []history.Info) []history.Info { return runs }
+
 func (l Link) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	for _, p := range l.others() {
 		found = append(found, Must(p.Known(ctx, prefix))...)
