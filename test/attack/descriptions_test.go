@@ -3,12 +3,15 @@ package attack
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -126,38 +129,14 @@ func TestASequencersWordOnARunMisleadsNoPartner(t *testing.T) {
 	boat := f.rogue("boat")
 	l := boat.forgeLink(false)
 	base := must(boat.call(f.stations[0], boat.empty)).Root
-	streams := make(chan *link.Stream)
-	r := f.usurp(func(ctx context.Context, s *link.Stream) error {
-		if err := errors.Join(lead(ctx, s), s.Recv(new(epoch.Up)), s.Send(epoch.Down{Live: new([]epoch.Name{})})); err != nil {
-			return err
-		}
-		select {
-		case streams <- s:
-		case <-ctx.Done():
-		}
-		<-ctx.Done()
-		return nil
-	})
+	r, s := f.usurpStream()
 	r.keep(l.base)
 	r.logOf(l.lie.PrevTip())
-	s := <-streams
-	partner := s.Peer().ID
-	others := slices.DeleteFunc(r.Rosters.Roster().Succession(), func(id member.ID) bool { return id == partner })
-	offers := []epoch.Offer{{Runs: []history.Info{l.lie.Info}, Held: true}, {Runs: []history.Info{l.bait.Info}}}
-	for _, c := range l.bait.chunks {
-		offers[1].Chunks = append(offers[1].Chunks, c.Data)
-	}
-	a := epoch.Assignment{Flight: 1, Base: base, Offers: offers, Log: must(base.AdvanceLog(patient, r.reader(), r.Store, tipsOf(l.bait)))}
-	check(t, s.Send(epoch.Down{Appointment: &epoch.Appointment{Number: 1, Sides: epoch.NewSides(1, others), Partner: partner}}))
-	check(t, s.Send(epoch.Down{Assignment: &a}))
-	var up epoch.Up
-	for up.Outcome == nil || up.Outcome.Half == nil && up.Outcome.Failure == nil {
-		up = epoch.Up{}
-		check(t, s.Recv(&up))
-	}
-	if up.Outcome.Half != nil {
+	offers := []epoch.Offer{{Runs: []history.Info{l.lie.Info}, Held: true}, inlineOffer(l.bait)}
+	outcome := r.assignTo(s, base, offers, l.bait)
+	if outcome.Half != nil {
 		t.Fatal("it signed a root with a commit that builds on one that was never made")
-	} else if why := up.Outcome.Failure.Why; why != "it comes to other commits than the sequencer" {
+	} else if why := outcome.Failure.Why; why != "it comes to other commits than the sequencer" {
 		t.Fatalf("it failed because %s", why)
 	}
 }
@@ -173,4 +152,118 @@ func TestAStationsWordIsNoProofOfAnAncestor(t *testing.T) {
 		r.swap(boat, tipsOf(l.bait), []signed{l.bait}, l.base.Hash, l.base.Log)
 		boat.holds("", "a", "b")
 	})
+}
+
+// The station sorts the run for its own side, which therefore makes a root. Its lead must not remember that as holding the base.
+func TestARootFromAFalseDescriptionIsNotTakenToHoldItsBase(t *testing.T) {
+	f := newFleet(t, 2)
+	boat := f.rogue("boat")
+	settled := boat.start(boat.empty, "a")
+	base := must(boat.call(f.stations[0], boat.empty, settled)).Root
+	lie := boat.follow(boat.twin(settled, "other"), "cod")
+	lie.Prev, lie.Parent = settled.Tip, boat.empty.With(settled.LastTip())
+	made := must(boat.rootFor(&epoch.Assignment{Base: base, Offers: []epoch.Offer{{Runs: []history.Info{lie.Info}}}}))
+	r := f.enlist()
+	r.serveRows(rowsFor(lie, lie.edits[0]))
+	r.relayChunks(lie)
+	s := must(r.attach(t.Context()))
+	check(t, s.Send(heldOffer(1, lie)))
+	if outcome(t, s, holding(s, lie, failing(s, epoch.Broken))).Answer != nil {
+		t.Error("the run was settled")
+	}
+	for _, at := range f.stations {
+		if inner.Of(at.Peer).DB.Ancestry().Summaries.Prove(made.Hash, base.Hash) {
+			t.Error("a lead takes a root with one branch of a fork to hold the other")
+		}
+	}
+}
+
+// The log of the root has a later number than the twin's commit, but on the other branch.
+func TestABoatLetsGoOfItsCommitsOnNoStationsWord(t *testing.T) {
+	for name, later := range map[string][]string{"with_the_same_number": nil, "with_a_later_number": {"b"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 2)
+			boat := f.join("boat")
+			boat.put("shared")
+			twin, remind := boat.clone()
+			for _, id := range append([]string{"a"}, later...) {
+				boat.put(id)
+			}
+			boat.sync(f.stations[0])
+			remind()
+			twin.put("twin")
+			r := f.enlist()
+			result := must(r.call(f.stations[0], r.empty))
+			_, _ = twin.Sync(patient, tidewater.SyncOptions{Peer: r.answerCalls(func(exchange.Hello) exchange.Result { return result })})
+			want := append([]string{"shared", "a", "twin"}, later...)
+			twin.holds(must(twin.Sync(patient, tidewater.SyncOptions{Peer: f.stations[0].addr})).Root, want...)
+		})
+	}
+}
+
+// As for the first calls after an upgrade, whose bases have no ancestry summary.
+func TestTwoStationsWordsSaveABoatFetchingRuns(t *testing.T) {
+	f := newFleet(t, 3)
+	r, boat := f.rogue("boat"), f.join("boat")
+	a := r.start(r.empty, "a")
+	b := r.follow(a, "b")
+	root := must(r.call(f.stations[0], r.empty, a, b)).Root
+	boat.sync(f.stations[0])
+	core, other := inner.Of(boat.Peer), r.twin(a, "other").LastTip()
+	if lacking := must(core.DB.Ancestry().Lacks(patient, root, []history.Tip{a.LastTip(), other})); !slices.Equal(lacking, []history.Tip{other}) {
+		t.Errorf("the root is said to lack %v", lacking)
+	}
+	if core.Store.Has(b.Hash) {
+		t.Error("the boat has fetched the run")
+	}
+}
+
+// The boat's station gathers the words, and gives its own twice, and one in another's name.
+func TestOneStationsWordsVouchForNoRun(t *testing.T) {
+	f := newFleet(t, 2)
+	r, boat := f.rogue("boat"), f.join("boat")
+	l, hostile := r.forgeLink(false), f.enlist()
+	boat.sync(f.stations[0])
+	digests := []chunk.Hash{chunk.Sum(l.lie.Essence())}
+	signature := hostile.Self.Sign(slices.Concat([]byte("runs\x00"), history.Marshal(digests)))
+	own, honest := []any{hostile.Self.ID(), digests, signature}, inner.Of(f.stations[0].Peer).Self
+	f.alone(nil, func() {})
+	vouches := func(second []any) bool {
+		hostile.Node.Handle(link.Method{Name: "vouch-runs", Least: member.Reader}, func(_ context.Context, s *link.Stream) error {
+			return s.Send([]any{own, second})
+		})
+		return len(inner.Of(boat.Peer).Exchange.Vouched(patient, []history.Info{l.lie.Info})) > 0
+	}
+	eventually(t, "two true words counted", func() bool {
+		return vouches([]any{honest.ID(), digests, honest.Sign(slices.Concat([]byte("runs\x00"), history.Marshal(digests)))})
+	})
+	if vouches(own) || vouches([]any{honest.ID(), digests, signature}) {
+		t.Error("one station has vouched for the run")
+	}
+}
+
+// A lead never reads a large run, and must still know what it follows, or every large call would cost a search for runs.
+func TestBothLeadsKnowWhatALargeRunFollowsWithoutAsking(t *testing.T) {
+	f := newFleet(t, 4)
+	r := f.rogue("boat")
+	first := r.start(r.empty, "a")
+	older := must(r.call(f.stations[0], r.empty, first)).Root
+	var edits []record.Edit
+	for _, id := range names("r", 3000) {
+		line := fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"note":%q}}`, id, strings.Repeat(id, 200))
+		edits = append(edits, must(new(record.Parser).Edit([]byte(line))).Clone())
+	}
+	result := must(r.call(f.stations[1], r.empty, r.sign(history.Run{Nonce: first.nonce, First: 2, Prev: first.Tip, Parent: r.empty.With(first.LastTip())}, edits)))
+	for _, at := range f.stations {
+		core := inner.Of(at.Peer)
+		if !slices.Contains(result.Seal.Terms.Leads[:], core.Self.ID()) {
+			continue
+		}
+		if lacking, err := core.DB.Ancestry().AtHand().Lacks(patient, result.Root, []history.Tip{first.LastTip()}); len(lacking) > 0 {
+			t.Errorf("a lead can't tell that the large run follows the first: %v", err)
+		}
+	}
+	if !inner.Of(f.stations[1].Peer).DB.Ancestry().Summaries.Prove(result.Root.Hash, older.Hash) {
+		t.Error("the root's summary doesn't have the root before")
+	}
 }

@@ -13,18 +13,27 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// serveFalseRows answers for the sorted edits of a run of one put with another put, which is well-formed.
-func (r *rogue) serveFalseRows(run signed) {
-	id := string(run.edits[0].ID)
-	planted := must(new(record.Parser).Edit([]byte(`{"op":"put","doc":{"occurrenceID":"` + id + `","note":"planted"}}`)))
-	const seq, time, place = 1, 1, 0
-	head := binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(slices.Clone(run.Hash[:len(settle.RunTag{})]), seq<<1), time), place)
-	row := slices.Concat([]byte{byte(len(head)<<2) | byte(planted.Op-1)}, head, planted.Fields)
+// rowsFor returns a block with one edit, as the sorted edits of a run of one commit.
+func rowsFor(run signed, e record.Edit) []byte {
+	const time, place = 1, 0
+	head := binary.AppendUvarint(slices.Clone(run.Hash[:len(settle.RunTag{})]), run.First<<1)
+	head = binary.AppendUvarint(binary.AppendVarint(head, time), place)
+	return blockOf([2][]byte{append([]byte("d"), e.ID...), slices.Concat([]byte{byte(len(head)<<2) | byte(e.Op-1)}, head, e.Fields)})
+}
+
+// falseRowsFor has another put than the run's, which is well-formed.
+func falseRowsFor(run signed) []byte {
+	line := `{"op":"put","doc":{"occurrenceID":"` + string(run.edits[0].ID) + `","note":"planted"}}`
+	return rowsFor(run, must(new(record.Parser).Edit([]byte(line))))
+}
+
+// serveRows answers every request for rows with a block.
+func (r *rogue) serveRows(block []byte) {
 	r.Node.Handle(link.Method{Name: "rows", Bulk: true}, func(_ context.Context, s *link.Stream) error {
 		if err := s.Recv(new(any)); err != nil {
 			return err
 		}
-		return s.Send(map[int]any{1: blockOf([2][]byte{[]byte("d" + id), row})})
+		return s.Send(map[int]any{1: block})
 	})
 }
 
@@ -32,7 +41,7 @@ func TestAStationsFalseRowsMakeNoRoot(t *testing.T) {
 	f := newFleet(t, 2)
 	r := f.enlist()
 	run := r.start(r.empty, "cod")
-	r.serveFalseRows(run)
+	r.serveRows(falseRowsFor(run))
 	r.answer("in-hand", []record.Writer{run.Writer}) // or the custodians would settle it themselves
 	r.relay(run)
 	s := must(r.attach(t.Context()))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 )
 
@@ -207,6 +208,19 @@ func (db *DB) checkBranches(ctx context.Context, root history.Root, held []histo
 	db.continuity.claim(db.state.Own.Tip)
 	db.continuity.claim(db.state.Imports.Tip)
 	return fmt.Errorf("root %s %w of writer %s than this peer does; sync again", root.Hash.Short(), ErrForked, astray[0].Writer)
+}
+
+// OwnLacking returns the ends of those of this member's own parts that root is not proved to hold, although it has
+// their numbers. This peer may have the last copy of those, if its folder was cloned.
+func (db *DB) OwnLacking(ctx context.Context, root history.Root, parts []history.Part) ([]history.Tip, error) {
+	isOwn := map[record.Writer]bool{}
+	own := slices.DeleteFunc(slices.Clone(parts), func(p history.Part) bool {
+		if _, known := isOwn[p.Writer]; !known {
+			isOwn[p.Writer] = db.isSelf(db.authorOf(ctx, p.Info))
+		}
+		return !isOwn[p.Writer]
+	})
+	return db.ancestry.Lacks(ctx, root, history.EndsOf(own))
 }
 
 // LeadsTo reports whether a commit is later or comes before it, and whether the runs on this peer can tell.

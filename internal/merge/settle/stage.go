@@ -51,14 +51,19 @@ func (s Merger) Stage(ctx context.Context, runs []history.Info) (*Lot, error) {
 }
 
 // StageClaimed is Stage for runs that are only another station's word. It fails unless each is signed, passes
-// vet, and is as it was described. If src is set, it reads them from there alone.
+// vet, has only valid edits, and is as it was described. If src is set, it reads them from there alone.
 func (s Merger) StageClaimed(ctx context.Context, runs []history.Info, src chunk.Source, vet func(*history.Run) error) (*Lot, error) {
 	return s.stage(ctx, runs, func(ctx context.Context, info history.Info, add editFunc) error {
 		from := src
 		if from == nil {
 			from = s.Reader.Source(info.Key())
 		}
-		run, commits, err := readRun(ctx, from, info, history.DecodeRun, add)
+		run, commits, err := readRun(ctx, from, info, history.DecodeRun, func(dot record.Dot, e record.Edit) error {
+			if err := e.Validate(); err != nil {
+				return err
+			}
+			return add(dot, e)
+		})
 		if err != nil {
 			return err
 		} else if !bytes.Equal(history.NewInfo(info.Hash, run, commits).Essence(), info.Essence()) {

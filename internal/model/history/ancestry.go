@@ -57,6 +57,18 @@ func (k Ancestry) OnClaims() Ancestry {
 	return k
 }
 
+// Assumes reports whether the last plan has a link that is not proved.
+func (k Ancestry) Assumes() bool { return k.assumed != nil && len(k.assumed.young) > 0 }
+
+// note takes in a link of a plan.
+func (k Ancestry) note(later, earlier Tip) {
+	if k.assumed == nil {
+		k.links.add(later, earlier)
+	} else if known, _ := k.links.get(later); known != earlier {
+		k.assumed.add(later, earlier)
+	}
+}
+
 // step returns the nearest commit that t is known or assumed to descend from.
 func (k Ancestry) step(t Tip) (Tip, bool) {
 	earlier, ok := k.links.get(t)
@@ -100,12 +112,6 @@ func (l *links) add(later, earlier Tip) {
 		l.young, l.old = map[Tip]Tip{}, l.young
 	}
 	l.young[later] = earlier
-}
-
-func (l *links) addTwigs(twigs []Twig) {
-	for _, t := range twigs {
-		l.add(t.Tip, t.prev())
-	}
 }
 
 // Remember notes what runs that have been checked follow on from.
@@ -214,7 +220,9 @@ func (k Ancestry) before(ctx context.Context, p Part, seq uint64) (Tip, error) {
 // twigs returns every commit of a run whose description is true, and remembers them.
 func (k Ancestry) twigs(ctx context.Context, run Info) ([]Twig, error) {
 	twigs, err := k.readTwigs(ctx, run)
-	k.links.addTwigs(twigs)
+	for _, t := range twigs {
+		k.links.add(t.Tip, t.prev())
+	}
 	return twigs, err
 }
 

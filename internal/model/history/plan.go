@@ -119,10 +119,11 @@ func (p *planner) plan(offered []Part) (plan Plan, err error) {
 			return plan, err
 		}
 	}
-	learned := cmp.Or(p.assumed, p.links)
 	for _, part := range plan.Parts {
-		learned.add(part.EndTip(), part.PrevTip())
-		learned.addTwigs(p.commits[part.Hash])
+		p.note(part.EndTip(), part.PrevTip())
+		for _, t := range p.commits[part.Hash] {
+			p.note(t.Tip, t.prev())
+		}
 	}
 	unfounded, err := p.unfounded(plan.Parts)
 	for _, part := range unfounded {

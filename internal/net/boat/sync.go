@@ -313,10 +313,8 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 		return nil, fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
 	}
 	left := report.LeftOut()
-	for _, p := range c.parts[:len(c.parts)-len(c.heirs)] {
-		if left[p.Writer] {
-			continue
-		}
+	parts := slices.DeleteFunc(slices.Clone(c.parts[:len(c.parts)-len(c.heirs)]), func(p history.Part) bool { return left[p.Writer] })
+	for _, p := range parts {
 		tip, err := root.Tip(ctx, c.DB.Merger().Reader, p.Writer)
 		if err != nil {
 			return nil, err
@@ -325,6 +323,12 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 			return nil, fmt.Errorf("station %s answered with root %s, which lacks commit %d of writer %s", report.Station, root.Hash.Short(), p.To, p.Writer)
 		}
 		held = append(held, p.EndTip())
+	}
+	if lacking, err := c.DB.OwnLacking(ctx, root, parts); err != nil {
+		return nil, err
+	} else if len(lacking) > 0 {
+		return nil, fmt.Errorf("station %s answered with root %s, which has another commit %d of writer %s; sync at another station",
+			report.Station, root.Hash.Short(), lacking[0].Seq, lacking[0].Writer)
 	}
 	// The next call builds on it, and may come to a station that must ask the boat for it.
 	return held, c.X.Store.PutInReserve(root.Chunk())

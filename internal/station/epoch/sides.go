@@ -12,7 +12,7 @@ import (
 )
 
 // Sides puts every station on one of two sides, by the start of its id. Whatever it holds, no station is on both.
-// The zero value has all on one, which does for an only station, and for a replay, whose hashes are known.
+// With no Second all are on one, as for an only station. The zero value is for a replay, whose hashes are known.
 type Sides struct {
 	// Number tells apart drawings that are otherwise alike, so that no work of the one counts for the other.
 	Number uint64   `cbor:",omitempty"`

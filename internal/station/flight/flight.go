@@ -30,6 +30,7 @@ type flight struct {
 	documents prolly.TaskList
 	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
 
+	proved   bool // the plan's root holds its base, whatever this side has said of the runs
 	partners bool // the sequencer's own flight publishes the root
 
 	framesMu sync.Mutex
@@ -197,6 +198,7 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f, base); err != nil {
 		return p, err
 	}
+	f.proved = !ancestry.Assumes()
 	next := history.Root{Log: p.Log}
 	if p.Forked, err = next.Forked(ctx, f.merger.Reader); err != nil {
 		return p, err
@@ -462,13 +464,27 @@ func (f *flight) makeRoot(ctx context.Context, a epoch.Assemble) (history.Root, 
 	return f.cachingMerger().AssembleList(ctx, f, a.From, a.Built, a.Log)
 }
 
+// proofTime bounds the search for runs that only a summary waits for.
+const proofTime = 2 * time.Second
+
+// inherit gives a root its base's ancestry summary, if it is proved to hold that. A station on this side may have passed a false description.
+func (f *flight) inherit(ctx context.Context, root, base history.Root) {
+	if f.proved {
+		f.ancestry.Summaries.Inherit(root.Hash, base.Hash)
+	} else if f.replays == nil {
+		ctx, cancel := op.Limit(ctx, proofTime+f.x.Slack())
+		defer cancel()
+		_, _ = f.ancestry.Beyond(ctx, root, base) // which notes what it proves
+	}
+}
+
 func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	root, err := f.makeRoot(ctx, a)
 	e := epoch.Assembled{Flight: a.Flight, Root: root}
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
 	}
-	f.ancestry.Summaries.Inherit(e.Root.Hash, a.From.Hash)
+	f.inherit(ctx, root, a.From)
 	if a.Check == nil && f.partners {
 		return e
 	} else if a.Check == nil {

@@ -84,7 +84,7 @@ func (s *Sequencer) hasSides() bool { return s.drawn && (s.alone || !s.Partner.I
 func (s *Sequencer) reviewSides(afresh bool) {
 	if s.isOnly() {
 		if s.vacancy = ""; !s.alone {
-			s.setSides(epoch.Sides{})
+			s.setSides(s.oneSide())
 		}
 		return
 	}
@@ -105,6 +105,14 @@ func (s *Sequencer) reviewSides(afresh bool) {
 	if len(s.unsealed()) > 0 {
 		s.sendMuster()
 	}
+}
+
+// oneSide returns the sides of an only station. They have a number, or one that has left could have had its jobs done from false rows.
+func (s *Sequencer) oneSide() epoch.Sides {
+	if len(s.succession) > 1 { // a roster without groups, as in the scenarios
+		return epoch.Sides{}
+	}
+	return epoch.Sides{Number: s.newNumber()}
 }
 
 // isManned reports whether each side has a station that is so fit.
