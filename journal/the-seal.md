@@ -78,17 +78,8 @@ and among five means four. That would end `fresh` with one of three or two of fi
 A shared tag has the same proof, with "endorse" for "sign": H and A endorse one root, and H and B another.
 `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` therefore stays. Both roots must now be sealed, so each is a true root of the atlas.
 
-## Still open: descriptions of runs
-Listing what a peer still takes on one station's word turned up this. Where no summary proves that one root holds another, a peer
-follows the writers' runs, and it checks a description only if a boat gave it. `TestKnownBugAStationsWordIsProofOfAnAncestor` has a boat
-take a commit that builds on one that was never made. By the same reasoning, which no test shows, both leads could ask the same liar, and
-miss a fork. That is a channel between the sides, though only for a writer who has forked or lies too.
-
-| Fix | Why it was not made |
-|---|---|
-| Fetch and check every described run | A commit on an old root without a summary would cost all edits since that root |
-| Check only each run's signed header | A hostile writer can sign a false link, and a station is a writer |
-| Two stations sign each description, as for `log` | It should work, but changes every search for runs, and was not built |
+## Descriptions of runs
+Listing what a peer still took on one station's word turned these up. They were left open at first, and are [closed now](one-stations-word.md).
 
 ## Tests that changed
 | Test | Now, and why it is as strict |

@@ -65,7 +65,7 @@ COST
 | `TestRebase_ofAnInheritedEpochSortsNothingAgain`, and those of `opinion` | Deleted | They tested what is gone: a standby that kept offers' rows, and polls |
 
 ## What is left
-- Both leads believe [a station's description of a run](the-seal.md#still-open-descriptions-of-runs) when they judge a fork.
+- [What is taken on one station's word](one-stations-word.md) was listed afterwards, and five holes were closed.
 - The counts of conflicts are the word of the sequencer's side.
 - A hostile builder can say that rows or old segments are missing, and so have an epoch fail until it is suspected.
 - Among three stations, one side is a single station, which builds everything.

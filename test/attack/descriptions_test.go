@@ -3,15 +3,13 @@ package attack
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
-	"strings"
+	"sync"
 	"testing"
 
 	"tidewater"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/record"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -34,14 +32,20 @@ func (r *rogue) forgeLink(resigned bool) (l falseLink) {
 	l.lie = b
 	l.lie.Prev = chunk.Hash{1}
 	if resigned {
-		run := must(history.DecodeRun(b.chunks[0]))
-		run.Prev = l.lie.Prev
-		l.lie.chunks = []chunk.Chunk{run.Sign(r), b.chunks[1]}
-		l.lie.Hash = r.put(l.lie.chunks[0])
+		l.lie = r.resign(b, l.lie.Prev)
 	}
 	l.base = history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(l.lie.PrevTip()))
 	l.bait = r.start(r.keep(l.base), "bait")
 	return l
+}
+
+// resign signs a run again, as following another commit. Its tip stays the same.
+func (r *rogue) resign(s signed, prev chunk.Hash) signed {
+	run := must(history.DecodeRun(s.chunks[0]))
+	run.Prev, s.Prev = prev, prev
+	s.chunks = []chunk.Chunk{run.Sign(r), s.chunks[1]}
+	s.Hash = r.put(s.chunks[0])
+	return s
 }
 
 // refusesBait hands the bait over, and checks that it has to wait.
@@ -243,27 +247,36 @@ func TestOneStationsWordsVouchForNoRun(t *testing.T) {
 }
 
 // A lead never reads a large run, and must still know what it follows, or every large call would cost a search for runs.
-func TestBothLeadsKnowWhatALargeRunFollowsWithoutAsking(t *testing.T) {
-	f := newFleet(t, 4)
-	r := f.rogue("boat")
-	first := r.start(r.empty, "a")
-	older := must(r.call(f.stations[0], r.empty, first)).Root
-	var edits []record.Edit
-	for _, id := range names("r", 3000) {
-		line := fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"note":%q}}`, id, strings.Repeat(id, 200))
-		edits = append(edits, must(new(record.Parser).Edit([]byte(line))).Clone())
+func TestALeadLearnsWhatALargeRunFollowsFromItsOffer(t *testing.T) {
+	f, m, _ := stocked(t, 2)
+	boat := f.join("boat")
+	boat.put("small")
+	boat.putLarge("large")
+	r, s := f.usurpStream()
+	at := f.stations[slices.IndexFunc(f.stations, func(p *peer) bool { return inner.Of(p.Peer).Self.ID() == s.Peer().ID })]
+	ctx, cancel := context.WithCancel(patient)
+	var calling sync.WaitGroup
+	calling.Go(func() { _, _ = boat.Sync(ctx, tidewater.SyncOptions{Peer: at.addr}) }) // the rogue never answers
+	offer := r.awaitUp(s, func(up epoch.Up) bool { return up.Offer != nil && up.Offer.Held }).Offer
+	cancel()
+	calling.Wait()
+	knowsLink := func(k history.Ancestry, run history.Info) bool {
+		lacking, err := k.AtHand().VersionLacks(patient, history.Version{Tips: []history.Tip{run.LastTip()}}, []history.Tip{run.PrevTip()})
+		return err == nil && len(lacking) == 0
 	}
-	result := must(r.call(f.stations[1], r.empty, r.sign(history.Run{Nonce: first.nonce, First: 2, Prev: first.Tip, Parent: r.empty.With(first.LastTip())}, edits)))
-	for _, at := range f.stations {
-		core := inner.Of(at.Peer)
-		if !slices.Contains(result.Seal.Terms.Leads[:], core.Self.ID()) {
-			continue
-		}
-		if lacking, err := core.DB.Ancestry().AtHand().Lacks(patient, result.Root, []history.Tip{first.LastTip()}); len(lacking) > 0 {
-			t.Errorf("a lead can't tell that the large run follows the first: %v", err)
-		}
+	fresh := history.NewAncestry(r.Store, r.Store, nil)
+	if fresh.Learn(offer.Proofs); offer.Runs[len(offer.Runs)-1].First == 1 || !knowsLink(fresh, offer.Runs[len(offer.Runs)-1]) {
+		t.Errorf("the offer of %d runs has %d proofs, which don't show what the last follows", len(offer.Runs), len(offer.Proofs))
 	}
-	if !inner.Of(f.stations[1].Peer).DB.Ancestry().Summaries.Prove(result.Root.Hash, older.Hash) {
-		t.Error("the root's summary doesn't have the root before")
+
+	proofOf := func(run signed) history.RunProof {
+		var digest history.EditDigest
+		digest.Add(run.edits[0])
+		return history.RunProof{Run: run.chunks[0].Data, Digests: []chunk.Hash{digest.Sum()}}
+	}
+	proved, forged := r.follow(r.start(r.empty, "a"), "b"), r.resign(r.follow(r.start(r.empty, "c"), "d"), chunk.Hash{1})
+	r.assignTo(s, m.root, []epoch.Offer{{Held: true, Proofs: []history.RunProof{proofOf(proved), proofOf(forged)}}}, proved)
+	if k := inner.Of(at.Peer).DB.Ancestry(); !knowsLink(k, proved.Info) || knowsLink(k, forged.Info) {
+		t.Errorf("the partner knows the true link: %t, and the false one: %t", knowsLink(k, proved.Info), knowsLink(k, forged.Info))
 	}
 }
