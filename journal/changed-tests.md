@@ -722,3 +722,33 @@ These changed after `d3ab02e9`. None has another limit, timing, workload or seed
 
 Changed by that reader: `TestWrappers` asks a nested wrapper's refusal to name its path, and the known bug of a row whose id was made without its date
 is now `TestTermsWithUnits_DoubleNoEarlierImport`, with a new one for what is left at sea.
+
+## The tests of the seal, the two sides, deposals and warrants, by a second reader
+Each was read against `d3ab02e9`. **Two were looser,** and are mended.
+
+| Test | As strict as before? |
+|---|---|
+| `TestCallsSettleWhileTheSecondStationFills` | **No, though only a comment had changed.** The second station now built all of the load, so it lacked nothing. It now joins after the load, and the test checks that it lacks segments. With `copy` refused, the same three calls settle. With `walk.bulk` refused too, as before, they no longer all do, for [an atlas of two waits](two-sides.md) for a partner that can get no segments. `TestALargeCallWaitsAndLosesNothingWhileTheSecondStationCanGetNoSegment` pins that |
+| The simulator's `unrest` | **No.** A deposed first station was excused from leading, and nothing checked that it ever led again. `outlastDeposal` now runs until the term is over, and demands that. That happened four times in seeds 1 to 40, and held |
+| The simulator's `noteSums`, `checkRoot` and `storm` | Yes. Sums may also disagree while a station lies, which is a new phase. A vote now needs a seal too |
+| Its `calls`, `jobs`, `stages`, `sequencing` and `station` | Yes. They follow the machines, and change no limit |
+| The three known bugs of a false root and of `fresh` | Stricter. Each has the old forgery, and more kinds of seal. Two demand the true root where an error used to do |
+| `TestASequencerThatDoesNothingIsReplaced`, `TestElection_PutsAFitStationBeforeABenchedSequencer`, `TestAStationThatMissedAStationsJoin_ServesItAndNotItsThief` | Yes, line for line. The last two have a further check |
+| `TestAStationsFalseRowsMakeNoRoot` | Stricter. The call must settle, without the planted value, and the rogue must be named |
+| `TestRowsThatAreGarbageMakeNoRoot` | Stricter. The same nine cases, and one more of them must end in a root |
+| `TestFalseUncopiedEpochsMakeNoRoot` | Yes. The same five bases, and the same checks of the root. The four false ones must get no job |
+| `TestMadeUpRoot`, `TestABoatsWordIsNoProofOfAnAncestor`, the mangled votes and offers | Yes. They forge today's messages |
+| Those of `replay_test.go` and `TestTopNodes` that lose a builder or a lead | Harsher: two of five stations go at once. Each still checks first that nobody else has the nodes. The count of top nodes has the same two limits |
+| `TestCopiesAreListedAndCompressedOnce` | Yes, for large segments: 160 edits for two, and the same equation. It no longer shows that for segments which share a bundle |
+| `TestACustodianIsSentOnlyWhatHasChanged` | Stricter. The same 64 KiB, now over four stations too |
+| `TestASmallCallCostsEachStation…` | Yes. The same fleet and limits, and the partner is one more kind |
+| `TestRetireHandsOnRootsThatHaveNoSegmentOfTheirOwn`, `TestAllCopiesWaitsForTheCommitsOfASecondHead`, `NewWrongFleet` | Yes. Set-up: a made-up root needs a seal to get as far as before |
+| The scenario `trouble`, `TestACallIsToldOfASequencerThatSaysNothing` | Yes, for what they pin. The long waits that they lost are the stall that is now ended, and `stalling` has the small call |
+| The scenarios `lost-rows`, `new-sequencer` and `revival` | Yes. They still pin every action |
+| `TestAgreed`, deleted | Its subject is gone. A dispute, a stuck or failing second station and none at all are in the scenarios `disputes`, `partners` and `no-second-side`. Three of its cases let work count unchecked, which is now forbidden |
+| `TestRebase_ofAnInheritedEpochSortsNothingAgain`, deleted | It pinned a saving that is gone with the offers' rows. `offered-again-to-the-next` still takes a new sequencer through the same rebase |
+| `TestAHostileStationLeavesNoListThatWeighsDownSwaps`, deleted | Its subject is gone |
+| `TestABoatLearnsOfAStationInASwap…`, the rogues' joins, `TestAStationThatNobodySawJoin…` | Yes. The last still has a rogue that never joined |
+
+Changed by that reader: `TestKnownBugAStationsWordIsProofOfAnAncestor` is `TestAStationsWordIsNoProofOfAnAncestor`, with the same steps, and it names the records.
+`TestAStationsFalseRowsMakeNoRoot` shares its rows' maker with other tests, and `TestABoatCannotActAsAStation` has the new method `vouch-runs`.

@@ -20,4 +20,4 @@ Of three stations, with one killed and one 60,000 edits behind on that link, fiv
 
 **The same mistake elsewhere.** A station that reached no other could not make lost segments again, as it wanted those confirmed too. They need not be, as their root has its hashes already.
 
-**Tests.** `TestCallsSettleWhileTheSecondStationFills`, and three cases of `TestAgreed`.
+**Tests.** `TestCallsSettleWhileTheSecondStationFills`, and three cases of `TestAgreed`. Since [two sides](../two-sides.md), a station that can get no segment at all does hold up such calls.
