@@ -752,3 +752,4 @@ Each was read against `d3ab02e9`. **Two were looser,** and are mended.
 
 Changed by that reader: `TestKnownBugAStationsWordIsProofOfAnAncestor` is `TestAStationsWordIsNoProofOfAnAncestor`, with the same steps, and it names the records.
 `TestAStationsFalseRowsMakeNoRoot` shares its rows' maker with other tests, and `TestABoatCannotActAsAStation` has the new method `vouch-runs`.
+`TestPending_LeavesOutASettledCommitThatAFileBringsBack` restarts its boat once more, with the same checks. A sync now proves that a boat's own commits are settled, and the boat remembers that until it stops.

@@ -118,6 +118,8 @@ func TestPending_LeavesOutASettledCommitThatAFileBringsBack(t *testing.T) {
 	restore()
 	tern.OpenAtRest()
 	tern.MustSync()
+	Stop(tern) // so that it forgets the runs by which that sync proved its commit settled
+	tern.OpenAtRest()
 	f.CutOff(true)
 	tern.MustCommit(Put(5))
 	Must(tern.SyncFromFile(Patient, &stick))
