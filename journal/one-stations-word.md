@@ -72,7 +72,7 @@ A lead *assumes* what it has no proof of, for one plan and only for the parts in
 - **What it relayed before the upgrade.** Shelves are not read again. `verify --commits` does that.
 - **That a root has a boat's base, and other members' commits,** where the numbers agree. Proof would cost a search in ordinary calls. It matters
   only after a fork, and loses nothing: the base is ashore, and the others keep their own commits.
-- **That it has a run's edits.** A relay is proved without reading them, and an offer need not be relayed. So its own run can be settled, and then be nowhere.
+- **That it has a run's edits.** A relay is proved without reading them, and an offer need not be relayed. So its own run can be settled, and then be nowhere. This is by reading.
 - **A line's number has 64 bits.** The partner chooses its salt last. If it serves two sequencers at once, about 2³³ hashes give both lines one
   number, and a summary can then say that one side of the split holds the other. This is reasoned, and has no test.
 - **A search can be spoiled.** The first description counts as the one to prove. If its run doesn't exist, the asker waits, and fails.

@@ -1,7 +1,6 @@
 package attack
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -121,28 +120,13 @@ func (r *rogue) rootFor(a *epoch.Assignment) (history.Root, error) {
 // A sequencer makes up all that it tells its partner.
 func TestAPartnerSignsOnlyWhatItHasChecked(t *testing.T) {
 	f, m, _ := stocked(t, 2)
-	streams := make(chan *link.Stream)
-	r := f.usurp(func(ctx context.Context, s *link.Stream) error {
-		if err := errors.Join(lead(ctx, s), s.Recv(new(epoch.Up)), s.Send(epoch.Down{Live: new([]epoch.Name{})})); err != nil {
-			return err
-		}
-		select {
-		case streams <- s:
-		case <-ctx.Done():
-		}
-		<-ctx.Done()
-		return nil
-	})
-	s, flight := <-streams, epoch.Flight(0)
+	r, s := f.usurpStream()
+	flight := epoch.Flight(0)
 	partner := s.Peer().ID
 	others := slices.DeleteFunc(r.Rosters.Roster().Succession(), func(id member.ID) bool { return id == partner })
 	assign := func(sides epoch.Sides, base history.Root, run signed, holds ...history.Stamp) {
 		flight++
-		offer := epoch.Offer{Runs: []history.Info{run.Info}}
-		for _, c := range run.chunks {
-			offer.Chunks = append(offer.Chunks, c.Data)
-		}
-		a := epoch.Assignment{Flight: flight, Base: base, Offers: []epoch.Offer{offer}, Stamp: &epoch.Stamping{Holds: holds},
+		a := epoch.Assignment{Flight: flight, Base: base, Offers: []epoch.Offer{inlineOffer(run)}, Stamp: &epoch.Stamping{Holds: holds},
 			Log: must(base.AdvanceLog(patient, r.reader(), r.Store, tipsOf(run)))}
 		check(t, errors.Join(s.Send(epoch.Down{Appointment: &epoch.Appointment{Number: uint64(flight), Sides: sides, Partner: partner}}), s.Send(epoch.Down{Assignment: &a})))
 	}
