@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
@@ -36,6 +37,13 @@ func (h host) PeerWithholds()                { h.s.inquire() }
 func (h host) PeerRestarted()                { h.s.inbox.DoubtCopies() }
 func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
 
+func (h host) Foresee(steps func() int64) *builder.Foresight { return h.s.builder.Foresee(steps) }
+
+func (h host) Sides() epoch.Sides {
+	sides, _ := h.s.Sides()
+	return sides
+}
+
 func (h host) QueriedWithin(d time.Duration) bool {
 	return peers.ServedWithin(h.s.x, d, "deliver", "parcel", "recipes")
 }
@@ -55,6 +63,18 @@ func (h host) Learn(ctx context.Context, root history.Root, from member.ID) erro
 func (h host) HoldTop(ctx context.Context, root history.Root, from member.ID) error {
 	return h.s.holdTop(ctx, root, from)
 }
+
+// HoldClaimed fails unless a root that another station has named is sealed. It makes the store hold what a plan reads.
+func (h host) HoldClaimed(ctx context.Context, root history.Root, from member.ID) error {
+	if !h.s.isUnknownRoot(root.Hash) && h.s.x.Seals.Believes(root.Hash) {
+		return nil
+	} else if err := h.s.admit(ctx, root, from); err != nil {
+		return err
+	}
+	return h.s.holdTop(ctx, root, from)
+}
+
+func (h host) IsUnknown(root chunk.Hash) bool { return h.s.isUnknownRoot(root) }
 
 func (h host) HoldLog(ctx context.Context, root history.Root) error { return h.s.holdLog(ctx, root) }
 
@@ -99,7 +119,7 @@ func (s *Station) working() bool {
 }
 
 func (s *Station) computing() bool {
-	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "confirm", "deliver", "parcel", "recipes")
+	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
 }
 
 // crunching reports whether an epoch or an upload is held up by this station now. A job that waits for others' rows doesn't count.

@@ -147,10 +147,8 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 }
 
 // publish puts a sealed root to the vote. The late frames follow once the outcome is clear.
-func (d *driver) publish(ctx context.Context, a epoch.Vote, sealed seal.Seal, frames, late []chunk.Frame) epoch.Event {
-	if sealed.IsZero() { // it is one of the heads
-		sealed = d.x.Seals.Of(a.Root.Hash)
-	}
+func (d *driver) publish(ctx context.Context, a epoch.Vote, frames, late []chunk.Frame) epoch.Event {
+	sealed := d.x.Seals.Of(a.Root.Hash)
 	var copies *broadcast.CopyNews
 	if len(a.Locations)+len(late) > 0 {
 		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
@@ -60,6 +61,7 @@ type world struct {
 func newWorld(c config) *world {
 	w := &world{config: c, dice: rand.New(rand.NewPCG(c.seed, 1)), model: newModel(c.shape), counts: map[string]int{}, seats: member.MaxWitnesses}
 	w.history.out, w.checker.answerer = c.trace, map[*epoch.Answer]*process{}
+	w.checker.sealed = map[history.Root]bool{w.model.empty: true}
 	w.publish(w.model.empty)
 	for range c.stations {
 		w.addStation()

@@ -57,6 +57,12 @@ func (i Info) WellFormed() bool {
 		i.OriginFirst <= record.MaxSeq-(i.Last-i.First)
 }
 
+// Essence encodes what a root may depend on of the description.
+func (i Info) Essence() []byte {
+	i.Time, i.Hearsay = 0, false
+	return Marshal(i)
+}
+
 // LastTip returns the run's last commit.
 func (i Info) LastTip() Tip { return Tip{Writer: i.Writer, Seq: i.Last, Hash: i.Tip} }
 
@@ -328,6 +334,15 @@ func Distinct(runs []Info) []Info {
 		return cmp.Or(compareWriters(a.Writer, b.Writer), cmp.Compare(a.First, b.First), a.Hash.Compare(b.Hash))
 	})
 	return slices.CompactFunc(runs, func(a, b Info) bool { return a.Hash == b.Hash })
+}
+
+// WithoutRuns returns those of the runs that are not among the others.
+func WithoutRuns(runs, others []Info) []Info {
+	drop := make(map[chunk.Hash]bool, len(others))
+	for _, r := range others {
+		drop[r.Hash] = true
+	}
+	return slices.DeleteFunc(slices.Clone(runs), func(r Info) bool { return drop[r.Hash] })
 }
 
 // LastTips returns the last commit of each run.

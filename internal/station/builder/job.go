@@ -16,7 +16,6 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
-	"tidewater/internal/station/opinion"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
@@ -31,10 +30,11 @@ type job struct {
 	attempt  epoch.Attempt
 	spans    func() []byte // of its tasks, packed
 	began    time.Time
-	fetching time.Duration // how long it took to get the old segments
-	tried    bool          // to fetch them
-	fetched  chan struct{} // closed once it has them
-	movedAt  atomic.Int64  // when the machine was last told so, in intervals since began
+	fetching time.Duration              // how long it took to get the old segments
+	tried    bool                       // to fetch them
+	inPart   func() map[chunk.Hash]bool // the old segments of which it fetches only the nodes that it reads
+	fetched  chan struct{}              // closed once it has them
+	movedAt  atomic.Int64               // when the machine was last told so, in intervals since began
 
 	pulled    *extsort.Set
 	room      int // for each holder's block
@@ -50,20 +50,17 @@ type job struct {
 	first    *epoch.Order // with which the building began
 	made     chan made
 
-	free []func() // the rows that it has made
-
-	// These are set if the job confirms another station's.
-	progress *opinion.Progress
-	owner    [][32]byte          // who is asked first for old nodes
-	inPart   map[chunk.Hash]bool // the old segments of which it fetches only the nodes that it reads
+	free  []func()     // the rows that it has made
+	order *epoch.Order // as it first came
 }
 
 func (b *Builder) beginJob(a epoch.Fetch) *job {
-	j := &job{Builder: b, attempt: a.Attempt, began: time.Now(), pulled: b.merger.Space.NewSet()}
+	j := &job{Builder: b, attempt: a.Attempt, order: a.Order, began: time.Now(), pulled: b.merger.Space.NewSet()}
 	j.spans = sync.OnceValue(func() []byte { return packSpans(SpansOf(a.Order.Tasks)) })
 	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
 	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.FetchTimeout(b.x)), func(op.Progress) { j.moved() })
 	j.local, j.made, j.fetched = map[epoch.Name]*extsort.Set{}, make(chan made, 1), make(chan struct{})
+	j.inPart = sync.OnceValue(func() map[chunk.Hash]bool { return b.lackedInPart(a.Order) })
 	holders := map[member.ID]bool{}
 	for _, input := range a.Order.Inputs {
 		for _, from := range input.Sources {
@@ -83,7 +80,7 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 
 // borrow holds rows of this station's for the job, if they are still there.
 func (j *job) borrow(name epoch.Name) bool {
-	sets, _ := j.held.find([]epoch.Name{name})
+	sets, _ := j.held.find([]epoch.Name{j.order.RowsOf(name)})
 	if sets == nil {
 		return false
 	}
@@ -115,9 +112,7 @@ func (b *Builder) dropJob(attempt epoch.Attempt) {
 
 // moved tells the machine that the job is getting somewhere, at most once in epoch.MovedInterval.
 func (j *job) moved() {
-	if j.progress != nil {
-		j.progress.Moved()
-	} else if now := int64(time.Since(j.began) / epoch.MovedInterval); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
+	if now := int64(time.Since(j.began) / epoch.MovedInterval); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
 		j.host.Step(epoch.Moved{Attempt: j.attempt})
 	}
 }
@@ -152,21 +147,24 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	}
 	defer stream.Close()
 	stream.Watch(epoch.MovedInterval, j.moved)
-	req := rowsRequest{Names: a.Names, Spans: j.spans(), From: a.From}
+	req := rowsRequest{Spans: j.spans(), From: a.From}
+	for _, name := range a.Names {
+		req.Names = append(req.Names, j.order.RowsOf(name))
+	}
 	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
 		return err
 	}
-	return j.takeRows(ctx, stream, true, a, e)
+	return j.takeRows(ctx, stream, a, e)
 }
 
 // takeRows is the receiving part of pull.
-func (j *job) takeRows(ctx context.Context, stream *link.Stream, large bool, a epoch.Pull, e *epoch.Pulled) error {
+func (j *job) takeRows(ctx context.Context, stream *link.Stream, a epoch.Pull, e *epoch.Pulled) error {
 	in := newIntake(j.pulled, j.room)
 	var reached []byte
 	// The rows count only once their writer is closed, which sorts, and may spill. That
 	// leaves a sheet each time, so it is done after 1, 2, 3, 5, 8 ... blocks, and at the end.
 	flush := func(done bool) error {
-		if err := errors.Join(j.scheduler.Do(ctx, large, in.close), in.close()); err != nil {
+		if err := errors.Join(j.scheduler.Do(ctx, true, in.close), in.close()); err != nil {
 			return err
 		}
 		e.Done, e.Reached = done, slices.Clone(reached)
@@ -177,11 +175,14 @@ func (j *job) takeRows(ctx context.Context, stream *link.Stream, large bool, a e
 		var m rowsMessage
 		if err := stream.Recv(&m); err == io.EOF {
 			return flush(true)
-		} else if e.Gone = m.Gone; err != nil || !e.Gone.IsZero() {
+		} else if err != nil || !m.Gone.IsZero() {
+			if i := slices.IndexFunc(a.Names, func(name epoch.Name) bool { return j.order.RowsOf(name) == m.Gone }); i >= 0 {
+				e.Gone = a.Names[i]
+			}
 			return errors.Join(err, flush(false))
 		}
 		var added extsort.Block
-		if err := j.scheduler.Do(ctx, large, func() (err error) { added, err = in.add(m.Block); return err }); err != nil {
+		if err := j.scheduler.Do(ctx, true, func() (err error) { added, err = in.add(m.Block); return err }); err != nil {
 			return errors.Join(err, flush(false))
 		}
 		j.moved()
@@ -235,7 +236,7 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 	if m.err != nil {
 		return epoch.Built{Attempt: j.attempt, Failure: failureOf(m.err)}
 	}
-	if order.Large {
+	if order.Large && order.Stage != epoch.Sort {
 		j.custody.NoteLargeJob()
 		m.result.Took = time.Since(pulled)
 		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", j.pulled.Rows(),
@@ -245,9 +246,15 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 	return epoch.Built{Attempt: j.attempt, Result: m.result}
 }
 
-// markBuilt makes new segments durable.
-func (b *Builder) markBuilt(segments []prolly.Subtree) error {
-	return b.custody.MarkWhole(slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return seg.Hash.IsZero() }))
+// markBuilt makes new segments durable. Of one that was built in part, the other side has the copy.
+func (j *job) markBuilt(segments []prolly.Subtree) error {
+	var whole []prolly.Subtree
+	for i, seg := range segments {
+		if !seg.Hash.IsZero() && j.holdsWhole(j.order.Tasks[i]) {
+			whole = append(whole, seg)
+		}
+	}
+	return j.custody.MarkWhole(whole)
 }
 
 func failureOf(err error) *epoch.Failure {
@@ -264,56 +271,46 @@ func failureOf(err error) *epoch.Failure {
 
 func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, error) {
 	if order.Stage == epoch.Sort {
-		lot, err := j.merger.Stage(ctx, order.Runs)
-		if err != nil {
-			return nil, err
-		}
-		j.free = append(j.free, lot.Rows.Close)
-		rows, err := j.hold(ctx, order.Name, lot.Rows, lot.Sample)
-		return &epoch.Result{Rows: rows, Anchors: lot.Anchors}, err
+		return j.sort(ctx, order)
 	}
 	if err := AddBlocks(j.pulled, order.Inline); err != nil {
 		return nil, err
 	}
 	rows, derived := append(slices.Collect(maps.Values(j.local)), j.pulled), j.merger.Space.NewSet()
 	j.free = append(j.free, derived.Close)
-	others := j.askToConfirm(ctx, order, rows)
-	defer others.close()
 	outcome, err := j.apply(ctx, order, rows, derived)
-	if err == nil {
-		err = others.await(outcome.Sums)
-	}
 	result := &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total(), Added: outcome.Added, Removed: outcome.Removed, Conflicts: outcome.Conflicts}
 	switch {
 	case err != nil || order.Stage == epoch.Indexes:
 	case order.Hold || derived.Bytes() > int64(min(4*InlineBytes, order.InlineShare)):
-		result.Rows, err = j.hold(ctx, order.Name, derived, outcome.Sample)
+		result.Rows, err = j.hold(ctx, derived, outcome.Sample)
 	default:
 		result.Rows.Inline, err = InlineRows(derived, Everything)
 	}
 	return result, err
 }
 
-// apply builds an order's segments. The rows that documents derive go to derived, unless that is nil.
+// apply builds an order's segments. The rows that documents derive go to derived.
 func (j *job) apply(ctx context.Context, order *epoch.Order, rows []*extsort.Set, derived *extsort.Set) (settle.Outcome, error) {
 	if !order.Large && len(order.Inputs) == 0 {
 		defer j.scheduler.Hurry()()
 	}
 	work := settle.Job{Tasks: order.Tasks, Rows: rows, Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
 	if order.Stage == epoch.Indexes {
-		work.Consume = j.panel.Empty() // else others may be reading the same rows
+		work.Consume = len(peers.Others(j.x)) == 0 // else others may be reading the same rows
 		return j.merger.Indexes(ctx, work)
 	}
-	return j.applyDocuments(ctx, order.Commits, work, derived)
+	return j.applyDocuments(ctx, order, work, derived)
 }
 
-func (j *job) applyDocuments(ctx context.Context, c *epoch.Commits, work settle.Job, derived *extsort.Set) (settle.Outcome, error) {
+func (j *job) applyDocuments(ctx context.Context, order *epoch.Order, work settle.Job, derived *extsort.Set) (settle.Outcome, error) {
+	c := order.Commits
 	// The base is seldom published yet, so reading its log would cost round trips. Only forks need it.
 	var forks history.Root
 	if work.Base, work.Partial = c.Base, c.Partial; c.Forked {
 		forks = c.Base
 	}
-	src := j.merger.Reader.Source(nil, j.host.Sequencer())
+	src := j.merger.Reader.Source(nil, order.Lead)
 	plan, err := PlanOf(ctx, src, c)
 	if err != nil {
 		return settle.Outcome{}, err
@@ -323,11 +320,8 @@ func (j *job) applyDocuments(ctx context.Context, c *epoch.Commits, work settle.
 	return outcome, err
 }
 
-// hold lets other jobs pull from a set until this one is dropped.
-func (j *job) hold(ctx context.Context, name epoch.Name, set *extsort.Set, sample [][]byte) (epoch.Rows, error) {
-	rows, withdraw, err := j.HoldRows(ctx, name, set, sample)
-	if err == nil {
-		j.free = append(j.free, withdraw)
-	}
-	return rows, err
+// hold lets other jobs pull derived rows until this one is dropped.
+func (j *job) hold(ctx context.Context, set *extsort.Set, sample [][]byte) (epoch.Rows, error) {
+	j.free = append(j.free, j.held.add(j.order.Sides.Within(j.order.Name), heldSet{set: set}))
+	return j.describe(ctx, j.order.Name, set, sample)
 }

@@ -1,11 +1,14 @@
 package builder
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -66,11 +69,15 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	if order.Large { // most large jobs lack one or two of hundreds
 		j.begin(order)
 	}
-	old = j.copyOwn(ctx, old)
+	whole := j.copyOwn(ctx, slices.DeleteFunc(slices.Clone(old), j.isInPart), order.Large)
 	if !j.tried { // a job whose segment is lost tries again and again, and must not seem to be getting anywhere
 		ctx, j.tried = op.WithAdvances(ctx, j.moved), true
 	}
-	err := j.fetchOld(ctx, j.x.Glancing(), old, spans)
+	touched := make(chan error, 1)
+	go func() {
+		touched <- j.fetchTouched(ctx, order, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !j.isInPart(seg) }))
+	}()
+	err := cmp.Or(j.fetchOld(ctx, j.x.Glancing(), whole, spans), <-touched)
 	if e.Failure = failureOf(err); err == nil {
 		j.fetching = time.Since(j.began)
 		j.arrival.Do(func() { close(j.fetched) })
@@ -93,9 +100,54 @@ func (b *Builder) lackedBy(order *epoch.Order) ([]prolly.Subtree, index.Selectio
 	return settle.OldSegments(tasks), index.Selection{Spans: SpansOf(tasks)}
 }
 
+// lackedInPart returns the old segments that the station may lack, and need not have whole.
+func (b *Builder) lackedInPart(order *epoch.Order) map[chunk.Hash]bool {
+	inPart := map[chunk.Hash]bool{}
+	for i, t := range order.Tasks {
+		if order.Partly.Has(i) && len(t.Old) == 1 && b.mayLack(t.Old[0]) {
+			inPart[t.Old[0].Hash] = true
+		}
+	}
+	return inPart
+}
+
+func (j *job) isInPart(seg prolly.Subtree) bool { return j.inPart()[seg.Hash] }
+
+// holdsWhole reports whether the station has all of the segment that a task makes, and not only its new nodes.
+func (j *job) holdsWhole(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, j.isInPart) }
+
+// fetchTouched gets the nodes of some segments in which an order's inline rows fall.
+func (j *job) fetchTouched(ctx context.Context, order *epoch.Order, old []prolly.Subtree) error {
+	if len(old) == 0 {
+		return nil
+	}
+	var keys [][]byte
+	for _, block := range order.Inline {
+		if err := eachRow(block, func(key, _ []byte) error { keys = append(keys, slices.Clone(key)); return nil }); err != nil {
+			return err
+		}
+	}
+	keys = slices.DeleteFunc(settle.SortKeys(keys), func(key []byte) bool {
+		i := sort.Search(len(old), func(i int) bool { return bytes.Compare(old[i].Span.Lo, key) > 0 })
+		return i == 0 || !old[i-1].Span.Contains(key)
+	})
+	if len(keys) == 0 {
+		return nil
+	}
+	return j.x.Glancing().Ensure(ctx, fetch.Want{From: old, Select: index.Selection{Keys: keys}})
+}
+
+// smallCopyTime is how long a small job waits for copies. It then asks for the nodes, before its lead takes it for stalled.
+const smallCopyTime = 5 * time.Second
+
 // copyOwn copies those segments that are in the station's custody, and returns all that it may still lack.
 // A custodian that is merely an epoch behind has nearly every leaf, and must copy the rest anyway.
-func (b *Builder) copyOwn(ctx context.Context, old []prolly.Subtree) []prolly.Subtree {
+func (b *Builder) copyOwn(ctx context.Context, old []prolly.Subtree, large bool) []prolly.Subtree {
+	if !large {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, smallCopyTime)
+		defer cancel()
+	}
 	b.custody.CopyNow(ctx, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !b.custody.InCustody(seg.Anchor) }))
 	return slices.DeleteFunc(old, func(seg prolly.Subtree) bool { return !b.mayLack(seg) })
 }
@@ -165,16 +217,16 @@ func (b *Builder) search(segments []prolly.Subtree, spans index.Selection) (fail
 	return !was.failed.IsZero()
 }
 
-func (b *Builder) fetchOld(ctx context.Context, from fetch.Reader, old []prolly.Subtree, spans index.Selection, hint ...[32]byte) error {
+func (b *Builder) fetchOld(ctx context.Context, from fetch.Reader, old []prolly.Subtree, spans index.Selection) error {
 	if len(old) == 0 {
 		return nil
 	}
 	// The inner nodes show which leaves a custodian has already, as parts of older versions.
 	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !b.custody.InCustody(seg.Anchor) })
-	if err := from.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner, Hint: hint}); err != nil {
+	if err := from.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner}); err != nil {
 		return err
 	}
-	return from.Secure(ctx, fetch.Want{From: old, Select: spans, Hint: hint})
+	return from.Secure(ctx, fetch.Want{From: old, Select: spans})
 }
 
 // HintsOf returns where segments were built, in the form that readers take.

@@ -188,6 +188,9 @@ func (s *Sequencer) seatStation(st *station, why epoch.Slowness) {
 		least = briefRest
 	}
 	st.seat = seat{benched: why, benchedAt: s.now, ailedAt: s.now, rest: min(max(2*st.rest, least), longestRest)}
+	if why == epoch.Outvoted {
+		st.rest = culpritTime
+	}
 }
 
 // stillAils reports whether a benched station's rest begins again. That takes as much as would bench it: a busy station has
@@ -248,11 +251,14 @@ func (s *Sequencer) showBench() {
 // Anyone's word does for one that has given up the lead and is yet to attach, as this station may not have heard why.
 func (s *Sequencer) attachToBench(st *station, hello epoch.Hello) {
 	st.pulsing, st.quiet, st.ailing = false, 0, 0
-	if st.absent {
+	if st.absent || st.benched == epoch.Outvoted && len(hello.Bench) == 0 { // it has restarted, and may have been repaired
 		st.seat = seat{}
 	}
 	for _, b := range hello.Bench {
 		believed := b.Station == st.id || st.id == s.self || !s.Up(b.Station) && slices.Contains(s.above(), b.Station)
+		if b.Why == epoch.Outvoted { // which lasts long, and only a sequencer is
+			believed = believed && slices.Contains(s.above(), b.Station)
+		}
 		if believed && b.Why != epoch.Silent && s.Benched(b.Station) == 0 && s.now-s.began < seatTime {
 			s.seatStation(s.station(b.Station), b.Why)
 		}

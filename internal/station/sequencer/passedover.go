@@ -34,9 +34,12 @@ const (
 
 // An inquiry is the search for a station whose results are wrong.
 type inquiry struct {
-	suspects []member.ID // that took part in every epoch that went wrong
-	leftOut  []member.ID // of those
-	until    epoch.Time
+	suspects  []member.ID // that took part in every epoch that went wrong
+	leftOut   []member.ID // of those
+	outvoted  bool        // it is one, whose work a sealed root has shown to be wrong
+	sides     bool        // it was they that did not agree, and not the sums
+	leftOutAt epoch.Time
+	until     epoch.Time
 	// The only one that is left out may have opened a new stream. It still takes no part in the epochs that are cut before retryBy.
 	reopened bool
 	retryBy  epoch.Time
@@ -44,10 +47,14 @@ type inquiry struct {
 
 // inquire takes a flight that has failed.
 func (s *Sequencer) inquire(f *flight) {
+	if st := s.stations[f.failed().Lone]; st != nil {
+		st.failedTo = s.now + suspectTime
+	}
 	if f.failed().Kind != epoch.Wrong {
 		return
 	}
 	tookPart := f.assembler.Contributors()
+	s.inquiry.sides = false
 	suspects := slices.DeleteFunc(slices.Clone(s.suspects), func(id member.ID) bool { return !slices.Contains(tookPart, id) })
 	if len(suspects) == 0 && len(s.leftOut) > 0 {
 		lot := func(id member.ID) []byte { return new(chunk.Sum(fmt.Append(id[:], f.number)))[:] }
@@ -57,22 +64,34 @@ func (s *Sequencer) inquire(f *flight) {
 	} else if len(suspects) == 0 {
 		suspects = tookPart
 	}
-	if len(suspects) <= fewSuspects {
-		s.leaveOut(suspects, min(len(suspects), 1))
-	} else {
-		s.leaveOut(suspects, len(suspects)/2)
-	}
+	s.leaveOut(suspects, countToLeaveOut(suspects))
 	if len(f.calls) == 0 || slices.ContainsFunc(f.calls, func(c *call) bool { return !slices.Contains(s.leftOut, c.From()) }) {
 		s.retryBy = s.now + retryTime
 	}
 }
 
+func countToLeaveOut(suspects []member.ID) int {
+	if len(suspects) <= fewSuspects {
+		return min(len(suspects), 1)
+	}
+	return len(suspects) / 2
+}
+
 func (s *Sequencer) leaveOut(suspects []member.ID, n int) {
-	s.reopened = false
+	s.reopened, s.outvoted, s.leftOutAt = false, false, s.now
 	if s.suspects, s.leftOut, s.until = suspects, suspects[:n], s.now+groupTime; n == 1 {
 		s.until = s.now + culpritTime
 	}
 }
+
+func (i *inquiry) what() string {
+	if i.sides {
+		return "sides"
+	}
+	return "sums"
+}
+
+func (f *fleet) isLeftOut(id member.ID) bool { return slices.Contains(f.leftOut, id) }
 
 // relent lets stations come back. The last stays a suspect, and is the first to be left out again.
 func (s *Sequencer) relent() {
@@ -151,10 +170,12 @@ func (f *fleet) whyPassedOver(id member.ID) string {
 		return "the sequencer can't reach it at its address; check its --advertise and its firewall"
 	case st.unreached > reachTimeout:
 		return "some stations can't reach it at its address; check its --advertise and its firewall"
-	case slices.Contains(f.leftOut, id) && len(f.leftOut) > 1:
-		return fmt.Sprintf("the sums did not agree, and it is one of %d that are left out to find which is at fault", len(f.leftOut))
-	case slices.Contains(f.leftOut, id):
-		return "the sums did not agree when it took part; if commits settle without it, check its memory and disk, or retire it"
+	case st.benched == epoch.Outvoted || f.outvoted && f.isLeftOut(id):
+		return epoch.Outvoted.String()
+	case f.isLeftOut(id) && len(f.leftOut) > 1:
+		return fmt.Sprintf("the %s did not agree, and it is one of %d that are left out to find which is at fault", f.what(), len(f.leftOut))
+	case f.isLeftOut(id):
+		return "the " + f.what() + " did not agree when it took part; if commits settle without it, check its memory and disk, or retire it"
 	}
 	return ""
 }
