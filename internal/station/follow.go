@@ -33,6 +33,8 @@ func tooLarge(log *slog.Logger, giveBack func(epoch.Down)) func(any, error) any 
 		if up, _ := message.(epoch.Up); up.Hello != nil {
 			return epoch.Up{Hello: &epoch.Hello{Ready: up.Hello.Ready, Disk: up.Hello.Disk,
 				Holds: up.Hello.Holds, HoldsBy: up.Hello.HoldsBy, Misses: up.Hello.Misses, Bench: up.Hello.Bench}}
+		} else if up.Join != nil && up.Join.Jobs != nil {
+			return epoch.Up{Join: &epoch.Join{Appointment: up.Join.Appointment}}
 		} else if up.Offer != nil {
 			why := fmt.Sprintf("its commits are too many to describe to the sequencer at once; hand over fewer in one call (%v)", err)
 			_, down := up.Offer.Reply(epoch.Down{Returned: &epoch.Returned{Call: up.Offer.Call, Why: why}})
@@ -128,6 +130,7 @@ func (d *driver) follow(ctx context.Context, to member.ID, m *mailbox) error {
 		if !down.WellFormed() {
 			return op.BadInput("a message from the sequencer is malformed")
 		}
+		d.x.Seals.Take(down.Seal)
 		d.stepOn(d.dialled, to, m, epoch.GotDown{From: to, Down: down})
 	}
 }
@@ -167,7 +170,7 @@ func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox
 		} else if up.Upload != nil {
 			d.flights.Foresee(d.Head())
 		}
-		sortedAgain := up.Offer != nil && len(up.Offer.Runs) > 0 && d.passesOver(up.Offer.SentBy(from).Station)
+		sortedAgain := up.Offer != nil && len(up.Offer.Runs) > 0 && len(up.Offer.Chunks) == 0 && d.passesOver(up.Offer.SentBy(from).Station)
 		if up.Offer == nil || !sortedAgain && !slices.ContainsFunc(history.BasesOf(up.Offer.Runs), d.isUnknownRoot) {
 			d.stepOn(d.callers, from, m, epoch.GotUp{From: from, Up: up})
 			continue
@@ -198,7 +201,7 @@ func (d *driver) sendDown(a epoch.SendDown) {
 	}
 	m := d.callers[a.To]
 	if a.Order == nil || d.flights.Inline(a.Flight, a.Order.Stage).Rows() == 0 {
-		m.add(func() (any, error) { return a.Down, nil }, m.isRoutine(a.Down) && d.machine.Leading() && d.x.Slack() > 0)
+		m.add(func() (any, error) { return d.withSeal(a.Down), nil }, m.isRoutine(a.Down) && d.machine.Leading() && d.x.Slack() > 0)
 		return
 	}
 	order, rows := *a.Order, d.flights.Inline(a.Flight, a.Order.Stage)
@@ -208,6 +211,18 @@ func (d *driver) sendDown(a epoch.SendDown) {
 		}
 		return epoch.Down{Order: &order}, err
 	})
+}
+
+// withSeal adds to a message what the machines don't keep: the seal of its base, and the seed for its stamp.
+func (d *driver) withSeal(down epoch.Down) epoch.Down {
+	if base, ok := down.Base(); ok {
+		down.Seal = d.x.Seals.Of(base.Hash)
+	}
+	if down.Assignment != nil && down.Assignment.Stamp != nil {
+		down.Assignment = new(*down.Assignment)
+		down.Assignment.Stamp = &epoch.Stamping{Seed: d.flights.Seed(), Holds: down.Assignment.Stamp.Holds}
+	}
+	return down
 }
 
 // holdBasesOf makes the store hold the logs of the roots that the runs build on.
@@ -230,7 +245,7 @@ func (d *driver) passesOver(id member.ID) bool {
 // findRuns fails unless an offer's runs can be had without its station. It reads them, apart from those of a large offer that another custodian says that it holds.
 func (s *Station) findRuns(ctx context.Context, o epoch.Offer) error {
 	runs := o.Runs
-	if o.Rows.Held() {
+	if o.Held {
 		asking, cancel := context.WithTimeout(ctx, peers.FetchTimeout(s.x))
 		defer cancel()
 		holders, _ := s.custody.FindCopies(asking, o.Runs, func(r history.Info) []member.ID {

@@ -34,11 +34,16 @@ func (p *process) doForSequencer(action epoch.Action) bool {
 			break
 		}
 		p.onRoot(a.Flight, a.Base, times(len(a.Offers), costs.planOffer), func(err string) epoch.Event {
+			if a.Claimed && !p.w.checker.sealed[a.Base] {
+				err = "its base has no seal"
+			}
 			if err != "" {
 				return epoch.Planned{Flight: a.Flight, Err: err}
 			}
 			planned := m.plan(a)
-			p.w.notePlan(a, planned)
+			if a.Sequencer.IsZero() {
+				p.w.notePlan(a, planned)
+			}
 			return planned
 		})
 	case epoch.Divide:
@@ -135,7 +140,11 @@ func (p *process) assemble(a epoch.Assemble, err string) epoch.Assembled {
 	if err != "" {
 		return epoch.Assembled{Flight: a.Flight, Err: err}
 	}
-	root := m.assemble(a.From, a.Built.All(), slices.Collect(a.Built.Segments()), a.Log)
+	tasks, built := p.misbuild(a)
+	root := m.assemble(a.From, tasks, built, a.Log)
+	if p.flaw == lyingLead && a.Check != nil {
+		p.wrongRoot = &root
+	}
 	if p.store(m.byHash[root.Hash]); a.Check != nil && p.flights[a.Flight] != nil {
 		p.store(p.w.lateNodesBeyond(a.Check.Base, root)...)
 		p.flights[a.Flight].frames = []*item{m.byHash[root.Hash]}
@@ -145,6 +154,9 @@ func (p *process) assemble(a epoch.Assemble, err string) epoch.Assembled {
 
 func (p *process) withInlineRows(number epoch.Flight, order epoch.Order) *epoch.Order {
 	rows := slices.DeleteFunc(slices.Clone(p.flight(number).inline[order.Stage]), func(r row) bool { return taskAt(order.Tasks, r.key) < 0 })
+	if p.flaw == lyingSource {
+		rows = altered(rows)
+	}
 	if len(rows) > 0 {
 		order.Inline = [][]byte{encodeRows(rows)}
 	}

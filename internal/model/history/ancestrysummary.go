@@ -1,8 +1,6 @@
 package history
 
 import (
-	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -50,10 +48,6 @@ type AncestrySummaries struct {
 
 	mu         sync.Mutex
 	young, old map[chunk.Hash]AncestrySummary
-
-	publishing sync.Mutex
-	published  Root            // the last root of this process's line
-	line       AncestrySummary // its ancestry summary, with its stamp in that line
 }
 
 // Of returns the ancestry summary of a root, which may be empty.
@@ -101,29 +95,6 @@ func (ps *AncestrySummaries) Inherit(root, base chunk.Hash) {
 	if from := ps.get(base); len(from.Holds) > 0 {
 		ps.add(root, AncestrySummary{Holds: ps.get(root).with(from.Holds).Holds})
 	}
-}
-
-// Publish makes root the next in this process's line, and returns its ancestry summary.
-// Unless it is proved to hold the last root that was published here, it starts a new line.
-func (k Ancestry) Publish(ctx context.Context, root Root) AncestrySummary {
-	ps := k.Summaries
-	ps.publishing.Lock()
-	defer ps.publishing.Unlock()
-	if ps.line.Own.N > 0 {
-		if held, _ := k.AtHand().Contains(ctx, root, ps.published); !held {
-			ps.line = AncestrySummary{}
-		}
-	}
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	if root != ps.published {
-		own := Stamp{Line: ps.line.Own.Line, N: ps.line.Own.N + 1}
-		if own.N == 1 {
-			own.Line = rand.Uint64()
-		}
-		ps.published, ps.line = root, AncestrySummary{Own: own, Holds: []Stamp{own}}.with(ps.get(root.Hash).Holds).with(ps.line.Holds)
-	}
-	return ps.add(root.Hash, ps.line)
 }
 
 // Save has b keep a root's ancestry summary on disk.

@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
-	"tidewater/internal/net/member"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
@@ -22,7 +21,7 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// A flight is the sequencer's reading and writing for one epoch.
+// A flight is a lead's reading and writing for one epoch.
 type flight struct {
 	*Runner
 	*task.Scope
@@ -31,10 +30,7 @@ type flight struct {
 	documents prolly.TaskList
 	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
 
-	packed epoch.PackedPlan
-	takers map[chunk.Hash]member.ID // who has sorted each offered run
-	// checkEdits is nil if no other station confirms the epoch: there is none, or it must come to published hashes.
-	checkEdits func(applied settle.Digest) error
+	partners bool // the sequencer's own flight publishes the root
 
 	framesMu sync.Mutex
 	frames   []written // for its log and top tree
@@ -44,7 +40,7 @@ type flight struct {
 }
 
 func (r *Runner) beginFlight(number epoch.Flight) *flight {
-	f := &flight{Runner: r, began: time.Now()}
+	f := &flight{Runner: r, began: time.Now(), partners: number&epoch.PartnersFlight != 0}
 	for i := range f.inline {
 		f.inline[i] = r.merger.Space.NewSet()
 	}
@@ -117,7 +113,9 @@ func (f *flight) Put(c, like chunk.Chunk) error {
 	return builder.FrameSink{Store: f.store, Custody: f.custody, To: func(frame chunk.Frame) {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()
-		f.frames = append(f.frames, written{frame, prolly.ListsSegments(c)})
+		if !f.partners {
+			f.frames = append(f.frames, written{frame, prolly.ListsSegments(c)})
+		}
 	}}.Put(c, like)
 }
 
@@ -130,11 +128,8 @@ func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
 	if err == nil {
 		planned.PackedPlan, err = builder.PackPlan(f.store, planned.Plan)
 	}
-	f.packed, f.takers = planned.PackedPlan, map[chunk.Hash]member.ID{}
-	for _, o := range slices.Backward(a.Offers) {
-		for _, r := range o.Runs {
-			f.takers[r.Hash] = o.Station
-		}
+	if a.Tip != nil {
+		planned.Holds = f.ancestry.Summaries.Of(a.Tip.Hash).Holds
 	}
 	planned.Flight, planned.Err = a.Flight, textOf(err)
 	return planned
@@ -142,11 +137,15 @@ func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
 
 // choose picks from the offers the commits that can be applied to the base now.
 func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err error) {
+	if err := f.holdClaims(ctx, a); err != nil {
+		return p, err
+	}
+	sorted, faults := f.sortOffers(ctx, a.Offers)
 	var offered []history.Part
 	holder := map[chunk.Hash]int{} // a run may be offered by each of its holders
 	for i, o := range a.Offers {
 		for _, r := range o.Runs {
-			if _, seen := holder[r.Hash]; !seen {
+			if _, seen := holder[r.Hash]; !seen && faults[i] == nil {
 				offered, holder[r.Hash] = append(offered, r.Whole()), i
 			}
 		}
@@ -215,6 +214,10 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	p.Verdicts = make([]epoch.Verdict, len(a.Offers))
 	for i, o := range a.Offers {
 		v := &p.Verdicts[i]
+		if faults[i] != nil {
+			v.Why = faults[i].Error()
+			continue
+		}
 		v.Why, v.Held = why, slices.DeleteFunc(slices.Clone(o.Runs), func(r history.Info) bool { return lacks[r.LastTip()] })
 		v.PutOff = slices.ContainsFunc(putOff, func(r history.Info) bool {
 			return slices.ContainsFunc(o.Runs, func(own history.Info) bool { return own.Hash == r.Hash })
@@ -234,7 +237,30 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 			f.log.Warn("a writer has signed two histories; settling both", "writer", chain.Trunk.Writer, "after", chain.Trunk.Seq, "commits", len(chain.Twigs))
 		}
 	}
-	return p, nil
+	p.SetLots(a.Offers, func(i int) *epoch.Result { return sorted[i] })
+	f.sortRest(ctx, &p)
+	return p, context.Cause(ctx)
+}
+
+// holdClaims checks a base that is another station's word. The partner also fetches the logs that the runs build on.
+func (f *flight) holdClaims(ctx context.Context, a epoch.Plan) error {
+	if a.Claimed {
+		if err := f.host.HoldClaimed(ctx, a.Base, cmp.Or(a.Sequencer, f.self)); err != nil {
+			return err
+		}
+	}
+	if a.Sequencer.IsZero() {
+		return nil
+	}
+	var runs []history.Info
+	for _, o := range a.Offers {
+		runs = append(runs, o.Runs...)
+	}
+	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !slices.ContainsFunc(r.Parent.Bases, f.host.IsUnknown) })
+	if err := f.host.HoldBasesOf(ctx, runs, a.Sequencer); err != nil || a.Holding == nil {
+		return err
+	}
+	return f.host.HoldLog(ctx, *a.Holding)
 }
 
 // planReplay finds the lost segments or top nodes of a root and, if there are any, the commits that lead to it from the base.
@@ -320,8 +346,6 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	} else if f.replays != nil {
 		f.metrics.replays.Inc()
 		f.log.Warn("replaying commits, as no station in reach has some segments", f.replays...)
-	} else if !a.Remakes && !f.panel.Empty() {
-		f.checkEdits = f.beginReading(ctx, a.Plan)
 	}
 	e, err := f.findTasks(ctx, a)
 	if e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err); err == nil {
@@ -437,31 +461,16 @@ func (f *flight) makeRoot(ctx context.Context, a epoch.Assemble) (history.Root, 
 	return f.cachingMerger().AssembleList(ctx, f, a.From, a.Built, a.Log)
 }
 
-// makeConfirmedRoot is makeRoot, but a whole root needs other stations' word too.
-func (f *flight) makeConfirmedRoot(ctx context.Context, a epoch.Assemble) (history.Root, error) {
-	if a.Check == nil || f.checkEdits == nil {
-		return f.makeRoot(ctx, a)
-	}
-	poll := f.askToAssemble(ctx, a.Check)
-	defer poll.Close()
-	root, err := f.makeRoot(ctx, a)
-	if err == nil {
-		err = f.checkEdits(a.Check.Sums.Applied)
-	}
-	if err != nil {
-		return history.Root{}, err
-	}
-	return f.agreedRoot(ctx, poll, root, a.Check.Sums)
-}
-
 func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
-	root, err := f.makeConfirmedRoot(ctx, a)
+	root, err := f.makeRoot(ctx, a)
 	e := epoch.Assembled{Flight: a.Flight, Root: root}
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
 	}
 	f.ancestry.Summaries.Inherit(e.Root.Hash, a.From.Hash)
-	if a.Check == nil {
+	if a.Check == nil && f.partners {
+		return e
+	} else if a.Check == nil {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()
 		f.frames = f.frames[:len(f.frames)-1] // no other station is told of a partial root
@@ -469,6 +478,9 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	}
 	if a.Built.Len() >= manyTasks {
 		f.tops.turn()
+	}
+	if f.partners {
+		return e
 	}
 	var edits uint64
 	for _, p := range a.Check.Plan.All() {

@@ -22,6 +22,12 @@
 // large epoch also carries those that were settled before it was cut, so a rebase stays short.
 // A rebase never waits in the lane for its large epoch's lost segments: it is cut again once they are made.
 //
+// # Sides
+//
+// The sequencer's assemblers give work only to its own side. A partner makes each epoch again with the other (sides.go,
+// drawing.go), and an epoch is done once both have signed the same root (seals.go). If they differ, it is made again
+// without those that may be at fault (disputes.go). So the tip is always sealed.
+//
 // # Votes
 //
 // A call is due once the tip has its commits, or at once if it has none. A vote answers
@@ -85,8 +91,7 @@ type Sequencer struct {
 	heads     []history.Root
 	pastHeads []chunk.Hash // the latest, oldest first
 	flights   epoch.Flight // how many there have been
-	overheard overheard
-	*term     // nil unless it leads
+	*term                  // nil unless it leads
 }
 
 // A term is one spell of leading.
@@ -104,6 +109,7 @@ type term struct {
 	moved           bool   // some epoch has got somewhere since the stations were last told
 	told            epoch.Time
 
+	siding
 	arrivals
 	progress
 	stuck
@@ -137,7 +143,7 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 				s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
 			}
 		}
-		s.term, s.builders = nil, builders{}
+		s.term, s.Builders = nil, assembler.Builders{}
 	}
 	s.attached, s.inquiry, s.bench = 0, inquiry{}, bench{}
 	for _, st := range s.listed() {
@@ -207,6 +213,8 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		s.take(m.Offer.SentBy(from))
 	case m.Report != nil:
 		s.report(st, *m.Report)
+	case m.Outcome != nil:
+		s.takeOutcome(from, *m.Outcome)
 	case m.Holds != nil:
 		lagged, copied := s.lags(st), st.copied
 		st.holdsBy = m.HoldsBy
@@ -266,9 +274,6 @@ func (s *Sequencer) Divided(now epoch.Time, e epoch.Divided) {
 func (s *Sequencer) Assembled(now epoch.Time, e epoch.Assembled) {
 	if f := s.flight(e.Flight); f != nil {
 		f.assembler.Assembled(now, e)
-		if s.now = now; f.large && f.root() != nil {
-			s.notePace(f)
-		}
 		s.advance(now)
 	}
 }
@@ -301,6 +306,9 @@ func (s *Sequencer) Tick(now epoch.Time) {
 	}
 	s.stalled = nil
 	s.forgetLacks(now)
+	if s.started {
+		s.reviewSides(false)
+	}
 	s.stepAside()
 	s.checkRepairing()
 	s.moveCheckpoint()
@@ -328,6 +336,7 @@ func (s *Sequencer) advance(now epoch.Time) {
 	for s.land(&s.large) || s.land(&s.small) {
 	}
 	s.examineHeads()
+	s.changeSides()
 	s.rebase()
 	s.cut(&s.small)
 	s.cut(&s.large)

@@ -44,7 +44,7 @@ func (s *Sequencer) vote() {
 			s.backUpPublished(f)
 		}
 		s.ballot.Flights = append(s.ballot.Flights, f.number)
-		s.ballot.Locations = append(s.ballot.Locations, f.assembler.Locations()...)
+		s.ballot.Locations = slices.Concat(s.ballot.Locations, f.locations, f.assembler.Locations())
 		if root := *f.root(); root != s.tip && slices.ContainsFunc(s.inLanes(), func(later *flight) bool { return later.base == root }) {
 			s.ballot.Bases = append(s.ballot.Bases, root)
 		}
