@@ -25,8 +25,9 @@ func campaignCommand(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("campaign [FLAGS] [-- FLAGS OF RUN]", flag.ExitOnError)
 	binary := flags.String("binary", "", "the tidewater binary (default: build it)")
 	clockBinary := flags.String("clock-binary", "", "the tidewater-clocks of checker build, for every fifth seed (default: build it)")
+	liarBinary := flags.String("liar-binary", "", "the tidewater-liar of checker build, for that profile (default: build it)")
 	older := flags.String("older", "", "an older tidewater binary, from which about a third of the seeds upgrade")
-	profile := flags.String("profile", "small", "small, large or drills; a large run wants 8 cores, so give --parallel 1")
+	profile := flags.String("profile", "small", "small, large, drills or liar; a large run wants 8 cores, so give --parallel 1")
 	dir := flags.String("dir", "", "a new folder for the runs that fail (default: a temporary one)")
 	first := flags.Int("first", 1, "the first seed")
 	seeds := flags.Int("seeds", 50, "the number of seeds")
@@ -44,13 +45,17 @@ func campaignCommand(ctx context.Context, args []string) error {
 		if *clockBinary, err = locateWithClock(ctx, *clockBinary, folder); err != nil {
 			return err
 		}
+	} else if *profile == "liar" {
+		if *liarBinary, err = locateLiar(ctx, *liarBinary, folder); err != nil {
+			return err
+		}
 	}
 	c := newCampaign()
 	var group errgroup.Group
 	group.SetLimit(*parallel)
 	for seed := *first; seed < *first+*seeds && ctx.Err() == nil; seed++ {
 		name := fmt.Sprint(seed)
-		args := []string{"run", "--seed", name, "--profile", *profile, "--binary", *binary, "--dir", filepath.Join(folder, name)}
+		args := []string{"run", "--seed", name, "--profile", *profile, "--binary", *binary, "--liar-binary", *liarBinary, "--dir", filepath.Join(folder, name)}
 		if small && seed%5 == 0 {
 			args = append(args, "--clocks", "--binary", *clockBinary)
 		} else if small && *older != "" && seed%13%3 == 0 {

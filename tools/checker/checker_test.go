@@ -10,12 +10,12 @@ import (
 
 // The edits quote the code that they change, so they have to follow it.
 func TestEveryEditStillApplies(t *testing.T) {
-	edits := settableClock()
+	edits := append(settableClock(), liarEdits()...)
 	for _, m := range mutants() {
 		edits = append(edits, m.edits...)
 	}
 	for _, e := range edits {
-		if _, _, err := e.apply(t.Context()); err != nil {
+		if err := e.apply(t.Context(), map[string][]byte{}); err != nil {
 			t.Error(err)
 		}
 	}

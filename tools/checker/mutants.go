@@ -20,14 +20,17 @@ import (
 type mutant struct {
 	name  string
 	edits []edit
-	// faults are those that bring the bug out, or a drill, or else largeProfile.
+	// faults are those that bring the bug out, or a drill, or liarProfile and some kinds of lie, or else largeProfile.
 	faults string
 	// breaks lists the promises that count as finding it. Calls that merely fail don't,
 	// nor does the product's own verify, unless the bug can do no other harm.
 	breaks []judge.Promise
 }
 
-const largeProfile = ""
+const (
+	largeProfile = ""
+	liarProfile  = "lies: "
+)
 
 func mutants() []mutant {
 	lost := []judge.Promise{judge.Saved, judge.HeadGrows, judge.Fresh, judge.HandedOver}
@@ -76,6 +79,15 @@ func mutants() []mutant {
 		{"skip-signature", []edit{{"tidewater/internal/model/history/run.go",
 			"if err == nil && !member.ID(r.Author).Verify(", "if false && !member.ID(r.Author).Verify(",
 		}}, "hostile", []judge.Promise{judge.Refuses}},
+		{"skip-seal", []edit{{"tidewater/internal/model/seal/keeper.go",
+			"return k.Holds(root) || k.lists(root)", "return true",
+		}}, liarProfile + "votes,calls,pings", []judge.Promise{judge.Sealed}},
+		{"one-signature", []edit{{"tidewater/internal/model/seal/keeper.go",
+			"k.Rosters.IsOnly(ids[0])", "k.isActive(ids[0])",
+		}}, liarProfile + "calls", []judge.Promise{judge.Sealed}},
+		{"unproved-fresh", []edit{{"tidewater/internal/model/seal/fresh.go",
+			"return ayes > len(witnesses)/2", "return ayes >= 0",
+		}}, liarProfile + "fresh", []judge.Promise{judge.Fresh}},
 		{"no-news", []edit{{"tidewater/internal/station/news.go",
 			"if releaseSeen(); differs {", "if releaseSeen(); differs && false {",
 		}}, "idle-boat", []judge.Promise{143}},
@@ -124,6 +136,8 @@ func (m mutant) hunt(ctx context.Context, dir string) error {
 		args, record := []string{"--rounds=6", "--only", m.faults}, run
 		if m.faults == largeProfile {
 			args = []string{"--profile=large", "--rounds=2"}
+		} else if lies, ok := strings.CutPrefix(m.faults, liarProfile); ok {
+			args = []string{"--profile=liar", "--rounds=2", "--only=pause", "--lies", lies}
 		} else if slices.ContainsFunc(drills(), func(d drill) bool { return d.name == m.faults }) {
 			args, record = append(args, "--profile=drills"), filepath.Join(run, m.faults)
 		}

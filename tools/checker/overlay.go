@@ -23,39 +23,44 @@ type edit struct {
 	old, new string
 }
 
-// apply returns the file's path, and its text with the edit made.
-func (e edit) apply(ctx context.Context) (name string, text []byte, err error) {
+// apply makes the edit among texts, which has the files that were edited before by their paths.
+func (e edit) apply(ctx context.Context, texts map[string][]byte) error {
 	dir, err := exec.CommandContext(ctx, "go", "list", "-f", "{{.Dir}}", path.Dir(e.file)).Output()
 	if err != nil {
-		return "", nil, fmt.Errorf("find %s (run this inside the repository): %w", e.file, err)
+		return fmt.Errorf("find %s (run this inside the repository): %w", e.file, err)
 	}
-	name = filepath.Join(strings.TrimSpace(string(dir)), path.Base(e.file))
+	name := filepath.Join(strings.TrimSpace(string(dir)), path.Base(e.file))
 	if e.old == "" {
-		return name, []byte(e.new), nil
+		texts[name] = []byte(e.new)
+		return nil
 	}
-	if text, err = os.ReadFile(name); err != nil {
-		return "", nil, err
+	if texts[name] == nil {
+		if texts[name], err = os.ReadFile(name); err != nil {
+			return err
+		}
 	}
-	if n := bytes.Count(text, []byte(e.old)); n != 1 {
-		return "", nil, fmt.Errorf("%s has %q %d times, not once; make the edit in tools/checker do the same to the code as it is now", e.file, e.old, n)
+	if n := bytes.Count(texts[name], []byte(e.old)); n != 1 {
+		return fmt.Errorf("%s has %q %d times, not once; make the edit in tools/checker do the same to the code as it is now", e.file, e.old, n)
 	}
-	return name, bytes.Replace(text, []byte(e.old), []byte(e.new), 1), nil
+	texts[name] = bytes.Replace(texts[name], []byte(e.old), []byte(e.new), 1)
+	return nil
 }
 
-// buildEdited builds the product as binary, with at most one edit to each file, and returns that path.
+// buildEdited builds the product as binary, and returns that path.
 func buildEdited(ctx context.Context, binary string, edits ...edit) (string, error) {
 	dir, err := os.MkdirTemp("", "overlay")
 	if err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	replace := map[string]string{}
-	for i, e := range edits {
-		name, text, err := e.apply(ctx)
-		if err != nil {
+	texts, replace := map[string][]byte{}, map[string]string{}
+	for _, e := range edits {
+		if err := e.apply(ctx, texts); err != nil {
 			return "", err
 		}
-		replace[name] = filepath.Join(dir, fmt.Sprint("edited", i))
+	}
+	for name, text := range texts {
+		replace[name] = filepath.Join(dir, fmt.Sprint("edited", len(replace)))
 		if err := os.WriteFile(replace[name], text, 0o644); err != nil {
 			return "", err
 		}
@@ -78,6 +83,9 @@ func buildCommand(ctx context.Context, args []string) error {
 		return errors.New("usage: checker build DIR")
 	}
 	if err := goBuild("-o", args[0]+"/", "tidewater/cmd/tidewater", "tidewater/tools/checker"); err != nil {
+		return err
+	}
+	if _, err := locateLiar(ctx, "", args[0]); err != nil {
 		return err
 	}
 	_, err := locateWithClock(ctx, "", args[0])

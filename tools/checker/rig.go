@@ -43,6 +43,7 @@ type rig struct {
 	// Only the goroutine that runs the rounds changes these.
 	machines []*machine // the first holds the atlas key, and is never lost
 	made     int
+	liar     *liar // if the profile has one
 	// fragile is true from the loss of a station's data until all has its copies again.
 	fragile bool
 	flipped bool
@@ -87,7 +88,9 @@ func (r *rig) must(err error) {
 // record runs the fleet from founding to finish.
 func (r *rig) record() error {
 	defer r.close()
-	r.found()
+	if r.found(); r.hasLiar() && r.ctx.Err() == nil {
+		r.setLiarApart()
+	}
 	for _, m := range r.machines {
 		r.traffic.Drive(m.client)
 	}
@@ -96,6 +99,8 @@ func (r *rig) record() error {
 	}
 	if r.isLarge() {
 		r.playLarge()
+	} else if r.liar != nil {
+		r.playLies()
 	} else {
 		r.play()
 	}
@@ -104,7 +109,7 @@ func (r *rig) record() error {
 	if r.ctx.Err() == nil && r.traffic.Deliver() {
 		r.traffic.Finish()
 		r.noteDeaths()
-		if r.ctx.Err() == nil && !r.isLarge() && r.trials > 0 && r.allowed("total-loss", false) && (r.only != "" || r.seed%11%3 == 0) {
+		if r.ctx.Err() == nil && r.profile == "small" && r.trials > 0 && r.allowed("total-loss", false) && (r.only != "" || r.seed%11%3 == 0) {
 			r.newBlow("total-loss", nil).totalLoss()
 		}
 	}
@@ -192,6 +197,9 @@ func (r *rig) newMachine(role, site string) *machine {
 	if r.older != "" && !r.upgraded {
 		m.server.Binary = r.older
 		m.client.UseOlder(r.older)
+	}
+	if r.hasLiar() && r.made == r.liarsPlace() {
+		r.cast(m)
 	}
 	return m
 }
@@ -287,6 +295,9 @@ func (r *rig) dismantle(m *machine) {
 }
 
 func (r *rig) close() {
+	if r.liar != nil {
+		r.discard(r.liar.machine)
+	}
 	for len(r.machines) > 0 {
 		r.discard(r.machines[0])
 	}

@@ -30,9 +30,12 @@ type options struct {
 	clocks                bool
 	profile               string
 	records, edits        int
+	liarBinary, lies      string
 }
 
 func (o *options) isLarge() bool { return o.profile == "large" }
+
+func (o *options) hasLiar() bool { return o.profile == "liar" }
 
 func (o *options) isDrills() bool { return o.profile == "drills" }
 
@@ -71,19 +74,21 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	// journal/promise-checker.md.
 	flags.BoolVar(&o.clocks, "clocks", false, "also make clocks jump; a --binary must be the tidewater-clocks of checker build")
 	flags.StringVar(&o.older, "older", "", "an older tidewater `binary` that founds the fleet, which is then upgraded under traffic")
-	flags.StringVar(&o.profile, "profile", "small", "small; large: default segments and large commits, with faults while they settle; or drills: scripts with known answers, each on a new fleet")
+	flags.StringVar(&o.profile, "profile", "small", "small; large: default segments and large commits, with faults while they settle; drills: scripts with known answers, each on a new fleet; or liar: one station lies")
+	flags.StringVar(&o.liarBinary, "liar-binary", "", "the tidewater-liar of checker build (default: build it)")
+	flags.StringVar(&o.lies, "lies", "", "have the liar tell only these kinds of lie, separated by commas")
 	flags.IntVar(&o.records, "records", 1_000_000, "records that the large profile starts with")
 	flags.IntVar(&o.edits, "edits", 100_000, "edits in each of its commits")
 	flags.Parse(args)
 	switch o.profile {
-	case "small", "drills":
+	case "small", "drills", "liar":
 	case "large":
 		for name, value := range map[string]string{"stations": "8", "boats": "3", "rounds": "12", "pace": "500ms"} {
 			flags.Set(name, value) // they are all good
 		}
 		flags.Parse(args)
 	default:
-		return fmt.Errorf("--profile is small, large or drills, not %q", o.profile)
+		return fmt.Errorf("--profile is small, large, drills or liar, not %q", o.profile)
 	}
 	if o.profile != "small" && (o.clocks || o.older != "") {
 		return errors.New("--clocks and --older go only with the small profile")
@@ -106,6 +111,9 @@ func runCommand(ctx context.Context, args []string) (err error) {
 		o.binary, err = locateWithClock(ctx, o.binary, o.dir)
 	} else {
 		o.binary, err = fleet.Locate(ctx, o.binary, o.dir)
+	}
+	if err == nil && o.hasLiar() {
+		o.liarBinary, err = locateLiar(ctx, o.liarBinary, o.dir)
 	}
 	if err == nil && o.older != "" {
 		o.older, err = fleet.Locate(ctx, o.older, o.dir)

@@ -35,6 +35,7 @@ func scenarios() []scenario {
 
 // calm holds the traffic until all is settled and has its three copies.
 func (r *rig) calm() (resume func()) {
+	defer r.hush()()
 	resume = r.traffic.Hold()
 	ok := r.traffic.Deliver()
 	if ok && r.flipped {

@@ -179,6 +179,8 @@ const (
 	Missed  = "missed"  // a promise's number, and what a drill has waited for in vain
 	// Destroyed is a fault after which some data has no copy left.
 	Destroyed = "destroyed"
+	// FalseRoot is the hash of a root that a station has forged.
+	FalseRoot = "false-root"
 )
 
 // A Note is something that happened outside any call.

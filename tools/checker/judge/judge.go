@@ -42,6 +42,7 @@ const (
 	Bounded     Promise = 31
 	Listed      Promise = 41
 	Upgrades    Promise = 49
+	Sealed      Promise = 90
 )
 
 // A Violation is a broken promise, with the calls that show it.
@@ -155,6 +156,8 @@ func (j *judge) fail(p Promise, text string, calls ...*history.Call) {
 }
 
 func (j *judge) readNotes(notes []history.Note) {
+	falseRoots := map[string]bool{}
+	defer j.checkFalseRoots(falseRoots)
 	for _, n := range notes {
 		switch n.Kind {
 		case history.Destroyed:
@@ -171,6 +174,8 @@ func (j *judge) readNotes(notes []history.Note) {
 			number, what, _ := strings.Cut(n.Text, " ")
 			promise, _ := strconv.Atoi(number) // it is a violation all the same
 			j.fail(Promise(promise), what)
+		case history.FalseRoot:
+			falseRoots[n.Text] = true
 		case history.Memory:
 			j.checkMemory(n)
 		case history.Changed:

@@ -128,6 +128,15 @@ func (j *judge) checkRoots() {
 	}
 }
 
+// checkFalseRoots checks that no peer has read or returned a root that a station forged, even if nothing wrong was shown of it.
+func (j *judge) checkFalseRoots(forged map[string]bool) {
+	for _, c := range j.calls {
+		if c.Exit == 0 && forged[j.reports[c].Root] {
+			j.fail(Sealed, "a peer took a root that one station had forged", c)
+		}
+	}
+}
+
 func (j *judge) checkMembers(call *history.Call, s set) {
 	for _, c := range j.commits {
 		switch {

@@ -50,6 +50,15 @@ func (t *Traffic) Clash(p *Peer) *history.Call {
 	return t.call(p, c.newCommit(parent, []string{put(d.doc("h/clash", 6)), put(d.doc(d.hotID(), 0))}), Patient)
 }
 
+// SyncAt has a boat call at one station, and read the markers of the root that it gets. It does nothing while the traffic is held.
+func (t *Traffic) SyncAt(p *Peer, addr string) {
+	t.gate.RLock()
+	defer t.gate.RUnlock()
+	if call := t.Try(p, Brief, "sync", "--json", "--peer="+addr); call.Exit == 0 {
+		t.Try(p, Brief, queryAt(call.Report().Root, markerFilter())...)
+	}
+}
+
 // Merge merges two roots, and reads what that gives.
 func (t *Traffic) Merge(p *Peer, why, a, b string) {
 	if root := t.atOld(p, why, "merge", a, b, "--json").Report().Root; root != "" {

@@ -1,0 +1,5 @@
+package settle
+
+import "tidewater/tools/checker/lie"
+
+var spoil = lie.Spoil
