@@ -25,6 +25,11 @@ func TestShortRun(t *testing.T) {
 	playSeed(t, "--seed=2", "--stations=5", "--boats=3", "--rounds=4", "--trials=0", "--windows=0", "--without=halves,rewind,at-anchor", "--large=1500", "--pace=200ms")
 }
 
+// The liar is the sequencer, and in two rounds tries both a false root and a false record.
+func TestShortRunWithLiar(t *testing.T) {
+	playSeed(t, "--seed=5", "--profile=liar", "--boats=2", "--rounds=2", "--only=pause", "--lies=calls,documents,fresh", "--large=1500", "--pace=200ms")
+}
+
 // These drills hold no call to a time, so a busy machine only makes them longer.
 func TestShortDrills(t *testing.T) {
 	playSeed(t, "--seed=1", "--profile=drills", "--rounds=2", "--pace=500ms", "--only=paused-boat,idle-boat,random-reverts,random-damage,random-revocations")

@@ -195,6 +195,7 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a forged commit lands":             {Refuses, func(s *story) { s.call["commit c"].Forged = "a wrong signature" }},
 		"a reader writes":                   {Refuses, func(s *story) { s.call["commit a"].MustNot = "it is a reader" }},
 		"a commit said to be settled isn't": {HandedOver, func(s *story) { s.call["commit d"].Settled = true }},
+		"a forged root is read":             {Sealed, func(s *story) { s.Notes = []history.Note{{Kind: history.FalseRoot, Text: root("S1")}} }},
 		"a whole shore isn't fresh": {Fresh, func(s *story) {
 			s.call["second sync"].MustBeFresh, s.call["second sync"].Stdout = true, []string{`{"root":"` + root("S2") + `","settled":true}`}
 		}},
