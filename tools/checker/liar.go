@@ -25,6 +25,8 @@ import (
 type liar struct {
 	*machine
 	plan lie.Plan
+	// caller is a boat with no client at work, whose calls at the liar therefore never wait for others.
+	caller *machine
 }
 
 func locateLiar(ctx context.Context, binary, dir string) (string, error) {
@@ -46,6 +48,9 @@ func (r *rig) cast(m *machine) {
 
 // setLiarApart waits until the fleet is founded, as an only station is believed.
 func (r *rig) setLiarApart() {
+	r.liar.caller = r.newMachine(fleet.Boat, "")
+	r.liar.caller.server.Manual = true
+	r.join(r.liar.caller)
 	r.traffic.Deliver()
 	r.traffic.AwaitCopies()
 	r.traffic.Remove(r.liar.client)
@@ -103,11 +108,11 @@ func (b *blow) withLies(plan lie.Plan, split bool) {
 	}
 }
 
-// callAtLiar has boats call there until stop, in turn with commits and without.
+// callAtLiar has two boats call there until stop. One of them seldom has commits, and so can be given its old root back.
 func (b *blow) callAtLiar() (stop func()) {
 	var stopped atomic.Bool
 	var wg sync.WaitGroup
-	for _, boat := range b.draw(fleet.Boat)[:2] {
+	for _, boat := range []*machine{b.liar.caller, b.draw(fleet.Boat)[0]} {
 		wg.Go(func() {
 			for ; !stopped.Load() && b.ctx.Err() == nil; b.sleep(2 * b.pace) {
 				b.traffic.SyncAt(boat.client, b.liar.server.Listen)

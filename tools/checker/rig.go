@@ -92,7 +92,9 @@ func (r *rig) record() error {
 		r.setLiarApart()
 	}
 	for _, m := range r.machines {
-		r.traffic.Drive(m.client)
+		if r.liar == nil || m != r.liar.caller {
+			r.traffic.Drive(m.client)
+		}
 	}
 	if r.older != "" && r.ctx.Err() == nil {
 		r.newBlow("upgrade", nil).upgrade()
