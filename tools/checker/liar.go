@@ -91,10 +91,11 @@ func (r *rig) playLies() {
 	r.newBlow("lies", nil).tallyLies()
 }
 
+// withLies first restarts the liar, which would otherwise stay out of the lead once it has been outvoted.
 func (b *blow) withLies(plan lie.Plan, split bool) {
-	if b.noteDeaths(); b.noteDeath(b.liar.machine) {
-		b.start(b.liar.machine)
-	}
+	b.noteDeaths()
+	b.crash(b.liar.machine)
+	b.start(b.liar.machine)
 	b.mend()
 	b.note("by %s: %v", b.liar.name, plan)
 	b.tell(plan)
