@@ -88,10 +88,11 @@ func (s Share) Like(kin Share) Share {
 		s.Source = s.Displace()
 	}
 	if kin.Stamp == 0 {
-		s.Stamp = 0
+		s.Source = s.Unstamp()
 	}
 	s.Hiders, s.Omits, s.Undone = s.Hiders.Union(kin.Hiders), s.Omits && kin.Omits, s.Undone || kin.Undone
 	s.Source = s.Answer(kin.Answered)
+	s.Named = s.Named && kin.Named
 	return s.leaving(appendNamed(nil, s.Fields, kin.Fields, true))
 }
 

@@ -5,12 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 
 	. "tidewater"
 	"tidewater/internal/db/atlas"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 var aboard = atlas.Offline(Patient)
@@ -84,27 +84,48 @@ func TestPending_OfADeletedRowThatLivesOn(t *testing.T) {
 	}
 }
 
-func TestKnownBugAQueryMisreadsAnUndoneRowUnderADeletedOne(t *testing.T) {
+func TestQueryAtSea_IsAsAfterTheSyncOverAnEditOfAnUndoneRow(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "one root has", func(t *testing.T) {
-		f := NewFleet(t, 1, 4)
-		f.Load(400)
-		station := desk{f.Stations[0].Peer, t}
-		put := station.on("", PutA(`"scientificName":"Zeus faber"`))
-		station.undo(put)
-		station.on(put, SetA(`"x":1`))
-		f.Stations[0].MustSync()
-		boat := f.Join("boat")
-		boat.MustSync()
-		f.CutOff(true)
-		trip{TestPeer: boat}.imports(DocA(`"y":1`))
-		boat.MustCommit(SetA(`"y":2`))
-		boat.MustCommit(deleteA)
-		f.CutOff(false)
-		pending := Must(boat.Ask(Patient, itsSpecies))
-		boat.MustSync()
-		if settled := Must(boat.Ask(Patient, itsSpecies)); !slices.Equal(pending, settled) {
-			t.Errorf("one root has %v, and then %v", pending, settled)
-		}
-	})
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	station := desk{f.Stations[0].Peer, t}
+	put := station.on("", PutA(`"scientificName":"Zeus faber"`))
+	station.undo(put)
+	station.on(put, SetA(`"x":1`))
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	boat.MustSync()
+	f.CutOff(true)
+	trip{TestPeer: boat}.imports(DocA(`"y":1`))
+	boat.MustCommit(SetA(`"y":2`))
+	boat.MustCommit(deleteA)
+	f.CutOff(false)
+	pending := Must(boat.Ask(Patient, itsSpecies))
+	boat.MustSync()
+	if settled := Must(boat.Ask(Patient, itsSpecies)); !slices.Equal(pending, settled) || len(settled) != 1 {
+		t.Errorf("one root has %v, and then %v", pending, settled)
+	}
+}
+
+func TestImport_CountsTheRowsOfAnUndoneImportAsNew(t *testing.T) {
+	for name, atSea := range map[string]bool{"undone_at_sea": true, "undone_in_port": false} {
+		t.Run(name, func(t *testing.T) {
+			v, rows := sail(t, nil), []string{westerly("new1", 1), westerly("new2", 1)}
+			v.fleet.CutOff(atSea)
+			v.undoes(map[bool]context.Context{true: aboard, false: Patient}[atSea], v.imports(rows...), 2, "[]")
+			v.fleet.CutOff(false)
+			v.MustSync()
+			other := v.fleet.Join("boat")
+			other.MustSync()
+			for _, p := range []*TestPeer{v.TestPeer, other} {
+				r, err := p.Import(Patient, strings.NewReader(strings.Join(rows, "\n")), ImportOptions{DryRun: p != other})
+				if want := (ImportCounts{New: 2}); err != nil || *r.ImportCounts != want {
+					t.Fatalf("the import reports %+v: %v", r.ImportCounts, err)
+				}
+			}
+			if r := Must(other.Get(Patient, "new1", "")); r.Conflicted {
+				t.Errorf("the new record is in conflict")
+			}
+		})
+	}
 }
