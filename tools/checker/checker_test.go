@@ -10,12 +10,12 @@ import (
 
 // The edits quote the code that they change, so they have to follow it.
 func TestEveryEditStillApplies(t *testing.T) {
-	edits := settableClock()
+	edits := append(settableClock(), liarEdits()...)
 	for _, m := range mutants() {
 		edits = append(edits, m.edits...)
 	}
 	for _, e := range edits {
-		if _, _, err := e.apply(t.Context()); err != nil {
+		if err := e.apply(t.Context(), map[string][]byte{}); err != nil {
 			t.Error(err)
 		}
 	}
@@ -23,6 +23,11 @@ func TestEveryEditStillApplies(t *testing.T) {
 
 func TestShortRun(t *testing.T) {
 	playSeed(t, "--seed=2", "--stations=5", "--boats=3", "--rounds=4", "--trials=0", "--windows=0", "--without=halves,rewind,at-anchor", "--large=1500", "--pace=200ms")
+}
+
+// The liar is the sequencer, and in two rounds tries both a false root and a false record.
+func TestShortRunWithLiar(t *testing.T) {
+	playSeed(t, "--seed=5", "--profile=liar", "--boats=2", "--rounds=2", "--only=pause", "--lies=calls,documents,fresh", "--large=1500", "--pace=200ms")
 }
 
 // These drills hold no call to a time, so a busy machine only makes them longer.
