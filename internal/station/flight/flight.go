@@ -30,6 +30,7 @@ type flight struct {
 	documents prolly.TaskList
 	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
 
+	proved   bool // the plan's root holds its base, whatever this side has said of the runs
 	partners bool // the sequencer's own flight publishes the root
 
 	framesMu sync.Mutex
@@ -158,6 +159,7 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		if err != nil {
 			return p, err
 		}
+		f.ancestry.Remember(runs)
 		for _, r := range runs {
 			if _, seen := holder[r.Hash]; !seen {
 				offered = append(offered, r.Whole())
@@ -165,13 +167,13 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		}
 	}
 	var putOff []history.Info
-	if p.Plan, putOff, err = f.ancestry.AtHand().Plan(ctx, a.Base, offered); err != nil {
+	ancestry, why := f.ancestry.AtHand().OnClaims(), "it builds on commits that are not settled yet"
+	if p.Plan, putOff, err = ancestry.Plan(ctx, a.Base, offered); err != nil {
 		return p, err
 	}
-	ancestry, why := f.ancestry.AtHand(), "it builds on commits that are not settled yet"
-	if len(putOff) > 0 && a.Thorough {
-		if plan, _, err := f.ancestry.Plan(ctx, a.Base, offered); err == nil {
-			ancestry, p.Plan = f.ancestry, plan
+	if thorough := f.ancestry.OnClaims(); len(putOff) > 0 && a.Thorough {
+		if plan, _, err := thorough.Plan(ctx, a.Base, offered); err == nil {
+			ancestry, p.Plan = thorough, plan
 		} else {
 			why = err.Error()
 		}
@@ -183,8 +185,8 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		p.Plan, putOff, err = ancestry.Plan(ctx, base, others)
 		putOff = append(putOff, history.RunsOf(requests)...)
 	} else if p.Plan.Recomputes() && !base.Log.IsZero() {
-		ancestry, base, p.From = f.ancestry, f.db.Empty(), new(f.db.Empty())
-		p.Plan, err = f.planAfresh(ctx, a.Base, offered)
+		ancestry, base, p.From = f.ancestry.OnClaims(), f.db.Empty(), new(f.db.Empty())
+		p.Plan, err = f.planAfresh(ctx, ancestry, a.Base, offered)
 	}
 	if err != nil {
 		return p, err
@@ -192,6 +194,7 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f, base); err != nil {
 		return p, err
 	}
+	f.proved = !ancestry.Assumes()
 	next := history.Root{Log: p.Log}
 	if p.Forked, err = next.Forked(ctx, f.merger.Reader); err != nil {
 		return p, err
@@ -304,7 +307,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	if err != nil {
 		return p, err
 	}
-	if p.Plan, _, err = f.ancestry.Plan(ctx, a.Base, parts); err != nil {
+	if p.Plan, _, err = f.ancestry.OnClaims().Plan(ctx, a.Base, parts); err != nil {
 		return p, err
 	}
 	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f, a.Base); err != nil {
@@ -474,13 +477,27 @@ func (f *flight) makeRoot(ctx context.Context, a epoch.Assemble) (history.Root, 
 	return f.cachingMerger().AssembleList(ctx, f, a.From, a.Built, a.Log)
 }
 
+// proofTime bounds the search for runs that only a summary waits for.
+const proofTime = 2 * time.Second
+
+// inherit gives a root its base's ancestry summary, if it is proved to hold that. A station on this side may have passed a false description.
+func (f *flight) inherit(ctx context.Context, root, base history.Root) {
+	if f.proved {
+		f.ancestry.Summaries.Inherit(root.Hash, base.Hash)
+	} else if f.replays == nil {
+		ctx, cancel := op.Limit(ctx, proofTime+f.x.Slack())
+		defer cancel()
+		_, _ = f.ancestry.Beyond(ctx, root, base) // which notes what it proves
+	}
+}
+
 func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	root, err := f.makeRoot(ctx, a)
 	e := epoch.Assembled{Flight: a.Flight, Root: root}
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
 	}
-	f.ancestry.Summaries.Inherit(e.Root.Hash, a.From.Hash)
+	f.inherit(ctx, root, a.From)
 	if a.Check == nil && f.partners {
 		return e
 	} else if a.Check == nil {
