@@ -104,7 +104,7 @@ func (s *Sequencer) hasSides() bool { return s.drawn && (s.alone || !s.Partner.I
 func (s *Sequencer) reviewSides(afresh bool) {
 	if s.isOnly() {
 		if s.vacancy = ""; !s.alone {
-			s.setSides(epoch.Sides{})
+			s.setSides(s.oneSide())
 		}
 		return
 	}
@@ -144,6 +144,14 @@ func (s *Sequencer) isCrippled(workers []member.ID) bool {
 	return crippled(0) || crippled(1)
 }
 
+// oneSide returns the sides of an only station. They have a number, or one that has left could have had its jobs done from false rows.
+func (s *Sequencer) oneSide() epoch.Sides {
+	if len(s.succession) > 1 { // a roster without groups, as in the scenarios
+		return epoch.Sides{}
+	}
+	return epoch.Sides{Number: s.newNumber()}
+}
+
 // isManned reports whether each side has a sound station, or one of the workers.
 func (s *Sequencer) isManned(workers []member.ID) bool {
 	var manned [2]bool
@@ -157,7 +165,11 @@ func (s *Sequencer) isManned(workers []member.ID) bool {
 
 // draw returns new sides. Unless it must, it does so only if they are worth a pause in the lanes.
 func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
-	d := newDrawing(s.groups, workers)
+	groups := s.groups
+	if s.rebalance.from != nil { // whose custodians still have the segments
+		groups = slices.Concat(groups, s.rebalance.from.Groups())
+	}
+	d := newDrawing(groups, workers)
 	d.set(func(i int) bool { return s.Sides.OnSecond(workers[i]) })
 	present := d.flaw()
 	if d.search(s.roster, s.Sides); !must && d.flaw()+d.groups/50 >= present {
