@@ -172,7 +172,11 @@ func (s *Sequencer) isManned(workers []member.ID) bool {
 
 // draw returns new sides. Unless it must, it does so only if they are worth a pause in the lanes.
 func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
-	d := newDrawing(s.groups, workers)
+	groups := s.groups
+	if s.rebalance.from != nil { // whose custodians still have the segments
+		groups = slices.Concat(groups, s.rebalance.from.Groups())
+	}
+	d := newDrawing(groups, workers)
 	d.set(func(i int) bool { return s.Sides.OnSecond(workers[i]) })
 	present := d.flaw()
 	if d.search(s.roster, s.Sides); !must && d.flaw()+d.groups/50 >= present {
