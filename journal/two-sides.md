@@ -77,7 +77,7 @@ And both sides now keep sorted and derived rows, where a second opinion was stre
 | The sequencer is paused | 23.5–26.1 | 24.9–29.1 | 9.3–10.6 | 10.6–11.8 |
 
 ### Faults that are dearer
-A lost lead costs 3 to 5 s more than before. These cases of the simulator now miss their limits, which were set with one side:
+A lost lead cost 3 to 5 s more than before, of which [a part is mended](losing-a-lead.md). These cases of the simulator now miss their limits, which were set with one side:
 
 | Case | Limit | Now | Why |
 |---|---|---|---|

@@ -23,10 +23,10 @@ func TestASequencerThatIsLostAfterTheVoteLeavesNothingToBuildAgain(t *testing.T)
 			t.Fatal("the sequencer has built nothing")
 		}
 		w.run(usualCosts.mostRoundTrip / 2) // for the standby to hear of the epoch
-		end := w.destroy(w.fleet[0])
+		end := w.takeDown(false, w.fleet[0])
 		w.observer = func(p *process, action epoch.Action) {
-			if _, ok := action.(epoch.Build); ok {
-				t.Errorf("station %d built something again", p.number)
+			if a, ok := action.(epoch.SendDown); ok && a.Order != nil {
+				t.Errorf("station %d has ordered a job again", p.number)
 			}
 		}
 		w.run(time.Minute)
