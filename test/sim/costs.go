@@ -27,11 +27,11 @@ type costs struct {
 	inlineEdits uint64
 }
 
-// usualCosts are guesses, by which one core does both sides' work on 100,000 edits in 5.5 s. They are not calibrated.
+// usualCosts are guesses, by which one core settles 100,000 edits in 5.5 s. They are not calibrated.
 var usualCosts = costs{
-	sortEdit: 2500 * time.Nanosecond, documentEdit: 12 * time.Microsecond, indexEdit: 12500 * time.Nanosecond,
-	skipEdit:     500 * time.Nanosecond,
-	buildSegment: 500 * time.Microsecond, listSegment: 20 * time.Microsecond, copySegment: time.Millisecond,
+	sortEdit: 5 * time.Microsecond, documentEdit: 24 * time.Microsecond, indexEdit: 25 * time.Microsecond,
+	skipEdit:     time.Microsecond,
+	buildSegment: time.Millisecond, listSegment: 20 * time.Microsecond, copySegment: time.Millisecond,
 	planOffer: 50 * time.Microsecond, event: 20 * time.Microsecond,
 	disk:     3 * time.Millisecond,
 	rowBytes: 200, segmentBytes: 200 << 10, runBytes: 100, messageBytes: 300,
