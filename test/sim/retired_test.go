@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 
@@ -44,7 +45,10 @@ func TestANewCustodianIsGivenNoSmallJobThatAnotherHasTheSegmentFor(t *testing.T)
 	w.observer = func(p *process, action epoch.Action) {
 		if a, ok := action.(epoch.Build); ok && w.roster() != before {
 			for _, seg := range settle.OldSegments(a.Order.Tasks) {
-				if built++; !slices.Contains(before.custodians(seg.Anchor), p.id) {
+				hasIt := func(id member.ID) bool { return !w.station(id).retired && !a.Order.Sides.Apart(id, p.id) }
+				if !slices.ContainsFunc(before.custodians(seg.Anchor), hasIt) {
+					continue // no station of its side has it
+				} else if built++; !slices.Contains(before.custodians(seg.Anchor), p.id) {
 					fetched++
 				}
 			}

@@ -31,7 +31,7 @@ func (a *Assembler) crew() (n int) {
 
 // AwaitsOthers reports whether some job is with another station than the lead. If that stands still, the lead will see to it.
 func (a *Assembler) AwaitsOthers() bool {
-	for _, sh := range a.shares() {
+	for _, sh := range a.busyShares() {
 		if sh.open() && sh.owner != a.Here {
 			return true
 		}

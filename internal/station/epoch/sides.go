@@ -101,6 +101,8 @@ type Assignment struct {
 	Large   bool          `cbor:",omitempty"`
 	// Again says that the side may have done some of the work for another lead.
 	Again bool `cbor:",omitempty"`
+	// Rebalancing says that new custodians may not have their segments yet.
+	Rebalancing bool `cbor:",omitempty"`
 	// Stamp is nil for a large epoch, whose own root is never published.
 	Stamp *Stamping `cbor:",omitempty"`
 }

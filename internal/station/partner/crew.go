@@ -26,6 +26,7 @@ type crew struct {
 	assembler.Builders
 	self       member.ID
 	succession []member.ID
+	earlier    epoch.Roster // whose custodians have the segments, until an assignment says that the new ones do
 
 	term    epoch.Appointment
 	began   epoch.Time
@@ -47,7 +48,24 @@ type hand struct {
 }
 
 // SetRoster takes the roster.
-func (c *crew) SetRoster(roster epoch.Roster) { c.Roster, c.succession = roster, roster.Succession() }
+func (c *crew) SetRoster(roster epoch.Roster) {
+	if c.earlier == nil && len(c.succession) > 1 {
+		c.earlier = c.Roster
+	}
+	c.Roster, c.succession = roster, roster.Succession()
+}
+
+func (c *crew) Holders(key []byte) (ids []member.ID) {
+	if c.earlier == nil {
+		return nil
+	}
+	for id := range c.earlier.Order(key) {
+		if ids = append(ids, id); len(ids) == c.earlier.Copies() {
+			break
+		}
+	}
+	return slices.DeleteFunc(ids, func(id member.ID) bool { return !c.Up(id) })
+}
 
 func (c *crew) hand(id member.ID) *hand {
 	if c.hands[id] == nil {
@@ -209,7 +227,6 @@ func (c *crew) Suspect(id member.ID, now epoch.Time) {
 // The rest is the sequencer's business. An old segment that is being made again holds up its side too.
 
 func (c *crew) Took(member.ID, float64)                               {}
-func (c *crew) Holders([]byte) []member.ID                            { return nil }
 func (c *crew) Remade(bool) epoch.Time                                { return 0 }
 func (c *crew) LackedSince(now epoch.Time, _ []chunk.Hash) epoch.Time { return now }
 func (c *crew) Repairing() bool                                       { return false }
