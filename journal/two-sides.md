@@ -98,6 +98,7 @@ A lost lead costs 3 to 5 s more than before. These cases of the simulator now mi
 | All of the simulator's | The prices of sorting and building are halved | Each edit is now built twice, so the cores are as busy as before. The limits are the same, as is the bound on calm |
 | Its tests of a builder that is lost after the vote | They lose both builders, and a new one loses one | Still exactly one share may be built again. For one loss, nothing may |
 | `TestANewCustodianIsGivenNoSmallJobThatAnotherHasTheSegmentFor` | It counts only segments that a station of the builder's side has | No drawing of its five stations gives both sides every segment. The limit is the same |
+| Two of its seeded bugs | Incomplete rows are stopped by the other side if the sums are off. A replay of top nodes that never ends shows as a stuck replay, and more seeds are searched | Both must still be caught. The second is rarer, as both leads have the top tree |
 | Its count of wasted work | It is kept for each side | Still none is allowed |
 | Its cases [that are dearer](#faults-that-are-dearer) | They are now a known bug | They are not: their limits stand, and are missed |
 | `TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments` | It knows the partner and the second owner | The bound is the same for each kind |

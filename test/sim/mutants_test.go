@@ -35,7 +35,7 @@ var mutants = []mutant{
 	{"lost top nodes are no cause for a replay", "sequencer/replay.go",
 		"&& !e.TopLost:", "&& bug(true, !e.TopLost):", "false replay"},
 	{"a replay of top nodes never ends", "assembler/assembler.go",
-		"case a.RemakeRoot == nil:", "case bug(true, a.RemakeRoot == nil):", "missing copy"},
+		"case a.RemakeRoot == nil:", "case bug(true, a.RemakeRoot == nil):", "stuck replay"},
 	{"each word of an upload renews an epoch's wait", "sequencer/arrivals.go",
 		"until := oldest.came +", "until := bug(s.now, oldest.came) +", "no progress"},
 	{"the wait for a burst's last upload begins again and again", "sequencer/arrivals.go",
@@ -146,13 +146,13 @@ var lastCaught = map[string]int{
 	"a replay never starts while its root is remembered":        289,
 	"six witnesses take over from three of five":                44,
 	"three of six may be retired unheard":                       81,
-	"a replay of top nodes never ends":                          106,
+	"a replay of top nodes never ends":                          443,
 }
 
-// catch runs the first 300 seeds, from one of them on, until a violation of some kind shows, and returns the seed.
+// catch runs the first 900 seeds, from one of them on, until a violation of some kind shows, and returns the seed.
 func (m mutant) catch(t *testing.T, binary, violation string, flags ...string) (seed string) {
-	for i := range 300 {
-		seed := fmt.Sprint("-seed=", (max(lastCaught[m.name], 1)-1+i)%300+1)
+	for i := range 900 {
+		seed := fmt.Sprint("-seed=", (max(lastCaught[m.name], 1)-1+i)%900+1)
 		if out := m.run(binary, append(flags, seed)...); strings.Contains(out, ": "+violation+":") {
 			first, _, _ := strings.Cut(out, "\n")
 			t.Log(first)
@@ -175,9 +175,9 @@ func TestSeededBugsAreCaught(t *testing.T) {
 			}
 		})
 	}
-	t.Run("an index from incomplete rows is stopped by the sums, or else caught", func(t *testing.T) {
+	t.Run("an index from incomplete rows is stopped by the sums, or else by the other side", func(t *testing.T) {
 		t.Parallel()
-		seed := incompleteRows.catch(t, binary, "wrong root", "-no-sums")
+		seed := incompleteRows.catch(t, binary, "sums disagreed", "-no-sums") // which is also said of sides that differ
 		// Sums that disagreed are reported last, once all other checks have passed.
 		if out := incompleteRows.run(binary, seed); !strings.Contains(out, ": sums disagreed: the indexes") {
 			t.Errorf("with the sums on, the same seed gave:\n%s", out)
