@@ -23,7 +23,7 @@ The first row has no second opinions, so only its growth compares. So all that c
 ## The changes
 | Cause | Change | Gain alone |
 |---|---|---|
-| An epoch on an inherited one must hold the tip. Each lead fetched and checked every run that the tip had beyond the base, although the same runs came with the plan's offers. The partner began only when the sequencer had ended | Only what the offers can't give is fetched | Such plans took 0.8 to 1.3 s at each lead, and now 0.04 to 0.07. That is 1 s if the sequencer's side is the short one, and 2 s otherwise. The simulator has no price for it |
+| An epoch on an inherited one must hold the tip. Each lead fetched and checked every run that the tip had beyond the base, although the same runs came with the plan's offers. The partner began only when the sequencer had ended | Only what the offers can't give is fetched | Such plans took 0.8 to 1.3 s at each lead, and now under 0.1. That is 1 s if the sequencer's side is the short one, and 2 s otherwise. The simulator has no price for it |
 | A new sequencer judged the sides at once, where its predecessor would have waited 20 s. The calls in the queue then waited for the inherited epoch's seal, and their runs had been sorted for the old sides | It judges them as after any other loss | 1.1 s killed and 0.5 s paused, in the simulator. In one real run the short side had been idle for 4 s, the slow plans included |
 | The runs that the lost station had sorted all went to the side's one custodian, while its neighbour waited | A station that has no such sort fetches the runs | Two sorts had taken 1.9 and 2.9 s in a row, in two runs of three. Side by side, two took 1.7 and 1.9 s. The simulator shows no gain, and a worst case that is 2 s longer. Its runs have 100 bytes an edit, so a fetch is dearer than a sort |
 | A new sequencer revived every uncopied epoch in which the old one had built, although the other side had the segments. That work is urgent, and fell on the short side | The standby is told that an epoch has its twin | One or two small epochs fewer in the first second of a term. No time was measured, and the simulator shows none |
