@@ -3,6 +3,7 @@ package attack
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -234,14 +235,24 @@ func TestMangledOffersCrashNoSequencer(t *testing.T) {
 }
 
 func TestMangledReportsCrashNoSequencer(t *testing.T) {
+	for fleet, orders := 0, 0; orders < 60; fleet++ {
+		if fleet == 60 {
+			t.Fatalf("the rogue got only %d orders", orders)
+		}
+		t.Run(fmt.Sprint(fleet), func(t *testing.T) { orders += mangleReports(t, 60-orders) })
+	}
+}
+
+// mangleReports answers up to so many orders. It ends early if the rogue is drawn onto the partner's side, and so gets none.
+func mangleReports(t *testing.T, most int) (orders int) {
 	f, m, ids := stocked(t, 2)
 	r, more := f.enlist(), names("s", 200)
 	m.stations = r.Rosters.Roster().Succession()
 	r.Node.Handle(link.Method{Name: "copy"}, swallow)
 	r.Node.Handle(link.Method{Name: "rows"}, rowsAreGone)
-	s, orders := must(r.attach(t.Context())), 0
+	s, idle := must(r.attach(t.Context())), 0
 	// A large epoch is shared among all custodians, however far away.
-	for call := 0; orders < 60; call++ {
+	for call := 0; orders < most && idle < 5; call++ {
 		run, before := r.start(r.empty, more...), orders
 		r.relay(run)
 		check(t, s.Send(heldOffer(uint64(call), run)))
@@ -249,13 +260,16 @@ func TestMangledReportsCrashNoSequencer(t *testing.T) {
 			orders++
 			return errors.Join(s.Send(epoch.Up{Ready: new(true), Report: new(m.report(o))}), report(s, o, m.report(o)), failing(s, epoch.Broken)(o))
 		})
-		if orders == before { // it has spoiled the sums, and is left out until it has a new stream
+		if idle++; orders > before {
+			idle = 0
+		} else { // it has spoiled the sums, and is left out until it has a new stream
 			s = must(r.attach(t.Context()))
 		}
 	}
 	check(t, r.Node.Close())
 	eventually(t, "the commits settled", func() bool { return len(must(f.stations[1].ids(patient, ""))) > len(ids) })
 	f.recovers(r, append(ids, more...))
+	return orders
 }
 
 // relay gives every station a run, as the one that took it from a boat would.
