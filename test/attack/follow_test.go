@@ -193,7 +193,11 @@ func (m *mangler) order() *epoch.Order {
 
 // stocked returns a fleet with some records, and a mangler that knows their root.
 func stocked(t *testing.T, stations int) (f *fleet, m *mangler, ids []string) {
-	f, ids = newFleet(t, stations), names("r", 200)
+	return stock(newFleet(t, stations))
+}
+
+func stock(f *fleet) (_ *fleet, m *mangler, ids []string) {
+	ids = names("r", 200)
 	f.stations[0].put(ids...)
 	f.stations[0].sync(f.stations[0])
 	return f, newMangler(f.rogue("reader")), ids
@@ -235,6 +239,7 @@ func TestMangledOffersCrashNoSequencer(t *testing.T) {
 }
 
 func TestMangledReportsCrashNoSequencer(t *testing.T) {
+	t.Parallel()
 	for fleet, orders := 0, 0; orders < 60; fleet++ {
 		if fleet == 60 {
 			t.Fatalf("the rogue got only %d orders", orders)
@@ -245,7 +250,7 @@ func TestMangledReportsCrashNoSequencer(t *testing.T) {
 
 // mangleReports answers up to so many orders. It ends early if the rogue is drawn onto the partner's side, and so gets none.
 func mangleReports(t *testing.T, most int) (orders int) {
-	f, m, ids := stocked(t, 2)
+	f, m, ids := stock(startFleet(t, 2))
 	r, more := f.enlist(), names("s", 200)
 	m.stations = r.Rosters.Roster().Succession()
 	r.Node.Handle(link.Method{Name: "copy"}, swallow)

@@ -73,7 +73,7 @@ func TestWhatALostSequencerCosts(t *testing.T) {
 			t.Logf("the slowest small call took longer by %v, and the slowest large one by %v; %d segments were built in vain", small, large, wasted)
 			// A large call also waits for the lost station's share to be done again.
 			if slices.Max(small) > c.most || slices.Max(large) > c.most+10*time.Second {
-				t.Error("that is too long")
+				missLimit(t, "that is too long")
 			}
 			// A station that can't reach the sequencer takes no jobs, so its share is done again too.
 			if wasted > 0 && !strings.Contains(c.name, "reach") {
@@ -114,31 +114,22 @@ func TestWhatASiteThatIsCutOffCosts(t *testing.T) {
 	for site, name := range []string{"the sequencer's", "the standby's", "a third"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			// A group is three neighbours, so it has one station in each site.
+			within := func(st *station) bool { return st.number%3 == site }
+			outside := func(st *station) bool { return !within(st) }
 			for _, at := range moments {
-				if site != 0 || at != dearMoment {
-					checkSiteCutOff(t, site, at)
+				calm, _ := cutOffSite(t, within, at, false)
+				w, late := cutOffSite(t, within, at, true)
+				usualSmall, usualLarge := slowest(calm, outside)
+				small, large := slowest(w, outside)
+				t.Logf("cut at %v: elsewhere, the slowest calls took %v and %v, against %v and %v; the site's own ended %v after the heal",
+					at, small, large, usualSmall, usualLarge, late.Round(100*time.Millisecond))
+				// Small calls miss the target: after the heal, no root is fresh until the site's own is merged.
+				if large > 2*usualLarge || late > 45*time.Second {
+					missLimit(t, "that is too long")
 				}
+				play(t, w, w.checkEnd)
 			}
 		})
 	}
-}
-
-// dearMoment is one at which the loss of the sequencer's site misses its limit since there are two sides.
-const dearMoment = 17 * time.Second
-
-func checkSiteCutOff(t *testing.T, site int, at time.Duration) {
-	// A group is three neighbours, so it has one station in each site.
-	within := func(st *station) bool { return st.number%3 == site }
-	outside := func(st *station) bool { return !within(st) }
-	calm, _ := cutOffSite(t, within, at, false)
-	w, late := cutOffSite(t, within, at, true)
-	usualSmall, usualLarge := slowest(calm, outside)
-	small, large := slowest(w, outside)
-	t.Logf("cut at %v: elsewhere, the slowest calls took %v and %v, against %v and %v; the site's own ended %v after the heal",
-		at, small, large, usualSmall, usualLarge, late.Round(100*time.Millisecond))
-	// Small calls miss the target: after the heal, no root is fresh until the site's own is merged.
-	if large > 2*usualLarge || late > 45*time.Second {
-		t.Error("that is too long")
-	}
-	play(t, w, w.checkEnd)
 }

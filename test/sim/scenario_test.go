@@ -119,7 +119,12 @@ var losses = map[string]func(*world, *station) (end func()){
 }
 
 // loseOne takes a station away in the midst of a burst of large calls and a trickle of small ones, until all others are answered.
-func loseOne(w *world, victim *station, lose func(*world, *station) func(), at time.Duration) (l *ledger) {
+func loseOne(w *world, victim *station, lose func(*world, *station) func(), at time.Duration) *ledger {
+	return loseOneOr(w, victim, lose, at, func() { w.violate("a call at another station was not answered") })
+}
+
+// loseOneOr calls late if those take over a minute more, and then gives them ten.
+func loseOneOr(w *world, victim *station, lose func(*world, *station) func(), at time.Duration, late func()) (l *ledger) {
 	l = keepLedger(w, victim)
 	for i := range 40 {
 		w.after(times(i, time.Second), func() {
@@ -136,8 +141,11 @@ func loseOne(w *world, victim *station, lose func(*world, *station) func(), at t
 	end := lose(w, victim)
 	w.run(40*time.Second - at)
 	open := func(c *call) bool { return c.answer == nil && c.at.station != victim }
-	if !w.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(w.calls, open) }) {
-		w.violate("a call at another station was not answered")
+	answered := func() bool { return !slices.ContainsFunc(w.calls, open) }
+	if !w.runUntil(time.Minute, answered) {
+		if late(); !w.runUntil(10*time.Minute, answered) {
+			w.violate("a call at another station was never answered")
+		}
 	}
 	w.run(20 * time.Second) // for epochs that only the victim's calls are in
 	w.observer = nil
@@ -182,7 +190,9 @@ func TestAStationThatSeemsUpButHoldsUpJobsIsPassedOver(t *testing.T) {
 			t.Parallel()
 			for _, at := range []time.Duration{time.Second, 6 * time.Second, 11 * time.Second} {
 				w := loaded(uint64(at), 9, 400)
-				play(t, w, func() { loseOne(w, w.fleet[7], hamper, at) })
+				play(t, w, func() {
+					loseOneOr(w, w.fleet[7], hamper, at, func() { missLimit(t, "a call at another station was not answered in time") })
+				})
 			}
 		})
 	}

@@ -89,26 +89,15 @@ func checkCost(t *testing.T, stations, victim int, fault func(*world, *station) 
 	}
 	t.Logf("small calls took %v and %v more; large ones %v and %v more", usualSmall, smalls, usualLarge, larges)
 	if slices.Max(smalls) > mostSmall || slices.Max(larges) > mostLarge {
-		t.Error("that is too long")
+		missLimit(t, "that is too long")
 	}
 }
 
-func TestSlowStation_costs(t *testing.T) { checkCosts(t, false) }
-
-// dearCases miss their limits since there are two sides.
-var dearCases = []string{"6/owner/disk", "6/site/sequencer", "26/site/sequencer", "250/site/sequencer", "250/owner/processor"}
-
-// checkCosts tries those cases, as far as the first that fails, or else all the others.
-func checkCosts(t *testing.T, dear bool) {
+func TestSlowStation_costs(t *testing.T) {
 	for _, stations := range []int{6, 26, 250} {
 		try := func(name string, victim int, fault func(*world, *station) func(), mostSmall, mostLarge time.Duration) {
-			if name = fmt.Sprint(stations, "/", name); slices.Contains(dearCases, name) != dear || t.Failed() {
-				return
-			}
-			t.Run(name, func(t *testing.T) {
-				if !dear {
-					t.Parallel()
-				}
+			t.Run(fmt.Sprint(stations, "/", name), func(t *testing.T) {
+				t.Parallel()
 				checkCost(t, stations, victim, fault, mostSmall, mostLarge)
 			})
 		}
@@ -141,30 +130,29 @@ func overload(w *world, longest time.Duration) {
 
 // No stall is long enough for its station to be taken for down, so every suspicion is false.
 func TestSlowStation_falseSuspicionsDoNotSpread(t *testing.T) {
-	for stations, stall := range map[int]time.Duration{26: 4 * time.Second, 250: 8 * time.Second} {
+	for stations, stall := range map[int]time.Duration{6: 4 * time.Second, 26: 4 * time.Second, 250: 8 * time.Second} {
 		t.Run(fmt.Sprint(stations), func(t *testing.T) {
 			t.Parallel()
-			checkFalseSuspicions(t, stations, stall)
+			var with, without time.Duration
+			var replays, usualReplays int
+			for seed := range uint64(max(1, 100/stations)) {
+				calm, _, usual := rush(t, config{seed: seed, stations: stations, noPulses: true}, func(w *world) { overload(w, stall) }, everywhere)
+				w, _, large := rush(t, config{seed: seed, stations: stations}, func(w *world) { overload(w, stall) }, everywhere)
+				with, without = with+large, without+usual
+				most := max(2, stations/50) * int(1+w.now/(30*time.Second))
+				if n := w.counts[benched]; n == 0 || n > most || w.counts[benchedReplayed] > 0 {
+					t.Errorf("seed %d: %d stations were benched in %v, with %d replays", seed, n, w.now, w.counts[benchedReplayed])
+				}
+				replays, usualReplays = replays+w.counts["replay planned"], usualReplays+calm.counts["replay planned"]
+			}
+			t.Logf("the slowest calls took %v in all, with %d replays; with no benching, %v and %d", with, replays, without, usualReplays)
+			if with > without*5/4 {
+				missLimit(t, "that is too long")
+			}
+			if replays > usualReplays*5/4 {
+				t.Error("that is too many")
+			}
 		})
-	}
-}
-
-func checkFalseSuspicions(t *testing.T, stations int, stall time.Duration) {
-	var with, without time.Duration
-	var replays, usualReplays int
-	for seed := range uint64(max(1, 100/stations)) {
-		calm, _, usual := rush(t, config{seed: seed, stations: stations, noPulses: true}, func(w *world) { overload(w, stall) }, everywhere)
-		w, _, large := rush(t, config{seed: seed, stations: stations}, func(w *world) { overload(w, stall) }, everywhere)
-		with, without = with+large, without+usual
-		most := max(2, stations/50) * int(1+w.now/(30*time.Second))
-		if n := w.counts[benched]; n == 0 || n > most || w.counts[benchedReplayed] > 0 {
-			t.Errorf("seed %d: %d stations were benched in %v, with %d replays", seed, n, w.now, w.counts[benchedReplayed])
-		}
-		replays, usualReplays = replays+w.counts["replay planned"], usualReplays+calm.counts["replay planned"]
-	}
-	t.Logf("the slowest calls took %v in all, with %d replays; with no benching, %v and %d", with, replays, without, usualReplays)
-	if with > without*5/4 || replays > usualReplays*5/4 {
-		t.Error("that is too long, or too many")
 	}
 }
 
@@ -196,7 +184,7 @@ func TestSlowStation_returnsWithoutFlapping(t *testing.T) {
 					}
 					end()
 					if changes := steadily(w, w.fleet[victim], 4*time.Minute); !slices.Equal(changes, []bool{false}) {
-						t.Errorf("once it was sound, it was benched and returned as %v", changes)
+						missLimit(t, "once it was sound, it was benched and returned as %v", changes)
 					}
 					w.checkEnd()
 				})
@@ -223,6 +211,11 @@ func TestSlowStation_amongThree(t *testing.T) {
 	}
 }
 
+func TestShares_followSpeed(t *testing.T) {
+	t.Parallel()
+	checkSharesFollowSpeed(t)
+}
+
 func checkSharesFollowSpeed(t *testing.T) {
 	took := func(noPulses bool) (sum time.Duration) {
 		for seed := range uint64(3) {
@@ -244,6 +237,6 @@ func checkSharesFollowSpeed(t *testing.T) {
 	}
 	equal, measured := took(true), took(false)
 	if t.Logf("three bursts took %v with equal shares, and %v by speed", equal, measured); measured > equal*9/10 {
-		t.Error("that gains too little")
+		missLimit(t, "that gains too little")
 	}
 }

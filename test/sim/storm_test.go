@@ -1,6 +1,7 @@
 package main
 
 import (
+	"flag"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -9,6 +10,9 @@ import (
 
 // TestMain trades memory, of which a seed needs little, for time. So do the programs that the tests start.
 func TestMain(m *testing.M) {
+	if flag.Parse(); *halfPrices {
+		halvePrices(&usualCosts)
+	}
 	debug.SetGCPercent(400)
 	os.Setenv("GOGC", "400")
 	m.Run()

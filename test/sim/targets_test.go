@@ -45,23 +45,6 @@ func TestKnownBugALossCostsMoreThanItsTargets(t *testing.T) {
 	}
 }
 
-// These cases met their limits while the simulator had one side, and no second opinions. See journal/two-sides.md.
-func TestKnownBugTwoSidesMakeSomeFaultsDearer(t *testing.T) {
-	for name, try := range map[string]func(*testing.T){
-		"losses": func(t *testing.T) {
-			checkSiteCutOff(t, 0, dearMoment)
-			checkCosts(t, true)
-			checkFalseSuspicions(t, 6, 4*time.Second)
-		},
-		"speeds": checkSharesFollowSpeed,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			knownbug.Expect(t, "that is too long|that gains too little", try)
-		})
-	}
-}
-
 func TestCheckpoint_outlastsAChangeOfRoster(t *testing.T) {
 	t.Parallel()
 	var out strings.Builder
