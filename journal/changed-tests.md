@@ -757,10 +757,13 @@ None has another limit or timing. See [the rule](rows-that-hide.md).
 | The oracle's `PlanRow` | It follows the product: another member's undone row no longer refuses a file |
 
 ## The tests of the seal, the two sides, deposals and warrants, by a second reader
-Each was read against `d3ab02e9`. **Two were looser,** and are mended.
+Each was read against `d3ab02e9`. **Three were looser.** Two are mended, and the simulator's costs are not.
 
 | Test | As strict as before? |
 |---|---|
+| The simulator's `usualCosts` | **No.** Sorting and building cost half as much, so that two sides cost what one did, and the scenarios' limits in seconds stayed. So those no longer show what the second build adds to a fault. At `324ce7a9`, 17 cases failed with the old costs and 7 with the new, as far as each run got in 7 minutes. Only the old costs failed `TestWhatALostSequencerCosts`, `TestAStationThatSeemsUpButHoldsUpJobsIsPassedOver` and `TestSlowStation_returnsWithoutFlapping` |
+| Its `calmTimeout` | Yes, with today's costs: it is doubled where they are halved. It must go back with them |
+| Its tests of a builder that is lost after the vote | Yes. They lose both builders of a segment, and still want exactly one's share built again. A replay must cost less than half of both sides' work, as it had to cost less than the one's |
 | `TestCallsSettleWhileTheSecondStationFills` | **No, though only a comment had changed.** The second station now built all of the load, so it lacked nothing. It now joins after the load, and the test checks that it lacks segments. With `copy` refused, the same three calls settle. With `walk.bulk` refused too, as before, they no longer all do, for [an atlas of two waits](two-sides.md) for a partner that can get no segments. `TestALargeCallWaitsAndLosesNothingWhileTheSecondStationCanGetNoSegment` pins that |
 | The simulator's `unrest` | **No.** A deposed first station was excused from leading, and nothing checked that it ever led again. `outlastDeposal` now runs until the term is over, and demands that. That happened four times in seeds 1 to 40, and held |
 | The simulator's `noteSums`, `checkRoot` and `storm` | Yes. Sums may also disagree while a station lies, which is a new phase. A vote now needs a seal too |
