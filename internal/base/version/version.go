@@ -5,10 +5,10 @@
 // Each current version has a line here, with the day on which it was raised and what a reader must know of it.
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
-//	2027-01-09  folder 11    Roots have seals, and edits name their rows. What earlier builds left unclear is marked.
-//	2027-01-09  protocol 12  Roots carry seals, and freshness is proved. Edits name their rows.
-//	2027-01-09  shore 12     Two sides build each root, and seal it.
-//	2027-01-09  socket 13    Commands name their folder. Answers count what they could not judge.
+//	2027-01-10  folder 11    Roots have seals, and edits name their rows. What earlier builds left unclear is marked.
+//	2027-01-10  protocol 12  Roots carry seals, and freshness is proved. Edits name their rows.
+//	2027-01-10  shore 12     Two sides build each root, and seal it.
+//	2027-01-10  socket 13    Commands name their folder. Answers count what they could not judge.
 package version
 
 import (
