@@ -98,6 +98,7 @@ func TestASequencerAnswersWithoutIDsThatAreTooLarge(t *testing.T) {
 	l := got(net.Listen("tcp", "127.0.0.1:0"))
 	go s.x.Node.Serve(l)
 	other := got(member.Redeem(got(s.x.Self.Invite(member.Station))))
+	got(s.x.Rosters.Merge(got(s.x.Rosters.Roster().WithStation(other, "", "", time.Now()))))
 	node := link.New(other, s.x.Rosters, s.log)
 	defer node.Close()
 	var stream *link.Stream
