@@ -71,7 +71,7 @@ func (f *editFolder) withinRow(v *view, e record.Edit, row coverage, kept bool,
 		}
 		return nil
 	})
-	scope := record.ScopeOf(origins...)
+	scope := record.ScopeOf(origins...).Sparing(e.Scope().Spared...)
 	scope.Undoes = !row.replaces                              // or another's patch of the row that it replaced would be left as a record by itself
 	if row.replaces && (e.Op == record.Delete || !f.inBulk) { // an update ends no conflict that it has not shown
 		s, _ := v.db.snapshot()

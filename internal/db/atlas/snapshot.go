@@ -17,6 +17,8 @@ type Snapshot struct{ view *view }
 type SnapshotOptions struct {
 	// Conflicts asks for what a pending import has displaced.
 	Conflicts bool
+	// UnderRows asks for that only where it takes no call from a boat. A commit acts on the same.
+	UnderRows bool
 	// Tombstones asks for the fields of a record that a pending commit has deleted.
 	Tombstones bool
 	// AsAboard takes a row that was deleted by itself for no record, unless the store holds what lies under it.
@@ -48,7 +50,7 @@ func (s *Snapshot) Omit(writers map[record.Writer]bool) {
 }
 
 func (o SnapshotOptions) apply(v *view) *Snapshot {
-	v.asAboard = o.AsAboard
+	v.asAboard, v.underRows = o.AsAboard, o.UnderRows
 	if v.conflicts, v.piecemeal, v.tombstones = o.Conflicts, true, nil; o.Tombstones {
 		v.tombstones = []prolly.Selector{prolly.Spans{{}}}
 	}

@@ -127,15 +127,26 @@ func (c *corrections) of(key []byte, shares []record.Share, name record.Name, va
 	return origins, nil
 }
 
-// rowsAmong returns the origins of a record's whole writes. An old commit has no stamp, so then any may be one.
+// rowsAmong returns the origins of a record's whole writes. An old commit has no stamp, so then any may be one,
+// unless it is plainly a patch.
 func rowsAmong(shares []record.Share) (origins []record.Dot) {
 	stamped := slices.ContainsFunc(shares, func(s record.Share) bool { return s.Stamp != 0 })
 	for _, s := range shares {
-		if s.Stamp != 0 || !stamped {
+		if s.Stamp != 0 || !stamped && !isPatch(s) {
 			origins = append(origins, s.Origin)
 		}
 	}
 	return slices.Compact(origins)
+}
+
+// isPatch reports whether a share without a stamp has what no whole write has: the name of a row, or a null of its own.
+func isPatch(s record.Share) bool {
+	for it := record.Iterate(s.Fields); s.Part == 0 && it.Next(); {
+		if it.Value.IsNull() {
+			return true
+		}
+	}
+	return s.Rows.Any()
 }
 
 func (c *corrections) isOwn(d record.Dot) bool {

@@ -66,7 +66,8 @@ func (s *sheet) namesItsExport(ctx context.Context) bool {
 }
 
 func (s *sheet) openSides(ctx context.Context, c *correction) error {
-	snapshot, err := s.db.Snapshot(ctx, c.version, atlas.SnapshotOptions{})
+	// A pending row may hide a correction that it agrees with, which a sheet with no root must spare.
+	snapshot, err := s.db.Snapshot(ctx, c.version, atlas.SnapshotOptions{UnderRows: len(s.roots) == 0})
 	if err != nil {
 		return err
 	}
