@@ -266,12 +266,20 @@ func (a *appender) parentOf(ctx context.Context, i int) history.Version {
 		}
 		pieces = append(pieces, a.held.tips[t])
 	}
-	if a.plans[i].copied {
-		if joined, err := history.Join(ctx, a.db.Reader(), pieces...); err == nil {
-			return joined
-		}
+	all := history.Union(pieces...) // which only lists more than it must
+	if !a.plans[i].copied {
+		return all
 	}
-	return history.Union(pieces...) // which only lists more than it must
+	joined, err := history.Join(ctx, a.db.Reader(), all)
+	if err != nil {
+		return all
+	}
+	// That goes by numbers, and a base may have another branch of a tip's writer.
+	astray, err := a.db.Ancestry().VersionLacks(ctx, joined, history.WithoutTips(all.Tips, joined.Tips))
+	if err != nil {
+		return all
+	}
+	return joined.With(astray...)
 }
 
 // appendRun appends the run that starts with the copy of commit i.
