@@ -70,9 +70,11 @@ func (t trial) nothingIsLost() *breach {
 		for _, field := range slices.Sorted(maps.Keys(wrote)) {
 			value := wrote[field]
 			replaced := t.any(func(later *act) bool {
-				return (later.replaces(a, field, value) || t.replacesOwn(later, a, field)) && !t.isUndone(later)
+				return (later.replaces(a, field, value) || t.replacesOwn(later, a, field)) &&
+					(!t.isUndone(later) || t.isBroughtBack(later, field))
 			})
-			excused := replaced || !t.stands(a) || t.isSameFileAgain(a) || t.restoresUndone(a, field, value)
+			excused := replaced || !t.stands(a) || t.isSameFileAgain(a) || t.restoresUndone(a, field, value) ||
+				t.isRedoneOnNothing(a)
 			if !t.end.has(field, value) && !excused {
 				return broken("lost", "%s=%s, which step %d (%s) wrote to %s, has vanished", field, value, a.number, a.verb, t.id)
 			}
@@ -109,6 +111,23 @@ func (t trial) replacesOwn(a, earlier *act, field string) bool {
 func (t trial) restoresUndone(r *act, field, value string) bool {
 	return r.verb == revert && t.any(func(a *act) bool {
 		return r.undoes.follows(a) && (a.wrote()[field] == value || a.givesRow() && value == null) && !t.stands(a)
+	})
+}
+
+// isBroughtBack reports whether an act was undone only after another had replaced its value, and a later revert of that
+// one has brought the value back.
+func (t trial) isBroughtBack(a *act, field string) bool {
+	value, undoers := a.wrote()[field], t.undoers(a)
+	return value != "" && t.any(func(r *act) bool {
+		return r.verb == revert && !t.isUndone(r) && r.undoes.follows(a) && r.undoes.saw.has(field, value) && r.wrote()[field] == value &&
+			!undoers.any(func(u *act) bool { return !u.follows(r.undoes) || !r.follows(u) })
+	})
+}
+
+// isRedoneOnNothing reports whether a delete was undone, and its redo found no record to delete.
+func (t trial) isRedoneOnNothing(a *act) bool {
+	return a.deletes() && t.any(func(u *act) bool {
+		return u.undoes == a && u.then.live() && !t.undoers(u).any(func(redo *act) bool { return redo.saw.shown[deleted] != "true" })
 	})
 }
 

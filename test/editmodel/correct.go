@@ -39,13 +39,14 @@ func (r Record) CheckCorrection(e Edit, corrects func(origin, holder *Commit) (m
 		isUnshown := func(other string) bool { return other != value && other != view.Shown[field] }
 		for _, v := range r.cellsOf(field) {
 			isSpared := slices.Contains(e.Spared[v.origin], field)
+			isReplaced := !isSpared && (e.Scope == nil || slices.Contains(e.Scope, v.origin))
 			mayStay := func(o cell) bool {
 				may, _ := corrects(o.origin, o.by)
 				return o.origin == v.origin && (may || isUnshown(o.value))
 			}
-			if _, must := corrects(v.origin, v.by); must && v.value != value && !isSpared {
+			if _, must := corrects(v.origin, v.by); must && v.value != value && isReplaced {
 				return fmt.Errorf("the patch replaces the correction %s=%s of %v", field, v.value, view)
-			} else if isUnshown(v.value) && !isSpared && (e.Scope == nil || slices.Contains(e.Scope, v.origin)) {
+			} else if isUnshown(v.value) && isReplaced {
 				return fmt.Errorf("the patch replaces %s=%s, which %v doesn't show", field, v.value, view)
 			} else if isSpared && !r.cellsOf(field).any(mayStay) {
 				return fmt.Errorf("the patch spares %s=%s of %v", field, v.value, view)

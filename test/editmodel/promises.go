@@ -57,6 +57,7 @@ func (h *History) CheckImport(c *Commit, id string, row Row, replace bool) error
 		return nil
 	}
 	for _, v := range where(was.counting(), isValue) {
+		v = h.asFirstHeld(v, id)
 		// The revert of a row says nothing against another row with its id, but it does against a correction of that one.
 		undoesAnother := was.any(func(s cell) bool { return s.undone && s.origin == v.origin }) &&
 			(v.origin.Kind != ByImport || v.origin.Member != c.Member)
@@ -73,6 +74,17 @@ func (h *History) CheckImport(c *Commit, id string, row Row, replace bool) error
 		}
 	}
 	return nil
+}
+
+// asFirstHeld returns a tombstone as it was before any reverts that found it there, and only wrote it again.
+func (h *History) asFirstHeld(v cell, id string) cell {
+	if v.field != Mark || v.value != Deleted || v.by.Kind != ByRevert || h.Root(v.by.Target.Past)[id].has(v) {
+		return v
+	}
+	if found := where(h.Root(v.by.Past)[id], Record{v}.has); len(found) == 1 {
+		return h.asFirstHeld(found[0], id)
+	}
+	return v
 }
 
 // putRemoved reports whether the one last word on a field is a put that stands.

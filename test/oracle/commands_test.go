@@ -217,6 +217,14 @@ func (w *world) resolve(f *folder, s step) {
 // isInDoubt matches the refusal of a file that may be no correction.
 var isInDoubt = regexp.MustCompile(`^(no row has|this file would replace) `)
 
+// needsCorrects reports whether an import is refused as such a file, and would overwrite enough for that.
+func needsCorrects(err error, overwrites int) bool {
+	if strings.HasPrefix(fmt.Sprint(err), "most rows leave several fields empty") {
+		return overwrites >= 2*2
+	}
+	return overwrites > 1 && isInDoubt.MatchString(fmt.Sprint(err))
+}
+
 // load imports rows.
 func (w *world) load(f *folder, s step) {
 	if s.has("old") {
@@ -253,7 +261,7 @@ func (w *world) load(f *folder, s step) {
 	result, err := f.Import(w.context(f, s), strings.NewReader(text), ImportOptions{
 		Replace: o.Replace, Corrects: o.Corrects, NamedAfter: FileName{Version: o.Table},
 	})
-	if !o.Replace && !o.Corrects && f.Overwrites(written) > 1 && isInDoubt.MatchString(fmt.Sprint(err)) {
+	if !o.Replace && !o.Corrects && needsCorrects(err, f.Overwrites(written)) {
 		w.met["import needs corrects"]++
 		s.options["corrects"] = ""
 		w.load(f, s)

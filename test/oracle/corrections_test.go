@@ -92,7 +92,9 @@ func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit) {
 			if s.verb != "fill" {
 				return false, false
 			}
-			return w.corrects(made, id, origin, holder)
+			may, must = w.corrects(made, id, origin, holder)
+			seemsAnothers := origin.Member == f.Member && f.lost.Has(origin) && w.context(f, s) == offline
+			return may || seemsAnothers, must
 		}))
 	}
 	if f == w.shore { // which settles it by itself

@@ -144,7 +144,7 @@ func (w *world) backUp(f *folder, _ step) { w.takeBackup(f) }
 
 func (w *world) restore(f *folder, s step) {
 	w.reopen(f, f.backup.putBack)
-	f.copied = true
+	f.copied, f.lost = true, f.lost.Union(f.Head.Minus(f.backup.was.Head))
 	f.Head, f.sent, f.givenUp = f.backup.was.Head, f.backup.was.sent, f.backup.was.givenUp
 	for _, path := range f.backup.notes {
 		if s.has("fork") {

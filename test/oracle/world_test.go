@@ -60,6 +60,7 @@ type folder struct {
 	carried  model.Set // aboard, and not in the head
 	sent     model.Set // that it may have given to another peer
 	givenUp  model.Set // what it carries may still build on those, and is then of no use
+	lost     model.Set // that a restore has taken from it, with the note of who wrote them
 	backup   *backup
 	copied   bool     // restored, and has not synced since
 	wrote    []string // by its last command
