@@ -282,6 +282,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return result, err
 	}
 	req.Nonce = c.hello.Nonce
+	req.Sorter = upload.Sorter()
 	if err := upload.Secure(op.WithTimeout(s.ctx, peers.FetchTimeout(s.x)), runs); err != nil {
 		withdraw()
 		return result, err
@@ -308,7 +309,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err = cmp.Or(v.Stranded, err); err != nil {
 		return result, err
 	}
-	if req.Rows.Held() {
+	if req.Held {
 		s.log.Info("answered", "boat", c.stream.Peer().ID, "root", answer.root.Hash.Short(), "edits", c.hello.Edits,
 			"taking", uploaded.Sub(began).Round(time.Millisecond), "securing", offered.Sub(uploaded).Round(time.Millisecond),
 			"settling", time.Since(offered).Round(time.Millisecond))

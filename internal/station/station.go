@@ -28,6 +28,7 @@ import (
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/flight"
 	"tidewater/internal/station/heartbeat"
 	"tidewater/internal/station/inbox"
@@ -127,13 +128,11 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	s.custody.Serve()
 	s.heartbeat.Serve()
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
-	link.HandleCall(x.Node, countersignMethod, s.serveCountersign)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
 	link.HandleCall(x.Node, forgottenMethod, s.serveForgotten)
 	s.inbox.Serve()
 	s.broadcast.Serve()
 	s.builder.Serve()
-	s.flights.Serve()
 
 	s.startWitness()
 	s.followHead(s.ctx)
@@ -182,6 +181,13 @@ func (s *Station) Sequencer() member.ID {
 	}
 	ids := peers.Succession(s.x)
 	return ids[slices.IndexFunc(ids, func(id member.ID) bool { return id == s.self || !s.x.Health.Down(id) })]
+}
+
+// Sides returns the two sides as this station last heard of them, and the lead of the one that the sequencer is not on.
+func (s *Station) Sides() (sides epoch.Sides, partner member.ID) {
+	s.driver.mu.Lock()
+	defer s.driver.mu.Unlock()
+	return s.driver.machine.Sides(), s.driver.machine.Partner()
 }
 
 // Claim has the stations retain roots for this station's own member. It needn't be serving.

@@ -15,6 +15,7 @@ type job struct {
 	attempt  epoch.Attempt
 	order    *epoch.Order
 	rows     []row
+	inPart   set // the tasks of whose new segments it will have only the new nodes
 	pulls    []*end
 	building bool
 	built    bool
@@ -30,16 +31,24 @@ type heldRows struct {
 	holders int
 }
 
-// offerRows describes rows, and holds them unless they are few and may travel inline. The cover lists them exactly.
-func (p *process) offerRows(name epoch.Name, rows []row, hold bool) epoch.Rows {
-	if !hold && weightOf(rows) <= p.w.costs.inlineEdits {
+// offerRows describes a job's rows, and holds them unless they are few and may travel inline. The cover lists them exactly.
+func (j *job) offerRows(order *epoch.Order, rows []row) epoch.Rows {
+	if !order.Hold && weightOf(rows) <= j.p.w.costs.inlineEdits {
 		return epoch.Rows{Inline: [][]byte{encodeRows(rows)}}
 	}
-	if p.held[name] == nil {
-		p.held[name] = &heldRows{rows: rows}
+	if j.holds = order.Name; order.Stage == epoch.Documents {
+		j.holds = order.Sides.Within(order.Name)
 	}
+	j.p.hold(j.holds, rows)
+	return epoch.Rows{Name: order.Name, Cover: settle.Cover{Cells: encodeRows(rows)}, Sample: make([][]byte, weightOf(rows)/settle.SampleEvery)}
+}
+
+func (p *process) hold(name epoch.Name, rows []row) {
+	if p.held[name] == nil {
+		p.held[name] = new(heldRows)
+	}
+	p.held[name].rows = rows
 	p.held[name].holders++
-	return epoch.Rows{Name: name, Cover: settle.Cover{Cells: encodeRows(rows)}, Sample: make([][]byte, weightOf(rows)/settle.SampleEvery)}
 }
 
 func (p *process) releaseRows(name epoch.Name) {
@@ -92,9 +101,15 @@ func (j *job) fetch(order *epoch.Order) {
 	j.order = order
 	p.hear(order.Locations)
 	items := m.itemsOf(j.order.Runs)
-	for _, t := range j.order.Tasks {
+	for i, t := range j.order.Tasks {
 		for _, old := range t.Old {
-			items = append(items, m.byHash[old.Hash])
+			it := m.byHash[old.Hash]
+			if order.Partly.Has(i) && !p.has(it) {
+				j.inPart = j.inPart.with(i)
+			}
+			if !order.Partly.Has(i) || !p.parts[it] {
+				items = append(items, it)
+			}
 		}
 	}
 	end := func(missing *item, waitsFor []member.ID) {
@@ -180,11 +195,11 @@ func (j *job) pull(a epoch.Pull) {
 	serve := func(holder *process) {
 		var rows []row
 		for _, name := range a.Names {
-			if holder.held[name] == nil {
+			if holder.held[j.order.RowsOf(name)] == nil {
 				e.far.send(0, func() { finish(name) })
 				return
 			}
-			for _, r := range holder.held[name].rows {
+			for _, r := range holder.held[j.order.RowsOf(name)].rows {
 				if r.key >= string(a.From) && taskAt(j.order.Tasks, r.key) >= 0 {
 					rows = append(rows, r)
 				}
@@ -192,6 +207,8 @@ func (j *job) pull(a epoch.Pull) {
 		}
 		if holder.flaw == losesRows && holder != p {
 			rows = nil
+		} else if holder.flaw == lyingSource {
+			rows = altered(rows)
 		}
 		for piece := range slices.Chunk(distinct(rows), 1+len(rows)/4) {
 			bytes := int(weightOf(piece)) * p.w.costs.rowBytes
@@ -226,12 +243,16 @@ func (j *job) build(order *epoch.Order) {
 	j.building = true
 	j.stopPulls()
 	rows := append(j.rows, decodeRows(order.Inline...)...)
+	if p.flaw == lyingBuilder {
+		rows = altered(rows)
+	}
 	result, made, cost := new(epoch.Result), []row(nil), times(len(order.Tasks), costs.buildSegment)
 	var err error
 	switch order.Stage {
 	case epoch.Sort:
-		made, result.Anchors = m.sort(order.Runs)
-		cost += times(weightOf(made), costs.sortEdit)
+		if made, result.Anchors = m.sort(order.Runs); p.held[order.Name] == nil {
+			cost += times(weightOf(made), costs.sortEdit)
+		}
 	case epoch.Documents:
 		result, made, err = m.build(order, rows)
 		if cost += times(weightOf(rows), costs.skipEdit); err == nil {
@@ -264,14 +285,15 @@ func (j *job) build(order *epoch.Order) {
 func (j *job) deliver(order *epoch.Order, result *epoch.Result, rows []row) {
 	p := j.p
 	var items []*item
-	for _, seg := range result.Segments {
-		if !seg.Hash.IsZero() {
-			items = append(items, p.w.model.byHash[seg.Hash])
+	for i, seg := range result.Segments {
+		if it := p.w.model.byHash[seg.Hash]; j.inPart.has(i) {
+			p.parts[it] = true
+		} else if !seg.Hash.IsZero() {
+			items = append(items, it)
 		}
 	}
 	if p.store(items...); order.Stage != epoch.Indexes {
-		result.Rows = p.offerRows(order.Name, rows, order.Hold)
-		j.holds = result.Rows.Name
+		result.Rows = j.offerRows(order, rows)
 	}
 	j.built = true
 	p.step(epoch.Built{Attempt: j.attempt, Result: result})

@@ -62,14 +62,16 @@ type process struct {
 	flushing, flushedBy time.Duration // since and until when a worn disk is at work
 	bench               epoch.Bench
 
-	machine  *shore.Machine
-	ends     []*end
-	up, down map[member.ID]*end // the streams that it has dialled to sequencers, and has accepted as one
-	flights  map[epoch.Flight]*flight
-	jobs     map[epoch.Attempt]*job
-	waiting  map[uint64]*call
-	held     map[epoch.Name]*heldRows
-	notFound map[*item]bool // by the last search
+	machine   *shore.Machine
+	ends      []*end
+	up, down  map[member.ID]*end // the streams that it has dialled to sequencers, and has accepted as one
+	flights   map[epoch.Flight]*flight
+	jobs      map[epoch.Attempt]*job
+	waiting   map[uint64]*call
+	held      map[epoch.Name]*heldRows
+	parts     map[*item]bool // the segments that it has built in part
+	wrongRoot *history.Root  // the last that it has made as a liar
+	notFound  map[*item]bool // by the last search
 	// mayLose says that as sequencer it has had cause to move its tip to a root that lacks some of it.
 	mayLose bool
 	leads   bool
@@ -100,7 +102,7 @@ func (st *station) start() {
 		up: map[member.ID]*end{}, down: map[member.ID]*end{}, flights: map[epoch.Flight]*flight{}, jobs: map[epoch.Attempt]*job{},
 		waiting: map[uint64]*call{}, held: map[epoch.Name]*heldRows{}, notFound: map[*item]bool{}, ballots: map[uint64]func(quorum.Ballot){}}
 	p.custody = custody{builders: map[string][]member.ID{}, learnedAt: map[history.Root]time.Duration{}, holds: map[history.Root]bool{}, previous: st.heads[0]}
-	p.searching, p.attached = map[*item]bool{}, map[member.ID]bool{}
+	p.searching, p.parts, p.attached = map[*item]bool{}, map[*item]bool{}, map[member.ID]bool{}
 	st.process, st.off = p, false
 	p.startWitness()
 	p.sayCheckpoint()
@@ -194,7 +196,7 @@ func (p *process) step(event epoch.Event) {
 		if p.w.record(p.station, ">", action); p.w.observer != nil {
 			p.w.observer(p, action)
 		}
-		if !p.doForStreams(action) && !p.doForSequencer(action) && !p.doForOwner(action) && !p.doForIntake(action) && !p.doForCustody(action) {
+		if !p.doForStreams(action) && !p.doForSequencer(action) && !p.doForSeals(action) && !p.doForOwner(action) && !p.doForIntake(action) && !p.doForCustody(action) {
 			p.w.violate("the simulator doesn't know the action %T", action)
 		}
 	}
@@ -225,7 +227,7 @@ func (p *process) doForStreams(action epoch.Action) bool {
 		} else if a.Answer != nil && p.w.checker.answerer[a.Answer] == nil { // a relay passes on the same one
 			p.w.checker.answerer[a.Answer] = p
 		}
-		if a.Order != nil && p.w.station(a.To).flaw == unsendable {
+		if p.meddle(&a); a.Order != nil && p.w.station(a.To).flaw == unsendable {
 			p.cannotSend(a)
 		} else if e := p.down[a.To]; e != nil {
 			e.send(0, func() { e.far.p.step(epoch.GotDown{From: p.id, Down: a.Down}) })

@@ -69,6 +69,7 @@ func (s *storm) blow() {
 	if !s.noSums { // only the sums keep a station that loses rows from making a wrong root
 		s.flawOne(pick(s.dice, flaws...), s.victim())
 	}
+	s.lie(pick(s.dice, lies...), s.victim())
 	s.loseRoot()
 	s.checkResults()
 }
