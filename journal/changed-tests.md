@@ -786,3 +786,15 @@ Each was read against `d3ab02e9`. **Two were looser,** and are mended.
 Changed by that reader: `TestKnownBugAStationsWordIsProofOfAnAncestor` is `TestAStationsWordIsNoProofOfAnAncestor`, with the same steps, and it names the records.
 `TestAStationsFalseRowsMakeNoRoot` shares its rows' maker with other tests, and `TestABoatCannotActAsAStation` has the new method `vouch-runs`.
 `TestPending_LeavesOutASettledCommitThatAFileBringsBack` restarts its boat once more, with the same checks. A sync now proves that a boat's own commits are settled, and the boat remembers that until it stops.
+
+## The judges of random histories
+No seed, limit or workload has changed. See [the seeds](bugs/new-seeds-of-the-random-histories.md). No second reader has checked these yet.
+
+| Judge | What it now allows, and why it misses no loss |
+|---|---|
+| The model's `CheckCorrection` | A correction outside the patch's scope is not replaced. The next clause knew that already, and the merge rule is compared afterwards |
+| The oracle's `noteCorrection` | At sea, a sheet may conflict with its member's own value, if a restore has taken that commit from the folder. It can't learn the author there. That only keeps more |
+| The oracle's `load` | One more of the refusals that name `--corrects`, and only if the file would overwrite four values or more |
+| The model's `CheckImport` | A tombstone that a revert found, and only wrote again, is judged by whoever held it before. One that the revert brings back is judged as it was |
+| editcheck's `isRedoneOnNothing` | A delete need not show if it was undone, and every redo found the record gone. Whatever took the record away is judged by itself |
+| editcheck's `isBroughtBack` | An edit is replaced by a put, and then undone to no effect. Undoing the put brings its value back, as promise 59 says. `accountsFor` allowed that value, so the judge contradicted itself |

@@ -91,6 +91,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A collected root could be shared, and took its name for ever](sharing-a-collected-root.md)
 
 ## Edits and undo
+- [New seeds of the random histories: sheets over pending rows, and a rescue on a fork](new-seeds-of-the-random-histories.md)
 - [An attempt to break import, undo and repair](breaking-import-undo-and-repair.md)
 - [A rescue lost the conflict of a field that was unset after a put](rescue-folds-an-unset-into-a-put.md)
 - [A restored folder's import brought back a field that a put had removed](restored-importer-brings-back-a-removed-field.md)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 var sequences = flag.String("sequences", "testdata/sequences.txt", "the `file` of named histories")
@@ -104,4 +105,12 @@ func TestAnImportThatWasRescuedTwiceIsNotWrittenAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { t.Parallel(); mustPlay(t, steps) })
 	}
+}
+
+func TestKnownBugARescuedCopyOnAForkCannotBeReverted(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `it lists \[y\] of q`, func(t *testing.T) {
+		mustPlay(t, "b put s:x=1 +sea; b backup; b put r:y=8 +sea; b sync; c sync; b restore +fork; b put q:x=1,y=1 +sea; "+
+			"c rescue b; p: c patch q:x=2; b sync; b rescue c; b revert p; b sees q x=1,y=1")
+	})
 }

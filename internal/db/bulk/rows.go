@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/resave"
@@ -149,6 +150,7 @@ func (s *sheet) plan(ctx context.Context, c *correction) error {
 }
 
 // compare goes through the rows twice: to see what each column shows, and then to decide those that differ.
+// An exact row needs only the first, unless its record is a pending row: what lies under that may be fetched meanwhile.
 func (s *sheet) compare(ctx context.Context, c *correction) error {
 	differing := s.db.Config().Space.NewSet()
 	defer differing.Close()
@@ -156,15 +158,26 @@ func (s *sheet) compare(ctx context.Context, c *correction) error {
 	err := s.eachEntry(ctx, s.in.Rows(), func(e *entry) error {
 		c.result.Records++
 		s.noteLackedRows(e)
-		if s.isExact() {
+		if s.isExact() && !hasPendingRow(e.now, c.version) {
 			return s.writeExactly(c, e)
-		} else if s.observe(e) {
+		} else if s.isExact() || s.observe(e) {
 			return w.Add(e.key, nil)
 		}
 		return nil
 	})
 	if err = cmp.Or(err, w.Close()); err == nil {
-		err = s.eachEntry(ctx, differing, func(e *entry) error { return cmp.Or(s.checkID(ctx, e), s.decide(c, e)) })
+		err = s.eachEntry(ctx, differing, func(e *entry) error {
+			if s.isExact() {
+				return s.writeExactly(c, e)
+			}
+			return cmp.Or(s.checkID(ctx, e), s.decide(c, e))
+		})
 	}
 	return err
+}
+
+// hasPendingRow reports whether a record has an import by a writer that has pending commits.
+func hasPendingRow(state record.State, v history.Version) (has bool) {
+	state.Sources(func(s record.Source) { has = has || s.Stamp == record.Import && v.Seq(s.Dot.Writer) > 0 })
+	return has
 }

@@ -153,3 +153,20 @@ func TestRootlessSheet_AtSeaIsComparedWithWhatThisPeerHad(t *testing.T) {
 		})
 	}
 }
+
+// The record under the row comes aboard while the sheet is read, with that of its neighbour.
+func TestRootlessSheet_SparesWhatItFetchesUnderAPendingRow(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	station, boat := f.Stations[0], f.Join("boat")
+	station.MustCommit(`{"op":"put","doc":`+DocA(`"n":1`)+"}", `{"op":"put","doc":{"occurrenceID":"aa","n":1}}`)
+	station.MustCommit(SetA(`"n":2`))
+	station.MustSync()
+	boat.MustSync()
+	Must(boat.Import(aboard, strings.NewReader(DocA(`"n":2`)), ImportOptions{}))
+	r := Must(boat.Import(Patient, strings.NewReader(DocA(`"n":1`)+"\n"+`{"occurrenceID":"aa","n":3}`), ImportOptions{Update: true}))
+	if synced := boat.MustSync(); synced.Conflicts != 1 {
+		t.Errorf("it counts %+v, and the sync %d conflicts", r.ImportCounts, synced.Conflicts)
+	}
+}
