@@ -5,12 +5,14 @@ replaced every correction, and its model allowed that, so their seeds passed the
 
 | Seeds | Failed before | Wrong | Cause |
 |---|---|---|---|
-| 3176, 5156, 5212 | No | Product, a loss | A pending row was read without what it hides |
+| 3176 | No | Product, a loss | A pending row was read without what it hides |
 | 5253 | No | Product, a loss | A patch of a row alone dropped the values that it spared |
 | 2078, 3294, 2297 | No | Product | A patch of an old record was taken for its row |
 | 2367 | Yes | Product | A rescued copy's parent lost a branch of a fork |
-| 2076, 5055 | No | [Judge](../changed-tests.md#the-judges-of-random-histories) | A scope spares too; an author may be unknown at sea |
+| 2076, 5156, 5212; 5055 | No | [Judge](../changed-tests.md#the-judges-of-random-histories) | A scope spares too; an author may be unknown at sea |
 | 2004, 2352, and editcheck's 2280 and 2337 | Yes | Judge | A refusal that it didn't know; reverts out of order |
+
+**A wrong guess:** that the first fix had mended 5156 and 5212. They pass with the mended judge and the old product.
 
 ## A sheet over a pending row
 A boat imports a row that agrees with a colleague's correction, and then a stale sheet. The sheet read only the row, which is the boat's
@@ -34,7 +36,7 @@ With no stamp, any source could be the row, and each was looked up. But only a p
 known at sea too. That ends a needless conflict (2297), and a loss with a warning: the removal of a record's only value.
 
 ## A rescue on a fork
-**A wrong guess:** that the seed's luck was a race in `merge`. The random writers only decide which commits are merged together.
+The seed failed only in some runs, probably as random writers decide which commits are merged together. Three short histories fail in all.
 A copy's parent is joined from the originals that stand for its past. `Join` goes by numbers, so a base with one branch dropped the tip of the other.
 The copy conflicted with what it had corrected, or named a commit without that one's past, and could not be merged. The dropped tips are now checked by hash.
 
