@@ -79,6 +79,7 @@ And both sides now keep sorted and derived rows, where a second opinion was stre
 ### Faults that are dearer
 A lost lead costs 3 to 5 s more than before. And 18 cases of the simulator now miss their limits. Those were set while it built each edit once: it never
 charged for second opinions. With the prices of building halved, ten of them meet their limits again, so twice the work is their cause.
+A lost lead cost 3 to 5 s more than before, of which [a part is mended](losing-a-lead.md). These cases of the simulator now miss their limits, which were set with one side:
 
 | Case | Limit | Now | Met at half prices, or else why not |
 |---|---|---|---|
