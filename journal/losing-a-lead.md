@@ -16,7 +16,7 @@ more evenly, and one that helped both sides could spoil both. Among sixteen stat
 |---|---|---|---|---|
 | One side (`d3ab02e9`, at twice the prices) | 12.4 | 14.5 | 19.3 | 16.0 |
 | Two sides | 15.1 | 21.8 | 25.7 | 21.3 |
-| With all the changes below | 15.3 | 20.9 | 25.5 | 21.5 |
+| With the changes below | 15.1 | 20.9 | 25.5 | 21.3 |
 
 The first row has no second opinions, so only its growth compares. So all that could be won is the time in which the short side was idle, or did needless work.
 
@@ -25,7 +25,6 @@ The first row has no second opinions, so only its growth compares. So all that c
 |---|---|---|
 | An epoch on an inherited one must hold the tip. Each lead fetched and checked every run that the tip had beyond the base, although the same runs came with the plan's offers. The partner began only when the sequencer had ended | Only what the offers can't give is fetched | Such plans took 0.8 to 1.3 s at each lead, and now under 0.1. That is 1 s if the sequencer's side is the short one, and 2 s otherwise. The simulator has no price for it |
 | A new sequencer judged the sides at once, where its predecessor would have waited 20 s. The calls in the queue then waited for the inherited epoch's seal, and their runs had been sorted for the old sides | It judges them as after any other loss | 1.1 s killed and 0.5 s paused, in the simulator. In one real run the short side had been idle for 4 s, the slow plans included |
-| The runs that the lost station had sorted all went to the side's one custodian, while its neighbour waited | A station that has no such sort fetches the runs | Two sorts had taken 1.9 and 2.9 s in a row, in two runs of three. Side by side, two took 1.7 and 1.9 s. The simulator shows no gain, and a worst case that is 2 s longer. Its runs have 100 bytes an edit, so a fetch is dearer than a sort |
 | A new sequencer revived every uncopied epoch in which the old one had built, although the other side had the segments. That work is urgent, and fell on the short side | The standby is told that an epoch has its twin | One or two small epochs fewer in the first second of a term. No time was measured, and the simulator shows none |
 
 ## Wrong guesses
@@ -33,12 +32,18 @@ The first row has no second opinions, so only its growth compares. So all that c
 - **That the next partner is slow to come.** A paused one was benched and replaced after 2 s. A paused sequencer takes 4.5 s, as before.
 - **That the inherited epoch should be merged with the queue.** An epoch's time went nearly with its edits, so one would save little.
 
+## Tried, and taken back: sharing out the lost sorts
+The runs that the lost station had sorted all go to the side's one custodian, while its neighbour waits. Two sorts took 1.9 and 2.9 s in a row, in
+two real runs of three. With a rule that a station with no such sort fetches the runs, two took 1.7 and 1.9 s. But in the simulator the worst
+case grew by 2 s, and a slow processor among six cost 5.4 s where it had cost 4.6, and may cost 5. Runs have 100 bytes an edit there, so a
+fetch is dearer than a sort. The rule should go by the runs' bytes, and that price needs checking first.
+
 ## Tried, and not taken: new sides at once
 After most losses, the short side has no custodian in a quarter of the groups. Small epochs then took 1.2 to 4.2 s for one stand-in's job, where
 a custodian's took 0.1. Each waits for the one before, so this is what delays small calls. With three sites there are always sides
 with no stand-in: the two stations of a whole site, against the other three.
 
-Branch `faults-redraw` takes those at once, and begins the unsealed epochs again. In the simulator, large calls end 0.3 to 1.1 s later, and small ones no
+Branch `faults-redraw` takes those at once, and begins the unsealed epochs again. In the simulator, with the sorts shared out in both, large calls end 0.3 to 1.1 s later, and small ones no
 sooner. But a stand-in's fetch is one round trip there. It also throws away work whenever a station is benched for a moment. It needs timing on a quiet machine.
 
 ## What to try
