@@ -139,14 +139,14 @@ func (m mutant) run(binary string, flags ...string) string {
 
 // lastCaught has the seeds that last showed the bugs that few seeds show. They only save the search, until the machines change.
 var lastCaught = map[string]int{
-	"a witness votes before it has caught up":                   219,
-	"jobs that a hello lists are never released":                76,
-	"a witness's objection is ignored":                          250,
-	"a replay of an index skips the documents that aren't lost": 103,
-	"a replay never starts while its root is remembered":        289,
-	"six witnesses take over from three of five":                44,
-	"three of six may be retired unheard":                       81,
-	"a replay of top nodes never ends":                          443,
+	"a witness votes before it has caught up":                   221,
+	"jobs that a hello lists are never released":                87,
+	"a witness's objection is ignored":                          281,
+	"a replay of an index skips the documents that aren't lost": 123,
+	"a replay never starts while its root is remembered":        5,
+	"six witnesses take over from three of five":                166,
+	"three of six may be retired unheard":                       82,
+	"a replay of top nodes never ends":                          698,
 }
 
 // catch runs the first 900 seeds, from one of them on, until a violation of some kind shows, and returns the seed.
