@@ -32,7 +32,7 @@ type heads struct {
 	missed   atomic.Pointer[[]history.Root] // the roots as they were when another last failed to join them
 	stuck    atomic.Bool                    // this peer's own head has failed to follow
 	proving  op.Lock                        // held while a root without a seal is settled again
-	refuted  map[member.ID]refutation       // guarded by proving
+	refuted  map[member.ID]error            // why a root that a station named was false; guarded by proving
 
 	mu    sync.Mutex
 	roots []history.Root
@@ -45,7 +45,7 @@ func (h *heads) list() []history.Root {
 }
 
 func (s *Station) loadHeads() (err error) {
-	s.heads.refuted = map[member.ID]refutation{}
+	s.heads.refuted = map[member.ID]error{}
 	if s.heads.roots, _, err = history.ReadMeta[[]history.Root](s.store, headsKey); len(s.heads.roots) == 0 {
 		s.heads.roots = []history.Root{s.db.Empty()}
 	}

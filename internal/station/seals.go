@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
-	"tidewater/internal/store/chunk"
 )
 
 // admit is the gate for every root that becomes one of this station's heads, or that it builds on. It fails unless the
@@ -37,30 +36,24 @@ func (s *Station) admit(ctx context.Context, root history.Root, from member.ID) 
 	return nil
 }
 
-// settleAgain checks one root at a time against its commits, and remembers those that are false.
+// settleAgain checks one root at a time against its commits. It does no more of that for a station that has named a false one,
+// as that can make up another for every vote or ping.
 func (s *Station) settleAgain(ctx context.Context, root history.Root, from member.ID) error {
-	if err := s.holdTop(ctx, root, from); err != nil {
-		return err
-	}
 	ctx, err := s.heads.proving.Take(ctx)
 	if err != nil {
 		return err
 	}
 	defer s.heads.proving.Unlock()
-	if refuted := s.heads.refuted[from]; refuted.root == root.Hash {
-		return refuted.why
+	if why := s.heads.refuted[from]; why != nil {
+		return fmt.Errorf("it has named a false one before: %w", why)
+	} else if err := s.holdTop(ctx, root, from); err != nil {
+		return err
 	}
 	err = s.db.Prove(ctx, history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), Hearsay: true})
 	if errors.Is(err, atlas.ErrMadeUp) {
-		s.heads.refuted[from] = refutation{root.Hash, err}
+		s.heads.refuted[from] = err
 	}
 	return err
-}
-
-// A refutation is the last false root that a station has named. It may name it in every ping.
-type refutation struct {
-	root chunk.Hash
-	why  error
 }
 
 // sealFor returns a seal that proves a root to a caller with this station's roster.

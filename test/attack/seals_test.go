@@ -105,6 +105,22 @@ func TestAHostileStationPutsNoWrongRootToTheVote(t *testing.T) {
 	}
 }
 
+func TestAStationSettlesOnlyOneFalseRootOfAnother(t *testing.T) {
+	f := newFleet(t, 2)
+	g := f.enlist().plant()
+	next := history.NewRoot(segmentBits, g.treeOf("planted too"), g.root.Log)
+	g.keep(next)
+	for _, root := range []history.Root{g.root, next} {
+		err := g.call(f.stations[0], "vote", map[string]any{"Root": root, "Frames": nil, "Witnesses": nil, "Lives": nil})
+		if err == nil || !strings.Contains(err.Error(), atlas.ErrMadeUp.Error()) {
+			t.Errorf("the vote gives %v", err)
+		}
+	}
+	if store := inner.Of(f.stations[0].Peer).Store; !store.Has(g.root.Top) || store.Has(next.Top) {
+		t.Error("the station should have fetched the first root's tree, and not the second's")
+	}
+}
+
 func TestAStationTakesNoFalseRoot(t *testing.T) {
 	t.Parallel()
 	listed := func(g *forger, collected bool) []any { return []any{[]any{g.root, 0, collected, true}} }

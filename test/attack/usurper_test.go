@@ -84,6 +84,32 @@ func TestASequencerThatStallsIsReplacedWhateverItSays(t *testing.T) {
 	}
 }
 
+func TestASequencerThatReturnsEveryCallIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 3)
+	boat := f.join("boat")
+	var returned atomic.Bool
+	rogue := f.usurp(func(ctx context.Context, s *link.Stream) (err error) {
+		for err = errors.Join(lead(ctx, s), s.Send(epoch.Down{Live: new([]epoch.Name{})})); err == nil; {
+			var up epoch.Up
+			if err = s.Recv(&up); up.Offer != nil {
+				returned.Store(true)
+				err = s.Send(epoch.Down{Returned: &epoch.Returned{Call: up.Offer.Call, Why: "no second station has taken the root"}})
+			}
+		}
+		return err
+	}).Self.ID().String()
+	for _, s := range f.stations {
+		eventually(t, "the stations followed the rogue", func() bool { return must(s.Status(patient)).Sequencer == rogue })
+	}
+	boat.put("cod")
+	promised := tidewater.WithTimeout(patient, 90*time.Second)
+	boat.holds(must(boat.Sync(promised, tidewater.SyncOptions{Peer: f.stations[2].addr})).Root, "cod")
+	if !returned.Load() {
+		t.Error("the rogue was offered nothing")
+	}
+}
+
 func TestRevokingAStationThatLeadsAndDoesNothingLetsCommitsSettle(t *testing.T) {
 	t.Parallel()
 	station, boat, idler := followingAnIdler(t)

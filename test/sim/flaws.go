@@ -26,6 +26,9 @@ func (st *station) hiddenFrom(other *station) bool {
 	return st != other && (st.flaw == hidden || st.flaw == halfHidden && other.id != st.w.roster().Succession()[0])
 }
 
+// missedAfter is when the others' pings have surely found that a station has stopped. No cost may rest on their finding it sooner.
+const missedAfter = 20 * time.Second
+
 // watchFlaws stands for the station's look at its disk, and for its pings.
 func (p *process) watchFlaws() {
 	if full := p.flaw == fullDisk; full && !p.full {
@@ -36,7 +39,7 @@ func (p *process) watchFlaws() {
 	p.full = p.flaw == fullDisk
 	var unreached []member.ID
 	for _, st := range p.w.fleet {
-		if st.hiddenFrom(p.station) {
+		if st.hiddenFrom(p.station) || st.process == nil && !st.retired && p.w.now-st.stoppedAt > missedAfter {
 			unreached = append(unreached, st.id)
 		}
 	}

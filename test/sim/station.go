@@ -27,6 +27,8 @@ type station struct {
 	thin    bool // its link is
 	flaw    flaw
 
+	stoppedAt time.Duration
+
 	items  map[*item]time.Duration // since when the disk has had each
 	heads  []history.Root
 	saved  []savedHeads // all that it has had, for going back to an old disk
@@ -116,6 +118,7 @@ func (st *station) start() {
 func (st *station) stop(power bool) {
 	p := st.process
 	p.dead, st.process, st.off, st.hung = true, nil, power, false
+	st.stoppedAt = st.w.now
 	for _, e := range p.ends {
 		if e.close(); power {
 			e.stalled = true

@@ -34,6 +34,7 @@ type election struct {
 	peers    map[member.ID]*peer
 	asked    []*peer // those with a stream, or waiting to be dialled again
 	stations int
+	copies   int  // of each segment
 	unfit    bool // this station can't write
 
 	sequencer member.ID // zero while there is no way to one
@@ -113,7 +114,7 @@ func (e *election) Stalled() bool { return e.peers[e.self].failed }
 // SetRoster takes the roster. A station that has retired ranks last.
 func (e *election) SetRoster(roster epoch.Roster) {
 	ids, old := roster.Succession(), e.peers
-	if e.stations = len(ids); !slices.Contains(ids, e.self) {
+	if e.stations, e.copies = len(ids), roster.Copies(); !slices.Contains(ids, e.self) {
 		ids = append(slices.Clip(ids), e.self)
 	}
 	e.line, e.peers = nil, map[member.ID]*peer{}

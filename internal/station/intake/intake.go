@@ -172,6 +172,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 		delete(in.withdrawn, m.Returned.Call)
 		if c := in.find(m.Returned.Call, offered); c != nil {
 			c.returns, c.vain = c.returns+1, max(c.vain, now-c.turnAt)
+			in.noteReturned(now, c)
 			c.putBack(now, m.Returned.Why, m.Returned.WaitsFor)
 		}
 	case m.Moved != nil:

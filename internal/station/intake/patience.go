@@ -1,8 +1,10 @@
 package intake
 
 import (
+	"cmp"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"tidewater/internal/net/member"
@@ -18,7 +20,7 @@ import (
 const (
 	// smallPatience outlasts a small epoch in which a job hangs and is done again. A large fleet adds its slack.
 	smallPatience = 30 * time.Second
-	// largePatience outlasts the two large epochs that a call in a burst may wait for. A call that has been returned
+	// largePatience outlasts the two large epochs that a call in a burst may wait for. A call that is rightly returned
 	// gets it too, as the next sequencer would have to find out again which calls need what is out of reach.
 	largePatience = 3 * time.Minute
 	// mutePatience is for a sequencer that has not even answered the station's hello.
@@ -38,13 +40,36 @@ type patience struct {
 	blamed     member.ID  // then
 	mute       bool       // the leader has sent only heartbeats
 	followedAt epoch.Time // since when
+	unreached  []member.ID
 }
 
 type wait struct {
 	on        map[member.ID]time.Duration
 	factor    time.Duration
-	long      bool // it has been large, or returned
+	long      bool      // it has been large, or rightly returned
+	returner  member.ID // the first sequencer that returned it
 	countedAt epoch.Time
+}
+
+// SetUnreached lists the stations that don't answer this one.
+func (in *Intake) SetUnreached(ids []member.ID) { in.unreached = ids }
+
+// noteReturned takes the sequencer's word that a call can't be settled. A liar can say that of any call, so it needs backing:
+// another sequencer has said so too, or this station misses enough others for some data to be out of reach.
+func (in *Intake) noteReturned(now epoch.Time, c *call) {
+	w, missed := in.waitOf(now, c), len(in.unreached)
+	if slices.Contains(in.unreached, in.sequencer) { // that is its own doing
+		missed--
+	}
+	w.returner = cmp.Or(w.returner, in.sequencer)
+	w.long = w.long || w.returner != in.sequencer || missed >= in.copies
+}
+
+func (in *Intake) waitOf(now epoch.Time, c *call) *wait {
+	if in.waits[c.key()] == nil {
+		in.waits[c.key()] = &wait{on: map[member.ID]time.Duration{}, factor: 1, countedAt: now}
+	}
+	return in.waits[c.key()]
 }
 
 // key names a call's first run. All calls without commits are alike.
@@ -81,16 +106,13 @@ func (in *Intake) countWaits(now epoch.Time) {
 	}
 	overdue := false
 	for _, c := range in.calls {
-		w := in.waits[c.key()]
-		if w == nil {
-			w = &wait{on: map[member.ID]time.Duration{}, factor: 1}
-			in.waits[c.key()] = w
-		} else if w.countedAt < now {
+		w := in.waitOf(now, c)
+		if w.countedAt < now {
 			w.on[blamed] += passed
 		}
 		w.countedAt, w.on[blamed] = now, w.on[blamed]+w.on[interrupted]
 		delete(w.on, interrupted)
-		w.long = w.long || c.isLarge() || c.returns > 0
+		w.long = w.long || c.isLarge()
 		overdue = overdue || w.on[blamed]/w.factor >= in.patienceFor(now, w)
 	}
 	if overdue && now-in.deposedAt >= in.gap(now) {

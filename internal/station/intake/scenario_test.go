@@ -26,6 +26,7 @@ import (
 //	silent a              stops the heartbeats in which a goes on saying so
 //	arriving a            says that a long message from a is getting on, and "order a" that an order has come
 //	broke ab              ends these streams, or fails to open them
+//	misses de             says that these stations, and no others, don't answer this one's pings
 //	disk hangs            leaves the checks of this station's disk unanswered, until "disk works"
 //	relay d 1             has d send this station its offer 1, and "answer a 1 for=d" has a answer that
 //	submit 1              begins a call, which may be "large", "empty", or so "bulky" that it fills the station's share
@@ -87,6 +88,8 @@ func (w *world) Do(c scenario.Command) bool {
 			bench = append(bench, epoch.Benched{Station: id, Why: epoch.SlowDisk})
 		}
 		hear(epoch.Down{Bench: &bench})
+	case "misses":
+		w.step(epoch.ReachChanged{Unreached: scenario.IDs(c[1])})
 	case "silent":
 		w.silent[c.Station(1)] = true
 	case "arriving":

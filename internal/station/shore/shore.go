@@ -136,6 +136,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.intake.SetUnfit(m.unfit())
 		m.tell(epoch.Up{Disk: &e.Why})
 	case epoch.ReachChanged:
+		m.intake.SetUnreached(e.Unreached)
 		m.sequencer.SetUnreached(e.Unreached)
 		m.misses = append([]member.ID{}, e.Unreached[:min(len(e.Unreached), epoch.MaxMisses)]...) // nil would not be sent
 		m.tell(epoch.Up{Misses: new(m.misses)})
