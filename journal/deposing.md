@@ -35,10 +35,39 @@ that is wedged or lazy. One that lies gets 30 s.
 
 ## Wrong guesses
 - That a mistake always costs little. With a whole group down, `TestGroupDown_smallCallsAreHeldTogether` had 65 failed epochs where 20 are
-  allowed, as the next sequencer had to find out again which calls were blocked. A returned call now gets 3 minutes.
-  A liar can use that excuse, but gains only the 3 minutes that a ticket would give it anyway.
+  allowed, as the next sequencer had to find out again which calls were blocked. A returned call then got 3 minutes.
+  A liar could use that excuse, [and did](#a-sequencer-that-returns-every-call).
 - That a benched station could leave the judging to others. A hostile sequencer would bench them all. It only waits eight times as long,
   and drops the bench of one that it has deposed.
+
+## A sequencer that returns every call
+[The checker's](promise-checker.md) liar sent the witnesses false roots, and so returned every call: "no second station has taken
+the root". Nothing settled for 3 minutes, and every boat exited 3 after its 90 s, with commits of three edits too. So the excuse above
+did matter: promise 15 allows 90 s. Any reason would have done, with no false root.
+
+| Option | Why not, or why |
+|---|---|
+| 30 s for every returned call | With a group down, the next sequencer starts its search again: 91 failed epochs against 44, on one build |
+| Depose on refuting a root | It is proof, but a liar need send none. Beside the chosen rule it saves 30 s, for a new event |
+| 3 minutes if the station misses any other | One dead station would give a liar its excuse back, and so would its own silence to pings |
+| 3 minutes while some station is deposed | It needs no state, but a liar that is second in line could depose the first, and then have them |
+| **3 minutes once the word has backing** | Chosen. The station misses as many others as a segment has custodians, or two sequencers have returned the call |
+
+The second kind of backing is for lost data or full disks with all stations up. An honest sequencer is then deposed after 30 s,
+and no longer after 3 minutes. Other stations that hold returned calls don't follow suit, as those have now been returned twice.
+New commits that keep being returned are bounded by the gap. Counted from the constants, that is six deposals in the first
+half hour, as before. In a fleet whose stations don't all ping each other, a station may be late to miss a group, which costs one deposal.
+
+The witnesses also settled false roots again and again. The first guess was that they forgot a refutation. They didn't: the
+liar made a new false root from each true one. So a station now settles no more unsealed roots for one that has named a false one,
+until it restarts. Deposing would not have bounded that, as pings can name them too. Such a station's sealed roots still count.
+
+`TestASequencerThatReturnsEveryCallIsReplaced`, `TestAStationSettlesOnlyOneFalseRootOfAnother` and the scenario `returning` are new. These were changed:
+- In `busy`, the station whose call has data out of reach now misses three others, of seven. With nobody missed, its 181 s were the bug.
+  The times and the expected lines are the same.
+- A simulated station now misses one that has been stopped for 20 s. It used to miss only those that can't be dialled, where real pings miss both within 5 s.
+
+A liar can still give a small call a ticket, which an honest sequencer does during a long rebase. That, and the rest below, is an exception to promise 15.
 
 ## What is left
 A hostile station that leads costs 30 s to 3 minutes in each term, which starts at 10 minutes and doubles to 5 hours. By benching the others it can make that 24 minutes, or 16
