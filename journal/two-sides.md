@@ -44,7 +44,10 @@ and tells the others why they wait. So does an atlas of two while one is full.
 | | The only station of a side failed for ever, and was never drawn out |
 | | An honest sequencer gave up the lead before its builder had been tried without it |
 | | A liar was drawn again and again while the honest stations were under older doubts |
-| The tests of repair | A stand-in built a part while only one custodian was left, so the segment was on one disk |
+| | A small call that waited for a healed split had an honest sequencer deposed |
+| | Readers were not told of a stand-in on the second side |
+| The tests of repair | A reader never noticed that a lost segment had been made again on its own station |
+| | A stand-in built a part while only one custodian was left, so the segment was on one disk |
 | | A partner was replaced for a builder's stall, and its successor met the same |
 | | A small job waited for a copy that hung, although its source served nodes |
 
@@ -52,7 +55,37 @@ In 300 seeds with a liar, no wrong root was put to the vote. The liar was named 
 the calls ended first.
 
 ## Cost
-COST
+Three alternate runs of each on 32 quiet cores, beside `d3ab02e9`, which had second opinions. All answers were right.
+
+| `bench portcall --case burst --small 10` | Before | After |
+|---|---|---|
+| Slowest call, s | 31.1, 29.8, 27.3 | 27.1, 26.0, 25.6 |
+| Slowest small call, s | 3.8, 3.7, 3.8 | 4.2, 3.6, 3.7 |
+| Stations' CPU until the root, s | 158, 135, 131 | 144, 121, 132 |
+| Between stations, MB | 1,927, 1,885, 1,926 | 1,904, 1,850, 1,797 |
+| Written, MB | 4,258, 4,221, 4,318 | 5,412, 5,388, 5,212 |
+
+The quarter more that is written was not traced. Two causes are likely. A stand-in stores the old segments that it fetches, and a fourth copy of the new.
+And both sides now keep sorted and derived rows, where a second opinion was streamed its owner's.
+
+| `--case faults-6`, slowest call, s | Large, before | After | Small, before | After |
+|---|---|---|---|---|
+| No fault | 17.1–22.9 | 15.9–16.6 | 4.2–6.4 | 2.6–3.1 |
+| A station is killed | 20.5–24.0 | 18.6–25.7 | 4.1–7.1 | 2.7–9.1 |
+| The sequencer is killed | 21.4–22.6 | 19.5–25.7 | 5.3–10.0 | 4.3–9.1 |
+| The busiest other, often the partner, is paused | 21.4–24.6 | 19.9–26.5 | 4.4–7.8 | 4.3–10.9 |
+| The sequencer is paused | 23.5–26.1 | 24.9–29.1 | 9.3–10.6 | 10.6–11.8 |
+
+### Faults that are dearer
+A lost lead costs 3 to 5 s more than before. These cases of the simulator now miss their limits, which were set with one side:
+
+| Case | Limit | Now | Why |
+|---|---|---|---|
+| The sequencer's site is lost | 10 s more | 11 to 16 | A site lies mostly on one side, whose few survivors do all its work again |
+| It is cut off for 45 s, at one moment of six | Twice as long | 2.5 times | The work outlasts the split, and then waits for the merge |
+| A slow disk among 6, or processor among 250 | 5 s more | 5.3, 5.2 | Not traced |
+| Six stations all stall at times | 1.25 times as long as with no benching | 1.26 | Not traced |
+| Half the stations are half as fast | Shares by speed gain a tenth | A hundredth | A side often has one custodian of a group, so there is no choice |
 
 ## Tests of faults that changed
 | Test | Change | Why it is as strict |
@@ -62,6 +95,11 @@ COST
 | `TestCopiesAreListedAndCompressedOnce`, `TestACustodianIsSentOnlyWhatHasChanged` | Two copies come from four stations with four copies. The first has larger segments, and more edits | The counts are the same. Small segments share bundles, and two takers no longer lack the same ones |
 | `TestAStationsFalseRowsMakeNoRoot`, `TestRowsThatAreGarbageMakeNoRoot` | The rogue gives its rows in answer to an order, and the call is now settled | They demand the right root, and the first that the rogue is named |
 | `TestFalseUncopiedEpochsMakeNoRoot` | A false base must get no job, where it had to get one | It still demands that each epoch is taken up or given up, and that no such root is made |
+| All of the simulator's | The prices of sorting and building are halved | Each edit is now built twice, so the cores are as busy as before. The limits are the same, as is the bound on calm |
+| Its tests of a builder that is lost after the vote | They lose both builders, and a new one loses one | Still exactly one share may be built again. For one loss, nothing may |
+| Its count of wasted work | It is kept for each side | Still none is allowed |
+| Its cases [that are dearer](#faults-that-are-dearer) | They are now a known bug | They are not: their limits stand, and are missed |
+| `TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments` | It knows the partner and the second owner | The bound is the same for each kind |
 | The simulator's `unrest` | The first station may end up deposed, or outvoted | Its calls must still end, and the stations agree on one sequencer |
 | The scripts `lost-rows`, `new-sequencer` and `revival` | Orders come in another sequence, and a run is sorted by an order | They pin every action, as before |
 | `TestRebase_ofAnInheritedEpochSortsNothingAgain`, and those of `opinion` | Deleted | They tested what is gone: a standby that kept offers' rows, and polls |
@@ -70,8 +108,7 @@ COST
 - [What is taken on one station's word](one-stations-word.md) was listed afterwards, and five holes were closed.
 - The counts of conflicts are the word of the sequencer's side.
 - A hostile builder can say that rows or old segments are missing, and so have an epoch fail until it is suspected.
-- Among three stations, one side is a single station, which builds everything. With a backlog of four recomputations, such a fleet
-  outlasted the simulator's bound on time in one seed of 300, while it was still at work. That bound is still the one for a single side.
+- Among three stations, one side is a single station, which builds everything.
 - A station that alone deposes the sequencer leads alone, and so can't settle its own calls until the others heed it.
 - The same fault on both sides, such as a bug in this program, gives the same wrong root.
 - A line's number has 64 bits.
