@@ -62,6 +62,9 @@ The witnesses also settled false roots again and again. The first guess was that
 liar made a new false root from each true one. So a station now settles no more unsealed roots for one that has named a false one,
 until it restarts. Deposing would not have bounded that, as pings can name them too. Such a station's sealed roots still count.
 
+The checker finds this only if the liar has the lead, which it seldom has just after the restart that begins each round. With that
+restart left out, seed 5 and `--lies calls,fresh,votes`, one run each: five violations and a peak of 560 MiB before, none and 435 MiB after.
+
 `TestASequencerThatReturnsEveryCallIsReplaced`, `TestAStationSettlesOnlyOneFalseRootOfAnother` and the scenario `returning` are new. These were changed:
 - In `busy`, the station whose call has data out of reach now misses three others, of seven. With nobody missed, its 181 s were the bug.
   The times and the expected lines are the same.
