@@ -315,6 +315,9 @@ func (p *Peer) mayReplace(ctx context.Context, version history.Version, r Resolu
 		}
 		return nil
 	})
+	if err == nil && !found { // only the whole record can say that there is none
+		err = p.core.DB.EachConflict(ctx, version, r.ID, func(string, record.Value) error { return nil })
+	}
 	switch {
 	case err != nil || !found:
 		return false, err

@@ -801,3 +801,4 @@ No seed, limit or workload has changed. See [the seeds](bugs/new-seeds-of-the-ra
 | The model's `CheckImport` | A tombstone that a revert found, and only wrote again, is judged by whoever held it before. One that the revert brings back is judged as it was |
 | editcheck's `isRedoneOnNothing` | A delete need not show if it was undone, and every redo found the record gone. Whatever took the record away is judged by itself |
 | editcheck's `isBroughtBack` | An edit is replaced by a put, and then undone to no effect. Undoing the put brings its value back, as promise 59 says. `accountsFor` allowed that value, so the judge contradicted itself |
+| The oracle's `compareAboard` | **Looser.** A list of conflicts at sea now has those within a pending row whose record is not aboard, and says that it is partial. There each listed value must be the model's, but some may be lacking |

@@ -45,3 +45,7 @@ The copy conflicted with what it had corrected, or named a commit without that o
   It would need a merge, and views are opened under the lock that a merge takes. So `revert` of such a copy misjudges the record as edited since.
 - **A revert's removal is not pinned** (editcheck's 6312, also before). A value that another member's revert brings back outlasts the next import,
   in a conflict. A null has the row's origin and no pin, and goes with the row. Pinning it changes what reverts write, and the model with them.
+
+## Resolving within a row at sea
+Once that was allowed, `resolve` said "has no conflict" of one that lay under the row (6203, 6215, 6220, 6244, 6284). Now only the whole record
+can say so, and out of reach it exits 3 as before.

@@ -125,12 +125,23 @@ func (w *world) compareAboard(f *folder) {
 		Check(w, err)
 	}
 	for _, id := range ids {
-		if err == nil || conflicts[id] != nil {
+		if _, whole, _ := f.Core().DB.GetWhole(offline, f.Core().DB.Head(), id); err != nil && !whole {
+			w.expectSomeConflicts(f, id, conflicts[id])
+		} else if err == nil || conflicts[id] != nil {
 			shown := f.View(id).Shown
 			if shown == nil && conflicts[id] != nil {
 				shown = model.Row{}
 			}
 			w.expectViewOf(f, "at sea", id, model.View{Shown: shown, Conflicts: conflicts[id]}, f.Head)
+		}
+	}
+}
+
+// expectSomeConflicts checks those of a row whose record is not aboard, in a list that says it is partial.
+func (w *world) expectSomeConflicts(f *folder, id string, listed map[string][]string) {
+	for field, values := range listed {
+		if slices.ContainsFunc(values, func(v string) bool { return !slices.Contains(f.View(id).Conflicts[field], v) }) {
+			w.Fatalf("at sea, %s lists %q for %s of %s, which is %v", f.Member, values, field, id, f.View(id))
 		}
 	}
 }
