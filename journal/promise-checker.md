@@ -1576,3 +1576,96 @@ It caught all 36 planted lies. It doesn't judge slow links, wrong clocks, hostil
 
 The outside random testers ran at `8c8afbac`. Those of edits and histories found nothing. That of searches needed [two changes to its model](changed-tests.md#a-reading-after-8c8afbac), and then passed six seeds.
 Seeds 27000 to 27199 of the round trips through real programs passed at `37cf0745`, before the last fixes to sheets.
+
+## A lying station, and the two sides
+Seals, sides, deposals and proved joins were new. Whoever made this check wrote none of them. The machine had a load of 50 to 230 on 32 cores.
+
+### What is promised of the stations
+| Promise | Where | Checked here by |
+|---|---|---|
+| A saved write survives, and a handed-over commit settles | 1, 9, 11 | All runs |
+| The same commits give the same root. A query is exactly its snapshot, by any index. No edit vanishes | 2 to 5, 50 | All runs |
+| One station among several can't make a peer take a wrong root, by any message | 54, 90, the threat model | The liar |
+| A `fresh` root has all that earlier ones had, and one station can't call an old one so | 10, 90 | All runs, and the liar |
+| Calls go on beside a hostile member, and with two stations or a site down. A lead that stalls is replaced | 15, 106, 127 | The liar; one ordinary seed |
+| A lost station, also a lead, costs only time. A returned root stays readable | 50, 55, 57 | The aimed faults. What they cost was not measured |
+| An old or empty station catches up before it answers | 19, 129 | The recorder |
+| After healing there is one root, `all_copies`, and `verify` passes | 16, 17, 58 | All runs |
+| One of two stations waits for the other, says so, and loses nothing | protocol.md | The recorder, on two |
+| An upgrade keeps hashes, pending commits, tags and kept areas. Stations can then join and retire | 49, 84, 135 | The upgrades |
+| A peer stays under 700 MiB, and a call ends soon after its timeout | 31, 14 | The checker; the recorder |
+| `status` names the station that was wrong. A used token makes no station. The targets for time | 117, 27, 119 | **Not checked here** |
+
+### How the station lies
+| Option | Why not, or why |
+|---|---|
+| Teach `hostile` the epochs | It would be a second station to write, and one that gets no role unless it does its work well |
+| Hooks in the product | They would be in the binary that users run |
+| **The real station, altered by an overlay** | Chosen. Twelve quoted lines. One hook sees every message that leaves, and forges each root in it by reflection, so it also found `recall`, inventories and conflict queries, which nobody had listed |
+
+A forged root is a true log over an older tree, so all of it can be fetched and only the seal gives it away. The liar keeps true heads, or it would soon be unfit for any role.
+
+The counts showed that the first version hardly lied. Boats got two false roots in a run, as their calls at the liar waited behind their own syncs: it now has a boat of its own.
+A lying sequencer was outvoted in the first round, and stayed out of the lead as an honest machine does: it now restarts before each.
+
+| Mutant of the honest build | Caught |
+|---|---|
+| Any root is believed | By seed 1, 113 times |
+| One station's signature is a seal | By seed 1, 14 times |
+| `fresh` needs no proof | Missed by seed 1, and caught once by seed 2. That was before the liar had its boat |
+
+### Runs with the liar
+Each has six rounds. The builds are merges of work in progress, so **few seeds ran on the last.** None was repeated or dropped.
+
+| Build | Stations | Seeds | Lies told | Faults beside them | Result |
+|---|---|---|---|---|---|
+| `3a209b2b`, with the first liar | 6 | 1, and 9300 to 9304 | 4,334 | 72 | Pass |
+| `c68b3e33` | 6; 30 | 9305 to 9309; 9400, 9401 | 3,934; 1,606 | 56; 24 | Pass |
+| `a480a9a9`, from which the liar restarts | 6; 30 | 9310 to 9314; 9402, 9403 | 9,900; 5,247 | 60; 25 | Pass |
+| `10ad915a`, with the proved joins | 6; 30 | 9315 to 9322; 9404 to 9407 | 17,782; 17,098 | 99; 47 | Pass |
+| `3a209b2b`, two rounds of `--only pause --lies calls,fresh,votes` | 6 | 5 | 3,927 | 4 | **Fails promise 15** |
+
+In seeds 9300 to 9407, 45 million records were compared and 36,510 commits settled. No peer took a forged root, lost a commit, or called an old root fresh. 95 answers couldn't be judged.
+449 calls exited 3 late, which is only counted. The ordinary seed 9201, with no liar, passed at `468ab1c6`.
+
+- **A lying sequencer can stop all settling for minutes.** In seed 5 it put 3,918 false roots to the vote, and returned each call as having no second station. A returned call gives it
+  [3 minutes](deposing.md), so all four boats' calls failed after 90 s. The threat model said so, and promise 15 did not: it now has the exception. The checker's 90 s stay.
+  Two things would shorten it, and neither is built. A station that has refuted its sequencer's root has proof, and could depose it at once. And a small call that is returned could get only 30 s
+  while its station misses no other.
+- **False roots cost memory.** Honest stations peaked at 550 to 582 MiB, against 96 in seed 9201, on an atlas of a few MB. Settling each false root again is the likely cause, which was not traced. The limit is 700.
+- **Some lies were hardly told.** Those seeds had ten as the partner, and one false aye. A witness seldom has a root beyond the vote's, probably as the halves of a split still relay through the liar.
+  Each other kind was told over 80 times. The liar also doesn't describe runs falsely, or plant jobs: `test/attack` has those.
+
+### The outside recorder
+Its profile `core` was amended to run on two or three stations, and to aim. A scratch build stops itself just before a given step of either lead or of a builder.
+That station, or its whole side, is then killed, paused, cut off or slowed, or it comes back old or empty. A side that is cut off takes two boats with it.
+
+| Build | Seed | Stations | Calls | Aimed faults (at large epochs; missed) | What broke |
+|---|---|---|---|---|---|
+| `d3ab02e9` | 9101 | 6 | 3,399 | | 2 late exits |
+| `468ab1c6` | 9101 | 6 | 3,480 | | 3 late exits |
+| `d3ab02e9` | 9114 | 2 | 2,088 | | 5 late exits |
+| `a480a9a9` | 9114 | 2 | 2,100 | | 2 late exits |
+| `3a209b2b` | 9110 | 6 | 4,806 | 5 (0; 5) | 1 late exit |
+| `3a209b2b` | 9111 | 3 | 3,995 | 6 (0; 4) | 2 late exits |
+| `3a209b2b` | 9112 | 2 | 2,628 | 4 (0; 3) | 6 late exits. Three are syncs that say that a root takes two stations, up to 4.9 s after their timeouts |
+| `c68b3e33` | 9113 | 6 | 3,177 | 4 (0; 5) | 2 late exits |
+| `a480a9a9` | 9115 | 3 | 3,643 | 4 (0; 5) | Nothing |
+| `10ad915a`, with the proved joins | 9117 | 6 | 3,870 | 14 (4; 0) | Promise 76, for a put that exited 3. Its station was killed under it, which that rule doesn't allow for |
+| The same | 9118 | 3 | 3,251 | 15 (5; 1) | 1 late exit |
+
+No answer was wrong, no commit was lost, and no stale root was called fresh. That is a sample of the steps and faults, and far from every pair.
+
+**`core` has no large epochs.** Its commits of 12,000 edits have under 2 MiB of rows, so they travel inline, and so did those of 22,000. Every aim at a large epoch missed
+until seed 9117, from which some records are padded. Late exits were not traced: the two runs of `d3ab02e9` have seven, and the first nine of the new builds have 17.
+
+### Upgrades from d3ab02e9
+Three boats had pending imports, reverts of pending and of settled imports, and kept areas. There were local and shared tags, a file of commits, a hand-over that might not have settled,
+and a station that was behind. One boat was upgraded at sea, and swapped there. Three stations then joined, all the old ones retired, and a fourth joined.
+Only then did that boat come home, and the last one get its upgrade. Queries, conflicts, checklists and logs at every old root were compared with the old build's.
+
+| New build | Old stations | Checks | Failed |
+|---|---|---|---|
+| `3a209b2b` | 6 | 732 | One: the old file of commits was called damaged. `5432c1f8` has mended that |
+| `10ad915a`, with the proved joins | 6; 6, killed; 3; 2, killed | 732; 732; 729; 672 | None |
+| The same | 1 | 668 | Four, by a fault of the script. It retired the only station that one boat knew, and gave that boat no `--peer` |
