@@ -1615,14 +1615,15 @@ A lying sequencer was outvoted in the first round, and stayed out of the lead as
 | `fresh` needs no proof | Missed by seed 1, and caught once by seed 2. That was before the liar had its boat |
 
 ### Runs with the liar
-Each has six rounds. The builds are merges of work in progress, so **few seeds ran on the last.** None was repeated or dropped.
+Each has six rounds. The builds are merges of work in progress, so **only one seed ran on `116abdba`, and none on a later build.** None was repeated or dropped.
 
 | Build | Stations | Seeds | Lies told | Faults beside them | Result |
 |---|---|---|---|---|---|
-| `3a209b2b`, with the first liar | 6 | 1, and 9300 to 9304 | 4,334 | 72 | Pass |
+| `3a209b2b`, with the first liar | 6 | 1, and 9300 to 9304 | 4,334 | 73 | Pass |
 | `c68b3e33` | 6; 30 | 9305 to 9309; 9400, 9401 | 3,934; 1,606 | 56; 24 | Pass |
 | `a480a9a9`, from which the liar restarts | 6; 30 | 9310 to 9314; 9402, 9403 | 9,900; 5,247 | 60; 25 | Pass |
 | `10ad915a`, with the proved joins | 6; 30 | 9315 to 9322; 9404 to 9407 | 17,782; 17,098 | 99; 47 | Pass |
+| `116abdba` | 30 | 9408 | 919 | 13 | Pass |
 | `3a209b2b`, two rounds of `--only pause --lies calls,fresh,votes` | 6 | 5 | 3,927 | 4 | **Fails promise 15** |
 
 In seeds 9300 to 9407, 45 million records were compared and 36,510 commits settled. No peer took a forged root, lost a commit, or called an old root fresh. 95 answers couldn't be judged.
@@ -1653,6 +1654,7 @@ That station, or its whole side, is then killed, paused, cut off or slowed, or i
 | `a480a9a9` | 9115 | 3 | 3,643 | 4 (0; 5) | Nothing |
 | `10ad915a`, with the proved joins | 9117 | 6 | 3,870 | 14 (4; 0) | Promise 76, for a put that exited 3. Its station was killed under it, which that rule doesn't allow for |
 | The same | 9118 | 3 | 3,251 | 15 (5; 1) | 1 late exit |
+| `116abdba` | 9119 | 6 | 3,471 | 15 (5; 0) | 3 late exits |
 
 No answer was wrong, no commit was lost, and no stale root was called fresh. That is a sample of the steps and faults, and far from every pair.
 
@@ -1669,3 +1671,4 @@ Only then did that boat come home, and the last one get its upgrade. Queries, co
 | `3a209b2b` | 6 | 732 | One: the old file of commits was called damaged. `5432c1f8` has mended that |
 | `10ad915a`, with the proved joins | 6; 6, killed; 3; 2, killed | 732; 732; 729; 672 | None |
 | The same | 1 | 668 | Four, by a fault of the script. It retired the only station that one boat knew, and gave that boat no `--peer` |
+| `116abdba` | 6, killed | 732 | None |
