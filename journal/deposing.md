@@ -58,6 +58,11 @@ and no longer after 3 minutes. Other stations that hold returned calls don't fol
 New commits that keep being returned are bounded by the gap. Counted from the constants, that is six deposals in the first
 half hour, as before. In a fleet whose stations don't all ping each other, a station may be late to miss a group, which costs one deposal.
 
+A third kind of backing was missing. After a split has healed, a call whose parents are in the other part's root is returned until that
+is merged, which can take 25 s. Its station then deposed an honest sequencer, and the next began the merge again. The station has two
+sealed heads then, which no liar can give it, so those count too. Among nine simulated stations at half prices, the cut site's calls
+had ended up to 58 s after the heal, or 84 s if it was the sequencer's. They now end within 39 s.
+
 The witnesses also settled false roots again and again. The first guess was that they forgot a refutation. They didn't: the
 liar made a new false root from each true one. So a station now settles no more unsealed roots for one that has named a false one,
 until it restarts. Deposing would not have bounded that, as pings can name them too. Such a station's sealed roots still count.

@@ -78,13 +78,13 @@ And both sides now keep sorted and derived rows, where a second opinion was stre
 
 ### Faults that are dearer
 A lost lead cost 3 to 5 s more than before, of which [a part is mended](losing-a-lead.md). And 18 cases of the simulator now miss their limits. Those were set while it built each edit once: it never
-charged for second opinions. With the prices of building halved, ten of them meet their limits again, so twice the work is their cause.
+charged for second opinions. With the prices of building halved, eleven of them meet their limits again, so twice the work is their cause.
 
 | Case | Limit | Now | Met at half prices, or else why not |
 |---|---|---|---|
 | Among 9, an owner stops; the standby can't reach the sequencer | Large calls take 18 s more | 18.4; 26.5 | Met |
 | Among 9, an owner's disk hangs | Calls end within a minute of the last | Later | Met |
-| Among 9, a site is cut off for 45 s | Twice as long, and its own calls end 45 s after the heal | 2.2 times, and 116 s | Met, but for the sequencer's site at one moment of six. The work outlasts the split, and then waits for the merge |
+| Among 9, a site is cut off for 45 s | Twice as long, and its own calls end 45 s after the heal | 2.0 times, and 99 s | Met, since [no honest sequencer is deposed for the merge](deposing.md#a-sequencer-that-returns-every-call). The work outlasts the split |
 | Among 6, an owner is silent, or has a thin link | 5 s more | 6.0; 6.3 | Met |
 | Its disk is slow | 5 s more | 6.9 | 5.3. Not traced |
 | The sequencer is silent, or its disk slow | 10 s more | 10.9; 10.3 | Met |
@@ -107,7 +107,7 @@ charged for second opinions. With the prices of building halved, ten of them mee
 | `TestANewCustodianIsGivenNoSmallJobThatAnotherHasTheSegmentFor` | It counts only segments that a station of the builder's side has | No drawing of its five stations gives both sides every segment. The limit is the same |
 | Two of its seeded bugs | Incomplete rows are stopped by the other side if the sums are off. A replay of top nodes that never ends shows as a stuck replay, and more seeds are searched | Both must still be caught. The second is rarer, as both leads have the top tree |
 | Its count of wasted work | It is kept for each side | Still none is allowed |
-| Its cases [that are dearer](#faults-that-are-dearer) | A missed limit is logged, as a known bug | They are not. Limits and prices stand, all other checks still run, and ten also run at half prices |
+| Its cases [that are dearer](#faults-that-are-dearer) | A missed limit is logged, as a known bug | They are not. Limits and prices stand, all other checks still run, and eleven also run at half prices |
 | `TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments` | It knows the partner and the second owner | The bound is the same for each kind |
 | The simulator's `unrest` | The first station may end up deposed, or outvoted | Its calls must still end, and the stations agree on one sequencer |
 | The scripts `lost-rows`, `new-sequencer` and `revival` | Orders come in another sequence, and a run is sorted by an order | They pin every action, as before |

@@ -22,6 +22,7 @@ var (
 	dearCases = []string{
 		"TestWhatALostSequencerCosts/an_owner_stops",
 		"TestWhatALostSequencerCosts/its_standby_can't_reach_it",
+		"TestWhatASiteThatIsCutOffCosts/the_sequencer's",
 		"TestWhatASiteThatIsCutOffCosts/the_standby's",
 		"TestWhatASiteThatIsCutOffCosts/a_third",
 		"TestAStationThatSeemsUpButHoldsUpJobsIsPassedOver/its_disk_hangs",
@@ -32,7 +33,6 @@ var (
 		"TestSlowStation_returnsWithoutFlapping/disk/5",
 	}
 	dearerCases = []string{
-		"TestWhatASiteThatIsCutOffCosts/the_sequencer's",
 		"TestSlowStation_costs/6/owner/disk",
 		"TestSlowStation_costs/6/site/sequencer",
 		"TestSlowStation_costs/26/site/sequencer",

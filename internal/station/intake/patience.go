@@ -41,6 +41,7 @@ type patience struct {
 	mute       bool       // the leader has sent only heartbeats
 	followedAt epoch.Time // since when
 	unreached  []member.ID
+	parted     bool // the station has sealed roots of which neither holds the other
 }
 
 type wait struct {
@@ -54,15 +55,19 @@ type wait struct {
 // SetUnreached lists the stations that don't answer this one.
 func (in *Intake) SetUnreached(ids []member.ID) { in.unreached = ids }
 
+// SetHeads says how many heads the station has.
+func (in *Intake) SetHeads(n int) { in.parted = n > 1 }
+
 // noteReturned takes the sequencer's word that a call can't be settled. A liar can say that of any call, so it needs backing:
-// another sequencer has said so too, or this station misses enough others for some data to be out of reach.
+// another sequencer has said so too, this station misses enough others for some data to be out of reach, or it has a
+// root that must be merged first, as the call's parents may be in that.
 func (in *Intake) noteReturned(now epoch.Time, c *call) {
 	w, missed := in.waitOf(now, c), len(in.unreached)
 	if slices.Contains(in.unreached, in.sequencer) { // that is its own doing
 		missed--
 	}
 	w.returner = cmp.Or(w.returner, in.sequencer)
-	w.long = w.long || w.returner != in.sequencer || missed >= in.copies
+	w.long = w.long || w.returner != in.sequencer || missed >= in.copies || in.parted
 }
 
 func (in *Intake) waitOf(now epoch.Time, c *call) *wait {

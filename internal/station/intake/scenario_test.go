@@ -90,6 +90,8 @@ func (w *world) Do(c scenario.Command) bool {
 		hear(epoch.Down{Bench: &bench})
 	case "misses":
 		w.step(epoch.ReachChanged{Unreached: scenario.IDs(c[1])})
+	case "heads":
+		w.step(epoch.HeadsChanged{Heads: make([]history.Root, len(c)-1)})
 	case "silent":
 		w.silent[c.Station(1)] = true
 	case "arriving":
