@@ -68,7 +68,7 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 	if err := readXML(files, found[0], &m); err != nil {
 		return dataset{}, op.BadInput("%s: meta.xml: %w", s.name, err)
 	}
-	d := m.readMetadata(files, dir)
+	d := datasetOf(m, files, dir)
 	open := func(t metaTable) table {
 		return archiveTable{
 			metaTable: t, archive: s.name, descriptor: metaFile, files: files, dir: dir, rename: rename,
@@ -82,7 +82,7 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 			s.name, m.Core.RowType)
 	}
 	d.described, d.occurrences, d.occurrenceCore = true, open(tables[at]), at == 0
-	d.eventsTouched = d.exported && rename.updates && m.eventsDiffer(files, dir)
+	d.eventsTouched = d.exported && rename.updates && eventsDiffer(m, files, dir)
 	for i, t := range tables {
 		switch {
 		case i == at:
@@ -122,7 +122,7 @@ func (t metaTable) hasOccurrences() bool {
 	}, strings.ToLower(localName(strings.TrimRight(t.RowType, " /"))))
 }
 
-func (m meta) readMetadata(files fs.FS, dir string) dataset {
+func datasetOf(m meta, files fs.FS, dir string) dataset {
 	if usual := path.Join(dir, cmp.Or(m.Metadata, "eml.xml")); exists(files, usual) {
 		return readMetadata(files, usual)
 	}

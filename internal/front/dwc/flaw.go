@@ -36,7 +36,7 @@ func EditFlaws(edit string) []Flaw {
 	if !o.has(idField) {
 		o = o.set(idField, e[2].Raw)
 	}
-	return o.flaws()
+	return flawsOf(o)
 }
 
 // EachFlaw calls f with every flaw of the records that match a filter.
@@ -52,7 +52,7 @@ func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, roo
 		parents[s.Event] = s.Parents
 	}
 	return a.QueryResult, a.objects(func(o object) error {
-		for _, flaw := range append(in.flaws(o), o.splitFlaws(parents)...) {
+		for _, flaw := range append(in.flaws(o), splitFlaws(o, parents)...) {
 			if err := f(flaw); err != nil {
 				return err
 			}
@@ -62,7 +62,7 @@ func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, roo
 }
 
 // splitFlaws returns a flaw for each of a record's events that has several parents.
-func (o object) splitFlaws(parents map[splits.Event][]string) (flaws []Flaw) {
+func splitFlaws(o object, parents map[splits.Event][]string) (flaws []Flaw) {
 	if len(parents) == 0 {
 		return nil
 	}
@@ -86,8 +86,8 @@ func (o object) splitFlaws(parents map[splits.Event][]string) (flaws []Flaw) {
 	return flaws
 }
 
-// flaws doesn't count a missing field as one, so it serves for a patch too.
-func (o object) flaws() []Flaw { return new(inspector).flaws(o) }
+// flawsOf doesn't count a missing field as one, so it serves for a patch too.
+func flawsOf(o object) []Flaw { return new(inspector).flaws(o) }
 
 // An inspector finds the flaws of many objects. Those mostly have the same names in the same places, and few names have a rule.
 type inspector struct {
@@ -102,7 +102,7 @@ func (in *inspector) flaws(o object) (flaws []Flaw) {
 		if f.name == in.exempt[i] {
 			continue
 		}
-		if kind, problem := o.problem(f); problem != "" {
+		if kind, problem := problemOf(o, f); problem != "" {
 			flaws = append(flaws, Flaw{o.text(idField), f.name, plain(f.value), kind, problem})
 		} else if kind == "" {
 			in.exempt[i] = strings.Clone(f.name)
@@ -111,8 +111,8 @@ func (in *inspector) flaws(o object) (flaws []Flaw) {
 	return flaws
 }
 
-// problem says what is wrong with a field, if anything. It returns no kind only if no value could be wrong under that name.
-func (o object) problem(f field) (kind, problem string) {
+// problemOf says what is wrong with a field, if anything. It returns no kind only if no value could be wrong under that name.
+func problemOf(o object, f field) (kind, problem string) {
 	within := func(least, most float64, whole bool) bool {
 		n, ok := o.number(f.name)
 		return ok && n >= least && n <= most && (!whole || n == math.Trunc(n))
@@ -153,7 +153,7 @@ func (o object) problem(f field) (kind, problem string) {
 		return unless(!datum.IsOther(plain(f.value)), datumFlaw,
 			"is not known to agree with WGS 84, so searches by area may be off by hundreds of metres")
 	case "minimumDepthInMeters", "maximumDepthInMeters", "depth":
-		return "depth", o.depthProblem(f.name)
+		return "depth", depthProblem(o, f.name)
 	case "scientificName":
 		name := plain(f.value)
 		return unless(spelling.Name(name) == name, "name", "has odd spaces or loose accents, so a search for the plain name misses it")
@@ -185,7 +185,7 @@ const datumFlaw = "datum"
 // deepestSea is a little more than the depth of the Challenger Deep, in metres.
 const deepestSea = 11_000
 
-func (o object) depthProblem(name string) string {
+func depthProblem(o object, name string) string {
 	depth, ok := o.number(name)
 	switch {
 	case !ok && name == "depth": // which is no standard term, and may hold anything

@@ -68,8 +68,8 @@ func TestExportsOfOddFieldsImportAgain(t *testing.T) {
 
 func TestAPositionThatNoAreaFindsIsAFlaw(t *testing.T) {
 	const record = `{"occurrenceID":"a","decimalLatitude":"−55.5","decimalLongitude":3}`
-	if _, _, placed := Position(record); placed || len(parseObject(nil, record).flaws()) != 1 {
-		t.Errorf("a typesetter's minus is placed: %v, and has the flaws %v", placed, parseObject(nil, record).flaws())
+	if _, _, placed := Position(record); placed || len(flawsOf(parseObject(nil, record))) != 1 {
+		t.Errorf("a typesetter's minus is placed: %v, and has the flaws %v", placed, flawsOf(parseObject(nil, record)))
 	}
 }
 

@@ -15,7 +15,7 @@ func eventsChecksum(table io.Reader) string {
 	return fmt.Sprintf(" CRC-32 of the events: %08x ", sum.Sum32())
 }
 
-func (m meta) eventsDiffer(files fs.FS, dir string) bool {
+func eventsDiffer(m meta, files fs.FS, dir string) bool {
 	f, err := files.Open(path.Join(dir, eventType.file+".txt"))
 	if err != nil {
 		return true
