@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 func (a *app) checklistCommand() *cobra.Command {
@@ -29,8 +29,8 @@ it names the root, and says how many records have no name.
 		Example: "  tidewater checklist --bbox=2,54,6,57 --taxon Mollusca",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			c, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (dwc.Checklist, error) {
-				return dwc.AskChecklist(ctx, db, filter, root, byYear)
+			c, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (export.Checklist, error) {
+				return export.AskChecklist(ctx, db, filter, root, byYear)
 			})
 			if err != nil {
 				return err

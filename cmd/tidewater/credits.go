@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 func (a *app) creditsCommand() *cobra.Command {
@@ -59,7 +59,7 @@ func (a *app) partUnlessCredited(c *tidewater.Credits) {
 
 func (a *app) noteCredits(c *tidewater.Credits) {
 	if c != nil && c.LacksOutlines {
-		a.note("tidewater: warning: %s", dwc.TablesRemark)
+		a.note("tidewater: warning: %s", export.TablesRemark)
 	}
 	for _, line := range c.Lines() {
 		a.hint("Credit: %s", line)

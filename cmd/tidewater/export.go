@@ -19,12 +19,13 @@ import (
 	"tidewater/internal/base/atomicfile"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 func (a *app) exportCommand() *cobra.Command {
 	var q tidewater.Query
 	var format string
-	var p dwc.Publication
+	var p export.Publication
 	cmd := &cobra.Command{
 		Use:   "export FILE [FILTERS]",
 		Short: "Save the records that match, for a GIS or a paper, and print their root",
@@ -57,10 +58,10 @@ writes all the records.
 	return cmd
 }
 
-func (a *app) export(path, formatName string, q tidewater.Query, p dwc.Publication) (err error) {
-	format := dwc.Format(formatName)
+func (a *app) export(path, formatName string, q tidewater.Query, p export.Publication) (err error) {
+	format := export.Format(formatName)
 	if format == "" {
-		if format, err = dwc.FormatOf(path); err != nil {
+		if format, err = export.FormatOf(path); err != nil {
 			return err
 		}
 	}
@@ -71,7 +72,7 @@ func (a *app) export(path, formatName string, q tidewater.Query, p dwc.Publicati
 		return err
 	}
 	q.Credits = true
-	layout := dwc.Layout{RootColumn: true, Publication: p}
+	layout := export.Layout{RootColumn: true, Publication: p}
 	if path == "-" {
 		result, err := a.print(q, format, layout)
 		if err != nil {
@@ -104,10 +105,10 @@ func (a *app) export(path, formatName string, q tidewater.Query, p dwc.Publicati
 }
 
 // saveExport writes an answer's file, and for NDJSON its credits: beside both names, if path is a link.
-func saveExport(path string, answer *dwc.Answer, format dwc.Format, layout dwc.Layout) error {
+func saveExport(path string, answer *export.Answer, format export.Format, layout export.Layout) error {
 	target, lines := followLinks(path), answer.Credits.Lines()
 	var credits []string
-	if format == dwc.NDJSON && isFile(target) {
+	if format == export.NDJSON && isFile(target) {
 		credits = slices.Compact([]string{target + dwc.CreditsSuffix, path + dwc.CreditsSuffix})
 	}
 	defer tidyIfStopped(append([]string{target}, credits...))()
@@ -182,15 +183,15 @@ func createPartial(path string) (*os.File, error) {
 func partialName(path string) string { return fmt.Sprintf("%s.%d.partial", path, os.Getpid()) }
 
 // answer holds a query's whole answer, and has let go of the folder.
-func (a *app) answer(q tidewater.Query, format dwc.Format) (*dwc.Answer, error) {
-	return ask(a, func(ctx context.Context, db tidewater.FullDB) (*dwc.Answer, error) {
-		return dwc.Ask(ctx, db, q, format)
+func (a *app) answer(q tidewater.Query, format export.Format) (*export.Answer, error) {
+	return ask(a, func(ctx context.Context, db tidewater.FullDB) (*export.Answer, error) {
+		return export.Ask(ctx, db, q, format)
 	})
 }
 
 // print writes a query's answer to stdout in a format, or nothing if the query fails.
-func (a *app) print(q tidewater.Query, format dwc.Format, layout dwc.Layout) (tidewater.QueryResult, error) {
-	if (format == dwc.GeoParquet || format == dwc.Archive) && isTerminal(a.stdout) {
+func (a *app) print(q tidewater.Query, format export.Format, layout export.Layout) (tidewater.QueryResult, error) {
+	if (format == export.GeoParquet || format == export.Archive) && isTerminal(a.stdout) {
 		return tidewater.QueryResult{}, op.BadInput("%s is not text; use 'tidewater export FILE%s'", format, format.Extension())
 	}
 	answer, err := a.answer(q, format)

@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 // text is a flag that may be left out, but not be empty. The library takes an
@@ -144,7 +144,7 @@ func (l *fieldList) String() string { return strings.Join(*l, ",") }
 func (l *fieldList) Type() string   { return "strings" }
 
 func (l *fieldList) Set(s string) error {
-	names, err := dwc.ParseFields(s)
+	names, err := export.ParseFields(s)
 	*l = append(*l, names...)
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 func (a *app) flawsCommand() *cobra.Command {
@@ -54,7 +55,7 @@ so leave those filters out to see them all.
 func (a *app) noteDatums(r tidewater.QueryResult) {
 	if r.OtherDatums > 0 {
 		a.note("tidewater: warning: another datum than WGS 84 is named by %s (`tidewater flaws` lists them). %s",
-			count(r.OtherDatums, "record"), dwc.DatumRemark)
+			count(r.OtherDatums, "record"), export.DatumRemark)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 type queryFlags struct {
@@ -91,12 +91,12 @@ func (a *app) query(f queryFlags) error {
 }
 
 func (a *app) printRecords(f queryFlags) (result tidewater.QueryResult, err error) {
-	format := dwc.Format(f.format)
+	format := export.Format(f.format)
 	if format == "" && isTerminal(a.stdout) && !a.json && !f.stream {
-		format = dwc.Table
+		format = export.Table
 	}
 	switch {
-	case f.Count || format == "" || format == dwc.NDJSON:
+	case f.Count || format == "" || format == export.NDJSON:
 		run := func(ctx context.Context, db tidewater.FullDB, w io.Writer) (err error) {
 			result, err = db.Query(ctx, f.Query, w)
 			return err
@@ -112,7 +112,7 @@ func (a *app) printRecords(f queryFlags) (result tidewater.QueryResult, err erro
 		return result, op.BadInput("--stream prints only NDJSON, as other formats need the whole answer first")
 	}
 	width, _, _ := term.GetSize(int(a.stdout.Fd())) // 0, for no limit, if it is no terminal
-	return a.print(f.Query, format, dwc.Layout{Width: max(width, 0)})
+	return a.print(f.Query, format, export.Layout{Width: max(width, 0)})
 }
 
 // describeAnswer names the root on stderr, and with explain the plan.

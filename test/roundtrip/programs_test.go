@@ -7,13 +7,13 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 // A route is one way in which a program opens an export, and saves it again.
 type route struct {
 	name   string // that of the saved file
-	format dwc.Format
+	format export.Format
 	save   func(t *testing.T, dir, in, out string)
 }
 
@@ -29,20 +29,20 @@ const (
 )
 
 var routes = []route{
-	{"calc-us.csv", dwc.CSV, calc("en-US", american, localDates, commas)},
-	{"calc-us.xlsx", dwc.CSV, calc("en-US", american, isoDates, "xlsx")},
-	{"calc-gb.csv", dwc.CSV, calc("en-GB", british, localDates, commas)},
-	{"calc-gb.xlsx", dwc.CSV, calc("en-GB", british, isoDates, "xlsx")},
-	{"calc-de-commas.csv", dwc.CSV, calc("de-DE", american, isoDates, commas)},
-	{"calc-de-semicolons.csv", dwc.CSV, calc("de-DE", american, localDates, semicolons)},
-	{"calc-de-points-as-text.csv", dwc.CSV, calc("de-DE", german, isoDates, semicolons)},
-	{"pandas.csv", dwc.CSV, pandas("to_csv(sys.argv[2])")},
-	{"pandas.xlsx", dwc.CSV, pandas("to_excel(sys.argv[2], index=False)")},
-	{"r.csv", dwc.CSV, func(t *testing.T, dir, in, out string) {
+	{"calc-us.csv", export.CSV, calc("en-US", american, localDates, commas)},
+	{"calc-us.xlsx", export.CSV, calc("en-US", american, isoDates, "xlsx")},
+	{"calc-gb.csv", export.CSV, calc("en-GB", british, localDates, commas)},
+	{"calc-gb.xlsx", export.CSV, calc("en-GB", british, isoDates, "xlsx")},
+	{"calc-de-commas.csv", export.CSV, calc("de-DE", american, isoDates, commas)},
+	{"calc-de-semicolons.csv", export.CSV, calc("de-DE", american, localDates, semicolons)},
+	{"calc-de-points-as-text.csv", export.CSV, calc("de-DE", german, isoDates, semicolons)},
+	{"pandas.csv", export.CSV, pandas("to_csv(sys.argv[2])")},
+	{"pandas.xlsx", export.CSV, pandas("to_excel(sys.argv[2], index=False)")},
+	{"r.csv", export.CSV, func(t *testing.T, dir, in, out string) {
 		run(t, dir, "Rscript", "-e", fmt.Sprintf("write.csv(read.csv(%q), %q)", in, out))
 	}},
-	{"ogr.geojson", dwc.GeoJSON, func(t *testing.T, dir, in, out string) { run(t, dir, "ogr2ogr", "-lco", "RFC7946=YES", out, in) }},
-	{"ogr-by-geopackage.geojson", dwc.GeoJSON, func(t *testing.T, dir, in, out string) {
+	{"ogr.geojson", export.GeoJSON, func(t *testing.T, dir, in, out string) { run(t, dir, "ogr2ogr", "-lco", "RFC7946=YES", out, in) }},
+	{"ogr-by-geopackage.geojson", export.GeoJSON, func(t *testing.T, dir, in, out string) {
 		run(t, dir, "ogr2ogr", "-nomd", "-noNativeData", "layer.gpkg", in)
 		run(t, dir, "ogr2ogr", out, "layer.gpkg")
 	}},

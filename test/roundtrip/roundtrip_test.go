@@ -18,6 +18,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 var (
@@ -118,16 +119,16 @@ func commit(t *testing.T, p *tidewater.Peer, edits []doc) {
 	check(t, err)
 }
 
-func (s story) editedExport(t *testing.T, p *tidewater.Peer, format dwc.Format) (_ []byte, root string) {
-	answer, err := dwc.Ask(t.Context(), p, tidewater.Query{}, format)
+func (s story) editedExport(t *testing.T, p *tidewater.Peer, format export.Format) (_ []byte, root string) {
+	answer, err := export.Ask(t.Context(), p, tidewater.Query{}, format)
 	check(t, err)
 	defer answer.Close()
-	var export bytes.Buffer
-	check(t, answer.Write(&export, dwc.Layout{RootColumn: true}))
-	if format == dwc.GeoJSON {
-		return s.editGeoJSON(t, export.Bytes()), answer.Root
+	var file bytes.Buffer
+	check(t, answer.Write(&file, export.Layout{RootColumn: true}))
+	if format == export.GeoJSON {
+		return s.editGeoJSON(t, file.Bytes()), answer.Root
 	}
-	return s.editCSV(t, export.Bytes()), answer.Root
+	return s.editCSV(t, file.Bytes()), answer.Root
 }
 
 func records(t *testing.T, p *tidewater.Peer) map[string]doc {

@@ -12,7 +12,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/scratch"
 	"tidewater/internal/model/record"
 )
 
@@ -85,7 +85,7 @@ func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale
 	if err != nil {
 		return err
 	}
-	var held dwc.Spool
+	var held scratch.Spool
 	defer held.Close()
 	var notes []byte
 	if err := write(&held); takesPart(request, err) {

@@ -16,7 +16,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 const (
@@ -59,17 +59,17 @@ func (s *server) query(out *reply, r *http.Request) error {
 	if r.URL.Query().Has("sort") {
 		return s.sorted(out, r, q)
 	}
-	name, format := cmp.Or(r.URL.Query().Get("format"), "json"), dwc.NDJSON
+	name, format := cmp.Or(r.URL.Query().Get("format"), "json"), export.NDJSON
 	if name != "json" {
-		if format, err = dwc.ParseFormat(name); err != nil {
+		if format, err = export.ParseFormat(name); err != nil {
 			return err
 		}
 	}
-	layout := dwc.Layout{RootColumn: true, Publication: publicationOf(r.URL.Query())}
+	layout := export.Layout{RootColumn: true, Publication: publicationOf(r.URL.Query())}
 	if err := layout.Publication.Check(format); err != nil {
 		return err
 	}
-	a, err := dwc.Ask(r.Context(), s.db, q, format)
+	a, err := export.Ask(r.Context(), s.db, q, format)
 	if err != nil {
 		return err
 	}
@@ -113,17 +113,17 @@ func (r *reply) tellUnjudged(notes []tidewater.Unjudged) {
 	}
 }
 
-func publicationOf(p url.Values) dwc.Publication {
-	return dwc.Publication{
+func publicationOf(p url.Values) export.Publication {
+	return export.Publication{
 		Title: p.Get("title"), Abstract: p.Get("abstract"), Creator: p.Get("creator"), Email: p.Get("email"),
 		Licence: p.Get("licence"), Citation: p.Get("citation"), Core: p.Get("core"),
 	}
 }
 
-func mediaType(f dwc.Format) string {
-	return map[dwc.Format]string{
-		dwc.NDJSON: ndjsonType, dwc.Table: "text/plain; charset=utf-8", dwc.CSV: "text/csv; charset=utf-8",
-		dwc.GeoJSON: geoJSONType, dwc.GeoParquet: "application/vnd.apache.parquet", dwc.Archive: "application/zip",
+func mediaType(f export.Format) string {
+	return map[export.Format]string{
+		export.NDJSON: ndjsonType, export.Table: "text/plain; charset=utf-8", export.CSV: "text/csv; charset=utf-8",
+		export.GeoJSON: geoJSONType, export.GeoParquet: "application/vnd.apache.parquet", export.Archive: "application/zip",
 	}[f]
 }
 
@@ -139,7 +139,7 @@ func pageHead(page tidewater.QueryResult) any {
 	}{page.Root, page.Records, page.Next, page.Stale, page.Unclassified, page.Unjudged}
 }
 
-func writeRecords(out *reply, a *dwc.Answer) error {
+func writeRecords(out *reply, a *export.Answer) error {
 	return out.object("application/json", pageHead(a.QueryResult), "records", func() error {
 		_, err := io.WriteString(out, "[")
 		separator := "\n"
@@ -173,7 +173,7 @@ func (s *server) checklist(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	c, err := dwc.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"), byYear)
+	c, err := export.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"), byYear)
 	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
 	if c.Stale != nil {
 		answer["stale"] = c.Stale

@@ -19,7 +19,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 	"tidewater/internal/model/index"
 )
 
@@ -275,7 +275,7 @@ func (s *server) items(out *reply, r *http.Request) error {
 			return err
 		}
 	}
-	a, err := dwc.Ask(r.Context(), s.db, q, dwc.GeoJSON)
+	a, err := export.Ask(r.Context(), s.db, q, export.GeoJSON)
 	if err != nil {
 		return err
 	}
@@ -357,11 +357,11 @@ func (s *server) item(out *reply, r *http.Request) error {
 		}
 	}
 	var feature map[string]json.RawMessage
-	if err := json.Unmarshal(dwc.Feature(string(record.Doc)), &feature); err != nil {
+	if err := json.Unmarshal(export.Feature(string(record.Doc)), &feature); err != nil {
 		return err
 	}
 	within := placed
-	if _, _, ok := dwc.Position(string(record.Doc)); !ok {
+	if _, _, ok := export.Position(string(record.Doc)); !ok {
 		within = unplaced
 	}
 	feature["links"], err = json.Marshal([]link{
@@ -387,7 +387,7 @@ func (s *server) schema(out *reply, r *http.Request) (err error) {
 	q.Filter = withNames(q.Filter, names)
 	defer func() {
 		s.views.set(name, view{root: fields.Root, stale: fields.Stale, filter: digestOf(q.Filter), records: fields.Records,
-			layer: dwc.LayerOf(fields), err: err, ofOneName: names != nil})
+			layer: export.LayerOf(fields), err: err, ofOneName: names != nil})
 	}()
 	if err != nil {
 		return err
@@ -397,7 +397,7 @@ func (s *server) schema(out *reply, r *http.Request) (err error) {
 	}
 	out.readAt(fields.Root, fields.Stale)
 	out.header.Set("Content-Type", schemaType)
-	_, err = out.Write(featureSchema(dwc.Columns(fields)))
+	_, err = out.Write(featureSchema(export.Columns(fields)))
 	return err
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 	"tidewater/internal/model/index"
 )
 
@@ -74,7 +74,7 @@ func queryOf(p url.Values, defaultLimit int64) (tidewater.Query, error) {
 // namesOf joins the values of a parameter, each of which is a list of names.
 func namesOf(lists []string) (all []string, err error) {
 	for _, list := range lists {
-		names, err := dwc.ParseFields(list)
+		names, err := export.ParseFields(list)
 		if err != nil {
 			return nil, err
 		}

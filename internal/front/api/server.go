@@ -24,6 +24,7 @@ import (
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/scratch"
 	"tidewater/web"
 )
 
@@ -154,7 +155,7 @@ func (s *server) routes() []route {
 
 // A reply is an answer that hasn't been sent yet.
 type reply struct {
-	dwc.Spool
+	scratch.Spool
 	header http.Header
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
@@ -73,7 +73,7 @@ func (o order) compare(a, b sortedRow) int {
 }
 
 // first returns the first n records of an answer that come after a row, if that isn't nil.
-func (o order) first(n int, a *dwc.Answer, after *sortedRow) (rows []sortedRow, err error) {
+func (o order) first(n int, a *export.Answer, after *sortedRow) (rows []sortedRow, err error) {
 	trim := func() {
 		slices.SortStableFunc(rows, o.compare)
 		rows = rows[:min(len(rows), n)]
@@ -132,7 +132,7 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 		return err
 	}
 	q.Limit, q.After = 0, ""
-	a, err := dwc.Ask(r.Context(), s.db, q, dwc.NDJSON)
+	a, err := export.Ask(r.Context(), s.db, q, export.NDJSON)
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 }
 
 // writeRows writes the rows' records as an array, holding one at a time.
-func writeRows(out *reply, a *dwc.Answer, rows []sortedRow, hidesID bool) error {
+func writeRows(out *reply, a *export.Answer, rows []sortedRow, hidesID bool) error {
 	lines, err := a.Lines()
 	if err != nil {
 		return err

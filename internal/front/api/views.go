@@ -13,7 +13,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/dwc"
+	"tidewater/internal/front/export"
 )
 
 // A view is one opening of the layer. Each description of the collection names a new one in its links, which ties the pages to
@@ -24,7 +24,7 @@ type view struct {
 	stale   *tidewater.Stale  // if that was an old head
 	filter  [sha256.Size]byte // the digest of its filter
 	records int64             // that match that
-	layer   dwc.Layer
+	layer   export.Layer
 	err     error // why its schema was not given
 
 	ofOneName bool              // its address has a scientificName, which is then no condition of GDAL's

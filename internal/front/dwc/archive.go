@@ -3,7 +3,6 @@ package dwc
 import (
 	"bufio"
 	"cmp"
-	"encoding/xml"
 	"errors"
 	"io"
 	"io/fs"
@@ -13,40 +12,11 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
-
-// meta is an archive's meta.xml: https://dwc.tdwg.org/text/.
-type meta struct {
-	XMLName    xml.Name
-	Metadata   string      `xml:"metadata,attr"`
-	Comment    string      `xml:",comment"` // in an export, the eventsChecksum
-	Core       metaTable   `xml:"core"`
-	Extensions []metaTable `xml:"extension"`
-}
-
-type metaTable struct {
-	RowType       string      `xml:"rowType,attr"`
-	Encoding      string      `xml:"encoding,attr"`
-	Delimiter     string      `xml:"fieldsTerminatedBy,attr"`
-	LineEnd       string      `xml:"linesTerminatedBy,attr,omitempty"`
-	Quote         *string     `xml:"fieldsEnclosedBy,attr"`
-	HeaderLines   int         `xml:"ignoreHeaderLines,attr"`
-	Files         []string    `xml:"files>location"`
-	ID            *metaField  `xml:"id"`
-	CoreID        *metaField  `xml:"coreid"`
-	CoreIDInGuide *metaField  `xml:"coreId"` // as the guide's text spells it, and not its schema
-	DateFormat    string      `xml:"dateFormat,attr,omitempty"`
-	Fields        []metaField `xml:"field"`
-}
-
-type metaField struct {
-	Index   *uint16 `xml:"index,attr"`
-	Term    string  `xml:"term,attr,omitempty"`
-	Default string  `xml:"default,attr,omitempty"`
-}
-
-const metaFile = "meta.xml"
 
 // openArchive describes the tables of a Darwin Core Archive, zipped or unpacked.
 func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
@@ -58,24 +28,24 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 		return s.openPackage(files, rename)
 	case len(found) > 1:
 		return dataset{}, op.BadInput("%s holds %d archives; import each folder by itself (if the first, %q, was imported like this before "+
-			"and got ids made, give their part before the colon as --dataset)", s.name, len(found), clip(path.Dir(found[0]), 80))
+			"and got ids made, give their part before the colon as --dataset)", s.name, len(found), object.Clip(path.Dir(found[0]), 80))
 	}
 	if err := s.checkBeside(files, found[0], rename); err != nil {
 		return dataset{}, err
 	}
 	dir := path.Dir(found[0])
-	var m meta
-	if err := readXML(files, found[0], &m); err != nil {
+	var m terms.Meta
+	if err := rawtable.ReadXML(files, found[0], &m); err != nil {
 		return dataset{}, op.BadInput("%s: meta.xml: %w", s.name, err)
 	}
 	d := datasetOf(m, files, dir)
-	open := func(t metaTable) table {
+	open := func(t terms.MetaTable) table {
 		return archiveTable{
-			metaTable: t, archive: s.name, descriptor: metaFile, files: files, dir: dir, rename: rename,
+			MetaTable: t, archive: s.name, descriptor: terms.MetaFile, files: files, dir: dir, rename: rename,
 			exported: d.exported, root: d.root,
 		}
 	}
-	tables := append([]metaTable{m.Core}, m.Extensions...)
+	tables := append([]terms.MetaTable{m.Core}, m.Extensions...)
 	at := occurrenceTable(tables)
 	if at < 0 {
 		return d, op.BadInput("%s has no occurrences: meta.xml gives its core as %q and no Occurrence extension",
@@ -88,41 +58,28 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 		case i == at:
 		case i == 0:
 			d.events = open(t) // a checklist's taxa hand their fields down as events do
-		case at == 0 && t.RowType == m.Core.RowType && slices.ContainsFunc(t.Fields, metaField.identifies):
+		case at == 0 && t.RowType == m.Core.RowType && slices.ContainsFunc(t.Fields, terms.MetaField.Identifies):
 			return d, op.BadInput("%s: meta.xml has occurrences as its core and in the extension %q, which may be more records or more "+
 				"of the same; take that extension out of meta.xml, and import its table by itself, with --update if it is of the same",
-				s.name, clip(strings.Join(t.Files, ", "), 80))
-		case at > 0 && t.hasOccurrences():
-			d.extensions = append(d.extensions, extension{extensionField(localName(t.RowType)), furtherOccurrences{open(t)}})
+				s.name, object.Clip(strings.Join(t.Files, ", "), 80))
+		case at > 0 && t.HasOccurrences():
+			d.extensions = append(d.extensions, extension{terms.ExtensionField(terms.LocalName(t.RowType)), furtherOccurrences{open(t)}})
 		default:
-			d.extensions = append(d.extensions, extension{extensionField(localName(t.RowType)), open(t)})
+			d.extensions = append(d.extensions, extension{terms.ExtensionField(terms.LocalName(t.RowType)), open(t)})
 		}
 	}
 	return d, nil
 }
 
-// identifies reports whether a table with this field may have records.
-func (f metaField) identifies() bool {
-	name := standardName(localName(f.Term))
-	return name == idField || namingTerms()[name]
-}
-
 // occurrenceTable returns the index of the first table of occurrences, or -1.
-func occurrenceTable(tables []metaTable) int {
-	if at := slices.IndexFunc(tables, func(t metaTable) bool { return localName(t.RowType) == "Occurrence" }); at >= 0 {
+func occurrenceTable(tables []terms.MetaTable) int {
+	if at := slices.IndexFunc(tables, func(t terms.MetaTable) bool { return terms.LocalName(t.RowType) == "Occurrence" }); at >= 0 {
 		return at
 	}
-	return slices.IndexFunc(tables, metaTable.hasOccurrences)
+	return slices.IndexFunc(tables, terms.MetaTable.HasOccurrences)
 }
 
-func (t metaTable) hasOccurrences() bool {
-	return slices.Contains([]string{
-		"occurrence", "simpledarwinrecord", "simpledarwincore", "darwinrecord", "darwincore", "humanobservation",
-		"machineobservation", "preservedspecimen", "fossilspecimen", "livingspecimen",
-	}, strings.ToLower(localName(strings.TrimRight(t.RowType, " /"))))
-}
-
-func datasetOf(m meta, files fs.FS, dir string) dataset {
+func datasetOf(m terms.Meta, files fs.FS, dir string) dataset {
 	if usual := path.Join(dir, cmp.Or(m.Metadata, "eml.xml")); exists(files, usual) {
 		return readMetadata(files, usual)
 	}
@@ -157,22 +114,10 @@ func locate(files fs.FS, dir, location string) (string, bool) {
 	return path.Join(folder, entries[at].Name()), true
 }
 
-// extensionField names the record's list of an extension's rows.
-func extensionField(rowType string) string {
-	if strings.Contains(rowType, "MeasurementOrFact") {
-		return measurementsField
-	}
-	name := strings.TrimLeft(rowType, "_")
-	if len(name) > 1 && name[0] >= 'A' && name[0] <= 'Z' && name[1] >= 'a' { // Multimedia, but not DNADerivedData
-		name = strings.ToLower(name[:1]) + name[1:]
-	}
-	return cmp.Or(name, "extension")
-}
-
 // An archiveTable is a table whose columns meta.xml names. Its own headings
 // only serve as a check, as publishers misspell them.
 type archiveTable struct {
-	metaTable
+	terms.MetaTable
 	archive    string
 	descriptor string // the name of the file that describes it
 	files      fs.FS
@@ -187,7 +132,7 @@ type archiveTable struct {
 	continues bool // the file goes on from another, whose headings it may repeat
 }
 
-var yearDayMonth = lazyRegexp(`(?i)^Y+\W?D+\W?M`)
+var yearDayMonth = object.LazyRegexp(`(?i)^Y+\W?D+\W?M`)
 
 func (t archiveTable) each(sum *Summary, f func(row) error) error {
 	if len(t.Files) == 0 {
@@ -195,7 +140,7 @@ func (t archiveTable) each(sum *Summary, f func(row) error) error {
 	}
 	if yearDayMonth().MatchString(t.DateFormat) { // whose dates would pass for ISO 8601
 		return op.BadInput("%s: meta.xml has the dateFormat %q, which can't be read; write the dates as YYYY-MM-DD, and declare that",
-			t.archive, clip(t.DateFormat, 40))
+			t.archive, object.Clip(t.DateFormat, 40))
 	}
 	for _, file := range t.Files {
 		if err := t.eachOf(strings.TrimSpace(file), sum, f); err != nil {
@@ -211,18 +156,18 @@ func (t archiveTable) openText(file string) (*bufio.Reader, io.Closer, error) {
 	in, err := t.files.Open(found)
 	if err != nil && strings.Contains(file, "://") {
 		return nil, nil, op.BadInput("%s: %s names a file by its address; download %q, and put it beside %[2]s",
-			t.archive, t.descriptor, clip(file, 200))
+			t.archive, t.descriptor, object.Clip(file, 200))
 	} else if err != nil {
 		return nil, nil, op.BadInput("%s: %s names a file that can't be read: %w", t.archive, t.descriptor, err)
 	}
 	var text io.Reader
 	if text, _, err = gunzip(in); err == nil {
-		text, err = decodeCharset(t.Encoding, text)
+		text, err = rawtable.DecodeCharset(t.Encoding, text)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(op.BadInput("%s: %s: %w", t.archive, file, err), in.Close())
 	}
-	return decodeBOM(bufio.NewReader(text)), in, nil
+	return rawtable.DecodeBOM(bufio.NewReader(text)), in, nil
 }
 
 func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error {
@@ -232,32 +177,32 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 		return err
 	}
 	defer closer.Close()
-	split := newSplitter(text, name, t.dialect())
-	check := columnCheck{width: t.width(), vouched: t.descriptor != metaFile}
+	split := rawtable.NewSplitter(text, name, t.dialect())
+	check := columnCheck{width: t.width(), vouched: t.descriptor != terms.MetaFile}
 	width, uncounted, err := t.skipHeadings(split, &check)
 	if err != nil {
 		return err
 	}
-	h := &header{delimiter: split.delimiter, exported: t.exported, root: t.root}
+	h := &header{delimiter: split.Delimiter, exported: t.exported, root: t.root}
 	h.dates, _ = spelling.ParseDateFormat(t.DateFormat) // it is only a hint, and dates that need one are refused without
 	if h.cols, err = t.rename.columns(name, t.names(), sum); err != nil {
 		return err
 	}
-	link := cmp.Or(t.ID, t.CoreID, &metaField{})
+	link := cmp.Or(t.ID, t.CoreID, &terms.MetaField{})
 	var r row
-	err = eachRow(split, width, t.HeaderLines > 0, nil, sum, func(cells []string, at place) error {
+	err = eachRow(split, width, t.HeaderLines > 0, nil, sum, func(cells []string, at rawtable.Place) error {
 		if uncounted--; uncounted >= 0 && t.areHeadings(cells) {
 			return nil
 		}
 		check.row(len(cells), at)
 		r.next(at, h)
-		if r.link = toUTF8(link.of(cells)); t.CoreIDInGuide != nil {
-			r.coreID = toUTF8(t.CoreIDInGuide.of(cells))
+		if r.link = object.ToUTF8(link.Of(cells)); t.CoreIDInGuide != nil {
+			r.coreID = object.ToUTF8(t.CoreIDInGuide.Of(cells))
 		}
 		for i, col := range h.cols {
-			if cell := t.Fields[i].written(cells); slices.Contains(t.missing, t.Fields[i].of(cells)) {
+			if cell := t.Fields[i].Written(cells); slices.Contains(t.missing, t.Fields[i].Of(cells)) {
 				continue
-			} else if err := col.add(&r, cell, split.delimiter == ";", sum); err != nil {
+			} else if err := col.add(&r, cell, split.Delimiter == ";", sum); err != nil {
 				return err
 			}
 		}
@@ -268,24 +213,24 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 
 // skipHeadings returns the cells that a row should have, and how many rows may still be headings, if the publisher
 // has not counted empty lines.
-func (t archiveTable) skipHeadings(split *splitter, check *columnCheck) (width, uncounted int, err error) {
+func (t archiveTable) skipHeadings(split *rawtable.Splitter, check *columnCheck) (width, uncounted int, err error) {
 	if t.continues {
 		return t.width(), 1, nil
 	}
 	width, uncounted = t.width(), t.HeaderLines
 	for left := int64(t.HeaderLines); left > 0; uncounted-- {
-		before := split.at.n
-		headings, at, err := split.next()
+		before := split.At.N
+		headings, at, err := split.Next()
 		if err == io.EOF {
 			break
 		} else if err != nil {
 			return 0, 0, err
 		}
-		if left -= at.n - before; left < 0 && !t.areHeadings(headings) {
+		if left -= at.N - before; left < 0 && !t.areHeadings(headings) {
 			return 0, 0, op.BadInput("%v: this may be a record or the headings, as meta.xml may count the empty lines before it; "+
 				"remove those, and correct ignoreHeaderLines", at)
 		}
-		if err := check.headings(t, headings, at); err != nil && t.descriptor == metaFile {
+		if err := check.headings(t, headings, at); err != nil && t.descriptor == terms.MetaFile {
 			return 0, 0, err
 		}
 		width = max(width, len(headings))
@@ -296,22 +241,22 @@ func (t archiveTable) skipHeadings(split *splitter, check *columnCheck) (width, 
 // areHeadings reports whether a cell has the name of its own column. That of another is no sign: a rank may be "genus".
 func (t archiveTable) areHeadings(cells []string) bool {
 	for i, name := range t.names() {
-		if cell := (metaField{Index: t.Fields[i].Index}).of(cells); cell != "" && standardName(cell) == name {
+		if cell := (terms.MetaField{Index: t.Fields[i].Index}).Of(cells); cell != "" && terms.StandardName(cell) == name {
 			return true
 		}
 	}
 	return false
 }
 
-func (t archiveTable) dialect() dialect {
-	d := dialect{delimiter: strings.ReplaceAll(cmp.Or(t.Delimiter, ","), `\t`, "\t"), quote: `"`, comment: t.comment}
+func (t archiveTable) dialect() rawtable.Dialect {
+	d := rawtable.Dialect{Delimiter: strings.ReplaceAll(cmp.Or(t.Delimiter, ","), `\t`, "\t"), Quote: `"`, Comment: t.comment}
 	if strings.Trim(t.LineEnd, "\\rn\r\n ") != "" {
-		d.lineEnd = strings.NewReplacer(`\r`, "\r", `\n`, "\n", `\t`, "\t").Replace(t.LineEnd)
+		d.LineEnd = strings.NewReplacer(`\r`, "\r", `\n`, "\n", `\t`, "\t").Replace(t.LineEnd)
 	}
 	if t.Quote != nil {
-		d.quote = *t.Quote
+		d.Quote = *t.Quote
 	} else {
-		d.lax = d.delimiter == "\t"
+		d.Lax = d.Delimiter == "\t"
 	}
 	return d
 }
@@ -319,7 +264,7 @@ func (t archiveTable) dialect() dialect {
 // width is the number of cells that meta.xml expects in a row.
 func (t archiveTable) width() int {
 	width := 0
-	for _, f := range append([]metaField{*cmp.Or(t.ID, t.CoreID, t.CoreIDInGuide, &metaField{})}, t.Fields...) {
+	for _, f := range append([]terms.MetaField{*cmp.Or(t.ID, t.CoreID, t.CoreIDInGuide, &terms.MetaField{})}, t.Fields...) {
 		if f.Index != nil {
 			width = max(width, int(*f.Index)+1)
 		}
@@ -330,31 +275,15 @@ func (t archiveTable) width() int {
 func (t archiveTable) names() []string {
 	names := make([]string, len(t.Fields))
 	for i, f := range t.Fields {
-		names[i] = localName(f.Term)
-		if f.Term == iriSpace+names[i] && slices.ContainsFunc(t.Fields[i:], func(later metaField) bool { return later.Term == dwcSpace+names[i] }) {
+		names[i] = terms.LocalName(f.Term)
+		if f.Term == terms.IRISpace+names[i] && slices.ContainsFunc(t.Fields[i:], func(later terms.MetaField) bool { return later.Term == terms.DwcSpace+names[i] }) {
 			names[i] = "dwciri:" + names[i] // so as not to pass for that
 		}
-		if escaped, ok := strings.CutPrefix(f.Term, ownSpace); ok {
+		if escaped, ok := strings.CutPrefix(f.Term, terms.OwnSpace); ok {
 			if name, err := url.QueryUnescape(escaped); err == nil {
 				names[i] = name
 			}
 		}
 	}
 	return names
-}
-
-// of returns the field's cell in a row, or its default.
-func (f metaField) of(cells []string) string {
-	if f.Index == nil || int(*f.Index) >= len(cells) {
-		return f.Default
-	}
-	return cmp.Or(strings.TrimSpace(cells[*f.Index]), f.Default)
-}
-
-// written is of, but keeps the space around a cell.
-func (f metaField) written(cells []string) string {
-	if f.Index != nil && int(*f.Index) < len(cells) && filled(cells[*f.Index]) {
-		return cells[*f.Index]
-	}
-	return f.Default
 }

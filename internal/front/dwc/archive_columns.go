@@ -5,6 +5,9 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // A columnCheck refuses a table whose columns are not where meta.xml has them. Publishers misspell headings, and map
@@ -12,7 +15,7 @@ import (
 type columnCheck struct {
 	width     int  // that meta.xml expects
 	vouched   bool // the last heading is like its column's term, so that any columns which are missing come after it
-	first     place
+	first     rawtable.Place
 	cells     int  // of the first row
 	irregular bool // some row has another number
 }
@@ -20,8 +23,8 @@ type columnCheck struct {
 const correctMeta = "so values may have shifted; correct the indexes in meta.xml, which count from 0"
 
 // headings compares them with the terms.
-func (c *columnCheck) headings(t archiveTable, headings []string, at place) error {
-	fold := func(name string) string { return strings.ToLower(localName(strings.TrimSpace(name))) }
+func (c *columnCheck) headings(t archiveTable, headings []string, at rawtable.Place) error {
+	fold := func(name string) string { return strings.ToLower(terms.LocalName(strings.TrimSpace(name))) }
 	headed, described, termAt := map[string]int{}, map[string]bool{}, map[int]string{}
 	for i, heading := range headings {
 		headed[fold(heading)] = i
@@ -34,16 +37,16 @@ func (c *columnCheck) headings(t archiveTable, headings []string, at place) erro
 	}
 	last := len(headings) - 1
 	c.vouched = c.vouched || len(headings) >= c.width || startAlike(fold(headings[last]), termAt[last])
-	link := cmp.Or(t.ID, t.CoreID, t.CoreIDInGuide, &metaField{}).Index
+	link := cmp.Or(t.ID, t.CoreID, t.CoreIDInGuide, &terms.MetaField{}).Index
 	for i, f := range t.Fields {
 		other, found := headed[fold(names[i])]
-		heading := fold(metaField{Index: f.Index}.of(headings))
+		heading := fold(terms.MetaField{Index: f.Index}.Of(headings))
 		if f.Index == nil || link != nil && *link == *f.Index || !found || heading == fold(names[i]) || termAt[other] == fold(names[i]) {
 			continue
 		}
 		if own := int(*f.Index); own > last || described[heading] || other == own+1 && termAt[other] == "" {
 			return op.BadInput("%v: meta.xml has %s at index %d, and the headings have it at %d, "+correctMeta+", or else the headings",
-				at, clip(names[i], 80), own, other)
+				at, object.Clip(names[i], 80), own, other)
 		}
 	}
 	return nil
@@ -55,7 +58,7 @@ func startAlike(heading, term string) bool {
 	return term != "" && strings.HasPrefix(letters(heading), term[:min(len(term), enough)])
 }
 
-func (c *columnCheck) row(cells int, at place) {
+func (c *columnCheck) row(cells int, at rawtable.Place) {
 	if c.cells == 0 {
 		c.first, c.cells = at, cells
 	}

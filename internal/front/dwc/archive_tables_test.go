@@ -3,13 +3,15 @@ package dwc
 import (
 	"strings"
 	"testing"
+
+	"tidewater/internal/front/terms"
 )
 
 func TestArchive_SeveralTablesOfOccurrences(t *testing.T) {
 	tables := func(core, second, rows string) map[string]string {
 		return map[string]string{
-			metaFile: metaOfTables(core, "Occurrence fish.txt - occurrenceID scientificName", second+" more.txt - occurrenceID scientificName"),
-			"e.txt":  "id\nh1\n", "fish.txt": "id,key,name\nh1,a,Cod\n", "more.txt": "id,key,name\n" + rows,
+			terms.MetaFile: metaOfTables(core, "Occurrence fish.txt - occurrenceID scientificName", second+" more.txt - occurrenceID scientificName"),
+			"e.txt":        "id\nh1\n", "fish.txt": "id,key,name\nh1,a,Cod\n", "more.txt": "id,key,name\n" + rows,
 		}
 	}
 	const names = "#.[scientificName,occurrence]"
@@ -23,12 +25,12 @@ func TestArchive_SeveralTablesOfOccurrences(t *testing.T) {
 
 func TestArchive_ColumnsAreWhereMetaHasThem(t *testing.T) {
 	const sound = "occurrenceID,decimalLatitude,decimalLongitude"
-	read := func(terms, headings, row string) func(*testing.T) (string, error) {
-		meta := metaOfTables("Occurrence o.txt occurrenceID " + terms)
+	read := func(named, headings, row string) func(*testing.T) (string, error) {
+		meta := metaOfTables("Occurrence o.txt occurrenceID " + named)
 		if headings == "" {
 			meta = strings.Replace(meta, `Lines="1"`, `Lines="0"`, 1)
 		}
-		return zipGives(firstPlace, map[string]string{metaFile: meta, "o.txt": strings.TrimSpace(headings+"\n"+row) + "\n"})
+		return zipGives(firstPlace, map[string]string{terms.MetaFile: meta, "o.txt": strings.TrimSpace(headings+"\n"+row) + "\n"})
 	}
 	const both, shifted = "decimalLatitude decimalLongitude", "refused: may have shifted"
 	wantOutcomes(t, map[string]outcome{

@@ -3,6 +3,10 @@ package dwc
 import (
 	"cmp"
 	"slices"
+
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/scratch"
 )
 
 // A checker runs Summary.check on another core than the one that reads the file, which sets an import's pace.
@@ -14,9 +18,9 @@ type checker struct {
 }
 
 type checkBatch struct {
-	fields object // of all its records
-	ends   []int  // of each in fields
-	places []place
+	fields object.Object // of all its records
+	ends   []int         // of each in fields
+	places []rawtable.Place
 	bytes  int
 }
 
@@ -37,13 +41,13 @@ func startChecker(sum *Summary) *checker {
 }
 
 // add takes a record that is cut from texts of so many bytes.
-func (c *checker) add(record object, at place, bytes int) {
+func (c *checker) add(record object.Object, at rawtable.Place, bytes int) {
 	b := &c.batch
 	b.fields, b.places = append(b.fields, record...), append(b.places, at)
 	b.ends = append(b.ends, len(b.fields))
-	if b.bytes += bytes; b.bytes >= blockBytes {
+	if b.bytes += bytes; b.bytes >= scratch.BlockBytes {
 		c.batches <- *b
-		c.batch = checkBatch{fields: make(object, 0, len(b.fields)*9/8)}
+		c.batch = checkBatch{fields: make(object.Object, 0, len(b.fields)*9/8)}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
 )
 
 func TestYearsAgreeWithFilters(t *testing.T) {
@@ -11,13 +12,13 @@ func TestYearsAgreeWithFilters(t *testing.T) {
 		`{"occurrenceID":"b","scientificName":"Ling","eventDate":"20200304"}`)
 	for _, c := range []struct {
 		filter tidewater.Filter
-		want   NameCount
+		want   export.NameCount
 	}{
-		{tidewater.Filter{From: "2021"}, NameCount{Name: "Cod", Year: 2021, Records: 1}},
-		{tidewater.Filter{Where: []string{"eventDate>=2021"}}, NameCount{Name: "Cod", Year: 2021, Records: 1}},
-		{tidewater.Filter{Where: []string{"eventDate<2021"}}, NameCount{Name: "Ling", Year: 2020, Records: 1}},
+		{tidewater.Filter{From: "2021"}, export.NameCount{Name: "Cod", Year: 2021, Records: 1}},
+		{tidewater.Filter{Where: []string{"eventDate>=2021"}}, export.NameCount{Name: "Cod", Year: 2021, Records: 1}},
+		{tidewater.Filter{Where: []string{"eventDate<2021"}}, export.NameCount{Name: "Ling", Year: 2020, Records: 1}},
 	} {
-		list, err := AskChecklist(t.Context(), p, c.filter, "", true)
+		list, err := export.AskChecklist(t.Context(), p, c.filter, "", true)
 		if err != nil || len(list.Names) != 1 || list.Names[0] != c.want {
 			t.Errorf("%+v lists %+v, %v", c.filter, list.Names, err)
 		}

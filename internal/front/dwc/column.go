@@ -6,16 +6,16 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/tidwall/gjson"
-	"golang.org/x/text/encoding/charmap"
-
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // A column turns cells into one field. Without a name, it is left out.
 type column struct {
 	name      string
-	kind      kind
+	kind      terms.Kind
 	heading   string
 	units     string // what a row of units has under the heading
 	bracketed string // the unit after its term, in the heading
@@ -54,7 +54,7 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 	cols := make([]column, len(headings))
 	taken, size := map[string]int{}, 0
 	for _, heading := range headings { // a mapped column wins its name
-		if size += len(heading); size > maxCell || len(headings) > maxFields {
+		if size += len(heading); size > rawtable.MaxCell || len(headings) > rawtable.MaxFields {
 			return nil, op.BadInput("%s: its headings are too many, or too long", file)
 		}
 		if to := r.mapping[strings.TrimSpace(heading)]; to != "" {
@@ -63,44 +63,27 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 	}
 	holders := map[string]string{} // the heading that has got each standard name
 	for i, heading := range headings {
-		heading = strings.TrimSpace(toUTF8(heading))
+		heading = strings.TrimSpace(object.ToUTF8(heading))
 		name, mapped := r.lookup(heading)
-		if !mapped && heading == rootColumn && r.updates {
-			name = rootColumn
-		} else if !mapped && heading != rootColumn && heading != creditsColumn && (heading != linkColumn || !r.updates) {
-			usual := standardName(heading)
-			name = freeName(usual, i, taken)
-			if holder, ok := holders[usual]; ok && claim(heading) > claim(holder) {
+		if !mapped && heading == terms.RootColumn && r.updates {
+			name = terms.RootColumn
+		} else if !mapped && heading != terms.RootColumn && heading != terms.CreditsColumn && (heading != terms.LinkColumn || !r.updates) {
+			usual := terms.StandardName(heading)
+			name = object.FreeName(usual, i, taken)
+			if holder, ok := holders[usual]; ok && terms.Claim(heading) > terms.Claim(holder) {
 				// To give it the name would change the ids that earlier imports made.
 				return nil, op.BadInput("%s: the columns %q and %q would both be %s; give the first another name with --map %q"+
 					" (if the file was imported before, the first had that name, and ids may have been made of it)", file, holder, heading, usual, holder+"=NAME")
 			} else if name == usual && name != heading {
 				holders[usual] = heading
 			}
-			if (name != usual || claim(heading) == foreignClaim) && heading != "" {
+			if (name != usual || terms.Claim(heading) == terms.ForeignClaim) && heading != "" {
 				sum.note(renamedColumn, fmt.Sprintf("%s: %q is now %q", file, heading, name))
 			}
 		}
-		cols[i], r.named[name] = column{name: name, kind: kindOf(name), heading: heading, mapped: mapped, updates: r.updates}, true
+		cols[i], r.named[name] = column{name: name, kind: terms.KindOf(name), heading: heading, mapped: mapped, updates: r.updates}, true
 	}
 	return cols, nil
-}
-
-// freeName notes in taken the last number that each name has been tried with.
-func freeName(name string, index int, taken map[string]int) string {
-	switch {
-	case name == "":
-		name = fmt.Sprintf("column%d", index+1)
-	case name[0] == '_': // reserved
-		name = "source" + name
-	}
-	free := name
-	for taken[free] > 0 {
-		taken[name]++
-		free = fmt.Sprintf("%s_%d", name, taken[name])
-	}
-	taken[free] = 1
-	return free
 }
 
 func hasColumn(cols []column, names ...string) bool {
@@ -114,46 +97,26 @@ func (c column) add(r *row, text string, decimalComma bool, sum *Summary) error 
 		r.texts = append(r.texts, writtenCell{c, text})
 	}
 	text = strings.TrimSpace(text)
-	if c.name == "" || c.kind.isAbsent(text) {
+	if c.name == "" || c.kind.IsAbsent(text) {
 		return nil
-	} else if len(text) > maxCell {
-		return tooLarge(r.at)
+	} else if len(text) > rawtable.MaxCell {
+		return rawtable.TooLarge(r.at)
 	}
 	if !utf8.ValidString(text) {
-		text = toUTF8(text)
+		text = object.ToUTF8(text)
 		sum.noteAt(notUTF8, r.at, c.name, text)
 	}
-	if c.kind.mayRespell(text) {
+	if c.kind.MayRespell(text) {
 		r.cells = append(r.cells, cell{len(r.fields), text, c.kind})
 	}
-	value := c.kind.typed(text, decimalComma)
+	value := c.kind.Typed(text, decimalComma)
 	if value == "" {
-		value = r.slab.quoted(text)
+		value = r.slab.Quoted(text)
 	}
-	r.fields = append(r.fields, field{c.name, value})
+	r.fields = append(r.fields, object.Field{Name: c.name, Value: value})
 	// A file can use one text in any number of cells, so its own size is no bound.
-	if r.size += len(c.name) + len(value); r.size > maxRow {
-		return tooLarge(r.at)
+	if r.size += len(c.name) + len(value); r.size > rawtable.MaxRow {
+		return rawtable.TooLarge(r.at)
 	}
 	return nil
-}
-
-func tooLarge(at place) error {
-	return op.BadInput("%v: the record has too many bytes, and may have 1 MiB; --map COLUMN= leaves a column out", at)
-}
-
-// compact puts valid JSON on one line.
-func compact(text string) string { return gjson.Get(text, "@ugly").Raw }
-
-// toUTF8 reads text that isn't UTF-8 as Windows-1252, which is what
-// spreadsheets write, and in which every byte has a meaning.
-func toUTF8(s string) string {
-	if utf8.ValidString(s) {
-		return s
-	}
-	var b strings.Builder
-	for i := range len(s) {
-		b.WriteRune(charmap.Windows1252.DecodeByte(s[i]))
-	}
-	return b.String()
 }

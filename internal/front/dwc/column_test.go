@@ -2,6 +2,8 @@ package dwc
 
 import (
 	"testing"
+
+	"tidewater/internal/front/terms"
 )
 
 func TestAColumnDoesNotTakeTheNameOfALaterOne(t *testing.T) {
@@ -9,8 +11,8 @@ func TestAColumnDoesNotTakeTheNameOfALaterOne(t *testing.T) {
 		refused(t, "a.csv", "occurrenceID,"+headings+"\na,male,female\n", Options{}, "would both be sex")
 	}
 	refused(t, "a.zip", zipped(t, map[string]string{"o.txt": "a,http://example.org/absent,absent\n", "meta.xml": `<archive><core rowType="Occurrence">` +
-		`<files><location>o.txt</location></files><field index="0" term="occurrenceID"/><field index="1" term="` + iriSpace + `occurrenceStatus"/>` +
-		`<field index="2" term="` + dwcSpace + `occurrenceStatus"/></core></archive>`}), Options{}, "dwciri:occurrenceStatus=NAME")
+		`<files><location>o.txt</location></files><field index="0" term="occurrenceID"/><field index="1" term="` + terms.IRISpace + `occurrenceStatus"/>` +
+		`<field index="2" term="` + terms.DwcSpace + `occurrenceStatus"/></core></archive>`}), Options{}, "dwciri:occurrenceStatus=NAME")
 
 	table := writeFile(t, "a.csv", "occurrenceID,prey:sex,sex\na,male,female\n")
 	got, _ := converted(t, table, Options{Map: map[string]string{"prey:sex": "preySex"}})

@@ -19,6 +19,8 @@ import (
 	"golang.org/x/text/encoding/charmap"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/scratch"
 )
 
 // unpack returns the files of a folder, a zip or a tar.
@@ -48,7 +50,7 @@ func (s *source) unzip(advice string) (*zip.Reader, error) {
 	}
 	for _, f := range files.File {
 		if !namedAlike(content, f) {
-			return nil, op.BadInput("%s is damaged: its list of files doesn't match %q; get another copy", s.name, clip(f.Name, 80))
+			return nil, op.BadInput("%s is damaged: its list of files doesn't match %q; get another copy", s.name, object.Clip(f.Name, 80))
 		}
 		f.Name = strings.ReplaceAll(unicodeName(f), `\`, "/")
 	}
@@ -66,7 +68,7 @@ func unicodeName(f *zip.File) string {
 		end := min(4+int(binary.LittleEndian.Uint16(extra[2:])), len(extra))
 		if binary.LittleEndian.Uint16(extra) == unicodePath && end > nameAt &&
 			binary.LittleEndian.Uint32(extra[5:]) == crc32.ChecksumIEEE([]byte(f.Name)) {
-			return toUTF8(string(extra[nameAt:end]))
+			return object.ToUTF8(string(extra[nameAt:end]))
 		}
 		extra = extra[end:]
 	}
@@ -104,10 +106,10 @@ func (s *source) isTar() bool {
 // untar copies a tar's files into a zip, in which they can be read in any order.
 func (s *source) untar() (fs.FS, error) {
 	s.replay.stop()
-	held := new(Spool)
+	held := new(scratch.Spool)
 	s.close = append(s.close, held.Close)
-	if err := tarToZip(s.quota.limit(held, s.name), s.in); held.err != nil || s.quota.err != nil {
-		return nil, cmp.Or(held.err, s.quota.err)
+	if err := tarToZip(s.quota.limit(held, s.name), s.in); held.Err != nil || s.quota.err != nil {
+		return nil, cmp.Or(held.Err, s.quota.err)
 	} else if err != nil {
 		return nil, op.BadInput("%s: %w; was the download cut short?", s.name, err)
 	}
@@ -130,7 +132,7 @@ func tarToZip(w io.Writer, r io.Reader) error {
 		} else if h.Typeflag != tar.TypeReg {
 			continue
 		}
-		f, err := to.CreateHeader(&zip.FileHeader{Name: path.Clean("/" + toUTF8(h.Name))[1:], Method: zip.Store})
+		f, err := to.CreateHeader(&zip.FileHeader{Name: path.Clean("/" + object.ToUTF8(h.Name))[1:], Method: zip.Store})
 		if err == nil {
 			_, err = io.Copy(f, from)
 		}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidewater/internal/front/terms"
 )
 
 func tarred(t *testing.T, files map[string]string) string {
@@ -139,7 +141,7 @@ func TestZipNames(t *testing.T) {
 }
 
 func TestFolder_followsNoLinkOutOfIt(t *testing.T) {
-	dir := filepath.Dir(writeFile(t, metaFile, metaOf(`rowType="Occurrence"`, "o.txt")))
+	dir := filepath.Dir(writeFile(t, terms.MetaFile, metaOf(`rowType="Occurrence"`, "o.txt")))
 	must(t, os.Symlink(writeFile(t, "private", "a,1978\n"), filepath.Join(dir, "o.txt")))
 	if _, err := Convert(t.Context(), dir, Options{}, io.Discard); err == nil || !strings.Contains(err.Error(), "o.txt") {
 		t.Errorf("got %v", err)

@@ -13,6 +13,9 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/merge/credit"
 )
 
@@ -51,20 +54,20 @@ func (s *source) exportedCredit() (tidewater.Credit, error) {
 // lookAhead lets f read the start of the source, which is then read again.
 func (s *source) lookAhead(f func(*bufio.Reader)) {
 	var start bytes.Buffer
-	f(decodeBOM(bufio.NewReaderSize(io.TeeReader(io.LimitReader(s.in, maxRow), &start), 64<<10)))
+	f(rawtable.DecodeBOM(bufio.NewReaderSize(io.TeeReader(io.LimitReader(s.in, rawtable.MaxRow), &start), 64<<10)))
 	s.in = bufio.NewReader(io.MultiReader(&start, s.in))
 }
 
 func creditsOfCSV(r *bufio.Reader) *tidewater.Credits {
 	head, _ := r.Peek(r.Size())
-	split := newSplitter(r, "", sniffDialect(head, ""))
-	headings, _, _ := split.next()
-	column := slices.Index(headings, creditsColumn)
+	split := rawtable.NewSplitter(r, "", sniffDialect(head, ""))
+	headings, _, _ := split.Next()
+	column := slices.Index(headings, terms.CreditsColumn)
 	if column < 0 {
 		return nil
 	}
-	if cells, _, _ := split.next(); column < len(cells) {
-		return credit.FromLines(strings.Split(toUTF8(cells[column]), creditsSeparator))
+	if cells, _, _ := split.Next(); column < len(cells) {
+		return credit.FromLines(strings.Split(object.ToUTF8(cells[column]), terms.CreditsSeparator))
 	}
 	return nil
 }
@@ -78,7 +81,7 @@ func creditsOfGeoJSON(r *bufio.Reader) *tidewater.Credits {
 		var value json.RawMessage
 		if key, err := d.Token(); err != nil || key == "features" || d.Decode(&value) != nil {
 			return nil
-		} else if key == citationKey {
+		} else if key == terms.CitationKey {
 			return citedCredits(value)
 		}
 	}
@@ -86,8 +89,8 @@ func creditsOfGeoJSON(r *bufio.Reader) *tidewater.Credits {
 
 // credit is exportedCredit for Parquet.
 func (t parquetTable) credit() tidewater.Credit {
-	footer, _, _ := readFooter(t.content)
-	if i := slices.IndexFunc(footer.KeyValueMetadata, func(kv format.KeyValue) bool { return kv.Key == citationKey }); i >= 0 {
+	footer, _, _ := rawtable.ReadFooter(t.content)
+	if i := slices.IndexFunc(footer.KeyValueMetadata, func(kv format.KeyValue) bool { return kv.Key == terms.CitationKey }); i >= 0 {
 		if found := citedCredits([]byte(footer.KeyValueMetadata[i].Value)); found != nil {
 			return found.Joined()
 		}
@@ -96,7 +99,7 @@ func (t parquetTable) credit() tidewater.Credit {
 }
 
 func citedCredits(text []byte) *tidewater.Credits {
-	var c citation
+	var c terms.Citation
 	_ = json.Unmarshal(text, &c) // another program's member of that name has none
 	return c.Credits
 }

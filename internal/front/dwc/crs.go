@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/front/object"
 	"tidewater/internal/model/datum"
 )
 
@@ -38,7 +39,7 @@ func errOtherCRS(name string) error {
 			"say so, as with ogr2ogr -a_srs EPSG:4326", name)
 	}
 	return fmt.Errorf("its coordinates are in %s, and not longitudes and latitudes in WGS 84; "+
-		"convert it, as with ogr2ogr -t_srs EPSG:4326", clip(name, 80))
+		"convert it, as with ogr2ogr -t_srs EPSG:4326", object.Clip(name, 80))
 }
 
 // checkCRS refuses the crs member of a GeoJSON object unless it agrees with WGS 84. Null is as good as none.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/front/export"
 )
 
 func TestGeoParquetPoints(t *testing.T) {
@@ -78,7 +79,7 @@ func TestOtherDatums(t *testing.T) {
 		t.Errorf("a search counts %d, and the summary is\n%v", found.OtherDatums, res.Summary)
 	}
 	for _, fields := range [][]string{nil, {"sex"}} {
-		text, _ := exported(t, p, tidewater.Query{Fields: fields}, GeoJSON, Layout{})
+		text, _ := exported(t, p, tidewater.Query{Fields: fields}, export.GeoJSON, export.Layout{})
 		at := gjson.Get(text, `features.#(id=="a").geometry.coordinates`).Array()
 		if math.Hypot(at[0].Num-139.496806, at[1].Num-35.253280) > 1e-4 || strings.Count(text, "[139.5,35.25]") != 2 ||
 			!strings.Contains(gjson.Get(text, "tidewater.datums").Str, "2 of the records") {
@@ -95,7 +96,7 @@ func TestOnlyPoint(t *testing.T) {
 		`"POINT Z (3.1 -55 7)"`: true, `"MULTIPOINT((3.1 -55))"`: true,
 		`[null,null]`: false, `[[3.1,-55],[4,5]]`: false, `"MULTIPOINT((3.1 -55),(4 5))"`: false, `"POINT EMPTY"`: false, ``: false,
 	} {
-		if got := onlyPoint(geometry); (got != nil) != placed || placed && string(got.appendJSON(nil)) != want {
+		if got := onlyPoint(geometry); (got != nil) != placed || placed && string(got.AppendJSON(nil)) != want {
 			t.Errorf("%s is at %v", geometry, got)
 		}
 	}

@@ -13,6 +13,10 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/scratch"
+	"tidewater/internal/front/terms"
 )
 
 const packageFile = "datapackage.json"
@@ -84,12 +88,12 @@ func (s *source) openPackage(files fs.FS, rename *renamer) (dataset, error) {
 	d := readMetadata(files, path.Join(dir, "eml.xml"))
 	d.described, d.credit.Title, d.credit.Licence = true, cmp.Or(d.credit.Title, desc.Title), cmp.Or(d.credit.Licence, desc.licence())
 	scope := cmp.Or(s.datasetName, d.name, desc.ID, desc.Name)
-	p := &dataPackage{scope: scope, keys: newScratch(defaultMemory), tables: map[string]*packageTable{}}
-	s.close = append(s.close, func() error { p.keys.close(); return nil })
+	p := &dataPackage{scope: scope, keys: scratch.NewMap(scratch.DefaultMemory), tables: map[string]*packageTable{}}
+	s.close = append(s.close, func() error { p.keys.Close(); return nil })
 	for _, r := range desc.Resources {
 		if p.tables[r.Name] != nil {
 			return d, op.BadInput("%s: %s has two resources named %q; give one resource both paths",
-				s.name, packageFile, clip(r.Name, 80))
+				s.name, packageFile, object.Clip(r.Name, 80))
 		}
 		text := archiveTable{archive: s.name, descriptor: packageFile, files: files, dir: dir, rename: rename}
 		p.tables[r.Name] = &packageTable{resource: r, pkg: p, text: text}
@@ -105,7 +109,7 @@ func readJSON(files fs.FS, name string, v any) error {
 		return err
 	}
 	defer f.Close()
-	return json.NewDecoder(decodeBOM(bufio.NewReader(io.LimitReader(f, maxDescriptor)))).Decode(v)
+	return json.NewDecoder(rawtable.DecodeBOM(bufio.NewReader(io.LimitReader(f, maxDescriptor)))).Decode(v)
 }
 
 func (d descriptor) licence() string {
@@ -131,15 +135,15 @@ func (r resource) layOut(t archiveTable) (archiveTable, error) {
 	}
 	defer closer.Close()
 	head, _ := text.Peek(text.Size())
-	if t.Delimiter = cmp.Or(r.Dialect.Delimiter, sniffDialect(head, "").delimiter); t.Delimiter == "\t" {
+	if t.Delimiter = cmp.Or(r.Dialect.Delimiter, sniffDialect(head, "").Delimiter); t.Delimiter == "\t" {
 		t.Quote = r.Dialect.QuoteChar // published packages have tabs, bare quotes and no dialect
 	}
-	names, err := r.columnNames(newSplitter(text, t.archive+": "+r.Path[0], t.dialect()))
+	names, err := r.columnNames(rawtable.NewSplitter(text, t.archive+": "+r.Path[0], t.dialect()))
 	if r.hasHeadings() {
 		t.HeaderLines = 1
 	}
 	for i, name := range names {
-		t.Fields = append(t.Fields, metaField{Index: new(uint16(i)), Term: ownSpace + url.QueryEscape(name)})
+		t.Fields = append(t.Fields, terms.MetaField{Index: new(uint16(i)), Term: terms.OwnSpace + url.QueryEscape(name)})
 	}
 	return t, cmp.Or(err, r.checkColumns(t, names))
 }
@@ -147,7 +151,7 @@ func (r resource) layOut(t archiveTable) (archiveTable, error) {
 func (r resource) hasHeadings() bool { return r.Dialect.Header == nil || *r.Dialect.Header }
 
 // columnNames spells headings as the schema does: published packages have such as event_id for its eventID.
-func (r resource) columnNames(split *splitter) (names []string, err error) {
+func (r resource) columnNames(split *rawtable.Splitter) (names []string, err error) {
 	fold := func(name string) string { return strings.ToLower(strings.NewReplacer("_", "", " ", "").Replace(name)) }
 	declared := map[string]string{}
 	for _, f := range r.Schema.Fields {
@@ -155,7 +159,7 @@ func (r resource) columnNames(split *splitter) (names []string, err error) {
 	}
 	if !r.hasHeadings() {
 		return names, nil
-	} else if names, _, err = split.next(); err == io.EOF {
+	} else if names, _, err = split.Next(); err == io.EOF {
 		return nil, nil
 	}
 	for i, name := range names {
@@ -168,7 +172,7 @@ func (r resource) columnNames(split *splitter) (names []string, err error) {
 func (r resource) checkColumns(t archiveTable, names []string) error {
 	stem, _, _ := strings.Cut(r.Name, "-")
 	isKey := func(name string) bool {
-		name = standardName(cmp.Or(t.rename.mapping[name], name))
+		name = terms.StandardName(cmp.Or(t.rename.mapping[name], name))
 		return slices.Contains([]string{stem + "ID", stem + "_pk", stem + "_fk", "scientificName"}, name)
 	}
 	if len(names) > math.MaxUint16 {

@@ -7,6 +7,10 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/scratch"
+	"tidewater/internal/front/terms"
 )
 
 // A dataPackage is tables that refer to each other by keys: Darwin Core's ids in the standard's first drafts, and
@@ -14,7 +18,7 @@ import (
 type dataPackage struct {
 	scope  string // of the ids that are made from keys
 	tables map[string]*packageTable
-	keys   *scratch // table, field and key: that row
+	keys   *scratch.Map // table, field and key: that row
 }
 
 // A packageTable is one resource.
@@ -46,8 +50,8 @@ type packagePart struct {
 var packageParts = []packagePart{
 	{"occurrence", "", []relation{ofEvent}},
 	{"event", "", []relation{{"event", "parentEvent", false}}},
-	{"occurrence-assertion", measurementsField, []relation{ofOccurrence}},
-	{"event-assertion", measurementsField, []relation{ofEvent}},
+	{"occurrence-assertion", terms.MeasurementsField, []relation{ofOccurrence}},
+	{"event-assertion", terms.MeasurementsField, []relation{ofEvent}},
 	{"occurrence-media", "multimedia", []relation{ofOccurrence, withMedia}},
 	{"event-media", "multimedia", []relation{ofEvent, withMedia}},
 	{"identification", "identification", []relation{ofOccurrence, {"nucleotide-sequence", "nucleotideSequence", true}}},
@@ -98,36 +102,36 @@ func (t *packageTable) each(sum *Summary, f func(row) error) error {
 }
 
 // find returns the row that has a key in a field, or nil.
-func (t *packageTable) find(field, key string) (object, error) {
-	keys := keyspace{t.pkg.keys, t.Name + "\x00" + field + "\x00"}
-	numbers := numberIndex{keyspace{t.pkg.keys, "\x00" + keys.prefix}}
+func (t *packageTable) find(field, key string) (object.Object, error) {
+	keys := scratch.Keyspace{Map: t.pkg.keys, Prefix: t.Name + "\x00" + field + "\x00"}
+	numbers := numberIndex{scratch.Keyspace{Map: t.pkg.keys, Prefix: "\x00" + keys.Prefix}}
 	if !slices.Contains(t.indexed, field) {
 		t.indexed = append(t.indexed, field)
 		err := t.each(new(Summary), func(r row) error {
-			if key := r.fields.text(field); key != "" && keys.get(key) != "" {
-				return op.BadInput("%v: an earlier row has the %s %q too; give each a key of its own", r.at, field, clip(key, 80))
+			if key := r.fields.Text(field); key != "" && keys.Get(key) != "" {
+				return op.BadInput("%v: an earlier row has the %s %q too; give each a key of its own", r.at, field, object.Clip(key, 80))
 			} else if key != "" {
-				keys.set(key, string(r.fields.appendJSON(nil)))
+				keys.Set(key, string(r.fields.AppendJSON(nil)))
 				numbers.add(key)
 			}
-			return keys.err
+			return keys.Err
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	return parseObject(nil, cmp.Or(keys.get(numbers.find(key)), "{}")), keys.err
+	return object.Parse(nil, cmp.Or(keys.Get(numbers.find(key)), "{}")), keys.Err
 }
 
 // idOf returns the id of one of the table's rows, as JSON. An occurrence's key is unique only in its package.
-func (t *packageTable) idOf(o object, at place) (string, error) {
-	id, key := o.get(t.Name+"ID"), o.get(t.Name+"_pk")
+func (t *packageTable) idOf(o object.Object, at rawtable.Place) (string, error) {
+	id, key := o.Get(t.Name+"ID"), o.Get(t.Name+"_pk")
 	if id != "" || key == "" || t.Name != "occurrence" {
 		return cmp.Or(id, key), nil
 	} else if t.pkg.scope == "" {
 		return "", op.BadInput("%v: no occurrenceID, and the package has no id; name it with --dataset NAME to have ids made", at)
 	}
-	return quoted(t.pkg.scope + ":" + plain(key)), nil
+	return object.Quoted(t.pkg.scope + ":" + object.Plain(key)), nil
 }
 
 // A relatedTable is a packageTable whose keys are followed.
@@ -140,10 +144,10 @@ func (t relatedTable) each(sum *Summary, f func(row) error) error {
 	return t.packageTable.each(sum, func(r row) error {
 		id, err := t.idOf(r.fields, r.at)
 		if t.part.list == "" && id != "" {
-			if !r.fields.has(idField) {
+			if !r.fields.Has(terms.IDField) {
 				r.scope = t.pkg.scope
 			}
-			r.fields = r.fields.set(t.Name+"ID", id)
+			r.fields = r.fields.Set(t.Name+"ID", id)
 		}
 		for i := 0; i < len(t.part.relations) && err == nil; i++ {
 			err = t.follow(&r, t.part.relations[i])
@@ -152,10 +156,10 @@ func (t relatedTable) each(sum *Summary, f func(row) error) error {
 			return err
 		}
 		for i, f := range r.fields {
-			if name := measurementTerms[f.name]; name != "" && !r.fields.has(name) {
-				r.fields[i] = field{name, kindOf(name).literal(plain(f.value), false)}
-			} else if strings.HasSuffix(f.name, "_pk") || strings.HasSuffix(f.name, "_fk") { // they mean nothing outside the package
-				r.amended = append(r.amended, field{name: f.name})
+			if name := measurementTerms[f.Name]; name != "" && !r.fields.Has(name) {
+				r.fields[i] = object.Field{Name: name, Value: terms.KindOf(name).Literal(object.Plain(f.Value), false)}
+			} else if strings.HasSuffix(f.Name, "_pk") || strings.HasSuffix(f.Name, "_fk") { // they mean nothing outside the package
+				r.amended = append(r.amended, object.Field{Name: f.Name})
 			}
 		}
 		return f(r)
@@ -165,26 +169,26 @@ func (t relatedTable) each(sum *Summary, f func(row) error) error {
 // follow adds to a row what one of its keys leads to.
 func (t relatedTable) follow(r *row, rel relation) error {
 	from, to := t.keyFields(r.fields, rel)
-	key, target := r.fields.text(from), t.pkg.tables[rel.target]
+	key, target := r.fields.Text(from), t.pkg.tables[rel.target]
 	if key == "" || target == nil {
 		return nil
 	}
 	if to == rel.target+"ID" && !rel.merges { // the join follows an id by itself
-		r.fields = r.fields.set(rel.stem+"ID", quoted(key))
+		r.fields = r.fields.Set(rel.stem+"ID", object.Quoted(key))
 		return nil
 	}
 	other, err := target.find(to, key)
 	if err != nil || other == nil && to != rel.stem+"ID" { // an id may name something outside the package
 		return cmp.Or(err, op.BadInput("%v: %s is %q, but no row of %s has that %s; correct it, or leave it empty",
-			r.at, from, clip(key, 80), rel.target, to))
+			r.at, from, object.Clip(key, 80), rel.target, to))
 	}
 	if !rel.merges {
 		id, err := target.idOf(other, r.at)
-		r.fields = r.fields.set(rel.stem+"ID", cmp.Or(id, quoted(key)))
+		r.fields = r.fields.Set(rel.stem+"ID", cmp.Or(id, object.Quoted(key)))
 		return err
 	}
 	for _, f := range other {
-		if !r.fields.has(f.name) {
+		if !r.fields.Has(f.Name) {
 			r.fields = append(r.fields, f)
 		}
 	}
@@ -192,14 +196,14 @@ func (t relatedTable) follow(r *row, rel relation) error {
 }
 
 // keyFields returns the fields that make a relation: those that the schema declares, or else the usual ones.
-func (t relatedTable) keyFields(o object, rel relation) (from, to string) {
+func (t relatedTable) keyFields(o object.Object, rel relation) (from, to string) {
 	for _, k := range t.Schema.ForeignKeys {
 		if cmp.Or(k.Reference.Resource, t.Name) == rel.target && len(k.Fields) == 1 && len(k.Reference.Fields) == 1 {
 			return k.Fields[0], k.Reference.Fields[0]
 		}
 	}
 	targetStem := strings.Replace(rel.stem, "parentEvent", "event", 1)
-	if o.has(rel.stem + "_fk") {
+	if o.Has(rel.stem + "_fk") {
 		return rel.stem + "_fk", targetStem + "_pk"
 	}
 	return rel.stem + "ID", targetStem + "ID"

@@ -1,9 +1,8 @@
-// Package dwc converts between Tidewater's NDJSON records and the files that
-// marine scientists already have: Darwin Core Archives, CSV, TSV and Parquet on
-// the way in; CSV, GeoJSON, GeoParquet, archives and a terminal's table on the
-// way out. It reaches the database only through [tidewater.DB].
+// Package dwc imports the files that marine scientists already have: Darwin Core
+// Archives, CSV, TSV, workbooks, JSON and Parquet. It reaches the database only
+// through [tidewater.DB].
 //
-// On the way in, a file is unpacked (source.go, container.go) into tables of
+// A file is unpacked (source.go, container.go) into tables of
 // rows (text.go, xlsx.go, parquet.go, archive.go), less the lines that are no
 // data (heading.go, remark.go). Their cells are read literally (literal.go), and
 // then as their writer meant them (respell.go). Occurrences are joined with their
@@ -16,8 +15,7 @@
 //     importing again changes nothing.
 //   - Every row ends in a record, in the summary, or in an error that names its
 //     file and line.
-//   - Memory is bounded: what a join must remember spills to disk (scratch.go).
+//   - Memory is bounded: what a join must remember spills to disk..
 //
-// On the way out, the whole answer is held before any of it is written
-// (answer.go). docs/formats.md describes both directions for users.
+// docs/formats.md describes it for users.
 package dwc

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"tidewater"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // readMetadata returns the name and the credit in an archive's EML file, if it has one.
@@ -25,14 +27,14 @@ func readMetadata(files fs.FS, eml string) dataset {
 	}
 	if !exists(files, eml) {
 		return dataset{}
-	} else if err := readXML(files, eml, &doc); err != nil {
+	} else if err := rawtable.ReadXML(files, eml, &doc); err != nil {
 		return dataset{unreadable: fmt.Errorf("%s: %w", eml, err)}
 	}
-	root, isOwn := strings.CutPrefix(doc.ID, citationKey+":")
+	root, isOwn := strings.CutPrefix(doc.ID, terms.CitationKey+":")
 	if !isOwn {
 		root = ""
 	}
-	return dataset{name: packageName(doc.ID), exported: doc.System == citationKey, root: asRoot(root), credit: tidewater.Credit{
+	return dataset{name: packageName(doc.ID), exported: doc.System == terms.CitationKey, root: asRoot(root), credit: tidewater.Credit{
 		Title: string(append(doc.Titles, "")[0]), Licence: string(cmp.Or(doc.Rights, doc.Licensed)), Citation: string(doc.Citation),
 	}}
 }

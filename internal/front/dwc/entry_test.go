@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/terms"
 )
 
 func TestDegrees(t *testing.T) {
@@ -126,7 +128,7 @@ func TestNDJSONGetsADateFromItsPartsHoweverLongItIs(t *testing.T) {
 	p := newPeer(t)
 	res, err := Import(t.Context(), p, writeFile(t, "a.ndjson", lines.String()), tidewater.ImportOptions{}, Options{})
 	must(t, err)
-	got, _ := exported(t, p, tidewater.Query{Filter: tidewater.Filter{To: "2002"}, Fields: []string{"eventDate"}}, NDJSON, Layout{})
+	got, _ := exported(t, p, tidewater.Query{Filter: tidewater.Filter{To: "2002"}, Fields: []string{"eventDate"}}, export.NDJSON, export.Layout{})
 	if !strings.Contains(got, `"2001-02-03"`) || strings.Count(got, "\n") != 1 || noted(res.Summary, "made_date") != 1 || res.Records != surveyed+1 {
 		t.Errorf("got %.200s, and the summary %v", got, res.Summary)
 	}
@@ -136,12 +138,12 @@ func TestAnArchivesCreditIsInEveryExportOfItsRecords(t *testing.T) {
 	p := newPeer(t, `{"occurrenceID":"~mine"}`)
 	_, err := Import(t.Context(), p, "testdata/dwca-nsbs-v1.6.zip", tidewater.ImportOptions{Message: "for the paper"}, Options{})
 	must(t, err)
-	for _, f := range []Format{CSV, GeoJSON, GeoParquet, Archive} {
+	for _, f := range []export.Format{export.CSV, export.GeoJSON, export.GeoParquet, export.Archive} {
 		for _, q := range []tidewater.Query{{Limit: 2}, {Filter: tidewater.Filter{IDFrom: "~"}}} {
-			content, _ := exported(t, p, q, f, Layout{RootColumn: true})
+			content, _ := exported(t, p, q, f, export.Layout{RootColumn: true})
 			path := writeFile(t, "a"+f.Extension(), content)
 			records, sum := converted(t, path, Options{})
-			if f == Archive {
+			if f == export.Archive {
 				content = sum.Credit.Licence
 			}
 			for _, part := range []string{"North Sea Benthos Survey", "(CC-BY) 4.0 License", "creativecommons.org/licenses/by/4.0", "Craeymeersh J."} {
@@ -160,7 +162,7 @@ func TestNDJSONRecordsComeBackAsTheyWentInUnlessTheyNameADay(t *testing.T) {
 		p, path := newPeer(t), writeFile(t, "a.ndjson", text)
 		_, err := Import(t.Context(), p, path, tidewater.ImportOptions{}, o)
 		must(t, err)
-		stored, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{})
+		stored, _ := exported(t, p, tidewater.Query{}, export.NDJSON, export.Layout{})
 		if previewed, _ := converted(t, path, o); strings.Contains(stored+strings.Join(previewed, ""), "eventDate") {
 			t.Errorf("%s is stored as %s, and previewed as %s", text, stored, previewed)
 		}
@@ -175,7 +177,7 @@ func TestReplacingGivesACreditToRecordsThatLackIt(t *testing.T) {
 	}{{"", 0}, {"CC-BY", 2}, {"CC-BY", 0}} {
 		res, err := Import(t.Context(), p, path, tidewater.ImportOptions{Replace: true}, Options{Credit: tidewater.Credit{Licence: c.licence}})
 		must(t, err)
-		if got, _ := exported(t, p, tidewater.Query{}, GeoJSON, Layout{}); res.Changed != c.changed || !strings.Contains(got, c.licence) {
+		if got, _ := exported(t, p, tidewater.Query{}, export.GeoJSON, export.Layout{}); res.Changed != c.changed || !strings.Contains(got, c.licence) {
 			t.Errorf("import %d changed %d records, and the export is %s", i, res.Changed, got)
 		}
 	}
@@ -183,9 +185,9 @@ func TestReplacingGivesACreditToRecordsThatLackIt(t *testing.T) {
 
 func TestRecordsOwnTermsAreCredited(t *testing.T) {
 	p := newPeer(t, `{"occurrenceID":"a","license":"CC_BY_NC_4_0","rightsHolder":"Havforskning"}`, `{"occurrenceID":"b","license":"CC0_1_0"}`)
-	for _, f := range []Format{CSV, GeoJSON, GeoParquet, Archive} {
+	for _, f := range []export.Format{export.CSV, export.GeoJSON, export.GeoParquet, export.Archive} {
 		for from, restricted := range map[string]bool{"": true, "b": false} {
-			content, _ := exported(t, p, tidewater.Query{Filter: tidewater.Filter{IDFrom: from}, Fields: []string{idField}}, f, Layout{RootColumn: true})
+			content, _ := exported(t, p, tidewater.Query{Filter: tidewater.Filter{IDFrom: from}, Fields: []string{terms.IDField}}, f, export.Layout{RootColumn: true})
 			_, sum := converted(t, writeFile(t, "a"+f.Extension(), content), Options{})
 			got := sum.Credit.String()
 			if !strings.Contains(got, "CC0_1_0") || strings.Contains(got, "CC_BY_NC_4_0") != restricted || strings.Contains(got, "Havforskning") != restricted {

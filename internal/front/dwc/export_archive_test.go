@@ -8,19 +8,22 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // archived exports all records. It returns the archive, its files, and the types and rows of its tables, the core first.
-func archived(t *testing.T, p *tidewater.Peer, how Publication) (path string, files fs.FS, tables string) {
-	content, _ := exported(t, p, tidewater.Query{}, Archive, Layout{Publication: how})
+func archived(t *testing.T, p *tidewater.Peer, how export.Publication) (path string, files fs.FS, tables string) {
+	content, _ := exported(t, p, tidewater.Query{}, export.Archive, export.Layout{Publication: how})
 	z, err := zip.NewReader(strings.NewReader(content), int64(len(content)))
 	must(t, err)
-	var m meta
-	must(t, readXML(z, metaFile, &m))
-	for _, table := range append([]metaTable{m.Core}, m.Extensions...) {
+	var m terms.Meta
+	must(t, rawtable.ReadXML(z, terms.MetaFile, &m))
+	for _, table := range append([]terms.MetaTable{m.Core}, m.Extensions...) {
 		text, err := fs.ReadFile(z, table.Files[0])
 		must(t, err)
-		tables += fmt.Sprintf(" %s:%d", localName(table.RowType), strings.Count(string(text), "\n")-1)
+		tables += fmt.Sprintf(" %s:%d", terms.LocalName(table.RowType), strings.Count(string(text), "\n")-1)
 	}
 	return writeFile(t, "a.zip", content), z, tables[1:]
 }
@@ -28,7 +31,7 @@ func archived(t *testing.T, p *tidewater.Peer, how Publication) (path string, fi
 func TestArchiveExport_KeepsTheCoreThatCame(t *testing.T) {
 	const record = `{"occurrenceID":"a","eventID":"haul","parentEventID":"cruise","eventDate":"2020"}`
 	saved := func(core string) string {
-		path, _, _ := archived(t, newPeer(t, record), Publication{Core: core})
+		path, _, _ := archived(t, newPeer(t, record), export.Publication{Core: core})
 		return path
 	}
 	flat := writeFile(t, "flat.csv", "occurrenceID,eventID,parentEventID\na,haul,cruise\n")
@@ -37,14 +40,14 @@ func TestArchiveExport_KeepsTheCoreThatCame(t *testing.T) {
 	}{
 		"flat_table":      {flat, "", "Occurrence:1"},
 		"table_of_events": {flat, writeFile(t, "events.csv", "eventID,eventDate\nhaul,2020\n"), "Event:2 Occurrence:1"},
-		"occurrence_core": {saved(occurrenceCore), "", "Occurrence:1"},
-		"event_core":      {saved(eventCore), "", "Event:2 Occurrence:1"},
+		"occurrence_core": {saved(terms.OccurrenceCore), "", "Occurrence:1"},
+		"event_core":      {saved(terms.EventCore), "", "Event:2 Occurrence:1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPeer(t)
 			_, err := Import(t.Context(), p, c.path, tidewater.ImportOptions{Message: "a survey"}, Options{Events: c.events})
 			must(t, err)
-			if _, _, tables := archived(t, p, Publication{}); tables != c.tables {
+			if _, _, tables := archived(t, p, export.Publication{}); tables != c.tables {
 				t.Errorf("the tables are %s", tables)
 			}
 		})
@@ -75,19 +78,19 @@ func TestArchiveExport(t *testing.T) {
 			tables: "Event:2 Occurrence:1 ExtendedMeasurementOrFact:1"},
 		"own_rows_that_name_the_event": {records: []string{inHaul("a", fmt.Sprintf(length, 1))},
 			tables: "Occurrence:1 ExtendedMeasurementOrFact:1"},
-		"occurrences_if_asked": {records: []string{inHaul("a", gear), inHaul("b", gear)}, core: occurrenceCore,
+		"occurrences_if_asked": {records: []string{inHaul("a", gear), inHaul("b", gear)}, core: terms.OccurrenceCore,
 			tables: "Occurrence:2 ExtendedMeasurementOrFact:2"},
 		"a_record_without_an_event": {records: []string{`{"occurrenceID":"a","eventID":"1"}`, `{"occurrenceID":"b"}`}, tables: "Occurrence:2"},
 		"events_in_a_circle": {tables: "Occurrence:2", records: []string{
 			`{"occurrenceID":"a","eventID":"1","parentEventID":"2"}`, `{"occurrenceID":"b","eventID":"2","parentEventID":"1"}`}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			path, files, tables := archived(t, newPeer(t, c.records...), Publication{Core: c.core})
+			path, files, tables := archived(t, newPeer(t, c.records...), export.Publication{Core: c.core})
 			got, _ := converted(t, path, Options{})
 			if wantRecords(t, got, c.records...); tables != c.tables {
 				t.Errorf("the tables are %s", tables)
 			}
-			text, _ := fs.ReadFile(files, metaFile)
+			text, _ := fs.ReadFile(files, terms.MetaFile)
 			for term := range strings.FieldsSeq(c.has) {
 				if !strings.Contains(string(text), `"`+term+`"`) {
 					t.Errorf("meta.xml lacks %s", term)
@@ -99,13 +102,13 @@ func TestArchiveExport(t *testing.T) {
 		p := newPeer(t)
 		_, err := Import(t.Context(), p, "testdata/dwca-nsbs-v1.6.zip", tidewater.ImportOptions{}, Options{EventRecords: true})
 		must(t, err)
-		if _, _, tables := archived(t, p, Publication{}); tables != "Event:1429 Occurrence:16846 ExtendedMeasurementOrFact:22123" {
+		if _, _, tables := archived(t, p, export.Publication{}); tables != "Event:1429 Occurrence:16846 ExtendedMeasurementOrFact:22123" {
 			t.Errorf("the tables are %s", tables)
 		}
 	})
 	t.Run("metadata", func(t *testing.T) {
-		_, files, _ := archived(t, newPeer(t), Publication{Title: "Cod <&> ling", Licence: "CC BY 4.0", Citation: "A survey, 2020"})
-		want := tidewater.Credit{Title: "Cod <&> ling", Licence: "CC BY 4.0 (" + openLicences["CCBY"] + ")", Citation: "A survey, 2020"}
+		_, files, _ := archived(t, newPeer(t), export.Publication{Title: "Cod <&> ling", Licence: "CC BY 4.0", Citation: "A survey, 2020"})
+		want := tidewater.Credit{Title: "Cod <&> ling", Licence: "CC BY 4.0 (" + export.OpenLicences["CCBY"] + ")", Citation: "A survey, 2020"}
 		if got := readMetadata(files, "eml.xml").credit; got != want {
 			t.Errorf("got %+v", got)
 		}

@@ -11,6 +11,9 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 func TestArchiveExport_MeasurementsOfAChangedEvent(t *testing.T) {
@@ -33,12 +36,12 @@ func TestArchiveExport_MeasurementsOfAChangedEvent(t *testing.T) {
 			}
 			_, err = p.Commit(t.Context(), strings.NewReader(edits), tidewater.CommitOptions{})
 			must(t, err)
-			path, files, _ := archived(t, p, Publication{})
+			path, files, _ := archived(t, p, export.Publication{})
 			if back, _ := converted(t, path, Options{}); !strings.Contains(fmt.Sprint(back), "500") {
 				t.Errorf("the archive is read as %v", back)
 			}
-			var m meta
-			must(t, readXML(files, metaFile, &m))
+			var m terms.Meta
+			must(t, rawtable.ReadXML(files, terms.MetaFile, &m))
 			text, err := fs.ReadFile(files, m.Extensions[len(m.Extensions)-1].Files[0])
 			must(t, err)
 			if got := strings.Join(slices.Sorted(slices.Values(strings.Fields(string(text))[1:])), " "); got != c.want {
@@ -66,11 +69,11 @@ func TestArchiveExport_HasEachInheritedMeasurementOnce(t *testing.T) {
 			edits += fmt.Sprintf(`{"op":"patch","id":"%c","set":{"eventID":"H%d","parentEventID":%q}}`+"\n", id, 1+r.IntN(4), cruise)
 		}
 		desk{p, t}.commit(edits)
-		path, files, _ := archived(t, p, Publication{})
+		path, files, _ := archived(t, p, export.Publication{})
 		if back, err := Import(t.Context(), p, path, tidewater.ImportOptions{Update: true}, Options{}); err != nil || back.Changed > 0 {
 			t.Errorf("after\n%sthe untouched archive gives %+v, %v", edits, back.ImportCounts, err)
 		}
-		table, err := fs.ReadFile(files, measurementsType.file+".txt")
+		table, err := fs.ReadFile(files, terms.MeasurementsType.File+".txt")
 		must(t, err)
 		rows, err := csv.NewReader(bytes.NewReader(table)).ReadAll()
 		must(t, err)
@@ -97,8 +100,8 @@ func TestArchiveExport_OfASplitHaul(t *testing.T) {
 	}
 	t.Run("has_its_catch_once_and_is_read_back_whole", func(t *testing.T) {
 		p, back := split(t, "H1,500\n"), newPeer(t)
-		path, files, _ := archived(t, p, Publication{})
-		table, err := fs.ReadFile(files, measurementsType.file+".txt")
+		path, files, _ := archived(t, p, export.Publication{})
+		table, err := fs.ReadFile(files, terms.MeasurementsType.File+".txt")
 		if must(t, err); bytes.Count(table, []byte("500")) != 1 {
 			t.Errorf("the measurements are\n%s", table)
 		}
@@ -107,14 +110,14 @@ func TestArchiveExport_OfASplitHaul(t *testing.T) {
 		d := desk{back, t}
 		d.want("parentEventID", `"S2"|"S1"|"S1"`)
 		d.want("eventDate", `"2020"|"2020"|"2020"`)
-		if got := d.values(measurementsField); strings.Count(got, "500") != 3 {
+		if got := d.values(terms.MeasurementsField); strings.Count(got, "500") != 3 {
 			t.Errorf("the measurements are %s", got)
 		}
 	})
 	t.Run("is_refused_if_its_station_has_measurements", func(t *testing.T) {
-		a, err := Ask(t.Context(), split(t, "H1,500\nS1,7\n"), tidewater.Query{}, Archive)
+		a, err := export.Ask(t.Context(), split(t, "H1,500\nS1,7\n"), tidewater.Query{}, export.Archive)
 		must(t, err)
 		defer a.Close()
-		wantRefusal(t, a.Write(new(bytes.Buffer), Layout{}), `event "H1" has two parents`)
+		wantRefusal(t, a.Write(new(bytes.Buffer), export.Layout{}), `event "H1" has two parents`)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
 )
 
 func TestGeoParquetRefusesTooManyColumns(t *testing.T) {
@@ -14,8 +15,8 @@ func TestGeoParquetRefusesTooManyColumns(t *testing.T) {
 	for i := range 1 << 16 {
 		fmt.Fprintf(&fields, `,"f%d":1`, i)
 	}
-	a, err := Ask(t.Context(), newPeer(t, `{"occurrenceID":"a"`+fields.String()+"}"), tidewater.Query{}, GeoParquet)
+	a, err := export.Ask(t.Context(), newPeer(t, `{"occurrenceID":"a"`+fields.String()+"}"), tidewater.Query{}, export.GeoParquet)
 	must(t, err)
 	defer a.Close()
-	wantRefusal(t, a.Write(io.Discard, Layout{}), "--fields")
+	wantRefusal(t, a.Write(io.Discard, export.Layout{}), "--fields")
 }

@@ -10,6 +10,9 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 )
 
 // A madeSurvey has nested events, and measurements of those and of its occurrences.
@@ -73,9 +76,9 @@ func (s *madeSurvey) edit(d desk, exact bool) {
 			`"individualCount":"12"`, `"individualCount":12`, `"individualCount":"many"`, `"ripe":true`, `"ripe":"no"`, `"tags":"[\"a\"]"`, `"tags":[]`,
 			`"eventDate":"14/03/2021"`, `"eventDate":null,"year":2020`, `"decimalLatitude":"55°30'N"`, `"gear":{"mesh":5}`, `"geometry":"mine"`)
 	}
-	lines, _ := d.export(NDJSON)
+	lines, _ := d.export(export.NDJSON)
 	for range 12 {
-		d.patch(parseObject(nil, s.pick(slices.Collect(strings.Lines(lines))...)).text(idField), s.pick(edits...))
+		d.patch(object.Parse(nil, s.pick(slices.Collect(strings.Lines(lines))...)).Text(terms.IDField), s.pick(edits...))
 	}
 }
 
@@ -83,18 +86,18 @@ func TestExport_ComesBackAsItLeft(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, d, formats := makeSurvey(seed), desk{newPeer(t), t}, []Format{NDJSON, GeoJSON, GeoParquet, CSV, Archive}
+			s, d, formats := makeSurvey(seed), desk{newPeer(t), t}, []export.Format{export.NDJSON, export.GeoJSON, export.GeoParquet, export.CSV, export.Archive}
 			must(t, s.into(t, d.Peer))
 			if s.edit(d, seed%2 == 0); seed%2 == 0 {
 				formats = formats[:3]
 			}
-			want, _ := d.export(NDJSON)
+			want, _ := d.export(export.NDJSON)
 			for _, f := range formats {
 				t.Run(string(f), func(t *testing.T) {
 					content, _ := d.export(f)
 					other := desk{newPeer(t), t}
 					must(t, given{name: "out" + f.Extension(), content: content}.into(t, other.Peer))
-					got, _ := other.export(NDJSON)
+					got, _ := other.export(export.NDJSON)
 					wantRecords(t, slices.Collect(strings.Lines(got)), slices.Collect(strings.Lines(want))...)
 					if r := (desk{d.Peer, t}).update("out"+f.Extension(), content); r.Changed != 0 {
 						t.Errorf("as an update, it changes %d records", r.Changed)
@@ -107,7 +110,7 @@ func TestExport_ComesBackAsItLeft(t *testing.T) {
 
 // rowsOfTable returns those of an exported archive's file.
 func rowsOfTable(t *testing.T, p *tidewater.Peer, file string) (rows []map[string]string) {
-	content, _ := exported(t, p, tidewater.Query{}, Archive, Layout{})
+	content, _ := exported(t, p, tidewater.Query{}, export.Archive, export.Layout{})
 	lines, err := csv.NewReader(strings.NewReader(given{content: content}.unzipped(t, file))).ReadAll()
 	must(t, err)
 	for _, cells := range lines[1:] {
@@ -143,8 +146,8 @@ func TestArchiveExport_EventsHaveWholes(t *testing.T) {
 }
 
 func TestArchiveExport_HasTheStandardsAddresses(t *testing.T) {
-	meta := givenCSV("occurrenceID,formation,causeOfDeath,Group\na,Chalk,net,pod 4\n").exportedAs(t, Archive, "").unzipped(t, metaFile)
-	for _, term := range []string{dwcSpace + "formation", dwcSpace + "causeOfDeath", ownSpace + "Group"} {
+	meta := givenCSV("occurrenceID,formation,causeOfDeath,Group\na,Chalk,net,pod 4\n").exportedAs(t, export.Archive, "").unzipped(t, terms.MetaFile)
+	for _, term := range []string{terms.DwcSpace + "formation", terms.DwcSpace + "causeOfDeath", terms.OwnSpace + "Group"} {
 		if !strings.Contains(meta, `"`+term+`"`) {
 			t.Errorf("meta.xml lacks %s", term)
 		}
@@ -166,8 +169,8 @@ func TestArchiveExport_MeasurementsKeepTheirOwners(t *testing.T) {
 			p := newPeer(t)
 			must(t, s.into(t, p))
 			var got []string
-			for _, row := range rowsOfTable(t, p, measurementsType.file+".txt") {
-				got = append(got, cmp.Or(row[idField], row[linkColumn])+" "+row["measurementType"])
+			for _, row := range rowsOfTable(t, p, terms.MeasurementsType.File+".txt") {
+				got = append(got, cmp.Or(row[terms.IDField], row[terms.LinkColumn])+" "+row["measurementType"])
 			}
 			if slices.Sort(got); !slices.Equal(got, s.owned) {
 				t.Errorf("%q went in, and %q came out", s.owned, got)
@@ -181,8 +184,8 @@ func TestArchiveExport_AnEventsMeasurementNamesNoOccurrence(t *testing.T) {
 		p := newPeer(t)
 		must(t, givenCSV(occurrences).with("", "eventID,occurrenceID,measurementType\nh1,,catch\nh1,a,length\n").into(t, p))
 		var got []string
-		for _, row := range rowsOfTable(t, p, measurementsType.file+".txt") {
-			got = append(got, row[linkColumn]+":"+row[idField])
+		for _, row := range rowsOfTable(t, p, terms.MeasurementsType.File+".txt") {
+			got = append(got, row[terms.LinkColumn]+":"+row[terms.IDField])
 		}
 		if slices.Sort(got); strings.Join(got, " ") != want {
 			t.Errorf("the links and ids are %q, want %s", got, want)

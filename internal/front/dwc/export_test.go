@@ -15,6 +15,9 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/scratch"
+	"tidewater/internal/front/terms"
 )
 
 func newPeer(t *testing.T, records ...string) *tidewater.Peer {
@@ -28,9 +31,9 @@ func newPeer(t *testing.T, records ...string) *tidewater.Peer {
 	return p
 }
 
-func exported(t *testing.T, db tidewater.DB, q tidewater.Query, f Format, l Layout) (content, root string) {
+func exported(t *testing.T, db tidewater.DB, q tidewater.Query, f export.Format, l export.Layout) (content, root string) {
 	t.Helper()
-	a, err := Ask(t.Context(), db, q, f)
+	a, err := export.Ask(t.Context(), db, q, f)
 	must(t, err)
 	defer a.Close()
 	var out strings.Builder
@@ -48,21 +51,21 @@ func sampleRecords() []string {
 
 func TestExportsImportAsTheSameRecordsAndNameTheirRoot(t *testing.T) {
 	p := newPeer(t, sampleRecords()...)
-	for _, f := range []Format{NDJSON, CSV, GeoParquet, Archive} {
+	for _, f := range []export.Format{export.NDJSON, export.CSV, export.GeoParquet, export.Archive} {
 		t.Run(string(f), func(t *testing.T) {
-			content, root := exported(t, p, tidewater.Query{}, f, Layout{RootColumn: true})
+			content, root := exported(t, p, tidewater.Query{}, f, export.Layout{RootColumn: true})
 			got, _ := converted(t, writeFile(t, "a"+f.Extension(), content), Options{})
 			wantRecords(t, got, sampleRecords()...)
-			if again, _ := exported(t, p, tidewater.Query{Root: root}, f, Layout{RootColumn: true}); again != content {
+			if again, _ := exported(t, p, tidewater.Query{Root: root}, f, export.Layout{RootColumn: true}); again != content {
 				t.Error("the same root gave other bytes")
 			}
-			if f == Archive {
+			if f == export.Archive {
 				z, err := zip.NewReader(strings.NewReader(content), int64(len(content)))
 				must(t, err)
 				if name := readMetadata(z, "eml.xml").name; name != "tidewater:"+root {
 					t.Errorf("the archive calls itself %q", name)
 				}
-			} else if f != NDJSON && !strings.Contains(content, root) {
+			} else if f != export.NDJSON && !strings.Contains(content, root) {
 				t.Error("the root is not named")
 			}
 		})
@@ -70,7 +73,7 @@ func TestExportsImportAsTheSameRecordsAndNameTheirRoot(t *testing.T) {
 }
 
 func TestGeoJSON(t *testing.T) {
-	content, root := exported(t, newPeer(t, sampleRecords()...), tidewater.Query{Fields: []string{"eventDate"}}, GeoJSON, Layout{})
+	content, root := exported(t, newPeer(t, sampleRecords()...), tidewater.Query{Fields: []string{"eventDate"}}, export.GeoJSON, export.Layout{})
 	wantRecords(t, []string{content}, `{"type":"FeatureCollection","root":"`+root+`","tidewater":{"root":"`+root+`","filter":{},"records":2},"features":[
 		{"type":"Feature","id":"a","geometry":{"type":"Point","coordinates":[-3.25,60.5]},
 		 "properties":{"occurrenceID":"a","eventDate":"2020-05-01","decimalLatitude":60.5,"decimalLongitude":-3.25}},
@@ -78,33 +81,33 @@ func TestGeoJSON(t *testing.T) {
 }
 
 func TestGeoParquetGeometry(t *testing.T) {
-	content, _ := exported(t, newPeer(t, sampleRecords()...), tidewater.Query{}, GeoParquet, Layout{})
+	content, _ := exported(t, newPeer(t, sampleRecords()...), tidewater.Query{}, export.GeoParquet, export.Layout{})
 	file, err := parquet.OpenFile(strings.NewReader(content), int64(len(content)))
 	must(t, err)
-	if geo, _ := file.Lookup("geo"); gjson.Get(geo, "primary_column").Str != "geometry_" || file.Schema().Fields()[0].Name() != idField {
+	if geo, _ := file.Lookup("geo"); gjson.Get(geo, "primary_column").Str != "geometry_" || file.Schema().Fields()[0].Name() != terms.IDField {
 		t.Errorf("metadata %s, schema %v", geo, file.Schema())
 	}
 	got, _ := converted(t, writeFile(t, "a.parquet", content), Options{Map: map[string]string{"decimalLatitude": "", "decimalLongitude": ""}})
-	if lon, lat, _ := Position(got[0]); lon != -3.25 || lat != 60.5 || strings.Contains(got[1], "decimalL") {
+	if lon, lat, _ := export.Position(got[0]); lon != -3.25 || lat != 60.5 || strings.Contains(got[1], "decimalL") {
 		t.Errorf("from the geometry alone: %q", got)
 	}
 }
 
 func TestEmptyAnswersAreValidFiles(t *testing.T) {
 	p := newPeer(t)
-	for _, f := range []Format{CSV, GeoParquet, Archive} {
-		content, _ := exported(t, p, tidewater.Query{}, f, Layout{})
+	for _, f := range []export.Format{export.CSV, export.GeoParquet, export.Archive} {
+		content, _ := exported(t, p, tidewater.Query{}, f, export.Layout{})
 		got, _ := converted(t, writeFile(t, "a"+f.Extension(), content), Options{})
 		wantRecords(t, got)
 	}
-	if content, _ := exported(t, p, tidewater.Query{}, GeoJSON, Layout{}); !gjson.Valid(content) {
+	if content, _ := exported(t, p, tidewater.Query{}, export.GeoJSON, export.Layout{}); !gjson.Valid(content) {
 		t.Errorf("not JSON: %s", content)
 	}
 }
 
 func TestTable(t *testing.T) {
 	p := newPeer(t, append(sampleRecords(), `{"occurrenceID":"`+strings.Repeat("long:", 30)+`42"}`)...)
-	got, _ := exported(t, p, tidewater.Query{}, Table, Layout{Width: 70})
+	got, _ := exported(t, p, tidewater.Query{}, export.Table, export.Layout{Width: 70})
 	want := `occurrenceID           scientificName  eventDate   latitude  longitude
 a                      Gadus morhua    2020-05-01      60.5      -3.25
 b                      鱈  [2J                           91          0
@@ -158,29 +161,29 @@ func TestSummaryAgreesWithQueries(t *testing.T) {
 }
 
 func TestSpoolSpills(t *testing.T) {
-	var s Spool
+	var s scratch.Spool
 	defer s.Close()
-	want := bytes.Repeat([]byte("0123456"), spoolMemory/3)
+	want := bytes.Repeat([]byte("0123456"), scratch.SpoolMemory/3)
 	for part := range slices.Chunk(want, 1<<20) {
 		_, err := s.Write(part)
 		must(t, err)
 	}
 	r, err := s.Reader()
 	must(t, err)
-	if got, err := io.ReadAll(r); err != nil || s.file == nil || !bytes.Equal(got, want) {
+	if got, err := io.ReadAll(r); err != nil || s.File == nil || !bytes.Equal(got, want) {
 		t.Errorf("read %d of %d bytes back, %v", len(got), len(want), err)
 	}
 }
 
 func TestExportOfManyBlocks(t *testing.T) {
 	var records []string
-	for n := range 5 * blockBytes / 500 {
+	for n := range 5 * scratch.BlockBytes / 500 {
 		odd := []string{`"x"`, `"a\"},\\"`, `"[,}"`}[n%3]
 		records = append(records, fmt.Sprintf(`{"occurrenceID":"%05d","note":%s,"pad":"%0500d","individualCount":%d}`, n, odd, n, n))
 	}
 	p := newPeer(t, records...)
-	for _, f := range []Format{CSV, GeoJSON} {
-		content, _ := exported(t, p, tidewater.Query{}, f, Layout{RootColumn: true})
+	for _, f := range []export.Format{export.CSV, export.GeoJSON} {
+		content, _ := exported(t, p, tidewater.Query{}, f, export.Layout{RootColumn: true})
 		got, _ := converted(t, writeFile(t, "a"+f.Extension(), content), Options{})
 		wantRecords(t, got, records...)
 	}

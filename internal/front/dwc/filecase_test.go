@@ -11,6 +11,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/terms"
 )
 
 const (
@@ -68,12 +70,12 @@ func importAll(t *testing.T, path string, files ...given) (string, error) {
 			return "", err
 		}
 	}
-	lines, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{})
+	lines, _ := exported(t, p, tidewater.Query{}, export.NDJSON, export.Layout{})
 	return gjson.Get(lines, ".."+path).Raw, nil
 }
 
 // exportedAs imports the file, patches record "a" if there is anything to set, and exports all.
-func (g given) exportedAs(t *testing.T, f Format, set string) given {
+func (g given) exportedAs(t *testing.T, f export.Format, set string) given {
 	d := desk{newPeer(t), t}
 	if must(t, g.into(t, d.Peer)); set != "" {
 		d.patch("a", set)
@@ -113,10 +115,10 @@ func metaOfTables(tables ...string) string {
 	for _, table := range tables {
 		words := strings.Fields(table)
 		text += fmt.Sprintf(`<%s rowType="%s" ignoreHeaderLines="1"><files><location>%s</location></files><%s index="0"/>`,
-			element, dwcSpace+words[0], words[1], link)
+			element, terms.DwcSpace+words[0], words[1], link)
 		for i, term := range words[2:] {
 			if term != "-" {
-				text += fmt.Sprintf(`<field index="%d" term="%s"/>`, i, dwcSpace+term)
+				text += fmt.Sprintf(`<field index="%d" term="%s"/>`, i, terms.DwcSpace+term)
 			}
 		}
 		text, element, link = text+"</"+element+">", "extension", "coreid"

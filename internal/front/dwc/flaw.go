@@ -11,6 +11,9 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/datum"
 	"tidewater/internal/model/spelling"
 	"tidewater/internal/model/splits"
@@ -26,22 +29,22 @@ type Flaw struct {
 }
 
 func (f Flaw) String() string {
-	return printable(f.Field) + " " + strconv.Quote(clip(f.Value, 80)) + " " + f.Problem
+	return object.Printable(f.Field) + " " + strconv.Quote(object.Clip(f.Value, 80)) + " " + f.Problem
 }
 
 // EditFlaws returns the flaws in what one line of a commit writes.
 func EditFlaws(edit string) []Flaw {
 	e := gjson.GetMany(edit, "doc", "set", "id")
-	o := parseObject(nil, e[0].Raw+e[1].Raw)
-	if !o.has(idField) {
-		o = o.set(idField, e[2].Raw)
+	o := object.Parse(nil, e[0].Raw+e[1].Raw)
+	if !o.Has(terms.IDField) {
+		o = o.Set(terms.IDField, e[2].Raw)
 	}
 	return flawsOf(o)
 }
 
 // EachFlaw calls f with every flaw of the records that match a filter.
 func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, root string, f func(Flaw) error) (tidewater.QueryResult, error) {
-	a, err := Ask(ctx, db, tidewater.Query{Filter: filter, Root: root, Splits: true}, NDJSON)
+	a, err := export.Ask(ctx, db, tidewater.Query{Filter: filter, Root: root, Splits: true}, export.NDJSON)
 	if err != nil {
 		return tidewater.QueryResult{}, err
 	}
@@ -51,7 +54,7 @@ func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, roo
 	for _, s := range a.Splits {
 		parents[s.Event] = s.Parents
 	}
-	return a.QueryResult, a.objects(func(o object) error {
+	return a.QueryResult, a.Objects(func(o object.Object) error {
 		for _, flaw := range append(in.flaws(o), splitFlaws(o, parents)...) {
 			if err := f(flaw); err != nil {
 				return err
@@ -62,7 +65,7 @@ func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, roo
 }
 
 // splitFlaws returns a flaw for each of a record's events that has several parents.
-func splitFlaws(o object, parents map[splits.Event][]string) (flaws []Flaw) {
+func splitFlaws(o object.Object, parents map[splits.Event][]string) (flaws []Flaw) {
 	if len(parents) == 0 {
 		return nil
 	}
@@ -70,9 +73,9 @@ func splitFlaws(o object, parents map[splits.Event][]string) (flaws []Flaw) {
 		if parent == "" {
 			return "no event"
 		}
-		return strconv.Quote(clip(parent, 80))
+		return strconv.Quote(object.Clip(parent, 80))
 	}
-	for _, p := range splits.PlacesOf(o.get) {
+	for _, p := range splits.PlacesOf(o.Get) {
 		if all := parents[p.Event]; all != nil {
 			other := all[0]
 			if other == p.Parent {
@@ -80,41 +83,41 @@ func splitFlaws(o object, parents map[splits.Event][]string) (flaws []Flaw) {
 			}
 			problem := fmt.Sprintf("puts event %s under %s, and other records of its data set put it under %s",
 				name(p.ID), name(p.Parent), name(other))
-			flaws = append(flaws, Flaw{o.text(idField), p.ParentField, p.Parent, "event", problem})
+			flaws = append(flaws, Flaw{o.Text(terms.IDField), p.ParentField, p.Parent, "event", problem})
 		}
 	}
 	return flaws
 }
 
 // flawsOf doesn't count a missing field as one, so it serves for a patch too.
-func flawsOf(o object) []Flaw { return new(inspector).flaws(o) }
+func flawsOf(o object.Object) []Flaw { return new(inspector).flaws(o) }
 
 // An inspector finds the flaws of many objects. Those mostly have the same names in the same places, and few names have a rule.
 type inspector struct {
 	exempt []string // for each place, the last name there that had none
 }
 
-func (in *inspector) flaws(o object) (flaws []Flaw) {
+func (in *inspector) flaws(o object.Object) (flaws []Flaw) {
 	if len(in.exempt) < len(o) {
 		in.exempt = make([]string, len(o))
 	}
 	for i, f := range o {
-		if f.name == in.exempt[i] {
+		if f.Name == in.exempt[i] {
 			continue
 		}
 		if kind, problem := problemOf(o, f); problem != "" {
-			flaws = append(flaws, Flaw{o.text(idField), f.name, plain(f.value), kind, problem})
+			flaws = append(flaws, Flaw{o.Text(terms.IDField), f.Name, object.Plain(f.Value), kind, problem})
 		} else if kind == "" {
-			in.exempt[i] = strings.Clone(f.name)
+			in.exempt[i] = strings.Clone(f.Name)
 		}
 	}
 	return flaws
 }
 
 // problemOf says what is wrong with a field, if anything. It returns no kind only if no value could be wrong under that name.
-func problemOf(o object, f field) (kind, problem string) {
+func problemOf(o object.Object, f object.Field) (kind, problem string) {
 	within := func(least, most float64, whole bool) bool {
-		n, ok := o.number(f.name)
+		n, ok := o.Number(f.Name)
 		return ok && n >= least && n <= most && (!whole || n == math.Trunc(n))
 	}
 	unless := func(ok bool, kind, problem string) (string, string) {
@@ -123,26 +126,26 @@ func problemOf(o object, f field) (kind, problem string) {
 		}
 		return kind, problem
 	}
-	switch f.name {
+	switch f.Name {
 	case "eventDate":
-		if !usableDate(f.value) {
+		if !object.UsableDate(f.Value) {
 			return "date", "is not a date that exists, written year first"
 		}
-		return unless(!inFuture(plain(f.value)), "date", "is in the future")
+		return unless(!inFuture(object.Plain(f.Value)), "date", "is in the future")
 	case "month":
 		return unless(within(1, 12, true), "date", "is not from 1 to 12")
 	case "day":
-		year, known := o.number("year")
-		month, _ := o.number("month")
+		year, known := o.Number("year")
+		month, _ := o.Number("month")
 		if !known {
 			year = 2000 // a leap year
 		}
 		last := time.Date(int(year), time.Month(month)+1, 0, 0, 0, 0, 0, time.UTC).Day()
 		return unless(within(1, float64(last), true), "date", "is not a day of that month")
 	case "decimalLatitude":
-		lat, ok := o.number(f.name)
+		lat, ok := o.Number(f.Name)
 		if ok && lat <= 0 && lat >= -90 && lat == math.Trunc(lat) {
-			if lon, ok := o.number("decimalLongitude"); ok && lon == lat {
+			if lon, ok := o.Number("decimalLongitude"); ok && lon == lat {
 				return "position", "with longitude " + strconv.Itoa(int(lon)) + " usually means that the position is missing"
 			}
 		}
@@ -150,20 +153,20 @@ func problemOf(o object, f field) (kind, problem string) {
 	case "decimalLongitude":
 		return unless(within(-180, 180, false), "position", "is not a number from -180 to 180")
 	case datum.Field:
-		return unless(!datum.IsOther(plain(f.value)), datumFlaw,
+		return unless(!datum.IsOther(object.Plain(f.Value)), datumFlaw,
 			"is not known to agree with WGS 84, so searches by area may be off by hundreds of metres")
 	case "minimumDepthInMeters", "maximumDepthInMeters", "depth":
-		return "depth", depthProblem(o, f.name)
+		return "depth", depthProblem(o, f.Name)
 	case "scientificName":
-		name := plain(f.value)
+		name := object.Plain(f.Value)
 		return unless(spelling.Name(name) == name, "name", "has odd spaces or loose accents, so a search for the plain name misses it")
 	case "individualCount":
 		return unless(within(0, math.MaxFloat64, true), "count", "is not a whole number of 0 or more")
 	}
-	if terms()[f.name].name == f.name {
+	if terms.ByName()[f.Name].Name == f.Name {
 		return "", ""
-	} else if t, ok := terms()[strings.ToLower(f.name)]; ok {
-		return "field_name", "is under a name that differs from the standard " + t.name + " only in case"
+	} else if t, ok := terms.ByName()[strings.ToLower(f.Name)]; ok {
+		return "field_name", "is under a name that differs from the standard " + t.Name + " only in case"
 	}
 	return "", ""
 }
@@ -185,8 +188,8 @@ const datumFlaw = "datum"
 // deepestSea is a little more than the depth of the Challenger Deep, in metres.
 const deepestSea = 11_000
 
-func depthProblem(o object, name string) string {
-	depth, ok := o.number(name)
+func depthProblem(o object.Object, name string) string {
+	depth, ok := o.Number(name)
 	switch {
 	case !ok && name == "depth": // which is no standard term, and may hold anything
 		return ""
@@ -197,7 +200,7 @@ func depthProblem(o object, name string) string {
 	case name != "minimumDepthInMeters":
 		return ""
 	}
-	if most, ok := o.number("maximumDepthInMeters"); ok && depth > most && most >= 0 {
+	if most, ok := o.Number("maximumDepthInMeters"); ok && depth > most && most >= 0 {
 		return "is more than maximumDepthInMeters"
 	}
 	return ""

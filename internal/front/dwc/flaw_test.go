@@ -3,6 +3,8 @@ package dwc
 import (
 	"slices"
 	"testing"
+
+	"tidewater/internal/front/object"
 )
 
 func TestInspector(t *testing.T) {
@@ -15,8 +17,8 @@ func TestInspector(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var in inspector
 			var found []int
-			for _, f := range []field{{"habitat", c.flawed}, {name, c.sound}, {name, c.flawed}, {name, c.flawed}} {
-				found = append(found, len(in.flaws(object{f})))
+			for _, f := range []object.Field{{Name: "habitat", Value: c.flawed}, {Name: name, Value: c.sound}, {Name: name, Value: c.flawed}, {Name: name, Value: c.flawed}} {
+				found = append(found, len(in.flaws(object.Object{f})))
 			}
 			if want := []int{0, 0, 1, 1}; !slices.Equal(found, want) {
 				t.Errorf("successive records have %v flaws, want %v", found, want)

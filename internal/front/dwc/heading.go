@@ -5,18 +5,21 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // A line is a row of a text or a sheet whose meaning isn't known yet.
 type line struct {
-	at    place
+	at    rawtable.Place
 	cells []string
 }
 
 // width counts the cells up to the last that has something in it.
 func (l line) width() int {
 	n := len(l.cells)
-	for n > 0 && !filled(l.cells[n-1]) {
+	for n > 0 && !object.Filled(l.cells[n-1]) {
 		n--
 	}
 	return n
@@ -51,15 +54,15 @@ type headingSearch struct {
 func (r *renamer) plainColumns(headings []string) (cols []column, known int) {
 	cols = make([]column, len(headings))
 	for i, heading := range headings {
-		heading = strings.TrimSpace(toUTF8(heading))
+		heading = strings.TrimSpace(object.ToUTF8(heading))
 		name, mapped := r.mapping[heading]
 		if !mapped {
-			name = standardName(heading)
+			name = terms.StandardName(heading)
 		}
 		if term, isUnit := termWithUnit(column{heading: heading, mapped: mapped}); isUnit {
 			name = term.name
 		}
-		if cols[i] = (column{name: name, kind: kindOf(name), heading: heading}); mapped || name != "" && terms()[name].name == name {
+		if cols[i] = (column{name: name, kind: terms.KindOf(name), heading: heading}); mapped || name != "" && terms.ByName()[name].Name == name {
 			known++
 		}
 	}
@@ -76,25 +79,25 @@ func (s *headingSearch) add(l line) bool {
 	passes, score := s.check(l.at, cols) == nil, 1+known
 	switch {
 	case passes && !isComment(l.cells):
-		score += 2 * maxFields
+		score += 2 * rawtable.MaxFields
 	case passes:
-		score += maxFields
+		score += rawtable.MaxFields
 	default:
 		score += len(suggestMap(names)) + min(countFilled(l.cells)-1, 1)
 	}
 	// A record may have terms for values, as the rank "species" is. So headings give way only to a wider line.
-	isRecord := s.score > 2*maxFields && l.width() <= s.lines[s.best].width()
+	isRecord := s.score > 2*rawtable.MaxFields && l.width() <= s.lines[s.best].width()
 	if s.lines = append(s.lines, l); score > s.score && !isRecord {
 		s.best, s.score = len(s.lines)-1, score
 	}
-	return s.score <= 2*maxFields+sureTerms && len(s.lines) <= maxAbove
+	return s.score <= 2*rawtable.MaxFields+sureTerms && len(s.lines) <= maxAbove
 }
 
 // readHeader names the columns. The lines above are noted, and refused if one looks like a record.
 func readHeader(headings line, above []line, rename *renamer, check tableCheck, sum *Summary) (*header, error) {
-	cols, err := rename.columns(headings.at.file, headings.cells, sum)
+	cols, err := rename.columns(headings.at.File, headings.cells, sum)
 	if err == nil {
-		err = rename.nameTerms(headings.at.file, cols, sum)
+		err = rename.nameTerms(headings.at.File, cols, sum)
 	}
 	if err == nil {
 		err = check(headings.at, cols)
@@ -105,7 +108,7 @@ func readHeader(headings line, above []line, rename *renamer, check tableCheck, 
 	for _, l := range above {
 		if !isComment(l.cells) && looksLikeRecord(l.cells, cols) {
 			return nil, op.BadInput("%v: this looks like a record, but the headings are in %s %d; move it below them, or remove it",
-				l.at, headings.at.unit, headings.at.n)
+				l.at, headings.at.Unit, headings.at.N)
 		}
 		if countFilled(l.cells) > 0 {
 			noteRemark(sum, l)
@@ -114,22 +117,22 @@ func readHeader(headings line, above []line, rename *renamer, check tableCheck, 
 	return &header{cols: cols, exported: hasRootColumn(cols) || rename.root != "", root: rename.root}, nil
 }
 
-func checkNotHeadings(cells, headings []string, at place) error {
+func checkNotHeadings(cells, headings []string, at rawtable.Place) error {
 	if len(headings) > 1 && slices.Equal(cells[1:], headings[1:]) && strings.TrimPrefix(cells[0], "\ufeff") == headings[0] {
-		return op.BadInput("%v: the headings come again, as when files are joined; remove this %s", at, at.unit)
+		return op.BadInput("%v: the headings come again, as when files are joined; remove this %s", at, at.Unit)
 	}
 	return nil
 }
 
 // checkOccurrences refuses a table that can't be one of occurrences.
-func checkOccurrences(at place, cols []column) error {
+func checkOccurrences(at rawtable.Place, cols []column) error {
 	switch {
-	case hasColumn(cols, idField, "scientificName", "scientificNameID", "taxonID"):
+	case hasColumn(cols, terms.IDField, "scientificName", "scientificNameID", "taxonID"):
 		return nil
 	case hasColumn(cols, "measurementType", "measurementValue"):
-		return op.BadInput("%s holds measurements, not occurrences: import the occurrences, and add --measurements %[1]s", at.file)
+		return op.BadInput("%s holds measurements, not occurrences: import the occurrences, and add --measurements %[1]s", at.File)
 	case hasColumn(cols, "eventID"):
-		return op.BadInput("%s holds events, not occurrences: import the occurrences, and add --events %[1]s", at.file)
+		return op.BadInput("%s holds events, not occurrences: import the occurrences, and add --events %[1]s", at.File)
 	}
 	var names []string
 	for _, c := range cols {
@@ -138,13 +141,13 @@ func checkOccurrences(at place, cols []column) error {
 	return refuseHeadings(at, names)
 }
 
-func refuseHeadings(at place, names []string) error {
+func refuseHeadings(at rawtable.Place, names []string) error {
 	var shown []string
 	for _, name := range names[:min(len(names), 12)] {
-		shown = append(shown, clip(name, 30))
+		shown = append(shown, object.Clip(name, 30))
 	}
 	mapping, advice := suggestMap(names), "say which is with --map COLUMN=scientificName"
-	if flags := mapFlags(mapping); strings.Contains(flags, "=scientificName") || strings.Contains(flags, "="+idField) {
+	if flags := mapFlags(mapping); strings.Contains(flags, "=scientificName") || strings.Contains(flags, "="+terms.IDField) {
 		advice = "try " + flags
 	} else if flags != "" {
 		advice += ", and add " + flags
@@ -153,8 +156,8 @@ func refuseHeadings(at place, names []string) error {
 }
 
 // checkLinked refuses a table of events or measurements that can't be joined.
-func checkLinked(at place, cols []column) error {
-	if hasColumn(cols, "eventID", idField) {
+func checkLinked(at rawtable.Place, cols []column) error {
+	if hasColumn(cols, "eventID", terms.IDField) {
 		return nil
 	}
 	return op.BadInput("%v: no column is eventID or occurrenceID, so its rows can't be joined; "+

@@ -14,6 +14,9 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/scratch"
+	"tidewater/internal/front/terms"
 )
 
 // An identifier gives every row an id of its own, the same at every import of the file.
@@ -21,7 +24,7 @@ type identifier struct {
 	options  Options
 	metadata string // the data set's name in its metadata, if any
 	fileName string // the data set's name of last resort
-	scratch  *scratch
+	scratch  *scratch.Map
 	seen     map[[16]byte]uint32
 	sum      *Summary
 	scopes   *scopes
@@ -39,7 +42,7 @@ type identity struct {
 
 // identify returns a row's identity. key is the publisher's own key for the row, if any.
 func (d *identifier) identify(r row, key string) (is identity, err error) {
-	id := r.fields.text(idField)
+	id := r.fields.Text(terms.IDField)
 	made := id == ""
 	if made {
 		if id, is.loose, err = d.make(r, key); err != nil {
@@ -51,12 +54,12 @@ func (d *identifier) identify(r row, key string) (is identity, err error) {
 	}
 	unique := d.unique(id)
 	if unique != id && !made {
-		d.sum.noteAt(repeatedID, r.at, idField, unique)
+		d.sum.noteAt(repeatedID, r.at, terms.IDField, unique)
 	}
 	if is.id, is.repeat = d.options.IDPrefix+unique, unique != id; is.loose != "" {
 		is.loose = d.options.IDPrefix + is.loose
 	}
-	return is, d.scratch.err
+	return is, d.scratch.Err
 }
 
 // unique numbers the second and later uses of an id: "a", "a#2", "a#3".
@@ -81,8 +84,8 @@ func (d *identifier) use(id string) int {
 		d.seen[hash]++
 		return int(uses)
 	}
-	uses, _ := strconv.Atoi(d.scratch.get(seenKey + id))
-	d.scratch.set(seenKey+id, strconv.Itoa(uses+1))
+	uses, _ := strconv.Atoi(d.scratch.Get(seenKey + id))
+	d.scratch.Set(seenKey+id, strconv.Itoa(uses+1))
 	return uses
 }
 
@@ -92,7 +95,7 @@ func (d *identifier) use(id string) int {
 // it out, or "" if both are the same.
 func (d *identifier) make(r row, key string) (id, loose string, err error) {
 	o := r.fieldsForID()
-	scope := cmp.Or(d.options.Dataset, d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName)
+	scope := cmp.Or(d.options.Dataset, d.metadata, o.Text("datasetID"), o.Text("datasetName"), d.fileName)
 	if scope == "" {
 		return "", "", op.BadInput("%v: no occurrenceID; name the data set with --dataset NAME to have ids made"+
 			" (if the file was imported before, give the part of its ids before the colon)", r.at)
@@ -108,8 +111,8 @@ func (d *identifier) make(r row, key string) (id, loose string, err error) {
 		}
 		key = strings.Join(parts, ":")
 	}
-	key = cmp.Or(key, o.text("id"), o.text("gbifID"), o.text("catalogNumber"))
-	scope = toUTF8(scope)
+	key = cmp.Or(key, o.Text("id"), o.Text("gbifID"), o.Text("catalogNumber"))
+	scope = object.ToUTF8(scope)
 	name, how, looseKey := norm.NFC.String(scope), madeID, key
 	if d.noteScope(name, o, key != ""); key != "" {
 		key = norm.NFC.String(key)
@@ -120,7 +123,7 @@ func (d *identifier) make(r row, key string) (id, loose string, err error) {
 		how, key, looseKey = hashedID, fingerprint(norm.NFC.String(seen)), fingerprint(seen)
 	}
 	id = name + ":" + key
-	d.sum.noteAt(how, r.at, idField, id)
+	d.sum.noteAt(how, r.at, terms.IDField, id)
 	if scope == name && looseKey == key {
 		scope = norm.NFD.String(name)
 	}
@@ -134,7 +137,7 @@ func (d *identifier) make(r row, key string) (id, loose string, err error) {
 // It is probably misspelt, and rows that it was to tell apart would replace each other.
 func (d *identifier) checkColumns(file string, named map[string]bool) error {
 	for _, name := range d.options.IDColumns {
-		if found, sought := d.found[name]; sought && !found && name != "" && !named[name] && !named[standardName(name)] {
+		if found, sought := d.found[name]; sought && !found && name != "" && !named[name] && !named[terms.StandardName(name)] {
 			return op.BadInput("--id-columns: %s has no column %q; if it was imported like this before, "+
 				"leave out that name but keep its comma, so that the ids stay the same", file, name)
 		}
@@ -144,12 +147,12 @@ func (d *identifier) checkColumns(file string, named map[string]bool) error {
 
 // observation says what was seen and on which occasion, and nothing else, so
 // that a correction to any other field finds the same record.
-func observation(o object, date string) string {
-	occasion := o.text("eventID")
+func observation(o object.Object, date string) string {
+	occasion := o.Text("eventID")
 	if occasion == "" {
-		occasion = cmp.Or(date, o.text("eventDate")) + "\x00" + o.text("decimalLatitude") + "\x00" + o.text("decimalLongitude")
+		occasion = cmp.Or(date, o.Text("eventDate")) + "\x00" + o.Text("decimalLatitude") + "\x00" + o.Text("decimalLongitude")
 	}
-	return o.text("scientificName") + "\x00" + occasion
+	return o.Text("scientificName") + "\x00" + occasion
 }
 
 func fingerprint(observation string) string {
@@ -181,18 +184,18 @@ func nameFromPath(path string, upload bool) (name, version string) {
 		}
 		name = folder + "/" + name
 	}
-	return toUTF8(name), version
+	return object.ToUTF8(name), version
 }
 
 // namedAfter returns what made ids leave out of the table's name, and what names its data set.
 func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
-	name.Dataset, name.IDPrefix = o.Dataset, toUTF8(o.IDPrefix)
+	name.Dataset, name.IDPrefix = o.Dataset, object.ToUTF8(o.IDPrefix)
 	if in.format == formatArchive && !in.data.exported { // an export's package id names a root, and its title may join several
 		name.Dataset, name.Title = cmp.Or(o.Dataset, in.data.name), in.data.credit.Title
 	}
 	name.File, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	if t, ok := in.data.occurrences.(workbookTable); ok {
-		name.Sheet = toUTF8(t.sheetName())
+		name.Sheet = object.ToUTF8(t.sheetName())
 	}
 	return name
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"tidewater"
+	"tidewater/internal/front/terms"
 )
 
 func TestMadeIDs_HaveJoinedAccents(t *testing.T) {
@@ -21,7 +22,7 @@ func TestMadeIDs_HaveJoinedAccents(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			joined, _ := converted(t, writeFile(t, g.name, g.content), Options{})
 			loose, _ := converted(t, writeFile(t, norm.NFD.String(g.name), norm.NFD.String(g.content)), Options{})
-			if a, b := gjson.Get(joined[0], idField).Str, gjson.Get(loose[0], idField).Str; a != b {
+			if a, b := gjson.Get(joined[0], terms.IDField).Str, gjson.Get(loose[0], terms.IDField).Str; a != b {
 				t.Errorf("the ids are %+q and %+q", a, b)
 			}
 		})

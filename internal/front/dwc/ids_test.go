@@ -5,12 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer/importertest"
 	"tidewater/internal/model/record"
 	"tidewater/internal/peer"
-
-	"tidewater"
 )
 
 func TestATableIsNotTakenForACorrectionOfAnother(t *testing.T) {

@@ -13,6 +13,9 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/scratch"
 	"tidewater/internal/merge/credit"
 )
 
@@ -65,7 +68,7 @@ func (o *Options) validate() error {
 		targets[to] = true
 	}
 	if o.Memory == 0 {
-		o.Memory = defaultMemory
+		o.Memory = scratch.DefaultMemory
 	}
 	return o.Spelling.validate()
 }
@@ -100,7 +103,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 		how.Message, how.Untyped = o.Credit.Message(message), src.format != formatNDJSON && src.format != formatJSON
 	}
 	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun && !o.update {
-		records = newPassThrough(decodeBOM(src.in), src.name, o, sum)
+		records = newPassThrough(rawtable.DecodeBOM(src.in), src.name, o, sum)
 	} else {
 		o.marked, o.sample = !o.update, how.DryRun
 		o.sheet = src.format != formatNDJSON && src.format != formatJSON && !src.data.described
@@ -191,10 +194,10 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 		return err
 	}
 	for _, name := range src.unread {
-		sum.note(otherTable, clip(name, 80))
+		sum.note(otherTable, object.Clip(name, 80))
 	}
-	memory := newScratch(o.Memory)
-	defer memory.close()
+	memory := scratch.NewMap(o.Memory)
+	defer memory.Close()
 	fileName, _ := nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	out := &recordWriter{
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,

@@ -7,6 +7,10 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/scratch"
+	"tidewater/internal/front/terms"
 )
 
 // A dataset is a table of occurrences with the tables that add to it.
@@ -96,7 +100,7 @@ const (
 // lookups in its other tables, which are loaded into scratch first.
 type join struct {
 	dataset
-	scratch keyspace
+	scratch scratch.Keyspace
 	sum     *Summary
 	oldest  bool // rows are to have their oldest form too
 	update  bool // the rows are to update records
@@ -120,15 +124,15 @@ type join struct {
 
 type event struct {
 	link   string
-	fields object
+	fields object.Object
 }
 
-func newJoin(d dataset, o Options, memory *scratch, sum *Summary) *join {
+func newJoin(d dataset, o Options, memory *scratch.Map, sum *Summary) *join {
 	oldest := o.marked && o.namesADate() && d.events != nil
 	return &join{
-		dataset: d.respelt(o.Spelling, o.update), scratch: keyspace{memory, ""}, sum: sum, oldest: oldest,
+		dataset: d.respelt(o.Spelling, o.update), scratch: scratch.Keyspace{Map: memory, Prefix: ""}, sum: sum, oldest: oldest,
 		update: o.update, whole: o.update && d.exported, differs: slices.ContainsFunc(d.extensions, extension.hasRecords),
-		literal: &join{dataset: d, scratch: keyspace{memory, literalKey}, sum: new(Summary), oldest: oldest},
+		literal: &join{dataset: d, scratch: scratch.Keyspace{Map: memory, Prefix: literalKey}, sum: new(Summary), oldest: oldest},
 	}
 }
 
@@ -139,7 +143,7 @@ func (j *join) run(emit, orphan func(row) error) error {
 		return err
 	}
 	err := j.occurrences.each(j.sum, func(r row) error {
-		if j.events == nil && r.fields.has("eventID") && !r.fields.has("eventDate") && !r.fields.has("decimalLatitude") {
+		if j.events == nil && r.fields.Has("eventID") && !r.fields.Has("eventDate") && !r.fields.Has("decimalLatitude") {
 			j.sum.noteAt(eventsElsewhere, r.at, "", "")
 		}
 		if j.events == nil && len(j.extensions) == 0 {
@@ -171,14 +175,14 @@ func (j *join) run(emit, orphan func(row) error) error {
 
 // restoreEventRecord emits the record that an exported event stands for, if any.
 func (j *join) restoreEventRecord(r row, emit func(row) error) error {
-	id := r.fields.get(eventRecordField)
+	id := r.fields.Get(terms.EventRecordField)
 	if id == "" {
 		return nil
 	} else if err := j.bothReadings(&r, (*join).completeEvent); err != nil {
 		return err
 	}
 	for each := &r; each != nil; each = each.literal {
-		each.fields = each.fields.without(eventRecordField).set(idField, id).set("basisOfRecord", `"Event"`)
+		each.fields = each.fields.Without(terms.EventRecordField).Set(terms.IDField, id).Set("basisOfRecord", `"Event"`)
 	}
 	return emit(r)
 }
@@ -204,8 +208,8 @@ func (j *join) bothReadings(r *row, complete func(*join, *row) error) (err error
 }
 
 func (j *join) keyDiffers(r row) bool {
-	return r.literal != nil && (r.link != r.literal.link || r.fields.get("eventID") != r.literal.fields.get("eventID") ||
-		r.fields.get(idField) != r.literal.fields.get(idField))
+	return r.literal != nil && (r.link != r.literal.link || r.fields.Get("eventID") != r.literal.fields.Get("eventID") ||
+		r.fields.Get(terms.IDField) != r.literal.fields.Get(terms.IDField))
 }
 
 func (j *join) completeOccurrence(r *row) error {
@@ -224,40 +228,40 @@ func (j *join) completeEvent(r *row) error {
 	return j.complete(r, ownedByRecord, r.link)
 }
 
-func eventLink(r row) string { return cmp.Or(r.link, r.fields.text("eventID")) }
+func eventLink(r row) string { return cmp.Or(r.link, r.fields.Text("eventID")) }
 
 // keyOf returns what names the record that a row is or is about, and the row's event. Either may be empty.
 func (j *join) keyOf(r row) (key, event string) {
 	if j.occurrenceCore {
-		return cmp.Or(r.link, r.fields.text(idField)), r.fields.text("eventID")
+		return cmp.Or(r.link, r.fields.Text(terms.IDField)), r.fields.Text("eventID")
 	}
-	return r.fields.text(idField), eventLink(r)
+	return r.fields.Text(terms.IDField), eventLink(r)
 }
 
 // inEvent makes a key for one of several occurrences with the same id, as when each haul numbers its own.
 func inEvent(key, event string) string { return key + "\x00" + event }
 
-func (j *join) times(key string) int { return len(j.scratch.get(timesKey + key)) }
+func (j *join) times(key string) int { return len(j.scratch.Get(timesKey + key)) }
 
 // countKeys finds the ids that repeat.
 func (j *join) countKeys(r row) error {
 	j.relink(&r, false)
 	j.differs = j.differs || j.keyDiffers(r)
 	if key, event := j.keyOf(r); key != "" {
-		j.numbers(keyNumberKey).addRow(r, idField, key)
+		j.numbers(keyNumberKey).addRow(r, terms.IDField, key)
 		if j.events == nil {
 			j.numbers(eventNumberKey).addRow(r, "eventID", event)
 		}
 		if event != "" && j.times(key) == 0 {
-			j.scratch.append(eventOfKey+key, event+"\x00"+r.fields.text("parentEventID"))
+			j.scratch.Append(eventOfKey+key, event+"\x00"+r.fields.Text("parentEventID"))
 		}
 		for _, key := range []string{key, inEvent(key, event)} {
 			if j.times(key) < 2 {
-				j.scratch.append(timesKey+key, "1")
+				j.scratch.Append(timesKey+key, "1")
 			}
 		}
 	}
-	return j.scratch.err
+	return j.scratch.Err
 }
 
 func (j *join) load() error {
@@ -291,34 +295,26 @@ func (j *join) loadEvent(r row) error {
 	if link == "" {
 		return nil // for sweep to report
 	}
-	if j.scratch.get(eventKey+link) != "" {
+	if j.scratch.Get(eventKey+link) != "" {
 		j.sum.noteAt(repeatedEvent, r.at, "eventID", link)
 		return nil
 	}
 	j.outliner.noteEvent(r.fields)
-	j.scratch.append(eventKey+link, string(r.fields.appendJSON(nil)))
-	if id := r.fields.text("eventID"); id != "" && id != link && j.scratch.get(eventLinkKey+id) == "" {
-		j.scratch.append(eventLinkKey+id, link)
+	j.scratch.Append(eventKey+link, string(r.fields.AppendJSON(nil)))
+	if id := r.fields.Text("eventID"); id != "" && id != link && j.scratch.Get(eventLinkKey+id) == "" {
+		j.scratch.Append(eventLinkKey+id, link)
 	}
-	return j.scratch.err
-}
-
-// sameEvent reports whether two ids differ only by space around them, or as "1" and "1.0" do.
-func sameEvent(a, b string) bool {
-	a, b = strings.TrimSpace(a), strings.TrimSpace(b)
-	m, errA := wholeNumber(a)
-	n, errB := wholeNumber(b)
-	return a == b || errA == nil && errB == nil && m == n
+	return j.scratch.Err
 }
 
 // liesUnder reports whether an event is another, or one of its descendants.
 func (j *join) liesUnder(link, ancestor string) bool {
-	for n := 0; n < maxGenerations && link != "" && link != ancestor; n++ {
-		text := j.scratch.get(eventKey + link)
+	for n := 0; n < terms.MaxGenerations && link != "" && link != ancestor; n++ {
+		text := j.scratch.Get(eventKey + link)
 		if text == "" {
 			break
 		}
-		parent := j.linkOf(parseObject(object{}, text).text("parentEventID"))
+		parent := j.linkOf(object.Parse(object.Object{}, text).Text("parentEventID"))
 		if parent == link {
 			break
 		}
@@ -328,7 +324,7 @@ func (j *join) liesUnder(link, ancestor string) bool {
 }
 
 func (j *join) linkOf(eventID string) string {
-	return cmp.Or(j.scratch.get(eventLinkKey+eventID), eventID)
+	return cmp.Or(j.scratch.Get(eventLinkKey+eventID), eventID)
 }
 
 // complete adds what the row inherits from the event at link and its
@@ -345,7 +341,7 @@ func (j *join) complete(r *row, owner, link string) error {
 	owners := []string{owner}
 	for generation, e := range j.lineage {
 		if !j.whole && r.literal == nil {
-			r.fields = inheritLiterally(r.fields, e.fields, generation > 0, wholeNumber)
+			r.fields = inheritLiterally(r.fields, e.fields, generation > 0, terms.WholeNumber)
 		}
 		owners = append(owners, ownedByEvent+e.link)
 	}
@@ -353,9 +349,9 @@ func (j *join) complete(r *row, owner, link string) error {
 	for i, x := range j.extensions {
 		var rows strings.Builder
 		for _, o := range owners {
-			n, _ := rows.WriteString(j.scratch.get(list(i, o)))
-			if size += n; size > maxRow {
-				return tooLarge(r.at)
+			n, _ := rows.WriteString(j.scratch.Get(list(i, o)))
+			if size += n; size > rawtable.MaxRow {
+				return rawtable.TooLarge(r.at)
 			}
 		}
 		if j.strays && r.literal == nil {
@@ -363,66 +359,64 @@ func (j *join) complete(r *row, owner, link string) error {
 		}
 		items := rows.String()
 		if j.exported {
-			items = withoutOthers(items, r.fields.text(labelsField))
+			items = terms.WithoutOthers(items, r.fields.Text(terms.LabelsField))
 		}
-		if items != "" && j.update && !j.exported && x.field == measurementsField {
+		if items != "" && j.update && !j.exported && x.field == terms.MeasurementsField {
 			r.updateMeasurements("[" + strings.TrimSuffix(items, ",") + "]")
 		} else if items != "" {
 			r.fields = extend(r.fields, x.field, strings.TrimSuffix(items, ","))
 		}
 	}
 	if j.exported {
-		r.fields = r.fields.without(labelsField)
+		r.fields = r.fields.Without(terms.LabelsField)
 	}
 	if len(j.extensions) > 0 {
 		j.use(owner)
 	}
-	return j.scratch.err
+	return j.scratch.Err
 }
 
 // extend adds items to the list in a field. A value there that isn't a list
 // becomes its first item.
-func extend(o object, name, items string) object {
-	old := o.get(name)
+func extend(o object.Object, name, items string) object.Object {
+	old := o.Get(name)
 	if strings.HasPrefix(old, "[") {
 		old = old[1 : len(old)-1]
 	}
 	if old != "" {
 		old += ","
 	}
-	return o.set(name, "["+old+items+"]")
+	return o.Set(name, "["+old+items+"]")
 }
 
 func (j *join) use(owner string) {
 	if !j.used(owner) {
-		j.scratch.append(usedKey+owner, "1")
+		j.scratch.Append(usedKey+owner, "1")
 	}
 }
 
-func (j *join) used(owner string) bool { return j.scratch.get(usedKey+owner) != "" }
-
-const maxGenerations = 100
+func (j *join) used(owner string) bool { return j.scratch.Get(usedKey+owner) != "" }
 
 // trace sets the lineage: the event at link, then its ancestors.
-func (j *join) trace(link string, at place) error {
+func (j *join) trace(link string, at rawtable.Place) error {
 	if link == j.lineageOf {
 		return nil
 	}
 	j.lineage, j.lineageOf = j.lineage[:0], link
 	for size := 0; link != ""; {
-		if len(j.lineage) == maxGenerations {
+		if len(j.lineage) == terms.MaxGenerations {
 			return op.BadInput("%v: the parentEventID of event %q leads round in a circle", at, link)
 		}
 		e := event{link: link}
-		if text := j.scratch.get(eventKey + link); text != "" {
-			if size += len(text); size > maxRow {
-				return tooLarge(at)
+		if text := j.scratch.Get(eventKey + link); text != "" {
+			if size += len(text); size > rawtable.MaxRow {
+				return rawtable.TooLarge(at)
 			}
-			e.fields = parseObject(object{}, text)
+			e.fields = object.Parse(object.Object{}, text)
 		}
 		j.lineage = append(j.lineage, e)
 		j.use(ownedByEvent + link)
-		if link = j.linkOf(e.fields.text("parentEventID")); link == e.link {
+		if link = j.linkOf(e.fields.Text("parentEventID")); link == e.link {
 			break // some publishers mark the top event as its own parent
 		}
 	}
@@ -435,9 +429,9 @@ func (j *join) sweep(orphan func(row) error) error {
 	if j.events != nil && orphan != nil { // first, as an event that becomes a record uses its ancestors
 		err := j.events.each(noted, func(r row) error {
 			if link := eventLink(r); !j.used(ownedByEvent + link) {
-				j.scratch.set(orphanKey+link, "1")
+				j.scratch.Set(orphanKey+link, "1")
 			}
-			return j.scratch.err
+			return j.scratch.Err
 		})
 		if err != nil {
 			return err
@@ -447,14 +441,14 @@ func (j *join) sweep(orphan func(row) error) error {
 		err := j.events.each(noted, func(r row) error {
 			link := eventLink(r)
 			j.noteUnknownParent(&r)
-			if link != "" && j.used(ownedByEvent+link) && j.scratch.get(orphanKey+link) != "1" {
+			if link != "" && j.used(ownedByEvent+link) && j.scratch.Get(orphanKey+link) != "1" {
 				return nil
 			}
 			if orphan == nil || link == "" {
 				j.sum.noteAt(unusedEvent, r.at, "eventID", link)
 				return nil
 			}
-			j.scratch.set(orphanKey+link, "0")
+			j.scratch.Set(orphanKey+link, "0")
 			if err := j.bothReadings(&r, (*join).completeEvent); err != nil {
 				return err
 			}
@@ -476,5 +470,5 @@ func (j *join) sweep(orphan func(row) error) error {
 			return err
 		}
 	}
-	return j.scratch.err
+	return j.scratch.Err
 }

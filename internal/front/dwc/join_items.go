@@ -6,11 +6,14 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // loadItem adds a row of an extension to its owner's list. One that has no owner is left for sweep to report.
 func (j *join) loadItem(extension int, r row) error {
-	if j.extensions[extension].hasRecords() && r.fields.has(idField) {
+	if j.extensions[extension].hasRecords() && r.fields.Has(terms.IDField) {
 		return nil
 	}
 	j.relink(&r, true)
@@ -20,18 +23,18 @@ func (j *join) loadItem(extension int, r row) error {
 	if err != nil || owner == "" && key == "" {
 		return err
 	}
-	if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
-		r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
+	if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.Has("eventID") {
+		r.fields = r.fields.Set("eventID", object.Quoted(link)) // says that the row is about more than this record
 	} else if !ok && owner != "" && j.wouldPassForEvents(r) {
-		r.fields, j.differs = r.fields.without("eventID"), true
-	} else if !ok && r.fields.has("eventID") && (j.exported && r.fields.has(idField) || !j.exported && j.occurrenceCore) {
+		r.fields, j.differs = r.fields.Without("eventID"), true
+	} else if !ok && r.fields.Has("eventID") && (j.exported && r.fields.Has(terms.IDField) || !j.exported && j.occurrenceCore) {
 		j.outliner.noteMixed(j.extensions[extension].field)
 	}
-	item := string(r.fields.without(idField).appendJSON(nil)) + ","
+	item := string(r.fields.Without(terms.IDField).AppendJSON(nil)) + ","
 	if owner == "" {
 		j.addStray(list(extension, ownedByRecord+key), item)
-		return j.scratch.err
-	} else if j.strays && j.scratch.get(strayMarkKey+list(extension, owner)) != "" {
+		return j.scratch.Err
+	} else if j.strays && j.scratch.Get(strayMarkKey+list(extension, owner)) != "" {
 		j.addStray(list(extension, owner), item)
 	}
 	return j.addToList(list(extension, owner), item, r.at)
@@ -40,28 +43,28 @@ func (j *join) loadItem(extension int, r row) error {
 // wouldPassForEvents reports whether a row about one record names an event of that record's, as in a list only the rows
 // about events do. An export's rows are as their records had them.
 func (j *join) wouldPassForEvents(r row) bool {
-	if j.literal == nil || j.exported || j.occurrenceCore || !r.fields.has("eventID") {
+	if j.literal == nil || j.exported || j.occurrenceCore || !r.fields.Has("eventID") {
 		return false
 	}
 	key, event := j.keyOf(r)
-	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
+	own, parent, _ := strings.Cut(j.scratch.Get(eventOfKey+key), "\x00")
 	if j.times(key) > 1 {
 		own, parent = event, ""
 	}
-	named := j.linkOf(r.fields.text("eventID"))
-	return sameEvent(own, named) || j.liesUnder(own, named) || j.liesUnder(j.linkOf(parent), named)
+	named := j.linkOf(r.fields.Text("eventID"))
+	return terms.SameEvent(own, named) || j.liesUnder(own, named) || j.liesUnder(j.linkOf(parent), named)
 }
 
 // addToList refuses a list that no record could hold. To look at its length each time would take quadratic time.
-func (j *join) addToList(key, item string, at place) error {
-	j.scratch.append(key, item)
+func (j *join) addToList(key, item string, at rawtable.Place) error {
+	j.scratch.Append(key, item)
 	added := &j.added[crc32.ChecksumIEEE([]byte(key))%uint32(len(j.added))]
-	if *added += len(item); *added > maxCell {
-		if *added = 0; len(j.scratch.get(key)) > maxCell {
-			return tooLarge(at)
+	if *added += len(item); *added > rawtable.MaxCell {
+		if *added = 0; len(j.scratch.Get(key)) > rawtable.MaxCell {
+			return rawtable.TooLarge(at)
 		}
 	}
-	return j.scratch.err
+	return j.scratch.Err
 }
 
 func list(extension int, owner string) string { return listKey + strconv.Itoa(extension) + owner }
@@ -77,7 +80,7 @@ func (j *join) ownerOf(r row) (string, error) {
 	case key != "" && j.times(inEvent(key, event)) == 1:
 		return ownedByRecord + inEvent(key, event), nil
 	case key != "":
-		return "", op.BadInput("%v: several occurrences have the id %q, and no eventID says which this row is about; give each an id of its own", r.at, clip(key, 80))
+		return "", op.BadInput("%v: several occurrences have the id %q, and no eventID says which this row is about; give each an id of its own", r.at, object.Clip(key, 80))
 	case event != "":
 		return ownedByEvent + event, nil
 	}
@@ -90,6 +93,6 @@ func (j *join) mayBeOf(key, event string) bool {
 	if event == "" || j.times(inEvent(key, event)) > 0 {
 		return true
 	}
-	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
-	return own == "" || sameEvent(own, event) || j.liesUnder(own, event) || j.liesUnder(j.linkOf(parent), event) || j.liesUnder(event, own)
+	own, parent, _ := strings.Cut(j.scratch.Get(eventOfKey+key), "\x00")
+	return own == "" || terms.SameEvent(own, event) || j.liesUnder(own, event) || j.liesUnder(j.linkOf(parent), event) || j.liesUnder(event, own)
 }

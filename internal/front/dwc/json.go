@@ -13,6 +13,9 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // A jsonTable is a JSON array of records, a wrapper of one, or a GeoJSON FeatureCollection. Values are never touched.
@@ -21,7 +24,7 @@ type jsonTable struct{ ndjsonTable }
 // startsJSONTable says whether a file that starts so is a jsonTable, and not NDJSON.
 func startsJSONTable(head string) bool {
 	has := func(path string) bool { return gjson.Get(head, path).Exists() }
-	featuresFirst := !has(idField) && (has("features.0.geometry") || has("features.0.properties")) // as when keys are sorted
+	featuresFirst := !has(terms.IDField) && (has("features.0.geometry") || has("features.0.properties")) // as when keys are sorted
 	return strings.HasPrefix(head, "[") || strings.HasPrefix(head, "{") && (gjson.Get(head, "type").Str == "FeatureCollection" || featuresFirst)
 }
 
@@ -29,7 +32,7 @@ func startsJSONTable(head string) bool {
 func (s *source) checkNotFeatures() error {
 	head, _ := s.in.Peek(512)
 	first := strings.TrimLeft(string(head), "\x1e\ufeff \t\r\n")
-	if !strings.HasPrefix(first, "{") || gjson.Get(first, "type").Str != "Feature" || gjson.Get(first, idField).Exists() {
+	if !strings.HasPrefix(first, "{") || gjson.Get(first, "type").Str != "Feature" || gjson.Get(first, terms.IDField).Exists() {
 		return nil
 	}
 	return op.BadInput("%s has GeoJSON features that are in no FeatureCollection; convert it, as with ogr2ogr -f GeoJSON, "+
@@ -53,13 +56,13 @@ func (t jsonTable) read(root *string, sum *Summary, f func(row) error) error {
 		return err
 	}
 	defer in.Close()
-	text := bufio.NewReaderSize(decodeBOM(bufio.NewReader(in)), maxRecord)
+	text := bufio.NewReaderSize(rawtable.DecodeBOM(bufio.NewReader(in)), maxRecord)
 	list := cmp.Or(wrappedList(text), featureList)
 	other := func(name, value string) error { return readBesideFeatures(name, value, root) }
 	if list != featureList {
 		other = func(name, value string) error { return t.passOver(name, value, sum) }
 	}
-	limited := &io.LimitedReader{R: text, N: maxRow}
+	limited := &io.LimitedReader{R: text, N: rawtable.MaxRow}
 	d := json.NewDecoder(limited)
 	wrapped, err := findArray(d, list, other)
 	features := wrapped && list == featureList
@@ -68,10 +71,10 @@ func (t jsonTable) read(root *string, sum *Summary, f func(row) error) error {
 	} else if err != nil {
 		return op.BadInput("%s is neither a JSON array of records nor a GeoJSON FeatureCollection: %w", t.file, err)
 	}
-	r := row{at: place{file: t.file, unit: "record"}}
+	r := row{at: rawtable.Place{File: t.file, Unit: "record"}}
 	emit := func(item string) error {
-		r.at.n++
-		if err := t.parseItem(&r, compact(item), features); err != nil {
+		r.at.N++
+		if err := t.parseItem(&r, object.Compact(item), features); err != nil {
 			return err
 		}
 		r.root = cmp.Or(r.root, *root)
@@ -80,10 +83,10 @@ func (t jsonTable) read(root *string, sum *Summary, f func(row) error) error {
 	if d, err = cutItems(d, limited, wrapped, emit); err != nil {
 		return err
 	}
-	for ; d.More(); limited.N = maxRow {
+	for ; d.More(); limited.N = rawtable.MaxRow {
 		var raw json.RawMessage
 		if err := d.Decode(&raw); err != nil {
-			r.at.n++
+			r.at.N++
 			return op.BadInput("%v: %w", r.at, err)
 		} else if err := emit(string(raw)); err != nil {
 			return err
@@ -93,7 +96,7 @@ func (t jsonTable) read(root *string, sum *Summary, f func(row) error) error {
 	if wrapped && err == nil {
 		var again bool
 		if again, err = skipTo(d, list, other); again {
-			return op.BadInput("%s has two lists of %s; make them one", t.file, clip(list, 80))
+			return op.BadInput("%s has two lists of %s; make them one", t.file, object.Clip(list, 80))
 		} else if errors.Is(err, op.ErrBadInput) {
 			return fmt.Errorf("%s: %w", t.file, err)
 		} else if err == nil {
@@ -101,7 +104,7 @@ func (t jsonTable) read(root *string, sum *Summary, f func(row) error) error {
 		}
 	}
 	if _, end := d.Token(); err != nil || end != io.EOF {
-		return op.BadInput("%s, after record %d: the JSON is cut short, or more follows its end", t.file, r.at.n)
+		return op.BadInput("%s, after record %d: the JSON is cut short, or more follows its end", t.file, r.at.N)
 	}
 	return nil
 }
@@ -175,16 +178,16 @@ func readBesideFeatures(name, value string, root *string) error {
 // addFeature fills in what a feature says beside its properties.
 func (r *row) addFeature(feature string) (err error) {
 	o := r.fields
-	if id := gjson.Get(feature, "id"); id.Type != gjson.Null && !o.has(idField) && !o.has("id") {
-		o = o.set("id", id.Raw)
+	if id := gjson.Get(feature, "id"); id.Type != gjson.Null && !o.Has(terms.IDField) && !o.Has("id") {
+		o = o.Set("id", id.Raw)
 	}
 	geometry := gjson.Get(feature, "geometry")
 	at := geometry.Get("coordinates").Array()
 	r.fields, r.literal, r.amended, r.point = o, nil, nil, nil
-	r.feature, r.placed = true, o.has("decimalLongitude") || o.has("decimalLatitude")
+	r.feature, r.placed = true, o.Has("decimalLongitude") || o.Has("decimalLatitude")
 	switch kind := geometry.Get("type").Str; {
 	case kind == "Point" && len(at) >= 2:
-		if r.point = (object{{"decimalLongitude", at[0].Raw}, {"decimalLatitude", at[1].Raw}}); !r.placed {
+		if r.point = (object.Object{{Name: "decimalLongitude", Value: at[0].Raw}, {Name: "decimalLatitude", Value: at[1].Raw}}); !r.placed {
 			r.fields = append(o, r.point...)
 		}
 	case kind == "MultiPoint":

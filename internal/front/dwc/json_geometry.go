@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/front/object"
 )
 
 // nesting says how many lists each type of geometry has around its positions.
@@ -83,16 +85,16 @@ func (w *wktWriter) write(coordinates gjson.Result, depth int) bool {
 // addFootprint keeps a geometry that is more than a position. Beside another footprint, it is a second column of that name.
 func (r *row) addFootprint(geometry gjson.Result) error {
 	text, err := footprintOf(geometry, 0)
-	switch own := r.fields.text("footprintWKT"); {
+	switch own := r.fields.Text("footprintWKT"); {
 	case text == "" || slices.Equal(numbersIn(own), numbersIn(text)):
 	case own == "":
-		r.amended = append(r.amended, field{"footprintWKT", quoted(text)})
+		r.amended = append(r.amended, object.Field{Name: "footprintWKT", Value: object.Quoted(text)})
 	default:
 		taken := map[string]int{}
 		for _, f := range r.fields {
-			taken[f.name] = 1
+			taken[f.Name] = 1
 		}
-		r.amended = append(r.amended, field{freeName("footprintWKT", 0, taken), quoted(text)})
+		r.amended = append(r.amended, object.Field{Name: object.FreeName("footprintWKT", 0, taken), Value: object.Quoted(text)})
 	}
 	return err
 }

@@ -7,23 +7,26 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/scratch"
 )
 
 // cutItems passes f the first items of the list that d has just entered, for as long as nothing is odd about them.
 // It is several times as quick as a Decoder (journal/speed-of-files.md), but can't say what is wrong with a file.
 // So it returns one that is about to read the rest, through the same limit.
 func cutItems(d *json.Decoder, limited *io.LimitedReader, wrapped bool, f func(string) error) (*json.Decoder, error) {
-	in := bufio.NewReaderSize(&stickyReader{Reader: io.MultiReader(d.Buffered(), limited.R)}, blockBytes)
+	in := bufio.NewReaderSize(&stickyReader{Reader: io.MultiReader(d.Buffered(), limited.R)}, scratch.BlockBytes)
 	first := true
 	for used := -1; used != 0; first = first && used == 0 {
-		block, _ := in.Peek(blockBytes) // the Decoder meets any failure again
+		block, _ := in.Peek(scratch.BlockBytes) // the Decoder meets any failure again
 		var err error
 		if used, err = cutObjects(string(block), first, f); err != nil {
 			return nil, err
 		}
 		_, _ = in.Discard(used) // can't fail after Peek
 	}
-	limited.R, limited.N = in, maxRow
+	limited.R, limited.N = in, rawtable.MaxRow
 	return decoderInList(limited, wrapped, first), nil
 }
 

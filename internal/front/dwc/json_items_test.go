@@ -10,12 +10,14 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/scratch"
 	"tidewater/test/corpus"
 )
 
 // FuzzCutItems holds that a list has the same items, and the same errors, as by a Decoder alone.
 func FuzzCutItems(f *testing.F) {
-	many := strings.Repeat(`{"a":"]\"}","b":[{}]} ,`, blockBytes/10)
+	many := strings.Repeat(`{"a":"]\"}","b":[{}]} ,`, scratch.BlockBytes/10)
 	deep := `{"a":` + strings.Repeat("[", 10_000) + strings.Repeat("]", 10_000) + "}"
 	for _, rest := range []string{``, `]`, `{}`, `{}]`, `,{}]`, `{},]`, `{},,{}]`, `{} {}]`, `{}:{}]`, `{},1,{}]`, "{},\v{}]",
 		`{"a":01}]`, `{}],"b":[{}]}`, many + `{}]`, many + `{"a"}]`, `{},` + deep + `,{}]`} {
@@ -34,7 +36,7 @@ func FuzzCutItems(f *testing.F) {
 // readList returns a list's items, then what follows them, and then the error.
 func readList(rest string, fails, features, cut bool) (seen []string) {
 	lead := map[bool]string{false: "[", true: `{"features":[`}[features]
-	limited := &io.LimitedReader{R: strings.NewReader(lead + rest), N: maxRow}
+	limited := &io.LimitedReader{R: strings.NewReader(lead + rest), N: rawtable.MaxRow}
 	if fails {
 		limited.R = io.MultiReader(limited.R, iotest.ErrReader(errors.New("a bad checksum")))
 	}

@@ -3,6 +3,9 @@ package dwc
 import (
 	"slices"
 	"strings"
+
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 )
 
 // A record names its event and that event's parent. So that a search finds it by any event above those, an import
@@ -13,14 +16,14 @@ type higherEvents struct{ parent, list string }
 
 // eventsAbove returns the list for a complete row. The next row usually has the same.
 func (j *join) eventsAbove(r row) string {
-	parent := r.fields.text("parentEventID")
+	parent := r.fields.Text("parentEventID")
 	if j.events == nil || parent == j.higher.parent {
 		return j.higher.list
 	}
-	ids := []string{quoted(parent)}
-	for id := parent; len(ids) <= maxGenerations; ids = append(ids, quoted(id)) {
-		id = parseObject(nil, j.scratch.get(eventKey+j.linkOf(id))).text("parentEventID")
-		if id == "" || slices.Contains(ids, quoted(id)) { // some publishers mark the top event as its own parent
+	ids := []string{object.Quoted(parent)}
+	for id := parent; len(ids) <= terms.MaxGenerations; ids = append(ids, object.Quoted(id)) {
+		id = object.Parse(nil, j.scratch.Get(eventKey+j.linkOf(id))).Text("parentEventID")
+		if id == "" || slices.Contains(ids, object.Quoted(id)) { // some publishers mark the top event as its own parent
 			break
 		}
 	}

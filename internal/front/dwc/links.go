@@ -5,6 +5,9 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/scratch"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -12,7 +15,7 @@ import (
 // spreadsheet drops the zeros of 007, and R writes 1e+05. So a link that matches no id as it is written matches the only
 // one that is the same whole number.
 
-var respeltNumberID = lazyRegexp(`^(\d+)(?:\.(\d+)|,00?)?(?:[eE]\+(\d\d))?$`)
+var respeltNumberID = object.LazyRegexp(`^(\d+)(?:\.(\d+)|,00?)?(?:[eE]\+(\d\d))?$`)
 
 // numberOfID returns the digits of the whole number that an id spells, or "".
 func numberOfID(id string) string {
@@ -32,7 +35,7 @@ func numberOfID(id string) string {
 }
 
 // A numberIndex finds ids by their numbers.
-type numberIndex struct{ keyspace }
+type numberIndex struct{ scratch.Keyspace }
 
 const severalIDs = "-"
 
@@ -41,10 +44,10 @@ func (x numberIndex) add(id string) { x.addAs(id, id) }
 // addAs adds an id under the number that another text spells.
 func (x numberIndex) addAs(id, number string) {
 	if n := numberOfID(number); n == "" {
-	} else if known := x.get(n); known == "" {
-		x.set(n, id)
+	} else if known := x.Get(n); known == "" {
+		x.Set(n, id)
 	} else if known != id {
-		x.set(n, severalIDs)
+		x.Set(n, severalIDs)
 	}
 }
 
@@ -52,22 +55,22 @@ func (x numberIndex) addAs(id, number string) {
 func (x numberIndex) find(link string) string { return cmp.Or(x.only(link), link) }
 
 func (x numberIndex) only(link string) string {
-	if n := numberOfID(link); n != "" && x.get(n) != severalIDs {
-		return x.get(n)
+	if n := numberOfID(link); n != "" && x.Get(n) != severalIDs {
+		return x.Get(n)
 	}
 	return ""
 }
 
 // addRow adds a row's id, also under the number that a workbook stores for it.
 func (x numberIndex) addRow(r row, name, id string) {
-	if x.add(id); r.asLiteral().fields.text(name) != r.fields.text(name) {
-		x.addAs(id, r.literal.fields.text(name))
+	if x.add(id); r.asLiteral().fields.Text(name) != r.fields.Text(name) {
+		x.addAs(id, r.literal.fields.Text(name))
 	}
 }
 
 // numbers returns the index under one of the join's prefixes.
 func (j *join) numbers(prefix string) numberIndex {
-	return numberIndex{keyspace{j.scratch.scratch, j.scratch.prefix + prefix}}
+	return numberIndex{scratch.Keyspace{Map: j.scratch.Map, Prefix: j.scratch.Prefix + prefix}}
 }
 
 // relink spells a row's links to events as those spell their ids. With isItem, it does the same for that to an occurrence.
@@ -76,25 +79,25 @@ func (j *join) relink(r *row, isItem bool) {
 		return
 	}
 	respell := func(name, prefix string) {
-		link := r.fields.text(name)
+		link := r.fields.Text(name)
 		id := j.numbers(prefix).find(link)
-		if stored := r.asLiteral().fields.text(name); stored != link && !j.leadsSomewhere(name, id) {
+		if stored := r.asLiteral().fields.Text(name); stored != link && !j.leadsSomewhere(name, id) {
 			id = cmp.Or(j.numbers(prefix).only(stored), id) // a workbook shows 1 as H001, and the other table doesn't
 		}
 		if id != link {
 			r.keepLiteral()
-			r.fields = r.fields.set(name, quoted(id))
+			r.fields = r.fields.Set(name, object.Quoted(id))
 		}
 	}
 	respell("eventID", eventNumberKey)
-	if parent := r.fields.text("parentEventID"); !j.parentsApart[spelling.Digits(parent)] {
+	if parent := r.fields.Text("parentEventID"); !j.parentsApart[spelling.Digits(parent)] {
 		respell("parentEventID", eventNumberKey)
 	}
 	core := linkNumberKey
 	if isItem && j.occurrenceCore {
 		core = keyNumberKey
 	} else if isItem {
-		respell(idField, keyNumberKey)
+		respell(terms.IDField, keyNumberKey)
 	}
 	if link := j.numbers(core).find(r.link); link != r.link {
 		r.keepLiteral()
@@ -107,38 +110,38 @@ func (j *join) relink(r *row, isItem bool) {
 func (j *join) numberEvents() error {
 	ids, numbered := j.numbers(eventNumberKey), false
 	err := j.events.each(new(Summary), func(r row) error {
-		id := cmp.Or(r.fields.text("eventID"), r.link)
+		id := cmp.Or(r.fields.Text("eventID"), r.link)
 		ids.addRow(r, "eventID", id)
-		j.scratch.set(eventIDKey+id, "1")
+		j.scratch.Set(eventIDKey+id, "1")
 		j.numbers(linkNumberKey).add(eventLink(r))
-		numbered = numbered || numberOfID(r.asLiteral().fields.text("parentEventID")) != "" || numberOfID(r.fields.text("parentEventID")) != ""
-		return j.scratch.err
+		numbered = numbered || numberOfID(r.asLiteral().fields.Text("parentEventID")) != "" || numberOfID(r.fields.Text("parentEventID")) != ""
+		return j.scratch.Err
 	})
 	if err != nil || !numbered {
 		return err
 	}
 	j.parentsApart = map[bool]bool{}
 	return j.events.each(new(Summary), func(r row) error {
-		written := r.fields.text("parentEventID")
+		written := r.fields.Text("parentEventID")
 		j.relink(&r, false)
-		parent, digits := r.fields.text("parentEventID"), spelling.Digits(written)
-		if parent != written && parent == r.fields.text("eventID") || parent != "" && digits && j.scratch.get(eventIDKey+parent) == "" {
+		parent, digits := r.fields.Text("parentEventID"), spelling.Digits(written)
+		if parent != written && parent == r.fields.Text("eventID") || parent != "" && digits && j.scratch.Get(eventIDKey+parent) == "" {
 			j.parentsApart[digits] = true
 		}
-		return j.scratch.err
+		return j.scratch.Err
 	})
 }
 
 func (j *join) noteUnknownParent(r *row) {
 	j.relink(r, false)
-	if parent := r.fields.text("parentEventID"); parent != "" && j.scratch.get(eventKey+j.linkOf(parent)) == "" {
+	if parent := r.fields.Text("parentEventID"); parent != "" && j.scratch.Get(eventKey+j.linkOf(parent)) == "" {
 		j.sum.noteAt(unknownParent, r.at, "parentEventID", parent)
 	}
 }
 
 func (j *join) leadsSomewhere(name, link string) bool {
-	if name == idField {
+	if name == terms.IDField {
 		return j.times(link) > 0
 	}
-	return j.scratch.get(eventIDKey+link) != ""
+	return j.scratch.Get(eventIDKey+link) != ""
 }

@@ -1,6 +1,10 @@
 package dwc
 
-import "testing"
+import (
+	"testing"
+
+	"tidewater/internal/front/object"
+)
 
 func TestLinks(t *testing.T) {
 	const found = "0.[eventID,parentEventID,habitat,measurements.#.measurementValue]"
@@ -35,7 +39,7 @@ func TestLinks(t *testing.T) {
 		text := writeFile(t, "b.csv", "occurrenceID,eventID,habitat\na,1,mud\n")
 		for occurrences, events := range map[string]string{book: text, text: book} {
 			got, _ := converted(t, occurrences, Options{Events: events})
-			if o := parseObject(nil, got[0]); o.text("habitat") != "mud" || o.text("scientificName") != "Cod" {
+			if o := object.Parse(nil, got[0]); o.Text("habitat") != "mud" || o.Text("scientificName") != "Cod" {
 				t.Errorf("the record is %s", got[0])
 			}
 		}

@@ -6,52 +6,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
-	"tidewater/internal/model/spelling"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 )
 
-// This file is frozen, as are column.add and all that a table does to make a row's fields.
-//
-// A table's cells are read twice over. The literal reading takes each cell by itself, and is what every build up to
-// folder version 5 stored. Respelling (respell.go) improves on it, and is free to change. Two things go by the
-// literal reading, and would double records or undo people's corrections if it changed:
-//
-//   - Ids are made of it.
-//   - A row that such a build has imported is recognised by it, so that its unchanged file changes no record.
-
-func (k kind) isAbsent(text string) bool {
-	return text == "" || text == `\N` || text == "NA" && k != code || text == "NaN" && k.isNumeric()
-}
-
-// literal returns a cell's literal reading as JSON.
-func (k kind) literal(text string, decimalComma bool) string {
-	if value := k.typed(text, decimalComma); value != "" {
-		return value
-	}
-	return quoted(text)
-}
-
-// typed returns a cell's literal reading if that is a number or a list, or else "".
-func (k kind) typed(text string, decimalComma bool) (value string) {
-	switch k {
-	case latitude, longitude: // none reaches a thousand, so a comma in one never separates thousands
-		if value = spelling.Decimal(text, true); value == "" {
-			value = k.axis().Chart(text)
-		}
-	case numeric, whole:
-		value = spelling.Decimal(text, decimalComma)
-	case quantity:
-		if n := spelling.Decimal(text, decimalComma); n == strings.Replace(text, ",", ".", 1) {
-			value = n
-		}
-	case structure:
-		if text[0] == '[' && gjson.Valid(text) {
-			value = compact(text)
-		}
-	}
-	return value
-}
+// This file is frozen, as ids are made of the literal reading. See terms/literal.go.
 
 func (r *row) asLiteral() *row { return cmp.Or(r.literal, r) }
 
@@ -65,40 +24,40 @@ func (r *row) keepLiteral() {
 }
 
 // literalDifferences returns the fields that the literal reading has otherwise, with null for those that it lacks.
-func (r *row) literalDifferences() (differences object) {
+func (r *row) literalDifferences() (differences object.Object) {
 	if r.literal == nil {
 		return nil
 	}
-	if slices.EqualFunc(r.fields, r.literal.fields, func(a, b field) bool { return a.name == b.name && b.value != "" }) {
+	if slices.EqualFunc(r.fields, r.literal.fields, func(a, b object.Field) bool { return a.Name == b.Name && b.Value != "" }) {
 		for i, f := range r.literal.fields { // as is usual, so no name need be sought
-			if f.value != r.fields[i].value {
+			if f.Value != r.fields[i].Value {
 				differences = append(differences, f)
 			}
 		}
 		return differences
 	}
-	now, literal := r.fields.values(), r.literal.fields.values()
+	now, literal := r.fields.Values(), r.literal.fields.Values()
 	for _, f := range r.literal.fields {
-		if now(f.name) != f.value {
+		if now(f.Name) != f.Value {
 			differences = append(differences, f)
 		}
 	}
 	for _, f := range r.fields {
-		if literal(f.name) == "" {
-			differences = append(differences, field{f.name, "null"})
+		if literal(f.Name) == "" {
+			differences = append(differences, object.Field{Name: f.Name, Value: "null"})
 		}
 	}
 	return differences
 }
 
 // inheritLiterally is inherit for the literal reading, which takes nothing of a group that the row states.
-func inheritLiterally(o, from object, ancestor bool, read func(string) (int, error)) object {
-	closed := [groups]bool{
-		placeGroup: o.states(placeGroup), dateGroup: o.states(dateGroup) || !sameDate(o, from, read), depthGroup: o.states(depthGroup),
+func inheritLiterally(o, from object.Object, ancestor bool, read func(string) (int, error)) object.Object {
+	closed := [object.Groups]bool{
+		object.PlaceGroup: o.States(object.PlaceGroup), object.DateGroup: o.States(object.DateGroup) || !terms.SameDate(o, from, read), object.DepthGroup: o.States(object.DepthGroup),
 	}
-	taken := o.values()
+	taken := o.Values()
 	for _, f := range from {
-		if handsDown(f.name, ancestor) && !closed[literalGroupOf(f.name)] && taken(f.name) == "" {
+		if terms.HandsDown(f.Name, ancestor) && !closed[literalGroupOf(f.Name)] && taken(f.Name) == "" {
 			o = append(o, f)
 		}
 	}
@@ -106,29 +65,29 @@ func inheritLiterally(o, from object, ancestor bool, read func(string) (int, err
 }
 
 func literalGroupOf(name string) int {
-	if g, r := groupOf(name); r != qualifies || name == uncertaintyField || name == "coordinatePrecision" || name == "eventTime" {
+	if g, r := object.GroupOf(name); r != object.Qualifies || name == object.UncertaintyField || name == "coordinatePrecision" || name == "eventTime" {
 		return g
 	}
-	return noGroup
+	return object.NoGroup
 }
 
 // An idReading has the few places where ids go by a still older reading than the literal one.
 type idReading struct {
 	// idCells are fields as ids see them: a workbook's escapes, durations and days before March 1900, and some of
 	// Parquet's types.
-	idCells object
+	idCells object.Object
 	// idJoined is the whole row as ids see it, if a part of its date or of an event's has a decimal point. They
 	// take "3.0" for no number, so the row inherits other dates.
-	idJoined object
+	idJoined object.Object
 	// idDate is the nearest eventDate of its events, which is hashed even if the row keeps a date of its own.
 	idDate string
 	// oldest is the row as builds of folder version 1 joined it, if that may have given it another id.
-	oldest object
+	oldest object.Object
 }
 
 // joinForID notes what the row's id takes from its events, which the row has yet to inherit from.
 func (r *row) joinForID(lineage []event, oldestToo bool) {
-	joined := func(read func(string) (int, error)) object {
+	joined := func(read func(string) (int, error)) object.Object {
 		o := slices.Clone(r.fields)
 		for generation, e := range lineage {
 			o = inheritLiterally(o, e.fields, generation > 0, read)
@@ -141,16 +100,16 @@ func (r *row) joinForID(lineage []event, oldestToo bool) {
 	if oldestToo { // they gave a row its event's date even if it had a year, month and day of its own
 		r.oldest = joined(func(string) (int, error) { return 0, strconv.ErrSyntax })
 	}
-	for i := 0; i < len(lineage) && r.idDate == "" && !r.fields.has("eventDate"); i++ {
-		r.idDate = lineage[i].fields.text("eventDate")
+	for i := 0; i < len(lineage) && r.idDate == "" && !r.fields.Has("eventDate"); i++ {
+		r.idDate = lineage[i].fields.Text("eventDate")
 	}
 }
 
-func hasDecimalPart(o object) bool {
-	return strings.Contains(o.get("year")+o.get("month")+o.get("day"), ".")
+func hasDecimalPart(o object.Object) bool {
+	return strings.Contains(o.Get("year")+o.Get("month")+o.Get("day"), ".")
 }
 
-func (r *row) joinedForID() object {
+func (r *row) joinedForID() object.Object {
 	if r.idJoined != nil {
 		return r.idJoined
 	}
@@ -161,14 +120,14 @@ func (r *row) joinedForID() object {
 func (r *row) dateForID(made, seen string) {
 	switch {
 	case r.idJoined != nil && seen != "":
-		r.idJoined = r.idJoined.set("eventDate", quoted(seen))
+		r.idJoined = r.idJoined.Set("eventDate", object.Quoted(seen))
 	case r.idJoined == nil && seen != made:
-		r.idCells = append(slices.Clip(r.idCells), field{"eventDate", quoted(seen)})
+		r.idCells = append(slices.Clip(r.idCells), object.Field{Name: "eventDate", Value: object.Quoted(seen)})
 	}
 }
 
 // fieldsForID returns the fields that an id is made of. The first of a name counts.
-func (r *row) fieldsForID() object {
+func (r *row) fieldsForID() object.Object {
 	if len(r.idCells) == 0 {
 		return r.joinedForID()
 	}
@@ -177,16 +136,16 @@ func (r *row) fieldsForID() object {
 
 // namesADate reports whether ids are made of a field that goes with an event's date.
 func (o Options) namesADate() bool {
-	return slices.ContainsFunc(o.IDColumns, func(name string) bool { return literalGroupOf(standardName(name)) == dateGroup })
+	return slices.ContainsFunc(o.IDColumns, func(name string) bool { return literalGroupOf(terms.StandardName(name)) == object.DateGroup })
 }
 
 // oldestID returns the id that builds of folder version 1 gave a row, if that was another.
 func (d identifier) oldestID(r row) string {
-	if r.oldest == nil || r.fields.text(idField) != "" {
+	if r.oldest == nil || r.fields.Text(terms.IDField) != "" {
 		return ""
 	}
 	if date := d.options.madeDate(r.oldest, d.sum.Format, strconv.Atoi); date != "" {
-		r.oldest = r.oldest.set("eventDate", quoted(date))
+		r.oldest = r.oldest.Set("eventDate", object.Quoted(date))
 	}
 	d.sum, d.found, d.scopes = new(Summary), map[string]bool{}, nil
 	was, _, err := d.make(row{fields: r.oldest, idReading: idReading{idCells: r.idCells}}, "")
@@ -206,18 +165,18 @@ func (d identifier) oldestID(r row) string {
 
 // addStray adds a row to the version of a list that has its strays.
 func (j *join) addStray(list, item string) {
-	if j.strays = true; j.scratch.get(strayMarkKey+list) == "" {
-		j.scratch.set(strayMarkKey+list, "1")
-		item = j.scratch.get(list) + item
+	if j.strays = true; j.scratch.Get(strayMarkKey+list) == "" {
+		j.scratch.Set(strayMarkKey+list, "1")
+		item = j.scratch.Get(list) + item
 	}
-	j.scratch.append(strayKey+list, item)
+	j.scratch.Append(strayKey+list, item)
 }
 
 // noteStrays notes what those builds made of a row's list, before it gets the items of its owner and its events.
 func (j *join) noteStrays(r *row, extension int, owner, items string) {
 	own, name := list(extension, owner), j.extensions[extension].field
-	if with := j.scratch.get(strayKey + own); with != "" && len(with) <= maxRecord {
-		items = strings.TrimSuffix(with+strings.TrimPrefix(items, j.scratch.get(own)), ",")
-		r.withStrays = append(r.withStrays, extend(object{{name, r.fields.get(name)}}, name, items)...)
+	if with := j.scratch.Get(strayKey + own); with != "" && len(with) <= maxRecord {
+		items = strings.TrimSuffix(with+strings.TrimPrefix(items, j.scratch.Get(own)), ",")
+		r.withStrays = append(r.withStrays, extend(object.Object{{Name: name, Value: r.fields.Get(name)}}, name, items)...)
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 )
 
 // idsMadeOfDates returns the ids that rows of the events "cruise" and "haul" get from their species and dates.
@@ -21,7 +23,7 @@ func idsMadeOfDates(t *testing.T, rows string) string {
 	events := writeFile(t, "events.csv", "eventID,eventDate,year,month,day\ncruise,2020-03-01/2020-03-20,,,\nhaul,,2020,4.0,9\n")
 	records, _ := converted(t, writeFile(t, "log.csv", "eventID,scientificName,year,month,day\n"+rows), Options{Events: events, IDColumns: []string{"scientificName", "eventDate"}})
 	for i, record := range records {
-		records[i] = parseObject(nil, record).text(idField)
+		records[i] = object.Parse(nil, record).Text(terms.IDField)
 	}
 	return strings.Join(records, " ")
 }
@@ -37,7 +39,7 @@ func TestAnIDThatWasMadeOfAnEventsDateStays(t *testing.T) {
 func TestAnIDGetsNoPartOfADateThatItDidNotHave(t *testing.T) {
 	events := writeFile(t, "events.csv", "eventID,parentEventID,eventDate,year,month\ncruise,,,2020,\nhaul,cruise,2020-04-09,,\n")
 	got, _ := converted(t, writeFile(t, "log.csv", "eventID,scientificName,month\nhaul,Cod,3.0\n"), Options{Events: events, IDColumns: []string{"month", "year"}})
-	if id := parseObject(nil, got[0]).text(idField); id != "log:3.0:" {
+	if id := object.Parse(nil, got[0]).Text(terms.IDField); id != "log:3.0:" {
 		t.Errorf("the id is %s", id)
 	}
 }
@@ -98,16 +100,16 @@ func TestLiteralReading(t *testing.T) {
 			var got []string
 			respelt := 0
 			for _, line := range importedLines(t, dir+c.file, c.Options) {
-				o := parseObject(nil, line).without("_made").without("_repeat").without("_was").without("_headings").without("_scope")
+				o := object.Parse(nil, line).Without("_made").Without("_repeat").Without("_was").Without("_headings").Without("_scope")
 				gjson.Get(line, "_was").ForEach(func(name, value gjson.Result) bool {
 					if respelt++; value.Type == gjson.Null {
-						o = o.without(name.Str)
+						o = o.Without(name.Str)
 					} else {
-						o = o.set(name.Str, value.Raw)
+						o = o.Set(name.Str, value.Raw)
 					}
 					return true
 				})
-				got = append(got, canonical(t, string(o.appendJSON(nil))))
+				got = append(got, canonical(t, string(o.AppendJSON(nil))))
 			}
 			var want []string
 			for line := range strings.Lines(string(stored)) {

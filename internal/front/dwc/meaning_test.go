@@ -8,6 +8,8 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/object"
 )
 
 // pandas writes every number of a column so, once one of its cells is empty.
@@ -54,11 +56,11 @@ func TestGeoJSONWhoseRecordsWouldBeLeftOutIsRefused(t *testing.T) {
 }
 
 func TestExportsOfOddFieldsImportAgain(t *testing.T) {
-	for format, record := range map[Format]string{
-		CSV:        `{"occurrenceID":"a","gear;mesh;door;warp":"x","a|b|c|d|e|f":"y"}`,
-		GeoParquet: `{"occurrenceID":"a","tags":[]}`,
+	for format, record := range map[export.Format]string{
+		export.CSV:        `{"occurrenceID":"a","gear;mesh;door;warp":"x","a|b|c|d|e|f":"y"}`,
+		export.GeoParquet: `{"occurrenceID":"a","tags":[]}`,
 	} {
-		for _, layout := range []Layout{{}, {RootColumn: true}} {
+		for _, layout := range []export.Layout{{}, {RootColumn: true}} {
 			content, _ := exported(t, newPeer(t, record), tidewater.Query{}, format, layout)
 			got, _ := converted(t, writeFile(t, "out"+format.Extension(), content), Options{})
 			wantRecords(t, got, record)
@@ -68,8 +70,8 @@ func TestExportsOfOddFieldsImportAgain(t *testing.T) {
 
 func TestAPositionThatNoAreaFindsIsAFlaw(t *testing.T) {
 	const record = `{"occurrenceID":"a","decimalLatitude":"−55.5","decimalLongitude":3}`
-	if _, _, placed := Position(record); placed || len(flawsOf(parseObject(nil, record))) != 1 {
-		t.Errorf("a typesetter's minus is placed: %v, and has the flaws %v", placed, flawsOf(parseObject(nil, record)))
+	if _, _, placed := export.Position(record); placed || len(flawsOf(object.Parse(nil, record))) != 1 {
+		t.Errorf("a typesetter's minus is placed: %v, and has the flaws %v", placed, flawsOf(object.Parse(nil, record)))
 	}
 }
 
@@ -78,8 +80,8 @@ func TestOneMisspeltFieldDoesNotTakeTheNameOfTheOthersInAnExport(t *testing.T) {
 	db := newPeer(t, `{"occurrenceID":"a","occurrenceStatus":"absent"}`, `{"occurrenceID":"b","OccurrenceStatus":"present","dwc:occurrenceStatus":"x"}`)
 	const renamed = `{"occurrenceID":"b","occurrenceStatus_2":"present","occurrenceStatus_3":"x"}`
 	const exact = `{"occurrenceID":"b","OccurrenceStatus":"present","dwc:occurrenceStatus":"x"}`
-	for format, second := range map[Format]string{CSV: renamed, Archive: renamed, GeoParquet: exact} {
-		content, _ := exported(t, db, tidewater.Query{}, format, Layout{RootColumn: true})
+	for format, second := range map[export.Format]string{export.CSV: renamed, export.Archive: renamed, export.GeoParquet: exact} {
+		content, _ := exported(t, db, tidewater.Query{}, format, export.Layout{RootColumn: true})
 		got, _ := converted(t, writeFile(t, "out"+format.Extension(), content), Options{})
 		wantRecords(t, got, `{"occurrenceID":"a","occurrenceStatus":"absent"}`, second)
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
 )
 
 // A member is a table in a zip or a folder.
@@ -74,13 +75,13 @@ const keepingIDs = "(if it was imported like this before and got ids made, give 
 
 func (s *source) refuseSecond(first, second string) error {
 	return op.BadInput("%s has occurrences in both %q and %q; unpack it, and import each that you need by itself "+keepingIDs,
-		s.name, clip(first, 80), clip(second, 80))
+		s.name, object.Clip(first, 80), object.Clip(second, 80))
 }
 
 func (s *source) refuseTables(members []member, odd member) error {
 	return op.BadInput("%s has no meta.xml to say what its %d tables are, and %q may hold records that would be left out; unpack it, "+
 		"and import each file of occurrences by itself, with --events and --measurements for the others "+keepingIDs,
-		s.name, len(members), clip(odd.name, 80))
+		s.name, len(members), object.Clip(odd.name, 80))
 }
 
 // checkBeside refuses records that lie outside the folder of an archive. Inside it, meta.xml says what counts.
@@ -98,7 +99,7 @@ func (s *source) checkBeside(files fs.FS, meta string, rename *renamer) error {
 	members, err := s.judge(files, append([]string{meta}, others...), rename)
 	if err == nil && len(members) > 1 {
 		return op.BadInput("%s has an archive in %q, and beside it %q, which may hold records that would be left out; "+
-			"unpack it, and import each that you need by itself "+keepingIDs, s.name, clip(dir, 80), clip(members[1].name, 80))
+			"unpack it, and import each that you need by itself "+keepingIDs, s.name, object.Clip(dir, 80), object.Clip(members[1].name, 80))
 	}
 	return err
 }

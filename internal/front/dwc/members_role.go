@@ -10,20 +10,24 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 var (
-	textName     = lazyRegexp(`(?i)\.(csv|tsv|txt)$`)
-	tableName    = lazyRegexp(`(?i)\.(csv|tsv|txt|tab|xls[xmb]?|ods|parquet|geojson|json|ndjson|jsonl|zip|tar|tgz)(\.gz)?$`)
-	documentName = lazyRegexp(`(?i)^(read_?me|licen[cs]e|citations?|rights|copyright|notice|changelog|terms)\b(.*\.txt)?$|` +
+	textName     = object.LazyRegexp(`(?i)\.(csv|tsv|txt)$`)
+	tableName    = object.LazyRegexp(`(?i)\.(csv|tsv|txt|tab|xls[xmb]?|ods|parquet|geojson|json|ndjson|jsonl|zip|tar|tgz)(\.gz)?$`)
+	documentName = object.LazyRegexp(`(?i)^(read_?me|licen[cs]e|citations?|rights|copyright|notice|changelog|terms)\b(.*\.txt)?$|` +
 		`^(datapackage|metadata|manifest)\.json$|\.credits\.txt$`)
 	// foreignName matches the formats of tables that can't be read, and outlineName those files of a map that have no records.
-	foreignName = lazyRegexp(`(?i)\.(dbf|gpkg|sqlite|mdb|accdb|feather|rds|numbers|7z|rar|(csv|tsv|txt|tar)\.(bz2|xz|zst))$`)
-	outlineName = lazyRegexp(`(?i)area|boundar|outline|coast|grid|strat(a|um)|polygon`)
+	foreignName = object.LazyRegexp(`(?i)\.(dbf|gpkg|sqlite|mdb|accdb|feather|rds|numbers|7z|rar|(csv|tsv|txt|tar)\.(bz2|xz|zst))$`)
+	outlineName = object.LazyRegexp(`(?i)area|boundar|outline|coast|grid|strat(a|um)|polygon`)
 	// untypedName matches one whose extension, if any, names no format. pandas calls the table in catch.2021.zip catch.2021.
-	untypedName = lazyRegexp(`(?i)^[^.]*$|\.(dat|data|text|psv|v?\d+|[^.]*[-_ ][^.]*)$`)
+	untypedName = object.LazyRegexp(`(?i)^[^.]*$|\.(dat|data|text|psv|v?\d+|[^.]*[-_ ][^.]*)$`)
 	// cutLine matches a line with a delimiter that is no sentence's punctuation.
-	cutLine = lazyRegexp(`(?m)^.*(\S\t|\||[,;]\S).*$`)
+	cutLine = object.LazyRegexp(`(?m)^.*(\S\t|\||[,;]\S).*$`)
 )
 
 func isTable(name string) bool {
@@ -32,7 +36,7 @@ func isTable(name string) bool {
 
 func isText(name string) bool { return isTable(name) && textName().MatchString(name) }
 
-func isMeta(name string) bool { return strings.EqualFold(path.Base(name), metaFile) }
+func isMeta(name string) bool { return strings.EqualFold(path.Base(name), terms.MetaFile) }
 
 // mayBeTable reports whether a file is named like a table, or is a text whose name doesn't say what it is.
 func mayBeTable(files fs.FS, name string) bool {
@@ -75,7 +79,7 @@ func (s *source) roleOf(files fs.FS, name string, mapping map[string]string, mai
 	case m.format == formatWorkbook:
 		return m.roleOfWorkbook(p.name, mapping, main)
 	case m.format == formatText:
-		text := decodeBOM(bufio.NewReaderSize(m.in, textAhead))
+		text := rawtable.DecodeBOM(bufio.NewReaderSize(m.in, textAhead))
 		head, _ := text.Peek(text.Size())
 		isProse = (ext == ".txt" || !isTable(name)) && 2*len(cutLine().FindAll(head, -1)) < max(1, bytes.Count(head, []byte("\n")))
 		err = p.addText(text, mapping)
@@ -87,7 +91,7 @@ func (s *source) roleOf(files fs.FS, name string, mapping map[string]string, mai
 	r := p.role(main)
 	if isProse && (r == ofUnknown || r == ofNotes) {
 		return ofNotes, preview{}
-	} else if unlessEnough(err) != nil && r == ofNotes {
+	} else if rawtable.UnlessEnough(err) != nil && r == ofNotes {
 		return ofUnknown, p
 	}
 	return r, p
@@ -100,7 +104,7 @@ func (p *preview) addText(text *bufio.Reader, mapping map[string]string) (err er
 	}
 	for err == nil {
 		var l line
-		if l.cells, l.at, err = split.next(); err == nil {
+		if l.cells, l.at, err = split.Next(); err == nil {
 			err = p.add(l)
 		} else if err == io.EOF {
 			return nil
@@ -111,7 +115,7 @@ func (p *preview) addText(text *bufio.Reader, mapping map[string]string) (err er
 
 // addRecords makes lines of the rows of JSON or Parquet, under the names that the first has.
 func (p *preview) addRecords(s *source) error {
-	t, err := s.table(newRenamer(nil), func(place, []column) error { return nil }, false)
+	t, err := s.table(newRenamer(nil), func(rawtable.Place, []column) error { return nil }, false)
 	if err != nil {
 		return err
 	}
@@ -119,13 +123,13 @@ func (p *preview) addRecords(s *source) error {
 	return t.each(new(Summary), func(r row) error {
 		if names == nil {
 			for _, f := range r.fields {
-				names = append(names, strings.Clone(f.name))
+				names = append(names, strings.Clone(f.Name))
 			}
 			_ = p.add(line{cells: names}) // the next will say if that was enough
 		}
-		cells, values := make([]string, len(names)), r.fields.values()
+		cells, values := make([]string, len(names)), r.fields.Values()
 		for i, name := range names {
-			cells[i] = strings.Clone(plain(values(name)))
+			cells[i] = strings.Clone(object.Plain(values(name)))
 		}
 		return p.add(line{r.at, cells})
 	})
@@ -213,9 +217,9 @@ func (s *source) roleOfBinaryWorkbook(name string, mapping map[string]string) ro
 	}
 	start, _ := io.ReadAll(io.LimitReader(texts, ahead))
 	start = bytes.ToLower(bytes.ReplaceAll(start, []byte{0}, nil))
-	headings := []string{idField, "scientificName"}
+	headings := []string{terms.IDField, "scientificName"}
 	for from, to := range mapping {
-		if to == idField || to == "scientificName" {
+		if to == terms.IDField || to == "scientificName" {
 			headings = append(headings, from)
 		}
 	}

@@ -11,6 +11,9 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // surveyed is how many records of plain NDJSON the summary covers. The rest
@@ -22,17 +25,17 @@ const surveyed = 10_000
 // record that has only a year, month and day. It summarises the start.
 type passThrough struct {
 	in     *bufio.Reader
-	at     place
+	at     rawtable.Place
 	how    Options
 	sum    *Summary
 	line   []byte // what is left of the current one
 	long   []byte // holds a line that the reader's buffer can't
 	err    error
-	fields object
+	fields object.Object
 }
 
 func newPassThrough(in io.Reader, file string, o Options, sum *Summary) *passThrough {
-	return &passThrough{in: bufio.NewReaderSize(in, 256<<10), at: place{file: file, unit: "line"}, how: o, sum: sum}
+	return &passThrough{in: bufio.NewReaderSize(in, 256<<10), at: rawtable.Place{File: file, Unit: "line"}, how: o, sum: sum}
 }
 
 func (p *passThrough) Read(b []byte) (n int, _ error) {
@@ -48,12 +51,12 @@ func (p *passThrough) Read(b []byte) (n int, _ error) {
 	} else if p.err == io.EOF {
 		return 0, io.EOF
 	}
-	return 0, op.BadInput("%s: %w", p.at.file, p.err)
+	return 0, op.BadInput("%s: %w", p.at.File, p.err)
 }
 
 func (p *passThrough) next() {
 	p.line, p.err = p.in.ReadSlice('\n')
-	for p.long = p.long[:0]; p.err == bufio.ErrBufferFull && len(p.long) < maxRow; p.line = p.long {
+	for p.long = p.long[:0]; p.err == bufio.ErrBufferFull && len(p.long) < rawtable.MaxRow; p.line = p.long {
 		if len(p.long) == 0 {
 			p.long = append(p.long, p.line...)
 		}
@@ -64,16 +67,16 @@ func (p *passThrough) next() {
 		p.err = nil
 		return
 	}
-	p.at.n++
+	p.at.N++
 	if bytes.Contains(p.line, []byte(`"year"`)) && gjson.GetBytes(p.line, "eventDate").Type == gjson.Null && gjson.ValidBytes(p.line) {
-		p.fields = parseObject(p.fields, string(p.line))
-		if date := p.how.madeDate(p.fields, formatNDJSON, wholeNumber); date != "" {
-			p.line = append(p.fields.set("eventDate", quoted(date)).appendJSON(nil), '\n')
+		p.fields = object.Parse(p.fields, string(p.line))
+		if date := p.how.madeDate(p.fields, formatNDJSON, terms.WholeNumber); date != "" {
+			p.line = append(p.fields.Set("eventDate", object.Quoted(date)).AppendJSON(nil), '\n')
 			p.sum.noteAt(madeDate, p.at, "eventDate", date)
 		}
 	}
 	if p.sum.Checked < surveyed && len(bytes.TrimSpace(p.line)) > 0 {
-		p.fields = parseObject(p.fields, string(p.line))
+		p.fields = object.Parse(p.fields, string(p.line))
 		p.sum.check(p.fields, p.at)
 	}
 }
@@ -93,11 +96,11 @@ func (t ndjsonTable) each(_ *Summary, f func(row) error) error {
 		return err
 	}
 	defer in.Close()
-	lines := bufio.NewScanner(decodeBOM(bufio.NewReader(in)))
-	lines.Buffer(make([]byte, 64<<10), maxRow)
-	r := row{at: place{file: t.file, unit: "line"}}
+	lines := bufio.NewScanner(rawtable.DecodeBOM(bufio.NewReader(in)))
+	lines.Buffer(make([]byte, 64<<10), rawtable.MaxRow)
+	r := row{at: rawtable.Place{File: t.file, Unit: "line"}}
 	for lines.Scan() && lines.Err() == nil {
-		r.at.n++
+		r.at.N++
 		line := strings.TrimSpace(lines.Text())
 		if line == "" {
 			continue
@@ -110,9 +113,9 @@ func (t ndjsonTable) each(_ *Summary, f func(row) error) error {
 		}
 	}
 	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return op.BadInput("%s, line %d: a record may have at most 1 MiB", t.file, r.at.n+1)
+		return op.BadInput("%s, line %d: a record may have at most 1 MiB", t.file, r.at.N+1)
 	} else if err != nil {
-		return op.BadInput("%s, after line %d: %w", t.file, r.at.n, err)
+		return op.BadInput("%s, after line %d: %w", t.file, r.at.N, err)
 	}
 	return nil
 }
@@ -121,12 +124,12 @@ func (t ndjsonTable) parse(r *row, line string) error {
 	if line[0] != '{' || !gjson.Valid(line) || !utf8.ValidString(line) {
 		return op.BadInput("%v: not a JSON object in UTF-8; NDJSON has one whole record on each line", r.at)
 	}
-	all := parseObject(r.fields, line)
-	if r.fields, r.root = all[:0], ""; len(all) > maxFields {
-		return tooLarge(r.at)
+	all := object.Parse(r.fields, line)
+	if r.fields, r.root = all[:0], ""; len(all) > rawtable.MaxFields {
+		return rawtable.TooLarge(r.at)
 	}
 	for i := 0; i < len(all) && len(t.rename.mapping) > 0; i++ {
-		if t.rename.mapping[all[i].name] == "" {
+		if t.rename.mapping[all[i].Name] == "" {
 			continue
 		} else if err := t.rename.checkUnscaled(all[i], all, r.at); err != nil {
 			return err
@@ -137,8 +140,8 @@ func (t ndjsonTable) parse(r *row, line string) error {
 		seen = make(map[string]bool, len(all))
 	}
 	for _, f := range all {
-		if to, ok := t.rename.lookup(f.name); ok {
-			if f.name = to; to == "" {
+		if to, ok := t.rename.lookup(f.Name); ok {
+			if f.Name = to; to == "" {
 				continue
 			}
 		}
@@ -149,17 +152,17 @@ func (t ndjsonTable) parse(r *row, line string) error {
 				continue
 			}
 		}
-		if strings.HasPrefix(f.name, "_") {
-			return op.BadInput("%v: the name %q is reserved; rename it with --map %[2]s=NAME", r.at, f.name)
+		if strings.HasPrefix(f.Name, "_") {
+			return op.BadInput("%v: the name %q is reserved; rename it with --map %[2]s=NAME", r.at, f.Name)
 		}
-		if lostCharacter(f.name, line) || f.name == idField && lostCharacter(plain(f.value), f.value) {
+		if lostCharacter(f.Name, line) || f.Name == terms.IDField && lostCharacter(object.Plain(f.Value), f.Value) {
 			return op.BadInput("%v: the id or a name holds half a surrogate pair, which is no character", r.at)
 		}
-		if seen[f.name] || seen == nil && r.fields.has(f.name) {
-			return op.BadInput("%v: the field %q comes twice", r.at, f.name)
+		if seen[f.Name] || seen == nil && r.fields.Has(f.Name) {
+			return op.BadInput("%v: the field %q comes twice", r.at, f.Name)
 		}
 		if r.fields = append(r.fields, f); seen != nil {
-			seen[f.name] = true
+			seen[f.Name] = true
 		}
 	}
 	return nil

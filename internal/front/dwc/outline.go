@@ -10,54 +10,15 @@ import (
 
 	"tidewater/internal/base/zstdpool"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/scratch"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/history"
 )
 
-// An outline is what a file's tables had that its records don't show. It goes with the import's commit, so it changes no
-// record and no id, and an exported archive gets its shape back from it. See journal/archives-to-publish.md.
-type outline struct {
-	Dataset     string         `cbor:"1,keyasint,omitempty"`
-	Tables      []tableOutline `cbor:"2,keyasint,omitempty"`
-	EventFields []string       `cbor:"3,keyasint,omitempty"` // that the table of events fills
-	Repeated    []string       `cbor:"4,keyasint,omitempty"` // those in which some event repeats what it would inherit
-	Events      []eventOutline `cbor:"5,keyasint,omitempty"`
-}
-
-type tableOutline struct {
-	_       struct{} `cbor:",toarray"`
-	List    string   // the records' field for its rows; "" for the events and the occurrences
-	RowType string
-	Terms   [][2]string // each column's name, and its address or ""
-	Mixed   bool        // some row about one record names an event, as all rows about events do
-}
-
-// An eventOutline has the row of a parent event.
-type eventOutline struct {
-	_     struct{} `cbor:",toarray"`
-	ID    string
-	Row   string // as JSON
-	Basis string // likewise, values that records under it had. A field of Row is out of date once none has that value
-}
-
-// An outline takes at most this much memory while it is made, and when it is unpacked.
-const outlineMemory = 32 << 20
-
-// maxTables is far more than any archive has.
-const maxTables = 1000
-
-var outlineDecoders = zstdpool.NewDecoders(outlineMemory)
-
-// unpackOutline takes one that it can't read, which another program wrote, for none.
-func unpackOutline(packed []byte) (o outline) {
-	if text, err := outlineDecoders.Append(nil, packed); err != nil || history.Unmarshal(text, &o) != nil || len(o.Tables) > maxTables {
-		return outline{}
-	}
-	return o
-}
-
 // An outliner makes the outline of a join. A nil one does nothing.
 type outliner struct {
-	outline
+	terms.Outline
 	sum              *Summary
 	filled, repeated map[string]bool
 	parents          map[string]bool
@@ -67,8 +28,8 @@ type outliner struct {
 }
 
 type watchedEvent struct {
-	row, first object // the second is what its first record has in those fields, and its position
-	shown      []bool // for each field of row, by some record
+	row, first object.Object // the second is what its first record has in those fields, and its position
+	shown      []bool        // for each field of row, by some record
 }
 
 func newOutliner(name string, d dataset, sum *Summary) *outliner {
@@ -76,7 +37,7 @@ func newOutliner(name string, d dataset, sum *Summary) *outliner {
 		return nil
 	}
 	o := &outliner{
-		outline: outline{Dataset: toUTF8(name)}, sum: sum, room: outlineMemory / 2,
+		Outline: terms.Outline{Dataset: object.ToUTF8(name)}, sum: sum, room: terms.OutlineMemory / 2,
 		filled: map[string]bool{}, repeated: map[string]bool{}, parents: map[string]bool{}, events: map[string]*watchedEvent{},
 	}
 	for _, x := range d.extensions {
@@ -84,31 +45,27 @@ func newOutliner(name string, d dataset, sum *Summary) *outliner {
 			o.Tables = append(o.Tables, outlineOf(x.table, x.field, ""))
 		}
 	}
-	o.Tables = append(o.Tables, outlineOf(d.events, "", eventType.rowType), outlineOf(d.occurrences, "", occurrenceType.rowType))
+	o.Tables = append(o.Tables, outlineOf(d.events, "", terms.EventType.RowType), outlineOf(d.occurrences, "", terms.OccurrenceType.RowType))
 	return o
 }
 
 // outlineOf keeps the addresses that meta.xml gives, but not for a column that is renamed or misspelled.
-func outlineOf(t table, list, rowType string) tableOutline {
-	o := tableOutline{List: list, RowType: rowType}
+func outlineOf(t table, list, rowType string) terms.TableOutline {
+	o := terms.TableOutline{List: list, RowType: rowType}
 	described, ok := t.(archiveTable)
-	if !ok || described.descriptor != metaFile {
+	if !ok || described.descriptor != terms.MetaFile {
 		return o
 	}
 	o.RowType = cmp.Or(rowType, described.RowType)
 	cols, _ := described.rename.columns("", described.names(), new(Summary)) // reading the table reports that
 	for i, col := range cols {
 		term := described.Fields[i].Term
-		if number, ok := strings.CutPrefix(col.name, localName(term)); !ok || strings.Trim(number, "_0123456789") != "" || !isAddress(term) {
+		if number, ok := strings.CutPrefix(col.name, terms.LocalName(term)); !ok || strings.Trim(number, "_0123456789") != "" || !terms.IsAddress(term) {
 			term = ""
 		}
 		o.Terms = append(o.Terms, [2]string{col.name, term})
 	}
 	return o
-}
-
-func isAddress(term string) bool {
-	return strings.Contains(term, "://") || strings.HasPrefix(term, "urn:")
 }
 
 // noteMixed takes in that a list's row about one record names an event.
@@ -119,18 +76,18 @@ func (o *outliner) noteMixed(list string) {
 }
 
 // noteEvent takes in a row of the table of events. All of them come before any record.
-func (o *outliner) noteEvent(row object) {
+func (o *outliner) noteEvent(row object.Object) {
 	if o == nil {
 		return
 	}
 	for _, f := range row {
-		o.noteName(o.filled, f.name)
+		o.noteName(o.filled, f.Name)
 	}
-	o.noteName(o.parents, row.text("parentEventID"))
+	o.noteName(o.parents, row.Text("parentEventID"))
 }
 
 func (o *outliner) noteName(names map[string]bool, name string) {
-	if name != "" && !names[name] && o.spend(len(name)+entryOverhead) {
+	if name != "" && !names[name] && o.spend(len(name)+scratch.EntryOverhead) {
 		names[strings.Clone(name)] = true
 	}
 }
@@ -141,7 +98,7 @@ func (o *outliner) spend(bytes int) bool {
 }
 
 // noteRecord compares a complete record with the events above it.
-func (o *outliner) noteRecord(record object, lineage []event) {
+func (o *outliner) noteRecord(record object.Object, lineage []event) {
 	if o == nil || len(lineage) == 0 {
 		return
 	}
@@ -157,53 +114,53 @@ func (o *outliner) noteRecord(record object, lineage []event) {
 }
 
 func (o *outliner) noteRepeats(lineage []event) {
-	var above object
+	var above object.Object
 	for _, e := range lineage[1:] {
-		above = inherit(above, e.fields, true)
+		above = terms.Inherit(above, e.fields, true)
 	}
-	for _, f := range redundant(lineage[0].fields, above, o.repeated) {
-		o.noteName(o.repeated, f.name)
+	for _, f := range terms.Redundant(lineage[0].fields, above, o.repeated) {
+		o.noteName(o.repeated, f.Name)
 	}
 }
 
 // watch returns nil for an event that is no parent.
-func (o *outliner) watch(e event, record object) *watchedEvent {
-	if w := o.events[e.link]; w != nil || !o.parents[e.fields.text("eventID")] {
+func (o *outliner) watch(e event, record object.Object) *watchedEvent {
+	if w := o.events[e.link]; w != nil || !o.parents[e.fields.Text("eventID")] {
 		return w
 	}
 	const fieldBytes = 32 + 2 // in a watchedEvent, besides its text
-	if o.room < 0 || !o.spend(len(e.fields.appendJSON(nil))+fieldBytes*len(e.fields)+entryOverhead) {
+	if o.room < 0 || !o.spend(len(e.fields.AppendJSON(nil))+fieldBytes*len(e.fields)+scratch.EntryOverhead) {
 		return nil
 	}
-	w, own := &watchedEvent{row: e.fields, shown: make([]bool, len(e.fields))}, e.fields.values()
+	w, own := &watchedEvent{row: e.fields, shown: make([]bool, len(e.fields))}, e.fields.Values()
 	for _, f := range record {
-		if own(f.name) != "" || slices.Contains(statedBy[placeGroup], f.name) { // so that to blur the records hides its footprint too
-			w.first = append(w.first, field{strings.Clone(f.name), strings.Clone(f.value)})
-			o.spend(len(f.name) + len(f.value) + fieldBytes)
+		if own(f.Name) != "" || slices.Contains(object.StatedBy[object.PlaceGroup], f.Name) { // so that to blur the records hides its footprint too
+			w.first = append(w.first, object.Field{Name: strings.Clone(f.Name), Value: strings.Clone(f.Value)})
+			o.spend(len(f.Name) + len(f.Value) + fieldBytes)
 		}
 	}
 	o.events[strings.Clone(e.link)] = w
 	return w
 }
 
-func (w *watchedEvent) compare(record object) {
-	shown := record.values()
+func (w *watchedEvent) compare(record object.Object) {
+	shown := record.Values()
 	for i, f := range w.row {
-		w.shown[i] = w.shown[i] || shown(f.name) == f.value
+		w.shown[i] = w.shown[i] || shown(f.Name) == f.Value
 	}
 }
 
-func (w *watchedEvent) outline() eventOutline {
+func (w *watchedEvent) outline() terms.EventOutline {
 	for i, f := range w.row {
 		if w.shown[i] {
-			w.first = w.first.set(f.name, f.value)
+			w.first = w.first.Set(f.Name, f.Value)
 		}
 	}
-	text := func(o object) string {
-		o = slices.DeleteFunc(slices.Clone(o), func(f field) bool { return !handsDown(f.name, false) })
-		return string(o.without("eventID").without("parentEventID").sorted().appendJSON(nil))
+	text := func(o object.Object) string {
+		o = slices.DeleteFunc(slices.Clone(o), func(f object.Field) bool { return !terms.HandsDown(f.Name, false) })
+		return string(o.Without("eventID").Without("parentEventID").Sorted().AppendJSON(nil))
 	}
-	return eventOutline{ID: w.row.text("eventID"), Row: text(w.row), Basis: text(w.first)}
+	return terms.EventOutline{ID: w.row.Text("eventID"), Row: text(w.row), Basis: text(w.first)}
 }
 
 // write ends an import's lines with its outline. If not all events fit, the summary says so.
@@ -215,13 +172,13 @@ func (o *outliner) write(w *bufio.Writer) {
 	for _, link := range slices.Sorted(maps.Keys(o.events)) {
 		o.Events = append(o.Events, o.events[link].outline())
 	}
-	packed := zstdpool.Fast.Append(nil, history.Marshal(o.outline))
+	packed := zstdpool.Fast.Append(nil, history.Marshal(o.Outline))
 	if o.room < 0 || len(packed) > history.MaxOutline {
 		o.sum.note(partOutline, o.Dataset)
 	}
 	for len(packed) > history.MaxOutline && len(o.Events) > 0 {
 		o.Events = o.Events[:len(o.Events)*3/4]
-		packed = zstdpool.Fast.Append(nil, history.Marshal(o.outline))
+		packed = zstdpool.Fast.Append(nil, history.Marshal(o.Outline))
 	}
 	if len(packed) <= history.MaxOutline {
 		_, _ = w.WriteString(importer.OutlinePrefix + `"` + base64.StdEncoding.EncodeToString(packed) + "\"}\n") // Flush reports it

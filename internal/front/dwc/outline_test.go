@@ -13,6 +13,9 @@ import (
 
 	"tidewater"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 const labSpace, netSpace = "http://example.org/lab/", "http://example.org/nets#"
@@ -30,14 +33,14 @@ func archiveOf(t *testing.T, name string, tables ...string) string {
 		files[fmt.Sprint(i, ".txt")] = text + "\n"
 		description += fmt.Sprintf(`<%s rowType=%q ignoreHeaderLines="1"><files><location>%d.txt</location></files><%s index="0"/>`, tag, rowType, i, link)
 		for k, term := range strings.Split(strings.SplitN(text, "\n", 2)[0], ",")[1:] {
-			if !isAddress(term) {
-				term = dwcSpace + term
+			if !terms.IsAddress(term) {
+				term = terms.DwcSpace + term
 			}
 			description += fmt.Sprintf(`<field index="%d" term=%q/>`, k+1, term)
 		}
 		description += "</" + tag + ">"
 	}
-	files[metaFile] = description + "</archive>"
+	files[terms.MetaFile] = description + "</archive>"
 	return writeFile(t, name+".zip", zipped(t, files))
 }
 
@@ -46,8 +49,8 @@ func cellsOf(t *testing.T, path string) map[string][]string {
 	z, err := zip.OpenReader(path)
 	must(t, err)
 	defer z.Close()
-	var m meta
-	must(t, readXML(z, metaFile, &m))
+	var m terms.Meta
+	must(t, rawtable.ReadXML(z, terms.MetaFile, &m))
 	tables := map[string][]string{}
 	for _, table := range append(m.Extensions, m.Core) {
 		text, err := fs.ReadFile(z, table.Files[0])
@@ -58,7 +61,7 @@ func cellsOf(t *testing.T, path string) map[string][]string {
 			var cells []string
 			for _, f := range table.Fields {
 				if row[*f.Index] != "" {
-					cells = append(cells, strings.TrimPrefix(f.Term, dwcSpace)+"="+row[*f.Index])
+					cells = append(cells, strings.TrimPrefix(f.Term, terms.DwcSpace)+"="+row[*f.Index])
 				}
 			}
 			slices.Sort(cells)
@@ -70,19 +73,19 @@ func cellsOf(t *testing.T, path string) map[string][]string {
 }
 
 var cruiseTables = []string{
-	dwcSpace + `Event
+	terms.DwcSpace + `Event
 id,eventID,parentEventID,eventType,eventDate,decimalLatitude,decimalLongitude,country,eventRemarks,` + labSpace + `wind
 c,c,,Cruise,2020-05/2020-06,,,Norway,a rough trip,
 s,s,c,Station,,60.5,4.5,,by the buoy,
 h1,h1,s,Haul,2020-05-02,60.51,4.5,,torn net,NW 5
 h2,h2,s,Haul,2020-05-03,,,,,`,
-	dwcSpace + `Occurrence
+	terms.DwcSpace + `Occurrence
 id,occurrenceID,scientificName,eventDate
 h1,a,Gadus morhua,
 h1,b,Molva molva,
 h2,c,Gadus morhua,`,
-	obisSpace + `ExtendedMeasurementOrFact
-id,occurrenceID,measurementType,measurementValue,` + obisSpace + `measurementTypeID
+	terms.OBISSpace + `ExtendedMeasurementOrFact
+id,occurrenceID,measurementType,measurementValue,` + terms.OBISSpace + `measurementTypeID
 c,,vessel,Skua,
 h2,,mesh,20,
 h1,a,length,41,http://example.org/length`,
@@ -102,9 +105,9 @@ func importInto(t *testing.T, p *tidewater.Peer, path string, how tidewater.Impo
 // wantRoundTrip checks that all tables but the occurrences leave as they came, and that the records come back the same.
 func wantRoundTrip(t *testing.T, p *tidewater.Peer, original string) {
 	t.Helper()
-	path, _, _ := archived(t, p, Publication{})
+	path, _, _ := archived(t, p, export.Publication{})
 	got, want := cellsOf(t, path), cellsOf(t, original)
-	got[occurrenceType.rowType] = want[occurrenceType.rowType]
+	got[terms.OccurrenceType.RowType] = want[terms.OccurrenceType.RowType]
 	if !maps.EqualFunc(got, want, slices.Equal) {
 		t.Errorf("the tables are\n%q, and not\n%q", got, want)
 	}
@@ -122,8 +125,8 @@ func TestOutline(t *testing.T) {
 		wantRoundTrip(t, p, cruise) // from the notes that the first has left
 	})
 	t.Run("core_of_occurrences", func(t *testing.T) {
-		p, path := newPeer(t), archiveOf(t, "jars", dwcSpace+"Occurrence\nid,occurrenceID\na,a\nb,b",
-			labSpace+"Jar\nid,"+labSpace+"fluid,"+iriSpace+"recordedBy\na,ethanol,http://example.org/1\na,formalin,\nb,,")
+		p, path := newPeer(t), archiveOf(t, "jars", terms.DwcSpace+"Occurrence\nid,occurrenceID\na,a\nb,b",
+			labSpace+"Jar\nid,"+labSpace+"fluid,"+terms.IRISpace+"recordedBy\na,ethanol,http://example.org/1\na,formalin,\nb,,")
 		importInto(t, p, path, tidewater.ImportOptions{})
 		wantRoundTrip(t, p, path)
 	})
@@ -151,10 +154,10 @@ func TestOutline(t *testing.T) {
 	t.Run("another_data_set_with_the_same_parent", func(t *testing.T) {
 		p := newPeer(t)
 		importInto(t, p, cruise, tidewater.ImportOptions{})
-		importInto(t, p, archiveOf(t, "other", dwcSpace+"Event\nid,eventID,parentEventID,eventType\nc,c,,Flight\nx,x,c,Leg",
-			dwcSpace+"Occurrence\nid,occurrenceID\nx,z"), tidewater.ImportOptions{})
-		if path, _, _ := archived(t, p, Publication{}); cellsOf(t, path)[eventType.rowType][0] != "c: eventID=c" {
-			t.Errorf("the events are %q", cellsOf(t, path)[eventType.rowType])
+		importInto(t, p, archiveOf(t, "other", terms.DwcSpace+"Event\nid,eventID,parentEventID,eventType\nc,c,,Flight\nx,x,c,Leg",
+			terms.DwcSpace+"Occurrence\nid,occurrenceID\nx,z"), tidewater.ImportOptions{})
+		if path, _, _ := archived(t, p, export.Publication{}); cellsOf(t, path)[terms.EventType.RowType][0] != "c: eventID=c" {
+			t.Errorf("the events are %q", cellsOf(t, path)[terms.EventType.RowType])
 		}
 	})
 	t.Run("too_many_events", func(t *testing.T) {
@@ -166,10 +169,10 @@ func TestOutline(t *testing.T) {
 			}
 			fmt.Fprintf(&occurrences, "\nh%d,o%[1]d", i)
 		}
-		p, path := newPeer(t), archiveOf(t, "large", dwcSpace+"Event\nid,eventID,parentEventID,eventRemarks"+events.String(),
-			dwcSpace+"Occurrence\nid,occurrenceID"+occurrences.String())
+		p, path := newPeer(t), archiveOf(t, "large", terms.DwcSpace+"Event\nid,eventID,parentEventID,eventRemarks"+events.String(),
+			terms.DwcSpace+"Occurrence\nid,occurrenceID"+occurrences.String())
 		sum := importInto(t, p, path, tidewater.ImportOptions{}).Summary
-		if _, _, tables := archived(t, p, Publication{}); noted(sum, "part_outline") != 1 || tables != "Event:2000 Occurrence:1000" {
+		if _, _, tables := archived(t, p, export.Publication{}); noted(sum, "part_outline") != 1 || tables != "Event:2000 Occurrence:1000" {
 			t.Errorf("the tables are %s, and the notes %v", tables, sum.Notes)
 		}
 	})
@@ -177,7 +180,7 @@ func TestOutline(t *testing.T) {
 		p := newPeer(t)
 		_, err := p.Import(t.Context(), strings.NewReader(`{"occurrenceID":"a"}`+"\n"+importer.OutlinePrefix+`"AAAA"}`), tidewater.ImportOptions{})
 		must(t, err)
-		if _, _, tables := archived(t, p, Publication{}); tables != "Occurrence:1" {
+		if _, _, tables := archived(t, p, export.Publication{}); tables != "Occurrence:1" {
 			t.Errorf("the tables are %s", tables)
 		}
 	})
@@ -209,13 +212,13 @@ func TestOutline_GivesWayToCorrections(t *testing.T) {
 			importInto(t, p, archiveOf(t, "cruise", cruiseTables...), tidewater.ImportOptions{})
 			_, err := p.Commit(t.Context(), strings.NewReader(editsOf(`{"op":"patch","id":"%s",`+c.patch+`}`, c.ids)), tidewater.CommitOptions{})
 			must(t, err)
-			content, _ := exported(t, p, q, Archive, Layout{})
+			content, _ := exported(t, p, q, export.Archive, export.Layout{})
 			path := writeFile(t, "a.zip", content)
-			if events := strings.Join(cellsOf(t, path)[eventType.rowType], "\n"); strings.Contains(events, c.gone) || !strings.Contains(events, c.stays) {
+			if events := strings.Join(cellsOf(t, path)[terms.EventType.RowType], "\n"); strings.Contains(events, c.gone) || !strings.Contains(events, c.stays) {
 				t.Errorf("the events are\n%s", events)
 			}
 			if c.fields == nil {
-				records, _ := exported(t, p, q, NDJSON, Layout{})
+				records, _ := exported(t, p, q, export.NDJSON, export.Layout{})
 				again, _ := converted(t, path, Options{})
 				wantRecords(t, again, strings.Split(strings.TrimSpace(records), "\n")...)
 			}
@@ -227,7 +230,7 @@ func TestOutline_AnEditOfAParentIsListed(t *testing.T) {
 	d := desk{newPeer(t), t}
 	importInto(t, d.Peer, archiveOf(t, "cruise", cruiseTables...), tidewater.ImportOptions{})
 	d.patch("a", `"country":"Sweden"`)
-	_, z, _ := archived(t, d.Peer, Publication{})
+	_, z, _ := archived(t, d.Peer, export.Publication{})
 	for country, listed := range map[string]int64{"Norway": 0, "Denmark": 3} {
 		files := map[string]string{}
 		names, _ := fs.Glob(z, "*")

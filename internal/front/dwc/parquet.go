@@ -12,6 +12,9 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -25,13 +28,13 @@ type parquetTable struct {
 }
 
 func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
-	at := place{file: t.file, unit: "row"}
+	at := rawtable.Place{File: t.file, Unit: "row"}
 	defer func() { // the library panics on some damaged files
 		if p := recover(); p != nil {
-			err = op.BadInput("%s is damaged after row %d: %v", t.file, at.n, p)
+			err = op.BadInput("%s is damaged after row %d: %v", t.file, at.N, p)
 		}
 	}()
-	batch, err := checkParquetSizes(t.ctx, t.content)
+	batch, err := rawtable.CheckParquetSizes(t.ctx, t.content)
 	if t.ctx.Err() != nil {
 		return context.Cause(t.ctx)
 	} else if err != nil {
@@ -59,49 +62,49 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 type parquetReader struct {
 	*header
 	top     []*parquet.Column
-	values  assembler
+	values  rawtable.Assembler
 	shapes  geometry
 	byArrow bool
 	mixed   []string // as in a citation
 }
 
 func (t parquetTable) newReader(file *parquet.File, sum *Summary) (p *parquetReader, err error) {
-	p = &parquetReader{header: new(header), top: file.Root().Columns(), values: assembler{elements: schemaElements(file)}}
+	p = &parquetReader{header: new(header), top: file.Root().Columns(), values: rawtable.Assembler{Elements: rawtable.SchemaElements(file)}}
 	_, p.byArrow = file.Lookup("ARROW:schema")
 	names := make([]string, len(p.top))
 	for i, c := range p.top {
 		names[i] = c.Name()
 	}
-	cited, exported := file.Lookup(citationKey)
+	cited, exported := file.Lookup(terms.CitationKey)
 	if p.cols, err = t.rename.columns(t.file, names, sum); err == nil && !exported {
 		err = t.rename.nameTerms(t.file, p.cols, sum)
 	}
 	if err != nil {
 		return nil, err
-	} else if err := t.check(place{file: t.file}, p.cols); err != nil {
+	} else if err := t.check(rawtable.Place{File: t.file}, p.cols); err != nil {
 		return nil, err
 	}
 	for i, c := range p.top {
-		if kind := p.values.unreadable(c); kind != "" && p.cols[i].name != "" {
+		if kind := p.values.Unreadable(c); kind != "" && p.cols[i].name != "" {
 			return nil, op.BadInput("%s: column %q holds %s, which can't be imported; write it as text, or leave it out with --map %[2]q=",
-				t.file, clip(names[i], 80), kind)
+				t.file, object.Clip(names[i], 80), kind)
 		}
 	}
-	p.exported, p.root = exported || hasRootColumn(p.cols), citedRoot(citationKey, []byte(cited))
+	p.exported, p.root = exported || hasRootColumn(p.cols), citedRoot(terms.CitationKey, []byte(cited))
 	if exported && p.root != "" && !t.rename.updates {
 		p.takeAsStored(names, cited)
 	}
 	geo, _ := file.Lookup("geo")
-	p.shapes = findGeometry(geo, p.top, p.values.elements)
+	p.shapes = findGeometry(geo, p.top, p.values.Elements)
 	if geo == "" && p.shapes.column < 0 && p.exported {
-		p.shapes = exportedGeometry(p.top, p.values.elements)
+		p.shapes = exportedGeometry(p.top, p.values.Elements)
 	}
 	return p, p.shapes.check(t.file, p.cols)
 }
 
 // takeAsStored has an export's names and values come back as they left.
 func (p *parquetReader) takeAsStored(names []string, cited string) {
-	var c citation
+	var c terms.Citation
 	_ = json.Unmarshal([]byte(cited), &c) // it has given a root
 	p.typed, p.mixed = true, c.Mixed
 	if slices.ContainsFunc(p.cols, func(c column) bool { return c.mapped && c.name != "" }) {
@@ -116,14 +119,14 @@ func (p *parquetReader) takeAsStored(names []string, cited string) {
 
 // asStored returns the value that an export's cell was written from.
 func (p *parquetReader) asStored(name, value string) string {
-	if slices.Contains(p.mixed, name) && passesForOther(value) {
-		return plain(value)
+	if slices.Contains(p.mixed, name) && terms.PassesForOther(value) {
+		return object.Plain(value)
 	}
 	return value
 }
 
 func (p *parquetReader) read(r *row, flat parquet.Row, sum *Summary) error {
-	p.values.reset(flat)
+	p.values.Reset(flat)
 	size, g := 0, p.shapes
 	var shape []byte
 	for i, c := range p.top {
@@ -132,35 +135,35 @@ func (p *parquetReader) read(r *row, flat parquet.Row, sum *Summary) error {
 			continue
 		}
 		if i == g.column && c.Leaf() {
-			if shape = p.values.rest[c.Index()][0].ByteArray(); len(shape) > maxRow {
-				return tooLarge(r.at)
+			if shape = p.values.Rest[c.Index()][0].ByteArray(); len(shape) > rawtable.MaxRow {
+				return rawtable.TooLarge(r.at)
 			} else if g.literal {
 				continue
 			}
 		}
-		p.values.size, p.values.was = 0, ""
-		value := p.values.field(c)
-		if c.Leaf() && !c.Repeated() && p.values.was != "" {
-			r.idCells = append(r.idCells, field{col.name, p.values.was})
+		p.values.Size, p.values.Was = 0, ""
+		value := p.values.Field(c)
+		if c.Leaf() && !c.Repeated() && p.values.Was != "" {
+			r.idCells = append(r.idCells, object.Field{Name: col.name, Value: p.values.Was})
 		}
-		switch size += p.values.size; {
-		case p.values.size > maxCell || size > maxRow:
-			return tooLarge(r.at)
+		switch size += p.values.Size; {
+		case p.values.Size > rawtable.MaxCell || size > rawtable.MaxRow:
+			return rawtable.TooLarge(r.at)
 		case value == "null" || value == "[]" && (!c.Leaf() || c.Repeated()): // in a column of JSON, that is a value
 		case p.typed && !col.mapped:
-			r.fields = append(r.fields, field{col.name, p.asStored(col.name, value)})
+			r.fields = append(r.fields, object.Field{Name: col.name, Value: p.asStored(col.name, value)})
 		case p.byArrow && col.name == "eventDate" && isWhole(strings.TrimPrefix(value, "-")) && len(value) > len("20060102"):
 			// Parquet has no type for Arrow's seconds, nor for its dates of 64 bits.
 			return op.BadInput("%v: eventDate is the number %s; write the column as dates, or as timestamps in milliseconds", r.at, value)
 		case value[0] == '"': // text is read as in a CSV file, and so is what a standard term holds as another type
-			if err := col.add(r, plain(value), false, sum); err != nil {
+			if err := col.add(r, object.Plain(value), false, sum); err != nil {
 				return err
 			}
 		default:
-			if col.kind == dated && spelling.Digits(value) && len(value) > len("2006") { // as 20210314
-				r.cells = append(r.cells, cell{len(r.fields), value, dated})
+			if col.kind == terms.Dated && spelling.Digits(value) && len(value) > len("2006") { // as 20210314
+				r.cells = append(r.cells, cell{len(r.fields), value, terms.Dated})
 			}
-			r.fields = append(r.fields, field{col.name, value})
+			r.fields = append(r.fields, object.Field{Name: col.name, Value: value})
 		}
 	}
 	if g.column >= 0 && p.cols[g.column].name != "" {
@@ -169,25 +172,25 @@ func (p *parquetReader) read(r *row, flat parquet.Row, sum *Summary) error {
 	return nil
 }
 
-func eachParquetRow(file *parquet.File, atOnce int, at *place, f func(parquet.Row) error) error {
+func eachParquetRow(file *parquet.File, atOnce int, at *rawtable.Place, f func(parquet.Row) error) error {
 	rows := parquet.NewReader(file)
 	defer rows.Close()
 	batch := make([]parquet.Row, atOnce)
 	for {
 		n, err := rows.ReadRows(batch)
 		for _, flat := range batch[:n] {
-			at.n++
+			at.N++
 			if err := f(flat); err != nil {
 				return err
 			}
 		}
-		if err == io.EOF && at.n != file.NumRows() {
+		if err == io.EOF && at.N != file.NumRows() {
 			err = fmt.Errorf("the file should have %d rows", file.NumRows())
 		}
 		if err == io.EOF {
 			return nil
 		} else if err != nil {
-			return op.BadInput("%s, after row %d: %w", at.file, at.n, err)
+			return op.BadInput("%s, after row %d: %w", at.File, at.N, err)
 		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
 	"tidewater/internal/model/datum"
 	"tidewater/internal/model/spelling"
 )
@@ -29,7 +31,7 @@ type geometry struct {
 	declared bool   // in GeoParquet's metadata, and not by Parquet's own type
 }
 
-func findGeometry(geo string, top []*parquet.Column, elements map[*parquet.Column]element) geometry {
+func findGeometry(geo string, top []*parquet.Column, elements map[*parquet.Column]rawtable.Element) geometry {
 	if geo == "" {
 		return typedGeometry(top, elements)
 	}
@@ -49,7 +51,7 @@ func findGeometry(geo string, top []*parquet.Column, elements map[*parquet.Colum
 }
 
 // typedGeometry finds a column of Parquet's own types for WKB, and prefers one in WGS 84.
-func typedGeometry(top []*parquet.Column, elements map[*parquet.Column]element) geometry {
+func typedGeometry(top []*parquet.Column, elements map[*parquet.Column]rawtable.Element) geometry {
 	found := geometry{column: -1}
 	for i, c := range top {
 		g := geometry{column: i}
@@ -72,7 +74,7 @@ func typedGeometry(top []*parquet.Column, elements map[*parquet.Column]element) 
 }
 
 // exportedGeometry finds an export's points once a program such as pandas has dropped the metadata that declared them.
-func exportedGeometry(top []*parquet.Column, elements map[*parquet.Column]element) geometry {
+func exportedGeometry(top []*parquet.Column, elements map[*parquet.Column]rawtable.Element) geometry {
 	at := slices.IndexFunc(top, func(c *parquet.Column) bool {
 		return strings.TrimRight(c.Name(), "_") == "geometry" && c.Leaf() && !c.Repeated() &&
 			c.Type().Kind() == parquet.ByteArray && c.Type().LogicalType() == nil && elements[c].LogicalType.Value == nil
@@ -90,50 +92,50 @@ func (g geometry) check(file string, cols []column) error {
 
 // place fills in what a row's geometry says. shape is its WKB, if it has that.
 func (g geometry) place(r *row, column string, shape []byte) {
-	placed := r.fields.has("decimalLongitude") || r.fields.has("decimalLatitude")
+	placed := r.fields.Has("decimalLongitude") || r.fields.Has("decimalLatitude")
 	if r.placed = placed; g.literal || !datum.IsOther(g.crs) {
-		r.point = g.pointOf(r.fields.get(column), shape)
+		r.point = g.pointOf(r.fields.Get(column), shape)
 	}
 	switch {
 	case g.literal:
 		r.fields = addGeometry(r.fields, shape)
-		if _, _, deep := pointWithDepth(shape); !placed && r.fields.has("decimalLongitude") && (deep || !g.declared) {
-			r.idCells = append(r.idCells, field{"decimalLongitude", `""`}, field{"decimalLatitude", `""`})
+		if _, _, deep := pointWithDepth(shape); !placed && r.fields.Has("decimalLongitude") && (deep || !g.declared) {
+			r.idCells = append(r.idCells, object.Field{Name: "decimalLongitude", Value: `""`}, object.Field{Name: "decimalLatitude", Value: `""`})
 		}
-		if !placed && !r.fields.has("decimalLongitude") {
-			r.amended = onlyPoint(r.fields.get("footprintWKT"))
+		if !placed && !r.fields.Has("decimalLongitude") {
+			r.amended = onlyPoint(r.fields.Get("footprintWKT"))
 		}
 	case datum.IsOther(g.crs):
 	case g.native:
-		point := r.fields.get(column)
+		point := r.fields.Get(column)
 		if !placed {
 			r.amended = onlyPoint(point)
 		}
-		if strings.HasPrefix(point, "{") && len(parseObject(nil, point)) <= 2 { // any other stays as well
-			r.amended = append(r.amended, field{column, ""})
+		if strings.HasPrefix(point, "{") && len(object.Parse(nil, point)) <= 2 { // any other stays as well
+			r.amended = append(r.amended, object.Field{Name: column, Value: ""})
 		}
 	default:
-		r.amended = append(addGeometry(slices.Clone(r.fields), shape)[len(r.fields):], field{column, ""})
+		r.amended = append(addGeometry(slices.Clone(r.fields), shape)[len(r.fields):], object.Field{Name: column, Value: ""})
 	}
 }
 
 // pointOf returns the coordinates of a geometry that is one point. It is native JSON, or else WKB.
-func (g geometry) pointOf(native string, shape []byte) object {
+func (g geometry) pointOf(native string, shape []byte) object.Object {
 	if g.native {
 		return onlyPoint(native)
 	}
 	fields := addGeometry(nil, shape)
-	if fields.has("decimalLongitude") {
+	if fields.Has("decimalLongitude") {
 		return fields[:2]
 	}
-	return onlyPoint(fields.get("footprintWKT"))
+	return onlyPoint(fields.Get("footprintWKT"))
 }
 
-var pointText = lazyRegexp(`^"(?:MULTI)?POINT(?: ?Z?M?) ?\(\(?(\S+) ([^\s,)]+)[^,]*"$`)
+var pointText = object.LazyRegexp(`^"(?:MULTI)?POINT(?: ?Z?M?) ?\(\(?(\S+) ([^\s,)]+)[^,]*"$`)
 
 // onlyPoint returns the position of a geometry that is one point, or a list of one. It is JSON: WKT, an x and a y,
 // or a list of coordinates.
-func onlyPoint(geometry string) object {
+func onlyPoint(geometry string) object.Object {
 	var lon, lat string
 	if m := pointText().FindStringSubmatch(geometry); m != nil {
 		lon, lat = m[1], m[2]
@@ -147,32 +149,32 @@ func onlyPoint(geometry string) object {
 	if lon, lat = spelling.Decimal(lon, false), spelling.Decimal(lat, false); lon == "" || lat == "" {
 		return nil
 	}
-	return object{{"decimalLongitude", lon}, {"decimalLatitude", lat}}
+	return object.Object{{Name: "decimalLongitude", Value: lon}, {Name: "decimalLatitude", Value: lat}}
 }
 
 const maxCollections = 1000
 
 // addGeometry fills in the position or the footprint, if the record has none.
-func addGeometry(o object, data []byte) object {
+func addGeometry(o object.Object, data []byte) object.Object {
 	// The library recurses into each collection, and makes room for members that it may not have.
 	shape, err := orb.Geometry(nil), wkb.ErrNotWKB
 	if bytes.Count(data, []byte("\x01\x07\x00\x00"))+bytes.Count(data, []byte("\x00\x00\x00\x07")) <= maxCollections {
 		shape, err = wkb.Unmarshal(data)
 	}
-	if lon, lat, ok := pointWithDepth(data); ok && err != nil && !o.has("decimalLongitude") && !o.has("decimalLatitude") {
-		o = o.set("decimalLongitude", lon).set("decimalLatitude", lat) // and the footprint keeps the rest
+	if lon, lat, ok := pointWithDepth(data); ok && err != nil && !o.Has("decimalLongitude") && !o.Has("decimalLatitude") {
+		o = o.Set("decimalLongitude", lon).Set("decimalLatitude", lat) // and the footprint keeps the rest
 	}
 	point, isPoint := shape.(orb.Point)
 	switch {
 	case len(data) == 0:
-	case err != nil && !o.has("footprintWKB"):
-		return o.set("footprintWKB", quoted(base64.StdEncoding.EncodeToString(data)))
-	case isPoint && !o.has("decimalLongitude") && !o.has("decimalLatitude"):
-		if lon, lat := float(point.Lon(), 64), float(point.Lat(), 64); lon != "null" && lat != "null" {
-			return o.set("decimalLongitude", lon).set("decimalLatitude", lat)
+	case err != nil && !o.Has("footprintWKB"):
+		return o.Set("footprintWKB", object.Quoted(base64.StdEncoding.EncodeToString(data)))
+	case isPoint && !o.Has("decimalLongitude") && !o.Has("decimalLatitude"):
+		if lon, lat := object.Float(point.Lon(), 64), object.Float(point.Lat(), 64); lon != "null" && lat != "null" {
+			return o.Set("decimalLongitude", lon).Set("decimalLatitude", lat)
 		}
-	case err == nil && !isPoint && !o.has("footprintWKT"):
-		return o.set("footprintWKT", quoted(wkt.MarshalString(shape)))
+	case err == nil && !isPoint && !o.Has("footprintWKT"):
+		return o.Set("footprintWKT", object.Quoted(wkt.MarshalString(shape)))
 	}
 	return o
 }
@@ -183,7 +185,7 @@ func pointWithDepth(data []byte) (lon, lat string, ok bool) {
 		return "", "", false
 	}
 	order := []binary.ByteOrder{binary.BigEndian, binary.LittleEndian}[data[0]]
-	coordinate := func(at int) string { return float(math.Float64frombits(order.Uint64(data[at:])), 64) }
+	coordinate := func(at int) string { return object.Float(math.Float64frombits(order.Uint64(data[at:])), 64) }
 	lon, lat = coordinate(5), coordinate(13)
 	return lon, lat, slices.Contains([]uint32{1001, 2001, 3001}, order.Uint32(data[1:])) && lon != "null" && lat != "null"
 }

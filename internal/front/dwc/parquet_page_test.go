@@ -14,6 +14,8 @@ import (
 	"github.com/parquet-go/parquet-go/encoding/delta"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"tidewater/internal/front/rawtable"
 )
 
 type encodedRow struct {
@@ -52,7 +54,7 @@ func overwritePage(t *testing.T, data []byte, column int, start []byte) string {
 	must(t, err)
 	page := data[file.Metadata().RowGroups[0].Columns[column].MetaData.DataPageOffset:]
 	var h format.PageHeader
-	n, err := readThrift(bytes.NewReader(page), 0, int64(len(page)), &h)
+	n, err := rawtable.ReadThrift(bytes.NewReader(page), 0, int64(len(page)), &h)
 	must(t, err)
 	body, sum := page[n:][:h.CompressedPageSize], binary.AppendVarint(nil, int64(h.CRC))
 	clear(body)
@@ -102,7 +104,7 @@ func TestAFooterCannotLeadPastTheCheckOfPages(t *testing.T) {
 		"compression differs":  func(c *format.ColumnMetaData) { c.Codec = format.Lz4Raw },
 	} {
 		var footer format.FileMetaData
-		_, err := readThrift(bytes.NewReader(data), int64(start), int64(len(data)-8-start), &footer)
+		_, err := rawtable.ReadThrift(bytes.NewReader(data), int64(start), int64(len(data)-8-start), &footer)
 		must(t, err)
 		change(&footer.RowGroups[1].Columns[0].MetaData)
 		encoded, err := thrift.Marshal(new(thrift.CompactProtocol), &footer)
@@ -114,7 +116,7 @@ func TestAFooterCannotLeadPastTheCheckOfPages(t *testing.T) {
 
 func TestAnUnknownFieldOfAHeaderIsPassedOver(t *testing.T) {
 	const header = "\x15\x00\x15\x02\x15\x02" + "\xf8\x03\x00\x00\x00" + "\x00" // three numbers, three unknown bytes, the end
-	if n, err := readThrift(strings.NewReader(header), 0, int64(len(header)), new(format.PageHeader)); err != nil || n != int64(len(header)) {
+	if n, err := rawtable.ReadThrift(strings.NewReader(header), 0, int64(len(header)), new(format.PageHeader)); err != nil || n != int64(len(header)) {
 		t.Errorf("read %d of %d bytes, %v", n, len(header), err)
 	}
 }
@@ -131,12 +133,12 @@ func TestEmptyCellsOfAPageTakeLittleRoom(t *testing.T) {
 		must(t, parquet.Write(&out, make([]sparse, rows), parquet.DataPageVersion(version), parquet.PageBufferSize(1<<20)))
 		file, err := parquet.OpenFile(bytes.NewReader(out.Bytes()), int64(out.Len()))
 		must(t, err)
-		leaves, _, err := leavesOf(nil, file.Metadata().Schema, leaf{}, 0)
+		leaves, _, err := rawtable.LeavesOf(nil, file.Metadata().Schema, rawtable.Leaf{}, 0)
 		must(t, err)
 		for i, want := range []int64{rows, 4 * rows} { // a level for each row, or an index
-			need, err := new(pageChecker).checkColumn(t.Context(), file, file.Size(), &file.Metadata().RowGroups[0].Columns[i].MetaData, leaves[i])
-			if err != nil || need.open < want || need.open > want+100 {
-				t.Errorf("version %d, column %d is said to need %d bytes, and needs %d; %v", version, i, need.open, want, err)
+			need, err := new(rawtable.PageChecker).CheckColumn(t.Context(), file, file.Size(), &file.Metadata().RowGroups[0].Columns[i].MetaData, leaves[i])
+			if err != nil || need.Open < want || need.Open > want+100 {
+				t.Errorf("version %d, column %d is said to need %d bytes, and needs %d; %v", version, i, need.Open, want, err)
 			}
 		}
 	}

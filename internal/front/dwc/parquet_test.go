@@ -14,6 +14,8 @@ import (
 	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/encoding/wkb"
+
+	"tidewater/internal/front/rawtable"
 )
 
 type parquetFact struct {
@@ -75,7 +77,7 @@ func TestADamagedParquetFileTakesLittleMemory(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		checkAnyInput(t, formatParquet, content)
-		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > maxPage+64<<20 {
+		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > rawtable.MaxPage+64<<20 {
 			t.Fatalf("damaged file %d took %d MiB", i, (after.TotalAlloc-before.TotalAlloc)>>20)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
@@ -60,7 +62,7 @@ func (rw *recordWriter) occurrence(r row) error {
 
 // part writes a row that is to update a record. It gets no id but its own.
 func (rw *recordWriter) part(r row) error {
-	id := r.fields.text(idField)
+	id := r.fields.Text(terms.IDField)
 	if id == "" {
 		return op.BadInput("%v: no occurrenceID says which record to update; an export of the records has their ids", r.at)
 	}
@@ -69,15 +71,15 @@ func (rw *recordWriter) part(r row) error {
 
 // addDate gives a row without an eventDate the one that its year, month and day make, if any.
 func (rw *recordWriter) addDate(r *row) string {
-	if r.root != "" && (r.header == nil || r.header.typed) && r.fields.has(idField) { // an export, which has what its record had
+	if r.root != "" && (r.header == nil || r.header.typed) && r.fields.Has(terms.IDField) { // an export, which has what its record had
 		return ""
 	}
-	date := rw.ids.options.madeDate(r.fields, rw.sum.Format, wholeNumber)
-	if r.literal == nil && r.fields.text(idField) == "" {
+	date := rw.ids.options.madeDate(r.fields, rw.sum.Format, terms.WholeNumber)
+	if r.literal == nil && r.fields.Text(terms.IDField) == "" {
 		r.dateForID(date, rw.ids.options.madeDate(r.joinedForID(), rw.sum.Format, strconv.Atoi))
 	}
 	if date != "" {
-		r.fields = r.fields.set("eventDate", quoted(date))
+		r.fields = r.fields.Set("eventDate", object.Quoted(date))
 	}
 	return date
 }
@@ -85,23 +87,23 @@ func (rw *recordWriter) addDate(r *row) string {
 // record writes a row of NDJSON. As in a plain import, it must bring its own id
 // unless the options say how to make one, and a later use of an id wins.
 func (rw *recordWriter) record(r row) error {
-	if !r.fields.has(idField) && rw.ids.options.makesIDs() {
+	if !r.fields.Has(terms.IDField) && rw.ids.options.makesIDs() {
 		return rw.identified(r, "")
 	}
-	id := r.fields.text(idField)
-	if id == "" || id == r.fields.get(idField) && !rw.ids.options.changesRecords() {
+	id := r.fields.Text(terms.IDField)
+	if id == "" || id == r.fields.Get(terms.IDField) && !rw.ids.options.changesRecords() {
 		return op.BadInput("%v: occurrenceID must be a string that isn't empty; --dataset NAME makes ids for records without", r.at)
 	}
 	if rw.ids.unique(id) != id {
-		rw.sum.noteAt(replacedID, r.at, idField, id)
+		rw.sum.noteAt(replacedID, r.at, terms.IDField, id)
 	}
-	return errors.Join(rw.ids.scratch.err, rw.write(r, identity{id: rw.ids.options.IDPrefix + id}, ""))
+	return errors.Join(rw.ids.scratch.Err, rw.write(r, identity{id: rw.ids.options.IDPrefix + id}, ""))
 }
 
 // event writes an event as a record of its own.
 func (rw *recordWriter) event(r row) error {
 	for each := &r; each != nil; each = each.literal {
-		each.fields = each.fields.without(idField).set("basisOfRecord", `"Event"`)
+		each.fields = each.fields.Without(terms.IDField).Set("basisOfRecord", `"Event"`)
 	}
 	ids, literal := rw.ids, r.asLiteral()
 	ids.options.IDColumns = nil // they name columns of occurrences
@@ -131,10 +133,10 @@ func (rw *recordWriter) identified(r row, key string) error {
 
 // formerID returns a row's own id as a workbook stores it, if it shows another, as it does 0007 for 7.
 func (r *row) formerID() string {
-	if r.literal == nil || !r.fields.has(idField) || r.fields.get(idField) == r.literal.fields.get(idField) {
+	if r.literal == nil || !r.fields.Has(terms.IDField) || r.fields.Get(terms.IDField) == r.literal.fields.Get(terms.IDField) {
 		return ""
 	}
-	return r.literal.fields.text(idField)
+	return r.literal.fields.Text(terms.IDField)
 }
 
 func (rw *recordWriter) write(r row, is identity, oldestID string) error {
@@ -143,7 +145,7 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
 	}
 	rw.line = rw.line[:0]
-	if r.higherEvents != "" && r.fields.has(index.HigherEventsField) {
+	if r.higherEvents != "" && r.fields.Has(index.HigherEventsField) {
 		r.higherEvents = "" // the row's own stands
 	}
 	if rw.ids.options.marked {
@@ -152,11 +154,11 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 		rw.line = r.startUpdate(rw.line)
 	}
 	start := len(rw.line)
-	fields := r.fields.set(idField, quoted(toUTF8(id)))
+	fields := r.fields.Set(terms.IDField, object.Quoted(object.ToUTF8(id)))
 	if r.higherEvents != "" {
-		fields = fields.set(index.HigherEventsField, r.higherEvents)
+		fields = fields.Set(index.HigherEventsField, r.higherEvents)
 	}
-	rw.line = fields.appendJSON(rw.line)
+	rw.line = fields.AppendJSON(rw.line)
 	if size := len(rw.line) - start; size > maxRecord && !restorable(fields, id) {
 		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, size)
 	}
@@ -186,9 +188,9 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 // mark starts a line with what the database needs to know a row that it has imported before.
 func (rw *recordWriter) mark(r row, is identity, oldestID string) {
 	prefix := func(text string) { rw.line = append(rw.line, text[min(1, len(rw.line)):]...) }
-	was := func(fields object) {
+	was := func(fields object.Object) {
 		prefix(tidewater.WasPrefix)
-		rw.line = append(fields.appendJSON(rw.line), ',')
+		rw.line = append(fields.AppendJSON(rw.line), ',')
 	}
 	if rw.written == 0 && rw.headings != nil {
 		prefix(importer.HeadingsPrefix)
@@ -202,36 +204,36 @@ func (rw *recordWriter) mark(r row, is identity, oldestID string) {
 	if is.repeat {
 		prefix(tidewater.RepeatPrefix)
 	}
-	if r.fields.text(idField) == "" && rw.ids.options.Dataset == "" && rw.ids.metadata == "" {
+	if r.fields.Text(terms.IDField) == "" && rw.ids.options.Dataset == "" && rw.ids.metadata == "" {
 		prefix(tidewater.MadePrefix)
 	}
 	if former := r.formerID(); former != "" {
 		prefix(importer.FormerPrefix)
-		rw.line = append(appendQuoted(rw.line, toUTF8(rw.ids.options.IDPrefix+former)), ',')
+		rw.line = append(object.AppendQuoted(rw.line, object.ToUTF8(rw.ids.options.IDPrefix+former)), ',')
 	}
 	if is.loose != "" {
 		prefix(importer.LoosePrefix)
-		rw.line = append(appendQuoted(rw.line, toUTF8(is.loose)), ',')
+		rw.line = append(object.AppendQuoted(rw.line, object.ToUTF8(is.loose)), ',')
 	}
 	if is.unread != nil {
 		prefix(importer.UnreadPrefix)
 		ids, _ := json.Marshal(is.unread) // plain data can't fail
 		rw.line = append(append(rw.line, ids...), ',')
 	}
-	differences := r.literalDifferences().without(idField)
+	differences := r.literalDifferences().Without(terms.IDField)
 	lately := r.changedLately(differences)
 	if r.higherEvents != "" { // which builds up to folder version 5 left out
 		if len(differences) > 0 {
-			was(object{{index.HigherEventsField, "null"}})
+			was(object.Object{{Name: index.HigherEventsField, Value: "null"}})
 		}
-		differences = differences.set(index.HigherEventsField, "null")
+		differences = differences.Set(index.HigherEventsField, "null")
 	}
 	if len(differences) > 0 {
 		was(differences)
 	}
 	if lists := r.asLiteral().withStrays; len(lists) > 0 {
 		for _, f := range lists {
-			differences = differences.set(f.name, f.value)
+			differences = differences.Set(f.Name, f.Value)
 		}
 		was(differences)
 	}
@@ -244,17 +246,17 @@ func (rw *recordWriter) mark(r row, is identity, oldestID string) {
 		}
 	}
 	if oldestID != "" {
-		was(object{{idField, quoted(toUTF8(oldestID))}})
+		was(object.Object{{Name: terms.IDField, Value: object.Quoted(object.ToUTF8(oldestID))}})
 	}
 }
 
 // changedLately returns the readings that folder versions 7 and 8 may have had of a row, where the literal one's marks
 // don't cover them. Those builds listed higher events, and respelt the numbers, dates and names in its cells.
-func (r *row) changedLately(literal object) (readings []object) {
-	now := r.fields.values()
-	late := slices.DeleteFunc(slices.Clone(literal), func(f field) bool {
-		k, is := kindOf(f.name), now(f.name)
-		return f.value != "null" && is != "" && k != textual && k != structure && (f.value[0] == '"' || is[0] != '"')
+func (r *row) changedLately(literal object.Object) (readings []object.Object) {
+	now := r.fields.Values()
+	late := slices.DeleteFunc(slices.Clone(literal), func(f object.Field) bool {
+		k, is := terms.KindOf(f.Name), now(f.Name)
+		return f.Value != "null" && is != "" && k != terms.Textual && k != terms.Structure && (f.Value[0] == '"' || is[0] != '"')
 	})
 	if len(late) > 0 && len(late) < len(literal) {
 		readings = append(readings, late)
@@ -266,11 +268,11 @@ func (r *row) changedLately(literal object) (readings []object) {
 }
 
 // restorable reports whether a record that is too large for one edit could have been merged from several.
-func restorable(fields object, id string) bool {
+func restorable(fields object.Object, id string) bool {
 	size := 0
 	for _, f := range fields {
-		if size += len(f.name) + len(f.value); size > record.MaxShown+maxRecord || len(f.value) > maxRecord/2 &&
-			len(object{{idField, quoted(id)}, f}.appendJSON(nil)) > maxRecord {
+		if size += len(f.Name) + len(f.Value); size > record.MaxShown+maxRecord || len(f.Value) > maxRecord/2 &&
+			len(object.Object{{Name: terms.IDField, Value: object.Quoted(id)}, f}.AppendJSON(nil)) > maxRecord {
 			return false
 		}
 	}

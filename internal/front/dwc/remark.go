@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
 )
@@ -27,31 +30,31 @@ type remarks struct {
 func (r *remarks) refusal() error { return cmp.Or(r.doubt, r.statistics.refusal()) }
 
 var (
-	totalWord = lazyRegexp(`(?i)^((grand |sum |sub-?)?totals?( \pL+)?|` +
+	totalWord = object.LazyRegexp(`(?i)^((grand |sum |sub-?)?totals?( \pL+)?|` +
 		`sum|summe|somme|gesamt|totaal|totalt|totale|average|mean|` +
 		`median|minimum|maximum|variance|standard (deviation|error)|std?\.? ?dev\.?)(:|$| \(| of )`)
 	// endMark takes in ERDDAP's *END_DATA*, and the byte with which DOS ends a text.
-	endMark    = lazyRegexp(`(?i)^([[:punct:] ]*(eof|end([ _-]?(of[ _-]?)?(data|file|table|records?))?)[[:punct:] ]*|\x1a+)$`)
-	footerText = lazyRegexp(`(?i)^(` +
+	endMark    = object.LazyRegexp(`(?i)^([[:punct:] ]*(eof|end([ _-]?(of[ _-]?)?(data|file|table|records?))?)[[:punct:] ]*|\x1a+)$`)
+	footerText = object.LazyRegexp(`(?i)^(` +
 		`(sources?|notes?|licen[cs]e|citation|contact|comments?) ?(:|$)|` +
 		`(exported|generated|downloaded|created|printed|compiled|updated|last updated|copyright|end of) |` +
 		`©|\*+ |\(?\d+ (rows?|records?)\b|(end|eof)$|` + "```" + `|[-=_*]{3,}$)`)
-	unitText = lazyRegexp(`(?i)^([\[(].*[\])]|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?([nsewc]|north|south|east|west))?|` +
+	unitText = object.LazyRegexp(`(?i)^([\[(].*[\])]|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?([nsewc]|north|south|east|west))?|` +
 		`dd(\.d+)?|wgs ?84|[ckm]?m|met(er|re)s?|ft|feet|in\.?|inch(es)?|fms?|fathoms?|k?g|(n|no|ind|g|kg)\.? ?/ ?(k?m[23²³]?|l|h)|` +
 		`utc|iso[ -]?8601|[dmy]{2,4}[-/.][dmy]{2,3}[-/.][dmy]{2,4}.*|date|` + countUnits + `|` + noUnits + `)$`)
-	countText, noUnitText = lazyRegexp(`(?i)^(` + countUnits + `)$`), lazyRegexp(`(?i)^(|1|` + noUnits + `)$`)
+	countText, noUnitText = object.LazyRegexp(`(?i)^(` + countUnits + `)$`), object.LazyRegexp(`(?i)^(|1|` + noUnits + `)$`)
 )
 
 const countUnits, noUnits = `#|n|no\.?|count|number|ind(ividuals|\.)?`, `-+|units?|unitless|none|n/a|text|string|id|name`
 
 // skip reports whether a row that ends at a line is a remark, and notes it if so.
-func (r *remarks) skip(cells []string, at place, end int64) bool {
-	apart := at.n > r.end+1
+func (r *remarks) skip(cells []string, at rawtable.Place, end int64) bool {
+	apart := at.N > r.end+1
 	r.end = end
 	if r.rows == 0 && r.isSubheading(cells) {
 		for i := range min(len(cells), len(r.cols)) {
 			if c := &r.cols[i]; len(c.units) < 100 {
-				c.units = strings.TrimSpace(c.units + " " + toUTF8(cells[i]))
+				c.units = strings.TrimSpace(c.units + " " + object.ToUTF8(cells[i]))
 			}
 		}
 	} else if !r.isRemark(cells, apart) {
@@ -72,13 +75,13 @@ func (r *remarks) isSubheading(cells []string) bool {
 }
 
 func noteRemark(sum *Summary, l line) {
-	text := toUTF8(strings.Join(slices.DeleteFunc(slices.Clone(l.cells), func(c string) bool { return !filled(c) }), " | "))
-	sum.note(notData, fmt.Sprintf("%v: %q", l.at, clip(strings.TrimSpace(text), 80)))
+	text := object.ToUTF8(strings.Join(slices.DeleteFunc(slices.Clone(l.cells), func(c string) bool { return !object.Filled(c) }), " | "))
+	sum.note(notData, fmt.Sprintf("%v: %q", l.at, object.Clip(strings.TrimSpace(text), 80)))
 }
 
 // isRemark judges a row. apart says that an empty one comes before it.
 func (r *remarks) isRemark(cells []string, apart bool) bool {
-	first, whole := slices.IndexFunc(cells, filled), len(cells) == len(r.cols)
+	first, whole := slices.IndexFunc(cells, object.Filled), len(cells) == len(r.cols)
 	if len(r.cols) < 2 || first >= len(r.cols) || r.isExported(cells) {
 		return false
 	} else if isComment(cells) {
@@ -104,12 +107,12 @@ func (r *remarks) isRemark(cells []string, apart bool) bool {
 	}
 	// Any other text by itself is one only where it can be neither a name, nor the rest of the line before.
 	words := len(strings.Fields(text))
-	return alone && r.cols[first].kind != taxonName && (apart && words > 1 || whole && words > 3)
+	return alone && r.cols[first].kind != terms.TaxonName && (apart && words > 1 || whole && words > 3)
 }
 
 // isExported reports whether a row names the root from which it was exported, as only a record does.
 func (r *remarks) isExported(cells []string) bool {
-	return len(cells) == len(r.cols) && r.cols[len(cells)-1].heading == rootColumn && filled(cells[len(cells)-1])
+	return len(cells) == len(r.cols) && r.cols[len(cells)-1].heading == terms.RootColumn && object.Filled(cells[len(cells)-1])
 }
 
 // isTotal reports whether a row has a word such as Total, and then only sums, none of which could say which row it is.
@@ -127,7 +130,7 @@ func (r *remarks) isTotal(cells []string) bool {
 // hasValue is false for what programs put in a cell for which they have no sum.
 func hasValue(cell string) bool {
 	cell = strings.TrimSpace(cell)
-	return !textual.isAbsent(cell) && cell != "-" && cell != "NaN" && !record.IsFormulaError(cell)
+	return !terms.Textual.IsAbsent(cell) && cell != "-" && cell != "NaN" && !record.IsFormulaError(cell)
 }
 
 func isNumber(cell string) bool {
@@ -145,7 +148,7 @@ func isProse(cells []string, whole bool) bool {
 func isNoSum(cell string) bool {
 	cell = strings.TrimSpace(cell)
 	if startsAsValue(cell) {
-		return len(cell) > len("20060102") && usableDate(quoted(cell))
+		return len(cell) > len("20060102") && object.UsableDate(object.Quoted(cell))
 	}
 	return hasValue(cell) && !unitText().MatchString(cell) && !totalWord().MatchString(cell) && !strings.EqualFold(cell, "all")
 }
@@ -153,7 +156,7 @@ func isNoSum(cell string) bool {
 // identified reports whether a cell, other than the given one, says what was seen or which row this is.
 func (r *remarks) identified(cells []string, but int) bool {
 	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
-		if i != but && identifies(c) && filled(cells[i]) {
+		if i != but && identifies(c) && object.Filled(cells[i]) {
 			return true
 		}
 	}
@@ -162,7 +165,7 @@ func (r *remarks) identified(cells []string, but int) bool {
 
 func identifies(c column) bool {
 	switch c.name {
-	case idField, "scientificName", "scientificNameID", "taxonID", "eventID", "measurementType":
+	case terms.IDField, "scientificName", "scientificNameID", "taxonID", "eventID", "measurementType":
 		return true
 	}
 	return false
@@ -172,8 +175,8 @@ func identifies(c column) bool {
 func (r *remarks) areUnits(cells []string) bool {
 	found := false
 	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
-		text := strings.TrimSpace(toUTF8(cells[i]))
-		typed, unit := c.isTyped(), unitText().MatchString(text) || c.kind == dated && countsTime(text)
+		text := strings.TrimSpace(object.ToUTF8(cells[i]))
+		typed, unit := c.isTyped(), unitText().MatchString(text) || c.kind == terms.Dated && countsTime(text)
 		if text != "" && !unit && (identifies(c) || typed && startsAsValue(text)) {
 			return false
 		}
@@ -213,4 +216,4 @@ func startsAsValue(text string) bool {
 	return text != "" && spelling.Digits(text[:1])
 }
 
-func countFilled(cells []string) int { return countFunc(cells, filled) }
+func countFilled(cells []string) int { return countFunc(cells, object.Filled) }

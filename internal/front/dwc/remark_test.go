@@ -3,6 +3,8 @@ package dwc
 import (
 	"strings"
 	"testing"
+
+	"tidewater/internal/front/terms"
 )
 
 // sheetOf returns a workbook of rows whose cells are set off by "|". One that starts with "=" is a number.
@@ -101,7 +103,7 @@ func TestLinesThatAreNoData(t *testing.T) {
 		for file, content := range tablesOf(t, c.rows...) {
 			t.Run(name+"/"+file, func(t *testing.T) {
 				got, sum := converted(t, writeFile(t, file, content), Options{})
-				if ids := columnOf(got, idField); ids != c.ids || noted(sum, "not_data") != c.skipped {
+				if ids := columnOf(got, terms.IDField); ids != c.ids || noted(sum, "not_data") != c.skipped {
 					t.Errorf("got %s, and the summary\n%v", ids, sum)
 				}
 			})
@@ -146,7 +148,7 @@ func TestDescriptions(t *testing.T) {
 		for file, content := range tablesOf(t, head, second, a) {
 			if want == "" {
 				refused(t, file, content, Options{}, " 2: this may be a record, or descriptions")
-			} else if got, _ := converted(t, writeFile(t, file, content), Options{}); columnOf(got, idField)+" / "+columnOf(got, "depth") != want {
+			} else if got, _ := converted(t, writeFile(t, file, content), Options{}); columnOf(got, terms.IDField)+" / "+columnOf(got, "depth") != want {
 				t.Errorf("%s with %q gives %s", file, second, got)
 			}
 		}

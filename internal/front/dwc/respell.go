@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -50,22 +52,6 @@ type respelt struct {
 	update bool // see update.go
 }
 
-// mayRespell reports whether a cell may mean something else than its literal reading.
-func (k kind) mayRespell(text string) bool {
-	switch k {
-	case latitude, longitude, dated:
-		return true
-	case numeric, whole, quantity, numberText:
-		return !spelling.Digits(text)
-	case taxonName:
-		return spelling.Name(text) != text
-	case label:
-		return spelling.Label(text) != text
-	}
-	isOdd := func(c byte) bool { return c == 0 || c >= utf8.RuneSelf }
-	return (isOdd(text[0]) || isOdd(text[len(text)-1])) && spelling.Trim(text) != text
-}
-
 // A respeller is one reading of a respelt table.
 type respeller struct {
 	respelt
@@ -100,13 +86,15 @@ type habit struct {
 
 // A quote is a cell that a refusal may have to name.
 type quote struct {
-	at         place
+	at         rawtable.Place
 	name, text string
 }
 
-func (r *row) quote(c cell) *quote { return &quote{r.at, r.fields[c.field].name, c.text} }
+func (r *row) quote(c cell) *quote { return &quote{r.at, r.fields[c.field].Name, c.text} }
 
-func (q *quote) String() string { return fmt.Sprintf("%v: %s %q", q.at, q.name, clip(q.text, 60)) }
+func (q *quote) String() string {
+	return fmt.Sprintf("%v: %s %q", q.at, q.name, object.Clip(q.text, 60))
+}
 
 // mixed says, for a refusal, why a column settles nothing.
 func (h *habit) mixed() string {
@@ -114,7 +102,7 @@ func (h *habit) mixed() string {
 		return "and nothing else in the table settles which"
 	}
 	return fmt.Sprintf("and the column has both spellings (%q in %s %d, %q in %[2]s %[5]d)",
-		clip(h.shown.text, 40), h.shown.at.unit, h.shown.at.n, clip(h.broken.text, 40), h.broken.at.n)
+		object.Clip(h.shown.text, 40), h.shown.at.Unit, h.shown.at.N, object.Clip(h.broken.text, 40), h.broken.at.N)
 }
 
 // show notes a cell that shows something new of the column.
@@ -145,7 +133,7 @@ func (s *respeller) start(r *row) error {
 	if s.rows++; s.header != r.header {
 		s.header, s.own, s.scales = r.header, findOwnFields(r.header.cols), findScales(r.header.cols)
 		s.clocks, s.united = findClocks(r.header.cols), withUnitFields(r.header.cols)
-		for i, k := range []kind{latitude, longitude} {
+		for i, k := range []terms.Kind{terms.Latitude, terms.Longitude} {
 			s.positions.beside[i], s.positions.next[i] = findCompanions(r.header.cols, k)
 		}
 	}
@@ -169,19 +157,19 @@ func (s *respeller) respell(r *row) error {
 		return err
 	}
 	for _, c := range r.cells {
-		if c.kind.axis() != "" || s.isCounted(r, c) {
+		if c.kind.Axis() != "" || s.isCounted(r, c) {
 			continue
 		}
 		value, change, err := s.read(r, c)
 		if err != nil {
 			return err
 		}
-		if f := r.fields[c.field]; value != f.value && f.name != idField { // an id is never respelt
-			s.sum.noteRead(change, r.at, f.name, c.text, cmp.Or(value, "empty"))
+		if f := r.fields[c.field]; value != f.Value && f.Name != terms.IDField { // an id is never respelt
+			s.sum.noteRead(change, r.at, f.Name, c.text, cmp.Or(value, "empty"))
 			r.change(c.field, value)
 		}
-		if c.kind.isNumeric() && change != leftOpen && strings.HasPrefix(value, `"`) {
-			s.sum.noteAt(notNumber, r.at, r.fields[c.field].name, c.text)
+		if c.kind.IsNumeric() && change != leftOpen && strings.HasPrefix(value, `"`) {
+			s.sum.noteAt(notNumber, r.at, r.fields[c.field].Name, c.text)
 		}
 	}
 	for _, step := range [...]func(*respeller, *row) error{
@@ -200,32 +188,32 @@ func (s *respeller) respell(r *row) error {
 
 // read returns a cell's value as JSON, or "" if it has none, and the kind of change that this may be.
 func (s *respeller) read(r *row, c cell) (value string, change oddity, err error) {
-	if r.header.exported && !s.update && c.kind.isText() { // which comes back as the records had it
-		return r.fields[c.field].value, respeltName, nil
+	if r.header.exported && !s.update && c.kind.IsText() { // which comes back as the records had it
+		return r.fields[c.field].Value, respeltName, nil
 	}
-	if c.text = spelling.Trim(c.text); r.header.exported && s.update && !c.kind.isAbsent(c.text) {
+	if c.text = spelling.Trim(c.text); r.header.exported && s.update && !c.kind.IsAbsent(c.text) {
 		if value, left := s.leaveOpen(r, c); left {
 			return value, leftOpen, nil
 		}
 	}
 	switch {
-	case c.kind.isAbsent(c.text):
+	case c.kind.IsAbsent(c.text):
 		return "", respeltName, nil
-	case c.kind == dated:
+	case c.kind == terms.Dated:
 		value, err = s.readDate(r, c)
 		return value, respeltDate, err
-	case c.kind == numberText:
-		value, err = s.readQuantity(r, c, numberIn("", c.text), quantity.literal(c.text, false))
-		return quoted(plain(value)), respeltNumber, err
-	case c.kind.isNumeric() || c.kind == quantity:
+	case c.kind == terms.NumberText:
+		value, err = s.readQuantity(r, c, numberIn("", c.text), terms.Quantity.Literal(c.text, false))
+		return object.Quoted(object.Plain(value)), respeltNumber, err
+	case c.kind.IsNumeric() || c.kind == terms.Quantity:
 		value, err = s.readNumber(r, c)
 		return value, respeltNumber, err
-	case c.kind == taxonName:
+	case c.kind == terms.TaxonName:
 		c.text = spelling.Name(c.text)
-	case c.kind == label:
+	case c.kind == terms.Label:
 		c.text = spelling.Label(c.text)
 	}
-	return c.kind.literal(c.text, false), respeltName, nil
+	return c.kind.Literal(c.text, false), respeltName, nil
 }
 
 func (r *row) takeShown() {
@@ -238,7 +226,7 @@ func (r *row) takeShown() {
 // change sets a field by its index. One that is left with no value is removed by amend.
 func (r *row) change(field int, value string) {
 	r.keepLiteral()
-	r.fields[field].value = value
+	r.fields[field].Value = value
 }
 
 // amend makes the changes that the table has asked for.
@@ -247,15 +235,15 @@ func (r *row) amend() {
 		r.keepLiteral()
 	}
 	for _, f := range r.amended {
-		r.fields = r.fields.set(f.name, f.value)
+		r.fields = r.fields.Set(f.Name, f.Value)
 	}
 	if r.link = cmp.Or(r.coreID, r.link); r.literal != nil {
-		r.fields = slices.DeleteFunc(r.fields, func(f field) bool { return f.value == "" })
+		r.fields = slices.DeleteFunc(r.fields, func(f object.Field) bool { return f.Value == "" })
 	}
 }
 
 func (s *respeller) habit(r *row, c cell) *habit {
-	name := r.fields[c.field].name
+	name := r.fields[c.field].Name
 	h := s.columns[name]
 	if h == nil {
 		h = new(habit)
@@ -266,16 +254,16 @@ func (s *respeller) habit(r *row, c cell) *habit {
 
 // observe learns from a row's cells. It refuses an earlier cell whose reading they put in doubt.
 func (s *respeller) observe(r *row) (err error) {
-	s.bareCount = s.bareCount || isWhole(r.fields.get("individualCount"))
+	s.bareCount = s.bareCount || isWhole(r.fields.Get("individualCount"))
 	for _, c := range r.cells {
 		switch c.kind {
-		case latitude, longitude:
+		case terms.Latitude, terms.Longitude:
 			s.marks |= markOfAngle(c.text)
-		case numeric, whole, quantity, numberText:
+		case terms.Numeric, terms.Whole, terms.Quantity, terms.NumberText:
 			err = s.observeNumber(r, c)
-		case dated:
+		case terms.Dated:
 			if s.isCounted(r, c) {
-				err = s.observeNumber(r, cell{c.field, c.text, numeric})
+				err = s.observeNumber(r, cell{c.field, c.text, terms.Numeric})
 			} else {
 				err = s.observeDate(r, c)
 			}
@@ -298,8 +286,8 @@ func (s *respeller) survey(enough func() bool) error {
 		if err := s.observe(&r); err != nil || !enough() {
 			return err
 		}
-		return errEnough
+		return rawtable.ErrEnough
 	})
 	s.surveyed = err == nil
-	return unlessEnough(err)
+	return rawtable.UnlessEnough(err)
 }

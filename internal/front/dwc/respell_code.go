@@ -3,6 +3,9 @@ package dwc
 import (
 	"strings"
 
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -10,20 +13,20 @@ import (
 // sign or after a point, so only one without either may be a code. The others of its measurementType decide.
 
 var (
-	bareExponent = lazyRegexp(`^\d+[Ee]\d+$`)
-	letteredCode = lazyRegexp(`^(\d+\pL+\d|\pL+\d)[\pL\d]*$`)
+	bareExponent = object.LazyRegexp(`^\d+[Ee]\d+$`)
+	letteredCode = object.LazyRegexp(`^(\d+\pL+\d|\pL+\d)[\pL\d]*$`)
 )
 
 // A series is the values of one column that have one measurementType.
 type series struct{ column, measure string }
 
 func seriesOf(r *row, c cell) series {
-	return series{r.fields[c.field].name, r.fields.text("measurementType")}
+	return series{r.fields[c.field].Name, r.fields.Text("measurementType")}
 }
 
 // isCode reports whether a quantity stays text although it is spelled as a number.
 func (s *respeller) isCode(r *row, c cell) (bool, error) {
-	if c.kind != quantity || !strings.ContainsAny(c.text, "Ee") || !bareExponent().MatchString(c.text) {
+	if c.kind != terms.Quantity || !strings.ContainsAny(c.text, "Ee") || !bareExponent().MatchString(c.text) {
 		return false, nil
 	}
 	if s.series == nil {
@@ -50,8 +53,8 @@ func (s *respeller) surveySeries() error {
 	return s.literal.each(new(Summary), func(r row) error {
 		r.takeShown()
 		for i, f := range r.fields {
-			text := plain(f.value)
-			if kindOf(f.name) != quantity || bareExponent().MatchString(text) || mayMarkAGap(text) {
+			text := object.Plain(f.Value)
+			if terms.KindOf(f.Name) != terms.Quantity || bareExponent().MatchString(text) || mayMarkAGap(text) {
 				continue
 			}
 			of, form := seriesOf(&r, cell{field: i}), formNumber
@@ -60,7 +63,7 @@ func (s *respeller) surveySeries() error {
 					continue
 				}
 			}
-			if s.series[of]&form == 0 && size < maxCell {
+			if s.series[of]&form == 0 && size < rawtable.MaxCell {
 				s.series[series{of.column, strings.Clone(of.measure)}] |= form
 				size += len(of.measure) + 50
 			}

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -22,18 +24,18 @@ type coordinateHeading struct {
 
 var (
 	axisWords = map[spelling.Axis]func() *regexp.Regexp{
-		spelling.Latitude:  lazyRegexp(`(decimal|gps)?(latitud(ine|e)?|lat|breite)`),
-		spelling.Longitude: lazyRegexp(`(decimal|gps)?(longitud(ine|e)?|long?|lng|länge)`),
+		spelling.Latitude:  object.LazyRegexp(`(decimal|gps)?(latitud(ine|e)?|lat|breite)`),
+		spelling.Longitude: object.LazyRegexp(`(decimal|gps)?(longitud(ine|e)?|long?|lng|länge)`),
 	}
 	axisLetters = map[spelling.Axis][]string{spelling.Latitude: {"northsouth", "ns"}, spelling.Longitude: {"eastwest", "ew", "we", "eo", "oe", "ow"}}
-	partWord    = lazyRegexp(`^(?:(?P<hem>h|hem|hemis?|h[eé]mis[pf]\pL+|dir|direction|ref|ind|indicator)|(?P<min>(?:dec)?min(?:s|utes?)?)|` +
+	partWord    = object.LazyRegexp(`^(?:(?P<hem>h|hem|hemis?|h[eé]mis[pf]\pL+|dir|direction|ref|ind|indicator)|(?P<min>(?:dec)?min(?:s|utes?)?)|` +
 		`(?P<sec>sec(?:s|onds?)?))$`)
-	degreesWord = lazyRegexp(`deg(rees?)?`)
+	degreesWord = object.LazyRegexp(`deg(rees?)?`)
 )
 
 // ownHeading parses the heading of the column that is mapped to a coordinate.
 func ownHeading(c column) coordinateHeading {
-	h := coordinateHeading{axis: c.kind.axis(), owner: axisWords[c.kind.axis()]().ReplaceAllString(letters(c.heading), "")}
+	h := coordinateHeading{axis: c.kind.Axis(), owner: axisWords[c.kind.Axis()]().ReplaceAllString(letters(c.heading), "")}
 	if owner := degreesWord().ReplaceAllString(h.owner, ""); owner != h.owner {
 		h.owner, h.part = owner, "deg"
 	}
@@ -74,7 +76,7 @@ func partOf(word string) string {
 }
 
 // findCompanions also returns those with the column after them for the hemisphere, if that has no known meaning.
-func findCompanions(cols []column, k kind) (found, next companions) {
+func findCompanions(cols []column, k terms.Kind) (found, next companions) {
 	at := slices.IndexFunc(cols, func(c column) bool { return c.kind == k })
 	if at < 0 {
 		return found, next
@@ -140,22 +142,22 @@ func (p *positions) findByLetters(r *row) {
 	}
 }
 
-var windHeading = lazyRegexp(`(?i)wind|current|course|heading|swell`)
+var windHeading = object.LazyRegexp(`(?i)wind|current|course|heading|swell`)
 
 // letter returns the hemisphere that a row's other columns give a coordinate, or "".
 func (b companions) letter(r *row, axis spelling.Axis) string {
 	if b.hemisphere == "" {
 		return ""
 	}
-	return axis.Hemisphere(r.fields.text(b.hemisphere))
+	return axis.Hemisphere(r.fields.Text(b.hemisphere))
 }
 
 // vagueHeading matches one that may be of other things than hemispheres.
-var vagueHeading = lazyRegexp(`(ref|ind|indicator|[^t]h|lath|column)$`)
+var vagueHeading = object.LazyRegexp(`(ref|ind|indicator|[^t]h|lath|column)$`)
 
 // hasUnknownWord reports whether a row has a word that is no hemisphere, in a column that can only be one of those.
 func (b companions) hasUnknownWord(r *row, axis spelling.Axis) bool {
-	word := r.fields.text(b.hemisphere)
+	word := r.fields.Text(b.hemisphere)
 	if b.hemisphere == "" || letters(word) == "" || !hasValue(word) {
 		return false
 	} else if spelling.Latitude.Hemisphere(word)+spelling.Longitude.Hemisphere(word) != "" { // of the other axis
@@ -167,19 +169,19 @@ func (b companions) hasUnknownWord(r *row, axis spelling.Axis) bool {
 
 // complete returns a coordinate's text with what its other columns add.
 func (b companions) complete(r *row, c cell) (string, error) {
-	text, axis := spelling.Trim(c.text), c.kind.axis()
-	if minutes := r.fields.text(b.minutes); b.minutes != "" && minutes != "" {
+	text, axis := spelling.Trim(c.text), c.kind.Axis()
+	if minutes := r.fields.Text(b.minutes); b.minutes != "" && minutes != "" {
 		text = strings.TrimSuffix(text, ".0") + " " + minutes
 		if b.seconds != "" {
-			text = strings.TrimSuffix(text, ".0") + " " + r.fields.text(b.seconds)
+			text = strings.TrimSuffix(text, ".0") + " " + r.fields.Text(b.seconds)
 		}
 	}
 	letter := b.letter(r, axis)
-	if axis == spelling.Longitude && b.hemisphere != "" && strings.EqualFold(r.fields.text(b.hemisphere), "O") {
+	if axis == spelling.Longitude && b.hemisphere != "" && strings.EqualFold(r.fields.Text(b.hemisphere), "O") {
 		return "", op.BadInput("%v has the hemisphere O, which is east in some languages and west in others; write E or W", r.quote(c))
 	} else if letter == "" && b.hasUnknownWord(r, axis) && startsAsValue(text) && text[0] != '-' && !ownHemisphere().MatchString(text) {
 		return "", op.BadInput("%v has the hemisphere %q, which is not known; write N, S, E or W, or leave that column out with --map %q",
-			r.quote(c), clip(r.fields.text(b.hemisphere), 40), b.hemisphere+"=")
+			r.quote(c), object.Clip(r.fields.Text(b.hemisphere), 40), b.hemisphere+"=")
 	} else if letter == "" || text == "" {
 		return text, nil
 	}

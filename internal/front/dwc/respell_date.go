@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
@@ -80,18 +81,14 @@ func (s *respeller) observeDate(r *row, c cell) error {
 // readDate leaves what is no date as it is. So it does a doubtful one, unless searches by time would miss the record.
 func (s *respeller) readDate(r *row, c cell) (string, error) {
 	iso, doubt, err := s.settleDate(r, c)
-	if doubt != nil && r.fields[c.field].name == "eventDate" {
+	if doubt != nil && r.fields[c.field].Name == "eventDate" {
 		err = s.refuseDate(r, c, doubt)
 	}
-	if literal := r.fields[c.field].value; iso == "" && literal[0] == '"' && plain(literal) == c.text {
+	if literal := r.fields[c.field].Value; iso == "" && literal[0] == '"' && object.Plain(literal) == c.text {
 		return literal, err
 	}
-	return quoted(cmp.Or(iso, c.text)), err
+	return object.Quoted(cmp.Or(iso, c.text)), err
 }
-
-// isLocalDate reports whether a record's date may be one in a local spelling. An export in CSV puts quotes around it,
-// and around no heading, as no program does that respells dates.
-func isLocalDate(value string) bool { return hasDigit(value) && !usableDate(value) }
 
 // refuseDate returns a doubt, unless the cell is just what an export's record had.
 func (s *respeller) refuseDate(r *row, c cell, doubt error) error {
@@ -142,7 +139,7 @@ func (s *respeller) settleDate(r *row, c cell) (iso string, doubt, err error) {
 		}
 	}
 	// Another column than eventDate is read to its end, as it is left alone, and not refused, if it has both orders.
-	err = s.survey(func() bool { return h.orders != 0 && r.fields[c.field].name == "eventDate" })
+	err = s.survey(func() bool { return h.orders != 0 && r.fields[c.field].Name == "eventDate" })
 	if iso = d.In(h.orders); iso == "" {
 		return "", refuseOrder(r.quote(c), h), err
 	}
@@ -170,7 +167,7 @@ func (s *respeller) readSerial(r *row, c cell, days float64) string {
 	if s.DateFormat == serialDates {
 		return workbook{dayZero: spelling.DayZero}.date(days)
 	}
-	if r.fields[c.field].name == "eventDate" && !r.header.mayBeAsWritten() {
+	if r.fields[c.field].Name == "eventDate" && !r.header.mayBeAsWritten() {
 		s.dates.serials, s.dates.serial = s.dates.serials+1, cmp.Or(s.dates.serial, r.quote(c))
 	}
 	return ""

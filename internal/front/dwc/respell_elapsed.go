@@ -5,6 +5,8 @@ import (
 	"strconv"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -22,7 +24,7 @@ func countsTime(unit string) bool {
 
 func findClocks(cols []column) (clocks []clock) {
 	for _, c := range cols {
-		if c.kind != dated && c.name != "year" {
+		if c.kind != terms.Dated && c.name != "year" {
 			continue
 		}
 		e, found := spelling.FindElapsed(c.units)
@@ -30,7 +32,7 @@ func findClocks(cols []column) (clocks []clock) {
 			e, found = spelling.FindElapsed(c.heading)
 		}
 		_, unit, _ := cutUnit(c.heading)
-		if c.kind != dated {
+		if c.kind != terms.Dated {
 			e = spelling.Elapsed{}
 		} else if spelling.IsStep(unit) || spelling.IsStep(trimBrackets(c.units)) {
 			found = true
@@ -51,18 +53,18 @@ func trimBrackets(text string) string {
 
 // isCounted reports whether a cell is a number under a clock, and so no date by itself.
 func (s *respeller) isCounted(r *row, c cell) bool {
-	return slices.ContainsFunc(s.clocks, func(k clock) bool { return k.name == r.fields[c.field].name }) &&
+	return slices.ContainsFunc(s.clocks, func(k clock) bool { return k.name == r.fields[c.field].Name }) &&
 		spelling.ReadNumber(c.text) != spelling.Number{}
 }
 
 // readClocks turns a row's counts of time into dates.
 func (s *respeller) readClocks(r *row) error {
 	for _, k := range s.clocks {
-		at := slices.IndexFunc(r.fields, func(f field) bool { return f.name == k.name })
-		if at < 0 || r.fields[at].value == "" {
+		at := slices.IndexFunc(r.fields, func(f object.Field) bool { return f.Name == k.name })
+		if at < 0 || r.fields[at].Value == "" {
 			continue
 		}
-		c, value := cell{at, plain(r.fields[at].value), numeric}, r.fields[at].value
+		c, value := cell{at, object.Plain(r.fields[at].Value), terms.Numeric}, r.fields[at].Value
 		if value[0] == '"' && s.isCounted(r, c) {
 			var err error
 			if value, err = s.readNumber(r, c); err != nil {
@@ -84,7 +86,7 @@ func (s *respeller) readClocks(r *row) error {
 		}
 		if date := k.After(n); date != "" && !missing { // or else it stays, as a flaw
 			s.sum.noteRead(respeltDate, r.at, k.name, c.text, date)
-			r.change(at, quoted(date))
+			r.change(at, object.Quoted(date))
 		}
 	}
 	return nil

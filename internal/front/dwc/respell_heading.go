@@ -8,6 +8,9 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -41,31 +44,31 @@ func unitLength(unit string) float64 {
 func inMetres(n, factor float64) string { return strconv.FormatFloat(n*factor, 'g', 12, 64) }
 
 func (c column) isLength() bool {
-	return c.kind == numberText || c.kind == numeric && strings.HasSuffix(c.name, "InMeters")
+	return c.kind == terms.NumberText || c.kind == terms.Numeric && strings.HasSuffix(c.name, "InMeters")
 }
 
 var (
-	headingWord = lazyRegexp(`\p{Lu}+\p{Ll}*|\p{Ll}+`)
+	headingWord = object.LazyRegexp(`\p{Lu}+\p{Ll}*|\p{Ll}+`)
 	possessive  = strings.NewReplacer("'s ", " ", "’s ", " ")
 	// besideHemisphere are the words that show one to be no part of a name, as it is of "South Bay".
-	besideHemisphere = lazyRegexp(`^(lat|lon|lng|deg|dec|dd|dm|pos|start|end|wgs|in$)`)
+	besideHemisphere = object.LazyRegexp(`^(lat|lon|lng|deg|dec|dd|dm|pos|start|end|wgs|in$)`)
 	// signedHeading matches one that explains its signs, as "Lon (W negative)" and "Lat (-S)" do.
-	signedHeading = lazyRegexp(`(?i)neg|minus|[<=]|[(\[ ][-−][sw]|[sw] ?[-−] ?[)\]]|[-−](ve| ?(for|is|if|means))\b`)
+	signedHeading = object.LazyRegexp(`(?i)neg|minus|[<=]|[(\[ ][-−][sw]|[sw] ?[-−] ?[)\]]|[-−](ve| ?(for|is|if|means))\b`)
 	// otherW matches a W that is short for "WGS" or "with".
-	otherW = lazyRegexp(`[Ww]84|\bw/ `)
+	otherW = object.LazyRegexp(`[Ww]84|\bw/ `)
 	// plural matches the end of "Latitude(s)". After a space or an abbreviation, or as a capital, the letter is the south.
-	plural = lazyRegexp(`(\pL{4})\(s\)`)
+	plural = object.LazyRegexp(`(\pL{4})\(s\)`)
 	// loneWord matches a word in brackets, which is where a column's own unit stands.
-	loneWord = lazyRegexp(`[(\[<] *(?i:(?:in|en) )?(\pL+|["'″′])\.? *[)\]>]`)
+	loneWord = object.LazyRegexp(`[(\[<] *(?i:(?:in|en) )?(\pL+|["'″′])\.? *[)\]>]`)
 	// qualifier matches the words that stand there to say which length it is.
-	qualifier = lazyRegexp(`^(s|(min|max)(imum)?|mean|avg|average|median|start|end|stop|from|to|top|bottom|upper|lower|shallow|deep|mid|` +
+	qualifier = object.LazyRegexp(`^(s|(min|max)(imum)?|mean|avg|average|median|start|end|stop|from|to|top|bottom|upper|lower|shallow|deep|mid|` +
 		`set|shot|haul|tow|out|net|gear|trawl|sample|station|water|seabed|seafloor|surface|ctd|gps|sonar|(echo)?sounder|sensor|chart|` +
 		`approx|est|\pL{3,}ed|actual|nominal|target|raw|total|optional|msl|mllw|lat|cd)$`)
 	// otherLength matches one that describes something else: "5 mm net", "20cm core", "at 3 nm", "at km 12".
-	otherLength = lazyRegexp(`(?:^|[ _(\[])[\d.]+[ -]?\pL+[ _]+(\pL)|(?i:(?:^|[ _(\[])(?:at|within|beyond|per|bei|à)[ _]|[@<>])[ _\d.,-]*\pL+`)
+	otherLength = object.LazyRegexp(`(?:^|[ _(\[])[\d.]+[ -]?\pL+[ _]+(\pL)|(?i:(?:^|[ _(\[])(?:at|within|beyond|per|bei|à)[ _]|[@<>])[ _\d.,-]*\pL+`)
 	// countedLength matches a word after a number, as in "Depth 2 ft", which may be the second depth or one at two feet.
-	countedLength = lazyRegexp(`(?:^|[ _(\[-])[\d.]+[ -]?(\pL+)`)
-	ownHemisphere = lazyRegexp(`(?i)^[NSEW]|[NSEW]$|north|south|east|west`)
+	countedLength = object.LazyRegexp(`(?:^|[ _(\[-])[\d.]+[ -]?(\pL+)`)
+	ownHemisphere = object.LazyRegexp(`(?i)^[NSEW]|[NSEW]$|north|south|east|west`)
 )
 
 // headingWords splits a heading at its capitals too, and spells each hemisphere as its letter.
@@ -85,7 +88,7 @@ func headingWords(heading string) []string {
 func findScales(cols []column) (scales []scale) {
 	for _, c := range cols {
 		factor := 0.0
-		if c.kind.axis() != "" {
+		if c.kind.Axis() != "" {
 			factor = cmp.Or(signIn(c.units, c.kind, nil), signIn(c.heading, c.kind, cols))
 		} else if c.isLength() {
 			factor = lengthOf(c, cols)
@@ -124,7 +127,7 @@ func lengthOf(c column, cols []column) float64 {
 	return cmp.Or(under, above)
 }
 
-var wordIn, wordOut = lazyRegexp(`(?i)\bin\b`), lazyRegexp(`(?i)^out$|[(\[<] *out *[)\]>]`)
+var wordIn, wordOut = object.LazyRegexp(`(?i)\bin\b`), object.LazyRegexp(`(?i)^out$|[(\[<] *out *[)\]>]`)
 
 // hasOutgoingTwin reports whether "in" says how the gear went, as another column has "out" in the place of a unit.
 func hasOutgoingTwin(c column, cols []column) bool {
@@ -166,11 +169,11 @@ func firstLength(text string) float64 {
 
 // signIn returns -1 if a coordinate's heading names the south or the west, and else 0. The other headings show where
 // such a word means something else: a haul's start beside its end, or one edge of a box beside another.
-func signIn(heading string, k kind, others []column) float64 {
-	words, hemispheres := headingWords(heading), strings.ToLower(string(k.axis()))
+func signIn(heading string, k terms.Kind, others []column) float64 {
+	words, hemispheres := headingWords(heading), strings.ToLower(string(k.Axis()))
 	at := slices.Index(words, hemispheres[1:])
 	switch {
-	case at < 0 && k == longitude && len(words) > 1 && words[len(words)-1] == "o" && !slices.Contains(words, "e") && strings.Contains(heading, "O"):
+	case at < 0 && k == terms.Longitude && len(words) > 1 && words[len(words)-1] == "o" && !slices.Contains(words, "e") && strings.Contains(heading, "O"):
 		return unclearSign
 	case at < 0, slices.Contains(words, hemispheres[:1]), signedHeading().MatchString(heading):
 		return 0
@@ -181,9 +184,9 @@ func signIn(heading string, k kind, others []column) float64 {
 	}
 	for _, c := range others {
 		other := headingWords(c.heading)
-		if c.kind.axis() != "" && c.kind != k && slices.Contains(other, words[at]) {
+		if c.kind.Axis() != "" && c.kind != k && slices.Contains(other, words[at]) {
 			return 0
-		} else if len(other) == len(words) && len(words) > 1 && (other[at] == "n" || other[at] == "e") && c.kind.axis() == "" {
+		} else if len(other) == len(words) && len(words) > 1 && (other[at] == "n" || other[at] == "e") && c.kind.Axis() == "" {
 			if other[at] = words[at]; slices.Equal(other, words) {
 				return 0
 			}
@@ -196,12 +199,12 @@ func signIn(heading string, k kind, others []column) float64 {
 func (s *respeller) rescale(r *row) error {
 	for i := range s.scales {
 		sc := &s.scales[i]
-		at := slices.IndexFunc(r.fields, func(f field) bool { return f.name == sc.name })
-		n, ok := r.fields.number(sc.name)
+		at := slices.IndexFunc(r.fields, func(f object.Field) bool { return f.Name == sc.name })
+		n, ok := r.fields.Number(sc.name)
 		if !ok || n == 0 || sc.factor != unclearLength && math.IsInf(n*sc.factor, 0) {
 			continue
 		}
-		c := cell{at, plain(r.fields[at].value), sc.kind}
+		c := cell{at, object.Plain(r.fields[at].Value), sc.kind}
 		if written := slices.IndexFunc(r.cells, func(c cell) bool { return c.field == at }); written >= 0 {
 			c = r.cells[written]
 		}
@@ -226,13 +229,13 @@ func (s *respeller) scaled(sc *scale, r *row, c cell, n float64) (string, error)
 				"as in (m), (cm), (ft), (in) or (fathoms), or convert the column to metres", r.quote(c), sc.title())
 		}
 		metres := inMetres(n, sc.factor)
-		if strings.HasPrefix(r.fields[c.field].value, `"`) {
-			return quoted(metres), nil
+		if strings.HasPrefix(r.fields[c.field].Value, `"`) {
+			return object.Quoted(metres), nil
 		}
 		return metres, nil
 	}
 	switch {
-	case ownHemisphere().MatchString(c.text) || s.positions.beside[c.kind-latitude].letter(r, c.kind.axis()) != "":
+	case ownHemisphere().MatchString(c.text) || s.positions.beside[c.kind-terms.Latitude].letter(r, c.kind.Axis()) != "":
 		return "", nil
 	case n > 0 && sc.factor == unclearSign:
 		return "", op.BadInput("%v is under %q, and O is east in some languages and west in others; write E or W in that heading",
@@ -245,39 +248,39 @@ func (s *respeller) scaled(sc *scale, r *row, c cell, n float64) (string, error)
 	if sc.negative != nil && sc.positive != nil {
 		return "", op.BadInput("%v is under %q, which names a hemisphere, but %s %d has %q, so it is unclear what a minus means; "+
 			"if it means south or west, take the hemisphere out of that heading, and else give each cell its letter",
-			sc.positive, sc.title(), sc.negative.at.unit, sc.negative.at.n, clip(sc.negative.text, 40))
+			sc.positive, sc.title(), sc.negative.at.Unit, sc.negative.at.N, object.Clip(sc.negative.text, 40))
 	} else if n < 0 {
 		return "", nil
 	}
-	return "-" + r.fields[c.field].value, nil
+	return "-" + r.fields[c.field].Value, nil
 }
 
-func (c column) title() string { return clip(strings.TrimSpace(c.heading+" "+c.units), 80) }
+func (c column) title() string { return object.Clip(strings.TrimSpace(c.heading+" "+c.units), 80) }
 
 // checkUnscaled refuses a mapped field of JSON, whose values are never touched, if it would have to be converted.
-func (r *renamer) checkUnscaled(f field, record object, at place) error {
-	factor, known := r.factors[f.name]
+func (r *renamer) checkUnscaled(f object.Field, record object.Object, at rawtable.Place) error {
+	factor, known := r.factors[f.Name]
 	if !known {
 		cols := make([]column, len(record))
 		for i, other := range record {
-			name := r.mapping[other.name]
-			cols[i] = column{name: name, kind: kindOf(name), heading: other.name}
+			name := r.mapping[other.Name]
+			cols[i] = column{name: name, kind: terms.KindOf(name), heading: other.Name}
 		}
 		for _, sc := range findScales(cols) {
-			if sc.heading == f.name {
+			if sc.heading == f.Name {
 				factor = sc.factor
 			}
 		}
-		if slices.ContainsFunc(findClocks(cols), func(k clock) bool { return k.heading == f.name }) {
+		if slices.ContainsFunc(findClocks(cols), func(k clock) bool { return k.heading == f.Name }) {
 			factor = unclearLength
 		}
-		r.factors[strings.Clone(f.name)] = factor
+		r.factors[strings.Clone(f.Name)] = factor
 	}
 	if factor == 0 {
 		return nil
-	} else if n, _ := record.number(f.name); n > 0 || n < 0 && factor > 0 {
+	} else if n, _ := record.Number(f.Name); n > 0 || n < 0 && factor > 0 {
 		return op.BadInput("%v: the name %q gives a unit or a hemisphere that %s doesn't have, and values in JSON are never converted; "+
-			"convert them and rename the field, or import the table as CSV", at, clip(f.name, 80), r.mapping[f.name])
+			"convert them and rename the field, or import the table as CSV", at, object.Clip(f.Name, 80), r.mapping[f.Name])
 	}
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -60,18 +62,18 @@ func codesIn(cells [2]coordinate) (both [2]float64) {
 
 func (m *missingCodes) observe(r row) error {
 	for _, f := range r.fields {
-		text := plain(f.value)
-		if group, role := groupOf(f.name); negative(text) == "" || group == placeGroup && role != qualifies {
+		text := object.Plain(f.Value)
+		if group, role := object.GroupOf(f.Name); negative(text) == "" || group == object.PlaceGroup && role != object.Qualifies {
 			continue
 		}
 		n, _ := asCode(text)
-		if kindOf(f.name) == whole {
+		if terms.KindOf(f.Name) == terms.Whole {
 			m.shown[n] = true
 		}
-		if only, seen := m.only[f.name]; seen && only != n {
+		if only, seen := m.only[f.Name]; seen && only != n {
 			n = 0
 		}
-		m.only[f.name] = n
+		m.only[f.Name] = n
 	}
 	return nil
 }
@@ -101,10 +103,10 @@ func (s *respeller) dropMissing(r *row) error {
 			continue
 		}
 		c := both[i]
-		name := r.fields[c.field].name
+		name := r.fields[c.field].Name
 		s.sum.noteAt(missingCode, r.at, name, c.text)
-		if verbatim := strings.Replace(name, "decimal", "verbatim", 1); !r.fields.has(verbatim) {
-			r.amended = append(r.amended, field{verbatim, quoted(c.text)})
+		if verbatim := strings.Replace(name, "decimal", "verbatim", 1); !r.fields.Has(verbatim) {
+			r.amended = append(r.amended, object.Field{Name: verbatim, Value: object.Quoted(c.text)})
 		}
 		r.change(c.field, "")
 		r.cells = slices.DeleteFunc(r.cells, func(other cell) bool { return other.field == c.field })

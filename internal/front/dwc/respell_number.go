@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -31,7 +33,7 @@ func numberIn(name, text string) spelling.Number {
 
 // mayBeList reports whether a quantity such as "1,2" may be two numbers in their order, as "41,5" is not.
 func mayBeList(r *row, c cell) bool {
-	if c.kind != quantity || r.header.delimiter == ";" {
+	if c.kind != terms.Quantity || r.header.delimiter == ";" {
 		return false
 	}
 	first, second, mark := spelling.Plain(c.text)
@@ -42,15 +44,15 @@ func mayBeList(r *row, c cell) bool {
 func (s *respeller) observeNumber(r *row, c cell) error {
 	mark := plainMark(c.text)
 	if mark == 0 {
-		mark = numberIn(r.fields[c.field].name, c.text).Shows()
+		mark = numberIn(r.fields[c.field].Name, c.text).Shows()
 	}
 	if mayBeList(r, c) {
 		return nil
-	} else if !c.kind.isQuantity() || mark == spelling.Point {
+	} else if !c.kind.IsQuantity() || mark == spelling.Point {
 		s.marks |= mark
 	}
 	h := s.habit(r, c)
-	h.uneven = h.uneven || c.kind == whole && mark == 0 && !strings.HasSuffix(c.text, "000") && spelling.ReadNumber(c.text).Ambiguous()
+	h.uneven = h.uneven || c.kind == terms.Whole && mark == 0 && !strings.HasSuffix(c.text, "000") && spelling.ReadNumber(c.text).Ambiguous()
 	if h.marks|mark == h.marks {
 		return nil
 	}
@@ -62,19 +64,19 @@ func (s *respeller) observeNumber(r *row, c cell) error {
 }
 
 func (s *respeller) readNumber(r *row, c cell) (string, error) {
-	name, literal := r.fields[c.field].name, r.fields[c.field].value
+	name, literal := r.fields[c.field].Name, r.fields[c.field].Value
 	if literal[0] != '"' && plainMark(c.text) != 0 {
 		return literal, nil
 	}
 	if isCode, err := s.isCode(r, c); isCode || err != nil {
-		return quoted(c.text), err
+		return object.Quoted(c.text), err
 	}
-	literal = c.kind.literal(c.text, r.header.delimiter == ";")
+	literal = c.kind.Literal(c.text, r.header.delimiter == ";")
 	n := numberIn(name, c.text)
 	switch {
 	case name == "month" && spelling.Month(c.text) > 0:
 		return strconv.Itoa(spelling.Month(c.text)), nil
-	case c.kind.isQuantity():
+	case c.kind.IsQuantity():
 		return s.readQuantity(r, c, n, literal)
 	case !n.Ambiguous():
 		return cmp.Or(n.With(spelling.Point), literal), nil
@@ -126,9 +128,9 @@ func (s *respeller) decimalMark(r *row, c cell) (spelling.Mark, error) {
 	switch {
 	case s.Decimal != "":
 		return decimalMarks[s.Decimal], nil
-	case valid && r.header.mayBeAsWritten(), c.kind.isQuantity() && valid && r.header.delimiter == ",":
+	case valid && r.header.mayBeAsWritten(), c.kind.IsQuantity() && valid && r.header.delimiter == ",":
 		return spelling.Point, nil
-	case valid && r.header.delimiter == "," && s.marks == spelling.Point && c.kind != whole: // too common to read ahead for
+	case valid && r.header.delimiter == "," && s.marks == spelling.Point && c.kind != terms.Whole: // too common to read ahead for
 		h.relied = cmp.Or(h.relied, r.quote(c))
 		return spelling.Point, nil
 	}
@@ -141,15 +143,15 @@ func (s *respeller) decimalMark(r *row, c cell) (spelling.Mark, error) {
 	case h.marks != 0:
 		h.relied = cmp.Or(h.relied, r.quote(c))
 		return h.marks, nil
-	case c.kind == whole && s.marks == markOfAngle(c.text) && (h.uneven || s.bareCount): // other columns can't make a count a fraction
+	case c.kind == terms.Whole && s.marks == markOfAngle(c.text) && (h.uneven || s.bareCount): // other columns can't make a count a fraction
 		return 0, nil
 	case s.marks == spelling.Comma:
 		return spelling.Comma, nil
-	case s.marks == spelling.Point && (valid && c.kind != whole || !semicolons):
+	case s.marks == spelling.Point && (valid && c.kind != terms.Whole || !semicolons):
 		return spelling.Point, nil
 	case s.marks != 0 || semicolons: // which are the sign of a decimal comma
 		return 0, nil
-	case valid && c.kind != whole, !valid && c.kind == whole && r.header.delimiter == ",":
+	case valid && c.kind != terms.Whole, !valid && c.kind == terms.Whole && r.header.delimiter == ",":
 		return spelling.Point, nil
 	}
 	return 0, nil

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -53,7 +55,7 @@ func (s *respeller) readPosition(r *row) error {
 			if err != nil {
 				return err
 			}
-			c.Angle = c.kind.axis().Read(text)
+			c.Angle = c.kind.Axis().Read(text)
 		}
 	}
 	gps, err := s.isGPS(r, both)
@@ -68,13 +70,13 @@ func (s *respeller) readPosition(r *row) error {
 // coordinates returns a row's latitude and longitude. Those that are typed as numbers have no cell, and get one.
 func (r *row) coordinates() (both [2]coordinate) {
 	for _, c := range r.cells {
-		if c.kind.axis() != "" {
-			both[c.kind-latitude] = coordinate{cell: c, given: true}
+		if c.kind.Axis() != "" {
+			both[c.kind-terms.Latitude] = coordinate{cell: c, given: true}
 		}
 	}
 	for i := 0; i < len(r.fields) && !(both[0].given && both[1].given); i++ {
-		if k := kindOf(r.fields[i].name); k.axis() != "" && !both[k-latitude].given && startsAsValue(r.fields[i].value) {
-			both[k-latitude] = coordinate{cell: cell{i, r.fields[i].value, k}, given: true}
+		if k := terms.KindOf(r.fields[i].Name); k.Axis() != "" && !both[k-terms.Latitude].given && startsAsValue(r.fields[i].Value) {
+			both[k-terms.Latitude] = coordinate{cell: cell{i, r.fields[i].Value, k}, given: true}
 		}
 	}
 	return both
@@ -125,7 +127,7 @@ func (p *positions) mixed() error {
 	}
 	return op.BadInput("%v may be degrees, or minutes that have lost their leading zeros, as %s %d has a GPS's %q; "+
 		"give --positions gps if all are ddmm.m, or else write this one with °",
-		p.short, p.gps.at.unit, p.gps.at.n, clip(p.gps.text, 40))
+		p.short, p.gps.at.Unit, p.gps.at.N, object.Clip(p.gps.text, 40))
 }
 
 // verdict refuses a table whose positions mostly look like a GPS's. A few are more likely slips, which flaws lists.
@@ -154,15 +156,15 @@ func (s *respeller) setCoordinate(r *row, c coordinate, gps bool) error {
 		return op.BadInput("%v makes no position with the minutes and seconds in its other columns; correct them", r.quote(c.cell))
 	case alone != "" && c.Letter && sameSize(alone, value): // its digits stay, whatever its hemisphere
 		value = strings.TrimRight(value, "0123456789.") + strings.TrimPrefix(alone, "-")
-	case value == "" && !c.kind.isAbsent(text):
-		value = quoted(text)
-		s.sum.noteAt(notNumber, r.at, f.name, text)
+	case value == "" && !c.kind.IsAbsent(text):
+		value = object.Quoted(text)
+		s.sum.noteAt(notNumber, r.at, f.Name, text)
 	}
-	if value != f.value {
+	if value != f.Value {
 		r.change(c.field, value)
 	}
 	if value != alone && !strings.HasPrefix(value, `"`) {
-		s.sum.noteRead(madeDegrees, r.at, f.name, text, value)
+		s.sum.noteRead(madeDegrees, r.at, f.Name, text, value)
 	}
 	return nil
 }
@@ -177,7 +179,7 @@ func sameSize(a, b string) bool {
 // Degrees reads a latitude or a longitude as a chart or a GPS gives it, such as 55°30.2'N, W 3 15 20 or 5530.2N, and
 // returns decimal degrees. It returns "" for other fields, for plain numbers and for anything doubtful.
 func Degrees(field, text string) string {
-	axis := kindOf(field).axis()
+	axis := terms.KindOf(field).Axis()
 	if axis == "" || spelling.Decimal(text, false) != "" {
 		return ""
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/terms"
 )
 
 // columnOf returns one field of every record, as JSON with spaces between.
@@ -38,7 +40,7 @@ func checkReadings(t *testing.T, cases []reading, fields ...string) {
 			if at := strings.IndexAny(rows[0], ";\t"); at >= 0 {
 				delimiter = rows[0][at : at+1]
 			}
-			text := idField + delimiter + rows[0] + "\n"
+			text := terms.IDField + delimiter + rows[0] + "\n"
 			for i, r := range rows[1:] {
 				text += fmt.Sprintf("r%d%s%s\n", i, delimiter, r)
 			}
@@ -322,7 +324,7 @@ func TestDegrees_keepTheirDigits(t *testing.T) {
 
 func TestRespellDates_ofAnUntouchedExport(t *testing.T) {
 	in := given{name: "a.ndjson", content: `{"occurrenceID":"a","eventDate":"3/4/2021"}` + "\n" + `{"occurrenceID":"b","eventDate":"14-Mar-21"}`}
-	for _, f := range []Format{CSV, Archive} {
+	for _, f := range []export.Format{export.CSV, export.Archive} {
 		if got, err := in.exportedAs(t, f, "").gives("#.eventDate")(t); got != `["3/4/2021","14-Mar-21"]` {
 			t.Errorf("%v gives %s, %v", f, got, err)
 		}

@@ -2,6 +2,10 @@ package dwc
 
 import (
 	"slices"
+
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // A workbook or a zip may have more tables than that of its occurrences. Each is joined, or is plainly without records,
@@ -13,7 +17,7 @@ type role string
 const (
 	ofOccurrences  role = "occurrences"
 	ofEvents       role = "events"
-	ofMeasurements role = measurementsField // these three are also the fields that their rows go into
+	ofMeasurements role = terms.MeasurementsField // these three are also the fields that their rows go into
 	ofSequences    role = "DNADerivedData"
 	ofMedia        role = "multimedia"
 	ofSpecies      role = "species" // a list of them, if another table has the occurrences
@@ -28,9 +32,9 @@ func (r role) isJoined() bool {
 
 func roleOfColumns(cols []column) role {
 	switch {
-	case hasColumn(cols, "measurementType") && !hasColumn(cols, "scientificName") && checkLinked(place{}, cols) == nil:
+	case hasColumn(cols, "measurementType") && !hasColumn(cols, "scientificName") && checkLinked(rawtable.Place{}, cols) == nil:
 		return ofMeasurements
-	case checkOccurrences(place{}, cols) == nil:
+	case checkOccurrences(rawtable.Place{}, cols) == nil:
 		return ofOccurrences
 	case hasColumn(cols, "eventID"):
 		return ofEvents
@@ -38,9 +42,9 @@ func roleOfColumns(cols []column) role {
 	return ofUnknown
 }
 
-func checkAnyRole(_ place, cols []column) error {
+func checkAnyRole(_ rawtable.Place, cols []column) error {
 	if roleOfColumns(cols) == ofUnknown {
-		return errEnough
+		return rawtable.ErrEnough
 	}
 	return nil
 }
@@ -58,11 +62,11 @@ type preview struct {
 
 // add returns errEnough once no more lines are needed.
 func (p *preview) add(l line) error {
-	if p.size += l.size(); countFilled(l.cells) > 0 && p.size < maxRow {
+	if p.size += l.size(); countFilled(l.cells) > 0 && p.size < rawtable.MaxRow {
 		p.lines = append(p.lines, line{l.at, slices.Clone(l.cells[:l.width()])})
 	}
-	if p.size > maxCell || len(p.lines) == 2*maxAbove {
-		return errEnough
+	if p.size > rawtable.MaxCell || len(p.lines) == 2*maxAbove {
+		return rawtable.ErrEnough
 	}
 	return nil
 }
@@ -110,7 +114,7 @@ func (p preview) role(main preview) role {
 }
 
 // taxonHeading matches those that a list of species has.
-var taxonHeading = lazyRegexp(`(?i)(scientific|common|vernacular|english|local|accepted|valid|latin|parent|original|generic).?name|` +
+var taxonHeading = object.LazyRegexp(`(?i)(scientific|common|vernacular|english|local|accepted|valid|latin|parent|original|generic).?name|` +
 	`aphia|worms|itis|tsn|lsid|fao|author|synonym|epithet|nomenclat|classification|^name(According|Published)|^taxon(Concept|omic|Remarks)|` +
 	`^(sub|super|infra)?(kingdom|phylum|class|order|family|tribe|genus)$|` +
 	`^(species|taxon)?.?(id|code|name|group|rank|status|abbreviation|english|latin)$|^(species|taxon|)$`)
@@ -155,7 +159,7 @@ func (p preview) mayBeCatches(main preview) bool {
 	return (repeats || main.cols != nil && !hasColumn(main.cols, "eventID")) && slices.ContainsFunc(p.cols, isNoTerm)
 }
 
-func isNoTerm(c column) bool { return c.name != "" && terms()[c.name].name == "" }
+func isNoTerm(c column) bool { return c.name != "" && terms.ByName()[c.name].Name == "" }
 
 // withSuggestedName maps a heading such as Species, if the table would then be one of occurrences.
 func (p preview) withSuggestedName() (_ preview, ok bool) {
@@ -168,7 +172,7 @@ func (p preview) withSuggestedName() (_ preview, ok bool) {
 	return p, true
 }
 
-var latinName = lazyRegexp(`^[A-Z][a-z]+ ([a-z]+(a|us|um|is|i|ae|ens|ans|x|oides)|spp?\.)($| \(?\p{Lu})`)
+var latinName = object.LazyRegexp(`^[A-Z][a-z]+ ([a-z]+(a|us|um|is|i|ae|ens|ans|x|oides)|spp?\.)($| \(?\p{Lu})`)
 
 // namesSpecies reports whether most lines, and at least two, have a Latin name or one that the occurrences have.
 func (p preview) namesSpecies(main preview) bool {
@@ -215,7 +219,7 @@ func (t addedTable) each(sum *Summary, f func(row) error) error {
 		}
 		r.fields, r.cells, r.idCells = nil, nil, nil
 		for _, f := range r.shown.fields {
-			if f.name == "eventID" || slices.ContainsFunc(t.idColumns, func(name string) bool { return standardName(name) == f.name }) {
+			if f.Name == "eventID" || slices.ContainsFunc(t.idColumns, func(name string) bool { return terms.StandardName(name) == f.Name }) {
 				r.fields = append(r.fields, f)
 			}
 		}

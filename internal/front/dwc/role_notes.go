@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -30,8 +32,8 @@ func (p preview) isGlossary(main preview) bool {
 		headings[strings.ToLower(c.heading)] = c.heading != ""
 	}
 	isTerm := func(cell string) bool {
-		cell = strings.ToLower(standardName(strings.TrimSpace(cell)))
-		return headings[cell] || terms()[cell].name != "" && (cell == "scientificname" || kindOf(cell) != taxonName) // or it may be a rank
+		cell = strings.ToLower(terms.StandardName(strings.TrimSpace(cell)))
+		return headings[cell] || terms.ByName()[cell].Name != "" && (cell == "scientificname" || terms.KindOf(cell) != terms.TaxonName) // or it may be a rank
 	}
 	for i, l := range p.lines {
 		switch at := slices.IndexFunc(l.cells, isTerm); {
@@ -47,11 +49,11 @@ func (p preview) isGlossary(main preview) bool {
 }
 
 var (
-	notesName = lazyRegexp(`(?i)(^|[\W_])(read.?me|notes?|metadata|info(rmation)?|about|instructions|glossary|legend|change.?log|references|dictionary|code.?book)(\.\w+)?$`)
+	notesName = object.LazyRegexp(`(?i)(^|[\W_])(read.?me|notes?|metadata|info(rmation)?|about|instructions|glossary|legend|change.?log|references|dictionary|code.?book)(\.\w+)?$`)
 	// noteHeading matches that of a column which explains, or sums up.
-	noteHeading = lazyRegexp(`(?i)^(description|definition|meaning|explanation|instruction|note|comment|remark|change|version|total|who|author|role|e-?mail|title)s?$`)
+	noteHeading = object.LazyRegexp(`(?i)^(description|definition|meaning|explanation|instruction|note|comment|remark|change|version|total|who|author|role|e-?mail|title)s?$`)
 	// detailLabel matches what starts a line about the whole data set.
-	detailLabel = lazyRegexp(`(?i):$| by$|^(vessel|ship|cruise|survey|project|title|data ?set|abstract|author|creator|contact|e-?mail|` +
+	detailLabel = object.LazyRegexp(`(?i):$| by$|^(vessel|ship|cruise|survey|project|title|data ?set|abstract|author|creator|contact|e-?mail|` +
 		`institut\pL+|organi[sz]ation|licen[cs]e|citation|source|version|created|updated|year|date|start|end|area|region|method|gear|mesh|` +
 		`units?|datum|hauls|stations|records|number of|funding|keywords|phone|address|principal|chief|sampling|period|projection|coordinate|platform|purpose|` +
 		`doi|key|item|field|property|notes?|description)\b`)
@@ -60,7 +62,7 @@ var (
 // isNotes reports whether a table with unknown headings is plainly without records: it has sentences, details of the
 // data set, a diary, a key to codes, or remarks on the occurrences.
 func (p preview) isNotes(main preview) bool {
-	ids, explaining := main.values(idField), map[int]bool{}
+	ids, explaining := main.values(terms.IDField), map[int]bool{}
 	headed, pairs, counts, details, titled := false, 0, 0, 0, notesName().MatchString(p.name)
 	for _, l := range p.lines {
 		var brief []string // the cells that a record might have
@@ -80,7 +82,7 @@ func (p preview) isNotes(main preview) bool {
 			for i := range l.cells {
 				explaining[i] = noteHeading().MatchString(l.cell(i))
 			}
-		case detailLabel().MatchString(brief[0]) && !hasDigit(brief[0]) && (len(brief) == 2 || strings.HasSuffix(brief[0], ":")):
+		case detailLabel().MatchString(brief[0]) && !object.HasDigit(brief[0]) && (len(brief) == 2 || strings.HasSuffix(brief[0], ":")):
 			details++
 		case len(brief) > 2 && (values > 1 || values > 0 && !titled):
 			return false
@@ -93,5 +95,5 @@ func (p preview) isNotes(main preview) bool {
 }
 
 func isDay(cell string) bool {
-	return len(cell) < 50 && hasDigit(cell) && spelling.ReadDate(cell, 0).Fits != 0
+	return len(cell) < 50 && object.HasDigit(cell) && spelling.ReadDate(cell, 0).Fits != 0
 }

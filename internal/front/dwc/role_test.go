@@ -3,6 +3,8 @@ package dwc
 import (
 	"strings"
 	"testing"
+
+	"tidewater/internal/front/terms"
 )
 
 func openDocumentOf(t *testing.T, rows ...string) string {
@@ -63,7 +65,7 @@ func TestOtherTables(t *testing.T) {
 			t.Run(name+"/"+file, func(t *testing.T) {
 				if c.records {
 					refused(t, file, content, Options{}, "by itself")
-				} else if got, sum := converted(t, writeFile(t, file, content), Options{}); columnOf(got, idField) != `"h1"` ||
+				} else if got, sum := converted(t, writeFile(t, file, content), Options{}); columnOf(got, terms.IDField) != `"h1"` ||
 					noted(sum, "other_sheet")+noted(sum, "other_table") != 1 {
 					t.Errorf("got %s, and the summary\n%v", got, sum)
 				}

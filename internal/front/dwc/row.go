@@ -1,10 +1,10 @@
 package dwc
 
 import (
-	"errors"
-	"fmt"
-
 	"tidewater/internal/db/bulk"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
@@ -15,54 +15,44 @@ type table interface {
 	each(sum *Summary, f func(row) error) error
 }
 
-// errEnough ends the reading of a table early.
-var errEnough = errors.New("enough rows were read")
-
-func unlessEnough(err error) error {
-	if errors.Is(err, errEnough) {
-		return nil
-	}
-	return err
-}
-
 // A row starts as the literal reading of its cells. A respelt table then reads it anew, and keeps that one in literal.
 type row struct {
-	at     place
+	at     rawtable.Place
 	link   string // an archive's <id> or <coreid>, which joins its tables
-	fields object
+	fields object.Object
 	size   int // of the fields that its cells have made
-	slab   *slab
+	slab   *object.Slab
 
 	// What a table hands on for respelling.
 	header  *header
 	cells   []cell
-	shown   *row   // its fields and cells as a sheet shows them, if that is otherwise
-	amended object // fields to set, or with no value to remove
-	coreID  string // a link that the literal reading doesn't see
+	shown   *row          // its fields and cells as a sheet shows them, if that is otherwise
+	amended object.Object // fields to set, or with no value to remove
+	coreID  string        // a link that the literal reading doesn't see
 
 	scope        string // of an occurrenceID that was made of a Data Package's key
 	higherEvents string // see lineage.go
 
 	resavedDate bool // its eventDate lacks the quotes of an export; see isLocalDate
 
-	root    string // that it was exported from
-	point   object // the coordinates of its geometry, if that is one point
-	placed  bool   // it has coordinates apart from those
-	feature bool   // of GeoJSON
+	root    string        // that it was exported from
+	point   object.Object // the coordinates of its geometry, if that is one point
+	placed  bool          // it has coordinates apart from those
+	feature bool          // of GeoJSON
 
 	// Only for an update:
 	texts   []writtenCell
 	written bulk.Cells
 
-	literal    *row   // nil if that is the row itself
-	withStrays object // its lists as builds up to folder version 4 made them, where that is otherwise
+	literal    *row          // nil if that is the row itself
+	withStrays object.Object // its lists as builds up to folder version 4 made them, where that is otherwise
 	idReading
 }
 
 // next starts the row at a place, and reuses the memory of the one before.
-func (r *row) next(at place, h *header) {
+func (r *row) next(at rawtable.Place, h *header) {
 	if r.slab == nil {
-		r.slab = new(slab)
+		r.slab = new(object.Slab)
 	}
 	*r = row{at: at, header: h, fields: r.fields[:0], cells: r.cells[:0], texts: r.texts[:0], slab: r.slab}
 }
@@ -71,7 +61,7 @@ func (r *row) next(at place, h *header) {
 type cell struct {
 	field int // its index
 	text  string
-	kind  kind
+	kind  terms.Kind
 }
 
 // A writtenCell is a cell just as the file has it.
@@ -91,19 +81,5 @@ type header struct {
 	root      string // that the file names for all its rows
 }
 
-// A place is where a row came from.
-type place struct {
-	file string
-	unit string // "line" or "row"
-	n    int64  // 0 for the file as a whole
-}
-
-func (p place) String() string {
-	if p.n == 0 {
-		return p.file
-	}
-	return fmt.Sprintf("%s, %s %d", p.file, p.unit, p.n)
-}
-
 // A tableCheck refuses a table of the wrong kind, by the headings at a place.
-type tableCheck func(at place, cols []column) error
+type tableCheck func(at rawtable.Place, cols []column) error

@@ -7,53 +7,56 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
 
 // eachRow calls f with every row that has something in it. It refuses rows that look shifted, split or cut.
 // If the width isn't exact, the first row may raise it.
 // cols is nil unless they are in the order of the cells; only then are remarks passed over.
-func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary, f func([]string, place) error) error {
-	extra, remarks := surplus{cols: cols}, remarks{cols: cols, sum: sum, end: split.at.n}
+func eachRow(split *rawtable.Splitter, width int, exact bool, cols []column, sum *Summary, f func([]string, rawtable.Place) error) error {
+	extra, remarks := surplus{cols: cols}, remarks{cols: cols, sum: sum, end: split.At.N}
 	var short shortage
-	var opened place // the row before, if a cell of it opens a quote that its line doesn't close
+	var opened rawtable.Place // the row before, if a cell of it opens a quote that its line doesn't close
 	for {
-		cells, at, err := split.next()
+		cells, at, err := split.Next()
 		switch {
 		case err == io.EOF:
 			return cmp.Or(extra.verdict(), remarks.refusal())
 		case err != nil:
 			return err
-		case !split.ended && strings.HasSuffix(cells[len(cells)-1], "\x00"):
+		case !split.Ended && strings.HasSuffix(cells[len(cells)-1], "\x00"):
 			return op.BadInput("%v: the file ends in zero bytes, as a copy does that was never finished; get another", at)
-		case !slices.ContainsFunc(cells, filled):
+		case !slices.ContainsFunc(cells, object.Filled):
 			sum.noteAt(emptyRow, at, "", "")
 			continue
-		case cols != nil && opened.n == 0 && remarks.skip(cells, at, split.at.n):
+		case cols != nil && opened.N == 0 && remarks.skip(cells, at, split.At.N):
 			continue
 		case !exact:
 			width, exact = max(width, len(cells)), true
 		}
-		if split.unclosed {
+		if split.Unclosed {
 			opened = at
 		}
 		switch {
 		case len(cells) >= width:
-		case opened.n > 0:
+		case opened.N > 0:
 			return op.BadInput("%v: a quote opens, and its cell seems to go on in the next line; "+
 				"if it does, put quotes around the first heading, which says that cells are quoted", opened)
-		case !split.ended:
+		case !split.Ended:
 			return op.BadInput("%v: the file ends after %d of the row's %d cells; was it cut short? If not, end the line", at, len(cells), width)
 		default:
 			sum.noteAt(shortRow, at, "", "")
 		}
-		if !split.unclosed {
-			opened = place{}
+		if !split.Unclosed {
+			opened = rawtable.Place{}
 		}
-		if split.unclosed && len(cells) > width && filled(cells[width]) {
+		if split.Unclosed && len(cells) > width && object.Filled(cells[width]) {
 			return op.BadInput("%v: %d cells under %d headings; if a quoted cell has a tab, put quotes around the first heading, which says that cells are quoted", at, len(cells), width)
 		}
-		if err := cmp.Or(extra.add(cells, width, at, split.delimiter), short.add(cells, width, at)); err != nil {
+		if err := cmp.Or(extra.add(cells, width, at, split.Delimiter), short.add(cells, width, at)); err != nil {
 			return err
 		}
 		if err := f(cells[:min(width, len(cells))], at); err != nil {
@@ -74,10 +77,10 @@ type surplus struct {
 	first, last string // what the first and the last row started with, as no row number comes twice
 }
 
-func (s *surplus) add(cells []string, width int, at place, delimiter string) error {
+func (s *surplus) add(cells []string, width int, at rawtable.Place, delimiter string) error {
 	n := max(len(cells)-width, 0)
 	if n > 0 {
-		overflows := slices.ContainsFunc(cells[width:], filled)
+		overflows := slices.ContainsFunc(cells[width:], object.Filled)
 		if s.refusal == nil || overflows {
 			s.refusal = op.BadInput("%v: %d cells under %d headings; a cell that contains %q must be quoted, and every column needs a heading; "+
 				"if nothing has shifted, add %[4]q to the line of headings: at its start for R's row numbers, or else at its end",
@@ -109,7 +112,7 @@ func isWhole(cell string) bool { return cell != "" && spelling.Digits(cell) }
 // hasSplitNumber reports whether two cells could be the halves of a number with a decimal comma.
 func (s *surplus) hasSplitNumber(cells []string) bool {
 	for i := 1; i < len(cells); i++ {
-		neverDecimal := i <= len(s.cols) && slices.Contains([]string{idField, "eventID", "year", "month", "day"}, s.cols[i-1].name)
+		neverDecimal := i <= len(s.cols) && slices.Contains([]string{terms.IDField, "eventID", "year", "month", "day"}, s.cols[i-1].name)
 		if !neverDecimal && isWhole(strings.TrimPrefix(cells[i-1], "-")) && isWhole(cells[i]) {
 			return true
 		}

@@ -12,6 +12,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 )
 
 // scopes tells the database how ids were made, so that it knows rows which it has under other ids.
@@ -22,13 +24,13 @@ type scopes struct {
 }
 
 // noteScope takes in a row whose id is made under a name. keyed says that nothing but the name depends on its fields.
-func (d *identifier) noteScope(name string, o object, keyed bool) {
+func (d *identifier) noteScope(name string, o object.Object, keyed bool) {
 	if d.scopes == nil || len(d.scopes.told) == importer.MaxScopes || slices.Contains(d.scopes.told, name) {
 		return
 	}
-	s := &importer.Scope{Prefix: d.options.IDPrefix, Name: toUTF8(name), Package: d.options.Dataset == "" && name == norm.NFC.String(d.metadata)}
+	s := &importer.Scope{Prefix: d.options.IDPrefix, Name: object.ToUTF8(name), Package: d.options.Dataset == "" && name == norm.NFC.String(d.metadata)}
 	s.Unread = slices.Sorted(maps.Values(d.formerly))
-	for _, other := range []string{d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName} {
+	for _, other := range []string{d.metadata, o.Text("datasetID"), o.Text("datasetName"), d.fileName} {
 		if other = norm.NFC.String(other); other != "" && other != name && !slices.Contains(s.Others, other) {
 			s.Others = append(s.Others, other)
 		}
@@ -44,10 +46,10 @@ const adviceOnIDs = "some columns look like standard terms under other names, an
 	"so nothing was imported"
 
 // advise returns the mapping that the summary would suggest, and one that keeps those of its columns that would change ids.
-func (d *identifier) advise(o object, keyed bool) (mapping, same map[string]string) {
+func (d *identifier) advise(o object.Object, keyed bool) (mapping, same map[string]string) {
 	names := slices.Collect(maps.Keys(d.scopes.named))
 	for _, f := range o {
-		names = append(names, f.name)
+		names = append(names, f.Name)
 	}
 	slices.Sort(names)
 	mapping, same = suggestMap(slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" })), map[string]string{}
@@ -62,16 +64,16 @@ func (d *identifier) advise(o object, keyed bool) (mapping, same map[string]stri
 }
 
 // isMadeOf reports whether a row's id would be made of a field, if it had that.
-func (d *identifier) isMadeOf(name string, o object, keyed bool) bool {
+func (d *identifier) isMadeOf(name string, o object.Object, keyed bool) bool {
 	switch name {
-	case idField:
+	case terms.IDField:
 		return true
 	case "datasetID", "datasetName":
-		return d.options.Dataset == "" && d.metadata == "" && !o.has("datasetID")
+		return d.options.Dataset == "" && d.metadata == "" && !o.Has("datasetID")
 	case "scientificName", "eventID", "catalogNumber":
 		return !keyed
 	case "eventDate", "decimalLatitude", "decimalLongitude":
-		return !keyed && !o.has("eventID")
+		return !keyed && !o.Has("eventID")
 	}
 	return false
 }

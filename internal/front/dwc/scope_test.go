@@ -9,6 +9,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/terms"
 )
 
 // An attempt is an import of a file.
@@ -81,22 +83,22 @@ func TestPackageRevisions(t *testing.T) {
 			p := newPeer(t, `{"occurrenceID":"theirs.1.2:1"}`)
 			for i, id := range ids {
 				err := given{name: "survey.zip", content: zipped(t, map[string]string{
-					metaFile:  metaOfTables("Occurrence o.txt " + term + " scientificName"),
-					"o.txt":   "id,name\n1,Gadus morhua\n" + strings.Repeat("2,Abra alba\n", i),
-					"eml.xml": `<eml packageId="` + id + `"><dataset><title>Survey` + strings.Repeat(title, i) + `</title></dataset></eml>`,
+					terms.MetaFile: metaOfTables("Occurrence o.txt " + term + " scientificName"),
+					"o.txt":        "id,name\n1,Gadus morhua\n" + strings.Repeat("2,Abra alba\n", i),
+					"eml.xml":      `<eml packageId="` + id + `"><dataset><title>Survey` + strings.Repeat(title, i) + `</title></dataset></eml>`,
 				})}.into(t, p)
 				if err != nil {
 					return "", err
 				}
 			}
-			lines, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{})
+			lines, _ := exported(t, p, tidewater.Query{}, export.NDJSON, export.Layout{})
 			return gjson.Get(lines, `..#(scientificName)#.occurrenceID`).Raw, nil
 		}
 	}
 	wantOutcomes(t, map[string]outcome{
 		"EML":            {revisions("-", "", "edi.123.9", "edi.123.10", "edi.123.11"), `["edi.123.9:1","edi.123.9:2","edi.123.9:2#2"]`},
 		"early_IPT":      {revisions("-", "", "u/eml-1.xml", "u/eml-2.xml"), `["u/eml-1.xml:1","u/eml-1.xml:2"]`},
-		"own_ids":        {revisions(idField, "", "edi.123.4", "edi.123.5"), `["1","2"]`},
+		"own_ids":        {revisions(terms.IDField, "", "edi.123.4", "edi.123.5"), `["1","2"]`},
 		"other_title":    {revisions("-", " II", "edi.123.4", "edi.123.5"), `refused: --dataset "edi.123.4"`},
 		"other_form":     {revisions("-", "", "first", "second"), `refused: --dataset "first"`},
 		"not_own_import": {revisions("-", "", "theirs.1.3"), `refused: --dataset "theirs.1.2"`},
@@ -106,7 +108,7 @@ func TestPackageRevisions(t *testing.T) {
 
 func TestAFormattedID(t *testing.T) {
 	book := func(format, name string) given {
-		files := bookWith(idField, "7", format, "styles.xml")
+		files := bookWith(terms.IDField, "7", format, "styles.xml")
 		files["xl/a.xml"] = strings.Replace(files["xl/a.xml"], "Cod", name, 1)
 		return given{name: "a.xlsx", content: zipped(t, files)}
 	}
@@ -130,8 +132,8 @@ func TestARowThatWasMisreadIsMended(t *testing.T) {
 	p := newPeer(t, `{"occurrenceID":"a","eventID":"h1","scientificName":"Cod","occurrence":[{"scientificName":"Abra","eventID":"h1"}]}`,
 		`{"occurrenceID":"b","eventID":"h1","scientificName":"Ling","occurrence":[{"scientificName":"Abra","eventID":"h1"}]}`)
 	res, err := attempt{name: "a.zip", content: zipped(t, map[string]string{
-		metaFile: metaOfTables("Event e.txt eventID", tables, "Occurrence more.txt - scientificName"),
-		"e.txt":  "id\nh1\n", "fish.txt": "id,key,name\nh1,a,Cod\nh1,b,Ling\n", "more.txt": "id,name\nh1,Abra\n",
+		terms.MetaFile: metaOfTables("Event e.txt eventID", tables, "Occurrence more.txt - scientificName"),
+		"e.txt":        "id\nh1\n", "fish.txt": "id,key,name\nh1,a,Cod\nh1,b,Ling\n", "more.txt": "id,name\nh1,Abra\n",
 	})}.into(t, p)
 	if err != nil || res.Changed != 2 || res.New != 1 {
 		t.Errorf("got %+v, %v", res.ImportCounts, err)

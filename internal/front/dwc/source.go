@@ -17,6 +17,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/scratch"
+	"tidewater/internal/front/terms"
 )
 
 // The formats that can be imported.
@@ -55,7 +57,7 @@ type source struct {
 // openSource opens a file, an unpacked archive, or stdin for "-". An empty
 // format is guessed. A name, if given, is that of the file that stdin holds.
 func openSource(ctx context.Context, path, name, format string, stdin io.Reader) (*source, error) {
-	if strings.EqualFold(filepath.Base(path), metaFile) || filepath.Base(path) == packageFile { // stands for its folder
+	if strings.EqualFold(filepath.Base(path), terms.MetaFile) || filepath.Base(path) == packageFile { // stands for its folder
 		path = filepath.Dir(path)
 	}
 	s := &source{ctx: ctx, name: path, named: path != "-", quota: new(quota)}
@@ -134,7 +136,7 @@ func (s *source) open() (io.ReadCloser, error) {
 // A replay keeps what is read of a stream, in case it has to be read again.
 type replay struct {
 	in    io.Reader
-	held  Spool
+	held  scratch.Spool
 	whole *io.SectionReader // once the stream has been read to its end
 	off   bool
 }
@@ -157,7 +159,7 @@ func (r *replay) stop() {
 // again returns the stream from its start. The first reading goes on from where it is.
 func (r *replay) again() (io.ReadCloser, error) {
 	if r.whole == nil {
-		read := r.held.size
+		read := r.held.Size
 		if _, err := io.Copy(&r.held, r.in); err != nil {
 			return nil, err
 		}
@@ -241,10 +243,10 @@ func (s *source) seekable() (*io.SectionReader, error) {
 		}
 		return io.NewSectionReader(watchedFile{s.file, ioWatchOf(s.ctx)}, 0, info.Size()), nil
 	}
-	held := new(Spool)
+	held := new(scratch.Spool)
 	s.close = append(s.close, held.Close)
-	if _, err := io.Copy(s.quota.limit(held, s.name), s.in); held.err != nil || s.quota.err != nil {
-		return nil, cmp.Or(held.err, s.quota.err)
+	if _, err := io.Copy(s.quota.limit(held, s.name), s.in); held.Err != nil || s.quota.err != nil {
+		return nil, cmp.Or(held.Err, s.quota.err)
 	} else if err != nil {
 		return nil, op.BadInput("%s: %w", s.name, err)
 	}

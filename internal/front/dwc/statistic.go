@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 )
 
 // statistics finds the rows of occurrences that may sum up others. Such a row has a word and then only numbers. No list
@@ -32,14 +34,14 @@ const (
 )
 
 // Each of these may also be a place, an animal's name, or the code of a country or species.
-var doubtfulTotal = lazyRegexp(`(?i)^((min|max|avg|s\.?[de]|std|sem|cv|var|iqr|n|count|mode|range)\.?|` +
+var doubtfulTotal = object.LazyRegexp(`(?i)^((min|max|avg|s\.?[de]|std|sem|cv|var|iqr|n|count|mode|range)\.?|` +
 	`(sum|mean|average|median|min|max|minimum|maximum)[ _]\pL+|(overall|grand|weighted|geometric) (mean|average)|` +
 	`\d\d ?% ?ci|(\w+ )?(quartile|percentile)|moyenne|mittelwert|durchschnitt|gemiddelde|m[eé]dia|promedio|` +
 	`gjennomsnitt|gennemsnit|medelvärde|keskiarvo|średnia|среднее|m[eé]diaa?n[aei]?|медиана|m[ií]nimo|m[aá](x|ss)imo|` +
 	`summ?a|somm?a|yhteensä|samtals|i alt|razem|toplam|jumlah|итого|всего|平均[値值]?|中央値|中位数|合計|合计|总计|평균|합계)(:|$| ?=| \()`)
 
 // A row of a species is a record, even if its count happens to be the sum of those above.
-var speciesName = lazyRegexp(`^[A-Z][a-z]+ [a-z]+(\.| |$)`)
+var speciesName = object.LazyRegexp(`^[A-Z][a-z]+ [a-z]+(\.| |$)`)
 
 // watch takes each row that is no remark.
 func (s *statistics) watch(cols []column, l line) {
@@ -75,7 +77,7 @@ func (s *statistics) refusal() error { return cmp.Or(s.firm, s.last) }
 
 func errStatistic(l line, label int) error {
 	return op.BadInput("%v: %q may be a record, or a statistic of other rows; delete the line, or if it is a record, "+
-		"give it a scientificName or a basisOfRecord", l.at, clip(toUTF8(l.cells[label]), 80))
+		"give it a scientificName or a basisOfRecord", l.at, object.Clip(object.ToUTF8(l.cells[label]), 80))
 }
 
 func (s *statistics) isNamed(l line) bool {
@@ -90,7 +92,7 @@ func (s *statistics) judge(l line, label int) rowDoubt {
 		return noDoubt
 	case s.isLabel(word) && mayBeStatistic(l.cells[label:], label == s.name):
 		return s.judgeKnownWord(l, label)
-	case s.rows < 2 || hasDigit(word) || slices.ContainsFunc(rest, isNoNumber) || !slices.ContainsFunc(rest, isNumber),
+	case s.rows < 2 || object.HasDigit(word) || slices.ContainsFunc(rest, isNoNumber) || !slices.ContainsFunc(rest, isNumber),
 		label == s.name && speciesName().MatchString(word):
 		return noDoubt
 	}
@@ -120,7 +122,7 @@ func (s *statistics) judgeKnownWord(l line, label int) rowDoubt {
 }
 
 func (s *statistics) hasID(l line, label int) bool {
-	id := slices.IndexFunc(s.cols, func(c column) bool { return c.name == idField })
+	id := slices.IndexFunc(s.cols, func(c column) bool { return c.name == terms.IDField })
 	return id > label && hasValue(l.cell(id))
 }
 
@@ -137,7 +139,7 @@ func (s *statistics) hasGap(l line) bool {
 // isUnplaced reports whether a row has no date, position or event, though all above have one of those.
 func (s *statistics) isUnplaced(l line) (unplaced bool) {
 	for i, c := range s.cols {
-		if c.kind.axis() == "" && c.name != "eventDate" && c.name != "eventID" {
+		if c.kind.Axis() == "" && c.name != "eventDate" && c.name != "eventID" {
 			continue
 		} else if hasValue(l.cell(i)) {
 			return false

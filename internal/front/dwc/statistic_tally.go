@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"tidewater/internal/front/object"
 )
 
 // A columnTally sums up the cells of a column.
@@ -19,7 +21,7 @@ func (t *columnTally) add(cell string) {
 	if cell == "" || cell == "NA" {
 		return
 	}
-	t.filled, t.lettered = t.filled+1, t.lettered || !hasDigit(cell)
+	t.filled, t.lettered = t.filled+1, t.lettered || !object.HasDigit(cell)
 	if t.filled > 2*t.n+strayTexts {
 		return
 	}
@@ -29,10 +31,6 @@ func (t *columnTally) add(cell string) {
 		}
 		t.sum, t.squares, t.least, t.most = t.sum+x, t.squares+x*x, min(t.least, x), max(t.most, x)
 	}
-}
-
-func hasDigit(text string) bool {
-	return strings.ContainsFunc(text, func(r rune) bool { return '0' <= r && r <= '9' })
 }
 
 func floatOf(cell string) (float64, bool) {

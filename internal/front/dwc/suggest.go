@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/terms"
 )
 
 // usualHeadings are what logbooks call the terms that searches need, without case, spaces and punctuation.
@@ -28,8 +29,8 @@ func suggestMap(names []string) map[string]string {
 	}
 	for _, name := range names { // a term that is written as words, such as "Life stage"
 		words, _, _ := cutUnit(name)
-		if t, ok := terms()[letters(words)]; ok && !has[t.name] && !strings.ContainsAny(words, "0123456789") && name[0] != '_' {
-			mapping[name], has[t.name] = t.name, true
+		if t, ok := terms.ByName()[letters(words)]; ok && !has[t.Name] && !strings.ContainsAny(words, "0123456789") && name[0] != '_' {
+			mapping[name], has[t.Name] = t.Name, true
 		}
 	}
 	for _, usual := range usualHeadings {

@@ -10,6 +10,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tidewater"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/terms"
 )
 
 // A Summary says what an import found in its file.
@@ -176,7 +179,7 @@ func (s *Summary) note(o oddity, example string) {
 }
 
 // noteAt notes an oddity of a row, and of one field unless name is empty.
-func (s *Summary) noteAt(o oddity, at place, name, value string) {
+func (s *Summary) noteAt(o oddity, at rawtable.Place, name, value string) {
 	n := s.count(o)
 	switch {
 	case n == nil:
@@ -185,7 +188,7 @@ func (s *Summary) noteAt(o oddity, at place, name, value string) {
 	case value == "":
 		n.Examples = append(n.Examples, fmt.Sprintf("%v: no %s", at, name))
 	default:
-		n.Examples = append(n.Examples, fmt.Sprintf("%v: %s %q", at, name, clip(value, 80)))
+		n.Examples = append(n.Examples, fmt.Sprintf("%v: %s %q", at, name, object.Clip(value, 80)))
 	}
 }
 
@@ -198,29 +201,29 @@ func (s *Summary) noteRows(o oddity, rows *tidewater.RowList) {
 	if n := s.count(o); n != nil {
 		n.Count = rows.Count
 		for _, id := range rows.IDs[:min(len(rows.IDs), named)] {
-			n.Examples = append(n.Examples, fmt.Sprintf("%s %q", idField, id))
+			n.Examples = append(n.Examples, fmt.Sprintf("%s %q", terms.IDField, id))
 		}
 	}
 }
 
 // noteRead notes what a cell was read as.
-func (s *Summary) noteRead(o oddity, at place, name, text, value string) {
+func (s *Summary) noteRead(o oddity, at rawtable.Place, name, text, value string) {
 	if n := s.count(o); n != nil {
-		n.Examples = append(n.Examples, fmt.Sprintf("%v: %s %q is %s", at, name, clip(text, 80), clip(value, 80)))
+		n.Examples = append(n.Examples, fmt.Sprintf("%v: %s %q is %s", at, name, object.Clip(text, 80), object.Clip(value, 80)))
 	}
 }
 
 // check counts a record, and notes what would hide it from a search.
-func (s *Summary) check(o object, at place) {
+func (s *Summary) check(o object.Object, at rawtable.Place) {
 	s.Checked++
 	flaws := s.inspector.flaws(o)
-	if len(flaws) > 0 || !o.has("decimalLatitude") || !o.has("decimalLongitude") { // one that is of no use is a flaw
-		if _, _, ok := o.position(); !ok {
-			s.noteAt(noPlace, at, "position", strings.Trim(o.text("decimalLatitude")+", "+o.text("decimalLongitude"), ", "))
+	if len(flaws) > 0 || !o.Has("decimalLatitude") || !o.Has("decimalLongitude") { // one that is of no use is a flaw
+		if _, _, ok := o.Position(); !ok {
+			s.noteAt(noPlace, at, "position", strings.Trim(o.Text("decimalLatitude")+", "+o.Text("decimalLongitude"), ", "))
 		}
 	}
-	if date := o.get("eventDate"); (len(flaws) > 0 || date == "") && !usableDate(date) {
-		s.noteAt(noDate, at, "eventDate", o.text("eventDate"))
+	if date := o.Get("eventDate"); (len(flaws) > 0 || date == "") && !object.UsableDate(date) {
+		s.noteAt(noDate, at, "eventDate", o.Text("eventDate"))
 	}
 	for _, flaw := range flaws {
 		if flaw.Kind == datumFlaw {
@@ -231,8 +234,8 @@ func (s *Summary) check(o object, at place) {
 	}
 	if s.Checked <= headingRows {
 		for _, f := range o {
-			if !slices.Contains(s.names, f.name) && len(s.names) < maxColumns {
-				s.names = append(s.names, strings.Clone(f.name))
+			if !slices.Contains(s.names, f.Name) && len(s.names) < rawtable.MaxColumns {
+				s.names = append(s.names, strings.Clone(f.Name))
 			}
 		}
 		s.SuggestedMap = suggestMap(s.names)

@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/front/terms"
 )
 
 func TestSummary_NamesALineThatIsDroppedPastTheSurvey(t *testing.T) {
@@ -27,7 +28,7 @@ func TestSummary_NamesTheRecordOfARowThatIsMendedToAnotherID(t *testing.T) {
 			p, text := newPeer(t), "scientificName,eventID\nGadus morrhua,h1\n"+rest
 			must(t, givenCSV(text).into(t, p))
 			lines, _ := converted(t, writeFile(t, "log.csv", text), Options{})
-			old := gjson.Get(lines[0], idField).Str
+			old := gjson.Get(lines[0], terms.IDField).Str
 			w, err := Import(t.Context(), p, writeFile(t, "log.csv", strings.Replace(text, "rr", "r", 1)), tidewater.ImportOptions{}, Options{})
 			if must(t, err); noted(w.Summary, "gone") != 1 || !strings.Contains(w.Summary.String(), old) {
 				t.Errorf("it should name %s, and says:\n%v", old, w.Summary)

@@ -13,6 +13,10 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
+	"tidewater/internal/front/scratch"
+	"tidewater/internal/front/terms"
 )
 
 // taxonTerms are the columns that a classification is made of.
@@ -34,7 +38,7 @@ func ImportTaxa(ctx context.Context, db tidewater.FullDB, path string, how tidew
 	if err != nil {
 		return res, err
 	}
-	var lines Spool
+	var lines scratch.Spool
 	defer lines.Close()
 	if err := writeTaxa(ctx, t, &lines); err != nil {
 		return res, err
@@ -51,24 +55,24 @@ func ImportTaxa(ctx context.Context, db tidewater.FullDB, path string, how tidew
 
 func writeTaxa(ctx context.Context, t table, w io.Writer) error {
 	out := bufio.NewWriterSize(w, 256<<10)
-	var taxon object
+	var taxon object.Object
 	err := t.each(new(Summary), func(r row) error {
 		taxon = taxon[:0]
 		for _, f := range r.fields {
-			if slices.Contains(taxonTerms, f.name) {
+			if slices.Contains(taxonTerms, f.Name) {
 				taxon = append(taxon, f)
 			}
 		}
-		if !taxon.has("taxonID") && r.link != "" {
-			taxon = taxon.set("taxonID", quoted(r.link))
+		if !taxon.Has("taxonID") && r.link != "" {
+			taxon = taxon.Set("taxonID", object.Quoted(r.link))
 		}
-		_, err := out.Write(append(taxon.appendJSON(out.AvailableBuffer()), '\n'))
+		_, err := out.Write(append(taxon.AppendJSON(out.AvailableBuffer()), '\n'))
 		return cmp.Or(err, ctx.Err())
 	})
 	return cmp.Or(err, out.Flush())
 }
 
-func checkTaxa(at place, cols []column) error {
+func checkTaxa(at rawtable.Place, cols []column) error {
 	if !hasColumn(cols, "taxonID") || !hasColumn(cols, "scientificName") || !hasColumn(cols, "parentNameUsageID", "acceptedNameUsageID") {
 		return op.BadInput("%v: a table of taxa needs the columns taxonID and scientificName, "+
 			"and parentNameUsageID or acceptedNameUsageID", at)
@@ -76,7 +80,7 @@ func checkTaxa(at place, cols []column) error {
 	return nil
 }
 
-var taxonFile = lazyRegexp(`(?i)(^|/)tax(on|a)\.(csv|tsv|txt)$`)
+var taxonFile = object.LazyRegexp(`(?i)(^|/)tax(on|a)\.(csv|tsv|txt)$`)
 
 func (s *source) taxonTable() (table, error) {
 	rename := newRenamer(nil)
@@ -92,7 +96,7 @@ func (s *source) taxonTable() (table, error) {
 		case err != nil:
 			return nil, op.BadInput("%s: %w", s.name, err)
 		case len(found) > 1:
-			return nil, op.BadInput("%s has both %q and %q; unpack it, and import the taxa by themselves", s.name, clip(found[0], 80), clip(found[1], 80))
+			return nil, op.BadInput("%s has both %q and %q; unpack it, and import the taxa by themselves", s.name, object.Clip(found[0], 80), object.Clip(found[1], 80))
 		case len(found) == 1 && isMeta(found[0]):
 			return s.describedTaxa(files, found[0], rename)
 		case len(found) == 1:
@@ -109,13 +113,13 @@ func (s *source) taxonTable() (table, error) {
 
 // describedTaxa returns the Taxon table that a meta.xml names.
 func (s *source) describedTaxa(files fs.FS, metaPath string, rename *renamer) (table, error) {
-	var m meta
-	if err := readXML(files, metaPath, &m); err != nil {
+	var m terms.Meta
+	if err := rawtable.ReadXML(files, metaPath, &m); err != nil {
 		return nil, op.BadInput("%s: meta.xml: %w", s.name, err)
 	}
-	for _, t := range append([]metaTable{m.Core}, m.Extensions...) {
-		if localName(t.RowType) == "Taxon" {
-			return archiveTable{metaTable: t, archive: s.name, files: files, dir: path.Dir(metaPath), rename: rename}, nil
+	for _, t := range append([]terms.MetaTable{m.Core}, m.Extensions...) {
+		if terms.LocalName(t.RowType) == "Taxon" {
+			return archiveTable{MetaTable: t, archive: s.name, files: files, dir: path.Dir(metaPath), rename: rename}, nil
 		}
 	}
 	return nil, op.BadInput("%s has no Taxon table: meta.xml gives its core as %q; records go in with `import`", s.name, m.Core.RowType)

@@ -7,10 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
 	"tidewater/internal/model/spelling"
 )
 
@@ -31,11 +30,11 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 		return err
 	}
 	defer in.Close()
-	text := decodeBOM(bufio.NewReaderSize(in, textAhead))
+	text := rawtable.DecodeBOM(bufio.NewReaderSize(in, textAhead))
 	head, _ := text.Peek(512)
 	isBinary := bytes.IndexByte(head, 0) >= 0
 	split, above := t.atHeadings(text)
-	headings, at, err := split.next()
+	headings, at, err := split.Next()
 	if err == io.EOF {
 		return op.BadInput("%s is empty: its first line should name the columns", t.file)
 	}
@@ -48,21 +47,21 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	} else if err != nil {
 		return err
 	}
-	h.delimiter = split.delimiter
+	h.delimiter = split.Delimiter
 	date := slices.IndexFunc(h.cols, func(c column) bool { return c.name == "eventDate" })
-	quotesAll := slices.Contains(split.quoted, date)
+	quotesAll := slices.Contains(split.Quoted, date)
 	numbered := hasRowNumbers(h.cols)
 	headings = slices.Clone(headings)
 	var r row
-	return eachRow(split, len(h.cols), true, h.cols, sum, func(cells []string, at place) error {
+	return eachRow(split, len(h.cols), true, h.cols, sum, func(cells []string, at rawtable.Place) error {
 		if err := checkNotHeadings(cells, headings, at); err != nil {
 			return err
 		}
 		r.next(at, h)
-		r.resavedDate = quotesAll || !slices.Contains(split.quoted, date)
+		r.resavedDate = quotesAll || !slices.Contains(split.Quoted, date)
 		for i, cell := range cells {
 			if cell != "" && (i > 0 || !numbered || !spelling.Digits(cell)) {
-				if err := h.cols[i].add(&r, cell, split.delimiter == ";", sum); err != nil {
+				if err := h.cols[i].add(&r, cell, split.Delimiter == ";", sum); err != nil {
 					return err
 				}
 			}
@@ -72,10 +71,10 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 }
 
 // separatorLine is a first line that tells Excel the delimiter.
-var separatorLine = lazyRegexp(`(?i)^"?sep=([^"\r\n])"?[,;\t]*[\r\n]`)
+var separatorLine = object.LazyRegexp(`(?i)^"?sep=([^"\r\n])"?[,;\t]*[\r\n]`)
 
 // atHeadings returns a splitter whose next row is the headings, and the lines above those.
-func (t textTable) atHeadings(text *bufio.Reader) (*splitter, []line) {
+func (t textTable) atHeadings(text *bufio.Reader) (*rawtable.Splitter, []line) {
 	head, _ := text.Peek(text.Size())
 	declared := ""
 	if m := separatorLine().FindSubmatch(head); m != nil {
@@ -84,13 +83,13 @@ func (t textTable) atHeadings(text *bufio.Reader) (*splitter, []line) {
 	search := headingSearch{rename: t.rename, check: t.check}
 	var starts []int
 	for start, n := 0, int64(1); start < len(head); n++ {
-		size, text, _ := scanLine(head[start:], true)
+		size, text, _ := rawtable.ScanLine(head[start:], true)
 		if len(bytes.TrimRight(text, "\r\n")) > 0 {
-			cells, _, err := newSplitter(bytes.NewReader(head[start:]), "", sniffDialect(text, declared)).next()
+			cells, _, err := rawtable.NewSplitter(bytes.NewReader(head[start:]), "", sniffDialect(text, declared)).Next()
 			if err != nil { // a title's quotes need not pair up
 				cells = []string{string(text)}
 			}
-			if starts = append(starts, start); !search.add(line{place{t.file, "line", n}, cells}) {
+			if starts = append(starts, start); !search.add(line{rawtable.Place{File: t.file, Unit: "line", N: n}, cells}) {
 				break
 			}
 		}
@@ -98,28 +97,15 @@ func (t textTable) atHeadings(text *bufio.Reader) (*splitter, []line) {
 	}
 	start, before := 0, int64(0)
 	if search.best > 0 {
-		start, before = starts[search.best], search.lines[search.best].at.n-1
+		start, before = starts[search.best], search.lines[search.best].at.N-1
 	}
 	d, unnamed := refineDialect(head[start:], sniffDialect(head[start:], declared))
-	split := newSplitter(io.MultiReader(strings.NewReader(unnamed), text), t.file, d)
+	split := rawtable.NewSplitter(io.MultiReader(strings.NewReader(unnamed), text), t.file, d)
 	_, _ = text.Discard(start) // can't fail after Peek
-	split.at.n = before
+	split.At.N = before
 	return split, search.lines[:search.best]
 }
 
 // hasRowNumbers reports whether the first column is unnamed. R and pandas put row numbers there.
 // Kept, they would change every record after an inserted row.
 func hasRowNumbers(cols []column) bool { return cols[0].name == "column1" && cols[0].heading == "" }
-
-func filled(cell string) bool { return strings.TrimSpace(cell) != "" }
-
-// decodeBOM drops a byte-order mark, and decodes the UTF-16 that one announces.
-func decodeBOM(r *bufio.Reader) *bufio.Reader {
-	switch head, _ := r.Peek(3); {
-	case bytes.HasPrefix(head, []byte("\xef\xbb\xbf")):
-		_, _ = r.Discard(3) // can't fail after Peek
-	case bytes.HasPrefix(head, []byte("\xff\xfe")), bytes.HasPrefix(head, []byte("\xfe\xff")):
-		return bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), r.Size())
-	}
-	return r
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/terms"
 )
 
 func TestQuirksOfTables(t *testing.T) {
@@ -97,7 +98,7 @@ func TestMadeIDsSurviveInsertionsAndCorrections(t *testing.T) {
 	ids := func(dataset, rows string) (ids []string) {
 		lines, _ := converted(t, writeFile(t, "a.csv", "\"\",scientificName,eventDate,individualCount\n"+rows), Options{Dataset: dataset})
 		for _, line := range lines {
-			ids = append(ids, gjson.Get(line, idField).Str)
+			ids = append(ids, gjson.Get(line, terms.IDField).Str)
 		}
 		return ids
 	}
@@ -155,7 +156,7 @@ func TestAnUploadsIDsDoNotDependOnTheWorkingFolder(t *testing.T) {
 	upload := func(name, dataset string) (string, error) {
 		var out strings.Builder
 		_, err := Convert(t.Context(), "-", Options{Name: name, Dataset: dataset, Stdin: strings.NewReader("id,scientificName\n1,Cod\n")}, &out)
-		return gjson.Get(out.String(), idField).Str, err
+		return gjson.Get(out.String(), terms.IDField).Str, err
 	}
 	if id, err := upload("occurrence.csv", ""); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), "--dataset") {
 		t.Errorf("a file with a common name got the id %q, %v", id, err)

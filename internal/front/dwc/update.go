@@ -7,6 +7,8 @@ import (
 
 	"tidewater"
 	"tidewater/internal/db/bulk"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 	"tidewater/internal/model/combine"
 	"tidewater/internal/model/resave"
 	"tidewater/internal/model/spelling"
@@ -18,23 +20,23 @@ import (
 
 // leaveOpen returns the value of a cell that is left so.
 func (s *respeller) leaveOpen(r *row, c cell) (value string, left bool) {
-	name, text := r.fields[c.field].name, spelling.Trim(c.text)
+	name, text := r.fields[c.field].Name, spelling.Trim(c.text)
 	switch n := spelling.ReadNumber(text); c.kind {
-	case dated:
+	case terms.Dated:
 		_, isSerial := spelling.SerialDays(text)
-		return quoted(text), !isSerial || s.DateFormat != serialDates
-	case numberText:
-		return quoted(text), true
-	case numeric, whole:
-		thousands := c.kind == whole && r.header.delimiter == "," && strings.Contains(text, ",")
+		return object.Quoted(text), !isSerial || s.DateFormat != serialDates
+	case terms.NumberText:
+		return object.Quoted(text), true
+	case terms.Numeric, terms.Whole:
+		thousands := c.kind == terms.Whole && r.header.delimiter == "," && strings.Contains(text, ",")
 		left = n.Ambiguous() && !thousands
-	case quantity:
+	case terms.Quantity:
 		left = n.Ambiguous() || n.Shows() == spelling.Comma
 	}
 	if left {
 		r.written.Numbers = append(r.written.Numbers, name)
 	}
-	return quoted(text), left
+	return object.Quoted(text), left
 }
 
 // describe notes how a table's row was written, now that it has been read.
@@ -44,20 +46,20 @@ func (s *respeller) describe(r *row) {
 		Mark: decimalMarks[s.Decimal], Dates: s.dates.given, KeepDates: s.DateFormat == keptDates,
 		Semicolons: r.header.delimiter == ";", Workbook: r.header.workbook,
 	}
-	values := r.fields.values()
+	values := r.fields.Values()
 	for _, c := range r.texts {
 		value := values(c.name)
 		if value != "" && c.heading != c.name && !c.mapped && c.heading != "" {
 			put(&w.Headings, c.name, c.heading)
 		}
-		text := toUTF8(c.text)
-		if value == "" || text == plain(value) || slices.ContainsFunc(s.scales, func(sc scale) bool { return sc.name == c.name }) ||
+		text := object.ToUTF8(c.text)
+		if value == "" || text == object.Plain(value) || slices.ContainsFunc(s.scales, func(sc scale) bool { return sc.name == c.name }) ||
 			!r.header.exported && spelling.ReadNumber(text).Ambiguous() {
 			continue // the value says all, or the text doesn't by itself
 		}
 		put(&w.Texts, c.name, text)
-		if c.kind.axis() != "" && s.positions.beside[c.kind-latitude] != (companions{}) {
-			b := s.positions.beside[c.kind-latitude]
+		if c.kind.Axis() != "" && s.positions.beside[c.kind-terms.Latitude] != (companions{}) {
+			b := s.positions.beside[c.kind-terms.Latitude]
 			put(&w.Beside, c.name, []string{b.hemisphere, b.minutes, b.seconds})
 		}
 	}
@@ -74,12 +76,14 @@ func put[V any](m *map[string]V, key string, value V) {
 func (r *row) startUpdate(line []byte) []byte {
 	if r.header != nil || r.feature || r.root != "" { // any other JSON is exact
 		r.written.Feature, r.written.JSON, r.written.Joined = r.feature, r.header == nil, r.link != ""
-		r.fields = slices.DeleteFunc(r.fields, func(f field) bool { return len(f.value) <= len(`"<NA>"`) && resave.IsBlank(plain(f.value)) })
+		r.fields = slices.DeleteFunc(r.fields, func(f object.Field) bool {
+			return len(f.Value) <= len(`"<NA>"`) && resave.IsBlank(object.Plain(f.Value))
+		})
 	}
-	if lon, ok := r.point.number("decimalLongitude"); ok {
-		lat, _ := r.point.number("decimalLatitude")
+	if lon, ok := r.point.Number("decimalLongitude"); ok {
+		lat, _ := r.point.Number("decimalLatitude")
 		if r.written.Point = []float64{lon, lat}; !r.placed { // the record may be on another datum than the point
-			r.fields = r.fields.without("decimalLongitude").without("decimalLatitude")
+			r.fields = r.fields.Without("decimalLongitude").Without("decimalLatitude")
 		}
 	}
 	return bulk.AppendLineStart(line, r.root, r.written)
@@ -88,20 +92,20 @@ func (r *row) startUpdate(line []byte) []byte {
 // updateMeasurements writes the rows of a table to the list in a row's own cell. With no such cell, only the database
 // has the list.
 func (r *row) updateMeasurements(rows string) {
-	cell := plain(r.fields.get(measurementsField))
+	cell := object.Plain(r.fields.Get(terms.MeasurementsField))
 	list, _ := combine.Update(cell, rows)
-	r.fields, r.written.SomeRows = r.fields.set(measurementsField, list), !strings.HasPrefix(cell, "[")
-	delete(r.written.Texts, measurementsField)
+	r.fields, r.written.SomeRows = r.fields.Set(terms.MeasurementsField, list), !strings.HasPrefix(cell, "[")
+	delete(r.written.Texts, terms.MeasurementsField)
 }
 
 // withoutOpen returns the fields of an update's row that are read already, and so can be checked for flaws.
-func (r *row) withoutOpen(fields object) object {
+func (r *row) withoutOpen(fields object.Object) object.Object {
 	if r.root == "" {
 		return fields
 	}
-	return slices.DeleteFunc(slices.Clone(fields), func(f field) bool {
-		return slices.Contains(r.written.Numbers, f.name) ||
-			f.name == "eventDate" && !usableDate(f.value) && spelling.ReadDate(plain(f.value), 0).Fits != 0
+	return slices.DeleteFunc(slices.Clone(fields), func(f object.Field) bool {
+		return slices.Contains(r.written.Numbers, f.Name) ||
+			f.Name == "eventDate" && !object.UsableDate(f.Value) && spelling.ReadDate(object.Plain(f.Value), 0).Fits != 0
 	})
 }
 
@@ -113,7 +117,7 @@ func (s *Summary) noteUnwritten(left *tidewater.Unwritten) {
 	n := s.count(unwritten)
 	n.Count = 0
 	for _, u := range left.Cells {
-		example := fmt.Sprintf("%s of %q stays %q, and the file has %q: %s", clip(u.Field, 80), clip(u.ID, 80), u.Value, u.Cell, u.Reason)
+		example := fmt.Sprintf("%s of %q stays %q, and the file has %q: %s", object.Clip(u.Field, 80), object.Clip(u.ID, 80), u.Value, u.Cell, u.Reason)
 		if n.Count += u.Count; u.Count > 1 {
 			example += fmt.Sprintf(" (and %d more)", u.Count-1)
 		}

@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 )
 
 // A desk is an atlas whose exports are corrected.
@@ -22,8 +25,8 @@ func newDesk(t *testing.T, records ...string) desk {
 	return desk{newPeer(t, records...), t}
 }
 
-func (d desk) export(f Format) (content, root string) {
-	return exported(d.t, d, tidewater.Query{}, f, Layout{RootColumn: true})
+func (d desk) export(f export.Format) (content, root string) {
+	return exported(d.t, d, tidewater.Query{}, f, export.Layout{RootColumn: true})
 }
 
 func (d desk) try(name, content string, how tidewater.ImportOptions, o Options) (Result, error) {
@@ -33,10 +36,10 @@ func (d desk) try(name, content string, how tidewater.ImportOptions, o Options) 
 
 // values returns a field of every record, as JSON with bars between.
 func (d desk) values(name string) string {
-	lines, _ := d.export(NDJSON)
+	lines, _ := d.export(export.NDJSON)
 	var values []string
 	for line := range strings.Lines(lines) {
-		values = append(values, parseObject(nil, line).get(name))
+		values = append(values, object.Parse(nil, line).Get(name))
 	}
 	return strings.Join(values, "|")
 }
@@ -209,8 +212,8 @@ func TestUpdateColumn(t *testing.T) {
 }
 
 func (d desk) sheetOf(field, cells string, rooted bool) string {
-	_, root := d.export(CSV)
-	rows := [][]string{{idField, field, rootColumn}}
+	_, root := d.export(export.CSV)
+	rows := [][]string{{terms.IDField, field, terms.RootColumn}}
 	for i, cell := range strings.Split(cells, "|") {
 		rows = append(rows, []string{fmt.Sprint("r", i), cell, root})
 	}
@@ -238,7 +241,7 @@ func TestASheetThatIsTypedMendsSpellingsBesideARecodedCell(t *testing.T) {
 
 func TestColumnsThatAreAddedToAnExport(t *testing.T) {
 	d := newDesk(t, `{"occurrenceID":"a","cover":"kelp","Tag #":"T-1"}`)
-	_, root := d.export(CSV)
+	_, root := d.export(export.CSV)
 	r := d.update("a.csv", "occurrenceID,% cover,Tag,FID,X,_root\na,17,yes,COD-4,1,"+root+"\n")
 	for field, value := range map[string]string{"cover": `"kelp"`, "% cover": `"17"`, "Tag #": `"T-1"`, "Tag": `"yes"`, "FID": `"COD-4"`, "X": ""} {
 		d.want(field, value)
@@ -262,7 +265,7 @@ func TestDatesThatOnlyTheirExportSettlesAreListed(t *testing.T) {
 
 func TestARenamedColumnThatIsEditedThroughout(t *testing.T) {
 	d := newDesk(t, `{"occurrenceID":"a","wetWeight":1,"dry weight":1,"Länge":1}`)
-	_, root := d.export(CSV)
+	_, root := d.export(export.CSV)
 	d.update("a.csv", "occurrenceID,wetweight,dry_weight,LÃ¤nge,_root\na,2,2,2,"+root+"\n")
 	for _, field := range []string{"wetWeight", "dry weight", "Länge"} {
 		d.want(field, "2")
@@ -271,7 +274,7 @@ func TestARenamedColumnThatIsEditedThroughout(t *testing.T) {
 
 func TestCodesThatAProgramHasMadeNumbersInJSON(t *testing.T) {
 	d := newDesk(t, `{"occurrenceID":"a","station":"10"}`, `{"occurrenceID":"b","station":"11"}`)
-	layer, _ := d.export(GeoJSON)
+	layer, _ := d.export(export.GeoJSON)
 	d.update("a.geojson", layer, `"10"`, "99", `"11"`, "11")
 	d.want("station", `"99"|"11"`)
 }
@@ -279,14 +282,14 @@ func TestCodesThatAProgramHasMadeNumbersInJSON(t *testing.T) {
 func TestDatesThatAProgramHasMadeMillisecondsInJSON(t *testing.T) {
 	d := newDesk(t, `{"occurrenceID":"a","eventDate":"2020-03-13"}`, `{"occurrenceID":"b","eventDate":"2020-04"}`,
 		`{"occurrenceID":"c","eventDate":"2020-03-13T01:00:01+01:00"}`)
-	layer, _ := d.export(GeoJSON)
+	layer, _ := d.export(export.GeoJSON)
 	d.update("a.geojson", layer, `"2020-03-13"`, "1584057600000", `"2020-04"`, "1585699200000", `"2020-03-13T01:00:01+01:00"`, "1584057601000")
 	d.want("eventDate", `"2020-03-13"|"2020-04"|"2020-03-13T01:00:01+01:00"`)
 }
 
 func TestMillisecondsOfYearsAndEditedDates(t *testing.T) {
 	d := newDesk(t, `{"occurrenceID":"a","eventDate":"2019"}`, `{"occurrenceID":"b","eventDate":"1970-01-01"}`, `{"occurrenceID":"c","sex":"male"}`)
-	layer, _ := d.export(GeoJSON)
+	layer, _ := d.export(export.GeoJSON)
 	if r := d.update("a.geojson", layer, `"2019"`, "1546300800000", `"1970-01-01"`, "0"); r.Changed != 0 {
 		t.Errorf("%d records have changed", r.Changed)
 	}

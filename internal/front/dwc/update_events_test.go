@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
 )
 
 func TestUpdateOfEvents(t *testing.T) {
@@ -15,7 +16,7 @@ func TestUpdateOfEvents(t *testing.T) {
 	}
 	start := func(t *testing.T) (desk, string) {
 		d := newDesk(t, hauled("a", 1, 1), hauled("b", 2, 2))
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		return d, sheet
 	}
 	t.Run("renumbered", func(t *testing.T) {
@@ -50,7 +51,7 @@ func TestUpdateOfEvents(t *testing.T) {
 		_, err := Import(t.Context(), d, writeFile(t, "a.ndjson", hauled("a", 1, 1)+"\n"+hauled("b", 2, 2)), tidewater.ImportOptions{}, Options{})
 		must(t, err)
 		d.update("b.csv", "occurrenceID,sex\nb,male\n")
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		d.update("a.csv", sheet, "H1", "H2")
 		d.want(cruise, `["C2"]|["C2"]|`)
 	})

@@ -10,6 +10,9 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/terms"
 )
 
 const (
@@ -44,7 +47,7 @@ func (d desk) wantConflicts(fields string) {
 	must(d.t, d.Conflicts(d.t.Context(), "", &lines))
 	var got []string
 	for line := range strings.Lines(lines.String()) {
-		got = append(got, parseObject(nil, line).text("field"))
+		got = append(got, object.Parse(nil, line).Text("field"))
 	}
 	if strings.Join(got, " ") != fields {
 		d.t.Errorf("the conflicts are not in %q:\n%s", fields, &lines)
@@ -53,29 +56,29 @@ func (d desk) wantConflicts(fields string) {
 
 func TestUpdateFindsTheRoot(t *testing.T) {
 	for name, c := range map[string]struct {
-		format Format
-		layout Layout
+		format export.Format
+		layout export.Layout
 		resave []string
 	}{
-		"csv":                 {CSV, Layout{RootColumn: true}, nil},
-		"csv_by_R":            {CSV, Layout{RootColumn: true}, []string{"_root", "X_root", "% cover", "X..cover"}},
-		"csv_by_a_database":   {CSV, Layout{RootColumn: true}, []string{"_root", "ROOT", "EW", "ew"}},
-		"csv_with_semicolons": {CSV, Layout{RootColumn: true}, []string{`"12,5"`, "12,5", ",", ";"}},
-		"geojson_properties":  {GeoJSON, Layout{RootColumn: true}, []string{`"root"`, `"name"`}},
-		"geojson_members":     {GeoJSON, Layout{}, nil},
-		"parquet_column":      {GeoParquet, Layout{RootColumn: true}, []string{"tidewater", "elsewhere"}},
-		"parquet_metadata":    {GeoParquet, Layout{}, nil},
-		"archive":             {Archive, Layout{}, nil},
-		"archive_of_events":   {Archive, Layout{Publication: Publication{Core: eventCore}}, nil},
+		"csv":                 {export.CSV, export.Layout{RootColumn: true}, nil},
+		"csv_by_R":            {export.CSV, export.Layout{RootColumn: true}, []string{"_root", "X_root", "% cover", "X..cover"}},
+		"csv_by_a_database":   {export.CSV, export.Layout{RootColumn: true}, []string{"_root", "ROOT", "EW", "ew"}},
+		"csv_with_semicolons": {export.CSV, export.Layout{RootColumn: true}, []string{`"12,5"`, "12,5", ",", ";"}},
+		"geojson_properties":  {export.GeoJSON, export.Layout{RootColumn: true}, []string{`"root"`, `"name"`}},
+		"geojson_members":     {export.GeoJSON, export.Layout{}, nil},
+		"parquet_column":      {export.GeoParquet, export.Layout{RootColumn: true}, []string{"tidewater", "elsewhere"}},
+		"parquet_metadata":    {export.GeoParquet, export.Layout{}, nil},
+		"archive":             {export.Archive, export.Layout{}, nil},
+		"archive_of_events":   {export.Archive, export.Layout{Publication: export.Publication{Core: terms.EventCore}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t, hauledCod, hauledBream)
 			content, _ := exported(t, d, tidewater.Query{}, c.format, c.layout)
 			d.patch("a", `"individualCount":40,"sex":null,"Habitat":"sand","% cover":"6","decimalLatitude":56`)
 			d.patch("b", `"scientificName":"Pagrus","minimumDepthInMeters":125,"eventDate":"2021-12-25","sex":"male"`)
-			before, _ := d.export(NDJSON)
+			before, _ := d.export(export.NDJSON)
 			r := d.update("a"+c.format.Extension(), content, c.resave...)
-			if after, _ := d.export(NDJSON); after != before || !strings.Contains(r.Summary.String(), `individualCount of "a" stays "40"`) {
+			if after, _ := d.export(export.NDJSON); after != before || !strings.Contains(r.Summary.String(), `individualCount of "a" stays "40"`) {
 				t.Errorf("the records are\n%sand the summary is\n%s", after, r.Summary)
 			}
 			d.wantConflicts("")
@@ -83,14 +86,14 @@ func TestUpdateFindsTheRoot(t *testing.T) {
 	}
 	t.Run("after_the_features", func(t *testing.T) {
 		d := newDesk(t, hauledCod)
-		_, root := d.export(CSV)
+		_, root := d.export(export.CSV)
 		d.patch("a", `"individualCount":40`)
 		d.update("a.geojson", `{"features":[{"properties":`+hauledCod+`}],"root":"`+root+`"}`)
 		d.want(count, "40")
 	})
 	t.Run("beside_an_unpacked_table", func(t *testing.T) {
 		d, dir := newDesk(t, hauledCod), t.TempDir()
-		content, _ := exported(t, d, tidewater.Query{}, Archive, Layout{Publication: Publication{Core: eventCore}})
+		content, _ := exported(t, d, tidewater.Query{}, export.Archive, export.Layout{Publication: export.Publication{Core: terms.EventCore}})
 		archive, err := zip.NewReader(strings.NewReader(content), int64(len(content)))
 		must(t, err)
 		must(t, os.CopyFS(dir, archive))
@@ -102,9 +105,9 @@ func TestUpdateFindsTheRoot(t *testing.T) {
 	})
 	t.Run("of_each_row", func(t *testing.T) {
 		d := newDesk(t, hauledCod, hauledBream)
-		_, first := d.export(CSV)
+		_, first := d.export(export.CSV)
 		d.patch("b", `"individualCount":6`)
-		_, second := d.export(CSV)
+		_, second := d.export(export.CSV)
 		d.patch("a", `"individualCount":8`)
 		d.patch("b", `"individualCount":9`)
 		d.update("a.csv", "occurrenceID,individualCount,_root\na,777,"+first+"\nb,6,"+second+"\n")
@@ -114,7 +117,7 @@ func TestUpdateFindsTheRoot(t *testing.T) {
 	})
 	t.Run("or_says_how_to_go_on", func(t *testing.T) {
 		d := newDesk(t, hauledCod)
-		sheet, root := d.export(CSV)
+		sheet, root := d.export(export.CSV)
 		_, err := d.try("a.csv", strings.Replace(sheet, root, root[:20], 1), tidewater.ImportOptions{}, Options{})
 		wantRefusal(t, err, "not the root that the export wrote")
 		sheet = strings.NewReplacer(root, strings.Repeat("ab", 32), ",777,", ",9,").Replace(sheet)
@@ -138,7 +141,7 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t, hauledCod, hauledBream)
-			sheet, _ := d.export(CSV)
+			sheet, _ := d.export(export.CSV)
 			d.patch("a", c.later)
 			if r := d.update("a.csv", sheet, c.from, c.to); (r.Contested == 1) != (c.conflicts != "") {
 				t.Errorf("it counts %+v", r.ImportCounts)
@@ -148,7 +151,7 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 	}
 	t.Run("left_out_by_a_put", func(t *testing.T) {
 		d := newDesk(t, hauledCod)
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		d.commit(`{"op":"put","doc":{"occurrenceID":"a"}}`)
 		d.update("a.csv", sheet, ",777,", ",9,")
 		d.wantConflicts(count)
@@ -156,7 +159,7 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 	})
 	t.Run("in_a_row_that_was_written_again", func(t *testing.T) {
 		d := newDesk(t, hauledCod, hauledBream)
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		d.commit(`{"op":"put","doc":` + strings.Replace(hauledCod, "male", "unknown", 1) + "}")
 		d.update("a.csv", sheet, ",777,", ",9,", "male", "female", "a,,,55.5", "a,Gadus,,55.5")
 		d.wantConflicts("sex")
@@ -164,8 +167,8 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 	for _, field := range []string{count, "lifeStage"} {
 		t.Run("reverted_"+field, func(t *testing.T) {
 			d := newDesk(t, hauledCod)
-			d.patch("a", quoted(field)+":8")
-			sheet, root := d.export(CSV)
+			d.patch("a", object.Quoted(field)+":8")
+			sheet, root := d.export(export.CSV)
 			_, err := d.Revert(t.Context(), tidewater.RevertOptions{Root: root})
 			must(t, err)
 			d.update("a.csv", sheet, ",8,", ",9,", "male", "female")
@@ -175,7 +178,7 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 	}
 	t.Run("deleted", func(t *testing.T) {
 		d := newDesk(t, hauledCod, hauledBream)
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		d.commit(`{"op":"delete","id":"a"}`)
 		_, err := d.try("a.csv", strings.Replace(sheet, ",777,", ",9,", 1), tidewater.ImportOptions{}, Options{})
 		wantRefusal(t, err, "has been deleted since")
@@ -184,7 +187,7 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 	})
 	t.Run("on_the_root_of_its_dry_run", func(t *testing.T) {
 		d := newDesk(t, hauledCod)
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		sheet = strings.Replace(sheet, "male", "female", 1)
 		d.patch("a", `"individualCount":8`)
 		r, err := d.try("a.csv", sheet, tidewater.ImportOptions{DryRun: true}, Options{})
@@ -199,7 +202,7 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 func TestUpdateAgain(t *testing.T) {
 	start := func(t *testing.T) (d desk, sheet, first string) {
 		d = newDesk(t, hauledCod, hauledBream)
-		sheet, _ = d.export(CSV)
+		sheet, _ = d.export(export.CSV)
 		return d, sheet, d.update("a.csv", sheet, ",777,", ",9,").Root
 	}
 	t.Run("edited_again", func(t *testing.T) {
@@ -219,7 +222,7 @@ func TestUpdateAgain(t *testing.T) {
 	})
 	t.Run("after_it_has_only_agreed", func(t *testing.T) {
 		d := newDesk(t, hauledCod)
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		for _, n := range []string{"9", "10"} {
 			d.patch("a", `"individualCount":`+n)
 			if r := d.update("a.csv", sheet, ",777,", ",9,"); r.Changed+r.Contested != 0 {
@@ -239,7 +242,7 @@ func TestUpdateAgain(t *testing.T) {
 	})
 	t.Run("the_other_coordinate", func(t *testing.T) {
 		d := newDesk(t, hauledCod)
-		sheet, root := d.export(CSV)
+		sheet, root := d.export(export.CSV)
 		d.update("a.csv", sheet, ",55.5,", ",57.1,")
 		d.update("a.csv", "occurrenceID,decimalLongitude,_root\na,-3.25,"+root+"\n")
 		d.want("decimalLatitude", "57.1")
@@ -247,7 +250,7 @@ func TestUpdateAgain(t *testing.T) {
 	})
 	t.Run("filled_in", func(t *testing.T) {
 		d := newDesk(t, hauledCod, hauledBream)
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		sheet = strings.Replace(sheet, "a,,,55.5", "a,Gadus,,55.5", 1)
 		_, err := d.Revert(t.Context(), tidewater.RevertOptions{Root: d.update("a.csv", sheet).Root})
 		must(t, err)
@@ -261,7 +264,7 @@ func TestUpdateAgain(t *testing.T) {
 	})
 	t.Run("moved_to_another_event", func(t *testing.T) {
 		d := newDesk(t, `{"occurrenceID":"a","eventID":"h1","parentEventID":"p1"}`, `{"occurrenceID":"b","eventID":"h2","parentEventID":"p2"}`)
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		for range 2 {
 			d.update("a.csv", sheet, "h1", "h2")
 			d.want("parentEventID", `"p2"|"p2"`)
@@ -269,7 +272,7 @@ func TestUpdateAgain(t *testing.T) {
 	})
 	t.Run("after_the_revert_of_its_conflict", func(t *testing.T) {
 		d := newDesk(t, hauledCod)
-		sheet, _ := d.export(CSV)
+		sheet, _ := d.export(export.CSV)
 		d.patch("a", `"individualCount":40`)
 		_, err := d.Revert(t.Context(), tidewater.RevertOptions{Root: d.update("a.csv", sheet, ",777,", ",9,").Root})
 		must(t, err)
@@ -301,14 +304,14 @@ func TestUpdateAgain(t *testing.T) {
 
 func TestUpdateRefusesAnIDThatHasLostItsZeros(t *testing.T) {
 	d := newDesk(t, `{"occurrenceID":"007","sex":"male"}`, `{"occurrenceID":"7","sex":"female"}`)
-	_, root := d.export(CSV)
+	_, root := d.export(export.CSV)
 	_, err := d.try("a.csv", "occurrenceID,sex,_root\n7,male,"+root+"\n", tidewater.ImportOptions{}, Options{})
 	wantRefusal(t, err, `more like record "007"`)
 }
 
 func TestUpdateRefusesTextThatAGISHasReadAsANumber(t *testing.T) {
 	d := newDesk(t, `{"occurrenceID":"a","individualCount":"30 or so"}`)
-	layer, _ := d.export(GeoJSON)
+	layer, _ := d.export(export.GeoJSON)
 	_, err := d.try("a.geojson", strings.Replace(layer, `"30 or so"`, "30", 1), tidewater.ImportOptions{}, Options{})
 	wantRefusal(t, err, "only the number")
 }
@@ -317,7 +320,7 @@ func TestUpdateFromAnArchive(t *testing.T) {
 	const list = `[{"measurementType":"length ","measurementValue":41.50,"n":1},{"measurementType":"weight","measurementValue":700}]`
 	d := newDesk(t, `{"occurrenceID":"a","eventID":"h","locality":"Mull","measurements":`+list+`}`,
 		`{"occurrenceID":"e","eventID":"h","basisOfRecord":"Event","decimalLatitude":55,"decimalLongitude":3}`)
-	content, _ := exported(t, d, tidewater.Query{}, Archive, Layout{Publication: Publication{Core: eventCore}})
+	content, _ := exported(t, d, tidewater.Query{}, export.Archive, export.Layout{Publication: export.Publication{Core: terms.EventCore}})
 	archive, err := zip.NewReader(strings.NewReader(content), int64(len(content)))
 	must(t, err)
 	var edited strings.Builder
@@ -325,7 +328,7 @@ func TestUpdateFromAnArchive(t *testing.T) {
 	for _, f := range archive.File {
 		text, err := fs.ReadFile(archive, f.Name)
 		must(t, err)
-		must(t, addFile(z, f.Name, strings.NewReader(strings.Replace(string(text), ",700,", ",750,", 1))))
+		must(t, export.AddFile(z, f.Name, strings.NewReader(strings.Replace(string(text), ",700,", ",750,", 1))))
 	}
 	must(t, z.Close())
 	d.update("a.zip", edited.String())
@@ -337,7 +340,7 @@ func TestMovedPoint(t *testing.T) {
 	const from, to, lat, lon = "[3.25,55.5]", "[4.5,56.75]", "decimalLatitude", "decimalLongitude"
 	start := func(t *testing.T) (desk, string) {
 		d := newDesk(t, hauledCod, hauledBream)
-		layer, _ := d.export(GeoJSON)
+		layer, _ := d.export(export.GeoJSON)
 		return d, layer
 	}
 	t.Run("moves_the_record", func(t *testing.T) {
@@ -350,23 +353,23 @@ func TestMovedPoint(t *testing.T) {
 	})
 	t.Run("on_its_own_datum", func(t *testing.T) {
 		d, layer := start(t)
-		x, y, _ := parseObject(nil, hauledBream).wgs84()
+		x, y, _ := object.Parse(nil, hauledBream).WGS84()
 		d.update("a.geojson", layer, fmt.Sprintf("[%v,%v]", x, y), "[140.5,36.25]")
-		if layer, _ = d.export(GeoJSON); !strings.Contains(layer, "[140.5,36.25]") || strings.Contains(d.values(lon)+"|", "140.5|") {
+		if layer, _ = d.export(export.GeoJSON); !strings.Contains(layer, "[140.5,36.25]") || strings.Contains(d.values(lon)+"|", "140.5|") {
 			t.Error(layer)
 		}
 	})
 	t.Run("in_parquet", func(t *testing.T) {
 		d, _ := start(t)
-		moved, _ := exported(t, newPeer(t, `{"occurrenceID":"a","decimalLatitude":56.75,"decimalLongitude":4.5}`), tidewater.Query{}, GeoParquet, Layout{})
-		_, root := d.export(CSV)
+		moved, _ := exported(t, newPeer(t, `{"occurrenceID":"a","decimalLatitude":56.75,"decimalLongitude":4.5}`), tidewater.Query{}, export.GeoParquet, export.Layout{})
+		_, root := d.export(export.CSV)
 		_, err := d.try("a.parquet", moved, tidewater.ImportOptions{Parent: root}, Options{Map: map[string]string{lat: "", lon: ""}})
 		must(t, err)
 		d.want(lat, "56.75|35.5")
 	})
 	t.Run("saved_as_a_table", func(t *testing.T) {
 		d, _ := start(t)
-		_, root := d.export(CSV)
+		_, root := d.export(export.CSV)
 		d.update("a.csv", "WKT,fid,id,occurrenceID,decimalLatitude,_root\nPOINT (4.5 56.75),1,a,a,55.5,"+root+"\n")
 		for field, values := range map[string]string{lat: "56.75|35.5", "WKT": "|", "fid": "|", "id": "|"} {
 			d.want(field, values)
@@ -374,7 +377,7 @@ func TestMovedPoint(t *testing.T) {
 	})
 	t.Run("saved_as_X_and_Y", func(t *testing.T) {
 		d, _ := start(t)
-		_, root := d.export(CSV)
+		_, root := d.export(export.CSV)
 		d.update("a.csv", "X,Y,occurrenceID,_root\n4.5,56.75,a,R\n139.75,35.5,b,R\n", "R", root)
 		d.want(lat, "56.75|35.5")
 		d.want("X", "|")
@@ -383,7 +386,7 @@ func TestMovedPoint(t *testing.T) {
 	})
 	t.Run("saved_on_another_datum", func(t *testing.T) {
 		d, _ := start(t)
-		_, root := d.export(CSV)
+		_, root := d.export(export.CSV)
 		sheet := fmt.Sprintf("WKT,occurrenceID,_root\nPOINT (3.2514 55.5007),a,%s\nPOINT (139.7512 35.5013),b,%[1]s\n", root)
 		_, err := d.try("a.csv", sheet, tidewater.ImportOptions{}, Options{})
 		wantRefusal(t, err, "every point has moved")
@@ -396,7 +399,7 @@ func TestMovedPoint(t *testing.T) {
 	t.Run("in_a_file_with_no_root", func(t *testing.T) {
 		d, layer := start(t)
 		layer = strings.NewReplacer(from, to, `"root"`, `"hash"`).Replace(layer)
-		rootless := Options{Map: map[string]string{rootColumn: ""}}
+		rootless := Options{Map: map[string]string{terms.RootColumn: ""}}
 		_, err := d.try("a.geojson", layer, tidewater.ImportOptions{}, rootless)
 		wantRefusal(t, err, `--edited "geometry"`)
 		_, err = d.try("a.geojson", layer, tidewater.ImportOptions{Edited: "geometry"}, rootless)
@@ -439,7 +442,7 @@ func TestImportOfAResavedExport(t *testing.T) {
 func TestAnExportWithALongListComesBack(t *testing.T) {
 	record := `{"occurrenceID":"a","casts":[` + strings.Repeat(`{"a":"b"},`, 90_000) + `{}]}`
 	d := newDesk(t, record)
-	for _, f := range []Format{CSV, Archive} {
+	for _, f := range []export.Format{export.CSV, export.Archive} {
 		content, _ := d.export(f)
 		if got, _ := converted(t, writeFile(t, "a"+f.Extension(), content), Options{}); strings.TrimSpace(got[0]) != record {
 			t.Errorf("%s gives %.100s", f, got[0])

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/internal/front/terms"
 )
 
 // measured spells out the short names in a list, or in a table's headings.
@@ -38,15 +40,15 @@ func TestUpdateOfMeasurements(t *testing.T) {
 		for _, file := range []string{"ids.csv", "ids.ndjson", "export.csv", "rooted.csv"} {
 			t.Run(name+"/"+file, func(t *testing.T) {
 				d := newDesk(t, `{"occurrenceID":"f","eventID":"h1","measurements":[`+measured(all)+`]}`)
-				export, root := d.export(CSV)
+				sheet, root := d.export(export.CSV)
 				content := cmp.Or(map[string]string{
 					"ids.csv": "occurrenceID\nf\n", "ids.ndjson": `{"occurrenceID":"f"}`, "rooted.csv": "occurrenceID,_root\nf," + root,
-				}[file], export)
+				}[file], sheet)
 				table := Options{Measurements: writeFile(t, "m.csv", "occurrenceID,"+measured(c.table)+"\n")}
 				for range 2 {
 					_, err := d.try(file, content, tidewater.ImportOptions{}, table)
 					must(t, err)
-					d.want(measurementsField, "["+measured(c.want)+"]")
+					d.want(terms.MeasurementsField, "["+measured(c.want)+"]")
 					d.wantConflicts("")
 				}
 			})
@@ -55,7 +57,7 @@ func TestUpdateOfMeasurements(t *testing.T) {
 	t.Run("in_a_cell", func(t *testing.T) {
 		d := newDesk(t, `{"occurrenceID":"f","measurements":[`+measured(length)+`]}`)
 		r := d.update("a.ndjson", `{"occurrenceID":"f","measurements":[`+measured(rings)+`]}`)
-		if d.want(measurementsField, measured("["+length+","+rings+"]")); !strings.Contains(r.Summary.String(), "lacks some of its rows") {
+		if d.want(terms.MeasurementsField, measured("["+length+","+rings+"]")); !strings.Contains(r.Summary.String(), "lacks some of its rows") {
 			t.Error(r.Summary)
 		}
 	})
@@ -63,12 +65,12 @@ func TestUpdateOfMeasurements(t *testing.T) {
 		t.Run("beside_what_is_no_list_of_rows", func(t *testing.T) {
 			d := newDesk(t, `{"occurrenceID":"f","measurements":`+measured(old)+`}`)
 			d.update("a.ndjson", `{"occurrenceID":"f","measurements":[`+measured(rings)+`]}`)
-			d.want(measurementsField, measured("["+stays+","+rings+"]"))
+			d.want(terms.MeasurementsField, measured("["+stays+","+rings+"]"))
 		})
 	}
 	t.Run("an_export_removes_them", func(t *testing.T) {
 		d := newDesk(t, `{"occurrenceID":"f","measurements":[`+measured(length+","+rings)+`]}`)
-		d.update("a.csv", strings.Replace(d.sheetOf(measurementsField, measured("["+rings+"]"), true), "r0", "f", 1))
-		d.want(measurementsField, measured("["+rings+"]"))
+		d.update("a.csv", strings.Replace(d.sheetOf(terms.MeasurementsField, measured("["+rings+"]"), true), "r0", "f", 1))
+		d.want(terms.MeasurementsField, measured("["+rings+"]"))
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/encoding/wkb"
+
+	"tidewater/internal/front/export"
 )
 
 func TestUpdateFromParquetThatHasLostItsMetadata(t *testing.T) {
@@ -19,7 +21,7 @@ func TestUpdateFromParquetThatHasLostItsMetadata(t *testing.T) {
 	}
 	const place = `","decimalLongitude":5.25,"decimalLatitude":60.5}`
 	d := newDesk(t, `{"occurrenceID":"a`+place, `{"occurrenceID":"b`+place)
-	_, root := d.export(CSV)
+	_, root := d.export(export.CSV)
 	var file bytes.Buffer
 	must(t, parquet.Write(&file, []saved{
 		{"a", 5.25, 60.5, root, wkb.MustMarshal(orb.Point{5.25, 60.5})},

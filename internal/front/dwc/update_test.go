@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
 )
 
 func TestImportUpdate(t *testing.T) {
@@ -27,7 +28,7 @@ func TestImportUpdate(t *testing.T) {
 				c.refusal != "" && !(errors.Is(err, tidewater.ErrBadInput) && strings.Contains(err.Error(), c.refusal)) {
 				t.Fatalf("got %+v, %v", r, err)
 			}
-			got, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{})
+			got, _ := exported(t, p, tidewater.Query{}, export.NDJSON, export.Layout{})
 			wantRecords(t, []string{got}, strings.Replace(a, c.from, c.to, 1))
 		})
 	}
@@ -37,13 +38,13 @@ func TestImportUpdate(t *testing.T) {
 		text := "occurrenceID;decimalLatitude;code;alive;tagged;n\r\na;55,5;7;TRUE;FALSE;2\r\n"
 		_, err := Import(t.Context(), p, writeFile(t, "a.csv", text), tidewater.ImportOptions{Update: true}, Options{})
 		must(t, err)
-		got, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{})
+		got, _ := exported(t, p, tidewater.Query{}, export.NDJSON, export.Layout{})
 		wantRecords(t, []string{got}, strings.Replace(doc, `true,"n":1`, `false,"n":2`, 1))
 	})
 	t.Run("an_untouched_export_changes_nothing", func(t *testing.T) {
 		p := newPeer(t, append(sampleRecords(), strings.Replace(a, `"a"`, `"c","multimedia":[{"title":"t","identifier":"i"}]`, 1))...)
-		for _, f := range []Format{CSV, GeoParquet, Archive, NDJSON} {
-			content, _ := exported(t, p, tidewater.Query{}, f, Layout{RootColumn: true})
+		for _, f := range []export.Format{export.CSV, export.GeoParquet, export.Archive, export.NDJSON} {
+			content, _ := exported(t, p, tidewater.Query{}, f, export.Layout{RootColumn: true})
 			r, err := Import(t.Context(), p, writeFile(t, "a"+f.Extension(), content), tidewater.ImportOptions{Update: true}, Options{})
 			if must(t, err); r.Unchanged != 3 {
 				t.Errorf("%s: %+v", f, r.ImportCounts)

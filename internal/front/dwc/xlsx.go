@@ -12,12 +12,9 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
 	"tidewater/internal/model/spelling"
-)
-
-const (
-	maxColumns = 16384     // Excel's own limit
-	maxStrings = 256 << 20 // bytes of a workbook's shared strings, which are held in memory
 )
 
 // A workbookTable is one sheet of an Excel workbook (ECMA-376).
@@ -44,7 +41,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		return err
 	}
 	for _, name := range t.unread {
-		sum.note(otherSheet, clip(name, 80))
+		sum.note(otherSheet, object.Clip(name, 80))
 	}
 	headings, above, err := t.findHeadings(book)
 	if err != nil {
@@ -59,19 +56,19 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 	h.workbook = true
 	var first, last int64 // of the rows that make records
 	var r row
-	remarks, before := remarks{cols: h.cols, sum: sum, end: headings.at.n}, len(above)+1
+	remarks, before := remarks{cols: h.cols, sum: sum, end: headings.at.N}, len(above)+1
 	err = t.eachLine(book, func(raw sheetRow, l line, forID map[int]string) error {
 		if raw.Merged != "" {
 			return t.checkMerged(raw.Merged, h.cols, first, last)
 		}
 		padded := append(l.cells, make([]string, max(0, len(h.cols)-len(l.cells)))...)
-		if before--; before >= 0 || remarks.skip(padded, l.at, l.at.n) {
+		if before--; before >= 0 || remarks.skip(padded, l.at, l.at.N) {
 			return nil
-		} else if slices.ContainsFunc(padded[len(h.cols):], filled) {
-			return op.BadInput("%v: a cell is under no heading; row %d must name every column", l.at, headings.at.n)
+		} else if slices.ContainsFunc(padded[len(h.cols):], object.Filled) {
+			return op.BadInput("%v: a cell is under no heading; row %d must name every column", l.at, headings.at.N)
 		}
 		r.next(l.at, h)
-		first, last = cmp.Or(first, l.at.n), l.at.n
+		first, last = cmp.Or(first, l.at.N), l.at.N
 		if err := cmp.Or(checkNotHeadings(l.cells, headings.cells, l.at), r.addSheetCells(raw, padded, forID, sum)); err != nil {
 			return err
 		}
@@ -85,16 +82,16 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 
 // eachLine calls f with every row that has something in it, and then with the ranges of merged cells.
 func (t workbookTable) eachLine(book workbook, f func(raw sheetRow, l line, forID map[int]string) error) error {
-	at := place{file: t.file, unit: "row"}
+	at := rawtable.Place{File: t.file, Unit: "row"}
 	return eachElement(t, cmp.Or(findPart(t.files, book.sheetFile), book.sheetFile), []string{"row", "mergeCell"}, func(raw sheetRow) error {
 		if raw.Merged != "" {
 			return f(raw, line{}, nil)
 		}
-		at.n = cmp.Or(raw.Number, at.n+1)
+		at.N = cmp.Or(raw.Number, at.N+1)
 		cells, forID, ok := book.cells(raw)
 		if !ok {
 			return op.BadInput("%v: a cell is damaged; try saving the sheet as CSV", at)
-		} else if !slices.ContainsFunc(cells, filled) {
+		} else if !slices.ContainsFunc(cells, object.Filled) {
 			return nil
 		}
 		return f(raw, line{at, cells}, forID)
@@ -105,15 +102,15 @@ func (t workbookTable) findHeadings(book workbook) (headings line, above []line,
 	search, size := headingSearch{rename: t.rename, check: t.check}, 0
 	err = t.eachLine(book, func(raw sheetRow, l line, _ map[int]string) error {
 		size += l.size()
-		if raw.Merged != "" || size > textAhead && len(search.lines) > 0 || size <= maxCell && !search.add(l) {
-			return errEnough
-		} else if size > maxCell {
+		if raw.Merged != "" || size > textAhead && len(search.lines) > 0 || size <= rawtable.MaxCell && !search.add(l) {
+			return rawtable.ErrEnough
+		} else if size > rawtable.MaxCell {
 			return op.BadInput("%s: its headings are too many, or too long", t.file)
 		}
 		return nil
 	})
 	switch {
-	case err != nil && err != errEnough:
+	case err != nil && err != rawtable.ErrEnough:
 		return line{}, nil, err
 	case len(search.lines) == 0:
 		return line{}, nil, op.BadInput("%s: the sheet is empty: its first row should name the columns", t.file)
@@ -129,7 +126,7 @@ func (r *row) addSheetCells(raw sheetRow, cells []string, forID map[int]string, 
 	for i, c := range r.header.cols {
 		text, was, spelt := cells[i], forID[i], len(r.cells)
 		if text == noResult && c.name != "" {
-			return refuseFormula(r.at, clip(c.name, 80))
+			return refuseFormula(r.at, object.Clip(c.name, 80))
 		}
 		if i == 0 && hasRowNumbers(r.header.cols) && spelling.Digits(text) {
 			text, was = "", text
@@ -137,7 +134,7 @@ func (r *row) addSheetCells(raw sheetRow, cells []string, forID map[int]string, 
 		if err := cmp.Or(c.add(r, text, false, sum), c.add(&seenByID, was, false, &unheeded)); err != nil {
 			return err
 		}
-		if len(r.cells) > spelt && (c.kind.isNumeric() || c.kind.isQuantity()) && raw.isNumber(i) {
+		if len(r.cells) > spelt && (c.kind.IsNumeric() || c.kind.IsQuantity()) && raw.isNumber(i) {
 			r.cells = r.cells[:spelt]
 		}
 	}
@@ -175,20 +172,20 @@ func (t workbookTable) checkMerged(ref string, cols []column, first, last int64)
 		return nil
 	}
 	return op.BadInput("%v: the cells %s are merged; unmerge them and give each row its own value, or leave the column out with --map COLUMN=",
-		place{file: t.file, unit: "row", n: top}, clip(ref, 30))
+		rawtable.Place{File: t.file, Unit: "row", N: top}, object.Clip(ref, 30))
 }
 
 // parseRef returns the column and row of a cell such as "B7", each counted from 1, or 0 if it is left out.
 func parseRef(ref string) (column int, row int64) {
 	letters := strings.TrimRight(ref, "0123456789")
 	for _, letter := range letters {
-		column = min(26*column+int(letter-'A')+1, maxColumns+1)
+		column = min(26*column+int(letter-'A')+1, rawtable.MaxColumns+1)
 	}
 	row, _ = strconv.ParseInt(ref[len(letters):], 10, 64)
 	return column, row
 }
 
-func refuseFormula(at place, what string) error {
+func refuseFormula(at rawtable.Place, what string) error {
 	return op.BadInput("%v: %s is a formula whose result was not saved; open the workbook in a spreadsheet and save it again", at, what)
 }
 
@@ -207,7 +204,7 @@ func eachElement[T any](t workbookTable, file string, names []string, f func(T) 
 	defer in.Close()
 	limited := &io.LimitedReader{R: in}
 	for d, depth := xml.NewDecoder(limited), 0; ; {
-		limited.N = maxCell // a longer element ends as bad XML
+		limited.N = rawtable.MaxCell // a longer element ends as bad XML
 		token, err := d.Token()
 		if start, ok := token.(xml.StartElement); ok && slices.Contains(names, start.Name.Local) {
 			var element T
@@ -217,7 +214,7 @@ func eachElement[T any](t workbookTable, file string, names []string, f func(T) 
 				}
 			}
 		} else if ok {
-			if depth++; depth > maxNesting { // the decoder holds every open element
+			if depth++; depth > rawtable.MaxNesting { // the decoder holds every open element
 				err = errors.New("its elements are nested too deeply")
 			}
 		} else if _, ok := token.(xml.EndElement); ok {

@@ -9,6 +9,8 @@ import (
 	"time"
 	"unicode/utf16"
 
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
 	"tidewater/internal/model/spelling"
 )
 
@@ -20,7 +22,7 @@ type richText struct {
 
 func (t richText) String() string { return t.Whole + strings.Join(t.Pieces, "") }
 
-var cellEscapes = lazyRegexp(`(_x[0-9A-Fa-f]{4}_)+`)
+var cellEscapes = object.LazyRegexp(`(_x[0-9A-Fa-f]{4}_)+`)
 
 // unescapeCell decodes what XML can't hold, which is written as units of UTF-16: _x000D_ is a carriage return.
 func unescapeCell(text string) string {
@@ -81,7 +83,7 @@ func (b workbook) shown(cell sheetCell, text string, c column) string {
 func (b workbook) cells(r sheetRow) (cells []string, forID map[int]string, ok bool) {
 	for _, c := range r.Cells {
 		column, _ := parseRef(c.Ref)
-		if column = cmp.Or(column, len(cells)+1); column <= len(cells) || column > maxColumns {
+		if column = cmp.Or(column, len(cells)+1); column <= len(cells) || column > rawtable.MaxColumns {
 			return nil, nil, false
 		}
 		text, was, style := c.Value, "", b.formatOf(c).style

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+
+	"tidewater/internal/front/terms"
 )
 
 // A table may go on in a later sheet that has no headings. Only its cells tell that from a sheet of notes: in
@@ -23,7 +25,7 @@ const (
 func formOf(cell string) cellForm {
 	const mostWords = 4 // a species, its author and the year
 	switch spaces := strings.Count(cell, " "); {
-	case textual.isAbsent(cell):
+	case terms.Textual.IsAbsent(cell):
 		return formEmpty
 	case spaces >= mostWords:
 		return formProse
@@ -84,7 +86,7 @@ func (t tableForm) goesOnIn(lines []line) bool {
 }
 
 func isKeyHeading(cell string) bool {
-	return identifies(column{name: standardName(strings.TrimSpace(cell))})
+	return identifies(column{name: terms.StandardName(strings.TrimSpace(cell))})
 }
 
 // fits reports whether a line may say what was seen, and three quarters of its cells each find a column of their form.

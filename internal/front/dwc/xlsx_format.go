@@ -7,6 +7,7 @@ import (
 
 	"github.com/xuri/nfp"
 
+	"tidewater/internal/front/object"
 	"tidewater/internal/model/spelling"
 )
 
@@ -56,8 +57,8 @@ func standardFormat(id int) string {
 }
 
 var (
-	formatLiteral = lazyRegexp(`[\\_*].|"[^"]*"`)
-	anyCharacter  = lazyRegexp(`(?s).`)
+	formatLiteral = object.LazyRegexp(`[\\_*].|"[^"]*"`)
+	anyCharacter  = object.LazyRegexp(`(?s).`)
 )
 
 func parseNumberFormat(code string) (f numberFormat) {
@@ -150,24 +151,24 @@ func (f numberFormat) mask(n float64) (_ numberMask, minus bool) {
 // decoration, as thousands, a currency or a count's zeros are.
 func (f numberFormat) show(n float64, c column) string {
 	m, minus := f.mask(n)
-	if m.percent && (!c.kind.isNumeric() || c.name == "sampleSizeValue") {
+	if m.percent && (!c.kind.IsNumeric() || c.name == "sampleSizeValue") {
 		return numberMask{whole: []string{"0"}, decimals: m.decimals, suffix: "%"}.fill(100*n, n < 0)
 	} else if m.percent || len(m.whole) < 2 && m.suffix == "" || m.whole == nil {
 		return ""
 	}
 	switch shown := strings.TrimSpace(m.fill(n, minus)); {
-	case c.kind.axis() != "":
-		if words := headingWord().FindAllString(m.suffix, -1); words != nil && c.kind.axis().Hemisphere(words[len(words)-1]) == "" {
+	case c.kind.Axis() != "":
+		if words := headingWord().FindAllString(m.suffix, -1); words != nil && c.kind.Axis().Hemisphere(words[len(words)-1]) == "" {
 			shown = strings.TrimSuffix(shown, strings.TrimRight(m.suffix, " ")) // such as "degs"
 		}
-		if angle := c.kind.axis().Read(shown); angle.Degrees != "" && !sameAngle(angle.Degrees, n, shown) {
+		if angle := c.kind.Axis().Read(shown); angle.Degrees != "" && !sameAngle(angle.Degrees, n, shown) {
 			return shown
 		}
 	case c.isLength():
 		if unit := strings.ToLower(strings.Trim(m.suffix, " .")); unitLength(unit) != 0 && unitLength(unit) != 1 {
 			return inMetres(n/math.Pow10(3*m.thousands), unitLength(unit))
 		}
-	case c.kind.isNumeric(), c.kind.isQuantity() && c.name != "measurementValue", m.amount, n < 0:
+	case c.kind.IsNumeric(), c.kind.IsQuantity() && c.name != "measurementValue", m.amount, n < 0:
 	case m.isCode():
 		return shown
 	}
@@ -182,7 +183,7 @@ func sameAngle(degrees string, stored float64, shown string) bool {
 // isCode reports whether a mask adds leading zeros, or more before its last digit than a currency's sign.
 func (m numberMask) isCode() bool {
 	for i, place := range m.whole {
-		if text, ok := strings.CutPrefix(place, `"`); ok && m.decimals == 0 && (i > 0 && filled(strings.Trim(text, "'’")) || letters(text) != "" || hasDigit(text)) {
+		if text, ok := strings.CutPrefix(place, `"`); ok && m.decimals == 0 && (i > 0 && object.Filled(strings.Trim(text, "'’")) || letters(text) != "" || object.HasDigit(text)) {
 			return true
 		}
 	}

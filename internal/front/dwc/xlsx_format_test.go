@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/front/terms"
 	"tidewater/test/corpus"
 )
 
@@ -87,7 +88,7 @@ func FuzzNumberFormat(f *testing.F) {
 	corpus.Add(f, `[<=99]"a"00\-0.0#%;[$-409]h:mm;?/8;@`, 7.5)
 	f.Fuzz(func(t *testing.T, code string, n float64) {
 		for _, name := range []string{"x", "decimalLatitude", "depth"} {
-			if shown := parseNumberFormat(code).show(n, column{name: name, kind: kindOf(name)}); len(shown) > 10_000 {
+			if shown := parseNumberFormat(code).show(n, column{name: name, kind: terms.KindOf(name)}); len(shown) > 10_000 {
 				t.Errorf("%v is shown in %d bytes", n, len(shown))
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/rawtable"
 	"tidewater/internal/model/spelling"
 )
 
@@ -41,7 +42,7 @@ func related(files fs.FS, part string) (byID, byType map[string]string, err erro
 		} `xml:"Relationship"`
 	}
 	dir, name := path.Split(part)
-	err = readXML(files, path.Join(dir, "_rels", name+".rels"), &links)
+	err = rawtable.ReadXML(files, path.Join(dir, "_rels", name+".rels"), &links)
 	byID, byType = map[string]string{}, map[string]string{}
 	for _, link := range links.All {
 		target := strings.ReplaceAll(link.Target, `\`, "/")
@@ -95,7 +96,7 @@ func (t workbookTable) sheetName() string {
 
 func (t workbookTable) sheetNames() (names []string) {
 	var index workbookIndex
-	if readXML(t.files, mainPart(t.files), &index) != nil {
+	if rawtable.ReadXML(t.files, mainPart(t.files), &index) != nil {
 		return nil
 	}
 	for _, sheet := range index.Sheets {
@@ -108,7 +109,7 @@ func (t workbookTable) open() (workbook, error) {
 	var index workbookIndex
 	book, main := workbook{dayZero: spelling.DayZero}, cmp.Or(mainPart(t.files), workbookFile)
 	byID, byType, err := related(t.files, main)
-	if err := cmp.Or(readXML(t.files, main, &index), err); err != nil {
+	if err := cmp.Or(rawtable.ReadXML(t.files, main, &index), err); err != nil {
 		return book, op.BadInput("%s is not a workbook that can be read (%w); try saving the sheet as CSV", t.file, err)
 	}
 	// LibreOffice and GDAL call themselves Calc, and keep to the calendar.
@@ -139,7 +140,7 @@ func (t workbookTable) sharedStrings(file string) (all []string, err error) {
 	size := 0
 	err = eachElement(t, file, []string{"si"}, func(text richText) error {
 		all = append(all, text.String())
-		if size += len(text.String()) + 16; size > maxStrings {
+		if size += len(text.String()) + 16; size > rawtable.MaxStrings {
 			return op.BadInput("%s has more than 256 MiB of text; save the sheet as CSV", t.file)
 		}
 		return nil
@@ -156,7 +157,7 @@ func (t workbookTable) numberFormats(file string) ([]*numberFormat, error) {
 		Own   []format `xml:"numFmts>numFmt"`
 		Cells []format `xml:"cellXfs>xf"`
 	}
-	if err := readXML(t.files, file, &styles); err != nil {
+	if err := rawtable.ReadXML(t.files, file, &styles); err != nil {
 		return nil, op.BadInput("%s: its styles: %w", t.file, err)
 	}
 	codes, parsed := map[int]string{}, map[int]*numberFormat{}

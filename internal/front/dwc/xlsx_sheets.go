@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
 )
 
 // joinLaterSheets adds a workbook's events, measurements and other extensions to the occurrences of its first sheet,
@@ -24,11 +26,11 @@ func (t workbookTable) joinLaterSheets(d *dataset, o Options) error {
 			if r.isJoined() {
 				r = ofUnknown
 			}
-			left[r] = append(left[r][:min(len(left[r]), 11)], clip(names[i], 80))
+			left[r] = append(left[r][:min(len(left[r]), 11)], object.Clip(names[i], 80))
 		}
 	}
 	d.occurrences = t
-	switch name := clip(t.sheetName(), 80); {
+	switch name := object.Clip(t.sheetName(), 80); {
 	case left[ofMoreRows] != nil:
 		return op.BadInput("%s: the table of its first sheet, %q, seems to go on without headings on %q; "+
 			"copy the headings above those rows, and import each sheet by itself with --sheet NAME; "+
@@ -90,7 +92,7 @@ func (t workbookTable) eachPreview(f func(preview, error)) error {
 		}
 		seen[book.sheetFile] = true
 		p.findHeadings(t.rename.mapping)
-		f(p, unlessEnough(failure))
+		f(p, rawtable.UnlessEnough(failure))
 	}
 	return err
 }

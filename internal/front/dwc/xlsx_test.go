@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/front/terms"
 )
 
 func TestCellsOfAWorkbookAreReadAsTheyAreShown(t *testing.T) {
@@ -65,7 +67,7 @@ func TestOldDatesAreReadAsTheirProgramMeantAndKeepTheirIDs(t *testing.T) {
 		o := Options{Dataset: "d"}
 		got, _ := converted(t, writeFile(t, "a.xlsx", bookOfCod(t, c.properties, c.name, `<c s="1"><v>`+c.days+`</v></c>`, "")), o)
 		once, _ := converted(t, writeFile(t, "a.csv", "scientificName,eventDate\n"+c.onceName+","+c.onceDate+"\n"), o)
-		wantRecords(t, got[:1], `{"occurrenceID":`+gjson.Get(once[0], idField).Raw+`,"scientificName":"Cod","eventDate":"`+c.want+`"}`)
+		wantRecords(t, got[:1], `{"occurrenceID":`+gjson.Get(once[0], terms.IDField).Raw+`,"scientificName":"Cod","eventDate":"`+c.want+`"}`)
 	}
 }
 

@@ -1,0 +1,3 @@
+// Package rawtable cuts files into cells, within limits on memory: delimited text, Parquet's pages and values, and XML.
+// It knows nothing of what the cells mean.
+package rawtable

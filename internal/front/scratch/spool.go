@@ -1,0 +1,79 @@
+package scratch
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+)
+
+// An answer is read in blocks of whole lines, which several cores can work on. See journal/speed-of-files.md.
+const (
+	BlockBytes = 256 << 10
+	MaxBlocks  = 8 // at work at once, which bounds their memory
+)
+
+// SpoolMemory is the most that a Spool holds in memory.
+const SpoolMemory = 4 << 20
+
+// A Spool holds bytes until all of them are known: in memory while they are
+// few, and then in a temporary file. The zero value is ready for use.
+type Spool struct {
+	tail []byte // not yet in the file
+	File *os.File
+	Size int64
+	Err  error // the first failure, which sticks
+
+	firstFlush int // if not 0, how much is held before there is a file
+}
+
+func (s *Spool) Write(p []byte) (int, error) {
+	s.tail = append(s.tail, p...)
+	s.Size += int64(len(p))
+	if len(s.tail) >= cmp.Or(s.firstFlush, SpoolMemory) {
+		s.flush()
+	}
+	if s.Err != nil {
+		return 0, s.Err
+	}
+	return len(p), nil
+}
+
+func (s *Spool) flush() {
+	var err error
+	if s.File == nil {
+		if s.File, err = os.CreateTemp("", "tidewater-spool-"); err == nil {
+			// Where an open file can be unlinked, even a crash leaves nothing behind.
+			_ = os.Remove(s.File.Name())
+		}
+	}
+	if err == nil {
+		_, err = s.File.Write(s.tail)
+	}
+	if s.firstFlush > 0 {
+		s.tail, s.firstFlush = nil, 0
+	}
+	if s.tail = s.tail[:0]; err != nil && s.Err == nil {
+		s.Err = fmt.Errorf("holding data in %s (set TMPDIR to use another folder): %w", os.TempDir(), err)
+	}
+}
+
+// Reader returns all that was written. It is valid until Close.
+func (s *Spool) Reader() (*io.SectionReader, error) {
+	if s.File == nil {
+		return io.NewSectionReader(bytes.NewReader(s.tail), 0, s.Size), s.Err
+	}
+	s.flush()
+	return io.NewSectionReader(s.File, 0, s.Size), s.Err
+}
+
+// Close frees the spool.
+func (s *Spool) Close() error {
+	if s.File == nil {
+		return nil
+	}
+	err := s.File.Close()
+	_ = os.Remove(s.File.Name()) // gone already, except on Windows
+	return err
+}

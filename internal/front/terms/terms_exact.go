@@ -1,0 +1,66 @@
+package terms
+
+import (
+	"strings"
+	"sync"
+)
+
+// The rest of the standard's recommended properties, from vocabulary/term_versions.csv in https://github.com/tdwg/dwc
+// as of November 2026. An export gives a field of just that name its address. No heading is respelt to one, as that
+// would rename the fields of files that have been imported, and a logbook's "Group" is no layer of rock.
+const (
+	laterEventTerms = `bed earliestAgeOrLowestStage earliestEonOrLowestEonothem earliestEpochOrLowestSeries
+earliestEraOrLowestErathem earliestPeriodOrLowestSystem eventCategory formation geologicEvent geologicProvince
+geologicalContextID group highestBiostratigraphicZone latestAgeOrHighestStage latestEonOrHighestEonothem
+latestEpochOrHighestSeries latestEraOrHighestErathem latestPeriodOrHighestSystem lithodemicUnit
+lithostratigraphicTerms lowestBiostratigraphicZone member namedPlace preferredSpatialRepresentation
+sampledSubstrateCategory sampledSubstrateLayer siteNumber tectonicUnits`
+	laterTerms = `agentID agentRemarks agentRoleOrder agentType assayType assertionBy assertionEffectiveDate
+assertionError assertionID assertionMadeDate assertionProtocols assertionReferences assertionRemarks assertionType
+assertionUnit assertionValue bibliographicIdentifier bibliographicIdentifierType causeOfDeath chemistryRemarks
+classificationCodes classificationSystem damageRemarks digitalSpecimenID discipline feedbackURL fundingAttributionID
+geologicMaterialNameID geologicalMaterialNameTypes geologicalMaterialNames handlingRequirements hazardRemarks
+hazardType identificationType isAcceptedIdentification isPartOfMaterialEntityID materialDescription
+materialEntityCategory materialEntityType materialProportion materialRole measuredChemistry measuredChemistrySource
+measuredMassInGrams mineralSequence mineralogicalAnalysisProtocol molecularProtocolID nucleotideSequenceRemarks
+objectQuantity objectQuantityType organismInteractionDescription organismInteractionID organismInteractionType
+organismPart processedTotalReadCount projectID projectTitle protocolDescription protocolID protocolReferences
+protocolRemarks protocolType provenanceID rawTotalReadCount readCount referenceID referenceRemarks referenceType
+relatedResourceID relationshipAccordingTo relationshipEstablishedDate relationshipOfResource
+relationshipOfResourceID relationshipRemarks resourceID resourceRelationshipID sampledFeatureType sequence substrate
+taxonFormula taxonSortOrder treatments typeOfType typifiedName usagePolicyID verbatimAssertionType verbatimMass
+verbatimMeasurementType`
+	chronoTerms = `chronometricAgeConversionProtocol chronometricAgeDeterminedBy chronometricAgeDeterminedDate
+chronometricAgeID chronometricAgeProtocol chronometricAgeReferences chronometricAgeRemarks
+chronometricAgeUncertaintyInYears chronometricAgeUncertaintyMethod earliestChronometricAge
+earliestChronometricAgeReferenceSystem latestChronometricAge latestChronometricAgeReferenceSystem materialDated
+materialDatedID materialDatedRelationship uncalibratedChronometricAge verbatimChronometricAge`
+	humboldtTerms = `absentTaxa abundanceCap areNonTargetTaxaFullyReported compilationSourceTypes compilationTypes
+eventDurationUnit eventDurationValue excludedDegreeOfEstablishmentScope excludedGrowthFormScope excludedHabitatScope
+excludedLifeStageScope excludedTaxonomicScope geospatialScopeAreaUnit geospatialScopeAreaValue hasMaterialSamples
+hasNonTargetOrganisms hasNonTargetTaxa hasVouchers includeOrExclude inventoryTypes isAbsenceReported
+isAbundanceCapReported isAbundanceReported isDegreeOfEstablishmentScopeFullyReported isGrowthFormScopeFullyReported
+isLeastSpecificTargetCategoryQuantityInclusive isLifeStageScopeFullyReported isSamplingEffortReported
+isSurveyTargetFullyReported isTaxonomicScopeFullyReported isVegetationCoverReported materialSampleTypes
+nonTargetTaxa protocolDescriptions protocolNames protocolReferences reportedExtremeConditions reportedWeather
+samplingEffortProtocol samplingEffortUnit samplingEffortValue samplingPerformedBy samplingPerformedByID siteCount
+siteNestingDescription surveyID surveySiteType surveyTargetDescription surveyTargetID surveyTargetRemarks
+surveyTargetType surveyTargetUnit surveyTargetValue targetDegreeOfEstablishmentScope targetGrowthFormScope
+targetHabitatScope targetLifeStageScope targetTaxonomicScope taxonCompletenessProtocols taxonCompletenessReported
+totalAreaSampledUnit totalAreaSampledValue verbatimSiteDescriptions verbatimSiteNames verbatimTargetScope
+voucherInstitutions`
+)
+
+// exactTerms has the space of each.
+var exactTerms = sync.OnceValue(func() map[string]string {
+	spaces := map[string]string{}
+	for space, names := range map[string]string{
+		DwcSpace: laterEventTerms + " " + laterTerms, acSpace: "fundingAttribution",
+		"http://rs.tdwg.org/chrono/terms/": chronoTerms, "http://rs.tdwg.org/eco/terms/": humboldtTerms,
+	} {
+		for name := range strings.FieldsSeq(names) {
+			spaces[name] = space
+		}
+	}
+	return spaces
+})
