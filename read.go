@@ -131,7 +131,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 	}
 	if err == nil && q.Credits {
-		ctx, finder := p.core.CreditFinder(ctx, root.Version)
+		ctx, finder := p.core.CreditFinder(p.core.BriefAtSea(ctx), root.Version)
 		finder.Outlines = q.Outlines
 		if result.Credits, err = finder.Find(ctx, tally); err == nil {
 			result.Credits.AddRights(rights)

@@ -20,11 +20,16 @@ const creditTimeout = 3 * time.Second
 // keptCreditsTimeout is how long a sync waits for the credits of what is kept. It outlasts a silent station.
 const keptCreditsTimeout = 10 * time.Second
 
+// BriefAtSea shortens the wait for credits of a command that can do without them, unless it was given a timeout.
+func (p *Peer) BriefAtSea(ctx context.Context) context.Context {
+	if !p.Online() && op.Timeout(ctx) == 0 {
+		return op.Within(ctx, creditTimeout)
+	}
+	return ctx
+}
+
 // CreditFinder returns what finds the credits of a version's records, and the context to do that under.
 func (p *Peer) CreditFinder(ctx context.Context, v history.Version) (context.Context, credit.Finder) {
-	if !p.Online() {
-		ctx = op.Within(ctx, creditTimeout)
-	}
 	ctx = fetch.AsBestEffort(ctx, nil) // commits are never collected
 	reader := p.DB.Merger().Reader
 	return ctx, credit.Finder{Reader: reader, FindRuns: p.DB.FindRuns, Past: history.NewPast(ctx, reader, v)}
@@ -55,7 +60,7 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 		lacking = p.DB.CompleteKept(op.Within(ctx, keptCreditsTimeout))
 	}
 	mark, unread := p.DB.EachKeptSince(ctx, since, head.Version, tally.Add)
-	ctx, finder := p.CreditFinder(op.Within(ctx, keptCreditsTimeout), head.Version)
+	ctx, finder := p.CreditFinder(op.Within(p.BriefAtSea(ctx), keptCreditsTimeout), head.Version)
 	var b chunk.Batch
 	p.wantAuthors(&b, tally)
 	if err := errors.Join(lacking, unread, finder.Note(ctx, tally)); err == nil && mark != since {

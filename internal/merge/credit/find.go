@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // Credits are those of the records of an answer.
@@ -227,14 +228,21 @@ func (f Finder) find(ctx context.Context, tally Tally) (finding, error) {
 func (f Finder) learn(ctx context.Context, t counts, want []history.Stretch, b *chunk.Batch, take func(record.Writer, note)) error {
 	runs, err := f.FindRuns(ctx, want)
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return r.First == r.Last && t[r.Writer][r.First] == 0 })
+	var lone []prolly.Subtree
+	for _, info := range runs {
+		if mayHaveCredit(info) {
+			lone = append(lone, prolly.Subtree{Hash: info.Hash, Anchor: info.Key()})
+		}
+	}
+	reader, unreached := f.Reader.Having(ctx, lone)
 	var mu sync.Mutex
-	g, ctx := errgroup.WithContext(ctx)
+	var g errgroup.Group
 	g.SetLimit(runsAtOnce)
 	for _, info := range runs {
 		g.Go(func() (err error) {
 			n := note{First: info.First, Last: info.Last}
-			if info.First == info.Last { // a commit with a credit has a run to itself
-				n, err = f.read(ctx, info)
+			if mayHaveCredit(info) {
+				n, err = f.read(ctx, reader, info)
 			}
 			if mu.Lock(); err == nil {
 				take(info.Writer, n)
@@ -244,12 +252,16 @@ func (f Finder) learn(ctx context.Context, t counts, want []history.Stretch, b *
 			return err
 		})
 	}
-	return cmp.Or(g.Wait(), err)
+	failed := g.Wait()
+	return cmp.Or(unreached, failed, err)
 }
 
+// mayHaveCredit is true only of a run of one commit, as a commit with a credit has a run to itself.
+func mayHaveCredit(run history.Info) bool { return run.First == run.Last && (!run.Plain || run.Hearsay) }
+
 // read returns the note of a run of one commit.
-func (f Finder) read(ctx context.Context, info history.Info) (n note, err error) {
-	c, err := chunk.GetOne(ctx, f.Reader.Source(info.Key()), info.Hash)
+func (f Finder) read(ctx context.Context, r fetch.Reader, info history.Info) (n note, err error) {
+	c, err := chunk.GetOne(ctx, r.Source(info.Key()), info.Hash)
 	if err != nil {
 		return n, err
 	}

@@ -8,9 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // An import's outline is found with its credit. It may be large, so it is fetched only if it is wanted, and is then
@@ -34,11 +36,24 @@ func outlineOf(run *history.Run) outlineRef {
 // readOutlines returns those of a set, the newest first.
 func (f Finder) readOutlines(ctx context.Context, s outlineSet) (contents [][]byte, lacksSome bool) {
 	contents = make([][]byte, len(s))
+	outlines, noted := slices.SortedFunc(maps.Values(s), newerFirst), map[chunk.Hash][]byte{}
+	var wanted []prolly.Subtree
+	for _, o := range outlines {
+		if block, _, _ := f.Reader.Store.Meta(outlinePrefix + o.Hash.String()); chunk.Sum(block) == o.Hash {
+			noted[o.Hash] = block
+		} else if !o.Hash.IsZero() {
+			wanted = append(wanted, prolly.Subtree{Hash: o.Hash, Anchor: o.Key})
+		}
+	}
+	reader, _ := f.Reader.Having(ctx, wanted)
 	var g errgroup.Group
 	g.SetLimit(runsAtOnce)
-	for i, o := range slices.SortedFunc(maps.Values(s), newerFirst) {
+	for i, o := range outlines {
 		if !o.Hash.IsZero() {
-			g.Go(func() (err error) { contents[i], err = f.readOutline(ctx, o.outlineRef); return err })
+			g.Go(func() (err error) {
+				contents[i], err = readOutline(ctx, reader, o.outlineRef, noted[o.Hash])
+				return err
+			})
 		}
 	}
 	if lacksSome = g.Wait() != nil; len(s) > 0 {
@@ -47,17 +62,16 @@ func (f Finder) readOutlines(ctx context.Context, s outlineSet) (contents [][]by
 	return contents, lacksSome
 }
 
-func (f Finder) readOutline(ctx context.Context, r outlineRef) ([]byte, error) {
-	key := outlinePrefix + r.Hash.String()
-	block, _, _ := f.Reader.Store.Meta(key) // what is not noted soundly is fetched
-	if chunk.Sum(block) != r.Hash {
-		c, err := chunk.GetOne(ctx, f.Reader.Source(r.Key), r.Hash)
+// readOutline notes the block if that is nil.
+func readOutline(ctx context.Context, from fetch.Reader, r outlineRef, block []byte) ([]byte, error) {
+	if block == nil {
+		c, err := chunk.GetOne(ctx, from.Source(r.Key), r.Hash)
 		if err != nil {
 			return nil, err
 		}
 		var note chunk.Batch
-		note.Set(key, c.Data)
-		block, _ = c.Data, f.Reader.Store.Apply(&note)
+		note.Set(outlinePrefix+r.Hash.String(), c.Data)
+		block, _ = c.Data, from.Store.Apply(&note)
 	}
 	content, _ := editblock.CutAnnex(block)
 	return content, nil

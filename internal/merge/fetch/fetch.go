@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -143,6 +144,18 @@ func (r Reader) Ensure(ctx context.Context, w Want) error {
 		return err
 	}
 	return r.fetch(ctx, w, nil)
+}
+
+// Having fetches chunks under many keys in one request, and returns the reader to read them with. If some are out of
+// reach it says why, and that reader asks for none of them again. After any other failure, such as a full disk, it does.
+func (r Reader) Having(ctx context.Context, chunks []prolly.Subtree) (Reader, error) {
+	if r.SparesDisk(ctx) {
+		return r, nil
+	}
+	if err := r.Ensure(ctx, Want{From: chunks, Depth: Single}); errors.Is(err, op.ErrUnreachable) {
+		return Reader{Store: r.Store}, err
+	}
+	return r, nil
 }
 
 // Secure is Ensure for a caller that is about to promise that the store holds

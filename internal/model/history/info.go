@@ -26,6 +26,8 @@ type Info struct {
 	Time        int64  // of its latest commit
 	Marks       []byte // the start of each commit's hash
 	Lineage
+	// Plain says that the first commit has no message or outline, and is no import or copy. Older descriptions never do.
+	Plain bool `cbor:",omitempty"`
 	// Hearsay marks a description that came from a peer other than a station.
 	Hearsay bool `cbor:",omitempty"`
 }
@@ -42,7 +44,7 @@ func NewInfo(h chunk.Hash, r *Run, commits []chunk.Hash) Info {
 // Append describes one more commit.
 func (i *Info) Append(c Commit, hash chunk.Hash) {
 	if len(i.Marks) == 0 {
-		i.Lineage = c.lineage(0)
+		i.Lineage, i.Plain = c.lineage(0), c.Message == "" && c.Outline.IsZero() && c.Kind != Import && !c.IsCopy()
 	}
 	i.Last, i.Tip = i.Last+1, hash
 	i.Edits += c.Edits
@@ -59,7 +61,7 @@ func (i Info) WellFormed() bool {
 
 // Essence encodes what a root may depend on of the description.
 func (i Info) Essence() []byte {
-	i.Time, i.Hearsay = 0, false
+	i.Time, i.Plain, i.Hearsay = 0, false, false
 	return Marshal(i)
 }
 
@@ -312,20 +314,40 @@ func ByWriter(runs []Info) map[record.Writer][]Info {
 }
 
 // Uncovered returns the stretches that have a commit in none of the runs.
-func Uncovered(want []Stretch, runs []Info) []Stretch {
-	byWriter := ByWriter(runs)
-	return slices.DeleteFunc(slices.Clone(want), func(s Stretch) bool {
-		if !s.End.IsZero() {
-			_, covered := Cover(byWriter[s.Writer], s.From-1, Tip{Writer: s.Writer, Seq: s.To, Hash: s.End})
-			return covered
+func Uncovered(want []Stretch, runs []Info) []Stretch { return Found(ByWriter(runs)).Uncovered(want) }
+
+// Found has the runs that a search has found so far, as [ByWriter] returns them.
+type Found map[record.Writer][]Info
+
+// Add takes more runs.
+func (f Found) Add(runs []Info) {
+	for w, more := range ByWriter(runs) {
+		f[w] = append(f[w], more...)
+		slices.SortStableFunc(f[w], func(a, b Info) int { return cmp.Compare(a.First, b.First) })
+	}
+}
+
+// Uncovered returns the stretches that have a commit in none of the runs.
+func (f Found) Uncovered(want []Stretch) []Stretch {
+	return slices.DeleteFunc(slices.Clone(want), f.covers)
+}
+
+// Covers reports whether none is uncovered.
+func (f Found) Covers(want []Stretch) bool {
+	return !slices.ContainsFunc(want, func(s Stretch) bool { return !f.covers(s) })
+}
+
+func (f Found) covers(s Stretch) bool {
+	if !s.End.IsZero() {
+		_, covered := Cover(f[s.Writer], s.From-1, Tip{Writer: s.Writer, Seq: s.To, Hash: s.End})
+		return covered
+	}
+	for _, r := range f[s.Writer] {
+		if r.First <= s.From {
+			s.From = max(s.From, r.Last+1)
 		}
-		for _, r := range byWriter[s.Writer] {
-			if r.First <= s.From {
-				s.From = max(s.From, r.Last+1)
-			}
-		}
-		return s.From > s.To
-	})
+	}
+	return s.From > s.To
 }
 
 // Distinct orders runs by writer and number, and drops repeats.

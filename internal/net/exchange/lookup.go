@@ -176,9 +176,10 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var mu sync.Mutex
+	known := history.Found{}
 	ask := func(to []member.ID, part []history.Stretch, r reach, limit time.Duration) []link.Target {
 		mu.Lock()
-		part = history.Uncovered(part, runs)
+		part = known.Uncovered(part)
 		mu.Unlock()
 		if len(part) == 0 {
 			return nil
@@ -187,9 +188,11 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 			_, station := x.Rosters.Roster().Station(from.ID)
 			mu.Lock()
 			defer mu.Unlock()
-			runs = append(runs, describedBy(station, wellFormed(described))...)
-			enough := len(history.Uncovered(part, runs)) == 0
-			if enough && len(history.Uncovered(want, runs)) == 0 {
+			described = describedBy(station, wellFormed(described))
+			runs = append(runs, described...)
+			known.Add(described)
+			enough := known.Covers(part)
+			if enough && known.Covers(want) {
 				found()
 			}
 			return enough
@@ -200,8 +203,11 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 		askCustodians := func(wg *sync.WaitGroup, stretches []history.Stretch, key func(history.Stretch) []byte) {
 			shares, j := map[member.ID][]history.Stretch{}, job{x: x}
 			for _, stretch := range stretches {
-				if holders := j.holders(key(stretch)); len(holders) > 0 {
-					shares[holders[0]] = append(shares[holders[0]], stretch)
+				holders, custodians := j.holders(key(stretch)), x.Rosters.Roster().Custodians(key(stretch))
+				isAsked := func(id member.ID) bool { return shares[id] != nil && slices.Contains(custodians, id) }
+				if len(holders) > 0 { // a request costs more than the runs in it
+					id := holders[max(slices.IndexFunc(holders, isAsked), 0)]
+					shares[id] = append(shares[id], stretch)
 				}
 			}
 			for id, share := range shares {
@@ -211,7 +217,7 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 		}
 		askCustodians(&custodians, want, func(s history.Stretch) []byte { return s.Writer[:] })
 		mu.Lock()
-		commits := eachMissing(want, runs)
+		commits := eachMissing(want, known)
 		mu.Unlock()
 		askCustodians(&ofLarge, commits, func(s history.Stretch) []byte { return history.LargeRunKey(s.Writer, s.From) })
 		// A station that is slow has as long as the caller allows, while the search goes on.
@@ -230,10 +236,9 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 }
 
 // eachMissing returns a stretch for each of the wanted commits that none of the runs has.
-func eachMissing(want []history.Stretch, runs []history.Info) (commits []history.Stretch) {
-	byWriter := history.ByWriter(runs)
+func eachMissing(want []history.Stretch, known history.Found) (commits []history.Stretch) {
 	for _, s := range want {
-		for seq := range s.Missing(byWriter[s.Writer]) {
+		for seq := range s.Missing(known[s.Writer]) {
 			if commits = append(commits, history.Stretch{Writer: s.Writer, From: seq, To: seq}); len(commits) == maxLargeRuns {
 				return commits
 			}
