@@ -101,6 +101,10 @@ allowed: a read fetches what it needs. A pause of 4.5 s at that point in `putFra
 The test now reads the tree at the sequencer, and counts the lowest top nodes that the station lacks, with the same limits. It
 passes with that pause and without it.
 
+## A filler that was removed, and still took its room
+`TestWithNoByteFree_ABoatListsHandsOverAndFreesItself` once found 3 MiB of 128 free after it had removed its filler, at a load of 120. Ten more runs passed.
+The likely cause is that a child which another test has forked holds the file open until it starts its program. That was not reproduced. The test now truncates the file, which frees it at once.
+
 ## Not explained, as of folder 10
 | Test | How often | What is known |
 |---|---|---|

@@ -249,7 +249,7 @@ func TestWithNoByteFree_ABoatListsHandsOverAndFreesItself(t *testing.T) {
 	if freed := gjson.Get(onFullDisk("gc"), "freed_bytes").Int(); freed < 2<<20 {
 		t.Errorf("gc has freed %v bytes", freed)
 	}
-	os.Remove(filepath.Join(disk, "filler")) // to fetch what was released
+	os.Truncate(filepath.Join(disk, "filler"), 0) // to fetch what was released; a removed file stays while a forked child has it open
 	boat.must("", "verify")
 }
 
