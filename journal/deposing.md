@@ -75,6 +75,11 @@ restart left out, seed 5 and `--lies calls,fresh,votes`, one run each: five viol
   The times and the expected lines are the same.
 - A simulated station now misses one that has been stopped for 20 s. It used to miss only those that can't be dialled, where real pings miss both within 5 s.
 
+## A deposed relay
+One seed in 384 had a call wait for ever. Of three stations one was deposed, and the link between the other two was cut. The caller's station would sooner lead than
+take a deposed station's word, which was sound while one station could make a root. So it now takes that relay if it reaches nobody else. A liar gains nothing, as it could
+have refused to be the partner. The seed had already moved on with another change, so the fix was shown on the commit where it failed, and by the scenario `relay`.
+
 A liar can still give a small call a ticket, which an honest sequencer does during a long rebase. That, and the rest below, is an exception to promise 15.
 
 ## What is left

@@ -236,12 +236,16 @@ func (e *election) choose(own Candidate) (best claim) {
 	if firm := own.Firm(); e.stands(firm) {
 		best = claim{self, self, firm, e.Unfit()}
 	}
+	// A station that reaches no other but the deposed one could make no root by leading, so it may as well try that as its relay.
+	hasCompany := func() bool {
+		return slices.ContainsFunc(e.line, func(p *peer) bool { return p != self && !p.failed && !e.Deposed(p.id) })
+	}
 	for _, p := range e.asked {
 		named := e.peers[p.says.Sequencer]
 		if !answers(p) || named == nil || named == self || p == self || named != p && answers(named) {
 			continue
 		}
-		if c := (claim{named, p, p.says.Firm, e.ranksLast(named) || e.Deposed(p.id)}); c.beats(best) {
+		if c := (claim{named, p, p.says.Firm, e.ranksLast(named) || e.Deposed(p.id) && hasCompany()}); c.beats(best) {
 			best = c
 		}
 	}
