@@ -467,7 +467,7 @@ type SyncResult struct {
 	Peer          string `json:"peer"`
 	Commits       int64  `json:"commits"` // handed over, or given to a boat
 	Edits         int64  `json:"edits"`
-	SentBytes     int64  `json:"sent_bytes"`
+	SentBytes     int64  `json:"sent_bytes"` // all that the link carried: headers, handshakes and repeats too
 	ReceivedBytes int64  `json:"received_bytes"`
 	// Conflicts counts those at Root, in the records of commits that no sync has reported on.
 	// It is known only if Root is Settled. Otherwise it is 0, and null in JSON.

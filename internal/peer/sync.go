@@ -148,7 +148,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	if !p.IsStation() {
 		defer func() { _ = p.Store.Sync() }() // for the notes of what was sent, which only a repair needs
 	}
-	sent, received := p.Node.Traffic()
+	sent, received := p.Node.Carried()
 	caller, with := p.Boat, link.Target{Addr: o.Peer}
 	caller.Casual, caller.NoWait = automatic, o.NoWait
 	if next != nil {
@@ -223,7 +223,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 			result.PrefetchError = err.Error()
 		}
 	}
-	nowSent, nowReceived := p.Node.Traffic()
+	nowSent, nowReceived := p.Node.Carried()
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
 	if counts && result.ConflictsError == "" && ctx.Err() == nil {
 		p.Boat.Reported(&calls)

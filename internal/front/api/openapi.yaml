@@ -997,7 +997,7 @@ components:
         peer: *string
         commits: {type: integer, description: Handed over.}
         edits: *integer
-        sent_bytes: *integer
+        sent_bytes: {type: integer, description: "All that the link carried, with headers, handshakes and repeats. So is received_bytes."}
         received_bytes: *integer
         conflicts: {type: integer, nullable: true, description: "Records that are in conflict at the root, among those of commits that no sync has reported on. Null if the root is not settled, or they could not be read."}
         conflict_ids: *strings

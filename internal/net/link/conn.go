@@ -29,8 +29,9 @@ type conn struct {
 	out   frameWriter
 	watch watch
 
-	backlog *backlog
-	uploads atomic.Int32 // see Stream.ExpectUpload
+	backlog         *backlog
+	uploads         atomic.Int32 // see Stream.ExpectUpload
+	opened, running atomic.Int64 // this node's requests
 }
 
 func (n *Node) newConn(over net.Conn, l *meteredConn, p peer, rtt time.Duration) *conn {

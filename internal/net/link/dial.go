@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -153,7 +154,7 @@ func (f *flight) run() {
 
 // A connected socket, with how long its SYN took.
 type connected struct {
-	socket net.Conn
+	socket *meteredConn
 	rtt    time.Duration
 }
 
@@ -197,10 +198,15 @@ func (f *flight) connect(sockets chan<- connected, failures chan<- dialResult) {
 	dialer := net.Dialer{Timeout: synLife, KeepAlive: -1}
 	socket, err := dialer.DialContext(f.ctx, "tcp", f.to.Addr)
 	if err == nil {
-		if !offer(f.ctx, sockets, connected{socket, time.Since(start)}) {
-			socket.Close()
+		if c := (connected{f.node.newSocket(socket), time.Since(start)}); !offer(f.ctx, sockets, c) {
+			c.socket.Close()
 		}
-	} else if e, ok := errors.AsType[*net.OpError](err); !ok || !e.Timeout() {
+		return
+	}
+	if !errors.Is(err, syscall.ENETUNREACH) { // which sends nothing
+		f.node.meter.unanswered(time.Since(start) - synSpacing)
+	}
+	if e, ok := errors.AsType[*net.OpError](err); !ok || !e.Timeout() {
 		offer(f.ctx, failures, dialResult{err: err})
 	}
 }
@@ -210,7 +216,7 @@ func (f *flight) handshake(c connected, results chan<- dialResult) {
 	if station && c.rtt >= farRTT {
 		f.node.farAnswer.Store(new(time.Now()))
 	}
-	l := f.node.newSocket(c.socket)
+	l := c.socket
 	secure, p, err := f.node.handshake(f.ctx, l, tls.Client, f.to.ID, f.node.admit)
 	if other, ok := errors.AsType[otherStation](err); ok && station {
 		f.node.Alias(member.ID(other), f.to.Addr) // if all have traded addresses, the roster leads to none

@@ -55,6 +55,7 @@ type Node struct {
 	codec       codec
 	tuner       tuner
 	traffic     traffic
+	meter       meter
 	buffers     sync.Pool // for every frameWriter
 	transport   *http.Transport
 	// Stations are trusted with more of this node's memory than other callers.
@@ -196,7 +197,7 @@ func (n *Node) Refused() bool { return n.Revoked() || n.refused.Load() }
 // debugLog is for libraries, whose complaints are mostly about other peers.
 func (n *Node) debugLog() *log.Logger { return slog.NewLogLogger(n.log.Handler(), slog.LevelDebug) }
 
-// Traffic counts the bytes written to and read from sockets.
+// Traffic counts the bytes written to and read from sockets. Carried adds what they cost on the link.
 func (n *Node) Traffic() (sent, received int64) {
 	return n.traffic.sent.Load(), n.traffic.received.Load()
 }

@@ -16,6 +16,10 @@ const (
 	maxAliases = 4
 )
 
+// mostRequests is how many streams a connection opens before it makes way for a new one. HTTP/2 has ids for 2^30, and
+// net/http then refuses more without ending the connection. The margin is for those who have just taken it from the pool.
+const mostRequests = 1<<30 - 1<<20
+
 // A route is a member and the kind of traffic that a connection to it carries.
 type route struct {
 	to   member.ID
@@ -67,9 +71,31 @@ func (n *Node) finish(c *conn, cause error) {
 	if n.conns[id] = without(n.conns[id], c); len(n.conns[id]) == 0 {
 		delete(n.conns, id)
 	}
-	for _, r := range []route{{id, false}, {id, true}} {
+	n.unroute(c)
+}
+
+// unroute has new requests go elsewhere than c. n.mu must be held.
+func (n *Node) unroute(c *conn) {
+	for _, r := range []route{{c.peer.ID, false}, {c.peer.ID, true}} {
 		if n.routes[r] == c {
 			delete(n.routes, r)
+		}
+	}
+}
+
+// beginRequest notes a request on c until end is called. A connection that is running out of ids takes no more, and ends
+// with the last that it has.
+func (c *conn) beginRequest(m Method) (end func()) {
+	unwatch := c.watch.begin(m)
+	c.running.Add(1)
+	if c.opened.Add(1) >= mostRequests {
+		c.node.mu.Lock()
+		c.node.unroute(c)
+		c.node.mu.Unlock()
+	}
+	return func() {
+		if unwatch(); c.running.Add(-1) == 0 && c.opened.Load() >= mostRequests {
+			c.fail(errReplaced)
 		}
 	}
 }

@@ -24,6 +24,7 @@ type meteredConn struct {
 	net.Conn
 	tcp   *net.TCPConn // nil unless Conn is one
 	total *traffic     // nil unless Conn is a socket
+	meter *meter       // nil unless tcp is set
 	traffic
 	unsent   int // the limit that pace last set
 	looked   deliveryMark
@@ -79,6 +80,13 @@ func (l *meteredConn) write(p []byte) (int, error) {
 		l.total.sent.Add(int64(n))
 	}
 	return n, err
+}
+
+func (l *meteredConn) Close() error {
+	if l.meter != nil {
+		l.meter.remove(l)
+	}
+	return l.Conn.Close()
 }
 
 // spareAcks saves packets between stations. After a pause, Linux acknowledges each packet by itself for a while, and that
@@ -141,7 +149,8 @@ func (n *Node) newSocket(c net.Conn) *meteredConn {
 	l := newLine(c)
 	l.total = &n.traffic
 	if tcp, ok := c.(*net.TCPConn); ok {
-		l.tcp, l.unsent = tcp, leastUnsent
+		l.tcp, l.meter, l.unsent = tcp, &n.meter, leastUnsent
+		n.meter.add(l)
 		n.tuner.tune(tcp)
 	}
 	return l

@@ -53,6 +53,12 @@ func bytesSent(c *net.TCPConn) (sent, resent int64) {
 	return int64(info.Bytes_sent), int64(info.Bytes_retrans)
 }
 
+// socketLoad counts a socket's data, repeats included, and its packets. All are 0 if unknown.
+func socketLoad(c *net.TCPConn) (payload, packets load) {
+	info := tcpInfo(c)
+	return load{int64(info.Bytes_sent), int64(info.Bytes_received)}, load{int64(info.Segs_out), int64(info.Segs_in)}
+}
+
 // tcpInfo is all zeros if the system doesn't say.
 func tcpInfo(c *net.TCPConn) (info unix.TCPInfo) {
 	withFD(c, func(fd int) error {

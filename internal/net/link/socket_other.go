@@ -28,3 +28,5 @@ func restartIfDrained(*net.TCPConn) bool { return true }
 func bytesAcked(*net.TCPConn) (acked int64, known bool) { return 0, false }
 
 func bytesSent(*net.TCPConn) (sent, resent int64) { return 0, 0 }
+
+func socketLoad(*net.TCPConn) (payload, packets load) { return load{}, load{} }
