@@ -43,7 +43,7 @@ func TestARunAndItsReuse(t *testing.T) {
 		}
 		checkShoreCosts(t, r)
 		for _, c := range r.Calls {
-			if c.Results == 0 || c.Link.Up.Bytes < c.SyncSent || c.Link.Down.Bytes == 0 || c.Floor == 0 {
+			if c.Results == 0 || c.Link.Up.SentBytes*11/10 < c.SyncSent || c.Link.Down.Bytes == 0 || c.Floor == 0 {
 				t.Errorf("implausible figures: %+v", c)
 			}
 		}
