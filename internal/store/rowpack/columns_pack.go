@@ -11,29 +11,33 @@ import (
 )
 
 // listBits gives so many slots that a cell is seldom forgotten, which would set its column's pattern apart.
-const listBits = 13
+const listBits, slotHash = 13, 0x9e3779b97f4a7c15
 
 // A list is a column as the packer gathers it.
 type list struct {
 	name    []byte
-	code    int // the name, if that is one byte; else -1
-	flags   int // its flagBits
-	id      uint8
-	rows    uint8 // that have a symbol so far
-	number  uint8 // of the cell in the last of them
-	cells   []listedCell
-	pattern [256]byte
+	code    int             // the name, if that is one byte; else -1
+	flags   int             // its flagBits
+	index   int             // among the lists
+	latest  cellName        // its newest cell
+	numbers [256]uint8      // of each row's cell, or 0
+	cells   [256]listedCell // from 1. Number 0 equals no field.
 }
 
 type listedCell struct {
 	cell
-	row        uint32 // the first that has it
-	head, tail uint64
+	row uint32 // the first that has it
 }
+
+// A cellName is the number of a cell, and the id of its list.
+type cellName struct{ number, id uint8 }
+
+// later returns all the cells but the first.
+func (l *list) later() []listedCell { return l.cells[2 : l.latest.number+1] }
 
 type columnPacker struct {
 	Streams
-	data            []byte    // a copy, with a stride to spare
+	data            []byte    // a copy, with two strides to spare
 	shapes, lengths [256]byte // of the column in hand
 	rows            int
 	keys            []byte // in full, end to end
@@ -42,8 +46,10 @@ type columnPacker struct {
 	letters         [alphabets][]byte
 	lists           []*list // the heads, and then the fields in their order
 	spare           []*list
-	patterns        [][]byte
-	slots           [1 << listBits]struct{ id, number uint8 }
+	patterns        []*list    // the first with each
+	byCode          [256]*list // empty once the lists are not in order of name
+	unordered       bool
+	slots           [1 << listBits]cellName // by a hash of the cell. They may be of earlier leaves.
 }
 
 var columnPackers = sync.Pool{New: func() any { return new(columnPacker) }}
@@ -55,11 +61,11 @@ func (s *Streams) PackColumns(data []byte) bool {
 	}
 	p := columnPackers.Get().(*columnPacker)
 	defer p.release()
-	p.Streams, p.data, p.rows, p.keys, p.patterns = *s, append(slices.Grow(p.data[:0], len(data)+stride), data...), 0, p.keys[:0], p.patterns[:0]
+	p.Streams, p.data, p.rows, p.keys, p.patterns = *s, append(slices.Grow(p.data[:0], len(data)+2*stride), data...), 0, p.keys[:0], p.patterns[:0]
 	for i := range p.letters {
 		p.letters[i] = p.letters[i][:0]
 	}
-	clear(p.slots[:])
+	p.data[:len(data)+1][len(data)], p.byCode, p.unordered = spelledName, [256]*list{}, false
 	p.insert(0, nil)
 	for at := 1; at != len(data); p.rows++ {
 		if at = p.row(at); at > len(data) {
@@ -88,11 +94,17 @@ func (p *columnPacker) insert(i int, name []byte) {
 		p.spare = append(p.spare, new(list))
 	}
 	l := p.spare[len(p.spare)-1]
-	*l = list{name: name, code: -1, flags: flagBits(len(name)), id: uint8(len(p.lists)), cells: l.cells[:0]}
-	if len(name) == 1 {
-		l.code = int(name[0])
+	l.name, l.code, l.flags, l.latest, l.numbers = name, -1, flagBits(len(name)), cellName{id: uint8(len(p.lists))}, [256]uint8{}
+	if l.cells[0].start = uint32(len(p.data)); len(name) == 1 {
+		l.code, p.byCode[name[0]] = int(name[0]), l
+	}
+	if p.unordered = p.unordered || i > 0 && bytes.Compare(p.lists[i-1].name, name) >= 0; p.unordered {
+		clear(p.byCode[:])
 	}
 	p.spare, p.lists = p.spare[:len(p.spare)-1], slices.Insert(p.lists, i, l)
+	for ; i < len(p.lists); i++ {
+		p.lists[i].index = i
+	}
 }
 
 // row gathers the row at data[at:], and returns its end. That lies past the data's if it can't.
@@ -129,7 +141,6 @@ func (p *columnPacker) seek(i int, data []byte, at int) int {
 
 // cells adds the cells in data[at:] to their columns. It is the inner loop of packing, so it makes few calls.
 func (p *columnPacker) cells(data []byte, at int) bool {
-	row := uint8(p.rows)
 	for i := 0; at < len(data); i++ {
 		if i > 0 && (i == len(p.lists) || int(data[at]) != p.lists[i].code) {
 			if i = p.seek(i, data, at); i < 0 {
@@ -147,26 +158,18 @@ func (p *columnPacker) cells(data []byte, at int) bool {
 		if end > len(data) {
 			return false
 		}
-		if l.rows < row && l.number != 0 { // the rows between lack the field
-			l.pattern[l.rows], l.number = stepEarlier, 0
-		}
 		// Its first and last eight bytes are all of most cells.
-		n := end - at
-		short := uint(max(0, 64-8*n)) & 63
-		c := listedCell{cell{uint32(at), uint32(valueAt), uint32(end)}, uint32(row), word(data, at) << short, word(data, max(at, end-8)) << short}
-		s := &p.slots[(c.head^bits.RotateLeft64(c.tail, 29))*0x9e3779b97f4a7c15>>(64-listBits)]
-		if l.rows, at = row+1, end; s.id == l.id && s.number > 0 {
-			if old := &l.cells[s.number-1]; old.head == c.head && old.tail == c.tail && int(old.end-old.start) == n &&
-				(n <= 16 || string(data[old.start:old.end]) == string(data[c.start:end])) {
-				if s.number != l.number {
-					l.number, l.pattern[row] = s.number, stepEarlier+s.number
-				}
-				continue
-			}
+		short := uint(max(0, 64-8*(end-at))) & 63
+		head, tail := word(data, at)<<short, word(data, max(at, end-8))<<short
+		s := &p.slots[(head^bits.RotateLeft64(tail, 29))*slotHash>>(64-listBits)]
+		if old := &l.cells[s.number]; s.id != l.latest.id || s.number-1 >= l.latest.number ||
+			string(data[old.start:old.end]) != string(data[at:end]) {
+			l.latest.number++
+			*s, l.cells[l.latest.number] = l.latest, listedCell{cell{uint32(at), uint32(valueAt), uint32(end)}, uint32(p.rows)}
 		}
-		l.cells = append(l.cells, c)
-		l.number, l.pattern[row] = uint8(len(l.cells)), stepNew
-		s.id, s.number = l.id, l.number
+		if l.numbers[uint8(p.rows)], at = s.number, end; vector && at < len(data) && data[at] != spelledName {
+			at, i = listCellsVector(p, data, at, i)
+		}
 	}
 	return true
 }
@@ -206,31 +209,44 @@ func (p *columnPacker) spell(letters int, v []byte) {
 }
 
 func (p *columnPacker) column(l *list) {
-	if int(l.rows) < p.rows && l.number != 0 {
-		l.pattern[l.rows] = stepEarlier
-	}
-	pattern := l.pattern[:p.rows]
-	if i := slices.IndexFunc(p.patterns, func(other []byte) bool { return bytes.Equal(other, pattern) }); i >= 0 {
-		p.Steps = append(p.Steps, byte(i))
-	} else {
-		p.Steps, p.patterns = appendSeries(append(p.Steps, byte(len(p.patterns))), pattern), append(p.patterns, pattern)
-	}
-	if len(l.cells) == 0 {
+	if p.pattern(l); l.latest.number == 0 {
 		return
 	}
-	c := l.cells[0]
+	c := l.cells[1]
 	first := p.data[c.valueAt:c.end]
 	letters := alphabetOf(first)
 	p.Steps, p.Text = append(p.Steps, byte(letters)), append(p.Text, p.data[c.start:c.valueAt]...)
-	if p.spell(letters, first); len(l.cells) > 1 && !p.likeCells(l, first) {
+	if p.spell(letters, first); l.latest.number > 1 && !p.likeCells(l, first) {
 		p.laterCells(l, first)
 	}
+}
+
+func (p *columnPacker) pattern(l *list) {
+	numbers, symbols := l.numbers[:p.rows], p.shapes[:p.rows]
+	for i, other := range p.patterns {
+		if other.latest.number == l.latest.number && string(other.numbers[:p.rows]) == string(numbers) {
+			p.Steps = append(p.Steps, byte(i))
+			return
+		}
+	}
+	for row, last := 0, uint64(0); row < p.rows; row += 8 {
+		const low = 0x7f * every
+		eight := word(l.numbers[:], row)
+		changes := eight ^ (eight<<8 | last>>56)
+		changed := (changes&low + low | changes) >> 7 & every * 0xff
+		binary.LittleEndian.PutUint64(p.shapes[row:], (eight+stepEarlier*every)&changed)
+		last = eight
+	}
+	for _, c := range l.cells[1 : l.latest.number+1] {
+		symbols[c.row] = stepNew
+	}
+	p.Steps, p.patterns = appendSeries(append(p.Steps, byte(len(p.patterns))), symbols), append(p.patterns, l)
 }
 
 // likeCells is a quick laterCells for the usual column, whose values are short and in one alphabet. It
 // guesses that from the second value, checks all the letters together, and reports whether the guess was right.
 func (p *columnPacker) likeCells(l *list, first []byte) bool {
-	data, cells := p.data, l.cells[1:]
+	data, cells := p.data, l.later()
 	second, last := data[cells[0].valueAt:cells[0].end], data[cells[len(cells)-1].valueAt:cells[len(cells)-1].end]
 	if len(cells) < 3 || len(second) >= minCopy && bytes.Contains(p.keyOf(int(cells[0].row)), second) {
 		return false
@@ -242,26 +258,12 @@ func (p *columnPacker) likeCells(l *list, first []byte) bool {
 	} else if letters == inText {
 		out, lengthRoom = &p.Text, 1
 	}
-	at, prefix, shapes, lengths := len(*out), 0, p.shapes[:len(cells)], p.lengths[:len(cells)]
-	buf := slices.Grow(*out, (len(cells)+1)*2*stride)
-	buf = buf[:cap(buf)]
-	for i := range cells {
-		c := &cells[i]
-		length := data[int(c.start)+len(l.name)]
-		if length >= 0x80 {
-			return false
-		}
-		shared := bits.TrailingZeros64(word(data, int(c.valueAt))^word(first, 0)) / 8
-		if shared == 8 {
-			shared = wire.CommonPrefix(data[c.valueAt:c.end], first)
-		}
-		prefix = steadyPrefix(min(shared, len(first), int(c.end-c.valueAt)), prefix)
-		shapes[i], lengths[i], buf[at] = byte(prefix)|byte(1-lengthRoom)*pieceLetters, length, length
-		from := int(c.valueAt) + prefix
-		move(buf, at+lengthRoom, data, from, int(c.end)-from)
-		at += lengthRoom + int(c.end) - from
-	}
-	if letters == inText {
+	buf, shapes, lengths := slices.Grow(*out, (len(cells)+1)*2*stride), p.shapes[:len(cells)], p.lengths[:len(cells)]
+	n := p.cutCells(buf[len(buf):cap(buf)], cells, first, len(l.name), lengthRoom)
+	at := len(buf) + n
+	if n < 0 {
+		return false
+	} else if letters == inText {
 		lengths = nil
 	} else if !isIn(letters, buf[len(*out):at]) {
 		return false
@@ -271,11 +273,37 @@ func (p *columnPacker) likeCells(l *list, first []byte) bool {
 	return true
 }
 
+// cutCells writes what each value doesn't borrow from the first, after its length if lengthRoom is 1, and fills in
+// the shapes and lengths. It returns how much of out it has used, or -1 if a length takes more than a byte.
+func (p *columnPacker) cutCells(out []byte, cells []listedCell, first []byte, nameLen, lengthRoom int) (at int) {
+	if vector {
+		return cutCellsVector(p, out, cells, first, nameLen, lengthRoom)
+	}
+	data, prefix := p.data, 0
+	for i := range cells {
+		c := &cells[i]
+		length := data[int(c.start)+nameLen]
+		if length >= 0x80 {
+			return -1
+		}
+		shared := bits.TrailingZeros64(word(data, int(c.valueAt))^word(first, 0)) / 8
+		if shared == 8 {
+			shared = wire.CommonPrefix(data[c.valueAt:c.end], first)
+		}
+		prefix = steadyPrefix(min(shared, len(first), int(c.end-c.valueAt)), prefix)
+		p.shapes[i], p.lengths[i], out[at] = byte(prefix)|byte(1-lengthRoom)*pieceLetters, length, length
+		from := int(c.valueAt) + prefix
+		move(out, at+lengthRoom, data, from, int(c.end)-from)
+		at += lengthRoom + int(c.end) - from
+	}
+	return at
+}
+
 // laterCells packs all of a column's cells but the first, whose alphabet was the last step.
 func (p *columnPacker) laterCells(l *list, first []byte) {
 	shapes, lengths, long := p.shapes[:0], p.lengths[:0], make([]byte, 0, 32)
 	usual, prefix := inText, 0
-	for _, c := range l.cells[1:] {
+	for _, c := range l.later() {
 		length, value := p.data[int(c.start)+len(l.name):c.valueAt], p.data[c.valueAt:c.end]
 		// A column's values are sought in the keys as long as about half of them are found.
 		if len(value) >= minCopy && len(length) == 1 && (len(shapes) < timeout || max(shapes[len(shapes)-1], shapes[len(shapes)-2]) >= pieceKey) {

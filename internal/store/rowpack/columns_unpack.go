@@ -58,6 +58,7 @@ type columnUnpacker struct {
 	patterns int
 	counts   [maxColumns]uint8 // of each pattern's cells
 	numbers  [1 << 16]uint8    // for each pattern and row in turn, that of its cell
+	symbols  [256]byte
 	pool     pool
 }
 
@@ -185,6 +186,15 @@ func (u *columnUnpacker) text() []byte {
 
 func (u *columnUnpacker) pattern() {
 	symbols, numbers := u.series(), u.numbers[u.patterns*u.rows:][:u.rows]
+	count, valid := u.number(numbers, symbols)
+	u.counts[u.patterns], u.patterns, u.failed = count, u.patterns+1, u.failed || !valid
+}
+
+// number gives each row the number of its cell, and counts the cells.
+func (u *columnUnpacker) number(numbers []uint8, symbols series) (_ uint8, valid bool) {
+	if vector {
+		return numberVector(numbers, append(u.symbols[:0], symbols...))
+	}
 	number, count, invalid := 0, 0, 0
 	for row := range numbers {
 		symbol := symbols.at(row)
@@ -194,7 +204,7 @@ func (u *columnUnpacker) pattern() {
 		number = number&same | count&isNew | (symbol-stepEarlier)&^(same|isNew)
 		numbers[row], invalid = uint8(number), invalid|(count-number)
 	}
-	u.counts[u.patterns], u.patterns, u.failed = uint8(count), u.patterns+1, u.failed || invalid < 0
+	return uint8(count), invalid >= 0
 }
 
 // A cellRun is the making of all of a column's cells but the first.

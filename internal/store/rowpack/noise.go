@@ -18,8 +18,23 @@ var classes = func() (t [256]uint8) {
 	return t
 }()
 
+// members has, for each alphabet and low half of a byte, a bit for each high half that makes a letter with it.
+// In the place of text, it has the bit of each high half. It is constant.
+var members = func() (t [inBase64 + 1][16]uint8) {
+	for c, class := range classes[:0x80] {
+		t[inText][c>>4] = 1 << (c >> 4)
+		for letters := inDecimal; letters <= inBase64; letters++ {
+			t[letters][c&15] |= class >> letters & 1 << (c >> 4)
+		}
+	}
+	return t
+}()
+
 // classOf returns the bits that all of v's bytes have.
 func classOf(v []byte) uint8 {
+	if vector && len(v) > 8 && cap(v)-len(v) >= stride {
+		return classOfVector(v, &members)
+	}
 	class, t := uint8(0xff), &classes
 	for ; len(v) >= 4 && class != 0; v = v[4:] {
 		class &= t[v[0]] & t[v[1]] & t[v[2]] & t[v[3]]
@@ -94,6 +109,10 @@ func translate(v, table []byte) {
 func appendHalves(dst []byte, a *alphabet, v []byte) []byte {
 	size := len(dst) + (len(v)+1)/2
 	translate(v, a.numbers[:128])
+	if n := len(v) &^ 31; vector && n > 0 {
+		halveVector(v[:n])
+		dst, v = append(dst, v[:n/2]...), v[n:]
+	}
 	for v = append(v, make([]byte, 7)...); len(v) >= 8; v = v[8:] {
 		dst = binary.LittleEndian.AppendUint32(dst, halve(word(v, 0)))
 	}
@@ -122,7 +141,13 @@ func readNoise(dst []byte, r *wire.Reader, letters int) int {
 		r.Fail()
 		return 0
 	}
-	switch n := int(count); letters {
+	spellNoise(dst, r, letters, int(count))
+	return int(count)
+}
+
+// spellNoise unpacks n letters of an alphabet.
+func spellNoise(dst []byte, r *wire.Reader, letters, n int) {
+	switch letters {
 	case inDecimal:
 		spellHalves(dst, r.Take((n+1)/2), decimal)
 	case inHex:
@@ -136,7 +161,6 @@ func readNoise(dst []byte, r *wire.Reader, letters int) int {
 			putDashed((*[uuidLength]byte)(dst[uuidLength*i:]), [32]byte(dst[32*i:]))
 		}
 	}
-	return int(count)
 }
 
 // spellHalves writes two letters for each byte of noise.

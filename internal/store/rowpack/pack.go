@@ -128,7 +128,9 @@ func hexSuffix(v []byte) (n int) {
 // longestAligned returns the longest stretch of minCopy or more in which a and b agree.
 func longestAligned(a, b []byte) (at, n int) {
 	for i, end := 0, min(len(a), len(b)); i+max(n, minCopy) <= end; i++ {
-		if binary.LittleEndian.Uint64(a[i:]) == binary.LittleEndian.Uint64(b[i:]) {
+		if x := word(a, i) ^ word(b, i); x != 0 {
+			i += (bits.Len64(x) - 1) / 8 // no stretch can have the last byte that differs
+		} else {
 			run := wire.CommonPrefix(a[i:], b[i:])
 			if run > n {
 				at, n = i, run

@@ -214,3 +214,68 @@ part:
 	JGT            loop
 	VZEROUPPER
 	RET
+
+// RUNNING replaces each byte of x with the result of op on it and all before it.
+#define RUNNING(op, x) \
+	VPSLLDQ $1, x, X7; op X7, x, x; VPSLLDQ $2, x, X7; op X7, x, x; \
+	VPSLLDQ $4, x, X7; op X7, x, x; VPSLLDQ $8, x, X7; op X7, x, x
+
+DATA lanes<>+0(SB)/8, $0x0807060504030201
+DATA lanes<>+8(SB)/8, $0x100f0e0d0c0b0a09
+GLOBL lanes<>(SB), RODATA|NOPTR, $16
+
+// func numberVector(numbers []uint8, symbols series) (count uint8, valid bool)
+TEXT ·numberVector(SB), NOSPLIT, $0-50
+	MOVQ         numbers_base+0(FP), DI
+	MOVQ         numbers_len+8(FP), CX
+	MOVQ         symbols_base+24(FP), SI
+	MOVQ         symbols_len+32(FP), DX
+	VPBROADCASTB -1(SI)(DX*1), X8        // the last symbol
+	VMOVD        CX, X9
+	VPBROADCASTB X9, X9
+	VMOVD        DX, X10
+	VPBROADCASTB X10, X10
+	VMOVDQU      lanes<>(SB), X11        // the rows in hand, from 1
+	VPBROADCASTB lanes<>(SB), X6         // ones
+	VPXOR        X5, X5, X5              // zeros
+	VPXOR        X12, X12, X12           // the count so far
+	VPXOR        X13, X13, X13           // the number of the row before
+	VPXOR        X14, X14, X14           // how far any number has passed the count
+
+rows:
+	VPMINUB      X11, X10, X1
+	VPCMPEQB     X11, X1, X1
+	VPBLENDVB    X1, (SI), X8, X0
+	VPMINUB      X11, X9, X1
+	VPCMPEQB     X11, X1, X1
+	VPAND        X1, X0, X0           // the symbols, and stepSame after the last row
+	VPCMPEQB     X6, X0, X1           // which are stepNew
+	VPAND        X6, X1, X2
+	RUNNING(VPADDB, X2)
+	VPADDB       X12, X2, X2          // the counts
+	VPCMPEQB     X5, X0, X3
+	VPANDN       lanes<>(SB), X3, X3
+	RUNNING(VPMAXUB, X3)              // the last lane that is not stepSame, from 1
+	VPSUBB       X6, X0, X0
+	VPSUBB       X6, X0, X0
+	VPBLENDVB    X1, X2, X0, X0
+	VPSUBB       X6, X3, X3
+	VPSHUFB      X3, X0, X0
+	VPBLENDVB    X3, X13, X0, X0      // the numbers
+	VMOVDQU      X0, (DI)
+	VPSUBUSB     X2, X0, X1
+	VPOR         X1, X14, X14
+	VPBROADCASTB lanes<>+14(SB), X1
+	VPSHUFB      X1, X2, X12
+	VPSHUFB      X1, X0, X13
+	VPBROADCASTB lanes<>+15(SB), X1
+	VPADDUSB     X1, X11, X11
+	ADDQ         $16, SI
+	ADDQ         $16, DI
+	SUBQ         $16, CX
+	JGT          rows
+	VMOVD        X12, AX
+	MOVB         AX, count+48(FP)
+	VPTEST       X14, X14
+	SETEQ        valid+49(FP)
+	RET
