@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+
+	"tidewater/internal/base/prefetch"
 )
 
 // A row, in a page or a block, is a header, the key and the value. The header
@@ -244,11 +246,8 @@ func (c *bufferCursor) touch(entries []entry) {
 		sum += page[e.offset] + page[min(int(e.offset)+cacheLine, len(page)-1)]
 	}
 	for _, e := range entries {
-		if _, value := c.buffer.row(e); len(value) > 0 {
-			for at := 0; at < touchedBytes; at += cacheLine {
-				sum += value[min(at, len(value)-1)]
-			}
-		}
+		_, value := c.buffer.row(e)
+		prefetch.Slice(value[:min(len(value), touchedBytes)])
 	}
 	c.sum = sum
 }

@@ -1,9 +1,11 @@
 package extsort
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"tidewater/internal/base/wire"
 )
@@ -27,15 +29,18 @@ func digit(rest []byte) uint64 {
 
 // sort orders entries whose keys agree in their first depth bytes.
 func (b *buffer) sort(entries []entry, depth int) {
-	shared := b.key(entries[0])[depth:]
-	for i := len(entries) - 1; i > 0 && len(shared) > 0; i-- {
-		shared = shared[:wire.CommonPrefix(shared, b.key(entries[i])[depth:])]
+	// This pass comes first as it doesn't branch on the keys, so its cache misses overlap.
+	if differing := b.setDigits(entries, depth); differing == 0 {
+		shared := b.key(entries[0])[depth:]
+		for i := len(entries) - 1; i > 0; i-- {
+			shared = shared[:wire.CommonPrefix(shared, b.key(entries[i])[depth:])]
+		}
+		depth += len(shared)
+		b.setDigits(entries, depth)
 	}
-	depth += len(shared)
-	for i, e := range entries {
-		entries[i].digit = digit(b.key(e)[depth:])
+	if !slices.IsSortedFunc(entries, func(a, b entry) int { return cmp.Compare(a.digit, b.digit) }) {
+		sortDigits(entries)
 	}
-	sortDigits(entries)
 	for len(entries) > 0 {
 		d, ties := entries[0].digit, 1
 		for ties < len(entries) && entries[ties].digit == d {
@@ -46,6 +51,15 @@ func (b *buffer) sort(entries []entry, depth int) {
 		}
 		entries = entries[ties:]
 	}
+}
+
+// setDigits returns the bits in which the digits at a depth differ.
+func (b *buffer) setDigits(entries []entry, depth int) (differing uint64) {
+	for i, e := range entries {
+		entries[i].digit = digit(b.key(e)[depth:])
+		differing |= entries[i].digit ^ entries[0].digit
+	}
+	return differing
 }
 
 // sortDigits is a quicksort whose partitions don't branch on the data. Random
