@@ -146,6 +146,17 @@ func (c *Coder) Flag(o *Odds, yes bool) bool {
 	return false
 }
 
+// SurelyYes is a decoder's Flag for a yes from which the odds have nothing left to learn. In any other
+// case it reads nothing, and reports false. It is small enough to be inlined.
+func (c *Coder) SurelyYes(o Odds) bool {
+	split := c.width >> 16 * (maxLean + 1<<15)
+	if o != (Odds{maxLean, oddsMemory}) || !c.Decoding || c.low >= split || split < 1<<32 {
+		return false
+	}
+	c.width = split
+	return true
+}
+
 // Tree codes the low n bits of v, each under the odds for the bits above it.
 // It needs 2^n odds.
 //

@@ -3,6 +3,8 @@ package coding
 import (
 	"bytes"
 	"hash/maphash"
+
+	"tidewater/internal/base/prefetch"
 )
 
 // An Entry numbers a value in a dictionary, from 1 in order of first appearance.
@@ -27,11 +29,23 @@ type indexed struct {
 	entry Entry
 }
 
+// DictionaryIn returns an empty dictionary that starts in the given memory.
+func DictionaryIn(data []byte, ends []uint32) Dictionary {
+	return Dictionary{Data: data[:0], ends: append(ends[:0], 0)}
+}
+
 // Len is the number of entries.
 func (d *Dictionary) Len() int { return max(len(d.ends)-1, 0) }
 
 // Value stays valid while more are added.
 func (d *Dictionary) Value(e Entry) []byte { return d.Data[d.ends[e-1]:d.ends[e]] }
+
+// Prefetch says that the n entries from e on may soon be read, and then as many again.
+func (d *Dictionary) Prefetch(e Entry, n int) {
+	ends := d.ends[e-1:]
+	prefetch.Slice(ends[:min(2*n, len(ends))])
+	prefetch.Slice(d.Data[ends[0]:min(ends[min(n, len(ends)-1)], ends[0]+2<<10)])
+}
 
 // Seal makes an entry of what has been appended to d.Data since the last one.
 func (d *Dictionary) Seal() Entry {

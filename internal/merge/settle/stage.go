@@ -190,7 +190,7 @@ func readRun(ctx context.Context, src chunk.Source, info history.Info, decode fu
 
 // ReadBlock passes f each edit of a run's next block.
 func ReadBlock(replay *history.Replay, block chunk.Chunk, f func(record.Dot, record.Edit) error) error {
-	edits, err := DecodeBlock(block)
+	edits, err := DecodeBlock(block, new(editblock.Buffer))
 	if err != nil {
 		return err
 	}
@@ -198,8 +198,8 @@ func ReadBlock(replay *history.Replay, block chunk.Chunk, f func(record.Dot, rec
 }
 
 // DecodeBlock is the part of ReadBlock that can be done for several blocks at once.
-func DecodeBlock(block chunk.Chunk) ([]record.Edit, error) {
-	edits, err := editblock.Decode(block.Data)
+func DecodeBlock(block chunk.Chunk, into *editblock.Buffer) ([]record.Edit, error) {
+	edits, err := into.Decode(block.Data)
 	if err != nil {
 		return nil, fmt.Errorf("block %s: %w", block.Hash.Short(), err)
 	}

@@ -80,6 +80,15 @@ func (m *chooser) code(c *coder, lane uint8, key, want entry) (e entry, isNew bo
 	return e, l.way == byNothing
 }
 
+// again is a short way through code, without a key, for a decoder whose lane has had the same value for long.
+// It returns none, having read nothing, unless the next is that value too.
+func (m *chooser) again(c *coder, lane uint8) entry {
+	if l := &m.lanes[lane]; l.way == byLast && c.SurelyYes(l.odds[keyAbsent][byLast][byLast]) {
+		return l.last
+	}
+	return none
+}
+
 func keyState(key, lastKey, guess entry) int {
 	switch {
 	case key == none:

@@ -20,6 +20,7 @@ type column struct {
 	rows   []int32 // ascending
 	cells  []entry // for each of rows
 	values coding.Dictionary
+	taken  int // cells that are back in their rows
 	plan
 }
 
@@ -45,6 +46,10 @@ func (k *cursor) cell(row int32) entry {
 	if k.column == nil {
 		return none
 	}
+	return k.find(row)
+}
+
+func (k *cursor) find(row int32) entry {
 	if k.at < len(k.rows) && k.rows[k.at] < row {
 		if k.at++; k.at < len(k.rows) && k.rows[k.at] < row {
 			k.seek(row)
@@ -83,6 +88,7 @@ type columnCoder struct {
 	choice           chooser
 	speller          speller
 	parents, sources cursor
+	spelling         spelling // of the value in hand
 }
 
 func newColumnCoder(p plan) *columnCoder {
@@ -115,23 +121,32 @@ func (col *column) encode(c *coder, p plan, laneOf []uint8, n int) {
 		e, isNew := m.choose(c, row, laneOf[row], coded[cell])
 		if coded[cell] = e; isNew {
 			source := m.sources.source(row)
-			m.speller.code(c, nil, laneOf[row], source, t.spell(col.values.Value(cell), source))
+			m.spelling = t.spell(col.values.Value(cell), source)
+			m.speller.code(c, nil, laneOf[row], source, &m.spelling)
 		}
 	}
 }
 
 // decode reads the cells of a column whose rows and plan are known.
-func (col *column) decode(c *coder, laneOf []uint8) {
-	m, values := newColumnCoder(col.plan), &col.values
-	col.cells = make([]entry, len(col.rows))
+func (col *column) decode(c *coder, laneOf []uint8, room *room) {
+	m, values, n := newColumnCoder(col.plan), &col.values, len(col.rows)
+	col.cells, col.values = room.cells.take(n), coding.DictionaryIn(room.bytes.rest(), room.ends.rest())
+	defer func() {
+		room.bytes.used += len(values.Data)
+		room.ends.used += values.Len() + 1
+	}()
 	if p := col.parent; p != nil && !p.counted && !p.constant {
 		p.dropDuplicates()
 	}
+	allNew := col.parent == nil && !(col.constant || col.cyclic || col.runs || col.counted)
 	for i, row := range col.rows {
-		e, isNew := m.choose(c, row, laneOf[row], none)
+		e, isNew := entry(i+1), true
+		if !allNew {
+			e, isNew = m.choose(c, row, laneOf[row], none)
+		}
 		if isNew {
 			values.Reserve()
-			values.Data = m.speller.code(c, values.Data, laneOf[row], m.sources.source(row), spelling{})
+			values.Data = m.speller.code(c, values.Data, laneOf[row], m.sources.source(row), &m.spelling)
 			values.Seal()
 		}
 		if col.cells[i] = e; !c.spend(len(values.Value(e))) {

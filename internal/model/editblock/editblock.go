@@ -40,7 +40,9 @@ func Encode(edits []record.Edit) []byte {
 		return squeezed()
 	}
 	// A block may be the only copy of a commit, so prove that it reads back.
-	if back, err := Decode(block); err != nil || !slices.EqualFunc(edits, back, equal) {
+	buf := NewBuffer()
+	defer buf.Release()
+	if back, err := buf.Decode(block); err != nil || !slices.EqualFunc(edits, back, equal) {
 		return squeezed()
 	}
 	return block
@@ -78,15 +80,17 @@ func equal(a, b record.Edit) bool {
 // Decode unpacks a block, in time and memory bounded by MaxRaw whatever its
 // bytes. The edits don't alias b. Blocks carry no checksum, and edits from
 // other peers still need Edit.Validate.
-func Decode(b []byte) ([]record.Edit, error) {
+func Decode(b []byte) ([]record.Edit, error) { return new(Buffer).Decode(b) }
+
+// Decode is the package's Decode, but the edits are valid only until the buffer is used again or released.
+func (buf *Buffer) Decode(b []byte) (edits []record.Edit, err error) {
 	if _, isAnnex := CutAnnex(b); isAnnex {
 		return nil, nil
+	} else if len(b) > 0 && (b[0] == codecTable || b[0] == codecAnyOps) {
+		edits, err = decodeTable(b, buf)
+	} else {
+		edits, err = decodeRows(b)
 	}
-	decode := decodeRows
-	if len(b) > 0 && (b[0] == codecTable || b[0] == codecAnyOps) {
-		decode = decodeTable
-	}
-	edits, err := decode(b)
 	if err != nil {
 		return nil, fmt.Errorf("decoding a block of edits: %w", err)
 	}

@@ -79,9 +79,9 @@ func (t *table) placeRows() {
 		}
 	}
 	for col, n := range cells {
-		col.rows = make([]int32, 0, n)
+		col.rows = t.room.cells.take(n)[:0]
 	}
-	t.keys.rows = make([]int32, len(t.shapeOf))
+	t.keys.rows = t.room.cells.take(len(t.shapeOf))
 	for row, n := range t.shapeOf {
 		t.keys.rows[row] = int32(row)
 		for _, col := range t.shapes[n-1].fields {

@@ -2,6 +2,7 @@ package editblock
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"tidewater/internal/base/coding"
 )
@@ -111,17 +112,14 @@ func shift[T any](list []T) (first T, rest []T) {
 
 // code codes one value. Decoding appends it to dst; every token adds a byte or
 // fails, so the budget bounds the work.
-func (s *speller) code(c *coder, dst []byte, lane uint8, source []byte, sp spelling) []byte {
+func (s *speller) code(c *coder, dst []byte, lane uint8, source []byte, sp *spelling) []byte {
 	l := &s.lanes[lane]
 	template := s.templates.code(c, lane, sp.template)
 	at := progress{changed: !bytes.Equal(source, l.source), source: source}
 	l.source = source
 	for limit := len(dst) + c.budget; !c.failed; template = template[tokenSize:] {
-		plain := 0
-		for plain < len(template) && template[plain] >= marks {
-			plain++
-		}
-		if c.Decoding {
+		plain := plainPrefix(template)
+		if c.Decoding && plain > 0 {
 			dst = append(dst, template[:plain]...)
 		}
 		if template = template[plain:]; len(template) == 0 {
@@ -129,7 +127,7 @@ func (s *speller) code(c *coder, dst []byte, lane uint8, source []byte, sp spell
 		}
 		before := len(dst)
 		if len(template) >= tokenSize {
-			dst = s.codeToken(c, dst, l, [tokenSize]byte(template), &at, &sp)
+			dst = s.codeToken(c, dst, l, [tokenSize]byte(template), &at, sp)
 		}
 		if c.Decoding && (len(dst) == before || len(dst) > limit) {
 			c.failed = true
@@ -137,6 +135,20 @@ func (s *speller) code(c *coder, dst []byte, lane uint8, source []byte, sp spell
 		}
 	}
 	return dst
+}
+
+// plainPrefix returns how many bytes come before a template's first mark.
+func plainPrefix(template []byte) (n int) {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	for ; n+8 <= len(template); n += 8 {
+		if w := binary.LittleEndian.Uint64(template[n:]); (w-marks*ones)&^w&highs != 0 {
+			break
+		}
+	}
+	for n < len(template) && template[n] >= marks {
+		n++
+	}
+	return n
 }
 
 // progress is what the earlier tokens of a value tell about the next.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/coding"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 )
@@ -26,6 +27,7 @@ type table struct {
 	shapeOf []entry   // by row
 	laneOf  []uint8   // by row
 	anyOps  bool      // some op may come after record.Import
+	room    *room     // for decoding
 }
 
 // A shape is what rows have in common apart from their values.
@@ -130,7 +132,7 @@ func (t *table) encode(order []*column) []byte {
 	return append(wire.AppendBytes(block, squeeze(c.heap)), c.Finish()...)
 }
 
-func decodeTable(block []byte) ([]record.Edit, error) {
+func decodeTable(block []byte, into *Buffer) ([]record.Edit, error) {
 	r := wire.NewReader(block[1:])
 	rows, squeezed, stream := r.Uvarint(), r.Bytes(), r.Rest()
 	if r.Err() != nil || rows > maxRows {
@@ -142,6 +144,8 @@ func decodeTable(block []byte) ([]record.Edit, error) {
 	}
 	c := newDecoder(stream, heap)
 	t := table{keys: new(column), shapeOf: make([]entry, rows), laneOf: make([]uint8, rows), anyOps: block[0] == codecAnyOps}
+	t.room = rooms.Get().(*room)
+	defer t.room.release()
 	t.codeNames(c)
 	if t.codeShapes(c); !c.failed {
 		t.placeRows()
@@ -150,7 +154,7 @@ func decodeTable(block []byte) ([]record.Edit, error) {
 	if c.failed || len(c.heap) > 0 || c.Unread() > 0 {
 		return nil, wire.ErrMalformed
 	}
-	return t.edits(MaxRaw - c.budget)
+	return t.edits(MaxRaw-c.budget, into)
 }
 
 // codeNames codes which columns there are. A name is its distance from the
@@ -210,7 +214,7 @@ func (t *table) codeColumns(c *coder, order []*column) {
 		at := int(c.Uniform(uint64(len(waiting)), uint64(slices.Index(waiting, next))))
 		col := waiting[at]
 		if col.plan.code(c, &o, done); c.Decoding {
-			col.decode(c, t.laneOf)
+			col.decode(c, t.laneOf, t.room)
 		} else {
 			col.encode(c, col.plan, t.laneOf, len(col.rows))
 		}
@@ -219,39 +223,58 @@ func (t *table) codeColumns(c *coder, order []*column) {
 }
 
 // edits puts the rows together again. They have about size bytes.
-func (t *table) edits(size int) ([]record.Edit, error) {
-	edits, buf, total := make([]record.Edit, len(t.shapeOf)), make([]byte, 0, size+size/16), 0
+func (t *table) edits(size int, into *Buffer) ([]record.Edit, error) {
+	edits, buf, total := slices.Grow(into.edits[:0], len(t.shapeOf))[:len(t.shapeOf)], slices.Grow(into.bytes[:0], size+size/16), 0
 	for row := range edits {
-		s, start := t.shapes[t.shapeOf[row]-1], len(buf)
+		s, start := &t.shapes[t.shapeOf[row]-1], len(buf)
 		buf = append(buf, t.keys.next()...)
 		middle := len(buf)
-		for _, col := range s.fields {
-			buf = col.appendNext(buf)
-		}
+		buf = appendNext(buf, s.fields)
 		edits[row] = record.Edit{Op: s.op, ID: buf[start:middle:middle], Fields: buf[middle:len(buf):len(buf)]}
 		if total += edits[row].Size(); total > MaxRaw || middle == start {
 			return nil, wire.ErrMalformed
 		}
 	}
+	into.edits, into.bytes = edits, buf
 	return edits, nil
 }
 
-// appendNext appends the field of the column's next cell. A short one is moved in a fixed stride, at a fraction of a copy's cost.
-func (col *column) appendNext(list []byte) []byte {
+// appendNext appends the field of each column's next cell. A short one is moved in a fixed stride, at a fraction of a copy's cost.
+func appendNext(list []byte, columns []*column) []byte {
 	const stride = 48
-	value, at := col.next(), len(list)
-	if len(col.name) > 1 || len(value) > stride || cap(value) < stride || cap(list)-at < 2+stride {
-		return record.AppendField(list, col.name, record.Text{Bytes: value, Quoted: col.quoted})
+	for _, col := range columns {
+		if col.taken%prefetched == 0 {
+			col.prefetch()
+		}
+		value, at := col.next(), len(list)
+		if len(col.name) != 1 || len(value) > stride || cap(value) < stride || cap(list)-at < 2+stride {
+			list = record.AppendField(list, col.name, record.Text{Bytes: value, Quoted: col.quoted})
+			continue
+		}
+		to, from := (*[2 + stride]byte)(list[at:at+2+stride]), (*[stride]byte)(value[:stride])
+		to[0], to[1] = col.name[0], byte(len(value)<<1|one(col.quoted))
+		*(*[16]byte)(to[2:]) = [16]byte(from[:])
+		*(*[16]byte)(to[18:]) = [16]byte(from[16:])
+		*(*[16]byte)(to[34:]) = [16]byte(from[32:])
+		list = list[:at+2+len(value)]
 	}
-	to, from := (*[2 + stride]byte)(list[at:at+2+stride]), (*[stride]byte)(value[:stride])
-	to[0], to[1] = col.name[0], byte(len(value)<<1|one(col.quoted))
-	*(*[16]byte)(to[2:]), *(*[16]byte)(to[18:]), *(*[16]byte)(to[34:]) = [16]byte(from[:]), [16]byte(from[16:]), [16]byte(from[32:])
-	return list[:at+2+len(value)]
+	return list
 }
 
-// next removes the column's first cell, and returns its value.
+const prefetched = 32
+
+// prefetch asks for the cells after the next few. A row has more columns than the processor follows by itself.
+func (col *column) prefetch() {
+	if cells := col.cells[col.taken:]; len(cells) > 3*prefetched {
+		prefetch.Slice(cells[2*prefetched : 3*prefetched])
+		if first, last := cells[prefetched], cells[2*prefetched-1]; uint32(last-first-1) < prefetched {
+			col.values.Prefetch(first, int(last-first)+1)
+		}
+	}
+}
+
+// next returns the value of each of the column's cells in turn.
 func (col *column) next() []byte {
-	e := col.cells[0]
-	col.cells = col.cells[1:]
-	return col.values.Value(e)
+	col.taken++
+	return col.values.Value(col.cells[col.taken-1])
 }

@@ -34,6 +34,9 @@ func newTemplates(byWord bool) templates {
 
 func (t *templates) code(c *coder, lane uint8, template []byte) []byte {
 	known := &t.whole.phrases
+	if e := t.whole.choice.again(c, lane); e != none {
+		return known.Value(e)
+	}
 	e, isNew := t.whole.pick(c, lane, none, template)
 	if isNew {
 		if t.words != nil {

@@ -287,8 +287,10 @@ func (u *Upload) readBlocks(ctx context.Context, first chunk.Hash, waiting <-cha
 	edits := make([][]record.Edit, len(blocks))
 	var decoders errgroup.Group
 	for i, block := range blocks {
+		buf := editblock.NewBuffer()
+		defer buf.Release()
 		decoders.Go(func() error {
-			return do(func() (err error) { edits[i], err = settle.DecodeBlock(block); return err })
+			return do(func() (err error) { edits[i], err = settle.DecodeBlock(block, buf); return err })
 		})
 	}
 	err = decoders.Wait()
