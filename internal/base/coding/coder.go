@@ -229,3 +229,6 @@ func (c *Coder) Raw(n int, v uint64) (out uint64) {
 	}
 	return out
 }
+
+// Unlikely reports whether a yes has less than three chances in ten.
+func (o *Odds) Unlikely() bool { return o.lean < -1<<16/5 }

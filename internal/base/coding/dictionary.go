@@ -122,3 +122,12 @@ func (d *Dictionary) growIndex() {
 		d.slots[i&mask] = s
 	}
 }
+
+// Index lets Find know of an entry that Add has made, in place of any with the same value.
+func (d *Dictionary) Index(e Entry) {
+	if 2*d.Len() >= len(d.slots) {
+		d.growIndex()
+	}
+	hash := uint32(maphash.Bytes(d.seed, d.Value(e)))
+	*d.slot(d.Value(e), hash) = indexed{hash, e}
+}

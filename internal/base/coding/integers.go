@@ -57,19 +57,13 @@ const Predictions = 3
 // A Forecast codes numbers as their distance from whichever of a few
 // predictions has lately been closest. Both sides know which that is.
 type Forecast struct {
-	misses [Predictions]int32 // a running mean of the bits by which each is off
+	misses
 	models [Predictions]*Integers
 }
 
 // Code codes v, given three predictions. Overflow wraps alike on both sides.
 func (f *Forecast) Code(c *Coder, v, p0, p1, p2 int64) int64 {
-	best, p := 0, p0
-	if f.misses[1] < f.misses[0] {
-		best, p = 1, p1
-	}
-	if f.misses[2] < f.misses[best] {
-		best, p = 2, p2
-	}
+	best, p := f.best(p0, p1, p2)
 	if f.models[best] == nil {
 		f.models[best] = new(Integers)
 	}
@@ -80,7 +74,20 @@ func (f *Forecast) Code(c *Coder, v, p0, p1, p2 int64) int64 {
 	return v
 }
 
-func (f *Forecast) missed(i int, by int64) {
+// misses has a running mean of the bits by which each prediction is off.
+type misses [Predictions]int32
+
+func (m *misses) best(p0, p1, p2 int64) (best int, p int64) {
+	if p = p0; m[1] < m[0] {
+		best, p = 1, p1
+	}
+	if m[2] < m[best] {
+		best, p = 2, p2
+	}
+	return best, p
+}
+
+func (m *misses) missed(i int, by int64) {
 	sign := by >> 63
-	f.misses[i] += (int32(bits.Len64(uint64(by^sign-sign)))<<12 - f.misses[i]) >> 5
+	m[i] += (int32(bits.Len64(uint64(by^sign-sign)))<<12 - m[i]) >> 5
 }

@@ -1,235 +1,242 @@
 package nodebatch
 
 import (
-	"bytes"
-	"math/bits"
-
 	"tidewater/internal/base/coding"
 	"tidewater/internal/model/record"
 )
 
-// An outcome says how a column came by its value.
+// A way is how a column comes by its value.
+type way uint8
+
+const (
+	bySpecies way = iota // what it had when it last met the row's species
+	byEvent              // or its event
+	repeated             // from the last row that had the column
+	copied               // from the column before, as a maximum often is from its minimum
+	recalled             // from the dictionary
+	refilled             // the last template, with other numbers
+	templated            // another template, and its numbers
+	spelled              // as text
+	ways
+
+	wayBits = 3
+	// maxCopied keeps a hostile row from filling all its columns with one long value.
+	maxCopied = 255
+	// The first ways go by a leader: a field that often implies others. Leaders are coded first.
+	leaders = int(repeated)
+)
+
+// An outcome says how a column's value compares with its earlier ones.
 type outcome uint8
 
 const (
-	spelled  outcome = iota // it is new, or forgotten
-	repeated                // from the last row that had the column
-	recalled                // from the dictionary
+	same outcome = iota
+	known
+	novel
 	outcomes
 )
 
 // A context is what the columns coded so far say about the rest of their row.
 type context struct {
-	leads   [leaders]lead
-	changed bool // the column just coded did
-	restart bool // a counter is likely to start again
+	implied   [leaders]implied
+	believed  [leaders]bool // the leader has changed, to a value that it had before
+	situation uint8         // the leaders' outcomes
+	changed   uint8         // 1 if the column just coded did
+	learning  bool          // a leader has a new value
+	before    *column       // that column
+	restart   bool          // a counter is likely to start again
 }
 
-// A lead is a leader's value in this row. The zero value implies nothing.
-type lead struct {
-	outcome outcome
-	implied implied
-}
+const situations = outcomes * outcomes
 
 // An implied has, for one value of a leader, the entry that each of the first
 // columns had when they last met. They lie together, as cache misses are much of
 // the codec's time. It is only a guess, so it may outlive the dictionaries.
 type implied []uint16
 
-// What a lead says of a column.
-const (
-	saysNothing = iota
-	saysNoNews  // the leader hasn't changed
-	saysSame
-	saysOther
-	sayings
-)
+// A habit is the way that a column takes in one context. Keeping to it costs one step of the coder, and one comparison.
+type habit struct {
+	holds      coding.Odds
+	way, rival way
+	streak     uint8 // of misses that the rival has explained
+	held       uint8 // times in a row, up to sure
+}
+
+// A habit that has held so many times in a row costs no step of the coder at all: see batch.lapses.
+const sure = 255
 
 // A column codes one field. One that is sometimes a string and sometimes not is two.
 type column struct {
-	name     record.Name
-	quoted   bool
-	leads    int // which leader it is, or -1
-	position int // in the current row
-
 	values  memory
 	outcome outcome
 	number  int
-	same    [sayings * sayings][2][outcomes]coding.Odds
-	guessed [leaders][sayings * sayings]coding.Odds
+	leads   int // which leader it is, or -1
+	name    record.Name
+	quoted  bool
 
-	doubts [leaders]gate // both ends stop guessing by a leader that is seldom right
+	habits [128]habit                          // by context
+	misses [situations][ways][ways]coding.Odds // by the habit's way
+	doubts [leaders]gate                       // encoding: of guesses that are seldom right
 
 	speller
 }
 
 // columnCost is about what a column's models take.
-const columnCost = 12 << 10
+const columnCost = 16 << 10
+
+func newColumn(number int) *column {
+	col := &column{number: number, leads: -1}
+	col.values.text.number, col.templates.text.number = 2*number+1, 2*number+2
+	for i := range col.habits {
+		col.habits[i].way = repeated
+	}
+	return col
+}
 
 func (col *column) size() int {
 	return columnCost + len(col.name) + col.values.size() + col.templates.size()
 }
 
-// code codes a value. The result is valid until the next call.
-func (col *column) code(b *batch, ctx *context, want []byte) []byte {
+func (col *column) habit(ctx *context) *habit {
+	return &col.habits[(8*ctx.situation+4*ctx.changed+uint8(col.outcome))&127]
+}
+
+// code makes a value the column's last.
+func (col *column) code(b *batch, ctx *context, want []byte) {
+	v, h := &col.values, col.habit(ctx)
+	w, e := h.way, coding.None
+	if w < repeated {
+		e = col.impliedBy(ctx, w)
+	}
+	if !b.Decoding && !(w == repeated && string(want) == string(v.last) || v.has(e, want)) {
+		w, e = col.choose(ctx, want)
+	}
+	held := w == h.way
+	if h.held == sure {
+		held = b.keepsSure(held)
+	} else if held = b.Flag(&h.holds, held); held {
+		h.held++
+	}
+	if !held {
+		if w = col.miss(b, ctx, h, w); w < repeated {
+			e = col.impliedBy(ctx, w)
+		}
+	}
+	switch {
+	case w == repeated, w < repeated && e == v.entry:
+		col.outcome, ctx.changed = same, 0
+	case w < repeated && e != coding.None:
+		col.outcome, ctx.changed = known, 1
+		v.use(e)
+		v.worth.succeed(gateReward)
+	default:
+		col.outcome, ctx.changed = col.codeNews(b, ctx, w, e, want), 1
+	}
+	ctx.note(col)
+}
+
+// codeAll is code for some columns of a row. It is the inner loop, so it has a short cut for sure habits that hold.
+func codeAll(b *batch, ctx *context, columns []placed, row *cutRow) {
+	for _, at := range columns {
+		col, want := at.column, row.cell(at.position)
+		if v, h := &col.values, col.habit(ctx); h.held == sure && h.way <= repeated && b.sure != 0 {
+			value, e := v.last, v.entry
+			if h.way != repeated {
+				if e = col.impliedBy(ctx, h.way); e != coding.None {
+					value = v.known.Value(e)
+				}
+			}
+			if (h.way == repeated || e != coding.None) && (b.Decoding || string(want) == string(value)) {
+				if b.sure, col.outcome, ctx.changed = b.sure-1, same, 0; e != v.entry {
+					v.last, v.entry, col.outcome, ctx.changed = value, e, known, 1
+					v.worth.succeed(gateReward)
+				}
+				if ctx.learning {
+					ctx.note(col)
+				}
+				continue
+			}
+		}
+		ctx.before = at.before
+		col.code(b, ctx, want)
+	}
+}
+
+// note has the row's leaders imply a column's value.
+func (ctx *context) note(col *column) {
+	for _, i := range &ctx.implied {
+		if uint(col.number) < uint(len(i)) {
+			i[col.number] = uint16(col.values.entry)
+		}
+	}
+}
+
+func (col *column) impliedBy(ctx *context, leader way) coding.Entry {
+	if i := ctx.implied[leader&1]; uint(col.number) < uint(len(i)) && int(i[col.number]) <= col.values.known.Len() {
+		return coding.Entry(i[col.number])
+	}
+	return coding.None
+}
+
+// choose finds the cheapest way to a value, and its entry if that way needs one.
+func (col *column) choose(ctx *context, want []byte) (way, coding.Entry) {
 	v := &col.values
-	species, event := &ctx.leads[bySpecies], &ctx.leads[byEvent]
-	says0, guess0, says1, guess1 := saysNoNews, coding.None, saysNoNews, coding.None
-	if species.outcome != repeated {
-		says0, guess0 = col.guess(species, &col.doubts[bySpecies])
-	}
-	if event.outcome != repeated {
-		says1, guess1 = col.guess(event, &col.doubts[byEvent])
-	}
-	said := says0*sayings + says1
-	if b.Flag(&col.same[said][one(ctx.changed)][col.outcome], !b.Decoding && bytes.Equal(want, v.last)) {
-		col.outcome, ctx.changed = repeated, false
-	} else {
-		col.outcome, ctx.changed = recalled, true
-		guessed := guess0 != coding.None && col.codeGuess(b, bySpecies, guess0, said, want) ||
-			guess1 != coding.None && col.codeGuess(b, byEvent, guess1, said, want)
-		if !guessed && !v.recall(b, want) {
-			col.outcome = spelled
-			v.learn(b, col.spell(b, want, v, ctx.restart))
+	for leader := range way(leaders) {
+		if doubt := &col.doubts[leader]; ctx.believed[leader] && doubt.ask() {
+			if e := col.impliedBy(ctx, leader); v.has(e, want) {
+				doubt.succeed(1)
+				return leader, e
+			}
+			doubt.fail(1)
 		}
 	}
-	species.note(col.number, v.entry)
-	event.note(col.number, v.entry)
-	return v.last
-}
-
-func (l *lead) note(column int, e coding.Entry) {
-	if uint(column) < uint(len(l.implied)) {
-		l.implied[column] = uint16(e)
+	if string(want) == string(v.last) {
+		return repeated, coding.None
 	}
+	if ctx.before != nil && len(want) > 1 && len(want) <= maxCopied && string(want) == string(ctx.before.values.last) {
+		return copied, coding.None
+	}
+	if e := v.find(want); e != coding.None {
+		return recalled, e
+	}
+	return col.speller.choose(want), coding.None
 }
 
-// guess returns what a changed lead says of the column, and what it implies if that differs from the last value.
-func (col *column) guess(l *lead, doubt *gate) (says int, e coding.Entry) {
-	if l.outcome == recalled && col.number < len(l.implied) {
-		switch e := coding.Entry(l.implied[col.number]); {
-		case e == coding.None || int(e) > col.values.known.Len():
-		case e == col.values.entry:
-			return saysSame, coding.None
-		case doubt.open():
-			return saysOther, e
+// miss codes the way that was taken in place of a habit, which may then change.
+func (col *column) miss(b *batch, ctx *context, h *habit, w way) way {
+	w = way(b.Tree(col.misses[ctx.situation][h.way][:], wayBits, uint64(w)))
+	if h.held, h.streak = 0, h.streak+1; w != h.rival {
+		h.rival, h.streak = w, 1
+	}
+	// A leader that explains every miss may well explain the rest too.
+	const convincing = 6
+	if h.holds.Unlikely() || w < repeated && h.way >= repeated && h.streak == convincing {
+		*h = habit{way: w, rival: h.way}
+	}
+	return w
+}
+
+// codeNews codes a value that was not foreseen.
+func (col *column) codeNews(b *batch, ctx *context, w way, e coding.Entry, want []byte) outcome {
+	v := &col.values
+	switch w {
+	case recalled:
+		v.recall(b, e)
+		return known
+	case templated:
+		col.codeTemplate(b)
+		fallthrough
+	case refilled:
+		want = col.fill(b, v, want, ctx.restart)
+	case spelled:
+		want = v.spell(b, want)
+	default:
+		if b.failed = b.failed || w != copied || ctx.before == nil || len(ctx.before.values.last) > maxCopied; b.failed {
+			return novel
 		}
+		v.spare = append(v.spare[:0], ctx.before.values.last...)
+		want = v.spare
 	}
-	return saysNothing, coding.None
-}
-
-// codeGuess codes whether a leader's guess is right.
-func (col *column) codeGuess(b *batch, leader int, e coding.Entry, said int, want []byte) bool {
-	right := b.Flag(&col.guessed[leader][said], !b.Decoding && bytes.Equal(want, col.values.known.Value(e)))
-	if col.doubts[leader].note(2 * one(right)); right {
-		col.values.use(e)
-		col.values.worth.note(gateReward)
-	}
-	return right
-}
-
-// A dictionary that reaches either limit is emptied.
-const (
-	maxEntries    = 1<<14 - 1
-	maxDictionary = 1 << 20
-	entryCost     = 24 // in an encoder's index
-)
-
-// A memory holds the last value of a column, and earlier ones that may come again.
-type memory struct {
-	last   []byte
-	entry  coding.Entry // of last, if it is known
-	spare  []byte       // holds last otherwise
-	known  coding.Dictionary
-	worth  gate // of keeping new values; random ones would only crowd the caches
-	trying bool // the gate was open for the value being coded
-
-	isKnown, keep coding.Odds
-	few           [4][16]coding.Odds // by the bits in an entry
-	entries       coding.Forecast
-	text          text
-}
-
-func (m *memory) size() int { return len(m.spare) + len(m.known.Data) + entryCost*m.known.Len() }
-
-func (m *memory) use(e coding.Entry) {
-	m.last, m.entry = m.known.Value(e), e
-}
-
-// recall codes whether want is known, and if so which it is. Common values came
-// early, and those that come in bursts came late or near the last.
-func (m *memory) recall(b *batch, want []byte) bool {
-	var e coding.Entry
-	if m.trying = !b.Decoding && m.worth.open(); m.trying {
-		e = m.known.Find(want)
-	}
-	if !b.Flag(&m.isKnown, e != coding.None) {
-		return false
-	}
-	count := int64(m.known.Len())
-	var n int64
-	if size := bits.Len64(uint64(count)); size >= 1 && size <= len(m.few) {
-		n = int64(b.Tree(m.few[size-1][:], size, uint64(e)))
-	} else {
-		n = m.entries.Code(&b.Coder, int64(e), 1, count, int64(m.entry))
-	}
-	if n < 1 || n > count {
-		b.failed = true
-		return true
-	}
-	m.use(coding.Entry(n))
-	// A short value is about as cheap to spell as to name.
-	m.worth.note(min(1+len(m.last)*len(m.last)/40, gateReward))
-	return true
-}
-
-// learn makes a copy of a new value the last.
-func (m *memory) learn(b *batch, value []byte) {
-	m.worth.note(0)
-	if !b.Flag(&m.keep, m.trying) {
-		m.spare = append(m.spare[:0], value...)
-		m.last, m.entry = m.spare, coding.None
-		return
-	}
-	if m.known.Len() == maxEntries || len(m.known.Data) > maxDictionary {
-		m.known = coding.Dictionary{}
-	}
-	if b.Decoding {
-		m.entry = m.known.Add(value)
-	} else {
-		m.entry = m.known.Intern(value, coding.None)
-	}
-	m.last = m.known.Value(m.entry)
-}
-
-// A gate stops what keeps failing from being tried, but for a short run of
-// probes now and then. The zero value is open.
-type gate struct{ debt, asked int }
-
-const (
-	gateTimeout = 512 // failures in a row that close it
-	gateReward  = 16  // failures that a full success makes up for
-	probeRun    = 32
-	probeEvery  = 1024
-)
-
-func (g *gate) open() bool {
-	g.asked++
-	return g.debt < gateTimeout || g.asked&(probeEvery-1) < probeRun
-}
-
-// note records a failure if reward is 0, and otherwise a success.
-func (g *gate) note(reward int) {
-	if reward > 0 {
-		g.debt = max(g.debt-reward, 0)
-	} else {
-		g.debt = min(g.debt+1, gateTimeout+gateReward/2)
-	}
-}
-
-func one(yes bool) int {
-	if yes {
-		return 1
-	}
-	return 0
+	v.learn(b, want)
+	return novel
 }

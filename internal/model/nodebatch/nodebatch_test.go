@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	"tidewater/test/corpus"
 )
@@ -110,14 +111,14 @@ func TestEveryRangeIsFarSmallerThanUnderZstd(t *testing.T) {
 	roundTrip(t, ranges[index.Conflicts], ranges[index.Time], ranges[index.Documents])
 }
 
-// Boats of protocol 1 read and stations write such streams, so the layers can't change under this codec byte.
-func TestAStreamOfProtocol1IsStillRead(t *testing.T) {
-	stream, err := os.ReadFile("testdata/protocol-1.batches")
+// Other builds of this protocol read and write such streams, so the layers can't change under this codec byte.
+func TestAPinnedStreamIsStillRead(t *testing.T) {
+	stream, err := os.ReadFile("testdata/codec-3.batches")
 	if err != nil {
 		t.Fatal(err)
 	}
 	var d Decoder
-	ranges, in := trawls(t, 300), wire.NewReader(stream)
+	ranges, in := trawls(t, 700), wire.NewReader(stream)
 	for _, r := range []index.Range{index.Documents, index.Species, index.Cell, index.Time, index.Conflicts} {
 		if got, err := d.Decode(in.Bytes()); err != nil || !slices.EqualFunc(got, ranges[r], bytes.Equal) {
 			t.Fatalf("the %v range is not what was sent (%v); see docs/versions.md", r, err)
@@ -179,6 +180,30 @@ func TestLimitsAreCrossedSafely(t *testing.T) {
 			return field(field(s, "scientificName", fmt.Sprint("A long enough name ", taxon)), "genus", fmt.Sprint(taxon))
 		}))
 	})
+	t.Run("gates and sure habits", func(t *testing.T) {
+		// Each stretch is long enough to shut a gate or make a habit sure, and the next one breaks it.
+		r := rand.New(rand.NewPCG(3, 4))
+		kinds := []func(i int) string{
+			func(int) string { return "constant" },
+			func(i int) string { return fmt.Sprintf("E%d", i/3) },
+			func(int) string { return fmt.Sprintf("%016x%016x", r.Uint64(), r.Uint64()) },
+			func(int) string { return fmt.Sprintf("%.*f", r.IntN(3), r.NormFloat64()*1e6) },
+			func(int) string { return fmt.Sprint("name ", r.IntN(40)) },
+			func(i int) string { return fmt.Sprintf("%x", uint64(i/2)*0x9e3779b97f4a7c15) },
+		}
+		var entries []prolly.Change
+		for i := range 24_000 {
+			state, value := []byte{0}, ""
+			for n, name := range []string{"scientificName", "eventDate", "eventID", fmt.Sprint("own", i/2%(1+i/12_000*300))} {
+				value = kinds[(i/(1500+200*n)+n)%len(kinds)](i)
+				if state = field(state, name, value); name == "eventID" {
+					entries = append(entries, prolly.Change{Key: fmt.Appendf(nil, "d%06d:%s", i/2, value)})
+				}
+			}
+			entries[i].Value = state
+		}
+		roundTrip(t, slices.Collect(slices.Chunk(leaves(entries), 20))...)
+	})
 	t.Run("rows", func(t *testing.T) {
 		big := strings.Repeat("x", maxLeaf)
 		large := rowsOf(1, func(_ int, s []byte) []byte { return field(s, "sex", big[:maxLeaf-99]) })
@@ -219,7 +244,7 @@ func TestABombIsRefused(t *testing.T) {
 	for range rows {
 		s.model.encodeRow(&s.batch, []byte("d1"), value)
 	}
-	bomb := appendTexts(wire.AppendBytes([]byte{codecColumns, 1}, s.Finish()), s.texts)
+	bomb := appendTexts(wire.AppendBytes(wire.AppendBytes([]byte{codecColumns, 1}, s.Finish()), s.lapses), s.texts)
 	if _, err := new(Decoder).Decode(bomb); err == nil {
 		t.Errorf("%d bytes were allowed to become %d", len(bomb), rows*len(value))
 	}
@@ -232,6 +257,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, packed []byte) {
 		var d Decoder
 		for range 2 { // the second time, with what the first taught it
+			_, _ = new(Decoder).DecodeWalk(packed)
 			nodes, err := d.Decode(packed)
 			if err != nil {
 				return
@@ -245,7 +271,7 @@ func FuzzDecode(f *testing.F) {
 func FuzzRoundTrip(f *testing.F) {
 	for _, nodes := range trawls(f, 4) {
 		var seed []byte
-		leaf := (&Encoder{stream{batch: batch{budget: maxRowBytes}}}).admit(nodes[0])
+		leaf := (&Encoder{stream: stream{batch: batch{budget: maxRowBytes}}}).admit(nodes[0])
 		for i := range leaf.Len() {
 			seed = wire.AppendBytes(wire.AppendBytes(seed, leaf.Key(i)), leaf.Value(i))
 		}
@@ -259,4 +285,66 @@ func FuzzRoundTrip(f *testing.F) {
 		nodes := append(leaves(entries), data)
 		roundTrip(t, nodes, nodes)
 	})
+}
+
+func TestWalk_leavesOutAParentThatFollowsFromItsLeaves(t *testing.T) {
+	var walk []chunk.Chunk
+	var refs []prolly.Ref
+	huge := prolly.LeafBytes([][]byte{[]byte("z")}, [][]byte{make([]byte, maxLeaf)}) // goes whole
+	for _, data := range append(trawls(t, 600)[index.Time], huge) {
+		c := chunk.New(data)
+		leaf, err := prolly.Decode(c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		walk, refs = append(walk, c), append(refs, prolly.Ref{Key: leaf.Key(0), Hash: c.Hash, Count: leaf.Count()})
+	}
+	sizeOf := func(walk []chunk.Chunk) int {
+		var e Encoder
+		for _, c := range walk {
+			c.Data = bytes.Clone(c.Data)
+			e.Add(c)
+			clear(c.Data)
+		}
+		packed := e.Flush()
+		got, err := new(Decoder).DecodeWalk(packed)
+		if err != nil || !slices.EqualFunc(got, walk, func(a, b chunk.Chunk) bool { return a.Hash == b.Hash && bytes.Equal(a.Data, b.Data) }) {
+			t.Fatalf("a walk of %d nodes came back changed: %v", len(walk), err)
+		}
+		return len(packed)
+	}
+	walk = slices.Insert(walk, 0, prolly.EncodeInner(1, refs))
+	if cost := sizeOf(walk) - sizeOf(walk[1:]); cost > 32 {
+		t.Errorf("the parent of %d leaves takes %d bytes", len(refs), cost)
+	}
+	sizeOf(walk[:len(walk)-1])
+	sizeOf(slices.Concat(walk[:2], walk[3:], walk))
+	for _, forged := range [][][]byte{{{byte(prolly.Inner), 0, 0}}, {{byte(prolly.Inner), 0, 0}, walk[0].Data}} {
+		if _, err := new(Decoder).DecodeWalk(new(Encoder).Encode(forged)); err == nil {
+			t.Errorf("a stub was taken with %d nodes behind it that are no leaves", len(forged)-1)
+		}
+	}
+}
+
+func TestNoise_isPackedWithoutZstdOnlyIfThatGainsNothing(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 6))
+	for name, c := range map[string]struct {
+		word  func() uint64
+		noisy bool
+	}{
+		"random":    {r.Uint64, true},
+		"repeating": {func() uint64 { return r.Uint64N(4) * 0x9e3779b97f4a7c15 }, false},
+	} {
+		texts := make([]tails, 1)
+		for range 2 {
+			for range 100 {
+				texts[0].bytes = fmt.Appendf(texts[0].bytes, "%016x", c.word())
+			}
+			want := bytes.Clone(texts[0].bytes)
+			in := wire.NewReader(appendTexts(nil, texts))
+			if got := readTexts(&in); in.Close() != nil || !bytes.Equal(got[0].bytes, want) || texts[0].noisy > 0 != c.noisy {
+				t.Errorf("%s letters: changed, or noisy is %d", name, texts[0].noisy)
+			}
+		}
+	}
 }

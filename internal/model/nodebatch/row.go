@@ -8,14 +8,6 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// Leaders are the fields that most often imply others: a species its taxonomy,
-// and an event its place, time and method. They are coded first.
-const (
-	bySpecies = iota
-	byEvent
-	leaders
-)
-
 const (
 	maxColumns = 512
 	maxImplied = 128 // columns that leaders can imply
@@ -37,10 +29,8 @@ type model struct {
 	terms                     [256][2]*column
 	spelled                   map[string]*column
 
-	// The current row's fields, in stored order, and its leaders among them.
-	shape   []byte
-	row     []*column
-	leaders [leaders]*column
+	*layout // of the current row
+	layouts [16]layout
 	context context
 	implied [leaders]impliedTable
 
@@ -55,9 +45,8 @@ type model struct {
 	deriver  index.Deriver
 
 	// Scratch.
-	id        []byte
-	wantShape []byte
-	want      [][]byte
+	id   []byte
+	want cutRow
 }
 
 // An impliedTable has an implied of width cells for each entry of a leader.
@@ -69,12 +58,12 @@ type impliedTable struct {
 func newModel() *model {
 	m := &model{spelled: map[string]*column{}}
 	m.shapes, m.heads, m.ids, m.stems = m.addColumn(), m.addColumn(), m.addColumn(), m.addColumn()
+	m.layout = &m.layouts[0]
 	return m
 }
 
 func (m *model) addColumn() *column {
-	col := &column{number: len(m.columns)}
-	col.values.text.number, col.templates.text.number = 2*len(m.columns)+1, 2*len(m.columns)+2
+	col := newColumn(len(m.columns))
 	m.columns = append(m.columns, col)
 	return col
 }
@@ -90,7 +79,7 @@ func (m *model) full() bool {
 
 func (m *model) encodeRow(b *batch, key, value []byte) {
 	head := m.takeApart(value)
-	m.codeShape(b, m.wantShape)
+	m.codeShape(b, m.want.shape)
 	moved := m.codeFields(b)
 	m.heads.code(b, &m.context, head)
 	id := index.ID(key)
@@ -105,7 +94,7 @@ func (m *model) encodeRow(b *batch, key, value []byte) {
 func (m *model) decodeRow(b *batch, dst []byte) (_, key, value []byte) {
 	m.codeShape(b, nil)
 	moved := m.codeFields(b)
-	head := m.heads.code(b, &m.context, nil)
+	head := m.code(b, m.heads, nil)
 	size := len(m.shape) + len(head)
 	for _, col := range m.row {
 		size += len(col.values.last)
@@ -114,10 +103,7 @@ func (m *model) decodeRow(b *batch, dst []byte) (_, key, value []byte) {
 		return dst, nil, nil
 	}
 	start := len(dst)
-	dst = append(dst, head...)
-	for _, col := range m.row {
-		dst = record.AppendField(dst, col.name, record.Text{Bytes: col.values.last, Quoted: col.quoted})
-	}
+	dst = appendFields(append(dst, head...), m.row)
 	value = dst[start:]
 	id := m.codeID(b, nil)
 	if m.codeStem(b, nil, value, moved); !b.spend(len(m.stem) + len(id)) {
@@ -127,102 +113,26 @@ func (m *model) decodeRow(b *batch, dst []byte) (_, key, value []byte) {
 	return dst, dst[start+len(value):], value
 }
 
-// takeApart sets wantShape and want. What is not a state, or might need too
-// many columns, is all head. So is one whose names don't ascend: a column holds
-// one value at a time.
-func (m *model) takeApart(value []byte) (head []byte) {
-	head, list := record.State(value).Cut()
-	shape, want, ok := m.wantShape[:0], m.want[:0], true
-	for last := record.Name(nil); len(list) > 0 && ok; {
-		name, text, rest := record.CutField(list)
-		if ok = name != nil && name.Compare(last) > 0; ok {
-			shape = record.AppendField(shape, name, record.Text{Quoted: text.Quoted})
-			want, list, last = append(want, text.Bytes), rest, name
-		}
-	}
-	if !ok || len(m.columns)+len(want) > maxColumns && !bytes.Equal(shape, m.shape) {
-		head, shape, want = value, shape[:0], want[:0]
-	}
-	m.wantShape, m.want = shape, want
-	return head
-}
-
-// codeShape sets row and leaders.
-func (m *model) codeShape(b *batch, want []byte) {
-	m.context = context{}
-	if m.shapes.code(b, &m.context, want); !m.context.changed {
-		return
-	}
-	m.shape = m.shapes.values.last
-	m.row, m.leaders = m.row[:0], [leaders]*column{}
-	for list := m.shape; len(list) > 0; {
-		name, text, rest := record.CutField(list)
-		if name == nil || len(text.Bytes) > 0 || len(m.row) == maxColumns {
-			b.failed = true
-			return
-		}
-		col := m.field(list[:len(list)-len(rest)])
-		b.failed = b.failed || len(m.columns) > maxColumns
-		if col.leads >= 0 {
-			m.leaders[col.leads] = col
-		}
-		col.position = len(m.row)
-		m.row, list = append(m.row, col), rest
-	}
-}
-
-// field returns the column for an entry of a shape.
-func (m *model) field(entry []byte) *column {
-	if len(entry) == 2 { // a term, and whether it is quoted
-		col := &m.terms[entry[0]][entry[1]]
-		if *col == nil {
-			*col = m.addField(entry)
-		}
-		return *col
-	}
-	col := m.spelled[string(entry)]
-	if col == nil {
-		col = m.addField(entry)
-		m.spelled[string(entry)] = col
-	}
-	return col
-}
-
-func (m *model) addField(entry []byte) *column {
-	col := m.addColumn()
-	name, text, _ := record.CutField(bytes.Clone(entry))
-	col.name, col.quoted, col.leads = name, text.Quoted, -1
-	for i, leader := range [leaders]string{bySpecies: "scientificName", byEvent: "eventID"} {
-		if name.Compare(record.NameOf(leader)) == 0 {
-			col.leads = i
-		}
-	}
-	return col
-}
-
 // codeFields leaves each field's value in its column. It returns a bit for each
 // indexed field that changed.
 func (m *model) codeFields(b *batch) (moved int) {
-	code := func(col *column) {
-		var want []byte
-		if !b.Decoding {
-			want = m.want[col.position]
-		}
-		if col.code(b, &m.context, want); m.context.changed && col.name[0] < indexTerm {
-			moved |= 1 << col.name[0]
-		}
-	}
-	for i, col := range m.leaders {
-		if col != nil {
-			code(col)
-			m.context.leads[i] = lead{col.outcome, m.impliedBy(i, col.values.entry)}
+	ctx := &m.context
+	for i := range m.leaders {
+		if col := m.leaders[i].column; col != nil {
+			col.code(b, ctx, m.want.cell(m.leaders[i].position))
+			ctx.implied[i], ctx.believed[i] = m.impliedBy(i, col.values.entry), col.outcome == known
+			ctx.situation += uint8(col.outcome) * uint8(1+2*i)
+			ctx.learning = ctx.learning || col.outcome == novel
 		}
 	}
+	codeAll(b, ctx, m.followers, &m.want)
 	for _, col := range m.row {
-		if col.leads < 0 {
-			code(col)
+		if col.name[0] >= indexTerm {
+			break
 		}
+		moved |= one(col.outcome != same) << col.name[0]
 	}
+	ctx.before = nil
 	return moved
 }
 
@@ -251,11 +161,11 @@ func (m *model) codeID(b *batch, id []byte) []byte {
 		return nil
 	}
 	if m.source == 0 {
-		return m.ids.code(b, &m.context, id)
+		return m.code(b, m.ids, id)
 	}
 	from := m.row[m.source-1]
-	m.context.restart = from.outcome != repeated
-	if id = m.ids.code(b, &m.context, id); !b.Decoding {
+	m.context.restart = from.outcome != same
+	if id = m.code(b, m.ids, id); !b.Decoding {
 		return nil
 	}
 	before, after, _ := bytes.Cut(id, []byte{copyMark})
@@ -270,21 +180,25 @@ func (m *model) mask(id []byte) (source int, masked []byte) {
 	}
 	at, size := 0, minCopy-1
 	try := func(n int) {
-		if v := m.want[n-1]; len(v) > size {
+		if v := m.want.cell(n - 1); len(v) > size {
 			if i := bytes.Index(id, v); i >= 0 {
 				source, at, size = n, i, len(v)
 			}
 		}
 	}
-	if m.source > 0 && m.source <= len(m.want) {
+	if m.source > 0 && m.source <= len(m.row) {
 		try(m.source)
 	}
 	// A short field may be in an id by chance, and must not hide a better one.
 	if 3*size < len(id) && m.seekSource.open() {
-		for n := range m.want {
+		for n := range m.row {
 			try(n + 1)
 		}
-		m.seekSource.note(gateReward * one(3*size >= len(id)))
+		if 3*size >= len(id) {
+			m.seekSource.succeed(gateReward)
+		} else {
+			m.seekSource.fail(1)
+		}
 	}
 	if source == 0 {
 		return 0, id
@@ -307,7 +221,15 @@ func (m *model) codeStem(b *batch, want []byte, state record.State, moved int) {
 		derived = m.deriver.Stem(index.Range(m.stem[0]), state)
 	}
 	if !b.Flag(&m.derived, bytes.Equal(want, derived)) {
-		derived = m.stems.code(b, &m.context, want)
+		derived = m.code(b, m.stems, want)
 	}
 	m.stem = append(m.stem[:0], derived...)
+}
+
+// code returns a value that is valid until the column's next. want may lie in scratch memory.
+func (m *model) code(b *batch, col *column, want []byte) []byte {
+	if col.code(b, &m.context, want); col.outcome == novel && !b.Decoding {
+		col.values.detach()
+	}
+	return col.values.last
 }

@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
-	"math/bits"
 
 	"tidewater/internal/base/coding"
 )
 
-// A template is a value with marks in place of its numbers. Signs stay in it.
+// A template is a value with its numbers taken out. Signs stay in it. It is a byte of length and that much literal text,
+// and then for each number a form and another such text. A form is the least digits before the point, and the digits after it.
 const (
-	markDecimal = 0 // then the least digits before the point, and the digits after it
-	markUUID    = 1
+	widthOfUUID = 0 // in place of the digits before the point
 
 	maxTemplated = 255 // bytes in a value
 	maxNumbers   = 12
@@ -20,7 +19,7 @@ const (
 	uuidLength   = 36
 )
 
-// A number fills a mark. A UUID's first 32 bits count as one, as ids may be sorted.
+// A number fills a form. A UUID's first 32 bits count as one, as ids may be sorted.
 type number struct {
 	units int64
 	mid   uint32 // of a UUID, as is the next
@@ -33,94 +32,95 @@ type slot struct {
 	places byte
 	padded int // encoding: the width to which it last had leading zeros
 	// Counters restart when what precedes them changes, so the two cases are learnt apart.
-	cases [2]coding.Forecast
+	cases [2]coding.TalliedForecast
 }
 
-// A speller codes a column's new values.
+// A speller codes a column's new values by templates.
 type speller struct {
-	templated, sameTemplate coding.Odds
-	templates               memory
-	slots                   []slot
-	worth                   gate // of looking for numbers; prose and random text have none that recur
+	templates memory
+	isKnown   coding.Odds
+	slots     [maxNumbers]slot
 
-	template []byte // scratch, as are the next two
-	numbers  []number
-	value    []byte
+	// These are for encoding.
+	worth             gate         // of looking for numbers; prose and random text have none that recur
+	template, earlier []byte       // as parse has made them
+	entry             coding.Entry // of template
+	numbers           [maxNumbers]number
 }
 
-// spell codes a value that v doesn't know. The result is valid until the next call.
-func (s *speller) spell(b *batch, want []byte, v *memory, restart bool) []byte {
-	if !b.Flag(&s.templated, !b.Decoding && s.worth.open() && s.parse(want)) {
-		return v.text.code(b, want, v.last)
+// choose returns the way to a new value. Unless that is spelled, it has set numbers, and template if that must change.
+func (s *speller) choose(value []byte) way {
+	if !s.worth.ask() {
+		return spelled
+	} else if s.match(value) {
+		s.worth.succeed(gateReward)
+		return refilled
 	}
-	t := &s.templates
-	seen := b.Flag(&s.sameTemplate, !b.Decoding && bytes.Equal(s.template, t.last)) || t.recall(b, s.template)
-	if s.worth.note(gateReward * one(seen)); !seen {
-		t.learn(b, t.text.code(b, s.template, t.last))
+	s.template, s.earlier = s.earlier, s.template
+	if !s.parse(value) {
+		s.worth.fail(1)
+		return spelled
 	}
-	if s.fill(b, t.last, restart); b.Decoding {
-		return s.value
+	if s.entry = s.templates.find(s.template); s.entry != coding.None || bytes.Equal(s.template, s.earlier) {
+		s.worth.succeed(gateReward)
+	} else {
+		s.worth.fail(newTemplateCost)
 	}
-	return want
+	if s.worth.shut() { // a probe costs no bytes
+		return spelled
+	}
+	return templated
 }
 
-// fill codes a template's numbers. Decoding, it sets value.
-func (s *speller) fill(b *batch, template []byte, restart bool) {
-	value, neighbour := s.value[:0], int64(0)
-	for i, n := 0, 0; ; {
-		start := i
-		if i = nextMark(template, i); b.Decoding {
-			value = append(value, template[start:i]...)
-		}
-		if i == len(template) {
+// newTemplateCost is how many failures a template that has not been seen counts as.
+const newTemplateCost = 4
+
+func (s *speller) codeTemplate(b *batch) {
+	t, e := &s.templates, s.entry
+	if b.Flag(&s.isKnown, e != coding.None) {
+		t.recall(b, e)
+		return
+	}
+	if value := t.spell(b, s.template); !b.Decoding {
+		t.spare = append(t.spare[:0], value...)
+	}
+	t.learn(b, t.spare)
+}
+
+// fill codes the numbers of the last template, and returns the value. Decoding, that lies in v.spare.
+func (s *speller) fill(b *batch, v *memory, want []byte, restart bool) []byte {
+	template, value, neighbour := s.templates.last, v.spare[:0], int64(0)
+	for n := 0; ; n++ {
+		if len(template) == 0 || int(template[0]) >= len(template) {
 			break
 		}
-		mark := template[i]
-		if n == maxNumbers || i+3 > len(template) || template[i+2] > maxDigits || len(template) > 3*maxTemplated {
-			b.failed = true
+		end := 1 + int(template[0])
+		if b.Decoding && end > 1 {
+			value = append(value, template[1:end]...)
+		}
+		if end == len(template) && b.Decoding {
+			v.spare = value
+			return value
+		} else if end == len(template) {
+			return want
+		} else if n == maxNumbers || end+2 > len(template) || int(template[end])+int(template[end+1]) > maxDigits {
 			break
 		}
-		width, places := template[i+1], template[i+2]
-		var x number
-		if !b.Decoding {
-			x = s.numbers[n]
-		}
-		at := s.slot(n)
+		width, places, x, at := template[end], template[end+1], &s.numbers[n], &s.slots[n]
 		last := rescale(at.last, at.places, places)
 		x.units = at.cases[one(restart)].Code(&b.Coder, x.units, last, 0, neighbour)
 		at.last, at.places, neighbour, restart = x.units, places, x.units, restart || x.units != last
-		if mark == markUUID {
+		if template = template[end+2:]; width == widthOfUUID {
 			x.mid = uint32(b.Raw(32, uint64(x.mid)))
-			x.low = b.Raw(32, x.low>>32)<<32 | b.Raw(32, x.low)
-		}
-		if b.Decoding {
-			value = x.append(value, mark, int(width), int(places))
-		}
-		i, n = i+3, n+1
-	}
-	s.value = value
-}
-
-// nextMark returns where the first mark is from i on, or the template's length.
-func nextMark(template []byte, i int) int {
-	const ones = 0x0101010101010101
-	for ; i+8 <= len(template); i += 8 {
-		word := binary.LittleEndian.Uint64(template[i:])
-		if marks := (word - (markUUID+1)*ones) &^ word & (0x80 * ones); marks != 0 {
-			return i + bits.TrailingZeros64(marks)/8
+			if x.low = b.Raw(32, x.low>>32)<<32 | b.Raw(32, x.low); b.Decoding {
+				value = x.appendUUID(value)
+			}
+		} else if b.Decoding {
+			value = coding.AppendDecimal(value, uint64(x.units), int(width), int(places))
 		}
 	}
-	for i < len(template) && template[i] > markUUID {
-		i++
-	}
-	return i
-}
-
-func (s *speller) slot(n int) *slot {
-	for n >= len(s.slots) {
-		s.slots = append(s.slots, slot{})
-	}
-	return &s.slots[n]
+	b.failed = true
+	return nil
 }
 
 // rescale only makes a prediction, so it may round or overflow.
@@ -134,62 +134,84 @@ func rescale(units int64, from, to byte) int64 {
 	return units
 }
 
-// parse sets template and numbers, and reports whether they can stand for value.
-func (s *speller) parse(value []byte) bool {
-	s.template, s.numbers = s.template[:0], s.numbers[:0]
-	ok := len(value) <= maxTemplated
-	for rest := value; len(rest) > 0 && ok; {
-		if n := literal(rest); n > 0 {
-			s.template, rest = append(s.template, rest[:n]...), rest[n:]
-		} else if x, isUUID := parseUUID(rest); isUUID {
-			s.template, s.numbers, rest = append(s.template, markUUID, 0, 0), append(s.numbers, x), rest[uuidLength:]
-		} else if isDigit(rest[0]) {
-			rest = s.parseDecimal(rest)
-		} else {
-			ok = rest[0] > markUUID
-			s.template, rest = append(s.template, rest[0]), rest[1:]
+// match sets numbers, and reports whether they make value of the last template.
+func (s *speller) match(value []byte) bool {
+	for template, n := s.templates.last, 0; len(template) > 0; n++ {
+		size := int(template[0])
+		if size > len(value) || size == 1 && value[0] != template[1] || size > 1 && string(value[:size]) != string(template[1:1+size]) {
+			return false
 		}
-		ok = ok && len(s.numbers) <= maxNumbers
+		if value, template = value[size:], template[1+size:]; len(template) == 0 {
+			return len(value) == 0
+		}
+		width, places, ok := int(template[0]), int(template[1]), false
+		if template, size = template[2:], uuidLength; width == widthOfUUID {
+			s.numbers[n], ok = parseUUID(value)
+		} else {
+			var whole int
+			s.numbers[n].units, whole, size = parseDecimal(value)
+			ok = max(size-whole-1, 0) == places && (whole == width || whole > width && value[0] != '0')
+		}
+		if !ok {
+			return false
+		}
+		value = value[size:]
 	}
-	if ok = ok && len(s.numbers) > 0; !ok {
-		s.worth.note(0)
-	}
-	return ok
+	return false
 }
 
-// literal counts the bytes at the start of b that are no marks, and can't begin a number or a UUID.
+// parse sets template and numbers, and reports whether they can stand for value.
+func (s *speller) parse(value []byte) bool {
+	if len(value) > maxTemplated {
+		return false
+	}
+	s.template = s.template[:0]
+	for n := 0; ; n++ {
+		size := literal(value)
+		if s.template, value = append(append(s.template, byte(size)), value[:size]...), value[size:]; len(value) == 0 {
+			return n > 0
+		} else if n == maxNumbers {
+			return false
+		}
+		if x, ok := parseUUID(value); ok {
+			s.template, s.numbers[n], value = append(s.template, widthOfUUID, 0), x, value[uuidLength:]
+			continue
+		}
+		units, whole, size := parseDecimal(value)
+		width, at := 1, &s.slots[n]
+		if value[0] == '0' && whole > 1 || whole == at.padded { // 100 keeps the template of 099
+			width, at.padded = whole, whole
+		}
+		s.template, s.numbers[n].units, value = append(s.template, byte(width), byte(max(size-whole-1, 0))), units, value[size:]
+	}
+}
+
+// literal counts the bytes of b before its first number or UUID.
 func literal(b []byte) int {
 	for i, c := range b {
-		if c <= markUUID || isDigit(c) || i+uuidLength <= len(b) && b[i+8] == '-' {
+		if isDigit(c) {
 			return i
+		}
+		if i+uuidLength <= len(b) && b[i+8] == '-' {
+			if _, ok := parseUUID(b[i:]); ok {
+				return i
+			}
 		}
 	}
 	return len(b)
 }
 
-func (s *speller) parseDecimal(b []byte) (rest []byte) {
-	var units int64
-	n := 0
-	digits := func(end int) {
-		for end = min(end, len(b)); n < end && isDigit(b[n]); n++ {
-			units = 10*units + int64(b[n]-'0')
+// parseDecimal reads size bytes of a number, of which whole are before its point.
+func parseDecimal(b []byte) (units int64, whole, size int) {
+	for end := min(maxDigits, len(b)); size < end && isDigit(b[size]); size++ {
+		units = 10*units + int64(b[size]-'0')
+	}
+	if whole = size; whole < maxDigits && size+1 < len(b) && b[size] == '.' && isDigit(b[size+1]) {
+		for size++; size < min(maxDigits+1, len(b)) && isDigit(b[size]); size++ {
+			units = 10*units + int64(b[size]-'0')
 		}
 	}
-	digits(maxDigits)
-	whole, places := n, 0
-	if whole < maxDigits && n+1 < len(b) && b[n] == '.' && isDigit(b[n+1]) {
-		n++
-		digits(maxDigits + 1)
-		places = n - whole - 1
-	}
-	// 100 keeps the template of 099.
-	width, at := 1, s.slot(len(s.numbers))
-	if b[0] == '0' && whole > 1 || whole == at.padded {
-		width, at.padded = whole, whole
-	}
-	s.template = append(s.template, markDecimal, byte(width), byte(places))
-	s.numbers = append(s.numbers, number{units: units})
-	return b[n:]
+	return units, whole, size
 }
 
 func isDigit(c byte) bool { return c-'0' <= 9 }
@@ -212,16 +234,13 @@ func parseUUID(b []byte) (x number, ok bool) {
 	return number{int64(binary.BigEndian.Uint32(raw[:])), binary.BigEndian.Uint32(raw[4:]), binary.BigEndian.Uint64(raw[8:])}, true
 }
 
-func (x number) append(dst []byte, mark byte, width, places int) []byte {
-	var buf [20]byte
-	if mark == markUUID {
-		raw := binary.BigEndian.AppendUint32(buf[:0], uint32(x.units))
-		raw = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(raw, x.mid), x.low)
-		dst = hex.AppendEncode(dst, raw[:4])
-		for at := 4; at < 10; at += 2 {
-			dst = hex.AppendEncode(append(dst, '-'), raw[at:at+2])
-		}
-		return hex.AppendEncode(append(dst, '-'), raw[10:])
+func (x number) appendUUID(dst []byte) []byte {
+	var buf [16]byte
+	raw := binary.BigEndian.AppendUint32(buf[:0], uint32(x.units))
+	raw = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(raw, x.mid), x.low)
+	dst = hex.AppendEncode(dst, raw[:4])
+	for at := 4; at < 10; at += 2 {
+		dst = hex.AppendEncode(append(dst, '-'), raw[at:at+2])
 	}
-	return coding.AppendDecimal(dst, uint64(x.units), width, places)
+	return hex.AppendEncode(append(dst, '-'), raw[10:])
 }

@@ -2,6 +2,9 @@ package record
 
 import "strings"
 
+// Terms is how many names have a code of one byte.
+const Terms = len(terms)
+
 // terms gives each common Darwin Core name its one-byte code: its position here.
 // The table is part of the format. Changing it, even by appending, changes roots.
 var terms = [...]string{

@@ -137,31 +137,36 @@ func (k packing) walk(ctx context.Context, read func(prolly.Subtree) (chunk.Chun
 
 func (k packing) inColumns(ctx context.Context) error {
 	var encoder nodebatch.Encoder
-	var nodes [][]byte
 	size, limit := 0, firstBatchBytes
-	flush := func() error {
-		if len(nodes) == 0 {
+	flushFrom := func(least int) error {
+		if size < least {
 			return nil
 		}
 		k.pause(ctx)
-		piece := append([]byte{pieceColumns}, encoder.Encode(nodes)...)
-		nodes, size, limit = nodes[:0], 0, min(2*limit, maxBatchBytes)
-		return k.add(piece)
+		size, limit = 0, 2*maxBatchBytes
+		return k.add(append([]byte{pieceColumns}, encoder.Flush()...))
 	}
-	err := k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) {
-		c, err := chunk.GetOne(ctx, k.store, s.Hash)
+	room := chunk.NewRoom() // each leaf is coded while it is in the processor's cache
+	defer room.Release()
+	err := k.walk(ctx, func(s prolly.Subtree) (c chunk.Chunk, err error) {
+		// A parent costs nothing if its leaves are in its batch. So only the first batch, which the link waits for, is
+		// meant to end among them.
+		if s.Kind == prolly.Leaf {
+			c, err = k.store.Lend(ctx, s.Hash, room)
+		} else if err = flushFrom(limit / 4); err == nil {
+			c, err = chunk.GetOne(ctx, k.store, s.Hash)
+		}
 		if err != nil {
 			return c, err
 		}
-		if nodes, size = append(nodes, c.Data), size+len(c.Data)+len(c.Hash); size >= limit {
-			err = flush()
-		}
-		return c, err
+		encoder.Add(c)
+		size += len(c.Data) + len(c.Hash)
+		return c, flushFrom(limit)
 	})
 	if err != nil {
 		return err
 	}
-	return flush()
+	return flushFrom(1)
 }
 
 func (k packing) asStored(ctx context.Context) error {

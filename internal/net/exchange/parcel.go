@@ -86,7 +86,7 @@ type unpacker struct {
 	next           *arrival // may be nil
 
 	decoder nodebatch.Decoder
-	coded   [][]byte
+	coded   []chunk.Chunk
 	stored  bytes.Reader
 	home    []byte // what followed the last ending
 }
@@ -113,7 +113,7 @@ func (u *unpacker) fill() error {
 		case piece[0] == pieceStored:
 			u.stored.Reset(piece[1:])
 		default:
-			if u.coded, err = u.decoder.Decode(piece[1:]); err != nil {
+			if u.coded, err = u.decoder.DecodeWalk(piece[1:]); err != nil {
 				return err
 			}
 		}
@@ -136,7 +136,7 @@ func (u *unpacker) node(h chunk.Hash) (chunk.Frame, chunk.Chunk, error) {
 		}
 		return frame, c, err
 	}
-	c := chunk.New(u.coded[0])
+	c := u.coded[0]
 	if u.coded = u.coded[1:]; c.Hash != h {
 		return chunk.Frame{}, chunk.Chunk{}, wrongChunk(h)
 	}

@@ -43,6 +43,9 @@ func Decode(c chunk.Chunk) (*Node, error) {
 	return n, nil
 }
 
+// Reset is Decode into a node that is no longer needed.
+func (n *Node) Reset(c chunk.Chunk) error { return n.decode(c) }
+
 // decode makes n the node in c, reusing its memory.
 func (n *Node) decode(c chunk.Chunk) error {
 	*n = Node{chunk: c, keys: n.keys[:0], rows: n.rows[:0]}
