@@ -185,7 +185,7 @@ func blockOf(rows ...[2][]byte) []byte {
 	size := uint64(len(text))
 	block := binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(rows))), size), size)
 	piece := binary.AppendUvarint(append(binary.AppendUvarint([]byte{plain, 0}, size), 0), xxh3.Hash(text))
-	block = rowpack.Streams{Text: text}.Compress(wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(block, first), last), piece))
+	block = rowpack.Streams{Text: text}.Squeeze(wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(block, first), last), piece))
 	return binary.LittleEndian.AppendUint64(block, xxh3.Hash(block))
 }
 

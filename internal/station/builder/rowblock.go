@@ -106,7 +106,7 @@ func (d *draftBlock) seal(dst []byte) []byte {
 	for _, n := range [...]int{d.count, d.size, len(d.streams.Steps) + len(d.streams.Text) + d.largestPiece} {
 		dst = binary.AppendUvarint(dst, uint64(n))
 	}
-	dst = d.streams.Compress(wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, d.first), d.last), d.pieces))
+	dst = d.streams.Squeeze(wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, d.first), d.last), d.pieces))
 	return binary.LittleEndian.AppendUint64(dst, xxh3.Hash(dst[start:]))
 }
 
@@ -158,7 +158,7 @@ func (r *blockReader) Start(block []byte) error {
 		return err
 	} else if r.ordered && bytes.Compare(b.First, r.key) < 0 {
 		return extsort.ErrUnordered
-	} else if err := r.streams.Decompress(b.compressed); err != nil {
+	} else if err := r.streams.Unsqueeze(b.compressed); err != nil {
 		return badBlock(err)
 	}
 	r.left = [...]wire.Reader{wire.NewReader(r.streams.Steps), wire.NewReader(r.streams.Text), wire.NewReader(r.streams.Noise)}
