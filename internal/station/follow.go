@@ -19,7 +19,7 @@ import (
 
 // A station's one stream to its sequencer carries all its calls and all its jobs. The link
 // breaks it after a few seconds of silence, which is how either end learns that the other is gone.
-var followMethod = link.Method{Name: "follow", MaxConcurrent: 8, MaxBytes: math.MaxInt64, Idle: link.Forever}
+var followMethod = link.Method{Name: "follow", MaxConcurrent: 8, MaxBytes: math.MaxInt64, Idle: link.Forever, Standing: true}
 
 // maxVetted bounds one station's offers whose bases or runs are being fetched.
 const maxVetted = 256

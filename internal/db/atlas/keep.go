@@ -212,7 +212,7 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 // headOn returns head with root under it. root holds the bases of was, an earlier head.
 func (db *DB) headOn(ctx context.Context, head, was history.Version, root history.Root) (history.Version, error) {
 	if slices.Equal(head.Bases, was.Bases) {
-		return history.Join(ctx, db.reader, head, history.Settled(root.Hash))
+		return history.Join(ctx, db.reader, history.Version{Bases: []chunk.Hash{root.Hash}, Tips: head.Tips})
 	}
 	return db.join(ctx, head, history.Settled(root.Hash)) // a commit has brought another base meanwhile
 }

@@ -326,6 +326,8 @@ func (k Ancestry) Beyond(ctx context.Context, root, other Root) ([]Tip, error) {
 func (k Ancestry) Contains(ctx context.Context, root, other Root) (bool, error) {
 	if k.Summaries.Prove(root.Hash, other.Hash) {
 		return true, nil
+	} else if root.Log != other.Log && k.Summaries.Prove(other.Hash, root.Hash) { // which has more commits
+		return false, nil
 	}
 	if presumed, err := root.Contains(ctx, k.src, other); !presumed {
 		return false, err

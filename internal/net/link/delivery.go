@@ -22,11 +22,8 @@ type deliveryMark struct{ written, arrived, received int64 }
 // Where the system doesn't say what has arrived, nothing is ever late.
 func (n *Node) LookAtDelivery() Delivery {
 	d := Delivery{Late: map[member.ID]int64{}}
-	for _, c := range n.allConns() {
+	for _, c := range n.connsWhere(hasMoved) {
 		l := c.line
-		if l.tcp == nil {
-			continue
-		}
 		was, now := l.looked, deliveryMark{written: l.sent.Load(), received: l.received.Load()}
 		if now.arrived = now.written; was.arrived < now.written {
 			if acked, ok := bytesAcked(l.tcp); ok {
@@ -39,6 +36,12 @@ func (n *Node) LookAtDelivery() Delivery {
 		l.looked, d.Sent, d.Received = now, d.Sent+now.arrived-was.arrived, d.Received+now.received-was.received
 	}
 	return d
+}
+
+// hasMoved reports whether there is anything new to say of a socket. Most of a large fleet's are idle.
+func hasMoved(c *conn) bool {
+	l := c.line
+	return l.tcp != nil && (l.looked.arrived < l.sent.Load() || l.looked.received < l.received.Load())
 }
 
 // LookAtLoss returns how many bytes have been sent to a member since the last such call, and how many of those were sent again.

@@ -28,6 +28,8 @@ type Method struct {
 	Least member.Role
 	// Bulk streams between stations have a TCP connection of their own.
 	Bulk bool
+	// Standing streams last for hours, so they never borrow that connection. See borrow.
+	Standing bool
 	// MaxConcurrent is how many run at once for one caller; more wait their turn. Zero means 64.
 	MaxConcurrent int
 	// MaxBytes bounds all that the caller sends on one stream. Zero means 16 MiB.

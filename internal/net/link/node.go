@@ -213,12 +213,12 @@ func (n *Node) Requests(methods ...string) (total int64) {
 
 // Connected reports whether a stream to id could start without dialling.
 func (n *Node) Connected(id member.ID) bool {
-	return id == n.self.ID() || n.pooled(Target{ID: id}, false) != nil || n.pooled(Target{ID: id}, true) != nil
+	return id == n.self.ID() || n.pooled(Target{ID: id}, false) != nil || n.ReadyForBulk(id)
 }
 
 // Silence is how long the connection to id has owed an answer. It is 0 if there is none.
 func (n *Node) Silence(id member.ID) time.Duration {
-	if c := n.pooled(Target{ID: id}, false); c != nil {
+	if c := n.forSmall(id); c != nil {
 		return c.watch.waited()
 	}
 	return 0
@@ -226,21 +226,21 @@ func (n *Node) Silence(id member.ID) time.Duration {
 
 // Probe asks for a sign of life on the connection to id, if there is one.
 func (n *Node) Probe(id member.ID) {
-	if c := n.pooled(Target{ID: id}, false); c != nil {
+	if c := n.forSmall(id); c != nil {
 		c.watch.probe()
 	}
 }
 
 // Press makes sure that the answer which id owes is also owed to a ping. A request alone may take a live peer long.
 func (n *Node) Press(id member.ID) {
-	if c := n.pooled(Target{ID: id}, false); c != nil {
+	if c := n.forSmall(id); c != nil {
 		c.watch.press()
 	}
 }
 
 // ReceivedFrom is how many bytes have come on the connection to id.
 func (n *Node) ReceivedFrom(id member.ID) int64 {
-	if c := n.pooled(Target{ID: id}, false); c != nil {
+	if c := n.forSmall(id); c != nil {
 		return c.line.received.Load()
 	}
 	return 0
@@ -248,7 +248,7 @@ func (n *Node) ReceivedFrom(id member.ID) int64 {
 
 // HeardSince reports whether anything has come on the connection to id since then.
 func (n *Node) HeardSince(id member.ID, then time.Time) bool {
-	c := n.pooled(Target{ID: id}, false)
+	c := n.forSmall(id)
 	return c != nil && c.line.quiet() < time.Since(then)
 }
 

@@ -74,14 +74,19 @@ func (n *Node) finish(c *conn, cause error) {
 	}
 }
 
-func (n *Node) allConns() []*conn {
+func (n *Node) allConns() []*conn { return n.connsWhere(func(*conn) bool { return true }) }
+
+func (n *Node) connsWhere(is func(*conn) bool) (some []*conn) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	var all []*conn
 	for _, conns := range n.conns {
-		all = append(all, conns...)
+		for _, c := range conns {
+			if is(c) {
+				some = append(some, c)
+			}
+		}
 	}
-	return all
+	return some
 }
 
 // adopt starts calling on a new connection, and returns the one to use: an

@@ -34,6 +34,7 @@ type watch struct {
 
 	mu              sync.Mutex
 	streams, parked int
+	bulk            int // of those streams
 	timer           *time.Timer
 	ticking         bool
 	asked           time.Time // an answer is owed since then,
@@ -58,6 +59,9 @@ func (w *watch) begin(m Method) (end func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	*count++
+	if m.Bulk {
+		w.bulk++
+	}
 	if w.conn.client != nil {
 		w.expect() // even if the caller gives up sooner than the watch would
 	}
@@ -65,8 +69,16 @@ func (w *watch) begin(m Method) (end func()) {
 	return func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		*count--
+		if *count--; m.Bulk {
+			w.bulk--
+		}
 	}
+}
+
+func (w *watch) carriesBulk() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.bulk > 0
 }
 
 // probe asks for a sign of life now.

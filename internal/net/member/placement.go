@@ -182,10 +182,14 @@ func Slack(stations int) time.Duration {
 }
 
 // Succession returns the active stations in the order in which they take over as sequencer: the witnesses, and then the rest by age.
-func (r *Roster) Succession() []ID {
-	ids := append(make([]ID, 0, len(r.placement.seats)), r.witnesses...)
-	for _, s := range r.placement.seats {
-		if !slices.Contains(r.witnesses, s.id) {
+// The caller must not change the slice.
+func (r *Roster) Succession() []ID { return slices.Clip(r.succession) }
+
+// after returns some stations, followed by all the others.
+func (p placement) after(first []ID) []ID {
+	ids := append(make([]ID, 0, len(p.seats)), first...)
+	for _, s := range p.seats {
+		if !slices.Contains(first, s.id) {
 			ids = append(ids, s.id)
 		}
 	}

@@ -50,6 +50,7 @@ type Roster struct {
 	active, former []Entry // oldest first
 	placement      placement
 	witnesses      []ID
+	succession     []ID
 }
 
 // NewRoster returns the roster of an atlas with no station yet.
@@ -79,6 +80,7 @@ func newRoster(atlas ID, statements map[slot]*statement) *Roster {
 	setting, changed := r.copiesSetting()
 	r.placement = newPlacement(r.active, CopiesFor(setting, len(r.active)), changed)
 	r.witnesses = r.placement.witnesses()
+	r.succession = r.placement.after(r.witnesses)
 	return r
 }
 

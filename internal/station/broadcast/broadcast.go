@@ -29,7 +29,7 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-var method = link.Method{Name: "feed", MaxBytes: 1 << 10, Idle: link.Forever}
+var method = link.Method{Name: "feed", MaxBytes: 1 << 10, Idle: link.Forever, Standing: true}
 
 const (
 	// followersEach makes the tree of followers three deep at 290 stations.

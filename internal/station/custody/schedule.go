@@ -22,6 +22,7 @@ const (
 	repairDelay    = time.Second
 	fullInterval   = 24 * time.Hour
 	maxRepairRetry = 8 * time.Second
+	longestRest    = 16 * time.Second
 )
 
 // A depth says how much a repair pass checks.
@@ -195,7 +196,7 @@ func (cu *Custodian) Damaged() {
 // joined, was away or lost its disk, or when another station has left.
 func (cu *Custodian) RepairLoop(ctx context.Context) {
 	cu.state.needs(thorough) // it may have stopped between finding damage and repairing it
-	for failures := 0; ; {
+	for failures, rest := 0, time.Duration(0); ; {
 		select {
 		case <-cu.woken: // this pass sees to it
 		default:
@@ -225,10 +226,23 @@ func (cu *Custodian) RepairLoop(ctx context.Context) {
 		case <-time.After(pause):
 		case <-ctx.Done():
 		}
-		if op.Sleep(ctx, repairDelay) != nil {
+		if rest = cu.nextRest(rest, roster); op.Sleep(ctx, rest) != nil {
 			return
 		}
 	}
+}
+
+// nextRest returns the time between two passes. In a large fleet it grows while the roster keeps changing: each change
+// has every station go through its share, and ask the same few witnesses for an inventory.
+func (cu *Custodian) nextRest(last time.Duration, rosterChanged <-chan struct{}) time.Duration {
+	select {
+	case <-rosterChanged:
+		if cu.inLargeFleet() {
+			return min(2*last, longestRest)
+		}
+	default:
+	}
+	return repairDelay
 }
 
 var errRosterChanged = errors.New("the roster has changed")

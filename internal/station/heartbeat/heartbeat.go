@@ -102,10 +102,11 @@ type Monitor struct {
 	disk      atomic.Pointer[Load] // as last measured
 	measuring sync.Mutex
 
-	unreached sync.Map // member.ID → whether its last ping got no answer, not even an error
+	unreached sync.Map // has the member.ID of each station whose last ping got no answer, not even an error
 	apart     sync.Map // by member.ID; see IsApart
 	queue     hearingQueue
 	rolls     rollCalls
+	news      atomic.Pointer[fleetNews]
 
 	mu      sync.Mutex
 	pinging map[member.ID]bool
@@ -147,11 +148,14 @@ func (m *Monitor) claim(set *map[member.ID]bool, id member.ID) (release func()) 
 }
 
 // Unreached lists the stations that did not answer their last ping at all.
-func (m *Monitor) Unreached() []member.ID {
-	return slices.DeleteFunc(peers.Others(m.x), func(id member.ID) bool {
-		unreached, _ := m.unreached.Load(id)
-		return unreached != true
-	})
+func (m *Monitor) Unreached() (ids []member.ID) {
+	for key := range m.unreached.Range {
+		if e, listed := m.roster().Station(key.(member.ID)); listed && !e.Retired {
+			ids = append(ids, e.ID)
+		}
+	}
+	slices.SortFunc(ids, member.ID.Compare)
+	return ids
 }
 
 // LastFrom returns the last ping that came from a station.
@@ -164,39 +168,21 @@ func (m *Monitor) LastFrom(id member.ID) Ping {
 // InLargeFleet reports whether there are too many stations for all to ping each other.
 func (m *Monitor) InLargeFleet() bool { return len(m.roster().Stations()) > smallFleet }
 
-// down lists the stations that seem to be down.
-func (m *Monitor) down() (ids []member.ID) {
-	for _, e := range m.roster().Stations() {
-		if e.ID != m.self && m.x.Health.Down(e.ID) {
-			ids = append(ids, e.ID)
-		}
-	}
-	return ids
-}
-
 // Loop pings until ctx ends.
 func (m *Monitor) Loop(ctx context.Context) {
 	for turn := rand.N(followerTurns); ; turn++ {
 		m.tasks.Spawn(m.measureDisk)
-		sequencer, targets := m.host.Sequencer(), peers.Others(m.x)
-		large := m.InLargeFleet()
-		if sequencer != m.self && large {
-			ids := peers.Succession(m.x)
-			targets = append(ids[:slices.Index(ids, sequencer)+1], targets[rand.N(len(targets))])
-			// The sequencer passes over those that this station can't reach, so that news must not go stale.
-			down := m.LastFrom(sequencer).Down
-			targets = append(targets, slices.DeleteFunc(m.Unreached(), func(id member.ID) bool { return slices.Contains(down, id) })...)
-		}
+		sequencer, large := m.host.Sequencer(), m.InLargeFleet()
 		rosterChanged := m.x.Rosters.Changed()
 		if large {
 			rosterChanged = nil // when hundreds join, the sequencer would ping them all ten times a second
 		}
-		for _, id := range targets {
+		for _, id := range m.targets(sequencer) {
 			turns := restfulTurns
 			if id == sequencer && m.x.Slack() > 0 {
 				turns = followerTurns
 			}
-			if large && (turn+int(id[0]))%turns != 0 && !m.x.Health.Down(id) {
+			if id == m.self || large && (turn+int(id[0]))%turns != 0 && !m.x.Health.Down(id) {
 				continue
 			}
 			if release := m.claim(&m.pinging, id); release != nil {
@@ -214,6 +200,18 @@ func (m *Monitor) Loop(ctx context.Context) {
 	}
 }
 
+// targets returns the stations that this one may ping in a turn. It may be among them itself.
+func (m *Monitor) targets(sequencer member.ID) []member.ID {
+	line := peers.Succession(m.x)
+	if sequencer == m.self || !m.InLargeFleet() {
+		return line
+	}
+	// The sequencer passes over those that this station can't reach, so that news must not go stale.
+	down := m.LastFrom(sequencer).Down
+	unreached := slices.DeleteFunc(m.Unreached(), func(id member.ID) bool { return slices.Contains(down, id) })
+	return slices.Concat(line[:slices.Index(line, sequencer)+1], []member.ID{line[rand.N(len(line))]}, unreached)
+}
+
 // OwnPing returns what this station says of itself.
 func (m *Monitor) OwnPing() Ping {
 	records, homes := m.host.Custody().Records(), m.x.Rosters.Homes().Sum() // before Whole, as a change in them may give it more to fetch
@@ -224,8 +222,8 @@ func (m *Monitor) OwnPing() Ping {
 	}
 	p.PassedOver = m.host.PassedOver()
 	if m.InLargeFleet() && m.host.Sequencer() == m.self {
-		p.Down = m.down()
-		p.AllWhole = p.CaughtUp && !slices.ContainsFunc(peers.Others(m.x), func(id member.ID) bool { return m.WhyIncomplete(id) != "" })
+		news := m.fleetNews(p)
+		p.Down, p.AllWhole = news.down, p.CaughtUp && news.allWhole
 	}
 	return p
 }
@@ -236,7 +234,11 @@ func (m *Monitor) ping(ctx context.Context, id member.ID) (Ping, error) {
 	defer m.noteIfApart(id)
 	answer, err := peers.Probe[Ping, Ping](ctx, m.x, id, pingMethod, m.OwnPing())
 	_, refused := errors.AsType[*link.RemoteError](err)
-	m.unreached.Store(id, err != nil && !refused)
+	if err != nil && !refused {
+		m.unreached.Store(id, true)
+	} else {
+		m.unreached.Delete(id)
+	}
 	if refused && errors.Is(err, op.ErrUnreachable) { // it may have missed this station's join
 		_ = m.MatchRoster(ctx, id, chunk.Hash{})
 	}

@@ -55,7 +55,7 @@ type rollCalls struct {
 // CallRoll asks the other stations whether they hold their shares now, and returns why that is not proved, if it isn't.
 // It doesn't wait long for one that is silent.
 func (m *Monitor) CallRoll(ctx context.Context) (whyNot []string) {
-	if len(peers.Others(m.x)) == 0 {
+	if peers.CountOthers(m.x) == 0 {
 		return nil
 	}
 	if whyNot := m.rolls.overdue(); len(whyNot) > 0 {

@@ -2,8 +2,11 @@ package heartbeat
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/link"
@@ -21,6 +24,8 @@ const (
 	// warmBudget is what a station sends to warm all its bulk connections, once.
 	warmBudget = 16 << 20
 	mostWarm   = 1 << 20
+	// A station begins a call after each warmGap, while fewer than warmedAtOnce are under way. So it holds back when it or the others are busy.
+	warmGap, warmedAtOnce = 50 * time.Millisecond, 8
 	// The roster is steady when it has not changed for steadyWait.
 	steadyWait, mostSteadyWaits = 3 * time.Second, 40
 )
@@ -45,18 +50,48 @@ func (m *Monitor) serveWarm(_ context.Context, _ member.Member, padding []byte) 
 func (m *Monitor) WarmLoop(ctx context.Context) {
 	var warmed sync.Map // station → the life in which it was
 	for {
-		rosterChanged, others := m.x.Rosters.Changed(), peers.Others(m.x)
-		for _, id := range others {
-			m.tasks.Spawn(func(ctx context.Context) { m.warm(ctx, id, min(warmBudget/len(others), mostWarm), &warmed) })
-			if op.Sleep(ctx, 50*time.Millisecond) != nil {
-				return
-			}
-		}
-		if !task.Await(ctx, time.Duration(4+len(others)/2)*time.Second, rosterChanged, nil) {
+		rosterChanged := m.x.Rosters.Changed()
+		m.warmAll(ctx, &warmed)
+		if !task.Await(ctx, time.Duration(4+min(peers.CountOthers(m.x), member.SmallFleet)/2)*time.Second, rosterChanged, nil) {
 			return
 		}
 		m.awaitSteadyRoster(ctx, rosterChanged)
 	}
+}
+
+// warmAll goes through the other stations once. Each begins with those after itself, so that they don't all call on one.
+func (m *Monitor) warmAll(ctx context.Context, warmed *sync.Map) {
+	var calls errgroup.Group
+	defer calls.Wait()
+	calls.SetLimit(warmedAtOnce)
+	line := peers.Succession(m.x)
+	at := slices.Index(line, m.self)
+	for i := 1; i < len(line); i++ {
+		id := line[(at+i)%len(line)]
+		padding := m.paddingFor(id)
+		if padding == 0 && (m.x.Node.ReadyForBulk(id) || m.x.Health.Down(id)) { // keep-alives end one that is dead
+			continue
+		}
+		calls.Go(func() error {
+			m.warm(ctx, id, padding, warmed)
+			return nil
+		})
+		if op.Sleep(ctx, warmGap) != nil {
+			return
+		}
+	}
+}
+
+// paddingFor returns how much opens the window of the bulk connection to a station. In a large fleet a stage crosses
+// so many connections at once that their first windows fill the link. Only a vote is much to send on a few.
+func (m *Monitor) paddingFor(id member.ID) int {
+	if !m.InLargeFleet() {
+		return min(warmBudget/max(peers.CountOthers(m.x), 1), mostWarm)
+	}
+	if witnesses := m.roster().Witnesses(); slices.Contains(witnesses, m.self) && slices.Contains(witnesses, id) {
+		return mostWarm
+	}
+	return 0
 }
 
 // awaitSteadyRoster waits while stations keep joining. Each would otherwise be sent its part of a small fleet's budget.
@@ -68,7 +103,7 @@ func (m *Monitor) awaitSteadyRoster(ctx context.Context, changed <-chan struct{}
 		default:
 			return
 		}
-		if len(peers.Others(m.x))*mostWarm <= warmBudget || op.Sleep(ctx, steadyWait) != nil {
+		if peers.CountOthers(m.x)*mostWarm <= warmBudget || op.Sleep(ctx, steadyWait) != nil {
 			return
 		}
 	}
@@ -81,7 +116,7 @@ func (m *Monitor) warm(ctx context.Context, id member.ID, bulkBytes int, warmed 
 		return link.Call[[]byte, echo](ctx, m.x.Node, link.Target{ID: id}, warmMethod(bulk), make([]byte, bytes))
 	}
 	answer, err := call(true, 0)
-	if err != nil {
+	if err != nil || bulkBytes == 0 {
 		return
 	}
 	if life, _ := warmed.Swap(id, answer.Life); life == answer.Life {

@@ -40,6 +40,20 @@ func Others(x *exchange.Exchange) []member.ID {
 	return ids
 }
 
+// CountOthers is the length of Others.
+func CountOthers(x *exchange.Exchange) int {
+	roster := x.Rosters.Roster()
+	if isActive(roster, x.Self.ID()) {
+		return len(roster.Stations()) - 1
+	}
+	return len(roster.Stations())
+}
+
+func isActive(roster *member.Roster, id member.ID) bool {
+	e, listed := roster.Station(id)
+	return listed && !e.Retired
+}
+
 // Up returns those of the stations that seem to be up.
 func Up(x *exchange.Exchange, ids []member.ID) (up []member.ID) {
 	for _, id := range ids {
@@ -52,9 +66,9 @@ func Up(x *exchange.Exchange, ids []member.ID) (up []member.ID) {
 
 // RecordKeepers returns the other stations that get every root, claim and token.
 func RecordKeepers(x *exchange.Exchange) []member.ID {
-	ids := Others(x)
-	if len(ids) > member.SmallFleet {
-		ids = slices.DeleteFunc(x.Rosters.Roster().Witnesses(), func(id member.ID) bool { return id == x.Self.ID() })
+	ids := slices.DeleteFunc(x.Rosters.Roster().Witnesses(), func(id member.ID) bool { return id == x.Self.ID() })
+	if CountOthers(x) <= member.SmallFleet {
+		ids = Others(x)
 	}
 	for _, e := range x.Rosters.Roster().Former() {
 		if e.ID != x.Self.ID() && x.Node.Connected(e.ID) { // it is still handing its data on
@@ -107,8 +121,13 @@ func ServedWithin(x *exchange.Exchange, d time.Duration, methods ...string) bool
 }
 
 // Succession lists the stations in the order in which they take over as sequencer. A retired one comes last in its own list.
+// The caller must not change the slice.
 func Succession(x *exchange.Exchange) []member.ID {
-	return append(x.Rosters.Roster().Succession(), x.Self.ID())
+	roster := x.Rosters.Roster()
+	if isActive(roster, x.Self.ID()) {
+		return roster.Succession()
+	}
+	return append(roster.Succession(), x.Self.ID())
 }
 
 // Probe makes a call that a station answers at once if it is up, and notes whether it is.

@@ -88,7 +88,8 @@ func (s *Sequencer) pickWorkers() []member.ID {
 	if len(able) <= 2 {
 		return able
 	}
-	second := slices.SortedFunc(slices.Values(able), s.compareFitness)[1]
+	first := slices.Index(able, slices.MinFunc(able, s.compareFitness))
+	second := slices.MinFunc(slices.Delete(slices.Clone(able), first, first+1), s.compareFitness)
 	return slices.DeleteFunc(able, func(id member.ID) bool { return s.compareFitness(id, second) > 0 })
 }
 
@@ -140,6 +141,9 @@ func (s *Sequencer) inheritSides(sides epoch.Sides) {
 
 // isCrippled reports whether a side has just lost so many stations that it would take longer to finish than new sides to begin again.
 func (s *Sequencer) isCrippled(workers []member.ID) bool {
+	if slices.Equal(workers, s.workers) {
+		return false
+	}
 	var had, has [2]int
 	for _, id := range s.workers {
 		side := sideOf(s.Sides.OnSecond(id))
