@@ -3,6 +3,7 @@ package custody
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -88,6 +89,54 @@ func (c claim) equal(o claim) bool {
 }
 
 func (c claim) roots() []chunk.Hash { return slices.Concat(slices.Collect(maps.Values(c.Tags))...) }
+
+// A claimOutline is what a station keeps in memory of a claim.
+type claimOutline struct {
+	member member.Member
+	roots  []chunk.Hash
+	// whole is the hash of all of it. sum leaves out the times, which are each station's own until it has asked the others.
+	whole, sum chunk.Hash
+}
+
+func (c claim) outline() (member.ID, claimOutline) {
+	b := c.Member.ID[:]
+	for _, id := range slices.Sorted(maps.Keys(c.Tags)) {
+		b = fmt.Appendf(b, "%q %x", id, slices.SortedFunc(slices.Values(c.Tags[id]), chunk.Hash.Compare))
+		if alias, ok := c.Aliases[id]; ok {
+			b = append(b, history.Marshal(alias)...)
+		}
+	}
+	b = fmt.Appendf(b, "%q", slices.Sorted(maps.Keys(c.Withdrawn)))
+	for _, m := range c.Merges {
+		b = append(b, m.Alias.Hash[:]...)
+	}
+	return c.Member.ID, claimOutline{c.Member, c.roots(), chunk.Sum(history.Marshal(c)), chunk.Sum(b)}
+}
+
+func (o claimOutline) print() ([32]byte, chunk.Hash)      { return o.member.ID, o.sum }
+func (o claimOutline) wholePrint() ([32]byte, chunk.Hash) { return o.member.ID, o.whole }
+
+// claimOutlines leaves out those of revoked members.
+func (cu *Custodian) claimOutlines() ([]claimOutline, error) {
+	all, err := cu.records.claims.all()
+	roster := cu.roster()
+	return slices.DeleteFunc(all, func(o claimOutline) bool { return roster.Revoked(o.member) }), err
+}
+
+// sumClaims is for claimsBeyond on another station.
+func (cu *Custodian) sumClaims() bucketSums {
+	claims, _ := cu.claimOutlines() // what can't be read is sent
+	return sumBuckets(claims, claimOutline.wholePrint)
+}
+
+// claimsBeyond returns the claims that a station with these sums may lack.
+func (cu *Custodian) claimsBeyond(theirs bucketSums) ([]claim, error) {
+	claims, err := cu.claimOutlines()
+	if err != nil {
+		return nil, err
+	}
+	return cu.records.claims.read(differing[member.ID](claims, claimOutline.wholePrint, theirs))
+}
 
 func (cu *Custodian) claimOf(id member.ID) (claim, error) {
 	c, _, err := history.ReadMeta[claim](cu.store, claimPrefix+id.Hex())
@@ -257,6 +306,7 @@ func (cu *Custodian) sortRoots(roots []chunk.Hash) (retained, collected []chunk.
 func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted []chunk.Hash) error {
 	cu.records.Lock()
 	defer cu.records.Unlock()
+	defer cu.records.changes.Add(1)
 	under, _ := cu.keepSharedAliases(ctx) // a full disk must not stand in the way
 	wanted = append(under, wanted...)
 	claimed, err := cu.claimed()
@@ -278,6 +328,7 @@ func (cu *Custodian) mergeClaims(claims []claim) error {
 	cu.records.Lock()
 	defer cu.records.Unlock()
 	var b chunk.Batch
+	var news []claim
 	for _, c := range claims {
 		old, err := cu.claimOf(c.Member.ID)
 		if err != nil {
@@ -287,6 +338,7 @@ func (cu *Custodian) mergeClaims(claims []claim) error {
 		if !sum.equal(old) {
 			b.Set(claimPrefix+c.Member.ID.Hex(), history.Marshal(sum))
 			cu.indexAliases(&b, old, sum)
+			news = append(news, sum)
 		}
 		// A copy of the member's folder may still have a tag that is withdrawn. It gets a whole retention period to say so.
 		for id, roots := range old.Tags {
@@ -297,7 +349,15 @@ func (cu *Custodian) mergeClaims(claims []claim) error {
 			}
 		}
 	}
-	return cu.persist(&b)
+	if len(news) == 0 && cu.records.synced { // every sync repeats its boat's claim
+		return nil
+	}
+	err := cu.records.claims.apply(&b, news)
+	if err == nil {
+		err = cu.store.Sync()
+	}
+	cu.records.synced = err == nil
+	return err
 }
 
 // indexAliases lets the aliases of a member's claim be found by their hashes, as part of b.
@@ -346,10 +406,14 @@ func (cu *Custodian) claimed() (roots []chunk.Hash, err error) {
 	for _, c := range claims {
 		roots = append(roots, c.roots()...)
 	}
+	return append(roots, cu.underLostShared()...), err
+}
+
+func (cu *Custodian) underLostShared() (roots []chunk.Hash) {
 	for _, h := range cu.lostShared() {
 		for _, a := range (history.Aliases{Store: cu.store}).Of(h, handedOnPrefix) {
 			roots = append(roots, a.Version.Bases...)
 		}
 	}
-	return roots, err
+	return roots
 }

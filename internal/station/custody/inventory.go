@@ -37,8 +37,10 @@ const (
 type inventoryRequest struct {
 	Records bool          // send the claims, tokens and roots too
 	Within  time.Duration // only the roots that were heads this recently; 0 for all, and the tokens
-	Tokens  chunk.Hash    `cbor:",omitzero"` // if set, the tokens too unless this is the sum of their holders
-	Aliases chunk.Hash    `cbor:",omitzero"` // with Records, the aliases that were handed on too, unless this is their sum
+	// The caller needs none of the claims, used tokens or older tagged roots in a bucket whose sum is the same.
+	// Unless it asks for all roots, it gets tokens only if it gives their sums.
+	Claims, Tokens, Tagged bucketSums `cbor:",omitempty"`
+	Aliases                chunk.Hash `cbor:",omitzero"` // with Records, the aliases that were handed on too, unless this is their sum
 	// Collected has the sums of the roots that the caller has collected. It needs none of a bucket whose sum is the same.
 	Collected map[history.Bucket]uint64 `cbor:",omitempty"`
 	Retention time.Duration             `cbor:",omitempty"` // if the caller is about to collect
@@ -306,11 +308,11 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	if last, ok := cu.inventory.asked.Load(id); ok && whole && last.(hearing).former == now.former {
 		req.Within = time.Since(last.(hearing).at) + time.Minute
 	}
-	if records && cu.comparesTokensWith(id) {
+	if records && (req.Within == 0 || cu.comparesTokensWith(id)) {
 		req.Tokens = cu.sumHolders()
 	}
 	if records {
-		req.Aliases = cu.sumHandedOn()
+		req.Claims, req.Tagged, req.Aliases = cu.sumClaims(), cu.sumTagged(), cu.sumHandedOn()
 	}
 	if records && (req.Within == 0 || req.Within > recentSpan) {
 		req.Collected, _ = cu.names.CollectedSums() // without them, it is sent all
@@ -515,10 +517,10 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 		report.BuiltOn, _, err = cu.builtOnWithin(req.Retention)
 	}
 	if err == nil && req.Records {
-		report.Claims, err = cu.claims()
+		report.Claims, err = cu.claimsBeyond(req.Claims)
 	}
-	if err == nil && req.Records && (req.Within == 0 || !req.Tokens.IsZero() && req.Tokens != cu.sumHolders()) {
-		report.Tokens, err = cu.savedRedemptions()
+	if err == nil && req.Records && (req.Within == 0 || req.Tokens != nil) {
+		report.Tokens, err = cu.redemptionsBeyond(req.Tokens)
 	}
 	var aliases map[chunk.Hash]history.Alias
 	if err == nil && req.Records && req.Aliases != cu.sumHandedOn() {
@@ -537,10 +539,11 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 	if req.Within == 0 {
 		cu.noteListTaken(stream.Peer().ID)
 	}
-	tagged, err := cu.tagged()
+	claims, err := cu.claimOutlines()
 	if err != nil {
 		return err
 	}
+	tagged, sent := cu.taggedBy(claims), map[chunk.Hash]bool{}
 	var page []listedRoot
 	pause := cu.pacer(ctx)
 	send := func(listed listedRoot, ok bool) error {
@@ -554,13 +557,14 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 		defer func() { page = page[:0] }()
 		return stream.Send(page)
 	}
-	for h := range tagged { // whatever their age
+	for _, h := range differing[chunk.Hash](cu.lookUpTagged(maps.Clone(tagged), cu.taggedRoots()), taggedRoot.print, req.Tagged) { // whatever their age
+		sent[h] = true
 		if err := send(cu.listed(ctx, h)); err != nil {
 			return err
 		}
 	}
 	err = cu.eachRootWithin(req.Within, req.Collected, func(named history.Named) error {
-		if pause(); tagged[named.Hash] || req.Within > 0 && time.Now().Unix()-named.Time > int64(req.Within/time.Second) {
+		if pause(); sent[named.Hash] || req.Within > 0 && time.Now().Unix()-named.Time > int64(req.Within/time.Second) {
 			return nil
 		}
 		return send(cu.describe(ctx, named))

@@ -115,6 +115,7 @@ func (cu *Custodian) giveUp(roots []history.Named) (int, error) {
 	}
 	cu.records.Lock()
 	defer cu.records.Unlock()
+	defer cu.records.changes.Add(1)
 	tagged, err := cu.tagged()
 	if err != nil {
 		return 0, err

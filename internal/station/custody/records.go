@@ -25,23 +25,29 @@ type Records struct {
 	Directory uint64
 }
 
-// A recordsLock is held to change a claim or a redemption. It counts its holders, so that Records can tell when to read them again.
+// A recordsLock is held to change a claim or a redemption, or to give a root up.
 type recordsLock struct {
 	sync.Mutex
+	// changes counts what may have changed a tagged root's name, or the aliases that were handed on.
 	changes atomic.Int64
+
+	claims mirror[claim, claimOutline]
+	tokens mirror[Redemption, member.Member]
+	synced bool // all claims that were noted are on the disk
 }
 
-func (l *recordsLock) Unlock() {
-	l.changes.Add(1)
-	l.Mutex.Unlock()
+func (l *recordsLock) init(store *chunk.Store) {
+	l.claims.store, l.claims.prefix, l.claims.outline = store, claimPrefix, claim.outline
+	l.tokens.store, l.tokens.prefix, l.tokens.outline = store, redemptionPrefix, Redemption.outline
 }
 
 // summary is the last Records, and what they were read under.
 type summary struct {
 	mu      sync.Mutex
 	records Records
-	changes int64
-	roster  chunk.Hash
+	tags    tagsVersion
+	tokens  int64
+	tagged  []taggedRoot
 
 	handedOn handedOn
 	readOver sync.Map // the roots that only this station knows to be built on
@@ -55,67 +61,118 @@ func (s *summary) heardLately(id member.ID) bool {
 	return ok && time.Since(at.(time.Time)) < peers.PingTimeout
 }
 
-// Records returns this station's. The station must have been started.
+// A tagsVersion changes whenever Records.Tags may have.
+type tagsVersion struct {
+	claims, names int64
+	roster        chunk.Hash
+	directory     uint64
+}
+
+// A taggedRoot is one that has a tag, and that this station lists as the shore's.
+type taggedRoot struct {
+	hash                chunk.Hash
+	collected, unsealed bool
+}
+
+func (r taggedRoot) print() ([32]byte, chunk.Hash) {
+	return r.hash, chunk.Sum(fmt.Append(r.hash[:], r.collected))
+}
+
+// Records returns this station's.
 func (cu *Custodian) Records() Records {
 	s := &cu.summary
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	changes, roster, directory := cu.records.changes.Load(), cu.roster().Digest(), cu.host.Directory().Digest()
-	if s.changes != changes || s.roster != roster || s.records.Directory != directory {
-		s.changes, s.roster, s.records = changes, roster, Records{Tags: cu.sumTags(), Tokens: cu.sumTokens(), Directory: directory}
-	}
+	cu.sumUp()
 	return s.records
 }
 
-// sumTags leaves out what can't be read. The sum then differs from the other stations', as it should.
-func (cu *Custodian) sumTags() chunk.Hash {
-	claims, _ := cu.claims()
-	var b []byte
-	for _, c := range claims {
-		b = append(b, c.Member.ID[:]...)
-		for _, id := range slices.Sorted(maps.Keys(c.Tags)) {
-			b = fmt.Appendf(b, "%q %x", id, slices.SortedFunc(slices.Values(c.Tags[id]), chunk.Hash.Compare))
-			if alias, ok := c.Aliases[id]; ok {
-				b = append(b, history.Marshal(alias)...)
-			}
-		}
-		b = fmt.Appendf(b, "%q", slices.Sorted(maps.Keys(c.Withdrawn)))
-		for _, m := range c.Merges {
-			b = append(b, m.Alias.Hash[:]...)
+// sumUp brings the summary up to date. The caller holds its lock.
+func (cu *Custodian) sumUp() {
+	s, l := &cu.summary, &cu.records
+	if now := l.tokens.version(); now != s.tokens || s.records.Tokens.IsZero() {
+		s.tokens, s.records.Tokens = now, cu.sumTokens()
+	}
+	now := tagsVersion{claims: l.claims.version(), names: l.changes.Load(), roster: cu.roster().Digest()}
+	if d := cu.host.Directory(); d != nil {
+		now.directory = d.Digest()
+	}
+	if now == s.tags {
+		return
+	} else if now.names != s.tags.names {
+		s.tagged = nil
+	}
+	// What can't be read is left out. The sum then differs from the other stations', as it should.
+	claims, _ := cu.claimOutlines()
+	s.tags, s.tagged, s.records.Directory = now, cu.lookUpTagged(cu.taggedBy(claims), s.tagged), now.directory
+	handedOn := cu.sumHandedOn()
+	s.records.Tags = chunk.Sum(slices.Concat(sumBuckets(claims, claimOutline.print), sumBuckets(s.tagged, taggedRoot.print), handedOn[:]))
+}
+
+// lookUpTagged returns those of the tagged roots that are the shore's. It doesn't look again at those that were.
+func (cu *Custodian) lookUpTagged(tagged map[chunk.Hash]bool, were []taggedRoot) (found []taggedRoot) {
+	for _, r := range were {
+		if tagged[r.hash] {
+			found = append(found, r)
+			delete(tagged, r.hash)
 		}
 	}
-	if sum := cu.sumHandedOn(); !sum.IsZero() {
-		b = append(b, sum[:]...)
-	}
-	tagged, _ := cu.tagged()
-	for _, h := range slices.SortedFunc(maps.Keys(tagged), chunk.Hash.Compare) {
+	for h := range tagged {
 		if named, _, _ := (history.Names{Store: cu.store}).Get(h); named.Version.IsSettled() && named.MadeOf == nil {
-			b = fmt.Append(append(b, h[:]...), named.Collected)
+			found = append(found, taggedRoot{h, named.Collected, named.Unsealed})
 		}
 	}
-	return chunk.Sum(b)
+	return found
+}
+
+// taggedRoots returns those that this station lists as the shore's. The caller must not change the slice.
+func (cu *Custodian) taggedRoots() []taggedRoot {
+	cu.summary.mu.Lock()
+	defer cu.summary.mu.Unlock()
+	cu.sumUp()
+	return cu.summary.tagged
+}
+
+// sumTagged leaves out the roots whose seals this station lacks, so that it is told of them again.
+func (cu *Custodian) sumTagged() bucketSums {
+	return sumBuckets(slices.DeleteFunc(slices.Clone(cu.taggedRoots()), func(r taggedRoot) bool { return r.unsealed }), taggedRoot.print)
 }
 
 func (cu *Custodian) sumTokens() chunk.Hash {
-	used, _ := cu.savedRedemptions()
-	var b []byte
-	for _, r := range used {
-		b = append(b, r.Member.Invite[:]...)
+	holders, _ := cu.records.tokens.all()
+	var invites []chunk.Hash
+	for _, m := range holders {
+		if !cu.isUnsaved(m.Invite) {
+			invites = append(invites, chunk.Hash(m.Invite))
+		}
 	}
-	return chunk.Sum(b)
+	return sumHashes(invites)
 }
 
 // tagged returns the roots that are claimed, or have a shared tag.
 func (cu *Custodian) tagged() (map[chunk.Hash]bool, error) {
 	roots, err := cu.claimed()
+	return cu.withShared(roots), err
+}
+
+// taggedBy is tagged by the claims' outlines.
+func (cu *Custodian) taggedBy(claims []claimOutline) map[chunk.Hash]bool {
+	roots := cu.underLostShared()
+	for _, c := range claims {
+		roots = append(roots, c.roots...)
+	}
+	return cu.withShared(roots)
+}
+
+func (cu *Custodian) withShared(roots []chunk.Hash) map[chunk.Hash]bool {
 	if d := cu.host.Directory(); d != nil {
 		roots = slices.AppendSeq(roots, maps.Values(d.Tags()))
 	}
-	tagged := map[chunk.Hash]bool{}
+	tagged := make(map[chunk.Hash]bool, len(roots))
 	for _, h := range roots {
 		tagged[h] = true
 	}
-	return tagged, err
+	return tagged
 }
 
 func (cu *Custodian) inLargeFleet() bool { return len(cu.roster().Stations()) > member.SmallFleet }

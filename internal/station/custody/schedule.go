@@ -22,7 +22,7 @@ const (
 	repairDelay    = time.Second
 	fullInterval   = 24 * time.Hour
 	maxRepairRetry = 8 * time.Second
-	longestRest    = 16 * time.Second
+	longestGap     = 16 * time.Second
 )
 
 // A depth says how much a repair pass checks.
@@ -196,13 +196,13 @@ func (cu *Custodian) Damaged() {
 // joined, was away or lost its disk, or when another station has left.
 func (cu *Custodian) RepairLoop(ctx context.Context) {
 	cu.state.needs(thorough) // it may have stopped between finding damage and repairing it
-	for failures, rest := 0, time.Duration(0); ; {
+	for failures, gap := 0, repairDelay; ; {
 		select {
 		case <-cu.woken: // this pass sees to it
 		default:
 		}
 		cu.homes.Await(ctx)
-		heads, roster := cu.host.HeadsChanged(), cu.x.Rosters.Changed()
+		heads, roster, began := cu.host.HeadsChanged(), cu.x.Rosters.Changed(), time.Now()
 		pause := inventoryInterval + rand.N(inventoryInterval/2) // so that stations fall out of step
 		if err := cu.repairUntil(ctx, roster); errors.Is(err, errRosterChanged) {
 			pause = 0
@@ -226,19 +226,20 @@ func (cu *Custodian) RepairLoop(ctx context.Context) {
 		case <-time.After(pause):
 		case <-ctx.Done():
 		}
-		if rest = cu.nextRest(rest, roster); op.Sleep(ctx, rest) != nil {
+		if op.Sleep(ctx, max(repairDelay, gap-time.Since(began))) != nil {
 			return
 		}
+		gap = cu.nextGap(gap, roster)
 	}
 }
 
-// nextRest returns the time between two passes. In a large fleet it grows while the roster keeps changing: each change
-// has every station go through its share, and ask the same few witnesses for an inventory.
-func (cu *Custodian) nextRest(last time.Duration, rosterChanged <-chan struct{}) time.Duration {
+// nextGap returns the least time between the starts of two passes. In a large fleet it grows while the roster keeps
+// changing: each change has every station go through its share, and ask the same few witnesses for an inventory.
+func (cu *Custodian) nextGap(last time.Duration, rosterChanged <-chan struct{}) time.Duration {
 	select {
 	case <-rosterChanged:
 		if cu.inLargeFleet() {
-			return min(2*last, longestRest)
+			return min(2*last, longestGap)
 		}
 	default:
 	}

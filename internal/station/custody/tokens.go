@@ -26,6 +26,8 @@ func (r Redemption) Genuine(atlas member.ID) bool {
 	return err == nil && m == r.Member
 }
 
+func (r Redemption) outline() (member.ID, member.Member) { return r.Member.Invite, r.Member }
+
 // Redeem notes a redemption, and returns the first member that this station knows the token to have made.
 func (cu *Custodian) Redeem(r Redemption) (Redemption, error) {
 	if err := cu.mergeRedemptions([]Redemption{r}); err != nil {
@@ -46,7 +48,7 @@ func (cu *Custodian) CorrectRedemption(r Redemption) error {
 	b.Set(redemptionPrefix+r.Member.Invite.Hex(), history.Marshal(r))
 	cu.records.Lock()
 	cu.unsaved.Store(r.Member.Invite, new(r))
-	err := cu.store.Apply(&b)
+	err := cu.records.tokens.apply(&b, []Redemption{r})
 	cu.records.Unlock()
 	if err != nil {
 		return err
@@ -63,9 +65,9 @@ func (cu *Custodian) mergeRedemptions(news []Redemption) error {
 
 // SaveRedemptions syncs the store. The tokens that were noted before then count as saved.
 func (cu *Custodian) SaveRedemptions() error {
-	cu.records.Mutex.Lock() // a token is marked before its note is applied
+	cu.records.Lock() // a token is marked before its note is applied
 	noted := maps.Collect(cu.unsaved.Range)
-	cu.records.Mutex.Unlock()
+	cu.records.Unlock()
 	if err := cu.store.Sync(); err != nil || len(noted) == 0 {
 		return err
 	}
@@ -74,6 +76,7 @@ func (cu *Custodian) SaveRedemptions() error {
 	for invite, mark := range noted {
 		cu.unsaved.CompareAndDelete(invite, mark)
 	}
+	cu.records.tokens.touch()
 	return nil
 }
 
@@ -90,26 +93,33 @@ func (cu *Custodian) isUnsaved(invite member.ID) bool {
 	return unsaved
 }
 
-// savedRedemptions leaves out those that a crash might undo, as other stations count them as copies.
-func (cu *Custodian) savedRedemptions() ([]Redemption, error) {
-	all, err := cu.Redemptions()
+// redemptionsBeyond returns those that a station with these sums may lack.
+// It leaves out those that a crash might undo, as other stations count them as copies.
+func (cu *Custodian) redemptionsBeyond(theirs bucketSums) ([]Redemption, error) {
+	holders, err := cu.records.tokens.all()
+	if err != nil {
+		return nil, err
+	}
+	all, err := cu.records.tokens.read(differing[member.ID](holders, printOfHolder, theirs))
 	return slices.DeleteFunc(all, func(r Redemption) bool { return cu.isUnsaved(r.Member.Invite) }), err
 }
 
-func (cu *Custodian) noteRedemptions(news []Redemption) error {
+func (cu *Custodian) noteRedemptions(heard []Redemption) error {
 	cu.records.Lock()
 	defer cu.records.Unlock()
 	var b chunk.Batch
-	for _, r := range news {
+	var news []Redemption
+	for _, r := range heard {
 		key := redemptionPrefix + r.Member.Invite.Hex()
 		if _, used, err := cu.store.Meta(key); err != nil {
 			return err
 		} else if !used && r.Genuine(cu.x.Self.Atlas()) {
 			b.Set(key, history.Marshal(r))
 			cu.unsaved.Store(r.Member.Invite, new(r))
+			news = append(news, r)
 		}
 	}
-	return cu.store.Apply(&b)
+	return cu.records.tokens.apply(&b, news)
 }
 
 // disputed returns the invite keys for which this station has noted other members than theirs.
@@ -131,12 +141,13 @@ func (cu *Custodian) comparesTokensWith(id member.ID) bool {
 
 // sumHolders is the same for two stations that have noted the same members. Records can't go by it, as
 // witnesses that are evenly split over a token would never agree.
-func (cu *Custodian) sumHolders() chunk.Hash {
-	h, err := cu.listHolders()
-	if err != nil {
-		return chunk.Sum(nil)
-	}
-	return chunk.Sum(h.sums)
+func (cu *Custodian) sumHolders() bucketSums {
+	holders, _ := cu.records.tokens.all() // what can't be read is sent
+	return sumBuckets(holders, printOfHolder)
+}
+
+func printOfHolder(m member.Member) ([32]byte, chunk.Hash) {
+	return m.Invite, chunk.Sum(slices.Concat(m.Invite[:], m.ID[:]))
 }
 
 // Redemptions returns every redemption that this station knows of.
@@ -174,12 +185,13 @@ func (cu *Custodian) Holders(known exchange.HolderRequest) (exchange.HolderPage,
 }
 
 func (cu *Custodian) listHolders() (*listedHolders, error) {
-	h, changes := cu.holders.Load(), cu.records.changes.Load()
+	h, changes := cu.holders.Load(), cu.records.tokens.version()
 	if h == nil || h.changes != changes {
-		members, err := Joined(cu.store)
+		members, err := cu.records.tokens.all()
 		if err != nil {
 			return nil, err
 		}
+		slices.SortFunc(members, func(a, b member.Member) int { return a.Invite.Compare(b.Invite) })
 		list := exchange.ListHolders(members)
 		h = &listedHolders{changes, list, list.Sums()}
 		cu.holders.Store(h)

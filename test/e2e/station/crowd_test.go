@@ -1,0 +1,64 @@
+package station_test
+
+import (
+	"fmt"
+	"testing"
+
+	. "tidewater"
+	"tidewater/internal/net/member"
+	. "tidewater/test/harness"
+)
+
+func served(stations []*TestPeer, method string) (requests int64) {
+	for _, s := range stations {
+		requests += s.Served(method)
+	}
+	return requests
+}
+
+func TestCrowd_aRestartMakesOneConnectionToEachStation(t *testing.T) {
+	t.Parallel()
+	const stations, pairs = member.SmallFleet + 2, (member.SmallFleet + 2) * (member.SmallFleet + 1)
+	f := NewFleet(t, stations, 5)
+	Stop(f.Stations...)
+	Start(f.Stations...)
+	for _, from := range f.Stations {
+		for _, to := range f.Stations {
+			Eventually(t, "every station was ready for a large epoch", func() bool {
+				return from == to || from.Core().Node.ReadyForBulk(to.Core().Self.ID())
+			})
+		}
+	}
+	f.AwaitAllCopies()
+	others := f.Stations[member.MaxWitnesses:]
+	if small, bulk := served(others, "warm"), served(others, "warm.bulk"); small > 0 || bulk > pairs {
+		t.Errorf("stations that are no witnesses had %d and %d calls that warm their connections", small, bulk)
+	}
+}
+
+func TestCrowd_aRestartDoesNotFetchTheClaimsAndTokensAgain(t *testing.T) {
+	t.Parallel()
+	const boats = 200
+	f := NewFleet(t, 3, 5)
+	f.Load(10)
+	restart := func() int64 {
+		f.AwaitAllCopies()
+		last := f.Stations[2]
+
+		Reboot(last)
+		Start(last)
+		f.AwaitAllCopies()
+		_, bytes := last.Core().Node.Traffic()
+		return bytes
+	}
+	few := restart()
+	for i := range boats {
+		boat := f.Join("boat")
+		Must(boat.Tag(Patient, fmt.Sprint("tag", i), ""))
+		Check(t, boat.Close())
+	}
+	// Each of two stations would send some 500 bytes for each boat, twice.
+	if many := restart(); many > few+boats*250 {
+		t.Errorf("a station that restarts receives %d bytes with no boats, and %d with %d", few, many, boats)
+	}
+}
