@@ -94,3 +94,24 @@ func FuzzAnnexEntry(f *testing.F) {
 		}
 	})
 }
+
+// Every station of a fleet makes this comparison for every root.
+func TestTwoRootsOfOneLineAreComparedWithoutTheirLogs(t *testing.T) {
+	store := must(chunk.Open("/store", chunk.Options{FS: vfs.NewMem(), Small: true}))
+	defer store.Close()
+	var logs, onlyRoots chunk.Memory
+	k, line := NewAncestry(&onlyRoots, store, nil), &Line{ID: 1}
+	var last Root
+	for seq := range uint64(8) { // whose hashes come in both orders
+		root := NewRoot(16, chunk.Hash{}, must(emptyRoot.AdvanceLog(ctx, &logs, &logs, []Tip{tip(1, seq+1)})))
+		must(0, onlyRoots.Put(root.Chunk(), chunk.Chunk{}))
+		k.Summaries.Inherit(root.Hash, last.Hash)
+		k.Summaries.Add(root.Hash, line.Stamp(k, root, k.Summaries.Of(root.Hash).Holds))
+		if seq > 0 {
+			if got, err := k.MaximalRoots(ctx, []chunk.Hash{last.Hash, root.Hash}); len(got) != 1 || got[0] != root {
+				t.Errorf("root %d and the one before give %v, %v", seq, got, err)
+			}
+		}
+		last = root
+	}
+}

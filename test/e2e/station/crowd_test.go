@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	. "tidewater"
 	"tidewater/internal/net/member"
 	. "tidewater/test/harness"
 )
