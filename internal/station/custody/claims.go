@@ -98,6 +98,8 @@ type claimOutline struct {
 	whole, sum chunk.Hash
 }
 
+func (claim) prefix() string { return claimPrefix }
+
 func (c claim) outline() (member.ID, claimOutline) {
 	b := c.Member.ID[:]
 	for _, id := range slices.Sorted(maps.Keys(c.Tags)) {
@@ -118,7 +120,7 @@ func (o claimOutline) wholePrint() ([32]byte, chunk.Hash) { return o.member.ID, 
 
 // claimOutlines leaves out those of revoked members.
 func (cu *Custodian) claimOutlines() ([]claimOutline, error) {
-	all, err := cu.records.claims.all()
+	all, err := cu.records.claims.all(cu.store)
 	roster := cu.roster()
 	return slices.DeleteFunc(all, func(o claimOutline) bool { return roster.Revoked(o.member) }), err
 }
@@ -135,7 +137,7 @@ func (cu *Custodian) claimsBeyond(theirs bucketSums) ([]claim, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cu.records.claims.read(differing[member.ID](claims, claimOutline.wholePrint, theirs))
+	return cu.records.claims.read(cu.store, differing[member.ID](claims, claimOutline.wholePrint, theirs))
 }
 
 func (cu *Custodian) claimOf(id member.ID) (claim, error) {
@@ -352,7 +354,7 @@ func (cu *Custodian) mergeClaims(claims []claim) error {
 	if len(news) == 0 && cu.records.synced { // every sync repeats its boat's claim
 		return nil
 	}
-	err := cu.records.claims.apply(&b, news)
+	err := cu.records.claims.apply(cu.store, &b, news)
 	if err == nil {
 		err = cu.store.Sync()
 	}

@@ -159,7 +159,6 @@ func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 		names:    history.NameIndex{Store: x.Store},
 	}
 	cu.names.Read = cu.inventory.recent.noteIfRecent
-	cu.records.init(x.Store)
 	cu.loadBacklog()
 	cu.homes = homes.Open(x, cu.wake)
 	return cu

@@ -15,12 +15,14 @@ import (
 // keeps an outline of each in memory, and two stations send each other only the buckets in which they differ.
 // Whatever decides that a root may go still reads the store. See journal/a-crowd-of-stations.md.
 
-// A mirror has an outline of each note under a prefix, whose key ends in an id. It is safe for concurrent use.
-type mirror[Note, Outline any] struct {
-	store   *chunk.Store
-	prefix  string
-	outline func(Note) (member.ID, Outline)
+// An outlined is a note whose key is its type's prefix and an id.
+type outlined[Outline any] interface {
+	prefix() string
+	outline() (member.ID, Outline)
+}
 
+// A mirror has an outline of each note of one type in a store. It is safe for concurrent use.
+type mirror[Note outlined[Outline], Outline any] struct {
 	mu       sync.Mutex
 	outlines map[member.ID]Outline // nil if they must be read again
 	err      error                 // of that reading
@@ -29,19 +31,19 @@ type mirror[Note, Outline any] struct {
 }
 
 // version changes whenever the outlines may have.
-func (m *mirror[N, O]) version() int64 {
+func (m *mirror[N, O]) version(store *chunk.Store) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.changes + m.store.Losses()
+	return m.changes + store.Losses()
 }
 
 // all returns the outlines. With an error, they are those that could be read.
-func (m *mirror[N, O]) all() ([]O, error) {
+func (m *mirror[N, O]) all(store *chunk.Store) ([]O, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if losses := m.store.Losses(); m.outlines == nil || losses != m.losses || m.err != nil {
+	if losses := store.Losses(); m.outlines == nil || losses != m.losses || m.err != nil {
 		m.outlines, m.losses = map[member.ID]O{}, losses
-		m.err = history.ScanMeta(m.store, m.prefix, func(_ string, note N) error {
+		m.err = history.ScanMeta(store, (*new(N)).prefix(), func(_ string, note N) error {
 			m.add(note)
 			return nil
 		})
@@ -50,13 +52,13 @@ func (m *mirror[N, O]) all() ([]O, error) {
 }
 
 func (m *mirror[N, O]) add(note N) {
-	id, outline := m.outline(note)
+	id, outline := note.outline()
 	m.outlines[id] = outline
 }
 
 // apply applies a batch that sets some of the notes. Calls must not overlap.
-func (m *mirror[N, O]) apply(b *chunk.Batch, notes []N) error {
-	err := m.store.Apply(b)
+func (m *mirror[N, O]) apply(store *chunk.Store, b *chunk.Batch, notes []N) error {
+	err := store.Apply(b)
 	if len(notes) == 0 {
 		return err
 	}
@@ -80,9 +82,9 @@ func (m *mirror[N, O]) touch() {
 }
 
 // read returns the notes with some ids.
-func (m *mirror[N, O]) read(ids []member.ID) (notes []N, err error) {
+func (m *mirror[N, O]) read(store *chunk.Store, ids []member.ID) (notes []N, err error) {
 	for _, id := range ids {
-		note, found, err := history.ReadMeta[N](m.store, m.prefix+id.Hex())
+		note, found, err := history.ReadMeta[N](store, (*new(N)).prefix()+id.Hex())
 		if err != nil {
 			return nil, err
 		} else if found {

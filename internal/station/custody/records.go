@@ -36,11 +36,6 @@ type recordsLock struct {
 	synced bool // all claims that were noted are on the disk
 }
 
-func (l *recordsLock) init(store *chunk.Store) {
-	l.claims.store, l.claims.prefix, l.claims.outline = store, claimPrefix, claim.outline
-	l.tokens.store, l.tokens.prefix, l.tokens.outline = store, redemptionPrefix, Redemption.outline
-}
-
 // summary is the last Records, and what they were read under.
 type summary struct {
 	mu      sync.Mutex
@@ -90,10 +85,10 @@ func (cu *Custodian) Records() Records {
 // sumUp brings the summary up to date. The caller holds its lock.
 func (cu *Custodian) sumUp() {
 	s, l := &cu.summary, &cu.records
-	if now := l.tokens.version(); now != s.tokens || s.records.Tokens.IsZero() {
+	if now := l.tokens.version(cu.store); now != s.tokens || s.records.Tokens.IsZero() {
 		s.tokens, s.records.Tokens = now, cu.sumTokens()
 	}
-	now := tagsVersion{claims: l.claims.version(), names: l.changes.Load(), roster: cu.roster().Digest()}
+	now := tagsVersion{claims: l.claims.version(cu.store), names: l.changes.Load(), roster: cu.roster().Digest()}
 	if d := cu.host.Directory(); d != nil {
 		now.directory = d.Digest()
 	}
@@ -139,7 +134,7 @@ func (cu *Custodian) sumTagged() bucketSums {
 }
 
 func (cu *Custodian) sumTokens() chunk.Hash {
-	holders, _ := cu.records.tokens.all()
+	holders, _ := cu.records.tokens.all(cu.store)
 	var invites []chunk.Hash
 	for _, m := range holders {
 		if !cu.isUnsaved(m.Invite) {

@@ -26,6 +26,8 @@ func (r Redemption) Genuine(atlas member.ID) bool {
 	return err == nil && m == r.Member
 }
 
+func (Redemption) prefix() string { return redemptionPrefix }
+
 func (r Redemption) outline() (member.ID, member.Member) { return r.Member.Invite, r.Member }
 
 // Redeem notes a redemption, and returns the first member that this station knows the token to have made.
@@ -48,7 +50,7 @@ func (cu *Custodian) CorrectRedemption(r Redemption) error {
 	b.Set(redemptionPrefix+r.Member.Invite.Hex(), history.Marshal(r))
 	cu.records.Lock()
 	cu.unsaved.Store(r.Member.Invite, new(r))
-	err := cu.records.tokens.apply(&b, []Redemption{r})
+	err := cu.records.tokens.apply(cu.store, &b, []Redemption{r})
 	cu.records.Unlock()
 	if err != nil {
 		return err
@@ -96,11 +98,11 @@ func (cu *Custodian) isUnsaved(invite member.ID) bool {
 // redemptionsBeyond returns those that a station with these sums may lack.
 // It leaves out those that a crash might undo, as other stations count them as copies.
 func (cu *Custodian) redemptionsBeyond(theirs bucketSums) ([]Redemption, error) {
-	holders, err := cu.records.tokens.all()
+	holders, err := cu.records.tokens.all(cu.store)
 	if err != nil {
 		return nil, err
 	}
-	all, err := cu.records.tokens.read(differing[member.ID](holders, printOfHolder, theirs))
+	all, err := cu.records.tokens.read(cu.store, differing[member.ID](holders, printOfHolder, theirs))
 	return slices.DeleteFunc(all, func(r Redemption) bool { return cu.isUnsaved(r.Member.Invite) }), err
 }
 
@@ -119,7 +121,7 @@ func (cu *Custodian) noteRedemptions(heard []Redemption) error {
 			news = append(news, r)
 		}
 	}
-	return cu.records.tokens.apply(&b, news)
+	return cu.records.tokens.apply(cu.store, &b, news)
 }
 
 // disputed returns the invite keys for which this station has noted other members than theirs.
@@ -142,7 +144,7 @@ func (cu *Custodian) comparesTokensWith(id member.ID) bool {
 // sumHolders is the same for two stations that have noted the same members. Records can't go by it, as
 // witnesses that are evenly split over a token would never agree.
 func (cu *Custodian) sumHolders() bucketSums {
-	holders, _ := cu.records.tokens.all() // what can't be read is sent
+	holders, _ := cu.records.tokens.all(cu.store) // what can't be read is sent
 	return sumBuckets(holders, printOfHolder)
 }
 
@@ -185,9 +187,9 @@ func (cu *Custodian) Holders(known exchange.HolderRequest) (exchange.HolderPage,
 }
 
 func (cu *Custodian) listHolders() (*listedHolders, error) {
-	h, changes := cu.holders.Load(), cu.records.tokens.version()
+	h, changes := cu.holders.Load(), cu.records.tokens.version(cu.store)
 	if h == nil || h.changes != changes {
-		members, err := cu.records.tokens.all()
+		members, err := cu.records.tokens.all(cu.store)
 		if err != nil {
 			return nil, err
 		}
