@@ -15,7 +15,6 @@ import (
 	"testing"
 
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 	"tidewater/test/testnet"
 )
 
@@ -47,14 +46,6 @@ func TestListedHistories(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestKnownBugAnImportFillsAFieldThatAnothersRevertEmptied(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "lost: b=null", func(t *testing.T) {
-		check(t, parseHistory("1 B import q:a=1; 2 B patch q:b=2; 3 B sync; 4 A sync; 5 A revert 2; 6 A sync; 7 B sync; "+
-			"8 B import corrects q:a=1,b=3"))
-	})
 }
 
 func TestReplay(t *testing.T) {

@@ -328,7 +328,7 @@ func (s states) removals(fields []string) (nulls []cell) {
 	}
 	for _, field := range where(fields, isField) {
 		if s.before.cellsOf(field) == nil {
-			nulls = append(nulls, cell{field: field, origin: row.origin, flagged: true})
+			nulls = append(nulls, cell{field: field, origin: row.origin, flagged: true, pinned: s.pin})
 		}
 	}
 	return nulls

@@ -242,7 +242,7 @@ func (u undoing) undoneSince(restored []record.Share) (marks []record.Share) {
 }
 
 // removals returns nulls for those of some fields that the record lacked before, so that a concurrent value is a conflict.
-// They have the origin of its row, and so go when an import replaces that.
+// They have the origin of its row, and so go when an import replaces that, unless they are pinned.
 // Those of a stamp that comes back won't do: an edit that answers them also answers those of a concurrent revert.
 func (u undoing) removals(fields names) []record.Share {
 	row := record.Source{Origin: u.origin}
@@ -255,7 +255,9 @@ func (u undoing) removals(fields names) []record.Share {
 	if len(fields) == 0 {
 		return nil
 	}
-	return []record.Share{removal(row.Origin, fields)}
+	nulls := removal(row.Origin, fields)
+	nulls.Pinned = u.pin
+	return []record.Share{nulls}
 }
 
 // stillShows reports whether the target changed a field's values, and they are not back as they were.
