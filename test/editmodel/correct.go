@@ -25,8 +25,8 @@ func (r Root) Correct(field, value string, e Edit) (edits map[string]Edit, match
 }
 
 // CheckCorrection judges the scope of an edit in bulk, which must make no choice in a conflict, and spare nothing else
-// but what corrects says. That takes the commits that first wrote a value and that hold it now.
-func (r Record) CheckCorrection(e Edit, corrects func(origin, holder *Commit) (may, must bool)) error {
+// but what corrects says. That takes a field, and the commits that first wrote its value and that hold it now.
+func (r Record) CheckCorrection(e Edit, corrects func(field string, origin, holder *Commit) (may, must bool)) error {
 	view := r.View()
 	if r = r.active(); e.Op == Delete && view.Conflicts[e.PickedBy] != nil {
 		if e.Scope == nil {
@@ -41,10 +41,10 @@ func (r Record) CheckCorrection(e Edit, corrects func(origin, holder *Commit) (m
 			isSpared := slices.Contains(e.Spared[v.origin], field)
 			isReplaced := !isSpared && (e.Scope == nil || slices.Contains(e.Scope, v.origin))
 			mayStay := func(o cell) bool {
-				may, _ := corrects(o.origin, o.by)
+				may, _ := corrects(field, o.origin, o.by)
 				return o.origin == v.origin && (may || isUnshown(o.value))
 			}
-			if _, must := corrects(v.origin, v.by); must && v.value != value && isReplaced {
+			if _, must := corrects(field, v.origin, v.by); must && v.value != value && isReplaced {
 				return fmt.Errorf("the patch replaces the correction %s=%s of %v", field, v.value, view)
 			} else if isUnshown(v.value) && isReplaced {
 				return fmt.Errorf("the patch replaces %s=%s, which %v doesn't show", field, v.value, view)

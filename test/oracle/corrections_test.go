@@ -88,13 +88,15 @@ func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit) {
 	w.met[fmt.Sprintf("%s edits %d records", s.verb, len(c.Edits))]++
 	made := w.newCommit(f, root, c)
 	for id, e := range made.Edits {
-		Check(w, w.Root(made.Past)[id].CheckCorrection(e, func(origin, holder *model.Commit) (may, must bool) {
+		Check(w, w.Root(made.Past)[id].CheckCorrection(e, func(field string, origin, holder *model.Commit) (may, must bool) {
 			if s.verb != "fill" {
 				return false, false
 			}
-			may, must = w.corrects(made, id, origin, holder)
-			seemsAnothers := origin.Member == f.Member && f.lost.Has(origin) && w.context(f, s) == offline
-			return may || seemsAnothers, must
+			may, must = w.corrects(made, id, field, origin, holder)
+			isAnothers := origin.Member != f.Member
+			inDoubt := w.context(f, s) == offline && (isAnothers || f.lost.Has(origin)) || // what came before is not aboard
+				w.collected && isAnothers && (origin.Old || origin.Edits[id].Op == model.Put)
+			return may || inDoubt, must
 		}))
 	}
 	if f == w.shore { // which settles it by itself
@@ -103,15 +105,16 @@ func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit) {
 }
 
 // corrects says whether a sheet with no root may leave a value in conflict, and whether it must. It must leave another
-// member's patch, and must replace its own member's values and those of a record's only row.
-func (w *world) corrects(sheet *model.Commit, id string, origin, holder *model.Commit) (may, must bool) {
+// member's patch or changed row, and must replace its own member's values and those of a record's only row.
+func (w *world) corrects(sheet *model.Commit, id, field string, origin, holder *model.Commit) (may, must bool) {
 	if origin.Member == sheet.Member {
 		return holder.Member != sheet.Member, false
 	}
 	isOtherRow := func(c *model.Commit) bool {
 		return c != origin && (c.Edits[id].Op == model.Put || c.Edits[id].Op == model.Import)
 	}
-	must = origin.Edits[id].Op == model.Patch
+	was, e := w.Root(origin.Past)[id].View().Shown, origin.Edits[id]
+	must = e.Op == model.Patch || was != nil && was[field] != e.Row[field]
 	return must || holder != origin && holder.Member != sheet.Member || slices.ContainsFunc(w.Commits(w.Originals(sheet.Past)), isOtherRow), must
 }
 

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -18,7 +21,8 @@ import (
 
 // A sheet that names no root may be older than any correction, so a cell that differs from one may be an edit or stale.
 // Both are kept, as a conflict. No sheet is older than its records' first values, so it replaces those, and its own
-// member's. See journal/sheets-keep-both-readings.md.
+// member's. Where it can't be told whether a value is a first one, both are kept too. See
+// journal/sheets-keep-both-readings.md.
 
 // corrections finds the values that other members have corrected. It must be closed.
 type corrections struct {
@@ -27,7 +31,7 @@ type corrections struct {
 	reach   func() context.Context // offline at sea, and once a lookup has failed, so that only one waits
 	authors *atlas.Authors
 	runs    map[record.Writer][]history.Info
-	missed  record.Dot // the last commit whose run, or its parent, could not be found
+	missed  map[record.Dot]error // the commits whose run, or its parent, could not be found
 
 	unjudged unjudged.Count // the records in which it could not tell a correction from a first value
 	lastKey  string         // of those
@@ -35,7 +39,7 @@ type corrections struct {
 	opened record.Dot // the first commit of the run whose parent is open. Neighbours mostly share it
 	parent *atlas.Snapshot
 
-	former formerRoots
+	replacing map[record.Dot]map[uint64]bool // by commit, the digests of the ids that it wrote, but for by a plain import
 }
 
 func newCorrections(ctx context.Context, db *atlas.DB, offlineIfAtSea func(context.Context) context.Context) *corrections {
@@ -44,15 +48,11 @@ func newCorrections(ctx context.Context, db *atlas.DB, offlineIfAtSea func(conte
 		probing = op.Within(ctx, atlas.LookupTimeout)
 	}
 	reach := sync.OnceValue(func() context.Context { return op.Within(offlineIfAtSea(probing), atlas.LookupTimeout) })
-	return &corrections{db: db, ctx: ctx, reach: reach, authors: atlas.NewAuthors(db), runs: map[record.Writer][]history.Info{}}
+	return &corrections{db: db, ctx: ctx, reach: reach, authors: atlas.NewAuthors(db), runs: map[record.Writer][]history.Info{},
+		missed: map[record.Dot]error{}, replacing: map[record.Dot]map[uint64]bool{}}
 }
 
 func (c *corrections) close() {
-	c.former.close()
-	c.closeParent()
-}
-
-func (c *corrections) closeParent() {
 	if c.parent != nil {
 		c.parent.Close()
 		c.parent = nil
@@ -60,8 +60,8 @@ func (c *corrections) closeParent() {
 }
 
 func (c *corrections) notes() []unjudged.Note {
-	return c.unjudged.Notes("first_values", "record", "had values replaced that another member's put or import may have corrected, "+
-		"as what came before that is out of reach; if the file may be older, check their history")
+	return c.unjudged.Notes("first_values", "record", "kept another member's values in a conflict, as nothing in reach shows "+
+		"whether they are corrections; resolve them, or revert this and edit an export")
 }
 
 // scopeOf returns the scope in which a patch spares them, and reports whether any differs from the patch's value.
@@ -114,8 +114,10 @@ func (c *corrections) of(key []byte, shares []record.Share, name record.Name, va
 			var known bool
 			if corrects, known, err = c.rowCorrects(key, s.Origin, name, value); err != nil {
 				return nil, err
+			} else if !known && (len(rows) > 1 || slices.ContainsFunc(shares, isHidden) || c.mayHaveReplaced(key, s.Dot)) {
+				corrects = true
 			}
-			if corrects = corrects || !known && len(rows) > 1; !corrects && !known && c.lastKey != string(key) {
+			if corrects && !known && c.lastKey != string(key) {
 				c.lastKey = string(key)
 				c.unjudged.Add(1, string(index.ID(key)))
 			}
@@ -149,21 +151,22 @@ func isPatch(s record.Share) bool {
 	return s.Rows.Any()
 }
 
+func isHidden(s record.Share) bool { return len(s.Hiders) > 0 }
+
 func (c *corrections) isOwn(d record.Dot) bool {
 	return c.db.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach(), d)
 }
 
 // rowCorrects reports whether a whole write has changed a field, or has repeated a correction of it. It leaves no trace
-// of what it replaced, so that is read at its parent or, if that is out of reach, as this peer had it before.
+// of what it replaced, so that is read at its parent.
 func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, value record.Text) (corrects, known bool, err error) {
 	earlier, err := c.before(key, row)
-	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected) {
-		c.reach = func() context.Context { return atlas.Offline(c.ctx) }
-		if earlier, err = c.former.before(c.reach(), c.db, key, row); !earlier.Live() {
-			return false, false, err
-		}
-	}
 	switch {
+	case errors.Is(err, op.ErrUnreachable):
+		c.giveUp()
+		return false, false, nil
+	case errors.Is(err, atlas.ErrCollected):
+		return false, false, nil
 	case err != nil || !earlier.Live():
 		return false, true, err
 	case !earlier.Lookup(name).Equal(value):
@@ -174,26 +177,54 @@ func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, 
 	return origins != nil, true, err
 }
 
+// mayHaveReplaced reports whether a commit's whole write of a record may have removed anything. An import that lists no
+// writer only hides, and commits are kept when their parents have been collected.
+func (c *corrections) mayHaveReplaced(key []byte, d record.Dot) bool {
+	ids, read := c.replacing[d]
+	if !read {
+		ids = map[uint64]bool{}
+		commit := []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}}
+		err := blame.EachEdit(c.reach(), c.db, commit, func(run history.Info, _ record.Dot, e record.Edit) error {
+			if _, listed := record.CutReplaced(e.Fields); e.Op != record.Import || listed != nil || run.IsOld() {
+				ids[xxh3.Hash(e.ID)] = true
+			}
+			return nil
+		})
+		if err != nil {
+			ids = nil
+			c.giveUp()
+		}
+		c.replacing[d] = ids
+	}
+	return ids == nil || ids[xxh3.Hash(index.ID(key))]
+}
+
+// giveUp has later lookups ask no peer.
+func (c *corrections) giveUp() { c.reach = func() context.Context { return atlas.Offline(c.ctx) } }
+
 // before returns a record as it was before the run that has a commit. A run leaves its writer whole, so no other member
 // has seen a state in between.
 func (c *corrections) before(key []byte, d record.Dot) (record.State, error) {
-	if d == c.missed {
-		return nil, op.ErrUnreachable
+	if c.missed[d] != nil {
+		return nil, c.missed[d]
 	}
 	run, err := c.runOf(d)
 	if err != nil {
-		c.missed = d
+		c.missed[d] = err
 		return nil, err
 	}
 	if first := (record.Dot{Writer: run.Writer, Seq: run.First}); c.parent == nil || c.opened != first {
-		c.closeParent()
+		c.close()
 		if c.parent, err = c.db.Snapshot(c.reach(), run.Parent, atlas.SnapshotOptions{}); err != nil {
-			c.missed = d
+			c.missed[d] = err
 			return nil, err
 		}
 		c.opened = first
 	}
 	states, err := c.parent.States(c.reach(), prolly.Keys{key})
+	if err = c.db.Explain(c.reach(), err, run.Parent); errors.Is(err, atlas.ErrCollected) {
+		c.missed[d] = err
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestRootlessSheet(t *testing.T) {
@@ -83,7 +82,7 @@ func TestRootlessSheet(t *testing.T) {
 	}
 }
 
-func TestRootlessSheet_AtSeaCountsWhatItCannotJudge(t *testing.T) {
+func TestRootlessSheet_AtSeaKeepsBothAndCountsWhatItCannotJudge(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
 	f.Load(400)
@@ -97,32 +96,46 @@ func TestRootlessSheet_AtSeaCountsWhatItCannotJudge(t *testing.T) {
 	boat.MustSync()
 	Must(boat.Keep(Patient, Filter{IDTo: "c"}))
 	r := Must(boat.Import(aboard, strings.NewReader(`{"occurrenceID":"a","n":1}`+"\n"+`{"occurrenceID":"b","n":1}`), ImportOptions{Update: true}))
-	if r.Changed != 2 || r.Contested != 1 || len(r.Unjudged) != 1 || strings.Join(r.Unjudged[0].Names, " ") != "a" {
+	if r.Changed != 2 || r.Contested != 2 || len(r.Unjudged) != 1 || strings.Join(r.Unjudged[0].Names, " ") != "a" {
 		t.Errorf("it counts %+v, and says %v", r.ImportCounts, r.Unjudged)
+	}
+	if n := boat.MustSync().Conflicts; n != 2 {
+		t.Errorf("the sync has %d conflicts, want the put's and the patch's", n)
 	}
 }
 
-func TestKnownBugASheetFromAnotherPeerUndoesAPutAtSea(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the put is gone", func(t *testing.T) {
-		f := NewFleet(t, 1, 4)
-		f.Load(400)
-		station := f.Stations[0]
-		for _, n := range []string{"1", "2"} {
-			station.MustCommit(`{"op":"put","doc":` + DocA(`"n":`+n) + "}")
-			station.MustSync()
-		}
-		boat := f.Join("boat")
-		boat.MustSync()
-		Must(boat.Keep(Patient, Filter{IDTo: "c"}))
-		Must(boat.Import(aboard, strings.NewReader(DocA(`"n":1`)), ImportOptions{Update: true}))
-		if boat.MustSync().Conflicts == 0 {
-			t.Error("the put is gone, with no conflict")
-		}
-	})
+func TestRootlessSheet_TellsFirstRowsWhoseParentIsCollected(t *testing.T) {
+	row := func(id, n string) string { return `{"occurrenceID":"` + id + `","n":` + n + "}\n" }
+	for _, role := range []string{"boat", "station"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			f.Load(400)
+			tern := f.Join("boat")
+			desk{tern.Peer, t}.bring("", row("first", "1"), row("imported", "1"), row("put", "1"))
+			parent := tern.MustSync().Root
+			desk{tern.Peer, t}.bring("", row("first", "1"), row("imported", "2"), row("put", "1"), row("second", "1"))
+			tern.MustCommit(`{"op":"put","doc":` + strings.TrimSpace(row("put", "2")) + "}")
+			tern.MustSync()
+			outlive(f, parent)
+			skua := f.Stations[0]
+			if role == "boat" {
+				skua = f.Join("boat")
+			}
+			skua.MustSync()
+			sheet := row("first", "3") + row("imported", "1") + row("put", "1") + row("second", "3")
+			Must(skua.Import(Patient, strings.NewReader(sheet), ImportOptions{Update: true}))
+			skua.MustSync()
+			var lines strings.Builder
+			Check(t, skua.Conflicts(Patient, "", &lines))
+			if ids := gjson.Get(lines.String(), "..#.id").Raw; ids != `["imported","put"]` {
+				t.Errorf("the conflicts are\n%s", &lines)
+			}
+		})
+	}
 }
 
-func TestRootlessSheet_AtSeaIsComparedWithWhatThisPeerHad(t *testing.T) {
+func TestRootlessSheet_AtSeaUndoesNoRow(t *testing.T) {
 	row := func(id, fields string) string { return `{"occurrenceID":"` + id + `",` + fields + "}\n" }
 	for name, correct := range map[string]func(*testing.T, *TestPeer){
 		"a_put": func(_ *testing.T, p *TestPeer) { p.MustCommit(`{"op":"put","doc":` + DocA(`"n":2,"m":1`) + "}") },
@@ -143,11 +156,11 @@ func TestRootlessSheet_AtSeaIsComparedWithWhatThisPeerHad(t *testing.T) {
 			correct(t, station)
 			station.MustSync()
 			boat.MustSync()
-			r := Must(boat.Import(aboard, strings.NewReader(row("a", `"n":1,"m":5`)+row("b", `"n":5`)), ImportOptions{Update: true}))
+			r := Must(boat.Import(aboard, strings.NewReader(row("a", `"n":1,"m":1`)+row("b", `"n":1`)), ImportOptions{Update: true}))
 			boat.MustSync()
 			var lines strings.Builder
 			Check(t, boat.Conflicts(Patient, "", &lines))
-			if fields := gjson.Get(lines.String(), "..#.field").Raw; r.Changed != 2 || r.Contested != 1 || fields != `["n"]` {
+			if fields := gjson.Get(lines.String(), "..#.field").Raw; r.Changed != 1 || r.Contested != 1 || fields != `["n"]` {
 				t.Errorf("it counts %+v, and the conflicts are\n%s", r.ImportCounts, &lines)
 			}
 		})
