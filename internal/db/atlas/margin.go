@@ -52,6 +52,22 @@ func (db *DB) fetchMargin(ctx context.Context, version history.Version, f index.
 	return err
 }
 
+// namesInReach leaves out the names of a search's species with no-break spaces, if only those are out of reach. An
+// earlier build kept a species without them.
+func (db *DB) namesInReach(ctx context.Context, version history.Version, f index.Filter) (_ index.Filter, fewer bool) {
+	bare, hasMargin := f.WithoutMargin()
+	if len(f.Species) == 0 || hasMargin || db.cfg.Ashore {
+		return f, false
+	}
+	base, err := db.Base(Offline(ctx), version)
+	all := []index.Selection{{Range: index.Species, Filter: f}}
+	if err != nil || db.holdsAll(ctx, base, all) || !db.holdsAll(ctx, base, []index.Selection{{Range: index.Species, Filter: bare}}) ||
+		!errors.Is(db.fetchPieces(op.Within(ctx, LookupTimeout), base, all, false), op.ErrUnreachable) {
+		return f, false
+	}
+	return bare, true
+}
+
 // asKeptWhole takes the margin off a plain box that is kept without one, as its search doesn't read that.
 func (db *DB) asKeptWhole(ctx context.Context, f index.Filter) index.Filter {
 	_, readsMargin := f.WithoutMargin()

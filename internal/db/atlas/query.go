@@ -41,12 +41,17 @@ type Reading struct {
 	PendingEdits           int64 // documents with pending edits
 	Fetched                fetch.Stats
 	AtEdge                 unjudged.Count // see index.Matcher.WithEdge
+	fewerNames             bool           // see DB.namesInReach
 }
 
 // Unjudged says what the reading could not judge.
 func (r Reading) Unjudged() []unjudged.Note {
-	return r.AtEdge.Notes("datum", "record", "just outside the area may lie in it, being on a datum whose shift is not known; "+
+	notes := r.AtEdge.Notes("datum", "record", "just outside the area may lie in it, being on a datum whose shift is not known; "+
 		"widen the area by a kilometre to find them")
+	if r.fewerNames {
+		notes = append(notes, unjudged.Note{Kind: "spaces", Message: "Any records that have this name with a no-break space are not aboard. Sync in port."})
+	}
+	return notes
 }
 
 func (r *Reading) add(o Reading) {

@@ -29,6 +29,8 @@ type search struct {
 	// peer can decide the taxa: some are doubtful, or it has pending edits of the classification.
 	asked index.Filter
 	exact bool
+
+	fewerNames bool // see DB.namesInReach
 }
 
 func (db *DB) search(ctx context.Context, version history.Version, q Query) (_ context.Context, _ *search, err error) {
@@ -36,6 +38,8 @@ func (db *DB) search(ctx context.Context, version history.Version, q Query) (_ c
 		return ctx, nil, err
 	}
 	s := &search{Query: q, at: version, mayAsk: q.Range == 0 && db.cfg.Shore != nil}
+	q.Filter, s.fewerNames = db.namesInReach(ctx, version, q.Filter)
+	s.Filter = q.Filter
 	if s.matcher, err = index.Compile(q.Filter); err != nil {
 		return ctx, nil, err
 	}
@@ -126,7 +130,7 @@ func (s *search) run(ctx context.Context, parts []part, f func(key []byte, state
 	s.matcher, err = s.classify(ctx, s.matcher, func(see func([]byte, record.State) bool) error {
 		return errors.Join(s.scanPending(ctx)(see), s.scanParts(ctx, inexact)(see))
 	})
-	total.Range, f = s.Range, s.unlessAtEdge(&total.AtEdge, f)
+	total.Range, total.fewerNames, f = s.Range, s.fewerNames, s.unlessAtEdge(&total.AtEdge, f)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		var reading Reading
 		after, pass := s.After, f

@@ -58,7 +58,7 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 	}
 	for _, text := range f.Where {
-		if isOfArea(text) && f.BBox+f.WKT != "" {
+		if isOfArea(text) && f.BBox+f.WKT != "" || text == noMargin && len(f.Species) > 0 {
 			continue
 		} else if (text == withLists || text == withoutLists) && cmp.Or(m.lists, text) == text {
 			m.lists = text
@@ -144,14 +144,18 @@ func compileScope(f Filter) (*Matcher, error) {
 			m.scope.narrowToID(id)
 		}
 	}
-	m.compileSpecies(f.Species)
+	m.compileSpecies(f.Species, !slices.Contains(f.Where, noMargin))
 	return m, cmp.Or(m.compileArea(f), m.compileTime(f))
 }
 
-func (m *Matcher) compileSpecies(names []string) {
+func (m *Matcher) compileSpecies(names []string, unbroken bool) {
 	m.species = make(map[string]bool, len(names))
 	for _, name := range names {
-		for _, form := range spelling.Forms(name) { // keys have a name's bytes
+		forms := spelling.Forms(name) // keys have a name's bytes
+		for i := len(forms) - 1; unbroken && i >= 0; i-- {
+			forms = append(forms, spelling.Unbroken(forms[i])...)
+		}
+		for _, form := range forms {
 			m.species[form] = true
 			m.scope.names = append(m.scope.names, appendName(nil, []byte(form)))
 		}

@@ -26,10 +26,11 @@ func (f Filter) BoxOnWGS84() Filter {
 	return f
 }
 
-// noMargin is the condition that has an area select only its own keys, as earlier builds kept them.
+// noMargin is the condition that has an area select only its own keys, and a species none with a no-break space, as
+// earlier builds kept them.
 const noMargin = "_margin=none"
 
-// WithoutMargin returns the filter with that condition, and whether it had a margin.
+// WithoutMargin returns the filter with that condition, and whether its area had a margin.
 func (f Filter) WithoutMargin() (_ Filter, had bool) {
 	had = f.WKT != "" || f.BBox != "" && slices.Contains(f.Where, OnWGS84)
 	f.Where = append(slices.Clip(f.Where), noMargin)

@@ -26,27 +26,37 @@ func NormalBytes(text []byte) []byte {
 	return []byte(Normal(string(text)))
 }
 
-// maxMixedForms are those of a text with four accents. Each costs a lookup, and no name needs more.
+// maxMixedForms are those of a text with four accents, or four spaces. Each costs a lookup, and no name needs more.
 const maxMixedForms = 16
 
 // Forms lists the ways in which programs write a text, for looking it up where it is filed by its bytes: as it is,
 // and normal with any of its letters' accents loose.
 func Forms(text string) []string {
+	forms := append(mixtures(Normal(text), norm.NFD.String), text)
+	slices.Sort(forms)
+	return slices.Compact(forms)
+}
+
+// Unbroken lists a text with any of its spaces as no-break ones, as in a name that is pasted from a page.
+func Unbroken(text string) []string {
+	return mixtures(text, func(s string) string { return strings.ReplaceAll(s, " ", "\u00a0") })
+}
+
+// mixtures lists a text with any of its first characters respelt, and with all.
+func mixtures(text string, respell func(string) string) []string {
 	forms := []string{""}
-	for _, r := range Normal(text) {
+	for _, r := range text {
 		letter, starts := string(r), len(forms)
-		if loose := norm.NFD.String(letter); loose != letter && starts < maxMixedForms {
+		if other := respell(letter); other != letter && starts < maxMixedForms {
 			for _, start := range forms {
-				forms = append(forms, start+loose)
+				forms = append(forms, start+other)
 			}
 		}
 		for i := range starts {
 			forms[i] += letter
 		}
 	}
-	forms = append(forms, text, Normal(text), norm.NFD.String(Normal(text)))
-	slices.Sort(forms)
-	return slices.Compact(forms)
+	return append(forms, text, respell(text))
 }
 
 func isASCII[T string | []byte](text T) bool {

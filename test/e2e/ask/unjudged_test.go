@@ -273,10 +273,41 @@ func TestSpecies_findsANameWithSomeAccentsLoose(t *testing.T) {
 	findsEverywhere(t, f, Filter{Species: []string{"Iso\u00ebtes m\u00fclleri"}}, "first", "second")
 }
 
-func TestKnownBugASpeciesMissesItsNameWithANoBreakSpace(t *testing.T) {
+func TestSpecies_findsANameWithNoBreakSpaces(t *testing.T) {
+	t.Parallel()
+	f := fleetWith(t, putOf("first", "\"scientificName\":\"Mola\u00a0mola tecta\""), putOf("other", `"scientificName":"Mola mola"`),
+		putOf("both", "\"scientificName\":\"Mola\u00a0mola\u00a0tecta\""), putOf("plain", `"scientificName":"Mola mola tecta"`))
+	findsEverywhere(t, f, Filter{Species: []string{"Mola mola tecta"}}, "both", "first", "plain")
+}
+
+func TestSpecies_keptByAnEarlierBuildIsSearchedAtSea(t *testing.T) {
+	t.Parallel()
+	edits := []string{putOf("plain", `"scientificName":"Mola mola"`), putOf("slip", "\"scientificName\":\"Mola\u00a0mola\"")}
+	for i := range 2000 { // which lie between those two
+		edits = append(edits, putOf(fmt.Sprint(i), `"scientificName":"Mola tecta"`))
+	}
+	f, mola := fleetWith(t, edits...), Filter{Species: []string{"Mola mola"}}
+	boat := f.Join("boat")
+	Must(boat.Ask(Patient, Query{Filter: Filter{Species: mola.Species, Where: []string{"_margin=none"}}, Credits: true}))
+	f.CutOff(true)
+	Must(boat.Keep(Hasty, mola))
+	for _, count := range []bool{false, true} {
+		if r, err := boat.Query(Hasty, Query{Filter: mola, Count: count}, io.Discard); err != nil || r.Records != 1 || unjudgedOf(r.Unjudged) != "spaces 0 []" {
+			t.Errorf("at sea it finds %+v, %v", r, err)
+		}
+	}
+	f.CutOff(false)
+	boat.MustSync()
+	f.CutOff(true)
+	if r, err := boat.Query(Hasty, Query{Filter: mola}, io.Discard); err != nil || r.Records != 2 || r.Unjudged != nil {
+		t.Errorf("after a sync it finds %+v, %v", r, err)
+	}
+}
+
+func TestKnownBugASpeciesMissesItsNameWithAnInvisibleCharacter(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, `finds \[\], want \["slip"\]`, func(t *testing.T) {
-		f := fleetWith(t, putOf("slip", "\"scientificName\":\"Mola\u00a0tecta\""))
+		f := fleetWith(t, putOf("slip", "\"scientificName\":\"Mola tec\u00adta\""))
 		finds(t, f.Stations[0], Query{Filter: Filter{Species: []string{"Mola tecta"}}}, "slip")
 	})
 }
