@@ -35,6 +35,8 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		Root: w.Root.String(), Records: w.Lines, Unchecked: w.Unchecked, Removed: w.Removed, NotRemoved: w.NotRemoved,
 		NotMended: w.NotMended, Dropped: listed(w.Dropped), Replaced: listed(w.Replaced), Gone: listed(w.Gone),
 		ImportCounts: &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested},
+		Unjudged: w.MayDouble.Notes("old_ids", "row", "will be there twice if another member imported this file with folder version 10 "+
+			"or earlier, which made other ids; if so, revert this import"),
 	}
 	if !o.Replace && !o.Corrects {
 		result.TakenAsCorrected = w.Replaced.Count

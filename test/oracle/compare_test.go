@@ -125,8 +125,8 @@ func (w *world) compareAboard(f *folder) {
 		Check(w, err)
 	}
 	for _, id := range ids {
-		if _, whole, _ := f.Core().DB.GetWhole(offline, f.Core().DB.Head(), id); err != nil && !whole {
-			w.expectSomeConflicts(f, id, conflicts[id])
+		if row, whole, failed := f.Core().DB.GetWhole(offline, f.Core().DB.Head(), id); err != nil && failed == nil && !whole {
+			w.expectSomeConflicts(f, id, conflicts[id], row.HasConflict())
 		} else if err == nil || conflicts[id] != nil {
 			shown := f.View(id).Shown
 			if shown == nil && conflicts[id] != nil {
@@ -137,11 +137,17 @@ func (w *world) compareAboard(f *folder) {
 	}
 }
 
-// expectSomeConflicts checks those of a row whose record is not aboard, in a list that says it is partial.
-func (w *world) expectSomeConflicts(f *folder, id string, listed map[string][]string) {
+// expectSomeConflicts checks those of a row whose record is not aboard, in a list that says it is partial. It must be
+// listed if what is aboard has a conflict, and each with the value that is shown and another.
+func (w *world) expectSomeConflicts(f *folder, id string, listed map[string][]string, hasConflict bool) {
+	want := f.View(id)
+	if hasConflict != (listed != nil) {
+		w.Fatalf("at sea, %s lists %q for the row of %s, which is %v", f.Member, listed, id, want)
+	}
 	for field, values := range listed {
-		if slices.ContainsFunc(values, func(v string) bool { return !slices.Contains(f.View(id).Conflicts[field], v) }) {
-			w.Fatalf("at sea, %s lists %q for %s of %s, which is %v", f.Member, values, field, id, f.View(id))
+		isForeign := func(v string) bool { return !slices.Contains(want.Conflicts[field], v) }
+		if shown, has := want.Shown[field]; len(values) < 2 || has && !slices.Contains(values, shown) || slices.ContainsFunc(values, isForeign) {
+			w.Fatalf("at sea, %s lists %q for %s of %s, which is %v", f.Member, values, field, id, want)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/store/chunk"
 )
 
@@ -61,6 +62,8 @@ type Result struct {
 	Dropped  RowList // lines whose id a later line has
 	Replaced RowList // written over other rows that this member imported
 	Gone     RowList // in an earlier import of this table, and not in the input
+
+	MayDouble unjudged.Count // new rows whose records under an earlier build's ids would be out of reach
 }
 
 // Import writes NDJSON records on the head, as a chain of bounded commits that joins it only when whole. It makes a

@@ -16,6 +16,7 @@ import (
 // Those ids don't tell one day's rows from another's, so no row keeps one. See journal/files-with-two-readings.md.
 
 // checkUnreadIDs refuses new rows that those builds would have written to a record which has such a heading as a field.
+// It counts those for which it can't tell.
 func (p *plan) checkUnreadIDs(ctx context.Context, rows []*row) error {
 	var keys prolly.Keys
 	for _, r := range rows {
@@ -24,7 +25,7 @@ func (p *plan) checkUnreadIDs(ctx context.Context, rows []*row) error {
 		}
 	}
 	keys = slices.CompactFunc(settle.SortKeys(keys), bytes.Equal)
-	states, _, err := p.records.states(ctx, keys)
+	states, reached, err := p.records.states(ctx, keys)
 	for i, state := range states {
 		for _, s := range p.scopes {
 			at := slices.IndexFunc(s.Unread, func(name string) bool { return !state.Lookup(record.NameOf(name)).IsNull() })
@@ -35,5 +36,19 @@ func (p *plan) checkUnreadIDs(ctx context.Context, rows []*row) error {
 			}
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	isOutOfReach := func(key []byte) bool {
+		i, found := slices.BinarySearchFunc(keys, key, bytes.Compare)
+		return found && !reached[i]
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range rows {
+		if slices.ContainsFunc(r.unread, isOutOfReach) {
+			p.result.MayDouble.Add(1, string(r.id()))
+		}
+	}
+	return nil
 }

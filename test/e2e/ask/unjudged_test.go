@@ -374,7 +374,9 @@ func TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubledAtSea(t *testing.T) {
 		Must(dwc.Import(Patient, f.Stations[0], path, ImportOptions{}, asBefore))
 		f.Stations[0].MustSync()
 		boat := f.Join("boat")
-		Must(dwc.Import(atlas.Offline(Patient), boat, path, ImportOptions{}, dwc.Options{}))
+		if r := Must(dwc.Import(atlas.Offline(Patient), boat, path, ImportOptions{}, dwc.Options{})); !strings.HasPrefix(unjudgedOf(r.Unjudged), "old_ids 1") {
+			t.Fatalf("the import says %v", r.Unjudged)
+		}
 		boat.MustSync()
 		if n := Must(boat.Query(Patient, Query{Filter: Filter{Species: []string{"Mola tecta"}}}, io.Discard)).Records; n != 1 {
 			t.Errorf("there are %d records", n)

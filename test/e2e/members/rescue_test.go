@@ -102,6 +102,11 @@ func TestRescue_IsUndoneByOneRevert(t *testing.T) {
 }
 
 func TestPending_LeavesOutASettledCommitThatAFileBringsBack(t *testing.T) {
+	t.Run("after_a_restart", func(t *testing.T) { checkSettledCommitIsLeftOut(t, true, ErrPartial) })
+	t.Run("while_it_has_the_proof", func(t *testing.T) { checkSettledCommitIsLeftOut(t, false, nil) })
+}
+
+func checkSettledCommitIsLeftOut(t *testing.T, restart bool, want error) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
 	tern := f.Join("boat")
@@ -118,13 +123,15 @@ func TestPending_LeavesOutASettledCommitThatAFileBringsBack(t *testing.T) {
 	restore()
 	tern.OpenAtRest()
 	tern.MustSync()
-	Stop(tern) // so that it forgets the runs by which that sync proved its commit settled
-	tern.OpenAtRest()
+	if restart { // so that it forgets the runs by which that sync proved its commit settled
+		Stop(tern)
+		tern.OpenAtRest()
+	}
 	f.CutOff(true)
 	tern.MustCommit(Put(5))
 	Must(tern.SyncFromFile(Patient, &stick))
 	err := tern.Pending(Patient, Filter{}, &list)
-	if got := list.String(); !errors.Is(err, ErrPartial) || strings.Contains(got, IDOf(1)) || !strings.Contains(got, IDOf(5)) {
+	if got := list.String(); !errors.Is(err, want) || strings.Contains(got, IDOf(1)) || !strings.Contains(got, IDOf(5)) {
 		t.Errorf("pending gives %v, and\n%s", err, got)
 	}
 }
