@@ -791,7 +791,7 @@ Changed by that reader: `TestKnownBugAStationsWordIsProofOfAnAncestor` is `TestA
 `TestPending_LeavesOutASettledCommitThatAFileBringsBack` restarts its boat once more, with the same checks. A sync now proves that a boat's own commits are settled, and the boat remembers that until it stops.
 
 ## The judges of random histories
-No seed, limit or workload has changed. See [the seeds](bugs/new-seeds-of-the-random-histories.md). No second reader has checked these yet.
+No seed, limit or workload has changed. See [the seeds](bugs/new-seeds-of-the-random-histories.md).
 
 | Judge | What it now allows, and why it misses no loss |
 |---|---|
@@ -802,3 +802,25 @@ No seed, limit or workload has changed. See [the seeds](bugs/new-seeds-of-the-ra
 | editcheck's `isRedoneOnNothing` | A delete need not show if it was undone, and every redo found the record gone. Whatever took the record away is judged by itself |
 | editcheck's `isBroughtBack` | An edit is replaced by a put, and then undone to no effect. Undoing the put brings its value back, as promise 59 says. `accountsFor` allowed that value, so the judge contradicted itself |
 | The oracle's `compareAboard` | **Looser.** A list of conflicts at sea now has those within a pending row whose record is not aboard, and says that it is partial. There each listed value must be the model's, but some may be lacking |
+
+## The judges and the last fault tests after d3ab02e9, by a second reader
+Each was read against `d3ab02e9`. **Four were looser.** Two are mended, and the simulator's two are not.
+
+| Test | As strict as before? |
+|---|---|
+| `CheckCorrection`, `noteCorrection` | Yes. Each allows only a value that stays, and another member's patch must now stay |
+| The oracle's `load` | Yes. The new refusal needs two rows that each lose two values, which is the product's own bound |
+| `CheckImport` | Yes. Only a tombstone that the revert's target had not removed is judged by its earlier holder |
+| `isRedoneOnNothing`, `isBroughtBack` | Yes. In both, the revert that is said to account for the value is judged by itself |
+| `compareAboard` | **No.** It also went easy on a record that could not be read at all, took a conflict of one value, and let a row's own conflicts go unlisted. Now only a pending row is excused. It must be listed just if what is aboard has a conflict, each with the shown value and another |
+| `TestPending_LeavesOutASettledCommitThatAFileBringsBack` | **No.** The restart kept its checks, but the old steps were no longer run. Both are now, and without the restart the list must be whole |
+| The scenario `busy` | Yes. It is newer than `d3ab02e9`. Its old steps are in `returning`, with a shorter limit, and both sides of each limit |
+| The simulator's `missedAfter` | Yes. Real stations miss a stopped one by their pings, and simulated ones never did. It comes later than any limit for a lost station, and not for one that is paused or cut off |
+| `TestMangledReportsCrashNoSequencer` | Yes. 60 orders, and each fleet must settle and recover. One fleet got them all in the run that was watched |
+| The seeded bug of top nodes | Yes. `stuck replay` is the next check of the same function, and the seed must pass without the bug |
+| The search of 900 seeds | **No.** Every seeded bug may now be three times as rare, though only that one needs over 300 |
+| The seeded bug of incomplete rows | **No.** With the sums off it had to end in `wrong root`. Both halves now look for `sums disagreed`, so the first would pass if `-no-sums` did nothing. It should demand the words of sides that differ |
+| The new custodian's count | Yes, where it can hold. It skips a segment only if no station of the builder's side has it, and still wants 20 |
+| The lost builders, in the simulator | Yes. The same equation for the pair, half the bound for a replay, and nothing built again for one alone |
+| The lost builders, in `replay_test.go` | Harsher: two go at once. `TestACollectionSparesTheCheckpoint` looks only at whole segments, and now fails if there is none |
+| `wired_test.go` | Yes. The caller is listed as a station, and the checks are the same |

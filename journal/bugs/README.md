@@ -92,6 +92,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ## Edits and undo
 - [New seeds of the random histories: sheets over pending rows, and a rescue on a fork](new-seeds-of-the-random-histories.md)
+- [A sheet at sea, a revert's null, a no-break space and ids without a date](four-known-bugs.md)
 - [An attempt to break import, undo and repair](breaking-import-undo-and-repair.md)
 - [A rescue lost the conflict of a field that was unset after a put](rescue-folds-an-unset-into-a-put.md)
 - [A restored folder's import brought back a field that a put had removed](restored-importer-brings-back-a-removed-field.md)
