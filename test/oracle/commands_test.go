@@ -208,7 +208,12 @@ func (w *world) resolve(f *folder, s step) {
 	result, err := f.Resolve(w.context(f, s), Resolution{ID: id, Field: storedName(field), Value: storedValue(field, value)})
 	if !w.refused(f, s, err, conflicts[field] == nil || field != model.Mark && conflicts[model.Mark] != nil) {
 		w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Edits: map[string]model.Edit{id: e}})
-		if left := f.View(id).Conflicts[field]; left != nil {
+		left := f.View(id).Conflicts[field]
+		if _, whole, err := f.Core().DB.GetWhole(offline, f.Core().DB.Head(), id); err == nil && !whole && w.context(f, s) == offline {
+			aboard, _ := w.conflictsAt(offline, f, "") // what lies under the row was not shown, and must stay
+			left = aboard[id][field]
+		}
+		if left != nil {
 			w.Fatalf("the conflict of %q is still there", left)
 		}
 	}

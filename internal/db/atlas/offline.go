@@ -189,7 +189,7 @@ func (v *view) addRowsAlone(ctx context.Context, keys prolly.Keys, states []reco
 	shown, _, err := rows.heldStates(ctx, keys)
 	for i, state := range shown {
 		if !held[i] {
-			states[i] = state
+			states[i] = state.WithoutUndoingsOfOthers()
 		}
 	}
 	return err

@@ -33,7 +33,7 @@ func (db *DB) GetWhole(ctx context.Context, version history.Version, id string) 
 	}
 	if v.conflicts = false; errors.Is(err, op.ErrUnreachable) {
 		if states, err := v.states(Offline(ctx), keys); err == nil {
-			return states[0], false, nil
+			return states[0].WithoutUndoingsOfOthers(), false, nil
 		}
 	}
 	return nil, false, err

@@ -60,3 +60,22 @@ func (s State) Kept(undoers []RowName) (rows []Share) {
 	}
 	return rows
 }
+
+// WithoutUndoingsOfOthers returns a state that was read without its base, less the marks by which reverts have undone
+// rows that it lacks. Only those rows show whether such a mark is in conflict.
+func (s State) WithoutUndoingsOfOthers() State {
+	if !s.HasConflict() {
+		return s
+	}
+	shares, err := s.Shares()
+	if err != nil {
+		return s
+	}
+	for i, mark := range shares {
+		undoes := mark.Mark == MarkWithdrawn || mark.Mark == MarkDeleted && mark.Part != 0
+		if undoes && !slices.ContainsFunc(shares, func(row Share) bool { return row.Stamp != 0 && row.Origin == mark.Origin }) {
+			shares[i].Source = mark.Unmark()
+		}
+	}
+	return union(nil, shares)
+}
