@@ -41,13 +41,25 @@ Only another member's import is doubled. The member's own is refused at sea by i
 At sea, an atlas with the old records and one without look the same. The old id can't be kept, as it doesn't tell one day's rows from another's. To refuse would stop each
 new log with `eventDate (UTC)` for ever, which is ordinary work. So it stays a limit, and the import now counts and names those rows.
 
+## Three more, from 400 seeds
+The oracle's seeds 2000 to 2399 had three failures, and each failed without the changes above too.
+
+| Seed | Wrong | Cause |
+|---|---|---|
+| 2280 | Product, a false conflict | A boat reverts a put, imports that id, and no longer has the record. The row was read alone, with the revert's mark, which only the undone row shows to be in no conflict. Such a mark is now left out of a row that is read alone |
+| 2259 | Judge | `resolve` within a row at sea rightly leaves a value under the row, which it has not shown |
+| 2226 | Product, open | An undone put counts beside an old import by the ranks of earlier builds. A revert of a later put brings back only the import. Every value that is shown is right |
+
 ## A reproduction whose set-up is broken
 `early-protocol-1-boat-misreads-records` has a build of protocol 1 join with a new token, and wants exit 1. Tokens now name the witnesses, so that build calls the
 token damaged, and exits 2. It is refused either way, and has changed nothing. With a token of folder 10, today's station refuses it with exit 1 and says to upgrade.
 
 ## Tests that changed
+No second reader has checked these yet.
+
 | Test | Now |
 |---|---|
 | The oracle's `corrects` | **Looser, by design:** at sea a sheet may conflict with any value of another member, and after a collection with their put or old row. **Stricter:** it must spare another's row that changed the field, at sea too, where it could do either |
+| The oracle's `resolve` | If the record under a row is out of reach, the conflict must be gone from what is aboard. The whole record is compared with the model afterwards, as ever |
 | `TestRootlessSheet_AtSeaCountsWhatItCannotJudge` | `...AtSeaKeepsBothAndCountsWhatItCannotJudge`. It wants both conflicts after the sync |
 | `TestRootlessSheet_AtSeaIsComparedWithWhatThisPeerHad` | `...AtSeaUndoesNoRow`. Its sheet no longer edits first values, which would now conflict |

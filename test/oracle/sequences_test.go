@@ -114,3 +114,10 @@ func TestKnownBugARescuedCopyOnAForkCannotBeReverted(t *testing.T) {
 			"c rescue b; p: c patch q:x=2; b sync; b rescue c; b revert p; b sees q x=1,y=1")
 	})
 }
+
+func TestKnownBugARevertEndsTheConflictOfAnOldImportWithAnUndonePut(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the revert left y of r", func(t *testing.T) {
+		mustPlay(t, "p: shore put r:y=8; shore revert p; shore import r:x=35 +old; c sync; i: c import r:x=65 +replace; c revert i")
+	})
+}
