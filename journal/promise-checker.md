@@ -1672,3 +1672,21 @@ Only then did that boat come home, and the last one get its upgrade. Queries, co
 | `10ad915a`, with the proved joins | 6; 6, killed; 3; 2, killed | 732; 732; 729; 672 | None |
 | The same | 1 | 668 | Four, by a fault of the script. It retired the only station that one boat knew, and gave that boat no `--peer` |
 | `116abdba` | 6, killed | 732 | None |
+
+### Late exits, traced
+Three new seeds of `core` ran on a build that logs each command's clock, at loads of 50 to 100 on 32 cores. No answer was wrong, and no commit was lost.
+The recorder counts from a command's start, and promise 14 from its last progress. **By that, none of the six was late.**
+
+| Seed | Stations | Calls | Command | Timeout, s | Took | Last renewed at | By |
+|---|---|---|---|---|---|---|---|
+| 9601 | 6 | 3,086 | `verify --all-copies` | 1 | 4.0 | 3.0 | Further segments read |
+| 9602 | 2 | | The same | 3 | 5.2 | 2.2 | The same |
+| | | | `query --count` | 5 | 7.6 | 1.4 | A station's first answer, as the boat's link came back. It used all 1.25 s of the overrun |
+| | | | `sync` | 3 | 5.2 | 2.2 | The station's word of work, as the link came back |
+| 9603 | 3 | 3,249 | `sync` | 3 | 5.0 | 2.0 | The same, as a cut-off station came back |
+| | | | `sync --no-wait FILTERS` | 5 | 7.5 | 5.1 | Nodes of its filter, while the hand-over waited |
+
+The log doesn't say what a station's word was of, so the two syncs may still be cases of `TestKnownBugManyBriefTriesRenewATimeout`.
+
+**Seed 9117's put** broke no promise. Its serving station was killed before it had all of the command, and it exited 3 with "run the command again", as promise 74 asks.
+The recorder takes any exit 3 of a put for a need of a link.
