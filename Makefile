@@ -71,7 +71,7 @@ test-race:
 	CGO_ENABLED=1 $(FEW_COLLECTIONS) $(TEST) -race $(E2E_AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(E2E) & e2e=$$!; \
 	CGO_ENABLED=1 $(TEST) -race $(AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(RACED); others=$$?; \
 	wait $$e2e && exit $$others
-	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/db/atlas
+	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/db/atlas ./internal/db/head
 	CGO_ENABLED=1 $(TEST) -race -p 1 -parallel 2 -run '$(TOO_LARGE_TO_RACE)' -skip '$(NEVER_RACED)' $(E2E)
 
 # The tools' tests run the binary, so the race detector would see only the tool. The large tests, all at once, have some 19,000 files open.

@@ -15,6 +15,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/combine"
 	"tidewater/internal/model/history"
@@ -67,7 +69,7 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 }
 
 func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot bool, w io.Writer, author func(record.Dot) Author) error {
-	named, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
+	named, release, err := p.core.DB.Roots.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err != nil {
 		return p.core.ExplainIfOffline(ctx, err)
@@ -87,7 +89,7 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 			return nil
 		} else if found = q.ID != ""; state.Crowded() {
 			err := p.writeCrowded(ctx, named.Version, Conflict{ID: id, Root: root}, out, &shown, author)
-			if atlas.IsOffline(ctx) && errors.Is(err, op.ErrUnreachable) { // its shares are not aboard, and nothing of it is written
+			if core.IsOffline(ctx) && errors.Is(err, op.ErrUnreachable) { // its shares are not aboard, and nothing of it is written
 				lacked, err = true, nil
 			}
 			return err
@@ -110,16 +112,16 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 		}
 		return nil
 	}
-	if atlas.IsOffline(ctx) {
+	if core.IsOffline(ctx) {
 		read := false // the one record, by itself
 		if q.ID != "" {
-			if state, whole, getErr := p.core.DB.GetWhole(ctx, named.Version, q.ID); getErr == nil {
+			if state, whole, getErr := p.core.DB.Views.GetWhole(ctx, named.Version, q.ID); getErr == nil {
 				read, lacked = true, !whole
 				err = write(index.DocKey(nil, []byte(q.ID)), state)
 			}
 		}
 		if !read {
-			if err = atlas.HeldConflicts(ctx, p.core.DB, named.Version, write); errors.Is(err, ErrPartial) && found {
+			if err = view.HeldConflicts(ctx, p.core.DB.Views, named.Version, write); errors.Is(err, ErrPartial) && found {
 				err = nil
 			}
 		}
@@ -127,7 +129,7 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 			err = ErrPartial
 		}
 	} else {
-		_, err = p.core.DB.Query(ctx, named.Version, atlas.Query{Range: index.Conflicts}, write)
+		_, err = p.core.DB.Views.Query(ctx, named.Version, view.Query{Range: index.Conflicts}, write)
 	}
 	if err != nil && !errors.Is(err, ErrPartial) {
 		return p.core.Explain(ctx, err, named.Version)
@@ -165,7 +167,7 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 	}
 	var current, end string // the field whose line is open, and what closes that
 	var last record.Value
-	err := p.core.DB.EachConflict(ctx, version, c.ID, func(field string, v record.Value) error {
+	err := p.core.DB.Views.EachConflict(ctx, version, c.ID, func(field string, v record.Value) error {
 		shown.Add(c.ID, field, v)
 		separator := ","
 		if end == "" || field != current {
@@ -212,7 +214,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 		}
 	}
 	trees := fetch.AsBestEffort(ctx, nil)
-	named, release, err := p.core.DB.ResolveToRead(trees, r.Root)
+	named, release, err := p.core.DB.Roots.ResolveToRead(trees, r.Root)
 	defer release()
 	if err != nil {
 		return CommitResult{}, err
@@ -223,7 +225,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	}
 	parent := named.Version
 	if r.Root != "" {
-		if parent, err = p.core.DB.Parent(ctx, named); err != nil {
+		if parent, err = p.core.DB.Roots.Parent(ctx, named); err != nil {
 			return CommitResult{}, err
 		}
 	}
@@ -245,7 +247,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	if err != nil {
 		return CommitResult{}, err
 	}
-	p.core.DB.NoteParent(named)
+	p.core.DB.Roots.NoteParent(named)
 	if !slices.Equal(bases, p.core.DB.Head().Bases) {
 		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to that root
 	}
@@ -290,7 +292,7 @@ func (p *Peer) eachToResolve(ctx context.Context, version history.Version, id st
 	if err != nil {
 		return err
 	} else if whole || state.Crowded() {
-		return p.core.DB.EachConflict(ctx, version, id, f)
+		return p.core.DB.Views.EachConflict(ctx, version, id, f)
 	}
 	for _, c := range state.Conflicts() {
 		for _, v := range c.Values {
@@ -316,7 +318,7 @@ func (p *Peer) mayReplace(ctx context.Context, version history.Version, r Resolu
 		return nil
 	})
 	if err == nil && !found { // only the whole record can say that there is none
-		err = p.core.DB.EachConflict(ctx, version, r.ID, func(string, record.Value) error { return nil })
+		err = p.core.DB.Views.EachConflict(ctx, version, r.ID, func(string, record.Value) error { return nil })
 	}
 	switch {
 	case err != nil || !found:

@@ -9,7 +9,7 @@ import (
 	"maps"
 	"slices"
 
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -34,7 +34,7 @@ type DiffStat struct {
 }
 
 // add leaves out a record of which only one side is known.
-func (s *DiffStat) add(d atlas.Difference) {
+func (s *DiffStat) add(d view.Difference) {
 	switch {
 	case d.Unseen != "":
 	case !d.Before.Live():
@@ -72,8 +72,8 @@ func (p *Peer) diff(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, er
 		return DiffStat{}, p.core.ExplainIfOffline(ctx, err)
 	}
 	stat, out := DiffStat{Fields: map[string]int64{}}, bufio.NewWriterSize(w, peer.OutputBytes)
-	query := atlas.DiffQuery{From: versions[0], To: versions[1], Filter: index.Filter(q.Filter), Unjudged: map[string]Unjudged{}}
-	err = p.core.DB.Diff(ctx, query, func(d atlas.Difference) (err error) {
+	query := view.DiffQuery{From: versions[0], To: versions[1], Filter: index.Filter(q.Filter), Unjudged: map[string]Unjudged{}}
+	err = p.core.DB.Views.Diff(ctx, query, func(d view.Difference) (err error) {
 		if q.Stat {
 			stat.add(d)
 		} else {
@@ -92,7 +92,7 @@ func (p *Peer) diff(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, er
 	return stat, cmp.Or(out.Flush(), peer.Unseen(err, unseen))
 }
 
-func appendDifference(dst []byte, d atlas.Difference) []byte {
+func appendDifference(dst []byte, d view.Difference) []byte {
 	dst = record.AppendString(append(dst, `{"id":`...), d.ID)
 	side := func(name string, s record.State) {
 		if name == d.Unseen {

@@ -40,7 +40,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		result.TakenAsCorrected = w.Replaced.Count
 	}
 	if o.DryRun {
-		head, err := p.core.DB.Resolve(ctx, "")
+		head, err := p.core.DB.Roots.Resolve(ctx, "")
 		result.Root = head.Hash.String()
 		return result, err
 	}

@@ -16,7 +16,7 @@ func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 		return Size{}, err
 	}
 	stale := p.stale("")
-	c, err := p.core.DB.Measure(ctx, index.Filter(f))
+	c, err := p.core.DB.Keeper.Measure(ctx, index.Filter(f))
 	return Size{Records: int64(c.Entries), Bytes: int64(c.Bytes), TaxaBytes: int64(c.TaxaBytes), Aboard: c.Held, Stale: stale}, err
 }
 
@@ -31,7 +31,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 		return KeepResult{}, err
 	}
 	tally, stale := credit.Tally{}, p.stale("")
-	version, records, err := p.core.DB.Keep(ctx, index.Filter(f), tally.Add)
+	version, records, err := p.core.DB.Keeper.Keep(ctx, index.Filter(f), tally.Add)
 	if err != nil {
 		return KeepResult{}, p.core.ExplainAtHead(ctx, err)
 	}
@@ -42,14 +42,14 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
 	}
 	notes = append(notes, p.noteUnclassified(ctx, version, f)...)
-	named, err := p.core.DB.Name(ctx, version)
+	named, err := p.core.DB.Roots.Name(ctx, version)
 	return KeepResult{Root: named.Hash.String(), Records: records, Stale: stale, Unjudged: notes}, err
 }
 
 // Release implements DB.
 func (p *Peer) Release(ctx context.Context, f *Filter) (int, error) {
 	ctx = op.Begin(ctx)
-	return p.core.DB.Release(ctx, (*index.Filter)(f))
+	return p.core.DB.Keeper.Release(ctx, (*index.Filter)(f))
 }
 
 // Tag implements DB.

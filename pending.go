@@ -14,8 +14,10 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/db/rescue"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -39,17 +41,17 @@ type PendingRecord struct {
 // showAboard passes see the records that a filter selects in any taxon, until it has had enough or the next is not aboard.
 func (p *Peer) showAboard(ctx context.Context, f Filter, see func([]byte, record.State) bool) {
 	f.Taxon = nil
-	_, _ = p.core.DB.Query(atlas.Offline(ctx), p.core.DB.Head(), atlas.Query{Filter: index.Filter(f)}, func(key []byte, s record.State) error {
+	_, _ = p.core.DB.Views.Query(core.Offline(ctx), p.core.DB.Head(), view.Query{Filter: index.Filter(f)}, func(key []byte, s record.State) error {
 		if see(index.ID(key), s) {
-			return atlas.Stop
+			return view.Stop
 		}
 		return nil
 	})
 }
 
-func (p *Peer) scanPending(ctx context.Context) atlas.Scan {
+func (p *Peer) scanPending(ctx context.Context) view.Scan {
 	return func(see func([]byte, record.State) bool) error {
-		return atlas.EachPending(ctx, p.core.DB, func(r atlas.PendingRecord) error { see(r.ID, r.State); return nil })
+		return p.core.DB.Views.EachPending(ctx, func(r view.PendingRecord) error { see(r.ID, r.State); return nil })
 	}
 }
 
@@ -68,7 +70,7 @@ func (p *Peer) compilePending(ctx context.Context, f Filter) (m *index.Matcher, 
 		return err
 	})
 	if err == nil {
-		err = p.core.DB.Classify(ctx, p.core.DB.Head(), m, showPending)
+		err = p.core.DB.Views.Classify(ctx, p.core.DB.Head(), m, showPending)
 	}
 	if err == nil {
 		notes, err = p.checkFilter(ctx, p.core.DB.Head(), f, showPending)
@@ -86,7 +88,7 @@ func (p *Peer) PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error
 	if err != nil {
 		return nil, p.core.Explain(ctx, err)
 	}
-	var reading atlas.Reading
+	var reading view.Reading
 	if m = m.WithEdge(); f.WKT+f.BBox != "" {
 		err = p.scanPending(ctx)(func(id []byte, s record.State) bool {
 			if m.AtEdge(s) && m.Match(id, s) {
@@ -105,7 +107,7 @@ func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, recor
 		return nil, err
 	}
 	return func(id []byte, s record.State) bool {
-		if whole, err := p.core.DB.Uncut(ctx, p.core.DB.Head(), id, s); err == nil {
+		if whole, err := p.core.DB.Views.Uncut(ctx, p.core.DB.Head(), id, s); err == nil {
 			return m.Match(id, whole)
 		}
 		return m.MayMatch(id, s)
@@ -133,21 +135,21 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	encoder, authors := newEncoder(out), atlas.NewAuthors(p.core.DB)
 	ids := rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo}
 	fetched := sync.OnceValue(func() bool { // the list must come at sea too
-		return p.core.DB.FetchUnderDeletedRows(p.core.OfflineIfAtSea(fetch.ForTrees(ctx), ""), p.core.DB.Head()) == nil
+		return p.core.DB.Views.FetchUnderDeletedRows(p.core.OfflineIfAtSea(fetch.ForTrees(ctx), ""), p.core.DB.Head()) == nil
 	})
 	err = rescue.EachRecord(ctx, p.core.DB, func(r rescue.Record) error {
 		if record.IsTaxon(r.ID) || !ids.HasID(r.ID) {
 			return nil
 		}
 		if r.Unchecked && fetched() {
-			if state, err := p.core.DB.Get(atlas.Offline(ctx), p.core.DB.Head(), string(r.ID)); err == nil {
+			if state, err := p.core.DB.Views.Get(core.Offline(ctx), p.core.DB.Head(), string(r.ID)); err == nil {
 				r.State, r.IfAlive, r.Unchecked = state, nil, false
 			}
 		}
 		if match != nil && !match(r.ID, r.State) && (r.IfAlive == nil || !match(r.ID, r.IfAlive)) {
 			return nil
 		}
-		if whole, err := p.core.DB.Uncut(ctx, p.core.DB.Head(), r.ID, r.State); err == nil { // its edits are worth listing anyway
+		if whole, err := p.core.DB.Views.Uncut(ctx, p.core.DB.Head(), r.ID, r.State); err == nil { // its edits are worth listing anyway
 			r.State = whole
 		}
 		line := PendingRecord{ID: string(r.ID), Op: r.Op.String(), Time: dotTime(r.Last), Author: p.author(authors.Of(ctx, r.Last))}
@@ -159,7 +161,7 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 		}
 		return encoder.Encode(line)
 	})
-	if err != nil && !errors.Is(err, atlas.ErrPartial) {
+	if err != nil && !errors.Is(err, core.ErrPartial) {
 		return p.core.Explain(ctx, err)
 	}
 	return cmp.Or(out.Flush(), peer.Unseen(err, "this member's commits that a swap or a file has brought back are not listed, "+

@@ -82,7 +82,7 @@ func (p *Peer) otherCoordinate(ctx context.Context, version history.Version, r R
 // confirmCoordinate is otherCoordinate for a position that is in no conflict. A program that goes through
 // a list of conflicts comes to the second coordinate after its first choice has ended both. It may agree with that.
 func (p *Peer) confirmCoordinate(ctx context.Context, version history.Version, r Resolution) (json.RawMessage, error) {
-	state, err := p.core.DB.Get(ctx, version, r.ID)
+	state, err := p.core.DB.Views.Get(ctx, version, r.ID)
 	if err != nil {
 		return nil, err
 	}

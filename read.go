@@ -13,6 +13,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/datum"
@@ -53,7 +55,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 		return result, err
 	}
-	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
+	root, release, err := p.core.DB.Roots.ResolveToRead(ctx, q.Root)
 	defer release()
 	var notes []Unjudged
 	if err == nil && q.After == "" { // or the first page has been checked
@@ -61,7 +63,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	if err == nil && q.Credits {
 		var rows unjudged.Count
-		rows, err = p.core.DB.FetchUnderRows(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
+		rows, err = p.core.DB.Views.FetchUnderRows(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
 		notes = append(notes, rows.Notes("credits", "pending row", "may have been imported by another member too, so the credits may be "+
 			"incomplete; ask again with a station in reach if that is so")...)
 	}
@@ -77,7 +79,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	visit := func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
-			return atlas.Stop
+			return view.Stop
 		}
 		if result.Records++; result.Records == q.Limit || q.Root != "" {
 			last = append(last[:0], key...)
@@ -95,7 +97,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		if q.Count {
 			return nil
 		}
-		switch state, err = p.core.DB.Uncut(ctx, root.Version, index.ID(key), state); {
+		switch state, err = p.core.DB.Views.Uncut(ctx, root.Version, index.ID(key), state); {
 		case err != nil:
 			return err
 		case q.Packed:
@@ -111,14 +113,14 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 		return err
 	}
-	reading, err := p.core.DB.Query(ctx, root.Version, query, visit)
+	reading, err := p.core.DB.Views.Query(ctx, root.Version, query, visit)
 	if err != nil && result.Records > 0 && q.Root != "" { // what reread does, but as a next page
 		if err = p.core.Explain(ctx, err, root.Version); !p.mayReread(ctx, err, q.Root) {
 			return result, err
 		}
 		ctx, query.After = fetch.ForTrees(op.Afresh(ctx)), slices.Clone(last)
-		if root, _, err = p.core.DB.ResolveToRead(ctx, root.Hash.String()); err == nil { // only the head is held
-			reading, err = p.core.DB.Query(ctx, root.Version, query, visit)
+		if root, _, err = p.core.DB.Roots.ResolveToRead(ctx, root.Hash.String()); err == nil { // only the head is held
+			reading, err = p.core.DB.Views.Query(ctx, root.Version, query, visit)
 		}
 	}
 	if err == nil && len(out) > 0 {
@@ -127,7 +129,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if err == nil && q.Total {
 		if result.Total = new(result.Records); result.Next != "" {
 			query.Range = reading.Range
-			result.Total, err = p.core.DB.CountHeld(ctx, root.Version, query, cheapCount)
+			result.Total, err = p.core.DB.Views.CountHeld(ctx, root.Version, query, cheapCount)
 		}
 	}
 	if err == nil && q.Credits {
@@ -138,11 +140,11 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 	}
 	if err == nil && q.Splits {
-		result.Splits, err = p.core.DB.SplitsAmong(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
+		result.Splits, err = p.core.DB.Views.SplitsAmong(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
 	}
 	p.core.NoteAuthors(writers)
 	result.OtherDatums = datums.Others
-	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, query.Filter)
+	result.Unclassified = err == nil && p.core.DB.Views.LacksTaxa(ctx, root.Version, query.Filter)
 	result.Plan, result.Unjudged = planOf(reading), append(notes, reading.Unjudged()...)
 	return result, p.core.Explain(ctx, err, root.Version)
 }
@@ -157,7 +159,7 @@ func (p *Peer) get(ctx context.Context, id, root string) (Record, error) {
 	if err := checkID(id); err != nil {
 		return Record{}, err
 	}
-	named, release, err := p.core.DB.ResolveToRead(ctx, root)
+	named, release, err := p.core.DB.Roots.ResolveToRead(ctx, root)
 	defer release()
 	if err != nil {
 		return Record{}, err
@@ -165,7 +167,7 @@ func (p *Peer) get(ctx context.Context, id, root string) (Record, error) {
 	stale := p.stale(root) // of this head, which the peer may have left by the time that the record has come
 	state, whole, err := p.getWithConflicts(ctx, named.Version, id)
 	if err == nil {
-		state, err = p.core.DB.Uncut(ctx, named.Version, []byte(id), state)
+		state, err = p.core.DB.Views.Uncut(ctx, named.Version, []byte(id), state)
 	}
 	if err != nil {
 		return Record{}, p.core.Explain(ctx, err, named.Version)
@@ -185,10 +187,10 @@ func (p *Peer) get(ctx context.Context, id, root string) (Record, error) {
 // getWithConflicts returns a record's state, and whether that has all its conflicts. What lies under a pending
 // import is fetched if a station answers soon, as the row itself needs none.
 func (p *Peer) getWithConflicts(ctx context.Context, version history.Version, id string) (record.State, bool, error) {
-	state, whole, err := p.core.DB.GetWhole(atlas.Offline(ctx), version, id)
+	state, whole, err := p.core.DB.Views.GetWhole(core.Offline(ctx), version, id)
 	switch {
 	case err != nil: // others may have what this peer lacks, or has collected
-		return p.core.DB.GetWhole(ctx, version, id)
+		return p.core.DB.Views.GetWhole(ctx, version, id)
 	case whole:
 		return state, true, nil
 	}
@@ -196,7 +198,7 @@ func (p *Peer) getWithConflicts(ctx context.Context, version history.Version, id
 		ctx = op.Within(ctx, atlas.LookupTimeout)
 	}
 	ctx = op.Within(p.core.OfflineIfAtSea(ctx, ""), atlas.LookupTimeout)
-	if fetched, whole, err := p.core.DB.GetWhole(ctx, version, id); err == nil {
+	if fetched, whole, err := p.core.DB.Views.GetWhole(ctx, version, id); err == nil {
 		return fetched, whole, nil
 	}
 	return state, false, nil
@@ -218,7 +220,7 @@ func dotTime(d record.Dot) time.Time {
 	return time.UnixMilli(min(max(d.Time, first), last)).UTC()
 }
 
-func (p *Peer) commitInfo(c atlas.Logged) CommitInfo {
+func (p *Peer) commitInfo(c core.Logged) CommitInfo {
 	info := CommitInfo{
 		Root: c.Hash.String(), Author: p.author(member.Member{ID: c.Author, Invite: c.Invite}), Writer: c.Dot.Writer.String(), Seq: c.Dot.Seq,
 		Time: dotTime(c.Dot), Message: c.Message, Edits: int64(c.Edits - c.Seen), Kind: c.Kind.String(), Copy: c.IsCopy(),
@@ -233,7 +235,7 @@ func (p *Peer) commitInfo(c atlas.Logged) CommitInfo {
 func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, error) {
 	ctx = op.Begin(ctx)
 	ctx = p.core.OfflineIfAtSea(fetch.ForReading(ctx), root)
-	named, err := p.core.DB.Resolve(ctx, root)
+	named, err := p.core.DB.Roots.Resolve(ctx, root)
 	if err != nil {
 		return nil, p.core.ExplainIfOffline(ctx, err)
 	}
@@ -252,7 +254,7 @@ func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, e
 // Writers implements DB.
 func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
 	ctx = op.Begin(ctx)
-	named, err := p.core.DB.Resolve(ctx, root)
+	named, err := p.core.DB.Roots.Resolve(ctx, root)
 	if err != nil {
 		return nil, err
 	}
@@ -275,14 +277,14 @@ func (p *Peer) history(ctx context.Context, id, root string) (History, error) {
 	}
 	ctx = p.core.OfflineIfAtSea(fetch.ForReading(ctx), root)
 	trees := fetch.AsBestEffort(ctx, nil) // commits are never collected, so only the first read can be one
-	named, release, err := p.core.DB.ResolveToRead(trees, root)
+	named, release, err := p.core.DB.Roots.ResolveToRead(trees, root)
 	defer release()
 	if err != nil {
 		return History{}, p.core.ExplainIfOffline(ctx, err)
 	}
-	if !atlas.IsOffline(ctx) {
-		if _, err := p.core.DB.Get(trees, named.Version, id); err != nil {
-			return History{}, p.core.DB.Explain(op.WithTimeout(trees, peer.MaxAside), err, named.Version)
+	if !core.IsOffline(ctx) {
+		if _, err := p.core.DB.Views.Get(trees, named.Version, id); err != nil {
+			return History{}, p.core.DB.Roots.Explain(op.WithTimeout(trees, peer.MaxAside), err, named.Version)
 		}
 	}
 	found, whole, err := p.core.Blame.History(ctx, p.core.DB, named.Version, id)
@@ -301,7 +303,7 @@ func (p *Peer) history(ctx context.Context, id, root string) (History, error) {
 		}
 	}
 	err = peer.Unseen(p.core.ExplainIfOffline(ctx, err), "earlier edits may be left out, and one whose commit is not aboard shows only the values that are")
-	truncated := !whole && !atlas.IsOffline(ctx)
+	truncated := !whole && !core.IsOffline(ctx)
 	if truncated && err == nil {
 		err = peer.PartialError("Older edits may be left out: the roots that lead to them were collected.")
 	}
@@ -360,7 +362,7 @@ func Unpack(w io.Writer, packed io.Reader) (err error) {
 func (p *Peer) versions(ctx context.Context, roots ...string) ([]history.Version, error) {
 	versions := make([]history.Version, len(roots))
 	for i, root := range roots {
-		named, release, err := p.core.DB.ResolveToRead(ctx, root)
+		named, release, err := p.core.DB.Roots.ResolveToRead(ctx, root)
 		if release(); err != nil {
 			return nil, err
 		}

@@ -23,7 +23,7 @@ func reread[T any](ctx context.Context, p *Peer, w io.Writer, read func(context.
 
 // mayReread reports whether that is why a read has failed. Finding the base collected may have spent its timeout.
 func (p *Peer) mayReread(ctx context.Context, failure error, roots ...string) bool {
-	return errors.Is(failure, ErrCollected) && p.core.DB.LearnIfLate(op.Afresh(ctx), roots...)
+	return errors.Is(failure, ErrCollected) && p.core.DB.Roots.LearnIfLate(op.Afresh(ctx), roots...)
 }
 
 type noticedWriter struct {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/splits"
@@ -65,18 +65,18 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 		}
 	}
 	var done revert.Result
-	root, err := p.core.DB.Resolve(ctx, o.Root)
+	root, err := p.core.DB.Roots.Resolve(ctx, o.Root)
 	if err == nil {
 		done, err = revert.Run(ctx, p.core.DB, root, options)
 	}
-	if errors.Is(err, atlas.ErrCollected) {
-		if base, ok := p.core.DB.BaseFromCommits(ctx, root); ok {
+	if errors.Is(err, core.ErrCollected) {
+		if base, ok := p.core.DB.Roots.BaseFromCommits(ctx, root); ok {
 			options.Base = &base
 			done, err = revert.Run(ctx, p.core.DB, root, options)
 		}
 	}
 	if err != nil {
-		return RevertResult{}, p.core.ExplainAtHead(ctx, explainRevert(err, o.Root, atlas.IsOffline(ctx)))
+		return RevertResult{}, p.core.ExplainAtHead(ctx, explainRevert(err, o.Root, core.IsOffline(ctx)))
 	}
 	p.core.NoteWrite()
 	result := RevertResult{
@@ -86,9 +86,9 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	for _, left := range done.Left {
 		result.LeftAlone = append(result.LeftAlone, LeftAlone(left))
 	}
-	if named, err := p.core.DB.Resolve(ctx, result.Root); err == nil { // it is saved, so nothing may fail it now
+	if named, err := p.core.DB.Roots.Resolve(ctx, result.Root); err == nil { // it is saved, so nothing may fail it now
 		check := p.searchCheck(ctx, named.Version, Filter{}, nil)
-		result.Unjudged = splits.Notes(p.core.DB.SplitsOf(fetch.ForTrees(ctx), check, done.Regained))
+		result.Unjudged = splits.Notes(p.core.DB.Views.SplitsOf(fetch.ForTrees(ctx), check, done.Regained))
 	}
 	return result, nil
 }
@@ -98,9 +98,9 @@ func explainRevert(err error, root string, atSea bool) error {
 	case errors.Is(err, ErrUnreachable) && atSea:
 		return op.Unreachable("no station is in reach, and what the atlas held before %s is not all aboard, so nothing was undone; "+
 			"unless it was undone before, revert it in port, or delete or correct its records, which pending lists", root)
-	case errors.Is(err, atlas.ErrCollected):
+	case errors.Is(err, core.ErrCollected):
 		return fmt.Errorf("what the atlas held before %s %w after the retention period, so nothing was undone; "+
-			"history still shows each record's earlier values", root, atlas.ErrCollected)
+			"history still shows each record's earlier values", root, core.ErrCollected)
 	}
 	return err
 }

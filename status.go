@@ -8,7 +8,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/version"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -43,7 +44,7 @@ func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	backlog, err := p.core.DB.Backlog(ctx, holdings)
+	backlog, err := p.core.DB.Commits.Backlog(ctx, holdings)
 	if err != nil {
 		return Status{}, err
 	}
@@ -54,14 +55,14 @@ func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 		DiskBytes: p.core.Store.Stats().Bytes, Online: p.core.Online(), Syncing: p.core.Syncer.Progress.Load(),
 		Kept: []Filter{}, Tags: map[string]string{}, Boats: map[string]Version{}, Synced: p.core.LastSynced(), Stale: p.stale(""),
 	}
-	kept, err := p.core.DB.Kept()
+	kept, err := p.core.DB.Views.Kept()
 	if err != nil {
 		return st, err
 	}
 	for _, k := range kept {
 		st.Kept = append(st.Kept, Filter(k.Filter))
 	}
-	tags, err := p.core.DB.Tags()
+	tags, err := p.core.DB.Roots.Tags()
 	if history.SkipUnreadable(err) != nil {
 		return st, err
 	} else if err != nil {
@@ -92,7 +93,7 @@ func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 			st.Boats[id.String()] = v
 		}
 	}
-	if lacks, _ := p.core.DB.LostBase(holdings.Head); len(lacks) > 0 { // pending reports a note that can't be read
+	if lacks, _ := p.core.DB.Commits.LostBase(holdings.Head); len(lacks) > 0 { // pending reports a note that can't be read
 		st.BaseLost = true
 		st.Waiting = append(st.Waiting, "this peer's root holds commits that no station has, so nothing that builds on it can settle; sync says what to do")
 	}
@@ -121,12 +122,12 @@ func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 }
 
 // nameHead also reports whether the head's base is damaged. The name may then be empty.
-func (p *Peer) nameHead(ctx context.Context, h atlas.Holdings) (root string, damaged bool, err error) {
-	if damaged = p.core.DB.LacksBase(ctx, h); damaged {
-		ctx = atlas.Offline(ctx)
+func (p *Peer) nameHead(ctx context.Context, h head.Holdings) (root string, damaged bool, err error) {
+	if damaged = p.core.DB.Commits.LacksBase(ctx, h); damaged {
+		ctx = core.Offline(ctx)
 	}
-	head, err := p.core.DB.Name(ctx, h.Head)
-	if damaged && atlas.NotAboard(ctx, err) {
+	head, err := p.core.DB.Roots.Name(ctx, h.Head)
+	if damaged && core.NotAboard(ctx, err) {
 		return "", true, nil
 	}
 	return head.Hash.String(), damaged, err

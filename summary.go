@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/tally"
@@ -71,7 +71,7 @@ func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error)
 	if err != nil {
 		return QueryResult{}, err
 	}
-	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
+	root, release, err := p.core.DB.Roots.ResolveToRead(ctx, q.Root)
 	defer release()
 	var notes []Unjudged
 	if err == nil {
@@ -83,20 +83,20 @@ func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error)
 	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	err = work(func(spec tally.Spec) (*tally.Tally, error) {
 		spec.Datums = q.hasArea()
-		t, reading, err := p.core.DB.Tally(ctx, root.Version, query, spec)
+		t, reading, err := p.core.DB.Views.Tally(ctx, root.Version, query, spec)
 		if result.Plan = planOf(reading); err == nil {
 			result.Records, result.OtherDatums = t.Records, t.OtherDatums()
 			result.Unjudged = slices.Concat(notes, reading.Unjudged())
 		}
 		return t, err
 	})
-	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, query.Filter)
+	result.Unclassified = err == nil && p.core.DB.Views.LacksTaxa(ctx, root.Version, query.Filter)
 	return result, p.core.Explain(ctx, err, root.Version)
 }
 
 // compile checks the query's filter, and says where to read.
-func (q Query) compile() (atlas.Query, error) {
-	query := atlas.Query{Filter: index.Filter(q.Filter), Limit: q.Limit, UnderRows: q.Credits}
+func (q Query) compile() (view.Query, error) {
+	query := view.Query{Filter: index.Filter(q.Filter), Limit: q.Limit, UnderRows: q.Credits}
 	if q.Scan {
 		query.Range = index.Documents
 	}
@@ -106,7 +106,7 @@ func (q Query) compile() (atlas.Query, error) {
 
 func (f Filter) hasArea() bool { return f.BBox != "" || f.WKT != "" }
 
-func planOf(r atlas.Reading) Plan {
+func planOf(r view.Reading) Plan {
 	return Plan{
 		Index: r.Range.String(), Nodes: r.Nodes, Leaves: r.Leaves, Entries: r.Entries,
 		PendingEdits: r.PendingEdits, Fetched: r.Fetched.Nodes, FetchedBytes: r.Fetched.Bytes,

@@ -67,8 +67,8 @@ func (p *Peer) SyncFromFile(ctx context.Context, r io.Reader) (FileSyncResult, e
 }
 
 func (p *Peer) fileSyncResult(ctx context.Context, file boat.Given) (FileSyncResult, error) {
-	holdings := p.core.DB.Holdings()
-	backlog, err := p.core.DB.Backlog(ctx, holdings)
+	holdings := p.core.DB.Commits.Holdings()
+	backlog, err := p.core.DB.Commits.Backlog(ctx, holdings)
 	if err != nil {
 		return FileSyncResult{}, err
 	}

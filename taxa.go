@@ -8,6 +8,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/classification"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -45,23 +47,23 @@ func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }
 
 // checkFilter refuses a search that looks like a slip, or may miss records of its taxa, or else says what it can't judge.
 // It is of all records unless among passes some.
-func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among atlas.Scan) ([]Unjudged, error) {
+func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among view.Scan) ([]Unjudged, error) {
 	if err := index.CheckSlips(index.Filter(f)); err != nil {
 		return nil, err
 	}
-	notes, err := p.core.DB.CheckSearch(ctx, p.searchCheck(ctx, version, f, among))
+	notes, err := p.core.DB.Views.CheckSearch(ctx, p.searchCheck(ctx, version, f, among))
 	return notes, p.core.Explain(ctx, err, version)
 }
 
-func (p *Peer) searchCheck(ctx context.Context, version history.Version, f Filter, among atlas.Scan) atlas.SearchCheck {
+func (p *Peer) searchCheck(ctx context.Context, version history.Version, f Filter, among view.Scan) view.SearchCheck {
 	atSea := sync.OnceValue(func() bool {
 		probing := ctx
 		if op.Timeout(ctx) > 0 {
 			probing = op.Within(ctx, atlas.LookupTimeout)
 		}
-		return atlas.IsOffline(p.core.OfflineIfAtSea(probing, ""))
+		return core.IsOffline(p.core.OfflineIfAtSea(probing, ""))
 	})
-	return atlas.SearchCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea}
+	return view.SearchCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea}
 }
 
 // checkFilterAt is checkFilter for a root by its name.
@@ -70,7 +72,7 @@ func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) ([]Unju
 		return nil, index.CheckSlips(index.Filter(f))
 	}
 	ctx = fetch.ForTrees(ctx)
-	root, release, err := p.core.DB.ResolveToRead(ctx, name)
+	root, release, err := p.core.DB.Roots.ResolveToRead(ctx, name)
 	defer release()
 	if err != nil {
 		return nil, p.core.Explain(ctx, err)
@@ -80,7 +82,7 @@ func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) ([]Unju
 
 // noteUnclassified is QueryResult.Unclassified for the results that have no such field.
 func (p *Peer) noteUnclassified(ctx context.Context, version history.Version, f Filter) []Unjudged {
-	if !p.core.DB.LacksTaxa(ctx, version, index.Filter(f)) {
+	if !p.core.DB.Views.LacksTaxa(ctx, version, index.Filter(f)) {
 		return nil
 	}
 	return []Unjudged{{Kind: "unclassified", Message: "A taxon is in no classification, so it matches only the records that name it, " +

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/splits"
@@ -22,9 +23,9 @@ var (
 	// ErrNotFound matches a record that does not exist at the root asked.
 	ErrNotFound = errors.New("no such record")
 	// ErrCollected matches a read at a root whose trees are no longer kept.
-	ErrCollected = atlas.ErrCollected
+	ErrCollected = core.ErrCollected
 	// ErrPartial comes beside an answer that has only what is in reach, and says what is missing. Such an error matches ErrUnreachable too.
-	ErrPartial = atlas.ErrPartial
+	ErrPartial = core.ErrPartial
 	// ErrUnconfirmed matches the refusal of a write with Ask, and says what it would do. Such an error matches ErrBadInput too.
 	ErrUnconfirmed = atlas.ErrUnconfirmed
 	// ErrBusy matches a folder that another process has open.

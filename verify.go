@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -14,7 +14,7 @@ import (
 // Verify implements DB.
 func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (VerifyResult, error) {
 	ctx = op.Begin(ctx)
-	named, release, err := p.core.DB.ResolveToVerify(ctx, root)
+	named, release, err := p.core.DB.Roots.ResolveToVerify(ctx, root)
 	defer release()
 	if err != nil {
 		return VerifyResult{}, err
@@ -23,7 +23,7 @@ func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (Verify
 	if err != nil {
 		return VerifyResult{}, err
 	}
-	report, err := p.core.DB.Verify(ctx, named.Version, checks...)
+	report, err := p.core.DB.Roots.Verify(ctx, named.Version, checks...)
 	if !errors.Is(err, exchange.ErrCheckStalled) { // which leaves no time to ask why
 		err = p.core.Explain(ctx, err, named.Version)
 	}
@@ -33,7 +33,7 @@ func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (Verify
 	}, err
 }
 
-func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions) (checks []atlas.Check, err error) {
+func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions) (checks []roots.Check, err error) {
 	if o.Ashore || o.AllCopies {
 		if named.MadeOf != nil || len(named.Version.Bases) > 1 {
 			return nil, op.BadInput("root %s rests on a merge that no station has made; sync first, or verify it on this peer", named.Hash.Short())
@@ -41,29 +41,29 @@ func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions)
 		checks = append(checks, p.checkAshore(o.AllCopies))
 	}
 	if o.Since != "" {
-		since, err := p.core.DB.ResolveSettled(ctx, o.Since)
+		since, err := p.core.DB.Roots.ResolveSettled(ctx, o.Since)
 		if err != nil {
 			return nil, err
 		}
 		if !since.Version.IsSettled() {
 			return nil, op.BadInput("root %s is pending; start from a settled one, as sync and merge return", since.Hash.Short())
 		}
-		checks = append(checks, p.core.DB.CheckCommits(since.Hash))
+		checks = append(checks, p.core.DB.Roots.CheckCommits(since.Hash))
 	} else if o.Commits {
-		checks = append(checks, p.core.DB.CheckCommits(p.core.DB.Empty().Hash))
+		checks = append(checks, p.core.DB.Roots.CheckCommits(p.core.DB.Empty().Hash))
 	}
 	if len(checks) == 0 {
-		checks = append(checks, p.core.DB.CheckTrees)
+		checks = append(checks, p.core.DB.Roots.CheckTrees)
 	}
 	if named.Version.IsSettled() && !o.Commits && o.Since == "" {
-		checks = append(checks, p.core.DB.CheckOrigin(named))
+		checks = append(checks, p.core.DB.Roots.CheckOrigin(named))
 	}
 	return checks, nil
 }
 
 // checkAshore returns the check that has the stations read a root.
-func (p *Peer) checkAshore(allCopies bool) atlas.Check {
-	return func(ctx context.Context, base history.Root, report *atlas.Report) error {
+func (p *Peer) checkAshore(allCopies bool) roots.Check {
+	return func(ctx context.Context, base history.Root, report *roots.Report) error {
 		station, err := p.core.Partner(ctx, link.Target{})
 		if err != nil {
 			return err

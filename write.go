@@ -88,11 +88,11 @@ func (p *Peer) Merge(ctx context.Context, roots []string) (string, error) {
 	versions := make([]history.Version, len(roots))
 	for i, root := range roots {
 		var err error
-		if versions[i], err = p.core.DB.ResolveToMerge(ctx, root); err != nil {
+		if versions[i], err = p.core.DB.Roots.ResolveToMerge(ctx, root); err != nil {
 			return "", err
 		}
 	}
-	root, err := p.core.DB.Merge(ctx, versions...)
+	root, err := p.core.DB.Roots.Merge(ctx, versions...)
 	if err == nil {
 		err = p.core.NoteMerge(ctx, root.Hash)
 	}

@@ -60,7 +60,7 @@ func (p *Peer) CheckLink() {
 // stayInReach checks that link for as long as the boat has commits that the shore may lack.
 func (p *Peer) stayInReach() {
 	for op.Sleep(p.Ctx, attendInterval) == nil {
-		if len(p.DB.Holdings().Tips()) > 0 {
+		if len(p.DB.Commits.Holdings().Tips()) > 0 {
 			p.CheckLink()
 		}
 	}
@@ -81,7 +81,7 @@ func (p *Peer) autoSync() {
 		} else if p.Node.Revoked() {
 			p.Log.Error("no longer syncing", "error", link.ErrSelfRevoked)
 			return
-		} else if p.IsStation() && len(p.DB.Holdings().Tips()) == 0 {
+		} else if p.IsStation() && len(p.DB.Commits.Holdings().Tips()) == 0 {
 			continue // its head follows the shore's by itself
 		}
 		_, err := p.RunSync(p.Ctx, SyncOptions{}, true)

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -32,34 +33,34 @@ func (p *Peer) BriefAtSea(ctx context.Context) context.Context {
 func (p *Peer) CreditFinder(ctx context.Context, v history.Version) (context.Context, credit.Finder) {
 	ctx = fetch.AsBestEffort(ctx, nil) // commits are never collected
 	reader := p.DB.Merger().Reader
-	return ctx, credit.Finder{Reader: reader, FindRuns: p.DB.FindRuns, Past: history.NewPast(ctx, reader, v)}
+	return ctx, credit.Finder{Reader: reader, FindRuns: p.DB.Commits.FindRuns, Past: history.NewPast(ctx, reader, v)}
 }
 
-// creditedKey holds the atlas.KeptMark of the records whose credits are all aboard.
+// creditedKey holds the keep.KeptMark of the records whose credits are all aboard.
 const creditedKey = "credited"
 
 // NoteKeptCredits does for the head what Keep does. It reads only what is aboard and has changed since it last had all
 // the credits, and fetches only those that are new. It leaves their authors for atlas.Authors.Learn.
 func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
-	kept, _ := p.DB.Kept()
+	kept, _ := p.DB.Views.Kept()
 	if len(kept) == 0 || p.IsStation() {
 		return
 	}
-	head, release, err := p.DB.ResolveToRead(ctx, "")
+	head, release, err := p.DB.Roots.ResolveToRead(ctx, "")
 	defer release()
 	if err != nil {
 		return
 	}
 	if !head.Version.IsSettled() {
-		_ = p.DB.PlacePendingNames(op.Within(ctx, keptCreditsTimeout)) // or a search by taxon says at sea that it needs them
+		_ = p.DB.Views.PlacePendingNames(op.Within(ctx, keptCreditsTimeout)) // or a search by taxon says at sea that it needs them
 	}
 	tally := credit.Tally{}
-	since, _, _ := history.ReadMeta[atlas.KeptMark](p.Store, creditedKey)
+	since, _, _ := history.ReadMeta[keep.KeptMark](p.Store, creditedKey)
 	var lacking error
 	if !since.IsOf(kept) { // as after an upgrade, when the root may have stayed the same
-		lacking = p.DB.CompleteKept(op.Within(ctx, keptCreditsTimeout))
+		lacking = p.DB.Keeper.CompleteKept(op.Within(ctx, keptCreditsTimeout))
 	}
-	mark, unread := p.DB.EachKeptSince(ctx, since, head.Version, tally.Add)
+	mark, unread := p.DB.Keeper.EachKeptSince(ctx, since, head.Version, tally.Add)
 	ctx, finder := p.CreditFinder(op.Within(p.BriefAtSea(ctx), keptCreditsTimeout), head.Version)
 	var b chunk.Batch
 	p.wantAuthors(&b, tally)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/rescue"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -23,12 +24,12 @@ type library struct {
 // HeldRuns leaves out what is set aside, and the commits of revoked members that only a disowned base vouches for,
 // unless a current member's commit builds on them.
 func (l library) HeldRuns(want []history.Stretch) ([]history.Info, error) {
-	p, ctx := l.peer, atlas.Offline(l.peer.Ctx)
-	runs, err := l.DB.HeldRuns(want)
+	p, ctx := l.peer, core.Offline(l.peer.Ctx)
+	runs, err := l.DB.Commits.HeldRuns(want)
 	if err != nil || p.IsStation() {
 		return runs, err
 	}
-	runs = slices.DeleteFunc(runs, func(run history.Info) bool { return l.IsAside(ctx, run) })
+	runs = slices.DeleteFunc(runs, func(run history.Info) bool { return l.Commits.IsAside(ctx, run) })
 	if !p.baseIsDisowned() || !slices.ContainsFunc(runs, func(run history.Info) bool { return l.IsRevoked(ctx, run) }) {
 		return runs, nil
 	}
@@ -36,7 +37,7 @@ func (l library) HeldRuns(want []history.Stretch) ([]history.Info, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, unsettled, err := l.Outgoing(ctx)
+	_, unsettled, err := l.Commits.Outgoing(ctx)
 	builders = append(builders, slices.DeleteFunc(slices.Clone(unsettled), func(b history.Part) bool { return l.IsRevoked(ctx, b.Info) })...)
 	pasts := history.Pasts(ctx, p.Store, builders)
 	return slices.DeleteFunc(runs, func(run history.Info) bool {
@@ -54,7 +55,7 @@ func (p *Peer) sinceLastFresh(ctx context.Context, base chunk.Hash) (revoked, ot
 		return nil, nil, err
 	}
 	err = history.DiffLogs(ctx, p.Store, fresh, root, func(was, is history.Tip) error {
-		runs, err := p.DB.RunsOf(is.Writer, was.Seq+1)
+		runs, err := p.DB.Commits.RunsOf(is.Writer, was.Seq+1)
 		for _, run := range runs {
 			if run.First > is.Seq {
 				continue

@@ -24,7 +24,7 @@ func (p *Peer) handOn(ctx context.Context, s *station.Station) error {
 	}
 	defer p.settleMeanwhile()()
 	p.ClaimTags(ctx) // its own station saves the claim, whether or not the others answer
-	carries := func() bool { return len(p.DB.Holdings().Carried) > 0 }
+	carries := func() bool { return len(p.DB.Commits.Holdings().Carried) > 0 }
 	for {
 		carried := carries() // they may settle meanwhile, after custody has looked
 		if err := s.Custody().HandOn(ctx, p.Limits().Retention); err != nil || !carried && !carries() {

@@ -76,7 +76,7 @@ func (p *Peer) awaitReason(ctx context.Context, asked exchange.NewsRequest) {
 
 // newsRequest says what this peer has. It reports false if that is reason enough to sync.
 func (p *Peer) newsRequest(ctx context.Context) (q exchange.NewsRequest, ok bool) {
-	holdings := p.DB.Holdings()
+	holdings := p.DB.Commits.Holdings()
 	if !holdings.Head.IsSettled() || len(holdings.Carried) > 0 {
 		return q, false
 	}
@@ -84,7 +84,7 @@ func (p *Peer) newsRequest(ctx context.Context) (q exchange.NewsRequest, ok bool
 	if err != nil {
 		return q, false
 	}
-	watched, err := p.DB.Watched(base)
+	watched, err := p.DB.Keeper.Watched(base)
 	if int64(len(history.Marshal(watched))) > exchange.NewsMethod.MaxBytes-newsOverhead {
 		watched = []index.Selection{{}} // any change is news, which is better than a refusal: that is news at once
 	}

@@ -11,7 +11,7 @@ const headLost = "this peer has lost its root, and can't read or import until it
 
 // RegainHead has a boat or a reader that has lost its head catch up, unless it serves and syncs only when told to.
 func (p *Peer) RegainHead(ctx context.Context) error {
-	if lost, err := p.DB.IsHeadLost(); !lost {
+	if lost, err := p.DB.Commits.IsHeadLost(); !lost {
 		return err
 	}
 	if p.IsServing() && !p.Syncer.Periodic.Load() {

@@ -46,7 +46,7 @@ func (p *Peer) tellAliases(ctx context.Context, automatic bool) {
 	var told chunk.Batch
 	claim := exchange.Claim{Linger: mergeLinger, Merges: history.TakeAliases(p.Store, untoldMergePrefix, &told, exchange.MaxAliasBytes)}
 	if last := p.unionsTold.Load(); !automatic || last == nil || time.Since(*last) >= automaticRenewal {
-		if claim.Unions = p.DB.UntoldUnions(&told, exchange.MaxAliasBytes); len(claim.Unions) > 0 {
+		if claim.Unions = p.DB.Roots.UntoldUnions(&told, exchange.MaxAliasBytes); len(claim.Unions) > 0 {
 			p.unionsTold.Store(new(time.Now()))
 		}
 	}

@@ -12,14 +12,15 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station"
 )
 
 func (p *Peer) Members(ctx context.Context) ([]directory.Call, error) {
-	missing := Unseen(atlas.ErrPartial, "only the members known aboard are listed, as they were when last heard of")
-	if ctx = p.OfflineIfAtSea(ctx, ""); !atlas.IsOffline(ctx) {
+	missing := Unseen(core.ErrPartial, "only the members known aboard are listed, as they were when last heard of")
+	if ctx = p.OfflineIfAtSea(ctx, ""); !core.IsOffline(ctx) {
 		calls, err := p.Directory.Members(ctx)
 		if !errors.Is(err, op.ErrUnreachable) {
 			return calls, err
@@ -165,7 +166,7 @@ func (p *Peer) FetchNames(ctx context.Context, invites ...member.ID) {
 	for _, invite := range invites {
 		p.Directory.Want(invite)
 	}
-	if !atlas.IsOffline(ctx) {
+	if !core.IsOffline(ctx) {
 		p.Directory.FetchWanted(ctx)
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
@@ -43,7 +45,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	self = self.In(dir)
 	p := &Peer{options: o, Log: o.Log, Self: self, wrote: make(chan struct{}, 1)}
-	p.Store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{FS: o.Disk, Small: !p.IsStation(), Log: o.Log, Volatile: atlas.VolatileDir()})
+	p.Store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{FS: o.Disk, Small: !p.IsStation(), Log: o.Log, Volatile: head.VolatileDir()})
 	if err != nil {
 		return nil, err
 	}
@@ -102,15 +104,14 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	}
 	space := extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes)
 	space.Generous = p.IsStation() // a boat holds its sorted edits until it next calls
-	cfg := atlas.Config{
+	hooks := atlas.Hooks{AbsentFrom: blame.AbsentFrom, ReplayJournal: recovery.ReplayJournal}
+	cfg := core.Config{
 		Store: p.Store, Space: space, Bits: self.SegmentBits(), Now: o.Now,
-		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
-		HadHead:       !isNew,
-		Online:        p.Online,
-		AbsentFrom:    blame.AbsentFrom,
-		ReplayJournal: recovery.ReplayJournal,
-		HasSeal:       p.Exchange.Seals.Holds,
-		Authorize:     func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
+		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: head.VolatileDir(), AwaitHead: p.AwaitHead,
+		HadHead:   !isNew,
+		Online:    p.Online,
+		HasSeal:   p.Exchange.Seals.Holds,
+		Authorize: func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	cfg.Revoked = func(m member.Member) bool { return p.Rosters.Roster().Revoked(m) }
 	cfg.Retired = p.hasRetired
@@ -120,7 +121,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	shore := inquiry.New(p.Exchange, busy)
 	if cfg.Shore = shore; p.IsStation() {
 		p.ids = blame.NewIDIndex(filepath.Join(dir, "scratch"), busy)
-		cfg.FindEdits = shore.Lookups(p.ids).FindEdits
+		hooks.FindEdits = shore.Lookups(p.ids).FindEdits
 	}
 	cfg.MetAuthor = func(m member.Member) { p.Directory.Want(m.Invite) }
 	if cfg.Restored = p.stamp.Foreign; !p.IsStation() { // a station's is renewed as it works
@@ -133,7 +134,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if self.Role() >= member.Boat {
 		cfg.Signer = Signer{self}
 	}
-	if p.DB, err = atlas.Open(p.Ctx, cfg); err != nil {
+	if p.DB, err = atlas.Open(p.Ctx, cfg, hooks); err != nil {
 		return nil, err
 	}
 	p.Exchange.Seals.Summaries = p.DB.Ancestry().Summaries
@@ -144,10 +145,10 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.renewStamp()
 	}
 	p.Importer = importer.New(p.DB)
-	if err := p.DB.TakeInStrays(atlas.Offline(p.Ctx)); err != nil { // sync and repair try again, and fail
+	if err := p.DB.TakeInStrays(core.Offline(p.Ctx)); err != nil { // sync and repair try again, and fail
 		p.Log.Warn("this folder may lack some of its saved commits", "error", err)
 	}
-	if len(p.Store.Lost()) > 0 || p.DB.HasUnlistedSpares() { // the head may have gone back to before some commits
+	if len(p.Store.Lost()) > 0 || p.DB.Commits.HasUnlistedSpares() { // the head may have gone back to before some commits
 		if err := p.DB.UseSpares(p.Ctx, false); err != nil {
 			p.Log.Warn("the spares of pending commits could not be used; run repair", "error", err)
 		}

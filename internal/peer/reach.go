@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
@@ -28,7 +29,7 @@ func asideLimit(ctx context.Context, d time.Duration) time.Duration {
 	return d
 }
 
-// OfflineIfAtSea returns an atlas.Offline context if this is a boat or reader, and no station answers.
+// OfflineIfAtSea returns an core.Offline context if this is a boat or reader, and no station answers.
 // A caller who names a root and a timeout wants exactly that root or a failure, as from a query.
 func (p *Peer) OfflineIfAtSea(ctx context.Context, root string) context.Context {
 	timeout := op.Timeout(ctx)
@@ -36,12 +37,12 @@ func (p *Peer) OfflineIfAtSea(ctx context.Context, root string) context.Context 
 	case p.IsStation() || root != "" && timeout > 0:
 		return ctx
 	case timeout == 0 && p.adrift.Load() && !p.Online():
-		return atlas.Offline(ctx)
+		return core.Offline(ctx)
 	}
 	began := time.Now()
 	station, err := p.probe(ctx)
 	if ctx = op.Charge(ctx, time.Since(began)); err != nil { // a sign of life is no progress
-		return atlas.Offline(ctx)
+		return core.Offline(ctx)
 	}
 	return directory.Reached(ctx, station)
 }
@@ -63,7 +64,7 @@ func (p *Peer) probe(ctx context.Context) (member.ID, error) {
 }
 
 func (p *Peer) ExplainIfOffline(ctx context.Context, err error) error {
-	if atlas.IsOffline(ctx) {
+	if core.IsOffline(ctx) {
 		return p.Explain(ctx, err)
 	}
 	return err
@@ -71,11 +72,11 @@ func (p *Peer) ExplainIfOffline(ctx context.Context, err error) error {
 
 // ExplainAtHead says so if a boat's command on its head failed because the stations have collected that.
 func (p *Peer) ExplainAtHead(ctx context.Context, err error) error {
-	if p.IsStation() || !errors.Is(err, op.ErrUnreachable) || !errors.Is(p.Explain(ctx, err, p.DB.Head()), atlas.ErrCollected) {
+	if p.IsStation() || !errors.Is(err, op.ErrUnreachable) || !errors.Is(p.Explain(ctx, err, p.DB.Head()), core.ErrCollected) {
 		return err
 	}
 	return fmt.Errorf("this peer's root %w, as it was older than the retention period, so nothing was changed; "+
-		"run sync, and try again", atlas.ErrCollected)
+		"run sync, and try again", core.ErrCollected)
 }
 
 // A PartialError is an ErrPartial that says what is missing.
@@ -83,11 +84,11 @@ type PartialError string
 
 func (what PartialError) Error() string { return string(what) }
 
-func (PartialError) Unwrap() []error { return []error{atlas.ErrPartial, op.ErrUnreachable} }
+func (PartialError) Unwrap() []error { return []error{core.ErrPartial, op.ErrUnreachable} }
 
 // Unseen gives the ErrPartial of a read at sea its words, and returns any other error as it is.
 func Unseen(err error, what string) error {
-	if errors.Is(err, atlas.ErrPartial) {
+	if errors.Is(err, core.ErrPartial) {
 		return PartialError("No station is in reach, so " + what + ".")
 	}
 	return err
@@ -96,19 +97,19 @@ func Unseen(err error, what string) error {
 // Explain says so if a read failed because the stations have collected its root, or because a boat is at sea.
 func (p *Peer) Explain(ctx context.Context, err error, versions ...history.Version) error {
 	switch {
-	case errors.Is(err, atlas.ErrPartial), errors.Is(err, atlas.ErrNoMargin):
-	case err != nil && p.Online() && !atlas.IsOffline(ctx):
+	case errors.Is(err, core.ErrPartial), errors.Is(err, view.ErrNoMargin):
+	case err != nil && p.Online() && !core.IsOffline(ctx):
 		if op.Timeout(ctx) > 0 { // which the read has spent
 			var cancel context.CancelFunc
 			ctx, cancel = op.Limit(ctx, MaxAside)
 			defer cancel()
 		}
-		return p.explainRemnant(ctx, p.DB.Explain(ctx, err, versions...), versions)
-	case errors.Is(err, op.ErrUnreachable) && errors.Is(err, atlas.ErrUnclassified) && !p.IsStation():
+		return p.explainRemnant(ctx, p.DB.Roots.Explain(ctx, err, versions...), versions)
+	case errors.Is(err, op.ErrUnreachable) && errors.Is(err, view.ErrUnclassified) && !p.IsStation():
 		return op.Unreachable("no station is in reach, and the classification of a name in this search is not aboard, " +
 			"as when it is new to the kept areas; search by species, or try again in port, where `taxa keep` takes all of it aboard")
-	case errors.Is(err, atlas.ErrUnchecked) && !p.IsStation():
-		return op.Unreachable("no station is in reach, so %v", atlas.ErrUnchecked)
+	case errors.Is(err, view.ErrUnchecked) && !p.IsStation():
+		return op.Unreachable("no station is in reach, so %v", view.ErrUnchecked)
 	case errors.Is(err, op.ErrUnreachable) && !p.IsStation():
 		p.Log.Debug("a read failed at sea", "error", err)
 		return op.Unreachable("no station is in reach, and part of the answer is not aboard; ask within a kept area, or try again in port")
@@ -122,7 +123,7 @@ func (p *Peer) explainRemnant(ctx context.Context, err error, versions []history
 	for _, v := range versions {
 		for _, h := range v.Bases {
 			if errors.Is(err, exchange.ErrDeniedByAll) && p.Exchange.MostHaveCollected(ctx, h) {
-				return fmt.Errorf("root %s %w by most stations, and only a part of it is left; use a newer root", h.Short(), atlas.ErrCollected)
+				return fmt.Errorf("root %s %w by most stations, and only a part of it is left; use a newer root", h.Short(), core.ErrCollected)
 			}
 		}
 	}

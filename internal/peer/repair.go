@@ -50,9 +50,9 @@ func (p *Peer) repairLoop() {
 // RepairOwn fetches what is lost of the data that this peer holds for its own use.
 func (p *Peer) RepairOwn(ctx context.Context) error {
 	if p.IsStation() {
-		return p.DB.RepairKept(ctx) // custody sees to the runs
+		return p.DB.Keeper.RepairKept(ctx) // custody sees to the runs
 	}
-	return errors.Join(p.DB.RepairRuns(ctx), p.DB.RepairKept(ctx))
+	return errors.Join(p.DB.RepairRuns(ctx), p.DB.Keeper.RepairKept(ctx))
 }
 
 // A ScrubPlace is how far the background scrub has come. It survives a restart.

@@ -93,7 +93,7 @@ func (p *Peer) baseIsDisowned() bool {
 // leaveDisownedBase moves the head to the current stations' root, if they lack part of one that a revoked station gave it.
 // They must hold its last fresh root. Most witnesses had that, so if it is gone they have lost data, which other boats may bring back.
 func (p *Peer) leaveDisownedBase(ctx context.Context, station member.ID) (left bool, err error) {
-	lacks, _ := p.DB.LostBase(p.DB.Head())
+	lacks, _ := p.DB.Commits.LostBase(p.DB.Head())
 	if len(lacks) == 0 || p.IsStation() || !p.baseIsDisowned() {
 		return false, nil
 	}
@@ -103,7 +103,7 @@ func (p *Peer) leaveDisownedBase(ctx context.Context, station member.ID) (left b
 	}
 	newest, err := p.Boat.NewestWith(ctx, station, cmp.Or(fresh, p.DB.Empty().Hash))
 	if boat.IsBaseLost(err) {
-		return false, p.DB.NoteLostBase(lacks) // that call has noted only what the fresh root lacks
+		return false, p.DB.Commits.NoteLostBase(lacks) // that call has noted only what the fresh root lacks
 	} else if err == nil {
 		err = rescue.LeaveLostBase(ctx, p.DB, newest)
 	}

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/rescue"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
@@ -43,15 +45,15 @@ func SalvageEdits(ctx context.Context, dir string, o Options, w io.Writer) (err 
 		return err
 	}
 	log := cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	store, err := chunk.Open(filepath.Join(dir, "store"), chunk.Options{FS: o.Disk, Small: true, Log: log, Volatile: atlas.VolatileDir()})
+	store, err := chunk.Open(filepath.Join(dir, "store"), chunk.Options{FS: o.Disk, Small: true, Log: log, Volatile: head.VolatileDir()})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	db, err := atlas.Open(ctx, atlas.Config{
-		Store: store, Space: extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes), NoteDir: atlas.VolatileDir(), Salvage: true,
+	db, err := atlas.Open(ctx, core.Config{
+		Store: store, Space: extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes), NoteDir: head.VolatileDir(), Salvage: true,
 		Authorize: func(*history.Run) error { return nil }, // each was checked as it came aboard
-	})
+	}, atlas.Hooks{})
 	if err != nil {
 		return err
 	}

@@ -223,10 +223,10 @@ func (p *Peer) lastShownTo(ctx context.Context, user, id, field string) (values 
 	if !some {
 		return nil, err != nil
 	}
-	named, release, err := p.DB.ResolveToRead(ctx, root.String())
+	named, release, err := p.DB.Roots.ResolveToRead(ctx, root.String())
 	defer release()
 	if err == nil {
-		err = p.DB.EachConflict(ctx, named.Version, id, func(name string, v record.Value) error {
+		err = p.DB.Views.EachConflict(ctx, named.Version, id, func(name string, v record.Value) error {
 			if name == field {
 				values = append(values, ShownValueOf(field, v))
 			}

@@ -10,6 +10,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/db/rescue"
 	"tidewater/internal/model/history"
@@ -133,9 +135,9 @@ func (p *Peer) Settle(ctx context.Context) error {
 
 // RunSync makes one sync. An automatic one gives way to those that users ask for.
 func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (result SyncResult, err error) {
-	var next *atlas.Prefetch
+	var next *keep.Prefetch
 	if o.Filter != nil {
-		if next, err = p.DB.NewPrefetch(*o.Filter); err != nil {
+		if next, err = p.DB.Keeper.NewPrefetch(*o.Filter); err != nil {
 			return result, err
 		}
 	}
@@ -190,14 +192,14 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	if result.Settled && (!automatic || result.Commits > 0) {
 		_ = recovery.ForgetAdopted(op.Within(ctx, atlas.LookupTimeout), p.DB) // if in doubt, they stay aside
 	}
-	holdings := p.DB.Holdings()
-	backlog, err := p.DB.Backlog(ctx, holdings)
+	holdings := p.DB.Commits.Holdings()
+	backlog, err := p.DB.Commits.Backlog(ctx, holdings)
 	if err != nil {
 		return SyncResult{}, err
 	}
 	root := calls.Root.Hash
 	if !result.Settled { // no call has brought a root, but the head may be one that has settled
-		head, err := p.DB.Name(ctx, holdings.Head)
+		head, err := p.DB.Roots.Name(ctx, holdings.Head)
 		if err != nil {
 			return SyncResult{}, err
 		}
@@ -243,7 +245,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 // countConflicts gives the result of a sync the conflicts at its settled root, or the reason that they are not known.
 func (p *Peer) countConflicts(ctx context.Context, result *SyncResult, calls *boat.Report, root chunk.Hash) {
 	if !result.HandedOver { // a swap waits for no station
-		ctx = atlas.Offline(ctx)
+		ctx = core.Offline(ctx)
 	}
 	var err error
 	if result.Conflicts, result.ConflictIDs, err = p.Boat.Conflicts(ctx, calls, root); err != nil {
@@ -264,7 +266,7 @@ func (p *Peer) afterCall(ctx context.Context, automatic bool) {
 
 // NewestRoot returns the root that a sync would get, and changes nothing. At sea it fails at once.
 func (p *Peer) NewestRoot(ctx context.Context) (chunk.Hash, error) {
-	if ctx = p.OfflineIfAtSea(ctx, ""); atlas.IsOffline(ctx) {
+	if ctx = p.OfflineIfAtSea(ctx, ""); core.IsOffline(ctx) {
 		return chunk.Hash{}, op.Unreachable("no station answers")
 	}
 	return p.Boat.Newest(ctx, member.ID{})
@@ -345,7 +347,7 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if *calls = report; report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
-	if err := p.DB.NoteCaughtUp(); err != nil {
+	if err := p.DB.Commits.NoteCaughtUp(); err != nil {
 		return SyncResult{}, err
 	}
 	if p.baseIsDisowned() {
@@ -414,7 +416,7 @@ func (p *Peer) recompute(ctx context.Context) (SyncResult, error) {
 	if !p.IsStation() {
 		return SyncResult{}, op.BadInput("this peer is a %s; run recompute on a station", p.Self.Role())
 	}
-	if err := p.DB.RequestRecompute(ctx); err != nil {
+	if err := p.DB.Commits.RequestRecompute(ctx); err != nil {
 		return SyncResult{}, err
 	}
 	result, err := p.Sync(ctx, SyncOptions{})

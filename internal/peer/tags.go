@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
@@ -39,23 +40,23 @@ type claimed struct {
 // Tag names a root on this peer, and claims it ashore. To repeat a late tag makes its root again, if a restore has lost it.
 func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 	ctx = op.Begin(ctx)
-	named, err := p.DB.Resolve(ctx, root)
+	named, err := p.DB.Roots.Resolve(ctx, root)
 	if err != nil {
 		return "", err
 	}
 	if shared, ok := p.Directory.Tags()[name]; ok && shared != named.Hash {
 		return "", op.BadInput("the shared tag %q names another root; choose another name", name)
 	}
-	if err := p.DB.CheckHidesNoRoot(ctx, name, named.Hash); err != nil {
+	if err := p.DB.Roots.CheckHidesNoRoot(ctx, name, named.Hash); err != nil {
 		return "", err
 	}
-	if named, err = p.DB.MergeAgain(ctx, named); err != nil {
+	if named, err = p.DB.Roots.MergeAgain(ctx, named); err != nil {
 		return "", fmt.Errorf("another peer merged that root, and a tag can hold it only once it is merged here too: %w", err)
 	}
-	before, err := p.DB.Tags()
+	before, err := p.DB.Roots.Tags()
 	repeated := before[name].Hash == named.Hash && slices.Contains(p.lateTags(), name)
 	if err = history.SkipUnreadable(err); err == nil {
-		err = p.DB.Tag(name, named)
+		err = p.DB.Roots.Tag(name, named)
 	}
 	if err != nil {
 		return "", err
@@ -76,11 +77,11 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 // moveTagBack undoes the move of a tag to a collected root, and returns the command's error. The old root is still
 // there, as the stations keep it for a retention period after its claim is withdrawn.
 func (p *Peer) moveTagBack(ctx context.Context, name string, old history.Named, collected chunk.Hash) error {
-	if err := p.DB.Tag(name, old); err != nil {
+	if err := p.DB.Roots.Tag(name, old); err != nil {
 		return fmt.Errorf("%w; moving it back to root %s failed: %w", lateTagError(name), old.Hash, err)
 	}
 	p.claimTagsInTime(ctx)
-	return fmt.Errorf("root %s %w ashore, or lost in a restore, so tag %q stays on root %s", collected.Short(), atlas.ErrCollected, name, old.Hash.Short())
+	return fmt.Errorf("root %s %w ashore, or lost in a restore, so tag %q stays on root %s", collected.Short(), core.ErrCollected, name, old.Hash.Short())
 }
 
 // Untag removes a tag, and withdraws its claim. It also forgets the earlier root of a shared tag that has moved.
@@ -90,7 +91,7 @@ func (p *Peer) Untag(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err = p.DB.Untag(name); err == nil {
+	if err = p.DB.Roots.Untag(name); err == nil {
 		p.claimTagsInTime(ctx)
 	} else if moved && errors.Is(err, op.ErrBadInput) { // it has no tag of its own
 		return nil
@@ -101,23 +102,23 @@ func (p *Peer) Untag(ctx context.Context, name string) error {
 // ShareTag has the witnesses agree on a name for a settled root, and tags it here too.
 func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) {
 	ctx = op.Begin(ctx)
-	if err := atlas.CheckTagName(name, true); err != nil {
+	if err := roots.CheckTagName(name, true); err != nil {
 		return "", err
 	}
 	named, err := p.rootToShare(ctx, name, root)
 	if err != nil {
 		return "", err
 	}
-	if !named.Version.IsSettled() || named.MadeOf != nil && !p.DB.SettledAshore(ctx, named.Hash) {
+	if !named.Version.IsSettled() || named.MadeOf != nil && !p.DB.Roots.SettledAshore(ctx, named.Hash) {
 		return "", op.BadInput("the stations have not settled root %s, so others may not be able to read it; sync, and share the root that that returns", named.Hash.Short())
 	}
 	if p.Self.Role() < member.Boat {
 		return "", op.BadInput("this peer is a reader, and can't share a tag")
 	}
-	if err := p.DB.CheckKnown(ctx, named); err != nil {
+	if err := p.DB.Roots.CheckKnown(ctx, named); err != nil {
 		return "", err
 	}
-	if err := cmp.Or(p.DB.RefuseIfRetired(), p.DB.RoomForNote()); err != nil { // for the own tag, which comes when the name can't be taken back
+	if err := cmp.Or(p.DB.RefuseIfRetired(), p.DB.Commits.RoomForNote()); err != nil { // for the own tag, which comes when the name can't be taken back
 		return "", err
 	}
 	if err := p.share(ctx, name, named.Hash); err != nil {
@@ -131,17 +132,17 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 
 // rootToShare resolves a root. If this peer has a tag of that name, the root is that tag's, and may be no other.
 func (p *Peer) rootToShare(ctx context.Context, name, root string) (history.Named, error) {
-	tags, err := p.DB.Tags()
+	tags, err := p.DB.Roots.Tags()
 	own, isTagged := tags[name]
 	if err != nil {
 		return own, err
 	} else if !isTagged {
-		return p.DB.ResolveSettled(ctx, root)
+		return p.DB.Roots.ResolveSettled(ctx, root)
 	}
-	named, err := p.DB.ResolveSettled(ctx, cmp.Or(root, own.Hash.String()))
+	named, err := p.DB.Roots.ResolveSettled(ctx, cmp.Or(root, own.Hash.String()))
 	if err != nil || named.Hash == own.Hash {
 		return named, err
-	} else if settled, err := p.DB.ResolveSettled(ctx, own.Hash.String()); err == nil && settled.Hash == named.Hash {
+	} else if settled, err := p.DB.Roots.ResolveSettled(ctx, own.Hash.String()); err == nil && settled.Hash == named.Hash {
 		return named, nil
 	}
 	return named, op.BadInput("%q would be ambiguous, as this peer's own tag of that name is on root %s, so nothing was shared; "+
@@ -186,7 +187,7 @@ func (p *Peer) secureAshore(ctx context.Context, root chunk.Hash, claim claimer)
 			return err
 		}
 		defer p.Upkeep.Claiming.Unlock()
-		id, err := p.DB.PassingTagID()
+		id, err := p.DB.Roots.PassingTagID()
 		if err != nil {
 			return err
 		}
@@ -206,7 +207,7 @@ func (p *Peer) secureAshore(ctx context.Context, root chunk.Hash, claim claimer)
 }
 
 func errTooLateToShare(root chunk.Hash) error {
-	return fmt.Errorf("root %s %w ashore, or lost in a restore, and can't be relied on, so nothing was shared; share a newer root", root.Short(), atlas.ErrCollected)
+	return fmt.Errorf("root %s %w ashore, or lost in a restore, and can't be relied on, so nothing was shared; share a newer root", root.Short(), core.ErrCollected)
 }
 
 // UnshareTag removes a shared tag, and this peer's own tag of that name and root.
@@ -216,7 +217,7 @@ func (p *Peer) UnshareTag(ctx context.Context, name string) error {
 		return err
 	}
 	// The member who shared it has a tag of its own on that root. One on another root has only the name in common.
-	tags, err := p.DB.Tags()
+	tags, err := p.DB.Roots.Tags()
 	if own, ok := tags[name]; err != nil || !ok || !p.Directory.Named(name, own.Hash) {
 		return err
 	}
@@ -230,7 +231,7 @@ func (p *Peer) Unclaimed() (claim exchange.Claim, differ, due bool) {
 
 func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, differ, due bool) {
 	var err error
-	claim.Tags, claim.Withdrawn, err = p.DB.TagClaims()
+	claim.Tags, claim.Withdrawn, err = p.DB.Roots.TagClaims()
 	if err != nil {
 		return claim, false, false
 	}
@@ -238,7 +239,7 @@ func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, diffe
 	if err != nil {
 		return claim, true, true // claiming again does no harm
 	}
-	differ = len(claim.Withdrawn) > 0 || p.DB.HasInheritedTags() || !slices.Equal(slices.Sorted(maps.Keys(claim.Tags)), last.IDs)
+	differ = len(claim.Withdrawn) > 0 || p.DB.Roots.HasInheritedTags() || !slices.Equal(slices.Sorted(maps.Keys(claim.Tags)), last.IDs)
 	return claim, differ, differ || len(claim.Tags) > 0 && time.Since(last.Time).Abs() >= interval
 }
 
@@ -268,18 +269,18 @@ func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
 	defer p.Upkeep.Claiming.Unlock()
 	// A root that is not claimed is collected, so what earlier steps have lost doesn't count.
 	ctx = op.Afresh(ctx)
-	_ = p.DB.AdoptTags() // until that works, they are claimed under the ids that they came with
-	for range 2 {        // a tag that a copy has withdrawn, or whose root is made again, gets a new id, to be claimed at once
+	_ = p.DB.Roots.AdoptTags() // until that works, they are claimed under the ids that they came with
+	for range 2 {              // a tag that a copy has withdrawn, or whose root is made again, gets a new id, to be claimed at once
 		claim, _, due := p.unclaimedFor(interval)
 		interval = renewInterval
 		local := p.WorkingStation() != nil
 		if !due || p.IsOnlyStation() && !local {
 			return
 		}
-		claim.AddAliases(p.DB.TagAliases(ctx))
+		claim.AddAliases(p.DB.Roots.TagAliases(ctx))
 		answer, err := p.Exchange.Claim(ctx, claim, local)
 		if err == nil {
-			err = p.DB.Withdrawn(append(claim.Withdrawn, answer.Withdrawn...))
+			err = p.DB.Roots.Withdrawn(append(claim.Withdrawn, answer.Withdrawn...))
 		}
 		if err != nil {
 			p.Log.Debug("the stations don't know of the tags yet", "error", err)
@@ -287,8 +288,8 @@ func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
 		}
 		p.Note(lateKey, append(answer.Late, p.remake(ctx, p.lostAshore(answer))...))
 		p.Note(claimedKey, claimed{IDs: slices.Sorted(maps.Keys(claim.Tags)), Time: time.Now()})
-		if len(claim.Tags) <= mostRedrawn && p.DB.RoomForNote() == nil {
-			_ = p.DB.RedrawTags() // they stay claimed under their old ids
+		if len(claim.Tags) <= mostRedrawn && p.DB.Commits.RoomForNote() == nil {
+			_ = p.DB.Roots.RedrawTags() // they stay claimed under their old ids
 		}
 	}
 }
@@ -308,8 +309,8 @@ func (p *Peer) lostAshore(answer exchange.ClaimAnswer) []chunk.Hash {
 	})
 }
 
-func (p *Peer) remaker() *atlas.Remaker {
-	return &atlas.Remaker{DB: p.DB, Retained: func(ctx context.Context, roots []chunk.Hash) ([]chunk.Hash, error) {
+func (p *Peer) remaker() *roots.Remaker {
+	return &roots.Remaker{DB: p.DB.Roots, Retained: func(ctx context.Context, roots []chunk.Hash) ([]chunk.Hash, error) {
 		answer, err := p.Exchange.Claim(ctx, exchange.Claim{Ask: roots}, false)
 		return answer.Retained, err
 	}}
@@ -348,9 +349,9 @@ func (p *Peer) lateTags() (names []string) {
 	if len(late) == 0 {
 		return nil
 	}
-	tags, _ := p.DB.Tags()
+	tags, _ := p.DB.Roots.Tags()
 	for name, root := range tags {
-		if slices.ContainsFunc(p.DB.RootsUnderTag(root), func(h chunk.Hash) bool { return slices.Contains(late, h) }) {
+		if slices.ContainsFunc(p.DB.Roots.RootsUnderTag(root), func(h chunk.Hash) bool { return slices.Contains(late, h) }) {
 			names = append(names, name)
 		}
 	}
@@ -360,5 +361,5 @@ func (p *Peer) lateTags() (names []string) {
 
 func lateTagError(name string) error {
 	return fmt.Errorf("tag %q came too late: its root %w ashore, or lost in a restore, and can't be relied on; "+
-		"delete the tag, or move it to a newer root; after a restore, the same tag once more in port makes the root from its commits", name, atlas.ErrCollected)
+		"delete the tag, or move it to a newer root; after a restore, the same tag once more in port makes the root from its commits", name, core.ErrCollected)
 }

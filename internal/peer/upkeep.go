@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/roots"
 )
 
 const (
@@ -81,9 +81,9 @@ func (p *Peer) Troubles() []string {
 	}
 	moved, _ := p.Directory.Moved() // a use of any tag says if they can't be read
 	for _, name := range slices.Sorted(maps.Keys(moved)) {
-		lines = append(lines, atlas.MovedTagError(name, moved[name]).Error())
+		lines = append(lines, roots.MovedTagError(name, moved[name]).Error())
 	}
-	if lost, _ := p.DB.IsHeadLost(); lost {
+	if lost, _ := p.DB.Commits.IsHeadLost(); lost {
 		lines = append(lines, headLost)
 	}
 	return append(lines, p.Lost()...)

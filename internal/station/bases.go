@@ -118,7 +118,7 @@ func (s *Station) settleRemains(ctx context.Context, runs []history.Info) error 
 	for _, r := range runs {
 		want = append(want, history.StretchTo(r.First-1, r.LastTip()))
 	}
-	checked, err := s.db.HeldRuns(want)
+	checked, err := s.db.Commits.HeldRuns(want)
 	if err != nil {
 		return err
 	}

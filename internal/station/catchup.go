@@ -152,7 +152,7 @@ func (s *Station) ownHeadIsLevel(ctx context.Context) bool {
 	w.mu.Lock()
 	recoveries := w.recoveries
 	w.mu.Unlock()
-	if !s.headIsLevel(ctx) || s.db.Advance(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), s.Head()) != nil {
+	if !s.headIsLevel(ctx) || s.db.Keeper.Advance(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), s.Head()) != nil {
 		return s.isAlone() // which has got nothing back, and waits for nobody
 	}
 	w.mu.Lock()

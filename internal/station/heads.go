@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/keep"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
@@ -93,7 +95,7 @@ func (s *Station) holdBase(ctx context.Context, h chunk.Hash, from ...[32]byte) 
 	if err := s.holdLog(ctx, root, from...); err != nil {
 		return root, err
 	}
-	return root, s.db.CheckBase(ctx, h)
+	return root, s.db.Roots.CheckBase(ctx, h)
 }
 
 // isUnknownRoot reports whether a root is not among those that this station has listed as settled.
@@ -145,7 +147,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 		return nil
 	}
 	defer func() {
-		if err != nil && !errors.Is(err, atlas.ErrMadeUp) {
+		if err != nil && !errors.Is(err, roots.ErrMadeUp) {
 			s.noteMissed(ctx, root, heads, err)
 		}
 	}()
@@ -249,8 +251,8 @@ func (s *Station) awaitFollowed(ctx context.Context) {
 }
 
 func (s *Station) followHead(ctx context.Context) {
-	err := s.db.Advance(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), s.Head())
-	stuck := err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked)
+	err := s.db.Keeper.Advance(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), s.Head())
+	stuck := err != nil && ctx.Err() == nil && !errors.Is(err, keep.ErrDiverged) && !errors.Is(err, core.ErrForked)
 	if s.heads.stuck.Store(stuck); stuck {
 		s.log.Warn("can't move this peer's head", "error", err)
 	}
@@ -302,6 +304,6 @@ func (s *Station) editsBeyond(ctx context.Context, base, root history.Root) (edi
 	if err != nil {
 		return 0
 	}
-	runs, _ := s.db.FindRuns(ctx, lacked)
+	runs, _ := s.db.Commits.FindRuns(ctx, lacked)
 	return epoch.Offer{Runs: runs}.Edits()
 }

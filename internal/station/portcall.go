@@ -327,7 +327,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 // countConflicts implements exchange.ConflictCounter.
 func (s *Station) countConflicts(ctx context.Context, q exchange.ConflictQuery) (int64, []string, error) {
 	defer s.db.Work()()
-	return s.db.ConflictsIn(ctx, q.Root.Hash, fetch.Want{From: []prolly.Subtree{*q.Segment}, Select: q.Select}, q.Since)
+	return s.db.Views.ConflictsIn(ctx, q.Root.Hash, fetch.Want{From: []prolly.Subtree{*q.Segment}, Select: q.Select}, q.Since)
 }
 
 // listConflicts returns the ids of the records, unless some are only counted.

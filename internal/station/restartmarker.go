@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/atomicfile"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/quorum"
@@ -69,7 +69,7 @@ func (m *RestartMarker) Open(dir string, self member.ID, store *chunk.Store, cha
 		return err
 	}
 	var behind bool
-	if atlas.VolatileDir() != "" {
+	if head.VolatileDir() != "" {
 		if behind, err = m.read(folder, self, changes, rosters); err != nil {
 			return err
 		}
@@ -83,7 +83,7 @@ func (m *RestartMarker) Open(dir string, self member.ID, store *chunk.Store, cha
 
 // read reports whether the restart marker shows the store to have lost changes.
 func (m *RestartMarker) read(folder string, self member.ID, changes uint64, rosters *member.RosterStore) (behind bool, err error) {
-	path := filepath.Join(atlas.VolatileDir(), "witness-"+self.Hex())
+	path := filepath.Join(head.VolatileDir(), "witness-"+self.Hex())
 	var text markerText
 	b, err := os.ReadFile(path)
 	held := err == nil && history.Unmarshal(b, &text) == nil

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/seal"
 	"tidewater/internal/net/link"
@@ -49,8 +49,8 @@ func (s *Station) settleAgain(ctx context.Context, root history.Root, from membe
 	} else if err := s.holdTop(ctx, root, from); err != nil {
 		return err
 	}
-	err = s.db.Prove(ctx, history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), Hearsay: true})
-	if errors.Is(err, atlas.ErrMadeUp) {
+	err = s.db.Roots.Prove(ctx, history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), Hearsay: true})
+	if errors.Is(err, roots.ErrMadeUp) {
 		s.heads.refuted[from] = err
 	}
 	return err

@@ -269,7 +269,7 @@ func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.
 	s.ancestry.Remember(runs)
 	o, withdraw = epoch.Offer{Runs: runs, Held: len(runs) > 0 && lot.Rows.Bytes() > builder.InlineBytes}, func() {}
 	for i, bytes := 0, 0; i < len(runs) && !o.Held && err == nil; i++ {
-		err = s.db.EachRunChunk(ctx, runs[i], func(c chunk.Chunk) error {
+		err = s.db.Commits.EachRunChunk(ctx, runs[i], func(c chunk.Chunk) error {
 			o.Chunks, bytes = append(o.Chunks, c.Data), bytes+len(c.Data)
 			return nil
 		})

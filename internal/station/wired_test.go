@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -44,10 +45,10 @@ func onlyStation(t *testing.T) *Station {
 	got(rosters.Merge(got(rosters.Roster().WithStation(self, "", "", time.Now()))))
 	store, node := got(chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: true})), link.New(self, rosters, log)
 	x := exchange.New(self, rosters, node, store, log)
-	db := got(atlas.Open(t.Context(), atlas.Config{
+	db := got(atlas.Open(t.Context(), core.Config{
 		Store: store, Space: extsort.NewSpace(t.TempDir(), 16<<20), Bits: 4, Network: x, Ashore: true,
 		Signer: keySigner{self}, Authorize: func(*history.Run) error { return nil },
-	}))
+	}, atlas.Hooks{}))
 	x.Serve(db)
 	s := got(Start(x, db, directory.New(x), new(RestartMarker)))
 	t.Cleanup(func() {
@@ -146,7 +147,7 @@ func TestAVoteGoesWithoutTheFramesThatDoNotFit(t *testing.T) {
 func TestAStationOffersOnlyTheFirstRunsOfALongHistory(t *testing.T) {
 	s, ctx := onlyStation(t), aMinute(t)
 	got(s.db.Commit(ctx, strings.NewReader(`{"op":"put","doc":{"occurrenceID":"a"}}`), nil, ""))
-	_, parts, err := s.db.Outgoing(ctx)
+	_, parts, err := s.db.Commits.Outgoing(ctx)
 	if err != nil {
 		t.Fatal(err)
 	}

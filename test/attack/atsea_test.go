@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	inner "tidewater/internal/peer"
@@ -37,7 +37,7 @@ func TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember(t *testing.
 		}
 		second.Node.Handle(link.Method{Name: "swap", Least: member.Boat}, func(_ context.Context, s *link.Stream) error {
 			return cmp.Or(s.Recv(new(any)),
-				s.Send(map[string]any{"Holdings": atlas.Holdings{Head: second.empty}, "Roster": second.Rosters.Roster().Encode(), "Proof": proof}))
+				s.Send(map[string]any{"Holdings": head.Holdings{Head: second.empty}, "Roster": second.Rosters.Roster().Encode(), "Proof": proof}))
 		})
 		if _, err := boat.Sync(patient, tidewater.SyncOptions{Peer: l.Addr().String()}); !errors.Is(err, link.ErrDenied) {
 			t.Errorf("with %s proof, a swap with the second member gives %v", name, err)

@@ -12,6 +12,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/extsort"
 	"tidewater/test/testnet"
@@ -161,17 +162,17 @@ func (f *fleet) audit() {
 	f.t.Helper()
 	auditor := f.rogue("reader")
 	root := must(auditor.call(f.stations[0], auditor.empty)).Root
-	db := must(atlas.Open(patient, atlas.Config{
+	db := must(atlas.Open(patient, core.Config{
 		Store: auditor.Store, Space: extsort.NewSpace(f.t.TempDir(), 16<<20), Bits: segmentBits,
 		Network: auditor.Exchange, Authorize: func(*history.Run) error { return nil },
-	}))
+	}, atlas.Hooks{}))
 	defer db.Close()
 	tips := must(root.Ends(patient, db.Merger().Reader))
 	versions := []history.Version{auditor.empty}
 	for _, tip := range tips {
 		versions = append(versions, auditor.empty.With(tip))
 	}
-	if again := must(db.Merge(patient, versions...)); again != root {
+	if again := must(db.Roots.Merge(patient, versions...)); again != root {
 		f.t.Fatalf("the stations settled root %s, but its commits make %s", root.Hash.Short(), again.Hash.Short())
 	}
 }

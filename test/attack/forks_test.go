@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/seal"
 	"tidewater/internal/net/member"
@@ -23,12 +23,12 @@ import (
 // clone copies a peer that has just committed, as if with its memory: each of the
 // two will find the note that lets it continue the writer, once remind has been called.
 func (p *peer) clone() (twin *peer, remind func()) {
-	if atlas.VolatileDir() == "" {
+	if head.VolatileDir() == "" {
 		p.t.Skip("this system has no volatile storage, so no writer outlives its process")
 	}
 	last := must(p.Status(patient)).Root
 	tips := harness.CoreOf(p.Peer).DB.Head().Tips
-	note := atlas.NotePath(tips[slices.IndexFunc(tips, func(t history.Tip) bool { return t.Hash.String() == last })])
+	note := head.NotePath(tips[slices.IndexFunc(tips, func(t history.Tip) bool { return t.Hash.String() == last })])
 	must(os.Stat(note))
 	check(p.t, p.Close())
 	twin = &peer{t: p.t, dir: p.t.TempDir()}

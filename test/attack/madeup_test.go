@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 )
@@ -104,7 +104,7 @@ func TestMadeUpRoot(t *testing.T) {
 				_, tag := p.Tag(ctx, "paper", root)
 				_, commit := p.Commit(ctx, strings.NewReader(putLine("c")), tidewater.CommitOptions{Parent: root})
 				for use, err := range map[string]error{"query": query, "get": get, "tag": tag, "commit": commit} {
-					if !errors.Is(err, atlas.ErrMadeUp) && !errors.Is(err, tidewater.ErrUnreachable) {
+					if !errors.Is(err, roots.ErrMadeUp) && !errors.Is(err, tidewater.ErrUnreachable) {
 						t.Errorf("a %s gives %v", use, err)
 					}
 				}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -138,7 +138,7 @@ func TestABoatLearnsOfAStationInASwapOnTheWordOfThoseThatItLists(t *testing.T) {
 	roster = must(roster.WithWarrant(thief, time.Now(), thief.Member()))
 	s := must(forger.Node.Open(patient, far.target(), link.Method{Name: "swap"}))
 	defer s.Close()
-	check(t, s.Send(map[string]any{"Holdings": atlas.Holdings{Head: forger.empty}, "Roster": roster.Encode(), "Proof": forger.proof}))
+	check(t, s.Send(map[string]any{"Holdings": head.Holdings{Head: forger.empty}, "Roster": roster.Encode(), "Proof": forger.proof}))
 	check(t, errors.Join(s.Recv(new(any)), s.Recv(new(any)))) // the second comes once it has taken in the greeting
 	if len(stations()) != 2 {
 		t.Errorf("the boat would call at a thief: %v", stations())

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
@@ -247,16 +247,16 @@ func (r *rogue) jam(at *peer, head history.Version, runs ...signed) {
 // Whether the boat says that it took them is of no interest.
 func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chunk.Hash) {
 	type item struct {
-		Hash   chunk.Hash    `cbor:"1,keyasint,omitzero"`
-		Frame  []byte        `cbor:"2,keyasint,omitempty"`
-		Parcel *atlas.Parcel `cbor:"3,keyasint,omitempty"`
-		Seal   *seal.Seal    `cbor:"7,keyasint,omitempty"`
+		Hash   chunk.Hash   `cbor:"1,keyasint,omitzero"`
+		Frame  []byte       `cbor:"2,keyasint,omitempty"`
+		Parcel *head.Parcel `cbor:"3,keyasint,omitempty"`
+		Seal   *seal.Seal   `cbor:"7,keyasint,omitempty"`
 	}
 	t := r.f.t
 	stream := must(r.Node.Open(patient, with.target(), link.Method{Name: "swap"}))
 	defer stream.Close()
-	check(t, stream.Queue(map[string]any{"Holdings": atlas.Holdings{Head: r.empty}, "Roster": r.Rosters.Roster().Encode(), "Proof": r.proof}))
-	parcel, chunks := atlas.Parcel{Tips: tips, Pins: more}, must(r.Store.Get(patient, more))
+	check(t, stream.Queue(map[string]any{"Holdings": head.Holdings{Head: r.empty}, "Roster": r.Rosters.Roster().Encode(), "Proof": r.proof}))
+	parcel, chunks := head.Parcel{Tips: tips, Pins: more}, must(r.Store.Get(patient, more))
 	for _, s := range runs {
 		parcel.Runs, chunks = append(parcel.Runs, s.Info), append(chunks, s.chunks...)
 	}

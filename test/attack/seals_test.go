@@ -13,7 +13,8 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/seal"
 	"tidewater/internal/net/exchange"
@@ -112,7 +113,7 @@ func TestAStationSettlesOnlyOneFalseRootOfAnother(t *testing.T) {
 	g.keep(next)
 	for _, root := range []history.Root{g.root, next} {
 		err := g.call(f.stations[0], "vote", map[string]any{"Root": root, "Frames": nil, "Witnesses": nil, "Lives": nil})
-		if err == nil || !strings.Contains(err.Error(), atlas.ErrMadeUp.Error()) {
+		if err == nil || !strings.Contains(err.Error(), roots.ErrMadeUp.Error()) {
 			t.Errorf("the vote gives %v", err)
 		}
 	}
@@ -160,7 +161,7 @@ func TestAStationTakesNoFalseRoot(t *testing.T) {
 			}
 		},
 		"that_it_looks_up": func(g *forger, at *peer) {
-			if _, err := at.ids(patient, g.root.Hash.String()); !errors.Is(err, atlas.ErrMadeUp) {
+			if _, err := at.ids(patient, g.root.Hash.String()); !errors.Is(err, roots.ErrMadeUp) {
 				at.t.Errorf("the query gives %v", err)
 			}
 		},
@@ -317,7 +318,7 @@ func TestABoatTakesNoFalseRoot(t *testing.T) {
 			_, share := boat.ShareTag(patient, "cited", root)
 			_, commit := boat.Commit(patient, strings.NewReader(putLine("c")), tidewater.CommitOptions{Parent: root})
 			for use, err := range map[string]error{"tag": tag, "shared tag": share, "commit": commit} {
-				if !errors.Is(err, atlas.ErrMadeUp) {
+				if !errors.Is(err, roots.ErrMadeUp) {
 					boat.t.Errorf("a %s gives %v", use, err)
 				}
 			}
@@ -331,10 +332,10 @@ func TestABoatTakesNoFalseRoot(t *testing.T) {
 		},
 		"from_a_file": func(g *forger, boat *peer) {
 			file := bytes.NewBufferString("Tidewater commits 1\n")
-			hello := map[string]any{"Holdings": atlas.Holdings{Head: g.empty}, "Roster": g.Rosters.Roster().Encode()}
+			hello := map[string]any{"Holdings": head.Holdings{Head: g.empty}, "Roster": g.Rosters.Roster().Encode()}
 			// A file of an earlier build has these in the place of seals, and is still read.
 			attestation := []any{g.root.Hash, history.AncestrySummary{}, g.Self.ID(), g.seal.Signatures[0]}
-			items := []any{map[int]any{7: g.seal}, map[int]any{4: attestation}, map[int]any{3: atlas.Parcel{}}}
+			items := []any{map[int]any{7: g.seal}, map[int]any{4: attestation}, map[int]any{3: head.Parcel{}}}
 			for _, message := range append([]any{g.Self.Credential(), hello}, items...) {
 				body := history.Marshal(message)
 				file.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))

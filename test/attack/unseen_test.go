@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 )
 
 // The other tests have their rogues welcomed. See journal/bugs/a-station-that-nobody-saw-join.md.
@@ -18,7 +18,7 @@ func TestAStationThatNobodySawJoinStopsNobodyAfterAPowerCut(t *testing.T) {
 	first.put("a")
 	first.sync(first)
 	for _, s := range f.stations {
-		marker := filepath.Join(atlas.VolatileDir(), "witness-"+must(s.Status(patient)).Peer+"*")
+		marker := filepath.Join(head.VolatileDir(), "witness-"+must(s.Status(patient)).Peer+"*")
 		check(t, s.Close())
 		for _, path := range must(filepath.Glob(marker)) {
 			check(t, os.Remove(path))

@@ -10,7 +10,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -64,7 +64,7 @@ func TestASwapThatKeepsFailingRunsOutOfTime(t *testing.T) {
 	boat, r, l := f.join("boat"), f.rogue("boat"), must(net.Listen("tcp", "127.0.0.1:0"))
 	c := chunk.New([]byte("the first of two blocks"))
 	r.Node.Handle(link.Method{Name: "swap", Least: member.Boat}, func(_ context.Context, s *link.Stream) error {
-		hello := map[string]any{"Holdings": atlas.Holdings{Head: r.empty}, "Roster": r.Rosters.Roster().Encode(), "Proof": r.proof}
+		hello := map[string]any{"Holdings": head.Holdings{Head: r.empty}, "Roster": r.Rosters.Roster().Encode(), "Proof": r.proof}
 		err := errors.Join(s.Send(hello), s.Send(map[int]any{1: c.Hash, 2: chunk.Raw(c).Body}), s.Recv(new(any)), s.Recv(new(any)))
 		return errors.Join(err, op.Unreachable("the second block is lost"))
 	})

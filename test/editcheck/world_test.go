@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/peer"
 	. "tidewater/test/harness"
 )
@@ -116,7 +116,7 @@ func (w *world) join(name string) {
 
 func (s step) context() context.Context {
 	if s.atSea {
-		return atlas.Offline(Patient)
+		return core.Offline(Patient)
 	}
 	return Patient
 }

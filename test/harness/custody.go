@@ -35,7 +35,7 @@ func (p *TestPeer) RetainSegment(segment prolly.Subtree, at time.Time) {
 
 // LastRun seals a boat's pending commits, and returns the run that ends them.
 func (p *TestPeer) LastRun() history.Info {
-	_, parts, err := p.Core().DB.Outgoing(Patient)
+	_, parts, err := p.Core().DB.Commits.Outgoing(Patient)
 	Check(p.T, err)
 	return parts[len(parts)-1].Info
 }
@@ -55,7 +55,7 @@ func (f *Fleet) Relay(holder, boat *TestPeer, run history.Info) {
 	}
 	stream := Must(from.Core().Node.Open(Patient, link.Target{ID: holder.Core().Self.ID()}, link.Method{Name: "relay"}))
 	defer stream.Close()
-	Check(f.T, boat.Core().DB.EachRunChunk(Patient, run, func(c chunk.Chunk) error { return stream.Send(map[int]any{1: c.Data}) }))
+	Check(f.T, boat.Core().DB.Commits.EachRunChunk(Patient, run, func(c chunk.Chunk) error { return stream.Send(map[int]any{1: c.Data}) }))
 	Check(f.T, stream.Send(map[int]any{2: run}))
 	Check(f.T, stream.CloseSend())
 	Must(io.Copy(io.Discard, stream))

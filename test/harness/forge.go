@@ -25,7 +25,7 @@ func (p *TestPeer) forge(root history.Root, key, value []byte) history.Root {
 // withoutCells returns root without the entries of some sightings in the cell index.
 func (p *TestPeer) withoutCells(root history.Root, sightings ...int) history.Root {
 	for _, n := range sightings {
-		state := Must(p.Core().DB.Get(Patient, history.Settled(root.Hash), IDOf(n)))
+		state := Must(p.Core().DB.Views.Get(Patient, history.Settled(root.Hash), IDOf(n)))
 		if key := slices.Concat(new(index.Deriver).Stem(index.Cell, state), []byte(IDOf(n))); !prolly.IsAnchor(key, root.Bits) {
 			root = p.forge(root, key, nil)
 		}
@@ -53,7 +53,7 @@ func NewWrongFleet(t *testing.T, stations int) (*Fleet, string) {
 	f := NewFleet(t, stations, 8)
 	f.Load(records)
 	p := f.Stations[0]
-	stale := Must(p.Core().DB.Get(Patient, p.Core().DB.Head(), IDOf(StaleSighting)))
+	stale := Must(p.Core().DB.Views.Get(Patient, p.Core().DB.Head(), IDOf(StaleSighting)))
 	p.MustCommit(Patch(StaleSighting, `"count":1`))
 	p.MustSync()
 	f.AwaitAllCopies()

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/stamp"
 )
@@ -33,15 +33,15 @@ func Start(stations ...*TestPeer) {
 }
 
 func (p *TestPeer) MarkerPath() string {
-	if atlas.VolatileDir() == "" {
+	if head.VolatileDir() == "" {
 		p.T.Skip("this system has no volatile storage")
 	}
-	return filepath.Join(atlas.VolatileDir(), "witness-"+p.Core().Self.ID().Hex())
+	return filepath.Join(head.VolatileDir(), "witness-"+p.Core().Self.ID().Hex())
 }
 
 // NoteOfLastCommit returns the file that lets a peer go on with the writer of its only pending tip.
 func (p *TestPeer) NoteOfLastCommit() string {
-	note := atlas.NotePath(p.Core().DB.Head().Tips[0])
+	note := head.NotePath(p.Core().DB.Head().Tips[0])
 	Must(os.Stat(note))
 	return note
 }

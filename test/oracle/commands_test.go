@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	model "tidewater/test/editmodel"
@@ -72,7 +72,7 @@ func (w *world) edit(f *folder, s step) {
 // commitOld writes a commit with no header, as earlier versions did.
 func (w *world) commitOld(f *folder, s step, kind model.Kind) {
 	c, db := model.Commit{Kind: kind, Old: true, Edits: map[string]model.Edit{}}, f.Core().DB
-	command := atlas.Command{Parent: db.Head(), Edits: func(add func(record.Edit) error) (err error) {
+	command := head.Command{Parent: db.Head(), Edits: func(add func(record.Edit) error) (err error) {
 		for _, id := range sortedIDs(s.rows) {
 			e := Must(new(record.Parser).Edit([]byte(editLine(model.Op(s.verb), id, s.rows[id]))))
 			if kind == model.ByImport {
@@ -82,8 +82,8 @@ func (w *world) commitOld(f *folder, s step, kind model.Kind) {
 		}
 		return err
 	}}
-	if command.Writer = atlas.NewWriter; kind == model.ByImport {
-		command.Writer = atlas.ImportWriter
+	if command.Writer = head.NewWriter; kind == model.ByImport {
+		command.Writer = head.ImportWriter
 	}
 	for id, row := range s.rows {
 		c.Edits[id] = model.Edit{Op: model.Op(s.verb), Row: row}
@@ -94,7 +94,7 @@ func (w *world) commitOld(f *folder, s step, kind model.Kind) {
 // readScopes gives a commit's patches and deletes the scopes that they got, which depend on what was aboard.
 // One must have all that the record showed in the fields that the edit writes.
 func (w *world) readScopes(f *folder, tip history.Tip, c model.Commit) {
-	Must(f.Core().DB.ReadCommit(offline, tip, func(real record.Edit) error {
+	Must(f.Core().DB.Commits.ReadCommit(offline, tip, func(real record.Edit) error {
 		id, scope := string(real.ID), real.Scope()
 		if _, listed := record.CutReplaced(real.Fields); real.Op == record.Import && c.Kind == model.ByEdit {
 			var writers []string
@@ -129,7 +129,7 @@ func (w *world) readScopes(f *folder, tip history.Tip, c model.Commit) {
 
 // readRows gives a commit's patches their rows, which they must have named unless their parent may have been collected.
 func (w *world) readRows(f *folder, tip history.Tip, c model.Commit) {
-	Must(f.Core().DB.ReadCommit(offline, tip, func(real record.Edit) error {
+	Must(f.Core().DB.Commits.ReadCommit(offline, tip, func(real record.Edit) error {
 		id, got := string(real.ID), real.Scope().Rows
 		e := c.Edits[id]
 		if real.Op != record.Patch || c.Old || w.collected && !got.Any() {
@@ -154,7 +154,7 @@ func (w *world) opsOf(f *folder, root string) map[string]model.Op {
 		record.Restore: model.Restore, record.Withdraw: model.Withdraw, record.Seen: model.Seen,
 	}
 	ops := map[string]model.Op{}
-	Must(f.Core().DB.ReadCommit(offline, w.tipOf(f, root), func(e record.Edit) error {
+	Must(f.Core().DB.Commits.ReadCommit(offline, w.tipOf(f, root), func(e record.Edit) error {
 		ops[string(e.ID)] = names[e.Op]
 		return nil
 	}))
@@ -300,7 +300,7 @@ func (w *world) revert(f *folder, s step) {
 	}
 	whole := map[string]bool{}
 	for id := range target.Edits {
-		_, whole[id], _ = f.Core().DB.GetWhole(offline, f.Core().DB.Head(), id)
+		_, whole[id], _ = f.Core().DB.Views.GetWhole(offline, f.Core().DB.Head(), id)
 	}
 	result, err := f.Revert(w.context(f, s), RevertOptions{Root: w.rootOf(target), Anyway: target.Old})
 	if w.refused(f, s, err, false) {

@@ -125,7 +125,7 @@ func (w *world) compareAboard(f *folder) {
 		Check(w, err)
 	}
 	for _, id := range ids {
-		if _, whole, _ := f.Core().DB.GetWhole(offline, f.Core().DB.Head(), id); err != nil && !whole {
+		if _, whole, _ := f.Core().DB.Views.GetWhole(offline, f.Core().DB.Head(), id); err != nil && !whole {
 			w.expectSomeConflicts(f, id, conflicts[id])
 		} else if err == nil || conflicts[id] != nil {
 			shown := f.View(id).Shown

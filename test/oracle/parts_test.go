@@ -49,7 +49,7 @@ func (l largeImport) undo(p *TestPeer, root string, remain int64) string {
 
 // losePart damages one of the two commits, and returns how many rows the repair leaves.
 func (l largeImport) losePart(n int) int64 {
-	_, parts, err := l.boat.Core().DB.Outgoing(Patient)
+	_, parts, err := l.boat.Core().DB.Commits.Outgoing(Patient)
 	if Check(l, err); len(parts) != 2 {
 		l.Fatalf("the import has %d parts", len(parts))
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
@@ -22,7 +22,7 @@ import (
 func (w *world) settle(handed model.Set) string {
 	root := w.shore.MustSync().Root
 	h := Must(chunk.ParseHash(root))
-	all := w.setOf(w.shore, history.Version{Tips: Must(w.shore.Core().DB.LogTips(Patient, history.Settled(h)))})
+	all := w.setOf(w.shore, history.Version{Tips: Must(w.shore.Core().DB.Commits.LogTips(Patient, history.Settled(h)))})
 	want := w.shore.Head.Union(handed)
 	w.expectSet("the settled root", all, want.Union(all.Minus(all.Minus(w.stranded))))
 	w.settled[h] = all
@@ -79,7 +79,7 @@ func (w *world) swap(f *folder, s step) {
 func (w *world) withStranded(held model.Set, boats ...*folder) model.Set {
 	var stranded model.Set
 	for _, boat := range boats {
-		carried := history.Version{Tips: boat.Core().DB.Holdings().Carried}
+		carried := history.Version{Tips: boat.Core().DB.Commits.Holdings().Carried}
 		for _, c := range w.Commits(w.setOf(boat, carried)) {
 			if carried.Seq(w.tips[c].Writer) >= w.tips[c].Seq { // any other is only named
 				stranded = stranded.With(c)
@@ -132,7 +132,7 @@ func (w *world) takeBackup(f *folder) {
 	b := &backup{was: *f}
 	w.reopen(f, func() { b.putBack = f.BackUp() })
 	for c, tip := range w.tips {
-		path := atlas.NotePath(tip)
+		path := head.NotePath(tip)
 		if _, err := os.Stat(path); err == nil && c.Member == f.Member {
 			b.notes = append(b.notes, path)
 		}
@@ -202,7 +202,7 @@ func (w *world) damage(f *folder, s step) {
 
 // onlyNamed returns the commits that a folder has never held, although they are in the past of one that it carries.
 func (w *world) onlyNamed(f *folder) (named model.Set) {
-	held := history.Version{Tips: f.Core().DB.Holdings().Carried}
+	held := history.Version{Tips: f.Core().DB.Commits.Holdings().Carried}
 	for _, c := range w.Commits(f.carried) {
 		if held.Seq(w.tips[c].Writer) < w.tips[c].Seq {
 			named = named.With(c)
@@ -214,7 +214,7 @@ func (w *world) onlyNamed(f *folder) (named model.Set) {
 // spoil damages the run of a commit, and returns the commits that share those bytes.
 func (w *world) spoil(f *folder, c *model.Commit, leaveSpare bool) (spoilt model.Set) {
 	db := f.Core().DB
-	_, parts, err := db.Outgoing(Patient)
+	_, parts, err := db.Commits.Outgoing(Patient)
 	Check(w, err)
 	holds := func(p history.Part, c *model.Commit) bool {
 		return p.Writer == w.tips[c].Writer && p.From <= c.Dot.Seq && c.Dot.Seq <= p.To && p.Agrees(w.tips[c])

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/peer"
@@ -29,7 +29,7 @@ var ids = []string{"q", "r", "s"}
 
 const fillersPerID = 24
 
-var offline = atlas.Offline(Patient)
+var offline = core.Offline(Patient)
 
 // A world is a fleet, and the model of all that it has committed. The model takes from the product only the names of
 // things (writers, numbers and hashes), and choices that depend on what happens to be aboard.
@@ -211,7 +211,7 @@ func (w *world) note(tip history.Tip, c model.Commit) *model.Commit {
 }
 
 func (w *world) tipOf(f *folder, root string) history.Tip {
-	tip, isCommit := Must(f.Core().DB.Resolve(offline, root)).Tip()
+	tip, isCommit := Must(f.Core().DB.Roots.Resolve(offline, root)).Tip()
 	if !isCommit {
 		w.Fatalf("the command returned %s, which is no commit", root)
 	}
@@ -238,7 +238,7 @@ func (w *world) setOf(f *folder, v history.Version) (all model.Set) {
 
 // noteCopy adds to the model a commit that no command returned. It gets its original's edits, whatever it really has.
 func (w *world) noteCopy(f *folder, tip history.Tip) {
-	read := Must(f.Core().DB.ReadCommit(Patient, tip, nil))
+	read := Must(f.Core().DB.Commits.ReadCommit(Patient, tip, nil))
 	if strings.HasPrefix(read.Message, "Keep as conflicts") && !read.IsCopy() {
 		w.noteContest(f, tip)
 		return
@@ -262,7 +262,7 @@ func (w *world) noteCopy(f *folder, tip history.Tip) {
 // The model doesn't say when one is due, but it must have seen nothing, and only unset fields that a put has left out.
 func (w *world) noteContest(f *folder, tip history.Tip) {
 	edits := map[string]model.Edit{}
-	read := Must(f.Core().DB.ReadCommit(Patient, tip, func(e record.Edit) error {
+	read := Must(f.Core().DB.Commits.ReadCommit(Patient, tip, func(e record.Edit) error {
 		id, unset := string(e.ID), model.Row{}
 		for it := record.Iterate(e.Fields); it.Next(); {
 			field := modelName(it.Name.String())
@@ -290,7 +290,7 @@ func (w *world) mayContest(id, field string) bool {
 
 // readHoldings has the model follow a peer. The caller judges where that leads.
 func (w *world) readHoldings(f *folder) {
-	h := f.Core().DB.Holdings()
+	h := f.Core().DB.Commits.Holdings()
 	f.Head, f.Settled = w.setOf(f, h.Head), w.setOf(f, history.Version{Bases: h.Head.Bases})
 	f.carried = w.setOf(f, history.Version{Tips: h.Carried}).Minus(f.Head)
 	f.givenUp = f.givenUp.Minus(f.Head)

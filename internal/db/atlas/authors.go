@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -39,7 +42,7 @@ func (a *Authors) Of(ctx context.Context, d record.Dot) member.Member {
 	if !ok {
 		answer, _ = a.known.LoadOrStore(d.Writer, sync.OnceValue(func() member.Member {
 			if a.blind.Load() {
-				ctx = Offline(ctx)
+				ctx = core.Offline(ctx)
 			}
 			credential, err := a.credential(op.Within(ctx, LookupTimeout), d)
 			if err != nil {
@@ -53,13 +56,13 @@ func (a *Authors) Of(ctx context.Context, d record.Dot) member.Member {
 
 func (a *Authors) credential(ctx context.Context, d record.Dot) ([]byte, error) {
 	db := a.db
-	if s, open := db.snapshot(); db.cfg.Signer != nil && (d.Writer == s.Own.Tip.Writer || open != nil && d.Writer == open.info.Writer) {
+	if s, open := db.Commits.State(); db.cfg.Signer != nil && (d.Writer == s.Own.Tip.Writer || open != nil && d.Writer == open.Info.Writer) {
 		return db.cfg.Signer.Credential(), nil
 	}
 	if credential, ok, _ := history.ReadMeta[[]byte](db.store, authorPrefix+d.Writer.String()); ok {
 		return credential, nil
 	}
-	run, _, err := db.RunOf(ctx, d)
+	run, _, err := db.Commits.RunOf(ctx, d)
 	if err != nil {
 		return nil, err
 	}
@@ -185,21 +188,22 @@ type UnconfirmedError struct {
 	Parent string
 }
 
-func (u UnconfirmedError) Error() string   { return u.Reason.Error() }
+func (u UnconfirmedError) Error() string { return u.Reason.Error() }
+
 func (u UnconfirmedError) Unwrap() []error { return []error{u.Reason, ErrUnconfirmed} }
 
 // Confirm does what AskFirst says, for at most n edits, of different records. Those out of reach aren't counted.
-func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, n int64) error {
+func (db *DB) Confirm(ctx context.Context, parent history.Version, edits head.Edits, n int64) error {
 	if ctx.Value(askKey{}) == nil || n < manyRecords {
 		return nil
 	}
 	ctx = op.Within(ctx, LookupTimeout)
-	v, err := db.view(ctx, parent)
+	v, err := db.Views.Open(ctx, parent)
 	if err != nil {
 		return err
 	}
-	defer v.close()
-	v.piecemeal = true
+	defer v.Close()
+	v.Piecemeal = true
 	var batch []record.Edit
 	var size int
 	authors, counts := NewAuthors(db), map[record.Op]int{}
@@ -209,10 +213,10 @@ func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, 
 		for i, e := range batch {
 			keys[i] = index.DocKey(nil, e.ID)
 		}
-		states, err := v.states(ctx, keys)
+		states, err := v.States(ctx, keys)
 		if errors.Is(err, op.ErrUnreachable) {
-			ctx = Offline(ctx)
-			states, _, err = v.heldStates(ctx, keys)
+			ctx = core.Offline(ctx)
+			states, _, err = v.HeldStates(ctx, keys)
 		}
 		for i, state := range states {
 			others := false
@@ -228,7 +232,7 @@ func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, 
 	count := func() error {
 		full := batch
 		batch, size = nil, 0
-		return InPieces(full, countSome)
+		return view.InPieces(full, countSome)
 	}
 	err = edits(func(e record.Edit) error {
 		if e.Op == record.Restore && len(e.Scope().Origins) == 0 { // of a rescued revert
@@ -237,7 +241,7 @@ func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, 
 		if e.Op == record.Put || e.Op == record.Delete || e.Op == record.Patch && len(e.Unset()) > 0 {
 			batch, size = append(batch, e.Clone()), size+e.Size()
 		}
-		if len(batch) < lookupKeys && size < lookupBytes {
+		if len(batch) < view.LookupKeys && size < view.LookupBytes {
 			return nil
 		}
 		return count()

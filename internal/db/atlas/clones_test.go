@@ -11,8 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/model/history"
 )
 
@@ -59,7 +60,7 @@ func (v *season) look(p *Peer, more ...string) {
 // refused reports whether a call was put off until a later sync. Any other failure ends the test.
 func (v *season) refused(err error) bool {
 	v.t.Helper()
-	if err != nil && !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked) {
+	if err != nil && !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, keep.ErrDiverged) && !errors.Is(err, core.ErrForked) {
 		v.fail("%v", err)
 	}
 	return err != nil
@@ -77,27 +78,27 @@ func (v *season) commit(p *Peer, on *history.Version) {
 	if v.past[id] = past; len(p.Head().Bases) > 1 {
 		v.tally["heads with two bases"]++
 	}
-	Check(v.t, p.Seal())
+	Check(v.t, p.Commits.Seal())
 	v.look(p, id)
 }
 
 // call settles all that a boat has at a station.
 func (v *season) call(boat, station *Peer) {
-	h := boat.Holdings()
+	h := boat.Commits.Holdings()
 	versions := []history.Version{station.Head(), h.Head, {Tips: h.Carried}}
-	_, parts, err := boat.Outgoing(ctx)
+	_, parts, err := boat.Commits.Outgoing(ctx)
 	Check(v.t, err)
 	for _, p := range parts {
 		versions = append(versions, history.Version{Bases: p.Parent.Bases})
 	}
-	root, err := station.Merge(ctx, versions...)
+	root, err := station.Roots.Merge(ctx, versions...)
 	if err != nil && len(h.Carried) > 0 { // they may build on what only the other station has
-		root, err = station.Merge(ctx, append(versions, v.stations[0].Head(), v.stations[1].Head())...)
+		root, err = station.Roots.Merge(ctx, append(versions, v.stations[0].Head(), v.stations[1].Head())...)
 	}
 	if err != nil {
 		v.fail("settle: %v", err)
 	}
-	Check(v.t, errors.Join(station.Advance(ctx, root), boat.Advance(ctx, root)))
+	Check(v.t, errors.Join(station.Keeper.Advance(ctx, root), boat.Keeper.Advance(ctx, root)))
 	v.look(boat)
 }
 
@@ -117,7 +118,7 @@ func (v *season) step() {
 		other.Offline.Store(v.rng.IntN(2) == 0)
 		Swap(boat, other)
 		other.Offline.Store(false)
-		v.tally["carried"] += len(other.Holdings().Carried)
+		v.tally["carried"] += len(other.Commits.Holdings().Carried)
 		v.look(other)
 		// What it was given reaches the shore, even if the giver never does.
 		if v.rng.IntN(3) == 0 {

@@ -17,6 +17,8 @@ import (
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/gc"
+	"tidewater/internal/db/roots"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 )
 
@@ -56,7 +58,7 @@ func TestAPatchOnALargeCollectedRootRevivesNothingInSilence(t *testing.T) {
 	station.CommitLines(Put("gone", ""), Put("again", ""))
 	station.CommitLines(Remove("crowded"), Remove("gone"), Remove("again"))
 	var many []string
-	for n := range Sample(atlas.MaxSearched) {
+	for n := range Sample(roots.MaxSearched) {
 		many = append(many, Put(fmt.Sprint(n), ""))
 	}
 	station.CommitLines(many...)
@@ -65,7 +67,7 @@ func TestAPatchOnALargeCollectedRootRevivesNothingInSilence(t *testing.T) {
 	station.CommitLines(Remove("again"))
 	station.Settle()
 	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
-	if !station.IsCollected(root) || !Must(station.Get(ctx, station.Head(), "crowded")).Crowded() {
+	if !station.IsCollected(root) || !Must(station.Views.Get(ctx, station.Head(), "crowded")).Crowded() {
 		t.Fatal("the root is retained, or the record is not crowded")
 	}
 	for _, id := range []string{"crowded", "gone", "again"} {
@@ -86,7 +88,7 @@ func TestALargeCollectedRootIsNotTakenToHaveARecordThatCameLater(t *testing.T) {
 	station.CommitLines(Put("old", ""))
 	root := history.Settled(station.Settle().Hash)
 	station.CommitLines(Put("new", ""))
-	if atlas.TellsOfPast(Must(station.Get(ctx, station.Head(), "new")), history.NewPast(ctx, station.Reader(), root)) {
+	if atlas.TellsOfPast(Must(station.Views.Get(ctx, station.Head(), "new")), history.NewPast(ctx, station.Reader(), root)) {
 		return
 	}
 	if !Must(blame.AbsentFrom(ctx, station.DB, root, map[string]bool{"new": true}, 0))["new"] {
@@ -130,20 +132,20 @@ func readsOnACollectedRoot(t *testing.T, writes, reads int) {
 	station.CommitLines(Remove("b"))
 	root := station.Settle().Hash
 	station.CommitLines(Patch("a", `"n":2`), Put("c", ""))
-	Check(t, writer.Advance(ctx, station.Settle()))
+	Check(t, writer.Keeper.Advance(ctx, station.Settle()))
 	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
 	Must(gc.Collect(ctx, station.DB, gc.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
 	w := Must(writer.CommitOn(ctx, Lines(Patch("a", `"x":1`)), root.String(), ""))
 	for range 2 {
-		named, _, err := reader.ResolveToRead(ctx, w.Root.String())
+		named, _, err := reader.Roots.ResolveToRead(ctx, w.Root.String())
 		var got map[string]string
 		if err == nil {
-			got, err = reader.Ask(named.Version, atlas.Query{})
+			got, err = reader.Ask(named.Version, view.Query{})
 		}
-		if err = reader.Explain(ctx, err, named.Version); err != nil || len(got) != 1 || got["a"] != Doc("a", `"n":1,"x":1`) {
+		if err = reader.Roots.Explain(ctx, err, named.Version); err != nil || len(got) != 1 || got["a"] != Doc("a", `"n":1,"x":1`) {
 			t.Fatalf("reading the root that was returned gives %v: %v", got, err)
 		}
-		Check(t, writer.Advance(ctx, station.Settle(writer.Head())))
+		Check(t, writer.Keeper.Advance(ctx, station.Settle(writer.Head())))
 	}
 }
 
@@ -163,17 +165,17 @@ func TestACommitOverARootThatOnlyTheBoatCollectedResolvesAtSea(t *testing.T) {
 	station, boat := sea.Add(), sea.Add()
 	station.CommitLines(Put("a", `"n":1`))
 	old := station.Settle()
-	Check(t, boat.Advance(ctx, old))
+	Check(t, boat.Keeper.Advance(ctx, old))
 	parent := station.CommitLines(Put("b", `"n":1`))
 	station.CommitLines(Put("later", "")) // or the boat's commit would be its head
-	Check(t, boat.Advance(ctx, station.Settle()))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 	Must(gc.Expire(ctx, boat.DB, -time.Hour, nil))
-	if !boat.IsCollected(old.Hash) || len(Must(boat.Known(ctx, parent.String()))) > 0 {
+	if !boat.IsCollected(old.Hash) || len(Must(boat.Roots.Known(ctx, parent.String()))) > 0 {
 		t.Fatal("the boat retains the root, or knows the commit")
 	}
 	w := Must(boat.CommitOn(ctx, Lines(Put("a", `"n":1,"x":1`)), parent.String(), "")) // a put reads nothing
 	boat.Offline.Store(true)
-	named, release, err := boat.ResolveToRead(ctx, w.Root.String())
+	named, release, err := boat.Roots.ResolveToRead(ctx, w.Root.String())
 	Check(t, err)
 	defer release()
 	if named.Hash != w.Root {
@@ -194,7 +196,7 @@ func TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone(t *testing.T) {
 		station.CommitLines(Put(fmt.Sprint("large", n), fmt.Sprintf(`"x":"%x"`, x)))
 	}
 	root := station.Settle()
-	Check(t, boat.Advance(ctx, root))
+	Check(t, boat.Keeper.Advance(ctx, root))
 	disk.room.Store(disk.used("/") + 2500<<10)
 	absent, err := blame.AbsentFrom(ctx, boat.DB, history.Settled(root.Hash), map[string]bool{"r1": true, "never": true}, 0)
 	if err != nil || absent["r1"] || !absent["never"] {
@@ -212,7 +214,7 @@ func TestAnEditOnACollectedRootTellsTheBranchesOfAForkApart(t *testing.T) {
 	twin.Cfg.Signer = boat.Cfg.Signer
 	Check(t, twin.Start())
 	boat.CommitLines(Put("kept", ""), Put("gone", ""), Put("deleted later", ""))
-	Check(t, twin.Advance(ctx, boat.Settle()))
+	Check(t, twin.Keeper.Advance(ctx, boat.Settle()))
 	twin.GoOnAs(boat.OwnWriter())
 	twin.CommitLines(Patch("gone", `"n":1`))
 	twin.CommitLines(Put("x", ""))

@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/gc"
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -20,7 +22,7 @@ import (
 )
 
 // editsOf parses the lines of a commit.
-func editsOf(lines ...string) atlas.Edits {
+func editsOf(lines ...string) head.Edits {
 	return func(f func(record.Edit) error) error {
 		for _, line := range lines {
 			if err := f(Must(new(record.Parser).Edit([]byte(line)))); err != nil {
@@ -39,17 +41,17 @@ func TestWrite(t *testing.T) {
 		large = append(large, Put(fmt.Sprint(i), `"x":"`+strings.Repeat("x", 900<<10)+`"`))
 	}
 	for name, c := range map[string]struct {
-		atlas.Command
+		head.Command
 		edits  []uint64 // of each commit
 		marked bool
 	}{
-		"no_edits": {Command: atlas.Command{Writer: atlas.ImportWriter, Header: history.Header{Kind: history.Import, Table: "v2"}},
+		"no_edits": {Command: head.Command{Writer: head.ImportWriter, Header: history.Header{Kind: history.Import, Table: "v2"}},
 			edits: []uint64{0}, marked: true},
-		"messages_before": {Command: atlas.Command{Writer: atlas.NewWriter, Header: history.Header{Kind: history.Revert, Target: target},
+		"messages_before": {Command: head.Command{Writer: head.NewWriter, Header: history.Header{Kind: history.Revert, Target: target},
 			Messages: func(record.Writer, uint64) []string { return []string{"a", "b", "c"} }, Edits: editsOf(Put("a", ""))},
 			edits: []uint64{0, 0, 1}},
-		"in_parts": {Command: atlas.Command{Writer: atlas.NewMarkedWriter, Header: history.Header{Kind: history.Import},
-			Edits: editsOf(large...), DraftOptions: atlas.DraftOptions{InParts: true}}, edits: []uint64{64, 16}, marked: true},
+		"in_parts": {Command: head.Command{Writer: head.NewMarkedWriter, Header: history.Header{Kind: history.Import},
+			Edits: editsOf(large...), DraftOptions: head.DraftOptions{InParts: true}}, edits: []uint64{64, 16}, marked: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -65,7 +67,7 @@ func TestWrite(t *testing.T) {
 			for i, w := range written {
 				want := c.Header
 				want.Exact, want.Before, want.After = true, uint32(i), uint32(len(written)-1-i)
-				got := Must(station.ReadCommit(t.Context(), w.Tip(), nil))
+				got := Must(station.Commits.ReadCommit(t.Context(), w.Tip(), nil))
 				if got.Header != want || got.Edits != c.edits[i] || got.Marked != c.marked || got.Commit != w.Commit {
 					t.Errorf("commit %d arrived as %+v, marked: %v", i, got.Commit, got.Marked)
 				}
@@ -80,10 +82,10 @@ func TestWriteSavesAllOrNothing(t *testing.T) {
 	refusal := errors.New("refused")
 	for _, failure := range []error{refusal, nil} {
 		before := p.Head()
-		_, err := p.Write(t.Context(), atlas.Command{
+		_, err := p.Write(t.Context(), head.Command{
 			Parent: before, Header: history.Header{Kind: history.Edit}, Edits: editsOf(Put("a", "")),
 			Beside: func(_ context.Context, b *chunk.Batch, _ record.Dot) error { b.Set("beside", []byte{1}); return nil },
-			Also:   func(context.Context, *chunk.Batch, []atlas.Logged) error { return failure },
+			Also:   func(context.Context, *chunk.Batch, []core.Logged) error { return failure },
 		})
 		p.Restart()
 		_, noted, _ := p.Cfg.Store.Meta("beside")
@@ -99,9 +101,9 @@ func TestWriterChoice(t *testing.T) {
 	s.Wire = func(p *Peer) { p.Cfg.NoteDir = notes }
 	p := s.Add()
 	var writers []record.Writer
-	choices := []atlas.WriterChoice{atlas.EditWriter, atlas.ImportWriter, atlas.NewWriter, atlas.NewMarkedWriter}
+	choices := []head.WriterChoice{head.EditWriter, head.ImportWriter, head.NewWriter, head.NewMarkedWriter}
 	for _, choice := range slices.Concat(choices, choices) {
-		c := Must(p.Write(t.Context(), atlas.Command{Parent: p.Head(), Writer: choice, Header: history.Header{Kind: history.Edit}}))[0]
+		c := Must(p.Write(t.Context(), head.Command{Parent: p.Head(), Writer: choice, Header: history.Header{Kind: history.Edit}}))[0]
 		p.CommitLines(Put("a", "")) // the journal goes on with the writer of edits
 		p.Settle()
 		writers = append(writers, c.Dot.Writer)
@@ -126,14 +128,14 @@ func TestDraftRun(t *testing.T) {
 		return commits
 	}
 	for _, counts := range [][]uint64{{2}, {4}, {2, 2}, {3, 1}, {1, 1}} {
-		if _, err := p.DraftRun(t.Context(), commitsOf(counts...), edits); err == nil {
+		if _, err := p.Commits.DraftRun(t.Context(), commitsOf(counts...), edits); err == nil {
 			t.Errorf("three edits were taken for commits of %v", counts)
 		}
 	}
-	d := Must(p.DraftRun(t.Context(), commitsOf(0, 2, 0, 1, 0), edits))
-	Check(t, p.Update(t.Context(), func(ctx context.Context, tx *atlas.Tx) error {
-		head := tx.Holdings().Head
-		_, err := Must(tx.NewChain(ctx, atlas.NewWriter, head)).Append(head, d)
+	d := Must(p.Commits.DraftRun(t.Context(), commitsOf(0, 2, 0, 1, 0), edits))
+	Check(t, p.Commits.Update(t.Context(), func(ctx context.Context, tx *head.Tx) error {
+		current := tx.Holdings().Head
+		_, err := Must(tx.NewChain(ctx, head.NewWriter, current)).Append(current, d)
 		return err
 	}, nil))
 	p.Settle()
@@ -146,11 +148,11 @@ func TestBeforeHeadMoves(t *testing.T) {
 	t.Parallel()
 	for name, move := range map[string]func(ctx context.Context, station, other, boat *Peer) error{
 		"sync": func(ctx context.Context, station, other, boat *Peer) error {
-			return boat.Advance(ctx, station.Settle(other.Head()))
+			return boat.Keeper.Advance(ctx, station.Settle(other.Head()))
 		},
 		"swap": func(ctx context.Context, _, other, boat *Peer) error {
 			store := func(c chunk.Chunk) error { return boat.Cfg.Store.Put(c, chunk.Chunk{}) }
-			return boat.Unpack(ctx, Must(other.Pack(ctx, boat.Holdings(), store)))
+			return boat.Unpack(ctx, Must(other.Pack(ctx, boat.Commits.Holdings(), store)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -178,9 +180,9 @@ func TestSnapshotSaysWhatIsInReach(t *testing.T) {
 	s := NewSea(t, 4)
 	station, boat := s.Add(), s.Add()
 	station.CommitLines(Put("ashore", ""))
-	Check(t, boat.Advance(t.Context(), station.Settle()))
+	Check(t, boat.Keeper.Advance(t.Context(), station.Settle()))
 	boat.CommitLines(Put("pending", ""))
-	snapshot := Must(boat.Snapshot(t.Context(), boat.Head(), atlas.SnapshotOptions{}))
+	snapshot := Must(boat.Views.Snapshot(t.Context(), boat.Head(), view.SnapshotOptions{}))
 	defer snapshot.Close()
 	keys := prolly.Keys{index.DocKey(nil, []byte("ashore")), index.DocKey(nil, []byte("pending"))}
 	if _, held, err := snapshot.HeldStates(t.Context(), keys); err != nil || !slices.Equal(held, []bool{false, true}) {
@@ -198,9 +200,9 @@ func TestWriteHoldsWhatItsEditsDependOn(t *testing.T) {
 	boat := boats[0]
 	id := boat.FarOff()
 	boat.Online(func() {
-		Must(boat.Get(ctx, boat.Head(), id))
+		Must(boat.Views.Get(ctx, boat.Head(), id))
 		Must(gc.Collect(ctx, boat.DB, gc.Policy{Grace: -time.Hour}))
-		Must(boat.Write(ctx, atlas.Command{Parent: boat.Head(), Header: history.Header{Kind: history.Edit}, Edits: editsOf(Patch(id, `"x":1`))}))
+		Must(boat.Write(ctx, head.Command{Parent: boat.Head(), Header: history.Header{Kind: history.Edit}, Edits: editsOf(Patch(id, `"x":1`))}))
 	})
 	Agrees(t, boat, station, West)
 }

@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -89,7 +92,7 @@ func (l *Lines) Commit(ctx context.Context, ref string) (Written, error) {
 		return w, err
 	}
 	if refusal.Parent = ref; ref == "" {
-		named, err := l.folder.db.Name(ctx, l.folder.parent)
+		named, err := l.folder.db.Roots.Name(ctx, l.folder.parent)
 		if err != nil {
 			return w, err
 		}
@@ -103,23 +106,23 @@ func (l *Lines) commitOn(ctx context.Context, ref string) (Written, error) {
 	if ref == "" {
 		return l.commit(ctx, nil)
 	}
-	named, parent, collected, err := db.ResolveParent(ctx, ref)
+	named, parent, collected, err := db.Roots.ResolveParent(ctx, ref)
 	if err != nil {
 		return Written{}, err
 	}
 	l.collected = collected
 	w, err := l.commit(ctx, &parent)
 	if err == nil {
-		db.NoteParent(named)
+		db.Roots.NoteParent(named)
 	}
 	if err == nil && l.collected {
-		db.noteOnCollected(ctx, w.Root)
+		db.Roots.NoteOnCollected(ctx, w.Root)
 	}
 	return w, err
 }
 
 // Fold checks the lines as a commit on parent would, and returns their edits, one for each id. collected is said of parent.
-func (l *Lines) Fold(ctx context.Context, parent history.Version, collected bool) (Edits, error) {
+func (l *Lines) Fold(ctx context.Context, parent history.Version, collected bool) (head.Edits, error) {
 	l.collected = collected
 	if err := l.prepare(ctx, &parent); err != nil {
 		return nil, err
@@ -154,7 +157,7 @@ func (l *Lines) prepare(ctx context.Context, parent *history.Version) error {
 		trusted, l.release = db.HoldHead()
 		f.trusted, f.later, f.absent = &trusted, true, map[string]bool{}
 	} else if err == nil && !parent.IsSettled() && reads {
-		trusted, err = db.Trusted(ctx, *parent)
+		trusted, err = db.Roots.Trusted(ctx, *parent)
 		f.trusted = &trusted
 	}
 	return err
@@ -168,8 +171,8 @@ func (l *Lines) findCollected(ctx context.Context, parent history.Version) error
 		return nil
 	}
 	defer f.db.Work()()
-	err := f.db.doubting(fetch.AsBestEffort(ctx, nil), func(ctx context.Context) error { return f.foldOn(ctx, parent) })
-	if f.folded, l.collected = false, errors.Is(err, ErrCollected); errors.Is(err, op.ErrUnreachable) {
+	err := f.db.Views.Doubting(fetch.AsBestEffort(ctx, nil), func(ctx context.Context) error { return f.foldOn(ctx, parent) })
+	if f.folded, l.collected = false, errors.Is(err, core.ErrCollected); errors.Is(err, op.ErrUnreachable) {
 		return err
 	}
 	return nil // a bad line is refused later, once the root itself is checked
@@ -199,10 +202,10 @@ func (l *Lines) commit(ctx context.Context, parent *history.Version) (Written, e
 	}
 	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
-	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
+	case f.in.bytes <= head.SmallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
-			w.Root, err = db.commitSmall(ctx, f.parent, history.Header{Kind: history.Edit, Exact: true}, message, edits)
+			w.Root, err = db.Commits.CommitSmall(ctx, f.parent, history.Header{Kind: history.Edit, Exact: true}, message, edits)
 		}
 	default:
 		w.Root, err = db.commitLarge(ctx, f.parent, message, f.in)
@@ -210,23 +213,12 @@ func (l *Lines) commit(ctx context.Context, parent *history.Version) (Written, e
 	return w, err
 }
 
-// MayWrite refuses a commit with the given message if this peer is a reader or has retired, or the message is too long.
-func (db *DB) MayWrite(message string) error {
-	if db.cfg.Signer == nil {
-		return op.BadInput("this peer is a reader, and can't write")
-	}
-	if len(message) > history.MaxMessage {
-		return op.BadInput("the message is longer than %d bytes", history.MaxMessage)
-	}
-	return db.RefuseIfRetired()
-}
-
 // try refuses the edits as a commit on parent would, and changes nothing.
 func (f *editFolder) try(ctx context.Context, parent history.Version, reads bool) (err error) {
 	defer f.db.Work()()
 	defer func() { f.folded = false }() // the head's move may change what is aboard
 	if reads && !parent.IsSettled() {
-		if parent, err = f.db.Trusted(ctx, parent); err != nil {
+		if parent, err = f.db.Roots.Trusted(ctx, parent); err != nil {
 			return err
 		}
 	}
@@ -239,38 +231,41 @@ func (f *editFolder) try(ctx context.Context, parent history.Version, reads bool
 // prepareParent moves the head to those bases of parent that are newer than its own, unless beforeMoving fails.
 func (db *DB) prepareParent(ctx context.Context, parent history.Version, beforeMoving func() error) error {
 	for _, h := range parent.Bases {
-		if err := db.CheckBase(ctx, h); err != nil {
+		if err := db.Roots.CheckBase(ctx, h); err != nil {
 			return err
 		}
 		maximal, err := history.MaximalRoots(ctx, db.reader, append(slices.Clip(db.Head().Bases), h))
 		i := slices.IndexFunc(maximal, func(r history.Root) bool { return r.Hash == h })
 		if i >= 0 {
 			// It is to be one of the head's bases.
-			if err = db.vouchBase(ctx, maximal[i]); err == nil && !slices.Contains(db.Head().Bases, h) {
+			if err = db.Roots.VouchBase(ctx, maximal[i]); err == nil && !slices.Contains(db.Head().Bases, h) {
 				if err = beforeMoving(); err == nil {
-					err = db.Advance(ctx, maximal[i])
+					err = db.Keeper.Advance(ctx, maximal[i])
 				}
 			}
 		}
-		if errors.Is(err, ErrForked) {
+		if errors.Is(err, core.ErrForked) {
 			return op.Unreachable("%w", err) // as errApart is
 		}
 		// A head can have several bases, but not one that only a fork keeps from holding another.
-		if err != nil && (!errors.Is(err, ErrDiverged) || len(maximal) == 1) {
+		if err != nil && (!errors.Is(err, keep.ErrDiverged) || len(maximal) == 1) {
 			return err
 		}
 	}
 	return nil
 }
 
-// commitLarge writes the edits straight into a run of one commit. The caller holds writeMu.
+// commitLarge writes the edits straight into a run of one commit. The caller holds WriteMu.
 func (db *DB) commitLarge(ctx context.Context, parent history.Version, message string, edits *input) (root chunk.Hash, err error) {
-	c := Command{Parent: parent, Header: history.Header{Kind: history.Edit}, Message: message, Edits: edits.each}
+	c := head.Command{Parent: parent, Header: history.Header{Kind: history.Edit}, Message: message, Edits: edits.each}
 	c.Count = edits.edits
 	drafts, stop := db.startDrafts(ctx, c)
 	defer stop()
-	var commits []Logged
-	if err = db.update(ctx, func(ctx context.Context, tx *Tx) (err error) { commits, err = tx.write(ctx, c, drafts); return err }); err != nil {
+	var commits []core.Logged
+	if err = db.Commits.UpdateLocked(ctx, func(ctx context.Context, tx *head.Tx) (err error) {
+		commits, err = tx.Write(ctx, c, drafts)
+		return err
+	}); err != nil {
 		return root, err
 	}
 	return commits[len(commits)-1].Hash, nil

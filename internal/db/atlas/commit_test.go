@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/revert"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 )
 
@@ -45,7 +46,7 @@ func TestFromImportToSettledRoot(t *testing.T) {
 	Same(t, p.All(p.At(imported.Root)), before)
 
 	var changed []string
-	Check(t, p.Diff(ctx, atlas.DiffQuery{From: p.At(imported.Root), To: p.Head()}, func(d atlas.Difference) error {
+	Check(t, p.Views.Diff(ctx, view.DiffQuery{From: p.At(imported.Root), To: p.Head()}, func(d view.Difference) error {
 		changed = append(changed, fmt.Sprint(string(d.ID), " ", d.Before.Live(), d.After.Live()))
 		return nil
 	}))
@@ -140,7 +141,7 @@ func TestEveryCommitOfALongRunCanBeRead(t *testing.T) {
 	for n := range history.MaxCommits + 3 {
 		root := p.CommitLines(Put("a", fmt.Sprint(`"n":`, n)))
 		if n%1024 == 0 || n >= history.MaxCommits-1 {
-			roots[n] = Must(p.Resolve(ctx, root.String()[:13])).Version
+			roots[n] = Must(p.Roots.Resolve(ctx, root.String()[:13])).Version
 		}
 	}
 	if tips := p.Head().Tips; len(tips) != 1 {
@@ -150,7 +151,7 @@ func TestEveryCommitOfALongRunCanBeRead(t *testing.T) {
 	for n, v := range roots {
 		want := map[string]string{"a": Doc("a", fmt.Sprint(`"n":`, n))}
 		Same(t, p.All(p.At(v.Tips[0].Hash)), want)
-		Same(t, p.All(history.Settled(Must(p.Merge(ctx, v)).Hash)), want)
+		Same(t, p.All(history.Settled(Must(p.Roots.Merge(ctx, v)).Hash)), want)
 	}
 }
 
@@ -207,6 +208,6 @@ func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
 	Same(t, p.All(p.Head()), want)
 	settled := p.Settle().Hash
 	Same(t, p.All(history.Settled(settled)), want)
-	Must(revert.Run(ctx, p.DB, Must(p.Resolve(ctx, settled.String())), revert.Options{}))
+	Must(revert.Run(ctx, p.DB, Must(p.Roots.Resolve(ctx, settled.String())), revert.Options{}))
 	Same(t, p.All(p.Head()), map[string]string{})
 }

@@ -1,14 +1,13 @@
 package atlas
 
 import (
-	"context"
 	"slices"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/merge/settle"
+	"tidewater/internal/db/roots"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/prolly"
 )
 
 // A line says less than its edit must. The rest comes from its record, here, so that every interface writes the same.
@@ -38,27 +37,12 @@ func wasAsItIs(state record.State, field record.Name, past *history.Past) bool {
 			return !slices.ContainsFunc(f.Values, func(v record.Value) bool { return v.Displaced || !past.Has(v.Dot) })
 		}
 	}
-	return isUnchangedSince(state, past)
-}
-
-// rowsAlone returns those of some documents that show a pending import's row, while the store lacks whatever lies under it.
-func (v *view) rowsAlone(ctx context.Context, keys prolly.Keys) (map[string]coverage, error) {
-	rows := map[string]coverage{}
-	return rows, v.eachEdited(keys, func(batch []edited) error {
-		isRow := func(e edited) bool { return e.imported && !e.put }
-		err := v.readBaseIfHeld(ctx, batch, isRow)
-		for _, e := range batch {
-			if isRow(e) && !e.needsBase {
-				rows[string(e.key)] = e.coverage
-			}
-		}
-		return err
-	})
+	return roots.IsUnchangedSince(state, past)
 }
 
 // withinRow returns a patch or a delete that acts only on the sources of a row, and on nothing that lies under it. Under a
 // corrected row lies its own record, so there it also acts on what this folder wrote. kept says that the row may be in a kept area.
-func (f *editFolder) withinRow(v *view, e record.Edit, row coverage, kept bool,
+func (f *editFolder) withinRow(v *view.View, e record.Edit, row view.Coverage, kept bool,
 	eachShare func(func(record.Share) error) error) (record.Edit, error) {
 	if e.Op == record.Restore || len(e.Scope().Origins) > 0 {
 		return e, nil
@@ -72,10 +56,10 @@ func (f *editFolder) withinRow(v *view, e record.Edit, row coverage, kept bool,
 		return nil
 	})
 	scope := record.ScopeOf(origins...).Sparing(e.Scope().Spared...)
-	scope.Undoes = !row.replaces                              // or another's patch of the row that it replaced would be left as a record by itself
-	if row.replaces && (e.Op == record.Delete || !f.inBulk) { // an update ends no conflict that it has not shown
-		s, _ := v.db.snapshot()
-		scope.Writers, scope.Hides = slices.DeleteFunc(s.ownWriters(), func(w record.Writer) bool { return !v.mayBeSettled(w) }), kept
+	scope.Undoes = !row.Replaces                              // or another's patch of the row that it replaced would be left as a record by itself
+	if row.Replaces && (e.Op == record.Delete || !f.inBulk) { // an update ends no conflict that it has not shown
+		s, _ := f.db.Commits.State()
+		scope.Writers, scope.Hides = slices.DeleteFunc(s.OwnWriters(), func(w record.Writer) bool { return !v.MayBeSettled(w) }), kept
 	}
 	return e.Within(scope), err
 }
@@ -83,18 +67,4 @@ func (f *editFolder) withinRow(v *view, e record.Edit, row coverage, kept bool,
 // isPatched reports whether a patch may change a share.
 func isPatched(s record.Share, patch record.Effect) bool {
 	return s.Mark.Stands() || s.Omits || len(patch.On(s).Fields) < len(s.Fields)
-}
-
-// eachShareOf returns the way to the shares of a document with the given state.
-func (v *view) eachShareOf(ctx context.Context, key []byte, state record.State) func(func(record.Share) error) error {
-	return func(f func(record.Share) error) error {
-		if state.Crowded() {
-			return v.withCrowd(ctx, key, func(c *settle.Crowd) error { return c.Each(f) })
-		}
-		shares, err := state.ActiveShares()
-		for i := 0; i < len(shares) && err == nil; i++ {
-			err = f(shares[i])
-		}
-		return err
-	}
 }

@@ -19,7 +19,7 @@ func TestAWriterGoesOnAcrossRestartsButNotReboots(t *testing.T) {
 	p := NewSea(t, 4).Restore(vfs.NewCrashableMem(), notes)
 	for n := range 6 {
 		if p.CommitLines(Put("a", "")); n%2 == 0 {
-			Check(t, p.Seal())
+			Check(t, p.Commits.Seal())
 		}
 		p.Restart()
 	}
@@ -84,7 +84,7 @@ func TestTheJournalCountsEvenIfACopyHasSealedIt(t *testing.T) {
 	sea := NewSea(t, 4)
 	p := sea.Restore(vfs.NewCrashableMem(), "")
 	p.CommitLines(Put("a", ""))
-	_, parts, err := sea.Restore(p.Backup(), "").Outgoing(ctx)
+	_, parts, err := sea.Restore(p.Backup(), "").Commits.Outgoing(ctx)
 	Check(t, err)
 	Check(t, p.Shelve(ctx, []history.Info{parts[0].Info}))
 	p.Restart()

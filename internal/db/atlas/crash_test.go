@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -155,15 +156,15 @@ func (v *voyage) write(name string, records, size int, on *history.Version, impo
 }
 
 func (v *voyage) nameHead() {
-	if named, err := v.Resolve(ctx, ""); v.ok(err) {
+	if named, err := v.Roots.Resolve(ctx, ""); v.ok(err) {
 		v.promises = append(v.promises, promise{named.Hash, maps.Clone(v.saved)})
 	}
 }
 
 func (v *voyage) settle() {
-	if root, err := v.Merge(ctx, v.Head()); v.ok(err) {
+	if root, err := v.Roots.Merge(ctx, v.Head()); v.ok(err) {
 		v.promises = append(v.promises, promise{root.Hash, maps.Clone(v.saved)})
-		v.ok(v.Advance(ctx, root))
+		v.ok(v.Keeper.Advance(ctx, root))
 	}
 }
 
@@ -234,11 +235,11 @@ func (v *voyage) recovers() error {
 		return fmt.Errorf("nothing was lost, but the store says %q", lost)
 	}
 	for _, p := range v.promises {
-		named, err := v.Resolve(ctx, p.root.String())
+		named, err := v.Roots.Resolve(ctx, p.root.String())
 		if err != nil {
 			return err
 		}
-		if got, err := v.Ask(named.Version, atlas.Query{}); err != nil || !maps.Equal(got, p.records) {
+		if got, err := v.Ask(named.Version, view.Query{}); err != nil || !maps.Equal(got, p.records) {
 			return fmt.Errorf("root %s has %d records, not its %d: %v", p.root.Short(), len(got), len(p.records), err)
 		}
 	}

@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/roots"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -37,7 +40,7 @@ type editFolder struct {
 
 	folded, read bool // on parent; and that took reading it
 
-	view   func() (*view, error) // of the parent
+	view   func() (*view.View, error) // of the parent
 	bad    firstBadLine
 	unsure []unsureEdit
 	size   int // of unsure
@@ -72,10 +75,10 @@ func (f *editFolder) foldOn(ctx context.Context, parent history.Version) error {
 }
 
 func (f *editFolder) fold(ctx context.Context) error {
-	var opened *view
-	f.view = sync.OnceValues(func() (_ *view, err error) {
-		if opened, err = f.db.view(ctx, *cmp.Or(f.trusted, &f.parent)); err == nil {
-			opened.forCommit, opened.underRows = true, true
+	var opened *view.View
+	f.view = sync.OnceValues(func() (_ *view.View, err error) {
+		if opened, err = f.db.Views.Open(ctx, *cmp.Or(f.trusted, &f.parent)); err == nil {
+			opened.ForCommit, opened.UnderRows = true, true
 		}
 		return opened, err
 	})
@@ -90,9 +93,9 @@ func (f *editFolder) fold(ctx context.Context) error {
 	}
 	err = cmp.Or(checks.Wait(), err, f.amends.Close())
 	if f.read = opened != nil; f.read {
-		opened.close()
+		opened.Close()
 	}
-	if NotAboard(ctx, err) {
+	if core.NotAboard(ctx, err) {
 		return err // an earlier line may turn out bad
 	}
 	return cmp.Or(f.bad.get(), err)
@@ -110,11 +113,11 @@ func (f *editFolder) eachBatch(ctx context.Context, check func([]unsureEdit)) er
 		if err := f.group(groups.Take()); err != nil {
 			return err
 		}
-		if len(f.unsure) == lookupKeys || f.size >= lookupBytes {
+		if len(f.unsure) == view.LookupKeys || f.size >= view.LookupBytes {
 			check(f.unsure)
 			f.unsure, f.size = nil, 0
 		}
-		if done%lookupKeys == 0 {
+		if done%view.LookupKeys == 0 {
 			op.Report(ctx, op.Progress{Stage: "checking", Unit: "records", Done: done, Total: f.in.byID.Rows()})
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
@@ -187,7 +190,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 	for i, e := range edits {
 		keys[i] = e.key
 	}
-	rows, err := v.rowsAlone(ctx, keys)
+	rows, err := v.RowsAlone(ctx, keys)
 	if err == nil {
 		err = f.findLineages(ctx, v, edits)
 	}
@@ -195,22 +198,22 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 		return err
 	}
 	var failed error
-	isKept := f.db.mayBeKept()
+	isKept := f.db.Views.MayBeKept()
 	// No state is kept, as it may be far larger than its edit.
 	priors := make([]struct {
 		live, doubted, crowded, deleted bool
 		bad                             error
 	}, len(edits))
-	past, ledger := history.NewPast(ctx, f.db.reader, f.parent), history.NewLedger(ctx, f.db.reader, v.base)
+	past, ledger := history.NewPast(ctx, f.db.reader, f.parent), history.NewLedger(ctx, f.db.reader, v.Base)
 	var collected *history.Past
 	if f.later {
 		collected = past
 	}
-	err = v.visit(ctx, keys, func(i int, state record.State) {
+	err = v.Visit(ctx, keys, func(i int, state record.State) {
 		priors[i].live, priors[i].crowded = state.Live(), state.Crowded()
-		doubted := f.later && !tellsOfPast(state, past)
+		doubted := f.later && !roots.TellsOfPast(state, past)
 		if f.later {
-			state.Dots(func(d record.Dot) { doubted = doubted || mayBeTwig(ledger, d) })
+			state.Dots(func(d record.Dot) { doubted = doubted || roots.MayBeTwig(ledger, d) })
 		}
 		if doubted {
 			priors[i].live, priors[i].doubted, priors[i].deleted = true, true, !state.Live()
@@ -220,13 +223,13 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 			e, bad = f.lineages.complete(e, state, state)
 		}
 		if row, alone := rows[string(keys[i])]; alone && e.Op != record.Put && failed == nil {
-			e, failed = f.withinRow(v, e, row, isKept(e.ID, state), v.eachShareOf(ctx, keys[i], state))
+			e, failed = f.withinRow(v, e, row, isKept(e.ID, state), v.EachShareOf(ctx, keys[i], state))
 		}
 		if failed == nil && state.HasConflict() {
-			e, failed = v.sparing(ctx, e, f.chosen(edits[i].Edit), state)
+			e, failed = v.Sparing(ctx, e, f.chosen(edits[i].Edit), state)
 		}
 		if failed == nil && e.Op == record.Patch && !f.later { // a later state may have other rows
-			e, failed = e.Naming(state, v.eachShareOf(ctx, keys[i], state))
+			e, failed = e.Naming(state, v.EachShareOf(ctx, keys[i], state))
 		}
 		if !bytes.Equal(e.Fields, edits[i].Fields) {
 			edits[i].Edit, edits[i].size, edits[i].amended = e, e.Size(), true
@@ -239,7 +242,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 	doubted := map[string]bool{}
 	for i, prior := range priors {
 		if err == nil && prior.crowded && prior.deleted {
-			prior.doubted, err = v.crowdChangedSince(ctx, keys[i], past, ledger)
+			prior.doubted, err = v.CrowdChangedSince(ctx, keys[i], past, ledger)
 			priors[i].live = prior.doubted
 		}
 		if prior.doubted {
@@ -272,7 +275,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 }
 
 // absentFromParent is Config.AbsentFrom, but asks only once about each id. Only other peers can
-// list a boat's settled commits, so it could not find out again while it holds writeMu.
+// list a boat's settled commits, so it could not find out again while it holds WriteMu.
 func (f *editFolder) absentFromParent(ctx context.Context, ids map[string]bool) (map[string]bool, error) {
 	absent, unknown := map[string]bool{}, map[string]bool{}
 	f.mu.Lock()
@@ -286,7 +289,7 @@ func (f *editFolder) absentFromParent(ctx context.Context, ids map[string]bool) 
 	if len(unknown) == 0 {
 		return absent, nil
 	}
-	found, err := f.db.cfg.AbsentFrom(ctx, f.db, f.parent, unknown, MaxSearched)
+	found, err := f.db.Hooks.AbsentFrom(ctx, f.db, f.parent, unknown, roots.MaxSearched)
 	if err != nil {
 		return nil, err
 	}
@@ -304,7 +307,7 @@ func (f *editFolder) holdShares(ctx context.Context, key []byte) error {
 	if err != nil {
 		return err
 	}
-	return v.withCrowd(ctx, key, func(*settle.Crowd) error { return nil })
+	return v.WithCrowd(ctx, key, func(*settle.Crowd) error { return nil })
 }
 
 // correctionSlack is how much a patch may lengthen a record that merges have taken past the size limit. It leaves room
@@ -331,4 +334,12 @@ func CheckGrowth(state record.State, patch record.Edit) error {
 		return op.BadInput("record %q would be larger than %d MiB", patch.ID, record.MaxSize>>20)
 	}
 	return nil
+}
+
+// chosen returns the fields in which the author of a line has chosen to end any conflict.
+func (f *editFolder) chosen(line record.Edit) []byte {
+	if f.inBulk {
+		return nil
+	}
+	return line.Plain()
 }

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/roots"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -28,7 +31,7 @@ type fork struct {
 // TakeInStrays takes on the commits of the store's strays, and then puts those away. If some commits can't be had, it
 // takes on the rest, leaves the files, and fails with their names.
 func (db *DB) TakeInStrays(ctx context.Context) error {
-	strays, err := db.store.Strays(journalName)
+	strays, err := db.store.Strays(head.JournalName)
 	if err != nil {
 		return fmt.Errorf("look whether %s has files of another copy of this folder: %w", db.store.Dir(), err)
 	} else if len(strays) == 0 {
@@ -59,8 +62,8 @@ func (db *DB) TakeInStrays(ctx context.Context) error {
 func (f *fork) readSpares(ctx context.Context) error {
 	names, err := f.db.store.Spares()
 	for _, name := range names {
-		if run, ok := runOfSpare(name); ok {
-			listed, listErr := f.db.runIndex.Runs(history.Stretch{Writer: run.Writer, From: run.Last, To: run.Last})
+		if run, ok := head.RunOfSpare(name); ok {
+			listed, listErr := f.db.RunIndex.Runs(history.Stretch{Writer: run.Writer, From: run.Last, To: run.Last})
 			f.tips, err = append(f.tips, history.LastTips(listed)...), cmp.Or(err, listErr)
 		}
 	}
@@ -72,13 +75,13 @@ func (f *fork) read(stray chunk.Stray) error {
 	if err == nil && c.Damaged {
 		err = errors.New("it is damaged")
 	}
-	err = cmp.Or(err, f.readJournal(c.Entries), f.readHead(c.Copy), f.readHead(c.Notes[stateKey]))
+	err = cmp.Or(err, f.readJournal(c.Entries), f.readHead(c.Copy), f.readHead(c.Notes[head.StateKey]))
 	for key, value := range c.Notes {
 		if run, ok := history.ListedRun(key, value); ok {
 			f.runs = append(f.runs, run)
-		} else if name, isTag := strings.CutPrefix(key, tagPrefix); isTag && !f.hasNote(key, value) {
+		} else if name, isTag := strings.CutPrefix(key, roots.TagPrefix); isTag && !f.hasNote(key, value) {
 			f.left["tag "+name] = true
-		} else if strings.HasPrefix(key, keepPrefix) && !f.hasNote(key, value) {
+		} else if strings.HasPrefix(key, view.KeepPrefix) && !f.hasNote(key, value) {
 			f.left["kept queries"] = true
 		}
 	}
@@ -97,7 +100,7 @@ func (f *fork) readHead(note []byte) error {
 	if note == nil {
 		return nil
 	}
-	var s state
+	var s head.State
 	err := history.Unmarshal(note, &s)
 	f.tips, f.roots = slices.Concat(f.tips, s.Head.Tips, s.Carried, s.Aside), append(f.roots, s.Head.Bases...)
 	return err
@@ -105,16 +108,16 @@ func (f *fork) readHead(note []byte) error {
 
 // readJournal seals a journal's commits, up to any that is lost. They are not noted as unsent: the other copy may have sent them.
 func (f *fork) readJournal(entries [][]byte) error {
-	open, rest, _ := f.db.readOpenRun(entries)
+	open, rest, _ := f.db.Commits.ReadOpenRun(entries)
 	if open != nil {
-		if f.db.cfg.Signer == nil || open.run.Author != f.db.cfg.Signer.PublicKey() {
+		if f.db.cfg.Signer == nil || open.Run.Author != f.db.cfg.Signer.PublicKey() {
 			return errors.New("its commits are another member's")
 		}
-		run, err := f.db.putOpen(new(chunk.Batch), open)
+		run, err := f.db.Commits.PutOpen(new(chunk.Batch), open)
 		if err != nil {
 			return err
 		}
-		f.runs, f.tips = append(f.runs, run), append(f.tips, open.version().Tips...)
+		f.runs, f.tips = append(f.runs, run), append(f.tips, open.Version().Tips...)
 	}
 	if len(rest) > 0 {
 		return errors.New("it is damaged")
@@ -148,17 +151,17 @@ func (f *fork) unlistedRunsOf(ctx context.Context, base history.Root) []history.
 	}
 	settled := history.NewPast(ctx, f.db.reader, history.Settled(base.Hash))
 	return slices.DeleteFunc(slices.Clone(f.runs), func(run history.Info) bool {
-		return settled.Seq(run.Writer) < run.Last || f.db.runIndex.Has(run) || !f.db.holdsRun(ctx, run)
+		return settled.Seq(run.Writer) < run.Last || f.db.RunIndex.Has(run) || !f.db.Commits.HoldsRun(ctx, run)
 	})
 }
 
 // unsettled returns the commits up to tip that base lacks.
 func (f *fork) unsettled(ctx context.Context, base history.Root, tip history.Tip) ([]history.Part, error) {
 	tips := []history.Tip{tip}
-	parts, lacking, err := f.db.coverLocally(ctx, base, tips, nil, f.runs...)
+	parts, lacking, err := f.db.CoverLocally(ctx, base, tips, nil, f.runs...)
 	if err == nil && len(parts)+len(lacking) == 0 { // base has that number, but both copies may have used it
-		if tips, err = f.db.Lacks(ctx, history.Settled(base.Hash), tips); err == nil && len(tips) > 0 {
-			parts, _, err = f.db.coverLocally(ctx, f.db.Empty(), tips, nil, f.runs...)
+		if tips, err = f.db.Commits.Lacks(ctx, history.Settled(base.Hash), tips); err == nil && len(tips) > 0 {
+			parts, _, err = f.db.CoverLocally(ctx, f.db.Empty(), tips, nil, f.runs...)
 		}
 	}
 	if err == nil && (len(lacking) > 0 || len(tips) > 0 && len(parts) == 0) {

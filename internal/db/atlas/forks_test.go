@@ -13,9 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -376,7 +377,7 @@ func (s *saga) lookUp() {
 	p.IndexIDs(s.t.TempDir())
 	for range 4 {
 		set, id := Pick(s.rng, s.sets), Pick(s.rng, s.ids)
-		found := Must(p.Cfg.FindEdits(ctx, p.DB, s.roots[set].Hash, id))
+		found := Must(p.Hooks.FindEdits(ctx, p.DB, s.roots[set].Hash, id))
 		for _, n := range s.each(set) {
 			c := s.commits[n]
 			e, edits := c.edits[id]
@@ -423,7 +424,7 @@ func TestACommitOnARootWithAnotherBranchWaitsForASync(t *testing.T) {
 	twin.Cfg.Signer = boat.Cfg.Signer
 	Check(t, twin.Start())
 	boat.CommitLines(Put("a", ""))
-	Check(t, twin.Advance(ctx, boat.Settle()))
+	Check(t, twin.Keeper.Advance(ctx, boat.Settle()))
 	twin.GoOnAs(boat.OwnWriter())
 	twin.CommitLines(Put("b", ""))
 	boat.CommitLines(Put("c", ""))
@@ -432,7 +433,7 @@ func TestACommitOnARootWithAnotherBranchWaitsForASync(t *testing.T) {
 	if _, err := boat.Commit(ctx, Lines(Put("d", "")), &parent, ""); !errors.Is(err, op.ErrUnreachable) {
 		t.Fatalf("it says %v", err)
 	}
-	Check(t, boat.Advance(ctx, station.Settle(boat.Head())))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle(boat.Head())))
 	Must(boat.Commit(ctx, Lines(Put("d", "")), &parent, ""))
 }
 
@@ -443,31 +444,31 @@ func TestAHeadDoesNotMoveToARootWithAnotherBranch(t *testing.T) {
 	twin.Cfg.Signer = boat.Cfg.Signer
 	Check(t, twin.Start())
 	boat.CommitLines(Put("a", `"n":0`))
-	Check(t, twin.Advance(ctx, boat.Settle()))
+	Check(t, twin.Keeper.Advance(ctx, boat.Settle()))
 	twin.GoOnAs(boat.OwnWriter())
 	twin.CommitLines(Put("b", ""))
 	twin.CommitLines(Put("c", ""))
 	boat.CommitLines(Put("d", ""))
 	forked, short := boat.OwnWriter().Tip.Writer, boat.Head()
-	if err := boat.Advance(ctx, station.Settle(twin.Head())); !errors.Is(err, atlas.ErrForked) {
+	if err := boat.Keeper.Advance(ctx, station.Settle(twin.Head())); !errors.Is(err, core.ErrForked) {
 		t.Fatalf("the head moved to %v: %v", boat.Head(), err)
 	}
 	if boat.CommitLines(Put("e", "")); boat.OwnWriter().Tip.Writer == forked {
 		t.Error("the forked writer was continued")
 	}
-	Check(t, boat.Advance(ctx, station.Settle(boat.Head())))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle(boat.Head())))
 	if got := boat.All(boat.Head()); len(got) != 5 || !boat.Head().IsSettled() {
 		t.Errorf("the head %v has %v", boat.Head(), got)
 	}
 
 	// Nor does it give up a settled branch for a longer one.
 	reader := sea.Add()
-	Check(t, reader.Advance(ctx, Must(station.Merge(ctx, short))))
-	longer := Must(station.Merge(ctx, twin.Head()))
-	if err := reader.Advance(ctx, longer); !errors.Is(err, atlas.ErrDiverged) {
+	Check(t, reader.Keeper.Advance(ctx, Must(station.Roots.Merge(ctx, short))))
+	longer := Must(station.Roots.Merge(ctx, twin.Head()))
+	if err := reader.Keeper.Advance(ctx, longer); !errors.Is(err, keep.ErrDiverged) {
 		t.Errorf("the head moved to %v: %v", reader.Head(), err)
 	}
-	if _, err := reader.Commit(ctx, Lines(Put("f", "")), new(history.Settled(longer.Hash)), ""); !errors.Is(err, atlas.ErrDiverged) {
+	if _, err := reader.Commit(ctx, Lines(Put("f", "")), new(history.Settled(longer.Hash)), ""); !errors.Is(err, keep.ErrDiverged) {
 		t.Errorf("a commit moved the head to %v: %v", reader.Head(), err)
 	}
 }
@@ -497,10 +498,10 @@ func BenchmarkFork(b *testing.B) {
 				}
 				// The worse case: the settled branch is the one that is renumbered.
 				slices.SortFunc(branches, func(x, y history.Version) int { return y.Tips[0].Hash.Compare(x.Tips[0].Hash) })
-				settled := history.Settled(Must(p.Merge(ctx, branches[0])).Hash)
+				settled := history.Settled(Must(p.Roots.Merge(ctx, branches[0])).Hash)
 				before := p.Cfg.Store.Stats().ChunksRead
 				for b.Loop() {
-					Must(p.Merge(ctx, settled, branches[1]))
+					Must(p.Roots.Merge(ctx, settled, branches[1]))
 				}
 				b.ReportMetric(float64(p.Cfg.Store.Stats().ChunksRead-before)/float64(b.N), "reads/op")
 			})

@@ -3,8 +3,8 @@ package atlas_test
 import (
 	"testing"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/test/knownbug"
 )
@@ -22,13 +22,13 @@ func readTwoRootsAsOne(t *testing.T, free int64) {
 	for _, id := range []string{"left", "right"} {
 		side := boat.Sea.Add()
 		side.CommitLines(Put(id, ""))
-		Check(t, side.Seal())
-		roots = append(roots, history.Settled(Must(station.Merge(ctx, side.Head())).Hash))
-		Must(boat.Ask(roots[len(roots)-1], atlas.Query{}))
+		Check(t, side.Commits.Seal())
+		roots = append(roots, history.Settled(Must(station.Roots.Merge(ctx, side.Head())).Hash))
+		Must(boat.Ask(roots[len(roots)-1], view.Query{}))
 	}
 	boat.Restart()
 	disk.room.Store(disk.used("/") + free) // less than the reserve
-	if got, err := boat.Ask(history.Union(roots...), atlas.Query{}); err != nil || len(got) != 2 {
+	if got, err := boat.Ask(history.Union(roots...), view.Query{}); err != nil || len(got) != 2 {
 		t.Errorf("the query gives %v, and %v", got, err)
 	}
 }

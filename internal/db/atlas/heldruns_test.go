@@ -15,7 +15,7 @@ func TestARunIsDescribedOnceHoweverOftenItIsAskedFor(t *testing.T) {
 	p := NewSea(t, 4).Add()
 	for i := range 30 { // six runs of five commits
 		if p.CommitLines(Put(fmt.Sprint("r", i), "")); i%5 == 4 {
-			Check(t, p.Seal())
+			Check(t, p.Commits.Seal())
 		}
 	}
 	var want []history.Stretch
@@ -23,7 +23,7 @@ func TestARunIsDescribedOnceHoweverOftenItIsAskedFor(t *testing.T) {
 		want = append(want, history.Stretch{Writer: p.Head().Tips[0].Writer, From: s[0], To: s[1]})
 	}
 	var firsts []uint64
-	for _, run := range Must(p.HeldRuns(slices.Repeat(want, 3))) {
+	for _, run := range Must(p.Commits.HeldRuns(slices.Repeat(want, 3))) {
 		firsts = append(firsts, run.First)
 	}
 	if !slices.Equal(firsts, []uint64{1, 11, 16, 26}) {

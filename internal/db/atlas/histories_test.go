@@ -11,8 +11,8 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -106,8 +106,8 @@ func (s *story) commit(p *Peer, on replica) replica {
 	}
 	tip := p.OwnWriter().Tip
 	dot := record.Dot{Time: p.Clock.Load(), Writer: tip.Writer, Seq: tip.Seq}
-	logged := Must(p.ReadCommit(ctx, tip, nil))
-	Must(p.ReadCommit(ctx, tip, func(e record.Edit) error { // a line gets a scope if its record's base is not aboard
+	logged := Must(p.Commits.ReadCommit(ctx, tip, nil))
+	Must(p.Commits.ReadCommit(ctx, tip, func(e record.Edit) error { // a line gets a scope if its record's base is not aboard
 		c := edits[string(e.ID)]
 		c.Dot, c.Exact, c.Hides, c.Scope = dot, true, logged.Hides, e.Scope()
 		edits[string(e.ID)] = c
@@ -148,7 +148,7 @@ func (s *story) join(p *Peer, a, b replica) replica {
 	return replica{Must(history.Join(ctx, p.Reader(), a.version, b.version)), a.holds | b.holds}
 }
 
-func (s *story) settle(p *Peer, r replica) history.Root { return Must(p.Merge(ctx, r.version)) }
+func (s *story) settle(p *Peer, r replica) history.Root { return Must(p.Roots.Merge(ctx, r.version)) }
 
 func (s *story) play() {
 	empty := replica{version: s.peers[0].Head()}
@@ -178,7 +178,7 @@ func (s *story) read(p *Peer, r replica, from index.Range) map[string]record.Sta
 	maps.DeleteFunc(want, func(_ string, rec model.Cells) bool {
 		return rec.Visible() == nil || from == index.Conflicts && len(rec.Conflicts()) == 0
 	})
-	_, err := p.Query(ctx, r.version, atlas.Query{Range: from}, func(key []byte, state record.State) error {
+	_, err := p.Views.Query(ctx, r.version, view.Query{Range: from}, func(key []byte, state record.State) error {
 		id := string(index.ID(key))
 		got[id] = bytes.Clone(state)
 		var shown map[string]json.RawMessage

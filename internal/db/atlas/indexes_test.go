@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -45,7 +45,7 @@ func awkwardEdit(p *Peer, rng *rand.Rand) string {
 		fields = append(fields, fmt.Sprintf("%q:%s", name, Pick(rng, awkwardValues[name])))
 	}
 	switch roll := rng.IntN(10); {
-	case roll < 3 || !Must(p.Get(ctx, p.Head(), id)).Live():
+	case roll < 3 || !Must(p.Views.Get(ctx, p.Head(), id)).Live():
 		return Put(id, strings.Join(fields, ","))
 	case roll < 5:
 		return Remove(id)
@@ -57,9 +57,9 @@ func awkwardEdit(p *Peer, rng *rand.Rand) string {
 func checkIndexes(p *Peer, v history.Version) (fewest int) {
 	fewest = 1 << 30
 	for _, filter := range awkwardFilters {
-		scan := Must(p.Ask(v, atlas.Query{Filter: filter, Range: index.Documents}))
+		scan := Must(p.Ask(v, view.Query{Filter: filter, Range: index.Documents}))
 		for _, r := range append(Must(index.Compile(filter)).Ranges(), 0) {
-			if got := Must(p.Ask(v, atlas.Query{Filter: filter, Range: r})); !maps.Equal(got, scan) {
+			if got := Must(p.Ask(v, view.Query{Filter: filter, Range: r})); !maps.Equal(got, scan) {
 				p.Sea.T.Fatalf("%+v has %d matches in the %v, and %d in a scan", filter, len(got), r, len(scan))
 			}
 		}
@@ -99,7 +99,7 @@ func TestIndexesEqualAScanAfterAChainOfMerges(t *testing.T) {
 	p := peers[0]
 	last := p.Settle(peers[1].Head())
 	tips := Must(history.Beyond(ctx, p.Reader(), p.Empty(), last))
-	if again := Must(p.Merge(ctx, history.Settled(p.Empty().Hash).With(tips...))); again != last {
+	if again := Must(p.Roots.Merge(ctx, history.Settled(p.Empty().Hash).With(tips...))); again != last {
 		t.Errorf("the chain ends at %s, and its commits give %s", last.Hash, again.Hash)
 	}
 }
@@ -119,10 +119,10 @@ func TestVerifyFindsWhatIsBroken(t *testing.T) {
 	older := p.Settle()
 	p.CommitLines(Patch(IDOf(0), `"x":1`))
 	root := p.Settle()
-	if report := Must(p.Verify(ctx, p.Head(), p.CheckTrees)); report.Records != 300 || len(report.Problems) > 0 {
+	if report := Must(p.Roots.Verify(ctx, p.Head(), p.Roots.CheckTrees)); report.Records != 300 || len(report.Problems) > 0 {
 		t.Fatalf("a sound root: %+v", report)
 	}
-	other := Must(p.Get(ctx, p.Head(), IDOf(0)))
+	other := Must(p.Views.Get(ctx, p.Head(), IDOf(0)))
 	broken := map[string]history.Root{
 		"a log that lacks a commit": Must(p.Merger().Assemble(ctx, p.Cfg.Store, history.NewRoot(5, root.Top, older.Log), nil, nil, older.Log)),
 		"a false conflict":          forge(p, root, []byte("x"+IDOf(0)), other),
@@ -131,11 +131,11 @@ func TestVerifyFindsWhatIsBroken(t *testing.T) {
 	}
 	for _, r := range []index.Range{index.Documents, index.Species, index.Cell, index.Time} {
 		var key []byte
-		Must(p.Query(ctx, p.Head(), atlas.Query{Range: r}, func(k []byte, s record.State) error {
+		Must(p.Views.Query(ctx, p.Head(), view.Query{Range: r}, func(k []byte, s record.State) error {
 			if key = bytes.Clone(k); prolly.IsAnchor(k, 5) || bytes.Equal(s, other) {
 				return nil
 			}
-			return atlas.Stop
+			return view.Stop
 		}))
 		broken["an entry gone from the "+r.String()] = forge(p, root, key, nil)
 		broken["a wrong entry in the "+r.String()] = forge(p, root, key, other)
@@ -151,14 +151,14 @@ func TestVerifyFindsWhatIsBroken(t *testing.T) {
 	broken["a missing chunk"] = history.NewRoot(5, lost, root.Log)
 	Check(t, p.Cfg.Store.Put(broken["a missing chunk"].Chunk(), chunk.Chunk{}))
 	for name, forged := range broken {
-		if report, err := p.Verify(ctx, history.Settled(forged.Hash), p.CheckTrees); err != nil || len(report.Problems) == 0 {
+		if report, err := p.Roots.Verify(ctx, history.Settled(forged.Hash), p.Roots.CheckTrees); err != nil || len(report.Problems) == 0 {
 			t.Errorf("%s went unnoticed: %v", name, err)
 		}
 	}
 
 	stopped, cancel := context.WithDeadline(ctx, p.Cfg.Now())
 	defer cancel()
-	if report, err := p.Verify(stopped, p.Head(), p.CheckTrees); err == nil || len(report.Problems) > 0 {
+	if report, err := p.Roots.Verify(stopped, p.Head(), p.Roots.CheckTrees); err == nil || len(report.Problems) > 0 {
 		t.Errorf("running out of time gave %+v, %v", report, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -17,10 +18,10 @@ func TestAnEarlierBuildsPolygonGetsCredits(t *testing.T) {
 	sea := NewSea(t, 4)
 	station, boat := sea.Add(), sea.Add()
 	station.CommitLines(Put("a", `"decimalLongitude":1,"decimalLatitude":1`))
-	Check(t, boat.Advance(ctx, station.Settle()))
-	_, records, err := boat.Keep(ctx, index.Filter{WKT: "POLYGON((-100 -10,0 -10,100 -10,100 10,0 10,-100 10,-100 -10))"})
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
+	_, records, err := boat.Keeper.Keep(ctx, index.Filter{WKT: "POLYGON((-100 -10,0 -10,100 -10,100 10,0 10,-100 10,-100 -10))"})
 	Check(t, err)
-	band := Must(boat.Kept())[0]
+	band := Must(boat.Views.Kept())[0]
 	var b chunk.Batch
 	b.Delete(atlas.KeepKey(band.Filter))
 	band.Filter.WKT = "POLYGON((-100 -10,100 -10,100 10,-100 10,-100 -10))"
@@ -29,9 +30,9 @@ func TestAnEarlierBuildsPolygonGetsCredits(t *testing.T) {
 	boat.Restart()
 
 	station.CommitLines(Patch("a", `"n":1`))
-	Check(t, boat.Advance(ctx, station.Settle()))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 	var n int64
-	if Must(boat.EachKeptSince(ctx, atlas.KeptMark{}, boat.Head(), func(record.State) { n++ })); n != 1 {
+	if Must(boat.Keeper.EachKeptSince(ctx, keep.KeptMark{}, boat.Head(), func(record.State) { n++ })); n != 1 {
 		t.Errorf("credits would be fetched for %d of the %d kept records", n, records)
 	}
 }

@@ -25,7 +25,7 @@ func TestAWriterHasOneLatestCommitOnEachBranch(t *testing.T) {
 	}
 	boat.CommitLines(Put("a", ""))
 	first, old := boat.OwnWriter().Tip, boat.Settle()
-	Check(t, twin.Advance(ctx, old))
+	Check(t, twin.Keeper.Advance(ctx, old))
 	twin.GoOnAs(boat.OwnWriter())
 	twin.CommitLines(Put("b", ""))
 	twin.CommitLines(Put("c", ""))
@@ -34,10 +34,10 @@ func TestAWriterHasOneLatestCommitOnEachBranch(t *testing.T) {
 	lists("a pending root", boat, boat.Head(), short)
 	lists("another peer's", station, twin.Head(), long)
 
-	newer := Must(station.Merge(ctx, boat.Head()))
+	newer := Must(station.Roots.Merge(ctx, boat.Head()))
 	lists("a tip inside its base", station, history.Settled(newer.Hash).With(first), short)
 	lists("a root on two bases", station, history.Version{Bases: []chunk.Hash{old.Hash, newer.Hash}}, short)
-	forked := history.Settled(Must(station.Merge(ctx, boat.Head(), twin.Head())).Hash)
+	forked := history.Settled(Must(station.Roots.Merge(ctx, boat.Head(), twin.Head())).Hash)
 	lists("a fork", station, forked, short, long)
 	lists("a fork and one of its tips", station, forked.With(long), short, long)
 	twin.CommitLines(Put("e", ""))

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 )
@@ -14,9 +15,9 @@ func TestLearnTakesAllOfFewWritersAndOfManyTheWanted(t *testing.T) {
 		sea := NewSea(t, 4)
 		station, boat := sea.Add(), sea.Add()
 		for range c.writers {
-			Must(station.Write(ctx, atlas.Command{Parent: station.Head(), Writer: atlas.NewWriter}))
+			Must(station.Write(ctx, head.Command{Parent: station.Head(), Writer: head.NewWriter}))
 		}
-		Check(t, boat.Advance(ctx, station.Settle()))
+		Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 		knowsAfterLearning := func(want int) {
 			t.Helper()
 			atlas.NewAuthors(boat.DB).Learn(ctx)
@@ -28,7 +29,7 @@ func TestLearnTakesAllOfFewWritersAndOfManyTheWanted(t *testing.T) {
 		knowsAfterLearning(c.unasked)
 		knowsAfterLearning(c.unasked)
 		var b chunk.Batch
-		oldest := Must(boat.LogTips(ctx, boat.Head()))[0]
+		oldest := Must(boat.Commits.LogTips(ctx, boat.Head()))[0]
 		atlas.NewAuthors(boat.DB).Want(&b, record.Dot{Writer: oldest.Writer, Seq: oldest.Seq})
 		Check(t, boat.Store().Apply(&b))
 		knowsAfterLearning(c.withWanted)

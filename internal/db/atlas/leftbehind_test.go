@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -18,11 +18,11 @@ func TestLeftBehindByACommitOnADivergedRoot(t *testing.T) {
 			boat.CommitLines(Put("a", `"x":1`))
 			rival.CommitLines(Put("a", `"x":2`))
 			other.CommitLines(Put("b", ""))
-			for _, p := range []interface{ Seal() error }{boat, rival, other} {
+			for _, p := range []interface{ Seal() error }{boat.Commits, rival.Commits, other.Commits} {
 				Check(t, p.Seal())
 			}
-			diverged := Must(station.Merge(ctx, history.Union(boat.Head(), rival.Head())))
-			Check(t, boat.Advance(ctx, Must(station.Merge(ctx, other.Head()))))
+			diverged := Must(station.Roots.Merge(ctx, history.Union(boat.Head(), rival.Head())))
+			Check(t, boat.Keeper.Advance(ctx, Must(station.Roots.Merge(ctx, other.Head()))))
 			Must(boat.Commit(ctx, Lines(Put("c", `"x":"`+strings.Repeat("x", padding)+`"`)), new(history.Settled(diverged.Hash)), ""))
 			if len(boat.Head().Bases) != 2 {
 				t.Fatalf("the head is %v", boat.Head())
@@ -30,10 +30,10 @@ func TestLeftBehindByACommitOnADivergedRoot(t *testing.T) {
 
 			// The next call answers for the last commit only.
 			root := station.Settle(boat.Head())
-			Check(t, boat.AdvanceOnWord(ctx, root, boat.Head().Bases, boat.Head().Tips))
-			var suspects atlas.Suspects
-			boat.SuspectLeftBehind(ctx, new(chunk.Batch), &suspects, root, nil)
-			if count, ids, err := boat.ConflictsAmong(ctx, root.Hash, suspects); err != nil || count != 1 || ids[0] != "a" {
+			Check(t, boat.Keeper.AdvanceOnWord(ctx, root, boat.Head().Bases, boat.Head().Tips))
+			var suspects view.Suspects
+			boat.Views.SuspectLeftBehind(ctx, new(chunk.Batch), &suspects, root, nil)
+			if count, ids, err := boat.Views.ConflictsAmong(ctx, root.Hash, suspects); err != nil || count != 1 || ids[0] != "a" {
 				t.Errorf("a sync would count %d conflicts, in %v: %v", count, ids, err)
 			}
 		})

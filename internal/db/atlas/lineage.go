@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -62,14 +64,12 @@ func (l lineages) withParents() lineages {
 // Lineages completes the patches of one command. The zero value knows no event yet. It is safe for concurrent use.
 type Lineages struct {
 	mu      sync.Mutex
-	known   map[datasetEvent]map[survey]lineages
+	known   map[view.DatasetEvent]map[survey]lineages
 	told    map[surveyEvent]testimony // as far as it has been needed
 	parents map[string]bool           // whether an event has another under it
 	writers *rowWriters
 	partial bool // only the records aboard could be read
 }
-
-type datasetEvent struct{ dataset, event string }
 
 type surveyEvent struct {
 	survey
@@ -86,9 +86,9 @@ var ErrStrangersEvent = fmt.Errorf("%w", ErrEventsUnknown)
 func (l *Lineages) Prepare(ctx context.Context, db *DB, version history.Version, each func(func(record.Edit, record.State) error) error) error {
 	edits := db.cfg.Space.NewSet()
 	defer edits.Close()
-	w, events := edits.NewWriter(), soughtEvents{}
+	w, events := edits.NewWriter(), view.SoughtEvents{}
 	err := each(func(e record.Edit, state record.State) error {
-		events.add(e, state)
+		seekMoved(events, e, state)
 		return w.Add(index.DocKey(nil, e.ID), lineEdit{Edit: e}.appendRow(nil))
 	})
 	if err = cmp.Or(err, w.Close()); err != nil {
@@ -100,8 +100,8 @@ func (l *Lineages) Prepare(ctx context.Context, db *DB, version history.Version,
 // Complete returns a patch as a commit on version would write it, with the events above any that it moves its record to.
 // state says where the record is moved from, and needs no history. stored says who has written it.
 func (l *Lineages) Complete(ctx context.Context, db *DB, version history.Version, e record.Edit, state, stored record.State) (record.Edit, error) {
-	events := soughtEvents{}
-	events.add(e, state)
+	events := view.SoughtEvents{}
+	seekMoved(events, e, state)
 	if err := l.find(ctx, db, version, events); err != nil {
 		return e, err
 	}
@@ -109,7 +109,7 @@ func (l *Lineages) Complete(ctx context.Context, db *DB, version history.Version
 }
 
 // findLineages readies the folder to complete some edits.
-func (f *editFolder) findLineages(ctx context.Context, v *view, edits []unsureEdit) error {
+func (f *editFolder) findLineages(ctx context.Context, v *view.View, edits []unsureEdit) error {
 	var keys [][]byte
 	var movers []record.Edit
 	for _, e := range edits {
@@ -117,72 +117,35 @@ func (f *editFolder) findLineages(ctx context.Context, v *view, edits []unsureEd
 			keys, movers = append(keys, e.key), append(movers, e.Edit)
 		}
 	}
-	events := soughtEvents{}
-	err := v.visit(ctx, keys, func(i int, state record.State) { events.add(movers[i], state) })
+	events := view.SoughtEvents{}
+	err := v.Visit(ctx, keys, func(i int, state record.State) { seekMoved(events, movers[i], state) })
 	if err != nil || len(events) == 0 {
 		return err
 	}
 	return f.lineages.find(ctx, f.db, *cmp.Or(f.trusted, &f.parent), events, f.in.byID)
 }
 
-// soughtEvents is true for the events that records are moved to, and false for those that they only leave.
-type soughtEvents map[datasetEvent]bool
-
-func (s soughtEvents) add(e record.Edit, state record.State) {
+func seekMoved(s view.SoughtEvents, e record.Edit, state record.State) {
 	if m, ok := moveOf(e, state); ok && m.needsOthers() {
-		from := datasetEvent{m.survey.dataset, m.from}
-		if s[datasetEvent{m.survey.dataset, m.to}] = true; !s[from] {
+		from := view.DatasetEvent{Dataset: m.survey.dataset, Event: m.from}
+		if s[view.DatasetEvent{Dataset: m.survey.dataset, Event: m.to}] = true; !s[from] {
 			s[from] = false
 		}
 	}
 }
 
-func eventsOfDatasets(events map[string][]string) soughtEvents {
-	sought := soughtEvents{}
-	for dataset, ids := range events {
-		for _, id := range ids {
-			sought[datasetEvent{dataset, id}] = true
-		}
-	}
-	return sought
-}
-
-// filters returns those that find the records of the events that are moved to, and few of other data sets.
-func (s soughtEvents) filters() (filters []index.Filter) {
-	byName := map[bool][]datasetEvent{}
-	for e, isTarget := range s {
-		if named := index.NameOfDataset(e.dataset) != ""; isTarget {
-			byName[named] = append(byName[named], e)
-		}
-	}
-	for named, targets := range byName {
-		for some := range slices.Chunk(targets, lookupKeys) {
-			events, names := map[string]bool{}, map[string]bool{}
-			for _, e := range some {
-				if events[e.event] = true; named {
-					names[index.NameOfDataset(e.dataset)] = true
-				}
-			}
-			f := index.InAnyEvent(slices.Sorted(maps.Keys(events)))
-			f.Dataset = slices.Sorted(maps.Keys(names))
-			filters = append(filters, f)
-		}
-	}
-	return filters
-}
-
 // find looks for the records of those events that it has not looked for yet. edits has the command's, as rows of lineEdit.
-func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, events soughtEvents, edits ...*extsort.Set) error {
+func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, events view.SoughtEvents, edits ...*extsort.Set) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for {
-		maps.DeleteFunc(events, func(e datasetEvent, _ bool) bool { return l.known[e] != nil })
+		maps.DeleteFunc(events, func(e view.DatasetEvent, _ bool) bool { return l.known[e] != nil })
 		if !slices.Contains(slices.Collect(maps.Values(events)), true) && (!l.partial || len(events) == 0) {
 			return nil
 		}
 		members, err := l.membersOf(ctx, db, version, events)
 		if l.partial {
-			ctx = Offline(ctx)
+			ctx = core.Offline(ctx)
 		}
 		if err == nil && l.writers == nil {
 			l.writers, l.told, l.parents = newRowWriters(ctx, db, version), map[surveyEvent]testimony{}, map[string]bool{}
@@ -198,11 +161,11 @@ func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, ev
 
 // membersOf returns the states of the events' records by their documents' keys, even with an error. At sea it makes do
 // with those aboard, and only there does it keep the events that are left: they show whether the records' neighbours are.
-func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Version, events soughtEvents) (*extsort.Set, error) {
+func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Version, events view.SoughtEvents) (*extsort.Set, error) {
 	members := db.cfg.Space.NewSet()
 	w, ids := members.NewWriter(), map[string]bool{}
 	for e := range events {
-		ids[e.event] = true
+		ids[e.Event] = true
 	}
 	add := func(key []byte, state record.State) error {
 		if !state.Live() || !slices.ContainsFunc(index.EventsOf(state), func(id string) bool { return ids[id] }) {
@@ -212,23 +175,23 @@ func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Versio
 	}
 	var err error
 	if !l.partial {
-		for _, f := range events.filters() {
+		for _, f := range events.Filters() {
 			if err == nil {
-				_, err = db.Query(op.Within(ctx, LookupTimeout), version, Query{Filter: f}, add)
+				_, err = db.Views.Query(op.Within(ctx, LookupTimeout), version, view.Query{Filter: f}, add)
 			}
 		}
-		l.partial = errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !IsOffline(ctx)
+		l.partial = errors.Is(err, core.ErrCollected) || errors.Is(err, op.ErrUnreachable) && !core.IsOffline(ctx)
 	}
 	if l.partial {
-		err = db.EachAboard(ctx, version, add)
+		err = db.Views.EachAboard(ctx, version, add)
 	}
 	return members, cmp.Or(err, w.Close())
 }
 
 // EachInEvents passes f the records of some events, which are listed by index.DatasetOf. It may pass others too.
 func (db *DB) EachInEvents(ctx context.Context, version history.Version, events map[string][]string, f func([]byte, record.State) error) error {
-	for _, filter := range eventsOfDatasets(events).filters() {
-		if _, err := db.Query(ctx, version, Query{Filter: filter}, f); err != nil {
+	for _, filter := range view.EventsOfDatasets(events).Filters() {
+		if _, err := db.Views.Query(ctx, version, view.Query{Filter: filter}, f); err != nil {
 			return err
 		}
 	}
@@ -236,8 +199,8 @@ func (db *DB) EachInEvents(ctx context.Context, version history.Version, events 
 }
 
 // learn notes what some records say of their events. It returns the parents to which the command moves those events.
-func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*extsort.Set) (further soughtEvents, err error) {
-	found, further := map[datasetEvent]map[survey]lineages{}, soughtEvents{}
+func (l *Lineages) learn(events view.SoughtEvents, members *extsort.Set, edits []*extsort.Set) (further view.SoughtEvents, err error) {
+	found, further := map[view.DatasetEvent]map[survey]lineages{}, view.SoughtEvents{}
 	for id, isTarget := range events {
 		if isTarget || l.partial {
 			found[id] = map[survey]lineages{}
@@ -255,16 +218,16 @@ func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*ext
 		} else if ok && m.rank == 0 && m.to != m.from {
 			is = is[1:] // those are above its old event, and the new one may be among them
 		} else if ok && m.rank == 1 && m.to != m.from {
-			further[datasetEvent{m.survey.dataset, m.to}] = true
+			further[view.DatasetEvent{Dataset: m.survey.dataset, Event: m.to}] = true
 		}
 		is = slices.Compact(slices.DeleteFunc(is, func(id string) bool { return id == "" }))
 		for i, id := range is {
-			if sets := found[datasetEvent{of.dataset, id}]; sets != nil && slices.Contains(was, id) {
+			if sets := found[view.DatasetEvent{Dataset: of.dataset, Event: id}]; sets != nil && slices.Contains(was, id) {
 				sets[of], l.parents[id] = sets[of].add(is[i+1:]), l.parents[id] || i > 0
 			}
 		}
 		for _, id := range was {
-			if sets := found[datasetEvent{of.dataset, id}]; sets != nil && sets[of] == nil {
+			if sets := found[view.DatasetEvent{Dataset: of.dataset, Event: id}]; sets != nil && sets[of] == nil {
 				sets[of] = lineages{} // it was seen, though none of its records may stay
 			}
 		}
@@ -287,42 +250,12 @@ func patchOf(edits *extsort.Iter, key []byte) record.Edit {
 	e := record.Edit{Op: record.Patch, ID: index.ID(key)}
 	for _, row := range rows {
 		for it := record.Iterate(readLineEdit(e.ID, row).Plain()); it.Next(); {
-			if IsEventField(it.Name) || record.IsTerm(it.Name.String()) { // as those of its data set are
+			if view.IsEventField(it.Name) || record.IsTerm(it.Name.String()) { // as those of its data set are
 				e = e.With(it.Name, it.Value)
 			}
 		}
 	}
 	return e
-}
-
-// EachAboard passes f the records with pending edits, and the other ones of the kept areas.
-func (db *DB) EachAboard(ctx context.Context, version history.Version, f func(key []byte, state record.State) error) error {
-	ctx = Offline(ctx)
-	v, err := db.view(ctx, version)
-	if err != nil {
-		return err
-	}
-	defer v.close()
-	pending := db.cfg.Space.NewMembers()
-	defer pending.Close()
-	err = v.overlay(ctx, nil, func(key []byte, state record.State) error { return cmp.Or(pending.Add(index.ID(key)), f(key, state)) })
-	if err != nil && !NotAboard(ctx, err) {
-		return err
-	}
-	kept, err := db.Kept()
-	err = cmp.Or(err, pending.Seal())
-	for i := 0; i < len(kept) && err == nil; i++ {
-		err = db.scanHeld(ctx, v.base, kept[i], func(key, state []byte) error {
-			if superseded, err := pending.Has(index.ID(key)); superseded || err != nil {
-				return err
-			}
-			return f(key, state)
-		})
-	}
-	if NotAboard(ctx, err) {
-		return nil
-	}
-	return err
 }
 
 // complete is Complete once find has had the event.
@@ -335,7 +268,7 @@ func (l *Lineages) complete(e record.Edit, state, stored record.State) (record.E
 	above, err := l.above(m)
 	if err != nil {
 		return e, op.BadInput("record %q is under the events %.200s, and %w %q; set %s too, to what it is or to another value, or unset it",
-			e.ID, eventText(m.above, true).Bytes, err, m.to, EventFields[m.rank+1])
+			e.ID, eventText(m.above, true).Bytes, err, m.to, view.EventFields[m.rank+1])
 	}
 	return m.withAbove(e, state, above), nil
 }
@@ -394,7 +327,7 @@ func (l *Lineages) isNewAtSea(m move) bool {
 // testimony returns what an event's records say. The caller holds mu.
 func (l *Lineages) testimony(to survey, event string) testimony {
 	t, known := l.told[surveyEvent{to, event}]
-	if all := l.known[datasetEvent{to.dataset, event}]; !known && all != nil {
+	if all := l.known[view.DatasetEvent{Dataset: to.dataset, Event: event}]; !known && all != nil {
 		t = l.writers.testimony(all, to)
 		l.told[surveyEvent{to, event}] = t
 	}

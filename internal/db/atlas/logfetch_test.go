@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -43,7 +44,7 @@ func TestALogFetchesItsRunsSideBySide(t *testing.T) {
 	for n := range runs {
 		writer.Clock.Add(1)
 		writer.CommitLines(Put(fmt.Sprint(n), ""))
-		Check(t, writer.Seal())
+		Check(t, writer.Commits.Seal())
 	}
 	Must(blame.Log(ctx, reader.DB, writer.Head(), 1)) // brings the base
 	c := &convoy{Link: Link{Peer: reader}, full: make(chan struct{})}
@@ -61,13 +62,13 @@ func TestRunsAreShelvedSideBySideHoweverFewTheCores(t *testing.T) {
 	writer, reader := sea.Add(), sea.Add()
 	for n := range runs {
 		writer.CommitLines(Put(fmt.Sprint(n), ""))
-		Check(t, writer.Seal())
+		Check(t, writer.Commits.Seal())
 	}
 	c := &convoy{Link: Link{Peer: reader}, full: make(chan struct{})}
 	c.lacking.Store(atlas.StartsAtOnce)
 	reader.Cfg.Network = c
 	reader.Restart()
-	held := Must(writer.HeldRuns([]history.Stretch{history.StretchTo(0, writer.Head().Tips[0])}))
+	held := Must(writer.Commits.HeldRuns([]history.Stretch{history.StretchTo(0, writer.Head().Tips[0])}))
 	if Check(t, reader.Shelve(ctx, held)); len(held) != runs || !(history.RunIndex{Store: reader.Cfg.Store}).Has(held[runs-1]) {
 		t.Errorf("of %d runs, %d were found, and the last is not shelved", runs, len(held))
 	}
@@ -99,11 +100,11 @@ func TestASearchFetchesLargeRunsOneAfterAnother(t *testing.T) {
 			edits = append(edits, Put(fmt.Sprint(run, "-", n), ""))
 		}
 		writer.CommitLines(edits...)
-		Check(t, writer.Seal())
+		Check(t, writer.Commits.Seal())
 	}
 	reader.Cfg.Network = &singleFile{Link: Link{Peer: reader}}
 	reader.Restart()
-	if absent, err := blame.AbsentFrom(ctx, reader.DB, writer.Head(), map[string]bool{"0-0": true}, atlas.MaxSearched); err != nil || absent["0-0"] {
+	if absent, err := blame.AbsentFrom(ctx, reader.DB, writer.Head(), map[string]bool{"0-0": true}, roots.MaxSearched); err != nil || absent["0-0"] {
 		t.Errorf("the search gives %v, %v", absent, err)
 	}
 }

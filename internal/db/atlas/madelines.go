@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
 
 // LinesOf is ReadLines for valid edits that a command works out itself. It calls edits once.
 // Its patches replace only the values that are shown.
-func (db *DB) LinesOf(edits Edits, message string) (*Lines, error) {
+func (db *DB) LinesOf(edits head.Edits, message string) (*Lines, error) {
 	l, err := db.newLines(message)
 	if err != nil {
 		return nil, err

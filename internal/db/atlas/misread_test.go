@@ -13,11 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -52,7 +52,7 @@ func TestRepairGivesUpNoCommitForAMomentOfReadErrors(t *testing.T) {
 	Check(t, boat.Start())
 	boat.Offline.Store(true)
 	boat.CommitLines(Put("before", ""))
-	Check(t, boat.Seal())
+	Check(t, boat.Commits.Seal())
 	lost := boat.LastRun(boat.CommitLines(Put("lost", "")))
 	Must(importer.New(boat.DB).Import(ctx, Lines(Doc("after", "")), importer.Options{}))
 	boat.LoseBlocks(lost)
@@ -71,8 +71,8 @@ func TestRepairGivesUpNoCommitForAMomentOfReadErrors(t *testing.T) {
 func TestAMomentOfReadErrorsAtSeaLeavesNoTrace(t *testing.T) {
 	for name, run := range map[string]func(p *Peer) error{
 		"gc":      func(p *Peer) error { _, err := gc.Collect(ctx, p.DB, gc.Policy{}); return err },
-		"release": func(p *Peer) error { _, err := p.Release(ctx, &KeptArea); return err },
-		"get":     func(p *Peer) error { _, err := p.Get(ctx, p.Head(), "r9"); return err },
+		"release": func(p *Peer) error { _, err := p.Keeper.Release(ctx, &KeptArea); return err },
+		"get":     func(p *Peer) error { _, err := p.Views.Get(ctx, p.Head(), "r9"); return err },
 		"import": func(p *Peer) error {
 			_, err := importer.New(p.DB).Import(ctx, Lines(Doc("first", ""), Doc("third", "")), importer.Options{})
 			return err
@@ -89,9 +89,9 @@ func TestAMomentOfReadErrorsAtSeaLeavesNoTrace(t *testing.T) {
 			boat.Stop()
 			state := func() string {
 				_, err := gc.Collect(ctx, boat.DB, gc.Policy{})
-				kept, _ := boat.Ask(boat.Head(), atlas.Query{Filter: KeptArea})
+				kept, _ := boat.Ask(boat.Head(), view.Query{Filter: KeptArea})
 				var logged []string
-				err = cmp.Or(err, boat.FetchPriors(ctx, boat.Head()), prolly.Scan(ctx, boat.Cfg.Store, history.Tree(Must(importer.Trees(boat.Cfg.Store))[0]), nil,
+				err = cmp.Or(err, boat.Views.FetchPriors(ctx, boat.Head()), prolly.Scan(ctx, boat.Cfg.Store, history.Tree(Must(importer.Trees(boat.Cfg.Store))[0]), nil,
 					func(id, _ []byte) error { logged = append(logged, string(id)); return nil }))
 				return fmt.Sprint(len(kept), " kept records, the imported rows ", logged, " and the error ", err)
 			}
@@ -123,7 +123,7 @@ func TestAViewThatCannotBeMadeIsNotReturned(t *testing.T) {
 	boat.Offline.Store(true)
 	lost := boat.LastRun(boat.CommitLines(Put("a", "")))
 	Check(t, boat.Unshelve([]history.Info{lost}))
-	if v, err := boat.Snapshot(ctx, boat.Head(), atlas.SnapshotOptions{}); err == nil || v != nil {
+	if v, err := boat.Views.Snapshot(ctx, boat.Head(), view.SnapshotOptions{}); err == nil || v != nil {
 		t.Errorf("without its commit, the head has a view: %v", err)
 	}
 }

@@ -5,22 +5,13 @@ import (
 	"slices"
 	"strconv"
 
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
 
 // Each record names all the events above its own. A patch that moves it writes all of those too, changed or not.
 // Otherwise it would still be found, and deleted, with its old cruise, or two moves would merge to a place that neither meant.
-
-// EventFields name a record's event, that event's parent, and the list of those above. A field's index is its rank.
-var EventFields = []string{"eventID", "parentEventID", index.HigherEventsField}
-
-var eventName, parentName, higherName = record.NameOf(EventFields[0]), record.NameOf(EventFields[1]), record.NameOf(EventFields[2])
-
-// IsEventField reports whether a field is one of EventFields.
-func IsEventField(name record.Name) bool {
-	return slices.Equal(name, eventName) || slices.Equal(name, parentName) || slices.Equal(name, higherName)
-}
 
 // A move is a patch that gives a record an event or a parent, and not the events above that.
 type move struct {
@@ -36,9 +27,9 @@ type move struct {
 func openRank(e record.Edit) int {
 	switch {
 	case e.Op != record.Patch:
-	case !record.Names(e.Fields, parentName) && record.Names(e.Fields, eventName):
+	case !record.Names(e.Fields, view.ParentName) && record.Names(e.Fields, view.EventName):
 		return 0
-	case record.Names(e.Fields, parentName) && !record.Names(e.Fields, higherName):
+	case record.Names(e.Fields, view.ParentName) && !record.Names(e.Fields, view.HigherName):
 		return 1
 	}
 	return -1
@@ -68,8 +59,8 @@ func sideOf(state, patched record.State, rank int) record.State {
 		}
 	}
 	var chosen, rivals []record.Dot
-	for _, v := range values[EventFields[rank]] {
-		if patched.Lookup(record.NameOf(EventFields[rank])).Equal(record.TextOfJSON(v.JSON)) {
+	for _, v := range values[view.EventFields[rank]] {
+		if patched.Lookup(record.NameOf(view.EventFields[rank])).Equal(record.TextOfJSON(v.JSON)) {
 			chosen = append(chosen, v.Origin)
 		} else {
 			rivals = append(rivals, v.Origin)
@@ -79,7 +70,7 @@ func sideOf(state, patched record.State, rank int) record.State {
 		return nil
 	}
 	var side record.Edit
-	for _, field := range EventFields[rank+1:] {
+	for _, field := range view.EventFields[rank+1:] {
 		of := func(origins []record.Dot) int {
 			return slices.IndexFunc(values[field], func(v record.Value) bool { return slices.Contains(origins, v.Origin) })
 		}
@@ -101,24 +92,24 @@ func (m move) needsOthers() bool {
 func (m move) withAbove(e record.Edit, state record.State, above []string) record.Edit {
 	had := index.EventsOf(state)
 	if m.rank == 0 {
-		parent := state.Lookup(parentName)
+		parent := state.Lookup(view.ParentName)
 		if _, err := strconv.Atoi(above[0]); err == nil && had[1] != "" && !parent.Quoted && json.Valid([]byte(above[0])) {
 			parent = record.TextOfJSON([]byte(above[0])) // its data set numbers its events
 		} else if above[0] != had[1] {
 			parent = eventText(above[0], above[0] != "")
 		}
 		if above[0]+had[1] != "" {
-			e = e.With(parentName, parent)
+			e = e.With(view.ParentName, parent)
 		}
 		above = above[1:]
 	}
 	switch {
-	case record.Names(e.Fields, higherName), !record.Names(e.Fields, parentName):
+	case record.Names(e.Fields, view.HigherName), !record.Names(e.Fields, view.ParentName):
 		return e
 	case slices.Equal(above, had[2:]):
-		return e.With(higherName, state.Lookup(higherName))
+		return e.With(view.HigherName, state.Lookup(view.HigherName))
 	}
-	return e.With(higherName, eventText(above, len(above) > 0))
+	return e.With(view.HigherName, eventText(above, len(above) > 0))
 }
 
 // eventText returns an id or a list of them as a value, or null if there is none.

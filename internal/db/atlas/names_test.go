@@ -24,12 +24,12 @@ func TestAUnionKeepsItsNameWhenTheBaseMoves(t *testing.T) {
 	station.CommitLines(Put("a", ""))
 	Must(boat.Commit(ctx, Lines(Put("b", "")), new(station.Head()), ""))
 	Must(boat.Commit(ctx, Lines(Put("c", "")), &empty, ""))
-	before := Must(boat.Resolve(ctx, ""))
-	Check(t, boat.Tag("before", before))
+	before := Must(boat.Roots.Resolve(ctx, ""))
+	Check(t, boat.Roots.Tag("before", before))
 
 	root := station.Settle()
-	Check(t, boat.Advance(ctx, root))
-	after := Must(boat.Resolve(ctx, ""))
+	Check(t, boat.Keeper.Advance(ctx, root))
+	after := Must(boat.Roots.Resolve(ctx, ""))
 	if after.Hash != before.Hash || !history.Settled(root.Hash).With(after.Version.Tips...).Equal(after.Version) {
 		t.Fatalf("the head was %+v, and is %+v", before, after)
 	}
@@ -38,7 +38,7 @@ func TestAUnionKeepsItsNameWhenTheBaseMoves(t *testing.T) {
 	if got := boat.At(before.Hash); !got.Equal(after.Version) {
 		t.Errorf("the name stands for %v, want it on the later base: %v", got, after.Version)
 	}
-	if got := Must(boat.Resolve(ctx, "before")).Version; !got.Equal(before.Version) {
+	if got := Must(boat.Roots.Resolve(ctx, "before")).Version; !got.Equal(before.Version) {
 		t.Errorf("the tag stands for %v, want what it keeps: %v", got, before.Version)
 	}
 }
@@ -63,16 +63,16 @@ func TestAReadOnAFullDiskNamesConcurrentCommits(t *testing.T) {
 
 		failAfter(0)
 		reading := fetch.ForReading(ctx)
-		head, release, err := p.ResolveToRead(reading, "")
+		head, release, err := p.Roots.ResolveToRead(reading, "")
 		release()
 		Check(t, err)
-		if known := Must(p.Known(reading, head.Hash.String())); len(known) != 1 || len(p.All(head.Version)) != 2 {
+		if known := Must(p.Roots.Known(reading, head.Hash.String())); len(known) != 1 || len(p.All(head.Version)) != 2 {
 			t.Fatalf("on the full disk, the root stands for %v, and has %v", known, p.All(head.Version))
 		}
 
 		failAfter(forever)
 		p.CommitLines(Put("c", ""))
-		Must(p.Resolve(ctx, ""))
+		Must(p.Roots.Resolve(ctx, ""))
 		p.Restart()
 		if got := p.All(p.At(head.Hash)); len(got) != 2 {
 			t.Errorf("after a restart, the root has %v", got)
@@ -90,9 +90,9 @@ func TestARootOnWhichABoatHasCommittedIsKnownAtSea(t *testing.T) {
 		if settled {
 			station.Settle()
 		}
-		old := Must(station.Resolve(ctx, "")).Hash.String()
+		old := Must(station.Roots.Resolve(ctx, "")).Hash.String()
 		station.CommitLines(Put("c", ""))
-		Check(t, boat.Advance(ctx, station.Settle()))
+		Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 		Must(boat.CommitOn(ctx, Lines(Put("a", `"n":1`)), old, ""))
 		boat.All(boat.Head())
 
@@ -123,7 +123,7 @@ func TestARootThatAFullDiskCouldNotListIsKnownAfterAStop(t *testing.T) {
 		b.Set("ballast", make([]byte, 512<<10))
 		Check(t, p.Cfg.Store.Apply(&b))
 		failAfter(0)
-		head, release, err := p.ResolveToRead(fetch.ForReading(ctx), "")
+		head, release, err := p.Roots.ResolveToRead(fetch.ForReading(ctx), "")
 		release()
 		Check(t, err)
 
@@ -142,7 +142,7 @@ func TestARootThatAFullDiskCouldNotListIsKnownAfterAStop(t *testing.T) {
 			p.Settle()
 		}
 		p.Restart()
-		if named, err := p.Resolve(ctx, head.Hash.String()); err != nil || len(p.All(named.Version)) != 2 {
+		if named, err := p.Roots.Resolve(ctx, head.Hash.String()); err != nil || len(p.All(named.Version)) != 2 {
 			t.Errorf("after %s, the root gives %v", moves, err)
 		}
 	}
@@ -169,17 +169,17 @@ func TestAnyRootOnWhichABoatHasCommittedCanBeAParentAtSea(t *testing.T) {
 		station.CommitLines(Put("a", `"n":0`))
 		old := station.Settle().Hash
 		if kind == "collected aboard too" {
-			Check(t, boat.Advance(ctx, station.Settle()))
+			Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 		}
 		station.CommitLines(Put("c", ""))
-		Check(t, boat.Advance(ctx, station.Settle()))
+		Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 		first, parent := Put("a", `"n":1`), ""
 		switch kind {
 		case "another boat's union", "another boat's merge":
 			other.CommitLines(Put("one", ""))
 			Must(other.Commit(ctx, Lines(Put("two", "")), &empty, ""))
-			if old = Must(other.Resolve(ctx, "")).Hash; kind == "another boat's merge" {
-				old = Must(other.Merge(ctx, other.Head())).Hash
+			if old = Must(other.Roots.Resolve(ctx, "")).Hash; kind == "another boat's merge" {
+				old = Must(other.Roots.Merge(ctx, other.Head())).Hash
 			}
 		case "a rescue's":
 			first, parent = `{"rescue":{"side":0,"root":"`+old.String()+`"},`+first[1:], boat.Head().Bases[0].String()

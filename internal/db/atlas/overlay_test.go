@@ -6,8 +6,9 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -61,8 +62,8 @@ func (s *script) edit(word string) record.Edit {
 func (s *script) run(words string) {
 	for word := range strings.FieldsSeq(words) {
 		e := s.edit(word)
-		c := atlas.Command{
-			Parent: s.Head(), Writer: atlas.NewWriter, Header: history.Header{Kind: history.Edit},
+		c := head.Command{
+			Parent: s.Head(), Writer: head.NewWriter, Header: history.Header{Kind: history.Edit},
 			Edits: func(f func(record.Edit) error) error { return f(e) },
 		}
 		switch now := s.Clock.Add(1); word {
@@ -116,11 +117,11 @@ func TestOverlay(t *testing.T) {
 			station, boats := Port(t, 1)
 			boat := boats[0]
 			s := &script{Peer: boat, id: []byte(boat.FarOff())}
-			Must(station.Get(ctx, station.Head(), string(s.id))).Dots(func(d record.Dot) { s.settled = d })
+			Must(station.Views.Get(ctx, station.Head(), string(s.id))).Dots(func(d record.Dot) { s.settled = d })
 			if s.run(words); s.refused != (strings.Contains(words, "restore_stamps") && !strings.HasPrefix(words, "put")) {
 				t.Errorf("that a restore of stamps was refused is %v", s.refused)
 			}
-			if _, err := boat.Ask(boat.Head(), atlas.Query{Filter: West}); readable {
+			if _, err := boat.Ask(boat.Head(), view.Query{Filter: West}); readable {
 				Agrees(t, boat, station, West)
 			} else if !errors.Is(err, op.ErrUnreachable) {
 				t.Errorf("a query that depends on the record's settled state gave %v", err)

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -29,9 +29,9 @@ func putUnchecked(p *Peer, id string, parent history.Version) {
 func TestACommitOnAnOlderRootLeavesTheKeptAreaReadable(t *testing.T) {
 	station, boats := Port(t, 1)
 	boat, old, far := boats[0], boats[0].Head(), boats[0].FarOff()
-	boat.Online(func() { Must(boat.Get(ctx, old, far)) })
+	boat.Online(func() { Must(boat.Views.Get(ctx, old, far)) })
 	station.CommitLines(Patch(far, `"x":1`))
-	boat.Online(func() { Check(t, boat.Advance(ctx, station.Settle())) })
+	boat.Online(func() { Check(t, boat.Keeper.Advance(ctx, station.Settle())) })
 	head := boat.Head()
 
 	edits := []string{Patch(far, `"x":2`), Put("unheard of", ""), Remove(far)}
@@ -65,12 +65,12 @@ func TestACommitOnAnotherBoatsRootLeavesTheKeptAreaReadable(t *testing.T) {
 func TestABoatThatCannotReadItsHeadComesBack(t *testing.T) {
 	station, boats := Port(t, 1)
 	boat := boats[0]
-	boat.Online(func() { _, _, err := boat.Keep(ctx, East); Check(t, err) })
+	boat.Online(func() { _, _, err := boat.Keeper.Keep(ctx, East); Check(t, err) })
 	putUnchecked(boat, boat.FarOff(), history.Settled(boat.Empty().Hash))
-	if _, err := boat.Ask(boat.Head(), atlas.Query{Filter: West}); !errors.Is(err, op.ErrUnreachable) {
+	if _, err := boat.Ask(boat.Head(), view.Query{Filter: West}); !errors.Is(err, op.ErrUnreachable) {
 		t.Fatalf("the boat is not stuck: %v", err)
 	}
-	_, err := boat.Release(ctx, &East)
+	_, err := boat.Keeper.Release(ctx, &East)
 	Check(t, err)
 	_, err = gc.Collect(ctx, boat.DB, gc.Policy{})
 	Check(t, err)
@@ -80,11 +80,11 @@ func TestABoatThatCannotReadItsHeadComesBack(t *testing.T) {
 	var root history.Root
 	boat.Online(func() { root = station.Settle(boat.Head()) })
 	later := station.Sea.Add()
-	Check(t, later.Advance(ctx, root))
+	Check(t, later.Keeper.Advance(ctx, root))
 	Check(t, later.Reader().Ensure(ctx, fetch.Want{From: history.Tree(root.Top)}))
 	station.Offline.Store(true)
-	boat.Online(func() { Check(t, boat.AdvanceOnWord(ctx, root, boat.Head().Bases, boat.Head().Tips)) })
-	Same(t, Must(boat.Ask(boat.Head(), atlas.Query{Filter: West})), Must(later.Ask(later.Head(), atlas.Query{Filter: West})))
+	boat.Online(func() { Check(t, boat.Keeper.AdvanceOnWord(ctx, root, boat.Head().Bases, boat.Head().Tips)) })
+	Same(t, Must(boat.Ask(boat.Head(), view.Query{Filter: West})), Must(later.Ask(later.Head(), view.Query{Filter: West})))
 }
 
 func TestACommitOnTheMergeOfAForkWaitsUntilThatIsSettled(t *testing.T) {
@@ -99,18 +99,18 @@ func TestACommitOnTheMergeOfAForkWaitsUntilThatIsSettled(t *testing.T) {
 		boat.CommitLines(Put("ours", ""))
 		twin.CommitLines(Put("theirs", ""))
 		Swap(twin, boat)
-		held, merged := boat.Holdings(), Must(boat.Merge(ctx, boat.Head(), twin.Head()))
+		held, merged := boat.Commits.Holdings(), Must(boat.Roots.Merge(ctx, boat.Head(), twin.Head()))
 		if !marked { // as an earlier build listed it
 			var b chunk.Batch
 			(history.Names{Store: boat.Cfg.Store}).AddRoot(&b, merged.Hash)
 			Check(t, boat.Cfg.Store.Apply(&b))
 		}
 
-		parent := Must(boat.Parent(ctx, Must(boat.Resolve(ctx, merged.Hash.String()))))
+		parent := Must(boat.Roots.Parent(ctx, Must(boat.Roots.Resolve(ctx, merged.Hash.String()))))
 		if _, err := boat.Commit(ctx, Lines(Put("after", "")), &parent, ""); !errors.Is(err, op.ErrUnreachable) {
 			t.Errorf("the commit ended with: %v", err)
 		}
-		if now := boat.Holdings(); !now.Head.Equal(held.Head) || len(now.Carried) != 1 {
+		if now := boat.Commits.Holdings(); !now.Head.Equal(held.Head) || len(now.Carried) != 1 {
 			t.Fatalf("the boat held %v, and now %v", held, now)
 		}
 		station.Settle(boat.Head(), twin.Head())
@@ -136,12 +136,12 @@ func TestAQueryAtARootMergedAboardNeedsNoEstimate(t *testing.T) {
 	boat := station.Sea.Add()
 	boat.Cfg.Network = shoreline{Link{Peer: boat}}
 	boat.Restart()
-	Check(t, boat.Advance(ctx, station.Settle()))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 	boat.CommitLines(Put("haul", ""))
-	merged, filter := history.Settled(Must(boat.Merge(ctx, boat.Head())).Hash), index.Filter{Species: []string{"Species 3"}, From: "1960"}
-	got, err := boat.Ask(merged, atlas.Query{Filter: filter})
+	merged, filter := history.Settled(Must(boat.Roots.Merge(ctx, boat.Head())).Hash), index.Filter{Species: []string{"Species 3"}, From: "1960"}
+	got, err := boat.Ask(merged, view.Query{Filter: filter})
 	Check(t, err)
-	Same(t, got, Must(boat.Ask(merged, atlas.Query{Filter: filter, Range: index.Documents})))
+	Same(t, got, Must(boat.Ask(merged, view.Query{Filter: filter, Range: index.Documents})))
 }
 
 func TestPatchesOfLargeRecordsAreReadInBoundedMemory(t *testing.T) {
@@ -165,7 +165,7 @@ func TestPatchesOfLargeRecordsAreReadInBoundedMemory(t *testing.T) {
 	}
 	p.CommitLines(patches...)
 	before, seen := heap(), 0
-	Check(t, atlas.EachPending(ctx, p.DB, func(r atlas.PendingRecord) error {
+	Check(t, p.DB.Views.EachPending(ctx, func(r view.PendingRecord) error {
 		if seen++; seen == 1 && heap()-before > records*size*3/4 {
 			t.Errorf("reading the patches takes %d MiB", (heap()-before)>>20)
 		}
@@ -178,7 +178,7 @@ func TestPatchesOfLargeRecordsAreReadInBoundedMemory(t *testing.T) {
 		t.Errorf("%d of %d records are pending", seen, records)
 	}
 	seen = 0
-	Check(t, p.Diff(ctx, atlas.DiffQuery{From: history.Version{Bases: p.Head().Bases}, To: p.Head()}, func(atlas.Difference) error {
+	Check(t, p.Views.Diff(ctx, view.DiffQuery{From: history.Version{Bases: p.Head().Bases}, To: p.Head()}, func(view.Difference) error {
 		if seen++; seen == 1 && heap()-before > records*size*3/4 {
 			t.Errorf("a diff takes %d MiB", (heap()-before)>>20)
 		}

@@ -10,6 +10,8 @@ import (
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -38,11 +40,11 @@ func TestARefreshBringsOnlyTheRowsThatOthersChanged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			station, boats := Port(t, 1)
 			boat, r := boats[0], rand.New(rand.NewPCG(1, 2))
-			Must(boat.Release(ctx, nil))
-			boat.Online(func() { _, _, err := boat.Keep(ctx, area); Check(t, err) })
+			Must(boat.Keeper.Release(ctx, nil))
+			boat.Online(func() { _, _, err := boat.Keeper.Keep(ctx, area); Check(t, err) })
 			for round, others := range []int{0, 10, 100} {
 				var live []int
-				aboard := Must(boat.Ask(boat.Head(), atlas.Query{Filter: area}))
+				aboard := Must(boat.Ask(boat.Head(), view.Query{Filter: area}))
 				for n := range 3000 {
 					if _, ok := aboard[IDOf(n)]; ok {
 						live = append(live, n)
@@ -57,7 +59,7 @@ func TestARefreshBringsOnlyTheRowsThatOthersChanged(t *testing.T) {
 				boat.Online(func() {
 					root := station.Settle(boat.Head())
 					boat.CommitLines(Put("late", `"decimalLongitude":1,"decimalLatitude":1`)) // during the call
-					Check(t, boat.Advance(ctx, root))
+					Check(t, boat.Keeper.Advance(ctx, root))
 				})
 				// A leaf at the area's edge may also gain rows from beyond it.
 				if sent := int(boat.Sent.Load()); sent > others+len(live)/5 {
@@ -74,7 +76,7 @@ func TestAKeptRecordThatIsCrowdedCanBePatchedAtSea(t *testing.T) {
 		station, boats := Port(t, 1)
 		boat, base := boats[0], station.Head()
 		var inside, outside string
-		for n, aboard := 0, Must(boat.Ask(boat.Head(), atlas.Query{Filter: West})); inside == "" || outside == ""; n++ {
+		for n, aboard := 0, Must(boat.Ask(boat.Head(), view.Query{Filter: West})); inside == "" || outside == ""; n++ {
 			if _, ok := aboard[IDOf(n)]; ok {
 				inside = IDOf(n)
 			} else {
@@ -87,15 +89,15 @@ func TestAKeptRecordThatIsCrowdedCanBePatchedAtSea(t *testing.T) {
 		}
 		boat.Online(func() {
 			if !keptFirst {
-				Must(boat.Release(ctx, nil))
+				Must(boat.Keeper.Release(ctx, nil))
 			}
-			if Check(t, boat.Advance(ctx, station.Settle())); !keptFirst {
-				_, _, err := boat.Keep(ctx, West)
+			if Check(t, boat.Keeper.Advance(ctx, station.Settle())); !keptFirst {
+				_, _, err := boat.Keeper.Keep(ctx, West)
 				Check(t, err)
 			}
 		})
 		Must(gc.Collect(ctx, boat.DB, gc.Policy{Grace: -time.Hour}))
-		if boat.EachConflict(ctx, boat.Head(), outside, func(string, record.Value) error { return nil }) == nil {
+		if boat.Views.EachConflict(ctx, boat.Head(), outside, func(string, record.Value) error { return nil }) == nil {
 			t.Error("the shares of a record that is not kept are aboard")
 		}
 		boat.CommitLines(Patch(inside, `"note":1`))
@@ -107,7 +109,7 @@ func TestAKeptRecordThatIsCrowdedCanBePatchedAtSea(t *testing.T) {
 func crowdedPort(t *testing.T) (boat *Peer, inside, outside string) {
 	station, boats := Port(t, 1)
 	boat, base := boats[0], station.Head()
-	for n, aboard := 0, Must(boat.Ask(boat.Head(), atlas.Query{Filter: West})); inside == "" || outside == ""; n++ {
+	for n, aboard := 0, Must(boat.Ask(boat.Head(), view.Query{Filter: West})); inside == "" || outside == ""; n++ {
 		if _, ok := aboard[IDOf(n)]; ok {
 			inside = IDOf(n)
 		} else {
@@ -118,12 +120,12 @@ func crowdedPort(t *testing.T) (boat *Peer, inside, outside string) {
 		track := `"track":"` + strings.Repeat(fmt.Sprint(n), 900_000) + `"`
 		Must(station.Commit(ctx, Lines(Patch(inside, track), Patch(outside, track)), &base, ""))
 	}
-	boat.Online(func() { Check(t, boat.Advance(ctx, station.Settle())) })
+	boat.Online(func() { Check(t, boat.Keeper.Advance(ctx, station.Settle())) })
 	return boat, inside, outside
 }
 
 func readShares(p *Peer, id string) error {
-	return p.EachConflict(ctx, p.Head(), id, func(string, record.Value) error { return nil })
+	return p.Views.EachConflict(ctx, p.Head(), id, func(string, record.Value) error { return nil })
 }
 
 func TestACollectionKeepsOnlyTheSharesOfKeptRecords(t *testing.T) {
@@ -141,11 +143,11 @@ func TestACollectionKeepsOnlyTheSharesOfKeptRecords(t *testing.T) {
 func TestARepairFetchesTheSharesOfKeptRecords(t *testing.T) {
 	boat, inside, _ := crowdedPort(t)
 	var b chunk.Batch
-	b.Set(atlas.KeepKey(West), history.Marshal(Must(boat.Kept())[0]))
-	Must(boat.Release(ctx, nil))
+	b.Set(atlas.KeepKey(West), history.Marshal(Must(boat.Views.Kept())[0]))
+	Must(boat.Keeper.Release(ctx, nil))
 	Must(gc.Collect(ctx, boat.DB, gc.Policy{Grace: -time.Hour}))
 	Check(t, boat.Cfg.Store.Apply(&b)) // the area is kept again, and all of it is lost
-	boat.Online(func() { Check(t, boat.RepairKept(ctx)) })
+	boat.Online(func() { Check(t, boat.Keeper.RepairKept(ctx)) })
 	Check(t, readShares(boat, inside))
 }
 
@@ -156,13 +158,13 @@ func TestABacklogCountsOnlyThePendingEditsOfARun(t *testing.T) {
 	first := boat.Head()
 	boat.CommitLines(Put("c", ""))
 	for range 2 { // in the journal, and then sealed
-		if b := Must(boat.Backlog(ctx, atlas.Holdings{Head: first})); b.Pending != 1 || b.PendingEdits != 2 {
+		if b := Must(boat.Commits.Backlog(ctx, head.Holdings{Head: first})); b.Pending != 1 || b.PendingEdits != 2 {
 			t.Errorf("the first commit is %+v", b)
 		}
-		Check(t, boat.Seal())
+		Check(t, boat.Commits.Seal())
 	}
-	Check(t, boat.Advance(ctx, station.Settle(first)))
-	if b := Must(boat.Backlog(ctx, boat.Holdings())); b.Pending != 1 || b.PendingEdits != 1 {
+	Check(t, boat.Keeper.Advance(ctx, station.Settle(first)))
+	if b := Must(boat.Commits.Backlog(ctx, boat.Commits.Holdings())); b.Pending != 1 || b.PendingEdits != 1 {
 		t.Errorf("what is left is %+v", b)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -18,11 +20,11 @@ func (db *DB) RepairMetadata() error {
 	}
 	var b chunk.Batch
 	for _, h := range db.Head().Bases {
-		if _, _, err := db.names.Get(h); errors.Is(err, history.ErrUnreadableMeta) {
-			db.names.AddRoot(&b, h)
+		if _, _, err := db.Names.Get(h); errors.Is(err, history.ErrUnreadableMeta) {
+			db.Names.AddRoot(&b, h)
 		}
 	}
-	err := db.runIndex.Unreadable(func(key string, note []byte) {
+	err := db.RunIndex.Unreadable(func(key string, note []byte) {
 		b.Set(unreadablePrefix+key, note)
 		b.Delete(key)
 	})
@@ -35,14 +37,14 @@ func (db *DB) RepairMetadata() error {
 // rebuildHead takes the place of a head note that can't be decoded. The base is the latest root that is listed. Each
 // shelved commit beyond that is pending if it can be read, and is otherwise carried. Only the store is asked.
 func (db *DB) rebuildHead(ctx context.Context) error {
-	ctx = Offline(ctx)
+	ctx = core.Offline(ctx)
 	base, err := db.latestRoot(ctx)
 	if err != nil {
 		return err
 	}
-	db.state = state{Head: history.Settled(base.Hash)}
+	db.Commits.Assume(head.State{Head: history.Settled(base.Hash)})
 	var tips []history.Tip
-	err = db.runIndex.Each(func(info history.Info) error {
+	err = db.RunIndex.Each(func(info history.Info) error {
 		if db.cfg.Ashore { // its custody and its inbox see to the commits of others
 			if run, err := db.LoadRun(ctx, info); err != nil || run.Author != db.cfg.Signer.PublicKey() {
 				return nil
@@ -54,8 +56,8 @@ func (db *DB) rebuildHead(ctx context.Context) error {
 	if err := history.SkipUnreadable(err); err != nil {
 		return err
 	}
-	tips = db.outermost(db.state.Head, tips)
-	a := admission{db: db, head: db.state.Head, checked: map[chunk.Hash]error{}, unreadable: map[history.Tip]bool{}}
+	tips = db.Commits.Outermost(db.Head(), tips)
+	a := admission{db: db, head: db.Head(), checked: map[chunk.Hash]error{}, unreadable: map[history.Tip]bool{}}
 	lasts, err := a.candidates(ctx, tips, nil)
 	if err != nil {
 		return err
@@ -63,14 +65,14 @@ func (db *DB) rebuildHead(ctx context.Context) error {
 	a.admit(ctx, history.PastFirst(a.withPastAboard(ctx, lasts)))
 
 	var b chunk.Batch
-	note, _, err := db.store.Meta(stateKey)
+	note, _, err := db.store.Meta(head.StateKey)
 	if err != nil {
 		return err
 	}
-	b.Set(unreadablePrefix+stateKey, note)
+	b.Set(unreadablePrefix+head.StateKey, note)
 	db.store.NoteLoss(fmt.Sprintf("the note of this peer's head could not be read (found %s), so the head was made again from the roots and commits aboard; "+
 		"any that are now carried join it at the next sync", db.cfg.Now().UTC().Format(time.DateOnly)))
-	return db.save(&b, state{Head: a.head, Carried: db.outermost(a.head, history.EndsOf(lasts))})
+	return db.Commits.SaveLocked(&b, head.State{Head: a.head, Carried: db.Commits.Outermost(a.head, history.EndsOf(lasts))})
 }
 
 // latestRoot returns the retained root of the shore that holds the most, of those whose logs are in the store.
@@ -80,7 +82,7 @@ func (db *DB) latestRoot(ctx context.Context) (history.Root, error) {
 		return history.Root{}, err
 	}
 	latest := db.Empty()
-	for _, named := range slices.DeleteFunc(retained, func(n history.Named) bool { return !n.IsVouchedFor() || db.hasOutgrown(n.Hash) }) {
+	for _, named := range slices.DeleteFunc(retained, func(n history.Named) bool { return !n.IsVouchedFor() || db.Commits.HasOutgrown(n.Hash) }) {
 		if root, err := history.LoadRoot(ctx, db.store, named.Hash); err == nil {
 			if later, err := root.Contains(ctx, db.store, latest); later && err == nil {
 				latest = root

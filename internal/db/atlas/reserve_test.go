@@ -75,9 +75,9 @@ func TestABoatsOwnCommitsLeaveItRoomToHandThemOver(t *testing.T) {
 			t.Errorf("only %d commits of %d bytes were taken", len(saved), size)
 		}
 		boat.Restart()
-		Must(boat.Release(ctx, nil))
+		Must(boat.Keeper.Release(ctx, nil))
 		Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
-		h, _, err := boat.Outgoing(ctx)
+		h, _, err := boat.Commits.Outgoing(ctx)
 		Check(t, err)
 		station.Settle(h.Head)
 		ashore := station.All(station.Head())
@@ -131,7 +131,7 @@ func TestABoatHandsOverFromRoomThatItHasSetAside(t *testing.T) {
 	boat.CommitLines(Put("a", ""))
 	disk.full.Store(true)
 	boat.Restart()
-	h, _, err := boat.Outgoing(ctx)
+	h, _, err := boat.Commits.Outgoing(ctx)
 	Check(t, err)
 	if station.Settle(h.Head); station.All(station.Head())["a"] == "" {
 		t.Error("the commit is not ashore")
@@ -150,7 +150,7 @@ func TestOutgoing_withNoByteFree(t *testing.T) {
 		}
 		before := len(station.All(station.Head()))
 		disk.room.Store(0) // as if another program had taken the rest
-		h, _, err := boat.Outgoing(ctx)
+		h, _, err := boat.Commits.Outgoing(ctx)
 		Check(t, err)
 		if station.Settle(h.Head); len(station.All(station.Head())) != before+commits {
 			t.Errorf("not all of %d commits are ashore", commits)
@@ -168,11 +168,11 @@ func TestTagsLeaveABoatRoomToHandItsCommitsOver(t *testing.T) {
 	disk := newMeteredDisk()
 	station, boat := BoatWithAPatch(t, disk)
 	boat.CommitLines(Put("a", ""))
-	head := Must(boat.Resolve(ctx, ""))
+	head := Must(boat.Roots.Resolve(ctx, ""))
 	disk.room.Store(disk.used("/") + 700<<10) // less than the reserve
 	tags := 0
 	for ; ; tags++ {
-		if err := boat.Tag(fmt.Sprint("leg", tags), head); errors.Is(err, chunk.ErrDiskFull) {
+		if err := boat.Roots.Tag(fmt.Sprint("leg", tags), head); errors.Is(err, chunk.ErrDiskFull) {
 			break
 		} else {
 			Check(t, err)
@@ -181,9 +181,9 @@ func TestTagsLeaveABoatRoomToHandItsCommitsOver(t *testing.T) {
 	if tags < 20 {
 		t.Errorf("only %d tags were taken", tags)
 	}
-	Check(t, boat.Untag("leg0"))
+	Check(t, boat.Roots.Untag("leg0"))
 	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
-	h, _, err := boat.Outgoing(ctx)
+	h, _, err := boat.Commits.Outgoing(ctx)
 	Check(t, err)
 	if station.Settle(h.Head); station.All(station.Head())["a"] == "" {
 		t.Error("the commit is not ashore")

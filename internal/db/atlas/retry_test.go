@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/revert"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
@@ -60,22 +61,22 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 			return err
 		},
 		"revert": func(p *Peer, _ history.Root, last chunk.Hash) error {
-			named, err := p.Resolve(ctx, last.String())
+			named, err := p.Roots.Resolve(ctx, last.String())
 			if err == nil {
 				_, err = revert.Run(ctx, p.DB, named, revert.Options{})
 			}
 			return err
 		},
 		"keep": func(p *Peer, _ history.Root, _ chunk.Hash) error {
-			_, _, err := p.Keep(ctx, index.Filter{Species: []string{"Species 3"}})
+			_, _, err := p.Keeper.Keep(ctx, index.Filter{Species: []string{"Species 3"}})
 			return err
 		},
-		"release": func(p *Peer, _ history.Root, _ chunk.Hash) error { _, err := p.Release(ctx, nil); return err },
+		"release": func(p *Peer, _ history.Root, _ chunk.Hash) error { _, err := p.Keeper.Release(ctx, nil); return err },
 		"sync": func(p *Peer, settled history.Root, _ chunk.Hash) error {
-			if _, _, err := p.Outgoing(ctx); err != nil {
+			if _, _, err := p.Commits.Outgoing(ctx); err != nil {
 				return err
 			}
-			return p.Advance(ctx, settled)
+			return p.Keeper.Advance(ctx, settled)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -91,7 +92,7 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 				} else if name == "sync" {
 					settled = station.Settle(boat.Head())
 				}
-				Must(boat.Ask(boat.Head(), atlas.Query{Filter: KeptArea}))
+				Must(boat.Ask(boat.Head(), view.Query{Filter: KeptArea}))
 				head, notes := boat.Head(), notesOfState(boat)
 				s.after.Store(after)
 				s.failures.Store(failures)
@@ -101,7 +102,7 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 						t.Fatalf("%d failures after %d operations left a change: %v", failures, after, err)
 					}
 					boat.Offline.Store(true)
-					if _, err := boat.Ask(head, atlas.Query{Filter: KeptArea}); err != nil {
+					if _, err := boat.Ask(head, view.Query{Filter: KeptArea}); err != nil {
 						t.Fatalf("%d failures after %d operations left the kept area unreadable: %v", failures, after, err)
 					}
 					boat.Offline.Store(false)
@@ -139,7 +140,7 @@ func TestTheLeafUnderASmallCommitSurvivesAPowerCut(t *testing.T) {
 	boat.Disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	boat.Restart()
 	boat.Offline.Store(true)
-	if got, err := boat.Ask(boat.Head(), atlas.Query{Filter: KeptArea}); err != nil || len(got) != 30 {
+	if got, err := boat.Ask(boat.Head(), view.Query{Filter: KeptArea}); err != nil || len(got) != 30 {
 		t.Errorf("at sea, the kept area has %d records: %v", len(got), err)
 	}
 }
@@ -150,9 +151,9 @@ func TestABoatWithAFullDiskReleasesCollectsAndHandsOver(t *testing.T) {
 	boat.CommitLines(Patch("r1", `"n":3`))
 	disk.Full.Store(true)
 	boat.Restart()
-	Must(boat.Release(ctx, nil))
+	Must(boat.Keeper.Release(ctx, nil))
 	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
-	h, _, err := boat.Outgoing(ctx)
+	h, _, err := boat.Commits.Outgoing(ctx)
 	Check(t, err)
 	station.Settle(h.Head)
 	if got := station.All(station.Head())["r1"]; got != Doc("r1", `"scientificName":"Species 1","n":3`) {
@@ -176,12 +177,12 @@ func TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits(t *testing.T) {
 	disk.Full.Store(true)
 	boat.Offline.Store(true)
 	boat.Restart()
-	Must(boat.Release(ctx, nil))
+	Must(boat.Keeper.Release(ctx, nil))
 	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 
 	boat.Cfg.Space = roomy
 	boat.Restart()
-	Check(t, boat.FetchPriors(ctx, boat.Head()))
+	Check(t, boat.Views.FetchPriors(ctx, boat.Head()))
 }
 
 func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
@@ -194,8 +195,8 @@ func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
 		docs = append(docs, Doc(id(n), `"decimalLongitude":1,"decimalLatitude":1`))
 	}
 	Must(importer.New(station.DB).Import(ctx, Lines(docs...), importer.Options{}))
-	Check(t, boat.Advance(ctx, station.Settle()))
-	_, _, err := boat.Keep(ctx, West)
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
+	_, _, err := boat.Keeper.Keep(ctx, West)
 	Check(t, err)
 	boat.Offline.Store(true)
 	boat.CommitLines(Patch(id(7), `"n":1`))
@@ -204,11 +205,11 @@ func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
 	boat.Cfg.Space = extsort.NewSpace(filepath.Join(os.DevNull, "scratch"), 256<<10) // which takes no file
 	disk.Full.Store(true)
 	boat.Restart()
-	_, err = boat.Release(ctx, nil)
+	_, err = boat.Keeper.Release(ctx, nil)
 	Check(t, err)
 	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 
 	boat.Cfg.Space = roomy
 	boat.Restart()
-	Check(t, boat.FetchPriors(ctx, boat.Head()))
+	Check(t, boat.Views.FetchPriors(ctx, boat.Head()))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
@@ -50,7 +51,7 @@ func newRowWriters(ctx context.Context, db *DB, v history.Version) *rowWriters {
 func (r *rowWriters) authorOf(w record.Writer) member.ID {
 	author := r.authors.Of(r.ctx, record.Dot{Writer: w, Seq: 1}).ID
 	if self := r.authors.db.cfg.Signer; author == (member.ID{}) && self != nil &&
-		(HasMark(w, self.PublicKey()) || r.authors.db.HasWrittenAs(w)) {
+		(core.HasMark(w, self.PublicKey()) || r.authors.db.Commits.HasWrittenAs(w)) {
 		return self.PublicKey() // as at sea, of an earlier voyage's rows
 	}
 	return author
@@ -72,7 +73,7 @@ type testimony struct {
 func (r *rowWriters) testimony(all map[survey]lineages, to survey) (t testimony) {
 	isOwn := func(w record.Writer) bool {
 		author := r.authorOf(to.writer)
-		return author != member.ID{} && (HasMark(w, author) || len(all) <= maxAuthorsAsked && r.authorOf(w) == author)
+		return author != member.ID{} && (core.HasMark(w, author) || len(all) <= maxAuthorsAsked && r.authorOf(w) == author)
 	}
 	for s, told := range all {
 		if s == to || isOwn(s.writer) {

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/view"
 )
 
 func TestCountingABoatsConflictsDoesNotReadThoseOfOthers(t *testing.T) {
@@ -28,13 +29,13 @@ func TestCountingABoatsConflictsDoesNotReadThoseOfOthers(t *testing.T) {
 			step, want = 1, others
 		}
 		boat.CommitLines(puts(edits, step, "3")...)
-		_, parts, err := boat.Outgoing(ctx)
+		_, parts, err := boat.Commits.Outgoing(ctx)
 		Check(t, err)
 		root := station.Settle(boat.Head())
 		before := boat.Fetched.Load()
-		var suspects atlas.Suspects
-		boat.Suspect(ctx, &suspects, parts)
-		count, _, err := boat.ConflictsAmong(ctx, root.Hash, suspects)
+		var suspects view.Suspects
+		boat.Views.Suspect(ctx, &suspects, parts)
+		count, _, err := boat.Views.ConflictsAmong(ctx, root.Hash, suspects)
 		if fetched := boat.Fetched.Load() - before; err != nil || count != want || edits == 2 && fetched > 12 {
 			t.Errorf("of %d edits, it fetches %d chunks and counts %d conflicts: %v", edits, fetched, count, err)
 		}

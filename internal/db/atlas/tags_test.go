@@ -14,10 +14,10 @@ import (
 func TestATagThatIsTheStartOfAnotherRootIsAmbiguous(t *testing.T) {
 	p := NewSea(t, 4).Add()
 	first, second := p.CommitLines(Put("a", "")).String(), p.CommitLines(Put("b", "")).String()
-	head := Must(p.Resolve(t.Context(), ""))
+	head := Must(p.Roots.Resolve(t.Context(), ""))
 	for name, ambiguous := range map[string]bool{first[:8]: true, first[:6]: true, first[:4]: false, second[:8]: false} {
-		Check(t, p.Tag(name, head))
-		if got, err := p.Resolve(t.Context(), name); errors.Is(err, op.ErrBadInput) != ambiguous || !ambiguous && got.Hash != head.Hash {
+		Check(t, p.Roots.Tag(name, head))
+		if got, err := p.Roots.Resolve(t.Context(), name); errors.Is(err, op.ErrBadInput) != ambiguous || !ambiguous && got.Hash != head.Hash {
 			t.Errorf("%s is root %s, %v", name, got.Hash, err)
 		}
 	}
@@ -28,14 +28,14 @@ func TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged(t *testing.T) {
 		p := NewSea(t, 4).Add()
 		p.Cfg.Place = "the old disk"
 		p.Restart()
-		Check(t, p.Tag("paper", Must(p.Resolve(ctx, ""))))
-		claimed, _, err := p.TagClaims()
+		Check(t, p.Roots.Tag("paper", Must(p.Roots.Resolve(ctx, ""))))
+		claimed, _, err := p.Roots.TagClaims()
 		Check(t, err)
 		p.Cfg.Place = "the new disk"
 		p.Restart()
-		Check(t, p.AdoptTags())
-		Check(t, p.Untag("paper"))
-		_, withdrawn, err := p.TagClaims()
+		Check(t, p.Roots.AdoptTags())
+		Check(t, p.Roots.Untag("paper"))
+		_, withdrawn, err := p.Roots.TagClaims()
 		Check(t, err)
 		for id := range claimed {
 			if !slices.Contains(withdrawn, id) {

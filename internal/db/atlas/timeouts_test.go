@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/gc"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -103,13 +104,13 @@ func TestEditsThatAreAboardDoNotRenewAHistorysTimeout(t *testing.T) {
 		station.Settle()
 		station.CommitLines(Patch("a", fmt.Sprintf(`"f%d":1`, i)))
 	}
-	Check(t, reader.Advance(ctx, station.Settle()))
+	Check(t, reader.Keeper.Advance(ctx, station.Settle()))
 	set := `"n":2`
 	for i := range 6 { // each hides one more of the station's edits, whose parents are not aboard
 		set += fmt.Sprintf(`,"f%d":2`, i)
 		reader.CommitLines(Patch("a", set))
 	}
-	Check(t, reader.Seal())
+	Check(t, reader.Commits.Seal())
 	Check(t, fetchCommits(reader))
 	dead := deadLink{Link{Peer: reader}, new(atomic.Int64)}
 	reader.Cfg.Network = dead
@@ -150,7 +151,7 @@ func afterACollection(t *testing.T) (*Peer, history.Version) {
 	station, boat, reader := sea.Add(), sea.Add(), sea.Add()
 	station.CommitLines(Put("a", `"n":1`))
 	first := station.Settle()
-	Check(t, boat.Advance(ctx, first))
+	Check(t, boat.Keeper.Advance(ctx, first))
 	boat.CommitLines(Patch("a", `"n":2`))
 	station.CommitLines(Patch("a", `"n":3`))
 	root := station.Settle(boat.Head())
@@ -178,7 +179,7 @@ func TestAHistoryPassesACollectedRootOnALongLink(t *testing.T) {
 func TestEarlierValuesThatNobodyHasLeaveTimeToListTheConflicts(t *testing.T) {
 	const timeout = 10 * time.Second
 	reader, root := afterACollection(t)
-	conflict := Must(reader.Get(ctx, root, "a")).Conflicts()[0]
+	conflict := Must(reader.Views.Get(ctx, root, "a")).Conflicts()[0]
 	listing := op.Begin(op.WithTimeout(ctx, timeout))
 	for range 20 {
 		if before := blame.ValueBefore(listing, reader.DB, "a", conflict); before != nil {
@@ -242,7 +243,7 @@ func TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout(t *testing.T) {
 	root := station.CommitLines(Put("b", ""))
 	station.Settle()
 	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
-	_, err := other.Resolve(op.Begin(op.WithTimeout(ctx, timeout)), root.String())
+	_, err := other.Roots.Resolve(op.Begin(op.WithTimeout(ctx, timeout)), root.String())
 	if !errors.Is(err, op.ErrUnreachable) {
 		t.Fatalf("it ended with: %v", err)
 	} else if split.waited > timeout+1500*time.Millisecond {
@@ -260,10 +261,10 @@ func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
 		parents = append(parents, station.Settle())
 		station.CommitLines(Patch("a", fmt.Sprintf(`"n":%d`, i)))
 	}
-	Check(t, reader.Advance(ctx, station.Settle()))
-	Must(reader.Get(ctx, reader.Head(), "a"))
+	Check(t, reader.Keeper.Advance(ctx, station.Settle()))
+	Must(reader.Views.Get(ctx, reader.Head(), "a"))
 	for _, parent := range parents { // each can then be worked out aboard
-		Must(reader.Get(ctx, Must(reader.Inside().StandIn(ctx, parent.Hash)), "a"))
+		Must(reader.Views.Get(ctx, Must(reader.Inside().StandIn(ctx, parent.Hash)), "a"))
 	}
 	Check(t, fetchCommits(reader))
 	dead := deadLink{Link{Peer: reader}, new(atomic.Int64)}
@@ -277,11 +278,11 @@ func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
 
 func TestAVerifyMakesNoMoreChecksOnceOneHasRunOutOfTime(t *testing.T) {
 	p := NewSea(t, 4).Add()
-	_, err := p.Verify(ctx, p.Head(),
-		func(context.Context, history.Root, *atlas.Report) error {
+	_, err := p.Roots.Verify(ctx, p.Head(),
+		func(context.Context, history.Root, *roots.Report) error {
 			return op.Unreachable("the timeout is spent")
 		},
-		func(context.Context, history.Root, *atlas.Report) error {
+		func(context.Context, history.Root, *roots.Report) error {
 			return errors.New("the next check has another")
 		})
 	if err == nil || err.Error() != "the timeout is spent" {
@@ -324,9 +325,9 @@ func TestAReadThatRunsOutOfTimeDoesNotCallARootCollectedThatABoatRetains(t *test
 	network := &lastCopyLink{Link: Link{Peer: reader}}
 	reader.Cfg.Network = network
 	reader.Restart()
-	for boat, want := range map[bool]error{true: op.ErrUnreachable, false: atlas.ErrCollected} {
+	for boat, want := range map[bool]error{true: op.ErrUnreachable, false: core.ErrCollected} {
 		network.boat = boat
-		err := reader.Explain(fetch.AsBestEffort(ctx, atlas.ErrCollected), op.Unreachable("a station is silent"), history.Settled(chunk.Hash{1}))
+		err := reader.Roots.Explain(fetch.AsBestEffort(ctx, core.ErrCollected), op.Unreachable("a station is silent"), history.Settled(chunk.Hash{1}))
 		if !errors.Is(err, want) {
 			t.Errorf("it ended with %q, and not %q", err, want)
 		}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"testing"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -38,15 +38,15 @@ func TestBugADiffFailsIfTheCacheIsTrimmedMeanwhile(t *testing.T) {
 	var meanwhile func()
 	boat.Cfg.Network = meddler{Link{Peer: boat}, &meanwhile}
 	boat.Restart()
-	Check(t, boat.Advance(ctx, station.Settle()))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 
 	// The boat has cached the record's newer leaf, and the inner nodes of the older root.
-	Must(boat.Get(ctx, boat.Head(), IDOf(500)))
+	Must(boat.Views.Get(ctx, boat.Head(), IDOf(500)))
 	Check(t, boat.Reader().Ensure(ctx, fetch.Want{From: history.Tree(Must(boat.Base(ctx, old)).Top), Depth: fetch.Inner}))
 
 	meanwhile = func() { Must(gc.Collect(ctx, boat.DB, gc.Policy{})) }
 	changed := 0
-	err := boat.Diff(ctx, atlas.DiffQuery{From: old, To: boat.Head()}, func(atlas.Difference) error { changed++; return nil })
+	err := boat.Views.Diff(ctx, view.DiffQuery{From: old, To: boat.Head()}, func(view.Difference) error { changed++; return nil })
 	if meanwhile != nil {
 		t.Fatal("the diff fetched nothing, so this shows nothing")
 	}

@@ -6,61 +6,59 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
-// SeaTimeout is how long a swap waits for anything that neither boat has.
-const SeaTimeout = 500 * time.Millisecond
-
 // TakeRuns shelves runs of a parcel, whose chunks are in the store.
 func (db *DB) TakeRuns(ctx context.Context, runs []history.Info) error {
-	return db.Shelve(Briefly(ctx), runs)
+	return db.Shelve(core.Briefly(ctx), runs)
 }
 
 // Unpack takes a parcel whose chunks are in the store. Its commits join the
 // head if they can be read over its base; the others are carried. A revoked member's are set aside, whoever sent them.
-func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
+func (db *DB) Unpack(ctx context.Context, parcel head.Parcel) error {
 	if err := db.TakeRuns(ctx, parcel.Runs); err != nil {
 		return err
 	}
-	// keepMu holds the base and the store still. Commits go on meanwhile.
-	ctx, err := db.keepMu.Take(ctx)
+	// KeepMu holds the base and the store still. Commits go on meanwhile.
+	ctx, err := db.Keeper.KeepMu.Take(ctx)
 	if err != nil {
 		return err
 	}
-	defer db.keepMu.Unlock()
+	defer db.Keeper.KeepMu.Unlock()
 	if err := db.RefuseIfRetired(); err != nil && len(parcel.Runs) > 0 {
 		return err
 	}
-	was, err := db.sealedHoldings(ctx) // proof is read from the shelf
+	was, err := db.Commits.SealedHoldings(ctx) // proof is read from the shelf
 	if err != nil {
 		return err
 	}
 	var b chunk.Batch
-	pins, _, err := history.ReadMeta[[]chunk.Hash](db.store, pinsKey)
+	pins, _, err := history.ReadMeta[[]chunk.Hash](db.store, head.PinsKey)
 	if err != nil {
 		return err
 	}
-	b.Set(pinsKey, history.Marshal(slices.Compact(slices.SortedFunc(slices.Values(append(pins, parcel.Pins...)), chunk.Hash.Compare))))
+	b.Set(head.PinsKey, history.Marshal(slices.Compact(slices.SortedFunc(slices.Values(append(pins, parcel.Pins...)), chunk.Hash.Compare))))
 	if err := db.store.Apply(&b); err != nil {
 		return err
 	}
 
-	search := Briefly(ctx)
+	search := core.Briefly(ctx)
 	a := admission{db: db, head: was.Head, checked: map[chunk.Hash]error{}, unreadable: map[history.Tip]bool{}}
 	lasts, err := a.candidates(search, was.Carried, parcel.Tips)
 	if err != nil {
 		return err
 	}
 	// They are safe aboard from here on, even if there is no time to find out which can be read.
-	if err := db.takeOn(ctx, was.Head, was.Head, history.EndsOf(lasts)); err != nil {
+	if err := db.Commits.TakeOn(ctx, was.Head, was.Head, history.EndsOf(lasts)); err != nil {
 		return err
 	}
 	if a.admit(search, history.PastFirst(a.withPastAboard(search, lasts))); a.head.Equal(was.Head) {
@@ -69,34 +67,7 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 	if err := db.cfg.BeforeHeadMoves(search, a.head); err != nil {
 		return err
 	}
-	return cmp.Or(db.takeOn(ctx, was.Head, a.head, nil), a.unchecked)
-}
-
-// takeOn carries more commits, and adds to the head those that joined has over was, an earlier head.
-func (db *DB) takeOn(ctx context.Context, was, joined history.Version, carried []history.Tip) error {
-	ctx, err := db.writeMu.Take(ctx)
-	if err != nil {
-		return err
-	}
-	defer db.writeMu.Unlock()
-	if db.open != nil {
-		if err := db.seal(); err != nil {
-			return err
-		}
-	}
-	next := db.state
-	if next.Head.Equal(was) {
-		next.Head = joined
-	} else if !joined.Equal(was) && slices.Equal(next.Head.Bases, was.Bases) {
-		next.Head, _ = db.join(Offline(ctx), next.Head, joined) // if that fails, they stay carried
-	}
-	next.Carried = db.outermost(next.Head, slices.Concat(next.Carried, carried))
-	next, _ = db.sorted(ctx, next, nil, nil) // damage must not keep out the commits that may mend it
-	var b chunk.Batch
-	if err := db.noteJoined(Offline(ctx), &b, next.Head); err != nil {
-		return err
-	}
-	return db.save(&b, next)
+	return cmp.Or(db.Commits.TakeOn(ctx, was.Head, a.head, nil), a.unchecked)
 }
 
 // An admission works out which of the commits aboard can join a sealed head.
@@ -122,10 +93,10 @@ func (a *admission) candidates(ctx context.Context, carried, offered []history.T
 	}
 	ledger := history.NewLedger(ctx, db.reader, base)
 	for _, tip := range history.DistinctTips(db.mayLack(ctx, base, slices.Concat(carried, offered))) {
-		if db.inHead(a.head, tip) {
+		if db.Commits.InHead(a.head, tip) {
 			continue
 		}
-		parts, err := db.carriedParts(ctx, ledger, tip, nil)
+		parts, err := db.Commits.PartsOver(ctx, ledger, tip, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -143,7 +114,7 @@ func (a *admission) candidates(ctx context.Context, carried, offered []history.T
 // isSound reports whether offered parts could be handed over. If that can't be told, it also notes why.
 func (a *admission) isSound(ctx context.Context, parts []history.Part) bool {
 	last := parts[len(parts)-1]
-	err := cmp.Or(a.db.merger.CheckEnd(ctx, last), a.db.checkBases(ctx, parts, a.checked))
+	err := cmp.Or(a.db.Merger().CheckEnd(ctx, last), a.db.Roots.CheckBases(ctx, parts, a.checked))
 	if err != nil && !errors.Is(err, op.ErrBadInput) && !errors.Is(err, wire.ErrMalformed) && !errors.Is(err, prolly.ErrMalformed) {
 		a.unchecked = fmt.Errorf("the commits of writer %s could not be checked, and were not taken in; try again: %w", last.Writer, err)
 	}
@@ -152,12 +123,12 @@ func (a *admission) isSound(ctx context.Context, parts []history.Part) bool {
 
 // mayLack returns the tips that base is not proved to hold. A writer whose runs are out of reach casts no doubt on others.
 func (db *DB) mayLack(ctx context.Context, base history.Root, tips []history.Tip) (left []history.Tip) {
-	doubted, err := db.ancestry.Lacks(ctx, base, tips)
+	doubted, err := db.Ancestry().Lacks(ctx, base, tips)
 	if err == nil {
 		return doubted
 	}
-	for _, ofWriter := range byWriter(doubted) {
-		lacking, _ := db.ancestry.Lacks(Offline(ctx), base, ofWriter)
+	for _, ofWriter := range head.ByWriter(doubted) {
+		lacking, _ := db.Ancestry().Lacks(core.Offline(ctx), base, ofWriter)
 		left = append(left, lacking...)
 	}
 	return left
@@ -177,7 +148,7 @@ func (a *admission) withPastAboard(ctx context.Context, lasts []history.Part) []
 // as reading the whole head, so it tries all at once, and halves them only if that fails.
 func (a *admission) admit(ctx context.Context, lasts []history.Part) {
 	lasts = slices.DeleteFunc(slices.Clone(lasts), func(p history.Part) bool {
-		return a.db.inHead(a.head, p.EndTip()) || slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return a.unreadable[t] })
+		return a.db.Commits.InHead(a.head, p.EndTip()) || slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return a.unreadable[t] })
 	})
 	if len(lasts) == 0 || ctx.Err() != nil {
 		return
@@ -199,13 +170,13 @@ func (a *admission) admit(ctx context.Context, lasts []history.Part) {
 
 // Missed returns the writers of which an unpacked parcel names a commit that this peer has not got,
 // since the sender took one of this peer's for its descendant. It is on another branch, and must be asked for.
-func (db *DB) Missed(ctx context.Context, parcel Parcel) (writers []record.Writer, err error) {
-	s, open := db.snapshot()
-	ours := byWriter(Holdings{Head: s.Head, Carried: s.Carried}.Tips())
+func (db *DB) Missed(ctx context.Context, parcel head.Parcel) (writers []record.Writer, err error) {
+	s, open := db.Commits.State()
+	ours := head.ByWriter(head.Holdings{Head: s.Head, Carried: s.Carried}.Tips())
 	var missed []history.Tip
 	for _, t := range parcel.Tips {
 		if slices.ContainsFunc(ours[t.Writer], func(o history.Tip) bool { return o.Seq > t.Seq }) &&
-			!slices.ContainsFunc(ours[t.Writer], func(o history.Tip) bool { leads, _ := db.leadsTo(t, o, open); return leads }) {
+			!slices.ContainsFunc(ours[t.Writer], func(o history.Tip) bool { leads, _ := db.LeadsToWith(t, o, open); return leads }) {
 			missed = append(missed, t)
 		}
 	}
@@ -213,28 +184,11 @@ func (db *DB) Missed(ctx context.Context, parcel Parcel) (writers []record.Write
 	if err != nil {
 		return nil, err
 	}
-	missed, _ = db.ancestry.AtHand().Lacks(ctx, base, missed) // if in doubt, it is asked for
+	missed, _ = db.Ancestry().AtHand().Lacks(ctx, base, missed) // if in doubt, it is asked for
 	for _, t := range missed {
 		writers = append(writers, t.Writer)
 	}
 	return writers, nil
-}
-
-// inHead reports whether tip is one of a sealed head's pending commits.
-func (db *DB) inHead(head history.Version, tip history.Tip) bool {
-	leads, _ := db.leadsTo(tip, head.Tip(tip.Writer), nil)
-	return leads
-}
-
-// outermost returns the carried tips without those that a sealed head or another of them implies.
-func (db *DB) outermost(head history.Version, carried []history.Tip) []history.Tip {
-	groups := byWriter(carried)
-	return slices.DeleteFunc(history.DistinctTips(carried), func(t history.Tip) bool {
-		return db.inHead(head, t) || slices.ContainsFunc(groups[t.Writer], func(later history.Tip) bool {
-			leads, _ := db.leadsTo(t, later, nil)
-			return leads && later != t
-		})
-	})
 }
 
 // readableWith returns head joined with other peers' commits, if that can be
@@ -250,9 +204,9 @@ func (db *DB) readableWith(ctx context.Context, head history.Version, lasts []hi
 		slices.ContainsFunc(lasts, func(p history.Part) bool { return joined.Tip(p.Writer) != p.EndTip() }) {
 		return head, false
 	}
-	added, err := db.proveJoin(ctx, head, theirs, joined)
-	if err != nil || db.checkBases(ctx, added, checked) != nil {
+	added, err := db.Commits.ProveJoin(ctx, head, theirs, joined)
+	if err != nil || db.Roots.CheckBases(ctx, added, checked) != nil {
 		return head, false
 	}
-	return joined, db.FetchPriors(ctx, joined) == nil && (!db.endsKeptSearch(ctx, joined) || db.endsKeptSearch(ctx, head))
+	return joined, db.Views.FetchPriors(ctx, joined) == nil && (!db.Views.EndsKeptSearch(ctx, joined) || db.Views.EndsKeptSearch(ctx, head))
 }

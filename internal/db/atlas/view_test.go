@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/view"
 )
 
 func TestView(t *testing.T) {
@@ -23,7 +24,7 @@ func TestView(t *testing.T) {
 	t.Run("one_large_run_is_lost", func(t *testing.T) {
 		p.LoseBlocks(middle)
 		p.Restart()
-		if got, err := p.Ask(head, atlas.Query{}); err == nil {
+		if got, err := p.Ask(head, view.Query{}); err == nil {
 			t.Errorf("the query has answered with %d records", len(got))
 		}
 	})

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -61,7 +61,7 @@ func TestASwapWaitsForOtherPeersOnceAndLetsPutsGoOn(t *testing.T) {
 	station, boats := Port(t, 1)
 	giver, taker := boats[0], station.Sea.Add()
 	station.CommitLines(Put("news", ""))
-	Check(t, taker.Advance(ctx, station.Settle()))
+	Check(t, taker.Keeper.Advance(ctx, station.Settle()))
 	taker.Offline.Store(true)
 	const days = 12
 	for day := range days {
@@ -71,7 +71,7 @@ func TestASwapWaitsForOtherPeersOnceAndLetsPutsGoOn(t *testing.T) {
 	}
 	requests := watchTurn(t, taker)
 	Swap(giver, taker)
-	if carried := len(taker.Holdings().Carried); carried != days || requests.Load() != 1 {
+	if carried := len(taker.Commits.Holdings().Carried); carried != days || requests.Load() != 1 {
 		t.Errorf("%d of %d commits are carried, after %d requests in vain", carried, days, requests.Load())
 	}
 }
@@ -91,7 +91,7 @@ func TestNoCommandFetchesRecordsWhileItLocksOutPuts(t *testing.T) {
 	far := boat.FarOff()
 	fetches("a patch", func() { boat.CommitLines(Patch(far, `"x":1`)) })
 	station.CommitLines(Patch(far, `"y":1`))
-	fetches("a move of the base", func() { Check(t, boat.Advance(ctx, station.Settle())) })
+	fetches("a move of the base", func() { Check(t, boat.Keeper.Advance(ctx, station.Settle())) })
 	fetches("an import", func() {
 		Must(importer.New(boat.DB).Import(ctx, Lines(Doc(boat.FarOff(), `"x":1`)), importer.Options{Replace: true}))
 	})
@@ -123,13 +123,13 @@ func TestWhatIsCommittedOrSettledWhileAnImportFetchesStaysReadable(t *testing.T)
 	boat.Restart()
 	meanwhile.Store(new(func() {
 		station.CommitLines(Patch(far, `"y":1`))
-		Check(t, boat.Advance(ctx, station.Settle()))
+		Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 		boat.CommitLines(Put("haul", `"decimalLongitude":1,"decimalLatitude":1`))
 	}))
 	Must(importer.New(boat.DB).Import(ctx, Lines(Doc(far, `"decimalLongitude":1,"decimalLatitude":1`)), importer.Options{Replace: true}))
 	boat.Offline.Store(true)
 	Agrees(t, boat, station, West)
-	if got := Must(boat.Ask(boat.Head(), atlas.Query{Filter: West})); got["haul"] == "" || !strings.Contains(got[far], `"y":1`) {
+	if got := Must(boat.Ask(boat.Head(), view.Query{Filter: West})); got["haul"] == "" || !strings.Contains(got[far], `"y":1`) {
 		t.Errorf("the records are %q and %q", got["haul"], got[far])
 	}
 }
@@ -139,7 +139,7 @@ func TestACommitOnACollectedRootReadsItsCommitsWhilePutsGoOn(t *testing.T) {
 	boat, old := boats[0], station.Head().Bases[0]
 	boat.Offline.Store(false)
 	station.CommitLines(Put(IDOf(1), `"n":2`), Put("new", ""))
-	Check(t, boat.Advance(ctx, station.Settle()))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 	for _, p := range []*Peer{station, boat} {
 		Must(gc.Expire(ctx, p.DB, -time.Hour, nil))
 		Must(gc.Collect(ctx, p.DB, gc.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
@@ -157,9 +157,9 @@ func TestAtSeaASecondCommitOnAnOlderRootAsksNobodyWhileItLocksOutPuts(t *testing
 	empty := station.Head()
 	station.CommitLines(Put("a", `"n":0`))
 	Must(station.Commit(ctx, Lines(Put("beside", "")), &empty, ""))
-	old := Must(station.Resolve(ctx, "")).Hash.String()
+	old := Must(station.Roots.Resolve(ctx, "")).Hash.String()
 	station.CommitLines(Put("c", ""))
-	Check(t, boat.Advance(ctx, station.Settle()))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 	Must(boat.CommitOn(ctx, Lines(Put("a", `"n":1`)), old, ""))
 	boat.All(boat.Head())
 	boat.Offline.Store(true)
@@ -174,7 +174,7 @@ func TestARepairFetchesTheRecordsOfLaterPatchesWhilePutsGoOn(t *testing.T) {
 		id := boat.FarOff()
 		lost := boat.LastRun(boat.CommitLines(Put(id, "")))
 		boat.CommitLines(Patch(id, `"n":1`))
-		Check(t, boat.Seal())
+		Check(t, boat.Commits.Seal())
 		boat.LoseBlocks(lost)
 		boat.Offline.Store(atSea)
 		watchTurn(t, boat)

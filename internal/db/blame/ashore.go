@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
@@ -72,7 +73,7 @@ func Respond(ctx context.Context, db *atlas.DB, q Question) (a Answer, err error
 	var changes []Change
 	var whole bool
 	if slices.ContainsFunc(q.Bases, db.IsCollected) { // a boat that has been away still has it
-		if changes, whole, err = searchWithin(ctx, db, version, q.ID, db.MostSearched.Load()); !whole && err == nil {
+		if changes, whole, err = searchWithin(ctx, db, version, q.ID, db.Roots.MostSearched.Load()); !whole && err == nil {
 			return a, ErrNoAnswer
 		}
 	} else {
@@ -85,7 +86,7 @@ func Respond(ctx context.Context, db *atlas.DB, q Question) (a Answer, err error
 	return a, err
 }
 
-func cite(c atlas.Logged, edit []byte) Citation {
+func cite(c core.Logged, edit []byte) Citation {
 	return Citation{Key: c.Run.Key(), Run: c.Run.Hash, Seq: c.Dot.Seq, Hash: c.Hash, Seen: c.Seen, Edit: edit}
 }
 
@@ -147,7 +148,7 @@ func Check(ctx context.Context, db *atlas.DB, q Question, a Answer) error {
 
 // settledChanges returns a station's answer as changes, which have no Parent and no Run.
 func (ask Shore) settledChanges(ctx context.Context, db *atlas.DB, q Question) (changes []Change, whole bool, err error) {
-	if db.Config().Ashore || atlas.IsOffline(ctx) {
+	if db.Config().Ashore || core.IsOffline(ctx) {
 		return nil, false, ErrNoAnswer
 	}
 	a, err := ask(ctx, q)
@@ -159,7 +160,7 @@ func (ask Shore) settledChanges(ctx context.Context, db *atlas.DB, q Question) (
 		for _, i := range r.places {
 			c := a.Citations[i]
 			commit := r.Commits[c.Seq-r.First]
-			changes[i].Logged = atlas.Logged{Commit: commit, Hash: c.Hash, Author: r.Author, Seen: c.Seen,
+			changes[i].Logged = core.Logged{Commit: commit, Hash: c.Hash, Author: r.Author, Seen: c.Seen,
 				Invite: member.Claimed(r.Credential).Invite, Dot: record.Dot{Time: commit.Time, Writer: r.Writer(), Seq: c.Seq}}
 			if q.ID == "" {
 				continue
@@ -176,7 +177,7 @@ func (ask Shore) settledChanges(ctx context.Context, db *atlas.DB, q Question) (
 }
 
 // Log is the function of that name, with a station's help.
-func (ask Shore) Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) ([]atlas.Logged, error) {
+func (ask Shore) Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) ([]core.Logged, error) {
 	if limit == 0 || limit > maxLimit {
 		return Log(ctx, db, version, limit)
 	}
@@ -199,7 +200,7 @@ func (ask Shore) Log(ctx context.Context, db *atlas.DB, version history.Version,
 		pending[i].Logged = c
 	}
 	all, err := interleave(ctx, db, version, pending, settled)
-	log := make([]atlas.Logged, min(len(all), limit))
+	log := make([]core.Logged, min(len(all), limit))
 	for i := range log {
 		log[i] = all[i].Logged
 	}

@@ -21,7 +21,7 @@ func EachEdit(ctx context.Context, db *atlas.DB, stretches []history.Stretch,
 		byWriter[own[0].Writer] = own
 	}
 	stretches = slices.Concat(joined...)
-	runs, err := db.FindRuns(ctx, stretches)
+	runs, err := db.Commits.FindRuns(ctx, stretches)
 	if lacking := history.Uncovered(stretches, runs); len(lacking) > 0 {
 		return cmp.Or(err, op.Unreachable("no peer in reach has commit %d of writer %s", lacking[0].From, lacking[0].Writer))
 	}

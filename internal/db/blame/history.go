@@ -12,6 +12,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -21,7 +23,7 @@ import (
 
 // A Change is one commit's edit of one record.
 type Change struct {
-	atlas.Logged
+	core.Logged
 	Edit record.Edit
 }
 
@@ -29,15 +31,15 @@ type Change struct {
 // Once old roots are collected, or if an edit is a rescued copy, only an index or a search of every commit finds them all.
 // If neither can be had it returns those that it could trace, and whole is false.
 func History(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
-	return historyWithin(op.Begin(ctx), db, version, id, db.MostSearched.Load())
+	return historyWithin(op.Begin(ctx), db, version, id, db.Roots.MostSearched.Load())
 }
 
 func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,
 	mostEdits uint64) (changes []Change, whole bool, err error) {
 	if changes, whole, err = trace(ctx, db, version, id); whole || err != nil {
 		return changes, whole, err
-	} else if atlas.IsOffline(ctx) {
-		return changes, false, atlas.ErrPartial
+	} else if core.IsOffline(ctx) {
+		return changes, false, core.ErrPartial
 	}
 	if all, whole, err := searchWithin(ctx, db, version, id, mostEdits); whole || err != nil {
 		return all, whole, err
@@ -56,7 +58,7 @@ var errTooMany = errors.New("the edits are too many to search")
 // searchWithin finds the edits of one record in the commits of a version. Without an index it reads at most mostEdits.
 func searchWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,
 	mostEdits uint64) (changes []Change, whole bool, err error) {
-	if db.Config().FindEdits != nil {
+	if db.Hooks.FindEdits != nil {
 		if changes, whole, err = searchAll(ctx, db, version, id, min(mostEdits, fewEdits), fewRuns); whole || err != nil {
 			return changes, whole, err
 		}
@@ -79,7 +81,7 @@ func lookUp(ctx context.Context, db *atlas.DB, version history.Version, id strin
 		if err != nil {
 			return nil, err
 		}
-		named, err := db.Config().FindEdits(ctx, db, h, id)
+		named, err := db.Hooks.FindEdits(ctx, db, h, id)
 		if err != nil {
 			return nil, err
 		}
@@ -100,11 +102,11 @@ func searchAll(ctx context.Context, db *atlas.DB, version history.Version, id st
 	} else if entries, err := base.LogEntries(ctx, db.Reader()); err != nil || entries > mostRuns {
 		return nil, false, err
 	}
-	if ctx, err = db.Searching.Take(ctx); err != nil {
+	if ctx, err = db.Roots.Searching.Take(ctx); err != nil {
 		return nil, false, err
 	}
-	defer db.Searching.Unlock()
-	tips, err := db.LogTips(ctx, version)
+	defer db.Roots.Searching.Unlock()
+	tips, err := db.Commits.LogTips(ctx, version)
 	if err != nil {
 		return nil, false, err
 	}
@@ -148,7 +150,7 @@ func search(ctx context.Context, db *atlas.DB, parts []history.Part, id []byte) 
 func changesIn(ctx context.Context, db *atlas.DB, p history.Part, wanted func(record.Edit) bool) (changes []Change, err error) {
 	commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
 		if p.From <= d.Seq && d.Seq <= p.To && e.Op != record.Seen && wanted(e) {
-			changes = append(changes, Change{atlas.Logged{Dot: d}, e.Clone()})
+			changes = append(changes, Change{core.Logged{Dot: d}, e.Clone()})
 		}
 		return nil
 	})
@@ -281,7 +283,7 @@ type stop struct {
 func visit(ctx context.Context, db *atlas.DB, s *stop, id string, parent, askFirst bool) (err error) {
 	if parent {
 		bases := s.version.Bases
-		if s.version, err = db.Trusted(ctx, s.version); errors.Is(err, op.ErrUnreachable) {
+		if s.version, err = db.Roots.Trusted(ctx, s.version); errors.Is(err, op.ErrUnreachable) {
 			s.missed, s.silent = true, true
 			return nil
 		} else if err != nil {
@@ -290,12 +292,12 @@ func visit(ctx context.Context, db *atlas.DB, s *stop, id string, parent, askFir
 		s.silent = !slices.Equal(s.version.Bases, bases) // it has a stand-in, as no station has vouched for it
 	}
 	s.state, err = getUnlessCollected(ctx, db, s.version, id, parent, askFirst)
-	if s.missed = parent && (errors.Is(err, atlas.ErrCollected) || errors.Is(err, atlas.ErrPastMissing) || atlas.NotAboard(ctx, err)); s.missed {
+	if s.missed = parent && (errors.Is(err, core.ErrCollected) || errors.Is(err, core.ErrPastMissing) || core.NotAboard(ctx, err)); s.missed {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	s.dots, err = db.Dots(ctx, s.version, id, s.state)
+	s.dots, err = db.Views.Dots(ctx, s.version, id, s.state)
 	return err
 }
 
@@ -314,7 +316,7 @@ func follow(ctx context.Context, db *atlas.DB, l *lead, id string) (err error) {
 	if errors.Is(err, errOtherBranch) && !l.forked {
 		l.change, err = changeOnBranch(ctx, db, l.version, l.on.dot, []byte(id))
 	}
-	if l.missed = atlas.NotAboard(ctx, err); l.missed {
+	if l.missed = core.NotAboard(ctx, err); l.missed {
 		return nil
 	}
 	return err
@@ -325,32 +327,32 @@ func follow(ctx context.Context, db *atlas.DB, l *lead, id string) (err error) {
 // has collected it, as the others may then hold only parts. Once there has been one, it asks before it reads.
 func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Version, id string, dispensable,
 	askFirst bool) (record.State, error) {
-	if askFirst && db.PartlyCollected(ctx, version) {
-		return record.State{}, atlas.ErrCollected
+	if askFirst && db.Roots.PartlyCollected(ctx, version) {
+		return record.State{}, core.ErrCollected
 	}
 	// A question follows a wait, which may have been for the whole timeout.
 	aside := op.WithTimeout(ctx, askAfterWaiting)
 	if dispensable {
 		timeout := op.Timeout(ctx)
-		state, err := get(op.Within(ctx, atlas.AskTimeout), db, version, id)
+		state, err := get(op.Within(ctx, core.AskTimeout), db, version, id)
 		if !errors.Is(err, op.ErrUnreachable) {
 			return state, err
-		} else if db.PartlyCollected(ctx, version) { // on a long link that takes more than an aside
+		} else if db.Roots.PartlyCollected(ctx, version) { // on a long link that takes more than an aside
 			noteCollected(ctx, db, version)
-			return state, atlas.ErrCollected
-		} else if timeout > 0 && timeout <= atlas.AskTimeout { // that was all of it, and a second try could overrun it at every parent
+			return state, core.ErrCollected
+		} else if timeout > 0 && timeout <= core.AskTimeout { // that was all of it, and a second try could overrun it at every parent
 			return state, err
 		}
 	}
 	state, err := get(ctx, db, version, id)
-	if dispensable && errors.Is(err, op.ErrUnreachable) && db.PartlyCollected(aside, version) {
+	if dispensable && errors.Is(err, op.ErrUnreachable) && db.Roots.PartlyCollected(aside, version) {
 		noteCollected(ctx, db, version)
-		return state, atlas.ErrCollected
+		return state, core.ErrCollected
 	}
-	if dispensable || atlas.IsOffline(ctx) {
+	if dispensable || core.IsOffline(ctx) {
 		return state, err
 	}
-	return state, db.Explain(aside, err, version)
+	return state, db.Roots.Explain(aside, err, version)
 }
 
 // noteCollected gives the search of the commits its time, unless the word that a version was collected is this station's own.
@@ -368,7 +370,7 @@ const askAfterWaiting = 750 * time.Millisecond
 // get returns a record's state. What a record shows has no trace of a pending import that was withdrawn, but reading
 // that brings its settled state aboard, and with it all that the whole state needs.
 func get(ctx context.Context, db *atlas.DB, version history.Version, id string) (record.State, error) {
-	snapshot, err := db.Snapshot(ctx, version, atlas.SnapshotOptions{AsAboard: atlas.IsOffline(ctx)})
+	snapshot, err := db.Views.Snapshot(ctx, version, view.SnapshotOptions{AsAboard: core.IsOffline(ctx)})
 	if err != nil {
 		return nil, err
 	}
@@ -379,7 +381,7 @@ func get(ctx context.Context, db *atlas.DB, version history.Version, id string) 
 		return nil, err
 	}
 	if !version.IsSettled() {
-		whole, held, err := snapshot.With(atlas.SnapshotOptions{Conflicts: true}).HeldStates(atlas.Offline(ctx), keys)
+		whole, held, err := snapshot.With(view.SnapshotOptions{Conflicts: true}).HeldStates(core.Offline(ctx), keys)
 		if err == nil && held[0] {
 			return whole[0], nil
 		}
@@ -425,7 +427,7 @@ func changeOf(ctx context.Context, db *atlas.DB, on dotOn, id []byte) (Change, e
 	if dot.Twin = 0; on.branch.Seq > 0 {
 		want = history.StretchTo(dot.Seq-1, on.branch)
 	}
-	runs, err := db.FindRuns(ctx, []history.Stretch{want})
+	runs, err := db.Commits.FindRuns(ctx, []history.Stretch{want})
 	if err != nil {
 		return Change{}, err
 	}
@@ -453,7 +455,7 @@ func changeOf(ctx context.Context, db *atlas.DB, on dotOn, id []byte) (Change, e
 
 // withRemains adds what a state still holds of a commit that is not aboard, as a patch, unless an earlier state held more.
 func withRemains(changes []Change, state record.State, id string, dot record.Dot) []Change {
-	change := Change{Logged: atlas.Logged{Dot: dot}, Edit: record.Edit{Op: record.Patch, ID: []byte(id)}}
+	change := Change{Logged: core.Logged{Dot: dot}, Edit: record.Edit{Op: record.Patch, ID: []byte(id)}}
 	for _, field := range state.Values() {
 		for _, v := range field.Values {
 			switch {

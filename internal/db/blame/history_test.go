@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
@@ -84,7 +84,7 @@ func TestRowsThatAnImportFoundUnchangedAreNoChange(t *testing.T) {
 	p := NewSea(t, 6).Add()
 	put := p.CommitLines(Put("a", `"n":1`))
 	edits := []record.Edit{record.NewSeen([]byte("a"), []byte{1}), {Op: record.Import, ID: []byte("b")}}
-	Must(p.Write(ctx, atlas.Command{Parent: p.Head(), Header: history.Header{Kind: history.Import}, Edits: func(f func(record.Edit) error) error {
+	Must(p.Write(ctx, head.Command{Parent: p.Head(), Header: history.Header{Kind: history.Import}, Edits: func(f func(record.Edit) error) error {
 		return errors.Join(f(edits[0]), f(edits[1]))
 	}}))
 	traced, _, err := blame.History(ctx, p.DB, p.Head(), "a")

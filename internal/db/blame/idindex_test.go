@@ -83,7 +83,7 @@ func TestIDIndex(t *testing.T) {
 		p, other := sea.Add(), sea.Add()
 		p.IndexIDs(t.TempDir())
 		other.CommitLines(Put("a", `"n":1`))
-		Check(t, p.Advance(ctx, other.Settle()))
+		Check(t, p.Keeper.Advance(ctx, other.Settle()))
 		p.CommitLines(Put("a", `"n":2`))
 		p.Settle()
 		other.Offline.Store(true)

@@ -12,17 +12,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 )
 
-func newestFirst(a, b atlas.Logged) int { return cmp.Or(b.Dot.Compare(a.Dot), b.Hash.Compare(a.Hash)) }
+func newestFirst(a, b core.Logged) int { return cmp.Or(b.Dot.Compare(a.Dot), b.Hash.Compare(a.Hash)) }
 
 // Log returns the latest commits of a version, newest
 // first: all of them, if limit is 0.
-func Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) ([]atlas.Logged, error) {
-	if limit > 0 && limit <= maxLimit && !atlas.IsOffline(ctx) {
+func Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) ([]core.Logged, error) {
+	if limit > 0 && limit <= maxLimit && !core.IsOffline(ctx) {
 		frontier, tips, err := newFrontier(ctx, db, version, limit)
 		if err != nil {
 			return nil, err
@@ -34,13 +35,13 @@ func Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) 
 		return newLister(db, limit, frontier).list(ctx, parts)
 	}
 	describeAll := Parts
-	if atlas.IsOffline(ctx) {
+	if core.IsOffline(ctx) {
 		describeAll = partsAboard
 	}
 	parts, err := describeAll(ctx, db, version)
 	var partial error
-	if atlas.NotAboard(ctx, err) {
-		partial = atlas.ErrPartial
+	if core.NotAboard(ctx, err) {
+		partial = core.ErrPartial
 	} else if err != nil {
 		return nil, err
 	}
@@ -54,7 +55,7 @@ type lister struct {
 	limit    int
 	frontier *frontier
 	runs     []history.Info
-	read     []atlas.Logged
+	read     []core.Logged
 	seen     map[chunk.Hash]bool // the commits in read
 }
 
@@ -63,7 +64,7 @@ func newLister(db *atlas.DB, limit int, f *frontier) *lister {
 	return &lister{db: db, limit: limit, frontier: cmp.Or(f, &frontier{whole: true}), seen: map[chunk.Hash]bool{}}
 }
 
-func (l *lister) list(ctx context.Context, parts []history.Part) (log []atlas.Logged, err error) {
+func (l *lister) list(ctx context.Context, parts []history.Part) (log []core.Logged, err error) {
 	entries := l.unread(parts)
 	if l.frontier.whole {
 		if err := fetchLogged(ctx, l.db, l.runs, l.limit); err != nil {

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -161,7 +162,7 @@ func (o *ordering) newest(ctx context.Context) (*listEntry, error) {
 		next := l.entries[0]
 		if len(lists) <= maxCompared || len(next.parent.Bases) == 0 { // a change that is not aboard has no parent
 			*log = movingLog{}
-		} else if err := log.moveTo(ctx, o.db.Reader(), next.parent.Bases[0], lists); err != nil && !atlas.NotAboard(ctx, err) {
+		} else if err := log.moveTo(ctx, o.db.Reader(), next.parent.Bases[0], lists); err != nil && !core.NotAboard(ctx, err) {
 			return nil, err
 		}
 		var rivals []int
@@ -184,7 +185,7 @@ func (o *ordering) newest(ctx context.Context) (*listEntry, error) {
 			if e.parent.Seq(next.dot.Writer) >= next.dot.Seq || e.bases.Has(next.dot) {
 				later = i
 				break
-			} else if err := e.bases.Err(); err != nil && !atlas.NotAboard(ctx, err) {
+			} else if err := e.bases.Err(); err != nil && !core.NotAboard(ctx, err) {
 				return nil, err
 			}
 		}

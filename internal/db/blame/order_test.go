@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/model/history"
@@ -24,7 +24,7 @@ func TestACommitIsListedBeforeThoseThatItHadSeenWhateverTheClocks(t *testing.T) 
 	station.Clock.Store(9_000_000)
 	boat.Clock.Store(5_000_000)
 	want := []chunk.Hash{station.CommitLines(Put("r", `"x":1`))}
-	Check(t, boat.Advance(ctx, station.Settle()))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 	for i := range 3 {
 		boat.Clock.Add(-1_000_000)
 		if want = slices.Insert(want, 0, boat.CommitLines(Patch("r", fmt.Sprint(`"x":`, i)))); i == 1 {
@@ -36,7 +36,7 @@ func TestACommitIsListedBeforeThoseThatItHadSeenWhateverTheClocks(t *testing.T) 
 		t.Error("the history is out of order")
 	}
 	for limit := 1; limit <= len(want); limit++ {
-		if log := Must(blame.Log(ctx, boat.DB, boat.Head(), limit)); !slices.EqualFunc(log, want[:limit], func(c atlas.Logged, h chunk.Hash) bool { return c.Hash == h }) {
+		if log := Must(blame.Log(ctx, boat.DB, boat.Head(), limit)); !slices.EqualFunc(log, want[:limit], func(c core.Logged, h chunk.Hash) bool { return c.Hash == h }) {
 			t.Errorf("a log of %d is out of order", limit)
 		}
 	}
@@ -88,7 +88,7 @@ func TestALogOfManyWritersReadsFewOfTheirParents(t *testing.T) {
 	station.Clock.Store(0)
 	want = slices.Insert(want, 0, station.CommitLines(Put("slow", "")))
 	station.Settle()
-	if log := Must(blame.Log(ctx, reader.DB, station.Head(), 0)); !slices.EqualFunc(log, want, func(c atlas.Logged, h chunk.Hash) bool { return c.Hash == h }) {
+	if log := Must(blame.Log(ctx, reader.DB, station.Head(), 0)); !slices.EqualFunc(log, want, func(c core.Logged, h chunk.Hash) bool { return c.Hash == h }) {
 		t.Error("the log is out of order")
 	}
 }
@@ -107,7 +107,7 @@ func TestAShortLogIsTheStartOfTheWhole(t *testing.T) {
 	whole := Must(blame.Log(ctx, p.DB, p.Head(), 0))
 	for _, limit := range []int{1, 7, 40} {
 		log := Must(blame.Log(ctx, p.DB, p.Head(), limit))
-		if !slices.EqualFunc(log, whole[:limit], func(a, b atlas.Logged) bool { return a.Hash == b.Hash }) {
+		if !slices.EqualFunc(log, whole[:limit], func(a, b core.Logged) bool { return a.Hash == b.Hash }) {
 			t.Errorf("a log of %d is not the start of the whole", limit)
 		}
 	}
@@ -124,11 +124,11 @@ func TestAPartOfAnImportIsNotReverted(t *testing.T) {
 	}
 	whole := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{})).Root
 	log := Must(blame.Log(ctx, p.DB, p.Head(), 0))
-	_, err := revert.Run(ctx, p.DB, Must(p.Resolve(ctx, log[1].Hash.String())), revert.Options{})
+	_, err := revert.Run(ctx, p.DB, Must(p.Roots.Resolve(ctx, log[1].Hash.String())), revert.Options{})
 	if !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), whole.String()) {
 		t.Errorf("undoing the first commit gives %v", err)
 	}
-	if Must(revert.Run(ctx, p.DB, Must(p.Resolve(ctx, whole.String())), revert.Options{})); len(p.All(p.Head())) > 0 {
+	if Must(revert.Run(ctx, p.DB, Must(p.Roots.Resolve(ctx, whole.String())), revert.Options{})); len(p.All(p.Head())) > 0 {
 		t.Error("undoing the import has left records")
 	}
 }
@@ -140,11 +140,11 @@ func TestAnImportOfARecordTooLargeForOneEditIsRevertedWhole(t *testing.T) {
 	for _, replace := range []bool{false, true} {
 		whole := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{Replace: replace})).Root
 		for _, part := range Must(blame.Log(ctx, p.DB, p.Head(), 3))[1:] {
-			if _, err := revert.Run(ctx, p.DB, Must(p.Resolve(ctx, part.Hash.String())), revert.Options{}); !errors.Is(err, op.ErrBadInput) {
+			if _, err := revert.Run(ctx, p.DB, Must(p.Roots.Resolve(ctx, part.Hash.String())), revert.Options{}); !errors.Is(err, op.ErrBadInput) {
 				t.Fatalf("undoing a part gives %v", err)
 			}
 		}
-		if n := Must(revert.Run(ctx, p.DB, Must(p.Resolve(ctx, whole.String())), revert.Options{})).Records; n != 3 || len(p.All(p.Head())) > 0 {
+		if n := Must(revert.Run(ctx, p.DB, Must(p.Roots.Resolve(ctx, whole.String())), revert.Options{})).Records; n != 3 || len(p.All(p.Head())) > 0 {
 			t.Fatalf("undoing the import made %d edits", n)
 		}
 	}

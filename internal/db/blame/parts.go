@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -22,7 +23,7 @@ const (
 
 // Parts describes all the commits of a version.
 func Parts(ctx context.Context, db *atlas.DB, version history.Version) ([]history.Part, error) {
-	tips, err := db.LogTips(ctx, version)
+	tips, err := db.Commits.LogTips(ctx, version)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +97,7 @@ func partsWith(ctx context.Context, db *atlas.DB, root history.Root, numbers []h
 
 // FindCommitsAshore fails unless stations say that they hold all the commits of a settled root.
 func FindCommitsAshore(ctx context.Context, db *atlas.DB, root chunk.Hash) error {
-	tips, err := db.LogTips(ctx, history.Settled(root))
+	tips, err := db.Commits.LogTips(ctx, history.Settled(root))
 	if err != nil {
 		return err
 	}
@@ -154,7 +155,7 @@ func eachPageOrLess(ctx context.Context, db *atlas.DB, want []history.Stretch,
 			s.From, room = s.To+1-n, room-n
 			page = append(page, s)
 		}
-		runs, err := db.FindRuns(ctx, page)
+		runs, err := db.Commits.FindRuns(ctx, page)
 		byWriter := history.ByWriter(runs)
 		var parts []history.Part
 		for i, s := range page {
@@ -164,7 +165,7 @@ func eachPageOrLess(ctx context.Context, db *atlas.DB, want []history.Stretch,
 				want = append(slices.Clip(want), history.StretchTo(held, tail[0].PrevTip()))
 			}
 		}
-		if want = want[len(page):]; atlas.NotAboard(ctx, err) {
+		if want = want[len(page):]; core.NotAboard(ctx, err) {
 			missed, err = err, nil
 		}
 		if err := cmp.Or(f(parts, err != nil), err); err != nil {

@@ -46,7 +46,7 @@ func (t *fieldTracer) shownBy(ctx context.Context, d record.Dot) []byte {
 	}
 	parent, run, err := t.parent(ctx, d)
 	if err == nil {
-		parent, err = t.db.Trusted(ctx, parent)
+		parent, err = t.db.Roots.Trusted(ctx, parent)
 	}
 	if err != nil {
 		return nil

@@ -32,7 +32,7 @@ func TestASearchThatLeavesOutOldCommitsAgreesWithTheRoot(t *testing.T) {
 		for i, id := range ids {
 			asked := map[string]bool{id: true, ids[r.IntN(i+1)]: true}
 			for id, absent := range Must(blame.AbsentFrom(ctx, station.DB, station.Head(), asked, 0)) {
-				if live := Must(station.Get(ctx, station.Head(), id)).Live(); live == absent {
+				if live := Must(station.Views.Get(ctx, station.Head(), id)).Live(); live == absent {
 					t.Errorf("seed %d: %q is live: %v, and absent: %v", seed, id, live, absent)
 				}
 			}
@@ -55,7 +55,7 @@ func TestASearchEndsAtTheLastEditsOfItsRecords(t *testing.T) {
 func TestAbsentFrom_TakesAnUndoneCreationForNoRecord(t *testing.T) {
 	station := NewSea(t, 4).Add()
 	undo := func(root chunk.Hash) chunk.Hash {
-		return Must(revert.Run(ctx, station.DB, Must(station.Resolve(ctx, root.String())), revert.Options{})).Root
+		return Must(revert.Run(ctx, station.DB, Must(station.Roots.Resolve(ctx, root.String())), revert.Options{})).Root
 	}
 	undo(station.CommitLines(Put("undone", "")))
 	undo(undo(station.CommitLines(Put("redone", ""))))

@@ -9,13 +9,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
 
 // CommandsSince returns the last commits of a version's imports, reverts and rescues that wanted accepts, and that one of
 // some settled roots lacks. The newest is first. It reads the header of every command since.
-func CommandsSince(ctx context.Context, db *atlas.DB, roots []chunk.Hash, v history.Version, wanted func(history.Commit) bool) ([]atlas.Logged, error) {
+func CommandsSince(ctx context.Context, db *atlas.DB, roots []chunk.Hash, v history.Version, wanted func(history.Commit) bool) ([]core.Logged, error) {
 	want, err := stretchesSince(ctx, db, roots, v)
 	if err != nil {
 		return nil, err
@@ -26,10 +27,10 @@ func CommandsSince(ctx context.Context, db *atlas.DB, roots []chunk.Hash, v hist
 		found = append(found, page...)
 		return err
 	})
-	var commits []atlas.Logged
+	var commits []core.Logged
 	for _, p := range found {
 		if err == nil {
-			var own []atlas.Logged
+			var own []core.Logged
 			own, err = db.ReadRun(ctx, p.Info, nil)
 			commits = append(commits, own...)
 		}

@@ -8,6 +8,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -69,7 +71,7 @@ func forTracing(ctx context.Context) context.Context {
 	if spare := op.Spare(ctx, atlas.LookupTimeout); spare > 0 {
 		return op.WithTimeout(ctx, spare)
 	}
-	return atlas.Offline(ctx)
+	return core.Offline(ctx)
 }
 
 // sidesOf returns the commits that made a conflict's values. Values that one restore has brought back together were not
@@ -100,7 +102,7 @@ type fieldTracer struct {
 
 // parent returns the parent of a dot's commit, and the run that has that commit.
 func (t *fieldTracer) parent(ctx context.Context, d record.Dot) (history.Version, history.Info, error) {
-	run, info, err := t.db.RunOf(ctx, d)
+	run, info, err := t.db.Commits.RunOf(ctx, d)
 	switch {
 	case err != nil:
 		return history.Version{}, info, err
@@ -129,7 +131,7 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 	}
 	parent, run, err := t.parent(ctx, d)
 	if err == nil {
-		parent, err = t.db.Trusted(ctx, parent)
+		parent, err = t.db.Roots.Trusted(ctx, parent)
 	}
 	if err != nil {
 		return nil, err
@@ -156,7 +158,7 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 
 // state returns the record's state, with what pending imports displace.
 func (t *fieldTracer) state(ctx context.Context, version history.Version) (record.State, error) {
-	snapshot, err := t.db.Snapshot(ctx, version, atlas.SnapshotOptions{Conflicts: true})
+	snapshot, err := t.db.Views.Snapshot(ctx, version, view.SnapshotOptions{Conflicts: true})
 	if err != nil {
 		return nil, err
 	}

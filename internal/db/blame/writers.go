@@ -31,7 +31,7 @@ func Writers(ctx context.Context, db *atlas.DB, version history.Version) ([]hist
 	}
 	return slices.DeleteFunc(slices.Clone(tips), func(t history.Tip) bool {
 		if pending := version.Tip(t.Writer); pending.Seq > t.Seq {
-			if leads, known := db.LeadsTo(t, pending); leads || !known && !slices.ContainsFunc(chains[t.Writer], history.Chain.Forked) {
+			if leads, known := db.Commits.LeadsTo(t, pending); leads || !known && !slices.ContainsFunc(chains[t.Writer], history.Chain.Forked) {
 				return true
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -70,14 +71,14 @@ func run(ctx context.Context, db *atlas.DB, o Options, plan func(context.Context
 	}
 	defer db.Work()()
 	trees := fetch.AsBestEffort(ctx, nil)
-	root, release, err := db.ResolveToRead(trees, o.Parent)
+	root, release, err := db.Roots.ResolveToRead(trees, o.Parent)
 	defer release()
 	if err != nil {
 		return Result{}, err
 	}
 	c := &correction{Options: o, version: root.Version, result: Result{Root: root.Hash}}
 	c.unshown = func(id []byte, state record.State, f func(record.Name, record.Value)) error {
-		return db.EachUnshown(trees, c.version, id, state, f)
+		return db.Views.EachUnshown(trees, c.version, id, state, f)
 	}
 	c.complete = func(e record.Edit, state, stored record.State) (record.Edit, error) {
 		return c.lineages.Complete(trees, db, c.version, e, state, stored)
@@ -109,7 +110,7 @@ func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 		return Result{}, err
 	}
 	return run(ctx, db, o, func(ctx context.Context, c *correction) error {
-		reading, err := db.Query(ctx, c.version, atlas.Query{Filter: f, UnderRows: true}, func(key []byte, state record.State) error {
+		reading, err := db.Views.Query(ctx, c.version, view.Query{Filter: f, UnderRows: true}, func(key []byte, state record.State) error {
 			c.result.Records++
 			changed := c.result.Changed
 			if err := edit(c, index.ID(key), state); err != nil || c.result.Changed == changed {
@@ -118,7 +119,7 @@ func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 			return m.CheckEdit(index.ID(key), state)
 		})
 		c.result.Unjudged = reading.Unjudged()
-		c.result.Unclassified = err == nil && db.LacksTaxa(ctx, c.version, f)
+		c.result.Unclassified = err == nil && db.Views.LacksTaxa(ctx, c.version, f)
 		return err
 	})
 }

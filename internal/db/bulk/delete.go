@@ -78,5 +78,5 @@ func staysInTaxa(ctx context.Context, db *atlas.DB, v history.Version, taxa []st
 		return nil
 	}
 	m, err := index.Compile(index.Filter{Taxon: taxa})
-	return err == nil && m.SettleTaxa(scan) == nil && db.Classify(ctx, v, m, scan) == nil && m.Match(id, other)
+	return err == nil && m.SettleTaxa(scan) == nil && db.Views.Classify(ctx, v, m, scan) == nil && m.Match(id, other)
 }

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -27,7 +28,7 @@ const maxNoted = 200
 
 // noteImport remembers a sheet's commit. That is saved already, so a failure here is not the command's.
 func noteImport(ctx context.Context, db *atlas.DB, exports []string, parent history.Version, root chunk.Hash) {
-	named, err := db.Resolve(atlas.Offline(context.WithoutCancel(ctx)), root.String())
+	named, err := db.Roots.Resolve(core.Offline(context.WithoutCancel(ctx)), root.String())
 	at := slices.IndexFunc(named.Version.Tips, func(t history.Tip) bool { return t.Seq > parent.Seq(t.Writer) })
 	if err != nil || at < 0 {
 		return
@@ -77,7 +78,7 @@ func (x *earlierImports) load(ctx context.Context, db *atlas.DB, exports []chunk
 			return w.Add(index.DocKey(nil, e.ID), append([]byte{byte(i >> 8), byte(i)}, e.Plain()...))
 		})
 		if errors.Is(err, op.ErrUnreachable) { // or a repair has given it up
-			reach = atlas.Offline(reach)
+			reach = core.Offline(reach)
 		} else if err != nil {
 			return cmp.Or(err, w.Close())
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
@@ -22,7 +23,7 @@ type formerRoots struct {
 type formerRoot struct {
 	version  history.Version
 	past     *history.Past
-	snapshot *atlas.Snapshot // once it has been read
+	snapshot *view.Snapshot // once it has been read
 }
 
 // before returns a record as the newest of them has it that lacks a commit, or nil. ctx must be offline.
@@ -32,7 +33,7 @@ func (f *formerRoots) before(ctx context.Context, db *atlas.DB, key []byte, row 
 	}
 	for _, root := range f.lacking {
 		if root.snapshot == nil {
-			if root.snapshot, err = db.Snapshot(ctx, root.version, atlas.SnapshotOptions{}); err != nil {
+			if root.snapshot, err = db.Views.Snapshot(ctx, root.version, view.SnapshotOptions{}); err != nil {
 				continue
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/resave"
 )
@@ -182,8 +182,8 @@ func (e *entry) scopeOf(fields []byte) (_ record.Scope, contested bool) {
 
 // wholeOf returns one name for the fields that are one value: a position, or an event with those above it.
 func wholeOf(field string) string {
-	if slices.Contains(atlas.EventFields, field) {
-		return atlas.EventFields[0]
+	if slices.Contains(view.EventFields, field) {
+		return view.EventFields[0]
 	}
 	return max(field, record.OtherCoordinate(field))
 }

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
 )
@@ -25,7 +26,7 @@ func isAboveAChange(field string, changes map[string]string) bool {
 }
 
 func eventsBelow(field string) []string {
-	return atlas.EventFields[:max(slices.Index(atlas.EventFields, field), 0)]
+	return view.EventFields[:max(slices.Index(view.EventFields, field), 0)]
 }
 
 // wasBroughtAlong reports whether an earlier import of the export has last written a field as part of a move.
@@ -39,13 +40,13 @@ func (e *entry) wasBroughtAlong(field string) bool {
 func (e *entry) repeatsOwnMove(field string, later record.Value) bool {
 	own, _ := e.lastOwn(field)
 	return own == string(later.JSON) && len(eventsBelow(field)) > 0 &&
-		slices.ContainsFunc(e.values(atlas.EventFields[0]), func(v record.Value) bool { return v.Origin == later.Origin })
+		slices.ContainsFunc(e.values(view.EventFields[0]), func(v record.Value) bool { return v.Origin == later.Origin })
 }
 
 // addGivenEvents adds to a move the events above that its row gives. An export's untouched cells give none, as they only
 // say where the record was.
 func (s *sheet) addGivenEvents(e *entry, changes, sheetShows map[string]string, untouched []string) {
-	for _, field := range atlas.EventFields {
+	for _, field := range view.EventFields {
 		switch was, inRow := valueIn(e.was, field), slices.Contains(untouched, field); {
 		case changes[field] != "" || !isAboveAChange(field, changes):
 		case sheetShows[field] != "":
@@ -59,7 +60,7 @@ func (s *sheet) addGivenEvents(e *entry, changes, sheetShows map[string]string, 
 // writeOrHold holds back a patch of a record's events until all rows are decided, as others may change those events too.
 func (s *sheet) writeOrHold(c *correction, e *entry, patch record.Edit) error {
 	for it := record.Iterate(patch.Fields); it.Next(); {
-		if atlas.IsEventField(it.Name) {
+		if view.IsEventField(it.Name) {
 			return s.moves.Add(e.key, patch.Fields)
 		}
 	}
@@ -100,7 +101,7 @@ func (e *entry) placeInSheet() record.State {
 		return e.now
 	}
 	var own record.Edit
-	for _, field := range atlas.EventFields {
+	for _, field := range view.EventFields {
 		if e.showsOwn(field) && !e.wasBroughtAlong(field) {
 			own = own.With(record.NameOf(field), e.now.Lookup(record.NameOf(field)))
 		}
@@ -116,12 +117,12 @@ func (s *sheet) completeMove(c *correction, e *entry, patch record.Edit) (record
 	}
 	var cells record.Edit
 	for it := record.Iterate(e.fields); it.Next(); {
-		if name := record.NameOf(s.fieldOf(it.Name.String())); atlas.IsEventField(name) && !record.Names(patch.Fields, name) {
+		if name := record.NameOf(s.fieldOf(it.Name.String())); view.IsEventField(name) && !record.Names(patch.Fields, name) {
 			cells = cells.With(name, from.Lookup(name))
 		}
 	}
 	whole, err := c.complete(patch, from, stored)
-	for _, field := range atlas.EventFields[1:] {
+	for _, field := range view.EventFields[1:] {
 		switch name := record.NameOf(field); {
 		case !record.Names(cells.Fields, name):
 		case errors.Is(err, atlas.ErrStrangersEvent):
@@ -142,7 +143,7 @@ func (s *sheet) completeMove(c *correction, e *entry, patch record.Edit) (record
 // withRestOf adds to a move the fields above that only the parent has, or the commit would write over those.
 func (e *entry) withRestOf(from record.State, move record.Edit) record.Edit {
 	above := false
-	for _, field := range atlas.EventFields {
+	for _, field := range view.EventFields {
 		if name := record.NameOf(field); record.Names(move.Fields, name) {
 			above = true
 		} else if above && valueIn(e.now, field) != "" {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/record"
 )
 
@@ -54,7 +55,7 @@ func appendDiffering(dst, fields []byte, state record.State) []byte {
 func withGivenEvents(e record.Edit, given []byte) record.Edit {
 	with, moves := e, false
 	for it := record.Iterate(given); it.Next(); {
-		if atlas.IsEventField(it.Name) {
+		if view.IsEventField(it.Name) {
 			with, moves = with.With(it.Name, it.Value), moves || record.Names(e.Fields, it.Name)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -33,7 +35,7 @@ type corrections struct {
 	lastKey  string         // of those
 
 	opened record.Dot // the first commit of the run whose parent is open. Neighbours mostly share it
-	parent *atlas.Snapshot
+	parent *view.Snapshot
 
 	former formerRoots
 }
@@ -65,7 +67,7 @@ func (c *corrections) notes() []unjudged.Note {
 }
 
 // scopeOf returns the scope in which a patch spares them, and reports whether any differs from the patch's value.
-func (c *corrections) scopeOf(e *entry, head *atlas.Snapshot, fields []byte) (_ record.Scope, contested bool, err error) {
+func (c *corrections) scopeOf(e *entry, head *view.Snapshot, fields []byte) (_ record.Scope, contested bool, err error) {
 	shares, _ := e.now.ActiveShares()
 	if e.now.Crowded() { // a summary doesn't say whose its values are
 		err = head.EachShare(c.ctx, e.key, func(s record.Share) error {
@@ -150,15 +152,15 @@ func isPatch(s record.Share) bool {
 }
 
 func (c *corrections) isOwn(d record.Dot) bool {
-	return c.db.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach(), d)
+	return c.db.Commits.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach(), d)
 }
 
 // rowCorrects reports whether a whole write has changed a field, or has repeated a correction of it. It leaves no trace
 // of what it replaced, so that is read at its parent or, if that is out of reach, as this peer had it before.
 func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, value record.Text) (corrects, known bool, err error) {
 	earlier, err := c.before(key, row)
-	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected) {
-		c.reach = func() context.Context { return atlas.Offline(c.ctx) }
+	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, core.ErrCollected) {
+		c.reach = func() context.Context { return core.Offline(c.ctx) }
 		if earlier, err = c.former.before(c.reach(), c.db, key, row); !earlier.Live() {
 			return false, false, err
 		}
@@ -187,7 +189,7 @@ func (c *corrections) before(key []byte, d record.Dot) (record.State, error) {
 	}
 	if first := (record.Dot{Writer: run.Writer, Seq: run.First}); c.parent == nil || c.opened != first {
 		c.closeParent()
-		if c.parent, err = c.db.Snapshot(c.reach(), run.Parent, atlas.SnapshotOptions{}); err != nil {
+		if c.parent, err = c.db.Views.Snapshot(c.reach(), run.Parent, view.SnapshotOptions{}); err != nil {
 			c.missed = d
 			return nil, err
 		}
@@ -205,7 +207,7 @@ func (c *corrections) runOf(d record.Dot) (history.Info, error) {
 	if at := slices.IndexFunc(c.runs[d.Writer], has); at >= 0 {
 		return c.runs[d.Writer][at], nil
 	}
-	runs, err := c.db.FindRuns(c.reach(), []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+	runs, err := c.db.Commits.FindRuns(c.reach(), []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
 	if err != nil || !slices.ContainsFunc(runs, has) {
 		return history.Info{}, cmp.Or(err, op.ErrUnreachable)
 	}

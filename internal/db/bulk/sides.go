@@ -10,6 +10,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -30,7 +32,7 @@ type sides struct {
 type side struct {
 	root     chunk.Hash
 	version  history.Version
-	snapshot *atlas.Snapshot
+	snapshot *view.Snapshot
 	// states is nil for the parent. A collected root is known as such only under the context that has resolved it.
 	states func(prolly.Keys) ([]record.State, error)
 }
@@ -61,13 +63,13 @@ func (s *sheet) namesItsExport(ctx context.Context) bool {
 	} else if slices.Contains(s.roots, s.Parent) {
 		return true
 	}
-	named, err := s.db.Resolve(ctx, s.Parent) // if that fails, so does the correction
+	named, err := s.db.Roots.Resolve(ctx, s.Parent) // if that fails, so does the correction
 	return err == nil && slices.Contains(s.roots, named.Hash.String())
 }
 
 func (s *sheet) openSides(ctx context.Context, c *correction) error {
 	// A pending row may hide a correction that it agrees with, which a sheet with no root must spare.
-	snapshot, err := s.db.Snapshot(ctx, c.version, atlas.SnapshotOptions{UnderRows: len(s.roots) == 0})
+	snapshot, err := s.db.Views.Snapshot(ctx, c.version, view.SnapshotOptions{UnderRows: len(s.roots) == 0})
 	if err != nil {
 		return err
 	}
@@ -89,16 +91,16 @@ func (s *sheet) openSides(ctx context.Context, c *correction) error {
 func (s *sheet) explain(ctx context.Context, err error, version history.Version) error {
 	ctx, cancel := op.Limit(ctx, atlas.LookupTimeout)
 	defer cancel()
-	return s.db.Explain(ctx, err, version)
+	return s.db.Roots.Explain(ctx, err, version)
 }
 
 func (s *sheet) openSide(ctx context.Context, name string) (*side, error) {
-	root, release, err := s.db.ResolveToRead(ctx, name)
+	root, release, err := s.db.Roots.ResolveToRead(ctx, name)
 	defer release() // the snapshot holds it
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := s.db.Snapshot(ctx, root.Version, atlas.SnapshotOptions{})
+	snapshot, err := s.db.Views.Snapshot(ctx, root.Version, view.SnapshotOptions{})
 	if err != nil {
 		return nil, s.explain(ctx, err, root.Version)
 	}
@@ -113,7 +115,7 @@ func (s *sheet) openSide(ctx context.Context, name string) (*side, error) {
 var ErrExportUnread = errors.New("nothing was changed")
 
 func (s *sides) unreadable(root string, err error) error {
-	if !errors.Is(err, op.ErrBadInput) && !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, atlas.ErrCollected) {
+	if !errors.Is(err, op.ErrBadInput) && !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, core.ErrCollected) {
 		return err
 	}
 	return fmt.Errorf("the file was exported at root %.12s, which must be read to tell your changes from later edits, so %w; "+
@@ -157,7 +159,7 @@ func (s *sides) close() {
 // eachEntry passes f, in order, the entry of each record that has a key in a set.
 func (s *sheet) eachEntry(ctx context.Context, set *extsort.Set, f func(*entry) error) error {
 	var done int64
-	return atlas.EachKeys(set, func(keys prolly.Keys) error {
+	return view.EachKeys(set, func(keys prolly.Keys) error {
 		was, now, err := s.states(ctx, keys) // the only step that can have the batch tried again
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/taxa"
@@ -36,16 +37,16 @@ func Import(ctx context.Context, db *atlas.DB, r io.Reader, message string) (res
 		return result, err
 	}
 	defer db.Work()()
-	head, release := db.HoldHead()
+	current, release := db.HoldHead()
 	defer release()
-	if result.Changed, err = replace(ctx, db, head, edition, entries, edits); err != nil {
+	if result.Changed, err = replace(ctx, db, current, edition, entries, edits); err != nil {
 		return result, err
 	}
 	entries.Close()
-	commits, err := db.Write(ctx, atlas.Command{
-		Parent: head, Writer: atlas.TaxaWriter, Header: history.Header{Kind: history.Edit},
+	commits, err := db.Write(ctx, head.Command{
+		Parent: current, Writer: head.TaxaWriter, Header: history.Header{Kind: history.Edit},
 		Message: cmp.Or(message, "Import a classification"), Edits: editsIn(edits),
-		DraftOptions: atlas.DraftOptions{InParts: true, Count: edits.Rows()},
+		DraftOptions: head.DraftOptions{InParts: true, Count: edits.Rows()},
 	})
 	if err == nil {
 		result.Root = commits[len(commits)-1].Hash
@@ -88,7 +89,7 @@ func replace(ctx context.Context, db *atlas.DB, head history.Version, edition ta
 			add(it.Key(), it.Value(), nil)
 		}
 	}
-	err := db.EachTaxon(ctx, head, func(id []byte, s record.State) error {
+	err := db.Views.EachTaxon(ctx, head, func(id []byte, s record.State) error {
 		if addBefore(id); more && bytes.Equal(it.Key(), id) {
 			add(id, it.Value(), s)
 			more = it.Next()
@@ -103,7 +104,7 @@ func replace(ctx context.Context, db *atlas.DB, head history.Version, edition ta
 	return changed, cmp.Or(err, it.Err(), w.Close())
 }
 
-func editsIn(set *extsort.Set) atlas.Edits {
+func editsIn(set *extsort.Set) head.Edits {
 	return func(f func(record.Edit) error) (err error) {
 		it := set.Read(nil, nil)
 		defer it.Close()

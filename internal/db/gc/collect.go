@@ -9,12 +9,13 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
 
 // A Policy says what a collection keeps, beyond what every peer does: shelved
-// runs, the chunk and log of every root, the trees of roots merged here, and those of atlas.Config.Trees.
+// runs, the chunk and log of every root, the trees of roots merged here, and those of core.Config.Trees.
 type Policy struct {
 	Grace      time.Duration // chunks put this long before the oldest work under way stay too
 	CacheBytes int64
@@ -38,9 +39,9 @@ func Collect(ctx context.Context, db *atlas.DB, p Policy) (chunk.CollectStats, e
 		return collect(ctx, db, p)
 	}
 	// A boat marks with writes locked out, so it fetches before that, if it must.
-	stats, err := collect(atlas.Offline(ctx), db, p)
-	if errors.Is(err, op.ErrUnreachable) && !errors.Is(err, op.ErrQueued) && db.FetchPriors(atlas.Briefly(ctx), db.Head()) == nil {
-		return collect(atlas.Offline(ctx), db, p)
+	stats, err := collect(core.Offline(ctx), db, p)
+	if errors.Is(err, op.ErrUnreachable) && !errors.Is(err, op.ErrQueued) && db.Views.FetchPriors(core.Briefly(ctx), db.Head()) == nil {
+		return collect(core.Offline(ctx), db, p)
 	}
 	return stats, err
 }
@@ -76,7 +77,7 @@ func collect(ctx context.Context, db *atlas.DB, p Policy) (chunk.CollectStats, e
 		Wary: !db.Config().Ashore, MayBeUnseen: mayBeUnseen, // a station can fetch it again
 		Mark: func(keep, cache func(chunk.Hash) bool) error {
 			before := db.Store().ReadErrors()
-			if err := mark(op.WithTimeout(ctx, atlas.SeaTimeout), db, Marker{db.Store(), keep, cache, missed}, p); err != nil {
+			if err := mark(op.WithTimeout(ctx, core.SeaTimeout), db, Marker{db.Store(), keep, cache, missed}, p); err != nil {
 				return err
 			}
 			return awaitDisk(db, db.Store().ReadErrors() != before)

@@ -23,7 +23,7 @@ func Expire(ctx context.Context, db *atlas.DB, retention time.Duration, wanted [
 
 // ExpireAmong is Expire for a caller that has listed the retained roots.
 func ExpireAmong(ctx context.Context, db *atlas.DB, retained []history.Named, retention time.Duration, wanted []chunk.Hash) (int, error) {
-	inUse, err := db.InUse(ctx)
+	inUse, err := db.Roots.InUse(ctx)
 	if err != nil {
 		return 0, err
 	}

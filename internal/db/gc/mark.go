@@ -77,7 +77,7 @@ func markRoots(ctx context.Context, db *atlas.DB, m Marker, p Policy) (shore, ow
 		return nil
 	})
 	// A boat may read or tag a root that it only knows from the shore.
-	inUse, useErr := db.InUse(ctx)
+	inUse, useErr := db.Roots.InUse(ctx)
 	for _, h := range inUse {
 		if root, rootErr := m.Root(ctx, h); rootErr != nil {
 			return nil, nil, rootErr
@@ -135,7 +135,7 @@ func markRuns(ctx context.Context, db *atlas.DB, m Marker) error {
 // markKept keeps what this peer has promised to read offline: the kept queries,
 // at the head and at the other roots in use, and the records under pending edits.
 func markKept(ctx context.Context, db *atlas.DB, m Marker) error {
-	inUse, err := db.InUse(ctx)
+	inUse, err := db.Roots.InUse(ctx)
 	if err != nil {
 		return err
 	}
@@ -148,7 +148,7 @@ func markKept(ctx context.Context, db *atlas.DB, m Marker) error {
 		if root.Hash.IsZero() {
 			m.noteUnseen(prolly.Subtree{Hash: h})
 		}
-		kept, err := db.KeptAt(ctx, root)
+		kept, err := db.Keeper.KeptAt(ctx, root)
 		for _, k := range kept {
 			if err == nil {
 				err = m.selected(ctx, root, k)
@@ -161,7 +161,7 @@ func markKept(ctx context.Context, db *atlas.DB, m Marker) error {
 	if db.Config().Ashore {
 		return nil
 	}
-	err = db.EachPrior(ctx, func(list chunk.Hash) { m.keep(list); m.noteUnseen(prolly.Subtree{Hash: list}) }, func(base history.Root, keys prolly.Keys) error {
+	err = db.Views.EachPrior(ctx, func(list chunk.Hash) { m.keep(list); m.noteUnseen(prolly.Subtree{Hash: list}) }, func(base history.Root, keys prolly.Keys) error {
 		return m.selected(ctx, base, index.Selection{Keys: keys})
 	})
 	if err != nil {

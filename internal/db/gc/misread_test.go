@@ -15,9 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
+	"tidewater/internal/db/view"
 )
 
 func TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead(t *testing.T) {
@@ -38,7 +38,7 @@ func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration, full bool)
 	intact := vfs.NewCrashableMem()
 	_, boat := BoatWithAPatch(t, intact)
 	boat.Offline.Store(true)
-	want, _ := boat.Ask(boat.Head(), atlas.Query{Filter: KeptArea})
+	want, _ := boat.Ask(boat.Head(), view.Query{Filter: KeptArea})
 	boat.Stop()
 	var now, bad atomic.Int64
 	boat.Cfg.Now = func() time.Time { return time.Unix(now.Load(), 0) }
@@ -76,7 +76,7 @@ func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration, full bool)
 		}
 		bad.Store(-1)
 		Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
-		if got, _ := boat.Ask(boat.Head(), atlas.Query{Filter: KeptArea}); len(got) != len(want) {
+		if got, _ := boat.Ask(boat.Head(), view.Query{Filter: KeptArea}); len(got) != len(want) {
 			t.Fatalf("after a collection without offset %d, the kept area has %d records, not %d", offset, len(got), len(want))
 		}
 	}

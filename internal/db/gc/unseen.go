@@ -45,7 +45,7 @@ func (u *unseen) mayHave(ctx context.Context, db *atlas.DB, c chunk.Chunk) bool 
 }
 
 func (u *unseen) readEdited(ctx context.Context, db *atlas.DB) error {
-	aboard, err := db.Unsettled(ctx)
+	aboard, err := db.Views.Unsettled(ctx)
 	for i := 0; i < len(aboard.Pending) && err == nil; i++ {
 		_, err = aboard.ReadRun(ctx, aboard.Pending[i].Info, func(_ record.Dot, e record.Edit) error {
 			u.edited = append(u.edited, xxh3.Hash(e.ID))

@@ -10,6 +10,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -32,16 +34,16 @@ func Add(ctx context.Context, db *atlas.DB, line io.Reader, message string) (roo
 		return root, err
 	}
 	defer db.Work()()
-	head, release := db.HoldHead()
+	current, release := db.HoldHead()
 	defer release()
-	state, err := db.Get(op.Within(ctx, addTimeout), head, string(e.ID))
+	state, err := db.Views.Get(op.Within(ctx, addTimeout), current, string(e.ID))
 	switch {
 	case err != nil && !errors.Is(err, op.ErrUnreachable):
 		return root, err
 	case state.Live():
 		return root, op.BadInput("there is already a record %q, so nothing was added; edit that one, or give this one another id", e.ID)
 	case err != nil: // the id may be that of a row which was deleted at sea
-		deleters, err := db.Deleters(atlas.Offline(ctx), head, e.ID)
+		deleters, err := db.Views.Deleters(core.Offline(ctx), current, e.ID)
 		if err != nil && !errors.Is(err, op.ErrUnreachable) {
 			return root, err
 		}
@@ -50,8 +52,8 @@ func Add(ctx context.Context, db *atlas.DB, line io.Reader, message string) (roo
 	case state == nil: // a deleted record gets a put, as an import would conflict with the delete
 		e.Op = record.Import
 	}
-	commits, err := db.Write(ctx, atlas.Command{
-		Parent: head, Header: history.Header{Kind: history.Edit}, Message: message,
+	commits, err := db.Write(ctx, head.Command{
+		Parent: current, Header: history.Header{Kind: history.Edit}, Message: message,
 		Edits: func(f func(record.Edit) error) error { return f(e) },
 	})
 	if err != nil {

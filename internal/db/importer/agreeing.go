@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
@@ -38,7 +38,7 @@ func (p *plan) checkAgreed(ctx context.Context, rows []*row) error {
 }
 
 func (p *plan) statesIfInReach(ctx context.Context, v history.Version, keys prolly.Keys) []record.State {
-	s, err := p.records.db.Snapshot(ctx, v, atlas.SnapshotOptions{})
+	s, err := p.records.db.Views.Snapshot(ctx, v, view.SnapshotOptions{})
 	if err != nil {
 		return nil
 	}

@@ -76,7 +76,7 @@ func (im *Importer) unseenBy(ctx context.Context, commit history.Tip, twigs []tw
 	for i, t := range twigs {
 		tips[i] = t.Tip
 	}
-	tips, err := im.db.UnseenBy(ctx, commit, tips)
+	tips, err := im.db.Commits.UnseenBy(ctx, commit, tips)
 	if err != nil {
 		return nil, err
 	}

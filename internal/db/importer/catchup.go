@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -17,7 +17,7 @@ import (
 )
 
 // An import enters the ledger as it is saved. All else is read from the commits: reverts, the copies that a repair
-// makes, and what the member did in another copy of the folder. Their writers have its mark: see [atlas.HasMark].
+// makes, and what the member did in another copy of the folder. Their writers have its mark: see [core.HasMark].
 
 const (
 	lookupsAtOnce = 32 // requests to other peers
@@ -127,7 +127,7 @@ func (im *Importer) markedEnds(ctx context.Context, v history.Version, earlier c
 	until chunk.Hash, _ error) {
 	author := im.db.Config().Signer.PublicKey()
 	add := func(tip history.Tip, trunk uint64) {
-		if atlas.HasMark(tip.Writer, author) && !im.isStranger(tip.Writer) {
+		if core.HasMark(tip.Writer, author) && !im.isStranger(tip.Writer) {
 			ends = append(ends, markedEnd{tip, trunk})
 		}
 	}
@@ -147,7 +147,7 @@ func (im *Importer) markedEnds(ctx context.Context, v history.Version, earlier c
 				return nil
 			})
 		}
-		if until = base.Log; since(atlas.Offline(ctx), earlier) != nil { // that log may have been collected
+		if until = base.Log; since(core.Offline(ctx), earlier) != nil { // that log may have been collected
 			if err := since(ctx, chunk.Hash{}); err != nil {
 				return nil, until, err
 			}
@@ -167,17 +167,17 @@ func (im *Importer) findParts(ctx context.Context, stretches []history.Stretch) 
 	found := make([][]history.Part, len(stretches))
 	err := inParallel(ctx, len(stretches), lookupsAtOnce, func(ctx context.Context, i int) error {
 		s := stretches[i]
-		run, _, err := im.db.RunOf(ctx, record.Dot{Writer: s.Writer, Seq: s.To})
+		run, _, err := im.db.Commits.RunOf(ctx, record.Dot{Writer: s.Writer, Seq: s.To})
 		if err != nil {
 			return err
 		}
-		if run.Author != im.db.Config().Signer.PublicKey() || !atlas.IsMarked(run) {
+		if run.Author != im.db.Config().Signer.PublicKey() || !core.IsMarked(run) {
 			var b chunk.Batch
 			b.Set(strangerPrefix+s.Writer.String(), history.Marshal(true))
 			_ = im.store.Apply(&b) // it can be asked about again
 			return nil
 		}
-		runs, err := im.db.FindRuns(ctx, []history.Stretch{s})
+		runs, err := im.db.Commits.FindRuns(ctx, []history.Stretch{s})
 		var whole bool
 		if found[i], whole = history.Cover(runs, s.From-1, history.Tip{Writer: s.Writer, Seq: s.To, Hash: s.End}); !whole {
 			return cmp.Or(err, op.Unreachable("no peer in reach has commit %s", s.End.Short()))
@@ -189,12 +189,12 @@ func (im *Importer) findParts(ctx context.Context, stretches []history.Stretch) 
 
 // readParts returns the commits of the parts and the fields of each, and adds to rows each one's entries, under its
 // index among them.
-func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *extsort.Set) ([]atlas.Logged, []fieldSet, error) {
+func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *extsort.Set) ([]core.Logged, []fieldSet, error) {
 	starts := []int{0}
 	for i, p := range parts {
 		starts = append(starts, starts[i]+int(p.To-p.From+1))
 	}
-	commits := make([]atlas.Logged, starts[len(parts)])
+	commits := make([]core.Logged, starts[len(parts)])
 	fields, ends := make([]fieldSet, len(commits)), make([]seams, len(commits))
 	err := inParallel(ctx, len(parts), runsAtOnce, func(ctx context.Context, i int) error {
 		p, w := parts[i], rows.NewWriter()
@@ -223,7 +223,7 @@ func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *e
 		if err = cmp.Or(err, w.Close()); err != nil {
 			return err
 		}
-		read = slices.DeleteFunc(read, func(c atlas.Logged) bool { return c.Dot.Seq < p.From || c.Dot.Seq > p.To })
+		read = slices.DeleteFunc(read, func(c core.Logged) bool { return c.Dot.Seq < p.From || c.Dot.Seq > p.To })
 		if copy(commits[starts[i]:starts[i+1]], read) != starts[i+1]-starts[i] || read[len(read)-1].Tip() != p.EndTip() {
 			return op.Unreachable("no peer in reach has commit %s", p.EndTip().Hash.Short())
 		}
@@ -237,7 +237,7 @@ func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *e
 }
 
 // number adds notes of some commits, and returns the number of each: -1 if the ledger has no use for its entries.
-func (im *Importer) number(ctx context.Context, l *ledger, commits []atlas.Logged, fields []fieldSet) ([]int, error) {
+func (im *Importer) number(ctx context.Context, l *ledger, commits []core.Logged, fields []fieldSet) ([]int, error) {
 	pasts, order, err := im.pastFirst(ctx, commits)
 	if err != nil {
 		return nil, err
@@ -262,7 +262,7 @@ func (im *Importer) number(ctx context.Context, l *ledger, commits []atlas.Logge
 
 // pastFirst returns the past of each commit, and their indexes in an order that has each after its past. Clocks may
 // be wrong, so it goes by how many commits of their writers each has seen.
-func (im *Importer) pastFirst(ctx context.Context, commits []atlas.Logged) (pasts []*history.Past, order []int, err error) {
+func (im *Importer) pastFirst(ctx context.Context, commits []core.Logged) (pasts []*history.Past, order []int, err error) {
 	writers := map[record.Writer]bool{}
 	for i, c := range commits {
 		writers[c.Dot.Writer], order = true, append(order, i)

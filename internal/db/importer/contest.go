@@ -11,6 +11,9 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -45,11 +48,11 @@ func (im *Importer) ContestRemovedFields(ctx context.Context) (committed bool, e
 		ctx = op.WithTimeout(ctx, contestTimeout)
 	}
 	defer im.db.Work()()
-	head, release := im.db.HoldHead()
+	current, release := im.db.HoldHead()
 	defer release()
 	unsets := im.db.Config().Space.NewSet()
 	defer unsets.Close()
-	c := contest{db: im.db, head: head, note: note, unsets: unsets.NewWriter(), earliest: math.MaxInt64}
+	c := contest{db: im.db, head: current, note: note, unsets: unsets.NewWriter(), earliest: math.MaxInt64}
 	if err := cmp.Or(c.run(ctx), c.unsets.Close()); err != nil {
 		return false, err
 	}
@@ -58,17 +61,17 @@ func (im *Importer) ContestRemovedFields(ctx context.Context) (committed bool, e
 		b.Delete(uncheckedKey)
 		return false, im.store.Apply(&b)
 	}
-	_, err = im.db.Write(ctx, atlas.Command{
-		Parent: history.Settled(im.db.Empty().Hash), Writer: atlas.NewWriter, Header: history.Header{Kind: history.Edit},
+	_, err = im.db.Write(ctx, head.Command{
+		Parent: history.Settled(im.db.Empty().Hash), Writer: head.NewWriter, Header: history.Header{Kind: history.Edit},
 		Time:    c.earliest - 1, // so that the file's value shows, as in any conflict of an import
 		Message: contestMessage, Edits: patchesOf(unsets),
-		Also: func(_ context.Context, b *chunk.Batch, _ []atlas.Logged) error { b.Delete(uncheckedKey); return nil },
+		Also: func(_ context.Context, b *chunk.Batch, _ []core.Logged) error { b.Delete(uncheckedKey); return nil },
 	})
 	return err == nil, err
 }
 
 // patchesOf returns a patch for each row of an id and fields.
-func patchesOf(rows *extsort.Set) atlas.Edits {
+func patchesOf(rows *extsort.Set) head.Edits {
 	return func(f func(record.Edit) error) error {
 		it := rows.Read(nil, nil)
 		defer it.Close()
@@ -97,18 +100,18 @@ func (c *contest) run(ctx context.Context) error {
 	if err := c.readWholeWrites(ctx, writes); err != nil || writes.Rows() == 0 {
 		return err
 	}
-	before, err := c.db.Snapshot(ctx, c.earlierRoot(ctx), atlas.SnapshotOptions{Conflicts: true})
+	before, err := c.db.Views.Snapshot(ctx, c.earlierRoot(ctx), view.SnapshotOptions{Conflicts: true})
 	if err != nil {
 		return err
 	}
 	defer before.Close()
-	now, err := c.db.Snapshot(ctx, c.head, atlas.SnapshotOptions{Conflicts: true})
+	now, err := c.db.Views.Snapshot(ctx, c.head, view.SnapshotOptions{Conflicts: true})
 	if err != nil {
 		return err
 	}
 	defer now.Close()
 	suspects, fields := map[string]*suspect{}, 0
-	err = atlas.EachKeys(writes, func(keys prolly.Keys) error {
+	err = view.EachKeys(writes, func(keys prolly.Keys) error {
 		some, err := c.suspectsAmong(ctx, keys, writes, before, now)
 		if err != nil {
 			return err
@@ -136,10 +139,10 @@ func (c *contest) earlierRoot(ctx context.Context) history.Version {
 		root := history.Settled(h)
 		inRoot := history.NewPast(ctx, c.db.Reader(), root)
 		late := i > 0 && slices.ContainsFunc(c.note.From, func(f writerSeq) bool {
-			return atlas.HasMark(f.Writer, c.db.Config().Signer.PublicKey()) && inRoot.Seq(f.Writer) >= f.Seq
+			return core.HasMark(f.Writer, c.db.Config().Signer.PublicKey()) && inRoot.Seq(f.Writer) >= f.Seq
 		})
 		held, _ := history.NewPast(ctx, c.db.Reader(), c.head).HasRoot(h)
-		if held && !late && !c.db.PartlyCollected(ctx, root) {
+		if held && !late && !c.db.Roots.PartlyCollected(ctx, root) {
 			return root
 		}
 	}
@@ -192,14 +195,14 @@ type readAtTheHead string
 
 // suspectsAmong returns, by id, the records that may have met a put since their rows were first imported.
 func (c *contest) suspectsAmong(ctx context.Context, keys prolly.Keys, writes *extsort.Set,
-	before, now *atlas.Snapshot) (map[string]*suspect, error) {
+	before, now *view.Snapshot) (map[string]*suspect, error) {
 	earlier := make([][]record.Source, len(keys))
 	note := func(i int, state record.State) {
 		earlier[i] = nil
 		state.Sources(func(s record.Source) { earlier[i] = append(earlier[i], record.Source{Dot: s.Dot, Origin: s.Origin}) })
 	}
 	err := before.Visit(ctx, keys, note)
-	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected) { // that root only saves work
+	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, core.ErrCollected) { // that root only saves work
 		op.Reached(ctx, readAtTheHead(keys[0]), 1)
 		err = now.Visit(ctx, keys, note)
 	}

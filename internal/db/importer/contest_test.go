@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/fetch"
@@ -232,7 +232,7 @@ func TestOldCorrectionConflictsWithARemoval(t *testing.T) {
 
 // A failingLink is lost after some requests.
 type failingLink struct {
-	atlas.Network
+	core.Network
 	left *atomic.Int64
 }
 

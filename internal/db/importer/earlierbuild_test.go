@@ -7,8 +7,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -19,7 +19,7 @@ func (h *harbour) importedByVersion8(id, fields string) {
 	e := parsed(Put(id, fields))
 	e.Op = record.Import
 	h.a.Online(func() {
-		Must(h.a.Write(ctx, atlas.Command{Parent: h.a.Head(), Writer: atlas.ImportWriter,
+		Must(h.a.Write(ctx, head.Command{Parent: h.a.Head(), Writer: head.ImportWriter,
 			Header: history.Header{Kind: history.Import, Table: `{"lineage":true}`},
 			Edits:  func(f func(record.Edit) error) error { return f(e) }}))
 	})
@@ -70,7 +70,7 @@ func TestDoubles_OfAnEarlierBuildsImport(t *testing.T) {
 func removedAfterARescue(t *testing.T, kind history.Kind) *harbour {
 	h := newHarbour(t)
 	h.importedByVersion8("h", `"n":1`)
-	target := Must(Must(h.station.Get(ctx, h.station.Head(), "h")).Shares())[0].Origin
+	target := Must(Must(h.station.Views.Get(ctx, h.station.Head(), "h")).Shares())[0].Origin
 	nonce := history.NewNonce(h.station.Cfg.Now())
 	for xxh3.HashSeed(new(nonce.Writer(h.station.Cfg.Signer.PublicKey()))[:], xxh3.Hash(target.Writer[:]))%(1<<14) != 0 { // until it is tied
 		nonce = history.NewNonce(h.station.Cfg.Now())
@@ -78,11 +78,11 @@ func removedAfterARescue(t *testing.T, kind history.Kind) *harbour {
 	}
 	row := parsed(Put("h", `"n":1`))
 	row.Op = record.Import
-	copied := Must(h.station.Draft(ctx, func(f func(record.Edit) error) error { return f(row) }, atlas.DraftOptions{}))[0]
+	copied := Must(h.station.Commits.Draft(ctx, func(f func(record.Edit) error) error { return f(row) }, head.DraftOptions{}))[0]
 	copied.Commits[0].Header = history.Header{Kind: history.Import, Original: target}
 	copied.Commits[0].Time = target.Time
 	parent := h.station.Head()
-	Check(t, h.station.Update(ctx, func(_ context.Context, tx *atlas.Tx) error {
+	Check(t, h.station.Commits.Update(ctx, func(_ context.Context, tx *head.Tx) error {
 		_, err := tx.ChainOf(nonce).Append(parent, copied)
 		return err
 	}, nil))
@@ -93,7 +93,7 @@ func removedAfterARescue(t *testing.T, kind history.Kind) *harbour {
 		header.Target, edit = target, Must(record.Restoration{Shares: []record.Share{mark}}.Edit(edit.ID))
 	}
 	h.a.Online(func() {
-		Must(h.a.Write(ctx, atlas.Command{Parent: h.a.Head(), Writer: atlas.NewWriter, Header: header,
+		Must(h.a.Write(ctx, head.Command{Parent: h.a.Head(), Writer: head.NewWriter, Header: header,
 			Edits: func(f func(record.Edit) error) error { return f(edit) }}))
 	})
 	return h

@@ -11,11 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/revert"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
@@ -148,7 +149,7 @@ func (h *harbour) refuses(boat *Peer, o options, class error, advice string, doc
 // shows checks the station's records, and all its conflicts.
 func (h *harbour) shows(docs []string, conflicts ...string) {
 	h.Helper()
-	got := slices.Sorted(maps.Values(Must(h.station.Ask(h.station.Head(), atlas.Query{Filter: ours}))))
+	got := slices.Sorted(maps.Values(Must(h.station.Ask(h.station.Head(), view.Query{Filter: ours}))))
 	if !slices.Equal(got, slices.Sorted(slices.Values(docs))) || !slices.Equal(ConflictsAt(h.station), conflicts) {
 		h.Errorf("the atlas shows %s with the conflicts %q, want %s with %q", got, ConflictsAt(h.station), docs, conflicts)
 	}
@@ -178,13 +179,13 @@ func (h *harbour) undo(root chunk.Hash) (undone chunk.Hash) {
 
 func (h *harbour) undoAtSea(root chunk.Hash) chunk.Hash {
 	h.tick()
-	return Must(revertOn(h.a, Must(h.a.Resolve(ctx, root.String())))).Root
+	return Must(revertOn(h.a, Must(h.a.Roots.Resolve(ctx, root.String())))).Root
 }
 
 func revertOn(p *Peer, root history.Named) (revert.Result, error) {
 	return revert.Run(ctx, p.DB, root, revert.Options{Anyway: true, Probe: func(ctx context.Context) context.Context {
 		if p.Offline.Load() {
-			return atlas.Offline(ctx)
+			return core.Offline(ctx)
 		}
 		return ctx
 	}})

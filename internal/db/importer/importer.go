@@ -16,6 +16,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -149,10 +151,10 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 	if p.edits > 0 { // or no record would lead to it
 		outline = []byte(p.records.outline)
 	}
-	commits, err := im.db.Write(ctx, atlas.Command{
-		Parent: p.head, Writer: atlas.ImportWriter, Message: p.Message, Edits: p.eachEdit, Outline: outline,
+	commits, err := im.db.Write(ctx, head.Command{
+		Parent: p.head, Writer: head.ImportWriter, Message: p.Message, Edits: p.eachEdit, Outline: outline,
 		Header:       history.Header{Kind: history.Import, Table: table},
-		DraftOptions: atlas.DraftOptions{InParts: true, Count: p.edits},
+		DraftOptions: head.DraftOptions{InParts: true, Count: p.edits},
 		Beside: func(ctx context.Context, _ *chunk.Batch, _ record.Dot) (err error) {
 			if indexed {
 				tree, err = l.treeWith(ctx, p.entries, []int{l.count()})
@@ -162,7 +164,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 			}
 			return err
 		},
-		Also: func(ctx context.Context, b *chunk.Batch, commits []atlas.Logged) error {
+		Also: func(ctx context.Context, b *chunk.Batch, commits []core.Logged) error {
 			b.Set(placeKey, history.Marshal(place))
 			if err := cmp.Or(context.Cause(ctx), im.checkStillHeld(ctx, p.head)); err != nil || !indexed {
 				return err
@@ -177,7 +179,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 }
 
 // saveNote has b store the note of an import's commits, and the tree that has their entries.
-func (im *Importer) saveNote(b *chunk.Batch, commits []atlas.Logged, past *history.Past, tree chunk.Hash, p *plan) error {
+func (im *Importer) saveNote(b *chunk.Batch, commits []core.Logged, past *history.Past, tree chunk.Hash, p *plan) error {
 	c := noteOf(commits[len(commits)-1])
 	c.First, c.fields = commits[0].Dot.Seq, p.columns.filled.list()
 	l, err := openLedger(im.store)

@@ -136,11 +136,11 @@ func TestImportInPort(t *testing.T) {
 		},
 		"row_that_its_own_import_shows_is_only_seen": func(h *harbour) {
 			h.bring(h.a, plain, one(`"n":1`)...)
-			before := Must(h.station.Get(ctx, h.station.Head(), "h"))
+			before := Must(h.station.Views.Get(ctx, h.station.Head(), "h"))
 			if w := h.bring(h.a, replace, one(`"n":1`)...); w.Unchanged != 1 || w.Edits != 1 {
 				h.Errorf("it reports %+v", w)
 			}
-			if after := Must(h.station.Get(ctx, h.station.Head(), "h")); string(after) != string(before) {
+			if after := Must(h.station.Views.Get(ctx, h.station.Head(), "h")); string(after) != string(before) {
 				h.Errorf("the state was %x, and is %x", before, after)
 			}
 		},
@@ -201,15 +201,15 @@ func TestImportInPort(t *testing.T) {
 		"equal_values_of_a_crowded_record_are_no_conflict": func(h *harbour) {
 			for range 6 {
 				boat := h.station.Sea.Add()
-				Check(h, boat.Advance(ctx, h.station.Settle()))
+				Check(h, boat.Keeper.Advance(ctx, h.station.Settle()))
 				h.atSea = true
 				Must(h.now(boat, plain, one(`"pad":"`+strings.Repeat("x", 900_000)+`"`)...))
 				h.station.Settle(boat.Head())
 			}
-			if !Must(h.station.Get(ctx, h.station.Head(), "h")).Crowded() {
+			if !Must(h.station.Views.Get(ctx, h.station.Head(), "h")).Crowded() {
 				h.Fatal("the record is not crowded")
 			}
-			Check(h, h.station.EachConflict(ctx, h.station.Head(), "h", func(field string, _ record.Value) error {
+			Check(h, h.station.Views.EachConflict(ctx, h.station.Head(), "h", func(field string, _ record.Value) error {
 				return fmt.Errorf("%s is listed as a conflict", field)
 			}))
 			h.atSea = false
@@ -363,7 +363,7 @@ func (h *harbour) version(x int) imported {
 	row := Doc("h", fmt.Sprint(`"x":`, x))
 	w := Must(h.now(h.a, plain, row))
 	h.a.Online(func() {
-		if got := Must(h.a.Get(ctx, h.a.Head(), "h")); !got.Live() || string(got.AppendJSON(nil, []byte("h"))) != row {
+		if got := Must(h.a.Views.Get(ctx, h.a.Head(), "h")); !got.Live() || string(got.AppendJSON(nil, []byte("h"))) != row {
 			h.Errorf("importing %s reports %+v, and the record is not that", row, w)
 		}
 	})

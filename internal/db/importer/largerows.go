@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -21,7 +21,7 @@ type seams struct {
 }
 
 // addSeams adds the entries that wait. That of a large row is of all its parts.
-func (im *Importer) addSeams(ctx context.Context, commits []atlas.Logged, ends []seams, fields []fieldSet, w *extsort.Writer) error {
+func (im *Importer) addSeams(ctx context.Context, commits []core.Logged, ends []seams, fields []fieldSet, w *extsort.Writer) error {
 	next := map[chunk.Hash]int{}
 	for i, c := range commits {
 		if c.Kind == history.Import && ends[i].patched != nil {
@@ -56,7 +56,7 @@ func (im *Importer) readWholeRow(ctx context.Context, id []byte, parts []history
 	row.ID = id
 	for i := 0; i < len(parts) && err == nil; i++ {
 		before := row.Fields
-		_, err = im.db.ReadCommit(ctx, parts[i], func(e record.Edit) error {
+		_, err = im.db.Commits.ReadCommit(ctx, parts[i], func(e record.Edit) error {
 			if !bytes.Equal(e.ID, id) {
 				return nil
 			}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/wire"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
@@ -306,6 +306,6 @@ func (r *ledgerReader) history(ctx context.Context, id []byte) (idHistory, error
 		old.lastSeq = r.lastOld(old.writer)
 	}
 	h := historyOf(r.entries, old)
-	h.mayBeBehind = len(h.last) == 0 && h.digest != 0 && r.signer != nil && !atlas.HasMark(old.writer, r.signer.PublicKey())
+	h.mayBeBehind = len(h.last) == 0 && h.digest != 0 && r.signer != nil && !core.HasMark(old.writer, r.signer.PublicKey())
 	return h, nil
 }

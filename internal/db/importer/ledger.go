@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/wire"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -65,7 +65,7 @@ type writerSeq struct {
 	Seq    uint64
 }
 
-func noteOf(c atlas.Logged) commitNote {
+func noteOf(c core.Logged) commitNote {
 	command := c.Origin()
 	if command.Seq += uint64(c.After); c.Kind == history.Old {
 		command.Seq = 0

@@ -8,9 +8,10 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -132,7 +133,7 @@ func TestLedgerPassesOverStrangers(t *testing.T) {
 	h.afterABackup(func() {
 		for n, p := range []*Peer{h.a, h.station} {
 			nonce := history.Nonce{2: 'i', 3: 'n' - byte(n)} // only the second has what marked writers have
-			for i := 0; !atlas.HasMark(nonce.Writer(p.Cfg.Signer.PublicKey()), h.a.Cfg.Signer.PublicKey()); i++ {
+			for i := 0; !core.HasMark(nonce.Writer(p.Cfg.Signer.PublicKey()), h.a.Cfg.Signer.PublicKey()); i++ {
 				nonce[4], nonce[5], nonce[6] = byte(i), byte(i>>8), byte(i>>16)
 			}
 			run := history.Run{Author: p.Cfg.Signer.PublicKey(), Nonce: nonce, First: 1, Parent: p.Head(),
@@ -302,7 +303,7 @@ func (s *season) step() {
 		s.did(w.Root, err, p == s.a, edit)
 	case roll < 13 && len(s.roots) > 0:
 		root := s.roots[max(0, len(s.roots)-1-s.rng.IntN(2)*s.rng.IntN(4))]
-		if named, err := p.Resolve(ctx, root.String()); err == nil {
+		if named, err := p.Roots.Resolve(ctx, root.String()); err == nil {
 			if w, err := revertOn(p, named); s.did(w.Root, err, p == s.a, "reverts", root.Short()) && p == s.a {
 				s.last = ""
 			}
@@ -322,7 +323,7 @@ func (s *season) step() {
 
 func (s *season) state() (state record.State) {
 	s.a.Online(func() {
-		snapshot := Must(s.a.Snapshot(ctx, s.a.Head(), atlas.SnapshotOptions{Conflicts: true}))
+		snapshot := Must(s.a.Views.Snapshot(ctx, s.a.Head(), view.SnapshotOptions{Conflicts: true}))
 		defer snapshot.Close()
 		state = Must(snapshot.States(ctx, [][]byte{[]byte("dh")}))[0]
 	})

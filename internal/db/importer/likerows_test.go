@@ -113,7 +113,7 @@ func TestSpareCopies(t *testing.T) {
 		},
 		"go_at_sea_if_they_are_aboard": func(h *harbour) {
 			h.bring(h.a, plain, likeRows("1 1 1")...)
-			h.a.Online(func() { _, _, err := h.a.Keep(ctx, ours); Check(h, err) })
+			h.a.Online(func() { _, _, err := h.a.Keeper.Keep(ctx, ours); Check(h, err) })
 			h.atSea = true
 			if w := h.bring(h.a, plain, append(likeRows("1 1"), Doc("zz", `"n":1`))...); w.Removed != 1 || w.NotRemoved != 0 || w.Unchecked != 1 {
 				h.Errorf("it reports %+v", w)

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -67,7 +68,7 @@ func (l oldLog) isHeld(ctx context.Context, db *atlas.DB, v history.Version) (bo
 		return false, past.Err()
 	}
 	holds := func(roots ...chunk.Hash) (bool, error) {
-		return history.NewPast(atlas.Offline(ctx), db.Reader(), v).HasVersion(history.Version{Bases: roots})
+		return history.NewPast(core.Offline(ctx), db.Reader(), v).HasVersion(history.Version{Bases: roots})
 	}
 	held, err := holds(l.HeldBy)
 	if !held {

@@ -8,8 +8,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/importer/importertest"
 	"tidewater/internal/model/history"
@@ -29,7 +30,7 @@ func digestOf(fields string) []byte {
 }
 
 // oldImport has boat a import rows, by id, as an older build would have, replacing the values of some writers.
-func (h *harbour) oldImport(rows map[string]string, writers ...record.Writer) atlas.Logged {
+func (h *harbour) oldImport(rows map[string]string, writers ...record.Writer) core.Logged {
 	var edits []record.Edit
 	for id, fields := range rows {
 		e := parsed(Put(id, fields))
@@ -37,25 +38,25 @@ func (h *harbour) oldImport(rows map[string]string, writers ...record.Writer) at
 		edits = append(edits, e.Replacing(writers...))
 	}
 	h.tick()
-	return importertest.OldCommit(h, h.a.DB, atlas.NewMarkedWriter, edits...)
+	return importertest.OldCommit(h, h.a.DB, head.NewMarkedWriter, edits...)
 }
 
 // unmarkedImport is oldImport of one row by a build of folder version 1 to 3.
-func (h *harbour) unmarkedImport(id, fields string, writers ...record.Writer) atlas.Logged {
+func (h *harbour) unmarkedImport(id, fields string, writers ...record.Writer) core.Logged {
 	e := parsed(Put(id, fields))
 	e.Op = record.Import
 	h.tick()
-	return importertest.OldCommit(h, h.a.DB, atlas.NewWriter, e.Replacing(writers...))
+	return importertest.OldCommit(h, h.a.DB, head.NewWriter, e.Replacing(writers...))
 }
 
 // oldEdit has a peer commit an edit as an older build would have.
-func (h *harbour) oldEdit(p *Peer, line string) atlas.Logged {
+func (h *harbour) oldEdit(p *Peer, line string) core.Logged {
 	h.tick()
-	return importertest.OldCommit(h, p.DB, atlas.NewWriter, parsed(line))
+	return importertest.OldCommit(h, p.DB, head.NewWriter, parsed(line))
 }
 
 // upgrade gives boat a an old log that knows of some commits, and migrates its folder.
-func (h *harbour) upgrade(entries map[string][]byte, commits ...atlas.Logged) {
+func (h *harbour) upgrade(entries map[string][]byte, commits ...core.Logged) {
 	store, b := h.a.Cfg.Store, new(chunk.Batch)
 	Check(h, store.ScanMeta("ledger/", func(key string, _ []byte) error { b.Delete(key); return nil }))
 	var changes []prolly.Change
@@ -72,12 +73,12 @@ func (h *harbour) upgrade(entries map[string][]byte, commits ...atlas.Logged) {
 	Check(h, importer.Migrate(ctx, h.a.DB))
 }
 
-func oldEntry(flags byte, fields string, by atlas.Logged, rest ...[]byte) []byte {
+func oldEntry(flags byte, fields string, by core.Logged, rest ...[]byte) []byte {
 	return slices.Concat([]byte{flags}, digestOf(fields), by.Dot.Writer[:], slices.Concat(rest...))
 }
 
 // upgradeWith has an older build import rows, and then migrates the folder. Each entry ends with rest.
-func (h *harbour) upgradeWith(flags byte, rows map[string]string, rest ...[]byte) atlas.Logged {
+func (h *harbour) upgradeWith(flags byte, rows map[string]string, rest ...[]byte) core.Logged {
 	c, entries := h.oldImport(rows), map[string][]byte{}
 	for id, fields := range rows {
 		entries[id] = oldEntry(flags, fields, c, rest...)
@@ -140,7 +141,7 @@ func TestOldLog(t *testing.T) {
 	}
 	stories["revert_of_a_patch"] = func(h *harbour) {
 		h.upgradeWith(held|apart, first)
-		h.a.Online(func() { Must(h.a.Get(ctx, h.a.Head(), "h")) })
+		h.a.Online(func() { Must(h.a.Views.Get(ctx, h.a.Head(), "h")) })
 		h.undo(h.oldEdit(h.a, Patch("h", `"y":2`)).Hash)
 		h.leavesOut(one(v1)...)
 	}
@@ -196,8 +197,8 @@ func TestOldLog(t *testing.T) {
 	stories["higher_events"] = func(h *harbour) {
 		imported := parsed(Put("h", v1))
 		imported.Op = record.Import
-		Must(h.a.DB.Write(ctx, atlas.Command{ // as folder version 6 wrote it
-			Parent: h.a.DB.Head(), Writer: atlas.ImportWriter, Header: history.Header{Kind: history.Import},
+		Must(h.a.DB.Write(ctx, head.Command{ // as folder version 6 wrote it
+			Parent: h.a.DB.Head(), Writer: head.ImportWriter, Header: history.Header{Kind: history.Import},
 			Edits: func(f func(record.Edit) error) error { return f(imported) },
 		}))
 		under := func(id string) string {
@@ -233,7 +234,7 @@ var datedRow = importer.WasPrefix + `{"occurrenceID":"h"},` + Doc("h2", `"day":5
 func (h *harbour) oldestBuildImports(fields string) {
 	e := parsed(Put("h", fields))
 	e.Op = record.Import
-	importertest.OldCommit(h, h.station.DB, atlas.NewWriter, e)
+	importertest.OldCommit(h, h.station.DB, head.NewWriter, e)
 	h.station.Settle()
 }
 
@@ -323,7 +324,7 @@ func TestOldLogInPort(t *testing.T) {
 			for id, o := range map[string]record.Op{"h1": record.Import, "h2": record.Import, "h3": record.Import, "h4": record.Put} {
 				e := parsed(Put(id, `"datasetID":"a","n":1`))
 				e.Op = o
-				importertest.OldCommit(h, h.a.DB, atlas.NewWriter, e)
+				importertest.OldCommit(h, h.a.DB, head.NewWriter, e)
 			}
 			h.edit(Patch("h3", `"n":3`))
 			h.refuses(h.a, plain, op.ErrBadInput, "another data set", Doc("h1", `"datasetID":"b"`))
@@ -357,7 +358,7 @@ func TestOldLogInPort(t *testing.T) {
 		},
 		"imports_of_folder_0": func(h *harbour) {
 			const row = `"n":1,"x":1`
-			importertest.OldCommit(h, h.a.DB, atlas.NewWriter, parsed(Put("h1", row)), parsed(Put("h2", row)), parsed(Put("h3", row)))
+			importertest.OldCommit(h, h.a.DB, head.NewWriter, parsed(Put("h1", row)), parsed(Put("h2", row)), parsed(Put("h3", row)))
 			var b chunk.Batch
 			importer.NoteFolder0(&b)
 			Check(h, h.a.Cfg.Store.Save(&b))

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -34,11 +34,11 @@ func (rs *records) mayBeUndone(ctx context.Context, r *row) bool {
 func (rs *records) noteUnmarkedReverts(ctx context.Context, r *row, state record.State) {
 	self := rs.db.Config().Signer
 	state.Dots(func(d record.Dot) {
-		if self == nil || atlas.HasMark(d.Writer, self.PublicKey()) {
+		if self == nil || core.HasMark(d.Writer, self.PublicKey()) {
 			return
 		}
 		find, _ := rs.targets.LoadOrStore(d, sync.OnceValue(func() (target record.Dot) {
-			run, _, err := rs.db.RunOf(rs.within(ctx), d)
+			run, _, err := rs.db.Commits.RunOf(rs.within(ctx), d)
 			if err == nil && run.Author == self.PublicKey() && run.Commits[d.Seq-run.First].Kind == history.Revert {
 				target = run.Commits[d.Seq-run.First].Target
 			}

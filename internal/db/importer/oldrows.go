@@ -77,7 +77,7 @@ func (rs *records) mayBeOwnOld(ctx context.Context, s record.Source) bool {
 // eachOldEdit passes f the edits of a commit, if that is old and in reach.
 func (rs *records) eachOldEdit(ctx context.Context, commit record.Dot, f func(record.Edit)) {
 	ctx = rs.within(ctx)
-	if _, info, err := rs.db.RunOf(ctx, commit); err == nil && info.IsOld() {
+	if _, info, err := rs.db.Commits.RunOf(ctx, commit); err == nil && info.IsOld() {
 		_, _ = rs.db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
 			if d.Seq == commit.Seq {
 				f(e)
@@ -92,7 +92,7 @@ func (rs *records) eachOldEdit(ctx context.Context, commit record.Dot, f func(re
 func (rs *records) noteUnloggedImports(ctx context.Context, r *row, shares []record.Share) {
 	h := &r.past
 	if !h.exists && rs.fromFolder0 && !r.live { // a pending delete is read without what lies under it
-		settled, _ := rs.db.Get(rs.within(ctx), history.Version{Bases: rs.head.Bases}, string(r.id()))
+		settled, _ := rs.db.Views.Get(rs.within(ctx), history.Version{Bases: rs.head.Bases}, string(r.id()))
 		under, _ := settled.Shares()
 		shares = append(under, shares...)
 	}

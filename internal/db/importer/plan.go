@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -98,7 +99,7 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	checks.SetLimit(min(op.Workers(), batchesAtOnce))
 	err = p.eachBatch(checkCtx, func(rows []row) {
 		checks.Go(func() error {
-			return atlas.InPieces(rows, func(rows []row) error { return p.check(checkCtx, rows) })
+			return view.InPieces(rows, func(rows []row) error { return p.check(checkCtx, rows) })
 		})
 	})
 	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
@@ -125,7 +126,7 @@ func (p *plan) close() {
 	p.replaced.Close()
 }
 
-// eachEdit is the plan's atlas.Edits.
+// eachEdit is the plan's head.Edits.
 func (p *plan) eachEdit(f func(record.Edit) error) error {
 	if p.edits > p.removals.Rows() {
 		if err := p.in.Each(f); err != nil {

@@ -12,6 +12,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -42,8 +44,8 @@ type records struct {
 	head        history.Version
 	inHead      *history.Past
 	input       *inputFields
-	snapshot    func() (*atlas.Snapshot, error)
-	opened      *atlas.Snapshot
+	snapshot    func() (*view.Snapshot, error)
+	opened      *view.Snapshot
 	blind       atomic.Bool // peers have been waited for in vain
 	authors     *atlas.Authors
 	credit      credit.Credit // of the import
@@ -55,11 +57,11 @@ type records struct {
 }
 
 func openRecords(ctx context.Context, db *atlas.DB, head history.Version, message string) *records {
-	rs := &records{db: db, head: head, inHead: history.NewPast(atlas.Offline(ctx), db.Reader(), head), authors: atlas.NewAuthors(db)}
+	rs := &records{db: db, head: head, inHead: history.NewPast(core.Offline(ctx), db.Reader(), head), authors: atlas.NewAuthors(db)}
 	_, rs.fromFolder0, _ = db.Store().Meta(folder0Key)
 	rs.credit, _ = credit.Parse(message)
-	rs.snapshot = sync.OnceValues(func() (_ *atlas.Snapshot, err error) {
-		rs.opened, err = db.Snapshot(ctx, head, atlas.SnapshotOptions{Conflicts: true})
+	rs.snapshot = sync.OnceValues(func() (_ *view.Snapshot, err error) {
+		rs.opened, err = db.Views.Snapshot(ctx, head, view.SnapshotOptions{Conflicts: true})
 		return rs.opened, err
 	})
 	return rs
@@ -74,7 +76,7 @@ func (rs *records) close() {
 // within returns ctx, or one that asks no peer if they have been waited for already.
 func (rs *records) within(ctx context.Context) context.Context {
 	if rs.blind.Load() {
-		return atlas.Offline(ctx)
+		return core.Offline(ctx)
 	}
 	return ctx
 }
@@ -153,7 +155,7 @@ func (rs *records) readPendingRows(ctx context.Context, rows []*row) error {
 	if len(rows) == 0 || rs.opened == nil {
 		return nil
 	}
-	states, _, err := rs.opened.With(atlas.SnapshotOptions{}).HeldStates(ctx, keysOf(rows))
+	states, _, err := rs.opened.With(view.SnapshotOptions{}).HeldStates(ctx, keysOf(rows))
 	for i, state := range states {
 		r := rows[i]
 		shares, _ := state.ActiveShares()
@@ -281,7 +283,7 @@ func askOnce[T any](answers *sync.Map, d record.Dot, ask func() T) T {
 }
 
 func (rs *records) mayHaveCredit(ctx context.Context, d record.Dot) bool {
-	finder := credit.Finder{Reader: rs.db.Reader(), FindRuns: rs.db.FindRuns, Outlines: rs.outline != ""}
+	finder := credit.Finder{Reader: rs.db.Reader(), FindRuns: rs.db.Commits.FindRuns, Outlines: rs.outline != ""}
 	c, err := finder.Find(rs.within(ctx), credit.Tally{d.Writer: {{Seq: d.Seq}: 1}})
 	if err != nil || c.Incomplete || c.LacksOutlines {
 		rs.blind.Store(true)

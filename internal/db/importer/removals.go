@@ -7,8 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -51,7 +51,7 @@ func (w wholeWrite) has(name record.Name) bool {
 	return false
 }
 
-func readSuspect(ctx context.Context, at *atlas.Snapshot, key []byte, state record.State) (*suspect, error) {
+func readSuspect(ctx context.Context, at *view.Snapshot, key []byte, state record.State) (*suspect, error) {
 	s, values := &suspect{lone: map[string]record.Dot{}}, map[string]int{}
 	add := func(share record.Share) error {
 		s.sources = append(s.sources, share.Dot)
@@ -263,7 +263,7 @@ func (t trial) search(ctx context.Context) error {
 	if len(pasts) == 0 {
 		return nil
 	}
-	tips, err := t.db.LogTips(ctx, t.head)
+	tips, err := t.db.Commits.LogTips(ctx, t.head)
 	if err != nil {
 		return err
 	}

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -23,7 +23,7 @@ func (h *harbour) lose(roots ...chunk.Hash) {
 		h.a.LoseBlocks(run)
 	}
 	h.a.Online(func() { Check(h, recovery.Repair(ctx, h.a.DB, recovery.RepairOptions{GiveUp: true})) })
-	if len(Must(h.a.Lacks(ctx, h.a.Head(), history.LastTips(runs)))) != len(runs) {
+	if len(Must(h.a.Commits.Lacks(ctx, h.a.Head(), history.LastTips(runs)))) != len(runs) {
 		h.Fatal("the head still has a lost commit")
 	}
 }
@@ -31,7 +31,7 @@ func (h *harbour) lose(roots ...chunk.Hash) {
 // sealed makes a commit that is a run by itself.
 func (h *harbour) sealed(edits ...string) chunk.Hash {
 	root := h.edit(edits...)
-	Check(h, h.a.Seal())
+	Check(h, h.a.Commits.Seal())
 	return root
 }
 
@@ -83,7 +83,7 @@ func TestNoRowIsLeftOutAfterARepair(t *testing.T) {
 	inPort(t, stories)
 }
 
-func (h *harbour) newest(n int) (log []atlas.Logged) {
+func (h *harbour) newest(n int) (log []core.Logged) {
 	h.a.Online(func() { log = Must(blame.Log(ctx, h.a.DB, h.a.Head(), n)) })
 	return log
 }
@@ -121,7 +121,7 @@ func TestSameFileAfterARepair(t *testing.T) {
 			h.version(1)
 			h.b.CommitLines(Put("unrelated", ""))
 			Swap(h.b, h.a)
-			Must(h.a.SetAside(ctx, h.b.Head().Tips[0].Writer))
+			Must(h.a.Commits.SetAside(ctx, h.b.Head().Tips[0].Writer))
 			h.leavesOutNow(one(`"x":1`)...)
 		},
 		"last_part_of_an_import": func(h *harbour) {

@@ -38,7 +38,7 @@ type noteRef struct {
 
 // readPlace takes a folder without a note for the original.
 func (im *Importer) readPlace(l *ledger) placeNote {
-	here, later := im.db.Config().Place, im.db.LaterImport()
+	here, later := im.db.Config().Place, im.db.Commits.LaterImport()
 	note, found, _ := history.ReadMeta[placeNote](im.store, placeKey)
 	if !found || im.db.Config().Ashore { // a station catches up before it imports
 		return placeNote{Place: here}
@@ -58,7 +58,7 @@ func NoteRestored(store *chunk.Store) {
 // NoteSettled comes after a port call that has settled. The head then has all of its member's imports that the shore has.
 func (im *Importer) NoteSettled() {
 	im.amendPlace(func(note *placeNote) {
-		*note = placeNote{Place: im.db.Config().Place, Later: im.db.LaterImport(), Unasked: note.Unasked}
+		*note = placeNote{Place: im.db.Config().Place, Later: im.db.Commits.LaterImport(), Unasked: note.Unasked}
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -31,7 +33,7 @@ func (n *uncheckedNote) has(d record.Dot) bool {
 	return slices.ContainsFunc(n.From, func(f writerSeq) bool { return f.Writer == d.Writer && f.Seq <= d.Seq })
 }
 
-func (n *uncheckedNote) addPending(u atlas.Unsettled) {
+func (n *uncheckedNote) addPending(u view.Unsettled) {
 	if len(n.Roots) == 0 {
 		n.Roots = []chunk.Hash{u.Head.Bases[0]}
 	}
@@ -44,7 +46,7 @@ func (n *uncheckedNote) addPending(u atlas.Unsettled) {
 // with an old log gets a note in any case, as it may correct an old row before its first sync.
 func noteAtUpgrade(ctx context.Context, db *atlas.DB, b *chunk.Batch, oldLog chunk.Hash) {
 	var n uncheckedNote
-	u, _ := db.Unsettled(ctx) // a damaged folder must open, and its sync notes what a repair has left
+	u, _ := db.Views.Unsettled(ctx) // a damaged folder must open, and its sync notes what a repair has left
 	n.addPending(u)
 	if _, flagged, _ := db.Store().Meta(formerUncheckedKey); flagged {
 		_ = prolly.Scan(ctx, db.Store(), history.Tree(oldLog), prolly.Spans{{}}, func(_, value []byte) error {
@@ -61,14 +63,14 @@ func noteAtUpgrade(ctx context.Context, db *atlas.DB, b *chunk.Batch, oldLog chu
 	}
 }
 
-func hasOld(u atlas.Unsettled) bool {
+func hasOld(u view.Unsettled) bool {
 	return slices.ContainsFunc(u.Pending, func(p history.Part) bool { return p.IsOld() })
 }
 
 // HasOldPending reports whether the head has commits that need [Importer.ContestRemovedFields] once they have settled.
 func (im *Importer) HasOldPending(ctx context.Context) bool {
 	defer im.db.Work()()
-	u, _ := im.db.Unsettled(atlas.Offline(ctx))
+	u, _ := im.db.Views.Unsettled(core.Offline(ctx))
 	return hasOld(u)
 }
 
@@ -83,7 +85,7 @@ func (im *Importer) NoteUnchecked(ctx context.Context, newest func(context.Conte
 	if history.SkipUnreadable(err) != nil {
 		return err
 	}
-	u, err := im.db.Unsettled(atlas.Offline(ctx))
+	u, err := im.db.Views.Unsettled(core.Offline(ctx))
 	if err != nil || !noted && !hasOld(u) {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
@@ -14,20 +15,20 @@ import (
 // as they were or as any member's copies. So it does of carried ones, which may build on a root that is gone for good.
 func ForgetAdopted(ctx context.Context, db *atlas.DB) error {
 	defer db.Work()()
-	aboard, err := db.Unsettled(ctx)
+	aboard, err := db.Views.Unsettled(ctx)
 	if err != nil {
 		return err
 	}
 	lacking, err := lackingWriters(ctx, db, aboard, aboard.Aside, func(p plan) bool { return p.commit.Edits > 0 })
 	adopted := slices.DeleteFunc(history.EndsOf(aboard.Aside), func(t history.Tip) bool { return lacking[t.Writer] })
 	if err == nil && len(adopted) > 0 {
-		err = db.ForgetAside(ctx, adopted)
+		err = db.Commits.ForgetAside(ctx, adopted)
 	}
 	return cmp.Or(err, forgetCarried(ctx, db, aboard))
 }
 
 // forgetCarried keeps a writer whose commits another that stays builds on.
-func forgetCarried(ctx context.Context, db *atlas.DB, aboard atlas.Unsettled) error {
+func forgetCarried(ctx context.Context, db *atlas.DB, aboard view.Unsettled) error {
 	parts := aboard.CarriedParts(ctx)
 	if len(history.WithoutTips(aboard.Carried, history.EndsOf(parts))) > 0 { // some can't be read
 		return nil
@@ -53,11 +54,11 @@ func forgetCarried(ctx context.Context, db *atlas.DB, aboard atlas.Unsettled) er
 	if len(left) == len(aboard.Carried) {
 		return nil
 	}
-	return db.CarryOnly(ctx, left, aboard.Carried)
+	return db.Commits.CarryOnly(ctx, left, aboard.Carried)
 }
 
 // lackingWriters returns the writers of the parts' commits that the head's base lacks, as told by the plan of a replay.
-func lackingWriters(ctx context.Context, db *atlas.DB, aboard atlas.Unsettled, parts []history.Part, lacks func(plan) bool,
+func lackingWriters(ctx context.Context, db *atlas.DB, aboard view.Unsettled, parts []history.Part, lacks func(plan) bool,
 ) (map[record.Writer]bool, error) {
 	lacking := map[record.Writer]bool{}
 	if len(parts) == 0 {

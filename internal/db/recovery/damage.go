@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -74,12 +76,12 @@ func isMissing(err error) bool {
 }
 
 // inspect asks only the store.
-func inspect(ctx context.Context, db *atlas.DB, h atlas.Holdings) (*damageReport, error) {
+func inspect(ctx context.Context, db *atlas.DB, h head.Holdings) (*damageReport, error) {
 	r := &damageReport{sound: map[record.Writer]history.Tip{}}
 	if len(h.Tips()) == 0 {
 		return r, nil
 	}
-	ctx = atlas.Offline(ctx)
+	ctx = core.Offline(ctx)
 	bases, err := history.MaximalRoots(ctx, db.Config().Store, h.Head.Bases)
 	if err != nil {
 		return nil, err
@@ -104,9 +106,9 @@ func inspect(ctx context.Context, db *atlas.DB, h atlas.Holdings) (*damageReport
 }
 
 // OwnCarried returns the carried tips of writers of this member's that have nothing in the head, and all aboard.
-func OwnCarried(ctx context.Context, db *atlas.DB, h atlas.Holdings) []history.Tip {
+func OwnCarried(ctx context.Context, db *atlas.DB, h head.Holdings) []history.Tip {
 	return slices.DeleteFunc(slices.Clone(h.Carried), func(t history.Tip) bool {
-		runs, _ := db.RunsOf(t.Writer, 1)
+		runs, _ := db.Commits.RunsOf(t.Writer, 1)
 		return h.Head.Seq(t.Writer) > 0 || !slices.ContainsFunc(runs, func(run history.Info) bool { return run.First == 1 }) ||
 			!slices.ContainsFunc(runs, func(run history.Info) bool { return IsOwn(ctx, db, run) })
 	})
@@ -126,7 +128,7 @@ func IsAnothers(ctx context.Context, db *atlas.DB, info history.Info) bool {
 
 // authorOf says whether a run is known to be this member's, or known to be another's.
 func authorOf(ctx context.Context, db *atlas.DB, info history.Info) (own, other bool) {
-	run, err := db.LoadRun(atlas.Offline(ctx), info)
+	run, err := db.LoadRun(core.Offline(ctx), info)
 	if err != nil {
 		return false, false
 	}
@@ -146,7 +148,7 @@ func (r *damageReport) inspectWriter(ctx context.Context, db *atlas.DB, bases []
 		}
 	}
 	r.sound[tip.Writer] = held
-	runs, err := db.RunsOf(tip.Writer, held.Seq+1)
+	runs, err := db.Commits.RunsOf(tip.Writer, held.Seq+1)
 	if err != nil {
 		return err
 	}
@@ -182,7 +184,7 @@ func (r *damageReport) partsAroundGaps(runs []history.Info, held uint64, tip his
 
 // inspectCarried cuts a carried tip back to before its first damaged run.
 func (r *damageReport) inspectCarried(ctx context.Context, db *atlas.DB, base history.Root, tip history.Tip) error {
-	parts, err := db.CarriedParts(ctx, base, tip)
+	parts, err := db.Commits.CarriedParts(ctx, base, tip)
 	if err != nil {
 		return err
 	}
@@ -224,8 +226,8 @@ func (r *damageReport) findSound() {
 var ErrStranded = errors.New("some commits aboard are damaged or lost, and hold up the others: run repair")
 
 // Stranded reports whether damage is known to hold up the commits aboard, and returns the holdings that can still be described.
-func Stranded(ctx context.Context, db *atlas.DB) (h atlas.Holdings, stranded bool) {
-	h = db.Holdings()
+func Stranded(ctx context.Context, db *atlas.DB) (h head.Holdings, stranded bool) {
+	h = db.Commits.Holdings()
 	r, err := inspect(ctx, db, h)
 	if err != nil || r.isEmpty() || !db.Head().Equal(h.Head) {
 		return h, false // or it has looked at runs that have settled meanwhile

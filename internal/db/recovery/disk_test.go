@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	. "tidewater/internal/db/recovery/recoverytest"
@@ -91,12 +91,12 @@ func TestSpares_PendingCommitsOutliveAnyFileOrSector(t *testing.T) {
 		if err := errors.Join(tryRepair(boat), boat.RepairRuns(ctx)); err != nil {
 			t.Fatalf("%s: %v", harm, err)
 		}
-		h, parts, err := boat.Outgoing(ctx) // the station has only the base
+		h, parts, err := boat.Commits.Outgoing(ctx) // the station has only the base
 		if lacks := history.WithoutTips(tips, h.Tips()); len(lacks) > 0 || len(parts) != 5 || err != nil {
 			t.Fatalf("%s, the boat has %d runs, and lacks %v: %v", harm, len(parts), lacks, err)
 		}
 		for _, p := range parts {
-			if _, err := boat.ReadRun(atlas.Offline(ctx), p.Info, nil); err != nil {
+			if _, err := boat.ReadRun(core.Offline(ctx), p.Info, nil); err != nil {
 				t.Fatalf("%s: %v", harm, err)
 			}
 		}
@@ -116,15 +116,15 @@ func TestSpares_AreMendedAndDropped(t *testing.T) {
 	if Swap(boat, other); len(other.All(other.Head())) != 1 || losses(boat) != "" {
 		t.Errorf("a swap without a repair gives %v, and the losses %q", other.All(other.Head()), losses(boat))
 	}
-	Must(other.SetAside(ctx, run.Writer))
+	Must(other.Commits.SetAside(ctx, run.Writer))
 	if repair(other); len(filesOf(other, ".spare")) != 1 {
 		t.Error("a run that is set aside has no spare")
 	}
 	boat.Call(station)
 	other.Call(station)
 	for _, p := range []*Peer{station, boat, other} {
-		if repair(p); len(filesOf(p, ".spare")) > 0 || len(p.Holdings().Tips()) > 0 {
-			t.Errorf("with nothing unsettled, a peer has the spares %q, and holds %v", filesOf(p, ".spare"), p.Holdings())
+		if repair(p); len(filesOf(p, ".spare")) > 0 || len(p.Commits.Holdings().Tips()) > 0 {
+			t.Errorf("with nothing unsettled, a peer has the spares %q, and holds %v", filesOf(p, ".spare"), p.Commits.Holdings())
 		}
 	}
 }
@@ -134,9 +134,9 @@ func TestStore_NoLostFileOrSectorGoesUnreported(t *testing.T) {
 		station, boat, other := newVoyage(t)
 		intact := withCrashableDisk(boat)
 		station.CommitLines(Put("ashore", `"x":"`+strings.Repeat("x", 9000)+`"`))
-		Check(t, boat.Advance(ctx, station.Settle()))
-		_, _, err := boat.Keep(ctx, index.Filter{})
-		Check(t, errors.Join(err, boat.Tag("paper", Must(boat.Resolve(ctx, "")))))
+		Check(t, boat.Keeper.Advance(ctx, station.Settle()))
+		_, _, err := boat.Keeper.Keep(ctx, index.Filter{})
+		Check(t, errors.Join(err, boat.Roots.Tag("paper", Must(boat.Roots.Resolve(ctx, "")))))
 		Import(boat, Doc("imported", ""))
 		other.CommitLines(Put("swapped", ""))
 		if Swap(other, boat); collected {
@@ -147,7 +147,7 @@ func TestStore_NoLostFileOrSectorGoesUnreported(t *testing.T) {
 		notes := func() string {
 			listed := 0
 			Check(t, history.RunIndex{Store: boat.Cfg.Store}.Each(func(history.Info) error { listed++; return nil }))
-			return fmt.Sprint(boat.Holdings(), listed, Must(boat.Tags()), Must(boat.Kept()), Must(importer.Trees(boat.Cfg.Store)))
+			return fmt.Sprint(boat.Commits.Holdings(), listed, Must(boat.Roots.Tags()), Must(boat.Views.Kept()), Must(importer.Trees(boat.Cfg.Store)))
 		}
 		want := notes()
 		boat.Stop()
@@ -206,7 +206,7 @@ func TestJournal_OfACopyWhoseOriginalHasSentIt(t *testing.T) {
 	boat.Stop()
 	Must(vfs.Clone(boat.Disk, backup, "/peer", "/peer"))
 	Check(t, boat.Start())
-	station.Settle(Must(boat.Resolve(ctx, mistake.String())).Version) // all that has come ashore of the laptop's
+	station.Settle(Must(boat.Roots.Resolve(ctx, mistake.String())).Version) // all that has come ashore of the laptop's
 	boat.Stop()
 	boat.Disk, boat.Cfg.Place = backup, "its backup"
 	zeroSector(boat, 0, journals...)
@@ -243,12 +243,12 @@ func TestJournal_PowerCutWhileItIsReplayed(t *testing.T) {
 			Check(t, errors.Join(f.Sync(), f.Close()))
 		}
 		cuts := powerCuts(boat, disk, boat.Restart)
-		want, commits := Sight(boat, boat.Head()), Must(boat.Backlog(ctx, boat.Holdings())).Pending
+		want, commits := Sight(boat, boat.Head()), Must(boat.Commits.Backlog(ctx, boat.Commits.Holdings())).Pending
 		for i, cut := range cuts {
 			boat.Stop()
 			boat.Disk = cut
 			boat.Restart()
-			if got := Must(boat.Backlog(ctx, boat.Holdings())).Pending; got != commits || losses(boat) == "" {
+			if got := Must(boat.Commits.Backlog(ctx, boat.Commits.Holdings())).Pending; got != commits || losses(boat) == "" {
 				t.Fatalf("after cut %d of %d, %d commits are pending and not %d, and the losses are %q", i, len(cuts), got, commits, losses(boat))
 			}
 			Same(t, Sight(boat, boat.Head()), want)

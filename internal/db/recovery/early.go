@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/wire"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -146,7 +146,7 @@ func (f *earlyFinder) judge(ctx context.Context, r *earlyRecord, e scriptEdit) (
 
 // addUnreverted empties the batch.
 func (f *earlyFinder) addUnreverted(ctx context.Context) error {
-	head, err := f.db.Snapshot(ctx, f.head, atlas.SnapshotOptions{})
+	head, err := f.db.Views.Snapshot(ctx, f.head, view.SnapshotOptions{})
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func (f *earlyFinder) addUnreverted(ctx context.Context) error {
 
 // mayBeReverted reports whether a revert that is not the script's may have seen a record's copies. That record stays as
 // it is, with its conflicts, as the revert would not bring back what a second copy replaced.
-func (f *earlyFinder) mayBeReverted(ctx context.Context, head *atlas.Snapshot, r earlyRecord) (bool, error) {
+func (f *earlyFinder) mayBeReverted(ctx context.Context, head *view.Snapshot, r earlyRecord) (bool, error) {
 	var others []record.Dot
 	untouched, undone, ownRevert := false, false, false
 	err := head.EachShare(ctx, index.DocKey(nil, r.id), func(s record.Share) error {

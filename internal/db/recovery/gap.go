@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -23,7 +25,7 @@ type journalGap struct {
 	Repeats []history.Tip
 }
 
-func gapOf(j atlas.DamagedJournal) journalGap {
+func gapOf(j head.DamagedJournal) journalGap {
 	first := j.Commits[0]
 	seen := history.Tip{Writer: first.Dot.Writer, Seq: first.Dot.Seq - uint64(j.Gap) - 1}
 	if j.Sound > 0 {
@@ -104,7 +106,7 @@ func (g journalGap) settledIn(ctx context.Context, db *atlas.DB, h chunk.Hash) (
 
 // originals fetches the run that another folder has sealed the journal as, and returns its commits after g.Seen, up to
 // g.Last. There are none if what has settled, up to the given number, is a clone's and was never in this journal.
-func (g journalGap) originals(ctx context.Context, db *atlas.DB, settled uint64) ([]atlas.Logged, error) {
+func (g journalGap) originals(ctx context.Context, db *atlas.DB, settled uint64) ([]core.Logged, error) {
 	want := history.Stretch{Writer: g.Seen.Writer, From: g.Seen.Seq + 1, To: min(settled, g.Last)}
 	runs, err := findRuns(ctx, db, []history.Stretch{want})
 	if err != nil {
@@ -118,25 +120,25 @@ func (g journalGap) originals(ctx context.Context, db *atlas.DB, settled uint64)
 	if err != nil || slices.ContainsFunc(commits, g.contradicts) {
 		return nil, err
 	}
-	return slices.DeleteFunc(commits, func(c atlas.Logged) bool { return c.Dot.Seq < want.From || c.Dot.Seq > g.Last }), nil
+	return slices.DeleteFunc(commits, func(c core.Logged) bool { return c.Dot.Seq < want.From || c.Dot.Seq > g.Last }), nil
 }
 
 // contradicts reports whether a commit is known not to be the journal's.
-func (g journalGap) contradicts(c atlas.Logged) bool {
+func (g journalGap) contradicts(c core.Logged) bool {
 	return c.Dot.Writer != g.Seen.Writer || c.Dot.Seq == g.Seen.Seq && c.Tip() != g.Seen || c.Dot.Seq == g.Intact.Seq && c.Dot != g.Intact
 }
 
 // updateAndHold saves a step's new runs only once the store has the records that a boat needs to read them at sea.
-func updateAndHold(ctx context.Context, db *atlas.DB, step func(context.Context, *atlas.Tx) ([]history.Info, error)) error {
+func updateAndHold(ctx context.Context, db *atlas.DB, step func(context.Context, *head.Tx) ([]history.Info, error)) error {
 	var hold func(context.Context) error
-	return db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
+	return db.Commits.Update(ctx, func(ctx context.Context, tx *head.Tx) error {
 		runs, err := step(ctx, tx)
 		if err != nil {
 			hold = func(context.Context) error { return nil } // the last tries may ask other peers themselves
 			return err
 		}
 		next := tx.Holdings().Head
-		hold = func(ctx context.Context) error { return db.HoldRecords(ctx, next, runs) }
+		hold = func(ctx context.Context) error { return db.Keeper.HoldRecords(ctx, next, runs) }
 		return hold(ctx)
 	}, func(ctx context.Context) error { return hold(ctx) })
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/recovery"
 	. "tidewater/internal/db/recovery/recoverytest"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
 )
@@ -70,7 +70,7 @@ func TestJournalGap_OriginalsTakeThePlaceOfCopies(t *testing.T) {
 				Import(backup, Doc("imported", ""))
 				want := map[string]string{"mistake": "", "ours": "", "fixed": Doc("fixed", `"n":3`), "imported": Doc("imported", "")}
 				if settled != "none" {
-					Check(t, boat.Seal())
+					Check(t, boat.Commits.Seal())
 					station.Settle(boat.At(roots[settled]))
 					want["ashore"] = Doc("ashore", `"n":1`)
 				}
@@ -153,11 +153,11 @@ func TestJournalGap_RepeatedEditsLeaveLaterOnesAlone(t *testing.T) {
 
 func TestJournalGap_CallBreaksOff(t *testing.T) {
 	station, _ := Port(t, 0)
-	station.Sea.Wire = func(p *Peer) { p.Cfg.ReplayJournal = recovery.ReplayJournal }
+	station.Sea.Wire = func(p *Peer) { p.Hooks.ReplayJournal = recovery.ReplayJournal }
 	boat := station.Sea.Add()
 	disk := withCrashableDisk(boat)
 	boat.Call(station)
-	_, _, err := boat.Keep(ctx, West)
+	_, _, err := boat.Keeper.Keep(ctx, West)
 	Check(t, err)
 	boat.CommitLines(Put("mistake", ""), Patch(IDOf(10), `"decimalLongitude":1.5`))
 	fillJournal(boat, 2)
@@ -176,7 +176,7 @@ func TestJournalGap_CallBreaksOff(t *testing.T) {
 			t.Fatalf("the call gives %v", err)
 		}
 		damage(backup)
-		if got := Must(backup.Ask(backup.Head(), atlas.Query{Filter: West})); (got[IDOf(10)] == "") != offline {
+		if got := Must(backup.Ask(backup.Head(), view.Query{Filter: West})); (got[IDOf(10)] == "") != offline {
 			t.Errorf("at sea, the record that the lost commit moved is %q", got[IDOf(10)])
 		}
 	}
@@ -200,7 +200,7 @@ func TestJournalGap_RandomVoyages(t *testing.T) {
 				p.CommitLines(line)
 			}
 		}
-		_, _, err := boat.Keep(ctx, index.Filter{})
+		_, _, err := boat.Keeper.Keep(ctx, index.Filter{})
 		Check(t, err)
 		for edit(boat); sizeOf(boat, journals[0]) < 3*4096+1000; {
 			edit(boat)

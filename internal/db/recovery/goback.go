@@ -8,6 +8,9 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -19,13 +22,13 @@ var ErrPending = errors.New("commits would be given up")
 // It asks no other peer.
 func ShoreRoot(ctx context.Context, db *atlas.DB, prefix string) (history.Root, error) {
 	if prefix != "" { // which would be the head
-		if named, err := db.Resolve(atlas.Offline(ctx), prefix); err == nil {
+		if named, err := db.Roots.Resolve(core.Offline(ctx), prefix); err == nil {
 			prefix = named.Hash.String()
-		} else if errors.Is(err, op.ErrBadInput) && atlas.CheckTagName(prefix, true) == nil {
+		} else if errors.Is(err, op.ErrBadInput) && roots.CheckTagName(prefix, true) == nil {
 			return history.Root{}, err
 		}
 	}
-	found, err := db.Known(atlas.Offline(ctx), prefix)
+	found, err := db.Roots.Known(core.Offline(ctx), prefix)
 	switch {
 	case errors.Is(err, op.ErrBadInput):
 		return history.Root{}, op.BadInput("%q is neither a tag that this folder knows nor the start of a root", prefix)
@@ -46,8 +49,8 @@ type WentBack struct{ Forgotten, Kept int64 }
 // one of them it becomes root. Unless dropPending is set, the station's own commits stay pending over that, or it fails.
 // No run is unlisted, so any can still settle again. Nothing else may be using the DB.
 func GoBack(ctx context.Context, db *atlas.DB, root history.Root, dropPending bool, also func(*chunk.Batch)) (w WentBack, err error) {
-	_, pending, _ := db.Outgoing(atlas.Offline(ctx)) // if they are damaged, no file can have saved them
-	back, h := goingBack{db.Config().Store, root}, db.Holdings()
+	_, pending, _ := db.Commits.Outgoing(core.Offline(ctx)) // if they are damaged, no file can have saved them
+	back, h := goingBack{db.Config().Store, root}, db.Commits.Holdings()
 	later, err := back.isLater(ctx, h.Head)
 	var own ownSettled
 	if err == nil && later && !dropPending {
@@ -56,12 +59,12 @@ func GoBack(ctx context.Context, db *atlas.DB, root history.Root, dropPending bo
 	if err != nil {
 		return w, err
 	}
-	err = db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
+	err = db.Commits.Update(ctx, func(ctx context.Context, tx *head.Tx) error {
 		if later {
 			if err := tx.Reset(root); err != nil {
 				return err
 			}
-			tx.SetHoldings(atlas.Holdings{Head: history.Settled(root.Hash).With(own.tips...)})
+			tx.SetHoldings(head.Holdings{Head: history.Settled(root.Hash).With(own.tips...)})
 			back.noteGivenUp(ctx, tx.Batch, history.BasesOf(history.RunsOf(pending), h.Head.Bases...))
 		}
 		also(tx.Batch)
@@ -73,7 +76,7 @@ func GoBack(ctx context.Context, db *atlas.DB, root history.Root, dropPending bo
 }
 
 // ownToKeep fails with ErrPending if any commit would be given up. A rescue then takes the settled ones too.
-func (g goingBack) ownToKeep(ctx context.Context, db *atlas.DB, h atlas.Holdings) (ownSettled, error) {
+func (g goingBack) ownToKeep(ctx context.Context, db *atlas.DB, h head.Holdings) (ownSettled, error) {
 	own, err := g.findOwn(ctx, db, h.Head.Bases)
 	switch {
 	case err != nil || len(h.Tips()) == 0 && g.canKeep(ctx, own):
@@ -85,7 +88,7 @@ func (g goingBack) ownToKeep(ctx context.Context, db *atlas.DB, h atlas.Holdings
 	default:
 		err = fmt.Errorf("this station's own settled %w", ErrPending)
 	}
-	return own, cmp.Or(db.NoteLostBase(own.lacks), err)
+	return own, cmp.Or(db.Commits.NoteLostBase(own.lacks), err)
 }
 
 type goingBack struct {

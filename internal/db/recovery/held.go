@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -96,7 +97,7 @@ func findHeld(ctx context.Context, db *atlas.DB, s *Script, head history.Version
 
 // mayGoOn reports whether a search has succeeded, or failed only for what is not aboard.
 func mayGoOn(ctx context.Context, err error) bool {
-	return err == nil || atlas.IsOffline(ctx) && errors.Is(err, op.ErrUnreachable)
+	return err == nil || core.IsOffline(ctx) && errors.Is(err, op.ErrUnreachable)
 }
 
 func (h *held) findCommits(ctx context.Context) error {
@@ -123,7 +124,7 @@ func (h *held) findCommits(ctx context.Context) error {
 
 // findRuns fails unless it finds all of the stretches.
 func findRuns(ctx context.Context, db *atlas.DB, want []history.Stretch) ([]history.Info, error) {
-	runs, err := db.FindRuns(ctx, want)
+	runs, err := db.Commits.FindRuns(ctx, want)
 	if lacking := history.Uncovered(want, runs); err == nil && len(lacking) > 0 {
 		err = op.Unreachable("no peer in reach has the commits of writer %s", lacking[0].Writer)
 	}
@@ -187,7 +188,7 @@ func (h *held) runsOfCopiers(ctx context.Context, t history.Tip) ([]history.Info
 // runsOfMarkedCopiers returns the runs in which a writer's own member has copied its imports. Who that member is can't be
 // told of a lost writer, so it goes by the first run of each writer of that day. It comes after runsOfCopiers.
 func (h *held) runsOfMarkedCopiers(ctx context.Context, origin record.Writer) (_ []history.Info, err error) {
-	if atlas.IsOffline(ctx) { // only this peer's own commits are replayed so
+	if core.IsOffline(ctx) { // only this peer's own commits are replayed so
 		return nil, nil
 	}
 	day := [dayBytes]byte(origin[:])
@@ -225,7 +226,7 @@ func (h *held) read(ctx context.Context, info history.Info) error {
 		return nil
 	}
 	commits, err := h.db.ReadRun(ctx, info, nil)
-	commits = slices.DeleteFunc(commits, func(c atlas.Logged) bool {
+	commits = slices.DeleteFunc(commits, func(c core.Logged) bool {
 		i, ok := alike[c.Dot.Seq]
 		o := h.script.commits[i]
 		return !ok || !c.IsCopy() && !o.IsCopy() && c.Tip() != o.Tip // a clone of the writer has made it
@@ -259,12 +260,12 @@ func (h *held) read(ctx context.Context, info history.Info) error {
 }
 
 // proven returns those of a run's commits that the head holds by hash, and not just by number.
-func (h *held) proven(ctx context.Context, commits []atlas.Logged) ([]atlas.Logged, error) {
+func (h *held) proven(ctx context.Context, commits []core.Logged) ([]core.Logged, error) {
 	tips := make([]history.Tip, len(commits))
 	for i, c := range commits {
 		tips[i] = c.Tip()
 	}
-	strangers, err := h.db.Lacks(ctx, h.head, tips)
+	strangers, err := h.db.Commits.Lacks(ctx, h.head, tips)
 	return commits[:len(history.WithoutTips(tips, strangers))], err // a fork leaves the run's start
 }
 
@@ -289,7 +290,7 @@ func (h *held) findTips(ctx context.Context) error {
 			}
 		}
 	}
-	strangers, err := h.db.Lacks(ctx, h.head, reached)
+	strangers, err := h.db.Commits.Lacks(ctx, h.head, reached)
 	if err != nil && mayGoOn(ctx, err) {
 		return nil // only a peer's own commits are replayed offline, and its head has held their past
 	}
@@ -320,7 +321,7 @@ func (h *held) leftOf(ctx context.Context, lost history.Tip) (left history.Versi
 		}
 		commits, err := h.db.ReadRun(ctx, info, nil)
 		if err == nil {
-			commits, err = h.proven(ctx, slices.DeleteFunc(commits, func(c atlas.Logged) bool {
+			commits, err = h.proven(ctx, slices.DeleteFunc(commits, func(c core.Logged) bool {
 				return c.Original.Writer != lost.Writer || c.Original.Seq > lost.Seq
 			}))
 		}
@@ -337,7 +338,7 @@ func (h *held) leftOf(ctx context.Context, lost history.Tip) (left history.Versi
 // holdLogs brings aboard the logs of a version's bases, so that a commit can build on it.
 func (h *held) holdLogs(ctx context.Context, v history.Version) (err error) {
 	for _, base := range v.Bases {
-		err = cmp.Or(err, h.db.CheckBase(ctx, base))
+		err = cmp.Or(err, h.db.Roots.CheckBase(ctx, base))
 	}
 	return err
 }

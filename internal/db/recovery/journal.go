@@ -5,12 +5,13 @@ import (
 	"fmt"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/record"
 )
 
-// ReplayJournal is [atlas.Config.ReplayJournal]. The opening of a folder can't wait for a record that is out of reach,
+// ReplayJournal is [atlas.Hooks.ReplayJournal]. The opening of a folder can't wait for a record that is out of reach,
 // which it reports instead. Nor can it ask whether a copy of the folder has sent the lost commits: [AroundCall] does.
-func ReplayJournal(ctx context.Context, db *atlas.DB, j atlas.DamagedJournal) error {
+func ReplayJournal(ctx context.Context, db *atlas.DB, j head.DamagedJournal) error {
 	script := NewScript(db.Config().Space)
 	defer script.Close()
 	for i, c := range j.Commits {
@@ -26,7 +27,7 @@ func ReplayJournal(ctx context.Context, db *atlas.DB, j atlas.DamagedJournal) er
 	store := db.Config().Store
 	store.NoteLoss(fmt.Sprintf("at least %d of the small commits in the journal are lost (found %s); "+
 		"the %d intact ones after them were committed again, with new roots", j.Lost, today(db), len(j.Commits)))
-	err := db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
+	err := db.Commits.Update(ctx, func(ctx context.Context, tx *head.Tx) error {
 		tx.SetHoldings(tx.Holdings()) // the lost commits' numbers must not be used again
 		done, err := replayScript(ctx, db, tx, script, tx.Holdings().Head)
 		if len(done.Runs) > 0 && !script.At(0).Anonymous {

@@ -18,7 +18,7 @@ var ctx = context.Background()
 // newVoyage returns a station that has settled the given edits, and two boats in port that have moved to that root.
 func newVoyage(t *testing.T, settled ...string) (station, boat, other *Peer) {
 	s := NewSea(t, 4)
-	s.Wire = func(p *Peer) { p.Cfg.ReplayJournal = recovery.ReplayJournal }
+	s.Wire = func(p *Peer) { p.Hooks.ReplayJournal = recovery.ReplayJournal }
 	station, boat, other = s.Add(), s.Add(), s.Add()
 	if len(settled) > 0 {
 		station.CommitLines(settled...)
@@ -30,7 +30,7 @@ func newVoyage(t *testing.T, settled ...string) (station, boat, other *Peer) {
 
 // sealed makes a commit that is a run of its own.
 func sealed(p *Peer, edits ...string) history.Info {
-	Check(p.Sea.T, p.Seal())
+	Check(p.Sea.T, p.Commits.Seal())
 	return p.LastRun(p.CommitLines(edits...))
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -25,12 +27,12 @@ type oldCopy struct {
 // Migrate upgrades what a folder of a version from 0 to 5 kept about its unsettled commits. It may be repeated, until
 // the folder is used in any other way. A lost base needs nothing, and edits that were set aside stay carried.
 func Migrate(ctx context.Context, db *atlas.DB) error {
-	ctx = atlas.Offline(ctx)
+	ctx = core.Offline(ctx)
 	defer db.Work()()
 	if err := useOldSpares(ctx, db.Config().Store); err != nil {
 		return err
 	}
-	if !db.Config().Ashore && len(db.Holdings().Tips()) > 0 {
+	if !db.Config().Ashore && len(db.Commits.Holdings().Tips()) > 0 {
 		if err := noteUnsent(ctx, db); err != nil {
 			return err
 		}
@@ -38,7 +40,7 @@ func Migrate(ctx context.Context, db *atlas.DB) error {
 	if err := dropCopyNotes(ctx, db); err != nil {
 		return err
 	}
-	return db.KeepSpares(ctx)
+	return db.Commits.KeepSpares(ctx)
 }
 
 // useOldSpares stores again each run that has a spare in a pack, and lets go of the spare.
@@ -73,7 +75,7 @@ func useOldSpares(ctx context.Context, store *chunk.Store) error {
 
 // noteUnsent notes this member's unsettled runs that come after the last that the boat had sent of their writer.
 func noteUnsent(ctx context.Context, db *atlas.DB) error {
-	store, h := db.Config().Store, db.Holdings()
+	store, h := db.Config().Store, db.Commits.Holdings()
 	if _, done, err := store.Meta(unsentNotedKey); done || err != nil {
 		return err
 	}
@@ -85,10 +87,10 @@ func noteUnsent(ctx context.Context, db *atlas.DB) error {
 		if err != nil {
 			continue // any may have been sent
 		}
-		runs, _ := db.RunsOf(tip.Writer, settled.Seq(tip.Writer)+1) // without their listings, they count as sent
+		runs, _ := db.Commits.RunsOf(tip.Writer, settled.Seq(tip.Writer)+1) // without their listings, they count as sent
 		for _, run := range runs {
 			if run.IsOld() && run.First > sent && IsOwn(ctx, db, run) {
-				atlas.NoteUnsent(&b, run)
+				head.NoteUnsent(&b, run)
 			}
 		}
 	}
@@ -109,7 +111,7 @@ func dropCopyNotes(ctx context.Context, db *atlas.DB) error {
 	drop := func(b *chunk.Batch) error {
 		return store.ScanMeta(oldCopiedPrefix, func(key string, _ []byte) error { b.Delete(key); return nil })
 	}
-	err = db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
+	err = db.Commits.Update(ctx, func(ctx context.Context, tx *head.Tx) error {
 		return cmp.Or(pruneSetAside(ctx, db, tx, notes), drop(tx.Batch))
 	}, nil)
 	if err == nil {
@@ -121,22 +123,22 @@ func dropCopyNotes(ctx context.Context, db *atlas.DB) error {
 
 // pruneSetAside replays the commits that were set aside without their edits of records that this member has put since.
 // Such a put could not name them as its past, so the fields that it left out would be back once both have settled.
-func pruneSetAside(ctx context.Context, db *atlas.DB, tx *atlas.Tx, notes []oldCopy) error {
+func pruneSetAside(ctx context.Context, db *atlas.DB, tx *head.Tx, notes []oldCopy) error {
 	was := tx.Holdings()
-	parts, err := db.PartsOf(ctx, was)
+	parts, err := db.Commits.PartsOf(ctx, was)
 	if err != nil {
 		return err
 	}
 	own := OwnCarried(ctx, db, was)
 	aside := slices.DeleteFunc(slices.Clone(parts), func(p history.Part) bool { return history.Version{Tips: own}.Seq(p.Writer) == 0 })
-	if slices.ContainsFunc(aside, func(p history.Part) bool { return !db.IsUnsent(p.Writer, p.First) }) {
+	if slices.ContainsFunc(aside, func(p history.Part) bool { return !db.Commits.IsUnsent(p.Writer, p.First) }) {
 		return nil // another boat will hand them over as they are
 	}
 	superseded, err := findSuperseded(ctx, db, notes, aside, parts)
 	if err != nil || len(superseded) == 0 {
 		return err
 	}
-	tx.SetHoldings(atlas.Holdings{Head: was.Head, Carried: history.WithoutTips(was.Carried, own)})
+	tx.SetHoldings(head.Holdings{Head: was.Head, Carried: history.WithoutTips(was.Carried, own)})
 	keep := func(d record.Dot, e record.Edit) (bool, error) { return !superseded[editOf{d, string(e.ID)}], nil }
 	if _, err := replayParts(ctx, db, tx, history.PastFirst(aside), keep, was); err != nil {
 		return err

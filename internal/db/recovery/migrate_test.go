@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"tidewater/internal/base/wire"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer/importertest"
 	"tidewater/internal/db/recovery"
 	. "tidewater/internal/db/recovery/recoverytest"
@@ -20,7 +20,7 @@ import (
 )
 
 // oldCommit makes a commit as folder version 5 did: without a header, a spare file, or a note that it is unsent.
-func oldCommit(p *Peer, writer atlas.WriterChoice, lines ...string) history.Info {
+func oldCommit(p *Peer, writer head.WriterChoice, lines ...string) history.Info {
 	var edits []record.Edit
 	for _, line := range lines {
 		edits = append(edits, Must(new(record.Parser).Edit([]byte(line))))
@@ -49,7 +49,7 @@ func migrate(p *Peer) {
 func TestMigrate_KnowsWhatWasSent(t *testing.T) {
 	for lost := range 2 {
 		_, boat, _ := newVoyage(t)
-		runs := []history.Info{oldCommit(boat, atlas.EditWriter, Put("sent", "")), oldCommit(boat, atlas.EditWriter, Put("unsent", ""))}
+		runs := []history.Info{oldCommit(boat, head.EditWriter, Put("sent", "")), oldCommit(boat, head.EditWriter, Put("unsent", ""))}
 		setMeta(boat, "sent/"+runs[0].Writer.String(), 1)
 		if migrate(boat); len(filesOf(boat, ".spare")) != 2 {
 			t.Errorf("the spares are %q", filesOf(boat, ".spare"))
@@ -64,7 +64,7 @@ func TestMigrate_KnowsWhatWasSent(t *testing.T) {
 
 func TestMigrate_UsesASpareInAPack(t *testing.T) {
 	_, boat, _ := newVoyage(t)
-	run := oldCommit(boat, atlas.EditWriter, Put("a", ""))
+	run := oldCommit(boat, head.EditWriter, Put("a", ""))
 	signed := Must(chunk.GetOne(ctx, boat.Cfg.Store, run.Hash))
 	block := Must(chunk.GetOne(ctx, boat.Cfg.Store, Must(history.ParseRun(signed)).Blocks[0]))
 	spare := chunk.New(append(wire.AppendBytes(nil, signed.Data), block.Data...))
@@ -81,14 +81,14 @@ func TestMigrate_EditsThatWereSetAside(t *testing.T) {
 		t.Run(way, func(t *testing.T) {
 			station, boat, _ := newVoyage(t, Put("patched", `"x":0`), Put("put again", `"x":0`))
 			base := boat.Head()
-			aside := oldCommit(boat, atlas.NewWriter, Patch("patched", `"z":3`), Patch("put again", `"z":3`))
-			Check(t, boat.Update(ctx, func(_ context.Context, tx *atlas.Tx) error {
-				tx.SetHoldings(atlas.Holdings{Head: base, Carried: []history.Tip{aside.LastTip()}})
+			aside := oldCommit(boat, head.NewWriter, Patch("patched", `"z":3`), Patch("put again", `"z":3`))
+			Check(t, boat.Commits.Update(ctx, func(_ context.Context, tx *head.Tx) error {
+				tx.SetHoldings(head.Holdings{Head: base, Carried: []history.Tip{aside.LastTip()}})
 				return nil
 			}, nil))
-			beside := oldCommit(boat, atlas.NewWriter, Put("beside", ""))
-			oldCommit(boat, atlas.EditWriter, Put("put again", `"y":4`))
-			last := oldCommit(boat, atlas.EditWriter, Put("last", ""))
+			beside := oldCommit(boat, head.NewWriter, Put("beside", ""))
+			oldCommit(boat, head.EditWriter, Put("put again", `"y":4`))
+			last := oldCommit(boat, head.EditWriter, Put("last", ""))
 			setMeta(boat, "copied/1", map[string]any{
 				"Copy": history.StretchTo(0, aside.LastTip()), "Original": history.Stretch{}, "Lacks": nil, "Beside": beside.LastTip(), "Checked": 0})
 			boat.Offline.Store(true)

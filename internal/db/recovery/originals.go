@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -14,7 +16,7 @@ import (
 // takeOriginals puts a journal's own commits in the place of their copies, if the shore has a lost one and the copies
 // have never left. Were both to settle, an edit that had seen only one of the two would leave the other's values standing.
 func takeOriginals(ctx context.Context, db *atlas.DB, g journalGap, newest func() (chunk.Hash, error)) error {
-	_, parts, err := db.Outgoing(ctx)
+	_, parts, err := db.Commits.Outgoing(ctx)
 	if err != nil || !g.copiesAreUnsent(db, parts) {
 		return err
 	}
@@ -49,7 +51,7 @@ func takeOriginals(ctx context.Context, db *atlas.DB, g journalGap, newest func(
 // copiesAreUnsent reports whether some of the parts are the journal's copies, and no other peer can have those.
 func (g journalGap) copiesAreUnsent(db *atlas.DB, parts []history.Part) bool {
 	copies := slices.DeleteFunc(history.RunsOf(parts), func(run history.Info) bool { return !g.hasCopies(run) })
-	return len(copies) > 0 && !slices.ContainsFunc(copies, func(run history.Info) bool { return !db.IsUnsent(run.Writer, run.First) })
+	return len(copies) > 0 && !slices.ContainsFunc(copies, func(run history.Info) bool { return !db.Commits.IsUnsent(run.Writer, run.First) })
 }
 
 // A substitution is the transaction that takes the copies out of the head, and replays what was built on them.
@@ -57,19 +59,19 @@ func (g journalGap) copiesAreUnsent(db *atlas.DB, parts []history.Part) bool {
 type substitution struct {
 	db   *atlas.DB
 	gap  journalGap
-	last atlas.Logged // of the originals
+	last core.Logged // of the originals
 	done bool
 }
 
-func (s *substitution) substitute(ctx context.Context, tx *atlas.Tx) ([]history.Info, error) {
+func (s *substitution) substitute(ctx context.Context, tx *head.Tx) ([]history.Info, error) {
 	was, g := tx.Holdings(), s.gap
-	parts, err := s.db.PartsOf(ctx, was)
+	parts, err := s.db.Commits.PartsOf(ctx, was)
 	if s.done = g.copiesAreUnsent(s.db, parts); err != nil || !s.done { // another boat may have fetched them meanwhile
 		return nil, err
 	}
 	split := g.strandCopies(parts)
 	sound := history.Version{Bases: was.Head.Bases, Tips: split.soundTips(was.Head.Tips)}
-	tx.SetHoldings(atlas.Holdings{Head: sound, Carried: split.soundTips(was.Carried)})
+	tx.SetHoldings(head.Holdings{Head: sound, Carried: split.soundTips(was.Carried)})
 	if !history.NewPast(ctx, s.db.Reader(), sound).Has(s.last.Dot) { // a station's head follows the shore by itself
 		if err := tx.Join(ctx, s.last.Version()); err != nil {
 			return nil, err
@@ -81,7 +83,7 @@ func (s *substitution) substitute(ctx context.Context, tx *atlas.Tx) ([]history.
 }
 
 // replay copies what the originals lack of some parts, so that it follows them.
-func (s *substitution) replay(ctx context.Context, tx *atlas.Tx, parts []history.Part, was atlas.Holdings) ([]history.Info, error) {
+func (s *substitution) replay(ctx context.Context, tx *head.Tx, parts []history.Part, was head.Holdings) ([]history.Info, error) {
 	script := NewScript(s.db.Config().Space)
 	defer script.Close()
 	if err := script.addParts(ctx, s.db, parts, nil); err != nil {

@@ -35,11 +35,11 @@ func (g goingBack) findOwn(ctx context.Context, db *atlas.DB, bases []chunk.Hash
 	for _, tip := range beyond.Tips {
 		seq := held.Seq(tip.Writer)
 		own.lacks = append(own.lacks, history.StretchTo(seq, tip))
-		runs, err := db.RunsOf(tip.Writer, seq+1)
+		runs, err := db.Commits.RunsOf(tip.Writer, seq+1)
 		if err != nil {
 			return own, err
 		}
-		if db.HasWrittenAs(tip.Writer) || len(runs) > 0 && IsOwn(ctx, db, runs[0]) {
+		if db.Commits.HasWrittenAs(tip.Writer) || len(runs) > 0 && IsOwn(ctx, db, runs[0]) {
 			parts, whole := history.Cover(runs, seq, tip)
 			own.tips, own.parts, own.partial = append(own.tips, tip), append(own.parts, parts...), own.partial || !whole
 		}

@@ -13,7 +13,7 @@ import (
 // Bears reports whether a root could change the replay of a sealed script on the head: it may have more of the script's commits,
 // or of their copies, or those build on a commit that neither the script nor the head has.
 func Bears(ctx context.Context, db *atlas.DB, s *Script, root history.Version) (bool, error) {
-	head, err := db.HeadWithoutRevoked(ctx)
+	head, err := db.Commits.HeadWithoutRevoked(ctx)
 	if err != nil || !head.Equal(db.Head()) { // the replay sets commits aside, and only the root tells whether they have settled
 		return true, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -36,7 +37,7 @@ func Repair(ctx context.Context, db *atlas.DB, o RepairOptions) error {
 	if err := cmp.Or(db.RepairMetadata(), db.UseSpares(ctx, true)); err != nil {
 		return err
 	}
-	first, err := inspect(ctx, db, db.Holdings())
+	first, err := inspect(ctx, db, db.Commits.Holdings())
 	if isMissing(err) {
 		return nil // it is a base, which must be fetched first
 	} else if err != nil || first.isEmpty() {
@@ -48,7 +49,7 @@ func Repair(ctx context.Context, db *atlas.DB, o RepairOptions) error {
 		return err
 	}
 	r := repair{db: db, options: o, lostBefore: first.lost()}
-	return db.Update(ctx, r.step, r.fetch)
+	return db.Commits.Update(ctx, r.step, r.fetch)
 }
 
 // fetchLost gets what it can. Whatever it can't is still lost afterwards.
@@ -91,7 +92,7 @@ type repair struct {
 	copies  []history.Info
 }
 
-func (r *repair) step(ctx context.Context, tx *atlas.Tx) error {
+func (r *repair) step(ctx context.Context, tx *head.Tx) error {
 	r.copies = nil
 	r.failure = r.giveUp(ctx, tx)
 	return r.failure
@@ -102,7 +103,7 @@ func (r *repair) fetch(ctx context.Context) error {
 	if r.copies == nil {
 		return r.failure
 	}
-	err := r.db.HoldRecords(ctx, r.head, r.copies)
+	err := r.db.Keeper.HoldRecords(ctx, r.head, r.copies)
 	if !errors.Is(err, op.ErrUnreachable) {
 		return err
 	}
@@ -119,7 +120,7 @@ func someRecords(ids []string, count int) string {
 	return fmt.Sprintf("records that are not aboard (%d, such as %q)", count, ids)
 }
 
-func (r *repair) giveUp(ctx context.Context, tx *atlas.Tx) error {
+func (r *repair) giveUp(ctx context.Context, tx *head.Tx) error {
 	was := tx.Holdings()
 	damage, err := inspect(ctx, r.db, was)
 	if err != nil || damage.isEmpty() {
@@ -138,14 +139,14 @@ func (r *repair) giveUp(ctx context.Context, tx *atlas.Tx) error {
 			describe(left[0]))
 	}
 	sound := history.Version{Bases: was.Head.Bases, Tips: damage.soundTips(was.Head.Tips)}
-	tx.SetHoldings(atlas.Holdings{Head: sound, Carried: damage.carried})
+	tx.SetHoldings(head.Holdings{Head: sound, Carried: damage.carried})
 	copies, err := replayParts(ctx, r.db, tx, own, nil, was)
 	if err != nil {
 		return err
 	}
 	if len(copies) > 0 {
 		r.head, r.copies = tx.Holdings().Head, copies
-		if err := r.db.HoldRecords(ctx, r.head, r.copies); err != nil {
+		if err := r.db.Keeper.HoldRecords(ctx, r.head, r.copies); err != nil {
 			return err
 		}
 	}
@@ -167,12 +168,12 @@ func isWithin(stretches, others []history.Stretch) bool {
 // this member's build on them, as the head can then simply do without them.
 func (r *repair) mayBeElsewhere(ctx context.Context, damage *damageReport, replays bool) (left []history.Stretch) {
 	for _, gap := range damage.gaps {
-		if !r.db.IsUnsent(gap.Writer, gap.From) {
+		if !r.db.Commits.IsUnsent(gap.Writer, gap.From) {
 			left = append(left, gap)
 		}
 	}
 	for _, p := range damage.broken {
-		if !r.db.IsUnsent(p.Writer, p.First) && (replays || !IsAnothers(ctx, r.db, p.Info)) {
+		if !r.db.Commits.IsUnsent(p.Writer, p.First) && (replays || !IsAnothers(ctx, r.db, p.Info)) {
 			left = append(left, stretchOf(p))
 		}
 	}
@@ -181,8 +182,8 @@ func (r *repair) mayBeElsewhere(ctx context.Context, damage *damageReport, repla
 
 // replayParts appends copies of parts, with the edits that keep accepts, and returns their runs. A copy is carried,
 // and not in the head, if its original's writer had nothing in the head of was.
-func replayParts(ctx context.Context, db *atlas.DB, tx *atlas.Tx, parts []history.Part, keep EditFilter,
-	was atlas.Holdings) ([]history.Info, error) {
+func replayParts(ctx context.Context, db *atlas.DB, tx *head.Tx, parts []history.Part, keep EditFilter,
+	was head.Holdings) ([]history.Info, error) {
 	if len(parts) == 0 {
 		return nil, nil
 	}
@@ -195,7 +196,7 @@ func replayParts(ctx context.Context, db *atlas.DB, tx *atlas.Tx, parts []histor
 }
 
 // replayAboard is replayParts for the script of those parts.
-func replayAboard(ctx context.Context, db *atlas.DB, tx *atlas.Tx, script *Script, was atlas.Holdings) ([]history.Info, error) {
+func replayAboard(ctx context.Context, db *atlas.DB, tx *head.Tx, script *Script, was head.Holdings) ([]history.Info, error) {
 	h := tx.Holdings()
 	done, err := replayScript(ctx, db, tx, script, h.Head.With(OwnCarried(ctx, db, h)...))
 	if err != nil {
@@ -214,7 +215,7 @@ func replayAboard(ctx context.Context, db *atlas.DB, tx *atlas.Tx, script *Scrip
 }
 
 // replayScript seals a script of this peer's own, and appends the copies of what a version aboard lacks of it.
-func replayScript(ctx context.Context, db *atlas.DB, tx *atlas.Tx, script *Script, aboard history.Version) (Replayed, error) {
+func replayScript(ctx context.Context, db *atlas.DB, tx *head.Tx, script *Script, aboard history.Version) (Replayed, error) {
 	if err := script.Seal(); err != nil {
 		return Replayed{}, err
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/recovery"
 	. "tidewater/internal/db/recovery/recoverytest"
 	"tidewater/internal/model/history"
@@ -24,9 +24,9 @@ import (
 // refuses checks that a repair fails for want of another peer, says why, and changes nothing.
 func refuses(p *Peer, saying string) {
 	p.Sea.T.Helper()
-	was := p.Holdings()
+	was := p.Commits.Holdings()
 	err := tryRepair(p)
-	if now := p.Holdings(); !now.Head.Equal(was.Head) || !slices.Equal(now.Carried, was.Carried) || losses(p) != "" {
+	if now := p.Commits.Holdings(); !now.Head.Equal(was.Head) || !slices.Equal(now.Carried, was.Carried) || losses(p) != "" {
 		p.Sea.T.Errorf("repair has changed %v to %v, with the losses %q", was, now, losses(p))
 	}
 	if !errors.Is(err, op.ErrUnreachable) || !strings.Contains(err.Error(), saying) {
@@ -38,7 +38,7 @@ func TestRepair_LostCommitThatHasLeft(t *testing.T) {
 	for name, leave := range map[string]func(station, boat, other *Peer, run history.Info){
 		"by a swap": func(_, boat, other *Peer, _ history.Info) { Swap(boat, other) },
 		"in a call that broke off": func(station, boat, _ *Peer, run history.Info) {
-			Check(t, boat.EachRunChunk(ctx, run, func(c chunk.Chunk) error { return station.Cfg.Store.Put(c, chunk.Chunk{}) }))
+			Check(t, boat.Commits.EachRunChunk(ctx, run, func(c chunk.Chunk) error { return station.Cfg.Store.Put(c, chunk.Chunk{}) }))
 			boat.Offline.Store(true)
 			Check(t, station.Shelve(ctx, []history.Info{run}))
 		},
@@ -58,7 +58,7 @@ func TestRepair_LostCommitThatHasLeft(t *testing.T) {
 				boat.Offline.Store(false)
 				repair(boat)
 				boat.Call(station)
-				if got := station.All(station.Head()); len(got) != 1 || len(Must(boat.Lacks(ctx, boat.Head(), head.Tips))) > 0 || losses(boat) != "" {
+				if got := station.All(station.Head()); len(got) != 1 || len(Must(boat.Commits.Lacks(ctx, boat.Head(), head.Tips))) > 0 || losses(boat) != "" {
 					t.Errorf("the shore has %v, and the losses are %q", got, losses(boat))
 				}
 			})
@@ -90,7 +90,7 @@ func TestRepair_KnowsThatACommitHasLeftAfterAPowerCut(t *testing.T) {
 	lost := sealed(boat, Put("a", ""))
 	sealed(boat, Put("b", ""))
 	var cut *vfs.MemFS
-	Check(t, boat.EachRunChunk(ctx, lost, func(chunk.Chunk) error { cut = boat.Backup(); return nil }))
+	Check(t, boat.Commits.EachRunChunk(ctx, lost, func(chunk.Chunk) error { cut = boat.Backup(); return nil }))
 	boat.Stop()
 	boat.Disk = cut
 	boat.Restart()
@@ -105,15 +105,15 @@ func TestRepair_ACopyOfAFolderKnowsOnlyWhatItHasWritten(t *testing.T) {
 		boat.Restart()
 		root := boat.CommitLines(Put("mistake", ""))
 		if where == "sealed" {
-			Check(t, boat.Seal())
+			Check(t, boat.Commits.Seal())
 		}
 		boat.Cfg.Place = "its backup" // the laptop may have sent that commit since
 		boat.Restart()
-		Check(t, boat.Seal())
+		Check(t, boat.Commits.Seal())
 		inherited := boat.LastRun(root)
 		own := sealed(boat, Remove("mistake"))
 		boat.Restart()
-		if !boat.IsUnsent(own.Writer, own.First) {
+		if !boat.Commits.IsUnsent(own.Writer, own.First) {
 			t.Errorf("%s: the copy takes its own commit for sent", where)
 		}
 		boat.LoseBlocks(inherited)
@@ -127,7 +127,7 @@ func TestRepair_ACommitThatCouldNotBeSentHasNotLeft(t *testing.T) {
 	runs := []history.Info{sealed(boat, Put("first", "")), sealed(boat, Put("lost", "")), sealed(boat, Put("last", ""))}
 	boat.LoseBlocks(runs[1])
 	for i, run := range runs {
-		if err := boat.EachRunChunk(ctx, run, func(chunk.Chunk) error { return nil }); (err != nil) != (i == 1) {
+		if err := boat.Commits.EachRunChunk(ctx, run, func(chunk.Chunk) error { return nil }); (err != nil) != (i == 1) {
 			t.Fatalf("sending run %d gives %v", i, err)
 		}
 	}
@@ -216,7 +216,7 @@ func TestRepair_RecordOutOfReach(t *testing.T) {
 			}
 			boat.Restart()
 			Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
-			if Agrees(t, boat, station, West); len(boat.Holdings().Carried) > 0 {
+			if Agrees(t, boat, station, West); len(boat.Commits.Holdings().Carried) > 0 {
 				t.Error("something is set aside")
 			}
 			boat.Online(func() { boat.Call(station) })
@@ -326,7 +326,7 @@ func TestRepair_Imports(t *testing.T) {
 			lost := sealed(p, Put("lost", ""))
 			Import(p, row(1))
 			lose(p, lost.Tip)
-			Revert(p, Must(p.Resolve(ctx, "")).Hash)
+			Revert(p, Must(p.Roots.Resolve(ctx, "")).Hash)
 		}, 1, false, row(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -343,13 +343,13 @@ func TestRepair_Imports(t *testing.T) {
 func TestRepair_CountsTheRestOfACommandsParts(t *testing.T) {
 	for lostPart := range 3 {
 		_, boat, _ := newVoyage(t)
-		parts := Must(boat.Write(ctx, atlas.Command{
-			Parent: boat.Head(), Writer: atlas.ImportWriter, Header: history.Header{Kind: history.Import},
+		parts := Must(boat.Write(ctx, head.Command{
+			Parent: boat.Head(), Writer: head.ImportWriter, Header: history.Header{Kind: history.Import},
 			Messages: func(record.Writer, uint64) []string { return []string{"one", "two", "three"} },
 		}))
 		lose(boat, parts[lostPart].Hash)
 		var got []string
-		for _, p := range history.PastFirst(Must(boat.PartsOf(ctx, boat.Holdings()))) {
+		for _, p := range history.PastFirst(Must(boat.Commits.PartsOf(ctx, boat.Commits.Holdings()))) {
 			c := Must(boat.LoadRun(ctx, p.Info)).Commits[0]
 			if c.IsCopy() {
 				got = append(got, fmt.Sprint(c.Message, p.First, c.Before, c.After))
@@ -383,7 +383,7 @@ func TestRepair_PowerCut(t *testing.T) {
 		boat.Restart()
 		Check(t, boat.Cfg.Store.Scrub(ctx, func(chunk.Hash) {}))
 		repair(boat)
-		h := boat.Holdings()
+		h := boat.Commits.Holdings()
 		if got := Sight(boat, h.Head); len(got) != 2 || got["before"] != Doc("before", `"n":3`) || len(h.Carried) > 0 || !strings.Contains(losses(boat), "has lost commits") {
 			t.Fatalf("after cut %d of %d the boat has %v, carries %v, and reports %q", i, len(cuts), got, h.Carried, losses(boat))
 		}

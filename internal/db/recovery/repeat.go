@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -24,7 +27,7 @@ func repeatEdits(ctx context.Context, db *atlas.DB, g journalGap) (wrote bool, e
 		return false, g.forget(db)
 	}
 	arrived, err := g.originals(ctx, db, settled)
-	if arrived = slices.DeleteFunc(arrived, func(c atlas.Logged) bool { return c.Dot.Seq > settled }); err != nil {
+	if arrived = slices.DeleteFunc(arrived, func(c core.Logged) bool { return c.Dot.Seq > settled }); err != nil {
 		return false, err
 	} else if len(arrived) == 0 {
 		return false, g.forget(db)
@@ -43,7 +46,7 @@ type repetition struct {
 	db   *atlas.DB
 	gap  journalGap
 	head history.Version
-	last atlas.Logged // of the originals that have arrived
+	last core.Logged // of the originals that have arrived
 }
 
 // fill adds the commits that repeat edits to a script, and seals it.
@@ -111,7 +114,7 @@ func (r *repetition) readCopies(ctx context.Context, copies *Script) error {
 // standing finds the records whose last edit by the copies has been seen by no other. In any other record, a repeated
 // edit would bring back what the later one replaced, so that is left as it is, with its conflicts.
 func (r *repetition) standing(ctx context.Context, copies *Script) (map[string]bool, error) {
-	head, err := r.db.Snapshot(ctx, r.head, atlas.SnapshotOptions{})
+	head, err := r.db.Views.Snapshot(ctx, r.head, view.SnapshotOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +144,7 @@ func (r *repetition) commit(ctx context.Context, script *Script) error {
 	if err != nil {
 		return err
 	}
-	return updateAndHold(ctx, r.db, func(ctx context.Context, tx *atlas.Tx) ([]history.Info, error) {
+	return updateAndHold(ctx, r.db, func(ctx context.Context, tx *head.Tx) ([]history.Info, error) {
 		done, err := replay.Append(ctx, tx)
 		g := r.gap
 		g.Seen, g.Repeats = r.last.Tip(), slices.Concat(g.Repeats, history.LastTips(done.Runs))

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -43,7 +44,7 @@ type plan struct {
 	line   int
 	commit history.Commit // of the copy
 	bytes  int            // of its edits
-	draft  *atlas.Draft   // if it starts a run
+	draft  *head.Draft    // if it starts a run
 }
 
 // A line is commits of one writer, each of which has seen the one before. Their copies get one new writer.
@@ -53,7 +54,7 @@ type line struct {
 }
 
 // NewReplay stores the edits that a head lacks of a sealed script. The head must hold the bases of the script's parents.
-// The caller is inside a [atlas.DB.Work] until it has appended the replay.
+// The caller is inside a [core.Core.Work] until it has appended the replay.
 func NewReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Version, o ReplayOptions) (*Replay, error) {
 	return planReplay(ctx, db, s, head, o, func(r *Replay, lacked editsOf) error { return r.draft(ctx, lacked) })
 }
@@ -176,7 +177,7 @@ func (r *Replay) draft(ctx context.Context, each editsOf) error {
 		for next := from + 1; r.mayShareRun(next, commits) && bytes+r.plans[next].bytes <= runBytes; next++ {
 			commits, bytes = append(commits, r.plans[next].commit), bytes+r.plans[next].bytes
 		}
-		d, err := r.db.DraftRun(ctx, commits, func(f func(record.Edit) error) error {
+		d, err := r.db.Commits.DraftRun(ctx, commits, func(f func(record.Edit) error) error {
 			return each(from, from+len(commits), func(_ int, e record.Edit) error { return f(e) })
 		})
 		if err != nil {
@@ -210,8 +211,8 @@ type Replayed struct {
 }
 
 // Append signs the copies, and adds them to a transaction's head. It may be called again for another transaction.
-func (r *Replay) Append(ctx context.Context, tx *atlas.Tx) (Replayed, error) {
-	a := appender{Replay: r, tx: tx, chains: make([]*atlas.Chain, len(r.lines)), stands: make([]standIn, len(r.plans))}
+func (r *Replay) Append(ctx context.Context, tx *head.Tx) (Replayed, error) {
+	a := appender{Replay: r, tx: tx, chains: make([]*head.Chain, len(r.lines)), stands: make([]standIn, len(r.plans))}
 	a.done.Writers = map[record.Writer][]record.Writer{}
 	for i, p := range r.plans {
 		if p.copied && p.draft == nil {
@@ -229,9 +230,9 @@ func (r *Replay) Append(ctx context.Context, tx *atlas.Tx) (Replayed, error) {
 // An appender is one attempt to append a replay.
 type appender struct {
 	*Replay
-	tx     *atlas.Tx
-	chains []*atlas.Chain // for each line
-	stands []standIn      // for each commit
+	tx     *head.Tx
+	chains []*head.Chain // for each line
+	stands []standIn     // for each commit
 	done   Replayed
 }
 

@@ -10,7 +10,7 @@ import (
 	"encoding/binary"
 	"sort"
 
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -30,7 +30,7 @@ type Original struct {
 }
 
 // OriginalOf returns a commit that has been read from its run.
-func OriginalOf(c atlas.Logged) Original {
+func OriginalOf(c core.Logged) Original {
 	return Original{Commit: c.Commit, Tip: c.Tip(), Parent: c.Parent, Author: c.Author, Marked: c.Marked}
 }
 
@@ -135,9 +135,9 @@ func indexKey(i int) []byte { return binary.BigEndian.AppendUint32(make([]byte, 
 // An EditFilter reports whether an edit of the commit with a dot is wanted.
 type EditFilter func(record.Dot, record.Edit) (bool, error)
 
-// A RunReader is an [atlas.DB], or an [atlas.Unsettled].
+// A RunReader is an [atlas.DB], or an [view.Unsettled].
 type RunReader interface {
-	ReadRun(context.Context, history.Info, func(record.Dot, record.Edit) error) ([]atlas.Logged, error)
+	ReadRun(context.Context, history.Info, func(record.Dot, record.Edit) error) ([]core.Logged, error)
 }
 
 // AddPart appends the commits of a part, on that part's Parent, with the edits that keep accepts, or all if it is nil.

@@ -24,14 +24,14 @@ import (
 func sightWithout(boat *Peer, lost history.Info) map[string]string {
 	states, base := map[string]record.State{}, history.Version{Bases: boat.Head().Bases}
 	for id := range boat.All(base) {
-		states[id] = Must(boat.Get(ctx, base, id))
+		states[id] = Must(boat.Views.Get(ctx, base, id))
 	}
-	for _, p := range history.PastFirst(Must(boat.Unsettled(ctx)).Pending) {
+	for _, p := range history.PastFirst(Must(boat.Views.Unsettled(ctx)).Pending) {
 		commits := Must(boat.ReadRun(ctx, p.Info, nil))
 		Must(boat.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) (err error) {
 			if c := commits[d.Seq-p.First]; p.Hash != lost.Hash && p.From <= d.Seq && d.Seq <= p.To && e.Op != record.Seen {
 				if _, read := states[string(e.ID)]; !read {
-					states[string(e.ID)] = Must(boat.Get(ctx, base, string(e.ID)))
+					states[string(e.ID)] = Must(boat.Views.Get(ctx, base, string(e.ID)))
 				}
 				past := history.NewPast(ctx, boat.Reader(), c.Parent)
 				states[string(e.ID)], err = record.Apply(nil, states[string(e.ID)], e, record.Commit{Dot: d, Original: c.Original, Exact: true, Hides: c.Hides}, past.Has)
@@ -63,7 +63,7 @@ func TestRepair_CostsOnlyTheLostRun(t *testing.T) {
 				switch n := c.IntN(20); {
 				case n < 10:
 					if c.Act(boat); c.IntN(3) > 0 {
-						Check(t, boat.Seal())
+						Check(t, boat.Commits.Seal())
 					}
 				case n < 13:
 					c.Act(other)
@@ -92,9 +92,9 @@ func TestRepair_CostsOnlyTheLostRun(t *testing.T) {
 // loseOneRun has a boat lose a run that has never left it, if it has one, and returns how many it has lost.
 func loseOneRun(c *Crew, boat *Peer) int {
 	t := boat.Sea.T
-	_, parts, err := boat.Outgoing(ctx)
+	_, parts, err := boat.Commits.Outgoing(ctx)
 	Check(t, err)
-	parts = slices.DeleteFunc(parts, func(p history.Part) bool { return !boat.IsUnsent(p.Writer, p.First) })
+	parts = slices.DeleteFunc(parts, func(p history.Part) bool { return !boat.Commits.IsUnsent(p.Writer, p.First) })
 	if len(parts) == 0 {
 		return 0
 	}
@@ -147,11 +147,11 @@ func TestGiveUp_AnyOneRunLeavesTheOthersToSettle(t *testing.T) {
 				default:
 					records[id] = made{boat, boat.CommitLines(Put(id, ""))}
 				}
-				Check(t, boat.Seal())
+				Check(t, boat.Commits.Seal())
 				versions = append(versions, boat.Head())
 			}
 			boat := boats[0]
-			_, parts, err := boat.Outgoing(ctx)
+			_, parts, err := boat.Commits.Outgoing(ctx)
 			if Check(t, err); len(parts) == 0 {
 				return
 			}
@@ -171,10 +171,10 @@ func TestGiveUp_AnyOneRunLeavesTheOthersToSettle(t *testing.T) {
 			boats[1].Offline.Store(true)
 			boats[2].Offline.Store(true)
 			records["next"] = made{boat, boat.CommitLines(Put("next", ""))}
-			h, _, err := boat.Outgoing(ctx)
+			h, _, err := boat.Commits.Outgoing(ctx)
 			Check(t, err)
 			aboard := boat.All(h.Head)
-			Check(t, boat.Advance(ctx, station.Settle(h.Head)))
+			Check(t, boat.Keeper.Advance(ctx, station.Settle(h.Head)))
 			ashore := station.All(station.Head())
 			for id, m := range records {
 				if m.by == boat && m.root != lost.Tip && (aboard[id] == "" || ashore[id] == "") {
@@ -242,7 +242,7 @@ func (c *cruise) edit(p *Peer) {
 
 // damage has a boat lose one of its own pending runs, and give that up.
 func (c *cruise) damage(p *Peer) {
-	_, parts, err := p.Outgoing(ctx)
+	_, parts, err := p.Commits.Outgoing(ctx)
 	Check(c.t, err)
 	parts = slices.DeleteFunc(parts, func(part history.Part) bool {
 		return !recovery.IsOwn(ctx, p.DB, part.Info) || p.Head().Seq(part.Writer) == 0
@@ -264,7 +264,7 @@ func (c *cruise) damage(p *Peer) {
 			return dot.Writer == lost.Writer && lost.First <= dot.Seq && dot.Seq <= lost.Last
 		})
 	}
-	for _, part := range Must(p.PartsOf(ctx, p.Holdings())) {
+	for _, part := range Must(p.Commits.PartsOf(ctx, p.Commits.Holdings())) {
 		for seq := part.From; seq <= part.To; seq++ {
 			dot := record.Dot{Writer: part.Writer, Seq: seq}
 			if i := slices.IndexFunc(c.deeds, func(d *deed) bool { return d.dots[0] == part.Origin(dot) }); !slices.Contains(c.deeds[i].dots, dot) {
@@ -278,13 +278,13 @@ func (c *cruise) damage(p *Peer) {
 func (c *cruise) call(p *Peer) {
 	c.Tell(p, "calls")
 	p.Online(func() {
-		h, _, err := p.Outgoing(ctx)
+		h, _, err := p.Commits.Outgoing(ctx)
 		Check(c.t, err)
 		v := history.Version{Bases: h.Head.Bases, Tips: h.Tips()}
-		if _, err := c.station.Merge(ctx, v, c.station.Head()); err != nil {
+		if _, err := c.station.Roots.Merge(ctx, v, c.station.Head()); err != nil {
 			v = h.Head
 		}
-		if Check(c.t, p.Advance(ctx, c.station.Settle(v))); c.IntN(2) == 0 {
+		if Check(c.t, p.Keeper.Advance(ctx, c.station.Settle(v))); c.IntN(2) == 0 {
 			p.All(p.Head())
 		}
 	})
@@ -309,7 +309,7 @@ func (c *cruise) judge() {
 				valueStands = valueStands && !replaces
 			}
 		}
-		state := Must(c.station.Get(ctx, head, d.id))
+		state := Must(c.station.Views.Get(ctx, head, d.id))
 		has := func(field, json string) bool {
 			return slices.ContainsFunc(state.Values(), func(f record.Conflict) bool {
 				return f.Field == field && slices.ContainsFunc(f.Values, func(v record.Value) bool { return string(v.JSON) == json })
@@ -341,7 +341,7 @@ func TestGiveUp_DestroysNoValueThatNobodyHasReplaced(t *testing.T) {
 			}
 			root := c.station.Settle()
 			for _, p := range c.boats {
-				Check(t, p.Advance(ctx, root))
+				Check(t, p.Keeper.Advance(ctx, root))
 				p.Offline.Store(true)
 			}
 			for range 12 + c.IntN(25) {

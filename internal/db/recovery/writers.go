@@ -9,6 +9,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
@@ -29,13 +31,13 @@ func isTied(w, origin record.Writer) bool {
 }
 
 // nonceFor draws the nonce of a new writer for o's copy.
-func nonceFor(cfg atlas.Config, o Original) history.Nonce {
+func nonceFor(cfg *core.Config, o Original) history.Nonce {
 	nonce, self, origin := history.NewNonce(cfg.Now()), cfg.Signer.PublicKey(), o.Origin().Writer
 	if o.Anonymous {
 		return nonce
 	}
 	if copy(nonce[:dayBytes], origin[:]); o.isInLedgerOf(self) {
-		return atlas.WithMark(nonce, self)
+		return head.WithMark(nonce, self)
 	}
 	for counter := nonce[len(nonce)-4:]; !isTied(nonce.Writer(self), origin); {
 		binary.BigEndian.PutUint32(counter, binary.BigEndian.Uint32(counter)+1)
@@ -48,12 +50,12 @@ func (o Original) isRescuersCopy() bool { return o.IsCopy() && !o.Marked && o.Ki
 
 // isInLedgerOf reports whether o, or its original, has a member's mark. An original's writer may have that by chance.
 func (o Original) isInLedgerOf(member [32]byte) bool {
-	return o.Marked && o.Author == member || o.isRescuersCopy() && atlas.HasMark(o.Origin().Writer, member)
+	return o.Marked && o.Author == member || o.isRescuersCopy() && core.HasMark(o.Origin().Writer, member)
 }
 
 // mayHaveCopied reports whether w, a writer of the same day as o's origin, may have made a copy of it.
 func mayHaveCopied(w record.Writer, o Original, self [32]byte) bool {
-	return o.isRescuersCopy() || isTied(w, o.Origin().Writer) || o.Marked && (atlas.HasMark(w, o.Author) || atlas.HasMark(w, self))
+	return o.isRescuersCopy() || isTied(w, o.Origin().Writer) || o.Marked && (core.HasMark(w, o.Author) || core.HasMark(w, self))
 }
 
 // writersOfDay returns the writers in a version that start with the same day as w. With an error, it returns those that it found.

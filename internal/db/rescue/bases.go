@@ -18,7 +18,7 @@ import (
 // resolveBases finds the roots that a file's commits build on, and reports whether another had to stand in for any.
 func (c *committer) resolveBases(ctx context.Context, f *file) (replaced bool, err error) {
 	if c.options.Parent != "" { // even if it is not needed, as it may be a slip
-		if _, _, _, err := c.db.ResolveParent(ctx, c.options.Parent); err != nil {
+		if _, _, _, err := c.db.Roots.ResolveParent(ctx, c.options.Parent); err != nil {
 			return false, err
 		}
 	}
@@ -81,9 +81,9 @@ const soughtAtOnce = 16
 // have come back without it. No search for a root ends before its time is up, so these are short, have clocks of their own,
 // and go side by side once one has failed.
 func (r *baseResolver) isUnknown(ctx context.Context, root chunk.Hash) bool {
-	isNamed := func(h chunk.Hash) bool { return r.db.SettledAshore(op.Afresh(ctx), h) }
+	isNamed := func(h chunk.Hash) bool { return r.db.Roots.SettledAshore(op.Afresh(ctx), h) }
 	isKnown := func(h chunk.Hash) bool {
-		known, err := r.db.Known(ctx, h.String())
+		known, err := r.db.Roots.Known(ctx, h.String())
 		return len(known) > 0 || err != nil || isNamed(h)
 	}
 	if r.unknown != nil || isKnown(root) {
@@ -111,12 +111,12 @@ func (c *committer) resolveBase(ctx context.Context, h chunk.Hash) (history.Vers
 	if slices.Contains(c.db.Head().Bases, h) {
 		return history.Settled(h), nil
 	}
-	named, parent, _, err := c.db.ResolveParent(ctx, h.String())
+	named, parent, _, err := c.db.Roots.ResolveParent(ctx, h.String())
 	if err == nil && named.MadeOf == nil && !named.Version.IsSettled() {
 		err = op.BadInput("root %s is not a settled one", h.Short())
 	}
 	if err == nil && named.MadeOf == nil {
-		err = c.db.CheckKnown(ctx, named)
+		err = c.db.Roots.CheckKnown(ctx, named)
 	}
 	if err == nil {
 		c.parents, c.named = append(c.parents, parent), append(c.named, named)
@@ -128,7 +128,7 @@ func (c *committer) resolveBase(ctx context.Context, h chunk.Hash) (history.Vers
 // conflict, so it must be known that the base is lost, and not just out of reach.
 func (c *committer) standIn(ctx context.Context, h chunk.Hash, baseLost bool, cause error) (history.Version, error) {
 	ref := c.options.Parent
-	if !c.db.Config().Ashore && !c.db.SettledAshore(ctx, c.db.Head().Bases[0]) {
+	if !c.db.Config().Ashore && !c.db.Roots.SettledAshore(ctx, c.db.Head().Bases[0]) {
 		return history.Version{}, op.Unreachable("the file's commits build on root %s, and no station is in reach to ask about it; "+
 			"commit it in port", h.Short())
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -17,7 +18,7 @@ import (
 // They also make sure of whatever was skipped: a commit that a member builds on settles, even if its author is revoked.
 
 // bounds are the drafts of those commits.
-type bounds []atlas.Draft
+type bounds []head.Draft
 
 func draftBounds(ctx context.Context, db *atlas.DB, start, message string, copies bool) (b bounds, err error) {
 	now, messages := db.Config().Now().UnixMilli(), []string{start, cmp.Or(message, "Rescue")}
@@ -28,7 +29,7 @@ func draftBounds(ctx context.Context, db *atlas.DB, start, message string, copie
 	for i, text := range messages {
 		h := history.Header{Kind: history.Edit, Before: uint32(i), After: uint32(len(b) - 1 - i)}
 		commits := []history.Commit{{Header: h, Time: now, Message: text}}
-		if b[i], err = db.DraftRun(ctx, commits, func(func(record.Edit) error) error { return nil }); err != nil {
+		if b[i], err = db.Commits.DraftRun(ctx, commits, func(func(record.Edit) error) error { return nil }); err != nil {
 			break
 		}
 	}
@@ -36,8 +37,8 @@ func draftBounds(ctx context.Context, db *atlas.DB, start, message string, copie
 }
 
 // around appends the bounds on either side of whatever write appends, and returns the rescue's root.
-func (b bounds) around(ctx context.Context, tx *atlas.Tx, write func() error) (chunk.Hash, error) {
-	chain, err := tx.NewChain(ctx, atlas.NewWriter, tx.Holdings().Head)
+func (b bounds) around(ctx context.Context, tx *head.Tx, write func() error) (chunk.Hash, error) {
+	chain, err := tx.NewChain(ctx, head.NewWriter, tx.Holdings().Head)
 	if err == nil && len(b) > 1 {
 		_, err = chain.Append(tx.Holdings().Head, b[0])
 	}

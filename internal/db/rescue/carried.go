@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
@@ -15,7 +17,7 @@ import (
 
 // carriedBeside returns the carried commits that are not among the given parts. No damage to them may keep the pending
 // ones aboard, so it leaves out those that can't be read.
-func carriedBeside(ctx context.Context, aboard atlas.Unsettled, given []history.Part) (parts []history.Part) {
+func carriedBeside(ctx context.Context, aboard view.Unsettled, given []history.Part) (parts []history.Part) {
 	ends := map[record.Writer][]history.Tip{}
 	for _, p := range given {
 		ends[p.Writer] = append(ends[p.Writer], p.EndTip())
@@ -29,7 +31,7 @@ func carriedBeside(ctx context.Context, aboard atlas.Unsettled, given []history.
 		if p.From > p.To {
 			continue
 		}
-		if _, err := aboard.ReadRun(atlas.Offline(ctx), p.Info, func(record.Dot, record.Edit) error { return nil }); err == nil {
+		if _, err := aboard.ReadRun(core.Offline(ctx), p.Info, func(record.Dot, record.Edit) error { return nil }); err == nil {
 			parts, ends[p.Writer] = append(parts, p), append(ends[p.Writer], p.EndTip())
 		}
 	}
@@ -52,7 +54,7 @@ func currentAuthors(ctx context.Context, db *atlas.DB, script *recovery.Script, 
 	rescued, signer := map[[32]byte]bool{}, db.Config().Signer
 	for i := range script.Len() {
 		o := script.At(i)
-		isOwn := signer != nil && o.Author == signer.PublicKey() || signer == nil && db.HasWrittenAs(o.Tip.Writer)
+		isOwn := signer != nil && o.Author == signer.PublicKey() || signer == nil && db.Commits.HasWrittenAs(o.Tip.Writer)
 		rescued[o.Author] = rescued[o.Author] || revoked[o.Tip.Writer] || isOwn && !forOthers
 	}
 	if len(rescued) > 1 {

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -93,9 +94,9 @@ func (c *committer) resolve(ctx context.Context, ref string) (parent history.Ver
 		if err := c.db.Config().AwaitHead(ctx); err != nil {
 			return parent, false, err
 		}
-		return c.db.Head(), false, c.db.Seal()
+		return c.db.Head(), false, c.db.Commits.Seal()
 	}
-	named, parent, collected, err := c.db.ResolveParent(ctx, ref)
+	named, parent, collected, err := c.db.Roots.ResolveParent(ctx, ref)
 	if err == nil {
 		c.parents, c.named = append(c.parents, parent), append(c.named, named)
 	}
@@ -172,7 +173,7 @@ func (c *committer) head(ctx context.Context) (history.Version, error) {
 	if c.back != nil {
 		return history.Settled(c.back.to.Hash), nil
 	}
-	return c.db.HeadWithoutRevoked(ctx)
+	return c.db.Commits.HeadWithoutRevoked(ctx)
 }
 
 // joinedHead returns that with the parents.
@@ -214,13 +215,13 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 	}
 	result.Undone = undone
 	for _, named := range c.named {
-		c.db.NoteParent(named)
+		c.db.Roots.NoteParent(named)
 	}
 	return result, nil
 }
 
 // prepare gives a transaction's head the parents, and all of the head for which a replay was planned.
-func (c *committer) prepare(ctx context.Context, tx *atlas.Tx, planned history.Version) error {
+func (c *committer) prepare(ctx context.Context, tx *head.Tx, planned history.Version) error {
 	if err := c.db.RefuseIfRetired(); err != nil {
 		return err
 	}
@@ -258,7 +259,7 @@ func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned h
 	var next history.Version
 	var done recovery.Replayed
 	var root chunk.Hash
-	step := func(ctx context.Context, tx *atlas.Tx) (err error) {
+	step := func(ctx context.Context, tx *head.Tx) (err error) {
 		next = history.Version{}
 		if err := c.prepare(ctx, tx, planned); err != nil {
 			return err
@@ -268,7 +269,7 @@ func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned h
 				return err
 			}
 			next = next.With(history.LastTips(done.Runs)...)
-			return c.db.HoldRecords(ctx, next, done.Runs)
+			return c.db.Keeper.HoldRecords(ctx, next, done.Runs)
 		}
 		if next, done = tx.Holdings().Head, (recovery.Replayed{}); !replay.IsOneCommand() || len(carried) > 0 {
 			root, err = bounds.around(ctx, tx, appendCopies)
@@ -279,7 +280,7 @@ func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned h
 	}
 	fetch := func(ctx context.Context) (err error) {
 		if next.Bases != nil {
-			return explainLack(c.db.HoldRecords(ctx, next, done.Runs))
+			return explainLack(c.db.Keeper.HoldRecords(ctx, next, done.Runs))
 		}
 		head, err := c.head(ctx)
 		for _, parent := range c.parents {
@@ -287,7 +288,7 @@ func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned h
 		}
 		return err
 	}
-	err = c.db.Update(ctx, step, fetch)
+	err = c.db.Commits.Update(ctx, step, fetch)
 	return Result{Root: root, Edits: done.Edits, Replayed: true, Skipped: replay.Skipped}, err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -66,17 +67,17 @@ func selectIDs(ctx context.Context, db *atlas.DB, f Filter, use purpose, matchin
 	} else if err := s.testPatchedPuts(written); err != nil {
 		return err
 	}
-	head, err := db.Snapshot(ctx, version, atlas.SnapshotOptions{Tombstones: true})
+	head, err := db.Views.Snapshot(ctx, version, view.SnapshotOptions{Tombstones: true})
 	if err != nil {
 		return err
 	}
 	defer head.Close()
-	err = atlas.EachKeys(others, func(keys prolly.Keys) error { return s.testKept(ctx, head, keys, put) })
+	err = view.EachKeys(others, func(keys prolly.Keys) error { return s.testKept(ctx, head, keys, put) })
 	return cmp.Or(err, matching.Seal())
 }
 
 func headWithAside(ctx context.Context, db *atlas.DB) (history.Version, error) {
-	aboard, err := db.Unsettled(ctx)
+	aboard, err := db.Views.Unsettled(ctx)
 	if err != nil || len(aboard.Aside) == 0 {
 		return aboard.Head, err
 	}
@@ -104,7 +105,7 @@ func (s selection) testPut(e record.Edit) error {
 
 // testLive tests the pending records that are live, and lists them.
 func (s selection) testLive(ctx context.Context, live *extsort.Members) error {
-	return atlas.EachPendingAt(ctx, s.db, s.version, func(r atlas.PendingRecord) error {
+	return s.db.Views.EachPendingAt(ctx, s.version, func(r view.PendingRecord) error {
 		if !r.State.Live() {
 			return nil
 		}
@@ -188,7 +189,7 @@ func (s selection) testInTurn(edits [][]byte) error {
 }
 
 // testKept tests records by the values that the head has of them. It fails for one of which none can be found.
-func (s selection) testKept(ctx context.Context, head *atlas.Snapshot, keys prolly.Keys, put *extsort.Members) error {
+func (s selection) testKept(ctx context.Context, head *view.Snapshot, keys prolly.Keys, put *extsort.Members) error {
 	states, held, err := head.HeldStates(ctx, keys)
 	var lacked prolly.Keys
 	for i := 0; i < len(keys) && err == nil; i++ {

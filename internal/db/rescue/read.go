@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -290,7 +291,7 @@ func (f *file) check(ctx context.Context, db *atlas.DB, at history.Version, lost
 	if !f.changed && !lostSettled {
 		return f.eachRecord(func(_, _ numbered) error { return nil }) // a sum is no proof
 	}
-	snapshot, err := db.Snapshot(ctx, at, atlas.SnapshotOptions{})
+	snapshot, err := db.Views.Snapshot(ctx, at, view.SnapshotOptions{})
 	if err != nil {
 		return err
 	}
@@ -310,7 +311,7 @@ func (f *file) check(ctx context.Context, db *atlas.DB, at history.Version, lost
 }
 
 // checkPatched empties lines, or fails for a record that was never written.
-func checkPatched(ctx context.Context, snapshot *atlas.Snapshot, lines map[string]uint64, waiting map[string]bool) error {
+func checkPatched(ctx context.Context, snapshot *view.Snapshot, lines map[string]uint64, waiting map[string]bool) error {
 	var keys prolly.Keys
 	for id := range lines {
 		keys = append(keys, index.DocKey(nil, []byte(id)))

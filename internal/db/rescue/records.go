@@ -8,7 +8,10 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -30,10 +33,10 @@ type Record struct {
 }
 
 // EachRecord passes f, in order of id, the records that the commits of [Write] touch, but for those set aside.
-// Each is valid during the call. It ends with atlas.ErrPartial if it has left out commits that may have settled.
+// Each is valid during the call. It ends with core.ErrPartial if it has left out commits that may have settled.
 func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
 	defer db.Work()()
-	h := db.Holdings()
+	h := db.Commits.Holdings()
 	doubted, doubt := maybeSettled(ctx, db, h)
 	h.Carried = history.WithoutTips(h.Carried, doubted)
 	outside, err := readOutside(ctx, db, h)
@@ -41,8 +44,8 @@ func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
 		return err
 	}
 	defer outside.close()
-	pass := func(r atlas.PendingRecord) error { return f(recordOf(r)) }
-	err = atlas.EachPending(ctx, db, func(r atlas.PendingRecord) error {
+	pass := func(r view.PendingRecord) error { return f(recordOf(r)) }
+	err = db.Views.EachPending(ctx, func(r view.PendingRecord) error {
 		if err := outside.eachBefore(r.ID, pass); err != nil {
 			return err
 		}
@@ -64,22 +67,22 @@ func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
 }
 
 // maybeSettled returns this member's carried commits that the base holds, or has the numbers of. In the second case it
-// also returns atlas.ErrPartial: they have most likely settled, but only a station can prove that they are no fork.
-func maybeSettled(ctx context.Context, db *atlas.DB, h atlas.Holdings) ([]history.Tip, error) {
+// also returns core.ErrPartial: they have most likely settled, but only a station can prove that they are no fork.
+func maybeSettled(ctx context.Context, db *atlas.DB, h head.Holdings) ([]history.Tip, error) {
 	base := history.Version{Bases: h.Head.Bases}
 	past := history.NewPast(ctx, db.Reader(), base)
 	passed := slices.DeleteFunc(recovery.OwnCarried(ctx, db, h), func(t history.Tip) bool { return past.Seq(t.Writer) < t.Seq })
 	if len(passed) == 0 {
 		return nil, nil
 	}
-	forks, err := db.Ancestry().VersionLacks(atlas.Briefly(ctx), base, passed)
+	forks, err := db.Ancestry().VersionLacks(core.Briefly(ctx), base, passed)
 	if err != nil {
-		return passed, atlas.ErrPartial
+		return passed, core.ErrPartial
 	}
 	return history.WithoutTips(passed, forks), nil
 }
 
-func recordOf(p atlas.PendingRecord) Record {
+func recordOf(p view.PendingRecord) Record {
 	r := Record{ID: p.ID, State: p.State, Unchecked: p.Unchecked, IfAlive: p.IfAlive, Op: record.Delete, Edits: linesOf(p)}
 	if n := len(p.Edits); n > 0 {
 		r.Last, r.Op = p.Edits[n-1].Dot, p.Edits[n-1].Simplified().Op
@@ -89,7 +92,7 @@ func recordOf(p atlas.PendingRecord) Record {
 	return r
 }
 
-func linesOf(r atlas.PendingRecord) (lines [][]byte) {
+func linesOf(r view.PendingRecord) (lines [][]byte) {
 	n := len(r.Edits)
 	if r.Serial && n == 1 && r.Edits[0].Op == record.Import {
 		return [][]byte{importSide(r.Edits[0]).line(r.Edits[0].Edit)}
@@ -113,7 +116,7 @@ func linesOf(r atlas.PendingRecord) (lines [][]byte) {
 }
 
 // foldsWell reports whether serial edits do the same as one commit's lines.
-func foldsWell(edits []atlas.PendingEdit) bool {
+func foldsWell(edits []view.PendingEdit) bool {
 	size, afterPut := 0, false
 	for i, e := range edits {
 		afterPut, size = e.Op == record.Put || afterPut && e.Op == record.Patch, size+e.Size()
@@ -143,8 +146,8 @@ type outside struct {
 
 const placeBytes = 1 + 8
 
-func readOutside(ctx context.Context, db *atlas.DB, h atlas.Holdings) (*outside, error) {
-	lacks, err := db.LostBase(h.Head)
+func readOutside(ctx context.Context, db *atlas.DB, h head.Holdings) (*outside, error) {
+	lacks, err := db.Commits.LostBase(h.Head)
 	if err != nil {
 		return nil, err
 	}
@@ -191,7 +194,7 @@ func (o *outside) close() {
 func (o *outside) id() []byte { return o.it.Key()[:len(o.it.Key())-placeBytes] }
 
 // eachBefore passes f the records before an id, or all that are left if it is nil.
-func (o *outside) eachBefore(id []byte, f func(atlas.PendingRecord) error) error {
+func (o *outside) eachBefore(id []byte, f func(view.PendingRecord) error) error {
 	for o.more && (id == nil || bytes.Compare(o.id(), id) < 0) {
 		r, err := o.take()
 		if err == nil {
@@ -204,14 +207,14 @@ func (o *outside) eachBefore(id []byte, f func(atlas.PendingRecord) error) error
 	return nil
 }
 
-func (o *outside) take() (atlas.PendingRecord, error) {
-	r := atlas.PendingRecord{ID: bytes.Clone(o.id()), Serial: o.serial}
+func (o *outside) take() (view.PendingRecord, error) {
+	r := view.PendingRecord{ID: bytes.Clone(o.id()), Serial: o.serial}
 	for ; o.more && bytes.Equal(o.id(), r.ID); o.more = o.it.Next() {
 		e, err := record.DecodeEdit(bytes.Clone(o.it.Value()[4:]))
 		if err != nil {
 			return r, err
 		}
-		r.Edits = append(r.Edits, atlas.PendingEdit{Edit: e, Dot: o.dots[binary.BigEndian.Uint32(o.it.Value())]})
+		r.Edits = append(r.Edits, view.PendingEdit{Edit: e, Dot: o.dots[binary.BigEndian.Uint32(o.it.Value())]})
 	}
 	return r, o.it.Err()
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -89,7 +90,7 @@ func (l leftBase) replay(ctx context.Context, db *atlas.DB) (wrote bool, err err
 }
 
 func (l leftBase) stillWaiting(ctx context.Context, db *atlas.DB) (map[string]bool, error) {
-	head, err := db.Snapshot(ctx, db.Head(), atlas.SnapshotOptions{})
+	head, err := db.Views.Snapshot(ctx, db.Head(), view.SnapshotOptions{})
 	if err != nil {
 		return nil, err
 	}

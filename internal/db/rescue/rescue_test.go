@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
 	. "tidewater/internal/db/recovery/recoverytest"
@@ -59,7 +60,7 @@ func commit(p *Peer, file string) rescue.Result {
 	return r
 }
 
-func backlogOf(p *Peer) atlas.Backlog { return Must(p.Backlog(ctx, p.Holdings())) }
+func backlogOf(p *Peer) head.Backlog { return Must(p.Commits.Backlog(ctx, p.Commits.Holdings())) }
 
 func shows(p *Peer, want map[string]string) {
 	p.Sea.T.Helper()
@@ -73,8 +74,8 @@ func whatASyncGives(station, boat *Peer) map[string]string {
 	boat.Offline.Store(false)
 	defer boat.Offline.Store(true)
 	versions := []history.Version{station.Head(), boat.Head()}
-	for _, carried := range boat.Holdings().Carried {
-		versions = append(versions, Must(boat.Known(ctx, carried.Hash.String()))[0].Version)
+	for _, carried := range boat.Commits.Holdings().Carried {
+		versions = append(versions, Must(boat.Roots.Known(ctx, carried.Hash.String()))[0].Version)
 	}
 	return Sight(twin, versions...)
 }
@@ -124,7 +125,7 @@ func TestRescue_GivesWhatASyncWould(t *testing.T) {
 
 			second.Call(station)
 			again := Pick(c.Rand, []*Peer{rescuer, second})
-			if r := commit(again, file); r.Edits > 0 || backlogOf(again) != (atlas.Backlog{Pending: 1}) { // its own root
+			if r := commit(again, file); r.Edits > 0 || backlogOf(again) != (head.Backlog{Pending: 1}) { // its own root
 				t.Errorf("a second rescue gives %+v", r)
 			}
 			boat.Offline.Store(false)
@@ -179,7 +180,7 @@ func TestRescue_Stories(t *testing.T) {
 			boat.LoseBlocks(lost)
 			Check(t, recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}))
 			station.CommitLines(Put("h", `"y":7`))
-			Check(t, boat.Advance(ctx, station.Settle()))
+			Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 		}, Doc("h", `"x":2,"y":7`) + " _deleted=false|true x=2|null"},
 		"a row is imported and taken back at sea": {func(station, boat, _ *Peer) {
 			station.CommitLines(Put("h", `"x":0`))
@@ -210,7 +211,7 @@ func importAtSea(p *Peer, rows ...string) importer.Result {
 	}
 	e := Must(new(record.Parser).Edit([]byte(`{"op":"put","doc":` + rows[0] + `}`)))
 	e.Op = record.Import
-	commits := Must(p.Write(ctx, atlas.Command{Parent: p.Head(), Writer: atlas.ImportWriter, Header: history.Header{Kind: history.Import},
+	commits := Must(p.Write(ctx, head.Command{Parent: p.Head(), Writer: head.ImportWriter, Header: history.Header{Kind: history.Import},
 		Edits: func(f func(record.Edit) error) error { return f(e) }}))
 	return importer.Result{Root: commits[0].Hash}
 }
@@ -219,7 +220,7 @@ func TestRescue_OfALongMessageThatIsNotUTF8(t *testing.T) {
 	station, boat, _ := newVoyage(t)
 	Must(importer.New(boat.DB).Import(ctx, Lines(Doc("saved", "")), importer.Options{Message: strings.Repeat("\xe9", 1500)}))
 	commit(station, fileOf(boat))
-	if !Must(station.Get(ctx, station.Head(), "saved")).Live() {
+	if !Must(station.Views.Get(ctx, station.Head(), "saved")).Live() {
 		t.Error("the record is not rescued")
 	}
 }
@@ -268,7 +269,7 @@ func TestRescue_TwiceAtOnce(t *testing.T) {
 	for range 4 {
 		wg.Go(func() { commit(station, file) })
 	}
-	if wg.Wait(); backlogOf(station) != (atlas.Backlog{Pending: 4, PendingEdits: 1}) { // one copy, and three roots
+	if wg.Wait(); backlogOf(station) != (head.Backlog{Pending: 4, PendingEdits: 1}) { // one copy, and three roots
 		t.Errorf("the head is %v", station.Head())
 	}
 }
@@ -334,10 +335,10 @@ func TestRescue_BesideACloneOfTheWriter(t *testing.T) {
 		run := Must(boat.LoadRun(ctx, first))
 		clone.Cfg.Signer = boat.Cfg.Signer
 		clone.Restart()
-		Check(t, clone.Update(ctx, func(ctx context.Context, tx *atlas.Tx) (err error) {
+		Check(t, clone.Commits.Update(ctx, func(ctx context.Context, tx *head.Tx) (err error) {
 			chain, e := tx.ChainOf(run.Nonce), Must(new(record.Parser).Edit([]byte(Put("a", `"n":7`))))
 			for range commits {
-				_, err = chain.Append(tx.Holdings().Head, Must(clone.DraftRun(ctx, run.Commits, func(f func(record.Edit) error) error { return f(e) })))
+				_, err = chain.Append(tx.Holdings().Head, Must(clone.Commits.DraftRun(ctx, run.Commits, func(f func(record.Edit) error) error { return f(e) })))
 			}
 			return err
 		}, nil))
@@ -370,12 +371,12 @@ func TestRescue_TheCopiesAreTheRescuersOwn(t *testing.T) {
 	forged := strings.Replace(fileOf(boat), `"x":1`, `"x":"forged"`, 1)
 	boat.Offline.Store(true)
 	commit(other, forged)
-	for _, p := range Must(other.PartsOf(ctx, other.Holdings())) {
+	for _, p := range Must(other.Commits.PartsOf(ctx, other.Commits.Holdings())) {
 		if c := Must(other.ReadRun(ctx, p.Info, nil))[0]; c.Author != other.Cfg.Signer.PublicKey() || c.Marked {
 			t.Errorf("the copy is %+v", c)
 		}
 	}
-	Must(other.Get(ctx, other.Head(), "h")).Dots(func(d record.Dot) {
+	Must(other.Views.Get(ctx, other.Head(), "h")).Dots(func(d record.Dot) {
 		if !atlas.NewAuthors(other.DB).IsOwn(ctx, d) && other.Head().Seq(d.Writer) == 0 {
 			t.Errorf("a value has the dot %v", d)
 		}
@@ -435,7 +436,7 @@ func noteLost(boat *Peer, backup history.Version) {
 		lacks = append(lacks, history.StretchTo(was.Seq, is))
 		return nil
 	}))
-	Check(boat.Sea.T, boat.NoteLostBase(lacks))
+	Check(boat.Sea.T, boat.Commits.NoteLostBase(lacks))
 }
 
 // restoredShore returns a boat whose base has a commit of another's that the station has lost, and which knows that.
@@ -513,7 +514,7 @@ func TestRescue_LostBaseOfTwoBoats(t *testing.T) {
 
 func TestRescue_BaseThatNoPeerKnows(t *testing.T) {
 	restored, boat := restoredShore(t)
-	Check(t, boat.NoteLostBase(nil))
+	Check(t, boat.Commits.NoteLostBase(nil))
 	file, head := fileOf(boat), restored.Head()
 	if _, err := tryCommit(restored, file); !errors.Is(err, op.ErrUnreachable) || !strings.Contains(err.Error(), "--root") || !restored.Head().Equal(head) {
 		t.Errorf("without a root, the rescue gives %v", err)
@@ -532,7 +533,7 @@ func TestRescue_KeepsTimesAndMessages(t *testing.T) {
 	}
 	r := Must(rescue.Commit(ctx, station.DB, strings.NewReader(fileOf(boat)), rescue.Options{Message: "From the laptop"}))
 	var got []string
-	for _, p := range Must(station.Unsettled(ctx)).Pending {
+	for _, p := range Must(station.Views.Unsettled(ctx)).Pending {
 		for _, c := range Must(station.ReadRun(ctx, p.Info, nil)) {
 			if p.Writer != station.LastRun(r.Root).Writer {
 				got = append(got, fmt.Sprint(c.Time, " ", c.Message))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -39,7 +40,7 @@ func withSteps(ctx context.Context, db *atlas.DB, head history.Version, others [
 // given parts. Those that a boat has carried count as its own, as their boat may be gone.
 // No damage to them may keep the pending ones aboard.
 func ownSettled(ctx context.Context, db *atlas.DB, head history.Version, given []history.Part) (parts []history.Part, err error) {
-	ctx = atlas.Offline(ctx)
+	ctx = core.Offline(ctx)
 	base, err := history.LoadRoot(ctx, db.Store(), head.Bases[0])
 	if err != nil {
 		return nil, nil
@@ -49,7 +50,7 @@ func ownSettled(ctx context.Context, db *atlas.DB, head history.Version, given [
 		if _, known := isOwn[run.Writer]; known {
 			return nil
 		}
-		if own := recovery.IsOwn(ctx, db, run) || db.HasWrittenAs(run.Writer); own || recovery.IsAnothers(ctx, db, run) {
+		if own := recovery.IsOwn(ctx, db, run) || db.Commits.HasWrittenAs(run.Writer); own || recovery.IsAnothers(ctx, db, run) {
 			isOwn[run.Writer] = own || isBoat && !db.IsRevoked(ctx, run)
 		}
 		return context.Cause(ctx)
@@ -96,6 +97,6 @@ func (c *committer) settledAlready(ctx context.Context, commits []history.Tip) (
 		}
 		c.newest = history.Settled(root)
 	}
-	lacking, err := c.db.Lacks(ctx, c.newest, commits)
+	lacking, err := c.db.Commits.Lacks(ctx, c.newest, commits)
 	return history.WithoutTips(commits, lacking), err
 }

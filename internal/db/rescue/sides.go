@@ -14,7 +14,9 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -42,7 +44,7 @@ type side struct {
 // maxSides bounds the commits of one such file.
 const maxSides = 1024
 
-func importSide(e atlas.PendingEdit) side {
+func importSide(e view.PendingEdit) side {
 	digits := ""
 	_, writers := record.CutReplaced(e.Fields)
 	for _, w := range writers {
@@ -148,7 +150,7 @@ func asImport(put record.Edit, digits string) (record.Edit, error) {
 }
 
 // editsOf returns the edits of one side.
-func (s *sides) editsOf(how side) atlas.Edits {
+func (s *sides) editsOf(how side) head.Edits {
 	return func(f func(record.Edit) error) error {
 		at := s.indexes[how]
 		it := s.edits.Read(binary.BigEndian.AppendUint32(nil, at), binary.BigEndian.AppendUint32(nil, at+1))
@@ -219,7 +221,7 @@ type sideWriter struct {
 	earlier history.Version // the commits that a delete may come after
 }
 
-func (w *sideWriter) add(on history.Version, after bool, message string, edits atlas.Edits) error {
+func (w *sideWriter) add(on history.Version, after bool, message string, edits head.Edits) error {
 	n := w.script.Len()
 	tip := history.Tip{Seq: 1}
 	binary.BigEndian.PutUint32(tip.Writer[:], uint32(n))

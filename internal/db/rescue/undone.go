@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/merge/fetch"
@@ -32,7 +33,7 @@ func (c *committer) findUndone(ctx context.Context, replay *recovery.Replay, hea
 	if !c.isFile {
 		return u, nil
 	}
-	t := undoTracker{db: c.db, later: map[record.Dot]atlas.Logged{}, effects: map[record.Dot]effects{}}
+	t := undoTracker{db: c.db, later: map[record.Dot]core.Logged{}, effects: map[record.Dot]effects{}}
 	if t.held, err = replay.Earlier(); len(t.held) == 0 || err != nil {
 		return u, err
 	}
@@ -44,7 +45,7 @@ func (c *committer) findUndone(ctx context.Context, replay *recovery.Replay, hea
 		u.By, err = t.undoers(ctx, head)
 	}
 	switch {
-	case errors.Is(err, atlas.ErrCollected), errors.Is(err, op.ErrUnreachable):
+	case errors.Is(err, core.ErrCollected), errors.Is(err, op.ErrUnreachable):
 		return Undone{Unknown: true}, nil
 	case err == nil && len(u.By) > 0 && replay.Copies() == 0 && t.onlyUndoneCopies():
 		err = op.BadInput("the file's commits have been rescued before, and reverted, so nothing was committed; "+
@@ -60,8 +61,8 @@ type effects map[record.Dot]bool
 type undoTracker struct {
 	db      *atlas.DB
 	held    map[record.Dot]recovery.Earlier
-	later   map[record.Dot]atlas.Logged // the last commits of reverts and rescues, but for the file's own
-	effects map[record.Dot]effects      // of those reverts
+	later   map[record.Dot]core.Logged // the last commits of reverts and rescues, but for the file's own
+	effects map[record.Dot]effects     // of those reverts
 
 	reverted map[record.Dot]bool
 	undone   map[record.Dot]bool
@@ -77,11 +78,11 @@ func (t *undoTracker) undoers(ctx context.Context, at history.Version) (roots []
 	if err != nil {
 		return nil, err
 	}
-	reverts = slices.DeleteFunc(reverts, func(c atlas.Logged) bool { return t.reverted[c.Origin()] || len(t.effects[c.Origin()]) == 0 })
+	reverts = slices.DeleteFunc(reverts, func(c core.Logged) bool { return t.reverted[c.Origin()] || len(t.effects[c.Origin()]) == 0 })
 	for _, c := range reverts {
 		keeps := false
 		for origin, undoes := range t.effects[c.Origin()] {
-			redoes := func(other atlas.Logged) bool {
+			redoes := func(other core.Logged) bool {
 				undid, has := t.effects[other.Origin()][origin]
 				return has && !undid && history.NewPast(ctx, t.db.Reader(), other.Parent).Has(c.Dot)
 			}
@@ -97,7 +98,7 @@ func (t *undoTracker) undoers(ctx context.Context, at history.Version) (roots []
 }
 
 // readLater fills later, and returns the reverts among those that have changed something, the newest first.
-func (t *undoTracker) readLater(ctx context.Context, at history.Version) (reverts []atlas.Logged, err error) {
+func (t *undoTracker) readLater(ctx context.Context, at history.Version) (reverts []core.Logged, err error) {
 	var since history.Version
 	for _, e := range t.held {
 		since = history.Union(since, history.Version{Bases: e.Bases})
@@ -118,7 +119,7 @@ func (t *undoTracker) readLater(ctx context.Context, at history.Version) (revert
 }
 
 // effectsOf follows a revert to the file's commits, by way of any rescues and reverts that it undoes.
-func (t *undoTracker) effectsOf(ctx context.Context, c atlas.Logged) (effects, error) {
+func (t *undoTracker) effectsOf(ctx context.Context, c core.Logged) (effects, error) {
 	did, known := t.effects[c.Origin()]
 	if known {
 		return did, nil

@@ -7,14 +7,16 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
 
 // outsideHead returns the commits that are not pending, and yet may never settle: this member's that it carries, and the
 // orphans. Those are in the head's base, but the stations lack them, and have lost a commit that they build on.
-func outsideHead(ctx context.Context, db *atlas.DB, h atlas.Holdings, lacks []history.Stretch, use purpose) (parts []history.Part, err error) {
+func outsideHead(ctx context.Context, db *atlas.DB, h head.Holdings, lacks []history.Stretch, use purpose) (parts []history.Part, err error) {
 	unwanted := func(run history.Info) bool { // a station holds other members' runs only as their custodian
 		return recovery.IsAnothers(ctx, db, run) && (use == forList || db.Config().Ashore || db.IsRevoked(ctx, run))
 	}
@@ -28,7 +30,7 @@ func outsideHead(ctx context.Context, db *atlas.DB, h atlas.Holdings, lacks []hi
 func partsOf(db *atlas.DB, want []history.Stretch, unwanted func(history.Info) bool) (parts []history.Part, err error) {
 	for _, stretches := range history.JoinByWriter(want) {
 		from, to := stretches[0].From, stretches[len(stretches)-1].To
-		runs, err := db.RunsOf(stretches[0].Writer, from)
+		runs, err := db.Commits.RunsOf(stretches[0].Writer, from)
 		if err != nil {
 			return nil, err
 		}
@@ -124,7 +126,7 @@ func (r *restater) isLost(ctx context.Context, h chunk.Hash) (bool, error) {
 }
 
 // isAstray reports whether a commit that is set aside builds on a root which the head is not known to hold.
-func isAstray(ctx context.Context, db *atlas.DB, aboard atlas.Unsettled) bool {
+func isAstray(ctx context.Context, db *atlas.DB, aboard view.Unsettled) bool {
 	past := history.NewPast(ctx, db.Store(), aboard.Head)
 	return slices.ContainsFunc(history.BasesOf(history.RunsOf(aboard.Aside)), func(h chunk.Hash) bool {
 		held, _ := past.HasRoot(h)

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -20,7 +21,7 @@ import (
 
 // A wayBack is a move of the head to a root that lacks part of its base.
 type wayBack struct {
-	from          atlas.Holdings
+	from          head.Holdings
 	to            history.Root
 	lacks, copied []history.Stretch
 	waiting       map[string]bool // the patched records that have yet to arrive
@@ -44,13 +45,13 @@ func LeaveLostBase(ctx context.Context, db *atlas.DB, newest chunk.Hash) error {
 func leaveOnce(ctx context.Context, db *atlas.DB, newest chunk.Hash) error {
 	to, err := history.LoadRoot(ctx, db.Reader(), newest)
 	if err == nil {
-		_, err = db.SetAside(ctx)
+		_, err = db.Commits.SetAside(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	back := &wayBack{from: db.Holdings(), to: to, waiting: map[string]bool{}}
-	if back.lacks, err = db.LostBase(back.from.Head); err != nil {
+	back := &wayBack{from: db.Commits.Holdings(), to: to, waiting: map[string]bool{}}
+	if back.lacks, err = db.Commits.LostBase(back.from.Head); err != nil {
 		return err
 	}
 	revoked, err := partsOf(db, back.lacks, func(run history.Info) bool { return !db.IsRevoked(ctx, run) })
@@ -85,8 +86,10 @@ func leaveOnce(ctx context.Context, db *atlas.DB, newest chunk.Hash) error {
 
 // moveBack takes the way back with no commits.
 func (c *committer) moveBack(ctx context.Context) error {
-	hold := func(ctx context.Context) error { return c.db.HoldRecords(ctx, history.Settled(c.back.to.Hash), nil) }
-	return c.db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
+	hold := func(ctx context.Context) error {
+		return c.db.Keeper.HoldRecords(ctx, history.Settled(c.back.to.Hash), nil)
+	}
+	return c.db.Commits.Update(ctx, func(ctx context.Context, tx *head.Tx) error {
 		if err := c.back.take(c.db, tx); err != nil {
 			return err
 		}
@@ -95,7 +98,7 @@ func (c *committer) moveBack(ctx context.Context) error {
 }
 
 // take leaves a transaction's head with only the new root.
-func (w *wayBack) take(db *atlas.DB, tx *atlas.Tx) error {
+func (w *wayBack) take(db *atlas.DB, tx *head.Tx) error {
 	was := tx.Holdings()
 	if !was.Head.Equal(w.from.Head) || !slices.Equal(was.Carried, w.from.Carried) {
 		return errWrittenMeanwhile
@@ -103,7 +106,7 @@ func (w *wayBack) take(db *atlas.DB, tx *atlas.Tx) error {
 	if err := tx.Reset(w.to); err != nil {
 		return err
 	}
-	tx.SetHoldings(atlas.Holdings{Head: history.Settled(w.to.Hash), Carried: was.Carried})
+	tx.SetHoldings(head.Holdings{Head: history.Settled(w.to.Hash), Carried: was.Carried})
 	if tx.KeepAside(w.revoked); len(w.copied) > 0 {
 		left := leftBase{Lacks: w.lacks, Copied: w.copied, Waiting: slices.Sorted(maps.Keys(w.waiting)), Time: db.Config().Now().Unix()}
 		tx.Batch.Set(leftPrefix+was.Head.Bases[0].String(), history.Marshal(left))

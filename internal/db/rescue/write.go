@@ -82,11 +82,11 @@ func write(ctx context.Context, db *atlas.DB, keep recovery.EditFilter, use purp
 
 // fill adds the commits to a script, and seals it. It returns the first line of its file.
 func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recovery.EditFilter, use purpose) (begin, error) {
-	aboard, err := db.Unsettled(ctx)
+	aboard, err := db.Views.Unsettled(ctx)
 	if err != nil {
 		return begin{}, err
 	}
-	lacks, err := db.LostBase(aboard.Head)
+	lacks, err := db.Commits.LostBase(aboard.Head)
 	if err != nil {
 		return begin{}, err
 	}

@@ -3,7 +3,7 @@ package revert
 import (
 	"slices"
 
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/splits"
 )
@@ -11,7 +11,7 @@ import (
 // withoutLoneEvent takes the fields that could be undone. It leaves out all events if one that the target changed is to
 // stay as it has become. Otherwise the record would be in a haul, and in another cruise than that.
 func (u undoing) withoutLoneEvent(fields names) names {
-	for _, field := range atlas.EventFields {
+	for _, field := range view.EventFields {
 		name := record.NameOf(field)
 		was := u.before.stored.Lookup(name)
 		differed := u.leftEvent || !was.Equal(u.after.stored.Lookup(name))
@@ -23,7 +23,7 @@ func (u undoing) withoutLoneEvent(fields names) names {
 }
 
 func (n names) withoutEvents() names {
-	return n.where(func(name record.Name) bool { return !atlas.IsEventField(name) })
+	return n.where(func(name record.Name) bool { return !view.IsEventField(name) })
 }
 
 // lostPlaces returns where a record was before the target, and is no longer. To bring it back may split those events.
@@ -35,6 +35,6 @@ func (u undoing) lostPlaces() []splits.Place {
 	if !u.before.live() || u.now.live() && !slices.ContainsFunc(splits.Fields, func(field string) bool { return !isSame(field) }) {
 		return nil
 	}
-	now := atlas.PlacesOf(u.now.stored)
-	return slices.DeleteFunc(atlas.PlacesOf(u.before.stored), func(p splits.Place) bool { return slices.Contains(now, p) })
+	now := view.PlacesOf(u.now.stored)
+	return slices.DeleteFunc(view.PlacesOf(u.before.stored), func(p splits.Place) bool { return slices.Contains(now, p) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
@@ -19,7 +20,7 @@ import (
 const oldPartBlocks = 16
 
 // previousPart returns the commit before c of the same command, if there is one.
-func previousPart(ctx context.Context, db *atlas.DB, c atlas.Logged) (tip history.Tip, found bool, err error) {
+func previousPart(ctx context.Context, db *atlas.DB, c core.Logged) (tip history.Tip, found bool, err error) {
 	if c.Before == 0 && (c.Kind != history.Old || c.Run.First != c.Run.Last) {
 		return tip, false, nil
 	}
@@ -28,7 +29,7 @@ func previousPart(ctx context.Context, db *atlas.DB, c atlas.Logged) (tip histor
 		if tip = c.Parent.Tip(writer); tip.Seq == 0 {
 			continue
 		}
-		run, info, err := db.RunOf(ctx, record.Dot{Writer: writer, Seq: tip.Seq})
+		run, info, err := db.Commits.RunOf(ctx, record.Dot{Writer: writer, Seq: tip.Seq})
 		if err == nil && c.Kind == history.Old {
 			found, err = sameOldImport(ctx, db, info, *c.Run)
 		} else if err == nil {
@@ -42,7 +43,7 @@ func previousPart(ctx context.Context, db *atlas.DB, c atlas.Logged) (tip histor
 }
 
 // precedes reports whether the commit at tip is an earlier part of c's command.
-func precedes(earlier history.Commit, tip history.Tip, c atlas.Logged) bool {
+func precedes(earlier history.Commit, tip history.Tip, c core.Logged) bool {
 	if tip.Writer == c.Dot.Writer && earlier.Before+1 == c.Before && earlier.After == c.After+1 {
 		return true // copies are counted anew, so their origins may have gaps
 	}
@@ -52,7 +53,7 @@ func precedes(earlier history.Commit, tip history.Tip, c atlas.Logged) bool {
 }
 
 // checkIsLast refuses a commit that is only a part of its command, and names the last one if that is in reach.
-func checkIsLast(ctx context.Context, db *atlas.DB, c atlas.Logged) error {
+func checkIsLast(ctx context.Context, db *atlas.DB, c core.Logged) error {
 	last := *c.Run
 	if c.Kind == history.Old {
 		var err error
@@ -62,7 +63,7 @@ func checkIsLast(ctx context.Context, db *atlas.DB, c atlas.Logged) error {
 	} else if c.After == 0 {
 		return nil
 	} else if seq := c.Dot.Seq + uint64(c.After); heldOf(ctx, db, c.Dot.Writer) >= seq {
-		_, last, _ = db.RunOf(ctx, record.Dot{Writer: c.Dot.Writer, Seq: seq}) // the refusal can do without
+		_, last, _ = db.Commits.RunOf(ctx, record.Dot{Writer: c.Dot.Writer, Seq: seq}) // the refusal can do without
 	}
 	const refusal = "commit %s is only a part of an import or revert, so nothing was undone; to undo all of that, "
 	if last.Last <= c.Dot.Seq {
@@ -79,8 +80,8 @@ func heldOf(ctx context.Context, db *atlas.DB, w record.Writer) uint64 {
 // lastOldPart returns the last run in the head of the old command that a run belongs to.
 func lastOldPart(ctx context.Context, db *atlas.DB, info history.Info) (history.Info, error) {
 	for held := heldOf(ctx, db, info.Writer); info.First == info.Last && info.Last < held; {
-		_, next, err := db.RunOf(ctx, record.Dot{Writer: info.Writer, Seq: info.Last + 1})
-		if atlas.IsOffline(ctx) && errors.Is(err, op.ErrUnreachable) {
+		_, next, err := db.Commits.RunOf(ctx, record.Dot{Writer: info.Writer, Seq: info.Last + 1})
+		if core.IsOffline(ctx) && errors.Is(err, op.ErrUnreachable) {
 			if run, _ := db.LoadRun(ctx, info); run != nil && len(run.Blocks) < oldPartBlocks {
 				break // the runs of an import come aboard together
 			}

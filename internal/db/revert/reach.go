@@ -10,6 +10,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -43,8 +45,8 @@ type reading struct {
 }
 
 var (
-	wholeStates = atlas.SnapshotOptions{Conflicts: true, Tombstones: true}
-	shownStates = atlas.SnapshotOptions{Tombstones: true}
+	wholeStates = view.SnapshotOptions{Conflicts: true, Tombstones: true}
+	shownStates = view.SnapshotOptions{Tombstones: true}
 )
 
 // A reader reads a target's records. It opens the roots only once there is a record to read. It must be closed.
@@ -55,8 +57,8 @@ type reader struct {
 	probe  func(context.Context) context.Context // nil once it has been called
 	probed context.Context                       // what it returned
 
-	snapshots [roots]*atlas.Snapshot // at sea, before and after may be nil
-	inTurn    bool                   // reading them side by side has failed
+	snapshots [roots]*view.Snapshot // at sea, before and after may be nil
+	inTurn    bool                  // reading them side by side has failed
 }
 
 func (r *reader) close() {
@@ -91,11 +93,11 @@ func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]re
 		return readings, nil
 	}
 	if r.probe != nil {
-		if err := r.readWhole(atlas.Offline(ctx), keys, places, readings); !errors.Is(err, op.ErrUnreachable) {
+		if err := r.readWhole(core.Offline(ctx), keys, places, readings); !errors.Is(err, op.ErrUnreachable) {
 			return readings, err
 		}
 	}
-	if ctx = r.afterProbe(ctx); atlas.IsOffline(ctx) {
+	if ctx = r.afterProbe(ctx); core.IsOffline(ctx) {
 		return readings, r.readAboard(ctx, keys, edits, places, readings)
 	}
 	return readings, r.readWhole(ctx, keys, places, readings)
@@ -105,7 +107,7 @@ func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]re
 func (r *reader) open(ctx context.Context) (err error) {
 	open := func(root int, v history.Version) {
 		if err == nil && r.snapshots[root] == nil {
-			r.snapshots[root], err = r.db.Snapshot(ctx, v, wholeStates)
+			r.snapshots[root], err = r.db.Views.Snapshot(ctx, v, wholeStates)
 		}
 	}
 	if open(now, r.head); err != nil || r.snapshots[after] != nil {
@@ -156,7 +158,7 @@ func (r *reader) readWhole(ctx context.Context, keys prolly.Keys, places []int, 
 func (r *reader) eachRoot(ctx context.Context, read func(ctx context.Context, root int) error) (err error) {
 	if !r.inTurn {
 		var g errgroup.Group
-		aboard := atlas.Offline(fetch.AsBestEffort(ctx, nil)) // so that a failure leaves no trace in ctx
+		aboard := core.Offline(fetch.AsBestEffort(ctx, nil)) // so that a failure leaves no trace in ctx
 		for root := range roots {
 			g.Go(func() error { return read(aboard, root) })
 		}
@@ -185,7 +187,7 @@ func (r *reader) readAboard(ctx context.Context, keys prolly.Keys, edits []edit,
 
 // readRows fills in the rows of the readings at the given places.
 func (r *reader) readRows(keys prolly.Keys, places []int, readings []reading) error {
-	if slices.ContainsFunc(r.snapshots[:], func(s *atlas.Snapshot) bool { return s == nil || !s.SharesBase(r.snapshots[now]) }) {
+	if slices.ContainsFunc(r.snapshots[:], func(s *view.Snapshot) bool { return s == nil || !s.SharesBase(r.snapshots[now]) }) {
 		return nil
 	}
 	for root, s := range r.snapshots {
@@ -222,7 +224,7 @@ func (r *reader) findWithdrawn(keys prolly.Keys, edits []edit, places []int, rea
 }
 
 // readHeld reads what is aboard, and returns the places of the records that some root lacks.
-func (r *reader) readHeld(ctx context.Context, o atlas.SnapshotOptions, keys prolly.Keys, places []int, readings []reading) (lacked []int, err error) {
+func (r *reader) readHeld(ctx context.Context, o view.SnapshotOptions, keys prolly.Keys, places []int, readings []reading) (lacked []int, err error) {
 	found := make([]int, len(places))
 	for root, s := range r.snapshots {
 		if s == nil {
@@ -317,11 +319,11 @@ func (r *reader) keepReadable(ctx context.Context, verdicts []verdict) error {
 var errOvertaken = errors.New("a record was edited or collected during its revert")
 
 // checkStillReadable runs under the write lock, as an edit or a collection may have come since keepReadable.
-func (r *reverter) checkStillReadable(ctx context.Context, _ *chunk.Batch, _ []atlas.Logged) error {
+func (r *reverter) checkStillReadable(ctx context.Context, _ *chunk.Batch, _ []core.Logged) error {
 	if r.result.Records == 0 {
 		return nil
 	}
-	head, err := r.db.Snapshot(ctx, r.db.Head(), shownStates)
+	head, err := r.db.Views.Snapshot(ctx, r.db.Head(), shownStates)
 	if err != nil {
 		return err
 	}

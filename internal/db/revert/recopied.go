@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
@@ -26,7 +28,7 @@ type recopies struct {
 	after   *history.Past
 	parents map[record.Dot]*history.Version // of later copies; nil for those that have seen no more
 	opened  history.Version
-	under   *atlas.Snapshot // of that version, which is the last parent that was read
+	under   *view.Snapshot // of that version, which is the last parent that was read
 }
 
 func numberOf(d record.Dot) history.Tip { return history.Tip{Writer: d.Writer, Seq: d.Seq} }
@@ -72,7 +74,7 @@ func (c *recopies) is(ctx context.Context, key []byte, u undoing, s record.Sourc
 // record has the target's.
 func (c *recopies) lacksReplaced(ctx context.Context, key []byte, u undoing, parent history.Version) (bool, error) {
 	stored, err := c.stateAt(ctx, key, parent)
-	if errors.Is(err, atlas.ErrCollected) || stored.Crowded() {
+	if errors.Is(err, core.ErrCollected) || stored.Crowded() {
 		return true, nil
 	} else if err != nil {
 		return false, err
@@ -89,7 +91,7 @@ func (c *recopies) lacksReplaced(ctx context.Context, key []byte, u undoing, par
 func (c *recopies) stateAt(ctx context.Context, key []byte, v history.Version) (_ record.State, err error) {
 	if c.under == nil || !c.opened.Equal(v) {
 		c.close()
-		if c.under, err = c.db.Snapshot(ctx, v, wholeStates); err != nil {
+		if c.under, err = c.db.Views.Snapshot(ctx, v, wholeStates); err != nil {
 			return nil, err
 		}
 		c.opened = v
@@ -106,7 +108,7 @@ func (c *recopies) parentOfSecond(ctx context.Context, d record.Dot) (*history.V
 	if parent, known := c.parents[d]; known {
 		return parent, nil
 	}
-	own, err := c.db.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+	own, err := c.db.Commits.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
 	if err != nil || len(own) == 0 {
 		return nil, err
 	}
@@ -127,7 +129,7 @@ func (c *recopies) hasMore(ctx context.Context, parent history.Version) (bool, e
 		if seen >= t.Seq {
 			continue
 		}
-		runs, err := c.db.FindRuns(ctx, []history.Stretch{history.StretchTo(seen, t)})
+		runs, err := c.db.Commits.FindRuns(ctx, []history.Stretch{history.StretchTo(seen, t)})
 		if err = cmp.Or(err, c.after.Err()); err != nil {
 			return false, err
 		}

@@ -5,7 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -15,8 +16,8 @@ import (
 // to undo. If it moved the record to another event, they are that one's. Only the event's other records tell which.
 
 var (
-	eventField  = record.NameOf(atlas.EventFields[0])
-	eventsAbove = unite(names{record.NameOf(atlas.EventFields[1]), record.NameOf(atlas.EventFields[2])})
+	eventField  = record.NameOf(view.EventFields[0])
+	eventsAbove = unite(names{record.NameOf(view.EventFields[1]), record.NameOf(view.EventFields[2])})
 )
 
 // A place is one event of one data set.
@@ -91,7 +92,7 @@ func (r *reverter) findOccupants(ctx context.Context, readings []reading) error 
 		}
 		return cmp.Or(it.Err(), target.Err())
 	})
-	if !atlas.NotAboard(ctx, err) {
+	if !core.NotAboard(ctx, err) {
 		return err
 	}
 	for _, o := range found {

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
@@ -75,7 +76,7 @@ func partsBetween(ctx context.Context, db *atlas.DB, earlier, later history.Vers
 	if past.Err() != nil {
 		return nil, past.Err()
 	}
-	runs, err := db.FindRuns(ctx, want)
+	runs, err := db.Commits.FindRuns(ctx, want)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +94,7 @@ func partsBetween(ctx context.Context, db *atlas.DB, earlier, later history.Vers
 // checkWhoseCopies refuses a rescue that doesn't say which of its writers' commits were only carried.
 func (t *target) checkWhoseCopies() error {
 	copies := t.commits[1 : len(t.commits)-1]
-	isOthers := func(c atlas.Logged) bool { return c.Origin().Writer != copies[0].Origin().Writer }
+	isOthers := func(c core.Logged) bool { return c.Origin().Writer != copies[0].Origin().Writer }
 	if history.TellsOfCarried(t.first().Message) || !slices.ContainsFunc(copies, isOthers) {
 		return nil
 	}
@@ -105,8 +106,8 @@ func (t *target) checkWhoseCopies() error {
 // checkOutsideLedger refuses a rescue of this member's own imports. Its ledger must learn of each that is undone, or the
 // same file would leave its rows out, and a revert names only one command.
 func (t *target) checkOutsideLedger(self [32]byte) error {
-	i := slices.IndexFunc(t.commits, func(c atlas.Logged) bool {
-		return c.Kind != history.Edit && (c.Marked && c.Author == self || atlas.HasMark(c.Origin().Writer, self))
+	i := slices.IndexFunc(t.commits, func(c core.Logged) bool {
+		return c.Kind != history.Edit && (c.Marked && c.Author == self || core.HasMark(c.Origin().Writer, self))
 	})
 	if i < 0 {
 		return nil

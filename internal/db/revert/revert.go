@@ -14,6 +14,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -34,7 +36,7 @@ type Options struct {
 	Anyway bool
 	// Base, unless it is nil, is read in place of the root's base, which is collected. It has the same commits.
 	Base *history.Version
-	// Probe, unless it is nil, is called once a record is not aboard. It returns an atlas.Offline context at sea.
+	// Probe, unless it is nil, is called once a record is not aboard. It returns an core.Offline context at sea.
 	Probe func(context.Context) context.Context
 }
 
@@ -192,20 +194,20 @@ func (r *reverter) commit(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	// Restored values keep their own credits. The message has them too, for people, and for a copy of this commit.
-	finder := credit.Finder{Reader: r.db.Reader(), FindRuns: r.db.FindRuns, Past: history.NewPast(ctx, r.db.Reader(), r.head)}
+	finder := credit.Finder{Reader: r.db.Reader(), FindRuns: r.db.Commits.FindRuns, Past: history.NewPast(ctx, r.db.Reader(), r.head)}
 	credits, err := finder.PassOn(ctx, r.credits, text)
 	if err != nil {
 		return Result{}, err
 	}
-	c := atlas.Command{
+	c := head.Command{
 		Parent: r.head, Header: history.Header{Kind: history.Revert, Target: last.Origin()}, Messages: credits.Messages,
-		Edits: r.eachEdit, DraftOptions: atlas.DraftOptions{InParts: true, Count: r.edits.Rows()},
+		Edits: r.eachEdit, DraftOptions: head.DraftOptions{InParts: true, Count: r.edits.Rows()},
 	}
-	if atlas.IsOffline(ctx) {
+	if core.IsOffline(ctx) {
 		c.Also = r.checkStillReadable
 	}
 	if r.target.inLedger() {
-		c.Writer = atlas.ImportWriter
+		c.Writer = head.ImportWriter
 	}
 	commits, err := r.db.Write(ctx, c)
 	if err != nil {

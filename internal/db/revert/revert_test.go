@@ -12,7 +12,9 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/gc"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -20,7 +22,7 @@ import (
 )
 
 // rows returns the edits by which an import adds records that it has not had before.
-func rows(docs ...string) atlas.Edits {
+func rows(docs ...string) head.Edits {
 	return func(f func(record.Edit) error) error {
 		for _, doc := range docs {
 			e := Must(new(record.Parser).LargeDoc([]byte(doc)))
@@ -36,22 +38,22 @@ func rows(docs ...string) atlas.Edits {
 }
 
 // imports writes an import, and returns its commits. A record with a field "seen" is one that it only saw.
-func imports(p *Peer, docs ...string) []atlas.Logged {
-	return Must(p.Write(p.Sea.T.Context(), atlas.Command{Parent: p.Head(), Writer: atlas.ImportWriter,
-		Header: history.Header{Kind: history.Import}, Edits: rows(docs...), DraftOptions: atlas.DraftOptions{InParts: true}}))
+func imports(p *Peer, docs ...string) []core.Logged {
+	return Must(p.Write(p.Sea.T.Context(), head.Command{Parent: p.Head(), Writer: head.ImportWriter,
+		Header: history.Header{Kind: history.Import}, Edits: rows(docs...), DraftOptions: head.DraftOptions{InParts: true}}))
 }
 
 // importsAsOfOld is imports for a version whose commits had no headers.
-func importsAsOfOld(p *Peer, docs ...string) []atlas.Logged {
-	return writesAsOfOld(p, atlas.ImportWriter, rows(docs...))
+func importsAsOfOld(p *Peer, docs ...string) []core.Logged {
+	return writesAsOfOld(p, head.ImportWriter, rows(docs...))
 }
 
 // writesAsOfOld makes commits without headers.
-func writesAsOfOld(p *Peer, writer atlas.WriterChoice, edits atlas.Edits) (commits []atlas.Logged) {
+func writesAsOfOld(p *Peer, writer head.WriterChoice, edits head.Edits) (commits []core.Logged) {
 	t := p.Sea.T
 	defer p.Work()()
-	drafts, parent := Must(p.Draft(t.Context(), edits, atlas.DraftOptions{InParts: true})), p.Head()
-	Check(t, p.Update(t.Context(), func(ctx context.Context, tx *atlas.Tx) error {
+	drafts, parent := Must(p.Commits.Draft(t.Context(), edits, head.DraftOptions{InParts: true})), p.Head()
+	Check(t, p.Commits.Update(t.Context(), func(ctx context.Context, tx *head.Tx) error {
 		chain, now := Must(tx.NewChain(ctx, writer, parent)), p.Clock.Add(1)
 		for _, d := range drafts {
 			d.Commits[0].Time = now
@@ -64,28 +66,28 @@ func writesAsOfOld(p *Peer, writer atlas.WriterChoice, edits atlas.Edits) (commi
 
 // settledAsOfOld settles an edit whose writer has no mark, as those of imports had none before folder version 4.
 func settledAsOfOld(p *Peer, line string) chunk.Hash {
-	writesAsOfOld(p, atlas.NewWriter, func(f func(record.Edit) error) error {
+	writesAsOfOld(p, head.NewWriter, func(f func(record.Edit) error) error {
 		return f(Must(new(record.Parser).Edit([]byte(line))))
 	})
 	return p.Settle().Hash
 }
 
-func last(commits []atlas.Logged) chunk.Hash { return commits[len(commits)-1].Hash }
+func last(commits []core.Logged) chunk.Hash { return commits[len(commits)-1].Hash }
 
 // try reverts a root, at sea if the peer is out of touch.
 func try(p *Peer, root chunk.Hash, o revert.Options) (revert.Result, error) {
 	ctx := p.Sea.T.Context()
 	if p.Offline.Load() {
-		ctx = atlas.Offline(ctx)
+		ctx = core.Offline(ctx)
 	}
-	return revert.Run(ctx, p.DB, Must(p.Resolve(ctx, root.String())), o)
+	return revert.Run(ctx, p.DB, Must(p.Roots.Resolve(ctx, root.String())), o)
 }
 
 func undo(p *Peer, root chunk.Hash) revert.Result { return Must(try(p, root, revert.Options{})) }
 
-func commitOf(p *Peer, root chunk.Hash) (c atlas.Logged, edits []string) {
-	tip, _ := Must(p.Resolve(p.Sea.T.Context(), root.String())).Tip()
-	c = Must(p.ReadCommit(p.Sea.T.Context(), tip, func(e record.Edit) error {
+func commitOf(p *Peer, root chunk.Hash) (c core.Logged, edits []string) {
+	tip, _ := Must(p.Roots.Resolve(p.Sea.T.Context(), root.String())).Tip()
+	c = Must(p.Commits.ReadCommit(p.Sea.T.Context(), tip, func(e record.Edit) error {
 		edits = append(edits, fmt.Sprintf("%s %s", e.Op, e.ID))
 		return nil
 	}))
@@ -104,7 +106,7 @@ func TestRevertTakesOnlyTheLastPart(t *testing.T) {
 	pad := strings.Repeat("x", 700_000)
 	wide := []string{Doc("a", ""), Doc("b", `"x":"`+pad+`","y":"`+pad+`","z":"`+pad+`"`), Doc("c", "")}
 	for name, c := range map[string]struct {
-		write func(*Peer, ...string) []atlas.Logged
+		write func(*Peer, ...string) []core.Logged
 		docs  func() []string
 	}{
 		"many_records":     {imports, func() []string { return padded(70, "x") }},
@@ -142,7 +144,7 @@ func TestRevertFollowsACopiedPartToTheEarlierOriginals(t *testing.T) {
 	p := NewSea(t, 4).Add()
 	defer p.Work()()
 	parent, now := p.Head(), p.Clock.Add(1)
-	var written []atlas.Logged
+	var written []core.Logged
 	for before, id := range []string{0: "a", 2: "c"} {
 		if id == "" {
 			continue
@@ -151,10 +153,10 @@ func TestRevertFollowsACopiedPartToTheEarlierOriginals(t *testing.T) {
 		if before > 0 {
 			header.Original = record.Dot{Time: now, Writer: written[0].Dot.Writer, Seq: 3}
 		}
-		d := Must(p.Draft(t.Context(), rows(Doc(id, "")), atlas.DraftOptions{}))[0]
+		d := Must(p.Commits.Draft(t.Context(), rows(Doc(id, "")), head.DraftOptions{}))[0]
 		d.Commits[0].Header, d.Commits[0].Time = header, now
-		Check(t, p.Update(t.Context(), func(ctx context.Context, tx *atlas.Tx) (err error) {
-			written, err = Must(tx.NewChain(ctx, atlas.NewMarkedWriter, parent)).Append(parent, d)
+		Check(t, p.Commits.Update(t.Context(), func(ctx context.Context, tx *head.Tx) (err error) {
+			written, err = Must(tx.NewChain(ctx, head.NewMarkedWriter, parent)).Append(parent, d)
 			return err
 		}, nil))
 		parent = p.Head()
@@ -174,8 +176,8 @@ func TestRevertInPartsIsUndoneWhole(t *testing.T) {
 	puts := func(f func(record.Edit) error) error { // an import that replaces nothing is undone without its rows
 		return rows(padded(70, "y")...)(func(e record.Edit) error { e.Op = record.Put; return f(e) })
 	}
-	wrong := Must(p.Write(t.Context(), atlas.Command{Parent: p.Head(), Writer: atlas.ImportWriter,
-		Header: history.Header{Kind: history.Import}, Edits: puts, DraftOptions: atlas.DraftOptions{InParts: true}}))
+	wrong := Must(p.Write(t.Context(), head.Command{Parent: p.Head(), Writer: head.ImportWriter,
+		Header: history.Header{Kind: history.Import}, Edits: puts, DraftOptions: head.DraftOptions{InParts: true}}))
 	second := p.All(p.Head())
 	undone := undo(p, last(wrong)).Root
 	if c, _ := commitOf(p, undone); c.Before == 0 || !maps.Equal(p.All(p.Head()), first) {
@@ -202,7 +204,7 @@ func TestRevertWritesWhatTheLedgerNeeds(t *testing.T) {
 	p, other := s.Add(), s.Add()
 	imported := last(imports(p, Doc("a", ""), Doc("b", `"seen":1`)))
 	edit, old := p.CommitLines(Put("c", "")), last(importsAsOfOld(p, Doc("d", "")))
-	Check(t, other.Advance(t.Context(), p.Settle()))
+	Check(t, other.Keeper.Advance(t.Context(), p.Settle()))
 	undone := undo(p, imported).Root
 	for _, c := range []struct {
 		name   string
@@ -263,7 +265,7 @@ func TestRevertTakesADoubtfulRootOnlyAnyway(t *testing.T) {
 				p, boat := s.Add(), s.Add()
 				root := c.root(p, boat)
 				if c.byBoat {
-					Check(t, boat.Advance(t.Context(), p.Settle()))
+					Check(t, boat.Keeper.Advance(t.Context(), p.Settle()))
 					p = boat
 				}
 				head := p.Head()
@@ -288,7 +290,7 @@ func TestRevertAsksBeforeItDeletesOthersRecords(t *testing.T) {
 		return last(imports(p, docs...))
 	}
 	few, many := add("few", 9), add("many", 10)
-	Check(t, other.Advance(t.Context(), p.Settle()))
+	Check(t, other.Keeper.Advance(t.Context(), p.Settle()))
 	head := other.Head()
 	if _, err := try(other, many, revert.Options{Ask: true}); !errors.Is(err, atlas.ErrUnconfirmed) || !other.Head().Equal(head) {
 		t.Errorf("undoing ten records of another member gives %v", err)
@@ -314,7 +316,7 @@ func TestRevertOfACrowdedRecord(t *testing.T) {
 				for x := range 6 {
 					Must(p.Commit(t.Context(), Lines(Put("a", fmt.Sprintf(`"x":%d,"pad":"%s"`, x, strings.Repeat("x", 900_000)))), &empty, ""))
 				}
-				if !Must(p.Get(t.Context(), p.Head(), "a")).Crowded() {
+				if !Must(p.Views.Get(t.Context(), p.Head(), "a")).Crowded() {
 					t.Fatal("the record is not crowded")
 				}
 				want, root := p.All(p.Head()), p.CommitLines(c.edit)
@@ -362,21 +364,21 @@ func TestRevertAtSeaWithdrawsNoRowThatIsEditedMeanwhile(t *testing.T) {
 	s := NewSea(t, 4)
 	station, boat := s.Add(), s.Add()
 	station.CommitLines(Put("ashore", ""))
-	Check(t, boat.Advance(t.Context(), station.Settle()))
+	Check(t, boat.Keeper.Advance(t.Context(), station.Settle()))
 	boat.Offline.Store(true)
 	root := last(imports(boat, Doc("a", `"x":1`), Doc("b", `"x":1`)))
 	patched := false
-	ctx := op.WithProgress(atlas.Offline(t.Context()), func(p op.Progress) {
+	ctx := op.WithProgress(core.Offline(t.Context()), func(p op.Progress) {
 		if p.Stage == "checking" && !patched {
 			patched = true
 			boat.CommitLines(Patch("a", `"x":2`))
 		}
 	})
-	r := Must(revert.Run(ctx, boat.DB, Must(boat.Resolve(ctx, root.String())), revert.Options{}))
+	r := Must(revert.Run(ctx, boat.DB, Must(boat.Roots.Resolve(ctx, root.String())), revert.Options{}))
 	if _, edits := commitOf(boat, r.Root); fmt.Sprint(edits, r.Left) != "[withdraw b] [{a [_out_of_reach]}]" {
 		t.Errorf("it writes %v, and lists %v", edits, r.Left)
 	}
-	if state := Must(boat.Get(ctx, boat.Head(), "a")); !state.Live() {
+	if state := Must(boat.Views.Get(ctx, boat.Head(), "a")); !state.Live() {
 		t.Error("the patched record is gone")
 	}
 }
@@ -387,7 +389,7 @@ func TestRevertAtSeaLeavesTheHeadReadable(t *testing.T) {
 	s := NewSea(t, 4)
 	station, boat := s.Add(), s.Add()
 	station.CommitLines(Put("a", `"x":1`))
-	Check(t, boat.Advance(t.Context(), station.Settle()))
+	Check(t, boat.Keeper.Advance(t.Context(), station.Settle()))
 	boat.CommitLines(Patch("a", `"x":2`))
 	boat.Offline.Store(true)
 	root := last(imports(boat, Doc("a", `"x":3`), Doc("b", "")))
@@ -396,7 +398,7 @@ func TestRevertAtSeaLeavesTheHeadReadable(t *testing.T) {
 	if r := undo(boat, root); fmt.Sprint(r.Records, r.Left) != "1 [{a [_out_of_reach]}]" {
 		t.Errorf("it reports %+v", r)
 	}
-	if state, err := boat.Get(atlas.Offline(t.Context()), boat.Head(), "a"); err != nil || !state.Live() {
+	if state, err := boat.Views.Get(core.Offline(t.Context()), boat.Head(), "a"); err != nil || !state.Live() {
 		t.Errorf("the record can't be read: %v", err)
 	}
 }

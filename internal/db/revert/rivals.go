@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
@@ -43,12 +44,12 @@ func (r *rivals) pastOf(ctx context.Context, d record.Dot) (*history.Past, error
 }
 
 func (r *rivals) runOf(ctx context.Context, d record.Dot) (history.Info, error) {
-	aboard, err := r.db.Unsettled(ctx)
+	aboard, err := r.db.Views.Unsettled(ctx)
 	runs := slices.DeleteFunc(history.RunsOf(aboard.Pending), func(run history.Info) bool {
 		return run.Writer != d.Writer || d.Seq < run.First || d.Seq > run.Last
 	})
 	if err == nil && len(runs) == 0 {
-		runs, err = r.db.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+		runs, err = r.db.Commits.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
 	}
 	if err != nil || len(runs) == 0 {
 		return history.Info{}, cmp.Or(err, op.Unreachable("no peer in reach has commit %d of writer %s", d.Seq, d.Writer))
@@ -58,11 +59,11 @@ func (r *rivals) runOf(ctx context.Context, d record.Dot) (history.Info, error) 
 
 // areApart reports whether the earlier commit's writer has forked, and the rival had seen only another branch.
 func (r *rivals) areApart(ctx context.Context, rival, earlier record.Dot) (bool, error) {
-	twig, err := r.db.TwigOf(ctx, r.head.Bases[0], earlier)
+	twig, err := r.db.Commits.TwigOf(ctx, r.head.Bases[0], earlier)
 	if err != nil || twig.Seq == 0 {
 		return false, err
 	}
-	by, err := r.db.TwigOf(ctx, r.head.Bases[0], rival)
+	by, err := r.db.Commits.TwigOf(ctx, r.head.Bases[0], rival)
 	if err == nil && by.Seq == 0 {
 		var run history.Info
 		run, err = r.runOf(ctx, rival)
@@ -71,7 +72,7 @@ func (r *rivals) areApart(ctx context.Context, rival, earlier record.Dot) (bool,
 	if err != nil {
 		return false, err
 	}
-	unseen, err := r.db.UnseenBy(ctx, by, []history.Tip{twig})
+	unseen, err := r.db.Commits.UnseenBy(ctx, by, []history.Tip{twig})
 	return len(unseen) > 0, err
 }
 
@@ -113,5 +114,5 @@ func (s *recordSight) imported(rival record.Dot, w record.Writer) bool {
 	if author.ID == (member.ID{}) {
 		s.err = cmp.Or(s.err, op.Unreachable("no peer in reach knows writer %s", rival.Writer))
 	}
-	return atlas.HasMark(w, author.ID)
+	return core.HasMark(w, author.ID)
 }

@@ -10,6 +10,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -20,9 +22,9 @@ import (
 
 // A target is the command to undo. It must be closed.
 type target struct {
-	commits []atlas.Logged // newest first; only a large command or a rescue has several
-	edits   *extsort.Set   // key of a document → an edit
-	own     bool           // this member made it
+	commits []core.Logged // newest first; only a large command or a rescue has several
+	edits   *extsort.Set  // key of a document → an edit
+	own     bool          // this member made it
 	// originMarked is set for a copy whose original's writer has this member's mark.
 	originMarked bool
 	whole        bool // it writes a whole record, as an import does
@@ -56,8 +58,8 @@ func decodeEdit(b []byte) edit {
 }
 
 func (t *target) close()                   { t.edits.Close() }
-func (t *target) last() atlas.Logged       { return t.commits[0] }
-func (t *target) first() atlas.Logged      { return t.commits[len(t.commits)-1] }
+func (t *target) last() core.Logged        { return t.commits[0] }
+func (t *target) first() core.Logged       { return t.commits[len(t.commits)-1] }
 func (t *target) origin(e edit) record.Dot { return t.commits[e.part].Origin() }
 
 // inLedger reports whether the member's ledger of imports must learn of the revert, which it does from a marked
@@ -72,7 +74,7 @@ func (t *target) inLedger() bool {
 // mayBeAnothers reports whether another member made the target or, for all that is known, its original. A member's
 // copies of its own imports have its mark. Its copies of plain edits count as its own.
 func (t *target) mayBeAnothers() bool {
-	return !t.own || slices.ContainsFunc(t.commits, func(c atlas.Logged) bool { return c.IsCopy() && !c.Marked && c.Kind != history.Edit })
+	return !t.own || slices.ContainsFunc(t.commits, func(c core.Logged) bool { return c.IsCopy() && !c.Marked && c.Kind != history.Edit })
 }
 
 // readTarget reads the command that a root stands for, or says why it stands for none.
@@ -110,10 +112,10 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 		return row(key, value)
 	}
 	for found := true; found; {
-		c, err := db.ReadCommit(ctx, tip, func(e record.Edit) error { return add(len(t.commits), e) })
+		c, err := db.Commits.ReadCommit(ctx, tip, func(e record.Edit) error { return add(len(t.commits), e) })
 		if t.commits = append(t.commits, c); err == nil && len(t.commits) == 1 {
 			self := db.Config().Signer.PublicKey()
-			t.own, t.originMarked = c.Author == self, c.IsCopy() && atlas.HasMark(c.Origin().Writer, self)
+			t.own, t.originMarked = c.Author == self, c.IsCopy() && core.HasMark(c.Origin().Writer, self)
 			err = check()
 		}
 		if err == nil {
@@ -133,7 +135,7 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 // an atlas settles each import at once, so its head, or a tag of that, may well be meant for the import.
 func newestOf(ctx context.Context, db *atlas.DB, root history.Named) (history.Tip, error) {
 	newest, err := blame.Log(ctx, db, root.Version, 1)
-	if errors.Is(err, atlas.ErrPartial) {
+	if errors.Is(err, core.ErrPartial) {
 		return history.Tip{}, errAtSea
 	}
 	if len(newest) == 1 && atlas.NewAuthors(db).Of(ctx, newest[0].Dot).Role != member.Boat {
@@ -181,7 +183,7 @@ func (t *target) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Ver
 
 // versions returns the roots before and after the target.
 func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after history.Version, err error) {
-	before, err = db.Trusted(ctx, t.parent)
+	before, err = db.Roots.Trusted(ctx, t.parent)
 	tips := make([]history.Tip, len(t.commits))
 	for i, c := range t.commits {
 		tips[i] = c.Tip()
@@ -189,9 +191,9 @@ func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after hist
 	return before, before.With(append(tips, t.carried...)...), err
 }
 
-// eachBatch passes f the target's records in order; see atlas.EachKeys.
+// eachBatch passes f the target's records in order; see view.EachKeys.
 func (t *target) eachBatch(f func(prolly.Keys, []edit) error) error {
-	return atlas.EachKeys(t.edits, func(keys prolly.Keys) error {
+	return view.EachKeys(t.edits, func(keys prolly.Keys) error {
 		edits, err := t.editsOf(keys)
 		if err != nil {
 			return err

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/splits"
@@ -55,7 +55,7 @@ func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []ed
 		})
 	}
 	err = g.Wait()
-	if err == nil && atlas.IsOffline(ctx) {
+	if err == nil && core.IsOffline(ctx) {
 		err = r.reader.keepReadable(ctx, verdicts)
 	}
 	return verdicts, err
@@ -96,7 +96,7 @@ func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read 
 		return verdict{left: []string{CarriedField, RescuedField}}, nil
 	}
 	switch recopied, err := r.recopies.isIn(ctx, key, u); {
-	case atlas.NotAboard(ctx, err):
+	case core.NotAboard(ctx, err):
 		return waitsForPort, nil
 	case recopied || err != nil:
 		return verdict{left: []string{record.DeletedField}}, err
@@ -107,7 +107,7 @@ func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read 
 	}
 	sight := &recordSight{rivals: r.rivals, ctx: ctx}
 	u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
-	if v := r.restore(ctx, index.ID(key), u, read.whole); !atlas.NotAboard(ctx, sight.err) {
+	if v := r.restore(ctx, index.ID(key), u, read.whole); !core.NotAboard(ctx, sight.err) {
 		return v, sight.err
 	}
 	return waitsForPort, nil

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer/importertest"
 	"tidewater/internal/model/record"
 	"tidewater/internal/peer"
@@ -121,7 +121,7 @@ func (s importSite) older(records string) {
 		e.Op = record.Import
 		edits = append(edits, e)
 	}
-	importertest.OldCommit(s.t, peer.Of(s.Peer).DB, atlas.NewMarkedWriter, edits...)
+	importertest.OldCommit(s.t, peer.Of(s.Peer).DB, head.NewMarkedWriter, edits...)
 }
 
 func TestNoOtherTableSlipsPastTheLedger(t *testing.T) {

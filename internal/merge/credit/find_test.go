@@ -5,15 +5,16 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
 
 func finder(ctx context.Context, p *Peer) credit.Finder {
-	return credit.Finder{Reader: p.Reader(), FindRuns: p.FindRuns, Past: history.NewPast(ctx, p.Reader(), p.Head())}
+	return credit.Finder{Reader: p.Reader(), FindRuns: p.Commits.FindRuns, Past: history.NewPast(ctx, p.Reader(), p.Head())}
 }
 
 // A revert's message names the imports whose credits it takes over. Its copy has that message, but they have new names.
@@ -27,26 +28,26 @@ func TestFindThroughCopies(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, author, rescuer := t.Context(), NewSea(t, 4).Add(), NewSea(t, 4).Add()
-			write := func(p *Peer, c atlas.Command) atlas.Logged {
-				c.Parent, c.Writer = p.Head(), atlas.NewWriter
+			write := func(p *Peer, c head.Command) core.Logged {
+				c.Parent, c.Writer = p.Head(), head.NewWriter
 				return Must(p.Write(ctx, c))[0]
 			}
-			var originals []atlas.Logged
+			var originals []core.Logged
 			restored := credit.Tally{}
 			for _, title := range []string{"Cod", "Skua"} {
-				l := write(author, atlas.Command{Header: history.Header{Kind: history.Import}, Message: credit.Credit{Title: title}.Message("")})
+				l := write(author, head.Command{Header: history.Header{Kind: history.Import}, Message: credit.Credit{Title: title}.Message("")})
 				originals = append(originals, l)
 				restored.AddDot(l.Dot)
 			}
 			passed := Must(finder(ctx, author).PassOn(ctx, restored, "Revert"))
 			header := history.Header{Kind: history.Revert, Target: record.Dot{Seq: 1}}
-			originals = append(originals, write(author, atlas.Command{Header: header, Messages: passed.Messages}))
+			originals = append(originals, write(author, head.Command{Header: header, Messages: passed.Messages}))
 
-			var last atlas.Logged
+			var last core.Logged
 			for _, i := range c.copied {
 				header = originals[i].Header
 				header.Original = originals[i].Dot
-				last = write(rescuer, atlas.Command{Header: header, Message: originals[i].Message})
+				last = write(rescuer, head.Command{Header: header, Message: originals[i].Message})
 			}
 			tally := credit.Tally{}
 			tally.AddDot(last.Dot)

@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -38,7 +39,7 @@ func (s keySigner) PublicKey() [32]byte { return s.ID() }
 
 // behindAPrefetch is a link that a moving prefetch fills until it ends.
 type behindAPrefetch struct {
-	atlas.Network
+	core.Network
 	p *Prefetcher
 }
 
@@ -53,16 +54,16 @@ func (n behindAPrefetch) Fetch(ctx context.Context, w fetch.Want, got func(chunk
 }
 
 // newShore starts a station, and returns it and a way to make boats.
-func newShore(ctx context.Context, t *testing.T) (shore Boat, join func(func(*exchange.Exchange) atlas.Network) Boat) {
+func newShore(ctx context.Context, t *testing.T) (shore Boat, join func(func(*exchange.Exchange) core.Network) Boat) {
 	return newShoreOn(ctx, t, nil)
 }
 
 // newShoreOn gives the boats a disk of their own kind, unless that is nil.
-func newShoreOn(ctx context.Context, t *testing.T, disk vfs.FS) (shore Boat, join func(func(*exchange.Exchange) atlas.Network) Boat) {
+func newShoreOn(ctx context.Context, t *testing.T, disk vfs.FS) (shore Boat, join func(func(*exchange.Exchange) core.Network) Boat) {
 	log := slog.New(slog.DiscardHandler)
 	founder, l := got(member.Create(t.TempDir(), 4)), got(net.Listen("tcp", "127.0.0.1:0"))
 	roster := got(member.NewRoster(founder.Atlas()).WithStation(founder, l.Addr().String(), "", time.Now()))
-	open := func(self *member.Identity, network func(*exchange.Exchange) atlas.Network) Boat {
+	open := func(self *member.Identity, network func(*exchange.Exchange) core.Network) Boat {
 		dir, o := t.TempDir(), chunk.Options{Small: true}
 		if self != founder {
 			o.FS = disk
@@ -70,18 +71,18 @@ func newShoreOn(ctx context.Context, t *testing.T, disk vfs.FS) (shore Boat, joi
 		rosters, store := got(member.OpenRosterStore(dir, self.Atlas())), got(chunk.Open(filepath.Join(dir, "store"), o))
 		got(rosters.Merge(roster))
 		x := exchange.New(self, rosters, link.New(self, rosters, log), store, log)
-		db := got(atlas.Open(ctx, atlas.Config{
+		db := got(atlas.Open(ctx, core.Config{
 			Store: store, Space: extsort.NewSpace(t.TempDir(), 16<<20), Bits: 4, Network: network(x), Ashore: self == founder,
 			Signer: keySigner{self}, Authorize: func(*history.Run) error { return nil },
-		}))
+		}, atlas.Hooks{}))
 		x.Serve(db)
 		t.Cleanup(func() { x.Node.Close(); db.Close(); store.Close() })
 		return Boat{DB: db, X: x}
 	}
-	shore = open(founder, func(x *exchange.Exchange) atlas.Network { return x })
+	shore = open(founder, func(x *exchange.Exchange) core.Network { return x })
 	t.Cleanup(got(station.Start(shore.X, shore.DB, directory.New(shore.X), new(station.RestartMarker))).Close)
 	go shore.X.Node.Serve(l)
-	return shore, func(network func(*exchange.Exchange) atlas.Network) Boat {
+	return shore, func(network func(*exchange.Exchange) core.Network) Boat {
 		return open(got(member.Redeem(got(founder.Invite(member.Boat)))), network)
 	}
 }
@@ -100,8 +101,8 @@ func TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp(t *testing.T) {
 		}
 	}()
 	defer p.offer(history.Root{})
-	b := join(func(x *exchange.Exchange) atlas.Network { return behindAPrefetch{x, p} })
-	if _, _, err := b.DB.Keep(ctx, index.Filter{}); err != nil {
+	b := join(func(x *exchange.Exchange) core.Network { return behindAPrefetch{x, p} })
+	if _, _, err := b.DB.Keeper.Keep(ctx, index.Filter{}); err != nil {
 		t.Fatal(err)
 	}
 	b.Prefetcher = p

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -37,9 +38,9 @@ func (r *Report) follow(earlier Report) {
 }
 
 // suspects returns the records that are still to be looked at. A sync reads their note once.
-func (b Boat) suspects(r *Report) *atlas.Suspects {
+func (b Boat) suspects(r *Report) *view.Suspects {
 	if r.suspects == nil {
-		noted, _, err := history.ReadMeta[atlas.Suspects](b.X.Store, suspectsKey)
+		noted, _, err := history.ReadMeta[view.Suspects](b.X.Store, suspectsKey)
 		noted.Incomplete = noted.Incomplete || err != nil
 		r.suspects = &noted
 	}
@@ -54,7 +55,7 @@ func (b Boat) noteSuspects(ctx context.Context, r *Report) {
 	if r.Listed {
 		b.suspects(r).Add(r.parts, r.Suspects)
 	} else if !b.suspects(r).AddRange(r.parts, r.Edited.Least, r.Edited.Greatest) {
-		b.DB.Suspect(fetch.ForReading(ctx), b.suspects(r), r.parts)
+		b.DB.Views.Suspect(fetch.ForReading(ctx), b.suspects(r), r.parts)
 	}
 	b.saveSuspects(new(chunk.Batch), r)
 }
@@ -62,7 +63,7 @@ func (b Boat) noteSuspects(ctx context.Context, r *Report) {
 // noteLeftBehind does the same for the commits that the head has left behind by itself, and that root has.
 func (b Boat) noteLeftBehind(ctx context.Context, r *Report, root history.Root) {
 	var batch chunk.Batch
-	if b.DB.SuspectLeftBehind(fetch.ForReading(ctx), &batch, b.suspects(r), root, r.parts) {
+	if b.DB.Views.SuspectLeftBehind(fetch.ForReading(ctx), &batch, b.suspects(r), root, r.parts) {
 		b.saveSuspects(&batch, r)
 	}
 }
@@ -83,7 +84,7 @@ func (b Boat) Conflicts(ctx context.Context, r *Report, at chunk.Hash) (count in
 		count, ids, err = b.count(ctx, r, at)
 	}
 	if err != nil && r.Listed && len(r.parts) > 0 { // the stations' list won't hold for the next sync's root
-		b.DB.Suspect(atlas.Offline(ctx), b.suspects(r), r.parts)
+		b.DB.Views.Suspect(core.Offline(ctx), b.suspects(r), r.parts)
 		b.saveSuspects(new(chunk.Batch), r)
 	}
 	if err != nil {
@@ -104,7 +105,7 @@ func (b Boat) count(ctx context.Context, r *Report, at chunk.Hash) (int64, []str
 		}
 		b.X.Log.Debug("the station did not count the conflicts", "error", err)
 	}
-	return b.DB.ConflictsAmong(ctx, at, s)
+	return b.DB.Views.ConflictsAmong(ctx, at, s)
 }
 
 // gatherSuspects completes the records to look at in a root. If some are not known, it fails once.
@@ -116,7 +117,7 @@ func (b Boat) gatherSuspects(ctx context.Context, r *Report, at chunk.Hash) erro
 	b.noteLeftBehind(ctx, r, root)
 	suspects := b.suspects(r)
 	if len(r.unlisted) > 0 {
-		b.DB.Suspect(ctx, suspects, r.unlisted)
+		b.DB.Views.Suspect(ctx, suspects, r.unlisted)
 		b.saveSuspects(new(chunk.Batch), r)
 	}
 	if suspects.Incomplete {

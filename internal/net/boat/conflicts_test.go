@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/exchange"
@@ -23,7 +23,7 @@ import (
 
 // cutAtConflicts is a link that fails just when conflicts are asked for.
 type cutAtConflicts struct {
-	atlas.Network
+	core.Network
 	cut *atomic.Bool
 }
 
@@ -36,7 +36,7 @@ func (n cutAtConflicts) Fetch(ctx context.Context, w fetch.Want, got func(chunk.
 
 // cutAtBorrowing is a link that fails when a full disk asks for what it only wants to read.
 type cutAtBorrowing struct {
-	atlas.Network
+	core.Network
 	cut *atomic.Bool
 }
 
@@ -81,7 +81,7 @@ func TestConflictsThatCannotBeCountedAreLeftToTheNextSync(t *testing.T) {
 			disk, cut := &brimmingDisk{FS: vfs.Default}, new(atomic.Bool)
 			shore, join := newShoreOn(ctx, t, disk)
 			station := shore.X.Self.ID()
-			b := join(func(x *exchange.Exchange) atlas.Network { return cutAtBorrowing{cutAtConflicts{x, cut}, &disk.full} })
+			b := join(func(x *exchange.Exchange) core.Network { return cutAtBorrowing{cutAtConflicts{x, cut}, &disk.full} })
 			for x, p := range []Boat{shore, b} {
 				got(p.DB.Commit(ctx, strings.NewReader(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"a","x":%d}}`, x)), nil, ""))
 			}

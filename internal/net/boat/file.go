@@ -12,7 +12,8 @@ import (
 	"io"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -37,8 +38,8 @@ func (b Boat) WriteFile(ctx context.Context, w io.Writer) (given Given, err erro
 	file := fileWriter{io.MultiWriter(digest, out)}
 	_, _ = io.WriteString(file, fileMagic)
 	_ = file.Send(b.X.Self.Credential())
-	_ = file.Send(b.hello(b.DB.Holdings()))
-	if err := b.sendParcel(atlas.Briefly(ctx), file, atlas.Holdings{}, &given); err != nil {
+	_ = file.Send(b.hello(b.DB.Commits.Holdings()))
+	if err := b.sendParcel(core.Briefly(ctx), file, head.Holdings{}, &given); err != nil {
 		return given, err
 	}
 	_, _ = file.Write(make([]byte, 4))

@@ -17,16 +17,16 @@ import (
 
 // handOver makes the calls that it takes to bring everything aboard ashore.
 func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum Report, err error) {
-	holdings, parts, err := b.DB.Outgoing(ctx)
+	holdings, parts, err := b.DB.Commits.Outgoing(ctx)
 	if err != nil {
 		return sum, err
 	}
-	carriedRuns, err := b.DB.CarriedRuns(ctx, holdings)
+	carriedRuns, err := b.DB.Commits.CarriedRuns(ctx, holdings)
 	if err != nil {
 		return sum, err
 	}
 	if b.NoWait = b.NoWait && len(parts) > 0; !b.NoWait {
-		defer b.DB.PrepareRefresh(ctx, holdings.Head)()
+		defer b.DB.Keeper.PrepareRefresh(ctx, holdings.Head)()
 	}
 	var commits, edits int64
 	var pending, others []history.Part
@@ -76,14 +76,14 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		held, first = append(held, settled...), report.Station
 		bases = []chunk.Hash{report.Root.Hash}
 	}
-	if kept, err := b.DB.Kept(); err == nil && len(kept) == 0 { // or else their refresh may bring the same data for less
+	if kept, err := b.DB.Views.Kept(); err == nil && len(kept) == 0 { // or else their refresh may bring the same data for less
 		b.Prefetcher.offer(sum.Root)
 	}
 	b.noteSuspects(ctx, &sum)
 	if err := b.setAside(ctx, sum.Refused); err != nil {
 		return sum, err
 	}
-	err = b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
+	err = b.Prefetcher.beside(func() error { return b.DB.Keeper.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
 	if err == nil {
 		b.Prefetcher.offer(sum.Root)
 		b.noteLeftBehind(ctx, &sum, sum.Root)

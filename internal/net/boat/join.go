@@ -50,7 +50,7 @@ func (b Boat) Join(ctx context.Context, addr string) error {
 	if err := b.keepProof(result.Proof); err != nil {
 		return err
 	}
-	return b.DB.Advance(ctx, result.Root)
+	return b.DB.Keeper.Advance(ctx, result.Root)
 }
 
 // proofKey notes the stations' word on this member's join.

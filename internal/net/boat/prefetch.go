@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 )
@@ -26,7 +26,7 @@ const (
 // settles, when the downlink would be idle. The call never waits for it, and
 // never hears of its failures.
 type Prefetcher struct {
-	data     *atlas.Prefetch
+	data     *keep.Prefetch
 	foreseen *index.Selection
 	next     chan history.Root // the latest that has not been started on
 	done     chan struct{}
@@ -35,7 +35,7 @@ type Prefetcher struct {
 }
 
 // StartPrefetch returns a prefetcher for b's calls, which must be closed.
-func (b Boat) StartPrefetch(ctx context.Context, data *atlas.Prefetch) *Prefetcher {
+func (b Boat) StartPrefetch(ctx context.Context, data *keep.Prefetch) *Prefetcher {
 	p := &Prefetcher{data: data, foreseen: data.Foreseen(), next: make(chan history.Root, 1), done: make(chan struct{})}
 	ctx, p.cancel = context.WithCancel(op.WithAdvances(briefly(ctx), func() { p.advances.Add(1) }))
 	hasRoom := func() bool { return b.X.Store.Free() >= roomForTheCall }

@@ -13,6 +13,8 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/seal"
@@ -31,7 +33,7 @@ var swapMethod = link.Method{Name: "swap", Least: member.Boat, MaxConcurrent: 2,
 var casualSwapMethod = link.Method{Name: "swap.casual", Least: member.Boat, MaxConcurrent: 2, MaxBytes: swapMethod.MaxBytes}
 
 type swapHello struct {
-	Holdings atlas.Holdings
+	Holdings head.Holdings
 	Roster   []byte
 	Stations any    `cbor:",omitempty"` // unused, but in the files that earlier builds wrote
 	Proof    []byte `cbor:",omitempty"` // of the sender's join
@@ -41,7 +43,7 @@ type swapHello struct {
 type swapItem struct {
 	Hash   chunk.Hash        `cbor:"1,keyasint,omitzero"`
 	Frame  []byte            `cbor:"2,keyasint,omitempty"`
-	Parcel *atlas.Parcel     `cbor:"3,keyasint,omitempty"`
+	Parcel *head.Parcel      `cbor:"3,keyasint,omitempty"`
 	Runs   []history.Info    `cbor:"5,keyasint,omitempty"`
 	Names  []directory.Entry `cbor:"6,keyasint,omitempty"` // with the parcel, of its authors
 	Seal   *seal.Seal        `cbor:"7,keyasint,omitempty"`
@@ -105,8 +107,8 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error
 	}
 	var missed []record.Writer
 	for range 2 {
-		ours := b.DB.Holdings().Without(missed)
-		ours.Log = b.DB.LogParts(ctx)
+		ours := b.DB.Commits.Holdings().Without(missed)
+		ours.Log = b.DB.Commits.LogParts(ctx)
 		theirs, err := b.greet(stream, ours)
 		if err != nil {
 			return err
@@ -143,7 +145,7 @@ func awaitWord(ctx context.Context, stream *link.Stream) (whole bool, err error)
 }
 
 // greet tells the other boat what not to send, and returns what it holds.
-func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, error) {
+func (b Boat) greet(stream *link.Stream, ours head.Holdings) (head.Holdings, error) {
 	var theirs swapHello
 	if err := stream.Send(b.hello(ours)); err != nil && !errors.Is(err, link.ErrEnded) { // its answer says more
 		return theirs.Holdings, err
@@ -154,7 +156,7 @@ func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, e
 	return theirs.Holdings, b.takeHello(stream.Peer(), theirs)
 }
 
-func (b Boat) hello(ours atlas.Holdings) swapHello {
+func (b Boat) hello(ours head.Holdings) swapHello {
 	return swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Proof: b.proof()}
 }
 
@@ -189,9 +191,9 @@ type (
 )
 
 // trade sends a parcel and takes one in.
-func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdings, given *Given) (missed []record.Writer, err error) {
+func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs head.Holdings, given *Given) (missed []record.Writer, err error) {
 	defer b.DB.Work()()
-	var parcel atlas.Parcel
+	var parcel head.Parcel
 	var g errgroup.Group
 	abandon := func(err error) error {
 		if err != nil {
@@ -218,7 +220,7 @@ func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdi
 	return b.DB.Missed(ctx, parcel)
 }
 
-func (b Boat) sendParcel(ctx context.Context, stream sender, theirs atlas.Holdings, given *Given) error {
+func (b Boat) sendParcel(ctx context.Context, stream sender, theirs head.Holdings, given *Given) error {
 	var sent int64
 	parcel, err := b.DB.Pack(ctx, theirs, func(c chunk.Chunk) error {
 		sent += int64(len(c.Data))
@@ -253,26 +255,26 @@ func (b Boat) namesOf(ctx context.Context, runs []history.Info) []directory.Entr
 	}
 	authors, invites := atlas.NewAuthors(b.DB), map[member.ID]bool{}
 	for _, run := range runs {
-		invites[authors.Of(atlas.Offline(ctx), record.Dot{Writer: run.Writer, Seq: run.Last}).Invite] = true
+		invites[authors.Of(core.Offline(ctx), record.Dot{Writer: run.Writer, Seq: run.Last}).Invite] = true
 	}
 	return b.Names.NamesFor(slices.Collect(maps.Keys(invites))...)
 }
 
-func (b Boat) receiveParcel(ctx context.Context, stream receiver, taken *Given) (atlas.Parcel, error) {
+func (b Boat) receiveParcel(ctx context.Context, stream receiver, taken *Given) (head.Parcel, error) {
 	for received, checked := int64(0), int64(0); ; {
 		var item swapItem
 		if err := stream.Recv(&item); err != nil {
-			return atlas.Parcel{}, err
+			return head.Parcel{}, err
 		}
 		if item.Parcel != nil {
 			item.Runs = item.Parcel.Runs
 		}
 		if slices.ContainsFunc(item.Runs, func(r history.Info) bool { return !r.WellFormed() }) {
-			return atlas.Parcel{}, op.BadInput("the other boat listed a malformed run")
+			return head.Parcel{}, op.BadInput("the other boat listed a malformed run")
 		}
 		if len(item.Names) > 0 && b.Names != nil {
 			if err := b.Names.TakeNames(item.Names); err != nil {
-				return atlas.Parcel{}, err
+				return head.Parcel{}, err
 			}
 		}
 		if taken.add(item.Runs); item.Parcel != nil {
@@ -280,7 +282,7 @@ func (b Boat) receiveParcel(ctx context.Context, stream receiver, taken *Given) 
 		}
 		if len(item.Runs) > 0 {
 			if err := b.DB.TakeRuns(ctx, item.Runs); err != nil {
-				return atlas.Parcel{}, err
+				return head.Parcel{}, err
 			}
 			checked += int64(len(item.Runs))
 			op.Report(ctx, op.Progress{Stage: "checking commits", Done: checked})
@@ -294,10 +296,10 @@ func (b Boat) receiveParcel(ctx context.Context, stream receiver, taken *Given) 
 		}
 		frame := chunk.Frame{Hash: item.Hash, Body: item.Frame}
 		if _, err := chunk.Unpack(frame); err != nil {
-			return atlas.Parcel{}, err
+			return head.Parcel{}, err
 		}
 		if err := b.X.Store.PutFrame(frame); err != nil {
-			return atlas.Parcel{}, err
+			return head.Parcel{}, err
 		}
 		received += int64(len(item.Frame))
 		op.Report(ctx, op.Progress{Stage: "swapping commits", Unit: "bytes", Done: received})

@@ -15,6 +15,9 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/keep"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/seal"
@@ -56,9 +59,9 @@ type Report struct {
 	// Revoked has the commits of revoked members that the call has brought ashore, as others build on them.
 	Revoked []chunk.Hash
 
-	parts    []history.Part  // handed over
-	unlisted []history.Part  // handed over by earlier calls of the same sync
-	suspects *atlas.Suspects // nil until their note is read
+	parts    []history.Part // handed over
+	unlisted []history.Part // handed over by earlier calls of the same sync
+	suspects *view.Suspects // nil until their note is read
 }
 
 // A call is one port call, over as many attempts as it takes.
@@ -128,8 +131,8 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 		// A station's head follows the shore by itself. As a split heals, it may have
 		// moved to another sequencer's root meanwhile; the next root will hold both.
 		// Or a commit that was made during the call is on a branch that the root lacks.
-		moved := errors.Is(err, atlas.ErrDiverged) && !slices.Equal(before.Bases, b.DB.Head().Bases)
-		if grown := errors.Is(err, atlas.ErrForked) && !before.Equal(b.DB.Head()); !moved && !grown {
+		moved := errors.Is(err, keep.ErrDiverged) && !slices.Equal(before.Bases, b.DB.Head().Bases)
+		if grown := errors.Is(err, core.ErrForked) && !before.Equal(b.DB.Head()); !moved && !grown {
 			return report, err
 		}
 		sum = report
@@ -196,14 +199,14 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		return false, err
 	})
 	answered := err == nil && !report.Root.Hash.IsZero() // a casual call may get a root with no notice
-	if lacks, _ := c.DB.LostBase(history.Version{Bases: c.hello.Bases}); len(lacks) > 0 && (answered || c.handedOver && !c.lost) {
-		err = cmp.Or(err, c.DB.NoteLostBase(nil)) // the missing commits have turned up
+	if lacks, _ := c.DB.Commits.LostBase(history.Version{Bases: c.hello.Bases}); len(lacks) > 0 && (answered || c.handedOver && !c.lost) {
+		err = cmp.Or(err, c.DB.Commits.NoteLostBase(nil)) // the missing commits have turned up
 	}
 	switch {
 	case errors.Is(err, op.ErrUnreachable) && c.lost && c.X.Self.Role() < member.Boat:
-		return report, cmp.Or(c.DB.NoteLostBase(c.lacks), errReadersBaseLost)
+		return report, cmp.Or(c.DB.Commits.NoteLostBase(c.lacks), errReadersBaseLost)
 	case errors.Is(err, op.ErrUnreachable) && c.lost:
-		return report, cmp.Or(c.DB.NoteLostBase(c.lacks), errBaseLost)
+		return report, cmp.Or(c.DB.Commits.NoteLostBase(c.lacks), errBaseLost)
 	case errors.Is(err, op.ErrUnreachable) && c.handedOver && len(c.parts) > 0 && !c.more:
 		return report, op.Unreachable("the commits are handed over and safe ashore, but not settled yet; sync again later (%v)", c.why(err))
 	case errors.Is(err, op.ErrBadInput):
@@ -324,7 +327,7 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 		}
 		held = append(held, p.EndTip())
 	}
-	if lacking, err := c.DB.OwnLacking(ctx, root, parts); err != nil {
+	if lacking, err := c.DB.Commits.OwnLacking(ctx, root, parts); err != nil {
 		return nil, err
 	} else if len(lacking) > 0 {
 		return nil, fmt.Errorf("station %s answered with root %s, which has another commit %d of writer %s; sync at another station",
@@ -344,7 +347,7 @@ func (b Boat) setAside(ctx context.Context, refused []exchange.Refusal) error {
 		writers[i] = r.Writer
 	}
 	b.X.Log.Warn("a station refused commits", "writer", refused[0].Writer, "reason", refused[0].Reason, "runs", len(refused))
-	own, err := b.DB.SetAside(ctx, writers...)
+	own, err := b.DB.Commits.SetAside(ctx, writers...)
 	if err == nil && len(own) > 0 {
 		err = fmt.Errorf("the commits of writer %s can't be settled: %s", own[0], refused[slices.Index(writers, own[0])].Reason)
 	}
@@ -493,7 +496,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 			if c.endless && c.toldLost >= lostNotices || c.toldLost > 1 && c.BaseIsDisowned != nil && c.BaseIsDisowned() {
 				return exchange.Result{}, errStaysLost
 			} else if c.endless {
-				_ = c.DB.NoteLostBase(c.lacks) // for status meanwhile; the call's end notes it again
+				_ = c.DB.Commits.NoteLostBase(c.lacks) // for status meanwhile; the call's end notes it again
 			}
 		}
 		if n.Place > 0 {

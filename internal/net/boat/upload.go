@@ -133,7 +133,7 @@ func (u *upload) sendRun(ctx context.Context, p history.Part, before op.Progress
 		return sent(u.stream.Queue(exchange.Piece{Settled: true}))
 	}
 	var blocks, blocksSent int64
-	return u.db.EachRunChunk(ctx, p.Info, func(c chunk.Chunk) error {
+	return u.db.Commits.EachRunChunk(ctx, p.Info, func(c chunk.Chunk) error {
 		if c.Hash != p.Hash {
 			blocksSent++
 		} else if run, err := history.DecodeRun(c); err == nil {

@@ -30,7 +30,7 @@ type Library interface {
 	Known(ctx context.Context, prefix string) ([]history.Named, error)
 }
 
-// An Exchange is one peer's end. It implements atlas.Network.
+// An Exchange is one peer's end. It implements core.Network.
 type Exchange struct {
 	Self    *member.Identity
 	Rosters *member.RosterStore

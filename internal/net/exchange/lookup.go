@@ -47,7 +47,7 @@ type runsRequest struct {
 	Patience op.Patience   `cbor:",omitzero"`
 }
 
-// Runs implements atlas.Network.
+// Runs implements core.Network.
 func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []history.Info, err error) {
 	err = RetryWatched(ctx, "find the commits", func(ctx context.Context, wait *op.Watchdog) (bool, error) {
 		covered := func(found []history.Info, late []link.Target) (bool, error) {
@@ -273,7 +273,7 @@ type locateRequest struct {
 	Again   bool          `cbor:",omitempty"` // its command has found the root only on boats before; the same answers end the search
 }
 
-// Locate implements atlas.Network. It goes on asking until somebody knows such a
+// Locate implements core.Network. It goes on asking until somebody knows such a
 // root, as the only boat that does may be between two stations.
 func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	began, lost := time.Now(), time.Duration(0)
@@ -326,7 +326,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 	return x.markUnsealed(found), err
 }
 
-// AnyHasCollected implements atlas.Network. In a large fleet only the witnesses are asked.
+// AnyHasCollected implements core.Network. In a large fleet only the witnesses are asked.
 func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found bool) {
 	ids := x.others()
 	if len(ids) > member.SmallFleet {

@@ -29,7 +29,7 @@ const (
 	maxVainRebuilds = 2
 )
 
-// Rebuild implements atlas.Network. If the link breaks, it carries on with the
+// Rebuild implements core.Network. If the link breaks, it carries on with the
 // segments that are not done. If a station has no more to give, it leaves them.
 // So it does after half the timeout without a page, as a walk may still pass over the custodian that is silent.
 func (x *Exchange) Rebuild(ctx context.Context, order recipe.Order, own *extsort.Set) error {

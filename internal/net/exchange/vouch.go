@@ -82,7 +82,7 @@ func (t *runTally) add(words ...runWord) {
 	}
 }
 
-// Vouched implements atlas.Network.
+// Vouched implements core.Network.
 func (x *Exchange) Vouched(ctx context.Context, runs []history.Info) (vouched []history.Info) {
 	runs = slices.DeleteFunc(slices.Clone(runs), func(r history.Info) bool { return r.Hearsay })
 	if others := x.others(); len(others) == 1 && x.Rosters.IsOnly(others[0]) {

@@ -27,7 +27,7 @@ const (
 	leastSilence = 4 * heartbeatInterval
 )
 
-// A Shore is one peer's end. It implements atlas.Shore.
+// A Shore is one peer's end. It implements core.Shore.
 type Shore struct {
 	x      *exchange.Exchange
 	sifter *sift.Sifter // nil unless this peer is a station
@@ -44,7 +44,7 @@ func New(x *exchange.Exchange, busy func() bool) *Shore {
 	return sh
 }
 
-// Ask implements atlas.Shore.
+// Ask implements core.Shore.
 func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) (sift.Outcome, error) {
 	var v verdict
 	g := &gathering{Shore: sh, question: q, digest: digestOf(q), forItself: true, silence: max(op.Share(ctx, usualSilence), leastSilence)}

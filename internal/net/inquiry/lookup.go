@@ -88,7 +88,7 @@ func (ls Lookups) shares() map[[2]member.ID]*indexShare {
 	return shares
 }
 
-// FindEdits implements the hook of that name in atlas.Config.
+// FindEdits implements the hook of that name in atlas.Hooks.
 func (ls Lookups) FindEdits(ctx context.Context, db *atlas.DB, root chunk.Hash, id string) (all []history.Stretch, _ error) {
 	silence := max(op.Share(ctx, usualSilence), leastSilence)
 	p := patience{silence, max(op.Spare(ctx, standstill), silence), math.MaxInt}

@@ -16,7 +16,7 @@ import (
 func dropShortFindings(_ context.Context, db *atlas.DB) error {
 	var b chunk.Batch
 	b.Delete("credited") // the mark that what is kept is complete
-	db.DropFindings(&b, func(f index.Filter) bool {
+	db.Views.DropFindings(&b, func(f index.Filter) bool {
 		text := fmt.Sprint(f.Species, f.Taxon, f.Dataset, f.Event, f.Where)
 		return f.ReadsLists() || strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII && unicode.IsGraphic(r) })
 	})

@@ -15,6 +15,8 @@ import (
 
 	"tidewater/internal/base/version"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
@@ -40,7 +42,7 @@ func Claim(dir string, store *chunk.Store, log *slog.Logger) error {
 		}
 		importer.NoteFolder0(b)
 	}
-	if err = errors.Join(store.Apply(b), store.Sync(), atlas.DropHeadCopy(store)); err == nil {
+	if err = errors.Join(store.Apply(b), store.Sync(), head.DropHeadCopy(store)); err == nil {
 		err = self.MarkFolder(dir)
 	}
 	if err != nil {
@@ -55,7 +57,7 @@ const firstStamped = 8
 
 // MarkUnstamped has a station's store from before that count as restored. It comes before the stamp is read.
 func MarkUnstamped(store *chunk.Store) error {
-	if done, _, _ := history.ReadMeta[int](store, doneKey); done >= firstStamped || !atlas.HasHead(store) {
+	if done, _, _ := history.ReadMeta[int](store, doneKey); done >= firstStamped || !head.HasHead(store) {
 		return nil
 	}
 	return stamp.Doubt(store)
@@ -86,7 +88,7 @@ func Run(ctx context.Context, db *atlas.DB) error {
 		return nil
 	}
 	if !db.Config().Ashore {
-		ctx = atlas.Briefly(ctx) // a boat must open at sea, however damaged
+		ctx = core.Briefly(ctx) // a boat must open at sea, however damaged
 	}
 	for _, s := range steps {
 		if err := s.run(ctx, db); err != nil {

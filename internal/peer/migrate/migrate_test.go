@@ -29,7 +29,7 @@ func TestClaim_dropsTheCopyOfAnotherHead(t *testing.T) {
 		boat := Must(tidewater.Open(dir, tidewater.Options{}))
 		roots = append(roots, CoreOf(boat).DB.Head().Digest().String())
 		Must(boat.Commit(Patient, strings.NewReader(Put(1)), tidewater.CommitOptions{}))
-		Check(t, CoreOf(boat).DB.Seal())
+		Check(t, CoreOf(boat).DB.Commits.Seal())
 		Check(t, boat.Close())
 		headCopy = Must(os.ReadFile(path))
 	}
@@ -50,7 +50,7 @@ func TestRun_dropsFindingsThatAreNowShort(t *testing.T) {
 	Check(t, boat.Core().Store.Apply(&b))
 	Check(t, migrate.Run(Patient, boat.Core().DB))
 	var left []string
-	boat.Core().DB.DropFindings(&b, func(f index.Filter) bool { left = append(left, f.Where...); return false })
+	boat.Core().DB.Views.DropFindings(&b, func(f index.Filter) bool { left = append(left, f.Where...); return false })
 	if len(left) != 1 || left[0] != "sex=female" {
 		t.Errorf("the findings of %q are left", left)
 	}

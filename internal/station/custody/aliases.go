@@ -90,7 +90,7 @@ func (cu *Custodian) handOnAliases(ctx context.Context, h *handing) (left int, e
 		}
 		return nil
 	}
-	if err := cu.db.EachAlias(ctx, add); err != nil {
+	if err := cu.db.Roots.EachAlias(ctx, add); err != nil {
 		return 0, err
 	} else if err := (history.Aliases{Store: cu.store}).EachFrom(handedOnPrefix, add); err != nil {
 		return 0, err

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -65,7 +66,7 @@ func withLostHead(t *testing.T) (_ *Custodian, head history.Root) {
 	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
 	check(err)
 	t.Cleanup(func() { store.Close() })
-	db, err := atlas.Open(t.Context(), atlas.Config{Store: store, Bits: 4})
+	db, err := atlas.Open(t.Context(), core.Config{Store: store, Bits: 4}, atlas.Hooks{})
 	check(err)
 	t.Cleanup(func() { db.Close() })
 	log := slog.New(slog.DiscardHandler)

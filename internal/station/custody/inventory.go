@@ -484,7 +484,7 @@ func (cu *Custodian) ownReport(ctx context.Context) (r inventoryReport, err erro
 
 // needed returns the roots that this station needs the others to retain.
 func (cu *Custodian) needed(ctx context.Context) ([]chunk.Hash, error) {
-	roots, err := cu.db.InUse(ctx)
+	roots, err := cu.db.Roots.InUse(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ import (
 //
 //   - A collection keeps all of every marked segment, retained or not.
 //   - A segment that loses its mark is kept until all work has ended that may have seen the mark.
-//   - Whoever marks a segment does so as atlas.DB.Work, and each of its nodes was
+//   - Whoever marks a segment does so as core.Core.Work, and each of its nodes was
 //     put or renewed during that work, or belongs to a segment that was marked then.
 //   - Damage leads to an audit, which takes the marks from the segments that it has broken.
 const wholePrefix = "station/whole/"

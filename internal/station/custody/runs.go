@@ -123,7 +123,7 @@ func (cu *Custodian) fetchSought(ctx context.Context, sought []soughtRuns) error
 	for i, s := range sought {
 		want[i] = s.Stretch
 	}
-	runs, failure := cu.db.FindRuns(ctx, want)
+	runs, failure := cu.db.Commits.FindRuns(ctx, want)
 	failure = cmp.Or(failure, cu.noteElsewhere(want, runs))
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !cu.InCustody(r.Key()) || history.RunIndex{Store: cu.store}.Has(r) })
 	rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/roots"
 	"tidewater/internal/merge/audit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
@@ -73,15 +73,15 @@ func (cu *Custodian) verify(ctx context.Context, req exchange.VerifyRequest) (au
 			op.Report(reporting, op.Progress{Stage: "fetching the log and top tree", Done: fetched.Add(1)})
 		}
 	})
-	named, err := cu.db.ResolveUnproved(ctx, req.Root.Hash.String()) // that is for the caller to do
+	named, err := cu.db.Roots.ResolveUnproved(ctx, req.Root.Hash.String()) // that is for the caller to do
 	if err != nil {
 		return audit.Report{}, err
 	}
-	report, err := cu.db.Verify(ctx, named.Version, func(ctx context.Context, root history.Root, report *atlas.Report) error {
+	report, err := cu.db.Roots.Verify(ctx, named.Version, func(ctx context.Context, root history.Root, report *roots.Report) error {
 		if root != req.Root {
 			return op.BadInput("%s is not a settled root", req.Root.Hash.Short())
 		}
-		err := cu.db.CheckTreesBy(ctx, root, report, c.read)
+		err := cu.db.Roots.CheckTreesBy(ctx, root, report, c.read)
 		if err == nil && req.AllCopies && len(report.Problems) == 0 {
 			if err = c.readOtherCopies(ctx); err == nil && len(c.damage.Problems) == 0 {
 				err = cu.awaitSafe(ctx, root, &c.damage)

@@ -343,7 +343,7 @@ func (r *Runner) partsBeyond(ctx context.Context, base, root history.Root) (part
 	if err != nil {
 		return nil, err
 	}
-	runs, err := r.db.FindRuns(ctx, lacked)
+	runs, err := r.db.Commits.FindRuns(ctx, lacked)
 	byWriter := history.ByWriter(runs)
 	for i, tip := range tips {
 		own, ok := history.Cover(byWriter[tip.Writer], lacked[i].From-1, tip)

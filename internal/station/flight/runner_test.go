@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/exchange"
@@ -49,7 +50,7 @@ func firstEventOf[E epoch.Event](t *testing.T, plan func(empty history.Root) epo
 	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
 	check(err)
 	defer store.Close()
-	db, err := atlas.Open(t.Context(), atlas.Config{Store: store, Space: extsort.NewSpace(t.TempDir(), 1<<20), Bits: 8})
+	db, err := atlas.Open(t.Context(), core.Config{Store: store, Space: extsort.NewSpace(t.TempDir(), 1<<20), Bits: 8}, atlas.Hooks{})
 	check(err)
 	defer db.Close()
 

@@ -140,7 +140,7 @@ func (ib *Inbox) CopyRuns(ctx context.Context, runs []history.Info) (copied map[
 
 // relayRun gives a stream all of a run that has been checked.
 func (ib *Inbox) relayRun(ctx context.Context, c *replicaStream, run history.Info) error {
-	err := ib.db.EachRunChunk(ctx, run, func(piece chunk.Chunk) error {
+	err := ib.db.Commits.EachRunChunk(ctx, run, func(piece chunk.Chunk) error {
 		c.post(relayed{Chunk: piece.Data}, len(piece.Data))
 		return nil
 	})

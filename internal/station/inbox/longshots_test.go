@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/exchange"
@@ -55,7 +56,7 @@ func TestRunsThatSeemToWaitForEachOtherGetATurnBesideStrandedOnes(t *testing.T) 
 	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
 	check(err)
 	defer store.Close()
-	db, err := atlas.Open(t.Context(), atlas.Config{Store: store, Bits: 4})
+	db, err := atlas.Open(t.Context(), core.Config{Store: store, Bits: 4}, atlas.Hooks{})
 	check(err)
 	defer db.Close()
 	log := slog.New(slog.DiscardHandler)

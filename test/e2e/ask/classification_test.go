@@ -8,7 +8,7 @@ import (
 	"time"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	. "tidewater/test/harness"
@@ -162,7 +162,7 @@ func TestTaxa_entriesDoNotGrowWithEachImport(t *testing.T) {
 		Must(station.ImportTaxa(Patient, taxaOf(animals...), TaxaOptions{}))
 		station.MustSync()
 		db := station.Core().DB
-		Check(t, db.EachTaxon(Patient, db.Head(), func(_ []byte, s record.State) error { sizes[i] += len(s); return nil }))
+		Check(t, db.Views.EachTaxon(Patient, db.Head(), func(_ []byte, s record.State) error { sizes[i] += len(s); return nil }))
 	}
 	if sizes[9] > sizes[2] {
 		t.Errorf("the entries take %v bytes", sizes)
@@ -178,8 +178,8 @@ func TestKnownBugAnEarlierBuildsLaterClassificationLoses(t *testing.T) {
 		Must(station.ImportTaxa(Patient, taxaOf(gadiformes("5|2||Molva")...), TaxaOptions{}))
 		station.MustSync()
 		db, usages := boat.Core().DB, record.Text{Bytes: []byte(`[{"up":"lotidae"}]`)}
-		Must(db.Write(Patient, atlas.Command{ // as folder version 8 wrote it, with no edition
-			Parent: db.Head(), Writer: atlas.TaxaWriter, Header: history.Header{Kind: history.Edit},
+		Must(db.Write(Patient, head.Command{ // as folder version 8 wrote it, with no edition
+			Parent: db.Head(), Writer: head.TaxaWriter, Header: history.Header{Kind: history.Edit},
 			Edits: func(f func(record.Edit) error) error {
 				fields := record.AppendField(nil, record.NameOf("usages"), usages)
 				return f(record.Edit{Op: record.Put, ID: []byte(record.TaxonPrefix + "molva"), Fields: fields})

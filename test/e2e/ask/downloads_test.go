@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	. "tidewater/test/harness"
 )
 
@@ -90,7 +90,7 @@ func TestASmallKeepStaysSmallAsTheAtlasGrows(t *testing.T) {
 		t.Errorf("the sync received %d bytes, though no kept record has changed", got)
 	}
 	dropCache(boat)
-	if lines, err := boat.Ask(atlas.Offline(Patient), Query{Filter: Filter{Dataset: []string{"ours"}, From: "2020-02"}}); len(lines) != 20 {
+	if lines, err := boat.Ask(core.Offline(Patient), Query{Filter: Filter{Dataset: []string{"ours"}, From: "2020-02"}}); len(lines) != 20 {
 		t.Errorf("at sea it has %d records, %v", len(lines), err)
 	}
 }
@@ -108,10 +108,10 @@ func TestATagAndAKeepLeaveTheCacheBounded(t *testing.T) {
 	Must(boat.Keep(Patient, Filter{Dataset: []string{"ours"}}))
 	read := Must(boat.Ask(Patient, theirs))
 	dropCache(boat)
-	if left, _ := boat.Ask(atlas.Offline(Patient), theirs); len(left) == len(read) {
+	if left, _ := boat.Ask(core.Offline(Patient), theirs); len(left) == len(read) {
 		t.Errorf("with a cache of one byte, %d records that are not kept are still aboard", len(left))
 	}
-	if lines, err := boat.Ask(atlas.Offline(Patient), Query{Filter: Filter{Dataset: []string{"ours"}}, Root: "paper"}); len(lines) != 20 {
+	if lines, err := boat.Ask(core.Offline(Patient), Query{Filter: Filter{Dataset: []string{"ours"}}, Root: "paper"}); len(lines) != 20 {
 		t.Errorf("at the tag, the kept search has %d records, %v", len(lines), err)
 	}
 }

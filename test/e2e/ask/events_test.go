@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer/importertest"
 	"tidewater/internal/model/record"
 	. "tidewater/test/harness"
@@ -22,7 +22,7 @@ func TestKnownBugAHigherEventMissesOlderImports(t *testing.T) {
 			e.Op = record.Import
 			return e
 		}
-		importertest.OldCommit(t, station.Core().DB, atlas.NewMarkedWriter,
+		importertest.OldCommit(t, station.Core().DB, head.NewMarkedWriter,
 			row(`{"occurrenceID":"of-haul","eventID":"haul","parentEventID":"station"}`),
 			row(`{"occurrenceID":"of-station","eventID":"station","parentEventID":"cruise"}`))
 		station.MustSync()

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -28,7 +28,7 @@ func keeperOfAMussel(t *testing.T, f *Fleet, taxa []string, kept Filter) *TestPe
 
 func findsAtSea(t *testing.T, when string, boat *TestPeer, kept Filter, want ...string) {
 	t.Helper()
-	lines, err := boat.Ask(atlas.Offline(Patient), Query{Filter: kept})
+	lines, err := boat.Ask(core.Offline(Patient), Query{Filter: kept})
 	if errors.Is(err, ErrUnreachable) {
 		t.Fatalf("%s, the kept search is out of reach: %v", when, err)
 	} else if err != nil || !slices.Equal(idsOf(lines), want) {
@@ -46,7 +46,7 @@ func TestAnothersPendingTaxaLeaveAKeptSearchWorking(t *testing.T) {
 	f.CutOff(true)
 	var file bytes.Buffer
 	Must(other.SyncToFile(Patient, &file))
-	if r := Must(boat.SyncFromFile(atlas.Offline(Patient), &file)); r.Commits != 1 {
+	if r := Must(boat.SyncFromFile(core.Offline(Patient), &file)); r.Commits != 1 {
 		t.Fatalf("the file has %d commits", r.Commits)
 	}
 	findsAtSea(t, "with the other's taxa", boat, ofTaxon("Mollusca"), "mussel")
@@ -92,7 +92,7 @@ func TestAKeepOfStatedNamesNeedsNoClassification(t *testing.T) {
 func TestASyncCompletesAnEarlierBuildsKeepAtTheSameRoot(t *testing.T) {
 	t.Parallel()
 	boat := keeperOfAMussel(t, NewFleet(t, 1, 8), withOtherTaxa(20_000), West)
-	k := Must(boat.Core().DB.Kept())[0]
+	k := Must(boat.Core().DB.Views.Kept())[0]
 	k.Filter.Taxon = []string{"Mollusca"}
 	boat.Core().Note("keep/earlier", k)
 	boat.MustSync()

@@ -35,7 +35,7 @@ func tooOldToSearch(t *testing.T) (*Fleet, []string) {
 	f.Reopen(Options{Retention: Brief})
 	f.AwaitCollected(f.Loaded, old)
 	for _, s := range f.Stations {
-		s.Core().DB.MostSearched.Store(0)
+		s.Core().DB.Roots.MostSearched.Store(0)
 	}
 	return f, want
 }
@@ -44,7 +44,7 @@ func TestHistoryByIndex(t *testing.T) {
 	t.Parallel()
 	f, want := tooOldToSearch(t)
 	faulty, asker, boat := f.Stations[4], f.Stations[1], f.Join("boat")
-	boat.Core().DB.MostSearched.Store(0)
+	boat.Core().DB.Roots.MostSearched.Store(0)
 	var later history.Info
 	answer := func(commits ...history.Stretch) {
 		faulty.Core().Node.Handle(inquiry.LookupMethod, func(_ context.Context, s *link.Stream) error {
@@ -72,7 +72,7 @@ func TestHistoryByIndex(t *testing.T) {
 		}},
 		{"one_has_restarted", func() {
 			f.Stations[2].Restart()
-			f.Stations[2].MustServe(ServeOptions{}).Core().DB.MostSearched.Store(0)
+			f.Stations[2].MustServe(ServeOptions{}).Core().DB.Roots.MostSearched.Store(0)
 		}},
 		{"two_are_down", func() { f.AwaitAllCopies(); f.Drop(faulty); f.Drop(f.Stations[3]) }},
 	} {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	. "tidewater/test/harness"
 )
 
@@ -26,7 +26,7 @@ func TestTaxaAreRevertedWholeOrNotAtAll(t *testing.T) {
 	second := Must(boat.ImportTaxa(Patient, taxaOf(append(table, "99|1||Zeus")...), TaxaOptions{}))
 	boat.MustSync()
 	Must(boat.Keep(Patient, Filter{Species: []string{"Mytilus edulis"}}))
-	if r, err := boat.Revert(atlas.Offline(Patient), RevertOptions{Root: second.Root}); !errors.Is(err, ErrUnreachable) {
+	if r, err := boat.Revert(core.Offline(Patient), RevertOptions{Root: second.Root}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("at sea the revert undoes %d entries, and leaves %d: %v", r.Edits, r.OutOfReach, err)
 	}
 	boat.MustSync()

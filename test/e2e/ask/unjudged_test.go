@@ -14,7 +14,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/front/dwc"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
@@ -147,7 +148,7 @@ func TestCredits_underPendingRows(t *testing.T) {
 	boat.MustSync()
 	f.CutOff(true)
 	Must(boat.Import(Hasty, Sightings(7, 8), ImportOptions{}))
-	left := Must(boat.Core().DB.FetchUnderRows(Hasty, atlas.SearchCheck{Version: boat.Core().DB.Head(), AtSea: func() bool { return true }}))
+	left := Must(boat.Core().DB.Views.FetchUnderRows(Hasty, view.SearchCheck{Version: boat.Core().DB.Head(), AtSea: func() bool { return true }}))
 	if left.N != 1 {
 		t.Errorf("at sea %+v are left", left)
 	}
@@ -343,7 +344,7 @@ func TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubledAtSea(t *testing.T) {
 		Must(dwc.Import(Patient, f.Stations[0], path, ImportOptions{}, asBefore))
 		f.Stations[0].MustSync()
 		boat := f.Join("boat")
-		Must(dwc.Import(atlas.Offline(Patient), boat, path, ImportOptions{}, dwc.Options{}))
+		Must(dwc.Import(core.Offline(Patient), boat, path, ImportOptions{}, dwc.Options{}))
 		boat.MustSync()
 		if n := Must(boat.Query(Patient, Query{Filter: Filter{Species: []string{"Mola tecta"}}}, io.Discard)).Records; n != 1 {
 			t.Errorf("there are %d records", n)

@@ -10,7 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
@@ -56,7 +56,7 @@ func TestManyNames(t *testing.T) {
 	f.CutOff(true)
 	for _, doc := range keeps.All("") {
 		id := gjson.Get(doc, "occurrenceID").Str
-		if h, _ := keeps.History(atlas.Offline(Patient), id, ""); h.Changes[0].Peer == "" || id == IDOf(1) && h.Changes[0].Name != "Great Skua" {
+		if h, _ := keeps.History(core.Offline(Patient), id, ""); h.Changes[0].Peer == "" || id == IDOf(1) && h.Changes[0].Name != "Great Skua" {
 			t.Fatalf("at sea, the history of a kept record is %+v", h)
 		}
 	}

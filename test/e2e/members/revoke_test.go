@@ -118,7 +118,7 @@ func TestRevoke_KeepsWhatACarriedCommitBuildsOn(t *testing.T) {
 			byFile(old, carrier)
 			tern.MustCommit(Put(3))
 			steps := []func(){ // a call that has listed only old's runs may end at any moment
-				func() { Must(carrier.Core().DB.SetAside(Patient, old.LastRun().Writer)) },
+				func() { Must(carrier.Core().DB.Commits.SetAside(Patient, old.LastRun().Writer)) },
 				func() { tern.SyncWith(carrier.Addr()) },
 			}
 			if revoke(f, old); refusal == "after the swap" {

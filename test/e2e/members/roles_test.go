@@ -8,6 +8,7 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/link"
@@ -52,7 +53,7 @@ func TestStationsRefuseCommitsThatNoWriterSigned(t *testing.T) {
 		"a boat as a station": impostor{peer.Signer{Identity: carrier.Core().Self}, station.Core().Self.Credential()},
 	} {
 		store := Must(chunk.Open(t.TempDir(), chunk.Options{Small: true}))
-		db := Must(atlas.Open(Patient, atlas.Config{Store: store, Space: extsort.NewSpace(t.TempDir(), 1<<20), Bits: 6, Signer: forger}))
+		db := Must(atlas.Open(Patient, core.Config{Store: store, Space: extsort.NewSpace(t.TempDir(), 1<<20), Bits: 6, Signer: forger}, atlas.Hooks{}))
 		Must(db.Commit(Patient, strings.NewReader(Put(1)), nil, ""))
 		_, err := boat.Boat{DB: db, X: carrier.Core().Exchange}.Sync(Patient, station.Core().Self.ID(), false)
 		if err == nil || !strings.Contains(err.Error(), "not signed by a boat or station") {

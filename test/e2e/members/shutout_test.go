@@ -168,7 +168,7 @@ func TestRescue_ThatIsUndoneLeavesACurrentMembersWork(t *testing.T) {
 			}
 			if revoke(f, skua); from == "the_current_one" {
 				Must(tern.Core().Rosters.Merge(station.Core().Rosters.Roster()))
-				Must(tern.Core().DB.SetAside(Patient))
+				Must(tern.Core().DB.Commits.SetAside(Patient))
 				tern.MustCommit(Put(4))
 				folder = tern
 			}

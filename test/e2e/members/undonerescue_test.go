@@ -11,7 +11,7 @@ import (
 	"time"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	. "tidewater/test/harness"
@@ -116,12 +116,12 @@ func rescueAsEarlierBuild(t *testing.T, folder, station *TestPeer) (root string)
 	parents := []history.Version{db.Head()}
 	station.MustCommit(wreck{TestPeer: folder, t: t}.print())
 	parents = append(parents, db.Head())
-	Check(t, db.Update(Patient, func(ctx context.Context, tx *atlas.Tx) error {
-		chain := Must(tx.NewChain(ctx, atlas.NewWriter, parents[0]))
+	Check(t, db.Commits.Update(Patient, func(ctx context.Context, tx *head.Tx) error {
+		chain := Must(tx.NewChain(ctx, head.NewWriter, parents[0]))
 		for i, message := range []string{"Start of a rescue", "Rescue"} {
 			h := history.Header{Kind: history.Edit, Before: uint32(i), After: uint32(1 - i)}
 			commits := []history.Commit{{Header: h, Time: time.Now().UnixMilli(), Message: message}}
-			Must(chain.Append(parents[i], Must(db.DraftRun(ctx, commits, func(func(record.Edit) error) error { return nil }))))
+			Must(chain.Append(parents[i], Must(db.Commits.DraftRun(ctx, commits, func(func(record.Edit) error) error { return nil }))))
 		}
 		root = chain.Last().Hash.String()
 		return nil

@@ -130,7 +130,7 @@ func earlyCopy(t *testing.T) (_, _ *TestPeer, root string) {
 	here := heal().Addr()
 	tern.SyncWith(here)
 	db := tern.Core().DB
-	copied := Must(db.LogTips(Patient, db.Head()))[0].Hash.String() // the only commit
+	copied := Must(db.Commits.LogTips(Patient, db.Head()))[0].Hash.String() // the only commit
 	skua.SyncWith(here)
 	return tern, skua, copied
 }

@@ -223,7 +223,7 @@ func TestInALargeFleetAFullStationHoldsUpNoRetirementAndGetsTheRootsLater(t *tes
 	f.Drop(leaving)
 	disk.Full.Store(false)
 	f.AwaitAllCopies()
-	if len(Must(full.Core().DB.Known(Patient, root))) == 0 {
+	if len(Must(full.Core().DB.Roots.Known(Patient, root))) == 0 {
 		t.Error("all_copies is true, but the station that was full has not heard of a root")
 	}
 }
@@ -265,7 +265,7 @@ func TestInALargeFleetAllCopiesWaitsForARootThatTheWitnessesWereTooFullToTake(t 
 		})
 	}
 	for _, s := range others {
-		Eventually(t, "those with room were told", func() bool { return len(Must(s.Core().DB.Known(Patient, root))) > 0 })
+		Eventually(t, "those with room were told", func() bool { return len(Must(s.Core().DB.Roots.Known(Patient, root))) > 0 })
 	}
 	disk.Full.Store(false)
 	f.AwaitAllCopies()
@@ -275,7 +275,7 @@ func TestInALargeFleetAllCopiesWaitsForARootThatTheWitnessesWereTooFullToTake(t 
 func allKnow(f *Fleet, root string) {
 	f.T.Helper()
 	for i, s := range f.Stations {
-		if len(Must(s.Core().DB.Known(Patient, root))) == 0 {
+		if len(Must(s.Core().DB.Roots.Known(Patient, root))) == 0 {
 			f.T.Fatalf("all is called safe, but station %d has not heard of a root", i)
 		}
 	}

@@ -48,7 +48,7 @@ func boatWithWork(t *testing.T) (*Fleet, *TestPeer) {
 	Must(boat.Keep(Patient, Filter{}))
 	Must(boat.Import(Patient, Sightings(2, 4), ImportOptions{}))
 	boat.MustCommit(Remove(0), Remove(3))
-	Check(t, boat.Core().DB.Seal())
+	Check(t, boat.Core().DB.Commits.Seal())
 	return f, boat
 }
 

@@ -240,7 +240,7 @@ func TestAnAutomaticSyncFindsThatALostRootIsBack(t *testing.T) {
 	reader := f.Join("reader")
 	settleFresh(f.Stations[0], 1)
 	reader.MustSync()
-	Check(t, reader.Core().DB.NoteLostBase([]history.Stretch{{From: 1, To: 1}}))
+	Check(t, reader.Core().DB.Commits.NoteLostBase([]history.Stretch{{From: 1, To: 1}}))
 	if !Must(reader.Status(Patient)).BaseLost {
 		t.Fatal("set-up: the root is not noted as lost")
 	}

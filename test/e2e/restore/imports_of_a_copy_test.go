@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	. "tidewater/test/harness"
 )
 
 func TestImportInARestoredFolder(t *testing.T) {
 	t.Parallel()
-	atSea := atlas.Offline(Patient)
+	atSea := core.Offline(Patient)
 	load := func(ctx context.Context, boat *TestPeer, n string, o ImportOptions) error {
 		_, err := boat.Import(ctx, strings.NewReader(DocA(`"n":`+n)), o)
 		return err

@@ -11,7 +11,8 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	. "tidewater/test/harness"
 )
@@ -30,7 +31,7 @@ func TestImport_AtSeaInTheOnlyCopyIsNotNamedByTheNextSync(t *testing.T) {
 	t.Parallel()
 	boat := NewFleet(t, 1, 3).Join("boat")
 	for _, fields := range []string{`"n":1`, `"n":1`, `"n":2`} {
-		root := Must(boat.Import(atlas.Offline(Patient), strings.NewReader(DocA(fields)), ImportOptions{})).Root
+		root := Must(boat.Import(core.Offline(Patient), strings.NewReader(DocA(fields)), ImportOptions{})).Root
 		if boat.Reopen(boat.Options(), func() {}); fields == `"n":2` {
 			Must(boat.Revert(Patient, RevertOptions{Root: root}))
 		}
@@ -45,7 +46,7 @@ func importInAnImage(t *testing.T, reboots bool) {
 	var last history.Tip
 	settle := func(fields string) {
 		root := Must(boat.Import(Patient, strings.NewReader(DocA(fields)), ImportOptions{})).Root
-		last, _ = Must(boat.Core().DB.Resolve(Patient, root)).Tip()
+		last, _ = Must(boat.Core().DB.Roots.Resolve(Patient, root)).Tip()
 		boat.MustSync()
 	}
 	var rollBack func()
@@ -53,11 +54,11 @@ func importInAnImage(t *testing.T, reboots bool) {
 	boat.Reopen(boat.Options(), func() { rollBack = boat.Image() })
 	settle(`"n":2`)
 	if reboots {
-		Check(t, os.Remove(atlas.NotePath(last)))
+		Check(t, os.Remove(head.NotePath(last)))
 	}
 	boat.Reopen(boat.Options(), rollBack)
 
-	w, err := boat.Import(atlas.Offline(Patient), strings.NewReader(DocA(`"n":1`)), ImportOptions{})
+	w, err := boat.Import(core.Offline(Patient), strings.NewReader(DocA(`"n":1`)), ImportOptions{})
 	if errors.Is(err, ErrUnreachable) { // as in a folder that knows that it is a copy
 		return
 	}
@@ -85,7 +86,7 @@ func TestImport_InAFolderThatABackupWasCopiedOver(t *testing.T) {
 	Must(bring(Patient, `"n":1`))
 	boat.MustSync()
 	boat.Reopen(boat.Options(), func() { Check(t, os.CopyFS(backup, os.DirFS(boat.Dir))) })
-	last, _ := Must(boat.Core().DB.Resolve(Patient, Must(bring(Patient, `"n":2`)).Root)).Tip()
+	last, _ := Must(boat.Core().DB.Roots.Resolve(Patient, Must(bring(Patient, `"n":2`)).Root)).Tip()
 	boat.MustSync()
 	boat.Reopen(boat.Options(), func() {
 		Check(t, filepath.WalkDir(boat.Dir, func(path string, entry fs.DirEntry, err error) error { // the directories stay
@@ -95,17 +96,17 @@ func TestImport_InAFolderThatABackupWasCopiedOver(t *testing.T) {
 			return os.Remove(path)
 		}))
 		Check(t, os.CopyFS(boat.Dir, os.DirFS(backup)))
-		Check(t, os.Remove(atlas.NotePath(last))) // as a reboot does
+		Check(t, os.Remove(head.NotePath(last))) // as a reboot does
 	})
 	for range 2 { // only the first opening sees the backup's stamp
-		if w, err := bring(atlas.Offline(Patient), `"n":1`); !errors.Is(err, ErrUnreachable) {
+		if w, err := bring(core.Offline(Patient), `"n":1`); !errors.Is(err, ErrUnreachable) {
 			t.Fatalf("at sea the import gives %+v, %v", w, err)
 		}
 		boat.Reopen(boat.Options(), func() {})
 	}
 	boat.MustSync()
 	boat.Reopen(boat.Options(), func() {})
-	if w, err := bring(atlas.Offline(Patient), `"n":2`); err != nil || w.Unchanged != 1 {
+	if w, err := bring(core.Offline(Patient), `"n":2`); err != nil || w.Unchanged != 1 {
 		t.Errorf("after a sync, the last file gives %+v, %v", w, err)
 	}
 }

@@ -52,7 +52,7 @@ func restoredPastATag(t *testing.T, tooFar bool) (f *Fleet, boat *TestPeer, lost
 	boat.MustCommit(Put(11))
 	boat.MustSync()
 	if restoreAll(); tooFar {
-		boat.Core().DB.MostSearched.Store(0)
+		boat.Core().DB.Roots.MostSearched.Store(0)
 	}
 	boat.MustServe(ServeOptions{ManualSync: true}).MustSync() // both commits settle again at once, so the root between them is not made
 	return f, boat, lost
@@ -162,7 +162,7 @@ func TestRestore_aTaggedRootWithManyEditsIsMadeAgainByItsTag(t *testing.T) {
 	Stop(boat)
 	f.AwaitAllCopies()
 	for _, p := range []*TestPeer{f.Join("reader"), f.Stations[0]} {
-		p.Core().DB.MostSearched.Store(0)
+		p.Core().DB.Roots.MostSearched.Store(0)
 		p.Shows("paper", want)
 	}
 }

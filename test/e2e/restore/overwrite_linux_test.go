@@ -48,15 +48,15 @@ func TestRestore_overABoatTakesNoCommitForUnsent(t *testing.T) {
 	f, _ := Witnesses(t, 1)
 	boat, backup := f.Join("boat"), t.TempDir()
 	boat.MustCommit(Put(1))
-	Check(t, boat.Core().DB.Seal())
+	Check(t, boat.Core().DB.Commits.Seal())
 	tip := boat.Core().DB.Head().Tips[0]
 	boat.Reopen(boat.Options(), func() { Check(t, exec.Command("cp", "-a", boat.Dir+"/.", backup).Run()) })
-	if !boat.Core().DB.IsUnsent(tip.Writer, tip.Seq) {
+	if !boat.Core().DB.Commits.IsUnsent(tip.Writer, tip.Seq) {
 		t.Fatal("the commit counts as sent before it has left")
 	}
 	boat.MustSync()
 	boat.Reopen(boat.Options(), func() { Check(t, exec.Command("cp", "-a", backup+"/.", boat.Dir).Run()) })
-	if boat.Core().DB.IsUnsent(tip.Writer, tip.Seq) {
+	if boat.Core().DB.Commits.IsUnsent(tip.Writer, tip.Seq) {
 		t.Error("a repair would give the commit up, though it has settled")
 	}
 }

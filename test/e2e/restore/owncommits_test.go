@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	. "tidewater/test/harness"
 )
@@ -67,7 +67,7 @@ func TestGoBack_tellsOfOwnCommitsThatWereDroppedAsSurplus(t *testing.T) {
 	office.MustCommit(Put(1))
 	surplus := office.LastRun()
 	office.MustSync()
-	Check(t, os.Remove(atlas.NotePath(surplus.LastTip()))) // as a reboot does, which ends that writer
+	Check(t, os.Remove(head.NotePath(surplus.LastTip()))) // as a reboot does, which ends that writer
 	settleFresh(office, 2)
 	Stop(office)
 	office.OpenAtRest()

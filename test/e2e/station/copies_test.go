@@ -242,7 +242,7 @@ func TestAllCopiesWaitsForTheRootsOfAStationThatAnInventoryMissed(t *testing.T) 
 	}
 	founder.Reopen(founder.Options())
 	f.AwaitAllCopies()
-	if len(Must(other.Core().DB.Known(Patient, alone))) == 0 {
+	if len(Must(other.Core().DB.Roots.Known(Patient, alone))) == 0 {
 		t.Error("the station never heard of the root")
 	}
 }
@@ -273,7 +273,7 @@ func TestInALargeFleetAllCopiesWaitsForRootsThatNoWitnessKnows(t *testing.T) {
 	apart.Reopen(apart.Options())
 	f.AwaitAllCopies()
 	for i, s := range f.Stations {
-		if len(Must(s.Core().DB.Known(Patient, alone))) == 0 {
+		if len(Must(s.Core().DB.Roots.Known(Patient, alone))) == 0 {
 			t.Fatalf("all_copies is true, but station %d has not heard of a root", i)
 		}
 	}
@@ -298,7 +298,7 @@ func TestInALargeFleetAllCopiesWaitsForRootsThatWitnessesGotByCatchingUp(t *test
 	apart.Reopen(apart.Options())
 	f.AwaitAllCopies()
 	for i, s := range f.Stations {
-		if len(Must(s.Core().DB.Known(Patient, alone))) == 0 {
+		if len(Must(s.Core().DB.Roots.Known(Patient, alone))) == 0 {
 			t.Fatalf("all_copies is true, but station %d has not heard of a root", i)
 		}
 	}
@@ -314,7 +314,7 @@ func TestAllCopiesWaitsForATaggedRootThatOneStationKnows(t *testing.T) {
 	alone := founder.RetainAlone(f.Loaded, time.Now().Add(-time.Hour))
 	Must(founder.Tag(Patient, "mine", alone))
 	f.AwaitAllCopies()
-	if len(Must(other.Core().DB.Known(Patient, alone))) == 0 {
+	if len(Must(other.Core().DB.Roots.Known(Patient, alone))) == 0 {
 		t.Error("all_copies is true, but a station has not heard of a tagged root")
 	}
 }

@@ -224,7 +224,7 @@ func TestTheCreditOfALargeRunIsReadFromItsOwnCustodians(t *testing.T) {
 	for _, run := range runs {
 		tally[run.Writer][credit.Written{Seq: run.First}] = 1
 	}
-	finder := credit.Finder{Reader: reader.Core().DB.Merger().Reader, FindRuns: reader.Core().DB.FindRuns}
+	finder := credit.Finder{Reader: reader.Core().DB.Merger().Reader, FindRuns: reader.Core().DB.Commits.FindRuns}
 	if credits, err := finder.Find(op.WithTimeout(t.Context(), 20*time.Second), tally); err != nil || credits.Incomplete {
 		t.Errorf("without a search of the fleet, the credits are %+v: %v", credits, err)
 	}
@@ -245,7 +245,7 @@ func TestAChainOfManyWritersSettlesFromAnInbox(t *testing.T) {
 		chain = append(chain, commitOn(chain[n], n))
 		commitOn(empty, writers+n) // which the next lacks, so that it needs a new writer
 	}
-	_, parts, err := boat.Core().DB.Outgoing(Patient)
+	_, parts, err := boat.Core().DB.Commits.Outgoing(Patient)
 	Check(t, err)
 	for _, part := range slices.Backward(parts) {
 		if slices.Contains(chain, part.Tip.String()) {

@@ -94,7 +94,7 @@ func TestMergingAPendingRequestRecomputesToo(t *testing.T) {
 	f, wrong := NewWrongFleet(t, 2)
 	p := f.Stations[1]
 	Eventually(t, "the head moved", func() bool { return p.Core().DB.Head().Bases[0].String() == wrong })
-	Check(t, p.Core().DB.RequestRecompute(Patient))
+	Check(t, p.Core().DB.Commits.RequestRecompute(Patient))
 	merged := Must(p.Merge(Patient, []string{""}))
 	if synced := p.MustSync().Root; merged != synced || !p.IsRight(synced) {
 		t.Errorf("merging gives %s, and the stations %s", merged, synced)

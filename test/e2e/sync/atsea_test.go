@@ -60,12 +60,12 @@ func TestKeepingAgainInAnotherIndexLeavesPendingEditsReadable(t *testing.T) {
 	kept := Filter{Species: species.Species, BBox: West.BBox}
 	Must(boat.Ask(Patient, Query{Filter: West}))
 	Must(boat.Keep(Patient, kept))
-	was := Must(boat.Core().DB.Kept())[0].Range
+	was := Must(boat.Core().DB.Views.Kept())[0].Range
 	Must(boat.Ask(Patient, Query{Filter: species}))
 	f.CutOff(true)
 	boat.MustCommit(Patch(2, `"note":1`)) // in the west, and of another species
 	Must(boat.Keep(Patient, kept))
-	if Must(boat.Core().DB.Kept())[0].Range == was {
+	if Must(boat.Core().DB.Views.Kept())[0].Range == was {
 		t.Fatal("it is still kept in the same index")
 	}
 	boat.Reopen(Options{})

@@ -37,7 +37,7 @@ func TestASyncThatFindsNothingNewBringsCreditsThatWereMissed(t *testing.T) {
 	f.Stations[0].MustSync()
 	boat := f.Join("boat")
 	boat.MustSync()
-	_, _, err := boat.Core().DB.Keep(Patient, index.Filter(West), func(record.State) {}) // as if the link had dropped before the credits came
+	_, _, err := boat.Core().DB.Keeper.Keep(Patient, index.Filter(West), func(record.State) {}) // as if the link had dropped before the credits came
 	Check(t, err)
 	boat.MustSync()
 	f.CutOff(true)
@@ -62,7 +62,7 @@ func keepsWithoutCredits(t *testing.T) (*Fleet, *TestPeer) {
 	f.Stations[0].MustSync()
 	boat := f.Join("boat")
 	boat.MustSync()
-	_, _, err := boat.Core().DB.Keep(Patient, index.Filter(West), func(record.State) {}) // which brings the records alone
+	_, _, err := boat.Core().DB.Keeper.Keep(Patient, index.Filter(West), func(record.State) {}) // which brings the records alone
 	Check(t, err)
 	return f, boat
 }

@@ -31,7 +31,7 @@ func TestAFullBoatHandsOverInSeveralCallsAndMovesOn(t *testing.T) {
 	Must(boat.Keep(Patient, West))
 	for n := range 3 {
 		boat.MustCommit(Put(100+n), Patch(0, `"n":1`))
-		Check(t, boat.Core().DB.Seal())
+		Check(t, boat.Core().DB.Commits.Seal())
 	}
 	disk := &BrimmingDisk{FS: vfs.Default}
 	disk.Full.Store(true)
@@ -218,7 +218,7 @@ func TestAStationThatCouldNotStoreARootAsksForAllRootsAgain(t *testing.T) {
 	})
 	disk.Full.Store(false)
 	f.AwaitAllCopies()
-	if len(Must(full.Core().DB.Known(Patient, name))) == 0 {
+	if len(Must(full.Core().DB.Roots.Known(Patient, name))) == 0 {
 		t.Error("all_copies is true, but the station that was full has not heard of the root")
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	. "tidewater/test/harness"
 )
 
@@ -22,7 +22,7 @@ func TestAHeldAreaHasItsCreditsAtSea(t *testing.T) {
 	Must(boat.Keep(Patient, Filter{BBox: West.BBox, Where: []string{"scientificName=Species 0"}}))
 	boat.MustSync()
 	f.CutOff(true)
-	got := Must(boat.Query(atlas.Offline(Patient), Query{Filter: West, Credits: true}, io.Discard))
+	got := Must(boat.Query(core.Offline(Patient), Query{Filter: West, Credits: true}, io.Discard))
 	if credits := len(got.Credits.Datasets); got.Records != 2 || credits != 2 || got.Credits.Incomplete {
 		t.Errorf("the area has %d records and %d credits, and incomplete is %v; want 2 of each", got.Records, credits, got.Credits.Incomplete)
 	}

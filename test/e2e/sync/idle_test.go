@@ -27,7 +27,7 @@ func TestNewsIsOfKeptRecords(t *testing.T) {
 	station, boat := f.Stations[0], f.Join("boat")
 	Must(boat.Keep(Patient, idleArea))
 	db := boat.Core().DB
-	q := exchange.NewsRequest{Base: Must(db.Base(Patient, db.Head())), Roster: boat.Core().Rosters.Roster().Digest(), Kept: Must(db.Kept())}
+	q := exchange.NewsRequest{Base: Must(db.Base(Patient, db.Head())), Roster: boat.Core().Rosters.Roster().Digest(), Kept: Must(db.Views.Kept())}
 	hasNews := func(ctx context.Context, edit string) bool {
 		station.MustCommit(edit)
 		station.MustSync()

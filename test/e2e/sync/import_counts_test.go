@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	. "tidewater/test/harness"
 )
 
@@ -20,7 +20,7 @@ func TestImportCountsWhatItCanCompare(t *testing.T) {
 	boat.MustSync()
 	Must(boat.Keep(Patient, Filter{IDFrom: "a", IDTo: "b"}))
 	file := strings.NewReader(DocA(`"n":2`) + "\n" + `{"occurrenceID":"r05-new"}`)
-	r := Must(boat.Import(atlas.Offline(Patient), file, ImportOptions{DryRun: true}))
+	r := Must(boat.Import(core.Offline(Patient), file, ImportOptions{DryRun: true}))
 	if r.Unchecked != 1 || r.ImportCounts == nil || *r.ImportCounts != (ImportCounts{Changed: 1, Contested: 1}) {
 		t.Errorf("it reports %+v with %+v", r, r.ImportCounts)
 	}

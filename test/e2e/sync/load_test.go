@@ -11,7 +11,7 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/view"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -199,10 +199,10 @@ func TestACountOfConflictsIsWholeOrFails(t *testing.T) {
 	boat.MustCommit(marks(conflicts, 1, "1")...)
 	rival.MustCommit(marks(conflicts, 1, "2")...)
 	rival.MustSync()
-	var all atlas.Suspects
-	_, parts, err := boat.Core().DB.Outgoing(Patient)
+	var all view.Suspects
+	_, parts, err := boat.Core().DB.Commits.Outgoing(Patient)
 	Check(t, err)
-	boat.Core().DB.Suspect(Patient, &all, parts)
+	boat.Core().DB.Views.Suspect(Patient, &all, parts)
 	q := exchange.ConflictQuery{Root: Must(boat.Core().Boat.Sync(Patient, member.ID{}, false)).Root, Since: all.Since, Select: all.Selection()}
 	f.AwaitCopies()
 	asStation := q
@@ -227,7 +227,7 @@ func TestARunThatIsBeingSettledIsNotTakenAgain(t *testing.T) {
 	station.MustCommit(marks(1, 1, "2")...)
 	station.MustSync()
 	boat.MustCommit(marks(large, 1, "1")...)
-	held, parts, err := boat.Core().DB.Outgoing(Patient)
+	held, parts, err := boat.Core().DB.Commits.Outgoing(Patient)
 	Check(t, err)
 	hasty := SyncOptions{Peer: station.Addr(), NoWait: true}
 	Must(boat.Sync(Patient, hasty))

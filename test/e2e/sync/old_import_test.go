@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer/importertest"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/link"
@@ -36,7 +36,7 @@ func conflictsWithAnOldImport(t *testing.T, handOver func(boat *TestPeer)) {
 	write := func(p *TestPeer, op record.Op, fields string, replaces ...record.Writer) record.Writer {
 		e := Must(new(record.Parser).Doc([]byte(DocA(fields))))
 		e.Op = op
-		return importertest.OldCommit(t, p.Core().DB, atlas.NewWriter, e.Replacing(replaces...)).Dot.Writer
+		return importertest.OldCommit(t, p.Core().DB, head.NewWriter, e.Replacing(replaces...)).Dot.Writer
 	}
 	first := write(boat, record.Import, `"n":1,"sex":"male"`)
 	boat.MustSync()

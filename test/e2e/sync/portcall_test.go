@@ -226,7 +226,7 @@ func TestABrokenHandOverResumes(t *testing.T) {
 	const runs, runBytes = 10, 200 << 10 // a cut loses the HTTP/2 frame under way, of up to 256 KiB
 	for i := range runs {
 		boat.MustCommit(Photo(i, runBytes))
-		Check(t, boat.Core().DB.Seal())
+		Check(t, boat.Core().DB.Commits.Seal())
 	}
 	const least = runs * runBytes
 	sprung := station.Gate.Arm(Trap{Inward: true, Bytes: least * 3 / 4, Receiver: station, Chunks: runs})
@@ -310,7 +310,7 @@ func TestASyncOutlivesAMoveOfTheHeadToAnotherRoot(t *testing.T) {
 	ctx := WithProgress(Patient, func(p Progress) {
 		if p.Stage == "settling" {
 			move.Do(func() {
-				Check(t, caller.Core().DB.Advance(Patient, Must(history.LoadRoot(Patient, station.Core().Store, Must(chunk.ParseHash(elsewhere))))))
+				Check(t, caller.Core().DB.Keeper.Advance(Patient, Must(history.LoadRoot(Patient, station.Core().Store, Must(chunk.ParseHash(elsewhere))))))
 			})
 		}
 	})
@@ -335,7 +335,7 @@ func TestAHandOverResumesAtAHolderAfterAnOutage(t *testing.T) {
 	for n := 0; n == 0 || slices.Contains(custodians, roster.Rank(self[:])[0]); n++ {
 		commit := Must(boat.Commit(Patient, strings.NewReader(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"a","photo":"%x"}}`, Noise(n, (100+n)<<10))),
 			CommitOptions{Parent: boat.Core().DB.Empty().Hash.String()}))
-		writer := Must(boat.Core().DB.Resolve(Patient, commit.Root)).Version.Tips[0].Writer
+		writer := Must(boat.Core().DB.Roots.Resolve(Patient, commit.Root)).Version.Tips[0].Writer
 		custodians = roster.Custodians(writer[:])
 		// The boat goes by the run with the most edits.
 		Must(boat.Commit(Patient, strings.NewReader(strings.Join(Puts(0, 2+n), "\n")), CommitOptions{Parent: commit.Root}))

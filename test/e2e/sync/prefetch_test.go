@@ -17,7 +17,7 @@ import (
 func syncHolding(p *TestPeer, o SyncOptions, meanwhile func()) SyncResult {
 	p.T.Helper()
 	p.MustCommit(Photo(90000, 200<<10)) // too large to wait in a buffer
-	Check(p.T, p.Core().DB.Seal())
+	Check(p.T, p.Core().DB.Commits.Seal())
 	p.MustCommit(Put(20*prefetchRecords + 17))
 	var once sync.Once
 	result, err := p.Sync(WithProgress(Patient, func(progress Progress) {

@@ -155,7 +155,7 @@ func TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout(t *testing.T) {
 	link.HandleCall(f.Stations[0].Core().Node, exchange.ClaimMethod, func(ctx context.Context, _ member.Member, _ exchange.Claim) (exchange.ClaimAnswer, error) {
 		return exchange.ClaimAnswer{}, op.Sleep(ctx, 50*time.Millisecond)
 	})
-	Check(t, boat.Core().DB.Tag("paper", Must(boat.Core().DB.Resolve(Patient, ""))))
+	Check(t, boat.Core().DB.Roots.Tag("paper", Must(boat.Core().DB.Roots.Resolve(Patient, ""))))
 	spent := Patient
 	for op.Timeout(spent) > time.Millisecond {
 		spent = op.Charge(spent, time.Hour)
@@ -181,7 +181,7 @@ func TestAReadAsksAgainWhetherItsRootIsCollectedIfNobodyAnswered(t *testing.T) {
 		if asked.Add(1) == 1 {
 			return nil, op.Sleep(ctx, time.Hour)
 		}
-		return station.Core().DB.Known(ctx, f.Loaded)
+		return station.Core().DB.Roots.Known(ctx, f.Loaded)
 	})
 	ctx, cancel := context.WithTimeout(WithTimeout(Patient, time.Hour), time.Minute)
 	defer cancel()

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -19,7 +19,7 @@ func TestKnownBugTheDiskOfPendingWritersGrowsWithTheirSquare(t *testing.T) {
 			for i := range 60 {
 				boat.MustCommit(Put(60*half + i))
 				for _, tip := range boat.Core().DB.Head().Tips {
-					os.Remove(atlas.NotePath(tip)) // as after a reboot
+					os.Remove(head.NotePath(tip)) // as after a reboot
 				}
 			}
 			took[half] += Must(boat.Status(Patient)).DiskBytes

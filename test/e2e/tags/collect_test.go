@@ -268,7 +268,7 @@ func TestALateTagDoesNotMakeACollectedRootKnown(t *testing.T) {
 	writer.MustSync()
 	writer.Rewrite(20, 1)
 	old := writer.MustSync().Root
-	named := Must(writer.Core().DB.Resolve(Patient, old))
+	named := Must(writer.Core().DB.Roots.Resolve(Patient, old))
 	writer.Rewrite(20, 2)
 	writer.MustSync()
 	writer.Restart()
@@ -276,15 +276,15 @@ func TestALateTagDoesNotMakeACollectedRootKnown(t *testing.T) {
 	f.AwaitCollected(old)
 
 	boat := f.Join("boat")
-	Check(t, boat.Core().DB.Tag("at-sea", named)) // as on a neighbour's word: it has never been this boat's head
+	Check(t, boat.Core().DB.Roots.Tag("at-sea", named)) // as on a neighbour's word: it has never been this boat's head
 	if late := boat.MustSync().LateTags; len(late) != 1 {
 		t.Fatalf("sync calls %q late", late)
 	}
-	if known := Must(boat.Core().DB.Known(Patient, old)); len(known) > 0 {
+	if known := Must(boat.Core().DB.Roots.Known(Patient, old)); len(known) > 0 {
 		t.Errorf("the boat tells the stations that it knows %+v", known)
 	}
 	boat.Restart() // so that it has yet to dial
-	if _, err := boat.Core().DB.Resolve(Patient, "at-sea"); !errors.Is(err, ErrCollected) {
+	if _, err := boat.Core().DB.Roots.Resolve(Patient, "at-sea"); !errors.Is(err, ErrCollected) {
 		t.Errorf("looking the tag up gave %v", err)
 	}
 }
@@ -494,7 +494,7 @@ func TestAHistoryThatEndsAtCollectedRootsIsAPart(t *testing.T) {
 	if h := Must(boat.History(Patient, IDOf(0), "")); len(h.Changes) != 3 {
 		t.Errorf("a station's search has found %d of 3 edits", len(h.Changes))
 	}
-	station.Core().DB.MostSearched.Store(uint64(len(edits)))
+	station.Core().DB.Roots.MostSearched.Store(uint64(len(edits)))
 	for _, p := range []*TestPeer{station, boat} {
 		if h, err := p.History(Patient, IDOf(0), ""); !errors.Is(err, ErrPartial) || !h.Truncated || len(h.Changes) == 0 {
 			t.Errorf("%d of 3 edits came with %v; truncated: %v", len(h.Changes), err, h.Truncated)
@@ -514,7 +514,7 @@ func TestABoatOnACollectedRootStartsNoSearchForItsOldLeaves(t *testing.T) {
 	boat.MustSync()
 	Must(boat.Keep(Patient, West))
 	db := boat.Core().DB
-	kept := Must(Must(db.Kept())[0].Selector())
+	kept := Must(Must(db.Views.Kept())[0].Selector())
 	old := Must(prolly.Segments(Patient, db.Store(), Must(db.Base(Patient, db.Head())).Top, kept))[0]
 	f.Stations[0].Rewrite(2000, 1)
 	f.AwaitAllCopies()

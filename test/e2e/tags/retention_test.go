@@ -13,7 +13,7 @@ import (
 	"time"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -389,15 +389,15 @@ func isOpen(c <-chan struct{}) bool {
 // One folder stands in turn for an image of its disk, and for the original.
 func TestTag_OutlastsItsRemovalByAnImageOnceBothHaveCalled(t *testing.T) {
 	t.Parallel()
-	if atlas.VolatileDir() == "" {
+	if head.VolatileDir() == "" {
 		t.Skip("this system can't tell boots apart")
 	}
 	f, boat, _, retentionPasses := copyWithATag(t)
 	boot := func(meanwhile func()) {
-		claims, _, err := boat.Core().DB.TagClaims()
+		claims, _, err := boat.Core().DB.Roots.TagClaims()
 		Check(t, err)
 		for id := range claims {
-			Check(t, os.RemoveAll(atlas.TagNotePath(id)))
+			Check(t, os.RemoveAll(head.TagNotePath(id)))
 		}
 		boat.Reopen(Options{}, meanwhile)
 		boat.MustSync()

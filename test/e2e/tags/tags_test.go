@@ -70,7 +70,7 @@ func TestATagOfAnothersMergeOutlivesThatPeer(t *testing.T) {
 	merged := Must(merger.Merge(Patient, []string{own, station.MustSync().Root}))
 	want := merger.All(merged)
 	Eventually(t, "the boat attended", func() bool { return len(station.Core().Node.Attending()) == 1 })
-	Check(t, older.Core().DB.Tag("paper", Must(older.Core().DB.Resolve(Patient, merged)))) // as older builds did
+	Check(t, older.Core().DB.Roots.Tag("paper", Must(older.Core().DB.Roots.Resolve(Patient, merged)))) // as older builds did
 	Must(boat.Tag(Patient, "paper", merged))
 	station.MustCommit(Put(102))
 	station.MustSync()
@@ -108,8 +108,8 @@ func TestATagOfAMergedForkKeepsTheRootsUnderIt(t *testing.T) {
 	station.Rewrite(200, 1)
 	station.Rewrite(200, 2)
 	Eventually(t, "old roots were collected", func() bool { station.CollectWith(Brief); return station.HasGivenUp(f.Loaded) })
-	under := Must(boat.Core().DB.Tags())["paper"]
-	if claims, _, err := boat.Core().DB.TagClaims(); err != nil || len(claims) != 1 || !under.Hearsay {
+	under := Must(boat.Core().DB.Roots.Tags())["paper"]
+	if claims, _, err := boat.Core().DB.Roots.TagClaims(); err != nil || len(claims) != 1 || !under.Hearsay {
 		t.Fatalf("the tag is %+v, and claims %v: %v", under, claims, err)
 	} else {
 		for _, roots := range claims {
@@ -143,7 +143,7 @@ func TestAnothersMergeOfAForkCannotBeTagged(t *testing.T) {
 	merger.MustServe(ServeOptions{ManualSync: true})
 	Eventually(t, "the boat attended", func() bool { return len(f.Stations[0].Core().Node.Attending()) == 1 })
 	other := f.Join("boat")
-	if _, err := other.Tag(Patient, "paper", merged); !errors.Is(err, ErrUnreachable) || len(Must(other.Core().DB.Tags())) > 0 {
+	if _, err := other.Tag(Patient, "paper", merged); !errors.Is(err, ErrUnreachable) || len(Must(other.Core().DB.Roots.Tags())) > 0 {
 		t.Fatalf("a tag was made that needs the merger: %v", err)
 	}
 	settled := merger.MustSync().Root
@@ -221,7 +221,7 @@ func unionAndMerge(f *Fleet, p *TestPeer) (union, merged string, want map[string
 		boat.MustSync()
 	}
 	p.MustSync()
-	union = Must(p.Core().DB.Name(Patient, history.Settled(base).With(tips[0], tips[2]))).Hash.String()
+	union = Must(p.Core().DB.Roots.Name(Patient, history.Settled(base).With(tips[0], tips[2]))).Hash.String()
 	merged = Must(p.Merge(Patient, []string{tips[1].Hash.String(), tips[2].Hash.String()}))
 	return union, merged, map[string][]string{union: p.All(union), merged: p.All(merged)}
 }
@@ -335,7 +335,7 @@ func TestStationsAnswerFromNoFalseAliasAndKeepOnlySoMany(t *testing.T) {
 	boat, liar := f.Join("boat"), f.Join("reader")
 	union, merged, _ := unionAndMerge(f, boat)
 	aliasOf := func(root string) history.Alias {
-		alias, _ := history.AliasOf(Patient, boat.Core().Store, Must(boat.Core().DB.Resolve(Patient, root)))
+		alias, _ := history.AliasOf(Patient, boat.Core().Store, Must(boat.Core().DB.Roots.Resolve(Patient, root)))
 		return alias
 	}
 	u, m := aliasOf(union), aliasOf(merged)
@@ -477,7 +477,7 @@ func TestATagInPortWhoseTimeoutIsSpentStillHearsThatItCameTooLate(t *testing.T) 
 	const timeout = time.Minute
 	f := NewFleet(t, 1, 5)
 	boat := f.Join("boat")
-	root := Must(boat.Core().DB.Resolve(Patient, "")).Hash
+	root := Must(boat.Core().DB.Roots.Resolve(Patient, "")).Hash
 	link.HandleCall(f.Stations[0].Core().Node, exchange.ClaimMethod, func(ctx context.Context, _ member.Member, _ exchange.Claim) (exchange.ClaimAnswer, error) {
 		return exchange.ClaimAnswer{Late: []chunk.Hash{root}}, op.Sleep(ctx, time.Second)
 	})

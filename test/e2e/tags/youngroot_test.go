@@ -35,7 +35,7 @@ func TestRetention_StartsAgainWhenARootIsBuiltOn(t *testing.T) {
 // collectOnceUnneeded collects with a retention of an hour.
 func collectOnceUnneeded(station *TestPeer, base chunk.Hash) {
 	Eventually(station.T, "no work needed the base", func() bool {
-		needed := append(Must(station.Core().DB.InUse(Patient)), station.Core().WorkingStation().Custody().Checkpoint()...)
+		needed := append(Must(station.Core().DB.Roots.InUse(Patient)), station.Core().WorkingStation().Custody().Checkpoint()...)
 		return !slices.Contains(needed, base) && Must(station.Status(Patient)).Unsettled == 0
 	})
 	station.CollectWith(time.Hour)
@@ -192,7 +192,7 @@ func TestKnownBugACommitOnACollectedRootCannotBeReverted(t *testing.T) {
 	knownbug.Expect(t, "collected", func(t *testing.T) {
 		f := NewFleet(t, 1, 5)
 		_, root, _ := backTooLate(f)
-		f.Stations[0].Core().DB.MostSearched.Store(0) // as in a large atlas
+		f.Stations[0].Core().DB.Roots.MostSearched.Store(0) // as in a large atlas
 		_, err := f.Stations[0].Revert(Patient, RevertOptions{Root: root})
 		Check(t, err)
 	})

@@ -12,7 +12,8 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/peer"
@@ -315,13 +316,13 @@ func TestACrowdedRecordWhoseSharesAreAshoreHidesNoOtherConflict(t *testing.T) {
 	shore.on(base, PutA(`"x":2`))
 	f.Stations[0].MustSync()
 	base = boat.MustSync().Root
-	Must(boat.Core().DB.Query(Patient, boat.Core().DB.Head(), atlas.Query{Range: index.Conflicts}, func([]byte, record.State) error { return nil }))
+	Must(boat.Core().DB.Views.Query(Patient, boat.Core().DB.Head(), view.Query{Range: index.Conflicts}, func([]byte, record.State) error { return nil }))
 	for _, x := range []string{"1", "2"} {
 		desk{boat.Peer, t}.on(base, `{"op":"put","doc":{"occurrenceID":"b","x":`+x+`}}`)
 	}
 	f.CutOff(true)
 	var out strings.Builder
-	if err := boat.Conflicts(atlas.Offline(Patient), "", &out); !errors.Is(err, ErrPartial) || !strings.HasPrefix(out.String(), `{"id":"b"`) {
+	if err := boat.Conflicts(core.Offline(Patient), "", &out); !errors.Is(err, ErrPartial) || !strings.HasPrefix(out.String(), `{"id":"b"`) {
 		t.Errorf("it lists %.100q: %v", out.String(), err)
 	}
 }

@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	. "tidewater/test/harness"
 )
 
-var aboard = atlas.Offline(Patient)
+var aboard = core.Offline(Patient)
 
 func TestRevertAtSea_EditsOfANewRecord(t *testing.T) {
 	t.Parallel()

@@ -110,7 +110,7 @@ func TestALostPendingCommitCostsOnlyItself(t *testing.T) {
 			const haul = `{"occurrenceID":"haul","n":1}`
 			boat.MustCommit(`{"op":"put","doc":{"occurrenceID":"before","n":1}}`)
 			Must(boat.Import(Patient, strings.NewReader(haul), ImportOptions{}))
-			_, parts, err := boat.Core().DB.Outgoing(Patient)
+			_, parts, err := boat.Core().DB.Commits.Outgoing(Patient)
 			Check(t, err)
 			var doomed history.Info
 			for _, p := range parts {
@@ -121,7 +121,7 @@ func TestALostPendingCommitCostsOnlyItself(t *testing.T) {
 			for n := 2; n <= 4; n++ {
 				boat.MustCommit(fmt.Sprintf(`{"op":"patch","id":"before","set":{"n":%d}}`, n))
 				boat.MustCommit(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"after","n":%d}}`, n))
-				Check(t, boat.Core().DB.Seal())
+				Check(t, boat.Core().DB.Commits.Seal())
 			}
 			run := Must(history.DecodeRun(Must(chunk.GetOne(Patient, boat.Core().Store, doomed.Hash))))
 			loseSpare(boat, doomed)
@@ -186,12 +186,12 @@ func TestACommitThatWasHandedOverIsNotGivenUpWhileItsStationIsDown(t *testing.T)
 	boat.MustSync()
 	for n := range 2 {
 		boat.MustCommit(Put(n))
-		Check(t, boat.Core().DB.Seal())
+		Check(t, boat.Core().DB.Commits.Seal())
 	}
-	before, parts, err := boat.Core().DB.Outgoing(Patient)
+	before, parts, err := boat.Core().DB.Commits.Outgoing(Patient)
 	Check(t, err)
 	// The call breaks off when only one station has the first commit.
-	Check(t, boat.Core().DB.EachRunChunk(Patient, parts[0].Info, func(c chunk.Chunk) error { return holder.Core().Store.Put(c, chunk.Chunk{}) }))
+	Check(t, boat.Core().DB.Commits.EachRunChunk(Patient, parts[0].Info, func(c chunk.Chunk) error { return holder.Core().Store.Put(c, chunk.Chunk{}) }))
 	Check(t, holder.Core().DB.Shelve(Patient, []history.Info{parts[0].Info}))
 	lose(boat, parts[0].Info)
 
@@ -220,12 +220,12 @@ func TestADeletedRecordStaysDeletedIfALostCommitTurnsUp(t *testing.T) {
 			f := NewFleet(t, 1, 4)
 			boat, other := f.Join("boat"), f.Join("boat")
 			boat.MustCommit(Put(0), Put(1))
-			_, parts, err := boat.Core().DB.Outgoing(Patient)
+			_, parts, err := boat.Core().DB.Commits.Outgoing(Patient)
 			Check(t, err)
-			parcel := Must(boat.Core().DB.Pack(Patient, other.Core().DB.Holdings(), func(c chunk.Chunk) error { return other.Core().Store.Put(c, chunk.Chunk{}) }))
+			parcel := Must(boat.Core().DB.Pack(Patient, other.Core().DB.Commits.Holdings(), func(c chunk.Chunk) error { return other.Core().Store.Put(c, chunk.Chunk{}) }))
 			Check(t, other.Core().DB.Unpack(Patient, parcel))
 			boat.MustCommit(fmt.Sprintf(`{"op":"delete","id":%q}`, IDOf(0)))
-			Check(t, boat.Core().DB.Seal())
+			Check(t, boat.Core().DB.Commits.Seal())
 			lose(boat, parts[0].Info)
 			if r, err := boat.Repair(WithTimeout(Patient, 2*time.Second)); !errors.Is(err, ErrUnreachable) || len(r.Lost) > 0 {
 				t.Fatalf("repair gives %+v, %v", r, err)

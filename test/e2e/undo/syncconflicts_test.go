@@ -51,7 +51,7 @@ func TestASyncNamesNoConflictThatItsLaterCommitsEnded(t *testing.T) {
 		base := boat.MustSync().Root
 		for x := range 2 {
 			aboard.on(base, each(0, `{"op":"patch","id":%q,"set":{"x":`+fmt.Sprint(x)+`}}`)...)
-			Check(t, boat.Core().DB.Seal())
+			Check(t, boat.Core().DB.Commits.Seal())
 		}
 		aboard.on("", each(c.standing, `{"op":"delete","id":%q}`)...)
 		r, seen := boat.MustSync(), sightOf(boat.Peer)
@@ -89,7 +89,7 @@ func TestASyncNamesAConflictThatIsMadeBeforeItEnds(t *testing.T) {
 	base := boat.MustSync().Root
 	boat.Core().Boat.InstalmentBytes = 1 // so that the commits settle one after another
 	boat.MustCommit(PutA(`"x":1`))
-	Check(t, boat.Core().DB.Seal())
+	Check(t, boat.Core().DB.Commits.Seal())
 	boat.MustCommit(Photo(1, 200<<10))
 	var once sync.Once
 	r := Must(boat.Sync(WithProgress(Patient, func(Progress) {
@@ -198,7 +198,7 @@ func carriedAshore(f *Fleet, p *TestPeer) (carrier *TestPeer, settle func()) {
 	rival.MustSync()
 	return carrier, func() {
 		call := Must(carrier.Core().Boat.Sync(Patient, member.ID{}, false))
-		Check(f.T, p.Core().DB.Advance(Patient, call.Root)) // as a station's head does by itself
+		Check(f.T, p.Core().DB.Keeper.Advance(Patient, call.Root)) // as a station's head does by itself
 	}
 }
 

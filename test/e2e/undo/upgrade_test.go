@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
@@ -19,8 +19,8 @@ func upgradedAtSea(t *testing.T) trip {
 	v := correctedAtSea(t, false, `"x":0,"decimalLongitude":1,"decimalLatitude":1`)
 	db := v.Core().DB
 	var origins []record.Dot
-	Must(db.Get(aboard, db.Head(), "a")).Sources(func(s record.Source) { origins = append(origins, s.Origin) })
-	Must(db.Write(aboard, atlas.Command{Parent: db.Head(), Edits: func(add func(record.Edit) error) error {
+	Must(db.Views.Get(aboard, db.Head(), "a")).Sources(func(s record.Source) { origins = append(origins, s.Origin) })
+	Must(db.Write(aboard, head.Command{Parent: db.Head(), Edits: func(add func(record.Edit) error) error {
 		return add(record.Edit{Op: record.Delete, ID: []byte("a")}.Within(record.ScopeOf(origins...)))
 	}}))
 	var b chunk.Batch

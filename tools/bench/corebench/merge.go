@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -42,14 +43,14 @@ func (b *bench) inProcess(ctx context.Context, run func(*atlas.DB, measurer) err
 	defer store.Close()
 	space := extsort.NewSpace(filepath.Join(b.peer.Dir, "scratch"), 160<<20)
 	space.Generous = true // as on a station
-	db, err := atlas.Open(ctx, atlas.Config{Store: store, Space: space, Bits: self.SegmentBits(), Signer: signer{self}, Ashore: true})
+	db, err := atlas.Open(ctx, core.Config{Store: store, Space: space, Bits: self.SegmentBits(), Signer: signer{self}, Ashore: true}, atlas.Hooks{})
 	if err != nil {
 		return err
 	}
 	defer db.Close()
 	return run(db, func(name string, versions ...history.Version) (history.Version, error) {
 		before, cpu, began := store.Stats(), fleet.ProcessUsage(os.Getpid()).CPU, time.Now()
-		root, err := db.Merge(ctx, versions...)
+		root, err := db.Roots.Merge(ctx, versions...)
 		wall, after := time.Since(began), store.Stats()
 		fmt.Printf("%s: %.2f s, %.1f s of CPU, read %d chunks (%d MB), wrote %d (%d MB)\n", name, wall.Seconds(), fleet.ProcessUsage(os.Getpid()).CPU-cpu,
 			after.ChunksRead-before.ChunksRead, (after.BytesRead-before.BytesRead)/1e6,
@@ -114,6 +115,6 @@ func (b *bench) commitVoyage(ctx context.Context, db *atlas.DB, base history.Ver
 	if err != nil {
 		return base, err
 	}
-	named, err := db.Resolve(ctx, written.Root.String())
+	named, err := db.Roots.Resolve(ctx, written.Root.String())
 	return named.Version, err
 }

@@ -17,7 +17,7 @@ func (p *Peer) IndexIDs(scratch string) {
 	for s := range blame.Shard(blame.Shards) {
 		all = append(all, s)
 	}
-	p.Cfg.FindEdits = func(ctx context.Context, db *atlas.DB, root chunk.Hash, id string) ([]history.Stretch, error) {
+	p.Hooks.FindEdits = func(ctx context.Context, db *atlas.DB, root chunk.Hash, id string) ([]history.Stretch, error) {
 		return index.Find(ctx, db, blame.Lookup{Root: root, ID: id, Shards: all}, func() {})
 	}
 	p.Restart()

@@ -110,7 +110,7 @@ func (l Link) Rebuild(ctx context.Context, order recipe.Order, own *extsort.Set)
 
 func (l Link) Runs(_ context.Context, want []history.Stretch) (runs []history.Info, err error) {
 	for _, p := range l.others() {
-		runs = append(runs, Must(p.HeldRuns(want))...)
+		runs = append(runs, Must(p.Commits.HeldRuns(want))...)
 	}
 	return history.Distinct(runs), nil
 }
@@ -119,7 +119,7 @@ func (l Link) Vouched(_ context.Context, runs []history.Info) []history.Info { r
 
 func (l Link) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	for _, p := range l.others() {
-		found = append(found, Must(p.Known(ctx, prefix))...)
+		found = append(found, Must(p.Roots.Known(ctx, prefix))...)
 	}
 	return found, nil
 }

@@ -11,8 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -65,8 +66,8 @@ func Port(t *testing.T, boats int) (*Peer, []*Peer) {
 	root := station.Settle()
 	for range boats {
 		boat := sea.Add()
-		Check(t, boat.Advance(ctx, root))
-		if _, records, err := boat.Keep(ctx, West); err != nil || records != 750 {
+		Check(t, boat.Keeper.Advance(ctx, root))
+		if _, records, err := boat.Keeper.Keep(ctx, West); err != nil || records != 750 {
 			t.Fatalf("kept %d records: %v", records, err)
 		}
 		boat.Offline.Store(true)
@@ -84,11 +85,11 @@ func (p *Peer) Online(f func()) {
 // Agrees checks a boat's offline answer against the station's scan of the same commits.
 func Agrees(t *testing.T, boat, station *Peer, filter index.Filter) {
 	t.Helper()
-	got, err := boat.Ask(boat.Head(), atlas.Query{Filter: filter})
+	got, err := boat.Ask(boat.Head(), view.Query{Filter: filter})
 	Check(t, err)
 	boat.Online(func() {
-		settled := history.Settled(Must(station.Merge(ctx, boat.Head())).Hash)
-		Same(t, got, Must(station.Ask(settled, atlas.Query{Filter: filter, Range: index.Documents})))
+		settled := history.Settled(Must(station.Roots.Merge(ctx, boat.Head())).Hash)
+		Same(t, got, Must(station.Ask(settled, view.Query{Filter: filter, Range: index.Documents})))
 	})
 }
 
@@ -96,7 +97,7 @@ func Agrees(t *testing.T, boat, station *Peer, filter index.Filter) {
 func Swap(from, to *Peer) {
 	var missed []record.Writer
 	for again := true; again; again = len(missed) > 0 {
-		parcel := Must(from.Pack(ctx, to.Holdings().Without(missed), func(c chunk.Chunk) error { return to.Cfg.Store.Put(c, chunk.Chunk{}) }))
+		parcel := Must(from.Pack(ctx, to.Commits.Holdings().Without(missed), func(c chunk.Chunk) error { return to.Cfg.Store.Put(c, chunk.Chunk{}) }))
 		if Check(to.Sea.T, to.Unpack(ctx, parcel)); missed != nil {
 			return
 		}
@@ -107,7 +108,7 @@ func Swap(from, to *Peer) {
 // FarOff returns the id of a sighting that a boat can't read at sea.
 func (p *Peer) FarOff() string {
 	for n := 10; ; n += 20 {
-		if _, err := p.Get(atlas.Offline(ctx), p.Head(), IDOf(n)); err != nil {
+		if _, err := p.Views.Get(core.Offline(ctx), p.Head(), IDOf(n)); err != nil {
 			return IDOf(n)
 		}
 	}
@@ -178,7 +179,7 @@ func (p *Peer) DamageBlocks(info history.Info) {
 
 // LastRun seals, and returns the run of a peer's last commit.
 func (p *Peer) LastRun(root chunk.Hash) history.Info {
-	_, parts, err := p.Outgoing(ctx)
+	_, parts, err := p.Commits.Outgoing(ctx)
 	Check(p.Sea.T, err)
 	return parts[slices.IndexFunc(parts, func(part history.Part) bool { return part.Tip == root })].Info
 }
@@ -187,15 +188,15 @@ func (p *Peer) LastRun(root chunk.Hash) history.Info {
 func (p *Peer) Call(station *Peer) {
 	newest := func() (chunk.Hash, error) { return station.Head().Bases[0], nil }
 	Check(p.Sea.T, recovery.AroundCall(ctx, p.DB, newest, func() error {
-		h, _, err := p.Outgoing(ctx)
+		h, _, err := p.Commits.Outgoing(ctx)
 		Check(p.Sea.T, err)
-		return p.Advance(ctx, station.Settle(history.Version{Bases: h.Head.Bases, Tips: h.Tips()}))
+		return p.Keeper.Advance(ctx, station.Settle(history.Version{Bases: h.Head.Bases, Tips: h.Tips()}))
 	}))
 }
 
 // ConflictsAt lists the conflicts at a peer's head, each as id.field and its values.
 func ConflictsAt(p *Peer) (all []string) {
-	Must(p.Query(ctx, p.Head(), atlas.Query{Range: index.Conflicts}, func(key []byte, state record.State) error {
+	Must(p.Views.Query(ctx, p.Head(), view.Query{Range: index.Conflicts}, func(key []byte, state record.State) error {
 		for _, c := range state.Conflicts() {
 			line := fmt.Sprintf("%s.%s", index.ID(key), c.Field)
 			for _, v := range c.Values {
@@ -227,13 +228,13 @@ func BoatWithAPatch(t *testing.T, disk vfs.FS) (station, boat *Peer) {
 	station.CommitLines(puts...)
 	boat.Cfg.Network = WithoutRecipes{Link{Peer: boat}}
 	Check(t, boat.Start())
-	Check(t, boat.Advance(ctx, station.Settle()))
+	Check(t, boat.Keeper.Advance(ctx, station.Settle()))
 	other := index.Filter{Species: []string{"Species 2"}}
 	for _, f := range []index.Filter{KeptArea, other} {
-		_, _, err := boat.Keep(ctx, f)
+		_, _, err := boat.Keeper.Keep(ctx, f)
 		Check(t, err)
 	}
 	boat.CommitLines(Patch("r2", `"n":1`))
-	Must(boat.Release(ctx, &other))
+	Must(boat.Keeper.Release(ctx, &other))
 	return station, boat
 }

@@ -18,6 +18,8 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -115,7 +117,8 @@ type Peer struct {
 	*atlas.DB
 	Sea     *Sea
 	Disk    vfs.FS
-	Cfg     atlas.Config // of the next start
+	Cfg     core.Config  // of the next start
+	Hooks   atlas.Hooks  // likewise
 	Clock   atomic.Int64 // Unix milliseconds
 	Offline atomic.Bool
 	Fetched atomic.Int64 // chunks
@@ -134,11 +137,12 @@ func (s *Sea) Add() *Peer {
 func (s *Sea) Unstarted(disk vfs.FS) *Peer {
 	n := len(s.Peers)
 	p := &Peer{Sea: s, Disk: disk, Stop: func() {}}
-	p.Cfg = atlas.Config{
+	p.Cfg = core.Config{
 		Space: extsort.NewSpace(filepath.Join(s.scratch, string(rune('a'+n))), s.Memory), Bits: s.Bits, Signer: NewSigner(byte(n)),
 		Ashore: n == 0, Network: Link{p}, Authorize: func(*history.Run) error { return nil },
-		AbsentFrom: blame.AbsentFrom, Now: func() time.Time { return time.UnixMilli(p.Clock.Load()) },
+		Now: func() time.Time { return time.UnixMilli(p.Clock.Load()) },
 	}
+	p.Hooks.AbsentFrom = blame.AbsentFrom
 	s.Peers = append(s.Peers, p)
 	return p
 }
@@ -152,7 +156,7 @@ func (p *Peer) Start() error {
 	if p.Cfg.Store = store; p.Sea.Wire != nil {
 		p.Sea.Wire(p)
 	}
-	db, err := atlas.Open(ctx, p.Cfg)
+	db, err := atlas.Open(ctx, p.Cfg, p.Hooks)
 	if err != nil {
 		store.Close()
 		return err
@@ -192,17 +196,17 @@ func (p *Peer) CommitLines(edits ...string) chunk.Hash {
 // Settle does what a station does: it moves to the settled root of its head and the given versions.
 func (p *Peer) Settle(others ...history.Version) history.Root {
 	p.Sea.T.Helper()
-	root, err := p.Merge(ctx, append(others, p.Head())...)
+	root, err := p.Roots.Merge(ctx, append(others, p.Head())...)
 	Check(p.Sea.T, err)
-	Check(p.Sea.T, p.Advance(ctx, root))
+	Check(p.Sea.T, p.Keeper.Advance(ctx, root))
 	return root
 }
 
 // Ask returns a query's answer as JSON, by id.
-func (p *Peer) Ask(v history.Version, q atlas.Query) (map[string]string, error) {
+func (p *Peer) Ask(v history.Version, q view.Query) (map[string]string, error) {
 	answer := map[string]string{}
 	var last string
-	_, err := p.Query(ctx, v, q, func(key []byte, state record.State) error {
+	_, err := p.Views.Query(ctx, v, q, func(key []byte, state record.State) error {
 		id := index.ID(key)
 		if _, twice := answer[string(id)]; twice || string(key) <= last {
 			p.Sea.T.Errorf("record %q came twice or out of order", id)
@@ -214,17 +218,17 @@ func (p *Peer) Ask(v history.Version, q atlas.Query) (map[string]string, error) 
 }
 
 // All returns every record of a version as JSON, by id.
-func (p *Peer) All(v history.Version) map[string]string { return Must(p.Ask(v, atlas.Query{})) }
+func (p *Peer) All(v history.Version) map[string]string { return Must(p.Ask(v, view.Query{})) }
 
 // At returns the version that a root names.
 func (p *Peer) At(root chunk.Hash) history.Version {
-	return Must(p.Resolve(ctx, root.String())).Version
+	return Must(p.Roots.Resolve(ctx, root.String())).Version
 }
 
 // CheckSound ends the test unless a version's trees are what its commits give.
 func (p *Peer) CheckSound(v history.Version) {
 	p.Sea.T.Helper()
-	if report, err := p.Verify(ctx, v, p.CheckTrees); err != nil || len(report.Problems) > 0 {
+	if report, err := p.Roots.Verify(ctx, v, p.Roots.CheckTrees); err != nil || len(report.Problems) > 0 {
 		p.Sea.T.Fatalf("verify: %v, %v", report.Problems, err)
 	}
 }

@@ -6,13 +6,15 @@ import (
 	"testing"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/record"
 )
 
 // OldCommit commits edits on the head, without a header. With a marked writer, that is an older build's import.
-func OldCommit(t testing.TB, db *atlas.DB, writer atlas.WriterChoice, edits ...record.Edit) atlas.Logged {
+func OldCommit(t testing.TB, db *atlas.DB, writer head.WriterChoice, edits ...record.Edit) core.Logged {
 	t.Helper()
-	commits, err := db.Write(context.Background(), atlas.Command{Parent: db.Head(), Writer: writer, Edits: func(f func(record.Edit) error) error {
+	commits, err := db.Write(context.Background(), head.Command{Parent: db.Head(), Writer: writer, Edits: func(f func(record.Edit) error) error {
 		for _, e := range edits {
 			if err := f(e); err != nil {
 				return err

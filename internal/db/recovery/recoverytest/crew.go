@@ -11,11 +11,12 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/rescue"
 	"tidewater/internal/db/revert"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -38,13 +39,13 @@ func Import(p *atlastest.Peer, rows ...string) importer.Result {
 // TryRevert reverts the command that returned a root.
 func TryRevert(p *atlastest.Peer, root chunk.Hash) (chunk.Hash, error) {
 	p.Clock.Add(1)
-	named, err := p.Resolve(ctx, root.String())
+	named, err := p.Roots.Resolve(ctx, root.String())
 	if err != nil {
 		return chunk.Hash{}, err
 	}
 	var o revert.Options
 	if p.Offline.Load() {
-		o.Probe = atlas.Offline
+		o.Probe = core.Offline
 	}
 	r, err := revert.Run(ctx, p.DB, named, o)
 	return r.Root, err
@@ -71,8 +72,8 @@ func Describe(id string, state record.State) string {
 
 // Sight describes each record of what some versions settle to, by id.
 func Sight(p *atlastest.Peer, versions ...history.Version) map[string]string {
-	seen, root := map[string]string{}, atlastest.Must(p.Merge(ctx, versions...))
-	atlastest.Must(p.Query(ctx, history.Settled(root.Hash), atlas.Query{}, func(key []byte, state record.State) error {
+	seen, root := map[string]string{}, atlastest.Must(p.Roots.Merge(ctx, versions...))
+	atlastest.Must(p.Views.Query(ctx, history.Settled(root.Hash), view.Query{}, func(key []byte, state record.State) error {
 		seen[string(index.ID(key))] = Describe(string(index.ID(key)), state)
 		return nil
 	}))

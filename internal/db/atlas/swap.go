@@ -1,0 +1,75 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// Pack sends the chunks of the commits that theirs lacks, the logs of the roots
+// that those build on, and if both peers stand on one base, the prior state of
+// the records that they edit.
+func (db *DB) Pack(ctx context.Context, theirs head.Holdings, send func(chunk.Chunk) error) (head.Parcel, error) {
+	ours, parts, err := db.Commits.Outgoing(ctx)
+	if err != nil {
+		return head.Parcel{}, err
+	}
+	sent := map[chunk.Hash]bool{}
+	once := func(c chunk.Chunk) error {
+		if sent[c.Hash] {
+			return nil
+		}
+		sent[c.Hash] = true
+		return send(c)
+	}
+	node := func(_ prolly.Subtree, n *prolly.Node) error { return once(n.Chunk()) }
+	lacked := func(s prolly.Subtree) bool { _, held := slices.BinarySearch(theirs.Log, head.LogPart(s)); return !held }
+	parcel, damaged := head.Parcel{Tips: ours.Tips()}, db.Commits.LacksBase(ctx, ours) // a station has the logs anyway
+	held := db.Commits.AlongOurs(theirs.Tips(), parcel.Tips)
+	for _, p := range parts {
+		if slices.ContainsFunc(held[p.Writer], func(t history.Tip) bool { return t.Seq >= p.To && !db.PartWays(t, p.EndTip(), nil) }) {
+			continue
+		}
+		parcel.Runs = append(parcel.Runs, p.Info)
+		if err := db.Commits.EachRunChunk(ctx, p.Info, once); err != nil {
+			return parcel, err
+		}
+		for _, h := range p.Parent.Bases {
+			if sent[h] || damaged || slices.Contains(theirs.Head.Bases, h) {
+				continue
+			}
+			base, err := history.LoadRoot(ctx, db.reader, h)
+			if err == nil {
+				err = errors.Join(once(base.Chunk()), prolly.Walk(ctx, db.reader, history.Tree(base.Log), nil, lacked, node))
+			}
+			if err != nil {
+				return parcel, err
+			}
+		}
+	}
+	if len(parcel.Runs) == 0 || damaged || !slices.Equal(ours.Head.Bases, theirs.Head.Bases) {
+		return parcel, nil
+	}
+	v, err := db.Views.Open(ctx, ours.Head)
+	if err != nil {
+		return parcel, err
+	}
+	defer v.Close()
+	err = v.EachPrior(op.WithTimeout(ctx, core.SeaTimeout), func(places prolly.Keys) error {
+		list, err := db.Views.PutPins(places)
+		parcel.Pins = append(parcel.Pins, list.Hash)
+		return errors.Join(err, once(list), db.Views.WalkHeld(ctx, v.Base, index.Selection{Keys: places}, node))
+	})
+	if errors.Is(err, op.ErrUnreachable) {
+		return parcel, nil // the other boat can still carry what it can't read
+	}
+	return parcel, err
+}

@@ -1,0 +1,177 @@
+package view
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/db/core"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
+)
+
+// A DiffQuery asks for the records that show differently at two versions, and match a filter at either.
+type DiffQuery struct {
+	From, To history.Version
+	Filter   index.Filter
+	// Unjudged, unless it is nil, gets the largest note of each kind that the filter gives at either version.
+	Unjudged map[string]unjudged.Note
+}
+
+func (q DiffQuery) note(notes []unjudged.Note) {
+	for _, n := range notes {
+		if q.Unjudged != nil && n.Count >= q.Unjudged[n.Kind].Count {
+			q.Unjudged[n.Kind] = n
+		}
+	}
+}
+
+// A Difference is one record at two versions. A state that isn't live stands for no record.
+type Difference struct {
+	ID            []byte
+	Before, After record.State
+	Unseen        string // "before" or "after", if that side is not aboard
+}
+
+// Fields yields the names of those whose values differ, other than in how they are written.
+func (d Difference) Fields() iter.Seq[record.Name] {
+	return func(yield func(record.Name) bool) {
+		before, after := record.Iterate(d.Before.AppendShown(nil)), record.Iterate(d.After.AppendShown(nil))
+		for name := range d.Before.Differing(d.After) {
+			if !index.SameValue(seekField(&before, name), seekField(&after, name)) && !yield(name) {
+				return
+			}
+		}
+	}
+}
+
+// seekField moves on to a field, and returns its value.
+func seekField(it *record.FieldIter, name record.Name) record.Text {
+	for (it.Name == nil || it.Name.Compare(name) < 0) && it.Next() {
+	}
+	if !bytes.Equal(it.Name, name) {
+		return record.Text{}
+	}
+	return it.Value
+}
+
+// Diff calls f for each difference, in order of id. It is valid during the call.
+// Under an Offline context it gives those that are aboard, and ErrPartial if there may be others.
+func (db *Reader) Diff(ctx context.Context, q DiffQuery, f func(Difference) error) error {
+	views, release, err := openViews(ctx, db, q.From, q.To)
+	if err != nil {
+		return err
+	}
+	defer release()
+	suspects := db.cfg.Space.NewSet()
+	defer suspects.Close()
+	if core.IsOffline(ctx) {
+		return db.heldDiff(ctx, q, views, suspects, f)
+	}
+	limit := int64(math.MaxInt64)
+	if q.filtered() {
+		limit = fewChanges
+	}
+	if err = db.suspects(ctx, views, limit, suspects); errors.Is(err, errManyChanges) {
+		err = db.differingMatches(ctx, q, suspects)
+	}
+	if err == nil {
+		f, err = db.onlyMatching(ctx, q, views, suspects, f)
+	}
+	if err != nil {
+		return err
+	}
+	return EachKeys(suspects, func(keys prolly.Keys) error { return q.compare(ctx, views, keys, f) })
+}
+
+// openViews returns a piecemeal view of each version, and a function that closes them.
+func openViews(ctx context.Context, db *Reader, versions ...history.Version) (views []*View, release func(), err error) {
+	release = func() {
+		for _, v := range views {
+			v.Close()
+		}
+	}
+	for _, version := range versions {
+		v, err := db.Open(ctx, version)
+		if err != nil {
+			release()
+			return nil, nil, err
+		}
+		v.Piecemeal, v.asAboard, v.within, views = true, core.IsOffline(ctx), allButTaxa, append(views, v)
+	}
+	return views, release, nil
+}
+
+// suspects adds to out the keys of the documents that differ in the bases or have pending edits.
+// It stops with errManyChanges once the bases differ in more than limit.
+func (db *Reader) suspects(ctx context.Context, views []*View, limit int64, out *extsort.Set) error {
+	if a, b := views[0].Base, views[1].Base; a != b {
+		var found atomic.Int64
+		err := db.Merger().DiffDocuments(ctx, a, b, out, func(w *extsort.Writer, key, _, _ []byte) error {
+			if index.TaxaSpan.Contains(key) {
+				return nil
+			} else if found.Add(1) > limit {
+				return errManyChanges
+			}
+			return w.Add(key, nil)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	w := out.NewWriter()
+	return errors.Join(views[0].addEdited(w), views[1].addEdited(w), w.Close())
+}
+
+func (q DiffQuery) compare(ctx context.Context, views []*View, keys prolly.Keys, f func(Difference) error) error {
+	var states [2][]record.State
+	var sides errgroup.Group
+	for side, v := range views {
+		sides.Go(func() (err error) { states[side], err = v.States(ctx, keys); return err })
+	}
+	if err := sides.Wait(); err != nil {
+		return err
+	}
+	for i, key := range keys {
+		d := Difference{ID: index.ID(key), Before: states[0][i], After: states[1][i]}
+		if err := q.uncut(ctx, views[0].db, &d); err != nil {
+			return err
+		}
+		if !showSame(d.Before, d.After) {
+			if err := f(d); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// uncut gives both sides of a difference the fields that their entries had no room for, or else neither.
+func (q DiffQuery) uncut(ctx context.Context, db *Reader, d *Difference) error {
+	before, errBefore := db.Uncut(ctx, q.From, d.ID, d.Before)
+	after, err := db.Uncut(ctx, q.To, d.ID, d.After)
+	if err = cmp.Or(errBefore, err); err == nil {
+		d.Before, d.After = before, after
+	}
+	return err
+}
+
+func showSame(a, b record.State) bool {
+	if !a.Live() || !b.Live() {
+		return a.Live() == b.Live()
+	}
+	for range (Difference{Before: a, After: b}).Fields() {
+		return false
+	}
+	return true
+}

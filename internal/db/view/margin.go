@@ -1,0 +1,64 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+)
+
+// An area that an earlier build kept, or that was kept at sea, lacks its margin until the next refresh.
+
+// ErrNoMargin ends a search at sea that reads that margin.
+var ErrNoMargin = op.Unreachable("this area is kept without the records just beyond its edge, which may lie in it if they are " +
+	"on another datum; sync in port, or search without them with --where _margin=none")
+
+// lackingMargin returns the head's base and a kept range that holds a filter's area, but only without its margin.
+func (db *Reader) lackingMargin(ctx context.Context, version history.Version, f index.Filter) (base history.Root, _ index.Range, lacks bool) {
+	if _, hasMargin := f.WithoutMargin(); !hasMargin || !slices.Equal(version.Bases, db.Head().Bases) {
+		return base, 0, false
+	}
+	base, err := db.Base(core.Offline(ctx), version)
+	if err != nil {
+		return base, 0, false
+	}
+	lacksOnlyMargin := func(r index.Range, f index.Filter) bool {
+		bare, _ := f.WithoutMargin()
+		return !db.HoldsAll(ctx, base, []index.Selection{{Range: r, Filter: f}}) &&
+			db.HoldsAll(ctx, base, []index.Selection{{Range: r, Filter: bare}})
+	}
+	kept, _ := db.Kept() // or the margin is fetched
+	for _, k := range kept {
+		if k.Filter.BBox+k.Filter.WKT != "" && lacksOnlyMargin(k.Range, f) && lacksOnlyMargin(k.Range, k.Filter.Scope()) {
+			return base, k.Range, true
+		}
+	}
+	return base, 0, false
+}
+
+// fetchMargin fetches the margin of a search's area if that is kept without one.
+func (db *Reader) fetchMargin(ctx context.Context, version history.Version, f index.Filter) error {
+	base, r, lacks := db.lackingMargin(ctx, version, f)
+	if !lacks {
+		return nil
+	}
+	err := db.FetchPieces(ctx, base, []index.Selection{{Range: r, Filter: f}}, false)
+	if errors.Is(err, op.ErrUnreachable) {
+		return ErrNoMargin
+	}
+	return err
+}
+
+// AsKeptWhole takes the margin off a plain box that is kept without one, as its search doesn't read that.
+func (db *Reader) AsKeptWhole(ctx context.Context, f index.Filter) index.Filter {
+	_, readsMargin := f.WithoutMargin()
+	if _, _, lacks := db.lackingMargin(ctx, db.Head(), f.BoxOnWGS84()); !lacks || readsMargin {
+		return f
+	}
+	bare, _ := f.BoxOnWGS84().WithoutMargin()
+	return bare
+}
