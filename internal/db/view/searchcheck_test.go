@@ -9,7 +9,7 @@ import (
 )
 
 func TestSearchCheck_DoesWithoutWhatIsOutOfReachInPort(t *testing.T) {
-	inPort := searchCheck{SearchCheck: SearchCheck{AtSea: func() bool { return false }}, db: new(Reader)}
+	inPort := searchCheck{SearchCheck: SearchCheck{AtSea: func() bool { return false }}, db: &Reader{cfg: new(core.Config)}}
 	down, missed := op.Unreachable("the custodians are down"), op.BadInput("records would be missed")
 	for _, c := range []struct{ ashore, want error }{{down, nil}, {missed, missed}} {
 		got := inPort.ifInReach(t.Context(), func(ctx context.Context) error {
