@@ -12,6 +12,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -37,7 +39,7 @@ type corrections struct {
 	lastKey  string         // of those
 
 	opened record.Dot // the first commit of the run whose parent is open. Neighbours mostly share it
-	parent *atlas.Snapshot
+	parent *view.Snapshot
 
 	replacing map[record.Dot]map[uint64]bool // by commit, the digests of the ids that it wrote, but for by a plain import
 }
@@ -65,7 +67,7 @@ func (c *corrections) notes() []unjudged.Note {
 }
 
 // scopeOf returns the scope in which a patch spares them, and reports whether any differs from the patch's value.
-func (c *corrections) scopeOf(e *entry, head *atlas.Snapshot, fields []byte) (_ record.Scope, contested bool, err error) {
+func (c *corrections) scopeOf(e *entry, head *view.Snapshot, fields []byte) (_ record.Scope, contested bool, err error) {
 	shares, _ := e.now.ActiveShares()
 	if e.now.Crowded() { // a summary doesn't say whose its values are
 		err = head.EachShare(c.ctx, e.key, func(s record.Share) error {
@@ -154,7 +156,7 @@ func isPatch(s record.Share) bool {
 func isHidden(s record.Share) bool { return len(s.Hiders) > 0 }
 
 func (c *corrections) isOwn(d record.Dot) bool {
-	return c.db.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach(), d)
+	return c.db.Commits.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach(), d)
 }
 
 // rowCorrects reports whether a whole write has changed a field, or has repeated a correction of it. It leaves no trace
@@ -165,7 +167,7 @@ func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, 
 	case errors.Is(err, op.ErrUnreachable):
 		c.giveUp()
 		return false, false, nil
-	case errors.Is(err, atlas.ErrCollected):
+	case errors.Is(err, core.ErrCollected):
 		return false, false, nil
 	case err != nil || !earlier.Live():
 		return false, true, err
@@ -200,7 +202,7 @@ func (c *corrections) mayHaveReplaced(key []byte, d record.Dot) bool {
 }
 
 // giveUp has later lookups ask no peer.
-func (c *corrections) giveUp() { c.reach = func() context.Context { return atlas.Offline(c.ctx) } }
+func (c *corrections) giveUp() { c.reach = func() context.Context { return core.Offline(c.ctx) } }
 
 // before returns a record as it was before the run that has a commit. A run leaves its writer whole, so no other member
 // has seen a state in between.
@@ -215,14 +217,14 @@ func (c *corrections) before(key []byte, d record.Dot) (record.State, error) {
 	}
 	if first := (record.Dot{Writer: run.Writer, Seq: run.First}); c.parent == nil || c.opened != first {
 		c.close()
-		if c.parent, err = c.db.Snapshot(c.reach(), run.Parent, atlas.SnapshotOptions{}); err != nil {
+		if c.parent, err = c.db.Views.Snapshot(c.reach(), run.Parent, view.SnapshotOptions{}); err != nil {
 			c.missed[d] = err
 			return nil, err
 		}
 		c.opened = first
 	}
 	states, err := c.parent.States(c.reach(), prolly.Keys{key})
-	if err = c.db.Explain(c.reach(), err, run.Parent); errors.Is(err, atlas.ErrCollected) {
+	if err = c.db.Roots.Explain(c.reach(), err, run.Parent); errors.Is(err, core.ErrCollected) {
 		c.missed[d] = err
 	}
 	if err != nil {
@@ -236,7 +238,7 @@ func (c *corrections) runOf(d record.Dot) (history.Info, error) {
 	if at := slices.IndexFunc(c.runs[d.Writer], has); at >= 0 {
 		return c.runs[d.Writer][at], nil
 	}
-	runs, err := c.db.FindRuns(c.reach(), []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+	runs, err := c.db.Commits.FindRuns(c.reach(), []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
 	if err != nil || !slices.ContainsFunc(runs, has) {
 		return history.Info{}, cmp.Or(err, op.ErrUnreachable)
 	}
