@@ -16,8 +16,11 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/store/chunk"
 )
 
@@ -61,6 +64,8 @@ type Result struct {
 	Dropped  RowList // lines whose id a later line has
 	Replaced RowList // written over other rows that this member imported
 	Gone     RowList // in an earlier import of this table, and not in the input
+
+	MayDouble unjudged.Count // new rows whose records under an earlier build's ids would be out of reach
 }
 
 // Import writes NDJSON records on the head, as a chain of bounded commits that joins it only when whole. It makes a
@@ -149,10 +154,10 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 	if p.edits > 0 { // or no record would lead to it
 		outline = []byte(p.records.outline)
 	}
-	commits, err := im.db.Write(ctx, atlas.Command{
-		Parent: p.head, Writer: atlas.ImportWriter, Message: p.Message, Edits: p.eachEdit, Outline: outline,
+	commits, err := im.db.Write(ctx, head.Command{
+		Parent: p.head, Writer: head.ImportWriter, Message: p.Message, Edits: p.eachEdit, Outline: outline,
 		Header:       history.Header{Kind: history.Import, Table: table},
-		DraftOptions: atlas.DraftOptions{InParts: true, Count: p.edits},
+		DraftOptions: head.DraftOptions{InParts: true, Count: p.edits},
 		Beside: func(ctx context.Context, _ *chunk.Batch, _ record.Dot) (err error) {
 			if indexed {
 				tree, err = l.treeWith(ctx, p.entries, []int{l.count()})
@@ -162,7 +167,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 			}
 			return err
 		},
-		Also: func(ctx context.Context, b *chunk.Batch, commits []atlas.Logged) error {
+		Also: func(ctx context.Context, b *chunk.Batch, commits []core.Logged) error {
 			b.Set(placeKey, history.Marshal(place))
 			if err := cmp.Or(context.Cause(ctx), im.checkStillHeld(ctx, p.head)); err != nil || !indexed {
 				return err
@@ -177,7 +182,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 }
 
 // saveNote has b store the note of an import's commits, and the tree that has their entries.
-func (im *Importer) saveNote(b *chunk.Batch, commits []atlas.Logged, past *history.Past, tree chunk.Hash, p *plan) error {
+func (im *Importer) saveNote(b *chunk.Batch, commits []core.Logged, past *history.Past, tree chunk.Hash, p *plan) error {
 	c := noteOf(commits[len(commits)-1])
 	c.First, c.fields = commits[0].Dot.Seq, p.columns.filled.list()
 	l, err := openLedger(im.store)
