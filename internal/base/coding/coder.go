@@ -146,6 +146,17 @@ func (c *Coder) Flag(o *Odds, yes bool) bool {
 	return false
 }
 
+// SurelyYes is a decoder's Flag for a yes from which the odds have nothing left to learn. In any other
+// case it reads nothing, and reports false. It is small enough to be inlined.
+func (c *Coder) SurelyYes(o Odds) bool {
+	split := c.width >> 16 * (maxLean + 1<<15)
+	if o != (Odds{maxLean, oddsMemory}) || !c.Decoding || c.low >= split || split < 1<<32 {
+		return false
+	}
+	c.width = split
+	return true
+}
+
 // Tree codes the low n bits of v, each under the odds for the bits above it.
 // It needs 2^n odds.
 //
@@ -218,3 +229,6 @@ func (c *Coder) Raw(n int, v uint64) (out uint64) {
 	}
 	return out
 }
+
+// Unlikely reports whether a yes has less than three chances in ten.
+func (o *Odds) Unlikely() bool { return o.lean < -1<<16/5 }
