@@ -50,8 +50,12 @@ The oracle's seeds 2000 to 2399 had three failures, and each failed without the 
 | 2259 | Judge | `resolve` within a row at sea rightly leaves a value under the row, which it has not shown |
 | 2226 | Product, open | An undone put counts beside an old import by the ranks of earlier builds. A revert of a later put brings back only the import. Every value that is shown is right |
 
-## A reproduction whose set-up is broken
-`early-protocol-1-boat-misreads-records` has a build of protocol 1 join with a new token, and wants exit 1. Tokens now name the witnesses, so that build calls the
+## The earlier reproductions
+Of the 245, 242 passed and none showed its bug. `long-voyage-can-never-be-handed-over` and `recompute-of-a-long-history-never-ends` ran out of time on a busy machine.
+Their set-ups search `/dev/shm` after each commit, and other tests had left 328,000 files there. Both passed with a `/dev/shm` of their own, the first at its second try: it needs over 500 s.
+Its puts cost more with each pending writer, at `d3ab02e9` too: the third hundred took 8.4 s of CPU there, and 9.7 s now, in one run each.
+
+The third has a broken set-up. `early-protocol-1-boat-misreads-records` has a build of protocol 1 join with a new token, and wants exit 1. Tokens now name the witnesses, so that build calls the
 token damaged, and exits 2. It is refused either way, and has changed nothing. With a token of folder 10, today's station refuses it with exit 1 and says to upgrade.
 
 ## Tests that changed
