@@ -143,7 +143,6 @@ func (w *world) Do(c scenario.Command) bool {
 	case "sides":
 		w.assigned = map[string]*epoch.Assignment{}
 		s.SetRoster(w.Now, twoSided{fleet})
-		s.Tick(w.Now)
 	case "signed", "refuses", "toils":
 		s.Got(w.Now, w.partner, epoch.Up{Outcome: w.outcome(c)})
 	case "full":

@@ -180,6 +180,10 @@ func (s *Sequencer) SetRoster(now epoch.Time, roster epoch.Roster) {
 		for _, st := range s.listed() {
 			s.noteHolds(st, st.holds) // it may have had the roster first
 		}
+		if s.alone { // or until the next tick, epochs would be cut for one side, whose seal no longer counts
+			s.now = now
+			s.reviewSides(false)
+		}
 	}
 	s.advance(now)
 }
