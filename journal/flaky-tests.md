@@ -105,6 +105,26 @@ passes with that pause and without it.
 `TestWithNoByteFree_ABoatListsHandsOverAndFreesItself` once found 3 MiB of 128 free after it had removed its filler, at a load of 120. Ten more runs passed.
 The likely cause is that a child which another test has forked holds the file open until it starts its program. That was not reproduced. The test now truncates the file, which frees it at once.
 
+## A rogue on the wrong side
+Three tests of `test/attack` failed now and then since [two sides](two-sides.md). The stations' logs and the rogue's appointments showed two causes.
+
+| Test | How often | Cause |
+|---|---|---|
+| `TestACallWhoseEpochsKeepFailingRunsOutOfTime` | 12 of 32 | The set-up. The rogue said at once that it was ready, before the second honest station had. So it was drawn onto the partner's side, whose orders it doesn't take, and the call settled without it |
+| `TestAStationsFalseRowsMakeNoRoot`, and `TestRowsThatAreGarbageMakeNoRoot` with "asked: false" | 1 of 90, and 4 of about 110 | The set-up. The rogue was there for the first drawing, and became the partner. It stalled, was replaced, and was never asked for rows |
+| `TestRowsThatAreGarbageMakeNoRoot/no_rows` | 4 of 224, and 36 of about 110 with folders in memory | **The sequencer.** An only station noticed that others had joined at its next tick. For up to 0.1 s it cut epochs with all of them on one side, and returned a call whose sums failed, with no second try |
+
+No such epoch could be published, as its seal has one signature and `IsCurrent` refuses that. A new roster now ends the single side at once. The scenarios' `sides` no longer ticks, and they fail without that.
+
+The rogue now says that it can't write until the honest stations have their sides and their shares (`attachBeside`). The tests' limits, work and checks are the same, and the set-up fails if the rogue is
+on the other side. `TestMangledReportsCrashNoSequencer` and `TestARootFromAFalseDescriptionIsNotTakenToHoldItsBase` attach so too: the second could pass with its false rows never read.
+With 8 or 32 copies at once on eight busy cores, each passed 32 times of 32, and the two that were rarest 128 times more. One further run was ended by the limit of the script that ran it.
+
+## A known bug that failed for the wrong reason
+`TestKnownBugAnOldImportThatIsOnlyHandedOverHasNoConflict` expected no conflict at all, and 17 times in 150 got one, of another field. The first guess was that the station's head was stale when it wrote. It was so
+in 2 runs, and in none of those 17. They were the right ones: in the others the station had not yet settled the import, so the test would have gone on "failing" after a fix.
+It now waits for that root, and expects the conflict of `n` without that of `sex`: 100 of 100.
+
 ## Not explained, as of folder 10
 | Test | How often | What is known |
 |---|---|---|

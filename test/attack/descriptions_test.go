@@ -170,7 +170,7 @@ func TestARootFromAFalseDescriptionIsNotTakenToHoldItsBase(t *testing.T) {
 	r := f.enlist()
 	r.serveRows(rowsFor(lie, lie.edits[0]))
 	r.relayChunks(lie)
-	s := must(r.attach(t.Context()))
+	s := r.attachBeside(t.Context())
 	check(t, s.Send(heldOffer(1, lie)))
 	if outcome(t, s, holding(s, lie, failing(s, epoch.Broken))).Answer != nil {
 		t.Error("the run was settled")

@@ -44,7 +44,7 @@ func TestAStationsFalseRowsMakeNoRoot(t *testing.T) {
 	r.serveRows(falseRowsFor(run))
 	r.answer("in-hand", []record.Writer{run.Writer}) // or the custodians would settle it themselves
 	r.relay(run)
-	s := must(r.attach(t.Context()))
+	s := r.attachBeside(t.Context())
 	check(t, s.Send(heldOffer(1, run)))
 	down := outcome(t, s, holding(s, run, failing(s, epoch.Broken)))
 	if down.Answer == nil {

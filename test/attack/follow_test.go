@@ -26,6 +26,30 @@ var followMethod = link.Method{Name: "follow", MaxBytes: math.MaxInt64, Idle: li
 
 // attach follows the first station, and returns once that has taken the hello.
 func (r *rogue) attach(ctx context.Context) (*link.Stream, error) {
+	return r.greet(ctx, epoch.Hello{Ready: true})
+}
+
+// attachBeside is attach for a rogue that must be on the sequencer's side, as it takes no orders from a partner.
+// It would be drawn onto the other if it could work before the two honest stations can, so it waits for those.
+func (r *rogue) attachBeside(ctx context.Context) *link.Stream {
+	t, s := r.f.t, must(r.greet(ctx, epoch.Hello{Ready: true, Disk: "it is waiting for its side"}))
+	var down epoch.Down
+	for down.Appointment == nil || down.Appointment.Partner.IsZero() {
+		down = epoch.Down{}
+		check(t, s.Recv(&down))
+	}
+	if down.Appointment.Sides.Apart(r.Self.ID(), s.Peer().ID) {
+		t.Fatal("the rogue is on the partner's side")
+	}
+	for _, at := range r.f.stations {
+		eventually(t, "the stations had their shares", func() bool { return must(at.Status(patient)).Replicated })
+	}
+	check(t, op.Sleep(ctx, 5*epoch.TickInterval)) // at the next tick, each tells the sequencer so
+	check(t, s.Send(epoch.Up{Disk: new("")}))
+	return s
+}
+
+func (r *rogue) greet(ctx context.Context, hello epoch.Hello) (*link.Stream, error) {
 	s, err := r.Node.Open(ctx, r.f.stations[0].target(), followMethod)
 	if err != nil {
 		return nil, err
@@ -33,7 +57,7 @@ func (r *rogue) attach(ctx context.Context) (*link.Stream, error) {
 	for down := (epoch.Down{}); err == nil && down.Live == nil; {
 		down = epoch.Down{}
 		if err = s.Recv(&down); err == nil && down.Heartbeat != nil {
-			err = s.Send(epoch.Up{Hello: &epoch.Hello{Ready: true}})
+			err = s.Send(epoch.Up{Hello: &hello})
 		}
 	}
 	if err != nil {
@@ -50,11 +74,10 @@ func report(s *link.Stream, o *epoch.Order, r epoch.Report) error {
 	return s.Send(epoch.Up{Report: &r})
 }
 
-// work follows the first station until the test ends, and tells whether an order has come.
+// work follows the first station, on s at first, until the test ends, and tells whether an order has come.
 // After a broken stream it stays away for long enough to lose its jobs.
-func (r *rogue) work(do owner) (asked *atomic.Bool) {
+func (r *rogue) work(s *link.Stream, do owner) (asked *atomic.Bool) {
 	ctx, asked := r.f.t.Context(), new(atomic.Bool)
-	s := must(r.attach(ctx))
 	go func() {
 		for {
 			var down epoch.Down
@@ -255,7 +278,7 @@ func mangleReports(t *testing.T, most int) (orders int) {
 	m.stations = r.Rosters.Roster().Succession()
 	r.Node.Handle(link.Method{Name: "copy"}, swallow)
 	r.Node.Handle(link.Method{Name: "rows"}, rowsAreGone)
-	s, idle := must(r.attach(t.Context())), 0
+	s, idle := r.attachBeside(t.Context()), 0
 	// A large epoch is shared among all custodians, however far away.
 	for call := 0; orders < most && idle < 5; call++ {
 		run, before := r.start(r.empty, more...), orders
@@ -384,7 +407,7 @@ func TestRowsThatAreGarbageMakeNoRoot(t *testing.T) {
 			r.relay(run)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
-			s := must(r.attach(ctx))
+			s := r.attachBeside(ctx)
 			check(t, s.Send(heldOffer(1, run)))
 			blamed := name != "rows of no edit" // which fail every job that reads them, so the stations can't tell whose fault it is
 			if down := outcome(t, s, holding(s, run, failing(s, epoch.Broken))); !asked.Load() || blamed != (down.Answer != nil) {

@@ -346,7 +346,7 @@ func callUntilAsked(f *fleet, build owner) bool {
 	boat, reader := f.join("boat"), f.join("reader")
 	r := f.enlist()
 	r.awaitPing(f.stations[0])
-	asked := r.work(build)
+	asked := r.work(must(r.attach(f.t.Context())), build)
 	// It takes copies as if it were sound.
 	for _, method := range []string{"copy", "relay"} {
 		r.Node.Handle(link.Method{Name: method}, swallow)
@@ -387,7 +387,7 @@ func (r *rogue) awaitPing(from *peer) {
 func TestACallWhoseEpochsKeepFailingRunsOutOfTime(t *testing.T) {
 	f := newFleet(t, 2)
 	boat, r := f.join("boat"), f.enlist()
-	r.work(func(ctx context.Context, s *link.Stream, o *epoch.Order) error {
+	r.work(r.attachBeside(t.Context()), func(ctx context.Context, s *link.Stream, o *epoch.Order) error {
 		lost := &epoch.Failure{Kind: epoch.Missing, Why: "a segment is out of reach"}
 		return errors.Join(op.Sleep(ctx, 2*time.Second), report(s, o, epoch.Report{Failure: lost, Moved: true}))
 	})
