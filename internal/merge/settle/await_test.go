@@ -72,10 +72,11 @@ func TestASegmentIsBuiltWhileItsRowsArrive(t *testing.T) {
 				arrived++
 				return prolly.Span{Hi: key(arrived)}, errors.Join(w.Add(key(arrived-1), []byte{1}), w.Add(key(arrived), []byte{2}), w.Close())
 			}
-			rows := Job{Rows: []*extsort.Set{set}, Await: await}.newRows(t.Context())
+			job := Job{Tasks: []prolly.Task{{Span: prolly.Span{Lo: key(0), Hi: key(keys)}}}, Rows: []*extsort.Set{set}, Await: await}
+			rows := job.newRows(t.Context(), nil, func() (int, bool) { return 0, true })
 			defer rows.close()
-			if err := rows.seek(prolly.Span{Lo: key(0), Hi: key(keys)}); err != nil {
-				t.Fatal(err)
+			if _, ok := rows.nextTask(); !ok {
+				t.Fatal(rows.failure())
 			}
 			for _, ok := rows.groups.Peek(); ok; _, ok = rows.groups.Peek() {
 				if k, group := rows.groups.Take(); !bytes.Equal(k, key(taken)) || len(group) != 1+min(taken, 1) {

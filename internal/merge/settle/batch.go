@@ -217,13 +217,20 @@ func (b *Batch) NewUpdater() Updater {
 
 // Groups reads sorted rows a key at a time.
 type Groups struct {
-	it      *extsort.Iter
+	it      rowSource
 	refill  func() bool // unless it is nil, moves it on to rows that have come later, and reports false at their end
 	started bool
 	more    bool // it stands on the first row of the next group
 	key     []byte
 	arena   []byte
 	rows    [][]byte
+}
+
+// A rowSource is an *extsort.Iter, or a job's rows.
+type rowSource interface {
+	Next() bool
+	Key() []byte
+	Value() []byte
 }
 
 // NewGroups reads from it, which the caller still closes.
@@ -288,8 +295,8 @@ func (g *Groups) update(update Updater, old record.State) (key []byte, rows [][]
 	return key, nil, nil, record.ErrCrowded
 }
 
-// Seek moves on to a later span.
+// Seek moves groups from NewGroups on to a later span.
 func (g *Groups) Seek(span prolly.Span) {
-	g.it.Seek(span.Lo, span.Hi)
+	g.it.(*extsort.Iter).Seek(span.Lo, span.Hi)
 	g.started = false
 }

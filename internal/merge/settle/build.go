@@ -158,20 +158,17 @@ func (j Job) run(ctx context.Context, s Merger, stage string, start func(*Groups
 	segments, sums := make([]prolly.Subtree, len(j.Tasks)), make([]Sums, len(j.Tasks))
 	progress := progress{Job: j, built: make([]bool, len(j.Tasks))}
 	err := each(ctx, len(j.Tasks), func(ctx context.Context, next func() (int, bool)) (err error) {
-		i, ok := next()
-		if !ok {
-			return nil
-		}
-		rows := j.newRows(ctx)
+		rows := j.newRows(ctx, s.Reader.Store, next)
 		defer rows.close()
+		i, ok := rows.nextTask()
+		if !ok {
+			return rows.failure()
+		}
 		var current Sums
 		edits, finish := start(&rows.groups, &current)
 		defer func() { err = cmp.Or(err, finish()) }()
-		for ; ok; i, ok = next() {
-			if err := rows.seek(j.Tasks[i].Span); err != nil {
-				return err
-			}
-			applied := &tally{Edits: edits}
+		for ; ok; i, ok = rows.nextTask() {
+			applied := &tally{Edits: edits, scout: rows.scout}
 			segments[i], err = j.Build(ctx, j.Tasks[i], applied)
 			if err = cmp.Or(rows.failure(), err); err != nil {
 				return err
@@ -184,7 +181,7 @@ func (j Job) run(ctx context.Context, s Merger, stage string, start func(*Groups
 			sums[i], current = current, Sums{}
 			op.Report(ctx, op.Progress{Stage: stage, Unit: "segments", Done: progress.finish(i), Total: int64(len(j.Tasks))})
 		}
-		return nil
+		return rows.failure()
 	})
 	return Outcome{Segments: segments, Sums: sums}, err
 }

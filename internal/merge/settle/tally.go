@@ -12,8 +12,12 @@ import (
 // taken as the edits are applied, and so don't show an entry that is dropped while the tree is built.
 type tally struct {
 	prolly.Edits
+	scout *prolly.Scout
 	added int64
 }
+
+// Scout implements prolly.Scouted.
+func (t *tally) Scout() *prolly.Scout { return t.scout }
 
 func (t *tally) Apply(old []byte) ([]byte, error) {
 	value, err := t.Edits.Apply(old)

@@ -12,7 +12,7 @@ func fingerprintOf(data []byte) fingerprint { return fingerprint(xxh3.Hash(data)
 
 // A reading is how a Rewriter reads. With the zero value, every chunk is hashed.
 type reading struct {
-	ahead *lookahead // if not nil, a fingerprint that matches is check enough
+	ahead *ReadAhead // if not nil, a fingerprint that matches is check enough
 	late  bool       // the reader will hash a chunk that has none
 }
 

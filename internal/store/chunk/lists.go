@@ -19,6 +19,7 @@ import (
 type lists struct {
 	table *table
 	spare atomic.Int64 // see list
+	cold  coldness
 
 	mu  sync.RWMutex // shared to read the lists, exclusive to replace them
 	all []*list      // oldest first; a later row for a key overrides an earlier one
@@ -28,7 +29,7 @@ type lists struct {
 
 func (ls *lists) describe(h listHead) *list {
 	disk := ls.table.disk
-	return &list{listHead: h, disk: disk, path: disk.PathJoin(ls.table.dir, fmt.Sprintf(listName, h.id)), spare: &ls.spare}
+	return &list{listHead: h, disk: disk, path: disk.PathJoin(ls.table.dir, fmt.Sprintf(listName, h.id)), spare: &ls.spare, cold: &ls.cold}
 }
 
 // wideRows is added to the bits of a list that is not narrow.

@@ -22,6 +22,8 @@ type pack struct {
 
 	unread atomic.Pointer[[]span] // see hidden
 
+	cache fileCache
+
 	opening sync.Mutex
 	reader  atomic.Pointer[vfs.File] // opened by the first read, and always for the newest pack
 }
@@ -56,6 +58,7 @@ func (p *pack) open() error {
 
 // close must not run beside a read.
 func (p *pack) close() {
+	p.cache.close()
 	if f := p.reader.Swap(nil); f != nil {
 		_ = (*f).Close() // only read from
 	}
@@ -111,7 +114,8 @@ func parsePackName(name string) (id, salt uint32, ok bool) {
 }
 
 func (sh *packSet) describe(id, salt uint32) *pack {
-	return &pack{id: id, salt: salt, disk: sh.disk, path: sh.disk.PathJoin(sh.dir, fmt.Sprintf(packName, id, salt))}
+	path := sh.disk.PathJoin(sh.dir, fmt.Sprintf(packName, id, salt))
+	return &pack{id: id, salt: salt, disk: sh.disk, path: path, cache: fileCache{path: realPath(sh.disk, path), limit: 2 * MaxSize}}
 }
 
 // get returns nil if there is no such pack.

@@ -204,6 +204,9 @@ func (s *Store) Stored(h Hash) (frames []Frame, err error) {
 func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 	var scratch [maxDeltas + 1]row
 	seen, ahead := s.sighting(), room.reading().ahead
+	if c, ok := ahead.recall(h, seen); ok {
+		return Frame{}, room.keep(c), nil
+	}
 	rows := ahead.chain(keyOf(h), seen)
 	if rows == nil {
 		var err error

@@ -52,7 +52,9 @@ func (r *Room) keep(c Chunk) Chunk {
 }
 
 // Lend implements Lender.
-func (s *Store) Lend(_ context.Context, h Hash, room *Room) (c Chunk, err error) {
+func (s *Store) Lend(_ context.Context, h Hash, room *Room) (Chunk, error) { return s.lend(h, room) }
+
+func (s *Store) lend(h Hash, room *Room) (c Chunk, err error) {
 	buf := borrow()
 	defer buf.release()
 	err = s.shared(func() (err error) {

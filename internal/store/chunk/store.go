@@ -66,6 +66,9 @@ type Store struct {
 	out   *appender // its mu also orders changes to the index as their records are ordered
 	index *index
 
+	coldPacks coldness
+	direct    bool // see NewReadAhead
+
 	counter *counter // nil unless Count was called
 	watch   watch
 
@@ -112,6 +115,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 		o.Log = slog.Default()
 	}
 	s = &Store{disk: o.FS, dir: dir, log: o.Log, limits: l, opened: time.Now(), volatile: o.Volatile, before: map[string][]byte{}}
+	s.direct = !o.Small
 	if err := s.disk.MkdirAll(dir, 0o700); err != nil {
 		return nil, writeError(dir, err)
 	}

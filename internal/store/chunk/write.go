@@ -47,8 +47,8 @@ func (s *Store) PutFrame(f Frame) error {
 
 // PutFrames is PutFrame for many, in order. It returns those whose base is not held.
 func (s *Store) PutFrames(frames []Frame) (orphans []Frame, err error) {
-	ahead := lookaheads.Get().(*lookahead)
-	defer lookaheads.Put(ahead)
+	ahead := newReadAhead(s)
+	defer ahead.Close()
 	for batch := range slices.Chunk(frames, maxExpected/2) {
 		ahead.findFor(s, batch)
 		for _, f := range batch {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/bits"
 	"sync"
 
 	"tidewater/internal/store/chunk"
@@ -89,7 +88,6 @@ type editor struct {
 	next    []byte // a copy of the next edit's key, if more
 	more    bool
 	applied int
-	touched uint8   // a bit for each of the last leaves, set if it was read
 	path    []*step // root first
 }
 
@@ -137,6 +135,9 @@ func (ed *editor) run(old []Subtree) (_ Ref, _ Kind, err error) {
 	}()
 	if old, err = inOrder(old); err != nil {
 		return Ref{}, Unknown, err
+	}
+	if e, ok := ed.edits.(Scouted); ok && e.Scout() != nil {
+		ed.out.chunks.Use(e.Scout().ahead)
 	}
 	if ed.edits != nil {
 		if err := ed.advance(); err != nil {
@@ -207,7 +208,6 @@ func (ed *editor) rewrite(s *Subtree, at place) error {
 	if tier == 0 {
 		return ed.rewriteRows(n)
 	}
-	expected := 0 // children up to there have been announced
 	for i, d := 0, ed.out.draft(tier); i < n.Len(); i++ {
 		span := n.childSpan(s, i)
 		if !ed.span.Overlaps(span) {
@@ -220,12 +220,8 @@ func (ed *editor) rewrite(s *Subtree, at place) error {
 		under := place{depth: at.depth + 1, open: at.open && last, final: at.final && last}
 		if ed.reusable(span, tier-1, under) {
 			end := max(i+1, ed.untouched(n))
-			ed.touched <<= end - i
 			err, i = ed.out.splice(n, i, end), end-1
 		} else {
-			if tier == 1 {
-				expected = ed.expect(n, i, expected)
-			}
 			d.take(n, 1)
 			child := n.child(s, i)
 			err = ed.rewrite(&child, under)
@@ -235,19 +231,6 @@ func (ed *editor) rewrite(s *Subtree, at place) error {
 		}
 	}
 	return nil
-}
-
-// expect notes that leaf i of n is about to be read. If most leaves are, it announces those that follow,
-// so that the store can look for them together. It is given, and returns, how far that has been done.
-func (ed *editor) expect(n *Node, i, done int) int {
-	if ed.touched = ed.touched<<1 | 1; i < done || bits.OnesCount8(ed.touched) < 4 {
-		return done
-	}
-	hashes := make([]chunk.Hash, 0, 64)
-	for j := i; j < n.Len() && len(hashes) < cap(hashes); j++ {
-		hashes = append(hashes, chunk.Hash(n.Value(j)))
-	}
-	return i + ed.out.chunks.Expect(n.chunk, hashes)
 }
 
 // untouched returns how many of n's children end by the next edit, and by the end of the span.

@@ -15,7 +15,7 @@ import (
 func agedLeaves(n int) (leaves []Chunk, frames []Frame) {
 	r := seeded(1)
 	for range n {
-		c := New(noise(r, 2*smallRecord))
+		c := New(noise(r, 4<<10))
 		leaves, frames = append(leaves, c), append(frames, Raw(c))
 	}
 	for range 3 {
@@ -58,7 +58,7 @@ func readExpected(t *testing.T, s *Store, leaves []Chunk, between func()) (missi
 }
 
 func TestExpect(t *testing.T) {
-	t.Run("reads_an_epochs_deltas_at_once", func(t *testing.T) {
+	t.Run("reads_neighbours_at_once", func(t *testing.T) {
 		for _, n := range []int{10, 40} {
 			reads := 0
 			disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -71,7 +71,7 @@ func TestExpect(t *testing.T) {
 			s := mustOpen(t, disk, roomy)
 			putAll(t, s, frames)
 			check(t, s.Close())
-			if missing := readExpected(t, mustOpen(t, disk, roomy), leaves, func() { reads = 0 }); missing != nil || reads < n-1 || reads > n-1+3 {
+			if missing := readExpected(t, mustOpen(t, disk, roomy), leaves, func() { reads = 0 }); missing != nil || reads == 0 || reads > 1+n/15+3 {
 				t.Errorf("%d leaves took %d reads; missing: %v", n-1, reads, missing)
 			}
 		}
