@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/store/rowpack"
 )
 
 // A delta's body is its codec byte, the length of the result, and then steps
@@ -24,23 +25,27 @@ const (
 	maxPasses  = 64      // times that the search may compare as many bytes as the target has
 )
 
-// A Splice is a stretch of N bytes that a new chunk has At one offset, and an old one From another.
-type Splice struct{ At, From, N int }
+// A splice is a rowpack.Splice of a target, from its base.
+type splice rowpack.Splice
 
-func (s Splice) end() int { return s.At + s.N }
+func (s splice) end() int { return s.At + s.N }
 
 // appendDelta appends a delta that turns base into target, and reports whether it kept
-// within limit bytes. It gives up early if it can't. Only what no known splice covers is searched for.
-func appendDelta(dst, base, target []byte, limit int, known ...Splice) ([]byte, bool) {
+// within limit bytes. It gives up early if it can't.
+func appendDelta(dst, base, target []byte, limit int) ([]byte, bool) {
 	s := searches.Get().(*search)
 	defer s.release()
-	if !s.run(base, target, limit, known) {
+	if !s.find(base, target, limit) {
 		return dst, false
 	}
+	return s.appendFound(dst, base, target, limit)
+}
+
+func (s *search) appendFound(dst, base, target []byte, limit int) ([]byte, bool) {
 	start, done := len(dst), 0
 	dst = binary.AppendUvarint(append(dst, codecDelta), uint64(len(target)))
 	for _, r := range s.found {
-		dst = wire.AppendBytes(dst, target[done:r.At])
+		dst = append(binary.AppendUvarint(dst, uint64(r.At-done)), target[done:r.At]...)
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.N)), uint64(r.From))
 		done = r.end()
 	}
@@ -70,9 +75,10 @@ func gives(delta, base, target []byte) bool {
 // A search covers a target with splices from a base.
 type search struct {
 	base    []byte
+	rows    rowpack.Matcher
 	table   windowTable
-	known   []Splice // the last ends where the target does, and may be empty
-	found   []Splice // in order
+	known   []splice // the last ends where the target does, and may be empty
+	found   []splice // in order
 	covered int      // by those
 	budget  int      // bytes that may still be compared
 }
@@ -84,16 +90,32 @@ func (s *search) release() {
 	searches.Put(s)
 }
 
-// run fails if more than limit bytes stay uncovered. It also gives up if it compares the same
+// find fails if more than limit bytes stay uncovered. Two versions of a node seldom need a search.
+func (s *search) find(base, target []byte, limit int) bool {
+	m := &s.rows
+	if !m.Match(base, target, limit) {
+		return s.run(base, target, limit, nil)
+	}
+	s.found = s.found[:0]
+	for _, r := range m.Splices {
+		s.found = append(s.found, splice(r))
+	}
+	if left := len(target) - m.Covered; m.Unexplored <= left/4 || left-m.Unexplored > limit {
+		return left <= limit
+	}
+	return s.run(base, target, limit, s.found)
+}
+
+// run is find by a search, for what no known splice covers. It also gives up if it compares the same
 // bytes over and over, or finds only tiny splices, as in a long stretch that repeats itself.
-func (s *search) run(base, target []byte, limit int, known []Splice) bool {
+func (s *search) run(base, target []byte, limit int, known []splice) bool {
 	s.base, s.found, s.covered, s.budget = base, s.found[:0], 0, maxPasses*len(target)
 	if len(known) > 0 {
-		s.known = append(append(s.known[:0], known...), Splice{len(target), len(base), 0})
+		s.known = append(append(s.known[:0], known...), splice{len(target), len(base), 0})
 	} else { // most rewrites touch one place
 		head := commonPrefix(base, target)
 		tail := commonSuffix(base[head:], target[head:])
-		s.known = append(s.known[:0], Splice{0, 0, head}, Splice{len(target) - tail, len(base) - tail, tail})
+		s.known = append(s.known[:0], splice{0, 0, head}, splice{len(target) - tail, len(base) - tail, tail})
 	}
 	s.indexNearGaps()
 	for _, next := range s.known {
@@ -101,14 +123,14 @@ func (s *search) run(base, target []byte, limit int, known []Splice) bool {
 			return false
 		}
 		back := commonSuffix(base[:next.From], target[s.last().end():next.At])
-		s.add(Splice{next.At - back, next.From - back, next.N + back})
+		s.add(splice{next.At - back, next.From - back, next.N + back})
 	}
 	return len(target)-s.covered <= limit
 }
 
 func (s *search) indexNearGaps() {
 	s.table = windowTable{}
-	var last Splice
+	var last splice
 	indexed := 0
 	for _, next := range s.known {
 		if last.end() < next.At {
@@ -120,22 +142,22 @@ func (s *search) indexNearGaps() {
 	}
 }
 
-func (s *search) last() Splice {
+func (s *search) last() splice {
 	if len(s.found) == 0 {
-		return Splice{}
+		return splice{}
 	}
 	return s.found[len(s.found)-1]
 }
 
 // add appends a splice that ends after all those so far. It replaces any that it covers.
-func (s *search) add(r Splice) {
+func (s *search) add(r splice) {
 	for len(s.found) > 0 && s.last().At >= r.At {
 		s.covered -= s.last().N
 		s.found = s.found[:len(s.found)-1]
 	}
 	last := s.last()
 	overlap := max(0, last.end()-r.At)
-	r = Splice{r.At + overlap, r.From + overlap, r.N - overlap}
+	r = splice{r.At + overlap, r.From + overlap, r.N - overlap}
 	if s.covered += r.N; last.N > 0 && r.At == last.end() && r.From == last.From+last.N {
 		s.found[len(s.found)-1].N += r.N
 	} else if r.N > 0 {
@@ -146,14 +168,14 @@ func (s *search) add(r Splice) {
 // cover searches for the part of target that follows the last splice. It reports false if it gives up.
 func (s *search) cover(target []byte, limit int) bool {
 	base, last := s.base, s.last()
-	s.add(Splice{last.end(), last.From + last.N, commonPrefix(base[last.From+last.N:], target[last.end():])})
+	s.add(splice{last.end(), last.From + last.N, commonPrefix(base[last.From+last.N:], target[last.end():])})
 	for at := s.last().end(); at+window <= len(target); at++ {
 		last = s.last()
 		var from int
 		if at, from = s.table.next(base, target[:min(len(target), s.covered+limit+3*window)], at, last); from < 0 {
 			break
 		}
-		r := Splice{at, from, commonPrefix(base[from:], target[at:])}
+		r := splice{at, from, commonPrefix(base[from:], target[at:])}
 		if r.end() <= last.end() {
 			continue
 		}
@@ -163,7 +185,7 @@ func (s *search) cover(target []byte, limit int) bool {
 		if s.budget -= r.N + back; s.budget < 0 || len(s.found) >= maxSplices {
 			return false
 		}
-		s.add(Splice{at - back, from - back, r.N + back})
+		s.add(splice{at - back, from - back, r.N + back})
 		// The windows that hold the first differing byte are likeliest to be unique.
 		at = max(at, r.end()-window)
 	}
@@ -210,7 +232,7 @@ func (t *windowTable) mayHave(w *[window]byte) bool {
 
 // next returns the first place in target, from at on, where a splice starts, and its
 // place in base, or -1 for that. Just past the last splice, it may be that one that resumes.
-func (t *windowTable) next(base, target []byte, at int, last Splice) (_, from int) {
+func (t *windowTable) next(base, target []byte, at int, last splice) (_, from int) {
 	end, shift := len(target)-window+1, last.From-last.At
 	found, from := t.find(base, target, at, min(end, last.end()+maxResume))
 	for i, stop := max(at, last.end()), min(found+1, end, len(base)-shift-minResume+1); i < stop; i++ {
@@ -298,6 +320,17 @@ func deltaSteps(body []byte) (steps []byte, size int) {
 
 // nextStep returns the two parts that the first step adds, and the other steps.
 func nextStep(steps, base []byte) (literal, copied, rest []byte, ok bool) {
+	if len(steps) > 4 {
+		// Most numbers take one byte or two, and the processor can't guess which.
+		n, at := shortLength(uint32(binary.LittleEndian.Uint16(steps)))
+		if end := at + n; end+4 <= len(steps) {
+			both := binary.LittleEndian.Uint32(steps[end:])
+			n, width := shortLength(both)
+			if from, more := shortLength(both >> (8 * width & 31)); n > 0 && from+n <= len(base) {
+				return steps[at:end], base[from : from+n], steps[end+width+more:], true
+			}
+		}
+	}
 	n, rest := cutLength(steps)
 	if n < 0 || n > len(rest) {
 		return nil, nil, nil, false
@@ -310,6 +343,12 @@ func nextStep(steps, base []byte) (literal, copied, rest []byte, ok bool) {
 		return nil, nil, nil, false
 	}
 	return literal, base[from : from+n], rest, true
+}
+
+// shortLength reads the uvarint in the low bytes of x. If that takes more than two, n is more than MaxSize.
+func shortLength(x uint32) (n, width int) {
+	more := x >> 7 & 1
+	return int(x&0x7f | (x>>1&0x3f80|x&0x8000<<13)&-more), 1 + int(more)
 }
 
 // cutLength reads a uvarint, or gives -1 unless there is one up to MaxSize. It is small enough to be inlined.

@@ -42,8 +42,10 @@ func TestDeltaWithKnownSplices(t *testing.T) {
 		at := 200 + r.IntN(len(base)-400)
 		target := slices.Concat(base[:at], row, base[at+50:])
 		for wrong := range 2 {
-			known := []Splice{{0, wrong, at}, {at + len(row), at + 50, len(base) - at - 50}}
-			delta, ok := appendDelta(nil, base, target, len(row)+20, known...)
+			known := []splice{{0, wrong, at}, {at + len(row), at + 50, len(base) - at - 50}}
+			var s search
+			s.run(base, target, len(row)+20, known)
+			delta, ok := s.appendFound(nil, base, target, len(row)+20)
 			if got, _ := applyDelta(nil, base, delta); ok && !bytes.Equal(got, target) || !ok && wrong == 0 {
 				t.Fatalf("splices %v give a delta of %d bytes, %v", known, len(delta), ok)
 			}
@@ -54,7 +56,7 @@ func TestDeltaWithKnownSplices(t *testing.T) {
 // BenchmarkDelta has usual leaves, and the inputs on which the search gives up. Its speed must not fall as those grow.
 // Passes are what the search has spent of maxPasses.
 func BenchmarkDelta(b *testing.B) {
-	run := func(name string, base, target []byte, known ...Splice) {
+	run := func(name string, base, target []byte, known ...splice) {
 		b.Run(name, func(b *testing.B) {
 			var s search
 			for b.SetBytes(int64(len(target))); b.Loop(); {
@@ -68,7 +70,7 @@ func BenchmarkDelta(b *testing.B) {
 	grown := slices.Concat(leaf[:1000], row, leaf[1000:11000], row, leaf[11000:])
 	run("leaf", leaf, grown)
 	run("leaf_with_splices", leaf, grown,
-		Splice{0, 0, 1000}, Splice{1000 + len(row), 1000, 10000}, Splice{11000 + 2*len(row), 11000, len(leaf) - 11000})
+		splice{0, 0, 1000}, splice{1000 + len(row), 1000, 10000}, splice{11000 + 2*len(row), 11000, len(leaf) - 11000})
 	for _, size := range []int{64 << 10, 4 << 20} {
 		padding := strings.Repeat(" ", size)
 		run(fmt.Sprint("padding_", size), []byte(strings.Repeat("a", size)+padding+"b"), []byte("c"+padding+"d"))

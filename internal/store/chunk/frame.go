@@ -113,15 +113,12 @@ func (buf *buffer) sized(n int) []byte {
 	return buf.b[:n]
 }
 
-// pack is Pack, with the frame's body left in the buffer. Any splices say what c has from like.
-func (buf *buffer) pack(c, like Chunk, splices ...Splice) Frame {
+// pack is Pack, with the frame's body left in the buffer.
+func (buf *buffer) pack(c, like Chunk) Frame {
 	base, limit := chooseBase(c, like)
-	if base.Hash != like.Hash {
-		splices = nil
-	}
 	if limit > 0 && base.Hash != c.Hash && !base.Hash.IsZero() {
 		var ok bool
-		if buf.b, ok = appendDelta(buf.b[:0], base.Data, c.Data, limit, splices...); ok {
+		if buf.b, ok = appendDelta(buf.b[:0], base.Data, c.Data, limit); ok {
 			return Frame{Hash: c.Hash, Base: base.Hash, Body: buf.b}
 		}
 	}

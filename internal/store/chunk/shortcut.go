@@ -15,12 +15,15 @@ type ShortcutSink interface {
 const leastSaving = 512
 
 // shortcut returns one for a whole frame of some data, with its body left in the buffer, if that is much smaller.
-func (buf *buffer) shortcut(whole Frame, data []byte, like Chunk, splices []Splice) (_ Frame, ok bool) {
+func (buf *buffer) shortcut(whole Frame, data []byte, like Chunk) (_ Frame, ok bool) {
 	limit := min(len(whole.Body)*2/3, len(whole.Body)-leastSaving)
 	if !whole.Base.IsZero() || like.Hash.IsZero() || limit <= 0 {
 		return Frame{}, false
 	}
-	buf.b, ok = appendDelta(buf.b[:0], like.Data, data, limit, splices...)
+	if base, tried := chooseBase(Chunk{Data: data}, like); base.Hash == like.Hash && tried >= limit {
+		return Frame{}, false // or else the frame would be that delta
+	}
+	buf.b, ok = appendDelta(buf.b[:0], like.Data, data, limit)
 	return Frame{Base: like.Hash, Body: buf.b, shortcut: true}, ok
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"tidewater/internal/store/chunk"
@@ -28,39 +27,22 @@ type draft struct {
 	header               int
 	first, last          []byte // keys
 	count                uint64
-	valueAt              int            // of the entry that was last encoded
-	holes                []chunk.Hole   // in data, for children whose hashes were not known yet. No boundary depends on a hash.
-	like                 chunk.Chunk    // the old node that this one replaces, if any
-	latest               chunk.Hash     // the old node that last gave it entries
-	fromLike, fromLatest int            // how many each has given
-	splices              []chunk.Splice // from like, and then from latest if that is another
-	latestSplices        int            // where those from latest begin
+	valueAt              int          // of the entry that was last encoded
+	holes                []chunk.Hole // in data, for children whose hashes were not known yet. No boundary depends on a hash.
+	like                 chunk.Chunk  // the old node that this one replaces, if any
+	latest               chunk.Hash   // the old node that last gave it entries
+	fromLike, fromLatest int          // how many each has given
 }
 
 // take notes that the next entries come from an old node. Where a boundary has moved
 // there are two such nodes, and a delta is smaller on the one that gives more.
 func (d *draft) take(old *Node, entries int) {
 	if d.latest != old.chunk.Hash {
-		d.splices = d.splicesFromLike()
-		d.latest, d.fromLatest, d.latestSplices = old.chunk.Hash, 0, len(d.splices)
+		d.latest, d.fromLatest = old.chunk.Hash, 0
 	}
 	if d.fromLatest += entries; d.fromLatest >= d.fromLike {
 		d.like, d.fromLike = old.chunk, d.fromLatest
-		d.splices, d.latestSplices = slices.Delete(d.splices, 0, d.latestSplices), 0
 	}
-}
-
-// noteSplice says that the last bytes of the draft are those of the latest old node, from one offset to another.
-func (d *draft) noteSplice(from, to uint32) {
-	n := int(to - from)
-	d.splices = append(d.splices, chunk.Splice{At: len(d.data) - n, From: int(from), N: n})
-}
-
-func (d *draft) splicesFromLike() []chunk.Splice {
-	if d.like.Hash == d.latest {
-		return d.splices
-	}
-	return d.splices[:d.latestSplices]
 }
 
 // shape returns the kind and level of the nodes in a tier.
@@ -86,7 +68,7 @@ func (b *builder) draft(tier int) *draft {
 		kind, level := b.shape(len(b.drafts))
 		d := drafts.Get().(*draft)
 		header := appendHeader(d.data[:0], kind, level)
-		*d = draft{gauge: newGauge(kind, level), data: header, header: len(header), last: d.last, holes: d.holes[:0], splices: d.splices[:0]}
+		*d = draft{gauge: newGauge(kind, level), data: header, header: len(header), last: d.last, holes: d.holes[:0]}
 		b.drafts = append(b.drafts, d)
 	}
 	return b.drafts[tier]
@@ -177,7 +159,6 @@ func (b *builder) splice(n *Node, i, j int) error {
 	for i < j {
 		d.take(n, 1)
 		d.encode(n.Key(i), n.Value(i))
-		d.noteSplice(n.rows[i].valueStart, n.rows[i].end)
 		if err := b.count(tier, n.Key(i), len(n.Value(i)), b.countOf(tier, n.Value(i))); err != nil {
 			return err
 		}
@@ -195,7 +176,6 @@ func (b *builder) splice(n *Node, i, j int) error {
 		d.data = append(d.data, n.chunk.Data[n.rows[from-1].end:n.rows[i-1].end]...)
 		d.last = append(d.last[:0], n.Key(i-1)...)
 		d.take(n, i-from)
-		d.noteSplice(n.rows[from-1].end, n.rows[i-1].end)
 		if ended {
 			if err := b.cut(tier); err != nil {
 				return err
@@ -214,7 +194,7 @@ func (b *builder) cut(tier int) error {
 		return errors.New("the tree would be too deep: an old node claims an impossible level")
 	}
 	d := b.drafts[tier]
-	hash, err := b.chunks.Put(chunk.Draft{Data: d.data, Holes: d.holes, Like: d.like, Splices: d.splicesFromLike()})
+	hash, err := b.chunks.Put(chunk.Draft{Data: d.data, Holes: d.holes, Like: d.like})
 	if err != nil {
 		return err
 	}
@@ -222,7 +202,6 @@ func (b *builder) cut(tier int) error {
 	d.reset()
 	d.data, d.holes, d.count = d.data[:d.header], d.holes[:0], 0
 	d.like, d.fromLike, d.fromLatest = chunk.Chunk{}, 0, 0
-	d.splices, d.latestSplices = d.splices[:0], 0
 	return b.addNode(tier, d.first, hash, count)
 }
 

@@ -52,3 +52,8 @@ func classOfVector(v []byte, members *[inBase64 + 1][16]uint8) uint8
 //
 //go:noescape
 func halveVector(v []byte)
+
+// commonPrefixVector compares whole strides until two bytes differ, or it has passed n.
+//
+//go:noescape
+func commonPrefixVector(a, b *byte, n int) int

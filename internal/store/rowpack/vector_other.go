@@ -16,3 +16,5 @@ func listCellsVector(*columnPacker, []byte, int, int) (int, int) { panic("no vec
 func cutCellsVector(*columnPacker, []byte, []listedCell, []byte, int, int) int {
 	panic("no vector unit")
 }
+
+func commonPrefixVector(_, _ *byte, _ int) int { panic("no vector unit") }

@@ -230,3 +230,28 @@ loop:
 	JGT          loop
 	VZEROUPPER
 	RET
+
+// func commonPrefixVector(a, b *byte, n int) int
+TEXT ·commonPrefixVector(SB), NOSPLIT, $0-32
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DI
+	MOVQ n+16(FP), CX
+	XORL BX, BX
+
+loop:
+	VMOVDQU   (SI)(BX*1), Y0
+	VPCMPEQB  (DI)(BX*1), Y0, Y0
+	VPMOVMSKB Y0, AX
+	INCL      AX
+	JNE       differ
+	ADDQ      $32, BX
+	CMPQ      BX, CX
+	JLT       loop
+	MOVL      $1, AX
+
+differ:
+	TZCNTL AX, AX
+	ADDQ   AX, BX
+	MOVQ   BX, ret+24(FP)
+	VZEROUPPER
+	RET
