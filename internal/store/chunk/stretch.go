@@ -55,8 +55,9 @@ func (rs *records) plan(s *Store, chains [][]row) {
 // join returns the stretch that a record is now part of.
 func (rs *records) join(r location) int {
 	for i := len(rs.stretches) - 1; i >= max(0, len(rs.stretches)-openStretches); i-- {
-		if w := &rs.stretches[i]; w.pack == r.pack && r.offset-w.end() <= maxSkipped && r.end()-w.offset <= maxStretch {
-			w.size, w.records = r.end()-w.offset, w.records+1
+		w := &rs.stretches[i]
+		if w.pack == r.pack && w.offset <= r.offset && r.offset <= w.end()+maxSkipped && r.end()-w.offset <= maxStretch {
+			w.size, w.records = max(w.size, r.end()-w.offset), w.records+1
 			return i
 		}
 	}
