@@ -11,7 +11,7 @@ import (
 type coldness struct{ warmRun atomic.Int64 }
 
 const (
-	trustedRun  = 1024
+	trustedRun  = 128 // a cold read that was not foreseen costs as much as asking 40 times
 	sampleEvery = 16
 )
 

@@ -10,15 +10,16 @@ type fingerprint uint64
 
 func fingerprintOf(data []byte) fingerprint { return fingerprint(xxh3.Hash(data)) }
 
-// A reading is how a Rewriter reads. With the zero value, every chunk is hashed.
+// A reading is how a chunk is read. With the zero value, every chunk is hashed.
 type reading struct {
-	ahead *ReadAhead // if not nil, a fingerprint that matches is check enough
+	ahead *ReadAhead // may be nil
+	quick bool       // a fingerprint that matches is check enough
 	late  bool       // the reader will hash a chunk that has none
 }
 
 // passes checks a chunk that was decoded from the frames of e, or marks it as unchecked.
 func (s *Store) passes(c *Chunk, e entry, how reading) bool {
-	if how.ahead != nil && e.fingerprint != 0 && e.fingerprint == fingerprintOf(c.Data) {
+	if how.quick && e.fingerprint != 0 && e.fingerprint == fingerprintOf(c.Data) {
 		return true
 	}
 	c.unchecked = how.late && e.fingerprint == 0 && s.damaged.Load() == 0

@@ -119,6 +119,9 @@ func (s *Store) Has(h Hash) bool {
 	return err == nil
 }
 
+// maxGotten is how many chunks Get reads ahead.
+const maxGotten = 256
+
 // Get implements Source.
 func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
 	buf := borrow()
@@ -129,6 +132,11 @@ func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
 	if len(hashes) > 1 {
 		room, limited = ctx.Value(batchLimitKey{}).(int)
 	}
+	var ahead *ReadAhead
+	if len(hashes) > 2 {
+		ahead = newReadAhead(s)
+		defer ahead.Close()
+	}
 	for i, h := range hashes {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
@@ -136,8 +144,13 @@ func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
 		if limited && room < 0 {
 			return nil, ErrLargeBatch
 		}
+		if ahead != nil && i%maxGotten == 0 {
+			ahead.Expect(hashes[i:min(i+maxGotten, len(hashes))])
+		}
 		err := s.shared(func() (err error) {
-			_, chunks[i], err = s.read(buf, h, nil)
+			own := &Room{how: reading{ahead: ahead}}
+			_, chunks[i], err = s.read(buf, h, own)
+			own.how = reading{}
 			return err
 		})
 		if isMissing(err) {
@@ -218,7 +231,7 @@ func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 	if err == nil && c.Hash != h {
 		return Frame{}, Chunk{}, errAbsent // another chunk with the same key
 	}
-	if s.chunksRead.Add(1); ahead != nil {
+	if s.chunksRead.Add(1); room.reading().quick {
 		c.seen = seen
 	}
 	return f, c, err

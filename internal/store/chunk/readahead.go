@@ -100,7 +100,7 @@ func (a *ReadAhead) load(h Hash) *keptChunk {
 		return nil
 	}
 	room := keptRooms.Get().(*Room)
-	room.how = reading{ahead: a}
+	room.how = reading{ahead: a, quick: true}
 	c, err := a.store.lend(h, room)
 	if room.how = (reading{}); err != nil || len(c.Data) > maxKeptSize {
 		return nil

@@ -97,6 +97,7 @@ type step struct {
 	Node
 	room, spare *chunk.Room
 	before      chunk.Hash // of the node in spare
+	child       Subtree    // that is being copied
 }
 
 var steps = sync.Pool{New: func() any { return new(step) }}
@@ -223,8 +224,9 @@ func (ed *editor) rewrite(s *Subtree, at place) error {
 			err, i = ed.out.splice(n, i, end), end-1
 		} else {
 			d.take(n, 1)
-			child := n.child(s, i)
-			err = ed.rewrite(&child, under)
+			child := &ed.path[at.depth].child
+			*child = n.child(s, i)
+			err = ed.rewrite(child, under)
 		}
 		if err != nil {
 			return err

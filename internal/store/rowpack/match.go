@@ -121,7 +121,10 @@ func (m *Matcher) Match(old, new []byte, limit int) bool {
 func (m *Matcher) skipEqual() {
 	o, n := &m.old, &m.new
 	at, shift := n.end, o.end-n.end
-	if end := at + commonPrefix(o.data[o.end:], n.data[at:]); n.advance(end, end) {
+	if end := at + commonPrefix(o.data[o.end:], n.data[at:]); end == len(n.data) { // no later key is needed
+		m.add(at, at+shift, end-at)
+		n.end = end
+	} else if n.advance(end, end) {
 		m.add(at, at+shift, n.end-at)
 		o.start, o.valueAt, o.end, o.keyLen = n.start+shift, n.valueAt+shift, n.end+shift, copy(o.keys[:], n.key())
 	}
