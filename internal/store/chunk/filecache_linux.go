@@ -3,6 +3,7 @@ package chunk
 import (
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -15,7 +16,6 @@ type fileCache struct {
 	limit int64  // of the offsets that are asked about
 
 	mapping sync.Once
-	file    *os.File
 	pages   []byte // never touched, so they take no memory
 
 	bypassing sync.Once
@@ -29,33 +29,33 @@ func (c *fileCache) open() {
 	if c.path == "" || c.limit > math.MaxInt/(1<<16) { // a 32-bit process has too few addresses
 		return
 	}
-	var err error
-	if c.file, err = os.Open(c.path); err == nil {
-		c.pages, _ = unix.Mmap(int(c.file.Fd()), 0, int(c.limit), unix.PROT_READ, unix.MAP_SHARED)
+	if f, err := os.Open(c.path); err == nil {
+		c.pages, _ = unix.Mmap(int(f.Fd()), 0, int(c.limit), unix.PROT_READ, unix.MAP_SHARED)
+		_ = f.Close() // only read from
 	}
 }
 
-// lacks reports whether a read of a few pages is known to need the disk.
-func (c *fileCache) lacks(offset int64, size int) bool {
+// around returns the pages that a read lies in, as far as they are known.
+func (c *fileCache) around(offset int64, size int) []byte {
 	c.mapping.Do(c.open)
+	end := min(offset+int64(size), int64(len(c.pages)))
+	return c.pages[min(offset&^(pageSize-1), end):end]
+}
+
+// lacks reports whether a read is known to need the disk, going by its first pages.
+func (c *fileCache) lacks(offset int64, size int) bool {
 	var held [32]byte
-	from := offset &^ (pageSize - 1)
-	pages := min((offset+int64(size)-from+pageSize-1)/pageSize, int64(len(held)))
-	if from+pages*pageSize > int64(len(c.pages))+pageSize-1 || from >= int64(len(c.pages)) {
+	pages := c.around(offset, min(size, (len(held)-1)*int(pageSize)))
+	if len(pages) == 0 {
 		return false
 	}
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&c.pages[from])), uintptr(pages*pageSize), uintptr(unsafe.Pointer(&held)))
-	for _, page := range held[:pages] {
-		if page&1 == 0 {
-			return errno == 0
-		}
-	}
-	return false
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&pages[0])), uintptr(len(pages)), uintptr(unsafe.Pointer(&held)))
+	return errno == 0 && slices.ContainsFunc(held[:(len(pages)-1)/int(pageSize)+1], func(page byte) bool { return page&1 == 0 })
 }
 
-// announce has the kernel start to read what lacks has found lacking.
+// announce has the kernel start a read.
 func (c *fileCache) announce(offset int64, size int) {
-	_ = unix.Fadvise(int(c.file.Fd()), offset, int64(size), unix.FADV_WILLNEED)
+	_ = unix.Madvise(c.around(offset, size), unix.MADV_WILLNEED)
 }
 
 // bypass returns the file for direct reads, or nil.
@@ -75,6 +75,6 @@ func (c *fileCache) close() {
 	if c.pages != nil {
 		_ = unix.Munmap(c.pages)
 	}
-	_, _ = c.file.Close(), c.direct.Close() // only read from, and may be nil
+	_ = c.direct.Close() // only read from, and may be nil
 	*c = fileCache{path: c.path, limit: c.limit}
 }

@@ -18,8 +18,9 @@ type ReadAhead struct {
 	next    int     // the first of those that is still to come
 	records records // of the chains
 
-	kept  map[Hash]*keptChunk
-	round int // counts the calls of Forget
+	kept      map[Hash]*keptChunk
+	keptBytes int
+	round     int // counts the calls of Forget
 }
 
 type keptChunk struct {
@@ -31,8 +32,8 @@ type keptChunk struct {
 const (
 	// maxExpected is how many lookups wait for memory together.
 	maxExpected = 48
-	// maxKept bounds the chunks that a ReadAhead keeps, and maxKeptSize each of them. A usual inner node has 2 KiB.
-	maxKept, maxKeptSize = 2048, 16 << 10
+	// maxKeptBytes is room for a thousand usual inner nodes, with their bases.
+	maxKeptBytes = 6 << 20
 )
 
 var readAheads = sync.Pool{New: func() any { return new(ReadAhead) }}
@@ -96,15 +97,16 @@ func (a *ReadAhead) Keep(h Hash) (_ Chunk, ok bool) {
 var keptRooms = sync.Pool{New: func() any { return new(Room) }}
 
 func (a *ReadAhead) load(h Hash) *keptChunk {
-	if len(a.kept) >= maxKept {
+	if a.keptBytes >= maxKeptBytes {
 		return nil
 	}
 	room := keptRooms.Get().(*Room)
 	room.how = reading{ahead: a, quick: true}
 	c, err := a.store.lend(h, room)
-	if room.how = (reading{}); err != nil || len(c.Data) > maxKeptSize {
+	if room.how = (reading{}); err != nil {
 		return nil
 	}
+	a.keptBytes += room.size()
 	return &keptChunk{Chunk: c, room: room}
 }
 
@@ -113,7 +115,9 @@ func (a *ReadAhead) Forget() {
 	for h, k := range a.kept {
 		if k.round != a.round {
 			delete(a.kept, h)
-			keptRooms.Put(k.room)
+			if a.keptBytes -= k.room.size(); k.room.size() <= maxStretch {
+				keptRooms.Put(k.room)
+			}
 		}
 	}
 	a.round++
