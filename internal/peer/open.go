@@ -94,6 +94,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		}
 	}
 	p.Node = link.New(self, p.Rosters, o.Log)
+	p.Node.Remember(filepath.Join(dir, "link", "conditions"))
 	p.recallRevocation()
 	p.Exchange = exchange.New(self, p.Rosters, p.Node, p.Store, o.Log)
 	if p.Directory = directory.New(p.Exchange); p.IsStation() {

@@ -83,7 +83,9 @@ func (n *Node) Attending() []member.ID {
 
 func (n *Node) connThrough(s *Stream) *conn {
 	l := newLine(streamConn{s})
-	return n.newConn(l, l, s.peer, 0)
+	c := n.newConn(l, l, s.peer, 0)
+	c.over = s.over
+	return c
 }
 
 // streamConn makes a Stream a net.Conn. The connection's watch stands in for deadlines.

@@ -22,6 +22,8 @@ type conn struct {
 	rtt      time.Duration
 	attended bool             // it runs backwards through the peer's own connection
 	begun    bool             // something has been read
+	mender   *mender          // nil unless it runs over a tether
+	over     *mender          // that, or the one of the connection that it runs through
 	client   *http.ClientConn // nil if this node is the server
 
 	ctx   context.Context // ends with the connection, and its cause says why
@@ -40,10 +42,10 @@ func (n *Node) newConn(over net.Conn, l *meteredConn, p peer, rtt time.Duration)
 	c.watch = watch{conn: c, timeout: n.timeout(p.Role), mark: -1}
 	c.out = frameWriter{to: over, behind: writeBehind, failed: c.broke, buffers: &n.buffers}
 	if l.tcp != nil && c.watch.timeout == shoreTimeout {
-		c.out.to, c.out.behind, c.out.heldCredit = gathered{over, l, &n.buffers}, shoreWriteBehind, shoreCredit
+		c.out.to, c.out.behind, c.out.heldCredit = gathered{over, l}, shoreWriteBehind, shoreCredit
 		l.bursts.Store(newBursts(func() bool { return restartIfDrained(l.tcp) }))
-	} else if l.tcp != nil { // a boat may pay for each keep-alive
-		l.tcp.SetKeepAliveConfig(keepAlive(9 * time.Hour)) // about the longest that Linux takes
+	} else {
+		l.tuneForSea()
 	}
 	c.out.limit, c.out.room.L = c.out.behind, &c.out.mu
 	return c
@@ -91,7 +93,7 @@ func (c *conn) broke(err error) {
 		err = fmt.Errorf("%w by %s %s: this peer is revoked, or its token was used twice; %s",
 			ErrDenied, c.peer.Role, c.peer.ID, rejoinAdvice)
 	}
-	c.fail(err)
+	c.drop(err)
 }
 
 func (c *conn) noteRefused(refused bool) {
@@ -107,8 +109,28 @@ func (c *conn) fail(cause error) {
 	}
 	c.node.finish(c, cause)
 	c.out.close(net.ErrClosed)
-	if c.line.tcp != nil && (cause == errSilent || cause == errReplaced || cause == errShed) {
-		c.line.tcp.SetLinger(0) // abandoned requests must not arrive minutes later
+	if l := c.socket(); l != nil && (cause == errSilent || cause == errReplaced || cause == errShed) {
+		l.tcp.SetLinger(0) // abandoned requests must not arrive minutes later
 	}
 	c.line.Close()
+}
+
+// drop ends a connection whose link has failed under it. If that has cut any work, the next one gets a tether.
+func (c *conn) drop(cause error) {
+	if c.addr != "" && c.ctx.Err() == nil && c.node.self.Role() != member.Station && c.watch.isBusy() {
+		c.node.conditions.noteDrop(c.peer.ID)
+	}
+	c.fail(cause)
+}
+
+// socket returns the TCP socket that c has now, or nil.
+func (c *conn) socket() *meteredConn {
+	l := c.line
+	if c.mender != nil {
+		l = c.mender.socket()
+	}
+	if l == nil || l.tcp == nil {
+		return nil
+	}
+	return l
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,10 +17,13 @@ import (
 const (
 	// The kernel repeats a lost SYN after 1 s, then ever more rarely. So while
 	// nothing answers, a new connect starts every synInterval, and at once for a
-	// new caller unless one has just started.
+	// new caller unless one has just started. A boat leaves the first synWait to the kernel, as its link may be so slow.
 	synInterval = 350 * time.Millisecond
 	synSpacing  = 50 * time.Millisecond
 	synLife     = 3 * time.Second
+	synWait     = 2500 * time.Millisecond
+	// rejoinTime is how long a flight outlives a waiter whose time is up. That may go on to ask for any station.
+	rejoinTime = 100 * time.Millisecond
 	// A new caller doesn't count on a TLS handshake that is older than this: the
 	// link may have been cut under it.
 	handshakeTrust = 2 * time.Second
@@ -38,7 +42,8 @@ type flight struct {
 	node    *Node
 	ctx     context.Context
 	cancel  context.CancelFunc
-	expiry  *time.Timer // guarded, like waiters, by the node's mutex
+	expiry  *dialTimer   // guarded, like waiters, by the node's mutex
+	moved   atomic.Int64 // bytes of its slow handshakes
 	waiters int
 	joined  chan struct{}
 	done    chan struct{}
@@ -56,8 +61,9 @@ func (n *Node) dial(ctx context.Context, to Target, bulk bool) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	race, cancel := context.WithTimeoutCause(ctx, n.dialTimeout(), errors.New("no answer"))
-	defer cancel()
+	race, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer n.afterDialTimeout(func() { cancel(errors.New("no answer")) }).stop()
 	results := make(chan dialResult, len(addrs))
 	for _, addr := range addrs {
 		go func() { results <- n.awaitFlight(race, flightKey{Target{to.ID, addr}, bulk}) }()
@@ -81,14 +87,9 @@ func (n *Node) dialTimeout() time.Duration { return n.timeout(member.Station) }
 
 func (n *Node) awaitFlight(ctx context.Context, key flightKey) (r dialResult) {
 	f := n.joinFlight(key)
-	defer n.leaveFlight(f)
 	defer op.Waiting(ctx)()
-	select {
-	case <-f.done:
-		r = f.result
-	case <-ctx.Done():
-		r.err = context.Cause(ctx)
-	}
+	r = f.await(ctx)
+	n.leaveFlight(f, r.err == context.DeadlineExceeded)
 	// If somebody typed the address of a stranger, a revoked member or another version, waiting
 	// won't help. Otherwise a peer of another version counts as down, and others stand in for it.
 	switch typed := key.to.ID.IsZero(); {
@@ -106,18 +107,49 @@ func (n *Node) awaitFlight(ctx context.Context, key flightKey) (r dialResult) {
 	return r
 }
 
+// dialling names the progress of a handshake.
+type dialling struct{}
+
+// await tells its operation while a slow handshake gets further.
+func (f *flight) await(ctx context.Context) dialResult {
+	look := time.NewTicker(tick)
+	defer look.Stop()
+	report := func() {
+		if moved := f.moved.Load(); moved > 0 {
+			op.Arriving(ctx, dialling{}, moved)
+		}
+	}
+	for {
+		select {
+		case <-f.done:
+			report()
+			return f.result
+		case <-ctx.Done():
+			return dialResult{err: context.Cause(ctx)}
+		case <-look.C:
+			report()
+		}
+	}
+}
+
+func (n *Node) newFlight(key flightKey) *flight {
+	f := &flight{flightKey: key, node: n, joined: make(chan struct{}, 1), done: make(chan struct{})}
+	f.ctx, f.cancel = context.WithCancel(n.ctx)
+	return f
+}
+
 func (n *Node) joinFlight(key flightKey) *flight {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	f := n.flights[key]
 	if f == nil || f.ctx.Err() != nil {
-		f = &flight{flightKey: key, node: n, joined: make(chan struct{}, 1), done: make(chan struct{})}
-		f.ctx, f.cancel = context.WithCancel(n.ctx)
-		f.expiry = time.AfterFunc(n.dialTimeout(), f.cancel)
+		f = n.newFlight(key)
+		f.expiry = n.afterDialTimeout(f.cancel)
 		n.flights[key] = f
 		go f.run()
 	} else {
-		f.expiry.Reset(n.dialTimeout())
+		f.expiry.stop()
+		f.expiry = n.afterDialTimeout(f.cancel)
 		select {
 		case f.joined <- struct{}{}:
 		default:
@@ -129,7 +161,11 @@ func (n *Node) joinFlight(key flightKey) *flight {
 
 // leaveFlight ends a boat's flight that nobody waits for. A station's goes on:
 // it will want that peer again, maybe with as little time.
-func (n *Node) leaveFlight(f *flight) {
+func (n *Node) leaveFlight(f *flight, later bool) {
+	if later {
+		time.AfterFunc(rejoinTime, func() { n.leaveFlight(f, false) })
+		return
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if f.waiters--; f.waiters == 0 && n.self.Role() != member.Station {
@@ -139,14 +175,17 @@ func (n *Node) leaveFlight(f *flight) {
 
 func (f *flight) run() {
 	n := f.node
-	if f.result = f.race(); f.result.err == nil {
-		f.result.conn, f.result.err = n.adopt(f.result.conn, f.bulk)
+	s, err := f.race()
+	if f.result.err = err; err == nil {
+		c := n.dialled(s)
+		c.addr = f.to.Addr
+		f.result.conn, f.result.err = n.adopt(c, f.bulk)
 	}
 	n.mu.Lock()
 	if n.flights[f.flightKey] == f {
 		delete(n.flights, f.flightKey)
 	}
-	f.expiry.Stop()
+	f.expiry.stop()
 	f.cancel()
 	n.mu.Unlock()
 	close(f.done)
@@ -158,48 +197,70 @@ type connected struct {
 	rtt    time.Duration
 }
 
+// A shaken socket has been through its handshake.
+type shaken struct {
+	secure   net.Conn
+	socket   *meteredConn
+	peer     peer
+	rtt, lag time.Duration
+	err      error
+}
+
 // race returns the first finished handshake, or the first definite failure.
-func (f *flight) race() dialResult {
-	sockets, results := make(chan connected), make(chan dialResult)
-	var lastSYN, lastHandshake time.Time
-	retry := time.NewTicker(synInterval)
+func (f *flight) race() (shaken, error) {
+	sockets, results := make(chan connected), make(chan shaken)
+	var lastHandshake time.Time
+	syns, stopSYNs := context.WithCancel(f.ctx)
+	defer func() { stopSYNs() }()
+	lag, lastSYN := f.node.conditions.lag(), time.Now()
+	wait := synInterval
+	if f.node.self.Role() != member.Station {
+		wait = max(synWait, turnLags*lag)
+	}
+	retry := time.NewTimer(wait)
 	defer retry.Stop()
-	for again := true; ; {
-		if again {
-			lastSYN = time.Now()
-			retry.Reset(synInterval)
-			go f.connect(sockets, results)
-		}
+	go f.connect(syns, longestDial, sockets, results)
+	for {
+		again := false
 		select {
 		case <-retry.C:
 			again = lastHandshake.IsZero()
 		case <-f.joined:
-			if time.Since(lastHandshake) > handshakeTrust {
+			lag = f.node.conditions.lag()
+			if !lastHandshake.IsZero() && time.Since(lastHandshake) > handshakeTrust+turnLags*lag && !f.node.slowDials.areMoving(turnLags*lag) {
 				lastHandshake = time.Time{}
+				syns, stopSYNs = context.WithCancel(f.ctx)
 			}
-			again = lastHandshake.IsZero() && time.Since(lastSYN) > synSpacing
+			again = lastHandshake.IsZero() && time.Since(lastSYN) > synSpacing+lag
 		case c := <-sockets:
-			if again = false; lastHandshake.IsZero() {
+			if lastHandshake.IsZero() {
 				lastHandshake = time.Now()
+				stopSYNs()
 				go f.handshake(c, results)
 			} else {
 				c.socket.Close()
 			}
 		case r := <-results:
-			return r
+			return r, r.err
 		case <-f.ctx.Done():
-			return dialResult{err: errors.New("no answer")}
+			return shaken{}, errors.New("no answer")
+		}
+		if again {
+			lastSYN = time.Now()
+			retry.Reset(max(synInterval, turnLags*lag))
+			go f.connect(syns, synLife+turnLags*lag, sockets, results)
 		}
 	}
 }
 
-func (f *flight) connect(sockets chan<- connected, failures chan<- dialResult) {
+func (f *flight) connect(ctx context.Context, life time.Duration, sockets chan<- connected, failures chan<- shaken) {
 	start := time.Now()
-	dialer := net.Dialer{Timeout: synLife, KeepAlive: -1}
-	socket, err := dialer.DialContext(f.ctx, "tcp", f.to.Addr)
+	dialer := net.Dialer{Timeout: life, KeepAlive: -1}
+	socket, err := dialer.DialContext(ctx, "tcp", f.to.Addr)
 	if err == nil {
-		if c := (connected{f.node.newSocket(socket), time.Since(start)}); !offer(f.ctx, sockets, c) {
-			c.socket.Close()
+		l := f.node.newSocket(socket)
+		if !offer(ctx, sockets, connected{l, l.firstRTT(time.Since(start))}) {
+			l.Close()
 		}
 		return
 	}
@@ -207,26 +268,25 @@ func (f *flight) connect(sockets chan<- connected, failures chan<- dialResult) {
 		f.node.meter.unanswered(time.Since(start) - synSpacing)
 	}
 	if e, ok := errors.AsType[*net.OpError](err); !ok || !e.Timeout() {
-		offer(f.ctx, failures, dialResult{err: err})
+		offer(ctx, failures, shaken{err: err})
 	}
 }
 
-func (f *flight) handshake(c connected, results chan<- dialResult) {
-	_, station := f.node.rosters.Roster().Station(f.to.ID)
+func (f *flight) handshake(c connected, results chan<- shaken) {
+	n, l := f.node, c.socket
+	_, station := n.rosters.Roster().Station(f.to.ID)
 	if station && c.rtt >= farRTT {
-		f.node.farAnswer.Store(new(time.Now()))
+		n.farAnswer.Store(new(time.Now()))
 	}
-	l := c.socket
-	secure, p, err := f.node.handshake(f.ctx, l, tls.Client, f.to.ID, f.node.admit)
-	if other, ok := errors.AsType[otherStation](err); ok && station {
-		f.node.Alias(member.ID(other), f.to.Addr) // if all have traded addresses, the roster leads to none
+	s := shaken{socket: l, rtt: c.rtt}
+	if n.self.Role() != member.Station {
+		defer f.pace(&s)()
 	}
-	r := dialResult{err: err}
-	if err == nil {
-		r.conn = f.node.newConn(secure, l, p, c.rtt)
-		r.conn.addr = f.to.Addr
+	s.secure, s.peer, s.err = n.handshake(f.ctx, l, tls.Client, f.to.ID, n.admit)
+	if other, ok := errors.AsType[otherStation](s.err); ok && station {
+		n.Alias(member.ID(other), f.to.Addr) // if all have traded addresses, the roster leads to none
 	}
-	if !offer(f.ctx, results, r) || err != nil {
+	if !offer(f.ctx, results, s) || s.err != nil {
 		l.Close()
 	}
 }

@@ -16,7 +16,7 @@ const (
 
 	// Nearest tries one station, then firstWave, adds as many every waveInterval
 	// and one for each failure, and never tries more than widestRace at once. The head start
-	// spreads boats evenly, unless another station is nearer by half of it.
+	// spreads boats evenly, unless another station is nearer by half of it. On a slow link it adds one at a time.
 	headStart    = 350 * time.Millisecond
 	firstWave    = 3
 	waveInterval = 700 * time.Millisecond
@@ -24,19 +24,21 @@ const (
 )
 
 // answerTime is how soon a live connection answers a ping.
-func (c *conn) answerTime() time.Duration { return c.rtt + c.rtt/4 + 50*time.Millisecond }
+func (c *conn) answerTime() time.Duration { return c.roundTrip()*5/4 + 50*time.Millisecond }
 
 // doubt checks a boat's quiet connection while the caller goes on to use it. It
 // pings, and dials too, but hangs up if the answer comes in time. Should the dial
 // win, adopt replaces the connection, and its unanswered requests are sent again.
 func (n *Node) doubt(c *conn) {
-	if n.self.Role() == member.Station || c.addr == "" || c.line.quiet() < staleAfter {
+	if n.self.Role() == member.Station || c.addr == "" || !c.isStale() {
 		return
 	}
-	c.watch.probe()
+	if c.watch.probe(); c.lag() > 0 || c.mender != nil && c.watch.isBusy() {
+		return // a dial would take up a slow link, or cut the other streams. If no answer comes, the watch has the tether mended
+	}
 	ctx, cancel := context.WithCancel(n.ctx)
 	time.AfterFunc(c.answerTime(), func() {
-		if c.line.quiet() < staleAfter {
+		if !c.isStale() {
 			cancel()
 		}
 	})
@@ -48,7 +50,7 @@ func (n *Node) doubt(c *conn) {
 
 // overdue reports whether c has been quiet and has not answered in time.
 func (c *conn) overdue() bool {
-	return c.line.quiet() >= staleAfter && c.watch.waited() > c.answerTime()
+	return c.isStale() && c.watch.waited() > c.answerTime()
 }
 
 // Nearest picks a station for a boat to talk to. It keeps to one that is
@@ -112,6 +114,7 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 	defer widen.Stop()
 	err := op.Unreachable("there is none to try; join one, or give its address")
 	unrefused := len(candidates) // for their version
+	widened := time.Now()
 	for width, running := 1, 0; running > 0 || len(candidates) > 0; {
 		for ; running < width && len(candidates) > 0; running++ {
 			go func(id member.ID) { results <- n.dialStation(race, id) }(candidates[0])
@@ -128,7 +131,11 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 				err = r.err
 			}
 		case <-widen.C:
-			width = min(width/firstWave*firstWave+firstWave, widestRace)
+			if lag := n.conditions.lag(); lag == 0 {
+				width = min(width/firstWave*firstWave+firstWave, widestRace)
+			} else if time.Since(widened) >= turnLags*lag && !n.slowDials.areMoving(turnLags*lag) {
+				width, widened = min(width+1, firstWave), time.Now()
+			}
 			widen.Reset(waveInterval)
 		case <-ctx.Done():
 		}

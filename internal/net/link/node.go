@@ -56,6 +56,10 @@ type Node struct {
 	tuner       tuner
 	traffic     traffic
 	meter       meter
+	conditions  conditions
+	tickets     tickets
+	tethers     atomic.Int64
+	slowDials   slowDials
 	buffers     sync.Pool // for every frameWriter
 	transport   *http.Transport
 	// Stations are trusted with more of this node's memory than other callers.
@@ -112,6 +116,7 @@ func New(id *member.Identity, rosters *member.RosterStore, log *slog.Logger) *No
 		aliases:    make(map[member.ID][]string),
 		versions:   make(map[member.ID]version.Info),
 	}
+	n.conditions.build, n.slowDials.turn = encodeVersion(n.version), make(chan struct{}, 1)
 	n.certificate = sync.OnceValues(func() (tls.Certificate, error) { return newCertificate(id.TLSKey(), id.Credential(), n.version) })
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.forStations, n.forOthers = n.newServer(stationConnWindow), n.newServer(otherConnWindow)
@@ -130,6 +135,7 @@ func (n *Node) Close() error {
 		c.fail(ErrClosed)
 	}
 	n.tasks.Wait()
+	n.conditions.close()
 	return nil
 }
 
@@ -269,8 +275,8 @@ func (n *Node) RTT(id member.ID) time.Duration {
 	defer n.mu.Unlock()
 	var least time.Duration
 	for _, c := range n.conns[id] {
-		if c.rtt > 0 && (least == 0 || c.rtt < least) {
-			least = c.rtt
+		if rtt := c.roundTrip(); rtt > 0 && (least == 0 || rtt < least) {
+			least = rtt
 		}
 	}
 	return least

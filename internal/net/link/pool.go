@@ -122,7 +122,7 @@ func (n *Node) adopt(c *conn, bulk bool) (*conn, error) {
 	r := route{c.peer.ID, bulk}
 	n.mu.Lock()
 	winner, loser := c, n.routes[r]
-	if loser != nil && !c.attended && (r.to == n.self.ID() || !loser.line.abandonIfStale()) {
+	if loser != nil && !c.attended && (r.to == n.self.ID() || !loser.line.abandonIfStale(loser.staleAfter())) {
 		winner, loser = loser, c
 	} else if c.ctx.Err() == nil {
 		n.routes[r] = c

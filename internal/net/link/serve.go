@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -17,6 +18,8 @@ const (
 	// maxGreeting bounds the connections that are not yet authenticated. The
 	// oldest makes way, so that holding sockets open locks nobody out.
 	maxGreeting = 1024
+	// slowGreeting is how long a handshake that has begun may be silent. The slowest links take a third of that for each flight.
+	slowGreeting = 30 * time.Second
 	// acceptPause follows a failed accept, as when file descriptors run out.
 	acceptPause = 100 * time.Millisecond
 )
@@ -50,8 +53,12 @@ func (n *Node) Serve(l net.Listener) error {
 
 // greet authenticates an accepted socket, and serves it or turns it away.
 func (n *Node) greet(l *meteredConn) {
-	ctx, cancel := context.WithTimeout(n.ctx, seaTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, longestDial)
 	defer cancel()
+	var began time.Time
+	silent := time.AfterFunc(seaTimeout, cancel)
+	defer silent.Stop()
+	l.onHeard = func() { began = cmp.Or(began, time.Now()); silent.Reset(slowGreeting) }
 	done := n.noteGreeting(l)
 	var denial []byte
 	secure, p, err := n.handshake(ctx, l, tls.Server, member.ID{}, func(p peer) error {
@@ -66,13 +73,20 @@ func (n *Node) greet(l *meteredConn) {
 		_ = secure.CloseWrite()
 		err = member.ErrRevoked
 	}
+	var c *conn
+	if s := (shaken{secure: secure, socket: l, peer: p, rtt: time.Since(began)}); err == nil && p.Role == member.Station {
+		c = n.newConn(secure, l, p, time.Since(l.born))
+	} else if err == nil {
+		stop := context.AfterFunc(ctx, func() { l.Close() })
+		c, err = n.accepted(s)
+		stop()
+	}
 	if err != nil {
 		n.log.Debug("turned a connection away", "from", l.RemoteAddr(), "reason", err)
 		turnAway(ctx, l)
 	}
-	done()
-	if err == nil {
-		n.startServer(n.newConn(secure, l, p, time.Since(l.born)))
+	if done(); c != nil {
+		n.startServer(c)
 	}
 }
 

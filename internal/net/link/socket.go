@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"io"
 	"log/slog"
 	"math"
@@ -32,6 +33,9 @@ type meteredConn struct {
 	born     time.Time
 	heard    atomic.Int64 // when bytes last came, as a time.Duration since born
 
+	above   atomic.Pointer[meteredConn] // the line of the tether that this socket carries, if it does
+	onHeard func()                      // is told of each read in a handshake; may be nil
+
 	shakingHands bool // the other end may still be a stranger
 
 	writing sync.Mutex
@@ -47,16 +51,26 @@ func (l *meteredConn) Read(p []byte) (int, error) {
 	}
 	l.spareAcks()
 	n, err := l.Conn.Read(p)
-	if n > 0 {
-		if last := l.heard.Load(); last == abandoned || !l.heard.CompareAndSwap(last, int64(time.Since(l.born))) {
-			return 0, errReplaced
-		}
-		l.received.Add(int64(n))
-		if l.total != nil {
-			l.total.received.Add(int64(n))
-		}
+	if n > 0 && !l.hear(n) {
+		return 0, errReplaced
 	}
 	return n, err
+}
+
+// hear counts bytes that have come, and reports whether they may be passed on.
+func (l *meteredConn) hear(n int) bool {
+	if last := l.heard.Load(); last == abandoned || !l.heard.CompareAndSwap(last, int64(time.Since(l.born))) {
+		return false
+	}
+	l.received.Add(int64(n))
+	if l.total != nil {
+		l.total.received.Add(int64(n))
+	}
+	if l.shakingHands && l.onHeard != nil {
+		l.onHeard()
+	}
+	above := l.above.Load()
+	return above == nil || above.hear(n)
 }
 
 func (l *meteredConn) Write(p []byte) (int, error) {
@@ -79,7 +93,33 @@ func (l *meteredConn) write(p []byte) (int, error) {
 	if l.total != nil {
 		l.total.sent.Add(int64(n))
 	}
+	if above := l.above.Load(); above != nil {
+		above.sent.Add(int64(n))
+	}
 	return n, err
+}
+
+// firstRTT returns the round trip of a socket that took so long to connect. Its first packets may have been lost.
+func (l *meteredConn) firstRTT(took time.Duration) time.Duration {
+	if l.tcp != nil && took >= slowTrip {
+		return min(cmp.Or(leastRTT(l.tcp), took), took)
+	}
+	return took
+}
+
+// abort closes a socket and throws away what it has not delivered, which must not arrive minutes later.
+func (l *meteredConn) abort() {
+	if l.tcp != nil {
+		l.tcp.SetLinger(0)
+	}
+	l.Close()
+}
+
+// tuneForSea makes keep-alives rare, as a boat may pay for each.
+func (l *meteredConn) tuneForSea() {
+	if l.tcp != nil {
+		l.tcp.SetKeepAliveConfig(keepAlive(9 * time.Hour)) // about the longest that Linux takes
+	}
 }
 
 func (l *meteredConn) Close() error {
@@ -100,25 +140,31 @@ func (l *meteredConn) spareAcks() {
 // gathered makes one write on a line of all the TLS records of one Write. Each would be a system
 // call and a packet of its own, and a full frame is nine bytes too long for one record.
 type gathered struct {
-	secure  io.Writer
-	line    *meteredConn
-	buffers *sync.Pool
+	secure io.Writer
+	line   *meteredConn
 }
 
-func (g gathered) Write(p []byte) (int, error) {
-	l, records := g.line, g.buffers.Get().(*[]byte)
+func (g gathered) Write(p []byte) (int, error) { return len(p), g.line.gather(g.secure, p) }
+
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// gather writes some parts to TLS one by one, and all that it makes of them to l at once.
+func (l *meteredConn) gather(secure io.Writer, parts ...[]byte) (err error) {
+	records := recordBuffers.Get().(*[]byte)
 	l.writing.Lock()
 	l.records = records
 	l.writing.Unlock()
-	n, err := g.secure.Write(p)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		_, err = secure.Write(parts[i])
+	}
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if l.records = nil; err == nil {
 		_, err = l.write(*records)
 	}
 	*records = (*records)[:0]
-	g.buffers.Put(records)
-	return n, err
+	recordBuffers.Put(records)
+	return err
 }
 
 // quiet is how long nothing has been received.
@@ -129,11 +175,11 @@ func (l *meteredConn) quiet() time.Duration {
 // abandoned is what a line has for heard once it takes no more bytes.
 const abandoned = math.MinInt64 / 2
 
-// abandonIfStale gives up a line that has been quiet for staleAfter, and reports whether it did. No byte is received
+// abandonIfStale gives up a line that has been quiet for so long, and reports whether it did. No byte is received
 // after that, however soon it comes: it would keep the unanswered requests from being sent again on another line.
-func (l *meteredConn) abandonIfStale() bool {
+func (l *meteredConn) abandonIfStale(after time.Duration) bool {
 	last := l.heard.Load()
-	return l.quiet() >= staleAfter && l.heard.CompareAndSwap(last, abandoned)
+	return l.quiet() >= after && l.heard.CompareAndSwap(last, abandoned)
 }
 
 // A tuner sets a node's socket options.

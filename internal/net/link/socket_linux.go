@@ -53,6 +53,11 @@ func bytesSent(c *net.TCPConn) (sent, resent int64) {
 	return int64(info.Bytes_sent), int64(info.Bytes_retrans)
 }
 
+// leastRTT is 0 if unknown.
+func leastRTT(c *net.TCPConn) time.Duration {
+	return time.Duration(tcpInfo(c).Min_rtt) * time.Microsecond
+}
+
 // socketLoad counts a socket's data, repeats included, and its packets. All are 0 if unknown.
 func socketLoad(c *net.TCPConn) (payload, packets load) {
 	info := tcpInfo(c)

@@ -5,6 +5,7 @@ package link
 import (
 	"errors"
 	"net"
+	"time"
 )
 
 // Only Linux lets a program choose these; elsewhere the system's defaults apply.
@@ -30,3 +31,5 @@ func bytesAcked(*net.TCPConn) (acked int64, known bool) { return 0, false }
 func bytesSent(*net.TCPConn) (sent, resent int64) { return 0, 0 }
 
 func socketLoad(*net.TCPConn) (payload, packets load) { return load{}, load{} }
+
+func leastRTT(*net.TCPConn) time.Duration { return 0 }

@@ -30,12 +30,12 @@ type peer struct {
 func credentialOID() asn1.ObjectIdentifier { return asn1.ObjectIdentifier{2, 999, 1} }
 
 // newCertificate wraps the member key, its credential and its versions in the least
-// that TLS accepts. Nobody looks at its names, dates or signature.
+// that TLS accepts. Nobody looks at its names or signature.
 func newCertificate(key crypto.Signer, credential []byte, v version.Info) (tls.Certificate, error) {
 	template := &x509.Certificate{
 		SerialNumber:    big.NewInt(1),
 		NotBefore:       time.Unix(0, 0),
-		NotAfter:        time.Unix(0, 0),
+		NotAfter:        time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // or no session could be resumed
 		ExtraExtensions: []pkix.Extension{{Id: credentialOID(), Value: credential}, {Id: versionOID(), Value: encodeVersion(v)}},
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
@@ -87,9 +87,11 @@ func (n *Node) handshake(ctx context.Context, l *meteredConn, side func(net.Conn
 		MinVersion:   tls.VersionTLS13,
 		NextProtos:   []string{protocol},
 		// The post-quantum default would more than double the handshake.
-		CurvePreferences:       []tls.CurveID{tls.X25519},
-		SessionTicketsDisabled: true,
-		// VerifyConnection takes the place of the web's checks.
+		CurvePreferences:   []tls.CurveID{tls.X25519},
+		ClientSessionCache: n.sessions(),
+		WrapSession:        n.tickets.issue,
+		UnwrapSession:      n.tickets.redeem,
+		// VerifyConnection takes the place of the web's checks. It runs for a resumed session too, on that session's certificate.
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) (err error) {

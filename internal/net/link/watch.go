@@ -69,6 +69,13 @@ func (w *watch) begin(m Method) (end func()) {
 	}
 }
 
+// isBusy reports whether any stream is open that is not parked.
+func (w *watch) isBusy() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.streams > 0
+}
+
 // probe asks for a sign of life now.
 func (w *watch) probe() {
 	w.mu.Lock()
@@ -125,7 +132,7 @@ func (w *watch) start() {
 
 func (w *watch) wake() {
 	if w.conn.ctx.Err() == nil && !w.check() {
-		w.conn.fail(errSilent)
+		w.conn.drop(errSilent)
 	}
 }
 
@@ -138,13 +145,16 @@ func (w *watch) check() bool {
 		return true
 	}
 	w.count()
-	if silence := time.Duration(w.silent) * tick; silence >= w.timeout && silence >= w.timeout+w.slack() {
+	c := w.conn
+	if silence := time.Duration(w.silent) * tick; silence >= w.timeout && silence >= max(w.timeout+w.slack(), c.patience()) {
 		return false
+	} else if c.mender != nil && silence >= c.staleAfter() {
+		c.mender.mend()
 	}
 	// A receiver that has nothing to say pings too: the sender's own pings may be
 	// stuck behind its data.
 	due := func(ticks int) bool { return w.silent > 0 && w.silent%ticks == 0 || w.mute >= ticks }
-	if due(pingTicks) && (due(slackPingTicks) || w.slack() == 0) {
+	if due(max(pingTicks, int(pingLags*c.lag()/tick))) && (due(slackPingTicks) || w.slack() == 0) {
 		w.ping()
 	}
 	w.timer.Reset(tick)
@@ -178,12 +188,11 @@ func (w *watch) rest() {
 
 // count updates the measures of silence by one tick.
 func (w *watch) count() {
-	l := w.conn.line
-	received, sent := l.received.Load(), l.sent.Load()
+	received, sent, l := w.conn.line.received.Load(), w.conn.line.sent.Load(), w.conn.socket()
 	w.silent, w.mute = w.silent+1, w.mute+1
 	if received != w.received {
 		w.silent = 0
-	} else if l.tcp != nil {
+	} else if l != nil {
 		// HTTP/2 may not be reading, because it is waiting to write.
 		if arrived := bytesArrived(l.tcp); arrived != w.arrived {
 			w.arrived, w.silent = arrived, 1
@@ -192,7 +201,7 @@ func (w *watch) count() {
 	if sent != w.sent {
 		w.mute = 0
 	}
-	if l.tcp != nil {
+	if l != nil {
 		l.pace(sent - w.sent)
 		if w.timeout == seaTimeout { // on a connection that crawls, writers are blocked for seconds
 			w.startup.review(l.tcp)

@@ -1,0 +1,162 @@
+package link
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/net/member"
+)
+
+// Waits follow the link. Its lag is how long the first flight of a handshake took there and back, if that is slowTrip or
+// more, and otherwise 0. That covers a long way, a thin link, and a proxy that answers a SYN by itself. Only boats and
+// readers measure it. They tell the other end in a tie, so only a connection with a tether has one.
+const (
+	slowTrip = 500 * time.Millisecond
+	mostLag  = 10 * time.Second
+
+	// In lags: how long a quiet end waits to ping, a dial has the link to itself, and a peer may be silent beyond the usual.
+	pingLags, turnLags, silentLags = 2, 3, 8
+	// mostPatience bounds that silence. It is also how long a tether waits for a socket on a link that is known to drop.
+	mostPatience = time.Minute
+	// longestDial bounds a handshake that keeps moving.
+	longestDial = 2 * time.Minute
+)
+
+func lagOf(trip time.Duration) time.Duration {
+	if trip < slowTrip {
+		return 0
+	}
+	return min(trip, mostLag)
+}
+
+func (m *mender) lagOrZero() time.Duration {
+	if m == nil {
+		return 0
+	}
+	return time.Duration(m.lag.Load())
+}
+
+func (c *conn) lag() time.Duration { return c.over.lagOrZero() }
+
+func (c *conn) roundTrip() time.Duration { return max(c.rtt, c.lag()) }
+
+// Lag is the round trip of a small message if the stream's link is slow, and otherwise 0.
+func (s *Stream) Lag() time.Duration { return s.over.lagOrZero() }
+
+// Step is how many bytes show that the stream moves: a few seconds' worth on the slowest link of its kind.
+func (s *Stream) Step() int {
+	if s.Lag() > 0 {
+		return leastRecord / 2
+	}
+	return frameSize
+}
+
+// Lag is that of the link, as a boat or reader last measured it.
+func (n *Node) Lag() time.Duration { return n.conditions.lag() }
+
+// staleAfter is how long c may be quiet before it may have died unseen.
+func (c *conn) staleAfter() time.Duration { return staleAfter + 2*pingLags*c.lag() }
+
+func (c *conn) isStale() bool { return c.line.quiet() >= c.staleAfter() }
+
+// patience is how long c may be silent, if it runs over a tether. The end that was dialled leaves the decision to the other.
+func (c *conn) patience() time.Duration {
+	switch m := c.over; {
+	case m == nil:
+		return 0
+	case !m.dialled || c.node.conditions.keepsDropping(c.peer.ID):
+		return mostPatience
+	}
+	return min(seaTimeout+silentLags*max(c.lag()-slowTrip, 0), mostPatience)
+}
+
+// LinkExcuses reports whether the link, and not the member, is the likely reason why an answer has not come since it was
+// last asked: the link is slow and has been busy, or it keeps dropping and is down now. mark is the caller's, and starts at 0.
+func (n *Node) LinkExcuses(id member.ID, mark *int64) bool {
+	c := n.pooled(Target{ID: id}, false)
+	if c == nil || c.mender == nil {
+		return false
+	}
+	before := *mark
+	*mark = c.line.received.Load()
+	down := c.mender.dialing.Load() || c.line.quiet() < c.staleAfter() && c.watch.waited() > 0
+	return c.lag() > 0 && (*mark-before >= leastRecord || c.line.quiet() < turnLags*c.lag() && c.watch.waited() > 0) ||
+		down && n.conditions.keepsDropping(id)
+}
+
+// slowDials has the handshakes on a slow link take turns. The first to succeed is usually the only one needed.
+type slowDials struct {
+	turn  chan struct{}
+	moved atomic.Pointer[time.Time]
+}
+
+// areMoving reports whether a slow dial has got further within d.
+func (s *slowDials) areMoving(d time.Duration) bool {
+	at := s.moved.Load()
+	return at != nil && time.Since(*at) < d
+}
+
+// pace measures the lag of a handshake that is about to begin, and holds it back while another has a slow link.
+func (f *flight) pace(s *shaken) (end func()) {
+	n, dials, l := f.node, &f.node.slowDials, s.socket
+	note := func(lag time.Duration) {
+		if s.lag = lag; lag > 0 {
+			n.conditions.noteLag(lag)
+			dials.moved.Store(new(time.Now()))
+			f.moved.Store(max(f.moved.Load(), 1+l.received.Load()))
+		}
+	}
+	note(lagOf(s.rtt))
+	release := func() {}
+	if lag := n.conditions.lag(); lag > 0 && offer(f.ctx, dials.turn, struct{}{}) {
+		release = sync.OnceFunc(func() { <-dials.turn })
+	}
+	stuck := time.AfterFunc(turnLags*n.conditions.lag(), release) // its station may be stopped
+	began, trip := time.Now(), time.Duration(0)
+	l.onHeard = func() {
+		trip = cmp.Or(trip, max(time.Since(began), s.rtt))
+		note(lagOf(trip))
+		stuck.Reset(turnLags * n.conditions.lag())
+	}
+	return func() {
+		if s.err == nil {
+			n.conditions.noteLag(s.lag)
+		}
+		stuck.Reset(min(rejoinTime, s.lag)) // by when the dials that are no longer needed have ended
+	}
+}
+
+// A dialTimer runs out once the dial timeout has passed, and no slow dial has moved for a while.
+type dialTimer struct {
+	mu    sync.Mutex
+	timer *time.Timer // nil once it is stopped
+}
+
+func (n *Node) afterDialTimeout(f func()) *dialTimer {
+	d, began := new(dialTimer), time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.timer = time.AfterFunc(n.dialTimeout(), func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.timer == nil {
+			return
+		} else if time.Since(began) < longestDial && n.slowDials.areMoving(seaTimeout+turnLags*n.conditions.lag()) {
+			d.timer.Reset(time.Second)
+		} else {
+			f()
+		}
+	})
+	return d
+}
+
+func (d *dialTimer) stop() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.timer != nil {
+		d.timer.Stop()
+		d.timer = nil
+	}
+}
