@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/net/partial"
 	"tidewater/internal/peer/migrate"
 	"tidewater/internal/station"
 	"tidewater/internal/station/custody"
@@ -97,6 +98,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	p.Node.Remember(filepath.Join(dir, "link", "conditions"))
 	p.recallRevocation()
 	p.Exchange = exchange.New(self, p.Rosters, p.Node, p.Store, o.Log)
+	p.Exchange.Partial = partial.Open(filepath.Join(dir, "link", "partial"))
 	if p.Directory = directory.New(p.Exchange); p.IsStation() {
 		p.Directory.SetRestored(p.IsRestoredAlone) // an only station shares a tag without being opened as one
 		p.Directory.Serve(func() ([]member.Member, error) { return custody.Joined(p.Store) })

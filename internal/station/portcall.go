@@ -78,7 +78,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		if s.Sequencer() == s.self && s.heartbeat.InLargeFleet() {
 			load++ // every station would wait while it sorted the call and served its rows
 		}
-		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled) == 0 {
+		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled)+len(held.Begun) == 0 {
 			if other := c.placeElsewhere(ctx, load); other != nil {
 				return stream.Send(exchange.Notice{Elsewhere: other})
 			}
@@ -99,7 +99,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		// The boat's downlink is idle while it uploads.
 		_ = c.sendLog(ctx, head)
 		c.background.Go(func() { c.pad(ctx) })
-		for op.Sleep(ctx, noticeInterval) == nil {
+		for op.Sleep(ctx, c.noticeGap(noticeInterval)) == nil {
 			if c.Moved.Swap(false) {
 				_ = stream.Send(exchange.Notice{Working: true, Steps: c.Steps.Load()})
 			}
@@ -134,6 +134,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	}
 	return stream.Send(exchange.Notice{Result: &result})
 }
+
+// noticeGap is the pause between two notices of progress. On a slow link they would crowd out what they tell of.
+func (c *call) noticeGap(usual time.Duration) time.Duration { return max(usual, c.stream.Lag()/2) }
 
 const diskHangs = "this station's disk does not respond"
 
@@ -215,6 +218,9 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 			chunks, _ := c.s.custody.HeldChunks(ctx, l.Hash)
 			held.Chunks = append(held.Chunks, chunks...)
 		}
+	}
+	if len(held.Settled) < len(c.hello.Runs) {
+		held.Begun = c.s.inbox.Begun(c.stream.Peer().ID)
 	}
 	return held
 }
@@ -358,7 +364,7 @@ func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 				continue
 			}
 		case <-advanced:
-			notice.Working, advanced, rested = true, nil, time.After(noticeInterval/4)
+			notice.Working, advanced, rested = true, nil, time.After(c.noticeGap(noticeInterval/4))
 		case <-rested:
 			advanced, rested = sub.advanced, nil
 			continue

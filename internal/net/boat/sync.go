@@ -68,6 +68,7 @@ type call struct {
 	heirs      []history.Part // those of the parts that are only shown, and need not settle
 	more       bool           // other runs are left for later calls
 	hello      exchange.Hello
+	bytes      uint64              // of the parts: see uploadBytes
 	uploaded   atomic.Bool         // to some station
 	cutAt      member.ID           // that station, if the link then broke, so that it may not have read it all
 	last       member.ID           // the station of the last attempt
@@ -171,6 +172,8 @@ func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chun
 // run makes attempts until one ends the call, and tells the station what its roster lacks.
 func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
 	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero() && c.hello.Edits >= exchange.LeastSentOn
+	c.bytes = uploadBytes(ctx, c.X.Store, c.parts)
+	c.hello.Heavy, resuming = c.bytes > exchange.HeavyBytes, resuming || c.wasSent()
 	err = exchange.RetryWatched(ctx, "sync", func(ctx context.Context, wait *op.Watchdog) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
@@ -196,6 +199,9 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		return false, err
 	})
 	answered := err == nil && !report.Root.Hash.IsZero() // a casual call may get a root with no notice
+	if answered && len(c.parts) > 0 {
+		c.X.Partial.Drop(c.sentKey())
+	}
 	if lacks, _ := c.DB.LostBase(history.Version{Bases: c.hello.Bases}); len(lacks) > 0 && (answered || c.handedOver && !c.lost) {
 		err = cmp.Or(err, c.DB.NoteLostBase(nil)) // the missing commits have turned up
 	}
@@ -229,7 +235,7 @@ func (c *call) pick(ctx context.Context) (member.ID, error) {
 	holders := append(c.relayedTo(), c.last)
 	isOther := func(id member.ID) bool { return !slices.Contains(holders, id) || c.X.Health.Down(id) }
 	holder := func() (member.ID, error) {
-		briefly, cancel := context.WithTimeout(ctx, resumeTimeout)
+		briefly, cancel := context.WithTimeout(ctx, resumeTimeout+4*c.X.Node.Lag())
 		defer cancel()
 		return c.X.Node.Nearest(briefly, isOther)
 	}
@@ -447,6 +453,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 		if n.Held != nil {
 			if !c.begun {
 				c.wasAshore = setOf(n.Held.Settled)
+				c.noteSent()
 			}
 			if !c.begun && len(c.parts) > 0 { // on a long link, the dial may have left no time for the upload's first step
 				wait.Linger(time.Since(c.began))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/base/op"
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
+	"tidewater/internal/net/partial"
 	"tidewater/internal/store/chunk"
 )
 
@@ -29,7 +31,10 @@ type upload struct {
 }
 
 // held is what the station needn't be sent.
-type held struct{ chunks, settledRuns map[chunk.Hash]bool }
+type held struct {
+	chunks, settledRuns map[chunk.Hash]bool
+	begun               []exchange.Begun
+}
 
 func newUpload(db *atlas.DB, stream *link.Stream, parts []history.Part) *upload {
 	return &upload{db: db, stream: stream, parts: parts, heard: make(chan struct{})}
@@ -37,7 +42,7 @@ func newUpload(db *atlas.DB, stream *link.Stream, parts []history.Part) *upload 
 
 // hear takes the station's list. Only its first counts.
 func (u *upload) hear(list *exchange.Held) {
-	if u.held.CompareAndSwap(nil, &held{setOf(list.Chunks), setOf(list.Settled)}) {
+	if u.held.CompareAndSwap(nil, &held{setOf(list.Chunks), setOf(list.Settled), list.Begun}) {
 		close(u.heard)
 	}
 }
@@ -69,7 +74,6 @@ func sent(err error) error {
 // hearing what the station holds; otherwise it starts at once, and skips what it
 // can when it hears.
 func (u *upload) run(ctx context.Context, hello exchange.Hello, listenFirst bool) error {
-	hello.Heavy = u.isHeavy(ctx)
 	// In a full frame, the hello could not be read until a new connection's second round trip.
 	if err := sent(u.stream.Send(hello)); err != nil {
 		return err
@@ -95,10 +99,9 @@ func (u *upload) run(ctx context.Context, hello exchange.Hello, listenFirst bool
 	return sent(u.stream.CloseSend())
 }
 
-// isHeavy reports whether the runs have over HeavyBytes, as far as they are aboard.
-func (u *upload) isHeavy(ctx context.Context) bool {
-	store, total := u.db.Config().Store, uint64(0)
-	for _, p := range u.parts {
+// uploadBytes returns the size of the runs, as far as they are aboard. It stops counting beyond HeavyBytes.
+func uploadBytes(ctx context.Context, store *chunk.Store, parts []history.Part) (total uint64) {
+	for _, p := range parts {
 		c, _ := chunk.GetOne(ctx, store, p.Hash) // sendRun meets any failure again
 		run, err := history.DecodeRun(c)
 		if err != nil {
@@ -108,11 +111,27 @@ func (u *upload) isHeavy(ctx context.Context) bool {
 		for _, block := range run.Blocks {
 			size, _ := store.Size(block)
 			if total += size; total > exchange.HeavyBytes {
-				return true
+				return total
 			}
 		}
 	}
-	return false
+	return total
+}
+
+// sentOwner has a mark, under its first run, for an upload that a station has begun to take and that has not been seen to
+// settle. So a later process knows to ask what has arrived before it sends.
+const sentOwner = "sent"
+
+func (c *call) sentKey() partial.Key { return partial.Key{Owner: sentOwner, Chunk: c.parts[0].Hash} }
+
+func (c *call) wasSent() bool {
+	return len(c.parts) > 0 && slices.Contains(c.X.Partial.Of(sentOwner), c.sentKey().Chunk)
+}
+
+func (c *call) noteSent() {
+	if c.bytes >= exchange.LongPiece { // less is sent again sooner than it is asked about
+		c.X.Partial.Save(c.sentKey(), 0, nil)
+	}
 }
 
 func (u *upload) awaitList(ctx context.Context) error {
@@ -139,11 +158,7 @@ func (u *upload) sendRun(ctx context.Context, p history.Part, before op.Progress
 		} else if run, err := history.DecodeRun(c); err == nil {
 			blocks = int64(len(run.Blocks))
 		}
-		var piece exchange.Piece
-		if !u.heldSoFar().chunks[c.Hash] {
-			piece.Data = c.Data
-		}
-		if err := u.send(ctx, piece); err != nil {
+		if err := u.send(ctx, c); err != nil {
 			return err
 		}
 		progress := before
@@ -153,16 +168,40 @@ func (u *upload) sendRun(ctx context.Context, p history.Part, before op.Progress
 	})
 }
 
-func (u *upload) send(ctx context.Context, piece exchange.Piece) error {
-	if len(piece.Data) <= u.venture {
-		u.venture -= len(piece.Data)
-	} else if u.held.Load() == nil {
-		if err := sent(u.stream.Queue(exchange.Piece{Data: piece.Data[:u.venture], Begins: true})); err != nil {
+// send sends what the station lacks of a chunk.
+func (u *upload) send(ctx context.Context, c chunk.Chunk) error {
+	if len(c.Data) < exchange.LongPiece && len(c.Data) > u.venture && u.held.Load() == nil {
+		if err := u.awaitList(ctx); err != nil {
 			return err
+		}
+	}
+	held, piece := u.heldSoFar(), exchange.Piece{Size: len(c.Data)}
+	if held.chunks[c.Hash] {
+		return sent(u.stream.Queue(exchange.Piece{}))
+	} else if len(c.Data) < exchange.LongPiece {
+		u.venture -= len(c.Data)
+		return sent(u.stream.Queue(exchange.Piece{Data: c.Data}))
+	}
+	if i := slices.IndexFunc(held.begun, func(b exchange.Begun) bool { return b.Chunk == c.Hash }); i >= 0 && held.begun[i].Prefix.Begins(c.Data) {
+		piece.Has = held.begun[i].Prefix
+	}
+	if err := u.stream.Queue(piece); err != nil {
+		return errStreamEnded
+	}
+	return u.write(ctx, c.Data[piece.Has.Length:])
+}
+
+// write sends raw bytes, and those beyond the venture only once the station has been heard.
+func (u *upload) write(ctx context.Context, data []byte) error {
+	if u.held.Load() == nil && len(data) > u.venture {
+		if _, err := u.stream.Write(data[:u.venture]); err != nil {
+			return errStreamEnded
 		} else if err := u.awaitList(ctx); err != nil {
 			return err
 		}
-		piece.Data = piece.Data[u.venture:]
+		data = data[u.venture:]
 	}
-	return sent(u.stream.Queue(piece))
+	u.venture -= len(data)
+	_, err := u.stream.Write(data)
+	return sent(err)
 }

@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/model/seal"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/net/partial"
 	"tidewater/internal/store/chunk"
 )
 
@@ -39,6 +40,8 @@ type Exchange struct {
 	Seals   *seal.Keeper
 	Health  *Health
 	Log     *slog.Logger
+	// Partial has the starts of what has arrived only in part. It may be nil.
+	Partial *partial.Store
 	// Builders says who has the segments that may not have reached their custodians yet.
 	Builders Builders
 	Tops     Tops

@@ -41,7 +41,8 @@ type job struct {
 	got      func(chunk.Chunk)
 	advanced func()
 	stall    time.Duration
-	plain    bool // parcels have gone wrong
+	plain    bool // parcels have gone wrong, or don't suit the link
+	fine     bool // an earlier command got only a little of it before its link broke
 	glancing bool // only the likely holders are asked, once
 	requests *requests
 	unsought []link.Target // stations that are connected, but did not answer this pass's seek
@@ -202,6 +203,8 @@ func (x *Exchange) newJob(w fetch.Want, got func(chunk.Chunk)) (*job, error) {
 	j := &job{x: x, want: w, got: got, advanced: func() {}, stall: gatherStall, requests: newRequests()}
 	if x.isStation() {
 		j.stall = custodianStall
+	} else {
+		j.fine = len(x.startsOf(w.From, brokeEarly)) > 0
 	}
 	if got == nil {
 		j.got = func(chunk.Chunk) {}

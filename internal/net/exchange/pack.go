@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -152,6 +153,9 @@ func (k packing) inColumns(ctx context.Context) error {
 		c, err := chunk.GetOne(ctx, k.store, s.Hash)
 		if err != nil {
 			return c, err
+		}
+		if len(c.Data) >= aloneBytes {
+			return c, cmp.Or(flush(), k.add(encodeAlone(c.Data)))
 		}
 		if nodes, size = append(nodes, c.Data), size+len(c.Data)+len(c.Hash); size >= limit {
 			err = flush()

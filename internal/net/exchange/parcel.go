@@ -43,7 +43,7 @@ func labelOf(segment prolly.Subtree, s index.Selection) label {
 
 func (l label) key() chunk.Hash { return chunk.Sum(history.Marshal(l)) }
 
-// A parcel travels as frames, its pieces. Each starts with one of these bytes.
+// A parcel travels as frames, its pieces. Each starts with one of these bytes, or with aloneMark.
 const (
 	pieceColumns   byte = iota // a batch of nodes, coded on from the parcel's earlier ones
 	pieceStored                // nodes, each a frame of its stored form
@@ -57,7 +57,7 @@ const (
 	endCrowded  // in place of all of a query's: ask another station
 )
 
-func isEnd(piece []byte) bool { return piece[0] >= endWhole }
+func isEnd(piece []byte) bool { return piece[0] >= endWhole && piece[0] <= endCrowded }
 
 func readPiece(in byteStream) ([]byte, error) {
 	piece, err := readFrame(in)
@@ -66,7 +66,7 @@ func readPiece(in byteStream) ([]byte, error) {
 		return nil, errors.New("its answer ended early")
 	case err != nil:
 		return nil, err
-	case len(piece) == 0 || piece[0] > endCrowded:
+	case len(piece) == 0 || piece[0] > endCrowded && piece[0] != aloneMark:
 		return nil, errors.New("it sent a piece of no known kind")
 	}
 	return piece, nil
@@ -110,6 +110,10 @@ func (u *unpacker) fill() error {
 			u.heardHeartbeat()
 		case len(piece) == 1:
 			return errors.New("it sent an empty piece")
+		case piece[0] == aloneMark:
+			if u.coded, err = decodeBatch(nil, piece); err != nil {
+				return err
+			}
 		case piece[0] == pieceStored:
 			u.stored.Reset(piece[1:])
 		default:

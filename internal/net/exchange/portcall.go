@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/model/seal"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/net/partial"
 	"tidewater/internal/store/chunk"
 )
 
@@ -102,7 +103,19 @@ type Listed struct {
 type Piece struct {
 	Data    []byte `cbor:"1,keyasint,omitempty"` // empty if the station holds it
 	Settled bool   `cbor:"2,keyasint,omitempty"` // stands for a whole run that the station says is settled
-	Begins  bool   `cbor:"3,keyasint,omitempty"` // it has at most VentureBytes, and the next has the rest
+	// Size is, in place of Data, that of a long chunk. Its bytes follow raw, but for the start that the station Has.
+	Size int            `cbor:"3,keyasint,omitempty"`
+	Has  partial.Prefix `cbor:"4,keyasint,omitzero"`
+}
+
+// LongPiece is the size from which a chunk goes raw, so that the station can keep a part of it.
+const LongPiece = 4 * partial.Least
+
+// Begun is a chunk of which the station has the start.
+type Begun struct {
+	_      struct{} `cbor:",toarray"`
+	Chunk  chunk.Hash
+	Prefix partial.Prefix
 }
 
 // A Notice is something that the station has to say.
@@ -132,8 +145,9 @@ type Notice struct {
 
 // Held is what need not be sent.
 type Held struct {
-	Chunks  []chunk.Hash
-	Settled []chunk.Hash // runs, also those that an earlier call is having settled at this station
+	Chunks  []chunk.Hash `cbor:"1,keyasint,omitempty"`
+	Begun   []Begun      `cbor:"3,keyasint,omitempty"`
+	Settled []chunk.Hash `cbor:"2,keyasint,omitempty"` // runs, also those that an earlier call is having settled at this station
 }
 
 // Result ends a port call, or answers a join.

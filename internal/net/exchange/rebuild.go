@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
@@ -111,7 +110,7 @@ func (r *rebuild) run(outer context.Context, station link.Target, advanced func(
 		defer close(queues[i])
 		workers.Go(func() { r.follow(outer, queues[i], advanced) })
 	}
-	stalled := time.AfterFunc(pageStall, func() { cancel(errNoPages) })
+	stalled := r.x.newStallTimer(station.ID, pageStall, func() { cancel(errNoPages) })
 	defer stalled.Stop()
 	var moves int64
 	in := &watchedReader{Stream: s, moved: func() {
@@ -215,7 +214,7 @@ func pageReceiver(in byteStream) func() (numberedPage, error) {
 			if len(pieces) == 0 {
 				batch, err := readFrame(in)
 				if err == nil {
-					pieces, err = decoder.Decode(batch)
+					pieces, err = decodeBatch(&decoder, batch)
 				}
 				if err != nil {
 					return p, err

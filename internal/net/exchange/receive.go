@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/net/partial"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -28,17 +29,22 @@ func isWhole(s prolly.Subtree) bool {
 	return s.Anchor == nil || s.Level == 0 && bytes.Equal(s.Span.Lo, s.Anchor)
 }
 
+// thinLag is the lag of a link on which a referral costs more than it saves, and a parcel's batch may take minutes.
+const thinLag = time.Second
+
 // inParcels reports whether a boat's job is one for parcels.
 func (j *job) inParcels() bool {
 	s := j.want.Select
-	return j.want.Depth == fetch.Leaves && s.Range != 0 && !j.plain && j.x.Self.SegmentBits() >= leastParcelBits
+	return j.want.Depth == fetch.Leaves && s.Range != 0 && !j.plain && !j.fine && j.x.Node.Lag() < thinLag &&
+		j.x.Self.SegmentBits() >= leastParcelBits
 }
 
 // fromStation asks a boat's station, and returns what it did not supply.
 func (j *job) fromStation(ctx context.Context, to link.Target, todo []prolly.Subtree) []prolly.Subtree {
 	var whole, parts []prolly.Subtree
+	begun := j.x.startsOf(todo, brokeEarly, brokeLate) // only a walk goes on from those
 	for _, s := range todo {
-		if j.inParcels() && isWhole(s) {
+		if j.inParcels() && isWhole(s) && !slices.ContainsFunc(begun, func(k partial.Key) bool { return k.Chunk == s.Hash }) {
 			whole = append(whole, s)
 		} else {
 			parts = append(parts, s)
@@ -194,7 +200,9 @@ func (r *reception) fromPacker(ctx context.Context, segment prolly.Subtree) erro
 // unpack gives read the nodes of an answer, and the way to keep them.
 func (r *reception) unpack(in *watch, read func(u *unpacker, keep func(chunk.Frame, chunk.Chunk) error) error) error {
 	k := r.newKeeper()
-	u := &unpacker{in: in, heardHeartbeat: in.heardHeartbeat, next: &in.next}
+	frames, _ := r.x.newResumer(nil, &in.next.node)
+	frames.byteStream = in
+	u := &unpacker{in: frames, heardHeartbeat: in.heardHeartbeat, next: &in.next}
 	err := read(u, func(frame chunk.Frame, c chunk.Chunk) error {
 		r.advanced()
 		in.advanced()

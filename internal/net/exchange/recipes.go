@@ -77,7 +77,7 @@ func (x *Exchange) serveRecipes(ctx context.Context, s *link.Stream) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	out := newBatchSender(ctx, s)
+	out := newBatchSender(ctx, s, nil, false)
 	r := &relay{x: x, order: order, done: make([]bool, len(order.Segments))}
 	r.send = func(page numberedPage) {
 		for _, piece := range page.pieces() {

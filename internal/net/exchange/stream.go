@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"tidewater/internal/model/nodebatch"
 	"tidewater/internal/net/link"
+	"tidewater/internal/net/partial"
 	"tidewater/internal/store/chunk"
 )
 
@@ -45,6 +47,9 @@ func readFrame(in byteStream) ([]byte, error) {
 	}
 	if n > link.MaxMessage {
 		return nil, fmt.Errorf("it announced a frame of %d bytes", n)
+	}
+	if r, ok := in.(*resumer); ok {
+		return r.readBody(int(n))
 	}
 	body := make([]byte, n)
 	_, err = io.ReadFull(in, body)
@@ -120,7 +125,7 @@ func batchReceiver(in byteStream) receiver {
 		if len(nodes) == 0 {
 			batch, err := readFrame(in)
 			if err == nil {
-				nodes, err = decoder.Decode(batch)
+				nodes, err = decodeBatch(&decoder, batch)
 			}
 			if err != nil {
 				return frame, c, false, err
@@ -144,6 +149,8 @@ const (
 	maxBatchBytes   = 512 << 10
 	batchWait       = 50 * time.Millisecond // for more nodes, while the link is idle
 	batchesAhead    = 8
+	// A broken batch is lost. So where links break, each is a share of what has gone before it, and at least leastBatchBytes.
+	leastBatchBytes, batchShare = 4 << 10, 16
 )
 
 // A batchSender compresses each batch of nodes while earlier ones are being written.
@@ -157,10 +164,16 @@ type batchSender struct {
 	nodes   [][]byte
 	bytes   int
 	limit   int
+	fine    bool // see leastBatchBytes
+	before  int  // bytes of the nodes in earlier batches
 }
 
-func newBatchSender(ctx context.Context, s *link.Stream) *batchSender {
-	b := &batchSender{encoded: make(chan []byte, batchesAhead), limit: firstBatchBytes}
+// newBatchSender returns one for a boat that has some starts. It is fine if that asks for it, or its link is slow.
+func newBatchSender(ctx context.Context, s *link.Stream, starts []partial.Prefix, fine bool) *batchSender {
+	b := &batchSender{encoded: make(chan []byte, batchesAhead), limit: firstBatchBytes, fine: fine || s.Lag() > 0}
+	if b.fine {
+		b.limit = leastBatchBytes
+	}
 	b.writer, b.ctx = errgroup.WithContext(ctx)
 	b.writer.Go(func() error {
 		idle := time.NewTicker(batchWait)
@@ -173,7 +186,7 @@ func newBatchSender(ctx context.Context, s *link.Stream) *batchSender {
 				} else if batch == nil {
 					continue
 				}
-				if err := sendFrame(s, batch); err != nil {
+				if err := sendFrame(s, lessStart(batch, starts)); err != nil {
 					return err
 				}
 				if err := s.Flush(); err != nil {
@@ -198,11 +211,18 @@ func newBatchSender(ctx context.Context, s *link.Stream) *batchSender {
 func (b *batchSender) send(node []byte) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if len(node) >= aloneBytes {
+		return cmp.Or(b.flush(), b.queueBatch(encodeAlone(node)))
+	}
 	b.nodes, b.bytes = append(b.nodes, node), b.bytes+len(node)+len(chunk.Hash{})
 	if b.bytes < b.limit {
 		return nil
 	}
-	b.limit = min(2*b.limit, maxBatchBytes)
+	if b.before += b.bytes; b.fine {
+		b.limit = min(max(b.before/batchShare, leastBatchBytes), maxBatchBytes)
+	} else {
+		b.limit = min(2*b.limit, maxBatchBytes)
+	}
 	return b.flush()
 }
 
@@ -212,6 +232,10 @@ func (b *batchSender) flush() error {
 	}
 	batch := b.encoder.Encode(b.nodes)
 	b.nodes, b.bytes = nil, 0
+	return b.queueBatch(batch)
+}
+
+func (b *batchSender) queueBatch(batch []byte) error {
 	err := b.queue(batch)
 	for i := 0; len(batch) > maxBatchBytes && i <= batchesAhead && err == nil; i++ {
 		err = b.queue(nil) // so that no other huge node is read before this one has gone

@@ -22,6 +22,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/net/partial"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -57,6 +58,9 @@ type walkRequest struct {
 	BestEffort bool `cbor:"8,keyasint,omitempty"`
 	// Patience is that of the boat's command.
 	Patience op.Patience `cbor:"9,keyasint,omitzero"`
+	// Starts are those of frames that the boat has from broken answers, and Fine asks for small batches. See resume.go.
+	Starts []partial.Prefix `cbor:"10,keyasint,omitempty"`
+	Fine   bool             `cbor:"11,keyasint,omitempty"`
 	// Upkeep passes on that of a fetch.Want.
 	Upkeep bool `cbor:"20,keyasint,omitempty"`
 }
@@ -196,7 +200,13 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		req.BoatsWord = fetch.IsOnABoatsWord(ctx)
 		req.BestEffort = fetch.BestEffort(ctx) != nil
 	}
-	stalled := time.AfterFunc(stall, sync.OnceFunc(func() { close(signal) }))
+	var next arrival
+	var resumed *resumer
+	if req.Batched {
+		resumed, req.Starts = j.x.newResumer(from, &next.node)
+		req.Fine = j.fine
+	}
+	stalled := j.x.newStallTimer(to.ID, stall, sync.OnceFunc(func() { close(signal) }))
 	defer stalled.Stop()
 	hedge := func() { stalled.Reset(stall / benchedHaste) }
 	defer j.x.Health.AfterBenching(to.ID, hedge)()
@@ -217,7 +227,6 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		return from, err
 	}
 	renew()
-	var next arrival
 	in := &watchedReader{Stream: s, moved: func() {
 		if renew(); gather { // any member could keep a fetch going with noise, so only a boat's station does
 			j.x.arrivals.Add(1)
@@ -226,7 +235,8 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	}}
 	receive := frameReceiver(in)
 	if req.Batched {
-		receive = batchReceiver(in)
+		resumed.byteStream = in
+		receive = batchReceiver(resumed)
 	} else if j.x.bundles(s) {
 		receive = bundleReceiver(in)
 	}
@@ -325,8 +335,8 @@ type watchedReader struct {
 
 func (r *watchedReader) Read(p []byte) (int, error) {
 	n, err := r.Stream.Read(p)
-	if r.since += n; r.since >= 16<<10 {
-		r.since %= 16 << 10
+	if r.since += n; r.since >= r.Step() {
+		r.since %= r.Step()
 		r.moved()
 	}
 	return n, err
@@ -359,7 +369,7 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	}
 	var out *batchSender
 	if req.Batched {
-		out = newBatchSender(ctx, s)
+		out = newBatchSender(ctx, s, req.Starts, req.Fine)
 	}
 	if req.BoatsWord {
 		ctx = fetch.OnABoatsWord(ctx)
@@ -367,7 +377,8 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	if req.BestEffort {
 		ctx = fetch.AsBestEffort(ctx, errDenied)
 	}
-	ctx, req.Patience = op.OnBehalf(ctx, req.Patience), op.Patience{} // requests that differ only in that share their work
+	ctx = op.OnBehalf(ctx, req.Patience)
+	req.Patience, req.Starts, req.Fine = op.Patience{}, nil, false // requests that differ only in those share their work
 	var failure error
 	for piece := range req.pieces() {
 		if failure != nil {

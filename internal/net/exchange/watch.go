@@ -3,10 +3,44 @@ package exchange
 import (
 	"context"
 	"errors"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 )
+
+// A stallTimer runs out when a peer has sent nothing of an answer for some time, unless this peer's link explains that.
+type stallTimer struct {
+	*time.Timer
+	stopped atomic.Bool
+}
+
+func (x *Exchange) newStallTimer(id member.ID, stall time.Duration, f func()) *stallTimer {
+	t, excuses := new(stallTimer), x.Node.Excuses(id)
+	t.Timer = time.AfterFunc(math.MaxInt64, func() {
+		if t.stopped.Load() {
+			return
+		} else if excuses() {
+			t.Timer.Reset(stall)
+		} else {
+			f()
+		}
+	})
+	t.Reset(stall)
+	return t
+}
+
+func (t *stallTimer) Reset(d time.Duration) {
+	t.stopped.Store(false)
+	t.Timer.Reset(d)
+}
+
+func (t *stallTimer) Stop() {
+	t.stopped.Store(true)
+	t.Timer.Stop()
+}
 
 // A watch reads an answer of parcels, and ends it if it stalls.
 type watch struct {
@@ -16,7 +50,7 @@ type watch struct {
 	next   arrival
 
 	stall   time.Duration
-	stalled *time.Timer
+	stalled *stallTimer
 	last    time.Time // when more than a heartbeat came
 }
 
@@ -37,7 +71,7 @@ func (x *Exchange) watched(ctx context.Context, to link.Target, m link.Method, r
 	defer stop()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	w := &watch{stall: stall, stalled: time.AfterFunc(stall, func() { cancel(errStalled) }), last: time.Now()}
+	w := &watch{stall: stall, stalled: x.newStallTimer(to.ID, stall, func() { cancel(errStalled) }), last: time.Now()}
 	defer w.stalled.Stop()
 	if w.stream, err = x.Node.Open(ctx, to, m); err == nil {
 		defer w.stream.Close()

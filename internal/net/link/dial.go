@@ -208,54 +208,52 @@ type shaken struct {
 
 // race returns the first finished handshake, or the first definite failure.
 func (f *flight) race() (shaken, error) {
-	sockets, results := make(chan connected), make(chan shaken)
-	var lastHandshake time.Time
-	syns, stopSYNs := context.WithCancel(f.ctx)
-	defer func() { stopSYNs() }()
-	lag, lastSYN := f.node.conditions.lag(), time.Now()
-	wait := synInterval
-	if f.node.self.Role() != member.Station {
-		wait = max(synWait, turnLags*lag)
-	}
-	retry := time.NewTimer(wait)
+	n, sockets, results := f.node, make(chan connected), make(chan shaken)
+	var lastSYN, lastHandshake time.Time
+	var connecting []context.CancelFunc
+	retry := time.NewTimer(longestDial)
 	defer retry.Stop()
-	go f.connect(syns, longestDial, sockets, results)
-	for {
-		again := false
+	for again := true; ; {
+		turn := turnLags * n.Lag()
+		if again {
+			life, wait := synLife+turn, synInterval
+			if lastSYN.IsZero() && n.self.Role() != member.Station {
+				life, wait = seaTimeout, synWait
+			}
+			ctx, cancel := context.WithTimeout(f.ctx, life)
+			lastSYN, connecting = time.Now(), append(connecting, cancel)
+			retry.Reset(max(wait, turn))
+			go f.connect(ctx, sockets, results)
+		}
 		select {
 		case <-retry.C:
 			again = lastHandshake.IsZero()
 		case <-f.joined:
-			lag = f.node.conditions.lag()
-			if !lastHandshake.IsZero() && time.Since(lastHandshake) > handshakeTrust+turnLags*lag && !f.node.slowDials.areMoving(turnLags*lag) {
+			if time.Since(lastHandshake) > handshakeTrust+turn && !n.slowDials.areMoving(turn) {
 				lastHandshake = time.Time{}
-				syns, stopSYNs = context.WithCancel(f.ctx)
 			}
-			again = lastHandshake.IsZero() && time.Since(lastSYN) > synSpacing+lag
+			again = lastHandshake.IsZero() && time.Since(lastSYN) > synSpacing+n.Lag()
 		case c := <-sockets:
-			if lastHandshake.IsZero() {
+			if again = false; lastHandshake.IsZero() {
 				lastHandshake = time.Now()
-				stopSYNs()
 				go f.handshake(c, results)
 			} else {
 				c.socket.Close()
+			}
+			for ; len(connecting) > 0; connecting = connecting[1:] {
+				connecting[0]()
 			}
 		case r := <-results:
 			return r, r.err
 		case <-f.ctx.Done():
 			return shaken{}, errors.New("no answer")
 		}
-		if again {
-			lastSYN = time.Now()
-			retry.Reset(max(synInterval, turnLags*lag))
-			go f.connect(syns, synLife+turnLags*lag, sockets, results)
-		}
 	}
 }
 
-func (f *flight) connect(ctx context.Context, life time.Duration, sockets chan<- connected, failures chan<- shaken) {
+func (f *flight) connect(ctx context.Context, sockets chan<- connected, failures chan<- shaken) {
 	start := time.Now()
-	dialer := net.Dialer{Timeout: life, KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1}
 	socket, err := dialer.DialContext(ctx, "tcp", f.to.Addr)
 	if err == nil {
 		l := f.node.newSocket(socket)

@@ -87,7 +87,7 @@ func (r recordWriter) Write(p []byte) (int, error) {
 func TestRecordsGoInOneWrite(t *testing.T) {
 	far := recorder{writes: make(chan string, 8)}
 	l := newLine(far)
-	must(gathered{recordWriter{l}, l, &sync.Pool{New: func() any { return new([]byte) }}}.Write([]byte("frames")))
+	must(gathered{recordWriter{l}, l}.Write([]byte("frames")))
 	must(l.Write([]byte("alert")))
 	if first, second := <-far.writes, <-far.writes; first != "frames" || second != "alert" || l.sent.Load() != 11 {
 		t.Errorf("the writes were %q and %q, counted as %d bytes", first, second, l.sent.Load())

@@ -133,7 +133,7 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 		case <-widen.C:
 			if lag := n.conditions.lag(); lag == 0 {
 				width = min(width/firstWave*firstWave+firstWave, widestRace)
-			} else if time.Since(widened) >= turnLags*lag && !n.slowDials.areMoving(turnLags*lag) {
+			} else if time.Since(widened) >= lag+time.Second && !n.slowDials.areMoving(turnLags*lag) {
 				width, widened = min(width+1, firstWave), time.Now()
 			}
 			widen.Reset(waveInterval)

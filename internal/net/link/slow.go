@@ -17,7 +17,7 @@ const (
 	mostLag  = 10 * time.Second
 
 	// In lags: how long a quiet end waits to ping, a dial has the link to itself, and a peer may be silent beyond the usual.
-	pingLags, turnLags, silentLags = 2, 3, 8
+	pingLags, turnLags, silentLags = 2, 2, 8
 	// mostPatience bounds that silence. It is also how long a tether waits for a socket on a link that is known to drop.
 	mostPatience = time.Minute
 	// longestDial bounds a handshake that keeps moving.
@@ -72,18 +72,27 @@ func (c *conn) patience() time.Duration {
 	return min(seaTimeout+silentLags*max(c.lag()-slowTrip, 0), mostPatience)
 }
 
-// LinkExcuses reports whether the link, and not the member, is the likely reason why an answer has not come since it was
-// last asked: the link is slow and has been busy, or it keeps dropping and is down now. mark is the caller's, and starts at 0.
-func (n *Node) LinkExcuses(id member.ID, mark *int64) bool {
-	c := n.pooled(Target{ID: id}, false)
-	if c == nil || c.mender == nil {
-		return false
+// Excuses returns a function that reports whether this node's link, and not a member, is the likely reason why an answer
+// is late. That is so if the link is slow, and has been busy since the last look or has hardly had the time; or if it keeps
+// dropping, and may be down now. It is never so on a good link.
+func (n *Node) Excuses(id member.ID) func() bool {
+	var looked atomic.Int64
+	moved := func(c *conn) int64 {
+		now := c.line.received.Load() + c.line.sent.Load()
+		return now - looked.Swap(now)
 	}
-	before := *mark
-	*mark = c.line.received.Load()
-	down := c.mender.dialing.Load() || c.line.quiet() < c.staleAfter() && c.watch.waited() > 0
-	return c.lag() > 0 && (*mark-before >= leastRecord || c.line.quiet() < turnLags*c.lag() && c.watch.waited() > 0) ||
-		down && n.conditions.keepsDropping(id)
+	began := time.Now()
+	if c := n.pooled(Target{ID: id}, false); c != nil {
+		moved(c)
+	}
+	return func() bool {
+		c := n.pooled(Target{ID: id}, false)
+		if c == nil || c.mender == nil {
+			return c == nil && n.slowDials.areMoving(turnLags*n.Lag())
+		}
+		slow := c.lag() > 0 && (moved(c) >= leastRecord/2 || time.Since(began) < silentLags*c.lag())
+		return slow || (c.mender.dialing.Load() || c.isStale()) && n.conditions.keepsDropping(id)
+	}
 }
 
 // slowDials has the handshakes on a slow link take turns. The first to succeed is usually the only one needed.

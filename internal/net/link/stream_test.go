@@ -263,7 +263,7 @@ func FuzzRecv(f *testing.F) {
 	corpus.Add(f, []byte("\x00\x00"))
 	n := &Node{codec: newCodec()}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		s := n.newStream(peer{}, cannedEnd{bytes.NewReader(b)})
+		s := n.newStream(new(conn), cannedEnd{bytes.NewReader(b)})
 		for first := true; ; first = false {
 			err := s.Recv(new(any))
 			if err == io.EOF && first != (len(b) == 0) || err != nil && err != io.EOF && !errors.Is(err, op.ErrBadInput) {

@@ -36,6 +36,7 @@ type Upload struct {
 	securing    atomic.Bool
 	holders     map[string][]member.ID // by the runs' keys
 	sorter      member.ID              // on the other side; it gets all the runs
+	relayedTo   []member.ID            // the holders of the run that is arriving
 	runs        []*takenRun
 }
 
@@ -83,7 +84,7 @@ func (u *Upload) Take(ctx context.Context, listed []exchange.Listed, settled []c
 }
 
 // stepBytes of a piece are a step, as a slow link may take longer over a block than its boat's timeout.
-const stepBytes = 16 << 10
+const stepBytes = 1 << 10
 
 // piece returns the next chunk of the upload, which must have hash h, and stores it.
 func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skipped bool, err error) {
@@ -105,12 +106,11 @@ func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skippe
 	if err := u.stream.Recv(&p); err != nil || p.Settled {
 		return c, p.Settled, err
 	}
-	if p.Begins && len(p.Data) <= exchange.VentureBytes {
-		var rest exchange.Piece
-		if err := u.stream.Recv(&rest); err != nil {
+	if p.Size > 0 {
+		u.stream.Watch(0, func() { u.Received.Store(u.stream.Arrived()) })
+		if p.Data, err = u.readLong(h, p, reach); err != nil {
 			return c, false, err
 		}
-		p.Data = append(p.Data, rest.Data...)
 	}
 	u.step(1)
 	u.Received.Store(u.stream.Arrived())
@@ -189,6 +189,7 @@ func (u *Upload) relayTo(key []byte) func(chunk.Chunk) {
 		}
 		u.holders[string(key)] = holders
 	}
+	u.relayedTo = u.holders[string(key)]
 	return func(c chunk.Chunk) {
 		for _, id := range u.holders[string(key)] {
 			u.replication.to(id).post(relayed{Chunk: c.Data}, len(c.Data))

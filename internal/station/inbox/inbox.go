@@ -139,6 +139,7 @@ func (ib *Inbox) Serve() {
 	link.HandleCall(ib.x.Node, inHandMethod, ib.serveInHand)
 	ib.x.Node.Handle(relayMethod(false), ib.serveRelay)
 	ib.x.Node.Handle(relayMethod(true), ib.serveRelay)
+	link.HandleCall(ib.x.Node, partialMethod, ib.servePartial)
 }
 
 func (ib *Inbox) roster() *member.Roster { return ib.x.Rosters.Roster() }
