@@ -119,7 +119,7 @@ func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish fun
 		defer wg.Wait()
 		beside := func(refresh func(context.Context) error) {
 			wg.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, op.FirstContactTimeout)
+				ctx, cancel := context.WithTimeout(ctx, op.FirstContactTimeout+slowCallLags*p.Node.Lag())
 				defer cancel()
 				_ = refresh(ctx) // the next call tries again
 			})
@@ -128,7 +128,7 @@ func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish fun
 			beside(p.Exchange.RefreshHolders)
 			beside(p.Boat.RenewProof)
 		}
-		if due && p.Directory.Refresh(ctx, op.FirstContactTimeout) == nil {
+		if due && p.Directory.Refresh(ctx, op.FirstContactTimeout+slowCallLags*p.Node.Lag()) == nil {
 			p.Syncer.refreshed.Store(new(time.Now()))
 		}
 	})

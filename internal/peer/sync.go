@@ -387,6 +387,9 @@ func (p *Peer) LastSynced() time.Time {
 	return time.Time{}
 }
 
+// slowCallLags is how long a call takes on a slow link, in its lags, if nothing holds it up ashore.
+const slowCallLags = 8
+
 // attendIfSlow has a peer that isn't serving attend a station, if its call takes
 // a while: it may have the only copy of a log that its commits build on.
 func (p *Peer) attendIfSlow(ctx context.Context) (stop func()) {
@@ -397,8 +400,11 @@ func (p *Peer) attendIfSlow(ctx context.Context) (stop func()) {
 		return stop
 	}
 	go func() {
+		began := time.Now()
 		for op.Sleep(ctx, attendInterval) == nil {
-			if station, err := p.Exchange.Nearest(ctx); err == nil {
+			if !p.Online() || time.Since(began) < slowCallLags*p.Node.Lag() { // it is the link that takes the time
+				continue
+			} else if station, err := p.Exchange.Nearest(ctx); err == nil {
 				_ = p.Node.Attend(ctx, station)
 			}
 		}

@@ -3,6 +3,7 @@ package station
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -106,7 +107,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		}
 	})
 	result, err := c.settle(ctx, head, held.Settled, endTurn)
-	if err != nil {
+	if err == errLeft {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if stream.Peer().Role != member.Station && !slices.Contains(c.hello.Bases, result.Root.Hash) {
@@ -238,6 +241,8 @@ func (c *call) contentWith(ctx context.Context, head history.Root) bool {
 	return newer
 }
 
+var errLeft = errors.New("the boat leaves at the hand-over")
+
 // settle takes the boat's runs over, and waits for a root that holds them.
 func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Hash, endTurn func()) (result exchange.Result, err error) {
 	s := c.s
@@ -307,7 +312,9 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err := c.stream.Send(exchange.Notice{HandedOver: taken && listed, Working: true, Head: c.laterHead}); err != nil {
 		return result, err
 	}
-	if !listed {
+	if c.hello.Leaves && taken && listed {
+		return result, errLeft
+	} else if !listed {
 		c.background.Go(func() { c.watchBases(ctx, taken, req.trusted) })
 	}
 	offered := time.Now()

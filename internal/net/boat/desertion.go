@@ -21,6 +21,8 @@ const (
 	suspectAfter = time.Second
 	// lookInterval is the pause between two looks at the station.
 	lookInterval = suspectAfter / 8
+	// requestLags is how long a slow link may take over a small request, in its lags.
+	requestLags = 2
 	// mostSlow is how many stations one call leaves because they say that they are slow.
 	mostSlow = 3
 )
@@ -47,7 +49,7 @@ func (s *silence) look() {
 
 // isBroken reports whether the station has been heard since the last look, or owes no answer yet.
 func (s *silence) isBroken() bool {
-	return s.node.ReceivedFrom(s.station) != s.received || s.node.Silence(s.station) <= lookInterval+s.node.RTT(s.station)
+	return s.node.ReceivedFrom(s.station) != s.received || s.node.Silence(s.station) <= lookInterval+s.node.RTT(s.station)+requestLags*s.node.Lag()
 }
 
 func (s *silence) isSuspect() bool {

@@ -391,6 +391,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 	defer stream.Close()
 	hello, roster := c.hello, c.X.Rosters.Roster()
 	hello.Roster, hello.Stations = roster.Digest(), roster.Listed()
+	hello.Leaves = c.NoWait && stream.Lag() > 0
 	hello.LacksSeal = !c.X.HasCurrentSeal(hello.Bases[0])
 	up := newUpload(c.DB, stream, c.parts)
 	repeated, resumed := c.uploaded.Load(), station == c.cutAt && !c.handedOver

@@ -88,6 +88,8 @@ type Hello struct {
 	Movable bool `cbor:",omitempty"`
 	// Heavy says that the upload has over HeavyBytes, and so waits for its turn, which Held announces.
 	Heavy bool `cbor:",omitempty"`
+	// Leaves says that the boat won't wait beyond the hand-over, and that its link is too slow to waste what would follow.
+	Leaves bool `cbor:",omitempty"`
 	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
 	Stations int
 }

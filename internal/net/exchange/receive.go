@@ -29,13 +29,11 @@ func isWhole(s prolly.Subtree) bool {
 	return s.Anchor == nil || s.Level == 0 && bytes.Equal(s.Span.Lo, s.Anchor)
 }
 
-// thinLag is the lag of a link on which a referral costs more than it saves, and a parcel's batch may take minutes.
-const thinLag = time.Second
-
-// inParcels reports whether a boat's job is one for parcels.
+// inParcels reports whether a boat's job is one for parcels. On a thin link a referral would cost more than it saves,
+// and a parcel's batch may take minutes.
 func (j *job) inParcels() bool {
 	s := j.want.Select
-	return j.want.Depth == fetch.Leaves && s.Range != 0 && !j.plain && !j.fine && j.x.Node.Lag() < thinLag &&
+	return j.want.Depth == fetch.Leaves && s.Range != 0 && !j.plain && !j.fine && j.x.Node.Lag() < link.ThinLag &&
 		j.x.Self.SegmentBits() >= leastParcelBits
 }
 

@@ -23,7 +23,7 @@ const (
 )
 
 // aloneBytes is the size from which a node travels alone. Few are so large unless a record in them is.
-const aloneBytes = 64 << 10
+const aloneBytes = 96 << 10
 
 func encodeAlone(node []byte) []byte {
 	return append([]byte{aloneMark}, new(nodebatch.Encoder).Encode([][]byte{node})...)

@@ -21,6 +21,7 @@ type conn struct {
 	addr     string
 	rtt      time.Duration
 	attended bool             // it runs backwards through the peer's own connection
+	known atomic.Bool // the peer has met this member, and the link is too thin to show a proof unless a request fails
 	begun    bool             // something has been read
 	mender   *mender          // nil unless it runs over a tether
 	over     *mender          // that, or the one of the connection that it runs through
@@ -115,9 +116,9 @@ func (c *conn) fail(cause error) {
 	c.line.Close()
 }
 
-// drop ends a connection whose link has failed under it. If that has cut any work, the next one gets a tether.
+// drop ends a connection whose link has failed under it. If that has cut a transfer, the next one gets a tether.
 func (c *conn) drop(cause error) {
-	if c.addr != "" && c.ctx.Err() == nil && c.node.self.Role() != member.Station && c.watch.isBusy() {
+	if c.addr != "" && c.ctx.Err() == nil && c.node.self.Role() != member.Station && c.watch.isInMidTransfer() {
 		c.node.conditions.noteDrop(c.peer.ID)
 	}
 	c.fail(cause)

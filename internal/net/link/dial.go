@@ -199,7 +199,7 @@ type connected struct {
 
 // A shaken socket has been through its handshake.
 type shaken struct {
-	secure   net.Conn
+	secure   *tls.Conn
 	socket   *meteredConn
 	peer     peer
 	rtt, lag time.Duration
@@ -209,39 +209,36 @@ type shaken struct {
 // race returns the first finished handshake, or the first definite failure.
 func (f *flight) race() (shaken, error) {
 	n, sockets, results := f.node, make(chan connected), make(chan shaken)
-	var lastSYN, lastHandshake time.Time
+	var lastSYN, nextSYN, lastHandshake time.Time
 	var connecting []context.CancelFunc
-	retry := time.NewTimer(longestDial)
-	defer retry.Stop()
-	for again := true; ; {
-		turn := turnLags * n.Lag()
-		if again {
-			life, wait := synLife+turn, synInterval
-			if lastSYN.IsZero() && n.self.Role() != member.Station {
-				life, wait = seaTimeout, synWait
+	look := time.NewTicker(turnTick)
+	defer look.Stop()
+	for {
+		if !lastHandshake.IsZero() || f.givesWay() {
+			for ; len(connecting) > 0; connecting, nextSYN = connecting[1:], (time.Time{}) {
+				connecting[0]()
 			}
+		} else if !time.Now().Before(nextSYN) {
+			life, wait := f.synTimes(lastSYN.IsZero())
 			ctx, cancel := context.WithTimeout(f.ctx, life)
-			lastSYN, connecting = time.Now(), append(connecting, cancel)
-			retry.Reset(max(wait, turn))
+			lastSYN, nextSYN, connecting = time.Now(), time.Now().Add(wait-turnTick/2), append(connecting, cancel)
 			go f.connect(ctx, sockets, results)
 		}
 		select {
-		case <-retry.C:
-			again = lastHandshake.IsZero()
+		case <-look.C:
 		case <-f.joined:
-			if time.Since(lastHandshake) > handshakeTrust+turn && !n.slowDials.areMoving(turn) {
+			if turn := turnLags * n.Lag(); time.Since(lastHandshake) > handshakeTrust+turn && !n.slowDials.areMoving(turn) {
 				lastHandshake = time.Time{}
 			}
-			again = lastHandshake.IsZero() && time.Since(lastSYN) > synSpacing+n.Lag()
+			if time.Since(lastSYN) > synSpacing+n.Lag() {
+				nextSYN = time.Time{}
+			}
 		case c := <-sockets:
-			if again = false; lastHandshake.IsZero() {
+			if lastHandshake.IsZero() {
 				lastHandshake = time.Now()
 				go f.handshake(c, results)
 			} else {
-				c.socket.Close()
-			}
-			for ; len(connecting) > 0; connecting = connecting[1:] {
-				connecting[0]()
+				c.socket.abort()
 			}
 		case r := <-results:
 			return r, r.err
@@ -249,6 +246,17 @@ func (f *flight) race() (shaken, error) {
 			return shaken{}, errors.New("no answer")
 		}
 	}
+}
+
+// synTimes returns how long a connect lasts, and when the next begins.
+func (f *flight) synTimes(first bool) (life, wait time.Duration) {
+	switch {
+	case f.node.Lag() > 0:
+		return seaTimeout, seaTimeout / 2
+	case first && f.node.self.Role() != member.Station:
+		return seaTimeout, synWait
+	}
+	return synLife, synInterval
 }
 
 func (f *flight) connect(ctx context.Context, sockets chan<- connected, failures chan<- shaken) {
@@ -279,6 +287,10 @@ func (f *flight) handshake(c connected, results chan<- shaken) {
 	s := shaken{socket: l, rtt: c.rtt}
 	if n.self.Role() != member.Station {
 		defer f.pace(&s)()
+	}
+	if f.ctx.Err() != nil {
+		l.abort()
+		return
 	}
 	s.secure, s.peer, s.err = n.handshake(f.ctx, l, tls.Client, f.to.ID, n.admit)
 	if other, ok := errors.AsType[otherStation](s.err); ok && station {

@@ -38,6 +38,7 @@ type frameWriter struct {
 	// heldCredit is how much of a window may wait for other frames to go with. net/http
 	// gives back the window after every read, which would be a packet for each one received.
 	heldCredit int
+	hold       func() time.Duration // how long less than a full frame waits for more; may be nil
 	failed     func(error)
 	buffers    *sync.Pool // of *[]byte, shared so that an idle connection holds none
 
@@ -146,6 +147,11 @@ func (w *frameWriter) drain() {
 func (w *frameWriter) take() *[]byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.hold != nil && w.queued != nil && len(*w.queued) < frameSize {
+		w.mu.Unlock()
+		time.Sleep(w.hold())
+		w.mu.Lock()
+	}
 	b := w.queued
 	w.queued, w.draining = nil, b != nil
 	w.room.Broadcast()

@@ -71,10 +71,11 @@ type mender struct {
 func (n *Node) newTethered(first *leg, p peer, rtt time.Duration, t tie, dialled bool) *conn {
 	m := &mender{name: t.name, dialled: dialled}
 	m.lag.Store(int64(t.lag))
-	m.tether = &tether{Conn: first.socket, keep: n.unackedShare, lost: m.lost}
+	m.tether = &tether{Conn: first.socket, keep: n.unackedShare, lost: m.lost, thin: t.lag >= ThinLag}
 	m.changed.L = &m.mu
 	c := n.newConn(m.tether, newLine(m.tether), p, rtt)
 	c.mender, c.over, m.conn = m, m, c
+	c.out.hold = func() time.Duration { return c.lag() / holdShare }
 	n.tethers.Add(1)
 	context.AfterFunc(c.ctx, func() { n.tethers.Add(-1) })
 	_ = m.tieOn(first) // it has nothing to disagree about
@@ -87,6 +88,7 @@ func (n *Node) unackedShare() int {
 
 func (m *mender) tieOn(l *leg) error {
 	l.socket.above.Store(m.conn.line)
+	l.socket.thin.Store(m.thin && l.socket.tcp != nil)
 	l.socket.tuneForSea()
 	m.tied.Add(1)
 	return m.attach(l)
@@ -94,7 +96,7 @@ func (m *mender) tieOn(l *leg) error {
 
 // dialled makes a connection of a socket that this node has dialled. It gets a tether if the link seems to need one.
 func (n *Node) dialled(s shaken) *conn {
-	if n.self.Role() == member.Station || s.lag == 0 && !n.conditions.drops() {
+	if n.conditions.noteLag(s.lag); n.self.Role() == member.Station || s.lag == 0 && !n.conditions.drops() {
 		return n.newConn(s.secure, s.socket, s.peer, s.rtt)
 	}
 	t, began := tie{lag: s.lag}, time.Now()
@@ -102,6 +104,7 @@ func (n *Node) dialled(s shaken) *conn {
 	first := newLeg(s.secure, bufio.NewReaderSize(s.secure, 16), s.socket, 0)
 	first.prefix = t.encode()
 	c := n.newTethered(first, s.peer, s.rtt, t, true)
+	c.known.Store(t.lag >= ThinLag && s.secure.ConnectionState().DidResume)
 	c.mender.greeted = func() { // the handshake may have been held up by something that has passed
 		if m := c.mender; m.tied.Load() == 1 && time.Since(began) < t.lag {
 			m.lag.Store(int64(lagOf(time.Since(began))))

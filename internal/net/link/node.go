@@ -116,7 +116,7 @@ func New(id *member.Identity, rosters *member.RosterStore, log *slog.Logger) *No
 		aliases:    make(map[member.ID][]string),
 		versions:   make(map[member.ID]version.Info),
 	}
-	n.conditions.build, n.slowDials.turn = encodeVersion(n.version), make(chan struct{}, 1)
+	n.conditions.build = encodeVersion(n.version)
 	n.certificate = sync.OnceValues(func() (tls.Certificate, error) { return newCertificate(id.TLSKey(), id.Credential(), n.version) })
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.forStations, n.forOthers = n.newServer(stationConnWindow), n.newServer(otherConnWindow)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
 )
 
@@ -15,11 +16,17 @@ import (
 const (
 	slowTrip = 500 * time.Millisecond
 	mostLag  = 10 * time.Second
+	// ThinLag is the lag from which a link is taken to be thin, and not only long: a full packet may take seconds.
+	ThinLag = time.Second
+	// A slow link's frames wait for this share of its lag, so that they go in fewer packets.
+	holdShare = 16
 
 	// In lags: how long a quiet end waits to ping, a dial has the link to itself, and a peer may be silent beyond the usual.
-	pingLags, turnLags, silentLags = 2, 2, 8
+	pingLags, turnLags, silentLags = 3, 4, 8
 	// mostPatience bounds that silence. It is also how long a tether waits for a socket on a link that is known to drop.
 	mostPatience = time.Minute
+	// turnTick is how often a dial looks whether it must give way.
+	turnTick = 50 * time.Millisecond
 	// longestDial bounds a handshake that keeps moving.
 	longestDial = 2 * time.Minute
 )
@@ -57,7 +64,7 @@ func (s *Stream) Step() int {
 func (n *Node) Lag() time.Duration { return n.conditions.lag() }
 
 // staleAfter is how long c may be quiet before it may have died unseen.
-func (c *conn) staleAfter() time.Duration { return staleAfter + 2*pingLags*c.lag() }
+func (c *conn) staleAfter() time.Duration { return staleAfter + (pingLags+2)*c.lag() }
 
 func (c *conn) isStale() bool { return c.line.quiet() >= c.staleAfter() }
 
@@ -95,9 +102,9 @@ func (n *Node) Excuses(id member.ID) func() bool {
 	}
 }
 
-// slowDials has the handshakes on a slow link take turns. The first to succeed is usually the only one needed.
+// slowDials has the dials on a slow link take turns. The first to be answered is usually the only one needed.
 type slowDials struct {
-	turn  chan struct{}
+	turn  atomic.Pointer[flight] // whose handshake is under way
 	moved atomic.Pointer[time.Time]
 }
 
@@ -107,33 +114,39 @@ func (s *slowDials) areMoving(d time.Duration) bool {
 	return at != nil && time.Since(*at) < d
 }
 
+// givesWay reports whether another flight has the link. That may have reached a station which is stopped, so it must move.
+func (f *flight) givesWay() bool {
+	dials := &f.node.slowDials
+	other := dials.turn.Load()
+	return other != nil && other != f && dials.areMoving(turnLags*f.node.Lag())
+}
+
 // pace measures the lag of a handshake that is about to begin, and holds it back while another has a slow link.
 func (f *flight) pace(s *shaken) (end func()) {
 	n, dials, l := f.node, &f.node.slowDials, s.socket
-	note := func(lag time.Duration) {
-		if s.lag = lag; lag > 0 {
-			n.conditions.noteLag(lag)
+	note := func(trip time.Duration) {
+		if s.lag = lagOf(trip); s.lag > 0 {
+			n.conditions.noteLag(max(s.lag, n.Lag()))
 			dials.moved.Store(new(time.Now()))
 			f.moved.Store(max(f.moved.Load(), 1+l.received.Load()))
 		}
 	}
-	note(lagOf(s.rtt))
-	release := func() {}
-	if lag := n.conditions.lag(); lag > 0 && offer(f.ctx, dials.turn, struct{}{}) {
-		release = sync.OnceFunc(func() { <-dials.turn })
+	if s.rtt >= slowTrip {
+		for f.givesWay() && op.Sleep(f.ctx, turnTick) == nil {
+		}
+		if f.ctx.Err() != nil {
+			return func() {}
+		}
+		dials.turn.Store(f)
+		note(s.rtt)
 	}
-	stuck := time.AfterFunc(turnLags*n.conditions.lag(), release) // its station may be stopped
 	began, trip := time.Now(), time.Duration(0)
 	l.onHeard = func() {
 		trip = cmp.Or(trip, max(time.Since(began), s.rtt))
-		note(lagOf(trip))
-		stuck.Reset(turnLags * n.conditions.lag())
+		note(trip)
 	}
-	return func() {
-		if s.err == nil {
-			n.conditions.noteLag(s.lag)
-		}
-		stuck.Reset(min(rejoinTime, s.lag)) // by when the dials that are no longer needed have ended
+	return func() { // by then the dials that are no longer needed have ended
+		time.AfterFunc(rejoinTime, func() { dials.turn.CompareAndSwap(f, nil) })
 	}
 }
 

@@ -34,6 +34,7 @@ type meteredConn struct {
 	heard    atomic.Int64 // when bytes last came, as a time.Duration since born
 
 	above   atomic.Pointer[meteredConn] // the line of the tether that this socket carries, if it does
+	thin atomic.Bool // its link is known to be
 	onHeard func()                      // is told of each read in a handshake; may be nil
 
 	shakingHands bool // the other end may still be a stranger
@@ -129,10 +130,10 @@ func (l *meteredConn) Close() error {
 	return l.Conn.Close()
 }
 
-// spareAcks saves packets between stations. After a pause, Linux acknowledges each packet by itself for a while, and that
+// spareAcks saves packets on a thin link, and between stations. After a pause, Linux acknowledges each packet by itself for a while, and that
 // is all that two stations of a large fleet send each other in a stage. See journal/stages-among-hundreds.md.
 func (l *meteredConn) spareAcks() {
-	if l.bursts.Load() != nil {
+	if l.bursts.Load() != nil || l.thin.Load() {
 		delayAcks(l.tcp)
 	}
 }

@@ -26,9 +26,12 @@ const (
 const (
 	// TLS passes on only whole records, so a break loses one. They grow with what the socket has carried.
 	leastRecord, mostRecord, recordShare = 1 << 10, frameSize - 2, 32
-	ackEvery                             = 16 << 10
-	// A tether keeps a share of allUnacked, within these bounds. The upper fills 50 Mbit/s at 300 ms.
-	leastUnacked, mostUnacked, allUnacked = 4 * ackEvery, 2 << 20, 32 << 20
+	// On a thin link the first records are small, and each is a packet. TCP has only timed empty ones so far, and would
+	// send a full one again long before it could have arrived.
+	thinRecord, thinStart = 600, 4 << 10
+	ackEvery              = 16 << 10
+	// A tether keeps a share of allUnacked, within these bounds. At the upper, it holds nothing back.
+	leastUnacked, mostUnacked, allUnacked = 4 * ackEvery, streamWindow, 32 << 20
 )
 
 var errGarbledTether = errors.New("it has lost count of the connection's bytes")
@@ -36,6 +39,7 @@ var errGarbledTether = errors.New("it has lost count of the connection's bytes")
 // A tether is one end of such a stream.
 type tether struct {
 	net.Conn             // the first socket, for its addresses
+	thin     bool        // its link is
 	keep     func() int  // how much may be unacknowledged
 	lost     func(error) // is called when the socket breaks
 	greeted  func()      // is called when a socket's first record comes; may be nil
@@ -191,9 +195,13 @@ func (t *tether) nextRecords(l *leg) (records [][]byte) {
 		record = binary.AppendUvarint(binary.BigEndian.AppendUint16(record, ackRecord), uint64(t.received))
 		l.owesAck, t.acked = false, t.received
 	}
-	for size := 0; hasData() && size < writeBehind; record = nil {
+	least, most := leastRecord, writeBehind
+	if t.thin && l.carried < thinStart {
+		least, most = thinRecord, 1
+	}
+	for size := 0; hasData() && size < most; record = nil {
 		data := t.unacked[l.next-t.base:]
-		data = data[:min(len(data), max(l.carried/recordShare, leastRecord), mostRecord)]
+		data = data[:min(len(data), max(l.carried/recordShare, least), mostRecord)]
 		records = append(records, append(binary.BigEndian.AppendUint16(record, uint16(len(data))), data...))
 		l.next, l.carried, size = l.next+int64(len(data)), l.carried+len(data), size+len(data)
 	}
@@ -213,6 +221,7 @@ func (t *tether) Read(p []byte) (int, error) {
 		n, err := t.readFrom(l, p)
 		switch {
 		case err == errHungUp || err == errGarbledTether || isAlert(err, badCertificate):
+			t.detach()
 			return 0, err
 		case err != nil:
 			t.broke(l, err)
@@ -317,7 +326,9 @@ func (t *tether) Close() error {
 		return nil
 	}
 	l.socket.SetWriteDeadline(time.Now().Add(byeTime))
-	sayBye(l.out)
+	if sayBye(l.out); t.thin {
+		l.socket.abort() // which spares three packets
+	}
 	return l.socket.Close()
 }
 

@@ -34,6 +34,7 @@ type watch struct {
 
 	mu              sync.Mutex
 	streams, parked int
+	began int64 // the bytes received when there were last no streams
 	timer           *time.Timer
 	ticking         bool
 	asked           time.Time // an answer is owed since then,
@@ -57,6 +58,9 @@ func (w *watch) begin(m Method) (end func()) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.streams == 0 {
+		w.began = w.conn.line.received.Load()
+	}
 	*count++
 	if w.conn.client != nil {
 		w.expect() // even if the caller gives up sooner than the watch would
@@ -74,6 +78,14 @@ func (w *watch) isBusy() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.streams > 0
+}
+
+// isInMidTransfer reports whether something has come since those began. Otherwise they may have gone into a connection
+// that had died long before.
+func (w *watch) isInMidTransfer() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.streams > 0 && (w.conn.line.received.Load() > w.began || time.Since(w.conn.line.born) < staleAfter)
 }
 
 // probe asks for a sign of life now.
