@@ -20,7 +20,7 @@ web:
 E2E      = ./test/e2e/...
 RACED    = . ./cmd/... ./test/attack ./internal/station \
            $(addprefix ./internal/,base/op front/api front/control merge/fetch model/nodebatch store/chunk store/extsort) \
-           $(addprefix ./internal/net/,directory exchange link member) \
+           $(addprefix ./internal/net/,directory exchange link member partial) \
            $(addprefix ./internal/station/,broadcast builder custody flight heartbeat homes inbox peers task)
 FLEETS   = $(addprefix ./tools/,checker fleet/... bench/...) ./internal/base/version
 THE_REST = $(filter-out $(shell go list $(E2E) $(RACED) $(FLEETS)),$(shell go list ./...))

@@ -68,6 +68,7 @@ func (p *Peer) collectAndNote(ctx context.Context) (CollectResult, error) {
 	if l.CacheBytes -= l.CacheBytes / 4; p.Store.Room() != nil {
 		l.CacheBytes = 0
 	}
+	p.Exchange.Partial.Collect()
 	stats, err := p.CollectWithin(ctx, l)
 	result := CollectResult{FreedBytes: stats.BytesFreed, DiskBytes: p.Store.Stats().Bytes}
 	if p.Upkeep.Freed.Add(stats.BytesFreed); err != nil {

@@ -129,7 +129,7 @@ func checkUnused(dir string, names ...string) error {
 func Undoer(dir string) func() error {
 	absent := func(path string) bool { _, err := os.Lstat(path); return errors.Is(err, fs.ErrNotExist) }
 	isNew := absent(dir)
-	made := slices.DeleteFunc([]string{"identity", "roster", "roster.copy", "store", "scratch"}, func(name string) bool { return !absent(filepath.Join(dir, name)) })
+	made := slices.DeleteFunc([]string{"identity", "roster", "roster.copy", "store", "scratch", linkCache}, func(name string) bool { return !absent(filepath.Join(dir, name)) })
 	return func() (err error) {
 		for _, name := range made {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))

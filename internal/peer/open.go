@@ -31,6 +31,9 @@ import (
 // sortBytes is the memory for sorting edits; the rest spills to the scratch folder.
 const sortBytes = 160 << 20
 
+// linkCache is the folder with what only saves bytes on the link. It may be deleted.
+const linkCache = "link-cache"
+
 // Open opens a folder that Init or Join set up. If another process has it open, the error matches chunk.ErrLocked.
 func Open(dir string, o Options) (*Peer, error) {
 	self, err := loadIdentity(dir)
@@ -95,10 +98,10 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		}
 	}
 	p.Node = link.New(self, p.Rosters, o.Log)
-	p.Node.Remember(filepath.Join(dir, "link", "conditions"))
+	p.Node.Remember(filepath.Join(dir, linkCache, "conditions"))
 	p.recallRevocation()
 	p.Exchange = exchange.New(self, p.Rosters, p.Node, p.Store, o.Log)
-	p.Exchange.Partial = partial.Open(filepath.Join(dir, "link", "partial"))
+	p.Exchange.Partial = partial.Open(filepath.Join(dir, linkCache, "partial"))
 	if p.Directory = directory.New(p.Exchange); p.IsStation() {
 		p.Directory.SetRestored(p.IsRestoredAlone) // an only station shares a tag without being opened as one
 		p.Directory.Serve(func() ([]member.Member, error) { return custody.Joined(p.Store) })

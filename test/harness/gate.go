@@ -16,6 +16,7 @@ type Gate struct {
 	conns map[*gatedConn]bool
 	shut  bool
 	trap  *Trap
+	meter *Meter
 
 	Paused sync.RWMutex // while it is locked, nothing that arrives is passed on
 }
@@ -42,6 +43,9 @@ func (g *Gate) Accept() (net.Conn, error) {
 		g.mu.Lock()
 		shut := g.shut
 		g.conns[c] = true
+		if c.meter = g.meter; c.meter != nil && !shut {
+			c.meter.Connections.Add(1)
+		}
 		g.mu.Unlock()
 		if !shut {
 			return c, nil
@@ -103,7 +107,40 @@ func (g *Gate) passed(inward bool, n int) {
 	}
 }
 
+// A Meter counts what passes some gates. If Ration is set, it cuts each connection that has carried so much one way.
+type Meter struct {
+	Ration               int64
+	ThenShut             bool
+	OnCut                func() // may be nil
+	In, Out, Connections atomic.Int64
+}
+
+// SetMeter cuts the open connections, and has m count the new ones.
+func (g *Gate) SetMeter(m *Meter) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.meter = m
+	g.cut()
+}
+
+// count notes bytes that have passed one way, of which the connection has then carried own.
+func (c *gatedConn) count(all, own *atomic.Int64, n int) {
+	all.Add(int64(n))
+	if m := c.meter; own.Add(int64(n)) >= m.Ration && m.Ration > 0 && !c.rationed.Swap(true) {
+		if m.OnCut != nil {
+			m.OnCut()
+		}
+		if m.ThenShut {
+			c.gate.SetShut(true)
+		}
+		c.Conn.Close()
+	}
+}
+
 type gatedConn struct {
+	meter    *Meter // may be nil
+	in, out  atomic.Int64
+	rationed atomic.Bool
 	net.Conn
 	gate      *Gate
 	forgotten atomic.Bool
@@ -128,7 +165,9 @@ func (c *gatedConn) Read(p []byte) (int, error) {
 	}
 	c.gate.Paused.RLock()
 	defer c.gate.Paused.RUnlock()
-	c.gate.passed(true, n)
+	if c.gate.passed(true, n); c.meter != nil {
+		c.count(&c.meter.In, &c.in, n)
+	}
 	return n, err
 }
 
@@ -141,7 +180,9 @@ func (c *gatedConn) Write(p []byte) (written int, err error) {
 		if written += n; err != nil {
 			return written, err
 		}
-		c.gate.passed(false, n)
+		if c.gate.passed(false, n); c.meter != nil {
+			c.count(&c.meter.Out, &c.out, n)
+		}
 	}
 	return written, nil
 }

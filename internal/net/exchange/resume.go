@@ -84,28 +84,41 @@ type resumer struct {
 func (x *Exchange) newResumer(from []prolly.Subtree, awaited *chunk.Hash) (r *resumer, named []partial.Prefix) {
 	r = &resumer{store: x.Partial, awaited: awaited}
 	for _, key := range x.startsOf(from, brokeEarly, brokeLate) {
-		start := x.Partial.Load(key)
-		r.starts, named = append(r.starts, start), append(named, partial.PrefixOf(start))
+		if start := x.Partial.Load(key); len(start) > 0 {
+			r.starts, named = append(r.starts, start), append(named, partial.PrefixOf(start))
+		}
 	}
 	return r, named
 }
 
-// readBody reads a frame of n bytes, and returns it with any start that it stands for.
-func (r *resumer) readBody(n int) ([]byte, error) {
-	body, err := r.readStart(n)
-	if err != nil || len(body) == cap(body) {
-		return body, err
-	}
-	key := partial.Key{Owner: brokeEarly, Chunk: *r.awaited}
+func (r *resumer) key() partial.Key {
 	if r.read >= earlyBytes {
-		key.Owner = brokeLate
+		return partial.Key{Owner: brokeLate, Chunk: *r.awaited}
 	}
-	if r.read += n; cap(body) < 2*partial.Least {
-		_, err = io.ReadFull(r, body[len(body):cap(body)])
-		return body[:cap(body)], err
+	return partial.Key{Owner: brokeEarly, Chunk: *r.awaited}
+}
+
+// readFrame returns the next frame, with any start that it stands for.
+func (r *resumer) readFrame() (body []byte, err error) {
+	n, err := readLength(r)
+	if err == nil && n > 0 {
+		body, err = r.readStart(n)
 	}
-	arrival := partial.Follow(r.store.Saver(key))
-	for len(body) < cap(body) && err == nil {
+	if err == nil && len(body) < cap(body) {
+		body, err = r.readRest(body)
+	}
+	if key := r.key(); err == nil {
+		r.read += n
+	} else if err != io.EOF && r.read >= partial.Least && !slices.Contains(r.store.Of(key.Owner), key.Chunk) {
+		r.store.Save(key, 0, nil) // which still tells that it broke off
+	}
+	return body, err
+}
+
+// readRest fills the room of a frame's start.
+func (r *resumer) readRest(body []byte) (_ []byte, err error) {
+	arrival := partial.Follow(r.store.Saver(r.key()))
+	for n := 0; len(body) < cap(body) && err == nil; {
 		n, err = r.Read(body[len(body):cap(body)])
 		body = body[:len(body)+n]
 		arrival.Grew(body)
@@ -115,8 +128,8 @@ func (r *resumer) readBody(n int) ([]byte, error) {
 		return nil, unexpected(err)
 	}
 	arrival.Whole()
-	r.store.Drop(partial.Key{Owner: brokeEarly, Chunk: key.Chunk})
-	r.store.Drop(partial.Key{Owner: brokeLate, Chunk: key.Chunk})
+	r.store.Drop(partial.Key{Owner: brokeEarly, Chunk: *r.awaited})
+	r.store.Drop(partial.Key{Owner: brokeLate, Chunk: *r.awaited})
 	return body, nil
 }
 

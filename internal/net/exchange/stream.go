@@ -40,16 +40,21 @@ type byteStream interface {
 	io.ByteReader
 }
 
-func readFrame(in byteStream) ([]byte, error) {
+func readLength(in byteStream) (int, error) {
 	n, err := binary.ReadUvarint(in)
+	if err == nil && n > link.MaxMessage {
+		return 0, fmt.Errorf("it announced a frame of %d bytes", n)
+	}
+	return int(n), err
+}
+
+func readFrame(in byteStream) ([]byte, error) {
+	if r, ok := in.(*resumer); ok {
+		return r.readFrame()
+	}
+	n, err := readLength(in)
 	if err != nil || n == 0 {
 		return nil, err
-	}
-	if n > link.MaxMessage {
-		return nil, fmt.Errorf("it announced a frame of %d bytes", n)
-	}
-	if r, ok := in.(*resumer); ok {
-		return r.readBody(int(n))
 	}
 	body := make([]byte, n)
 	_, err = io.ReadFull(in, body)

@@ -21,7 +21,7 @@ type conn struct {
 	addr     string
 	rtt      time.Duration
 	attended bool             // it runs backwards through the peer's own connection
-	known atomic.Bool // the peer has met this member, and the link is too thin to show a proof unless a request fails
+	known    atomic.Bool      // the peer has met this member, and the link is too thin to show a proof unless a request fails
 	begun    bool             // something has been read
 	mender   *mender          // nil unless it runs over a tether
 	over     *mender          // that, or the one of the connection that it runs through

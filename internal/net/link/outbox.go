@@ -33,7 +33,7 @@ type outbox struct {
 // A body is one attempt's reader of an outbox.
 type body struct {
 	box       *outbox
-	to        *frameWriter
+	to        *conn
 	read      int64
 	allowance int64 // bytes until it must wait for the handler to start
 	closed    bool
@@ -41,7 +41,7 @@ type body struct {
 }
 
 // rewind returns a body that starts at the first byte, and cuts off the last one.
-func (o *outbox) rewind(to *frameWriter, unheard func() bool, allowance int64) *body {
+func (o *outbox) rewind(to *conn, unheard func() bool, allowance int64) *body {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.taken, o.unheard, o.body = 0, unheard, &body{box: o, to: to, allowance: allowance}
@@ -107,9 +107,9 @@ func (o *outbox) dropTaken() {
 }
 
 func (b *body) Read(p []byte) (int, error) {
-	n, err := b.take(p)
+	n, err := b.take(p[:min(len(p), b.to.frameAfter(b.read))])
 	if b.read += int64(n); n > 0 && b.read > smallRequest {
-		b.to.awaitRoom()
+		b.to.out.awaitRoom()
 	}
 	return n, err
 }

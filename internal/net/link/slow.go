@@ -60,6 +60,18 @@ func (s *Stream) Step() int {
 	return frameSize
 }
 
+// frameAfter returns the most data for the next frame of a stream that has sent so much. HTTP/2 passes on only whole
+// frames, so a large one hides a slow link's progress, holds up other streams, and is lost if the process ends.
+func (c *conn) frameAfter(sent int64) int {
+	switch {
+	case c.over != nil:
+		return int(min(max(sent/recordShare, leastRecord), frameSize))
+	case c.client != nil && c.node.self.Role() != member.Station: // a thin uplink may not have shown itself yet
+		return int(min(max(2*sent/recordShare, leastRecord), frameSize))
+	}
+	return frameSize
+}
+
 // Lag is that of the link, as a boat or reader last measured it.
 func (n *Node) Lag() time.Duration { return n.conditions.lag() }
 

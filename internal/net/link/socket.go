@@ -34,7 +34,7 @@ type meteredConn struct {
 	heard    atomic.Int64 // when bytes last came, as a time.Duration since born
 
 	above   atomic.Pointer[meteredConn] // the line of the tether that this socket carries, if it does
-	thin atomic.Bool // its link is known to be
+	thin    atomic.Bool                 // its link is known to be
 	onHeard func()                      // is told of each read in a handshake; may be nil
 
 	shakingHands bool // the other end may still be a stranger

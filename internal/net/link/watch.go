@@ -34,7 +34,7 @@ type watch struct {
 
 	mu              sync.Mutex
 	streams, parked int
-	began int64 // the bytes received when there were last no streams
+	began           int64 // the bytes received when there were last no streams
 	timer           *time.Timer
 	ticking         bool
 	asked           time.Time // an answer is owed since then,

@@ -8,7 +8,6 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // thinUplink returns an address that leads to a station. After its first 8 KiB, each connection sends it 2 KiB a second.
@@ -36,16 +35,14 @@ func thinUplink(t *testing.T, station string) string {
 	return l.Addr().String()
 }
 
-// Bytes arrive all the time, but a step of 16 KiB takes longer than the timeout. See journal/bugs/dial-leaves-an-upload-no-time.md.
-func TestKnownBugAnUploadOnAThinLinkOutlastsAShortTimeout(t *testing.T) {
+// A TLS record takes longer than the timeout, but bytes arrive all the time. See journal/bugs/dial-leaves-an-upload-no-time.md.
+func TestAnUploadOnAThinLinkOutlastsAShortTimeout(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the sync ended with: .* in time", func(t *testing.T) {
-		f := NewFleet(t, 1, 10)
-		boat := f.Join("boat")
-		boat.MustCommit(Puts(0, 48<<10/NoiseBytes)...)
-		boat.Reopen(Options{}) // so that it has no connection
-		if _, err := boat.Sync(WithTimeout(Patient, 3*time.Second), SyncOptions{Peer: thinUplink(t, f.Stations[0].Addr())}); err != nil {
-			t.Errorf("the sync ended with: %v", err)
-		}
-	})
+	f := NewFleet(t, 1, 10)
+	boat := f.Join("boat")
+	boat.MustCommit(Puts(0, 48<<10/NoiseBytes)...)
+	boat.Reopen(Options{}) // so that it has no connection
+	if _, err := boat.Sync(WithTimeout(Patient, 3*time.Second), SyncOptions{Peer: thinUplink(t, f.Stations[0].Addr())}); err != nil {
+		t.Errorf("the sync ended with: %v", err)
+	}
 }

@@ -1,0 +1,195 @@
+package sync_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+const (
+	ration = 20_000
+	// connectionBytes is what each connection takes one way, though nothing is sent twice: a handshake, and the framing of its small records.
+	connectionBytes = 1000
+)
+
+// A transfer is something large that a boat does at a fleet's only station.
+type transfer struct {
+	prepare func(f *Fleet, boat *TestPeer)
+	run     func(ctx context.Context, boat *TestPeer) error
+	upward  bool
+}
+
+func syncs(ctx context.Context, boat *TestPeer) error {
+	_, err := boat.Sync(ctx, SyncOptions{})
+	return err
+}
+
+func keepsAll(ctx context.Context, boat *TestPeer) error {
+	_, err := boat.Keep(ctx, Filter{})
+	return err
+}
+
+func settleAshore(f *Fleet, edits ...string) {
+	f.Stations[0].MustCommit(edits...)
+	f.Stations[0].MustSync()
+}
+
+var transfers = map[string]transfer{
+	"one block up": {func(_ *Fleet, boat *TestPeer) { boat.MustCommit(Puts(0, 12000)...) }, syncs, true},
+	"a large record down": {func(f *Fleet, boat *TestPeer) {
+		settleAshore(f, append(Puts(0, 100), Photo(100, 450_000))...)
+		boat.MustSync()
+	}, keepsAll, false},
+	"many records down": {func(f *Fleet, boat *TestPeer) {
+		settleAshore(f, Puts(0, 12000)...)
+		boat.MustSync()
+	}, keepsAll, false},
+}
+
+// cost returns the bytes of a transfer on a link that m meters. It checks what the boat then has.
+func (tr transfer) cost(t *testing.T, m *Meter, run func(boat *TestPeer)) int64 {
+	f := NewFleet(t, 1, 10)
+	boat, station := f.Join("boat"), f.Stations[0]
+	tr.prepare(f, boat)
+	boat.Reopen(Options{})
+	station.Gate.SetMeter(m)
+	run(boat)
+	bytes := m.Out.Load()
+	if tr.upward {
+		bytes = m.In.Load()
+		station.Gate.SetMeter(nil)
+	} else {
+		f.CutOff(true)
+	}
+	boat.Answers(Query{}, station, Must(boat.Status(Patient)).Root)
+	for _, p := range []*TestPeer{boat, station} {
+		if left, _ := os.ReadDir(filepath.Join(p.Dir, "link-cache", "partial")); len(left) > 1 {
+			t.Errorf("%d parts are left", len(left))
+		}
+	}
+	return bytes - m.Connections.Load()*connectionBytes
+}
+
+// compare fails unless a transfer that m cuts sends at most a tenth more than a whole one.
+func (tr transfer) compare(t *testing.T, m *Meter, run func(boat *TestPeer)) {
+	whole := tr.cost(t, new(Meter), func(boat *TestPeer) { Check(t, tr.run(Patient, boat)) })
+	broken := tr.cost(t, m, run)
+	t.Logf("%d bytes in %d connections, and %d in one", broken, m.Connections.Load(), whole)
+	if broken > whole*11/10 || m.Connections.Load() < whole/m.Ration*3/4 {
+		t.Fail()
+	}
+}
+
+func TestALinkThatCarriesLittleAtATime(t *testing.T) {
+	t.Parallel()
+	all := map[string]transfer{
+		"many runs up": {func(_ *Fleet, boat *TestPeer) {
+			for i := range 300 { // their list alone is over the ration
+				Must(boat.Import(Patient, Sightings(30*i, 30*i+30), ImportOptions{}))
+				_, _, err := boat.Core().DB.Outgoing(Patient) // which seals a run
+				Check(t, err)
+			}
+		}, syncs, true},
+		"a refresh": {func(f *Fleet, boat *TestPeer) {
+			f.Load(100)
+			boat.MustSync()
+			Check(t, keepsAll(Patient, boat))
+			settleAshore(f, append(Puts(100, 8000), Photo(8000, 200_000))...)
+		}, syncs, false},
+	}
+	for name, tr := range transfers {
+		all[name] = tr
+	}
+	for name, tr := range all {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tr.compare(t, &Meter{Ration: ration}, func(boat *TestPeer) { Check(t, tr.run(Patient, boat)) })
+		})
+	}
+}
+
+// Each process gets one connection, so nothing that it has in memory helps the next.
+func TestATransferGoesOnAfterARestart(t *testing.T) {
+	t.Parallel()
+	for name, tr := range transfers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var station *TestPeer
+			prepare := tr.prepare
+			tr.prepare = func(f *Fleet, boat *TestPeer) { station = f.Stations[0]; prepare(f, boat) }
+			m := &Meter{Ration: 4 * ration, ThenShut: true}
+			tr.compare(t, m, func(boat *TestPeer) {
+				for tries := 0; tr.run(WithTimeout(Patient, time.Second), boat) != nil; tries++ {
+					if tries > 100 {
+						t.Fatal("it gets nowhere")
+					}
+					boat.Reopen(Options{})
+					station.Reopen(Options{})
+					station.Gate.SetMeter(m)
+				}
+			})
+		})
+	}
+}
+
+func TestAnUploadGoesOnAtAnotherStation(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 10)
+	boat := f.Join("boat")
+	const records = 6000
+	boat.MustCommit(Puts(0, records)...)
+	first := f.Stations[1]
+	m := &Meter{Ration: records * NoiseBytes * 2 / 3}
+	ctx, cancel := context.WithCancel(Patient)
+	defer cancel()
+	m.OnCut = cancel
+	first.Gate.SetMeter(m)
+	if _, err := boat.Sync(ctx, SyncOptions{Peer: first.Addr()}); err == nil {
+		t.Fatal("the upload was not cut")
+	}
+	other := f.Stations[2]
+	Eventually(t, "the start was passed on", func() bool { return len(other.Core().Exchange.Partial.Of(boat.Core().Self.ID().Hex())) == 1 })
+	Check(t, first.Close())
+	boat.Reopen(Options{})
+	boat.SyncWith(other.Addr())
+	if sent, _ := boat.Core().Node.Traffic(); sent > records*NoiseBytes*55/100 {
+		t.Errorf("%d bytes went to the second station, after %d of over %d to the first", sent, m.In.Load(), records*NoiseBytes)
+	}
+	if got := len(Must(other.Ask(Patient, Query{}))); got != records {
+		t.Errorf("%d records are ashore", got)
+	}
+}
+
+func TestADamagedPartIsSentAgain(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"one block up", "a large record down"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tr, f := transfers[name], NewFleet(t, 1, 10)
+			boat, station := f.Join("boat"), f.Stations[0]
+			tr.prepare(f, boat)
+			station.Gate.SetMeter(&Meter{Ration: 5 * ration, ThenShut: true})
+			var parts []string
+			Eventually(t, "a part was kept", func() bool {
+				_ = tr.run(WithTimeout(Patient, time.Second), boat)
+				parts = slices.Concat(Must(filepath.Glob(boat.Dir+"/link-cache/partial/early*")), Must(filepath.Glob(station.Dir+"/link-cache/partial/*")))
+				return len(parts) > 0
+			})
+			for _, path := range parts {
+				data := Must(os.ReadFile(path))
+				data[len(data)/2]++
+				Check(t, os.WriteFile(path, data, 0o600))
+			}
+			station.Gate.SetMeter(nil)
+			f.CutOff(false)
+			Check(t, tr.run(Patient, boat))
+			boat.Answers(Query{}, station, Must(boat.Status(Patient)).Root)
+		})
+	}
+}
