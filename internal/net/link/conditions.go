@@ -3,6 +3,8 @@ package link
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,10 +50,17 @@ func (n *Node) Remember(path string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var saved learnt
-	if data, err := os.ReadFile(path); err == nil && cbor.Unmarshal(data, &saved) == nil && bytes.Equal(saved.Build, c.build) {
+	data, _ := os.ReadFile(path)
+	body := data[:max(len(data)-crc32.Size, 0)]
+	if bytes.Equal(withSum(body), data) && cbor.Unmarshal(body, &saved) == nil && bytes.Equal(saved.Build, c.build) {
 		c.learnt, c.Lag = saved, lagOf(saved.Lag)
 	}
 	c.path = path
+}
+
+// withSum adds a checksum. A damaged session would fail every handshake.
+func withSum(body []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(body), crc32.ChecksumIEEE(body))
 }
 
 // saveDelay gathers the changes of one call into one write.
@@ -83,7 +92,7 @@ func (c *conditions) save() {
 	c.dirty, c.Build = false, c.build
 	data, _ := cbor.Marshal(c.learnt) // it has only plain fields
 	_ = os.Mkdir(filepath.Dir(c.path), 0o700)
-	_ = os.WriteFile(c.path, data, 0o600)
+	_ = os.WriteFile(c.path, withSum(data), 0o600)
 }
 
 func (c *conditions) get() learnt {

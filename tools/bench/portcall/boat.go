@@ -66,6 +66,9 @@ func (b *bench) chooseQuery(wave *oracle.Wave, expected oracle.Held, t *boat) er
 
 // putToSea joins the fleet, keeps the voyage's area, and cuts the link.
 func (b *bench) putToSea(ctx context.Context, t *boat) error {
+	if b.AshoreFirst {
+		defer t.machine.Replace(netem.Link{NAT: true})()
+	}
 	if err := t.Enrol(ctx, b.shore.Fleet[0], b.shore.Fleet[t.index%b.Stations].Addr()); err != nil {
 		return err
 	}

@@ -27,6 +27,16 @@ var presets = []preset{
 	{"faults-6", "stations=6 sites=3 procs=1 records=480000 earlier=0 boats=6 edits=80000 results=80000 small=8"},
 	{"faults-26", "case=faults-6 stations=26 records=1500000 boats=10"},
 
+	// One call on each of the fleet's links, as large as suits it. They differ only in the link and the size.
+	{"link", "stations=3 procs=1 records=500000 earlier=0 boats=1 station-rtt=20ms restart=true ashore-first=true timeout=2m"},
+	{"harbour", "case=link down=100 up=100 rtt=10ms loss=0.1 edits=200000 results=200000"},
+	{"starlink", "case=link down=50 up=10 rtt=50ms loss=0.5 edits=200000 results=200000"},
+	{"vsat", "case=link down=4 up=1 rtt=600ms loss=1 records=200000 edits=50000 results=50000"},
+	{"iridium", "case=link down=0.0024 up=0.0024 rtt=1.8s loss=1 records=20000 edits=200 results=100"},
+	// These two follow a link.
+	{"one", "edits=1 corrections=0 results=1"},
+	{"outage", "outage=30s"},
+
 	// Workloads, to follow a fleet.
 	{"scattered", "profile=scattered"},
 	{"hot", "hot-spot=true hot-species=true"},

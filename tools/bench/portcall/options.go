@@ -43,6 +43,7 @@ type options struct {
 	KeepOn      bool   `json:"keep_on"`
 	KeepAll     bool   `json:"keep_all"`
 	Restart     bool   `json:"restart"`
+	AshoreFirst bool   `json:"ashore_first"`
 	Contested   bool   `json:"contested"`
 	Moves       bool   `json:"moves"`
 	Small       int    `json:"small"`
@@ -153,6 +154,9 @@ func parseOptions(args []string) (*options, error) {
 	fs.Var(&o.StationRTT, "station-rtt", "round trips between stations, likewise; 0 for none")
 	fs.Float64Var(&o.StationRate, "station-rate", 0, "Mbit/s to and from each station (default: no limit)")
 
+	// Off, as the rows "before" are of the call's own link. It gains no speed. Turn it on for a link that is too thin for a keep
+	// (journal/any-link.md).
+	fs.BoolVar(&o.AshoreFirst, "ashore-first", false, "join and keep over a perfect link, so that the call is the first on its own")
 	fs.DurationVar(&o.Outage, "outage", 0, "cut each large call's link for this long")
 	fs.DurationVar(&o.OutageAt, "outage-at", 0, "when, after link up (default: half of U / uplink)")
 	fs.Var(&o.Faults, "fault", fmt.Sprintf("a wave for each of these `faults`, with commas between them: %s, or one of %v.\n"+

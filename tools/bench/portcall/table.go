@@ -5,6 +5,7 @@ package portcall
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"text/tabwriter"
 
@@ -127,6 +128,8 @@ func (r *report) printCalls(w io.Writer, size string, s summary, small bool) {
 func number(v float64) string {
 	if v >= 100 || v == 0 {
 		return fmt.Sprintf("%.0f", v)
+	} else if math.Abs(v) < 0.1 { // a thin link's megabytes
+		return fmt.Sprintf("%.4f", v)
 	}
 	return fmt.Sprintf("%.2f", v)
 }

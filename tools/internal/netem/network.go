@@ -95,9 +95,12 @@ func (n *Network) Attach(tun *TUN, addr netip.Addr, link Link) *Port {
 }
 
 // Throttle replaces the link by one that is Limited, until heal. Packets in flight arrive as they would have.
-func (p *Port) Throttle(mbit float64) (heal func()) {
+func (p *Port) Throttle(mbit float64) (heal func()) { return p.Replace(Limited(mbit)) }
+
+// Replace is Throttle for any link.
+func (p *Port) Replace(link Link) (restore func()) {
 	old := *p.link.Load()
-	p.setLink(Limited(mbit))
+	p.setLink(link)
 	return func() { p.setLink(old) }
 }
 
