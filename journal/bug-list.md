@@ -450,7 +450,7 @@ Each group has its worst first.
 | `dry-run-says-it-may-have-committed` | A dry run whose serving peer was lost exited 1, and said that it may have committed | recorder | [Fixed](bugs/dry-run-says-it-may-have-committed.md) | `TestADryRunOnAStoppedPeerIsUnreachable` |
 | `ticket-is-forgotten` | After a restart, the outcome of a true ticket was 404 | documents | [Fixed](bugs/ticket-is-forgotten.md) | `TestTicket` |
 | `keep-is-refused-on-a-slow-link` | The page refused Keep while a slow link was coming up | fixes | [Fixed](bugs/keep-is-refused-on-a-slow-link.md) | `web/test/link.test.js` |
-| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Partly fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep`, `TestKnownBugAnUploadOnAThinLinkOutlastsAShortTimeout` |
+| `dial-leaves-an-upload-no-time` | On a long, thin link, a `sync` with a short timeout exited 3 while it was uploading | fixes | [Fixed](bugs/dial-leaves-an-upload-no-time.md) | `TestASlowDialLeavesAnUploadTimeForItsFirstStep`, `TestAnUploadOnAThinLinkOutlastsAShortTimeout` |
 | `sync-now-pushes-out-fetched-area` | After "Sync and fetch this search", eight presses of "Sync now" on other searches make its rows "not aboard" at sea again | fixes | [Fixed](bugs/sync-now-pushes-out-fetched-area.md) | `TestLaterFetchesHideNoFetchedRecord` |
 | `filling-station-stops-all-settling` | While the only other station in reach fills or catches up over a thin link, even a sync of one edit exits 3, for minutes (regression) | fixes | [Fixed](bugs/filling-station-stops-all-settling.md) | `TestCallsSettleWhileTheSecondStationFills`, `TestAgreed` |
 | `one-suborder-hides-a-shallow-classification` | One suborder, subphylum or tribe with nothing under it makes a classification without genera give a part again, with exit 0 | clients | [Fixed](bugs/one-suborder-hides-a-shallow-classification.md) | `TestClassification_withoutGeneraMayEndInAnyRank` |

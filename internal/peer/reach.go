@@ -54,7 +54,7 @@ func (p *Peer) probe(ctx context.Context) (member.ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began := time.Now()
-	defer time.AfterFunc(ProbeTimeout, func() {
+	defer time.AfterFunc(ProbeTimeout+p.Node.Lag(), func() {
 		if !p.Node.ShoreHeardSince(began) {
 			cancel()
 		}

@@ -14,5 +14,7 @@ most a timeout. Counting that answer as progress was tried first. But it is only
 **Still open.** Five of seven then succeeded, on that link with 1% loss. The others were not traced. A lost packet
 probably makes one step outlast its time.
 
+**Later.** A step is now 1 KiB, and counts the bytes of a TLS record that is still arriving. See [any link](../any-link.md).
+
 **Test.** `TestASlowDialLeavesAnUploadTimeForItsFirstStep`.
-`TestKnownBugAnUploadOnAThinLinkOutlastsAShortTimeout` shows a step that outlasts the timeout while bytes keep coming. Its link is slow, and loses nothing.
+`TestAnUploadOnAThinLinkOutlastsAShortTimeout` shows a step that outlasts the timeout while bytes keep coming. Its link is slow, and loses nothing.

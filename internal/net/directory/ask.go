@@ -19,13 +19,14 @@ const (
 	stationTimeout = 3 * time.Second        // for a call to many stations, some of which are sure to be away
 	maxLinger      = time.Minute            // for a station that is slow; the link finds out sooner if one is gone
 	hedgeDelay     = 500 * time.Millisecond // longer than a round trip
+	reachLags      = 4                      // how much longer a slow link may take over a dial and a small request
 )
 
 // Reach exchanges entries with a station, and returns which. It tries one more whenever the last is silent for a
 // while, and fails only if none answers within limit. So it also tells whether this peer is at sea.
 func (d *Directory) Reach(ctx context.Context, limit time.Duration) (member.ID, error) {
 	began := time.Now()
-	search, found := context.WithTimeout(ctx, limit)
+	search, found := context.WithTimeout(ctx, limit+reachLags*d.x.Node.Lag())
 	defer found()
 	var wg sync.WaitGroup
 	var tried []member.ID
@@ -46,7 +47,7 @@ func (d *Directory) Reach(ctx context.Context, limit time.Duration) (member.ID, 
 		select {
 		case <-ended:
 		case <-search.Done():
-		case <-time.After(min(hedgeDelay, limit/4)):
+		case <-time.After(min(hedgeDelay, limit/4) + reachLags*d.x.Node.Lag()):
 		}
 		if err = search.Err(); err == nil {
 			id, err = d.x.Node.Nearest(search, func(id member.ID) bool { return slices.Contains(tried, id) })

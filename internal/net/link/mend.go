@@ -62,28 +62,24 @@ type mender struct {
 	conn    *conn
 	name    tetherName
 	dialled bool
-	lag     atomic.Int64 // a time.Duration: see conditions.go
+	lag     atomic.Int64 // a time.Duration: see slow.go
 	dialing atomic.Bool
 	tied    atomic.Int64 // sockets so far
 }
 
-// newTethered returns a connection whose first socket is l.
+// newTethered returns a connection over its first socket.
 func (n *Node) newTethered(first *leg, p peer, rtt time.Duration, t tie, dialled bool) *conn {
 	m := &mender{name: t.name, dialled: dialled}
 	m.lag.Store(int64(t.lag))
-	m.tether = &tether{Conn: first.socket, keep: n.unackedShare, lost: m.lost, thin: t.lag >= ThinLag}
+	m.tether = &tether{Conn: first.socket, all: &n.tethers, lost: m.lost, thin: t.lag >= ThinLag}
 	m.changed.L = &m.mu
 	c := n.newConn(m.tether, newLine(m.tether), p, rtt)
 	c.mender, c.over, m.conn = m, m, c
 	c.out.hold = func() time.Duration { return c.lag() / holdShare }
-	n.tethers.Add(1)
-	context.AfterFunc(c.ctx, func() { n.tethers.Add(-1) })
+	n.tethers.count.Add(1)
+	context.AfterFunc(c.ctx, func() { n.tethers.count.Add(-1) })
 	_ = m.tieOn(first) // it has nothing to disagree about
 	return c
-}
-
-func (n *Node) unackedShare() int {
-	return min(max(allUnacked/int(max(n.tethers.Load(), 1)), leastUnacked), mostUnacked)
 }
 
 func (m *mender) tieOn(l *leg) error {

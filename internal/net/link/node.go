@@ -58,7 +58,7 @@ type Node struct {
 	meter       meter
 	conditions  conditions
 	tickets     tickets
-	tethers     atomic.Int64
+	tethers     tetherMemory
 	slowDials   slowDials
 	buffers     sync.Pool // for every frameWriter
 	transport   *http.Transport

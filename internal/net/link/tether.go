@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,11 +37,22 @@ const (
 
 var errGarbledTether = errors.New("it has lost count of the connection's bytes")
 
+// tetherMemory counts a node's tethers, and the bytes that they keep.
+type tetherMemory struct{ count, bytes atomic.Int64 }
+
+// share is how much one may keep now.
+func (m *tetherMemory) share() int {
+	if m.bytes.Load() >= allUnacked {
+		return leastUnacked
+	}
+	return int(min(max(allUnacked/max(m.count.Load(), 1), leastUnacked), mostUnacked))
+}
+
 // A tether is one end of such a stream.
 type tether struct {
-	net.Conn             // the first socket, for its addresses
-	thin     bool        // its link is
-	keep     func() int  // how much may be unacknowledged
+	net.Conn      // the first socket, for its addresses
+	thin     bool // its link is
+	all      *tetherMemory
 	lost     func(error) // is called when the socket breaks
 	greeted  func()      // is called when a socket's first record comes; may be nil
 
@@ -111,6 +123,7 @@ func (t *tether) release(arrived int64) bool {
 	if arrived < t.base || arrived > t.base+int64(len(t.unacked)) {
 		return false
 	}
+	t.all.bytes.Add(t.base - arrived)
 	if t.unacked, t.base = t.unacked[arrived-t.base:], arrived; len(t.unacked) == 0 {
 		t.unacked = nil
 	}
@@ -151,10 +164,14 @@ func (t *tether) broke(l *leg, err error) {
 func (t *tether) Write(p []byte) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.err == nil && len(t.unacked) >= t.keep() {
+	for t.err == nil && len(t.unacked) >= t.all.share() {
 		t.changed.Wait()
 	}
+	if t.err != nil {
+		return 0, t.err
+	}
 	t.unacked = append(t.unacked, p...)
+	t.all.bytes.Add(int64(len(p)))
 	t.changed.Broadcast()
 	for end := t.base + int64(len(t.unacked)); t.err == nil; t.changed.Wait() {
 		if l := t.leg; l != nil && l.next >= end {
@@ -320,6 +337,7 @@ func (t *tether) Close() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.leg
+	t.all.bytes.Add(-int64(len(t.unacked)))
 	t.err, t.leg, t.unacked = net.ErrClosed, nil, nil
 	t.changed.Broadcast()
 	if l == nil {

@@ -80,8 +80,13 @@ func TestTether_carries_a_stream_over_cuts_at_any_byte(t *testing.T) {
 		if got, err := io.ReadAll(s); err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("seed %d: %d bytes came back: %v", seed, len(got), err)
 		}
-		if calls := station.Usage(); boat.Requests() != 1 {
-			t.Errorf("seed %d: the request was repeated: %+v", seed, calls)
+		if boat.Requests() != 1 {
+			t.Errorf("seed %d: the request was repeated", seed)
+		}
+		boat.Close()
+		station.Close()
+		if kept := boat.tethers.bytes.Load() + station.tethers.bytes.Load(); kept != 0 {
+			t.Errorf("seed %d: %d bytes still count as kept", seed, kept)
 		}
 	}
 }
@@ -178,7 +183,7 @@ func FuzzTetherRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, records []byte) {
 		near, far := net.Pipe()
 		defer far.Close()
-		tr := &tether{unacked: make([]byte, 5)}
+		tr := &tether{all: new(tetherMemory), unacked: make([]byte, 5)}
 		tr.changed.L, tr.lost = &tr.mu, func(error) { tr.Close() }
 		tr.leg = &leg{socket: newLine(near), out: io.Discard, in: bufio.NewReader(bytes.NewReader(records)), next: 5}
 		got, _ := io.ReadAll(tr)
