@@ -56,15 +56,16 @@ Not done: a recipe and a swap start their segment or chunk again after a restart
 
 ## Waits follow the link
 The measure is the handshake's first flight, there and back, which we call the **lag**. A SYN's round trip would miss a thin link, and a
-proxy that answers by itself, as on many VSAT links. Under half a second it counts as 0, and nothing changes. A busy or paused station
-can make one handshake slow, so the next round trip is a second opinion. The lag is remembered in the folder.
+proxy that answers by itself, as on many VSAT links. It counts if the SYN took half a second, or the flight a whole one; otherwise
+nothing changes. Half a second for both was the first rule, but at 300 ms a lost packet or a busy core passes that. They can pass a second too, so the
+next round trip is a second opinion. The lag is remembered in the folder.
 
 | One record, from a boat that last called in harbour | 1 station, `--no-wait` | 1 station | 3 stations, `--no-wait` | 3 stations |
 |---|---|---|---|---|
 | Dials timed by progress, resumed sessions, pings scaled by the lag | 6.2 kB, 16 s | | 11.6 kB, 18 s | |
 | Frames gathered for a sixteenth of the lag; first packets of 600 bytes; no attending, no result for a boat that leaves, no second handshake | 4.5 kB, 15 s | 5.1 kB, 17 s | 6.0 kB, 16 s | 6.8 kB, 19 s |
 | Other dials end at the first slow answer | | | 5.4 kB, 16 s | 6.3 kB, 19 s |
-| No proof of the join with a resumed session | RESULTS |
+| No proof of the join with a resumed session | 3.8 kB, 14 s | 4.3 kB, 16 s | 4.6 kB, 14 s | 5.5 kB, 17 s |
 
 The middle row's changes were made together, from one trace of the packets, and were not timed alone. In that trace:
 
@@ -72,9 +73,14 @@ The middle row's changes were made together, from one trace of the packets, and 
 - **TCP sent a packet twice with no loss.** It had timed only empty packets, at 2.2 s, and one of 1,100 bytes takes 5.5 s.
 - **Each station that is dialled in vain costs 550 to 830 bytes,** as both kernels repeat their SYN every second until 1.8 s have passed.
 
-So **the first call on a thin link costs more in a large fleet:** 9.1 kB with 8 stations, of which 3.5 are dials. Until a SYN is answered, a
+So **the first call on a thin link costs more in a large fleet:** 9.1 kB with 8 stations before the last change, where 3 took 6.3. Until a SYN is answered, a
 thin link looks like a dead station. Holding back the second wave of dials would cure that, and would add 1.5 s for a boat whose first three
-stations are cut off, on a good link. We kept the waves. From the second call on, a boat dials one station.
+stations are cut off, on a good link. We kept the waves. From the second call on, a boat dials one station, and takes 4.6 kB.
+
+**BBR filled the modem's queue.** It sent all of a 14 kB upload in 5 s, which the link took 50 s to carry. The boat's acknowledgements waited
+behind that, so the station's few notices were sent three times and then stopped. After 25 s of silence the boat dialled again, into the same queue. A
+larger upload would have been given up. On a thin link a tether now keeps on its way what was acknowledged in the last two lags. The link stays full: 63.6 s
+and 21.6 kB, against 61.7 s and 23.1 kB.
 
 **Tickets.** Go's own ticket carries the client's certificate, down once and up each time, which saves next to nothing. Ours is 12 bytes that name a
 session in the station's memory. That also keeps a session from outlasting an upgrade with the versions that it showed. Go resumes no session whose

@@ -126,7 +126,11 @@ func (g *Gate) SetMeter(m *Meter) {
 // count notes bytes that have passed one way, of which the connection has then carried own.
 func (c *gatedConn) count(all, own *atomic.Int64, n int) {
 	all.Add(int64(n))
-	if m := c.meter; own.Add(int64(n)) >= m.Ration && m.Ration > 0 && !c.rationed.Swap(true) {
+	m := c.meter
+	if own.Add(int64(n)) < m.Ration || m.Ration == 0 {
+		return
+	}
+	c.rationed.Do(func() {
 		if m.OnCut != nil {
 			m.OnCut()
 		}
@@ -134,13 +138,13 @@ func (c *gatedConn) count(all, own *atomic.Int64, n int) {
 			c.gate.SetShut(true)
 		}
 		c.Conn.Close()
-	}
+	})
 }
 
 type gatedConn struct {
 	meter    *Meter // may be nil
 	in, out  atomic.Int64
-	rationed atomic.Bool
+	rationed sync.Once
 	net.Conn
 	gate      *Gate
 	forgotten atomic.Bool

@@ -19,7 +19,7 @@ func (sentOn) Error() string { return "the station has sent the call on" }
 // attemptOrMove is attempt, and another at the station to which that sends the boat on. It returns the last station
 // tried. Only a call's first attempt can be sent on, so the boat never goes in circles.
 func (c *call) attemptOrMove(ctx context.Context, station member.ID, resuming bool, wait *op.Watchdog) (member.ID, exchange.Result, error) {
-	if c.hello.Movable = c.hello.Movable && c.X.Node.Lag() == 0; c.hello.Movable { // a slow link loads no station
+	if c.hello.Movable && c.X.Node.Lag() == 0 {
 		defer c.dialAhead(ctx, station)()
 	}
 	result, err := c.attempt(ctx, station, resuming, wait)

@@ -53,7 +53,7 @@ func (n *Node) Remember(path string) {
 	data, _ := os.ReadFile(path)
 	body := data[:max(len(data)-crc32.Size, 0)]
 	if bytes.Equal(withSum(body), data) && cbor.Unmarshal(body, &saved) == nil && bytes.Equal(saved.Build, c.build) {
-		c.learnt, c.Lag = saved, lagOf(saved.Lag)
+		c.learnt, c.Lag = saved, min(max(saved.Lag, 0), mostLag)
 	}
 	c.path = path
 }

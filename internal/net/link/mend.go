@@ -62,7 +62,6 @@ type mender struct {
 	conn    *conn
 	name    tetherName
 	dialled bool
-	lag     atomic.Int64 // a time.Duration: see slow.go
 	dialing atomic.Bool
 	tied    atomic.Int64 // sockets so far
 }
@@ -70,8 +69,8 @@ type mender struct {
 // newTethered returns a connection over its first socket.
 func (n *Node) newTethered(first *leg, p peer, rtt time.Duration, t tie, dialled bool) *conn {
 	m := &mender{name: t.name, dialled: dialled}
+	m.tether = &tether{Conn: first.socket, all: &n.tethers, lost: m.lost}
 	m.lag.Store(int64(t.lag))
-	m.tether = &tether{Conn: first.socket, all: &n.tethers, lost: m.lost, thin: t.lag >= ThinLag}
 	m.changed.L = &m.mu
 	c := n.newConn(m.tether, newLine(m.tether), p, rtt)
 	c.mender, c.over, m.conn = m, m, c
@@ -84,7 +83,7 @@ func (n *Node) newTethered(first *leg, p peer, rtt time.Duration, t tie, dialled
 
 func (m *mender) tieOn(l *leg) error {
 	l.socket.above.Store(m.conn.line)
-	l.socket.thin.Store(m.thin && l.socket.tcp != nil)
+	l.socket.thin.Store(m.isThin() && l.socket.tcp != nil)
 	l.socket.tuneForSea()
 	m.tied.Add(1)
 	return m.attach(l)
@@ -101,10 +100,11 @@ func (n *Node) dialled(s shaken) *conn {
 	first.prefix = t.encode()
 	c := n.newTethered(first, s.peer, s.rtt, t, true)
 	c.known.Store(t.lag >= ThinLag && s.secure.ConnectionState().DidResume)
-	c.mender.greeted = func() { // the handshake may have been held up by something that has passed
-		if m := c.mender; m.tied.Load() == 1 && time.Since(began) < t.lag {
-			m.lag.Store(int64(lagOf(time.Since(began))))
-			n.conditions.noteLag(time.Duration(m.lag.Load()))
+	c.mender.greeted = func() { // the handshake may have been held up by a lost packet, or a busy station
+		if lag := lagOf(s.rtt, time.Since(began)); c.mender.tied.Load() == 1 && lag < min(t.lag, ThinLag) {
+			c.mender.lowerLag(lag)
+			s.socket.thin.Store(false)
+			n.conditions.noteLag(lag)
 		}
 	}
 	return c
@@ -175,7 +175,7 @@ const smallRest = 256
 func (m *mender) lost(cause error) {
 	c := m.conn
 	switch tied := m.tied.Load(); {
-	case !c.watch.isBusy() && (m.dialled || m.inDoubt() <= smallRest):
+	case !c.watch.isBusy() && (m.dialled || m.inDoubt() <= smallRest && c.isStale()):
 		c.fail(cause)
 	case m.dialled:
 		c.node.conditions.noteDrop(c.peer.ID)

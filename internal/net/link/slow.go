@@ -10,9 +10,9 @@ import (
 	"tidewater/internal/net/member"
 )
 
-// Waits follow the link. Its lag is how long the first flight of a handshake took there and back, if that is slowTrip or
-// more, and otherwise 0. That covers a long way, a thin link, and a proxy that answers a SYN by itself. Only boats and
-// readers measure it. They tell the other end in a tie, so only a connection with a tether has one.
+// Waits follow the link. Its lag is how long the first flight of a handshake took there and back, if the link is slow, and
+// otherwise 0. That covers a long way, a thin link, and a proxy that answers a SYN by itself. Only boats and readers
+// measure it. They tell the other end in a tie, so only a connection with a tether has one.
 const (
 	slowTrip = 500 * time.Millisecond
 	mostLag  = 10 * time.Second
@@ -31,8 +31,9 @@ const (
 	longestDial = 2 * time.Minute
 )
 
-func lagOf(trip time.Duration) time.Duration {
-	if trip < slowTrip {
+// lagOf takes the round trips of a SYN and of a flight. The second alone must be longer to count, as a busy station adds to it.
+func lagOf(syn, trip time.Duration) time.Duration {
+	if trip = max(trip, syn); syn < slowTrip && trip < ThinLag {
 		return 0
 	}
 	return min(trip, mostLag)
@@ -51,6 +52,9 @@ func (c *conn) roundTrip() time.Duration { return max(c.rtt, c.lag()) }
 
 // Lag is the round trip of a small message if the stream's link is slow, and otherwise 0.
 func (s *Stream) Lag() time.Duration { return s.over.lagOrZero() }
+
+// Tethered reports whether the stream's link is slow, or has been dropping.
+func (s *Stream) Tethered() bool { return s.over != nil }
 
 // Step is how many bytes show that the stream moves: a few seconds' worth on the slowest link of its kind.
 func (s *Stream) Step() int {
@@ -137,7 +141,7 @@ func (f *flight) givesWay() bool {
 func (f *flight) pace(s *shaken) (end func()) {
 	n, dials, l := f.node, &f.node.slowDials, s.socket
 	note := func(trip time.Duration) {
-		if s.lag = lagOf(trip); s.lag > 0 {
+		if s.lag = lagOf(s.rtt, trip); s.lag > 0 {
 			n.conditions.noteLag(max(s.lag, n.Lag()))
 			dials.moved.Store(new(time.Now()))
 			f.moved.Store(max(f.moved.Load(), 1+l.received.Load()))
@@ -154,7 +158,7 @@ func (f *flight) pace(s *shaken) (end func()) {
 	}
 	began, trip := time.Now(), time.Duration(0)
 	l.onHeard = func() {
-		trip = cmp.Or(trip, max(time.Since(began), s.rtt))
+		trip = cmp.Or(trip, time.Since(began))
 		note(trip)
 	}
 	return func() { // by then the dials that are no longer needed have ended

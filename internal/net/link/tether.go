@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,7 @@ import (
 // A record starts with two bytes: the length of the data that follows, or one of these.
 const (
 	ackRecord = 0x8001 // a uvarint follows: all the bytes that have arrived
+	lagRecord = 0x8003 // a byte follows: the lag, as in a tie, if the dialler has found it to be less
 	byeRecord = 0x8002 // the sender has ended the tether, or doesn't know it
 )
 
@@ -30,7 +33,10 @@ const (
 	// On a thin link the first records are small, and each is a packet. TCP has only timed empty ones so far, and would
 	// send a full one again long before it could have arrived.
 	thinRecord, thinStart = 600, 4 << 10
-	ackEvery              = 16 << 10
+	// There it also keeps little on its way. A modem may queue minutes of data, ahead of all acknowledgements and pings.
+	// So it sends what has been acknowledged in the last windowLags, or thinWindow.
+	thinWindow, windowLags, mostAcks = 2500, 2, 8 * holdShare
+	ackEvery                         = 16 << 10
 	// A tether keeps a share of allUnacked, within these bounds. At the upper, it holds nothing back.
 	leastUnacked, mostUnacked, allUnacked = 4 * ackEvery, streamWindow, 32 << 20
 )
@@ -50,8 +56,8 @@ func (m *tetherMemory) share() int {
 
 // A tether is one end of such a stream.
 type tether struct {
-	net.Conn      // the first socket, for its addresses
-	thin     bool // its link is
+	net.Conn              // the first socket, for its addresses
+	lag      atomic.Int64 // a time.Duration: see slow.go
 	all      *tetherMemory
 	lost     func(error) // is called when the socket breaks
 	greeted  func()      // is called when a socket's first record comes; may be nil
@@ -62,7 +68,29 @@ type tether struct {
 	unacked         []byte // what has been written, from base on
 	base            int64
 	received, acked int64
+	ackDue          bool      // a timer will see to it
+	acks            []ackedAt // on a thin link, those of the last windowLags
 	err             error
+}
+
+type ackedAt struct {
+	at    time.Time
+	bytes int64
+}
+
+func (t *tether) isThin() bool { return t.lag.Load() >= int64(ThinLag) }
+
+// window is how much may be on its way.
+func (t *tether) window() int64 {
+	if !t.isThin() {
+		return math.MaxInt64
+	}
+	t.acks = slices.DeleteFunc(t.acks, func(a ackedAt) bool { return time.Since(a.at) > time.Duration(windowLags*t.lag.Load()) })
+	var sum int64
+	for _, a := range t.acks {
+		sum += a.bytes
+	}
+	return max(sum, thinWindow)
 }
 
 // A leg is one socket of a tether.
@@ -123,7 +151,9 @@ func (t *tether) release(arrived int64) bool {
 	if arrived < t.base || arrived > t.base+int64(len(t.unacked)) {
 		return false
 	}
-	t.all.bytes.Add(t.base - arrived)
+	if t.all.bytes.Add(t.base - arrived); t.isThin() && arrived > t.base {
+		t.acks = append(t.acks[max(len(t.acks)-mostAcks, 0):], ackedAt{time.Now(), arrived - t.base})
+	}
 	if t.unacked, t.base = t.unacked[arrived-t.base:], arrived; len(t.unacked) == 0 {
 		t.unacked = nil
 	}
@@ -200,7 +230,7 @@ func (t *tether) pump(l *leg) {
 func (t *tether) nextRecords(l *leg) (records [][]byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	hasData := func() bool { return l.next >= 0 && l.next < t.base+int64(len(t.unacked)) }
+	hasData := func() bool { return l.next >= 0 && l.next-t.base < min(int64(len(t.unacked)), t.window()) }
 	for t.leg == l && !hasData() && !l.owesAck && (l.prefix == nil || l.next >= 0) {
 		t.changed.Wait()
 	}
@@ -213,7 +243,7 @@ func (t *tether) nextRecords(l *leg) (records [][]byte) {
 		l.owesAck, t.acked = false, t.received
 	}
 	least, most := leastRecord, writeBehind
-	if t.thin && l.carried < thinStart {
+	if t.isThin() && l.carried < thinStart {
 		least, most = thinRecord, 1
 	}
 	for size := 0; hasData() && size < most; record = nil {
@@ -264,11 +294,36 @@ func (t *tether) count(l *leg, n int) bool {
 	if t.leg != l {
 		return false
 	}
-	if t.received += int64(n); t.received-t.acked >= ackEvery {
+	t.received += int64(n)
+	if news := t.received - t.acked; news >= ackEvery {
 		l.owesAck = true
 		t.changed.Broadcast()
+	} else if news >= leastRecord && t.isThin() && !t.ackDue {
+		t.ackDue = true
+		time.AfterFunc(2*time.Duration(t.lag.Load())/holdShare, t.ackLate)
 	}
 	return true
+}
+
+// ackLate sends an acknowledgement that has found no data to go with.
+func (t *tether) ackLate() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ackDue = false; t.leg != nil && t.received-t.acked >= leastRecord {
+		t.leg.owesAck = true
+		t.changed.Broadcast()
+	}
+}
+
+// lowerLag also tells the other end.
+func (t *tether) lowerLag(lag time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.lag.Store(int64(lag)); t.leg != nil {
+		t.leg.prefix = append(binary.BigEndian.AppendUint16(t.leg.prefix, lagRecord), byte(lag/lagUnit))
+		t.leg.owesAck = true
+		t.changed.Broadcast()
+	}
 }
 
 // readFrom returns the next data of a socket.
@@ -291,6 +346,15 @@ func (t *tether) readFrom(l *leg, p []byte) (int, error) {
 		switch l.in.Discard(2); {
 		case kind == byeRecord:
 			return 0, errHungUp
+		case kind == lagRecord:
+			tenths, err := l.in.ReadByte()
+			if err != nil {
+				return 0, err
+			}
+			t.mu.Lock()
+			t.lag.Store(min(t.lag.Load(), int64(tenths)*int64(lagUnit)))
+			t.changed.Broadcast()
+			t.mu.Unlock()
 		case kind == ackRecord:
 			if err := t.readAck(l); err != nil {
 				return 0, err
@@ -344,7 +408,7 @@ func (t *tether) Close() error {
 		return nil
 	}
 	l.socket.SetWriteDeadline(time.Now().Add(byeTime))
-	if sayBye(l.out); t.thin {
+	if sayBye(l.out); t.isThin() {
 		l.socket.abort() // which spares three packets
 	}
 	return l.socket.Close()

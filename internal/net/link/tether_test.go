@@ -178,7 +178,7 @@ func (f *fleet) revoke(n *Node) {
 
 // Whatever comes, a tether passes on no more than came, and keeps its own count.
 func FuzzTetherRecords(f *testing.F) {
-	corpus.Add(f, []byte("\x00\x02hi\x80\x01\x03\x00\x01!\x80\x02"))
+	corpus.Add(f, []byte("\x00\x02hi\x80\x01\x03\x80\x03\x05\x00\x01!\x80\x02"))
 	corpus.Add(f, []byte("\xffdenied"))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		near, far := net.Pipe()

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -58,6 +59,13 @@ func (tr transfer) cost(t *testing.T, m *Meter, run func(boat *TestPeer)) int64 
 	boat, station := f.Join("boat"), f.Stations[0]
 	tr.prepare(f, boat)
 	boat.Reopen(Options{})
+	// On loopback a whole ration can pass before the station has begun the call, which no real link allows.
+	written := station.Core().Store.Stats().ChunksWritten
+	m.OnCut = sync.OnceFunc(func() {
+		for i := 0; tr.upward && i < 200 && station.Core().Store.Stats().ChunksWritten == written; i++ {
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
 	station.Gate.SetMeter(m)
 	run(boat)
 	bytes := m.Out.Load()
@@ -76,11 +84,15 @@ func (tr transfer) cost(t *testing.T, m *Meter, run func(boat *TestPeer)) int64 
 	return bytes - m.Connections.Load()*connectionBytes
 }
 
-// compare fails unless a transfer that m cuts sends at most a tenth more than a whole one.
+// compare fails unless a transfer that m cuts sends at most a tenth more than a whole one. The first cut finds the boat
+// unprepared, so a download may also lose its batch.
 func (tr transfer) compare(t *testing.T, m *Meter, run func(boat *TestPeer)) {
 	whole := tr.cost(t, new(Meter), func(boat *TestPeer) { Check(t, tr.run(Patient, boat)) })
 	broken := tr.cost(t, m, run)
 	t.Logf("%d bytes in %d connections, and %d in one", broken, m.Connections.Load(), whole)
+	if !tr.upward {
+		broken -= m.Ration / 2
+	}
 	if broken > whole*11/10 || m.Connections.Load() < whole/m.Ration*3/4 {
 		t.Fail()
 	}
