@@ -25,7 +25,7 @@ const mostPadding = 448 << 10
 // window that the last one opened, so the result never waits behind it.
 func (c *call) pad(ctx context.Context) {
 	rtt := c.s.x.Node.RTT(c.stream.Peer().ID)
-	if c.stream.Tethered() { // its bytes are dear, and may take longer than the round trips that they save
+	if c.stream.Tethered() || !c.uplinkIsQuick(ctx, rtt) { // its bytes are dear, and take longer than the round trips that they save
 		return
 	}
 	c.logMu.Lock()
@@ -42,6 +42,21 @@ func (c *call) pad(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// quickSteps of an upload come in a connection's first flight, and take three seconds at 22 kbit/s.
+const quickSteps = 8
+
+// uplinkIsQuick waits for the start of the upload, and reports whether that came as soon as its round trips allow.
+func (c *call) uplinkIsQuick(ctx context.Context, rtt time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, noticeInterval+2*rtt)
+	defer cancel()
+	for rtt >= peers.Nearby && len(c.hello.Runs) > 0 && c.Steps.Load() < quickSteps {
+		if op.Sleep(ctx, rtt/16) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // headsToPrefetch says when a boat is told of the head, and so starts to fetch its query: at once, or at the hand-over.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"tidewater/internal/model/nodebatch"
 	"tidewater/internal/net/link"
@@ -78,11 +79,15 @@ type resumer struct {
 	awaited *chunk.Hash
 	starts  [][]byte // as the request has named them
 	read    int
+
+	chunks   *chunk.Store
+	looked   time.Time // at whether to flush that,
+	readThen int       // and how much had been read
 }
 
 // newResumer also returns the starts for the request to name.
 func (x *Exchange) newResumer(from []prolly.Subtree, awaited *chunk.Hash) (r *resumer, named []partial.Prefix) {
-	r = &resumer{store: x.Partial, awaited: awaited}
+	r = &resumer{store: x.Partial, awaited: awaited, chunks: x.Store, looked: time.Now()}
 	for _, key := range x.startsOf(from, brokeEarly, brokeLate) {
 		if start := x.Partial.Load(key); len(start) > 0 {
 			r.starts, named = append(r.starts, start), append(named, partial.PrefixOf(start))
@@ -98,8 +103,21 @@ func (r *resumer) key() partial.Key {
 	return partial.Key{Owner: brokeEarly, Chunk: *r.awaited}
 }
 
+// A killed process loses the nodes that it has not flushed. That is worth a flush a second on a link under slowBytes a second.
+const slowBytes = 256 << 10
+
+func (r *resumer) flushIfSlow() {
+	if since := time.Since(r.looked); r.chunks != nil && since >= time.Second {
+		if r.read > r.readThen && float64(r.read-r.readThen) < slowBytes*since.Seconds() {
+			_ = r.chunks.Sync() // the next write meets any failure
+		}
+		r.looked, r.readThen = time.Now(), r.read
+	}
+}
+
 // readFrame returns the next frame, with any start that it stands for.
 func (r *resumer) readFrame() (body []byte, err error) {
+	r.flushIfSlow()
 	n, err := readLength(r)
 	if err == nil && n > 0 {
 		body, err = r.readStart(n)
@@ -117,7 +135,13 @@ func (r *resumer) readFrame() (body []byte, err error) {
 
 // readRest fills the room of a frame's start.
 func (r *resumer) readRest(body []byte) (_ []byte, err error) {
-	arrival := partial.Follow(r.store.Saver(r.key()))
+	save := r.store.Saver(r.key())
+	arrival := partial.Follow(func(soFar []byte, from int) bool {
+		if from == 0 && r.chunks != nil { // only the node's parents lead back to it
+			_ = r.chunks.Sync()
+		}
+		return save(soFar, from)
+	})
 	for n := 0; len(body) < cap(body) && err == nil; {
 		n, err = r.Read(body[len(body):cap(body)])
 		body = body[:len(body)+n]

@@ -125,10 +125,8 @@ func (c *conditions) noteMend() { c.change(func() { c.Mended = time.Now().Unix()
 // drops reports whether a connection has broken lately under some work. The other end may have died, too.
 func (c *conditions) drops() bool { return lately(c.get().Dropped) }
 
-// mends reports whether a tether has been mended lately, which shows that it was the link that broke.
-func (c *conditions) mends() bool { return lately(c.get().Mended) }
-
-// keepsDropping reports whether silence from a member is likelier to be an outage than its death.
+// keepsDropping reports whether silence from a member is likelier to be an outage than its death. A tether that was
+// mended shows that it was the link that broke.
 func (c *conditions) keepsDropping(with member.ID) bool {
 	l := c.get()
 	return lately(l.Mended) || lately(l.Dropped) && l.DroppedWith == with && l.Drops > 1

@@ -16,12 +16,11 @@ import (
 
 const (
 	// The kernel repeats a lost SYN after 1 s, then ever more rarely. So while
-	// nothing answers, a new connect starts every synInterval, and at once for a
-	// new caller unless one has just started. A boat leaves the first synWait to the kernel, as its link may be so slow.
+	// nothing answers, a station starts a new connect every synInterval. Any node
+	// starts one at once for a new caller, unless one has just started.
 	synInterval = 350 * time.Millisecond
 	synSpacing  = 50 * time.Millisecond
 	synLife     = 3 * time.Second
-	synWait     = 2500 * time.Millisecond
 	// rejoinTime is how long a flight outlives a waiter whose time is up. That may go on to ask for any station.
 	rejoinTime = 100 * time.Millisecond
 	// A new caller doesn't count on a TLS handshake that is older than this: the
@@ -150,13 +149,18 @@ func (n *Node) joinFlight(key flightKey) *flight {
 	} else {
 		f.expiry.stop()
 		f.expiry = n.afterDialTimeout(f.cancel)
-		select {
-		case f.joined <- struct{}{}:
-		default:
-		}
+		f.nudge()
 	}
 	f.waiters++
 	return f
+}
+
+// nudge has the flight try afresh, unless it has just done so.
+func (f *flight) nudge() {
+	select {
+	case f.joined <- struct{}{}:
+	default:
+	}
 }
 
 // leaveFlight ends a boat's flight that nobody waits for. A station's goes on:
@@ -211,6 +215,8 @@ func (f *flight) race() (shaken, error) {
 	n, sockets, results := f.node, make(chan connected), make(chan shaken)
 	var lastSYN, nextSYN, lastHandshake time.Time
 	var connecting []context.CancelFunc
+	rank := n.racing.Add(1)
+	defer n.racing.Add(-1)
 	look := time.NewTicker(turnTick)
 	defer look.Stop()
 	for {
@@ -219,7 +225,7 @@ func (f *flight) race() (shaken, error) {
 				connecting[0]()
 			}
 		} else if !time.Now().Before(nextSYN) {
-			life, wait := f.synTimes(lastSYN.IsZero())
+			life, wait := f.synTimes(rank)
 			ctx, cancel := context.WithTimeout(f.ctx, life)
 			lastSYN, nextSYN, connecting = time.Now(), time.Now().Add(wait-turnTick/2), append(connecting, cancel)
 			go f.connect(ctx, sockets, results)
@@ -230,7 +236,7 @@ func (f *flight) race() (shaken, error) {
 			if turn := turnLags * n.Lag(); time.Since(lastHandshake) > handshakeTrust+turn && !n.slowDials.areMoving(turn) {
 				lastHandshake = time.Time{}
 			}
-			if time.Since(lastSYN) > synSpacing+n.Lag() {
+			if time.Since(lastSYN) > synSpacing+2*n.Lag() {
 				nextSYN = time.Time{}
 			}
 		case c := <-sockets:
@@ -248,15 +254,17 @@ func (f *flight) race() (shaken, error) {
 	}
 }
 
-// synTimes returns how long a connect lasts, and when the next begins.
-func (f *flight) synTimes(first bool) (life, wait time.Duration) {
+// synTimes returns how long a connect lasts, and when the next begins. A boat can't tell a link that is down from one that
+// carries five packets a second, and its SYNs alone could keep that jammed. So it leaves repeats to the kernel, which
+// begins with one a second. And only the first few of its flights wait long enough for so slow an answer.
+func (f *flight) synTimes(rank int64) (life, wait time.Duration) {
 	switch {
-	case f.node.Lag() > 0:
-		return seaTimeout, seaTimeout / 2
-	case first && f.node.self.Role() != member.Station:
-		return seaTimeout, synWait
+	case f.node.self.Role() == member.Station:
+		return synLife, synInterval
+	case rank > firstWave && f.node.Lag() == 0:
+		return synLife, seaTimeout
 	}
-	return synLife, synInterval
+	return seaTimeout, seaTimeout / 2
 }
 
 func (f *flight) connect(ctx context.Context, sockets chan<- connected, failures chan<- shaken) {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -197,12 +198,12 @@ func (m *mender) mend() {
 	go func() {
 		c := m.conn
 		needed := func() bool { return c.ctx.Err() == nil && (m.socket() == nil || c.isStale()) }
-		for pause := synSpacing; needed(); pause = min(2*pause, time.Second) {
+		for began, pause := time.Now(), synSpacing; needed(); pause = min(2*pause, time.Second) {
 			err := m.redial(needed)
 			if err == nil {
 				break
-			} else if m.socket() == nil && (errors.Is(err, ErrDenied) || !c.node.conditions.mends()) {
-				c.fail(err) // that is likelier to be the peer than the link
+			} else if m.socket() == nil && !m.mayPass(err, time.Since(began)) {
+				c.fail(err)
 			}
 			_ = op.Sleep(c.ctx, pause)
 		}
@@ -212,12 +213,22 @@ func (m *mender) mend() {
 	}()
 }
 
+// mayPass reports whether a failed dial is likelier to be the link's doing than the end of the peer. Something on the way may
+// refuse connections for a moment, but that is believed only of a link that keeps dropping.
+func (m *mender) mayPass(err error, tried time.Duration) bool {
+	if errors.Is(err, syscall.ENETUNREACH) {
+		return true // until the watch gives up
+	}
+	return !errors.Is(err, ErrDenied) && tried < seaTimeout && m.conn.node.conditions.keepsDropping(m.conn.peer.ID)
+}
+
 func (m *mender) redial(needed func() bool) error {
 	c := m.conn
 	f := c.node.newFlight(flightKey{to: Target{c.peer.ID, c.addr}})
 	defer f.cancel()
 	go func() {
-		for op.Sleep(f.ctx, tick) == nil && needed() {
+		for op.Sleep(f.ctx, time.Second) == nil && needed() {
+			f.nudge() // the link may have been cut under a handshake
 		}
 		f.cancel()
 	}()

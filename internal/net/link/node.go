@@ -59,6 +59,7 @@ type Node struct {
 	conditions  conditions
 	tickets     tickets
 	tethers     tetherMemory
+	racing      atomic.Int64 // flights
 	slowDials   slowDials
 	buffers     sync.Pool // for every frameWriter
 	transport   *http.Transport

@@ -139,7 +139,7 @@ func TestTether(t *testing.T) {
 			boat, station := f.boatThatHasDropped(), f.station()
 			s, _ := waiting(t, boat, station)
 			station.Close()
-			if err := s.Recv(new(string)); err == nil || boat.conditions.mends() {
+			if err := s.Recv(new(string)); err == nil || boat.conditions.keepsDropping(station.self.ID()) {
 				t.Errorf("the stream gave %v", err)
 			}
 		},

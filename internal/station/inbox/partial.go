@@ -61,7 +61,12 @@ func (u *Upload) readLong(h chunk.Hash, p exchange.Piece, reach func(bytes int))
 	}
 	copies := &partialCopies{ib: u.ib, member: u.stream.Peer().ID, chunk: h, to: u.relayedTo, resumed: len(start) > 0}
 	save := store.Saver(key)
-	arrival := partial.Follow(func(soFar []byte, from int) bool { copies.post(soFar); return save(soFar, from) })
+	arrival := partial.Follow(func(soFar []byte, from int) bool {
+		if copies.post(soFar); from == 0 { // a crash would lose the blocks before it
+			u.ib.tasks.Spawn(func(context.Context) { _ = u.ib.store.Sync() })
+		}
+		return save(soFar, from)
+	})
 	data, err := u.stream.ReadLong(start, p.Size, func(soFar []byte, behind int) {
 		arrival.Grew(soFar)
 		reach(len(soFar) + behind)
