@@ -35,6 +35,7 @@ type watch struct {
 	mu              sync.Mutex
 	streams, parked int
 	began           int64 // the bytes received when there were last no streams
+	bulk            int   // of those streams
 	timer           *time.Timer
 	ticking         bool
 	asked           time.Time // an answer is owed since then,
@@ -62,6 +63,9 @@ func (w *watch) begin(m Method) (end func()) {
 		w.began = w.conn.line.received.Load()
 	}
 	*count++
+	if m.Bulk {
+		w.bulk++
+	}
 	if w.conn.client != nil {
 		w.expect() // even if the caller gives up sooner than the watch would
 	}
@@ -69,7 +73,9 @@ func (w *watch) begin(m Method) (end func()) {
 	return func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		*count--
+		if *count--; m.Bulk {
+			w.bulk--
+		}
 	}
 }
 
@@ -86,6 +92,12 @@ func (w *watch) isInMidTransfer() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.streams > 0 && (w.conn.line.received.Load() > w.began || time.Since(w.conn.line.born) < staleAfter)
+}
+
+func (w *watch) carriesBulk() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.bulk > 0
 }
 
 // probe asks for a sign of life now.

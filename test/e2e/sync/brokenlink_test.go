@@ -104,7 +104,7 @@ func TestALinkThatCarriesLittleAtATime(t *testing.T) {
 		"many runs up": {func(_ *Fleet, boat *TestPeer) {
 			for i := range 300 { // their list alone is over the ration
 				Must(boat.Import(Patient, Sightings(30*i, 30*i+30), ImportOptions{}))
-				_, _, err := boat.Core().DB.Outgoing(Patient) // which seals a run
+				_, _, err := boat.Core().DB.Commits.Outgoing(Patient) // which seals a run
 				Check(t, err)
 			}
 		}, syncs, true},
