@@ -14,7 +14,7 @@ import (
 // Sync implements DB.
 func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	result, err := p.core.Sync(ctx, peer.SyncOptions{
-		Peer: o.Peer, Filter: (*index.Filter)(o.Filter), NoWait: o.NoWait, Recompute: o.Recompute,
+		Peer: o.Peer, Filter: (*index.Filter)(o.Filter), NoWait: o.NoWait, Quick: o.Quick, Recompute: o.Recompute,
 	})
 	return SyncResult(result), err
 }

@@ -450,6 +450,9 @@ type SyncOptions struct {
 	// NoWait ends the sync once the commits are handed over. The head stays where it is, and pending.
 	// With no commits to hand over, it changes nothing.
 	NoWait bool `json:"no_wait,omitempty"`
+	// Quick ends the sync once the commits are handed over too, but lays them over the newest settled root, and refreshes
+	// what is kept. The head stays pending, and the next sync reports its conflicts. It doesn't go with NoWait.
+	Quick bool `json:"quick,omitempty"`
 	// Recompute first adds a commit that has the stations settle all commits again, from
 	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it, and the other options are then not used.
 	// It is off as it costs as much as loading the atlas. Turn it on once verify has found a wrong root. The gain was not measured. See

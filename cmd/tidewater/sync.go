@@ -18,7 +18,7 @@ const conflictsShown = 10
 func (a *app) syncCommand() *cobra.Command {
 	var peer address
 	var filter tidewater.Filter
-	var noWait bool
+	var noWait, quick bool
 	var toFile, fromFile text
 	cmd := &cobra.Command{
 		Use:   "sync [FILTERS]",
@@ -41,6 +41,10 @@ filters too, it first fetches their data as it is at that head. With no commits
 to hand over, or some that the station leaves aboard, it syncs as usual. It is
 refused with a boat as --peer.
 
+With --quick, sync doesn't wait for the commits to settle either, but it moves to
+the newest settled root, with this peer's commits laid over it, and refreshes what
+is kept. The head is pending, and the next sync reports its conflicts.
+
 With no link, --to-file saves the pending and carried commits, signed as they are,
 and --from-file takes them in on another boat or a station, as a swap does. They
 keep their author, and arriving twice changes nothing. The file is not encrypted.
@@ -48,20 +52,21 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
 ` + syncFilterHelp,
 		Example: `  tidewater sync
   tidewater sync --bbox=-10,50,5,62 --from 2015
+  tidewater sync --quick --bbox=-10,50,5,62
   tidewater sync --no-wait
   tidewater sync --peer 192.168.1.20:7400
   tidewater sync --to-file /media/stick/tern.commits`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			switch {
-			case toFile+fromFile != "" && (toFile != "" && fromFile != "" || peer != "" || noWait || !noFilter(filter)):
-				return op.BadInput("--to-file and --from-file each go alone, without filters, --peer or --no-wait")
+			case toFile+fromFile != "" && (toFile != "" && fromFile != "" || peer != "" || noWait || quick || !noFilter(filter)):
+				return op.BadInput("--to-file and --from-file each go alone, without filters or any other option of sync")
 			case toFile != "":
 				return a.syncToFile(string(toFile))
 			case fromFile != "":
 				return a.syncFromFile(string(fromFile))
 			}
-			o := tidewater.SyncOptions{Peer: string(peer), NoWait: noWait}
+			o := tidewater.SyncOptions{Peer: string(peer), NoWait: noWait, Quick: quick}
 			if !noFilter(filter) {
 				o.Filter = &filter
 			}
@@ -89,6 +94,9 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
 	// link may not last. The gain was not measured by itself; in calls without it, the hand-over came after a median 11.4 s and the root
 	// after 14.8 s (journal/prefetch.md).
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "exit once the commits are handed over, without waiting for them to settle")
+	// Saves the wait for settling, and still brings the others' work. Off, as the root is then pending, and conflicts show only at the
+	// next sync. Turn it on to sail while the shore is busy. journal/quick-sync.md has the gain.
+	cmd.Flags().BoolVar(&quick, "quick", false, "hand over, and take the newest settled root without waiting for the commits to settle")
 	cmd.Flags().Var(&peer, "peer", "the station or boat to sync with, and not the nearest station")
 	cmd.Flags().Var(&toFile, "to-file", "save the pending and carried commits in `FILE`, and use no link")
 	cmd.Flags().Var(&fromFile, "from-file", "take in the commits that --to-file saved in `FILE`")
@@ -128,7 +136,7 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 func describeRoot(w io.Writer, r tidewater.SyncResult) {
 	switch {
 	case !r.Settled && r.HandedOver:
-		fmt.Fprintf(w, "Root:  %s (handed over, and pending until the next sync)\n", r.Root)
+		fmt.Fprintf(w, "Root:  %s (handed over, and pending until the next sync, which reports any conflicts)\n", r.Root)
 	case !r.Settled:
 		fmt.Fprintf(w, "Root:  %s (pending until a sync with a station)\n", r.Root)
 	case !r.Fresh:

@@ -26,9 +26,9 @@ import (
 
 // SyncOptions has the fields of tidewater.SyncOptions, which explains them.
 type SyncOptions struct {
-	Peer              string
-	Filter            *index.Filter
-	NoWait, Recompute bool
+	Peer                     string
+	Filter                   *index.Filter
+	NoWait, Quick, Recompute bool
 
 	unread bool // no user sees the result
 }
@@ -110,6 +110,9 @@ func (s *Syncer) Begin(ctx context.Context, automatic bool) (_ context.Context, 
 // Sync is a sync that a user has asked for. It adds to an error what this peer knows of its cause.
 func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	ctx = op.Begin(ctx)
+	if o.NoWait && o.Quick {
+		return SyncResult{}, op.BadInput("--no-wait leaves the head where it is, and --quick moves it; choose one")
+	}
 	if o.Recompute {
 		return p.recompute(ctx)
 	}
@@ -152,7 +155,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	}
 	sent, received := p.Node.Traffic()
 	caller, with := p.Boat, link.Target{Addr: o.Peer}
-	caller.Casual, caller.NoWait = automatic, o.NoWait
+	caller.Casual, caller.NoWait, caller.Quick = automatic, o.NoWait, o.Quick
 	if next != nil {
 		defer p.DB.Work()()
 		caller.Prefetcher = caller.StartPrefetch(ctx, next)
@@ -170,8 +173,8 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		awaitDirectory = p.refreshDirectory(ctx, automatic)
 		err = recovery.AroundCall(ctx, p.DB, func() (chunk.Hash, error) { return p.Boat.Newest(ctx, peer.ID) },
 			func() (err error) { result, err = p.checkedPortCall(ctx, caller, peer.ID, &calls); return err })
-	case o.NoWait:
-		err = op.BadInput("%s is a %s, and only a station can take commits over; to swap with a boat, leave out --no-wait", with.Addr, peer.Role)
+	case o.NoWait || o.Quick:
+		err = op.BadInput("%s is a %s, and only a station can take commits over; to swap with a boat, leave out --no-wait and --quick", with.Addr, peer.Role)
 	default:
 		result.Peer = peer.ID.String()
 		var furthest op.Furthest[string] // each attempt starts from the beginning
@@ -198,7 +201,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		return SyncResult{}, err
 	}
 	root := calls.Root.Hash
-	if !result.Settled { // no call has brought a root, but the head may be one that has settled
+	if !result.Settled { // no call has brought a root that holds its commits, but the head may be one that has settled
 		head, err := p.DB.Roots.Name(ctx, holdings.Head)
 		if err != nil {
 			return SyncResult{}, err
@@ -300,7 +303,9 @@ func (p *Peer) Partner(ctx context.Context, with link.Target) (peer member.Membe
 // count as unknown.
 func (p *Peer) checkedPortCall(ctx context.Context, caller boat.Boat, station member.ID, calls *boat.Report) (SyncResult, error) {
 	noteErr := p.Importer.NoteUnchecked(ctx, p.NewestRoot)
-	caller.NoWait = caller.NoWait && !p.Importer.HasOldPending(ctx) // nobody else would check them
+	if (caller.NoWait || caller.Quick) && p.Importer.HasOldPending(ctx) { // nobody else would check them
+		caller.NoWait, caller.Quick = false, false
+	}
 	result, err := p.portCall(ctx, caller, station, calls)
 	if err != nil || !result.Settled {
 		return result, err
@@ -330,7 +335,7 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	report, err := caller.Sync(ctx, station, p.Syncer.broken.Load())
 	p.noteBrought(report.Revoked)
 	if report.Reached { // or every try at sea would cost the next call a round trip
-		p.Syncer.broken.Store(err != nil || report.Left)
+		p.Syncer.broken.Store(err != nil || report.Left || report.Early)
 	}
 	if boat.IsBaseLost(err) {
 		left, stayErr := p.leaveDisownedBase(ctx, station)
@@ -347,8 +352,10 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if *calls = report; report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
-	if err := p.DB.Commits.NoteCaughtUp(); err != nil {
-		return SyncResult{}, err
+	if !report.Early { // or the root may lack commits that a lost head had
+		if err := p.DB.Commits.NoteCaughtUp(); err != nil {
+			return SyncResult{}, err
+		}
 	}
 	if p.baseIsDisowned() {
 		p.noteBroughtInBase(ctx, base)
@@ -364,7 +371,7 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	}
 	p.Syncer.lastCall.Store(int64(time.Since(began)))
 	return SyncResult{
-		Root: report.Root.Hash.String(), Settled: true, HandedOver: true, Fresh: report.Fresh, Peer: report.Station.String(),
+		Root: report.Root.Hash.String(), Settled: !report.Early, HandedOver: true, Fresh: report.Fresh, Peer: report.Station.String(),
 		Commits: report.Commits, Edits: report.Edits,
 	}, nil
 }

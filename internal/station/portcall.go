@@ -292,6 +292,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	}
 	// From here on the work outlives the call, or the edits of a boat that hangs up would be sorted again.
 	release = func() {}
+	before := s.Head()
 	sub := s.startSubmission(ctx, req, c.earlier, func() { withdraw(); lot.Rows.Close() })
 	if len(runs) == 0 {
 		defer sub.cancel() // nobody else is waiting for it
@@ -303,6 +304,13 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	}
 	if !listed {
 		c.background.Go(func() { c.watchBases(ctx, taken, req.trusted) })
+	}
+	if taken && listed && c.hello.Quick && c.answersEarly(ctx, sub, before) {
+		result.Root, result.Early = before, true
+		if len(runs) > 0 && len(runs) == len(c.hello.Runs) {
+			result.Edited = upload.Edited()
+		}
+		return result, nil
 	}
 	offered := time.Now()
 	answer, err := c.await(ctx, sub)

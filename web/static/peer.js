@@ -37,6 +37,7 @@ export class Peer {
     const syncs = (button, work) => button.onclick = busy(button, work, reporting(error =>
       !$('#refused').hidden ? 'The stations refuse this member, so nothing was synced.' : error.code === 'unreachable' ? notSynced : error.message));
     syncs($('#sync'), () => this.#syncNow());
+    syncs($('#quick-sync'), () => this.#syncNow({ quick: true }));
     syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
     syncs($('#hand-over'), () => this.#handOver());
     $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope), reporting(error => error.message));
@@ -85,7 +86,7 @@ export class Peer {
     const carried = status.carried ? `, ${count(status.carried, 'commit')} carried` : '';
     const aside = status.set_aside ? `, ${count(status.set_aside, 'commit')} of revoked members set aside` : '';
     state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried + aside);
-    $('#hand-over').hidden = !status.pending && !carried;
+    $('#hand-over').hidden = $('#quick-sync').hidden = !status.pending && !carried;
     this.#renderProgress(status.online ? status.syncing : undefined, status.online);
     this.#renderKept(status.kept);
   }
@@ -126,14 +127,15 @@ export class Peer {
     const warnings = [...result.lost ?? [], ...(result.late_tags ?? []).map(name => `the tag ${name} came too late, as the stations had collected its root, or lost it in a restore`)];
     notify([result.edits ? `Synced: ${count(result.edits, 'edit')} handed over.` : 'Synced.',
       result.conflicts ? `${count(result.conflicts, 'record')} now in conflict.` : '',
-      result.conflicts === null ? 'Whether your edits met conflicts could not be read; the next sync tells.' : '',
-      result.fresh ? '' : 'Some stations were out of reach or restored, so the newest records may be missing.',
+      !result.settled ? 'They are safe ashore, and show as pending until the next sync, which tells of any conflicts.'
+        : result.conflicts === null ? 'Whether your edits met conflicts could not be read; the next sync tells.' : '',
+      result.fresh || !result.settled ? '' : 'Some stations were out of reach or restored, so the newest records may be missing.',
       result.prefetch_error ? `The search could not be fetched whole: ${inPageTerms(result.prefetch_error)}.` : '',
       ...warnings.map(text => `Warning: ${text}.`)].join(' '), warnings.length > 0 || Boolean(result.prefetch_error));
   }
 
-  async #syncNow() {
-    await this.#sync({ filter: await this.nextSearch() });
+  async #syncNow(options) {
+    await this.#sync({ ...options, filter: await this.nextSearch() });
     this.onSynced(false);
   }
 

@@ -197,6 +197,9 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await press(page, 'Hand over only');
     await shows(page, '#notice', 'handed over and safe ashore');
     await shows(page, '#pending', /\d edits? pending/);
+    boat.run(['put', '{"occurrenceID":"sailed sooner"}']);
+    await press(page, 'Quick sync');
+    await shows(page, '#notice', 'show as pending until the next sync');
     await page.locator('#kept .show').click();
     const request = page.waitForRequest(r => r.url().includes('api/sync'));
     await press(page, 'Sync and fetch this search');

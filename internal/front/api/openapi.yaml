@@ -699,6 +699,7 @@ paths:
                   description: The query that comes next. Its data is fetched during the sync, and is cached, not kept.
                   allOf: [{$ref: "#/components/schemas/Filter"}]
                 no_wait: {type: boolean, description: Answer once the commits are handed over. The head stays pending.}
+                quick: {type: boolean, description: "Likewise, but lay them over the newest settled root, and refresh what is kept. The next sync reports their conflicts."}
       responses:
         "200": {description: The sync., content: {application/json: {schema: {$ref: "#/components/schemas/Sync"}}}}
         default: *error

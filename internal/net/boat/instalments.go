@@ -3,6 +3,7 @@ package boat
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"tidewater/internal/model/history"
@@ -47,6 +48,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		c := b.newCall(bases, instalment, carried, nil)
 		// Refused commits are set aside only once the head moves.
 		c.more, c.NoWait = len(rest) > 0, b.NoWait && len(rest) == 0 && len(sum.Refused) == 0
+		c.hello.Quick = b.Quick && len(rest) == 0 && len(sum.Refused) == 0
 		report, err := c.run(ctx, first, resuming)
 		if heirs := b.heirs(ctx, report.Refused, rest); err == nil && len(heirs) > 0 {
 			c = b.newCall(bases, instalment, carried, heirs)
@@ -72,7 +74,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		}
 		b.uncountLeftOut(ctx, &sum, report.Result, instalment)
 		sum.Root, sum.Fresh, sum.Refused = report.Root, report.Fresh, append(sum.Refused, report.Refused...)
-		sum.Stale = report.Stale
+		sum.Stale, sum.Early = report.Stale, report.Early
 		held, first = append(held, settled...), report.Station
 		bases = []chunk.Hash{report.Root.Hash}
 	}
@@ -87,6 +89,8 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 	if err == nil {
 		b.Prefetcher.offer(sum.Root)
 		b.noteLeftBehind(ctx, &sum, sum.Root)
+	} else if sum.Early && len(parts) > 0 {
+		err = fmt.Errorf("the commits are handed over and safe ashore, but the head has not moved; sync again: %w", err)
 	}
 	return sum, err
 }

@@ -29,6 +29,9 @@ func (c *call) checkResult(result exchange.Result, began *member.Roster) (exchan
 			return exchange.Result{}, err
 		}
 	}
+	if result.Early && (!c.hello.Quick || !c.handedOver || result.Fresh || result.Listed || len(result.LeftOut()) > 0) {
+		return exchange.Result{}, fmt.Errorf("%w: it ends the call before its commits are settled", errGarbled)
+	}
 	if err := c.checkSeal(result); err != nil {
 		return exchange.Result{}, fmt.Errorf("%w: %v", errGarbled, err)
 	}

@@ -43,6 +43,8 @@ type Boat struct {
 	Casual bool
 	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
 	NoWait bool
+	// Quick ends a call once its commits are handed over, and moves the head's base to the station's newest root.
+	Quick bool
 	// Prefetcher, unless it is nil, is told where to fetch during the call.
 	Prefetcher *Prefetcher
 	// InstalmentBytes, unless it is zero, takes the place of history.InstalmentBytes.
@@ -132,7 +134,11 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 		// moved to another sequencer's root meanwhile; the next root will hold both.
 		// Or a commit that was made during the call is on a branch that the root lacks.
 		moved := errors.Is(err, keep.ErrDiverged) && !slices.Equal(before.Bases, b.DB.Head().Bases)
-		if grown := errors.Is(err, core.ErrForked) && !before.Equal(b.DB.Head()); !moved && !grown {
+		grown := errors.Is(err, core.ErrForked) && !before.Equal(b.DB.Head())
+		// Pending commits can't be laid over another branch of their writer. Only their own root holds both.
+		if report.Early && (errors.Is(err, core.ErrForked) || errors.Is(err, keep.ErrDiverged)) {
+			b.Quick, first, resuming = false, report.Station, true
+		} else if !moved && !grown {
 			return report, err
 		}
 		sum = report
@@ -314,6 +320,9 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 	root := report.Root
 	if !root.Valid() || root.Bits != c.DB.Empty().Bits {
 		return nil, fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
+	}
+	if report.Early {
+		return nil, c.X.Store.PutInReserve(root.Chunk())
 	}
 	left := report.LeftOut()
 	parts := slices.DeleteFunc(slices.Clone(c.parts[:len(c.parts)-len(c.heirs)]), func(p history.Part) bool { return left[p.Writer] })

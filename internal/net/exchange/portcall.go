@@ -79,6 +79,8 @@ type Hello struct {
 	LacksSeal bool `cbor:",omitempty"`
 	// Casual says that, if there are no runs, any recent root will do.
 	Casual bool `cbor:",omitempty"`
+	// Quick asks for the station's head as soon as the runs are handed over, in a Result that is Early.
+	Quick bool `cbor:",omitempty"`
 	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call.
 	Prefetch bool `cbor:",omitempty"`
 	// Fetches is what it will fetch, if it knows. The new top nodes of that come before the Result, which saves a round trip.
@@ -142,6 +144,8 @@ type Result struct {
 	Seal      seal.Seal      `cbor:",omitzero"` // unless the caller has the root
 	Fresh     bool           `cbor:",omitempty"`
 	Freshness seal.Freshness `cbor:",omitzero"` // which proves that
+	// Early answers a Quick call. The root holds the call's bases, and may lack its runs, which settle by themselves.
+	Early bool `cbor:",omitempty"`
 	// Stale says that the station isn't following the others, which may be settling without it.
 	Stale bool `cbor:",omitempty"`
 	// Suspects is, if Listed, all the records in which the call's commits may have a conflict at the root.

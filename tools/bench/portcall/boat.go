@@ -116,7 +116,9 @@ func (b *bench) work(ctx context.Context, t *boat) (err error) {
 
 // syncArgs returns the command of a call whose query is next.
 func (b *bench) syncArgs(next survey.Filter) []string {
-	if b.Prefetch {
+	if b.Quick {
+		return append([]string{"sync", "--quick"}, next.Args()...)
+	} else if b.Prefetch {
 		return append([]string{"sync"}, next.Args()...)
 	}
 	return []string{"sync"}
@@ -154,10 +156,20 @@ func (b *bench) makeCall(ctx context.Context, t *boat) error {
 	}
 	t.Seconds, t.SyncSeconds = time.Since(t.began).Seconds(), t.synced.Sub(t.began).Seconds()
 	t.Root, t.Fresh, t.Conflicts, t.SyncSent = synced.Root, synced.Fresh, synced.Conflicts, synced.SentBytes
-	if !synced.Settled {
+	if !synced.Settled && !b.Quick {
 		return fmt.Errorf("sync exited 0, but says that %s is not settled", synced.Root)
 	}
 	return nil
+}
+
+// settleAfterQuick is a quick call's next sync, which is off the clock.
+func (t *boat) settleAfterQuick(ctx context.Context) error {
+	synced, err := t.Do(ctx, "sync")
+	if err == nil && !synced.Settled {
+		err = fmt.Errorf("the sync after the quick one says that %s is not settled", synced.Root)
+	}
+	t.Conflicts += synced.Conflicts
+	return err
 }
 
 // check compares the boat's root and answer with the model, and takes the answer's size.

@@ -63,8 +63,13 @@ func (d *digest) addFaults(r *report) {
 }
 
 func (d *digest) addCalls(r *report) {
-	d.note("slowest call, s", r.Large["seconds"].Worst)
-	d.note("median call, s", r.Large["seconds"].P50)
+	call := "call"
+	if r.Options.Quick {
+		call = "quick sync"
+		d.note("worst time - F, s", r.Large["quick_excess_seconds"].Worst)
+	}
+	d.note("slowest "+call+", s", r.Large["seconds"].Worst)
+	d.note("median "+call+", s", r.Large["seconds"].P50)
 	d.note(" upload", r.Large["upload_seconds"].P50)
 	d.note(" rest of sync", r.Large["wait_seconds"].P50)
 	d.note(" query", r.Large["query_seconds"].P50)
@@ -72,8 +77,8 @@ func (d *digest) addCalls(r *report) {
 		d.note(" all but the upload", r.Large["beyond_upload_seconds"].P50)
 	}
 	if r.Small != nil {
-		d.note("slowest small call, s", r.Small["seconds"].Worst)
-		d.note("median small call, s", r.Small["seconds"].P50)
+		d.note("slowest small "+call+", s", r.Small["seconds"].Worst)
+		d.note("median small "+call+", s", r.Small["seconds"].P50)
 	}
 	d.note("boat up, MB", r.Large["up_mb"].Worst)
 	d.note("boat down, MB", r.Large["down_mb"].Worst)

@@ -40,6 +40,7 @@ type options struct {
 	Shape       string `json:"shape"`
 	OneRecord   bool   `json:"one_record"`
 	Prefetch    bool   `json:"prefetch"`
+	Quick       bool   `json:"quick"`
 	KeepOn      bool   `json:"keep_on"`
 	KeepAll     bool   `json:"keep_all"`
 	Restart     bool   `json:"restart"`
@@ -125,6 +126,9 @@ func parseOptions(args []string) (*options, error) {
 	// Took the median call from 19.7 s to 16.6 s at a round trip of 300 ms, and slowed its upload by 0.6 s (journal/prefetch.md). Off,
 	// as a sync has no filters unless it is given some. Turn it on for boats that know their next query.
 	fs.BoolVar(&o.Prefetch, "prefetch", false, "give each call's sync the filters of its query")
+	// Off, as it is no port call: the boat sails before its commits have settled. Turn it on to measure how soon it can
+	// (journal/quick-sync.md).
+	fs.BoolVar(&o.Quick, "quick", false, "measure sync --quick with each query's filters, which is no port call")
 	// The next five make the call harder, and gain no speed. They are off so that figures are of the usual call. Turn them on to measure
 	// the refresh of kept areas, a first connection, or conflicts. journal/kept-refresh.md has figures for all but --restart, whose cost
 	// was not measured by itself.
@@ -188,6 +192,8 @@ func (o *options) validate() error {
 		return errors.New("--sustain, --every, --lead and --slice must be above 0")
 	case o.Sustain > 0 && (o.Waves > 1 || o.Small > 0 || o.Faults != nil || o.Contested || o.KeepOn):
 		return errors.New("--sustain doesn't go with --waves, --small, --fault, --contested or --keep-on")
+	case o.Quick && (o.Prefetch || o.KeepOn || o.Herd > 0 || o.Sustain > 0):
+		return errors.New("--quick doesn't go with --prefetch, --keep-on, --herd or --sustain")
 	case o.Prefetch && o.KeepOn:
 		return errors.New("--prefetch and --keep-on don't go together: the bytes of the refresh could not be told from those of the query")
 	case o.Contested && o.OneRecord:

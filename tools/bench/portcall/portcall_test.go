@@ -48,6 +48,9 @@ func TestARunAndItsReuse(t *testing.T) {
 			}
 		}
 	}
+	if err := Run(t.Context(), append(args, "--quick")); err != nil {
+		t.Fatalf("quick syncs: %v", err)
+	}
 	checkProfiles(t, args)
 	checkFaults(t, args, path)
 	checkUpkeep(t, args, path)

@@ -37,6 +37,10 @@ func figures(o *options, small bool) []figure {
 			figure{"changed_mb", "others' changes in the area, zstd, MB", func(c *call) float64 { return mb(c.ChangedByOthers) }, 0},
 			figure{"refresh_ratio", "down in sync / (3x those + 2 MB)", func(c *call) float64 { return mb(c.SyncLink.Down.Bytes) / (3*mb(c.ChangedByOthers) + 2) }, 1})
 	}
+	if o.Quick {
+		timeTarget, excessTarget = 0, 0 // those are the port call's
+		extra = append(extra, figure{"quick_excess_seconds", "time - F, s", func(c *call) float64 { return c.Seconds - c.Floor }, 4})
+	}
 	if o.Prefetch && !small {
 		extra = append(extra, figure{"prefetch_excess_seconds", "time - 1.25 F, s", func(c *call) float64 { return c.Seconds - 1.25*c.Floor }, 5})
 	}
@@ -111,12 +115,12 @@ func (r *report) printCalls(w io.Writer, size string, s summary, small bool) {
 		return
 	}
 	calls := r.succeeded(small)
-	fmt.Fprintf(w, "\n%d %s calls\tp50\tp99\tworst\ttarget\n", len(calls), size)
+	fmt.Fprintf(w, "\n%d %s %s\tp50\tp99\tworst\ttarget\n", len(calls), size, r.Options.callsName())
 	for _, f := range figures(r.Options, small) {
 		v := s[f.key]
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", f.label, number(v.P50), number(v.P99), number(v.Worst), verdict(v.P99, f.target))
 	}
-	if slices.ContainsFunc(calls, func(c *call) bool { return !c.Fresh }) {
+	if !r.Options.Quick && slices.ContainsFunc(calls, func(c *call) bool { return !c.Fresh }) {
 		fmt.Fprintln(w, "note: not every sync was fresh")
 	}
 	if r.Options.Outage > 0 && !small && slices.ContainsFunc(calls, func(c *call) bool { return !c.Outage }) {
@@ -180,4 +184,12 @@ func (r *report) printShore(w io.Writer) {
 		fmt.Fprintf(w, "the load before\t%.0f s, %.0f CPU s, peak %.0f MiB, %.0f bytes a record on all disks\n",
 			l.Seconds, l.CPU, mib(l.PeakMemory), float64(l.DiskBytes)/float64(r.Options.Records))
 	}
+}
+
+// callsName keeps the figures of quick syncs from being taken for those of port calls.
+func (o *options) callsName() string {
+	if o.Quick {
+		return "quick syncs (not port calls)"
+	}
+	return "calls"
 }
