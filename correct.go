@@ -108,7 +108,7 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 	if s.Filter.IDFrom == "\x00" { // the least id, as an empty variable in a script gives
 		s.Filter.IDFrom = ""
 	}
-	if conditions, _ := json.Marshal(s.Filter); string(conditions) == "{}" {
+	if conditions, _ := json.Marshal(s.Filter); string(conditions) == "{}" || string(conditions) == `{"aboard":true}` {
 		return CorrectionResult{}, op.BadInput("no filter was given, and that would mean every record; say which are meant")
 	}
 	if name := emptyList(s.Filter); name != "" {
@@ -116,7 +116,7 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 			"leave it nil if it is to be no condition", name)
 	}
 	options := bulk.Options{Parent: s.Parent, Message: s.Message, DryRun: s.DryRun}
-	ctx = op.Begin(ctx)
+	ctx = p.forSearch(op.Begin(ctx), s.Filter)
 	notes, err := p.checkFilterAt(ctx, s.Parent, s.Filter)
 	if err != nil {
 		return CorrectionResult{}, err
@@ -124,7 +124,8 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 	stale := p.stale(options.Parent)
 	done, err := run(askIf(ctx, s.Ask), index.Filter(s.Filter), options)
 	done.Unjudged = append(notes, done.Unjudged...)
-	return p.corrected(ctx, options, stale, done, err)
+	result, err := p.corrected(ctx, options, stale, done, err)
+	return result, offerAboard(err, s.Filter)
 }
 
 // emptyList names a list of a filter that has come out empty. To take that for no condition would select more than was meant.

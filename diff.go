@@ -65,6 +65,8 @@ func (p *Peer) diff(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, er
 		return DiffStat{}, err
 	} else if err := index.CheckSlips(index.Filter(q.Filter)); err != nil {
 		return DiffStat{}, err
+	} else if err := refuseAboard(&q.Filter); err != nil {
+		return DiffStat{}, err
 	}
 	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), q.To)
 	versions, err := p.versions(ctx, q.From, q.To)

@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"io"
 	"fmt"
 
 	"tidewater/internal/base/op"
@@ -16,6 +17,10 @@ func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 		return Size{}, err
 	}
 	stale := p.stale("")
+	if f.Aboard {
+		counted, err := p.Query(ctx, Query{Filter: f, Count: true}, io.Discard)
+		return Size{Records: counted.Records, Aboard: true, Stale: stale}, err
+	}
 	c, err := p.core.DB.Keeper.Measure(ctx, index.Filter(f))
 	return Size{Records: int64(c.Entries), Bytes: int64(c.Bytes), TaxaBytes: int64(c.TaxaBytes), Aboard: c.Held, Stale: stale}, err
 }
@@ -23,7 +28,9 @@ func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 // Keep implements DB.
 func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	ctx = op.Begin(ctx)
-	if err := p.core.AwaitHead(ctx); err != nil {
+	if err := refuseAboard(&f); err != nil {
+		return KeepResult{}, err
+	} else if err := p.core.AwaitHead(ctx); err != nil {
 		return KeepResult{}, err
 	}
 	notes, err := p.checkFilter(ctx, p.core.DB.Head(), f, nil)

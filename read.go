@@ -33,7 +33,9 @@ const cheapCount = 250_000
 
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
-	return reread(ctx, p, w, func(ctx context.Context, w io.Writer) (QueryResult, error) { return p.query(ctx, q, w) }, q.Root)
+	ctx = p.forSearch(op.Begin(ctx), q.Filter)
+	result, err := reread(ctx, p, w, func(ctx context.Context, w io.Writer) (QueryResult, error) { return p.query(ctx, q, w) }, q.Root)
+	return result, offerAboard(err, q.Filter)
 }
 
 func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
@@ -49,7 +51,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
 	}
 	if q.Count && q.Limit == 0 && q.After == "" && !q.Credits && !q.Splits {
-		_, result, err := p.tally(ctx, q, tally.Spec{})
+		result, err := p.countOnce(ctx, q, func(count counter) error { _, err := count(tally.Spec{}); return err })
 		if err == nil && q.Total {
 			result.Total = new(result.Records)
 		}

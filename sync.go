@@ -13,6 +13,9 @@ import (
 
 // Sync implements DB.
 func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
+	if err := refuseAboard(o.Filter); err != nil {
+		return SyncResult{}, err
+	}
 	result, err := p.core.Sync(ctx, peer.SyncOptions{
 		Peer: o.Peer, Filter: (*index.Filter)(o.Filter), NoWait: o.NoWait, Quick: o.Quick, Recompute: o.Recompute,
 	})

@@ -68,7 +68,7 @@ func (p *Peer) searchCheck(ctx context.Context, version history.Version, f Filte
 
 // checkFilterAt is checkFilter for a root by its name.
 func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) ([]Unjudged, error) {
-	if len(f.Taxon) == 0 && !f.StatedOnly && f.Event == "" {
+	if len(f.Taxon) == 0 && !f.StatedOnly && f.Event == "" && !f.Aboard {
 		return nil, index.CheckSlips(index.Filter(f))
 	}
 	ctx = fetch.ForTrees(ctx)

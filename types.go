@@ -67,6 +67,10 @@ type Filter struct {
 	// StatedOnly has Taxon match only the records that name it, with no classification. Without it, a taxon above a genus
 	// that no classification has is ErrBadInput if other records may lie in it. So is any taxon if records show that others do.
 	StatedOnly bool `json:"stated_only,omitempty"`
+	// Aboard leaves out the records that this peer doesn't hold, so that a search or a correction needs no link. It takes
+	// those with pending edits, and those that are kept or cached. The answer's Unjudged says that others may match too.
+	// Keep, Sync and Diff refuse it.
+	Aboard bool `json:"aboard,omitempty"`
 }
 
 // A Query asks for the records of one root that match a filter.

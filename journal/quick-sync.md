@@ -21,3 +21,13 @@ The station reads its head before it offers the runs. Read afterwards, a small c
 - The station's head lacks part of the boat's base, or the station leaves some commits aboard. The call goes on as a plain one.
 - The root has another branch of a writer with pending commits. No head can hold both, so the boat calls again, plainly.
 - Nothing is left to settle. A fresh root then costs only a vote, so the station waits up to a second for one.
+
+## Measured
+`bench portcall --case quick`, once each on a busy machine, so only roughly: two boats with 100,000 edits and 100,000 results, six stations.
+
+| | Slowest | Upload | Rest of the sync | Query | Down |
+|---|---|---|---|---|---|
+| `--prefetch`, a port call | 8.2 s | 3.8 s | 3.8 s | 0.3 s | 6.3 MB |
+| `--quick` | 5.1 s | 3.8 s | 0.2 s | 1.0 s | 6.2 MB |
+
+The query is slower, as it lays 100,000 pending edits over its answer. It has not been run on 250 stations.

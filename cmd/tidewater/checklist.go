@@ -51,7 +51,7 @@ it names the root, and says how many records have no name.
 			return a.describeAnswer(c.QueryResult, false)
 		},
 	}
-	addFilterFlags(cmd, &filter)
+	addSearchFlags(cmd, &filter)
 	addRootFlag(cmd, &root)
 	// Off, as a checklist has one line for a name. Turn it on to see in which years each was found. The gain was not measured. See
 	// journal/bugs/years-disagree-with-filters.md.

@@ -45,7 +45,7 @@ files. If some may be missing, as can happen at sea, credits says so and exits 3
 			return a.describeAnswer(r, false)
 		},
 	}
-	addFilterFlags(cmd, &q.Filter)
+	addSearchFlags(cmd, &q.Filter)
 	addRootFlag(cmd, &q.Root)
 	return cmd
 }

@@ -43,7 +43,7 @@ writes all the records.
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error { return a.export(args[0], format, q, p) },
 	}
-	addFilterFlags(cmd, &q.Filter)
+	addSearchFlags(cmd, &q.Filter)
 	addRootFlag(cmd, &q.Root)
 	cmd.Flags().Var((*fieldList)(&q.Fields), "fields", "save only these `FIELDS`, separated by commas")
 	addChoiceFlag(cmd, &format, "format", "the format, whatever FILE is called", "csv", "geojson", "geoparquet", "dwca", "ndjson")

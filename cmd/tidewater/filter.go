@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"reflect"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -48,6 +50,30 @@ func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags.Var((*conditions)(&f.Where), "where", "this `CONDITION` holds, such as 'individualCount>=10'; may be repeated")
 	flags.Var((*absences)(&f.Where), "absences", "whether to list the records of something that was looked for and not found (default include)")
 }
+
+// addSearchFlags is addFilterFlags for a command that can make do with the records aboard.
+func addSearchFlags(cmd *cobra.Command, f *tidewater.Filter) {
+	addFilterFlags(cmd, f)
+	cmd.Flags().BoolVar(&f.Aboard, "aboard", false, "take only the records that this peer holds, though others may match; needs no link")
+}
+
+// withAboard returns a command line with --aboard added, as a shell takes it.
+func withAboard(args []string) string {
+	words := []string{"tidewater"}
+	for _, arg := range args {
+		if !plainWord.MatchString(arg) {
+			arg = "'" + strings.ReplaceAll(arg, "'", `'\''`) + "'"
+		}
+		words = append(words, arg)
+	}
+	end := len(words)
+	if i := slices.Index(words, "--"); i >= 0 {
+		end = i
+	}
+	return strings.Join(slices.Insert(words, end, "--aboard"), " ")
+}
+
+var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
 
 // conditions is a flag that adds to a list, and unlike a plain one keeps what other flags have put there.
 type conditions []string

@@ -47,7 +47,7 @@ so leave those filters out to see them all.
 			return a.describeAnswer(result, false)
 		},
 	}
-	addFilterFlags(cmd, &filter)
+	addSearchFlags(cmd, &filter)
 	addRootFlag(cmd, &root)
 	return cmd
 }

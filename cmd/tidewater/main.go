@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -51,6 +52,9 @@ func run(args []string) int {
 		return exitDone
 	}
 	a.note("tidewater: %s", withoutTokens(err.Error(), args...))
+	if cmd.Flags().Lookup("aboard") != nil && errors.Is(err, tidewater.ErrUnreachable) && strings.Contains(err.Error(), "add --aboard") {
+		a.note("  %s", printable(withoutTokens(withAboard(args), args...)))
+	}
 	switch {
 	case !a.began:
 		if cmd.HasParent() {

@@ -39,7 +39,7 @@ or, if it fails, nothing. On a terminal, it asks before it downloads much.
 			return a.query(f)
 		},
 	}
-	addFilterFlags(cmd, &f.Filter)
+	addSearchFlags(cmd, &f.Filter)
 	addRootFlag(cmd, &f.Root)
 	flags := cmd.Flags()
 	flags.Var((*fieldList)(&f.Fields), "fields", "print only these `FIELDS`, separated by commas")

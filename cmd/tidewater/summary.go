@@ -39,7 +39,7 @@ has each key under its own name, and "records". What a record lacks is null.
 		},
 	}
 	cmd.Flags().Var((*fieldList)(&q.By), "by", "group by these `KEYS`, separated by commas")
-	addFilterFlags(cmd, &q.Filter)
+	addSearchFlags(cmd, &q.Filter)
 	addRootFlag(cmd, &q.Root)
 	// Gives counts that rest on no index and no station's word. Off, as it reads the whole atlas. Turn it on to check an
 	// answer. See journal/index-layout.md for what the indexes save.

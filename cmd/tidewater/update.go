@@ -71,7 +71,7 @@ func checkNoConditions(assignments []string) error {
 }
 
 func addSelectionFlags(cmd *cobra.Command, s *tidewater.Selection) {
-	addFilterFlags(cmd, &s.Filter)
+	addSearchFlags(cmd, &s.Filter)
 	// Shows a slip in the filter before it is committed. Off, as the command is meant to write. Turn it on first for any
 	// large correction. It costs one query (journal/corrections-in-bulk.md).
 	cmd.Flags().BoolVar(&s.DryRun, "dry-run", false, "count the records that match, show the first changes, and write nothing")

@@ -29,12 +29,12 @@ func asideLimit(ctx context.Context, d time.Duration) time.Duration {
 	return d
 }
 
-// OfflineIfAtSea returns an core.Offline context if this is a boat or reader, and no station answers.
+// OfflineIfAtSea returns a core.Offline context if this is a boat or reader, and no station answers.
 // A caller who names a root and a timeout wants exactly that root or a failure, as from a query.
 func (p *Peer) OfflineIfAtSea(ctx context.Context, root string) context.Context {
 	timeout := op.Timeout(ctx)
 	switch {
-	case p.IsStation() || root != "" && timeout > 0:
+	case p.IsStation() || root != "" && timeout > 0 || core.IsOffline(ctx):
 		return ctx
 	case timeout == 0 && p.adrift.Load() && !p.Online():
 		return core.Offline(ctx)
@@ -112,10 +112,13 @@ func (p *Peer) Explain(ctx context.Context, err error, versions ...history.Versi
 		return op.Unreachable("no station is in reach, so %v", view.ErrUnchecked)
 	case errors.Is(err, op.ErrUnreachable) && !p.IsStation():
 		p.Log.Debug("a read failed at sea", "error", err)
-		return op.Unreachable("no station is in reach, and part of the answer is not aboard; ask within a kept area, or try again in port")
+		return ErrNotAllAboard
 	}
 	return err
 }
+
+// ErrNotAllAboard is what Explain says of most reads that fail at sea.
+var ErrNotAllAboard = op.Unreachable("no station is in reach, and part of the answer is not aboard; ask within a kept area, or try again in port")
 
 // explainRemnant calls a root collected if most witnesses have collected it, and a part of it is nowhere. A station that
 // has been away may still retain its own share, until it finds out the same.

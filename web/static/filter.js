@@ -8,7 +8,7 @@ const texts = ['event', 'min_depth', 'max_depth'];
 const formParts = [...lists, ...texts, 'bbox', 'from', 'to', 'absences'];
 const maxNames = 5000;
 const otherParts = filter => Object.keys(filter).filter(name => !formParts.includes(name));
-const partsInWords = new Map([['wkt', 'inside a polygon'], ['stated_only', 'only records that name the group']]);
+const partsInWords = new Map([['wkt', 'inside a polygon'], ['stated_only', 'only records that name the group'], ['aboard', 'only what is aboard']]);
 const describePart = (name, value) => partsInWords.get(name) ?? `${name.replace('_', ' ')} ${value}`;
 
 function describeDepths({ min_depth: least, max_depth: most }) {
@@ -66,12 +66,13 @@ export class FilterForm {
     const filter = { ...this.#filter, ...Object.fromEntries(lists.map(name => [name, withTyped(name)])),
       ...Object.fromEntries(texts.map(name => [name, $(`#${name}`).value.trim()])), absences: $('#absences').value };
     filter.stated_only = filter.taxon.length > 0 && String(filter.stated_only) === 'true';
+    filter.aboard = String(filter.aboard) === 'true';
     return Object.fromEntries(Object.entries(filter).filter(([, value]) => value === true || value?.length));
   }
 
   /** The filter to keep or to fetch. Absences come aboard with the rest, whichever are shown. */
   get scope() {
-    const { absences, ...scope } = this.filter;
+    const { absences, aboard, ...scope } = this.filter;
     return scope;
   }
 

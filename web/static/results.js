@@ -9,7 +9,7 @@ import { plain } from './exact.js';
 import { depthFields } from './fields.js';
 import { explainNothing } from './nothing.js';
 import { reports } from './reports.js';
-import { inPageTerms, needsStatedOnly, statedOnly } from './wording.js';
+import { inPageTerms, needsStatedOnly, onlyAboard, statedOnly } from './wording.js';
 
 const pageSize = 100;
 const askAbove = 100_000; // records, some 10 MB, that a search may read unasked
@@ -64,6 +64,8 @@ export class Results {
       $('#summary').className = error.code === 'unreachable' ? 'advice' : 'error';
       if (needsStatedOnly(error)) {
         $('#advice').replaceChildren(el('p', {}, link(statedOnly, () => this.form.search({ ...filter, stated_only: true }))));
+      } else if (error.code === 'unreachable' && !this.online && !filter.aboard) {
+        $('#advice').replaceChildren(el('p', {}, link(onlyAboard, () => this.form.search({ ...filter, aboard: true }))));
       }
       if (!again) $('#summary').scrollIntoView({ block: 'nearest' });
     } finally {
@@ -88,7 +90,7 @@ export class Results {
 
   /** Returns what a refresh would download without asking, if anything, so that a sync can bring it on the way. */
   async dueNext() {
-    const { absences, ...scope } = this.filter ?? {};
+    const { absences, aboard, ...scope } = this.filter ?? {};
     if (!Object.keys(scope).length) return;
     if (this.#shown) return scope;
     const size = this.online && await api.get('measure', { ...scope, timeout: '1s' }).catch(() => {}); // the sync reports what is wrong

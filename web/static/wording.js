@@ -6,9 +6,12 @@ export const statedOnly = 'Show only the records that name the group';
 /** Tells the refusal of a search for a group that could miss records. */
 export const needsStatedOnly = error => error.description?.includes('--stated-only');
 
+export const onlyAboard = 'Show only the records that are aboard';
+
 const controls = new Map([
   ['--stated-only (over HTTP, stated_only=true)', `“${statedOnly}”`],
   ['--stated-only', `“${statedOnly}”`],
+  ['add --aboard (over HTTP, aboard=true)', `search, and press “${onlyAboard}”`],
   ['`taxa import`', '“Import”'],
   ['`tidewater flaws`', '“Flaws”, under “Reports”,'],
   ['pending --edits', '“Save the pending edits”'],

@@ -116,6 +116,9 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await press(page, 'Clear');
     await shows(page, '#summary.advice', 'not aboard');
     assert.equal(await page.locator('#rows tr').count(), 0);
+    await page.getByText('Show only the records that are aboard').click();
+    await shows(page, '#summary', new RegExp(`^${counted('--aboard')} records`));
+    await shows(page, 'body', 'Others may match too');
     await page.locator('#kept .show').click();
   });
 

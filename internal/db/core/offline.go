@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
 )
 
@@ -46,6 +47,20 @@ func (n unlessOffline) Runs(ctx context.Context, want []history.Stretch) (runs [
 func (n unlessOffline) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	err = AskPeers(ctx, func() (err error) { found, err = n.Network.Locate(ctx, prefix); return err })
 	return found, err
+}
+
+func (n unlessOffline) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]fetch.Extent, error) {
+	if IsOffline(ctx) {
+		return nil, errNotAboard
+	}
+	return n.Network.Estimate(ctx, top, sels)
+}
+
+func (n unlessOffline) Weigh(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]fetch.Extent, error) {
+	if IsOffline(ctx) {
+		return nil, errNotAboard
+	}
+	return n.Network.Weigh(ctx, top, sels)
 }
 
 // SeaTimeout is how long a swap waits for anything that neither boat has.

@@ -131,7 +131,9 @@ func (v *View) read(ctx context.Context, r index.Range, selection index.Selectio
 	}
 
 	walk := func(piece index.Selection) error { return v.walk(ctx, piece, &reading, entry) }
-	if v.pieces == nil {
+	if selection.Filter.Aboard {
+		err = v.eachHeldMatch(ctx, selection.Filter, match, entry)
+	} else if v.pieces == nil {
 		err = walk(selection)
 	} else {
 		err = v.pieces(ctx, selection, walk)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/history"
@@ -32,7 +33,9 @@ type search struct {
 }
 
 func (db *Reader) search(ctx context.Context, version history.Version, q Query) (_ context.Context, _ *search, err error) {
-	if err = db.fetchMargin(ctx, version, q.Filter); err != nil {
+	if q.Filter.Aboard {
+		ctx, q.Range = core.Offline(ctx), index.Documents
+	} else if err = db.fetchMargin(ctx, version, q.Filter); err != nil {
 		return ctx, nil, err
 	}
 	s := &search{Query: q, at: version, mayAsk: q.Range == 0 && db.cfg.Shore != nil}

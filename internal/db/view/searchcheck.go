@@ -47,7 +47,11 @@ func (db *Reader) CheckSearch(ctx context.Context, c SearchCheck) ([]unjudged.No
 			return nil, err
 		}
 	}
-	return append(check.countUnplaced(ctx), splits.Notes(check.splitsBelow(ctx))...), nil
+	notes := append(check.countUnplaced(ctx), splits.Notes(check.splitsBelow(ctx))...)
+	if c.Filter.Aboard {
+		notes = append(notes, aboardNote)
+	}
+	return notes, nil
 }
 
 // countUnplaced tells of the records that the classification can't place in or outside the sought taxa.

@@ -17,6 +17,7 @@ x-lists: # of parameters that several operations share
     - &species {$ref: "#/components/parameters/species"}
     - &taxon {$ref: "#/components/parameters/taxon"}
     - &dataset {$ref: "#/components/parameters/dataset"}
+    - &aboard {$ref: "#/components/parameters/aboard"}
     - &stated_only {$ref: "#/components/parameters/stated_only"}
     - &event {$ref: "#/components/parameters/event"}
     - &bbox {$ref: "#/components/parameters/bbox"}
@@ -55,7 +56,7 @@ paths:
       operationId: query
       summary: The records of one root that match every filter given.
       parameters:
-        [*timeout, *root, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
          {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. _depth is the depths that min_depth and max_depth go by. Needs a limit of at most 10,000.", schema: {type: string}},
@@ -92,7 +93,7 @@ paths:
       operationId: map
       summary: A query's answer reduced for a map, as points if there are at most 2,000 and otherwise as a density grid.
       parameters:
-        [*timeout, *root, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {name: cell, in: query, description: "The width of a cell in degrees. Doubled until there are at most 8,000.",
           schema: {type: number, default: 1, minimum: 0.000001, maximum: 360}}]
       responses:
@@ -123,7 +124,7 @@ paths:
     get:
       operationId: checklist
       summary: How many matching records have each scientific name, as it is spelled.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         {name: by_year, in: query, description: A line for each name and year., schema: {type: boolean}}]
       responses:
         "200":
@@ -158,7 +159,7 @@ paths:
     get:
       operationId: summary
       summary: How many matching records fall in each group.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         {name: by, in: query, required: true, description: "Keys, with commas between them: year, month, cell:DEGREES, _absent or a field's name.",
          schema: {type: array, items: {type: string}}}]
       responses:
@@ -198,7 +199,7 @@ paths:
     get:
       operationId: credits
       summary: The title, licence and citation of each data set that a matching record was imported with, and the terms that records state.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         &partial {name: partial, in: query, description: "Take a part of the answer, which says that it is one, in place of 503.", schema: {type: boolean}}]
       responses:
         "200":
@@ -221,7 +222,7 @@ paths:
     get:
       operationId: flaws
       summary: The values of matching records that can't be right.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1, default: 1000}},
         &skip {name: skip, in: query, description: How many to pass over before those that are listed., schema: {type: integer, minimum: 0}}]
       responses:
@@ -354,7 +355,7 @@ paths:
     get:
       operationId: pending
       summary: The records that unsettled commits touch. A deleted one matches only if there is no filter.
-      parameters: [*timeout, *limit, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *limit, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         {name: after, in: query, description: List and count only the records after this id., schema: {type: string}}]
       responses:
         "200":
@@ -371,7 +372,7 @@ paths:
     get:
       operationId: pendingEdits
       summary: The unsettled commits, as pending --edits prints them. Any member can POST that to /api/commit, to rescue them.
-      parameters: [*timeout, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
       responses:
         "200":
           description: A header line for each commit, and then its edits of the matching records. It is empty if there are none.
@@ -400,7 +401,7 @@ paths:
       parameters:
         [*timeout, *limit, *skip, *partial, {name: from, in: query, required: true, schema: {type: string}},
          {name: to, in: query, description: The head by default., schema: {type: string}},
-         *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+         *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {name: date_from, in: query, description: What from is in a query., schema: {type: string}},
          {name: date_to, in: query, description: What to is in a query., schema: {type: string}},
          {name: stat, in: query, description: "Give added, removed, changed and fields, in place of changes and count.", schema: {type: boolean}}]
@@ -454,7 +455,7 @@ paths:
     get:
       operationId: measure
       summary: How much keeping a filter would take, without downloading its records.
-      parameters: [*timeout, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
       responses:
         "200":
           description: An estimate.
@@ -844,6 +845,7 @@ components:
     species: {name: species, in: query, description: scientificName is exactly one of these., schema: *strings}
     taxon: {name: taxon, in: query, description: "In one of these taxa, of any rank, whatever the case and authorship. The root's classification adds what lies under them, and synonyms.", schema: *strings}
     dataset: {name: dataset, in: query, description: "datasetID, datasetKey or datasetName is one of these.", schema: *strings}
+    aboard: {name: aboard, in: query, description: "Take only the records that this peer holds, though others may match. It needs no link, and the answer's notes say so. Keeping, syncing and comparing refuse it.", schema: {type: boolean}}
     stated_only: {name: stated_only, in: query, description: "Match a taxon only in the records that name it. Without this, one above a genus that no classification has is refused if other records may lie in it.", schema: {type: boolean}}
     event: {name: event, in: query, description: "Of the event with this id, or of one under it at any depth.", schema: *string}
     bbox:
@@ -927,7 +929,7 @@ components:
       additionalProperties: false
       properties:
         {species: *strings, bbox: *string, wkt: *string, from: *string, to: *string, min_depth: *string, max_depth: *string,
-         id_from: *string, id_to: *string, where: *strings, taxon: *strings, dataset: *strings, event: *string, stated_only: {type: boolean}}
+         id_from: *string, id_to: *string, where: *strings, taxon: *strings, dataset: *strings, event: *string, stated_only: {type: boolean}, aboard: {type: boolean}}
     Change:
       type: object
       additionalProperties: false

@@ -30,8 +30,10 @@ func parseQuery(r *http.Request) (url.Values, error) {
 			return nil, op.BadInput("%s has the values %q, and can have only one", name, values)
 		}
 	}
-	if _, err = boolOf(params, "stated_only"); err != nil {
-		return nil, err
+	for _, name := range []string{"stated_only", "aboard"} {
+		if _, err = boolOf(params, name); err != nil {
+			return nil, err
+		}
 	}
 	if _, err = boolOf(params, "partial"); err == nil && params.Has("absences") {
 		_, err = index.Absences(params.Get("absences"))
@@ -45,17 +47,18 @@ func errEmpty(name string) error {
 
 func filterParams() []string {
 	return []string{"species", "taxon", "dataset", "event", "bbox", "wkt", "from", "to", "min_depth", "max_depth", "id_from", "id_to", "where",
-		"absences", "stated_only"}
+		"absences", "stated_only", "aboard"}
 }
 
 func filterOf(p url.Values) tidewater.Filter {
 	absences, _ := index.Absences(p.Get("absences")) // parseQuery has checked it
 	statedOnly, _ := boolOf(p, "stated_only")
+	aboard, _ := boolOf(p, "aboard")
 	return tidewater.Filter{
 		Species: p["species"], BBox: p.Get("bbox"), WKT: p.Get("wkt"), From: p.Get("from"), To: p.Get("to"),
 		MinDepth: p.Get("min_depth"), MaxDepth: p.Get("max_depth"), IDFrom: p.Get("id_from"), IDTo: p.Get("id_to"),
 		Where: append(p["where"], absences...), Taxon: p["taxon"], Dataset: p["dataset"], Event: p.Get("event"),
-		StatedOnly: statedOnly,
+		StatedOnly: statedOnly, Aboard: aboard,
 	}
 }
 

@@ -19,7 +19,7 @@ const TablesRemark = "The records are whole, but the outlines of some of their f
 	"extensions may not be as they came. Export again with a station in reach."
 
 func (a *Answer) citation(mixed ...string) string {
-	c := terms.Citation{Root: a.Root, Filter: a.query.Filter, Records: a.Records, Partial: a.Next != "" || a.query.After != "", Mixed: mixed}
+	c := terms.Citation{Root: a.Root, Filter: a.query.Filter, Records: a.Records, Partial: a.Next != "" || a.query.After != "" || a.query.Aboard, Mixed: mixed}
 	if c.Unjudged = a.Unjudged; a.Credits != nil && a.Credits.LacksOutlines {
 		c.Tables = TablesRemark
 	}

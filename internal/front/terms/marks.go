@@ -28,7 +28,7 @@ type Citation struct {
 	Root    string             `json:"root"`
 	Filter  tidewater.Filter   `json:"filter"`
 	Records int64              `json:"records"`
-	Partial bool               `json:"partial,omitempty"` // a limit left some matches out
+	Partial bool               `json:"partial,omitempty"` // a limit, or Aboard, may have left matches out
 	Credits *tidewater.Credits `json:"credits,omitempty"`
 	Tables  string             `json:"tables,omitempty"`
 	Datums  string             `json:"datums,omitempty"`

@@ -39,6 +39,8 @@ type Filter struct {
 	Event string `json:"event,omitempty" cbor:"13,keyasint,omitempty"`
 	// StatedOnly has Taxon go by the names that a record states, and by no classification.
 	StatedOnly bool `json:"stated_only,omitempty" cbor:"14,keyasint,omitempty"`
+	// Aboard leaves out the records that this peer doesn't hold. It is no test of a record, and is never stored or sent.
+	Aboard bool `json:"aboard,omitempty" cbor:"-"`
 }
 
 // Compile checks a filter and prepares it for use. Its errors are op.ErrBadInput.
