@@ -22,7 +22,7 @@ func TestAboard_FindsTheBoatsOwnHaulAtSea(t *testing.T) {
 	}
 	f := NewFleet(t, 2, 8)
 	f.Load(3000)
-	Must(f.Stations[0].Import(Patient, strings.NewReader(catch("kept", "h1", 1)+catch("moved", "h1", 2)+catch("r05far", "h1", 170)), ImportOptions{}))
+	Must(f.Stations[0].Import(Patient, strings.NewReader(catch("kept", "h1", 1)+catch("moved", "h1", 2)+catch("r05far", "h1", 17)), ImportOptions{}))
 	f.Stations[0].MustSync()
 	boat := f.Join("boat")
 	Must(boat.Keep(Patient, West))
