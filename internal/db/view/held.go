@@ -243,7 +243,7 @@ func (v *View) addRowsAlone(ctx context.Context, keys prolly.Keys, states []reco
 	shown, _, err := rows.HeldStates(ctx, keys)
 	for i, state := range shown {
 		if !held[i] {
-			states[i] = state
+			states[i] = state.WithoutUndoingsOfOthers()
 		}
 	}
 	return err

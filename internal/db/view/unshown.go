@@ -34,7 +34,7 @@ func (db *Reader) GetWhole(ctx context.Context, version history.Version, id stri
 	}
 	if v.conflicts = false; errors.Is(err, op.ErrUnreachable) {
 		if states, err := v.States(core.Offline(ctx), keys); err == nil {
-			return states[0], false, nil
+			return states[0].WithoutUndoingsOfOthers(), false, nil
 		}
 	}
 	return nil, false, err
