@@ -117,7 +117,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await shows(page, '#summary.advice', 'not aboard');
     assert.equal(await page.locator('#rows tr').count(), 0);
     await page.getByText('Show only the records that are aboard').click();
-    await shows(page, '#summary', new RegExp(`^${counted('--aboard')} records`));
+    await shows(page, '#summary', new RegExp(`^${Number(boat.run(['query', '--count', '--absences=exclude', '--aboard'])).toLocaleString('en')} records`));
     await shows(page, 'body', 'Others may match too');
     await page.locator('#kept .show').click();
   });
