@@ -97,4 +97,6 @@ type Network interface {
 	// Rebuild makes as many of an order's segments as it can get recipes for. own
 	// has the entries of the records that the order's pending commits edit.
 	Rebuild(ctx context.Context, order recipe.Order, own *extsort.Set) error
+	// WeighRecipes returns about how many bytes Rebuild would fetch.
+	WeighRecipes(ctx context.Context, order recipe.Order) (int64, error)
 }

@@ -45,6 +45,9 @@ func (db *Keeper) refreshKept(ctx context.Context, old history.Version, root his
 	for _, k := range kept {
 		g.Go(func() error {
 			if view.IsNarrowed(k) {
+				if err := db.rebuildMatches(ctx, old, root, kept, k); err != nil {
+					return err
+				}
 				return db.holdKept(ctx, root, k, true)
 			}
 			k := view.NeedsOf(k)[0]
@@ -84,16 +87,98 @@ func (db *Keeper) rebuilds(head history.Version) bool {
 
 // rebuild makes the changed segments of k, one of kept, out of the old ones.
 func (db *Keeper) rebuild(ctx context.Context, old history.Version, root history.Root, kept []index.Selection, k index.Selection) error {
-	base, err := db.Base(ctx, old)
+	order, err := db.orderFor(ctx, old, root, k)
 	if err != nil {
 		return err
 	}
-	order := recipe.Order{Select: k}
-	if order.Segments, err = db.lackedSegments(ctx, base.Top, root, k); err != nil || len(order.Segments) == 0 {
-		return err
+	return db.follow(ctx, order, kept)
+}
+
+// rebuildMatches is rebuild for a narrowed query, if that is worth doing.
+func (db *Keeper) rebuildMatches(ctx context.Context, old history.Version, root history.Root, kept []index.Selection, k index.Selection) error {
+	if !db.rebuilds(old) {
+		return nil
 	}
-	if order.Known, err = db.heldBy(ctx, root, base, old.Tips); err != nil {
-		return err
+	lacked, err := db.lackedMatches(ctx, root, k)
+	for _, s := range lacked {
+		if err == nil && s.Range == k.Range { // the boat works out its own rows only there
+			var order recipe.Order
+			if order, err = db.orderWithGaps(ctx, old, root, s); err == nil {
+				err = db.follow(ctx, order, kept)
+			}
+		}
+	}
+	return err
+}
+
+// lackedMatches selects the leaves of a narrowed query that the store lacks of a root. It fetches the nodes above them.
+func (db *Keeper) lackedMatches(ctx context.Context, root history.Root, k index.Selection) (lacked []index.Selection, err error) {
+	pieces, err := db.piecesAt(ctx, root, k)
+	if err != nil || db.views.HoldsAll(ctx, root, pieces) {
+		return nil, err
+	}
+	if err := db.views.FetchDown(ctx, root, pieces, fetch.Inner); err != nil {
+		return nil, err
+	}
+	for _, piece := range pieces {
+		spans, err := db.gaps(ctx, history.Tree(root.Top), piece)
+		if err != nil {
+			return nil, err
+		} else if len(spans) > 0 {
+			lacked = append(lacked, index.Selection{Range: piece.Range, Spans: spans})
+		}
+	}
+	return lacked, nil
+}
+
+// gaps returns the spans of the selected nodes that the store lacks.
+func (db *Keeper) gaps(ctx context.Context, from []prolly.Subtree, s index.Selection) (spans prolly.Spans, err error) {
+	sel, err := s.Selector()
+	if err != nil {
+		return nil, err
+	}
+	missing, err := fetch.Missing(ctx, db.store, from, sel, fetch.Leaves)
+	for _, node := range missing {
+		spans = spans.Append(node.Span)
+	}
+	return spans, err
+}
+
+// orderFor returns the order that brings a selection, all of which is aboard, from an old head to root.
+func (db *Keeper) orderFor(ctx context.Context, old history.Version, root history.Root, s index.Selection) (recipe.Order, error) {
+	order := recipe.Order{Select: s}
+	base, err := db.Base(ctx, old)
+	if err != nil {
+		return order, err
+	}
+	if order.Segments, err = db.lackedSegments(ctx, base.Top, root, s); err != nil || len(order.Segments) == 0 {
+		return order, err
+	}
+	order.Known, err = db.heldBy(ctx, root, base, old.Tips)
+	return order, err
+}
+
+// orderWithGaps is orderFor for a selection of which any part may be aboard.
+func (db *Keeper) orderWithGaps(ctx context.Context, old history.Version, root history.Root, s index.Selection) (recipe.Order, error) {
+	order, err := db.orderFor(ctx, old, root, s)
+	for i := 0; i < len(order.Segments) && err == nil; i++ {
+		order.Segments[i].Gaps, err = db.gaps(ctx, order.Segments[i].Old, s)
+	}
+	return order, err
+}
+
+// A recipe starts afresh, while a walk resumes. So recipes are given up, until the head moves, once so many refreshes
+// have been called off before any segment was made, as those with a small limit on their bytes would be for ever.
+const mostCutShort = 2
+
+// cutShortKey counts those refreshes.
+const cutShortKey = "recipes-cut-short"
+
+// follow makes the segments of an order, as far as recipes can be had.
+func (db *Keeper) follow(ctx context.Context, order recipe.Order, kept []index.Selection) error {
+	cut, _, _ := history.ReadMeta[int](db.store, cutShortKey)
+	if len(order.Segments) == 0 || cut >= mostCutShort {
+		return nil
 	}
 	// Recipes only save bytes. What the boat lacks of its old base, the shore may have collected.
 	own, release, err := db.ownEntries(core.Offline(ctx), order.Known, kept)
@@ -103,7 +188,20 @@ func (db *Keeper) rebuild(ctx context.Context, old history.Version, root history
 		return err
 	}
 	defer release()
-	return db.cfg.Network.Rebuild(ctx, order, own)
+	err = db.cfg.Network.Rebuild(ctx, order, own)
+	if err != nil && ctx.Err() != nil && !db.hasMadeAny(order) {
+		var b chunk.Batch
+		b.Set(cutShortKey, history.Marshal(cut+1))
+		_ = db.store.Apply(&b) // or they are tried once more
+	}
+	return err
+}
+
+func (db *Keeper) hasMadeAny(order recipe.Order) bool {
+	return slices.ContainsFunc(order.Segments, func(seg recipe.Segment) bool {
+		gaps, err := db.gaps(context.Background(), []prolly.Subtree{seg.New}, order.Select)
+		return err == nil && len(gaps) == 0
+	})
 }
 
 // lackedSegments lists the segments of root of which the store lacks something selected, each with those that it replaces under oldTop.

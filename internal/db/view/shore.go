@@ -93,13 +93,21 @@ func PiecesOf(s index.Selection, spans prolly.Spans, size int) (pieces []index.S
 // FetchPieces makes the store hold some pieces of one selection. If it may have older versions of many of their leaves,
 // it fetches them level by level, so that nothing comes twice.
 func (db *Reader) FetchPieces(ctx context.Context, root history.Root, pieces []index.Selection, warm bool) error {
+	if warm {
+		return db.FetchDown(ctx, root, pieces, fetch.Inner, fetch.Leaves)
+	}
+	return db.FetchDown(ctx, root, pieces, fetch.Leaves)
+}
+
+// FetchDown fetches some pieces of one selection down to each depth in turn.
+func (db *Reader) FetchDown(ctx context.Context, root history.Root, pieces []index.Selection, depths ...fetch.Depth) error {
 	ensure := func(ctx context.Context, s index.Selection, depth fetch.Depth) error {
 		return db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: s, Depth: depth})
 	}
 	if len(pieces) == 0 {
 		return nil
 	}
-	if hull := pieces[0]; len(pieces) > 1 || warm {
+	if hull := pieces[0]; len(pieces) > 1 || depths[0] != fetch.Leaves {
 		if last := pieces[len(pieces)-1].Spans; len(pieces) > 1 {
 			hull.Spans = prolly.Spans{{Lo: hull.Spans[0].Lo, Hi: last[len(last)-1].Hi}}
 		}
@@ -111,12 +119,12 @@ func (db *Reader) FetchPieces(ctx context.Context, root history.Root, pieces []i
 	g.SetLimit(piecesAtOnce)
 	for _, piece := range pieces {
 		g.Go(func() error {
-			if warm {
-				if err := ensure(ctx, piece, fetch.Inner); err != nil {
+			for _, depth := range depths {
+				if err := ensure(ctx, piece, depth); err != nil {
 					return err
 				}
 			}
-			return ensure(ctx, piece, fetch.Leaves)
+			return nil
 		})
 	}
 	return g.Wait()

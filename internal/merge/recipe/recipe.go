@@ -15,7 +15,9 @@
 package recipe
 
 import (
+	"bytes"
 	"context"
+	"sort"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -35,6 +37,8 @@ type Order struct {
 type Segment struct {
 	New prolly.Subtree
 	Old []prolly.Subtree
+	// Gaps has the spans of the selected nodes under Old that the boat lacks.
+	Gaps prolly.Spans `cbor:",omitempty"`
 }
 
 // A Page is a part of one segment's recipe. It ends between two nodes.
@@ -71,7 +75,7 @@ type catalogue struct {
 
 func newCatalogue(ctx context.Context, src chunk.Source, seg Segment, sel prolly.Selector) (*catalogue, error) {
 	c := &catalogue{}
-	return c, c.add(ctx, src, seg.Old, within{seg.New.Span, sel})
+	return c, c.add(ctx, src, seg.Old, outside{seg.Gaps, within{seg.New.Span, sel}})
 }
 
 func (c *catalogue) add(ctx context.Context, src chunk.Source, siblings []prolly.Subtree, sel prolly.Selector) error {
@@ -106,6 +110,17 @@ type within struct {
 
 func (w within) Overlaps(lo, hi []byte) bool {
 	return w.span.Overlaps(prolly.Span{Lo: lo, Hi: hi}) && (w.sel == nil || w.sel.Overlaps(lo, hi))
+}
+
+// outside selects what sel does, but for whatever lies wholly in a gap.
+type outside struct {
+	gaps prolly.Spans
+	sel  prolly.Selector
+}
+
+func (o outside) Overlaps(lo, hi []byte) bool {
+	after := sort.Search(len(o.gaps), func(i int) bool { return bytes.Compare(o.gaps[i].Lo, lo) > 0 })
+	return o.sel.Overlaps(lo, hi) && (after == 0 || !o.gaps[after-1].Covers(prolly.Span{Lo: lo, Hi: hi}))
 }
 
 func open(ctx context.Context, src chunk.Source, s prolly.Subtree) (*prolly.Node, error) {

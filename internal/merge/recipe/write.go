@@ -35,7 +35,7 @@ func Write(ctx context.Context, r fetch.Reader, o Order, seg Segment, emit func(
 		return err
 	}
 	w := &writer{
-		ctx: ctx, store: r.Store, sel: within{seg.New.Span, sel}, emit: emit, known: o.Known, oldLeaf: -1,
+		ctx: ctx, store: r.Store, sel: within{seg.New.Span, sel}, emit: emit, known: o.Known, gaps: seg.Gaps, oldLeaf: -1,
 		settled: history.NewPast(ctx, r, history.Version{Bases: o.Known.Bases}),
 	}
 	var g errgroup.Group
@@ -67,6 +67,7 @@ type writer struct {
 	emit    func(p Page, last bool) error
 
 	old    *catalogue
+	gaps   prolly.Spans
 	places map[chunk.Hash]int // in the catalogue, of all but the segments themselves
 	// The old row that the next new one is compared with.
 	oldLeaf, oldRow int
@@ -122,7 +123,11 @@ func (w *writer) selects(s prolly.Span) bool { return w.sel.Overlaps(s.Lo, s.Hi)
 // A node's span, and so whether it is selected, can change while the node stays.
 func (w *writer) held(s prolly.Subtree) (int, bool) {
 	place, ok := w.places[s.Hash]
-	return place, ok && (w.selects(w.old.subtrees[place].Span) || !w.selects(s.Span))
+	if !ok {
+		return 0, false
+	}
+	was := w.old.subtrees[place].Span
+	return place, w.selects(was) && !w.gaps.Overlaps(was.Lo, was.Hi) || !w.selects(s.Span)
 }
 
 // subtree writes the steps that push s.

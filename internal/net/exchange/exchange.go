@@ -96,6 +96,7 @@ func (x *Exchange) Serve(library Library) {
 		link.HandleCall(x.Node, vouchMethod, x.serveVouch)
 	}
 	x.Node.Handle(recipesMethod, x.serveRecipes)
+	link.HandleCall(x.Node, weighRecipesMethod, x.serveWeighRecipes)
 	x.Node.Handle(pagesMethod, x.servePages)
 	link.HandleCall(x.Node, echoMethod, serveEcho)
 	link.HandleCall(x.Node, seekMethod, x.serveSeek)

@@ -47,13 +47,26 @@ func receiveOrder(s *link.Stream) (order recipe.Order, err error) {
 	if err := s.Recv(&order); err != nil {
 		return order, err
 	}
+	return order, checkOrder(order)
+}
+
+func checkOrder(order recipe.Order) error {
 	if !order.Known.WellFormed() || len(order.Known.Bases) > 1 {
-		return order, op.BadInput("an order for recipes must build on one settled root")
+		return op.BadInput("an order for recipes must build on one settled root")
 	}
 	if slices.ContainsFunc(order.Segments, func(seg recipe.Segment) bool { return !disjoint(seg.Old) }) {
-		return order, op.BadInput("the old segments of a recipe overlap")
+		return op.BadInput("the old segments of a recipe overlap")
 	}
-	return order, nil
+	return nil
+}
+
+// numbersOf numbers all of an order's segments.
+func numbersOf(order recipe.Order) []uint64 {
+	all := make([]uint64, len(order.Segments))
+	for i := range all {
+		all[i] = uint64(i)
+	}
+	return all
 }
 
 // part returns the order for some of its segments.
@@ -86,11 +99,7 @@ func (x *Exchange) serveRecipes(ctx context.Context, s *link.Stream) error {
 			}
 		}
 	}
-	all := make([]uint64, len(order.Segments))
-	for i := range all {
-		all[i] = uint64(i)
-	}
-	r.ask(ctx, all, 0)
+	r.ask(ctx, numbersOf(order), 0)
 	return out.close()
 }
 

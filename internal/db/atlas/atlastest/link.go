@@ -2,6 +2,7 @@ package atlastest
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tidewater/internal/base/op"
@@ -126,4 +127,8 @@ func (l Link) Locate(ctx context.Context, prefix string) (found []history.Named,
 
 func (l Link) AnyHasCollected(_ context.Context, root chunk.Hash) bool {
 	return slices.ContainsFunc(l.others(), func(p *Peer) bool { return p.IsCollected(root) })
+}
+
+func (l Link) WeighRecipes(context.Context, recipe.Order) (int64, error) {
+	return 0, errors.ErrUnsupported // there are no bytes on this link
 }

@@ -1,0 +1,109 @@
+package keep
+
+import (
+	"context"
+	"slices"
+
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/recipe"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/store/prolly"
+)
+
+// ownRowBytes is what a recipe takes to place one of the boat's own rows: 2 to 9 bytes, by how many old rows lie between.
+const ownRowBytes = 5
+
+// WeighRefresh returns about how many bytes it would take to move the head to root, and to fetch the data of next, which
+// may be nil. With settling, it adds those of the pending edits that root lacks. It fetches only nodes above the
+// leaves, which the move then needn't.
+func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Prefetch, settling bool) (bytes int64, err error) {
+	head, release := db.HoldHead()
+	defer release()
+	kept, err := db.views.Kept()
+	if err != nil {
+		return 0, err
+	}
+	wanted := slices.Clone(kept)
+	if next != nil {
+		if err := next.plan(ctx, root); err != nil {
+			return 0, err
+		} else if next.selection.Range != 0 {
+			wanted = append(wanted, next.selection)
+		}
+	}
+	for _, k := range wanted {
+		lacked := view.NeedsOf(k)
+		if view.IsNarrowed(k) {
+			if lacked, err = db.lackedMatches(ctx, root, k); err != nil {
+				return 0, err
+			}
+		}
+		for _, s := range lacked {
+			weight, err := db.weighChanges(ctx, head, root, s)
+			if bytes += weight; err != nil {
+				return 0, err
+			}
+		}
+	}
+	if !settling {
+		return bytes, nil
+	}
+	return bytes + ownRowBytes*db.countOwnRows(ctx, head, kept), nil
+}
+
+func (db *Keeper) weighChanges(ctx context.Context, head history.Version, root history.Root, s index.Selection) (int64, error) {
+	if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: s, Depth: fetch.Top}); err != nil {
+		return 0, err
+	}
+	order, err := db.orderWithGaps(ctx, head, root, s)
+	if err == nil && len(order.Segments) == 0 { // all is aboard, or nothing to build on
+		order, err = db.orderFromNothing(ctx, root, s)
+	}
+	if err != nil || len(order.Segments) == 0 {
+		return 0, err
+	}
+	return db.cfg.Network.WeighRecipes(ctx, order)
+}
+
+// orderFromNothing returns the order for all that is selected of each segment of which the store lacks some of that.
+func (db *Keeper) orderFromNothing(ctx context.Context, root history.Root, s index.Selection) (recipe.Order, error) {
+	order := recipe.Order{Select: s, Known: history.Settled(root.Hash)}
+	sel, err := s.Selector()
+	if err != nil {
+		return order, err
+	}
+	segments, err := prolly.Segments(ctx, db.reader, root.Top, sel)
+	for i := 0; i < len(segments) && err == nil; i++ {
+		var gaps prolly.Spans
+		if gaps, err = db.gaps(ctx, segments[i:i+1], s); len(gaps) > 0 {
+			order.Segments = append(order.Segments, recipe.Segment{New: segments[i]})
+		}
+	}
+	return order, err
+}
+
+// countOwnRows counts the pending records in each kept query, as far as they can be read.
+func (db *Keeper) countOwnRows(ctx context.Context, head history.Version, kept []index.Selection) (rows int64) {
+	if len(kept) == 0 || len(head.Tips) == 0 {
+		return 0
+	}
+	own, release, err := db.ownEntries(core.Offline(ctx), head, kept)
+	if err != nil {
+		return 0
+	}
+	defer release()
+	for _, k := range kept {
+		sel, err := view.NeedsOf(k)[0].Selector()
+		it := own.Read(nil, nil)
+		for err == nil && it.Next() {
+			if key := it.Key(); sel.Overlaps(key, append(slices.Clip(key), 0)) {
+				rows++
+			}
+		}
+		it.Close()
+	}
+	return rows
+}
