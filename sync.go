@@ -18,6 +18,7 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	}
 	result, err := p.core.Sync(ctx, peer.SyncOptions{
 		Peer: o.Peer, Filter: (*index.Filter)(o.Filter), NoWait: o.NoWait, Quick: o.Quick, Recompute: o.Recompute,
+		DryRun: o.DryRun, MaxBytes: o.MaxBytes,
 	})
 	return SyncResult(result), err
 }
@@ -25,7 +26,7 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 // MarshalJSON writes a count of conflicts that is not known as null.
 func (r SyncResult) MarshalJSON() ([]byte, error) {
 	type fields SyncResult
-	if r.Settled && r.ConflictsError == "" {
+	if r.Settled && r.ConflictsError == "" && !r.DryRun {
 		return json.Marshal(fields(r))
 	}
 	return json.Marshal(struct {

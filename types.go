@@ -457,6 +457,11 @@ type SyncOptions struct {
 	// Quick ends the sync once the commits are handed over too, but lays them over the newest settled root, and refreshes
 	// what is kept. The head stays pending, and the next sync reports its conflicts. It doesn't go with NoWait.
 	Quick bool `json:"quick,omitempty"`
+	// DryRun only says what the sync would carry, in SyncResult.UpBytes and DownBytes. It hands nothing over, and leaves the head alone.
+	DryRun bool `json:"dry_run,omitempty"`
+	// MaxBytes, unless it is 0, ends the sync with ErrUnreachable once the link has carried about so many bytes, both ways
+	// together. The commits go first, and the next sync goes on from there. A station can't have it.
+	MaxBytes int64 `json:"max_bytes,omitempty"`
 	// Recompute first adds a commit that has the stations settle all commits again, from
 	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it, and the other options are then not used.
 	// It is off as it costs as much as loading the atlas. Turn it on once verify has found a wrong root. The gain was not measured. See
@@ -494,6 +499,11 @@ type SyncResult struct {
 	// ImportAgain has the roots of imports that may have left out rows as unchanged, without knowing what this member had
 	// imported or reverted in another copy of its folder. Each is named once. Import their files again.
 	ImportAgain []string `json:"import_again,omitempty"`
+	// DryRun says that nothing was done. Root is the head, and Commits and Edits are those that would be handed over.
+	DryRun bool `json:"dry_run,omitempty"`
+	// UpBytes and DownBytes are a dry run's estimates of SentBytes and ReceivedBytes. DownBytes is nil unless a station has answered.
+	UpBytes   *int64 `json:"up_bytes,omitempty"`
+	DownBytes *int64 `json:"down_bytes,omitempty"`
 }
 
 // Status describes a peer.

@@ -18,7 +18,8 @@ const conflictsShown = 10
 func (a *app) syncCommand() *cobra.Command {
 	var peer address
 	var filter tidewater.Filter
-	var noWait, quick bool
+	var noWait, quick, dryRun bool
+	var maxBytes byteSize
 	var toFile, fromFile text
 	cmd := &cobra.Command{
 		Use:   "sync [FILTERS]",
@@ -45,6 +46,11 @@ With --quick, sync doesn't wait for the commits to settle either, but it moves t
 the newest settled root, with this peer's commits laid over it, and refreshes what
 is kept. The head is pending, and the next sync reports its conflicts.
 
+For a link that is paid by the byte, --dry-run says what the sync would send and
+fetch, and changes nothing. At sea it knows only the first. --max-bytes stops the
+sync with exit 3 once the link has carried about so much, both ways together. The
+commits go first, and the next sync goes on from there.
+
 With no link, --to-file saves the pending and carried commits, signed as they are,
 and --from-file takes them in on another boat or a station, as a swap does. They
 keep their author, and arriving twice changes nothing. The file is not encrypted.
@@ -54,19 +60,20 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
   tidewater sync --bbox=-10,50,5,62 --from 2015
   tidewater sync --quick --bbox=-10,50,5,62
   tidewater sync --no-wait
+  tidewater sync --max-bytes 200kB
   tidewater sync --peer 192.168.1.20:7400
   tidewater sync --to-file /media/stick/tern.commits`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			switch {
-			case toFile+fromFile != "" && (toFile != "" && fromFile != "" || peer != "" || noWait || quick || !noFilter(filter)):
+			case toFile+fromFile != "" && (toFile != "" && fromFile != "" || peer != "" || noWait || quick || dryRun || maxBytes > 0 || !noFilter(filter)):
 				return op.BadInput("--to-file and --from-file each go alone, without filters or any other option of sync")
 			case toFile != "":
 				return a.syncToFile(string(toFile))
 			case fromFile != "":
 				return a.syncFromFile(string(fromFile))
 			}
-			o := tidewater.SyncOptions{Peer: string(peer), NoWait: noWait, Quick: quick}
+			o := tidewater.SyncOptions{Peer: string(peer), NoWait: noWait, Quick: quick, DryRun: dryRun, MaxBytes: int64(maxBytes)}
 			if !noFilter(filter) {
 				o.Filter = &filter
 			}
@@ -76,7 +83,9 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
 			if err != nil {
 				return err
 			}
-			a.noteLost(result.Lost)
+			if a.noteLost(result.Lost); result.DryRun {
+				return a.report(result, func(w io.Writer) { describeDrySync(w, result) })
+			}
 			for _, root := range result.ImportAgain {
 				a.note("The import %s did not know what another copy of this folder had imported, so it may have left out rows; import its file again.", root)
 			}
@@ -97,6 +106,9 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
 	// Saves the wait for settling, and still brings the others' work. Off, as the root is then pending, and conflicts show only at the
 	// next sync. Turn it on to sail while the shore is busy. journal/quick-sync.md has the gain.
 	cmd.Flags().BoolVar(&quick, "quick", false, "hand over, and take the newest settled root without waiting for the commits to settle")
+	// Off, as it syncs nothing. Turn it on to learn the cost before using a dear link. journal/what-a-call-costs.md says how near it comes.
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say how much the sync would send and fetch")
+	cmd.Flags().Var(&maxBytes, "max-bytes", "stop with exit 3 once the link has carried about so much, such as 200kB")
 	cmd.Flags().Var(&peer, "peer", "the station or boat to sync with, and not the nearest station")
 	cmd.Flags().Var(&toFile, "to-file", "save the pending and carried commits in `FILE`, and use no link")
 	cmd.Flags().Var(&fromFile, "from-file", "take in the commits that --to-file saved in `FILE`")
@@ -131,6 +143,16 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 		fmt.Fprintf(w, "  and %d more\n", more)
 	}
 	fmt.Fprintln(w, "See the values with `tidewater conflicts`, and choose with `tidewater resolve`.")
+}
+
+func describeDrySync(w io.Writer, r tidewater.SyncResult) {
+	fmt.Fprintf(w, "Up:    %s with %s, about %s\n", count(r.Commits, "commit"), count(r.Edits, "edit"), size(*r.UpBytes))
+	if r.DownBytes == nil {
+		fmt.Fprintln(w, "Down:  not known, as no station has answered")
+	} else {
+		fmt.Fprintf(w, "Down:  about %s\n", size(*r.DownBytes))
+	}
+	fmt.Fprintf(w, "Nothing was synced. Asking took %s.\n", size(r.SentBytes+r.ReceivedBytes))
 }
 
 func describeRoot(w io.Writer, r tidewater.SyncResult) {

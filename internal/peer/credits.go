@@ -66,7 +66,7 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	p.wantAuthors(&b, tally)
 	if err := errors.Join(lacking, unread, finder.Note(ctx, tally)); err == nil && mark != since {
 		b.Set(creditedKey, history.Marshal(mark))
-	} else if err != nil && !automatic {
+	} else if err != nil && !automatic && ctx.Err() == nil {
 		p.Log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
 	}
 	_ = p.Store.Apply(&b) // without the mark, the records are read again

@@ -29,6 +29,8 @@ type SyncOptions struct {
 	Peer                     string
 	Filter                   *index.Filter
 	NoWait, Quick, Recompute bool
+	DryRun                   bool
+	MaxBytes                 int64
 
 	unread bool // no user sees the result
 }
@@ -55,6 +57,9 @@ type SyncResult struct {
 	SetAside       int64
 	RevokedCommits []string
 	ImportAgain    []string
+	DryRun         bool
+	UpBytes        *int64
+	DownBytes      *int64
 }
 
 // A Syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
@@ -62,6 +67,7 @@ type Syncer struct {
 	turn      op.Lock
 	Progress  atomic.Pointer[op.Progress]
 	broken    atomic.Bool               // the last sync failed or didn't wait, so a station may hold part of the upload
+	metered   atomic.Bool               // a user has asked what a sync would cost, or has limited that
 	Periodic  atomic.Bool               // the peer syncs by itself
 	idling    atomic.Pointer[idling]    // its latest wait for a reason to
 	refreshed atomic.Pointer[time.Time] // when a sync last brought the directory
@@ -110,15 +116,21 @@ func (s *Syncer) Begin(ctx context.Context, automatic bool) (_ context.Context, 
 // Sync is a sync that a user has asked for. It adds to an error what this peer knows of its cause.
 func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	ctx = op.Begin(ctx)
-	if o.NoWait && o.Quick {
+	switch {
+	case o.NoWait && o.Quick:
 		return SyncResult{}, op.BadInput("--no-wait leaves the head where it is, and --quick moves it; choose one")
-	}
-	if o.Recompute {
+	case o.MaxBytes < 0:
+		return SyncResult{}, op.BadInput("--max-bytes must be above 0")
+	case o.MaxBytes > 0 && p.IsStation():
+		return SyncResult{}, op.BadInput("this peer is a station, whose links can't be limited; leave out --max-bytes")
+	case o.Recompute && o.DryRun:
+		return SyncResult{}, op.BadInput("a recompute has no dry run")
+	case o.Recompute:
 		return p.recompute(ctx)
 	}
 	result, err := p.RunSync(ctx, o, false)
 	if err == nil {
-		if !o.unread {
+		if !o.unread && !o.DryRun {
 			err = p.DB.TakeInStrays(ctx) // the new root may have the commits that they lacked
 		}
 		result.Lost = p.Lost()
@@ -149,6 +161,18 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		return result, err
 	}
 	defer end()
+	ctx, unlimit := p.limitBytes(ctx, o.MaxBytes)
+	defer func() {
+		if err = unlimit(err); err != nil {
+			result = SyncResult{}
+		}
+	}()
+	if o.DryRun || o.MaxBytes > 0 {
+		p.Syncer.metered.Store(true)
+	}
+	if o.DryRun {
+		return p.dryRun(ctx, o, next)
+	}
 	_ = p.DB.TakeInStrays(ctx) // the other commits don't wait for those, and Sync tells of them
 	if !p.IsStation() {
 		defer func() { _ = p.Store.Sync() }() // for the notes of what was sent, which only a repair needs
@@ -156,6 +180,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	sent, received := p.Node.Carried()
 	caller, with := p.Boat, link.Target{Addr: o.Peer}
 	caller.Casual, caller.NoWait, caller.Quick = automatic, o.NoWait, o.Quick
+	caller.Limited, caller.Unpadded = o.MaxBytes > 0, !p.wantsPadding()
 	if next != nil {
 		defer p.DB.Work()()
 		caller.Prefetcher = caller.StartPrefetch(ctx, next)
@@ -170,7 +195,9 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
-		awaitDirectory = p.refreshDirectory(ctx, automatic)
+		if awaitDirectory = func() { p.refreshDirectory(ctx, automatic)() }; !caller.Limited { // or the commits go first
+			awaitDirectory = p.refreshDirectory(ctx, automatic)
+		}
 		err = recovery.AroundCall(ctx, p.DB, func() (chunk.Hash, error) { return p.Boat.Newest(ctx, peer.ID) },
 			func() (err error) { result, err = p.checkedPortCall(ctx, caller, peer.ID, &calls); return err })
 	case o.NoWait || o.Quick:
@@ -212,7 +239,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	// Every settled root that a user gets is counted here, however the sync came by it.
 	counts := result.Settled && result.ConflictsError == "" && !automatic && !o.unread
 	if counts {
-		p.countConflicts(ctx, &result, &calls, root)
+		countConflicts(ctx, caller, &result, &calls, root)
 	}
 	if peer.Role == member.Station {
 		p.NoteKeptCredits(ctx, automatic)
@@ -246,12 +273,12 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 }
 
 // countConflicts gives the result of a sync the conflicts at its settled root, or the reason that they are not known.
-func (p *Peer) countConflicts(ctx context.Context, result *SyncResult, calls *boat.Report, root chunk.Hash) {
+func countConflicts(ctx context.Context, caller boat.Boat, result *SyncResult, calls *boat.Report, root chunk.Hash) {
 	if !result.HandedOver { // a swap waits for no station
 		ctx = core.Offline(ctx)
 	}
 	var err error
-	if result.Conflicts, result.ConflictIDs, err = p.Boat.Conflicts(ctx, calls, root); err != nil {
+	if result.Conflicts, result.ConflictIDs, err = caller.Conflicts(ctx, calls, root); err != nil {
 		result.ConflictsError = err.Error()
 	}
 }

@@ -25,7 +25,7 @@ const mostPadding = 448 << 10
 // window that the last one opened, so the result never waits behind it.
 func (c *call) pad(ctx context.Context) {
 	rtt := c.s.x.Node.RTT(c.stream.Peer().ID)
-	if c.stream.Tethered() || !c.uplinkIsQuick(ctx, rtt) { // its bytes are dear, and take longer than the round trips that they save
+	if c.hello.Unpadded || c.stream.Tethered() || !c.uplinkIsQuick(ctx, rtt) { // its bytes are dear, and take longer than the round trips that they save
 		return
 	}
 	c.logMu.Lock()

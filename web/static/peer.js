@@ -1,6 +1,6 @@
 // The peer's state: its link, pending edits, sync, and what it keeps.
 import * as api from './api.js';
-import { $, ask, busy, bytes, count, el, explainStale, notify, retract, saying } from './dom.js';
+import { $, ask, busy, bytes, complainIn, count, el, explainStale, notify, panel, retract, saying } from './dom.js';
 import { describeFilter } from './filter.js';
 import { giveUpAfter } from './heartbeat.js';
 import { describeFleet } from './stations.js';
@@ -40,6 +40,7 @@ export class Peer {
     syncs($('#quick-sync'), () => this.#syncNow({ quick: true }));
     syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
     syncs($('#hand-over'), () => this.#handOver());
+    $('#sync-cost').onclick = () => panel('The cost of a sync', () => this.#offerLimit());
     $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope), reporting(error => error.message));
   }
 
@@ -86,6 +87,7 @@ export class Peer {
     const carried = status.carried ? `, ${count(status.carried, 'commit')} carried` : '';
     const aside = status.set_aside ? `, ${count(status.set_aside, 'commit')} of revoked members set aside` : '';
     state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried + aside);
+    $('#sync-cost').hidden = status.role === 'station';
     $('#hand-over').hidden = $('#quick-sync').hidden = !status.pending && !carried;
     this.#renderProgress(status.online ? status.syncing : undefined, status.online);
     this.#renderKept(status.kept);
@@ -143,6 +145,26 @@ export class Peer {
     if (!Object.keys(filter).length && !await ask('This search has no limits, so it downloads every record of the atlas.', 'Download')) return;
     await this.#sync({ filter });
     this.onSynced(true);
+  }
+
+  /** Says what a sync would carry, and offers one that stops at a limit. It fetches no search. */
+  async #offerLimit() {
+    const { edits, up_bytes: up, down_bytes: down } = await api.post('sync', { dry_run: true });
+    const limit = el('input', { type: 'number', min: 1, step: 1, required: true, value: Math.ceil(1.25 * (up + (down ?? 0)) / 1000) });
+    const sync = el('button', {}, 'Sync within this limit');
+    const complain = complainIn('#panel .error');
+    sync.onclick = busy(sync, async () => {
+      if (!limit.reportValidity()) return;
+      await this.#sync({ max_bytes: 1000 * limit.valueAsNumber });
+      $('#panel').close();
+      this.onSynced(false);
+    }, error => complain(error.description?.includes('at its limit') ? new Error('The sync has stopped at the limit. The next goes on from there.') : error));
+    return [
+      el('p', {}, `A sync would send ${count(edits, 'edit')}, in about ${bytes(up)}. `,
+        down === undefined ? 'What it would fetch is not known, as no station is in reach.' : `It would fetch about ${bytes(down)}.`),
+      el('label', { className: 'field' }, el('span', { className: 'label' }, 'Stop after so many kB'), limit),
+      el('p', {}, sync),
+    ];
   }
 
   async #handOver() {

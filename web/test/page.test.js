@@ -201,6 +201,12 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await shows(page, '#notice', 'handed over and safe ashore');
     await shows(page, '#pending', /\d edits? pending/);
     boat.run(['put', '{"occurrenceID":"sailed sooner"}']);
+    await press(page, 'Cost');
+    await shows(page, '#panel', /would send \d edits, in about .* fetch about/);
+    await page.getByLabel('Stop after so many kB').fill('1');
+    await press(page, 'Sync within this limit');
+    await shows(page, '#panel .error', 'stopped at the limit');
+    await page.keyboard.press('Escape');
     await press(page, 'Quick sync');
     await shows(page, '#notice', 'show as pending until the next sync');
     await page.locator('#kept .show').click();

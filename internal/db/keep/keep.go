@@ -216,7 +216,7 @@ func (db *Keeper) moveBase(ctx context.Context, old history.Version, root histor
 		return err
 	}
 	head.NoteOutgrown(&b, old.Bases...)
-	b.Delete(cutShortKey)
+	b.Delete(piecemealKey)
 	if len(next.Head.Tips) == 0 {
 		b.Delete(head.PinsKey)
 	}

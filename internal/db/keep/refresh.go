@@ -2,9 +2,7 @@ package keep
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,13 +10,7 @@ import (
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
-	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/index"
-	"tidewater/internal/model/record"
-	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/extsort"
-	"tidewater/internal/store/prolly"
 )
 
 // keptAtOnce is how many kept areas share the same round trips.
@@ -44,28 +36,13 @@ func (db *Keeper) refreshKept(ctx context.Context, old history.Version, root his
 	g.Go(func() error { return db.views.RefreshTaxaPaths(ctx, root) })
 	for _, k := range kept {
 		g.Go(func() error {
-			if view.IsNarrowed(k) {
-				if err := db.rebuildMatches(ctx, old, root, kept, k); err != nil {
-					return err
-				}
+			if err := db.rebuild(ctx, old, root, kept, k); err != nil {
+				return err
+			} else if view.IsNarrowed(k) {
 				return db.holdKept(ctx, root, k, true)
 			}
-			k := view.NeedsOf(k)[0]
-			// Each step shows what the next need not ask for. After a rebuild, the last two seldom find anything to do.
-			ensure := func(depth fetch.Depth) error {
-				return db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: k, Depth: depth})
-			}
-			err := ensure(fetch.Top)
-			if err == nil && db.rebuilds(old) {
-				err = db.rebuild(ctx, old, root, kept, k)
-			}
-			if err == nil {
-				err = ensure(fetch.Inner)
-			}
-			if err == nil {
-				err = ensure(fetch.Leaves)
-			}
-			return err
+			// Each step shows what the next need not ask for. After a rebuild, they seldom find anything to do.
+			return db.views.FetchDown(ctx, root, view.NeedsOf(k), fetch.Inner, fetch.Leaves)
 		})
 	}
 	if err = g.Wait(); mayBeCrowded() && err == nil {
@@ -83,212 +60,6 @@ func (db *Keeper) refreshKept(ctx context.Context, old history.Version, root his
 // rebuilds reports whether a move on from head is worth doing by recipes, which save bytes at the cost of CPU.
 func (db *Keeper) rebuilds(head history.Version) bool {
 	return !db.cfg.Ashore && !db.reader.Alone() && len(head.Bases) == 1
-}
-
-// rebuild makes the changed segments of k, one of kept, out of the old ones.
-func (db *Keeper) rebuild(ctx context.Context, old history.Version, root history.Root, kept []index.Selection, k index.Selection) error {
-	order, err := db.orderFor(ctx, old, root, k)
-	if err != nil {
-		return err
-	}
-	return db.follow(ctx, order, kept)
-}
-
-// rebuildMatches is rebuild for a narrowed query, if that is worth doing.
-func (db *Keeper) rebuildMatches(ctx context.Context, old history.Version, root history.Root, kept []index.Selection, k index.Selection) error {
-	if !db.rebuilds(old) {
-		return nil
-	}
-	lacked, err := db.lackedMatches(ctx, root, k)
-	for _, s := range lacked {
-		if err == nil && s.Range == k.Range { // the boat works out its own rows only there
-			var order recipe.Order
-			if order, err = db.orderWithGaps(ctx, old, root, s); err == nil {
-				err = db.follow(ctx, order, kept)
-			}
-		}
-	}
-	return err
-}
-
-// lackedMatches selects the leaves of a narrowed query that the store lacks of a root. It fetches the nodes above them.
-func (db *Keeper) lackedMatches(ctx context.Context, root history.Root, k index.Selection) (lacked []index.Selection, err error) {
-	pieces, err := db.piecesAt(ctx, root, k)
-	if err != nil || db.views.HoldsAll(ctx, root, pieces) {
-		return nil, err
-	}
-	if err := db.views.FetchDown(ctx, root, pieces, fetch.Inner); err != nil {
-		return nil, err
-	}
-	for _, piece := range pieces {
-		spans, err := db.gaps(ctx, history.Tree(root.Top), piece)
-		if err != nil {
-			return nil, err
-		} else if len(spans) > 0 {
-			lacked = append(lacked, index.Selection{Range: piece.Range, Spans: spans})
-		}
-	}
-	return lacked, nil
-}
-
-// gaps returns the spans of the selected nodes that the store lacks.
-func (db *Keeper) gaps(ctx context.Context, from []prolly.Subtree, s index.Selection) (spans prolly.Spans, err error) {
-	sel, err := s.Selector()
-	if err != nil {
-		return nil, err
-	}
-	missing, err := fetch.Missing(ctx, db.store, from, sel, fetch.Leaves)
-	for _, node := range missing {
-		spans = spans.Append(node.Span)
-	}
-	return spans, err
-}
-
-// orderFor returns the order that brings a selection, all of which is aboard, from an old head to root.
-func (db *Keeper) orderFor(ctx context.Context, old history.Version, root history.Root, s index.Selection) (recipe.Order, error) {
-	order := recipe.Order{Select: s}
-	base, err := db.Base(ctx, old)
-	if err != nil {
-		return order, err
-	}
-	if order.Segments, err = db.lackedSegments(ctx, base.Top, root, s); err != nil || len(order.Segments) == 0 {
-		return order, err
-	}
-	order.Known, err = db.heldBy(ctx, root, base, old.Tips)
-	return order, err
-}
-
-// orderWithGaps is orderFor for a selection of which any part may be aboard.
-func (db *Keeper) orderWithGaps(ctx context.Context, old history.Version, root history.Root, s index.Selection) (recipe.Order, error) {
-	order, err := db.orderFor(ctx, old, root, s)
-	for i := 0; i < len(order.Segments) && err == nil; i++ {
-		order.Segments[i].Gaps, err = db.gaps(ctx, order.Segments[i].Old, s)
-	}
-	return order, err
-}
-
-// A recipe starts afresh, while a walk resumes. So recipes are given up, until the head moves, once so many refreshes
-// have been called off before any segment was made, as those with a small limit on their bytes would be for ever.
-const mostCutShort = 2
-
-// cutShortKey counts those refreshes.
-const cutShortKey = "recipes-cut-short"
-
-// follow makes the segments of an order, as far as recipes can be had.
-func (db *Keeper) follow(ctx context.Context, order recipe.Order, kept []index.Selection) error {
-	cut, _, _ := history.ReadMeta[int](db.store, cutShortKey)
-	if len(order.Segments) == 0 || cut >= mostCutShort {
-		return nil
-	}
-	// Recipes only save bytes. What the boat lacks of its old base, the shore may have collected.
-	own, release, err := db.ownEntries(core.Offline(ctx), order.Known, kept)
-	if errors.Is(err, op.ErrUnreachable) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer release()
-	err = db.cfg.Network.Rebuild(ctx, order, own)
-	if err != nil && ctx.Err() != nil && !db.hasMadeAny(order) {
-		var b chunk.Batch
-		b.Set(cutShortKey, history.Marshal(cut+1))
-		_ = db.store.Apply(&b) // or they are tried once more
-	}
-	return err
-}
-
-func (db *Keeper) hasMadeAny(order recipe.Order) bool {
-	return slices.ContainsFunc(order.Segments, func(seg recipe.Segment) bool {
-		gaps, err := db.gaps(context.Background(), []prolly.Subtree{seg.New}, order.Select)
-		return err == nil && len(gaps) == 0
-	})
-}
-
-// lackedSegments lists the segments of root of which the store lacks something selected, each with those that it replaces under oldTop.
-func (db *Keeper) lackedSegments(ctx context.Context, oldTop chunk.Hash, root history.Root, k index.Selection) (lacked []recipe.Segment, err error) {
-	sel, err := k.Selector()
-	if err != nil {
-		return nil, err
-	}
-	old, oldErr := prolly.Segments(ctx, db.store, oldTop, sel)
-	if _, damaged := errors.AsType[*chunk.MissingError](oldErr); damaged {
-		return nil, nil // there is nothing to build on
-	}
-	now, err := prolly.Segments(ctx, db.reader, root.Top, sel)
-	if err = errors.Join(oldErr, err); err != nil {
-		return nil, err
-	}
-	for _, s := range now {
-		for len(old) > 0 && !old[0].Span.Overlaps(prolly.Span{Lo: s.Span.Lo}) {
-			old = old[1:]
-		}
-		n := 0
-		for n < len(old) && old[n].Span.Overlaps(s.Span) {
-			n++
-		}
-		if n == 1 && old[0].Hash == s.Hash {
-			continue
-		}
-		if missing, err := fetch.Missing(ctx, db.store, []prolly.Subtree{s}, sel, fetch.Leaves); err != nil {
-			return nil, err
-		} else if len(missing) > 0 {
-			lacked = append(lacked, recipe.Segment{New: s, Old: old[:n]})
-		}
-	}
-	return lacked, nil
-}
-
-// heldBy returns base with as much of the tips as root holds. It lacks what was written during the call.
-func (db *Keeper) heldBy(ctx context.Context, root, base history.Root, tips []history.Tip) (history.Version, error) {
-	tips = slices.Clone(tips)
-	for i, tip := range tips {
-		settled, err := root.Tip(ctx, db.reader, tip.Writer)
-		if err != nil {
-			return history.Version{}, err
-		}
-		if settled.Seq < tip.Seq {
-			tips[i] = settled
-		}
-	}
-	return history.Join(ctx, db.reader, history.Version{Bases: []chunk.Hash{base.Hash}, Tips: tips})
-}
-
-// ownEntries returns the entries, in the kept ranges, of the records that a version's pending commits edit.
-func (db *Keeper) ownEntries(ctx context.Context, version history.Version, kept []index.Selection) (*extsort.Set, func(), error) {
-	return db.ownRows.Acquire(chunk.Sum(history.Marshal([]any{version.Digest(), kept})), func() (*extsort.Set, error) {
-		v, err := db.views.Open(ctx, version)
-		if err != nil {
-			return nil, err
-		}
-		defer v.Close()
-		var wanted [256]bool
-		for _, k := range kept {
-			if wanted[k.Range] = true; k.Range == index.Documents {
-				sel, err := k.Selector()
-				if err != nil {
-					return nil, err
-				}
-				v.Tombstones = append(v.Tombstones, sel)
-			}
-		}
-		set := db.cfg.Space.NewSet()
-		w := set.NewWriter()
-		add := func(key, state []byte) error {
-			if !wanted[key[0]] {
-				return nil
-			}
-			return w.Add(key, state)
-		}
-		var deriver index.Deriver
-		err = v.Overlay(ctx, nil, func(key []byte, state record.State) error {
-			return errors.Join(add(key, state), deriver.Changes(index.ID(key), nil, state, add))
-		})
-		if err = errors.Join(err, w.Close()); err != nil {
-			set.Close()
-			return nil, err
-		}
-		return set, nil
-	})
 }
 
 // PrepareRefresh starts on what an Advance from head will need of head's pending

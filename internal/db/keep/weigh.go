@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -14,7 +13,7 @@ import (
 )
 
 // ownRowBytes is what a recipe takes to place one of the boat's own rows: 2 to 9 bytes, by how many old rows lie between.
-const ownRowBytes = 5
+const ownRowBytes = 6
 
 // WeighRefresh returns about how many bytes it would take to move the head to root, and to fetch the data of next, which
 // may be nil. With settling, it adds those of the pending edits that root lacks. It fetches only nodes above the
@@ -37,7 +36,7 @@ func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Pre
 	for _, k := range wanted {
 		lacked := view.NeedsOf(k)
 		if view.IsNarrowed(k) {
-			if lacked, err = db.lackedMatches(ctx, root, k); err != nil {
+			if lacked, err = db.lackedLeaves(ctx, root, k); err != nil {
 				return 0, err
 			}
 		}
@@ -55,9 +54,6 @@ func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Pre
 }
 
 func (db *Keeper) weighChanges(ctx context.Context, head history.Version, root history.Root, s index.Selection) (int64, error) {
-	if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: s, Depth: fetch.Top}); err != nil {
-		return 0, err
-	}
 	order, err := db.orderWithGaps(ctx, head, root, s)
 	if err == nil && len(order.Segments) == 0 { // all is aboard, or nothing to build on
 		order, err = db.orderFromNothing(ctx, root, s)
@@ -96,10 +92,10 @@ func (db *Keeper) countOwnRows(ctx context.Context, head history.Version, kept [
 	}
 	defer release()
 	for _, k := range kept {
-		sel, err := view.NeedsOf(k)[0].Selector()
-		it := own.Read(nil, nil)
+		m, err := index.Compile(view.NeedsOf(k)[0].Filter)
+		it := own.Read([]byte{byte(k.Range)}, []byte{byte(k.Range) + 1})
 		for err == nil && it.Next() {
-			if key := it.Key(); sel.Overlaps(key, append(slices.Clip(key), 0)) {
+			if m.MayMatch(index.ID(it.Key()), it.Value()) {
 				rows++
 			}
 		}

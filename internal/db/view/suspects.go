@@ -82,6 +82,14 @@ func (s *Suspects) spanKeys() {
 	s.Keys = s.Keys[:0]
 }
 
+// Spanned returns suspects that are not empty as a span, which is short however many they are.
+func (s Suspects) Spanned() Suspects {
+	if s.Span == nil {
+		s.spanKeys()
+	}
+	return s
+}
+
 // Selection selects the suspects in the range of conflicts.
 func (s Suspects) Selection() index.Selection {
 	if s.Span != nil {

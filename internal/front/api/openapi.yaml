@@ -701,6 +701,8 @@ paths:
                   allOf: [{$ref: "#/components/schemas/Filter"}]
                 no_wait: {type: boolean, description: Answer once the commits are handed over. The head stays pending.}
                 quick: {type: boolean, description: "Likewise, but lay them over the newest settled root, and refresh what is kept. The next sync reports their conflicts."}
+                dry_run: {type: boolean, description: "Only say what the sync would carry, in up_bytes and down_bytes."}
+                max_bytes: {type: integer, minimum: 0, description: "Unless it is 0, stop with 503 once the link has carried about so much, both ways together. The next sync goes on from there."}
       responses:
         "200": {description: The sync., content: {application/json: {schema: {$ref: "#/components/schemas/Sync"}}}}
         default: *error
@@ -1002,6 +1004,9 @@ components:
         edits: *integer
         sent_bytes: {type: integer, description: "All that the link carried, with headers, handshakes and repeats. So is received_bytes."}
         received_bytes: *integer
+        dry_run: {type: boolean, description: "Nothing was done. The root is the head, and the commits are those that would be handed over."}
+        up_bytes: {type: integer, description: A dry run's estimate of what the sync would send.}
+        down_bytes: {type: integer, description: "And of what it would fetch, if a station has answered."}
         conflicts: {type: integer, nullable: true, description: "Records that are in conflict at the root, among those of commits that no sync has reported on. Null if the root is not settled, or they could not be read."}
         conflict_ids: *strings
         conflicts_error: {type: string, description: Why the conflicts could not be counted. The next sync counts them.}

@@ -97,6 +97,9 @@ func (b Boat) Conflicts(ctx context.Context, r *Report, at chunk.Hash) (count in
 func (b Boat) count(ctx context.Context, r *Report, at chunk.Hash) (int64, []string, error) {
 	s := *b.suspects(r)
 	if many := s.Span != nil || len(s.Keys) > settle.MaxConflictIDs; many && r.Root.Hash == at {
+		if b.Limited { // a list might be more than the link may carry
+			s = s.Spanned()
+		}
 		q := exchange.ConflictQuery{Root: r.Root, Since: s.Since, Select: s.Selection()}
 		end := op.Spend(ctx)
 		count, ids, err := b.X.CountConflicts(ctx, r.Station, q)

@@ -45,6 +45,10 @@ type Boat struct {
 	NoWait bool
 	// Quick ends a call once its commits are handed over, and moves the head's base to the station's newest root.
 	Quick bool
+	// Unpadded calls do without the padding that speeds up a later query on the same connection.
+	Unpadded bool
+	// Limited calls may be cut off after some bytes, so they fetch nothing until their commits are handed over.
+	Limited bool
 	// Prefetcher, unless it is nil, is told where to fetch during the call.
 	Prefetcher *Prefetcher
 	// InstalmentBytes, unless it is zero, takes the place of history.InstalmentBytes.
@@ -123,6 +127,7 @@ var errStaysLost = op.Unreachable("the base stays lost")
 func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report, error) {
 	defer b.DB.Work()()
 	var sum Report
+	resuming = resuming || b.Limited // or all its bytes might go on what the station has
 	for {
 		before := b.DB.Head()
 		report, err := b.handOver(ctx, first, resuming)
@@ -165,7 +170,7 @@ func (b Boat) NewestWith(ctx context.Context, first member.ID, bases ...chunk.Ha
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs, began: time.Now()}
 	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil, Nonce: seal.NewNonce()}
-	if b.Prefetcher != nil {
+	if c.hello.Unpadded = b.Unpadded; b.Prefetcher != nil {
 		c.hello.Fetches = b.Prefetcher.foreseen
 	}
 	for i, p := range c.parts {
@@ -474,7 +479,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 			c.begun = true
 			up.hear(n.Held)
 		}
-		if n.Head != nil && c.Prefetcher != nil {
+		if n.Head != nil && c.Prefetcher != nil && !c.Limited {
 			c.prefetch(ctx, *n.Head)
 		}
 		if n.HandedOver && c.NoWait {

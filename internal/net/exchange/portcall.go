@@ -82,6 +82,8 @@ type Hello struct {
 	Casual bool `cbor:",omitempty"`
 	// Quick asks for the station's head as soon as the runs are handed over, in a Result that is Early.
 	Quick bool `cbor:",omitempty"`
+	// Unpadded asks for no padding, as no query will follow on this connection, or the boat counts its bytes.
+	Unpadded bool `cbor:",omitempty"`
 	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call.
 	Prefetch bool `cbor:",omitempty"`
 	// Fetches is what it will fetch, if it knows. The new top nodes of that come before the Result, which saves a round trip.

@@ -3,6 +3,7 @@ package link
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,7 @@ type meter struct {
 	mu     sync.Mutex
 	open   map[*meteredConn]bool
 	closed load
+	limit  atomic.Pointer[limit]
 }
 
 // Carried counts all the bytes that this node has put on its link and taken off it, as a carrier would bill them: with the

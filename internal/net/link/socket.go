@@ -51,7 +51,7 @@ func (l *meteredConn) Read(p []byte) (int, error) {
 		return 0, errLongHandshake
 	}
 	l.spareAcks()
-	n, err := l.Conn.Read(p)
+	n, err := l.meter.take(l.Conn, p)
 	if n > 0 && !l.hear(n) {
 		return 0, errReplaced
 	}
@@ -89,7 +89,7 @@ func (l *meteredConn) write(p []byte) (int, error) {
 		b.write()
 	}
 	l.spareAcks()
-	n, err := l.Conn.Write(p)
+	n, err := l.meter.pass(l.Conn, p)
 	l.sent.Add(int64(n))
 	if l.total != nil {
 		l.total.sent.Add(int64(n))
@@ -199,6 +199,7 @@ func (n *Node) newSocket(c net.Conn) *meteredConn {
 		l.tcp, l.meter, l.unsent = tcp, &n.meter, leastUnsent
 		n.meter.add(l)
 		n.tuner.tune(tcp)
+		n.meter.narrow(tcp)
 	}
 	return l
 }
