@@ -49,3 +49,6 @@ Three things kept small limits from ever finishing:
 | The list of records to count conflicts in, 34 kB for 3,000 | A span |
 
 A limited call also hears what the station holds before it sends. The list of a kept query's matches must still fit in one limit.
+
+## Changed tests
+`TestPaddingIsBoundedByTheUploadAndByALimit` now has its boats serve, as others get no padding. Its bounds are the same, and it also checks that a boat with a kept query gets none.

@@ -102,10 +102,16 @@ func TestPaddingIsBoundedByTheUploadAndByALimit(t *testing.T) {
 		for i := range photos {
 			lines = append(lines, Photo(i, 200<<10))
 		}
+		Check(t, boat.Serve(testnet.Listen(), ServeOptions{ManualSync: true})) // or no query could follow on its connection
 		boat.MustCommit(lines...)
 		result := boat.SyncWith(addr)
 		if most := min(limit, 2*result.SentBytes+40*edits) + rest; result.ReceivedBytes < firstStep || result.ReceivedBytes > most {
 			t.Errorf("%d bytes came for an upload of %d, want from %d to %d", result.ReceivedBytes, result.SentBytes, firstStep, most)
+		}
+		Must(boat.Keep(Patient, Filter{Species: []string{"none"}}))
+		boat.MustCommit(Puts(50000, 50000+edits)...)
+		if result := boat.SyncWith(addr); result.ReceivedBytes >= firstStep {
+			t.Errorf("%d bytes came to a boat that keeps its data", result.ReceivedBytes)
 		}
 	}
 }
