@@ -201,7 +201,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await shows(page, '#notice', 'handed over and safe ashore');
     await shows(page, '#pending', /\d edits? pending/);
     boat.run(['put', '{"occurrenceID":"sailed sooner"}']);
-    await press(page, 'Cost');
+    await press(page, 'Cost of a sync');
     await shows(page, '#panel', /would send \d edits, in about .* fetch about/);
     await page.getByLabel('Stop after so many kB').fill('1');
     await press(page, 'Sync within this limit');
