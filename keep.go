@@ -2,8 +2,8 @@ package tidewater
 
 import (
 	"context"
-	"io"
 	"fmt"
+	"io"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/credit"
