@@ -75,6 +75,17 @@ restart left out, seed 5 and `--lies calls,fresh,votes`, one run each: five viol
   The times and the expected lines are the same.
 - A simulated station now misses one that has been stopped for 20 s. It used to miss only those that can't be dialled, where real pings miss both within 5 s.
 
+## A queue that is longer than 3 minutes
+On [250 machines](two-sides-on-250.md), a station deposed an honest sequencer in the fourth minute of the load. The count starts again when a call ahead ends well, but
+only at the same station, and with hundreds of stations each has one call. No test had both a large fleet and a long queue.
+
+| Option | Verdict |
+|---|---|
+| Patience by the place in line | No. That is the sequencer's word |
+| Start again whenever this station has built a large job | No. Those that are spared build nothing, and one station is enough to depose |
+| Start again at each new root | No. A liar that serves small calls could then starve large ones for ever |
+| **Count four times more slowly while new sealed roots come** | Chosen. A liar that serves others now gets 12 minutes where it had 3. One that serves nobody still has 3 |
+
 ## A deposed relay
 One seed in 384 had a call wait for ever. Of three stations one was deposed, and the link between the other two was cut. The caller's station would sooner lead than
 take a deposed station's word, which was sound while one station could make a root. So it now takes that relay if it reaches nobody else. A liar gains nothing, as it could
