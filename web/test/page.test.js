@@ -116,6 +116,9 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await press(page, 'Clear');
     await shows(page, '#summary.advice', 'not aboard');
     assert.equal(await page.locator('#rows tr').count(), 0);
+    await page.getByText('Show only the records that are aboard').click();
+    await shows(page, '#summary', new RegExp(`^${Number(boat.run(['query', '--count', '--absences=exclude', '--aboard'])).toLocaleString('en')} records`));
+    await shows(page, 'body', 'Others may match too');
     await page.locator('#kept .show').click();
   });
 
@@ -197,6 +200,15 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await press(page, 'Hand over only');
     await shows(page, '#notice', 'handed over and safe ashore');
     await shows(page, '#pending', /\d edits? pending/);
+    boat.run(['put', '{"occurrenceID":"sailed sooner"}']);
+    await press(page, 'Cost of a sync');
+    await shows(page, '#panel', /would send \d edits, in about .* fetch about/);
+    await page.getByLabel('Stop after so many kB').fill('1');
+    await press(page, 'Sync within this limit');
+    await shows(page, '#panel .error', 'stopped at the limit');
+    await page.keyboard.press('Escape');
+    await press(page, 'Quick sync');
+    await shows(page, '#notice', 'show as pending until the next sync');
     await page.locator('#kept .show').click();
     const request = page.waitForRequest(r => r.url().includes('api/sync'));
     await press(page, 'Sync and fetch this search');

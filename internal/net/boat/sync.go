@@ -43,6 +43,12 @@ type Boat struct {
 	Casual bool
 	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
 	NoWait bool
+	// Quick ends a call once its commits are handed over, and moves the head's base to the station's newest root.
+	Quick bool
+	// Unpadded calls do without the padding that speeds up a later query on the same connection.
+	Unpadded bool
+	// Limited calls may be cut off after some bytes, so they fetch nothing until their commits are handed over.
+	Limited bool
 	// Prefetcher, unless it is nil, is told where to fetch during the call.
 	Prefetcher *Prefetcher
 	// InstalmentBytes, unless it is zero, takes the place of history.InstalmentBytes.
@@ -71,6 +77,7 @@ type call struct {
 	heirs      []history.Part // those of the parts that are only shown, and need not settle
 	more       bool           // other runs are left for later calls
 	hello      exchange.Hello
+	bytes      uint64              // of the parts: see uploadBytes
 	uploaded   atomic.Bool         // to some station
 	cutAt      member.ID           // that station, if the link then broke, so that it may not have read it all
 	last       member.ID           // the station of the last attempt
@@ -120,6 +127,7 @@ var errStaysLost = op.Unreachable("the base stays lost")
 func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report, error) {
 	defer b.DB.Work()()
 	var sum Report
+	resuming = resuming || b.Limited // or all its bytes might go on what the station has
 	for {
 		before := b.DB.Head()
 		report, err := b.handOver(ctx, first, resuming)
@@ -132,7 +140,11 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 		// moved to another sequencer's root meanwhile; the next root will hold both.
 		// Or a commit that was made during the call is on a branch that the root lacks.
 		moved := errors.Is(err, keep.ErrDiverged) && !slices.Equal(before.Bases, b.DB.Head().Bases)
-		if grown := errors.Is(err, core.ErrForked) && !before.Equal(b.DB.Head()); !moved && !grown {
+		grown := errors.Is(err, core.ErrForked) && !before.Equal(b.DB.Head())
+		// Pending commits can't be laid over another branch of their writer. Only their own root holds both.
+		if report.Early && (errors.Is(err, core.ErrForked) || errors.Is(err, keep.ErrDiverged)) {
+			b.Quick, first, resuming = false, report.Station, true
+		} else if !moved && !grown {
 			return report, err
 		}
 		sum = report
@@ -158,7 +170,7 @@ func (b Boat) NewestWith(ctx context.Context, first member.ID, bases ...chunk.Ha
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs, began: time.Now()}
 	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil, Nonce: seal.NewNonce()}
-	if b.Prefetcher != nil {
+	if c.hello.Unpadded = b.Unpadded; b.Prefetcher != nil {
 		c.hello.Fetches = b.Prefetcher.foreseen
 	}
 	for i, p := range c.parts {
@@ -174,6 +186,8 @@ func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chun
 // run makes attempts until one ends the call, and tells the station what its roster lacks.
 func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
 	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero() && c.hello.Edits >= exchange.LeastSentOn
+	c.bytes = uploadBytes(ctx, c.X.Store, c.parts)
+	c.hello.Heavy, resuming = c.bytes > exchange.HeavyBytes, resuming || c.wasSent()
 	err = exchange.RetryWatched(ctx, "sync", func(ctx context.Context, wait *op.Watchdog) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
@@ -199,6 +213,9 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		return false, err
 	})
 	answered := err == nil && !report.Root.Hash.IsZero() // a casual call may get a root with no notice
+	if answered && len(c.parts) > 0 {
+		c.X.Partial.Drop(c.sentKey())
+	}
 	if lacks, _ := c.DB.Commits.LostBase(history.Version{Bases: c.hello.Bases}); len(lacks) > 0 && (answered || c.handedOver && !c.lost) {
 		err = cmp.Or(err, c.DB.Commits.NoteLostBase(nil)) // the missing commits have turned up
 	}
@@ -232,7 +249,7 @@ func (c *call) pick(ctx context.Context) (member.ID, error) {
 	holders := append(c.relayedTo(), c.last)
 	isOther := func(id member.ID) bool { return !slices.Contains(holders, id) || c.X.Health.Down(id) }
 	holder := func() (member.ID, error) {
-		briefly, cancel := context.WithTimeout(ctx, resumeTimeout)
+		briefly, cancel := context.WithTimeout(ctx, resumeTimeout+4*c.X.Node.Lag())
 		defer cancel()
 		return c.X.Node.Nearest(briefly, isOther)
 	}
@@ -315,6 +332,9 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 	if !root.Valid() || root.Bits != c.DB.Empty().Bits {
 		return nil, fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
 	}
+	if report.Early {
+		return nil, c.X.Store.PutInReserve(root.Chunk())
+	}
 	left := report.LeftOut()
 	parts := slices.DeleteFunc(slices.Clone(c.parts[:len(c.parts)-len(c.heirs)]), func(p history.Part) bool { return left[p.Writer] })
 	for _, p := range parts {
@@ -388,6 +408,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 	defer stream.Close()
 	hello, roster := c.hello, c.X.Rosters.Roster()
 	hello.Roster, hello.Stations = roster.Digest(), roster.Listed()
+	hello.Leaves = c.NoWait && stream.Lag() > 0
 	hello.LacksSeal = !c.X.HasCurrentSeal(hello.Bases[0])
 	up := newUpload(c.DB, stream, c.parts)
 	repeated, resumed := c.uploaded.Load(), station == c.cutAt && !c.handedOver
@@ -450,6 +471,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 		if n.Held != nil {
 			if !c.begun {
 				c.wasAshore = setOf(n.Held.Settled)
+				c.noteSent()
 			}
 			if !c.begun && len(c.parts) > 0 { // on a long link, the dial may have left no time for the upload's first step
 				wait.Linger(time.Since(c.began))
@@ -457,7 +479,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 			c.begun = true
 			up.hear(n.Held)
 		}
-		if n.Head != nil && c.Prefetcher != nil {
+		if n.Head != nil && c.Prefetcher != nil && !c.Limited {
 			c.prefetch(ctx, *n.Head)
 		}
 		if n.HandedOver && c.NoWait {
