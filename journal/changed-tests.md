@@ -824,3 +824,16 @@ Each was read against `d3ab02e9`. **Four were looser.** Two are mended, and the 
 | The lost builders, in the simulator | Yes. The same equation for the pair, half the bound for a replay, and nothing built again for one alone |
 | The lost builders, in `replay_test.go` | Harsher: two go at once. `TestACollectionSparesTheCheckpoint` looks only at whole segments, and now fails if there is none |
 | `wired_test.go` | Yes. The caller is listed as a station, and the checks are the same |
+
+## Sheets at sea, a revert's null and a filler, by a second reader
+Each was read against the commit before it. **Three were looser,** and are mended. The oracle's seeds and sequences pass with both of its changes.
+
+| Test | As strict as before? |
+|---|---|
+| The oracle's `corrects` | Stricter about loss: another member's changed row must now stay, as a patch had to |
+| Its `noteCorrection` | **No.** At sea, or after a collection, any first value of another member's could stay in a conflict, even in silence. The manual promises a warning that names the record, so only those that the import has named are now excused |
+| Its `resolve` | **No.** It is right to look only at what is aboard of a pending row, and the model still judges what lies under it. But a list that failed for any reason counted as having no conflict. Now only one that says it is partial will do |
+| `TestRootlessSheet_AtSeaKeepsBothAndCountsWhatItCannotJudge` | Stricter: the same steps, and the sync must list both conflicts. So it also has the case of the known bug that was deleted |
+| `TestRootlessSheet_AtSeaUndoesNoRow` | **No.** Its sheet lost the two cells that differ from first values, whose outcome had changed, so nothing said what becomes of those. A second sheet now has them, and all values of each conflict are checked |
+| The model's pin of a revert's null | Yes. The comparison is still exact, and editcheck, which doesn't use the model, has the history that needs it |
+| The filler of `TestWithNoByteFree_ABoatListsHandsOverAndFreesItself` | Yes. Only the way to make room before the last `verify` has changed, and every command before it still meets a full disk |

@@ -210,7 +210,10 @@ func (w *world) resolve(f *folder, s step) {
 		w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Edits: map[string]model.Edit{id: e}})
 		left := f.View(id).Conflicts[field]
 		if _, whole, err := f.Core().DB.Views.GetWhole(offline, f.Core().DB.Head(), id); err == nil && !whole && w.context(f, s) == offline {
-			aboard, _ := w.conflictsAt(offline, f, "") // what lies under the row was not shown, and must stay
+			aboard, err := w.conflictsAt(offline, f, "") // what lies under the row was not shown, and must stay
+			if !errors.Is(err, ErrUnreachable) {
+				Check(w, err)
+			}
 			left = aboard[id][field]
 		}
 		if left != nil {

@@ -65,7 +65,7 @@ func (w *world) correct(f *folder, s step) {
 			w.Fatalf("it reports %+v, and the model edits %v of %d", result, sortedIDs(edits), matches)
 		}
 	}
-	w.noteCorrection(f, s, result.Root, model.Commit{Kind: model.ByEdit, Past: past, Edits: edits})
+	w.noteCorrection(f, s, result.Root, model.Commit{Kind: model.ByEdit, Past: past, Edits: edits}, nil)
 }
 
 // fill is an import that updates.
@@ -81,10 +81,15 @@ func (w *world) fill(f *folder, s step) {
 	} else if result.Changed != int64(len(edits)) {
 		w.Fatalf("it reports %+v, and the model edits %v", result.ImportCounts, sortedIDs(edits))
 	}
-	w.noteCorrection(f, s, result.Root, model.Commit{Kind: model.ByEdit, Edits: edits})
+	var doubted []string
+	for _, note := range result.Unjudged {
+		doubted = append(doubted, note.Names...)
+	}
+	w.noteCorrection(f, s, result.Root, model.Commit{Kind: model.ByEdit, Edits: edits}, doubted)
 }
 
-func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit) {
+// noteCorrection takes the ids that the command has named in a warning, as only those may keep a first value for a doubt.
+func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit, doubted []string) {
 	w.met[fmt.Sprintf("%s edits %d records", s.verb, len(c.Edits))]++
 	made := w.newCommit(f, root, c)
 	for id, e := range made.Edits {
@@ -93,10 +98,12 @@ func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit) {
 				return false, false
 			}
 			may, must = w.corrects(made, id, field, origin, holder)
-			isAnothers := origin.Member != f.Member
-			inDoubt := w.context(f, s) == offline && (isAnothers || f.lost.Has(origin)) || // what came before is not aboard
-				w.collected && isAnothers && (origin.Old || origin.Edits[id].Op == model.Put)
-			return may || inDoubt, must
+			atSea := w.context(f, s) == offline
+			if origin.Member == f.Member {
+				return may || atSea && f.lost.Has(origin), must // it seems to be another's
+			}
+			outOfReach := atSea || w.collected && (origin.Old || origin.Edits[id].Op == model.Put)
+			return may || outOfReach && slices.Contains(doubted, id), must
 		}))
 	}
 	if f == w.shore { // which settles it by itself

@@ -163,6 +163,15 @@ func TestRootlessSheet_AtSeaUndoesNoRow(t *testing.T) {
 			if fields := gjson.Get(lines.String(), "..#.field").Raw; r.Changed != 1 || r.Contested != 1 || fields != `["n"]` {
 				t.Errorf("it counts %+v, and the conflicts are\n%s", r.ImportCounts, &lines)
 			}
+			// Nothing aboard shows that these are first values, so they stay too, and the sheet's are shown.
+			r = Must(boat.Import(aboard, strings.NewReader(row("a", `"m":5`)+row("b", `"n":5`)), ImportOptions{Update: true}))
+			boat.MustSync()
+			lines.Reset()
+			Check(t, boat.Conflicts(Patient, "", &lines))
+			values := gjson.Get(lines.String(), "..#.[id,field,values.#.value]").Raw
+			if r.Changed != 2 || r.Contested != 2 || values != `[["a","m",[5,1]],["a","n",[1,2]],["b","n",[5,1]]]` {
+				t.Errorf("it counts %+v, and the conflicts are\n%s", r.ImportCounts, &lines)
+			}
 		})
 	}
 }
