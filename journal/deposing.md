@@ -69,6 +69,8 @@ until it restarts. Deposing would not have bounded that, as pings can name them 
 
 The checker finds this only if the liar has the lead, which it seldom has just after the restart that begins each round. With that
 restart left out, seed 5 and `--lies calls,fresh,votes`, one run each: five violations and a peak of 560 MiB before, none and 435 MiB after.
+A deposal lasts 10 minutes, and any station that knows of it tells the rest, so waiting or restarting the liar alone can't give the lead back. If the liar is first in line,
+all stations now restart before each round, which begins only once the liar leads. The totals count such rounds. In the other seeds it leads only during faults, as before.
 
 `TestASequencerThatReturnsEveryCallIsReplaced`, `TestAStationSettlesOnlyOneFalseRootOfAnother` and the scenario `returning` are new. These were changed:
 - In `busy`, the station whose call has data out of reach now misses three others, of seven. With nobody missed, its 181 s were the bug.

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -188,14 +189,17 @@ func shuffled(rng *rand.Rand, machines []*machine) []*machine {
 }
 
 // coordinator returns the station that the founder takes for it, or else the founder.
-func (r *rig) coordinator() *machine {
+func (r *rig) coordinator() *machine { return cmp.Or(r.leaderAmong(r.machines...), r.machines[0]) }
+
+// leaderAmong returns the one that the first honest station follows, or nil.
+func (r *rig) leaderAmong(machines ...*machine) *machine {
 	id := r.traffic.Try(r.machines[0].client, traffic.Brief, "status", "--json").Report().Coordinator
-	for _, m := range r.machines {
+	for _, m := range machines {
 		if id != "" && (m.id == id || m.server.Listen == id) {
 			return m
 		}
 	}
-	return r.machines[0]
+	return nil
 }
 
 func (b *blow) note(format string, args ...any) {

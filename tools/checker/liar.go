@@ -91,12 +91,36 @@ func (r *rig) playLies() {
 	r.newBlow("lies", nil).tallyLies()
 }
 
-// withLies first restarts the liar, which would otherwise stay out of the lead once it has been outvoted.
+// reinstate restarts the liar, which would otherwise get no work once it has been outvoted. If it is first in line it must
+// lead again, so all the stations restart together: any one that ran on would tell the others that it is deposed.
+func (b *blow) reinstate() {
+	if b.liarsPlace() > 1 {
+		b.crash(b.liar.machine)
+		b.start(b.liar.machine)
+		b.mend()
+		return
+	}
+	b.tell(nil)
+	defer b.calm()()
+	stations := append([]*machine{b.liar.machine}, b.draw(fleet.Station)...)
+	b.note("are forgotten, as all stations restart")
+	for _, m := range stations {
+		b.crash(m)
+	}
+	for _, m := range stations {
+		b.start(m)
+	}
+	for end := time.Now().Add(traffic.Patient); b.ctx.Err() == nil && b.leaderAmong(b.liar.machine) == nil; b.sleep(time.Second) {
+		if time.Now().After(end) {
+			b.abort(fmt.Errorf("%s is first in line, and has not got the lead back", b.liar.name))
+		}
+	}
+	b.history.Note(history.Count, "1 rounds that began with the liar in the lead")
+}
+
 func (b *blow) withLies(plan lie.Plan, split bool) {
 	b.noteDeaths()
-	b.crash(b.liar.machine)
-	b.start(b.liar.machine)
-	b.mend()
+	b.reinstate()
 	b.note("by %s: %v", b.liar.name, plan)
 	b.tell(plan)
 	defer b.callAtLiar()()
