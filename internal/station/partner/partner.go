@@ -37,7 +37,8 @@ type flight struct {
 	after  *flight      // while Base is not yet that one's whole root
 
 	assembler *assembler.Assembler
-	stalled   bool // its own step is waiting for other stations
+	owners    []member.ID // that have jobs from dismissed flights of the same name
+	stalled   bool        // its own step is waiting for other stations
 	signing   bool
 	ended     bool // the sequencer has been told its outcome
 
@@ -159,10 +160,15 @@ func (p *Partner) dismiss(f *flight) {
 	if p.end(f); f.assembler == nil {
 		return
 	}
-	if name := f.assembler.Name; p.find(func(other *flight) bool { return other.assembler != nil && other.assembler.Name == name }) == nil {
-		for _, id := range f.assembler.Owners() {
-			p.out.Do(epoch.SendDown{To: id, Down: epoch.Down{Release: &name}})
-		}
+	name, owners := f.assembler.Name, append(f.owners, f.assembler.Owners()...)
+	slices.SortFunc(owners, member.ID.Compare)
+	owners = slices.Compact(owners)
+	if heir := p.find(func(other *flight) bool { return other.assembler != nil && other.assembler.Name == name }); heir != nil {
+		heir.owners = append(heir.owners, owners...)
+		return
+	}
+	for _, id := range owners {
+		p.out.Do(epoch.SendDown{To: id, Down: epoch.Down{Release: &name}})
 	}
 }
 
