@@ -149,11 +149,15 @@ var lastCaught = map[string]int{
 	"a replay of top nodes never ends":                          698,
 }
 
-// catch runs the first 900 seeds, from one of them on, until a violation of some kind shows, and returns the seed.
+// rareBugs has how many seeds may be searched for those that the first 300 need not show.
+var rareBugs = map[string]int{"a replay of top nodes never ends": 900}
+
+// catch runs the first seeds, from one of them on, until a violation begins with some words, and returns the seed.
 func (m mutant) catch(t *testing.T, binary, violation string, flags ...string) (seed string) {
-	for i := range 900 {
-		seed := fmt.Sprint("-seed=", (max(lastCaught[m.name], 1)-1+i)%900+1)
-		if out := m.run(binary, append(flags, seed)...); strings.Contains(out, ": "+violation+":") {
+	seeds := cmp.Or(rareBugs[m.name], 300)
+	for i := range seeds {
+		seed := fmt.Sprint("-seed=", (max(lastCaught[m.name], 1)-1+i)%seeds+1)
+		if out := m.run(binary, append(flags, seed)...); strings.Contains(out, ": "+violation) {
 			first, _, _ := strings.Cut(out, "\n")
 			t.Log(first)
 			return seed
@@ -169,7 +173,7 @@ func TestSeededBugsAreCaught(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			seed := m.catch(t, binary, m.violation)
+			seed := m.catch(t, binary, m.violation+":")
 			if out := (mutant{}).run(binary, seed); !strings.Contains(out, " 0 violations") {
 				t.Errorf("without the bug, the same seed gave:\n%s", out)
 			}
@@ -177,7 +181,7 @@ func TestSeededBugsAreCaught(t *testing.T) {
 	}
 	t.Run("an index from incomplete rows is stopped by the sums, or else by the other side", func(t *testing.T) {
 		t.Parallel()
-		seed := incompleteRows.catch(t, binary, "sums disagreed", "-no-sums") // which is also said of sides that differ
+		seed := incompleteRows.catch(t, binary, "sums disagreed: the sides made different roots", "-no-sums")
 		// Sums that disagreed are reported last, once all other checks have passed.
 		if out := incompleteRows.run(binary, seed); !strings.Contains(out, ": sums disagreed: the indexes") {
 			t.Errorf("with the sums on, the same seed gave:\n%s", out)
