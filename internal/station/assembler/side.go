@@ -2,6 +2,7 @@ package assembler
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -49,29 +50,70 @@ const partRows = 256
 
 // noteParts works out which of a small share's tasks its owner need build only in part, and which the other side may.
 func (a *Assembler) noteParts(st *stage, sh *share) {
-	if a.Large || len(a.Sides.Second) == 0 || a.remakes() {
+	if !a.buildsInPart() {
 		return
 	}
 	for i, t := range sh.tasks {
-		if old := st.old(t); len(old) != 1 || !bytes.Equal(old[0].Anchor, st.tasks.Anchor(t)) {
+		if !st.keepsBounds(t) {
 			continue
 		}
-		own, across, rank := false, 0, 0
-		for id := range a.fleet.Order(st.tasks.Anchor(t)) {
-			own = own || id == sh.owner && !a.fleet.Spared(id)
-			if a.Sides.Apart(id, a.Here) && a.sound(id) {
-				across++
-			}
-			if rank++; rank == a.fleet.Copies() {
-				break
-			}
-		}
+		own, across := a.custodiansOf(st.tasks.Anchor(t), func(id member.ID) bool { return id == sh.owner && !a.fleet.Spared(id) })
 		if across == 0 {
 			sh.alone = withBit(sh.alone, i, len(sh.tasks))
 		} else if !own && across > 1 && len(sh.inputs) == 0 && st.rowsOf(t) <= partRows {
 			sh.partly = withBit(sh.partly, i, len(sh.tasks))
 		}
 	}
+}
+
+func (a *Assembler) buildsInPart() bool { return !a.Large && len(a.Sides.Second) > 0 && !a.remakes() }
+
+// keepsBounds reports whether a task starts from just the segment that it replaces.
+func (st *stage) keepsBounds(t int) bool {
+	old := st.old(t)
+	return len(old) == 1 && bytes.Equal(old[0].Anchor, st.tasks.Anchor(t))
+}
+
+// custodiansOf reports whether any of a key's custodians matches, and counts the sound ones on the other side.
+func (a *Assembler) custodiansOf(key []byte, match func(member.ID) bool) (matched bool, across int) {
+	rank := 0
+	for id := range a.fleet.Order(key) {
+		if matched = matched || match(id); a.Sides.Apart(id, a.Here) && a.sound(id) {
+			across++
+		}
+		if rank++; rank == a.fleet.Copies() {
+			break
+		}
+	}
+	return matched, across
+}
+
+// nearShare is one over the part of a side that stands in for few rows. At most about that part of the groups needs it.
+const nearShare = 8
+
+// withNear adds a station near the lead to the stand-in of a task that will be built in part. Nothing of such a task is
+// kept, so it matters only how soon it is done, and it takes the way to its owner as well as that to the old nodes.
+func (c *candidates) withNear(able []*candidate, st *stage, t int) []*candidate {
+	key := st.tasks.Anchor(t)
+	if !st.keepsBounds(t) || st.rowsOf(t) > partRows {
+		return able
+	} else if own, across := c.custodiansOf(key, c.up); own || across < 2 {
+		return able
+	}
+	if c.near == nil {
+		c.near = []*candidate{}
+		for id := range c.fleet.Order(nil) {
+			if c.up(id) && c.sound(id) {
+				c.near = append(c.near, c.of(id))
+			}
+		}
+		slices.SortStableFunc(c.near, func(a, b *candidate) int { return cmp.Compare(a.distance, b.distance) })
+		c.near = c.near[:(len(c.near)+nearShare-1)/nearShare]
+	}
+	if len(c.near) == 0 {
+		return able
+	}
+	return append(able, c.near[xxh3.Hash(key)%uint64(len(c.near))])
 }
 
 func withBit(bits epoch.Bits, i, room int) epoch.Bits {
