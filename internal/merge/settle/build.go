@@ -30,6 +30,8 @@ type Job struct {
 	Consume bool
 	// Sampled asks for a sample of the keys derived.
 	Sampled bool
+	// Workers is how many tasks are built at once, if that is more than the cores. It is for tasks that wait for other peers.
+	Workers int
 	// Build makes one segment. It is called concurrently.
 	Build func(context.Context, prolly.Task, prolly.Edits) (prolly.Subtree, error)
 }
@@ -157,7 +159,7 @@ func (s Merger) Indexes(ctx context.Context, job Job) (Outcome, error) {
 func (j Job) run(ctx context.Context, s Merger, stage string, start func(*Groups, *Sums) (e prolly.Edits, finish func() error)) (Outcome, error) {
 	segments, sums := make([]prolly.Subtree, len(j.Tasks)), make([]Sums, len(j.Tasks))
 	progress := progress{Job: j, built: make([]bool, len(j.Tasks))}
-	err := each(ctx, len(j.Tasks), func(ctx context.Context, next func() (int, bool)) (err error) {
+	err := eachOn(ctx, max(j.Workers, op.Workers()), len(j.Tasks), func(ctx context.Context, next func() (int, bool)) (err error) {
 		rows := j.newRows(ctx, s.Reader.Store, next)
 		defer rows.close()
 		i, ok := rows.nextTask()

@@ -288,6 +288,11 @@ func SortKeys(keys [][]byte) [][]byte {
 // each runs workers that share out the numbers below n. Each worker draws its
 // numbers in ascending order, and next reports false once any worker has failed.
 func each(ctx context.Context, n int, worker func(ctx context.Context, next func() (int, bool)) error) error {
+	return eachOn(ctx, op.Workers(), n, worker)
+}
+
+// eachOn is each with so many workers.
+func eachOn(ctx context.Context, workers, n int, worker func(ctx context.Context, next func() (int, bool)) error) error {
 	g, workCtx := errgroup.WithContext(ctx)
 	var mu sync.Mutex
 	drawn := 0
@@ -297,7 +302,7 @@ func each(ctx context.Context, n int, worker func(ctx context.Context, next func
 		drawn++
 		return drawn - 1, drawn <= n && workCtx.Err() == nil
 	}
-	for range min(n, op.Workers()) {
+	for range min(n, workers) {
 		g.Go(func() error { return worker(workCtx, next) })
 	}
 	if err := g.Wait(); err != nil {

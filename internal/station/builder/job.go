@@ -292,10 +292,12 @@ func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 
 // apply builds an order's segments. The rows that documents derive go to derived.
 func (j *job) apply(ctx context.Context, order *epoch.Order, rows []*extsort.Set, derived *extsort.Set) (settle.Outcome, error) {
-	if !order.Large && len(order.Inputs) == 0 {
+	work := settle.Job{Tasks: order.Tasks, Rows: rows, Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
+	if len(j.inPart()) > 0 {
+		work.Workers = partWorkers
+	} else if !order.Large && len(order.Inputs) == 0 {
 		defer j.scheduler.Hurry()()
 	}
-	work := settle.Job{Tasks: order.Tasks, Rows: rows, Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
 	if order.Stage == epoch.Indexes {
 		work.Consume = len(peers.Others(j.x)) == 0 // else others may be reading the same rows
 		return j.merger.Indexes(ctx, work)

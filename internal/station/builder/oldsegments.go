@@ -1,14 +1,12 @@
 package builder
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -98,43 +96,6 @@ func (b *Builder) lackedBy(order *epoch.Order) ([]prolly.Subtree, index.Selectio
 	b.x.Health.SetAbsent(order.Down)
 	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, b.mayLack) })
 	return settle.OldSegments(tasks), index.Selection{Spans: SpansOf(tasks)}
-}
-
-// lackedInPart returns the old segments that the station may lack, and need not have whole.
-func (b *Builder) lackedInPart(order *epoch.Order) map[chunk.Hash]bool {
-	inPart := map[chunk.Hash]bool{}
-	for i, t := range order.Tasks {
-		if order.Partly.Has(i) && len(t.Old) == 1 && b.mayLack(t.Old[0]) {
-			inPart[t.Old[0].Hash] = true
-		}
-	}
-	return inPart
-}
-
-func (j *job) isInPart(seg prolly.Subtree) bool { return j.inPart()[seg.Hash] }
-
-// holdsWhole reports whether the station has all of the segment that a task makes, and not only its new nodes.
-func (j *job) holdsWhole(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, j.isInPart) }
-
-// fetchTouched gets the nodes of some segments in which an order's inline rows fall.
-func (j *job) fetchTouched(ctx context.Context, order *epoch.Order, old []prolly.Subtree) error {
-	if len(old) == 0 {
-		return nil
-	}
-	var keys [][]byte
-	for _, block := range order.Inline {
-		if err := eachRow(block, func(key, _ []byte) error { keys = append(keys, slices.Clone(key)); return nil }); err != nil {
-			return err
-		}
-	}
-	keys = slices.DeleteFunc(settle.SortKeys(keys), func(key []byte) bool {
-		i := sort.Search(len(old), func(i int) bool { return bytes.Compare(old[i].Span.Lo, key) > 0 })
-		return i == 0 || !old[i-1].Span.Contains(key)
-	})
-	if len(keys) == 0 {
-		return nil
-	}
-	return j.x.Glancing().Ensure(ctx, fetch.Want{From: old, Select: index.Selection{Keys: keys}})
 }
 
 // smallCopyTime is how long a small job waits for copies. It then asks for the nodes, before its lead takes it for stalled.
