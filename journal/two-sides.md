@@ -122,4 +122,4 @@ charged for second opinions. With the prices of building halved, eleven of them 
 - The same fault on both sides, such as a bug in this program, gives the same wrong root.
 - Beyond the seeds that the tests run, a few in a thousand end in a violation. In one, a station keeps a job that nobody releases. None had a wrong root, and they were not traced.
 - A line's number has 64 bits.
-- The model of capacity has two sides, but its prices were fitted to one. It charges the second sort after the cut, so it is somewhat gloomy.
+- The model of capacity has two sides, but its prices were fitted to one.

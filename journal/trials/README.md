@@ -13,3 +13,6 @@ apply one with `git apply` to the commit named.
 
 ## After `d98252e2`
 [Faster calls](faster-calls.md) has a whole round of work on speed that was not taken.
+
+## With two sides
+[The pipeline](../the-pipeline.md#what-lost) has an early rebase and a head start for bursts, which gained nothing on real processes.
