@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -158,6 +159,9 @@ func (k packing) inColumns(ctx context.Context) error {
 		}
 		if err != nil {
 			return c, err
+		}
+		if len(c.Data) >= aloneBytes {
+			return c, cmp.Or(flushFrom(1), k.add(encodeAlone(c.Data)))
 		}
 		encoder.Add(c)
 		size += len(c.Data) + len(c.Hash)

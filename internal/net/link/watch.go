@@ -34,7 +34,8 @@ type watch struct {
 
 	mu              sync.Mutex
 	streams, parked int
-	bulk            int // of those streams
+	began           int64 // the bytes received when there were last no streams
+	bulk            int   // of those streams
 	timer           *time.Timer
 	ticking         bool
 	asked           time.Time // an answer is owed since then,
@@ -58,6 +59,9 @@ func (w *watch) begin(m Method) (end func()) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.streams == 0 {
+		w.began = w.conn.line.received.Load()
+	}
 	*count++
 	if m.Bulk {
 		w.bulk++
@@ -73,6 +77,21 @@ func (w *watch) begin(m Method) (end func()) {
 			w.bulk--
 		}
 	}
+}
+
+// isBusy reports whether any stream is open that is not parked.
+func (w *watch) isBusy() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.streams > 0
+}
+
+// isInMidTransfer reports whether something has come since those began. Otherwise they may have gone into a connection
+// that had died long before.
+func (w *watch) isInMidTransfer() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.streams > 0 && (w.conn.line.received.Load() > w.began || time.Since(w.conn.line.born) < staleAfter)
 }
 
 func (w *watch) carriesBulk() bool {
@@ -137,7 +156,7 @@ func (w *watch) start() {
 
 func (w *watch) wake() {
 	if w.conn.ctx.Err() == nil && !w.check() {
-		w.conn.fail(errSilent)
+		w.conn.drop(errSilent)
 	}
 }
 
@@ -150,13 +169,16 @@ func (w *watch) check() bool {
 		return true
 	}
 	w.count()
-	if silence := time.Duration(w.silent) * tick; silence >= w.timeout && silence >= w.timeout+w.slack() {
+	c := w.conn
+	if silence := time.Duration(w.silent) * tick; silence >= w.timeout && silence >= max(w.timeout+w.slack(), c.patience()) {
 		return false
+	} else if c.mender != nil && silence >= c.staleAfter() {
+		c.mender.mend()
 	}
 	// A receiver that has nothing to say pings too: the sender's own pings may be
 	// stuck behind its data.
 	due := func(ticks int) bool { return w.silent > 0 && w.silent%ticks == 0 || w.mute >= ticks }
-	if due(pingTicks) && (due(slackPingTicks) || w.slack() == 0) {
+	if due(max(pingTicks, int(pingLags*c.lag()/tick))) && (due(slackPingTicks) || w.slack() == 0) {
 		w.ping()
 	}
 	w.timer.Reset(tick)
@@ -190,12 +212,11 @@ func (w *watch) rest() {
 
 // count updates the measures of silence by one tick.
 func (w *watch) count() {
-	l := w.conn.line
-	received, sent := l.received.Load(), l.sent.Load()
+	received, sent, l := w.conn.line.received.Load(), w.conn.line.sent.Load(), w.conn.socket()
 	w.silent, w.mute = w.silent+1, w.mute+1
 	if received != w.received {
 		w.silent = 0
-	} else if l.tcp != nil {
+	} else if l != nil {
 		// HTTP/2 may not be reading, because it is waiting to write.
 		if arrived := bytesArrived(l.tcp); arrived != w.arrived {
 			w.arrived, w.silent = arrived, 1
@@ -204,7 +225,7 @@ func (w *watch) count() {
 	if sent != w.sent {
 		w.mute = 0
 	}
-	if l.tcp != nil {
+	if l != nil {
 		l.pace(sent - w.sent)
 		if w.timeout == seaTimeout { // on a connection that crawls, writers are blocked for seconds
 			w.startup.review(l.tcp)
