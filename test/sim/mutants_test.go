@@ -139,14 +139,13 @@ func (m mutant) run(binary string, flags ...string) string {
 
 // lastCaught has the seeds that last showed the bugs that few seeds show. They only save the search, until the machines change.
 var lastCaught = map[string]int{
-	"a witness votes before it has caught up":                   221,
-	"jobs that a hello lists are never released":                87,
+	"a replay of an index skips the documents that aren't lost": 176,
+	"a replay of top nodes never ends":                          111,
 	"a witness's objection is ignored":                          281,
-	"a replay of an index skips the documents that aren't lost": 123,
-	"a replay never starts while its root is remembered":        5,
-	"six witnesses take over from three of five":                166,
+	"a witness votes before it has caught up":                   222,
 	"three of six may be retired unheard":                       82,
-	"a replay of top nodes never ends":                          698,
+	"six witnesses take over from three of five":                254,
+	"jobs that a hello lists are never released":                87,
 }
 
 // rareBugs has how many seeds may be searched for those that the first 300 need not show.
