@@ -52,3 +52,5 @@ A limited call also hears what the station holds before it sends. The list of a 
 
 ## Changed tests
 `TestPaddingIsBoundedByTheUploadAndByALimit` now has its boats serve, as others get no padding. Its bounds are the same, and it also checks that a boat with a kept query gets none.
+
+`TestABoatCannotActAsAStation` lists `recipes.weigh` as open to boats. It tells less than `recipes` does, and a member may have two at once, of 32 segments each.

@@ -15,7 +15,7 @@ import (
 // No stored size tells what a change costs on a boat's link. So, for a dry run, the shore writes and packs the recipes
 // as it would for the boat, and sends only their size.
 
-var weighRecipesMethod = link.Method{Name: "recipes.weigh", Least: member.Reader, MaxConcurrent: 8}
+var weighRecipesMethod = link.Method{Name: "recipes.weigh", Least: member.Reader, MaxConcurrent: 2}
 
 // mostRehearsed is how many of an order's segments stand for all.
 const mostRehearsed = 32

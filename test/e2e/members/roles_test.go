@@ -24,7 +24,7 @@ func TestABoatCannotActAsAStation(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 6)
 	station, boat := f.Stations[0], f.Join("boat")
-	open := []string{"claim", "commits", "conflicts", "deliver", "directory", "directory.members", "directory.share", "echo", "estimate", "holders", "inquire", "join", "link.attend", "link.attend.silently", "locate", "missing", "news", "parcel", "recipes", "roster", "roster.signed", "runs", "sift", "swap", "sync", "verify", "vouch-runs", "walk", "walk.bulk"}
+	open := []string{"claim", "commits", "conflicts", "deliver", "directory", "directory.members", "directory.share", "echo", "estimate", "holders", "inquire", "join", "link.attend", "link.attend.silently", "locate", "missing", "news", "parcel", "recipes", "recipes.weigh", "roster", "roster.signed", "runs", "sift", "swap", "sync", "verify", "vouch-runs", "walk", "walk.bulk"}
 	for _, m := range station.Core().Node.Usage() {
 		if slices.Contains(open, m.Method) {
 			continue
