@@ -27,9 +27,6 @@ import (
 	"tidewater/internal/store/stamp"
 )
 
-// sortBytes is the memory for sorting edits; the rest spills to the scratch folder.
-const sortBytes = 160 << 20
-
 // Open opens a folder that Init or Join set up. If another process has it open, the error matches chunk.ErrLocked.
 func Open(dir string, o Options) (*Peer, error) {
 	self, err := loadIdentity(dir)
@@ -101,7 +98,9 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.Directory.Serve(func() ([]member.Member, error) { return custody.Joined(p.Store) })
 	}
 	space := extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes)
-	space.Generous = p.IsStation() // a boat holds its sorted edits until it next calls
+	if space.Generous = p.IsStation(); space.Generous { // a boat holds its sorted edits until it next calls
+		p.Background.Go(func() { p.lendMemory(space) })
+	}
 	cfg := atlas.Config{
 		Store: p.Store, Space: space, Bits: self.SegmentBits(), Now: o.Now,
 		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,

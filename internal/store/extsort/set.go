@@ -96,6 +96,7 @@ func (s *Set) Close() {
 	s.space.writers.Add(-s.writers)
 	s.sheets, s.closed, s.buffered, s.writers = nil, true, 0, 0
 	s.mu.Unlock()
+	s.space.forget(s)
 	releaseAll(s.space, sheets)
 }
 
@@ -130,10 +131,10 @@ func (s *Set) hold() ([]*sheet, error) {
 	return slices.Clone(s.sheets), nil
 }
 
-// add puts sh in the set, and merges each tier that this fills. The merges run
+// put puts sh in the place of some old sheets, and merges each tier that this fills. The merges run
 // on the writer that caused them, which keeps writers from outrunning them.
-func (s *Set) add(sh *sheet) error {
-	full, err := s.replace(nil, sh)
+func (s *Set) put(old []*sheet, sh *sheet) error {
+	full, err := s.replace(old, sh)
 	for err == nil && full != nil {
 		parts := full
 		if sh, err = s.space.merge(parts); err == nil {
@@ -155,7 +156,9 @@ func (s *Set) replace(old []*sheet, sh *sheet) ([]*sheet, error) {
 	}
 	s.sheets = slices.DeleteFunc(s.sheets, func(o *sheet) bool { return slices.Contains(old, o) })
 	s.sheets = append(s.sheets, sh)
-	releaseAll(s.space, old)
+	if releaseAll(s.space, old); s.space.Generous && sh.isWorthSpilling() {
+		s.space.noteLarge(s)
+	}
 
 	var tier []*sheet
 	for _, o := range s.sheets {

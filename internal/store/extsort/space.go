@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,10 @@ type Space struct {
 
 	dir    string
 	memory int64
+	lent   atomic.Int64 // beyond that
+
+	mu    sync.Mutex
+	large []*Set // whose memory can be taken back, oldest first
 
 	buffered atomic.Int64 // bytes in open writers' buffers
 	writers  atomic.Int64 // open writers that have outgrown one page
@@ -69,14 +74,15 @@ func (sp *Space) mustSpill(size int64) bool {
 	if size < pageSize {
 		return false
 	}
-	free := sp.memory - sp.resident.Load()
+	free := sp.budget() - sp.resident.Load()
 	share := min(free/max(sp.writers.Load(), 1), maxBuffer)
 	return size >= share || size >= share/4 && sp.buffered.Load() > free
 }
 
-// canSpare reports whether a full buffer can stay in memory without making the writers' next ones smaller.
+// canSpare reports whether a full buffer can stay in memory and leave another to each writer that can be running.
 func (sp *Space) canSpare(size int64) bool {
-	return sp.Generous && sp.memory-sp.resident.Load()-size >= max(sp.writers.Load(), 1)*maxBuffer
+	running := min(max(sp.writers.Load(), 1), int64(runtime.GOMAXPROCS(0)))
+	return sp.Generous && sp.budget()-sp.resident.Load()-size >= running*maxBuffer
 }
 
 // admit reserves room for a resident sheet, if it may have it.

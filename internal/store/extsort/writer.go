@@ -71,7 +71,7 @@ func (w *Writer) publish(sh *sheet) error {
 		w.buffer = new(buffer)
 	}
 	w.chargeTo(0)
-	return w.set.add(sh)
+	return w.set.put(nil, sh)
 }
 
 func (w *Writer) chargeTo(size int64) {
