@@ -138,7 +138,10 @@ func hotPaths(t testing.TB) map[string]func() {
 	plain, patched := stateOf(t, always, fish), stateOf(t, always, fish, recount)
 	name := record.NameOf("maximumDepthInMeters")
 	row := must(record.Apply(nil, nil, whole, exactly(1), always))
-	named := must(patch.Naming(row, nil))
+	named, contested := must(patch.Naming(row, nil)), stateOf(t, never, fish, recount)
+	if len(contested.Parties()) != 2 {
+		t.Fatal("the contested state has the parties ", contested.Parties())
+	}
 	return map[string]func(){
 		"ValidateNamed": func() { named.Validate() },
 		"PatchNamed":    func() { record.Apply(buf, row, named, exactly(2), always) },
@@ -151,6 +154,7 @@ func hotPaths(t testing.TB) map[string]func() {
 		"Merge":         func() { record.Merge(buf, plain, patched, never, always) },
 		"AppendJSON":    func() { patched.AppendJSON(buf, id) },
 		"Indexed":       func() { patched.Indexed() },
+		"Parties":       func() { contested.Parties() },
 		"Lookup":        func() { patched.Lookup(name) },
 	}
 }
@@ -158,7 +162,7 @@ func hotPaths(t testing.TB) map[string]func() {
 func TestHotPathsDoNotAllocate(t *testing.T) {
 	for name, f := range hotPaths(t) {
 		// A row that omits has to note the fields that a patch answers.
-		if n := testing.AllocsPerRun(10, f); n > map[string]float64{"PatchNamed": 2, "PatchUnnamed": 2}[name] {
+		if n := testing.AllocsPerRun(10, f); n > map[string]float64{"PatchNamed": 2, "PatchUnnamed": 2, "Parties": 2}[name] {
 			t.Errorf("%s allocates %v times", name, n)
 		}
 	}
