@@ -1,6 +1,10 @@
 package extsort
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
 
 // A cursor reads one sheet forwards, setting h to each row that it reaches.
 // Both moves pass at least one row, and report false at the end.
@@ -35,8 +39,9 @@ type source struct {
 }
 
 // An Iter reads rows in key order. It sees the rows that its sets had when it
-// was made. It is for one goroutine, and must be closed.
+// was made or renewed. It is for one goroutine, and must be closed.
 type Iter struct {
+	sets    []*Set
 	sources []source
 	heap    []*head // a binary heap, least key first
 	lo, hi  []byte
@@ -53,18 +58,40 @@ func (s *Set) Read(lo, hi []byte) *Iter { return Merge([]*Set{s}, lo, hi) }
 
 // Merge returns the rows of all the sets in [lo,hi). A nil hi means no end.
 func Merge(sets []*Set, lo, hi []byte) *Iter {
-	it := new(Iter)
-	for _, s := range sets {
+	it := &Iter{sets: sets}
+	it.Renew(lo, hi)
+	return it
+}
+
+// Renew is Seek among the rows that the sets have now. It keeps its place in
+// the sheets that it had, so rows can be read as they arrive at no more cost.
+func (it *Iter) Renew(lo, hi []byte) {
+	had := make(map[*sheet]bool, len(it.sources))
+	for _, s := range it.sources {
+		had[s.sheet] = true
+	}
+	for _, s := range it.sets {
 		sheets, err := s.hold()
-		if err != nil {
-			it.err = err
-		}
+		it.err = cmp.Or(it.err, err)
 		for _, sh := range sheets {
-			it.sources = append(it.sources, source{space: s.space, sheet: sh})
+			if had[sh] {
+				delete(had, sh)
+				sh.release(s.space)
+			} else {
+				it.sources = append(it.sources, source{space: s.space, sheet: sh})
+			}
 		}
 	}
+	if len(had) > 0 { // they have been merged or spilled, and their rows are in others
+		it.rewind()
+		it.sources = slices.DeleteFunc(it.sources, func(s source) bool {
+			if had[s.sheet] {
+				s.sheet.release(s.space)
+			}
+			return had[s.sheet]
+		})
+	}
 	it.Seek(lo, hi)
-	return it
 }
 
 // Seek makes Next yield the rows in [lo,hi). Moving to a later span is cheap,
@@ -190,5 +217,5 @@ func (it *Iter) Close() {
 	for _, s := range it.sources {
 		s.sheet.release(s.space)
 	}
-	it.sources = nil
+	it.sets, it.sources = nil, nil
 }
