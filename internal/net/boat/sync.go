@@ -252,7 +252,12 @@ func (c *call) relayedTo() []member.ID {
 		return nil
 	}
 	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
-	return slices.Clone(c.X.Rosters.Roster().Custodians(largest.Key()))
+	holders := slices.Clone(c.X.Rosters.Roster().Custodians(largest.Key()))
+	if c.hello.Edits < exchange.LargeUpload {
+		return holders
+	}
+	holders = slices.DeleteFunc(holders, func(id member.ID) bool { return id == c.last })
+	return holders[:min(len(holders), exchange.RelayedTo)]
 }
 
 const (

@@ -35,6 +35,10 @@ type NewsRequest struct {
 // LargeUpload is the edits from which an upload gives way to small ones.
 const LargeUpload = 16 << 10
 
+// RelayedTo is how many of a run's custodians get it during a large upload. They are the first in its order, and
+// the others fetch it once it has settled. One would do for the hand-over, but the call would then wait for a slow one.
+const RelayedTo = 2
+
 // LeastSentOn is the edits for which a move to another station is worth its round trips.
 const LeastSentOn = 2 * LargeUpload
 

@@ -92,7 +92,7 @@ func (ib *Inbox) CopyLoop(ctx context.Context) {
 	}
 }
 
-// largeRunAge covers a large run's wait for its epoch. Its upload was relayed, and its taker's link is about to be needed for its rows.
+// largeRunAge covers a large run's wait for its epoch. Its upload was relayed to two stations, and its taker's link is about to be needed for its rows.
 const largeRunAge = 3 * inboxAge
 
 // maySettleSoon allows for the whole epoch in a fleet that has slack. All of a run's holders

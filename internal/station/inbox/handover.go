@@ -181,6 +181,9 @@ func (u *Upload) relayTo(key []byte) func(chunk.Chunk) {
 	}
 	if _, ok := u.holders[string(key)]; !ok {
 		holders := u.ib.copyHolders(key, nil, member.MinCopies)
+		if u.bulk {
+			holders = holders[:min(len(holders), exchange.RelayedTo)]
+		}
 		if !u.sorter.IsZero() && !slices.Contains(holders, u.sorter) {
 			holders = append(holders, u.sorter)
 		}
