@@ -65,6 +65,13 @@ func (i Info) Essence() []byte {
 	return Marshal(i)
 }
 
+// CompletedBy returns the true description of r, if i has its essence.
+func (i Info) CompletedBy(r *Run) Info {
+	rest := NewInfo(i.Hash, r, make([]chunk.Hash, len(r.Commits)))
+	i.Time, i.Plain, i.Hearsay = rest.Time, rest.Plain, false
+	return i
+}
+
 // LastTip returns the run's last commit.
 func (i Info) LastTip() Tip { return Tip{Writer: i.Writer, Seq: i.Last, Hash: i.Tip} }
 

@@ -153,6 +153,9 @@ func (cu *Custodian) keepRuns(ctx context.Context, runs []history.Info) error {
 			return err
 		}
 	}
+	if err := cu.shelveVouched(ctx, runs); err != nil {
+		return err
+	}
 	return cu.db.Shelve(ctx, runs)
 }
 
