@@ -149,7 +149,7 @@ type rowFeed struct {
 	sets  []*extsort.Set
 	await func(prolly.Span) (prolly.Span, error) // nil if all rows are there
 	it    *extsort.Iter
-	held  prolly.Span // the keys whose rows had all arrived when it was made
+	held  prolly.Span // the keys whose rows had all arrived when it was last renewed
 	rest  prolly.Span // what is left to read, from the start of the part
 	open  bool        // it is in that part
 	ended bool        // all of the span has been read
@@ -177,9 +177,12 @@ func (f *rowFeed) wait() bool {
 			return false
 		}
 	}
-	f.close()
-	part := f.part()
-	f.it, f.open = extsort.Merge(f.sets, part.Lo, part.Hi), true
+	if part := f.part(); f.it == nil {
+		f.it = extsort.Merge(f.sets, part.Lo, part.Hi)
+	} else {
+		f.it.Renew(part.Lo, part.Hi)
+	}
+	f.open = true
 	return true
 }
 
