@@ -3,6 +3,7 @@ package station
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -78,7 +79,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		if s.Sequencer() == s.self && s.heartbeat.InLargeFleet() {
 			load++ // every station would wait while it sorted the call and served its rows
 		}
-		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled) == 0 {
+		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled)+len(held.Begun) == 0 {
 			if other := c.placeElsewhere(ctx, load); other != nil {
 				return stream.Send(exchange.Notice{Elsewhere: other})
 			}
@@ -99,14 +100,16 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		// The boat's downlink is idle while it uploads.
 		_ = c.sendLog(ctx, head)
 		c.background.Go(func() { c.pad(ctx) })
-		for op.Sleep(ctx, noticeInterval) == nil {
+		for op.Sleep(ctx, c.noticeGap(noticeInterval)) == nil {
 			if c.Moved.Swap(false) {
 				_ = stream.Send(exchange.Notice{Working: true, Steps: c.Steps.Load()})
 			}
 		}
 	})
 	result, err := c.settle(ctx, head, held.Settled, endTurn)
-	if err != nil {
+	if err == errLeft {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if stream.Peer().Role != member.Station && !slices.Contains(c.hello.Bases, result.Root.Hash) {
@@ -134,6 +137,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	}
 	return stream.Send(exchange.Notice{Result: &result})
 }
+
+// noticeGap is the pause between two notices of progress. On a slow link they would crowd out what they tell of.
+func (c *call) noticeGap(usual time.Duration) time.Duration { return max(usual, c.stream.Lag()/2) }
 
 const diskHangs = "this station's disk does not respond"
 
@@ -216,6 +222,9 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 			held.Chunks = append(held.Chunks, chunks...)
 		}
 	}
+	if len(held.Settled) < len(c.hello.Runs) {
+		held.Begun = c.s.inbox.Begun(c.stream.Peer().ID)
+	}
 	return held
 }
 
@@ -231,6 +240,8 @@ func (c *call) contentWith(ctx context.Context, head history.Root) bool {
 	newer, _ := c.s.supersedes(ctx, head, base)
 	return newer
 }
+
+var errLeft = errors.New("the boat leaves at the hand-over")
 
 // settle takes the boat's runs over, and waits for a root that holds them.
 func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Hash, endTurn func()) (result exchange.Result, err error) {
@@ -292,6 +303,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	}
 	// From here on the work outlives the call, or the edits of a boat that hangs up would be sorted again.
 	release = func() {}
+	before := s.Head()
 	sub := s.startSubmission(ctx, req, c.earlier, func() { withdraw(); lot.Rows.Close() })
 	if len(runs) == 0 {
 		defer sub.cancel() // nobody else is waiting for it
@@ -301,8 +313,17 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err := c.stream.Send(exchange.Notice{HandedOver: taken && listed, Working: true, Head: c.laterHead}); err != nil {
 		return result, err
 	}
-	if !listed {
+	if c.hello.Leaves && taken && listed {
+		return result, errLeft
+	} else if !listed {
 		c.background.Go(func() { c.watchBases(ctx, taken, req.trusted) })
+	}
+	if taken && listed && c.hello.Quick && c.answersEarly(ctx, sub, before) {
+		result.Root, result.Early = before, true
+		if len(runs) > 0 && len(runs) == len(c.hello.Runs) {
+			result.Edited = upload.Edited()
+		}
+		return result, nil
 	}
 	offered := time.Now()
 	answer, err := c.await(ctx, sub)
@@ -358,7 +379,7 @@ func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 				continue
 			}
 		case <-advanced:
-			notice.Working, advanced, rested = true, nil, time.After(noticeInterval/4)
+			notice.Working, advanced, rested = true, nil, time.After(c.noticeGap(noticeInterval/4))
 		case <-rested:
 			advanced, rested = sub.advanced, nil
 			continue
