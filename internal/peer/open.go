@@ -140,8 +140,9 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if p.stamp.Foreign && !p.IsStation() {
 		importer.NoteRestored(p.Store)
 	}
-	if p.stamp.Foreign || p.stamp.Missing { // all that follows from that has been noted
-		p.renewStamp()
+	if p.stamp.Foreign || p.stamp.Missing {
+		p.Store.VoidAudit() // a backup's files may be of different moments
+		p.renewStamp()      // all that follows from that has been noted
 	}
 	p.Importer = importer.New(p.DB)
 	if err := p.DB.TakeInStrays(atlas.Offline(p.Ctx)); err != nil { // sync and repair try again, and fail

@@ -159,6 +159,7 @@ func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 		names:    history.NameIndex{Store: x.Store},
 	}
 	cu.names.Read = cu.inventory.recent.noteIfRecent
+	cu.state.lastAudit = cu.store.Audited()
 	cu.loadBacklog()
 	cu.homes = homes.Open(x, cu.wake)
 	return cu

@@ -53,6 +53,7 @@ const (
 type pass struct {
 	*Custodian
 	depth     depth
+	began     chunk.Audit // if it is thorough
 	urgent    bool // somebody is waiting for it
 	aside     bool // see whileCopying
 	head      history.Root
@@ -83,7 +84,7 @@ type gap struct {
 }
 
 func (cu *Custodian) beginPass(urgent bool) *pass {
-	c, losses := &cu.state, cu.store.Losses()
+	c, began, losses := &cu.state, cu.store.BeginAudit(), cu.store.Losses()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if losses != c.losses {
@@ -92,7 +93,7 @@ func (cu *Custodian) beginPass(urgent bool) *pass {
 	}
 	c.auditDaily(time.Now())
 	roster := cu.roster()
-	p := &pass{Custodian: cu, depth: c.due, urgent: urgent, head: cu.newest(), rosterWas: roster, placement: roster.Placement()}
+	p := &pass{Custodian: cu, depth: c.due, began: began, urgent: urgent, head: cu.newest(), rosterWas: roster, placement: roster.Placement()}
 	routine := time.Since(c.lastFull) > fullInterval
 	if c.due = quick; c.placement != p.placement || routine {
 		p.depth = max(p.depth, full)
@@ -165,6 +166,8 @@ func (p *pass) run(ctx context.Context) error {
 		}
 		if failure = cmp.Or(failure, err); err != nil {
 			c.needs(p.depth)
+		} else if p.depth == thorough && runsErr == nil {
+			p.store.PassAudit(p.began)
 		}
 	}
 	if p.urgent && len(p.gaps) > 0 {

@@ -43,7 +43,7 @@ type repairState struct {
 	seen      *hashSet     // nodes of top trees and logs under which all of its share is held
 	runsOf    history.Root // its share of this root's runs is held
 	lastFull  time.Time
-	lastAudit time.Time
+	lastAudit time.Time                // zero if the station stopped between finding damage and repairing it
 	missed    map[chunk.Hash]time.Time // since when each root has been incomplete
 
 	mu           sync.Mutex
@@ -185,6 +185,7 @@ func (cu *Custodian) checkAll() {
 
 // Damaged tells the station that its store has lost chunks.
 func (cu *Custodian) Damaged() {
+	cu.store.VoidAudit()
 	cu.doubtRuns()
 	cu.state.needs(thorough)
 	cu.arrivals.doubt()
@@ -194,7 +195,7 @@ func (cu *Custodian) Damaged() {
 // RepairLoop fetches whatever this station should hold and doesn't: after it
 // joined, was away or lost its disk, or when another station has left.
 func (cu *Custodian) RepairLoop(ctx context.Context) {
-	cu.state.needs(thorough) // it may have stopped between finding damage and repairing it
+	cu.state.needs(full)
 	for failures := 0; ; {
 		select {
 		case <-cu.woken: // this pass sees to it

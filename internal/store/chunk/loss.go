@@ -60,6 +60,7 @@ func (s *Store) checkReceipt() (gone []uint32) {
 func (s *Store) reportMixture() {
 	const what = "a backup was copied over later files, which have stayed: commits of either time may be lost, and the tags and " +
 		"kept queries may be the later ones; to have the backup as it was, restore it into an empty folder"
+	s.VoidAudit()
 	s.metaLost.Add(1)
 	s.NoteLoss(what)
 	s.log.Error(what, "dir", s.dir)

@@ -108,6 +108,9 @@ func (s *Store) checkpointIfDue() error {
 func (s *Store) recover() (gone []uint32, err error) {
 	s.index.table.open()
 	from, err := s.loadCheckpoint()
+	if len(s.out.receipt.ordinals) == 0 || from.pack == 0 { // either may have been the only sign of a pack that is gone
+		s.VoidAudit()
+	}
 	var r *replay
 	if err == nil {
 		r, err = s.replayFrom(from, position{})
@@ -135,6 +138,7 @@ func (s *Store) recover() (gone []uint32, err error) {
 // rebuild makes the index anew. reached is a position that the packs once had, if one is known.
 func (s *Store) rebuild(cause error, reached position) (*replay, error) {
 	s.log.Warn("rebuilding the index from the packs", "dir", s.dir, "reason", cause)
+	s.VoidAudit()
 	s.rebuilds++
 	s.watch.loseTrack()
 	s.out.unindexed.Store(true)

@@ -102,11 +102,13 @@ func (r *replay) reach(ordinal uint64) {
 }
 
 func (s *Store) reportDamage(path string, offset int64) {
+	s.VoidAudit()
 	s.damaged.Add(1)
 	s.log.Warn("found a damaged record; check the disk", "file", path, "offset", offset)
 }
 
 func (s *Store) reportLoss(path string, n uint64) {
+	s.VoidAudit()
 	s.metaLost.Add(int64(n))
 	s.mustSave.Store(true) // so that the next replay starts after it
 	s.NoteLoss(fmt.Sprintf("this disk has lost notes (%d in %s): the peer may have gone back to an older state, "+

@@ -81,6 +81,7 @@ type Store struct {
 	misreadAt atomic.Pointer[time.Time] // when the last of those read errors was
 	misread   sync.Map                  // the places of the I/O errors since the last marking began, by placeName
 
+	audit   auditNote
 	losses  losses
 	ballast ballast
 	wrong   sync.Map // the places of chains that revive has read in vain

@@ -75,7 +75,7 @@ func isOwnName(name string, journals []string) bool {
 	}
 	_, _, isPack := parsePackName(name)
 	return isPack || strings.HasSuffix(name, spareSuffix) ||
-		slices.Contains([]string{"LOCK", "pack", "spare", "head.copy", receiptFile, lossFile, ballastFile, foundName, sparedName}, name)
+		slices.Contains([]string{"LOCK", "pack", "spare", "head.copy", receiptFile, lossFile, ballastFile, foundName, sparedName, auditedName}, name)
 }
 
 // firstRecord returns the record that a file starts with, under any salt, or nil if there is none.
