@@ -17,9 +17,9 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 	if err := j.awaitOld(ctx, t); err != nil {
 		return prolly.Subtree{}, err
 	}
-	var written []chunk.Hash
+	var written custody.Written
 	frames := FrameSink{j.store, j.custody, func(f chunk.Frame) {
-		if written = append(written, f.Hash); len(written)%framesPerPause != 1 {
+		if written.Add(f)%framesPerPause != 1 {
 			return
 		}
 		if j.moved(); j.first.Large && !j.first.Urgent {
@@ -28,7 +28,7 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 	}}
 	var sink chunk.Sink = frames
 	if len(j.x.Rosters.Roster().Stations()) > 1 {
-		sink = shortcutSink{frames}
+		sink = shortcutSink{frames, &written}
 	}
 	segment, err := prolly.TrySegment(ctx, j.merger.Source(t), sink, t.Span, t.Old, edits)
 	if err == nil && j.holdsWhole(t) {
@@ -37,10 +37,16 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 	return segment, err
 }
 
-type shortcutSink struct{ FrameSink }
+type shortcutSink struct {
+	FrameSink
+	written *custody.Written
+}
 
 // PutShortcut implements chunk.ShortcutSink.
-func (k shortcutSink) PutShortcut(f chunk.Frame) { k.Custody.KeepShortcut(f) }
+func (k shortcutSink) PutShortcut(f chunk.Frame) {
+	k.Custody.KeepShortcut(f)
+	k.written.AddShortcut(f)
+}
 
 // A FrameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.
 type FrameSink struct {

@@ -21,7 +21,7 @@ func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
 	defer store.Close()
 	var log bytes.Buffer
 	cu := &Custodian{store: store, host: idleHost{}, log: slog.New(slog.NewTextHandler(&log, nil)), metrics: newMetrics()}
-	var deltas []chunk.Hash
+	var deltas []uncheckedFrame
 	for i, random := 0, rand.NewChaCha8([32]byte{}); i < 4000; i++ {
 		data := make([]byte, 1<<10)
 		random.Read(data)
@@ -35,7 +35,7 @@ func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
 		if err := store.Put(next, base); err != nil {
 			t.Fatal(err)
 		}
-		deltas = append(deltas, next.Hash)
+		deltas = append(deltas, uncheckedFrame{hash: next.Hash})
 	}
 	checkAll := func() {
 		cu.arrivals.backlog.frames, cu.arrivals.suspect = deltas[:32], true
@@ -71,10 +71,10 @@ func isOfFaultySource(i int) bool { return i > largeCopy/4 && i < largeCopy/2 &&
 
 func TestSampleFrames_seldomMissAFaultySource(t *testing.T) {
 	const copies = 2000
-	frames, wrong, missed := make([]chunk.Frame, largeCopy), chunk.Hash{1}, 0
+	frames, wrong, missed := make([]uncheckedFrame, largeCopy), uncheckedFrame{hash: chunk.Hash{1}}, 0
 	for i := range frames {
 		if isOfFaultySource(i) {
-			frames[i].Hash = wrong
+			frames[i] = wrong
 		}
 	}
 	for range copies {
@@ -119,7 +119,7 @@ func TestSampleFrames(t *testing.T) {
 			if _, err := cu.store.PutFrames(frames); err != nil {
 				t.Fatal(err)
 			}
-			if err := cu.sampleFrames(t.Context(), frames[1:]); err != nil && wrong == 0 {
+			if err := cu.sampleFrames(t.Context(), unchecked(frames[1:]...)); err != nil && wrong == 0 {
 				t.Fatal(err)
 			}
 			if _, err := chunk.GetOne(t.Context(), cu.store, hashes[c.queried]); err != nil {

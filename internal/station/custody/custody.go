@@ -174,6 +174,7 @@ func (cu *Custodian) Serve() {
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
 	link.HandleCall(node, exchange.MissingMethod, cu.serveMissing)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)
+	link.HandleCall(node, madeMethod, cu.serveMade)
 	link.HandleCall(node, holdsMethod, cu.serveHolds)
 	link.HandleCall(node, smallRunsMethod, cu.serveSmallRuns)
 	link.HandleCall(node, keepsMethod, cu.serveKeeps)

@@ -13,14 +13,17 @@ import (
 )
 
 // A frame that goes wrong in its builder's memory is wrong in every copy, and a query that meets it waits for a replay.
-// So a station checks all that its sample left out: every frame, and that each segment has all its nodes. It does so
-// when it is idle, or is asked whether it holds its share. Until it has, the answer is no.
+// So a station checks all that its sample left out: every frame, and that each segment has all its nodes. It first
+// asks the builders (tags.go). What they leave in doubt it reads when it is idle, or is asked whether it holds its
+// share. Until it has, the answer is no.
 
 const (
 	// idleAfter is how long a station must have served no call before it counts as idle.
 	idleAfter = 3 * time.Second
 	// idleBatch is how many frames are read between two checks for calls: a few milliseconds' worth.
 	idleBatch = 64
+	// askWithin is how long a busy station gathers shipments. Their builders' lists last far longer.
+	askWithin = 10 * time.Second
 	// A question waits checkWait for the checks to end, and keeps them going for askedFor.
 	checkWait, askedFor = 250 * time.Millisecond, 10 * time.Second
 )
@@ -30,17 +33,72 @@ const uncheckedKey = "station/unchecked"
 
 // A backlog is what a station has yet to check. arrivals.mu guards it.
 type backlog struct {
-	frames, segments []chunk.Hash
-	partial          bool      // a restart or their bound has cut those lists, so the marks must say what to read
-	since            *int64    // as saved under uncheckedKey; nil once all is checked
-	asked            time.Time // whether the station holds its share
+	frames    []uncheckedFrame
+	segments  []chunk.Hash
+	shipments []shipment // about which no builder has been asked yet
+	partial   bool       // a restart or their bound has cut those lists, so the marks must say what to read
+	since     *int64     // as saved under uncheckedKey; nil once all is checked
+	asked     time.Time  // whether the station holds its share
 }
 
-// add appends a hash to one of the backlog's lists, if that has room.
-func (b *backlog) add(list *[]chunk.Hash, h chunk.Hash) {
-	if *list = append(*list, h); len(*list) > maxUnread {
+// addTo appends to one of a backlog's lists. One that is full loses its first.
+func addTo[T any](b *backlog, list *[]T, item T) {
+	if *list = append(*list, item); len(*list) > maxUnread {
 		*list, b.partial = (*list)[1:], true
 	}
+}
+
+// beginCopy holds the checks back while a copy's frames keep coming, as their builders may yet spare them the reading.
+// end takes what the copy has brought.
+func (a *arrivals) beginCopy() (end func(shipment)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.copies++
+	return func(sh shipment) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.copies--; a.backlog.since != nil && len(sh.segments) > 0 {
+			sh.at = time.Now()
+			a.backlog.shipments = append(a.backlog.shipments, sh)
+		}
+		signal(a.woken)
+	}
+}
+
+// A checkStep is what the checks do next.
+type checkStep int
+
+const (
+	awaitCopies checkStep = iota // there is no backlog
+	awaitLull
+	askBuilders
+	readCopies
+)
+
+// next decides the next step, for a station that has served no call since some time. It takes the shipments to ask about.
+func (a *arrivals) next(now, quietSince time.Time) (checkStep, []shipment) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	b := &a.backlog
+	arriving := a.copies > 0 && now.Sub(a.lastFrame) < idleAfter
+	due := !arriving && (now.Sub(quietSince) >= idleAfter || now.Sub(b.asked) < askedFor)
+	switch shipments := b.shipments; {
+	case b.since == nil:
+		return awaitCopies, nil
+	case len(shipments) > 0 && (due || now.Sub(shipments[0].at) > askWithin || countTags(shipments) > maxUnread/4):
+		b.shipments = nil
+		return askBuilders, shipments
+	case due:
+		return readCopies, nil
+	}
+	return awaitLull, nil
+}
+
+func countTags(shipments []shipment) (n int) {
+	for _, sh := range shipments {
+		n += len(sh.tags)
+	}
+	return n
 }
 
 // loadBacklog finds out whether the station stopped with copies unchecked.
@@ -75,12 +133,6 @@ func (a *arrivals) hasBacklog() bool {
 	return a.backlog.since != nil
 }
 
-func (a *arrivals) isAskedFor() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return time.Since(a.backlog.asked) < askedFor
-}
-
 var errUnchecked = errors.New("it is still checking the copies that it was sent")
 
 // CheckShare looks for what Safe can't know: copies that are unchecked, and files that are gone. Call it just before
@@ -109,11 +161,13 @@ func (cu *Custodian) CheckLoop(ctx context.Context) {
 		if cu.host.ServingCalls() {
 			quietSince = time.Now()
 		}
-		switch {
-		case !a.hasBacklog():
+		switch step, shipments := a.next(time.Now(), quietSince); {
+		case step == awaitCopies:
 			task.Await(ctx, fullInterval, a.woken, nil)
 			quietSince = time.Now()
-		case (time.Since(quietSince) >= idleAfter || a.isAskedFor()) && cu.checkBacklog(ctx):
+		case step == askBuilders:
+			cu.takeOff(cu.askBuildersOf(ctx, shipments))
+		case step == readCopies && cu.checkBacklog(ctx):
 			pause()
 		default:
 			task.Await(ctx, idleAfter/16, a.woken, nil)
@@ -136,7 +190,7 @@ func (cu *Custodian) checkBacklog(ctx context.Context) bool {
 }
 
 // takeBacklog takes some frames or, when there are none, a segment.
-func (a *arrivals) takeBacklog() (frames, segments []chunk.Hash, partial bool) {
+func (a *arrivals) takeBacklog() (frames []uncheckedFrame, segments []chunk.Hash, partial bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	b := &a.backlog
@@ -146,8 +200,8 @@ func (a *arrivals) takeBacklog() (frames, segments []chunk.Hash, partial bool) {
 	return nil, takeFirst(&b.segments, 1), b.partial
 }
 
-// takeFirst takes up to n hashes off a queue, and frees one that it empties.
-func takeFirst(queue *[]chunk.Hash, n int) (first []chunk.Hash) {
+// takeFirst takes up to n items off a queue, and frees one that it empties.
+func takeFirst[T any](queue *[]T, n int) (first []T) {
 	if first, *queue = *queue, nil; len(first) > n {
 		first, *queue = first[:n], first[n:]
 	}
@@ -155,9 +209,10 @@ func takeFirst(queue *[]chunk.Hash, n int) (first []chunk.Hash) {
 }
 
 // checkCopies checks the hashes of some frames, and that some segments have all their nodes.
-func (cu *Custodian) checkCopies(ctx context.Context, frames, segments []chunk.Hash) {
+func (cu *Custodian) checkCopies(ctx context.Context, frames []uncheckedFrame, segments []chunk.Hash) {
 	wrong := !cu.readFrames(ctx, frames, func() {})
 	for _, h := range segments {
+		cu.metrics.lookedUp.Inc()
 		sound, err := cu.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
 		// One that has lost its mark was collected, or never counted.
 		wrong = wrong || !sound && (err == nil || errors.Is(err, prolly.ErrMalformed)) && cu.HoldsWhole(h)

@@ -41,7 +41,7 @@ func TestIdleCheck_Frames(t *testing.T) {
 				if err := cu.store.PutFrame(f); err != nil {
 					t.Fatal(err)
 				}
-				_ = cu.sampleFrames(t.Context(), []chunk.Frame{f})
+				_ = cu.sampleFrames(t.Context(), unchecked(f))
 			}
 			base := chunk.New(make([]byte, 1<<10))
 			ship(chunk.Raw(base), nil, 0)
@@ -87,7 +87,7 @@ func TestCheckShare_WaitsForUncheckedCopies(t *testing.T) {
 		"beyond_the_lists": func(cu *Custodian) {
 			b := &cu.arrivals.backlog
 			for range maxUnread {
-				b.add(&b.frames, chunk.Hash{})
+				addTo(b, &b.frames, uncheckedFrame{})
 			}
 			b.frames = nil
 		},
@@ -97,7 +97,7 @@ func TestCheckShare_WaitsForUncheckedCopies(t *testing.T) {
 			cu.arrivals.dice, cu.arrivals.frames = rand.New(rand.NewPCG(1, 1)), allowance{-1e9, time.Now()} // so it isn't sampled
 			wrong := chunk.Raw(chunk.New([]byte("something else")))
 			wrong.Hash[0]++
-			if err := errors.Join(cu.store.PutFrame(wrong), cu.sampleFrames(t.Context(), []chunk.Frame{wrong}),
+			if err := errors.Join(cu.store.PutFrame(wrong), cu.sampleFrames(t.Context(), unchecked(wrong)),
 				cu.MarkWhole([]prolly.Subtree{{Hash: wrong.Hash}})); err != nil {
 				t.Fatal(err)
 			}
@@ -132,7 +132,7 @@ func TestIdleCheck_RunsUnasked(t *testing.T) {
 		}
 		frames[2*maxSavedChecks].Hash[0]++
 		if _, err := cu.store.PutFrames(frames); err == nil {
-			_ = cu.sampleFrames(ctx, frames)
+			_ = cu.sampleFrames(ctx, unchecked(frames...))
 		}
 		select {
 		case <-cu.woken: // for a repair

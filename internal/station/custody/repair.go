@@ -54,8 +54,8 @@ type pass struct {
 	*Custodian
 	depth     depth
 	began     chunk.Audit // if it is thorough
-	urgent    bool // somebody is waiting for it
-	aside     bool // see whileCopying
+	urgent    bool        // somebody is waiting for it
+	aside     bool        // see whileCopying
 	head      history.Root
 	rosterWas *member.Roster
 	placement member.Placement

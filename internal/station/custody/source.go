@@ -45,7 +45,7 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 	var last, skipped prolly.Subtree
 	for i, w := range req.Segments {
 		follows := func(seg prolly.Subtree) bool { return !seg.Hash.IsZero() && slices.Equal(seg.Anchor, w.Segment.Anchor) }
-		if req.Own && (follows(skipped) || !cu.written.has(w.Segment.Hash)) || !cu.HoldsWhole(w.Segment.Hash) {
+		if req.Own && (follows(skipped) || cu.written.of(w.Segment.Hash) == nil) || !cu.HoldsWhole(w.Segment.Hash) {
 			skipped = w.Segment
 			continue
 		}

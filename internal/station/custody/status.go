@@ -56,7 +56,7 @@ func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, kno
 }
 
 type metrics struct {
-	copied, compared, sealed, served, taken, walked, checked, rebuilds prometheus.Counter
+	copied, compared, sealed, served, taken, walked, checked, lookedUp, rebuilds prometheus.Counter
 }
 
 func newMetrics() metrics {
@@ -70,7 +70,8 @@ func newMetrics() metrics {
 		served:   counter("custody_served_bytes", "Compressed bytes of copies that this station has served."),
 		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
 		walked:   counter("custody_walked_nodes", "Nodes of top trees and logs that this station's repair passes have read."),
-		checked:  counter("shipped_checked_chunks", "Chunks that were copied here, and have since been checked."),
+		checked:  counter("shipped_checked_chunks", "Chunks that were copied here, and have since been read to check them."),
+		lookedUp: counter("shipped_checked_segments", "Segments that were copied here, and whose nodes an idle check has looked up."),
 		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
 	}
 }
@@ -78,7 +79,7 @@ func newMetrics() metrics {
 // Metrics sends custody's counters.
 func (cu *Custodian) Metrics(to chan<- prometheus.Metric) {
 	m := cu.metrics
-	for _, c := range []prometheus.Counter{m.copied, m.compared, m.sealed, m.served, m.taken, m.walked, m.checked, m.rebuilds} {
+	for _, c := range []prometheus.Counter{m.copied, m.compared, m.sealed, m.served, m.taken, m.walked, m.checked, m.lookedUp, m.rebuilds} {
 		c.Collect(to)
 	}
 }

@@ -260,6 +260,8 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	r := &copyReceiver{Custodian: cu, source: source, deadline: terms.giveWay}
 	var whole []prolly.Subtree
 	stored := 0 // so many of those have no orphans
+	end := cu.arrivals.beginCopy()
+	defer func() { end(shipment{segments: whole, tags: r.tags}) }()
 	err := r.ask(asking, copyRequest{Segments: wanted, Own: terms.own}, func(m copied) (err error) {
 		if bytes += len(m.Frames); bytes >= goodProgress && len(m.Whole) > 0 {
 			bytes = 0
@@ -301,6 +303,7 @@ type copyReceiver struct {
 	source   member.ID
 	deadline time.Time
 	frames   int64
+	tags     []frameTag // of those that it has stored
 
 	orphans     []chunk.Frame // deltas whose bases this station lacks
 	orphanBytes int
@@ -417,7 +420,11 @@ func (r *copyReceiver) put(ctx context.Context, frames []chunk.Frame) error {
 		orphans, f.Body = orphans[1:], slices.Clone(f.Body)
 		r.orphans, r.orphanBytes = append(r.orphans, f), r.orphanBytes+len(f.Body)+2*len(f.Hash)
 	}
-	return r.sampleFrames(ctx, stored)
+	list := unchecked(stored...)
+	for _, f := range list[:min(len(list), maxUnread-len(r.tags))] {
+		r.tags = append(r.tags, f.tag)
+	}
+	return r.sampleFrames(ctx, list)
 }
 
 var errNoBases = errors.New("it sent deltas without their bases")

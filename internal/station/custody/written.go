@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +14,7 @@ import (
 // build. So a station lists the nodes that its jobs have written. The lists only save time: without one, it walks.
 
 const (
-	// maxListed bounds the lists, in nodes of 32 bytes, and listOverhead is what the rest of a list counts as.
+	// maxListed bounds the lists, in nodes of 40 bytes, and listOverhead is what the rest of a list counts as.
 	maxListed    = 1 << 19
 	listOverhead = 16
 	// listLife outlasts any lag at which large calls are still taken.
@@ -27,6 +28,7 @@ type writtenList struct {
 	segment prolly.Subtree
 	old     []chunk.Hash
 	nodes   []chunk.Hash // children first
+	tags    []byte       // of their frames, as those are sent; see tags.go
 	at      time.Time
 }
 
@@ -39,9 +41,26 @@ type writtenLists struct {
 	size     int
 }
 
+// Written lists the frames that a job stores for one segment. The zero value is empty.
+type Written struct {
+	nodes []chunk.Hash
+	tags  []byte
+}
+
+// Add lists a frame, and returns how many there are.
+func (w *Written) Add(f chunk.Frame) int {
+	w.nodes, w.tags = append(w.nodes, f.Hash), binary.LittleEndian.AppendUint64(w.tags, uint64(tagOf(f)))
+	return len(w.nodes)
+}
+
+// AddShortcut says that f will be sent in place of the last frame.
+func (w *Written) AddShortcut(f chunk.Frame) {
+	binary.LittleEndian.PutUint64(w.tags[len(w.tags)-tagSize:], uint64(tagOf(f)))
+}
+
 // Built tells the custodian which nodes a job has stored to make a segment of some old ones. It keeps them.
-func (cu *Custodian) Built(segment prolly.Subtree, old []prolly.Subtree, nodes []chunk.Hash) {
-	l := &writtenList{segment: segment, nodes: nodes, at: time.Now()}
+func (cu *Custodian) Built(segment prolly.Subtree, old []prolly.Subtree, w Written) {
+	l := &writtenList{segment: segment, nodes: w.nodes, tags: w.tags, at: time.Now()}
 	for _, o := range old {
 		l.old = append(l.old, o.Hash)
 	}
@@ -80,10 +99,11 @@ func (w *writtenLists) latest(anchor []byte) (_ prolly.Subtree, ok bool) {
 	return prolly.Subtree{}, false
 }
 
-func (w *writtenLists) has(segment chunk.Hash) bool {
+// of returns nil if there is no list of a segment.
+func (w *writtenLists) of(segment chunk.Hash) *writtenList {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.byHash[segment] != nil
+	return w.byHash[segment]
 }
 
 // beyond returns the nodes that make a segment whole beside some others, if the lists lead back to those

@@ -14,9 +14,9 @@ func TestWrittenLists(t *testing.T) {
 	}
 	cu := new(Custodian)
 	for n := byte(2); n < 9; n++ {
-		cu.Built(version(n, "z"), []prolly.Subtree{version(n-1, "z")}, []chunk.Hash{{n}})
+		cu.Built(version(n, "z"), []prolly.Subtree{version(n-1, "z")}, Written{nodes: []chunk.Hash{{n}}})
 	}
-	cu.Built(version(9, "m"), []prolly.Subtree{version(8, "z")}, []chunk.Hash{{9}})
+	cu.Built(version(9, "m"), []prolly.Subtree{version(8, "z")}, Written{nodes: []chunk.Hash{{9}}})
 	for name, c := range map[string]struct {
 		wanted, held, dropped byte
 		nodes                 []chunk.Hash
@@ -39,7 +39,7 @@ func TestWrittenLists(t *testing.T) {
 	}
 	t.Run("bounded", func(t *testing.T) {
 		for n := byte(10); n < 20; n++ {
-			cu.Built(prolly.Subtree{Hash: chunk.Hash{n}, Anchor: []byte{n}}, nil, make([]chunk.Hash, maxListed/4))
+			cu.Built(prolly.Subtree{Hash: chunk.Hash{n}, Anchor: []byte{n}}, nil, Written{nodes: make([]chunk.Hash, maxListed/4)})
 		}
 		if w := &cu.written; len(w.all) != 3 || len(w.byHash) != 3 || len(w.byAnchor) != 3 {
 			t.Errorf("%d lists are kept, of %d nodes", len(w.byHash), w.size)
