@@ -212,7 +212,6 @@ func takeFirst[T any](queue *[]T, n int) (first []T) {
 func (cu *Custodian) checkCopies(ctx context.Context, frames []uncheckedFrame, segments []chunk.Hash) {
 	wrong := !cu.readFrames(ctx, frames, func() {})
 	for _, h := range segments {
-		cu.metrics.lookedUp.Inc()
 		sound, err := cu.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
 		// One that has lost its mark was collected, or never counted.
 		wrong = wrong || !sound && (err == nil || errors.Is(err, prolly.ErrMalformed)) && cu.HoldsWhole(h)

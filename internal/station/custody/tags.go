@@ -174,8 +174,9 @@ func (cu *Custodian) takeOff(t *tally) {
 	a := &cu.arrivals
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	b := &a.backlog
+	b, had := &a.backlog, len(a.backlog.frames)
 	b.frames = slices.DeleteFunc(b.frames, func(f uncheckedFrame) bool { return t.isRight(f.tag) })
+	cu.metrics.attested.Add(float64(had - len(b.frames)))
 	for _, h := range b.segments {
 		delete(marked, h)
 	}
