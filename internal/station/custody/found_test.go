@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
@@ -54,7 +55,7 @@ func TestARepairPassGivesUpARebuildOfWhatIsNotLost(t *testing.T) {
 	log := slog.New(slog.DiscardHandler)
 	node := link.New(self, rosters, log)
 	defer node.Close()
-	cu := &Custodian{host: bareHost{}, x: exchange.New(self, rosters, node, store, log), db: new(atlas.DB), store: store,
+	cu := &Custodian{host: bareHost{}, x: exchange.New(self, rosters, node, store, log), db: &atlas.DB{Core: new(core.Core)}, store: store,
 		reader: fetch.Reader{Store: store, Remote: hourLongSearch{}}, log: log, self: self.ID()}
 	synctest.Test(t, func(t *testing.T) {
 		if _, err := cu.fillGaps(t.Context(), []gap{{}}, new(attempts)); err != errFound {
