@@ -37,7 +37,7 @@ func TestACopyIsReadOnlyIfItsBuildersDoNotAttestIt(t *testing.T) {
 
 func TestARestartAuditsTheShareOnlyAfterDamage(t *testing.T) {
 	t.Parallel()
-	f := NewFleet(t, 2, 6)
+	f := NewFleet(t, 2, 8)
 	f.Load(10_000)
 	f.AwaitAllCopies()
 	s := f.Stations[1]
@@ -56,11 +56,12 @@ func TestARestartAuditsTheShareOnlyAfterDamage(t *testing.T) {
 	// It stops as soon as it has found a leaf damaged.
 	var leaf chunk.Hash
 	Check(t, prolly.Walk(Patient, s.Core().Store, segments, nil, nil, func(sub prolly.Subtree, node *prolly.Node) error {
-		if node.Kind() == prolly.Leaf && sub.Anchor == nil {
-			leaf = sub.Hash
+		if node.Kind() == prolly.Inner && node.Level() == 1 {
+			leaf = node.Child(sub, 0).Hash
 		}
 		return nil
 	}))
+	Must(chunk.GetOne(Patient, s.Core().Store, leaf))
 	s.Core().WorkingStation().Close()
 	s.Corrupt(map[chunk.Hash]bool{leaf: true})
 	if _, err := chunk.GetOne(Patient, s.Core().Store, leaf); err == nil {
