@@ -36,7 +36,7 @@ Loading took 591 s, and 792 bytes a record: 38 GB, where 30 were expected, as th
   waits for each. A burst at the real size would take over 90 s for that alone, on any links.
 - **It reads 46 kB for each edit,** and writes 2.3.
 - **A restart costs more than the burst.** The station answers before that, but reads 2.3 GB until it vouches for its share.
-  Nobody had guessed that. Where it goes has not been profiled.
+  Nobody had guessed that. [It was the audit of the marks](a-cheap-restart.md).
 - The memory is within its limit, with 80 to 130 MiB to spare. A table of 260 MB for the leaves' places would not fit beside it.
 
 ## What it leaves out
