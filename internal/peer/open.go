@@ -30,9 +30,6 @@ import (
 	"tidewater/internal/store/stamp"
 )
 
-// sortBytes is the memory for sorting edits; the rest spills to the scratch folder.
-const sortBytes = 160 << 20
-
 // linkCache is the folder with what only saves bytes on the link. It may be deleted.
 const linkCache = "link-cache"
 
@@ -109,7 +106,9 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.Directory.Serve(func() ([]member.Member, error) { return custody.Joined(p.Store) })
 	}
 	space := extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes)
-	space.Generous = p.IsStation() // a boat holds its sorted edits until it next calls
+	if space.Generous = p.IsStation(); space.Generous { // a boat holds its sorted edits until it next calls
+		p.Background.Go(func() { p.lendMemory(space) })
+	}
 	hooks := atlas.Hooks{AbsentFrom: blame.AbsentFrom, ReplayJournal: recovery.ReplayJournal}
 	cfg := core.Config{
 		Store: p.Store, Space: space, Bits: self.SegmentBits(), Now: o.Now,
