@@ -17,23 +17,35 @@ const recentSpan = 30 * time.Minute
 type recentRoots struct {
 	mu     sync.Mutex
 	noted  map[chunk.Hash]time.Time
+	roots  map[chunk.Hash]history.Root // of those that were added, so that listing them to each station reads nothing
 	pruned time.Time
 }
 
 func (r *recentRoots) add(roots ...history.Root) {
 	for _, root := range roots {
 		r.note(root.Hash, time.Now())
+		r.mu.Lock()
+		r.roots[root.Hash] = root
+		r.mu.Unlock()
 	}
+}
+
+func (r *recentRoots) root(h chunk.Hash) (root history.Root, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	root, ok = r.roots[h]
+	return root, ok
 }
 
 func (r *recentRoots) note(root chunk.Hash, at time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.noted == nil {
-		r.noted = map[chunk.Hash]time.Time{}
+		r.noted, r.roots = map[chunk.Hash]time.Time{}, map[chunk.Hash]history.Root{}
 	}
 	if time.Since(r.pruned) > recentSpan {
 		maps.DeleteFunc(r.noted, func(_ chunk.Hash, at time.Time) bool { return time.Since(at) > recentSpan })
+		maps.DeleteFunc(r.roots, func(h chunk.Hash, _ history.Root) bool { return r.noted[h].IsZero() })
 		r.pruned = time.Now()
 	}
 	if at.After(r.noted[root]) {
