@@ -233,7 +233,7 @@ func (f *flight) race() (shaken, error) {
 		select {
 		case <-look.C:
 		case <-f.joined:
-			if turn := turnLags * n.Lag(); time.Since(lastHandshake) > handshakeTrust+turn && !n.slowDials.areMoving(turn) {
+			if time.Since(lastHandshake) > handshakeTrust+turnLags*n.Lag() && (f.moved.Load() == 0 || !n.slowDialLives()) {
 				lastHandshake = time.Time{}
 			}
 			if time.Since(lastSYN) > synSpacing+2*n.Lag() {

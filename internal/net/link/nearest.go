@@ -21,6 +21,9 @@ const (
 	firstWave    = 3
 	waveInterval = 700 * time.Millisecond
 	widestRace   = 12
+	// Until slowestAnswer, it adds to the first wave only the stations that have aliases. That wave is in different sites, so
+	// its silence is likelier to be a thin link, where each dial in vain costs a tenth of a small call.
+	slowestAnswer = 2400 * time.Millisecond
 )
 
 // answerTime is how soon a live connection answers a ping.
@@ -114,7 +117,7 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 	defer widen.Stop()
 	err := op.Unreachable("there is none to try; join one, or give its address")
 	unrefused := len(candidates) // for their version
-	widened := time.Now()
+	began, widened := time.Now(), time.Now()
 	for width, running := 1, 0; running > 0 || len(candidates) > 0; {
 		for ; running < width && len(candidates) > 0; running++ {
 			go func(id member.ID) { results <- n.dialStation(race, id) }(candidates[0])
@@ -131,10 +134,8 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 				err = r.err
 			}
 		case <-widen.C:
-			if lag := n.conditions.lag(); lag == 0 {
-				width = min(width/firstWave*firstWave+firstWave, widestRace)
-			} else if time.Since(widened) >= lag+time.Second && !n.slowDials.areMoving(turnLags*lag) {
-				width, widened = min(width+1, firstWave), time.Now()
+			if wider := n.nextWidth(width, time.Since(began), time.Since(widened)); wider != width {
+				width, widened = wider, time.Now()
 			}
 			widen.Reset(waveInterval)
 		case <-ctx.Done():
@@ -147,6 +148,24 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 		return nil, denial{fmt.Errorf("no station has a version that this peer can work with: %v", err)}
 	}
 	return nil, op.Unreachable("no station is in reach: %v", err)
+}
+
+// nextWidth returns how many stations a race is to try at once, when it has lasted so long, and has had its width for steady.
+func (n *Node) nextWidth(width int, lasted, steady time.Duration) int {
+	n.mu.Lock()
+	known := min(len(n.aliases), firstWave)
+	n.mu.Unlock()
+	switch lag := n.Lag(); {
+	case lag > 0 && (steady < lag+time.Second || n.slowDialLives()):
+		return min(width, firstWave)
+	case lag > 0:
+		return min(width+1, firstWave)
+	case width < firstWave:
+		return firstWave
+	case lasted < slowestAnswer:
+		return firstWave + known
+	}
+	return min(width+firstWave, widestRace)
 }
 
 func (n *Node) dialStation(ctx context.Context, id member.ID) dialResult {

@@ -130,11 +130,13 @@ func (s *slowDials) areMoving(d time.Duration) bool {
 	return at != nil && time.Since(*at) < d
 }
 
+// slowDialLives reports whether one has got further within its timeout. Its answers may be behind those of many other dials.
+func (n *Node) slowDialLives() bool { return n.slowDials.areMoving(seaTimeout + turnLags*n.Lag()) }
+
 // givesWay reports whether another flight has the link. That may have reached a station which is stopped, so it must move.
 func (f *flight) givesWay() bool {
-	dials := &f.node.slowDials
-	other := dials.turn.Load()
-	return other != nil && other != f && dials.areMoving(turnLags*f.node.Lag())
+	other := f.node.slowDials.turn.Load()
+	return other != nil && other != f && f.node.slowDialLives()
 }
 
 // pace measures the lag of a handshake that is about to begin, and holds it back while another has a slow link.
@@ -181,7 +183,7 @@ func (n *Node) afterDialTimeout(f func()) *dialTimer {
 		defer d.mu.Unlock()
 		if d.timer == nil {
 			return
-		} else if time.Since(began) < longestDial && n.slowDials.areMoving(seaTimeout+turnLags*n.conditions.lag()) {
+		} else if time.Since(began) < longestDial && n.slowDialLives() {
 			d.timer.Reset(time.Second)
 		} else {
 			f()
