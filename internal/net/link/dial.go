@@ -21,6 +21,7 @@ const (
 	synInterval = 350 * time.Millisecond
 	synSpacing  = 50 * time.Millisecond
 	synLife     = 3 * time.Second
+	oneSYN      = 950 * time.Millisecond // a life in which the kernel repeats nothing
 	// rejoinTime is how long a flight outlives a waiter whose time is up. That may go on to ask for any station.
 	rejoinTime = 100 * time.Millisecond
 	// A new caller doesn't count on a TLS handshake that is older than this: the
@@ -213,31 +214,35 @@ type shaken struct {
 // race returns the first finished handshake, or the first definite failure.
 func (f *flight) race() (shaken, error) {
 	n, sockets, results := f.node, make(chan connected), make(chan shaken)
+	times := f.synTimes(n.racing.Add(1))
+	defer n.racing.Add(-1)
 	var lastSYN, nextSYN, lastHandshake time.Time
 	var connecting []context.CancelFunc
-	rank := n.racing.Add(1)
-	defer n.racing.Add(-1)
+	connect := func(life time.Duration) {
+		ctx, cancel := context.WithTimeout(f.ctx, life)
+		lastSYN, connecting = time.Now(), append(connecting, cancel)
+		go f.connect(ctx, sockets, results)
+	}
 	look := time.NewTicker(turnTick)
 	defer look.Stop()
-	for {
-		if !lastHandshake.IsZero() || f.givesWay() {
+	for nudged := false; ; {
+		switch {
+		case !lastHandshake.IsZero() || f.givesWay():
 			for ; len(connecting) > 0; connecting, nextSYN = connecting[1:], (time.Time{}) {
 				connecting[0]()
 			}
-		} else if !time.Now().Before(nextSYN) {
-			life, wait := f.synTimes(rank)
-			ctx, cancel := context.WithTimeout(f.ctx, life)
-			lastSYN, nextSYN, connecting = time.Now(), time.Now().Add(wait-turnTick/2), append(connecting, cancel)
-			go f.connect(ctx, sockets, results)
+		case !time.Now().Before(nextSYN):
+			nextSYN = time.Now().Add(times.interval - turnTick/2)
+			connect(times.life)
+		case nudged && times.nudged > 0 && time.Since(lastSYN) > synSpacing:
+			connect(times.nudged)
 		}
+		nudged = false
 		select {
 		case <-look.C:
 		case <-f.joined:
-			if time.Since(lastHandshake) > handshakeTrust+turnLags*n.Lag() && (f.moved.Load() == 0 || !n.slowDialLives()) {
+			if nudged = true; time.Since(lastHandshake) > handshakeTrust+turnLags*n.Lag() && (f.moved.Load() == 0 || !n.slowDialLives()) {
 				lastHandshake = time.Time{}
-			}
-			if time.Since(lastSYN) > synSpacing+2*n.Lag() {
-				nextSYN = time.Time{}
 			}
 		case c := <-sockets:
 			if lastHandshake.IsZero() {
@@ -254,17 +259,22 @@ func (f *flight) race() (shaken, error) {
 	}
 }
 
-// synTimes returns how long a connect lasts, and when the next begins. A boat can't tell a link that is down from one that
-// carries five packets a second, and its SYNs alone could keep that jammed. So it leaves repeats to the kernel, which
-// begins with one a second. And only the first few of its flights wait long enough for so slow an answer.
-func (f *flight) synTimes(rank int64) (life, wait time.Duration) {
-	switch {
+// synTimes says how often a flight begins a connect, how long that lasts, and how long one for a new caller does, if it makes any.
+type synTimes struct{ interval, life, nudged time.Duration }
+
+// synTimes takes how many flights are under way. A boat can't tell a link that is down from one that carries five packets
+// a second, and its SYNs alone could keep that jammed. So it leaves repeats to the kernel, and only its first few flights
+// wait long enough for so slow an answer.
+func (f *flight) synTimes(rank int64) synTimes {
+	switch lag := f.node.Lag(); {
 	case f.node.self.Role() == member.Station:
-		return synLife, synInterval
-	case rank > firstWave && f.node.Lag() == 0:
-		return synLife, seaTimeout
+		return synTimes{synInterval, synLife, synLife}
+	case lag >= ThinLag:
+		return synTimes{seaTimeout / 2, seaTimeout, 0}
+	case rank > firstWave:
+		return synTimes{seaTimeout, synLife, 0}
 	}
-	return seaTimeout, seaTimeout / 2
+	return synTimes{seaTimeout / 2, seaTimeout, oneSYN}
 }
 
 func (f *flight) connect(ctx context.Context, sockets chan<- connected, failures chan<- shaken) {
