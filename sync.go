@@ -13,8 +13,12 @@ import (
 
 // Sync implements DB.
 func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
+	if err := refuseAboard(o.Filter); err != nil {
+		return SyncResult{}, err
+	}
 	result, err := p.core.Sync(ctx, peer.SyncOptions{
-		Peer: o.Peer, Filter: (*index.Filter)(o.Filter), NoWait: o.NoWait, Recompute: o.Recompute,
+		Peer: o.Peer, Filter: (*index.Filter)(o.Filter), NoWait: o.NoWait, Quick: o.Quick, Recompute: o.Recompute,
+		DryRun: o.DryRun, MaxBytes: o.MaxBytes,
 	})
 	return SyncResult(result), err
 }
@@ -22,7 +26,7 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 // MarshalJSON writes a count of conflicts that is not known as null.
 func (r SyncResult) MarshalJSON() ([]byte, error) {
 	type fields SyncResult
-	if r.Settled && r.ConflictsError == "" {
+	if r.Settled && r.ConflictsError == "" && !r.DryRun {
 		return json.Marshal(fields(r))
 	}
 	return json.Marshal(struct {
