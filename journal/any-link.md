@@ -73,9 +73,20 @@ The middle row's changes were made together, from one trace of the packets, and 
 - **TCP sent a packet twice with no loss.** It had timed only empty packets, at 2.2 s, and one of 1,100 bytes takes 5.5 s.
 - **Each station that is dialled in vain costs 550 to 830 bytes,** as both kernels repeat their SYN every second until 1.8 s have passed.
 
-So **the first call on a thin link costs more in a large fleet:** 9.1 kB with 8 stations before the last change, where 3 took 6.3. Until a SYN is answered, a
-thin link looks like a dead station. Holding back the second wave of dials would cure that, and would add 1.5 s for a boat whose first three
-stations are cut off, on a good link. We kept the waves. From the second call on, a boat dials one station, and takes 4.6 kB.
+Until a SYN is answered, a thin link looks like a dead station, so the first call on one dials several. With 14 stations it took 14.2 kB and 29 s. We
+first kept the waves, for the sake of good links. But the first wave is in three different sites, so no lost site silences it. The later waves now wait
+until 2.4 s, except for stations that the boat has reached by name. That gives 6.1 kB and 17 s, or 5.1 kB with `--no-wait`. From the second call on, a boat dials
+one station, and takes 4.6 to 4.8 kB.
+
+**SYNs alone jammed the link.** The case `iridium,one,outage` never connected, in two minutes after the link came back. A boat began a connect every 350 ms
+for each station, the kernel repeated each, and each lived 3 s: five times what the link carries, so no answer came in time. We cured it in three steps, of which the
+first was enough for 3 stations, and only the last for 14.
+
+1. A boat leaves repeats to the kernel, and its first three connects live 10 s.
+2. Other dials give way for as long as a slow one may be waiting behind their answers.
+3. A new caller gets one SYN, and only in the first wave. Each had been adding a connect to every flight, with seven.
+
+The price is that a boat which is left to itself finds a link that has come back up to a second later. A `sync` still sends a SYN at once.
 
 **BBR filled the modem's queue.** It sent all of a 14 kB upload in 5 s, which the link took 50 s to carry. The boat's acknowledgements waited
 behind that, so the station's few notices were sent three times and then stopped. After 25 s of silence the boat dialled again, into the same queue. A
@@ -85,6 +96,33 @@ and 21.6 kB, against 61.7 s and 23.1 kB.
 **Tickets.** Go's own ticket carries the client's certificate, down once and up each time, which saves next to nothing. Ours is 12 bytes that name a
 session in the station's memory. That also keeps a session from outlasting an upgrade with the versions that it showed. Go resumes no session whose
 certificate has expired, so ours no longer ends in 1970. `VerifyConnection` runs for a resumed session too, and with it the roster's check.
+
+## What it costs a good link
+`bench portcall` on a quiet machine, the two builds in turn, three runs each. Several cases ran side by side, on their own cores.
+
+| Slowest call, s | Before | After |
+|---|---|---|
+| `quick`, at 150 to 300 ms | 11.1, 11.5, 10.8 | 10.9, 10.3, 10.6 |
+| Its slowest small call of four | 1.6, 1.6, 1.7 | 1.3, 1.9, 1.6 |
+| `starlink` | 15.5, 13.7, 13.6 | 13.9, 14.1, 13.0 |
+| `vsat` | 31.8, 31.4, 31.2 | 37.2, 36.0, 33.6 |
+
+**VSAT's call is slower.** Its `sync` takes the same, and the query 2 to 5 s more, for 370 kB less. The likely cause is that it is sent no padding, so
+its download starts cold. We did not separate that from the tether. `sync FILTERS` opens the downlink with data that is wanted.
+
+## Other ways of breaking
+Real processes behind a proxy, with transfers of 400 to 460 kB. The figures are bytes beyond those of an unbroken one, with handshakes.
+
+| The link or process | Upload | Many records | A large record |
+|---|---|---|---|
+| Closes every 20 kB | +13% | +7% | +9% |
+| And then refuses for 2 s | +9% | +7% | |
+| The boat is killed at 250 kB | +3% | +9% | +5% |
+| The station is killed | +4% | | +1% |
+
+Three of those found faults. A tether gave up at the first refusal, so it never got its proof that the link comes back. A redial hung in a handshake that
+the next outage had swallowed. And a killed boat had its start, but had lost the unflushed nodes that lead to it, and fetched 62% more.
+A slow download now flushes once a second. A link that falls silent for 12 s after every 20 kB also finishes, in one command.
 
 ## The count of bytes
 The kernel counts each socket's data, repeats and packets. We add the headers, unanswered SYNs and the close. It can't see incoming
