@@ -21,6 +21,9 @@ const (
 	idleInterval = 3 * time.Second
 	// idleAllocation is the most that an idle peer allocates in one interval.
 	idleAllocation = 512 << 10
+	// The sequencer of a large fleet is never that idle, as it hears from every station twice a second. It is calm if it
+	// allocates less than calmAllocation, and then keeps no more than calmGarbage.
+	calmAllocation, calmGarbage = 12 << 20, 48 << 20
 	// worthReleasing is the least garbage that a forced collection is spent on.
 	worthReleasing = 2 << 20
 )
@@ -43,11 +46,17 @@ func releaseWhenIdle(ctx context.Context) {
 	for op.Sleep(ctx, idleInterval) == nil {
 		metrics.Read(samples)
 		allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		if allocated-previous < idleAllocation && allocated-released > max(worthReleasing, live/4) {
+		if worthCollecting(allocated-previous, allocated-released, live) {
 			runtime.GC() // buffers in a sync.Pool outlive one collection
 			debug.FreeOSMemory()
 			released = allocated
 		}
 		previous = allocated
 	}
+}
+
+// worthCollecting takes the bytes that were allocated in the last interval and since the last release, and those in use.
+func worthCollecting(lately, garbage, live uint64) bool {
+	idle := lately < idleAllocation && garbage > max(worthReleasing, live/4)
+	return idle || lately < calmAllocation && garbage > max(calmGarbage, live/2)
 }

@@ -31,6 +31,8 @@ type heads struct {
 	changed  task.Bell
 	missed   atomic.Pointer[[]history.Root] // the roots as they were when another last failed to join them
 	stuck    atomic.Bool                    // this peer's own head has failed to follow
+	readers  atomic.Int32                   // that wait for it to
+	wanted   task.Bell                      // there is another of those
 	proving  op.Lock                        // held while a root without a seal is settled again
 	refuted  map[member.ID]error            // why a root that a station named was false; guarded by proving
 
@@ -215,9 +217,22 @@ func (s *Station) followLoop(ctx context.Context) {
 		s.followHead(moving)
 		s.following.Store(&followed{root: head})
 		s.ownHeadIsLevel(ctx) // while the roots that it goes by are still retained
+		if s.heartbeat.InLargeFleet() {
+			s.restUnlessWanted(ctx, heard)
+		}
 		if !task.Await(ctx, 5*time.Second, changed, heard) {
 			return
 		}
+	}
+}
+
+// followRest is how far this peer's own head may lag in a large fleet while no command reads it. To move it takes a
+// flush, and hundreds of stations would each make one for every root.
+const followRest = 5 * time.Second
+
+func (s *Station) restUnlessWanted(ctx context.Context, heard <-chan struct{}) {
+	if wanted := s.heads.wanted.Listen(); s.heads.readers.Load() == 0 {
+		task.Await(ctx, followRest, wanted, heard)
 	}
 }
 
@@ -233,6 +248,9 @@ const followTimeout = time.Second
 
 // awaitFollowed gives this peer's own head a moment to follow the station's, so that it has what a boat has just been told is settled.
 func (s *Station) awaitFollowed(ctx context.Context) {
+	s.heads.readers.Add(1)
+	defer s.heads.readers.Add(-1)
+	s.heads.wanted.Ring()
 	head, since := s.Head().Hash, time.Now()
 	for f := s.following.Load(); f != nil && f.root != head && f.root != s.Head().Hash; f = s.following.Load() {
 		if !f.began.IsZero() && f.began.Before(since) {

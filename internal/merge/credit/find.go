@@ -257,7 +257,9 @@ func (f Finder) learn(ctx context.Context, t counts, want []history.Stretch, b *
 }
 
 // mayHaveCredit is true only of a run of one commit, as a commit with a credit has a run to itself.
-func mayHaveCredit(run history.Info) bool { return run.First == run.Last && (!run.Plain || run.Hearsay) }
+func mayHaveCredit(run history.Info) bool {
+	return run.First == run.Last && (!run.Plain || run.Hearsay)
+}
 
 // read returns the note of a run of one commit.
 func (f Finder) read(ctx context.Context, r fetch.Reader, info history.Info) (n note, err error) {

@@ -47,7 +47,7 @@ type bulletin struct {
 	Frames []chunk.Frame `cbor:"1,keyasint,omitempty"`
 	Root   *history.Root `cbor:"2,keyasint,omitempty"`
 	Seal   seal.Seal     `cbor:"3,keyasint,omitzero"`
-	Copies *CopyNews     `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
+	Copies *CopyNews     `cbor:"4,keyasint,omitempty"` // comes with the first frames of its root
 }
 
 // CopyNews is what custodians must know to copy a root's new segments. See epoch.Vote.
@@ -121,11 +121,12 @@ func (r *Relay) pass(b bulletin) {
 }
 
 func (r *Relay) passFrames(frames []chunk.Frame, copies *CopyNews) {
+	for _, piece := range piecesOf(frames) {
+		r.pass(bulletin{Frames: piece, Copies: copies})
+		copies = nil
+	}
 	if copies != nil {
 		r.pass(bulletin{Copies: copies})
-	}
-	for _, piece := range piecesOf(frames) {
-		r.pass(bulletin{Frames: piece})
 	}
 }
 
@@ -201,6 +202,14 @@ func (r *Relay) TakeRoot(ctx context.Context, sequencer member.ID, root history.
 // Learned takes a root that has become a head. One that follows nobody announces it, whether or not it came with a vote.
 func (r *Relay) Learned(root history.Root) {
 	if r.arrived.Ring(); !r.Following() {
+		r.passRoot(root)
+	}
+}
+
+func (r *Relay) passRoot(root history.Root) {
+	r.mu.Lock()
+	followed := len(r.followers) > 0
+	if r.mu.Unlock(); followed { // most stations are not, and needn't read the seal
 		r.pass(r.bulletinOf(root))
 	}
 }
@@ -298,7 +307,7 @@ func (r *Relay) followOne(loop context.Context, source member.ID) error {
 	running.Go(func() {
 		for root := range latest {
 			if r.host.Hear(loop, []history.Root{root}, source) == nil {
-				r.pass(r.bulletinOf(root))
+				r.passRoot(root)
 			}
 		}
 	})

@@ -74,6 +74,12 @@ func (o *outdated) forget(h chunk.Hash) {
 	delete(o.watched, h)
 }
 
+func (o *outdated) isEmpty() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.roots)+len(o.watched) == 0
+}
+
 func (o *outdated) allLookedInto() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -115,10 +121,10 @@ func (o *outdated) toAskAfter(interval time.Duration) []chunk.Hash {
 // giveUpOutdated gives up the outdated roots that are needless, and of which a part is on no station. One that can still be read stays.
 // Unless all is set, it sees only to those whose time has come.
 func (cu *Custodian) giveUpOutdated(ctx context.Context, all bool) {
-	if !cu.host.CaughtUp() || slices.ContainsFunc(peers.Others(cu.x), cu.x.Health.Down) {
+	o := &cu.inventory.outdated
+	if o.isEmpty() || !cu.host.CaughtUp() || slices.ContainsFunc(peers.Others(cu.x), cu.x.Health.Down) {
 		return
 	}
-	o := &cu.inventory.outdated
 	ctx = op.Within(ctx, peers.FetchTimeout(cu.x))
 	cu.askAfterWatched(ctx, all)
 	for _, h := range o.due(all) {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -31,6 +32,7 @@ type table struct {
 	cacheSize int64
 	log       *slog.Logger
 	written   atomic.Int64
+	measured  atomic.Pointer[measured]
 	resting   sync.WaitGroup
 	// memo is replaced after each change of db. A read that began before then adds its value only to the old one.
 	memo atomic.Pointer[readMemo]
@@ -269,8 +271,24 @@ func (t *table) writeFile(path string, fill func(put func(k, value []byte))) err
 	return errors.Join(err, w.Close())
 }
 
-// size returns the bytes that the table takes on disk.
-func (t *table) size() (total int64) {
+// A measured is a table's size, and how many bytes had been written to it by then.
+type measured struct {
+	size, written int64
+	at            time.Time
+}
+
+// size returns the bytes that the table takes on disk. A peer asks several times a second, so it looks at the files of
+// an idle table only now and then.
+func (t *table) size() int64 {
+	m, written := t.measured.Load(), t.written.Load()
+	if m == nil || m.written != written || time.Since(m.at) > 10*time.Second {
+		m = &measured{t.sizeOfFiles(), written, time.Now()}
+		t.measured.Store(m)
+	}
+	return m.size
+}
+
+func (t *table) sizeOfFiles() (total int64) {
 	names, _ := t.disk.List(t.dir) // it may not exist, and files come and go
 	for _, name := range names {
 		if info, err := t.disk.Stat(t.disk.PathJoin(t.dir, name)); err == nil {
