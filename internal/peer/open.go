@@ -120,7 +120,8 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	shore := inquiry.New(p.Exchange, busy)
 	if cfg.Shore = shore; p.IsStation() {
 		p.ids = blame.NewIDIndex(filepath.Join(dir, "scratch"), busy)
-		cfg.FindEdits = shore.Lookups(p.ids).FindEdits
+		p.lookups = shore.Lookups(p.ids)
+		cfg.FindEdits = p.lookups.FindEdits
 	}
 	cfg.MetAuthor = func(m member.Member) { p.Directory.Want(m.Invite) }
 	if cfg.Restored = p.stamp.Foreign; !p.IsStation() { // a station's is renewed as it works
@@ -160,7 +161,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.Node.Guard(p.admitAtSea)
 	} else {
 		p.Node.Guard(p.admitOnlyStations)
-		shore.Lookups(p.ids).Serve(p.DB)
+		p.lookups.Serve(p.DB)
 	}
 	p.Exchange.Serve(library{p.DB, p})
 	p.Blame = inquiry.Commits(p.Exchange, p.DB)

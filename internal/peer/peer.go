@@ -22,6 +22,7 @@ import (
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station"
@@ -59,7 +60,8 @@ type Peer struct {
 	Exchange   *exchange.Exchange
 	DB         *atlas.DB
 	Blame      blame.Shore
-	ids        *blame.IDIndex // of a station
+	ids        *blame.IDIndex  // of a station
+	lookups    inquiry.Lookups // likewise
 	Importer   *importer.Importer
 	Boat       boat.Boat
 	Directory  *directory.Directory

@@ -3,10 +3,13 @@ package peer
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater/internal/base/op"
 
 	"tidewater/internal/db/atlas"
 )
@@ -21,6 +24,8 @@ const (
 	// A scrub reads the whole store once in scrubPeriod, or sooner if it is small, a part every scrubInterval.
 	scrubPeriod   = 24 * time.Hour
 	scrubInterval = 10 * time.Second
+
+	indexInterval = time.Hour
 )
 
 // Upkeep is the state of a peer's collection, scrubbing and repairing.
@@ -37,10 +42,21 @@ type Upkeep struct {
 // keepUp does a serving peer's upkeep, until it closes.
 func (p *Peer) keepUp() {
 	var wg sync.WaitGroup
-	for _, loop := range []func(){p.collectLoop, p.scrubLoop, p.repairLoop} {
+	for _, loop := range []func(){p.collectLoop, p.scrubLoop, p.repairLoop, p.indexLoop} {
 		wg.Go(loop)
 	}
 	wg.Wait()
+}
+
+// indexLoop keeps a station's part of the index of ids up, so that a history reads only the commits of the last hour or two.
+func (p *Peer) indexLoop() {
+	for p.IsStation() && op.Sleep(p.Ctx, indexInterval+rand.N(indexInterval/2)) == nil {
+		if s := p.WorkingStation(); s != nil {
+			if err := p.lookups.Update(p.Ctx, p.DB, s.Head().Hash); err != nil && p.Ctx.Err() == nil {
+				p.Log.Debug("the index of ids was not brought up to date", "error", err) // a history does the rest
+			}
+		}
+	}
 }
 
 // trouble notes how an activity last went, for status. It logs only when that changes.

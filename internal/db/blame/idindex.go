@@ -1,11 +1,11 @@
 package blame
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,18 +42,19 @@ type Lookup struct {
 	Shards []Shard
 }
 
-// An IDIndex lists commits by the records that they edit. It is a cache in scratch files, which lookups fill: the first
-// for a shard reads all its commits, and a later one only those that are new. See journal/history-by-index.md.
+// An IDIndex lists commits by the records that they edit. It is a cache in the scratch folder, which lookups and Update
+// fill: the first for a shard reads all its commits, and a later one only those that are new. See journal/history-by-index.md.
 type IDIndex struct {
-	space *extsort.Space
-	busy  func() bool
-	seed  maphash.Seed
-	moves atomic.Int64                // of the lookups, for those that wait their turn
-	rows  atomic.Pointer[extsort.Set] // a hash of an id → a writer, and a commit's number
+	space  *extsort.Space
+	busy   func() bool
+	closed atomic.Bool
+	moves  atomic.Int64 // of the lookups, for those that wait their turn
 
-	turn    chan struct{}      // is held to use what follows
-	covered [Shards]chunk.Hash // a root of which rows has all the commits in that shard, or zero
-	read    map[runStripe]bool // what rows has, so that a lookup that was cut short is not begun again
+	turn    chan struct{} // is held to use what follows
+	saved   idFiles
+	rows    *extsort.Set       // has as keys the idRows that are not saved; nil until the first turn
+	covered [Shards]chunk.Hash // a root of which those two have all the commits in that shard, or zero
+	read    map[runStripe]bool // what has been added since the start, so that a lookup that was cut short is not begun again
 }
 
 // A runStripe is the commits of one run in one stripe.
@@ -69,58 +70,142 @@ func stripeOf(run history.Info, seq uint64) runStripe {
 // indexMemory bounds the rows in memory. They have a budget of their own, as they stay for good.
 const indexMemory = 8 << 20
 
-// NewIDIndex returns an empty index, which clears the scratch folder as an extsort.Space does. It gives way while busy
-// reports more urgent work. The caller must close it.
+// unsavedRows is how many rows a lookup may leave unsaved. To find them again takes a fraction of a second.
+const unsavedRows = 1 << 16
+
+// NewIDIndex returns the index in a scratch folder, which it otherwise clears as an extsort.Space does. It gives way
+// while busy reports more urgent work. The caller must close it.
 func NewIDIndex(scratch string, busy func() bool) *IDIndex {
-	x := &IDIndex{space: extsort.NewSpace(scratch, indexMemory), busy: busy, seed: maphash.MakeSeed(),
+	return &IDIndex{space: extsort.NewSpace(scratch, indexMemory), busy: busy, saved: idFiles{dir: scratch},
 		turn: make(chan struct{}, 1), read: map[runStripe]bool{}}
-	x.rows.Store(x.space.NewSet())
-	return x
 }
 
-// Close frees the index's files.
-func (x *IDIndex) Close() { x.rows.Load().Close() }
+// Close saves the index, unless that would take long. If a call is under way, it leaves that to the call.
+func (x *IDIndex) Close() {
+	x.closed.Store(true)
+	select {
+	case x.turn <- struct{}{}:
+		x.endTurn()
+	default:
+	}
+}
+
+func (x *IDIndex) endTurn() {
+	if x.closed.Load() && x.rows != nil {
+		if x.rows.Rows() <= unsavedRows {
+			x.save(context.Background(), 0, func() {})
+		}
+		x.rows.Close()
+		x.rows = nil
+	}
+	<-x.turn
+}
 
 // forgetAfter empties the index if err, which it returns, means that rows are lost.
 func (x *IDIndex) forgetAfter(err error) error {
 	if err != nil && !errors.Is(err, extsort.ErrClosed) {
-		x.rows.Swap(x.space.NewSet()).Close()
+		x.saved.clear()
+		x.startRows()
 		x.covered, x.read = [Shards]chunk.Hash{}, map[runStripe]bool{}
 	}
 	return err
 }
 
-// key returns 48 bits of an id's hash. Among 3 billion ids, one lookup in 100,000 so meets another's commit.
-func (x *IDIndex) key(id []byte) []byte {
-	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), maphash.Bytes(x.seed, id))[:6]
+func (x *IDIndex) startRows() {
+	if x.rows != nil {
+		x.rows.Close()
+	}
+	x.rows = x.space.NewSet()
+}
+
+// save writes the unsaved rows in the place of the last layers, whose rows must be among them.
+// If that fails they stay where they are, and the next start finds them again.
+func (x *IDIndex) save(ctx context.Context, replaced int, moved func()) {
+	if x.rows.Rows() == 0 && slices.Equal(x.covered[:], x.saved.Covered) {
+		return
+	}
+	if x.saved.save(ctx, x.rows, replaced, x.covered[:], moved) == nil {
+		x.startRows()
+	}
+}
+
+func (x *IDIndex) rowOf(id []byte, d record.Dot) idRow {
+	return newIDRow(xxh3.HashSeed(id, x.saved.Seed), d)
 }
 
 // Find returns the numbers of all the commits that a lookup asks for, and perhaps of others. It calls advanced
 // whenever its work has moved, or the work that it waits for.
 func (x *IDIndex) Find(ctx context.Context, db *atlas.DB, l Lookup, advanced func()) (found []history.Stretch, _ error) {
+	err := x.withCovered(ctx, db, l, advanced, func(moved func()) error {
+		if x.rows.Rows() > unsavedRows {
+			x.save(ctx, 0, moved)
+		}
+		return x.forgetAfter(x.eachRowOf(l.ID, func(row idRow) error {
+			w, seq := row.commit()
+			found = append(found, history.Stretch{Writer: w, From: seq, To: seq})
+			return nil
+		}))
+	})
+	return found, err
+}
+
+func (x *IDIndex) eachRowOf(id string, visit func(idRow) error) error {
+	least := x.rowOf([]byte(id), record.Dot{})
+	prefix := least[:idHashBytes:idHashBytes]
+	rows := x.rows.Read(prefix, append(prefix, bytes.Repeat([]byte{0xff}, len(least))...))
+	defer rows.Close()
+	for rows.Next() {
+		if err := visit(idRow(rows.Key())); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(rows.Err(), x.saved.each(x.saved.Layers, prefix, visit))
+}
+
+// Update adds a root's commits in some shards before anybody asks, and saves them with the smaller layers.
+func (x *IDIndex) Update(ctx context.Context, db *atlas.DB, root chunk.Hash, shards []Shard) error {
+	return x.withCovered(ctx, db, Lookup{Root: root, Shards: shards}, func() {}, func(moved func()) error {
+		layers, merged, rows := x.saved.Layers, x.saved.worthMerging(x.rows.Rows()), x.rows.NewWriter()
+		added := 0
+		err := x.saved.each(layers[len(layers)-merged:], nil, func(row idRow) error {
+			if added++; added%stintEdits == 0 {
+				moved()
+			}
+			return cmp.Or(ctx.Err(), rows.Add(row[:], nil))
+		})
+		if closeErr := rows.Close(); closeErr == nil && ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if err = x.forgetAfter(cmp.Or(closeErr, err)); err == nil {
+			x.save(ctx, merged, moved)
+		}
+		return err
+	})
+}
+
+// withCovered calls f in the caller's turn, once the index has the commits that a lookup is about.
+func (x *IDIndex) withCovered(ctx context.Context, db *atlas.DB, l Lookup, advanced func(), f func(moved func()) error) error {
 	if slices.ContainsFunc(l.Shards, func(s Shard) bool { return s >= Shards }) {
-		return nil, op.BadInput("the index of ids has no such shard")
+		return op.BadInput("the index of ids has no such shard")
 	}
 	root, err := history.LoadRoot(ctx, db.Reader(), l.Root)
 	if err != nil {
-		return nil, err
+		return err
 	} else if err := x.takeTurn(ctx, advanced); err != nil {
-		return nil, err
+		return err
 	}
-	defer func() { <-x.turn }()
+	defer x.endTurn()
+	if x.closed.Load() {
+		return extsort.ErrClosed
+	} else if x.rows == nil {
+		x.saved.load()
+		x.startRows()
+		x.covered = [Shards]chunk.Hash(x.saved.Covered)
+	}
 	moved := func() { x.moves.Add(1); advanced() }
 	if err := x.cover(op.WithAdvances(ctx, moved), db, root, l.Shards, moved); err != nil {
-		return nil, err
+		return err
 	}
-	key := x.key([]byte(l.ID))
-	rows := x.rows.Load().Read(key, append(slices.Clip(key), 0))
-	defer rows.Close()
-	for rows.Next() {
-		w := record.Writer(rows.Value())
-		seq, _ := binary.Uvarint(rows.Value()[len(w):])
-		found = append(found, history.Stretch{Writer: w, From: seq, To: seq})
-	}
-	return found, x.forgetAfter(rows.Err())
+	return f(moved)
 }
 
 func (x *IDIndex) takeTurn(ctx context.Context, advanced func()) error {
@@ -143,7 +228,7 @@ func (x *IDIndex) takeTurn(ctx context.Context, advanced func()) error {
 func (x *IDIndex) cover(ctx context.Context, db *atlas.DB, root history.Root, shards []Shard, moved func()) error {
 	for _, first := range shards {
 		from := x.covered[first]
-		if from == root.Hash {
+		if !from.IsZero() && db.Ancestry().Summaries.Prove(from, root.Hash) { // a boat may ask about an older root
 			continue
 		}
 		u := &indexUpdate{IDIndex: x, db: db, moved: moved}
@@ -278,7 +363,7 @@ func (u *indexUpdate) unread(run history.Info) (stripes []runStripe) {
 // addRuns adds the runs of some parts, also beyond those parts.
 func (u *indexUpdate) addRuns(ctx context.Context, parts []history.Part) (err error) {
 	parts = slices.DeleteFunc(parts, func(p history.Part) bool { return len(u.unread(p.Info)) == 0 })
-	rows := u.rows.Load().NewWriter()
+	rows := u.rows.NewWriter()
 	defer func() { err = cmp.Or(err, u.forgetAfter(rows.Close())) }()
 	var mu sync.Mutex
 	for some := range slices.Chunk(parts, logFetches) {
@@ -305,7 +390,6 @@ const (
 
 func (u *indexUpdate) addRun(ctx context.Context, run history.Info, rows *extsort.Writer) error {
 	stripes, edits := u.unread(run), 0
-	var value []byte
 	_, err := u.db.ReadRun(ctx, run, func(d record.Dot, e record.Edit) error {
 		if edits++; edits%stintEdits == 0 {
 			if u.moved(); u.busy() {
@@ -315,8 +399,8 @@ func (u *indexUpdate) addRun(ctx context.Context, run history.Info, rows *extsor
 		if e.Op == record.Seen || !slices.Contains(stripes, stripeOf(run, d.Seq)) {
 			return nil
 		}
-		value = binary.AppendUvarint(append(value[:0], d.Writer[:]...), d.Seq)
-		return rows.Add(u.key(e.ID), value)
+		row := u.rowOf(e.ID, d)
+		return rows.Add(row[:], nil)
 	})
 	if err != nil {
 		return err

@@ -1,9 +1,12 @@
 package blame_test
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -14,7 +17,6 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
-	"tidewater/test/knownbug"
 )
 
 // lookedUp returns how many edits of a record the head has by the index alone, or -1 if that fails.
@@ -126,26 +128,105 @@ func TestIDIndex(t *testing.T) {
 	})
 }
 
-func TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit(t *testing.T) {
-	knownbug.Expect(t, "after a restart", func(t *testing.T) {
-		const runs = 20
-		p, scratch := NewSea(t, 6).Add(), t.TempDir()
-		lookup := blame.Lookup{ID: "7"}
-		for n := range runs {
-			p.CommitLines(Put(fmt.Sprint(n), ""))
-			lookup.Root = p.Settle().Hash
+// A restartedIndex is one folder's index of all shards, over several starts.
+type restartedIndex struct {
+	*blame.IDIndex
+	p       *Peer
+	scratch string
+	shards  []blame.Shard
+}
+
+func newRestartedIndex(t *testing.T) *restartedIndex {
+	x := &restartedIndex{p: NewSea(t, 6).Add(), scratch: t.TempDir()}
+	for s := range blame.Shard(blame.Shards) {
+		x.shards = append(x.shards, s)
+	}
+	x.start()
+	return x
+}
+
+// start doesn't close the last one, as after a crash.
+func (x *restartedIndex) start() {
+	x.IDIndex = blame.NewIDIndex(x.scratch, func() bool { return false })
+	x.p.Sea.T.Cleanup(x.Close)
+}
+
+// grow settles some runs, each of which edits the record a, and n others.
+func (x *restartedIndex) grow(runs, n int) {
+	for range runs {
+		edits := []string{Put("a", "")}
+		for i := range n {
+			edits = append(edits, Put(fmt.Sprint(i), ""))
 		}
-		for s := range blame.Shard(blame.Shards) {
-			lookup.Shards = append(lookup.Shards, s)
+		x.p.CommitLines(edits...)
+		x.p.Settle()
+	}
+}
+
+// find returns how many commits edit a, and the steps that it took to say so.
+func (x *restartedIndex) find() (commits int, steps int64, err error) {
+	var moved atomic.Int64
+	found, err := x.Find(ctx, x.p.DB, blame.Lookup{Root: x.p.Settle().Hash, ID: "a", Shards: x.shards}, func() { moved.Add(1) })
+	slices.SortFunc(found, func(a, b history.Stretch) int { return cmp.Compare(a.From, b.From) })
+	return len(slices.Compact(found)), moved.Load(), err
+}
+
+func (x *restartedIndex) files() []string {
+	return Must(filepath.Glob(filepath.Join(x.scratch, "ids-*")))
+}
+
+func TestIDIndex_afterAStart(t *testing.T) {
+	update := func(x *restartedIndex) { Check(x.p.Sea.T, x.Update(ctx, x.p.DB, x.p.Settle().Hash, x.shards)) }
+	for name, stop := range map[string]func(*restartedIndex){
+		"a_lookup_and_a_stop":   func(x *restartedIndex) { x.find(); x.Close() },
+		"an_update_and_a_crash": update,
+	} {
+		t.Run("reads_only_what_is_new_since_"+name, func(t *testing.T) {
+			x := newRestartedIndex(t)
+			x.grow(20, 30)
+			stop(x)
+			x.grow(1, 0)
+			x.start()
+			if commits, steps, err := x.find(); commits != 21 || steps > 3 || err != nil {
+				t.Errorf("a lookup finds %d commits in %d steps: %v", commits, steps, err)
+			}
+		})
+	}
+	t.Run("has_few_files_after_many_updates", func(t *testing.T) {
+		x := newRestartedIndex(t)
+		for n := 1; n <= 40; n++ {
+			x.grow(1, 25)
+			update(x)
+			x.start()
+			if commits, _, err := x.find(); commits != n || len(x.files()) > 7 || err != nil {
+				t.Fatalf("%d updates leave %d files with %d commits: %v", n, len(x.files()), commits, err)
+			}
 		}
-		var steps [2]atomic.Int64
-		for start := range steps {
-			index := blame.NewIDIndex(scratch, func() bool { return false })
-			Must(index.Find(ctx, p.DB, lookup, func() { steps[start].Add(1) }))
-			index.Close()
-		}
-		if first, again := steps[0].Load(), steps[1].Load(); again >= runs {
-			t.Errorf("a lookup among %d runs takes %d steps, and %d after a restart", runs, first, again)
+	})
+	t.Run("gives_no_short_answer_whatever_is_damaged", func(t *testing.T) {
+		x, rng := newRestartedIndex(t), rand.New(rand.NewPCG(1, 1))
+		x.grow(8, 100)
+		for range 60 {
+			update(x)
+			path := x.files()[rng.IntN(len(x.files()))]
+			b := Must(os.ReadFile(path))
+			switch at := rng.IntN(len(b)); rng.IntN(3) {
+			case 0:
+				Check(t, os.Remove(path))
+			case 1:
+				Check(t, os.Truncate(path, int64(at)))
+			default:
+				b[at] ^= 1
+				Check(t, os.WriteFile(path, b, 0o600))
+			}
+			x.start()
+			commits, _, err := x.find()
+			if err != nil {
+				commits, _, err = x.find()
+			}
+			if commits != 8 || err != nil {
+				t.Fatalf("with %s damaged, a lookup finds %d commits: %v", filepath.Base(path), commits, err)
+			}
 		}
 	})
 }

@@ -88,6 +88,17 @@ func (ls Lookups) shares() map[[2]member.ID]*indexShare {
 	return shares
 }
 
+// Update brings this station's part of the index up to a root.
+func (ls Lookups) Update(ctx context.Context, db *atlas.DB, root chunk.Hash) error {
+	var own []blame.Shard
+	for pair, s := range ls.shares() {
+		if slices.Contains(pair[:], ls.shore.x.Self.ID()) {
+			own = append(own, s.shards...)
+		}
+	}
+	return ls.index.Update(op.WithTimeout(fetch.ForReading(ctx), standstill), db, root, own)
+}
+
 // FindEdits implements the hook of that name in atlas.Config.
 func (ls Lookups) FindEdits(ctx context.Context, db *atlas.DB, root chunk.Hash, id string) (all []history.Stretch, _ error) {
 	silence := max(op.Share(ctx, usualSilence), leastSilence)

@@ -49,6 +49,21 @@ func (t *trial) history(ctx context.Context) error {
 	return errors.Join(t.historyOf(ctx, "history", records/2), t.historyOf(ctx, "a second history", records/3))
 }
 
+// historyAfterStart is the first since every station has started, once each has an index of ids.
+func (t *trial) historyAfterStart(ctx context.Context) error {
+	for _, p := range t.shore {
+		if err := p.Stop(); err != nil {
+			return err
+		}
+	}
+	if err := t.shore.Serve(ctx); err != nil {
+		return err
+	} else if err := t.awaitQuiet(ctx); err != nil {
+		return err
+	}
+	return t.historyOf(ctx, "history after a start", len(t.model[bulkArea])/4)
+}
+
 func (t *trial) historyOf(ctx context.Context, request string, i int) error {
 	var c cost
 	var answer struct {

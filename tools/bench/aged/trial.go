@@ -40,7 +40,8 @@ func (o *options) measure(ctx context.Context, dir string, m manifest) (*column,
 			do     func(context.Context) error
 			needed bool // by the later ones
 		}{
-			{"join", t.join, true}, {"history", t.history, false}, {"port calls", t.portCalls, true}, {"small syncs", t.smallSyncs, true},
+			{"join", t.join, true}, {"history", t.history, false}, {"history after a start", t.historyAfterStart, true},
+			{"port calls", t.portCalls, true}, {"small syncs", t.smallSyncs, true},
 			{"log", t.log, false}, {"sync with nothing to do", t.emptySync, true}, {"idle boats", t.idleBoats, true},
 			{"restart", t.restart, true}, {"new station", t.newStation, false}, {"scattered call", t.scatteredCall, true},
 			{"last check", t.checkAll, false},
