@@ -42,11 +42,11 @@ func limitMemory() {
 // itself, the runtime would keep several times the live heap for good.
 func releaseWhenIdle(ctx context.Context) {
 	var previous, released uint64 // bytes ever allocated, at the last look and the last release
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	for op.Sleep(ctx, idleInterval) == nil {
 		metrics.Read(samples)
-		allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		if worthCollecting(allocated-previous, allocated-released, live) {
+		allocated, live, scanned := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		if worthCollecting(allocated-previous, allocated-released, live, scanned) {
 			runtime.GC() // buffers in a sync.Pool outlive one collection
 			debug.FreeOSMemory()
 			released = allocated
@@ -55,8 +55,9 @@ func releaseWhenIdle(ctx context.Context) {
 	}
 }
 
-// worthCollecting takes the bytes that were allocated in the last interval and since the last release, and those in use.
-func worthCollecting(lately, garbage, live uint64) bool {
-	idle := lately < idleAllocation && garbage > max(worthReleasing, live/4)
+// worthCollecting takes the bytes that were allocated in the last interval and since the last release, those in use, and
+// those that a collection must scan. Hundreds of connections make that last many.
+func worthCollecting(lately, garbage, live, scanned uint64) bool {
+	idle := lately < idleAllocation && garbage > max(worthReleasing, live/4, scanned)
 	return idle || lately < calmAllocation && garbage > max(calmGarbage, live/2)
 }

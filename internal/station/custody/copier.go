@@ -166,7 +166,7 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	for _, root := range roots {
 		sh := share{Replay: epoch.Replay{Base: before, Root: root.Root}}
 		mayReplay = cu.withTop(ctx, before, root.Root, mayReplay, func() (err error) {
-			sh.segments, err = cu.newShare(ctx, cu.state.diffs.through(cu.store), before, root.Root)
+			sh.segments, err = cu.newShare(ctx, cu.store, before, root.Root)
 			return err
 		})
 		for _, base := range root.bases {

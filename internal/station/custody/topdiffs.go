@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"tidewater/internal/net/member"
-	"tidewater/internal/station/topcache"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -35,21 +34,13 @@ type topDiffs struct {
 	byTop  map[chunk.Hash]topDiff
 	size   int
 	voided int
-	nodes  topcache.Cache // that the store held
 }
 
 func (d *topDiffs) void() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.byTop, d.size, d.voided = nil, 0, d.voided+1
-	d.nodes.Clear()
 }
-
-// cachedNodes bounds a generation of those. It has room for what some dozen small roots change.
-const cachedNodes = 1 << 20
-
-// through returns a source that remembers what it has read from the store.
-func (d *topDiffs) through(store *chunk.Store) chunk.Source { return d.nodes.Over(store, cachedNodes) }
 
 // begin is called before two trees are compared. It returns a function that takes the result, unless that is void by then.
 func (d *topDiffs) begin(top, base chunk.Hash) (found func([]prolly.Subtree)) {

@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
-	"tidewater/internal/station/topcache"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -16,19 +15,39 @@ import (
 const topCacheBytes = 48 << 20
 
 // A topCache keeps the nodes of top trees that the sequencer has read lately. Listing an epoch's tasks, checking
-// them and making its root all read the same ones.
+// them and making its root all read the same ones, and decompressing and hashing them would be half of that work.
 type topCache struct {
-	topcache.Cache
-	mu     sync.Mutex
-	filled time.Time // when a whole tree was last read
+	mu         sync.Mutex
+	young, old map[chunk.Hash]chunk.Chunk
+	bytes      int       // in young
+	filled     time.Time // when a whole tree was last read
+}
+
+func (c *topCache) get(h chunk.Hash) (chunk.Chunk, bool) {
+	c.mu.Lock()
+	node, young := c.young[h]
+	old, found := c.old[h]
+	if c.mu.Unlock(); young || !found {
+		return node, young
+	}
+	c.put(old)
+	return old, true
+}
+
+func (c *topCache) put(node chunk.Chunk) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.young == nil || c.bytes > topCacheBytes {
+		c.young, c.old, c.bytes = map[chunk.Hash]chunk.Chunk{}, c.young, 0
+	}
+	c.young[node.Hash], c.bytes = node, c.bytes+len(node.Data)
 }
 
 // turn begins a generation, once an epoch has replaced many nodes. So a small tree leaves the cache small.
 func (c *topCache) turn() {
-	c.Turn()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.filled = time.Now()
+	c.young, c.old, c.bytes, c.filled = map[chunk.Hash]chunk.Chunk{}, c.young, 0, time.Now()
 }
 
 // refillAfter bounds how often a tree is read for an epoch that may not come.
@@ -52,10 +71,41 @@ func (r *Runner) Foresee(head history.Root) {
 	}
 }
 
+// cachedSource reads through a topCache.
+type cachedSource struct {
+	cache *topCache
+	src   chunk.Source
+}
+
+func (c cachedSource) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chunk, error) {
+	chunks := make([]chunk.Chunk, len(hashes))
+	var lacking []chunk.Hash
+	var places []int
+	for i, h := range hashes {
+		if node, ok := c.cache.get(h); ok {
+			chunks[i] = node
+		} else {
+			lacking, places = append(lacking, h), append(places, i)
+		}
+	}
+	if len(lacking) == 0 {
+		return chunks, nil
+	}
+	read, err := c.src.Get(ctx, lacking)
+	if err != nil {
+		return nil, err
+	}
+	for i, node := range read {
+		chunks[places[i]] = node
+		c.cache.put(node)
+	}
+	return chunks, nil
+}
+
 // cachingMerger returns the station's shop, which reads top trees through the cache.
 func (r *Runner) cachingMerger() settle.Merger {
 	merger := r.merger
-	merger.Tops = r.tops.Over(merger.Reader, topCacheBytes)
+	merger.Tops = cachedSource{&r.tops, merger.Reader}
 	return merger
 }
 
@@ -63,7 +113,7 @@ func (r *Runner) cachingMerger() settle.Merger {
 func (r *Runner) readAhead(ctx context.Context, top chunk.Hash) {
 	inTop := func(s prolly.Subtree) bool { return s.Anchor == nil }
 	// Whoever needs a node that can't be read will meet the error.
-	_ = prolly.Walk(ctx, r.tops.Over(r.store, topCacheBytes), history.Tree(top), nil, inTop, func(s prolly.Subtree, _ *prolly.Node) error {
+	_ = prolly.Walk(ctx, cachedSource{&r.tops, r.store}, history.Tree(top), nil, inTop, func(s prolly.Subtree, _ *prolly.Node) error {
 		if r.scheduler.Pause(ctx); s.Level == 1 {
 			return prolly.SkipChildren
 		}

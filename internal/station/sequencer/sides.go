@@ -78,19 +78,38 @@ func (s *Sequencer) blamedAt(id member.ID) (at epoch.Time) {
 	return at
 }
 
-func (s *Sequencer) compareFitness(a, b member.ID) int {
-	return cmp.Or(cmp.Compare(s.fitnessOf(a), s.fitnessOf(b)), cmp.Compare(s.blamedAt(a), s.blamedAt(b)))
+// A rating is all that two stations' fitness is compared by.
+type rating struct {
+	fitness
+	blamedAt epoch.Time
 }
 
-// pickWorkers returns the stations that are as fit as the second fittest.
+func (s *Sequencer) ratingOf(id member.ID) rating { return rating{s.fitnessOf(id), s.blamedAt(id)} }
+
+func (a rating) compare(b rating) int {
+	return cmp.Or(cmp.Compare(a.fitness, b.fitness), cmp.Compare(a.blamedAt, b.blamedAt))
+}
+
+func (s *Sequencer) compareFitness(a, b member.ID) int { return s.ratingOf(a).compare(s.ratingOf(b)) }
+
+// pickWorkers returns the stations that are as fit as the second fittest. It rates each once, as every tick calls it.
 func (s *Sequencer) pickWorkers() []member.ID {
-	able := s.able()
+	able, ratings := make([]member.ID, 0, s.Size()), make([]rating, 0, s.Size())
+	for _, id := range s.succession {
+		if f := s.fitnessOf(id); f != unable {
+			able, ratings = append(able, id), append(ratings, rating{f, s.blamedAt(id)})
+		}
+	}
 	if len(able) <= 2 {
 		return able
 	}
-	first := slices.Index(able, slices.MinFunc(able, s.compareFitness))
-	second := slices.MinFunc(slices.Delete(slices.Clone(able), first, first+1), s.compareFitness)
-	return slices.DeleteFunc(able, func(id member.ID) bool { return s.compareFitness(id, second) > 0 })
+	second, workers := slices.SortedFunc(slices.Values(ratings), rating.compare)[1], able[:0]
+	for i, id := range able {
+		if ratings[i].compare(second) <= 0 {
+			workers = append(workers, id)
+		}
+	}
+	return workers
 }
 
 // isOnly reports whether the atlas has no other station.

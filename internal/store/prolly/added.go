@@ -142,7 +142,6 @@ func (s Subtree) load(ctx context.Context, src chunk.Source) (*Node, error) {
 type oldEntries struct {
 	nodes []Subtree // that are yet to be read
 	node  *Node
-	room  Node
 	at    int
 }
 
@@ -157,16 +156,7 @@ func (e *oldEntries) has(ctx context.Context, src chunk.Source, key, value []byt
 		if len(e.nodes) == 0 {
 			return false
 		}
-		e.node = e.next(ctx, src)
+		e.node, _ = e.nodes[0].load(ctx, src)
 		e.nodes, e.at = e.nodes[1:], 0
 	}
-}
-
-// next returns the first of the nodes, or nil if it can't be read. It uses the memory of the one before.
-func (e *oldEntries) next(ctx context.Context, src chunk.Source) *Node {
-	c, err := chunk.GetOne(ctx, src, e.nodes[0].Hash)
-	if err != nil || e.room.decode(c) != nil || e.nodes[0].describes(&e.room) != nil {
-		return nil
-	}
-	return &e.room
 }

@@ -1,4 +1,4 @@
-package topcache
+package flight
 
 import (
 	"context"
@@ -17,19 +17,11 @@ func (s *countingSource) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.
 	return s.Memory.Get(ctx, hashes)
 }
 
-func sure[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func TestTheTopCacheKeepsTheNodesThatAreInUseAndDropsTheRest(t *testing.T) {
 	var store countingSource
-	const limit = 8 << 20
-	src := new(Cache).Over(&store, limit)
+	src := cachedSource{new(topCache), &store}
 	var hashes []chunk.Hash
-	for i := range 4 * limit >> 20 {
+	for i := range 4 * topCacheBytes >> 20 {
 		node := chunk.New(append(make([]byte, 1<<20), byte(i)))
 		sure(0, store.Put(node, chunk.Chunk{}))
 		hashes = append(hashes, node.Hash)
