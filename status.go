@@ -38,6 +38,7 @@ func (p *Peer) OwnStatus(ctx context.Context) (Status, error) {
 
 // status is Status without any use of a boat's link.
 func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
+	p.core.WorkingStation().EndRest(ctx)
 	holdings, stranded := recovery.Stranded(ctx, p.core.DB)
 	root, damaged, err := p.nameHead(fetch.ForReading(ctx), holdings)
 	if err != nil {

@@ -236,6 +236,15 @@ func (s *Station) restUnlessWanted(ctx context.Context, heard <-chan struct{}) {
 	}
 }
 
+// EndRest gives this peer's own head a moment to follow the station's, if it may have been left behind. s may be nil.
+func (s *Station) EndRest(ctx context.Context) {
+	if s != nil && s.heartbeat.InLargeFleet() {
+		ctx, cancel := context.WithTimeout(ctx, followTimeout)
+		defer cancel()
+		s.awaitFollowed(ctx)
+	}
+}
+
 // followed is the root that followLoop last went by or, while it is at work, when it began.
 type followed struct {
 	root    chunk.Hash

@@ -149,6 +149,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 
 // Close stops the station's own work. The caller closes the node to stop its handlers.
 func (s *Station) Close() {
+	s.EndRest(s.ctx) // for commands on the folder at rest
 	// A step that ends a job while no goroutine may start would wait for the job, and the job for the step.
 	s.driver.mu.Lock()
 	s.stop()

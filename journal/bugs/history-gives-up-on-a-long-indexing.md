@@ -9,7 +9,6 @@
 **Fix.** The boat then asks another station, or the only one again, up to 30 times. One hostile station still gets no
 two turns in a row.
 
-**Still open,** as a matter of speed: the index is made again after each start.
-`TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit`.
+The index has since come to [outlast a start](../history-by-index.md#the-index-outlasts-a-start).
 
 **Test.** `TestABoatsHistoryOutlastsALongIndexing`.

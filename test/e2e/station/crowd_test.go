@@ -3,8 +3,10 @@ package station_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -59,5 +61,38 @@ func TestCrowd_aRestartDoesNotFetchTheClaimsAndTokensAgain(t *testing.T) {
 	// Each of two stations would send some 500 bytes for each boat, twice.
 	if many := restart(); many > few+boats*250 {
 		t.Errorf("a station that restarts receives %d bytes with no boats, and %d with %d", few, many, boats)
+	}
+}
+
+func TestCrowd_aStationMovesItsOwnHeadForCommandsAndNotForEveryRoot(t *testing.T) {
+	t.Parallel()
+	const calls = 20
+	f := NewFleet(t, member.SmallFleet+1, 5)
+	boat, far := f.Join("boat"), f.Stations[member.SmallFleet]
+	call := func(n int) {
+		boat.MustCommit(Put(n))
+		root := boat.SyncWith(f.Stations[1].Addr()).Root
+		Eventually(t, "the station heard of the root", func() bool { return far.Core().WorkingStation().Head().Hash.String() == root })
+	}
+	heads, began := map[chunk.Hash]bool{}, time.Now()
+	for n := range calls {
+		call(n)
+		heads[far.Core().DB.Head().Bases[0]] = true
+	}
+	if most := 3 + int(time.Since(began)/(5*time.Second)); len(heads) > most { // one for each rest, however slow the machine is
+		t.Errorf("its own head was at %d of %d roots, and not at most %d", len(heads), calls, most)
+	}
+	for n := calls; n < calls+5; n++ {
+		if call(n); !far.Has(IDOf(n)) {
+			t.Errorf("a command does not find record %d, whose root its station has", n)
+		}
+	}
+	if call(calls + 5); Must(far.Status(Patient)).Base != far.Core().WorkingStation().Head().Hash.String() {
+		t.Error("status shows an older root than its station has")
+	}
+	call(calls + 6)
+	Stop(far)
+	if far.OpenAtRest(); !far.Has(IDOf(calls + 6)) {
+		t.Error("the folder at rest lacks the last root that its station had")
 	}
 }
