@@ -359,7 +359,7 @@ func (s *Station) noteRefused(m member.Member, credential []byte) {
 func (s *Station) barLoop(ctx context.Context) {
 	for {
 		changed, pause := s.x.Rosters.Changed(), time.Hour
-		all, err := s.custody.Redemptions()
+		all, err := s.custody.RevokedRedemptions()
 		for _, r := range all {
 			if !s.bar(ctx, r) {
 				pause = doubtInterval

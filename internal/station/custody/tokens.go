@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -152,13 +153,18 @@ func printOfHolder(m member.Member) ([32]byte, chunk.Hash) {
 	return m.Invite, chunk.Sum(slices.Concat(m.Invite[:], m.ID[:]))
 }
 
-// Redemptions returns every redemption that this station knows of.
-func (cu *Custodian) Redemptions() (all []Redemption, err error) {
-	err = history.ScanMeta(cu.store, redemptionPrefix, func(_ string, r Redemption) error {
-		all = append(all, r)
-		return nil
-	})
-	return all, err
+// RevokedRedemptions returns those that have made a member which is now revoked.
+func (cu *Custodian) RevokedRedemptions() ([]Redemption, error) {
+	holders, listErr := cu.records.tokens.all(cu.store)
+	var invites []member.ID
+	roster := cu.roster()
+	for _, m := range holders {
+		if roster.Revoked(m) {
+			invites = append(invites, m.Invite)
+		}
+	}
+	revoked, err := cu.records.tokens.read(cu.store, invites)
+	return revoked, cmp.Or(listErr, err)
 }
 
 // KnowsOtherWriter reports whether a station's store has noted the join of another member that may write, or can't tell.
