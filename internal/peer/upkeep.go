@@ -10,8 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/roots"
 )
 
 const (
@@ -97,9 +96,9 @@ func (p *Peer) Troubles() []string {
 	}
 	moved, _ := p.Directory.Moved() // a use of any tag says if they can't be read
 	for _, name := range slices.Sorted(maps.Keys(moved)) {
-		lines = append(lines, atlas.MovedTagError(name, moved[name]).Error())
+		lines = append(lines, roots.MovedTagError(name, moved[name]).Error())
 	}
-	if lost, _ := p.DB.IsHeadLost(); lost {
+	if lost, _ := p.DB.Commits.IsHeadLost(); lost {
 		lines = append(lines, headLost)
 	}
 	return append(lines, p.Lost()...)
