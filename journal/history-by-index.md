@@ -53,3 +53,18 @@ With 6 million edits, the answer was whole with one station paused, and with one
 | The asker has a writer's runs described from its last back to the edit. One member that imported everything would have 30,000 | Have the indexers name the commit's hash too |
 | Each question goes to every station | Sort the index by id over the whole fleet |
 | A commit on a collected root still searches backwards for its records | Look up many ids at once |
+
+## The index outlasts a start
+The first row above is done, both ways. Rows are saved in `scratch/`, as sorted files of 26 bytes a row with a checksum on each page, and a list says which roots
+they cover. A lookup saves once it has added 65,536 rows, and so does a stop. About every hour a station adds what is new, giving way to calls, and merges its smaller files.
+So a `history` reads an hour or two of commits, whatever the atlas's age. A new station, or one whose shards have moved, still reads its part once.
+
+| Option | Why not |
+|---|---|
+| Rows in the store's notes | Some notes can be lost and others kept. A list without its rows would pass for a whole answer |
+| A second Pebble | It needs the store's guard against a full disk |
+| Index each run soon after it settles | Two more stations would fetch and read each upload just after a burst |
+
+The files are about signed commits, so no restore makes them false. A damaged or missing one fails that lookup, and all is made again. A lookup about a root
+that the covered one holds by its stamp adds nothing: otherwise a boat on an older root would have had whole writers read again after a start.
+At 3 billion edits on 250 stations the files would take 620 MB on each, which is extrapolated. `TestIDIndex_afterAStart` takes the place of the known bug's test, with its restart and a tighter bound.
