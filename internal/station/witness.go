@@ -213,12 +213,19 @@ func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 		s.heartbeat.TakeSeals(answer.Ping)
 		err = s.heartbeat.Hear(ctx, answer.Ping.Heads, call.To)
 	}
-	if err == nil && call.Records {
+	if err == nil && call.Records && !s.sparesWitness(call.To, known) {
 		err = s.pullRecords(ctx, call.To, answer.Ping, answer.Changes)
 	}
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
 		return m.Recalled(now, call, known, err == nil)
 	})
+}
+
+// sparesWitness reports whether to do without the records of a witness that is catching up itself. Its answer counts for
+// nothing with a station that has no vote, and hundreds of those ask again and again while it must hear from them all.
+func (s *Station) sparesWitness(id member.ID, answer quorum.Recollection) bool {
+	witnesses := s.roster().Witnesses()
+	return s.heartbeat.InLargeFleet() && !answer.Standing.Intact && slices.Contains(witnesses, id) && !slices.Contains(witnesses, s.self)
 }
 
 func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.Lives) (recollection, error) {

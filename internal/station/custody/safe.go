@@ -32,9 +32,11 @@ type keepsRequest struct {
 	Records Records      // the asker's
 	Take    []listedRoot // to be retained from now on
 	Roots   []chunk.Hash
-	Tops    bool            `cbor:",omitempty"` // asks which of Roots it has with their logs and top trees, for which it may walk those
-	Commits *history.Root   // asks after the station's share of this root's commits
-	Aliases []history.Alias `cbor:",omitempty"` // to be kept for a station that retires
+	// Retained asks whether this is the sum of the roots that the station retains.
+	Retained chunk.Hash      `cbor:",omitzero"`
+	Tops     bool            `cbor:",omitempty"` // asks which of Roots it has with their logs and top trees, for which it may walk those
+	Commits  *history.Root   // asks after the station's share of this root's commits
+	Aliases  []history.Alias `cbor:",omitempty"` // to be kept for a station that retires
 	// LogsUnder asks how many logs of collected roots the station has yet to look for under this roster.
 	LogsUnder chunk.Hash `cbor:",omitzero"`
 	// Pull has the station fetch and save the asker's records before it answers.
@@ -48,6 +50,7 @@ type keepsAnswer struct {
 	Roots     []int // with Tops, the positions of those that it retains, with their logs and top trees
 	Collected []int // and of those that it has collected
 	Unknown   []int // and of those that it has not heard of
+	Alike     bool  `cbor:",omitempty"` // it retains the same roots
 	Commits   bool
 	LogsLeft  int `cbor:",omitempty"`
 	// Failing says that its disk has failed the request, and nothing else. It will ask for all roots itself, and is not safe until it has them.
@@ -102,6 +105,10 @@ func (cu *Custodian) answerKeeps(ctx context.Context, from member.ID, req keepsR
 		case cu.hasSeenTo(h) || cu.holdsTopBeside(ctx, h, whole):
 			a.Roots = append(a.Roots, i)
 		}
+	}
+	if !req.Retained.IsZero() {
+		roots, err := cu.shoreRoots()
+		a.Alike = err == nil && sumHashes(hashesOf(roots)) == req.Retained
 	}
 	if !req.LogsUnder.IsZero() {
 		a.LogsLeft = cu.state.oldLogsLeft(req.LogsUnder, cu.store.Losses())

@@ -99,6 +99,16 @@ func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID, ask func(co
 	if len(ids) == 0 || err != nil {
 		return nil
 	}
+	// After a loss of power everywhere all stations ask each other, and nearly all have the same.
+	var alike []member.ID
+	sums := ask(ctx, slices.Clone(ids), keepsRequest{Retained: sumHashes(hashesOf(roots))})
+	ids = slices.DeleteFunc(ids, func(id member.ID) bool {
+		a, answered := sums[id]
+		if a.Alike {
+			alike = append(alike, id)
+		}
+		return a.Alike || !answered
+	})
 	for batch := range slices.Chunk(hashesOf(roots), holdsBatch) {
 		answers := ask(ctx, ids, keepsRequest{Roots: batch})
 		ids = slices.DeleteFunc(ids, func(id member.ID) bool { _, answered := answers[id]; return !answered })
@@ -115,5 +125,5 @@ func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID, ask func(co
 		took := ask(ctx, lacking, keepsRequest{Take: take})
 		ids = slices.DeleteFunc(ids, func(id member.ID) bool { _, ok := took[id]; return !ok && slices.Contains(lacking, id) })
 	}
-	return ids
+	return append(ids, alike...)
 }

@@ -2,6 +2,7 @@ package station_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -94,5 +95,27 @@ func TestCrowd_aStationMovesItsOwnHeadForCommandsAndNotForEveryRoot(t *testing.T
 	Stop(far)
 	if far.OpenAtRest(); !far.Has(IDOf(calls + 6)) {
 		t.Error("the folder at rest lacks the last root that its station had")
+	}
+}
+
+func TestCrowd_catchesUpAfterALossOfPowerEverywhere(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, member.SmallFleet+2, 5)
+	boat := f.Join("boat")
+	boat.MustCommit(Put(1))
+	root := boat.MustSync().Root
+	f.AwaitAllCopies()
+	Reboot(f.Stations...)
+	late, witness := f.Stations[len(f.Stations)-1], f.Stations[0]
+	var starting sync.WaitGroup
+	for _, s := range f.Stations[:len(f.Stations)-1] {
+		starting.Go(func() { Start(s) })
+	}
+	starting.Wait()
+	Eventually(t, "the stations had asked many times", func() bool { return witness.Served("recall") > 500 })
+	Start(late)
+	f.AwaitAllCopies()
+	if r := boat.MustSync(); r.Root != root || !r.Fresh {
+		t.Errorf("a sync reports %+v, and the root was %s", r, root)
 	}
 }
