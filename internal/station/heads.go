@@ -240,7 +240,7 @@ func (s *Station) restUnlessWanted(ctx context.Context, heard <-chan struct{}) {
 
 // EndRest gives this peer's own head a moment to follow the station's, if it may have been left behind. s may be nil.
 func (s *Station) EndRest(ctx context.Context) {
-	if s != nil && s.heartbeat.InLargeFleet() {
+	if s != nil && s.following.Load() != nil && s.heartbeat.InLargeFleet() {
 		ctx, cancel := context.WithTimeout(ctx, followTimeout)
 		defer cancel()
 		s.awaitFollowed(ctx)

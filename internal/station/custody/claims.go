@@ -112,7 +112,9 @@ func (c claim) outline() (member.ID, claimOutline) {
 	for _, m := range c.Merges {
 		b = append(b, m.Alias.Hash[:]...)
 	}
-	return c.Member.ID, claimOutline{c.Member, c.roots(), chunk.Sum(history.Marshal(c)), chunk.Sum(b)}
+	sum := chunk.Sum(b)
+	whole := fmt.Append(history.Marshal(c.Merges), sum, c.Member, c.Withdrawn) // which prints a map in order, as Marshal doesn't
+	return c.Member.ID, claimOutline{c.Member, c.roots(), chunk.Sum(whole), sum}
 }
 
 func (o claimOutline) print() ([32]byte, chunk.Hash)      { return o.member.ID, o.sum }
