@@ -13,7 +13,7 @@ Bytes and requests can be trusted. CPU differs by a third from run to run, and c
 |---|---|---|---|
 | Restart: MB / CPU s | 5,126 / 537 | 273 to 433 / 257 to 347 | Under 1,000 MB |
 | The same with 3,750 boats: MB | 8,980 at `d3ab02e9`, with 1,000 | 501 | |
-| Forming: MB / CPU s | 5,363 / 1,277 | 1,198 / 435 | |
+| Forming: MB / CPU s | 5,363 / 1,277 | 1,198 / 435, and 1,781 / 698 on full cores | |
 | Idle sequencer: MB | 492 | 113 to 127 after a restart, and 218 after 3,750 joins | 250 |
 | Idle sequencer: % of a core | 15 | **10.5 to 12.7** | 5 |
 | Idle station: MB / sockets / % of a core | 77 / 999 / 1.0 | 32 / 530 / 0.5 to 0.7 | |
@@ -48,6 +48,11 @@ crosses a hundred connections at once, whose first windows are 1.4 MB together. 
 **What borrowing risks.** The first small request that meets a large transfer waits behind it, for what the socket holds: about 50 ms and the link's queue.
 The streams to the sequencer and of the broadcast never borrow. Fleets of up to 24 keep both connections, as before.
 
+**A loss of power everywhere** is harder than a restart, as each witness must then hear all stations in one go. With 3,750 boats and full cores, that had not
+happened after four minutes and 2.1 GB. The others took all records from the witnesses again at each try, and sent each other all their roots. Now they leave a witness
+alone until it has caught up, and first compare a sum. With 100 boats a sync was then fresh after 77 s, and it took 607 MB. That is not the same size, so it doesn't show the
+gain, and every pair of stations still makes a request or two.
+
 ## What was tried, or thought of, and left
 | Option | Why not |
 |---|---|
@@ -59,6 +64,7 @@ The streams to the sequencer and of the broadcast never borrow. Fleets of up to 
 | Believe the sequencer's hints of what a root changed | A custodian would report a share as whole on one station's word |
 
 **Wrong guesses.** That comparing logs was a quarter of a bystander's work: with 100 writers it was 8%. That one cause would be found for a lone call: there are seven.
+That `history.Marshal` writes a map in order: a claim of two tags then had two hashes, which `TestMirror` found on its third run.
 The first gap for repair passes looked at the roster before its sleep, saw no change, and did nothing.
 
 ## What bounds the rest
@@ -82,6 +88,9 @@ And few have no part. Ten edits change some 25 segments, which two stations buil
 - A restart still lists every retained root to each station, from six witnesses, at about 110 bytes. With 10,000 that would be 1.6 GB.
 - With 3,750 boats calling and other work on the same cores, the sequencer once answered nobody for 30 s. It was replaced, came back, and ten first calls timed out.
   A process among 300 that want eight cores gets less than an idle sequencer needs, but that was not shown to be the cause.
+
+In that run no call failed under the faults, and the worst took 18.7 s, where `d3ab02e9` had 8.8 on ten cores of its own. No limit for noticing a fault was changed,
+but the two builds were not compared on the same cores.
 
 ## Tests
 `TestCrowd_*` in `test/e2e/station`, `TestMirror`, `TestBorrow`, `TestTwoRootsOfOneLineAreComparedWithoutTheirLogs` and `TestWorthCollecting`. No fault test was changed.
