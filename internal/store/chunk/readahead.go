@@ -203,17 +203,22 @@ func (a *ReadAhead) chain(k key, now sighting) []row {
 	return nil
 }
 
-// frame returns r's frame, if it is of the chain that was last returned, was read ahead and is intact. It is valid
-// until the next call. a may be nil.
+// frame returns r's frame, if it was read ahead and is intact. It is valid until the next call. a may be nil.
 func (a *ReadAhead) frame(s *Store, r row) (Frame, bool) {
-	if a == nil || a.next == 0 {
+	if a == nil {
 		return Frame{}, false
 	}
-	link := slices.IndexFunc(a.chains[a.next-1], func(o row) bool { return o.location == r.location })
+	p, link := s.packs.get(r.pack), -1
+	if a.next > 0 {
+		link = slices.IndexFunc(a.chains[a.next-1], func(o row) bool { return o.location == r.location })
+	}
 	if link < 0 {
+		// The kernel would take a cold read beside a cached one for a scan, and read megabytes.
+		if a.records.direct && s.coldPacks.isCold(&p.cache, int64(r.offset), int(r.size)) {
+			p.cache.announce(int64(r.offset), int(r.size))
+		}
 		return Frame{}, false
 	}
-	p := s.packs.get(r.pack)
 	rec := a.records.get(p, a.next-1, link, r.location)
 	if rec == nil || !intact(rec, p.salt, int64(r.offset)) {
 		return Frame{}, false
