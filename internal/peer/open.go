@@ -126,7 +126,8 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	shore := inquiry.New(p.Exchange, busy)
 	if cfg.Shore = shore; p.IsStation() {
 		p.ids = blame.NewIDIndex(filepath.Join(dir, "scratch"), busy)
-		hooks.FindEdits = shore.Lookups(p.ids).FindEdits
+		p.lookups = shore.Lookups(p.ids)
+		hooks.FindEdits = p.lookups.FindEdits
 	}
 	cfg.MetAuthor = func(m member.Member) { p.Directory.Want(m.Invite) }
 	if cfg.Restored = p.stamp.Foreign; !p.IsStation() { // a station's is renewed as it works
@@ -146,8 +147,9 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if p.stamp.Foreign && !p.IsStation() {
 		importer.NoteRestored(p.Store)
 	}
-	if p.stamp.Foreign || p.stamp.Missing { // all that follows from that has been noted
-		p.renewStamp()
+	if p.stamp.Foreign || p.stamp.Missing {
+		p.Store.VoidAudit() // a backup's files may be of different moments
+		p.renewStamp()      // all that follows from that has been noted
 	}
 	p.Importer = importer.New(p.DB)
 	if err := p.DB.TakeInStrays(core.Offline(p.Ctx)); err != nil { // sync and repair try again, and fail
@@ -166,7 +168,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.Node.Guard(p.admitAtSea)
 	} else {
 		p.Node.Guard(p.admitOnlyStations)
-		shore.Lookups(p.ids).Serve(p.DB)
+		p.lookups.Serve(p.DB)
 	}
 	p.Exchange.Serve(library{p.DB, p})
 	p.Blame = inquiry.Commits(p.Exchange, p.DB)
