@@ -1690,3 +1690,37 @@ The log doesn't say what a station's word was of, so the two syncs may still be 
 
 **Seed 9117's put** broke no promise. Its serving station was killed before it had all of the command, and it exited 3 with "run the command again", as promise 74 asks.
 The recorder takes any exit 3 of a put for a need of a link.
+
+## New row blocks, links that resume, and claims in memory
+This check was made apart from the work on the stations. It is a sample: six seeds of the recorder and three of the checker, with at most 12 stations.
+
+| What changed | What the documents promise of it | What judged that |
+|---|---|---|
+| Row blocks, and leaves read in batches | The same commits give the same root, and two sides make it (2, 54). Indexes agree with documents | Every answer against the model, and aimed faults at large epochs. The stores fit in memory, so **reads past the page cache were probably not met** |
+| Parcels | A query gives exactly its snapshot, or nothing (3, 4) | The recorder's seed 9704, which has 8 segment bits |
+| One connection for a pair of stations | Calls end, and succeed with two stations down (14, 15) | **Nothing: it begins above 24 stations.** The run of 30 was never started |
+| Claims, tokens and tagged roots summed in memory | A token works once. Tags and retained roots outlast collections. An old or empty station catches up first (19) | Old and empty disks, shared tags, `roles` and `late-tag` |
+| Transfers that resume | A broken transfer goes on (36). `sync` exits 0 only when its commits are safe (9) | Cuts, loss, stalls and a thin link, for right answers only. No bytes were counted, and **`sync --quick` is never called** |
+| Copies that two builders attest | `all_copies` is true only if they are whole | `verify --all-copies`, wiped stations and windows, at `c18c07ec` |
+
+| Build | Recorder's seed | Stations | Calls | Aimed faults (at large epochs; missed) | Late exits |
+|---|---|---|---|---|---|
+| `af24a09f` | 9701 | 6 | 3,001 | | 3 |
+| | 9702 | 6 | 3,410 | 16 (5; 0) | 3 |
+| | 9703 | 3 | 3,563 | 13 (4; 1) | 0 |
+| | 9704 | 12 | 3,532 | | 2 |
+| `c18c07ec` | 9705 | 6 | 2,583 | | 2 |
+| | 9706 | 6 | 4,094 | 16 (5; 0) | 1 |
+
+| Build | Checker's seed | Faults | Commits | Verdict |
+|---|---|---|---|---|
+| `af24a09f` | 9711 | | 2,958 | Stopped in `total-loss`, to free the machine. Its record until then passes |
+| | 9720, three rounds with a liar | 12 | 533 | Passed. The liar led at the start of each |
+| `c18c07ec` | 9731 | 36 | 2,080 | Passed |
+| | 9732 | 43 | 2,224 | Passed |
+| | 9735, with a liar | | | Stopped in its fifth round of six, likewise, and not judged. The liar led at the start of all five |
+
+A campaign reports a stopped run as failed, and so did these two, and the seeds after them, which never began.
+
+**No answer was wrong, and no commit was lost.** The late exits were not traced, and are counted from a command's start. The latest came 5.1 s after a timeout of 5 s, from a `diff`
+whose custodians were all silent. Stations peaked at 544 MiB beside the liar, and at 584 after hostile members in seed 9711. The limit is 700.
