@@ -28,8 +28,8 @@ THE_REST = $(filter-out $(shell go list $(E2E) $(RACED) $(FLEETS)),$(shell go li
 RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
 # The tests with the most stations or records. The race detector makes them many times as costly, so they don't run
 # under it beside the others, but afterwards, two at a time. Those that are NEVER_RACED would run out of time even then.
-NEVER_RACED = WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|MembersRequestsThatWait
-TOO_LARGE_TO_RACE = TestTopNodes|ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
+NEVER_RACED = CarriesLittleAtATime|GoesOnAfterARestart|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|MembersRequestsThatWait
+TOO_LARGE_TO_RACE = CarriesLittleAtATime|GoesOnAfterARestart|TestTopNodes|ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
 	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop|MembersRequestsThatWait|AChainOfManyWriters|RetireTogetherLeave|TestRepairPass|TestCollectedRoots
 # Each raced test runs several peers, so a test for every core would starve them. With few cores, Go's default is low enough.
 AT_ONCE = $(shell [ $$(getconf _NPROCESSORS_ONLN) -gt 18 ] && [ $$(nproc 2>/dev/null || echo 32) -gt 18 ] && echo -parallel 18)

@@ -79,12 +79,16 @@ until 2.4 s, except for stations that the boat has reached by name. That gives 6
 one station, and takes 4.6 to 4.8 kB.
 
 **SYNs alone jammed the link.** The case `iridium,one,outage` never connected, in two minutes after the link came back. A boat began a connect every 350 ms
-for each station, the kernel repeated each, and each lived 3 s: five times what the link carries, so no answer came in time. We cured it in three steps, of which the
-first was enough for 3 stations, and only the last for 14.
+for each station, the kernel repeated each, and each lived 3 s: five times what the link carries, so no answer came in time. We took three steps. The
+first was enough for 3 stations. With 14, no run that we saw to its end had succeeded before the last.
 
 1. A boat leaves repeats to the kernel, and its first three connects live 10 s.
 2. Other dials give way for as long as a slow one may be waiting behind their answers.
 3. A new caller gets one SYN, and only in the first wave. Each had been adding a connect to every flight, with seven.
+
+**It is not wholly cured.** With 14 stations and outages of 15, 21 and 26 s, the first run had not connected 55 s after the link came back, and the others
+had their roots in 24 and 25 s. We did not trace that one. By arithmetic, twelve flights of a serving boat still offer somewhat more than the link carries, so one missed
+answer can start a jam. A budget of SYNs for the whole node, while nothing answers, is the next step. A boat that remembers a thin link dials three at most.
 
 The price is that a boat which is left to itself finds a link that has come back up to a second later. A `sync` still sends a SYN at once.
 

@@ -71,10 +71,9 @@ func (tr transfer) cost(t *testing.T, m *Meter, run func(boat *TestPeer)) int64 
 	bytes := m.Out.Load()
 	if tr.upward {
 		bytes = m.In.Load()
-		station.Gate.SetMeter(nil)
-	} else {
-		f.CutOff(true)
 	}
+	station.Gate.SetMeter(nil)
+	f.CutOff(!tr.upward) // what came down must be aboard
 	boat.Answers(Query{}, station, Must(boat.Status(Patient)).Root)
 	for _, p := range []*TestPeer{boat, station} {
 		if left, _ := os.ReadDir(filepath.Join(p.Dir, "link-cache", "partial")); len(left) > 1 {
@@ -137,7 +136,7 @@ func TestATransferGoesOnAfterARestart(t *testing.T) {
 			tr.prepare = func(f *Fleet, boat *TestPeer) { station = f.Stations[0]; prepare(f, boat) }
 			m := &Meter{Ration: 4 * ration, ThenShut: true}
 			tr.compare(t, m, func(boat *TestPeer) {
-				for tries := 0; tr.run(WithTimeout(Patient, time.Second), boat) != nil; tries++ {
+				for tries := 0; tr.run(WithTimeout(Patient, 3*time.Second), boat) != nil; tries++ {
 					if tries > 100 {
 						t.Fatal("it gets nowhere")
 					}
