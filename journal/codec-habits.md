@@ -1,6 +1,6 @@
 # Habits and tallies in the downlink's codec
 
-*This describes [a trial](trials/faster-calls.md) whose code is not in the product.*
+*This describes [a trial](trials/faster-calls.md). Its codec [was taken later](each-row-once.md), but not the changes around it.*
 
 ## The problem
 On 250 stations the queries of a burst were bound by CPU at both ends. The aim was half the CPU of a cold query on each side, with no more bytes.
