@@ -21,6 +21,9 @@ const (
 	idleInterval = 3 * time.Second
 	// idleAllocation is the most that an idle peer allocates in one interval.
 	idleAllocation = 512 << 10
+	// The sequencer of a large fleet is never that idle, as it hears from every station twice a second. It is calm if it
+	// allocates less than calmAllocation, and then keeps no more than calmGarbage.
+	calmAllocation, calmGarbage = 12 << 20, 48 << 20
 	// worthReleasing is the least garbage that a forced collection is spent on.
 	worthReleasing = 2 << 20
 )
@@ -39,15 +42,22 @@ func limitMemory() {
 // itself, the runtime would keep several times the live heap for good.
 func releaseWhenIdle(ctx context.Context) {
 	var previous, released uint64 // bytes ever allocated, at the last look and the last release
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	for op.Sleep(ctx, idleInterval) == nil {
 		metrics.Read(samples)
-		allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		if allocated-previous < idleAllocation && allocated-released > max(worthReleasing, live/4) {
+		allocated, live, scanned := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		if worthCollecting(allocated-previous, allocated-released, live, scanned) {
 			runtime.GC() // buffers in a sync.Pool outlive one collection
 			debug.FreeOSMemory()
 			released = allocated
 		}
 		previous = allocated
 	}
+}
+
+// worthCollecting takes the bytes that were allocated in the last interval and since the last release, those in use, and
+// those that a collection must scan. Hundreds of connections make that last many.
+func worthCollecting(lately, garbage, live, scanned uint64) bool {
+	idle := lately < idleAllocation && garbage > max(worthReleasing, live/4, scanned)
+	return idle || lately < calmAllocation && garbage > max(calmGarbage, live/2)
 }
