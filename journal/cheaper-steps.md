@@ -1,6 +1,6 @@
 # Cheaper steps before the root
 
-*This describes [a trial](trials/faster-calls.md) whose code is not in the product.*
+*This describes [a trial](trials/faster-calls.md). The product has since taken parts of it, such as [its deltas](cold-leaves.md#each-change-by-itself).*
 
 The stations' CPU until the root was 0.71 of `5e6d719c`'s for a survey burst, and the aim was 0.5. The profile was flat, so this is many small changes.
 The first five below took a seventh off. **That is less than the three tenths that were needed.**
