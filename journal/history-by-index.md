@@ -68,3 +68,6 @@ So a `history` reads an hour or two of commits, whatever the atlas's age. A new 
 The files are about signed commits, so no restore makes them false. A damaged or missing one fails that lookup, and all is made again. A lookup about a root
 that the covered one holds by its stamp adds nothing: otherwise a boat on an older root would have had whole writers read again after a start.
 At 3 billion edits on 250 stations the files would take 620 MB on each, which is extrapolated. `TestIDIndex_afterAStart` takes the place of the known bug's test, with its restart and a tighter bound.
+
+`bench aged` now also asks after a restart of all stations. It was run only on an atlas too small for the index to be used, so the gain has been counted in tests, and not timed.
+No test runs the hourly timer, only the update that it calls.
