@@ -532,6 +532,11 @@ func (cu *Custodian) describe(ctx context.Context, named history.Named) (_ liste
 	if !named.IsShoreRoot() {
 		return listedRoot{}, false
 	}
-	root, err := history.LoadRoot(ctx, cu.store, named.Hash)
-	return listedRoot{Root: root, Age: max(time.Now().Unix()-named.Time, 0), Collected: named.Collected}, err == nil
+	root, ok := cu.inventory.recent.root(named.Hash)
+	if !ok || !cu.store.Has(named.Hash) {
+		var err error
+		root, err = history.LoadRoot(ctx, cu.store, named.Hash)
+		ok = err == nil
+	}
+	return listedRoot{Root: root, Age: max(time.Now().Unix()-named.Time, 0), Collected: named.Collected}, ok
 }
