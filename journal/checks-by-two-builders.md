@@ -53,7 +53,7 @@ They were suspected of the quarter more that two sides write. `quick` has six st
 So they explain a twenty-fifth of what is written, and an eighth of what is sent. A fleet with three sites, or of 250, has none. Nothing was changed for them.
 
 ## Logs of rows, or only the newest versions
-[A patch](trials/newest-versions.patch) has custodians wait for 5 s without a root, or for 30 s, and then copy only the newest. Older roots stay on
+[A patch](trials/newest-versions.patch) on `7d18c8ff` has custodians wait for 5 s without a root, or for 30 s, and then copy only the newest. Older roots stay on
 their builders alone. Both builds ran side by side, once, with `--case quick,scattered --sites 3 --records 300000`.
 
 | | Every version | The newest |
@@ -65,6 +65,7 @@ their builders alone. Both builds ran side by side, once, with `--case quick,sca
 
 **It lost.** It saves no CPU, and sends more. We infer why: a delta needs its base, which is often a skipped version, and a source with no list
 for the gap walks both trees and has no shortcuts. It would also take the third copy from every retained root but the head.
+A burst, and the loss of a tenth of the stations, were not measured.
 
 **Logs of rows were not built** in the product. [Their prototype](trials/segment-log.md) stands. With the checks gone, copies are about 15% of the CPU in both
 profiles above, with three copies, and that is the most that logs could save there. They would leave each side one station that can build a segment or answer for it.
@@ -73,6 +74,12 @@ With four copies there is twice as much to copy, so the question is open for a l
 ## Left
 - A frame that was stored by a copy which then broke off, and that a restart has taken from the backlog, is checked only by a read or the scrub. So it was before.
 - The dearest part of a survey's copy is now the compression of its bundles, at 7% of the CPU.
+
+## A wrong guess
+`TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments` failed 4 times in 7 on a busy machine, and we suspected the new checks.
+Counting reads by their callers showed otherwise, and it failed 2 times in 5 without them. In the first call after the large import, every station takes an inventory from
+every other, and each read every recent root's chunk for each asker: 1,200 to 1,700 reads, where a whole call makes 800. Recent roots are now listed from memory.
+Why that call has all stations take an inventory was not traced.
 
 ## Tests that changed
 Those of the sample and the idle checks pass frames with their tags. Their cases and limits are the same.

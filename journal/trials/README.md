@@ -16,3 +16,6 @@ apply one with `git apply` to the commit named.
 
 ## With two sides
 [The pipeline](../the-pipeline.md#what-lost) has an early rebase and a head start for bursts, which gained nothing on real processes.
+
+## After `d3ab02e9`
+[Copying only the newest versions](../checks-by-two-builders.md#logs-of-rows-or-only-the-newest-versions) saved nothing under steady load. [Its patch](newest-versions.patch) is kept.
