@@ -88,7 +88,7 @@ test('conflicts', { skip }, async t => {
   });
 
   await t.test('a sync that could not count its conflicts says so', async () => {
-    await page.route(/api\/sync/, route => route.fulfill({ json: { fresh: true, edits: 1, conflicts: null } }));
+    await page.route(/api\/sync/, route => route.fulfill({ json: { fresh: true, settled: true, edits: 1, conflicts: null } }));
     await press(page, 'Sync now');
     await shows(page, '#notice', 'could not be read');
   });
