@@ -86,7 +86,11 @@ only at the same station, and with hundreds of stations each has one call. No te
 | Patience by the place in line | No. That is the sequencer's word |
 | Start again whenever this station has built a large job | No. Those that are spared build nothing, and one station is enough to depose |
 | Start again at each new root | No. A liar that serves small calls could then starve large ones for ever |
-| **Count four times more slowly while new sealed roots come** | Chosen. A liar that serves others now gets 12 minutes where it had 3. One that serves nobody still has 3 |
+| Count four times more slowly while new sealed roots come | [Tried](trials/patience-in-a-queue.patch), and taken back. See below |
+
+With that patch the simulator's seed 60 ends with a stuck call. Its three stations take 600 to 850 s for an epoch, and the lead changed in the middle of two, at 758 s and 1,359 s.
+Any fixed patience fails once an honest epoch is longer, and a longer one throws more work away. **The fault is open.** What is missing is evidence of progress
+that the sequencer can't make up alone, such as the other side's lead saying that this call's epoch is being built.
 
 ## A deposed relay
 One seed in 384 had a call wait for ever. Of three stations one was deposed, and the link between the other two was cut. The caller's station would sooner lead than

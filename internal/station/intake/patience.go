@@ -23,9 +23,6 @@ const (
 	// largePatience outlasts the two large epochs that a call in a burst may wait for. A call that is rightly returned
 	// gets it too, as the next sequencer would have to find out again which calls need what is out of reach.
 	largePatience = 3 * time.Minute
-	// A large call's wait counts queueFactor times less while other calls get their roots. In a large fleet each station
-	// has one call at most, which sees none end ahead of it, however fast the queue moves.
-	queueFactor = 4
 	// mutePatience is for a sequencer that has not even answered the station's hello.
 	mutePatience = 6 * time.Second
 	// patienceGrowth is the factor after each deposal for the same commits, and at a station that is slow itself.
@@ -44,8 +41,7 @@ type patience struct {
 	mute       bool       // the leader has sent only heartbeats
 	followedAt epoch.Time // since when
 	unreached  []member.ID
-	parted     bool       // the station has sealed roots of which neither holds the other
-	movingTo   epoch.Time // until when its last new root shows that the queue moves
+	parted     bool // the station has sealed roots of which neither holds the other
 }
 
 type wait struct {
@@ -59,12 +55,8 @@ type wait struct {
 // SetUnreached lists the stations that don't answer this one.
 func (in *Intake) SetUnreached(ids []member.ID) { in.unreached = ids }
 
-// SetHeads says that the station's heads have changed, and how many it has.
-func (in *Intake) SetHeads(now epoch.Time, n int) {
-	if in.parted = n > 1; len(in.calls) > 0 {
-		in.movingTo = now + largePatience
-	}
-}
+// SetHeads says how many heads the station has.
+func (in *Intake) SetHeads(n int) { in.parted = n > 1 }
 
 // noteReturned takes the sequencer's word that a call can't be settled. A liar can say that of any call, so it needs backing:
 // another sequencer has said so too, this station misses enough others for some data to be out of reach, or it has a
@@ -120,9 +112,7 @@ func (in *Intake) countWaits(now epoch.Time) {
 	overdue := false
 	for _, c := range in.calls {
 		w := in.waitOf(now, c)
-		if w.countedAt < now && c.isLarge() && now < in.movingTo && w.factor == 1 && !in.unfit { // those have more already
-			w.on[blamed] += passed / queueFactor
-		} else if w.countedAt < now {
+		if w.countedAt < now {
 			w.on[blamed] += passed
 		}
 		w.countedAt, w.on[blamed] = now, w.on[blamed]+w.on[interrupted]

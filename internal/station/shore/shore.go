@@ -203,7 +203,7 @@ func (m *Machine) giveUpReplay(now epoch.Time) {
 func (m *Machine) stepSequencer(now epoch.Time, event epoch.Event) bool {
 	switch e := event.(type) {
 	case epoch.HeadsChanged:
-		m.intake.SetHeads(now, len(e.Heads))
+		m.intake.SetHeads(len(e.Heads))
 		m.sequencer.SetHeads(now, e.Heads)
 	case epoch.Opened:
 		m.closed(e.From)
