@@ -133,9 +133,13 @@ func checkListedAndCompressedOnce(t *testing.T, f *Fleet, copies float64) {
 	totals := func() (compared, sealed, served float64) {
 		return f.Total("tidewater_custody_compared_segments_total"), f.Total("tidewater_custody_sealed_bytes_total"), f.Total("tidewater_custody_served_bytes_total")
 	}
+	const records = 16000 // of half as many, two indexes have too few leaves
+	Must(f.Stations[0].Import(Patient, Sightings(8000, records), tidewater.ImportOptions{}))
+	f.Stations[0].MustSync()
+	f.AwaitAllCopies()
 	compared, sealed, served := totals()
 	var edits []string
-	for id := 0; id < 8000; id += 50 {
+	for id := 0; id < records; id += 50 {
 		edits = append(edits, Patch(id, `"count":1`))
 	}
 	f.Stations[0].MustCommit(edits...)
