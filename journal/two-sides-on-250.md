@@ -48,6 +48,11 @@ Those four were also too busy to serve their `rows`, so the jobs of others stall
 One guess is an old segment that every builder needs, as when all new ids fall in one gap. Another is something that is fetched for each run.
 The load on one group also depends on retries: each asker gives up after a few seconds and asks again, so the answers that were begun are wasted.
 
+### Nothing was found lost
+A second burst, with filters, was cut short before it began. At the end the log had all 979 acknowledged commits, and `verify --ashore --all-copies` passed on 236 million records.
+The judge checked only 20 answers, and all were right. It reports one violation: only 542 of the 790 peers were seen at the one settled root.
+The other 248 are as many as the machines that passed that step's limit of 90 s while they waited for the fleet to be quiet. So they probably never reported a root; that was not checked.
+
 ## What to do first
 1. Find the asker of those walks. `tidewater_requests_total` shows the four at once, so a smaller fleet with 100 calls may do.
 2. Depose on evidence that an epoch has stopped, and not on a call's age alone. Make the stations agree on who is deposed, and test that with hundreds of stations and a queue.

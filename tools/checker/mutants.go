@@ -56,7 +56,7 @@ func mutants() []mutant {
 			"return e.out.Add(key, value)", "if e.changes == 30_000 && !prolly.IsAnchor(key, e.bits) { return nil }; return e.out.Add(key, value)",
 		}, noSums}, largeProfile, []judge.Promise{judge.Snapshot, judge.IndexIsScan, judge.Conflicts}},
 		// The markers are spared, so the checker has to miss the records themselves.
-		{"cut-answer-short", []edit{{"tidewater/internal/db/atlas/query.go",
+		{"cut-answer-short", []edit{{"tidewater/internal/db/view/query.go",
 			"return fetch.Entries(n, f)", "if reading.Leaves > 8 && selection.Range != index.Documents { return Stop }; return fetch.Entries(n, f)",
 		}}, "pause", []judge.Promise{judge.Snapshot}},
 		{"stale-as-fresh", []edit{{"tidewater/internal/station/sequencer/vote.go",
@@ -91,7 +91,7 @@ func mutants() []mutant {
 		{"no-news", []edit{{"tidewater/internal/station/news.go",
 			"if releaseSeen(); differs {", "if releaseSeen(); differs && false {",
 		}}, "idle-boat", []judge.Promise{143}},
-		{"no-spares", []edit{{"tidewater/internal/db/atlas/spare.go",
+		{"no-spares", []edit{{"tidewater/internal/db/head/spare.go",
 			"putSpare(ctx context.Context, run history.Info) error {", "putSpare(ctx context.Context, run history.Info) error { if true { return nil };",
 		}}, "random-damage", []judge.Promise{38, 132}},
 	}

@@ -48,8 +48,8 @@ func TestFleet(t *testing.T) {
 			t.Errorf("%s took no bytes", f.Request)
 		}
 	}
-	if len(requests) != 18 {
-		t.Errorf("%d requests were measured, and not 18: %v", len(requests), requests)
+	if len(requests) != 19 {
+		t.Errorf("%d requests were measured, and not 19: %v", len(requests), requests)
 	}
 	o.binary = filepath.Join(rig.Dir, "none") // growing would fail
 	if again, err := o.grown(t.Context(), rig, o.oldest); err != nil || again != saved {
