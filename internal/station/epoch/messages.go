@@ -38,6 +38,7 @@ type Up struct {
 type Deposal struct {
 	Station member.ID
 	Left    time.Duration
+	Number  uint64 `cbor:",omitempty"` // is higher for a later one
 }
 
 // Routine reports whether the message may wait for the next pulse.
@@ -176,6 +177,16 @@ type Heartbeat struct {
 	Unfit bool `cbor:",omitempty"`
 	// Term changes when the sender has forgotten, or may have lost, the hello and the offers that it was sent.
 	Term uint64
+	// Deposal is the one that the sender goes by, if any.
+	Deposal Deposal `cbor:",omitzero"`
+	// Work is what the sender has in hand as the partner of Sequencer.
+	Work LargeWork `cbor:",omitzero"`
+}
+
+// LargeWork is a large epoch that a partner's side is building, or has lately built.
+type LargeWork struct {
+	Try   Flight // is new whenever the side begins again
+	Calls int
 }
 
 // HeartbeatInterval is how often a station checks its disk, while any has a stream to it.

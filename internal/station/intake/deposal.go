@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"tidewater/internal/net/member"
@@ -14,6 +16,9 @@ import (
 // That word may be false, or the sequencer only busy, so a deposal must cost little and grow rare. The next sequencer
 // takes over the large epochs, as after a crash. Only one station is deposed at a time, so a liar can't depose
 // its way to the lead, and nobody heeds that one. Each deposal doubles both the gap before the next, and its term.
+//
+// Deposals can cross, and a station can miss one or find it too early. So they are numbered, and each heartbeat
+// has its sender's. A station takes up any later one that two others go by, as one of those is honest.
 
 const (
 	// firstGap gives a new sequencer as long as a small call gave the last. Others heed a deposal after half the gap.
@@ -30,10 +35,11 @@ type deposal struct {
 	deposed   member.ID // zero once its term is over
 	deposedAt epoch.Time
 	until     epoch.Time
-	doublings int
+	number    uint64     // 1 for the first since a calm
 	calmAt    epoch.Time // from when the next counts as the first
 	// formerRelay says that the deposed station was only this one's relay.
 	formerRelay bool
+	rumoured    bool // a single other station goes by a later one
 }
 
 // Deposed reports whether a station is.
@@ -44,16 +50,66 @@ func (d *deposal) gap(now epoch.Time) time.Duration {
 	if now >= d.calmAt {
 		return 0
 	}
-	return firstGap << d.doublings
+	return firstGap << d.doublings()
+}
+
+func (d *deposal) doublings() uint64 { return min(d.number-1, maxDoublings) }
+
+// Deposal returns the one that this station goes by. Its time is rounded down, so that heartbeats
+// seldom change, and so that it can't begin again where it has ended.
+func (e *election) Deposal(now epoch.Time) epoch.Deposal {
+	if left := (e.until - now).Truncate(firstGap); left > 0 {
+		return epoch.Deposal{Station: e.deposed, Number: e.number, Left: left}
+	}
+	return epoch.Deposal{}
+}
+
+// compareDeposals puts them in one order for all stations.
+func compareDeposals(a, b epoch.Deposal) int {
+	return cmp.Or(cmp.Compare(a.Number, b.Number), a.Station.Compare(b.Station))
+}
+
+// isLater reports whether a station goes by a later deposal than this one does.
+func (e *election) isLater(now epoch.Time, p *peer) bool {
+	d, own := p.says.Deposal, epoch.Deposal{Station: e.deposed, Number: e.number}
+	return p.id != e.self && d.Left > 0 && d.Number > 0 && e.peers[d.Station] != nil &&
+		(e.deposed.IsZero() || compareDeposals(d, own) > 0)
+}
+
+// catchUp takes up a later deposal that two other stations go by.
+func (e *election) catchUp(now epoch.Time) {
+	var heard []epoch.Deposal
+	for _, p := range e.asked {
+		if !e.isLater(now, p) {
+			continue
+		}
+		d := p.says.Deposal
+		if i := slices.IndexFunc(heard, func(other epoch.Deposal) bool { return compareDeposals(d, other) == 0 }); i >= 0 {
+			d.Left, heard = max(d.Left, heard[i].Left), nil
+			e.adopt(now, d, p.id)
+		} else {
+			heard = append(heard, d)
+		}
+	}
+	e.rumoured = len(heard) > 0
 }
 
 // depose puts a station last, for no longer than atMost.
 func (e *election) depose(now epoch.Time, id, by member.ID, atMost time.Duration) {
-	if e.doublings = min(e.doublings+1, maxDoublings); now >= e.calmAt {
-		e.doublings = 0
+	next := epoch.Deposal{Station: id, Number: e.number + 1, Left: atMost}
+	if now >= e.calmAt {
+		next.Number = 1
 	}
-	term := firstTerm << e.doublings
-	e.deposed, e.deposedAt, e.until, e.calmAt = id, now, now+min(term, atMost), now+2*term
+	e.adopt(now, next, by)
+}
+
+func (e *election) adopt(now epoch.Time, d epoch.Deposal, by member.ID) {
+	e.number = d.Number
+	term, id, isNews := firstTerm<<e.doublings(), d.Station, d.Station != e.deposed
+	if e.until, e.calmAt = now+min(term, d.Left), now+2*term; !isNews {
+		return
+	}
+	e.deposed, e.deposedAt = id, now
 	e.formerRelay = id == e.leader && id != e.sequencer
 	for _, p := range e.asked {
 		p.retellAt = 0
@@ -82,7 +138,8 @@ func (e *election) tellDeposal(now epoch.Time) {
 		return
 	}
 	for _, p := range e.asked {
-		if p.greeted && p.id != e.self && now >= p.retellAt {
+		if p.greeted && p.id != e.self && !e.Deposed(p.says.Deposal.Station) && now >= p.retellAt &&
+			(!e.isLater(now, p) || now-p.first >= retellInterval) { // this station may be about to catch up
 			p.retellAt = now + retellInterval
 			e.out.Do(epoch.SendUp{To: p.id, Up: epoch.Up{Deposal: &epoch.Deposal{Station: e.deposed, Left: e.until - now}}})
 		}

@@ -17,6 +17,8 @@ const (
 	doubtAfter = 4 * time.Second
 	// After one desertion there is none for desertionGap, or a load that silences any sequencer would replace each in turn.
 	desertionGap = 2 * time.Minute
+	// nextInLine is how many stations a doubter calls.
+	nextInLine = member.MaxWitnesses / 2
 )
 
 type desertion struct {
@@ -50,7 +52,10 @@ func (e *election) doubt(now epoch.Time) {
 	e.doubts = member.Slack(e.stations) > 0 && !followed.IsZero() && followed != e.self && e.peers[followed].isLate(now) &&
 		(e.desertedAt == 0 || now-e.desertedAt > desertionGap)
 	leads := func(p *peer) bool { return p.id != followed && p.says.Sequencer == p.id && !p.isLate(now) }
-	if e.doubts && (2*(e.callers+1) > e.stations || slices.ContainsFunc(e.asked, leads)) {
+	isCalled := func() bool { // a partner has many callers anyway
+		return 2*(e.callers+1) > e.stations && e.peers[e.self].rank <= e.peers[followed].rank+nextInLine
+	}
+	if e.doubts && (isCalled() || slices.ContainsFunc(e.asked, leads)) {
 		e.desertedAt, e.doubts = now, false
 	}
 }
@@ -66,5 +71,5 @@ func (e *election) successors() []*peer {
 		return nil
 	}
 	next := e.line[e.peers[e.sequencer].rank+1:]
-	return slices.DeleteFunc(slices.Clone(next[:min(len(next), member.MaxWitnesses/2)]), func(p *peer) bool { return p.id == e.self })
+	return slices.DeleteFunc(slices.Clone(next[:min(len(next), nextInLine)]), func(p *peer) bool { return p.id == e.self })
 }

@@ -42,7 +42,9 @@ type election struct {
 	session   int       // counts the streams on which a leader has been followed
 	leading   bool
 	ledAt     epoch.Time // when it last had a leader, or began to look for one
-	partner   member.ID  // that leads this station's side, if the sequencer doesn't
+	partner   member.ID  // that leads the side which the sequencer is not on
+	itsSide   bool       // this station is on that
+	impatient bool       // a call has used half its patience
 	awaited   member.ID  // the station that is to blame if calls don't end
 	desertion
 	deposal
@@ -83,8 +85,8 @@ func (e *election) SetUnfit(unfit bool) { e.unfit = unfit }
 // Leader returns the station that gets the offers, or zero, and a number that changes whenever they must be made again.
 func (e *election) Leader() (id member.ID, session int) { return e.leader, e.session }
 
-// SetPartner names one more station to keep a stream to, or none.
-func (e *election) SetPartner(id member.ID) { e.partner = id }
+// SetPartner names the partner, or none, and says whether it leads this station's side.
+func (e *election) SetPartner(id member.ID, itsSide bool) { e.partner, e.itsSide = id, itsSide }
 
 // Dialled returns when the stream to a station was opened, if there is one.
 func (e *election) Dialled(id member.ID) (at epoch.Time, open bool) {
@@ -174,6 +176,7 @@ func (e *election) leave(id member.ID) {
 // Elect picks the sequencer and the way to it, and keeps streams to the stations that matter.
 func (e *election) Elect(now epoch.Time, own Candidate) {
 	e.doubt(now)
+	e.catchUp(now)
 	for _, p := range e.asked {
 		if p.open && now-p.heard > heartbeatTimeout+member.Slack(e.stations) || e.deserts(now, p) {
 			e.out.Do(epoch.HangUp{To: p.id})
@@ -264,6 +267,7 @@ func (e *election) stands(firm bool) bool {
 
 // whomToAsk lists the stations to keep streams to. A follower keeps trying all that rank above its sequencer.
 // Any other station asks the first two that don't follow it, and two more for each that fails or can't write.
+// So does a follower that has heard of a deposal from one station only.
 // Those may all be using relays themselves, so it asks more the longer that it has no leader.
 // One that leads in a deposed station's place asks all that don't follow it, so as to tell them.
 // Where either of two stations can't write, it matters to the other whether that is still so, even if one follows the other.
@@ -272,7 +276,7 @@ func (e *election) whomToAsk(now epoch.Time, best claim, own Candidate) (ask []*
 	if e.Stalled() {
 		return []*peer{self}
 	}
-	following, room := !e.leader.IsZero() && !e.leading && !best.lastResort, 2+int((now-e.ledAt)/widenInterval)
+	following, room := !e.leader.IsZero() && !e.leading && !best.lastResort && !e.rumoured, 2+int((now-e.ledAt)/widenInterval)
 	if e.leading && !e.deposed.IsZero() {
 		room = len(e.line)
 	}
@@ -288,7 +292,11 @@ func (e *election) whomToAsk(now epoch.Time, best claim, own Candidate) (ask []*
 			room--
 		}
 	}
-	for _, p := range append(e.successors(), best.sequencer, best.by, e.peers[e.partner]) {
+	also := append(e.successors(), best.sequencer, best.by)
+	if e.itsSide || e.impatient {
+		also = append(also, e.peers[e.partner])
+	}
+	for _, p := range also {
 		if p != nil && !slices.Contains(ask, p) {
 			ask = append(ask, p)
 		}

@@ -142,6 +142,9 @@ func (in *Intake) find(number uint64, s state) *call {
 // Unmet has a call offered again, as its root lacked something.
 func (in *Intake) Unmet(now epoch.Time, e epoch.Unmet) {
 	if c := in.find(e.Call, answered); c != nil {
+		if e.RunsHeld {
+			in.waitOf(now, c).depends = true
+		}
 		c.bring(!e.RunsHeld || c.session != in.session)
 		c.putBack(now, e.Why, nil)
 	}

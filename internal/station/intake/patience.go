@@ -14,8 +14,8 @@ import (
 
 // All that a sequencer says of its progress may be a lie. What it can't fake is a call that ends well. So a station
 // counts how long each of its calls has waited, since one that was ahead of it ended well, and on whom.
-// That may also be an honest sequencer with a long epoch, or with data out of reach. No station can tell which,
-// so it has another try once, and then has far more patience with the same commits.
+// Time for which the other side's lead vouches doesn't count (queue.go). What is left may still be an honest sequencer
+// with data out of reach. No station can tell, so it has another try once, and then has far more patience with the same commits.
 
 const (
 	// smallPatience outlasts a small epoch in which a job hangs and is done again. A large fleet adds its slack.
@@ -37,7 +37,8 @@ const (
 type patience struct {
 	waits      map[chunk.Hash]*wait // by key, as boats and the inbox make new calls for the same commits
 	countedAt  epoch.Time
-	blamed     member.ID  // then
+	blamed     member.ID // then
+	forgiven   member.ID
 	mute       bool       // the leader has sent only heartbeats
 	followedAt epoch.Time // since when
 	unreached  []member.ID
@@ -48,6 +49,8 @@ type wait struct {
 	on        map[member.ID]time.Duration
 	factor    time.Duration
 	long      bool      // it has been large, or rightly returned
+	depends   bool      // it needs commits that it didn't bring, which may be in the large lane
+	passing   passing   // since the count began
 	returner  member.ID // the first sequencer that returned it
 	countedAt epoch.Time
 }
@@ -92,6 +95,7 @@ func (in *Intake) noteServed(served *call) {
 	for _, c := range in.calls {
 		if w := in.waits[c.key()]; w != nil && behind && c.isLarge() == served.isLarge() {
 			clear(w.on)
+			w.passing = passing{}
 		}
 		behind = behind || c == served
 	}
@@ -104,25 +108,40 @@ func (in *Intake) countWaits(now epoch.Time) {
 		return
 	}
 	blamed, interrupted := in.awaited, in.interrupted()
-	in.countedAt, in.blamed = now, blamed
+	in.countedAt, in.blamed, in.impatient = now, blamed, false
 	maps.DeleteFunc(in.waits, func(_ chunk.Hash, w *wait) bool { return now-w.countedAt > waitMemory })
+	in.forgive()
 	if blamed.IsZero() || blamed == in.self || in.Deposed(blamed) || in.Stalled() {
 		return
 	}
 	overdue := false
 	for _, c := range in.calls {
 		w := in.waitOf(now, c)
-		if w.countedAt < now {
+		excused := (w.long || w.depends) && w.passing.excuses(in.partner, in.partnersWork(), in.stations)
+		if w.countedAt < now && !excused {
 			w.on[blamed] += passed
 		}
 		w.countedAt, w.on[blamed] = now, w.on[blamed]+w.on[interrupted]
 		delete(w.on, interrupted)
 		w.long = w.long || c.isLarge()
-		overdue = overdue || w.on[blamed]/w.factor >= in.patienceFor(now, w)
+		waited, limit := w.on[blamed]/w.factor, in.patienceFor(now, w)
+		overdue, in.impatient = overdue || waited >= limit && !excused, in.impatient || 2*waited >= limit
 	}
 	if overdue && now-in.deposedAt >= in.gap(now) {
 		in.depose(now, blamed, in.self, math.MaxInt64)
 		in.noteDeposed()
+	}
+}
+
+// forgive ends the counts against a station that has just been deposed, or it would be again as soon as it led.
+func (in *Intake) forgive() {
+	if in.forgiven == in.deposed {
+		return
+	}
+	in.forgiven = in.deposed
+	for _, w := range in.waits {
+		delete(w.on, in.deposed)
+		w.passing = passing{}
 	}
 }
 

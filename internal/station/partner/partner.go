@@ -45,6 +45,9 @@ type flight struct {
 	moved  bool
 	lacks  string // as the sequencer was told
 	toldAt epoch.Time
+
+	calls     int
+	allowedTo epoch.Time
 }
 
 // New returns a partner that is not appointed.
@@ -139,7 +142,7 @@ func (p *Partner) GotDown(now epoch.Time, m epoch.Down) {
 
 func (p *Partner) take(a epoch.Assignment) {
 	p.dismiss(p.assigned(a.Flight))
-	f := &flight{Assignment: a}
+	f := &flight{Assignment: a, calls: len(a.Offers)}
 	if !a.Rebalancing {
 		p.earlier = nil
 	}
@@ -289,6 +292,9 @@ func (p *Partner) Tick(now epoch.Time) {
 			lacks = f.assembler.Lacks()
 		}
 		f.moved = f.moved || f.number != 0 && !f.stalled && (f.assembler == nil || f.assembler.Computing() || f.assembler.AwaitsOthers())
+		if f.moved {
+			f.noteWorked(now)
+		}
 		if (f.moved || lacks != f.lacks) && now-f.toldAt >= epoch.MovedInterval {
 			p.tell(f, epoch.Outcome{Moved: f.moved, Lacks: lacks})
 			f.moved, f.lacks, f.toldAt = false, lacks, now

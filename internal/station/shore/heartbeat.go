@@ -45,7 +45,7 @@ func (m *Machine) closed(id member.ID) {
 
 // announce tells of a change of sequencer. A new term has the callers make their offers again.
 func (m *Machine) announce(now epoch.Time, newTerm bool) {
-	h := epoch.Heartbeat{Term: m.current.Term, Unfit: m.intake.Unfit()}
+	h := epoch.Heartbeat{Term: m.current.Term, Unfit: m.intake.Unfit(), Deposal: m.intake.Deposal(now), Work: m.partner.Work(now)}
 	if h.Sequencer, h.Firm = m.intake.Following(); m.Leading() {
 		h.Sequencer, h.Firm = m.self, m.sequencer.Firm()
 	} else if m.intake.Doubts() {

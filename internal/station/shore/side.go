@@ -25,7 +25,7 @@ func (m *Machine) appoint(now epoch.Time, sequencer member.ID, a epoch.Appointme
 	}
 	m.partner.Appoint(now, sequencer, a)
 	m.owner.Join(now, m.lead)
-	m.intake.SetPartner(m.lead)
+	m.intake.SetPartner(a.Partner, !m.lead.IsZero())
 }
 
 // join tells the partner of the station's jobs, on each new stream.
