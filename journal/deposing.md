@@ -89,8 +89,8 @@ only at the same station, and with hundreds of stations each has one call. No te
 | Count four times more slowly while new sealed roots come | [Tried](trials/patience-in-a-queue.patch), and taken back. See below |
 
 With that patch the simulator's seed 60 ends with a stuck call. Its three stations take 600 to 850 s for an epoch, and the lead changed in the middle of two, at 758 s and 1,359 s.
-Any fixed patience fails once an honest epoch is longer, and a longer one throws more work away. **The fault is open.** What is missing is evidence of progress
-that the sequencer can't make up alone, such as the other side's lead saying that this call's epoch is being built.
+Any fixed patience fails once an honest epoch is longer, and a longer one throws more work away. What was missing is evidence of progress
+that the sequencer can't make up alone. [The partner now gives it](long-queues.md).
 
 ## A deposed relay
 One seed in 384 had a call wait for ever. Of three stations one was deposed, and the link between the other two was cut. The caller's station would sooner lead than
@@ -102,7 +102,7 @@ A liar can still give a small call a ticket, which an honest sequencer does duri
 ## What is left
 A hostile station that leads costs 30 s to 3 minutes in each term, which starts at 10 minutes and doubles to 5 hours. By benching the others it can make that 24 minutes, or 16
 by spending the gap on false deposals. As a follower it can have the lead moved once in 8 minutes. It can also answer with roots that it never
-has called fresh. Two that take turns stall for good. An honest large epoch of over 3 minutes moves the lead once. None of this has run on a large fleet.
+has called fresh. Two that take turns stall for good. None of this has run on a large fleet.
 
 Simulator seeds 1 to 300 have no violation in 15,772 faults. Their stations noted 252 deposals between them, each counted at every station that heeded it.
 

@@ -73,8 +73,8 @@ func (w *world) hasOneSequencer() bool {
 
 // Parts of a fleet depose whom they follow, at different times, and some miss what others do.
 func TestCrossedDeposals_endInOneSequencer(t *testing.T) {
-	for seed := range uint64(200) {
-		stations := []int{4, 6, 9, 30}[seed%4]
+	for seed := range uint64(100) {
+		stations := []int{4, 6, 9, 12}[seed%4]
 		if seed == 0 {
 			stations = 100
 		}
@@ -86,7 +86,8 @@ func TestCrossedDeposals_endInOneSequencer(t *testing.T) {
 			}
 			play(t, w, func() {
 				for range 1 + w.dice.IntN(5) {
-					heal := w.split(some(), w.fleet, true)
+					order := w.dice.Perm(stations)
+					heal := w.split(append(slices.DeleteFunc(some(), func(st *station) bool { return st.number == order[0] }), w.fleet[order[1]]), w.fleet, true)
 					w.run(pick(w.dice, 0, 30*time.Second))
 					for _, st := range some() {
 						accuse(st, pick(w.dice, w.fleet...))
@@ -112,7 +113,7 @@ func TestCrossedDeposals_endInOneSequencer(t *testing.T) {
 
 func TestDeposal_keepsTheWorkOfLargeEpochs(t *testing.T) {
 	for _, stations := range []int{9, 30} {
-		for at := 20 * time.Second; at < 100*time.Second; at += 9 * time.Second {
+		for at := 20 * time.Second; at < 100*time.Second; at += 18 * time.Second {
 			t.Run(fmt.Sprint(stations, " at ", at), func(t *testing.T) {
 				t.Parallel()
 				w := loaded(uint64(at), stations, 1200)

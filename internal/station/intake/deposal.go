@@ -69,24 +69,25 @@ func compareDeposals(a, b epoch.Deposal) int {
 	return cmp.Or(cmp.Compare(a.Number, b.Number), a.Station.Compare(b.Station))
 }
 
-// isLater reports whether a station goes by a later deposal than this one does.
-func (e *election) isLater(now epoch.Time, p *peer) bool {
-	d, own := p.says.Deposal, epoch.Deposal{Station: e.deposed, Number: e.number}
-	return p.id != e.self && d.Left > 0 && d.Number > 0 && e.peers[d.Station] != nil &&
-		(e.deposed.IsZero() || compareDeposals(d, own) > 0)
+// isLater reports whether a deposal is later than the one that this station goes by.
+func (e *election) isLater(d epoch.Deposal) bool {
+	return d.Number > 0 && (e.deposed.IsZero() || compareDeposals(d, epoch.Deposal{Station: e.deposed, Number: e.number}) > 0)
 }
 
-// catchUp takes up a later deposal that two other stations go by.
-func (e *election) catchUp(now epoch.Time) {
+// catchUp takes up a later deposal that two other stations go by. An earlier one will do for
+// a station that has led by its own for long enough to tell all, and that most don't follow.
+func (e *election) catchUp(now epoch.Time, own Candidate) {
 	var heard []epoch.Deposal
+	unheeded := e.leading && !e.deposed.IsZero() && now-e.deposedAt > 2*retellInterval && !own.Firm()
 	for _, p := range e.asked {
-		if !e.isLater(now, p) {
+		d := p.says.Deposal
+		if p.id == e.self || d.Left <= 0 || d.Number == 0 || e.peers[d.Station] == nil || !e.isLater(d) && (!unheeded || e.Deposed(d.Station)) {
 			continue
 		}
-		d := p.says.Deposal
-		if i := slices.IndexFunc(heard, func(other epoch.Deposal) bool { return compareDeposals(d, other) == 0 }); i >= 0 {
-			d.Left, heard = max(d.Left, heard[i].Left), nil
+		if i := slices.IndexFunc(heard, func(other epoch.Deposal) bool { return other.Station == d.Station }); i >= 0 {
+			d.Number, d.Left = min(d.Number, heard[i].Number), max(d.Left, heard[i].Left)
 			e.adopt(now, d, p.id)
+			heard, unheeded = nil, false
 		} else {
 			heard = append(heard, d)
 		}
@@ -139,7 +140,7 @@ func (e *election) tellDeposal(now epoch.Time) {
 	}
 	for _, p := range e.asked {
 		if p.greeted && p.id != e.self && !e.Deposed(p.says.Deposal.Station) && now >= p.retellAt &&
-			(!e.isLater(now, p) || now-p.first >= retellInterval) { // this station may be about to catch up
+			(!e.isLater(p.says.Deposal) || now-p.first >= retellInterval) { // this station may be about to catch up
 			p.retellAt = now + retellInterval
 			e.out.Do(epoch.SendUp{To: p.id, Up: epoch.Up{Deposal: &epoch.Deposal{Station: e.deposed, Left: e.until - now}}})
 		}

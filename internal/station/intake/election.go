@@ -176,7 +176,7 @@ func (e *election) leave(id member.ID) {
 // Elect picks the sequencer and the way to it, and keeps streams to the stations that matter.
 func (e *election) Elect(now epoch.Time, own Candidate) {
 	e.doubt(now)
-	e.catchUp(now)
+	e.catchUp(now, own)
 	for _, p := range e.asked {
 		if p.open && now-p.heard > heartbeatTimeout+member.Slack(e.stations) || e.deserts(now, p) {
 			e.out.Do(epoch.HangUp{To: p.id})
