@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 // An assembler takes rows and segments only from its lead's side. Of the other it knows just which stations are sound,
@@ -60,10 +61,16 @@ func (a *Assembler) noteParts(st *stage, sh *share) {
 		own, across := a.custodiansOf(st.tasks.Anchor(t), func(id member.ID) bool { return id == sh.owner && !a.fleet.Spared(id) })
 		if across == 0 {
 			sh.alone = withBit(sh.alone, i, len(sh.tasks))
-		} else if !own && across > 1 && len(sh.inputs) == 0 && st.rowsOf(t) <= partRows {
+		} else if !own && across > 1 && len(sh.inputs) == 0 && st.rowsOf(t) <= partRows && !a.hasBuilt(sh.owner, st.old(t)[0].Hash) {
 			sh.partly = withBit(sh.partly, i, len(sh.tasks))
 		}
 	}
+}
+
+// hasBuilt reports whether a station has all of a segment, as its last builder. The other side may leave it to such a station too.
+func (a *Assembler) hasBuilt(id member.ID, segment chunk.Hash) bool {
+	b, ok := a.fleet.Builder(segment)
+	return ok && b.Station == id
 }
 
 func (a *Assembler) buildsInPart() bool { return !a.Large && len(a.Sides.Second) > 0 && !a.remakes() }
