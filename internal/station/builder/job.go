@@ -240,6 +240,7 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 		j.custody.NoteLargeJob()
 		m.result.Took = time.Since(pulled)
 		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", j.pulled.Rows(),
+			"pulled_bytes", j.pulled.Bytes(), "lead", order.Lead,
 			"fetching", j.fetching.Round(time.Millisecond), "pulling", pulled.Sub(j.began).Round(time.Millisecond), "building", m.result.Took.Round(time.Millisecond))
 	}
 	j.freeInputs()

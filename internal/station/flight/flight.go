@@ -510,6 +510,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 		f.tops.turn()
 	}
 	if f.partners {
+		f.log.Info("made the root as partner", "root", e.Root.Hash.Short(), "took", time.Since(f.began).Round(time.Millisecond))
 		return e
 	}
 	var edits uint64

@@ -17,7 +17,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +31,8 @@ type board struct {
 	journal  *os.File
 	topics   map[string][]note // in order of arrival
 	written  map[[2]string]json.RawMessage
+	awaited  map[[2]string]chan struct{} // closed when that note is written
+	listed   map[string]reply            // by topic, until it gets another note
 	heard    map[int]time.Time
 	barriers map[string]*barrier
 }
@@ -51,6 +52,8 @@ type arrival struct {
 	// Silence is how long ago a machine may have been heard from, and still be waited for.
 	Silence time.Duration
 	Lead    time.Duration // is added to the time of closing
+	// Tail, if set, is how long the last hundredth of the machines is waited for.
+	Tail time.Duration
 }
 
 type barrier struct {
@@ -91,7 +94,10 @@ func boardCommand(ctx context.Context, args []string) error {
 
 func serveBoard(ctx context.Context, l net.Listener, journal string) error {
 	defer l.Close()
-	b := &board{topics: map[string][]note{}, written: map[[2]string]json.RawMessage{}, heard: map[int]time.Time{}, barriers: map[string]*barrier{}}
+	b := &board{
+		topics: map[string][]note{}, written: map[[2]string]json.RawMessage{}, awaited: map[[2]string]chan struct{}{}, listed: map[string]reply{},
+		heard: map[int]time.Time{}, barriers: map[string]*barrier{},
+	}
 	earlier, err := readJournal(journal)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -152,16 +158,33 @@ func endpoint[In, Out any](f func(context.Context, In) (Out, error)) http.Handle
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		text, _ := json.Marshal(out)
-		if len(text) < 4096 {
-			w.Write(text)
-			return
+		encoded, ready := any(out).(reply)
+		if !ready {
+			encoded = encode(out)
 		}
-		w.Header().Set("Content-Encoding", "gzip")
-		z, _ := gzip.NewWriterLevel(w, gzip.BestSpeed)
-		z.Write(text)
-		z.Close()
+		if encoded.zipped {
+			w.Header().Set("Content-Encoding", "gzip")
+		}
+		w.Write(encoded.body)
 	}
+}
+
+// A reply is encoded once, for all the machines that ask for it.
+type reply struct {
+	body   []byte
+	zipped bool
+}
+
+func encode(value any) reply {
+	text, _ := json.Marshal(value)
+	if len(text) < 4096 {
+		return reply{body: text}
+	}
+	var body bytes.Buffer
+	z, _ := gzip.NewWriterLevel(&body, gzip.BestSpeed)
+	z.Write(text)
+	z.Close()
+	return reply{body.Bytes(), true}
 }
 
 func (b *board) add(n note) bool {
@@ -170,6 +193,11 @@ func (b *board) add(n note) bool {
 		return false
 	}
 	b.written[at], b.topics[n.Topic] = n.Data, append(b.topics[n.Topic], n)
+	delete(b.listed, n.Topic)
+	if written := b.awaited[at]; written != nil {
+		close(written)
+		delete(b.awaited, at)
+	}
 	return true
 }
 
@@ -192,14 +220,19 @@ func (b *board) write(_ context.Context, notes []note) (bool, error) {
 
 // read waits for a note.
 func (b *board) read(ctx context.Context, n note) (json.RawMessage, error) {
-	for {
+	for at := [2]string{n.Topic, n.Key}; ; {
 		b.mu.Lock()
-		data := b.written[[2]string{n.Topic, n.Key}]
+		if b.written[at] == nil && b.awaited[at] == nil {
+			b.awaited[at] = make(chan struct{})
+		}
+		data, written := b.written[at], b.awaited[at]
 		b.mu.Unlock()
 		if data != nil {
 			return data, nil
 		}
-		if !cli.Sleep(ctx, 5*boardTick) {
+		select {
+		case <-written:
+		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
@@ -211,13 +244,17 @@ func (b *board) has(_ context.Context, n note) (bool, error) {
 	return b.written[[2]string{n.Topic, n.Key}] != nil, nil
 }
 
-func (b *board) list(_ context.Context, topic string) (all []json.RawMessage, _ error) {
+func (b *board) list(_ context.Context, topic string) (reply, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, n := range b.topics[topic] {
-		all = append(all, n.Data)
+	if b.listed[topic].body == nil {
+		var all []json.RawMessage
+		for _, n := range b.topics[topic] {
+			all = append(all, n.Data)
+		}
+		b.listed[topic] = encode(all)
 	}
-	return all, nil
+	return b.listed[topic], nil
 }
 
 func (b *board) alive(_ context.Context, machine int) (bool, error) {
@@ -274,8 +311,16 @@ func (b *board) ready(r *barrier) bool {
 			r.Absent = append(r.Absent, i)
 		}
 	}
-	awaited := func(i int) bool { return time.Since(b.heard[i]) <= r.Silence }
-	return time.Now().After(r.Until) || !slices.ContainsFunc(r.Absent, awaited)
+	living := 0
+	for _, i := range r.Absent {
+		if time.Since(b.heard[i]) <= r.Silence {
+			living++
+		}
+	}
+	if last := time.Now().Add(r.Tail); r.Tail > 0 && living <= r.Of/100 && last.Before(r.Until) {
+		r.Until = last
+	}
+	return living == 0 || time.Now().After(r.Until)
 }
 
 func first[T any](s []T, n int) []T { return s[:min(n, len(s))] }

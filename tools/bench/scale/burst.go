@@ -23,6 +23,7 @@ type burst struct {
 
 func (b burst) play(m *machine, ctx context.Context) {
 	name := m.phase.name
+	m.clearBacklog(ctx)
 	large, small, rest := m.layout.cast(m.Burst, m.Small, m.SmallSite)
 	waves := []wave{
 		{Name: m.Take + "/" + name, Count: len(large), Edits: m.Edits, Scattered: m.ScatteredCalls, Moves: m.Moves, Crew: crew(large)},
@@ -50,7 +51,7 @@ func (b burst) play(m *machine, ctx context.Context) {
 		g.Go(func() error {
 			return probes.each(func(p *probe) error { return p.drive(ctx, s.start.Add(m.FaultsFor)) })
 		})
-		err := m.inTime(func(ctx context.Context, s step) error { return b.call(ctx, m, s, trips) })(ctx, s)
+		err := m.inBudget(func(ctx context.Context, s step) error { return b.call(ctx, m, s, trips) })(ctx, s)
 		if b.cued {
 			s.wait(ctx, m.FaultsFor) // so that the fault doesn't reach into the next phase
 		}

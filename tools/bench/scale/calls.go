@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"slices"
 	"sync"
 	"time"
@@ -90,12 +91,21 @@ func (c *catalogue) voyagesOf(waves []wave) (voyages []voyage) {
 	return voyages
 }
 
-// rest gives a station a while to finish the copies of earlier phases, and records it if that is not enough.
+// rest gives a station a while to finish the copies of earlier phases.
 func (m *machine) rest(ctx context.Context, s step) {
 	ctx, cancel := context.WithTimeout(ctx, 2*grace)
 	defer cancel()
-	if m.awaitCopies(ctx, s) != nil {
-		m.post(markTopic, fmt.Sprint(s.name, " ", m.Index), mark{At: time.Now(), Text: "a station had not finished its copies"})
+	m.noteIfBusy(m.awaitCopies)(ctx, s)
+}
+
+// noteIfBusy makes a wait that runs out a mark in the record, where it would have been a failure.
+func (m *machine) noteIfBusy(wait func(context.Context, step) error) func(context.Context, step) error {
+	return func(ctx context.Context, s step) error {
+		if err := wait(ctx, s); err != nil && m.Station {
+			log.Printf("%s: %v", s.name, err)
+			m.post(markTopic, fmt.Sprint(s.name, " ", m.Index), mark{At: time.Now(), Text: "a station had not finished its copies"})
+		}
+		return nil
 	}
 }
 
@@ -165,7 +175,7 @@ func (m *machine) age(ctx context.Context, boats []berth) {
 	if len(boats) == 0 {
 		return
 	}
-	m.chore(ctx, "ageing", m.inTime(func(ctx context.Context, s step) error {
+	m.between(ctx, "ageing", false, m.Limit, m.inTime(m.withMost(m.ChoreLimit/3, func(ctx context.Context, s step) error {
 		c, err := m.plan(ctx, wave{Name: s.name, Count: m.Ageing, Edits: ageingEdits})
 		if err != nil {
 			return err
@@ -182,7 +192,10 @@ func (m *machine) age(ctx context.Context, boats []berth) {
 			}
 			return nil
 		})
-	}))
+	})))
+	m.between(ctx, "ageing-backlog", false, m.ChoreLimit, m.inBudget(m.withMost(m.ChoreLimit/3, func(ctx context.Context, s step) error {
+		return errors.Join(m.awaitSettled(ctx), m.deliver(ctx, boats))
+	})))
 }
 
 func makeCalls(ctx context.Context, s step, trips []*trip) error {
@@ -203,22 +216,23 @@ func makeCalls(ctx context.Context, s step, trips []*trip) error {
 func (m *machine) herd(ctx context.Context) {
 	name, boats, trips := m.phase.name, m.allBoats(), make([]*trip, len(m.peers))
 	boats = first(boats, cmp.Or(m.Herd, len(boats)))
-	m.chore(ctx, name+"-sail", m.inTime(func(ctx context.Context, s step) error {
+	m.clearBacklog(ctx)
+	m.between(ctx, name+"-sail", false, m.Limit, m.inBudget(func(ctx context.Context, s step) error {
 		c, err := m.plan(ctx, wave{Name: s.name, Count: 1, Edits: m.SmallEdits})
-		if err != nil {
+		if err != nil || m.Station {
+			m.rest(ctx, s)
 			return err
 		}
-		m.rest(ctx, s)
 		v := c.byWave[s.name][0]
+		if boats[0].machine == m.Index {
+			m.makeNews(ctx, s, m.peers[boats[0].slot], c, v)
+		}
+		var news call
+		if err := m.board.read(ctx, syncedTopic, s.name, &news); err != nil {
+			return err
+		}
 		return m.each(boats, func(i int, p *peer) error {
-			if i == 0 {
-				m.makeNews(ctx, s, p, c, v)
-			}
 			t := m.newTrip(m.Take+"/"+name, kindHerd, p)
-			var news call
-			if err := m.board.read(ctx, syncedTopic, s.name, &news); err != nil {
-				return err
-			}
 			trips[boats[i].slot], t.Unsized = t, i%sizedEvery > 0
 			if name == "herd" {
 				t.Shape, t.Filter = news.Shape, news.Filter
@@ -227,7 +241,7 @@ func (m *machine) herd(ctx context.Context) {
 			return t.chooseQuery(ctx, c, v, v.Number<<16+i, "")
 		})
 	}))
-	m.step(ctx, name, m.Limit, m.inTime(func(ctx context.Context, s step) error { return makeCalls(ctx, s, trips) }))
+	m.step(ctx, name, m.Limit, m.inBudget(m.withMost(m.ChoreLimit, func(ctx context.Context, s step) error { return makeCalls(ctx, s, trips) })))
 	m.tallyAll(ctx, name, trips, false)
 }
 

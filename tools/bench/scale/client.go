@@ -23,7 +23,7 @@ type client struct {
 
 func newClient(addr string) client {
 	dialer := &net.Dialer{Timeout: heartbeat}
-	return client{addr, &http.Client{Timeout: longPoll + heartbeat, Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 4}}}
+	return client{addr, &http.Client{Timeout: longPoll + heartbeat, Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 8}}}
 }
 
 func newNote(topic, key string, value any) note {

@@ -13,19 +13,10 @@ import (
 
 // end delivers what is still aboard, has every peer say where it is, and audits that root.
 func (m *machine) end(ctx context.Context) {
-	m.chore(ctx, "deliver", func(ctx context.Context, s step) error {
-		return errors.Join(m.awaitCopies(ctx, s), m.each(m.allBoats(), func(_ int, p *peer) error {
-			status, err := p.Do(ctx, "status")
-			if err == nil && !status.Settled {
-				_, err = p.insist(ctx, "sync")
-			}
-			return err
-		}))
-	})
+	m.between(ctx, "deliver", false, m.Limit, m.withMost(m.ChoreLimit/3, m.settleAll))
 	var root string
-	m.chore(ctx, "agree", func(ctx context.Context, s step) error {
-		copied := m.awaitCopies(ctx, s) // of what has just been delivered
-		return errors.Join(copied, m.each(m.everyPeer(), func(_ int, p *peer) error {
+	m.between(ctx, "agree", false, m.Limit, func(ctx context.Context, _ step) error {
+		return m.each(m.everyPeer(), func(_ int, p *peer) error {
 			if _, err := p.insist(ctx, "sync"); err != nil {
 				return err
 			}
@@ -36,8 +27,14 @@ func (m *machine) end(ctx context.Context) {
 				m.post(servingTopic+m.Take, p.Name(), m.Index)
 			}
 			return err
-		}))
+		})
 	})
+	// The roots are on record by now, whatever becomes of this wait.
+	m.between(ctx, "last-copies", false, m.Limit, m.withMost(m.ChoreLimit/3, func(ctx context.Context, s step) error {
+		ctx, cancel := context.WithDeadline(ctx, m.budgetFor("down").Add(-m.VerifyLimit))
+		defer cancel()
+		return m.noteIfBusy(m.awaitCopies)(ctx, s)
+	}))
 	m.between(ctx, "verify", false, m.VerifyLimit, func(ctx context.Context, _ step) (err error) {
 		var stations []int // that are alive
 		if m.Station {
@@ -55,6 +52,28 @@ func (m *machine) end(ctx context.Context) {
 			a.Seconds = time.Since(began).Seconds()
 			m.post(auditTopic, m.Take+" "+a.Check, a)
 			m.flush(ctx)
+		}
+		return err
+	})
+}
+
+// clearBacklog settles what a step that was cut short has left aboard or ashore, so that it doesn't fall into the next measurement.
+// The wait is not charged to the phase.
+func (m *machine) clearBacklog(ctx context.Context) {
+	m.between(ctx, m.phase.name+"-backlog", false, 2*m.Limit, m.inBudget(m.withMost(m.ChoreLimit/3, m.settleAll)))
+	m.startClock(ctx, m.phase.name+"/cleared")
+}
+
+func (m *machine) settleAll(ctx context.Context, _ step) error {
+	return errors.Join(m.awaitSettled(ctx), m.deliver(ctx, m.allBoats()))
+}
+
+// deliver syncs those of the boats that have commits aboard.
+func (m *machine) deliver(ctx context.Context, boats []berth) error {
+	return m.each(boats, func(_ int, p *peer) error {
+		status, err := p.Do(ctx, "status")
+		if err == nil && !status.Settled {
+			_, err = p.insist(ctx, "sync")
 		}
 		return err
 	})

@@ -11,6 +11,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,17 +28,46 @@ type event struct {
 	by int // the machine
 }
 
+var logField = regexp.MustCompile(`(\w+)=("[^"]*"|\S+)`)
+
+// A fieldSet is the pairs in a line of a log.
+type fieldSet map[string]string
+
+func (e event) fields() fieldSet {
+	l := fieldSet{}
+	for _, match := range logField.FindAllStringSubmatch(e.Text, -1) {
+		l[match[1]] = strings.Trim(match[2], `"`)
+	}
+	return l
+}
+
+// number and seconds return 0 for a field that the build doesn't log.
+func (l fieldSet) number(name string) float64 {
+	n, _ := strconv.ParseFloat(l[name], 64)
+	return n
+}
+
+func (l fieldSet) seconds(name string) float64 {
+	d, _ := time.ParseDuration(l[name])
+	return d.Seconds()
+}
+
 // The kinds of event.
 const (
 	settled     = "settled"
 	benched     = "benched"
 	takenDown   = "taken for down"
 	epochFailed = "an epoch failed"
+	built       = "built"
+	answered    = "answered"
+	partnered   = "made the root as partner"
+	redone      = "a share is done again"
 )
 
 var (
 	eventKinds = map[string]string{
 		"settled": settled, "a station is slow, and others take over its work": benched, "a station does not answer": takenDown, epochFailed: epochFailed,
+		built: built, answered: answered, partnered: partnered, redone: redone,
 	}
 	logLine = regexp.MustCompile(`^time=(\S+) level=(\w+) msg=(?:"([^"]*)"|(\S+))(?: (?:root|peer)=(\w+))? ?`)
 	ownID   = regexp.MustCompile(`msg=ready .*?peer=(\w+)`)
@@ -47,9 +77,7 @@ var (
 func (m *machine) readLogInto(row *usageRow) {
 	text, _ := os.ReadFile(m.peers[0].LogPath()) // no log, no events
 	text = text[:bytes.LastIndexByte(text, '\n')+1]
-	if id := ownID.FindSubmatch(text); id != nil {
-		row.ID = string(id[1])
-	}
+	row.ID = m.peers[0].id()
 	row.Warnings, row.Events = parseLog(string(text[min(m.logged, int64(len(text))):]))
 	m.logged = int64(len(text))
 }
@@ -113,6 +141,9 @@ func (s *stepSummary) addEvents(r *record, sequencer *int) {
 				s.Elections++
 			}
 			*sequencer = e.by
+			continue
+		}
+		if e.Kind != benched && e.Kind != takenDown {
 			continue
 		}
 		suspect := r.stationWithID(e.Of)

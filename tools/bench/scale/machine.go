@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,14 +36,16 @@ type machine struct {
 	allowed  time.Duration // for the phase
 	deadline time.Time
 
-	leads  bool          // its station was the sequencer when last asked
-	logged int64         // how much of the station's log has been reported
-	cores  chan struct{} // has a token for each heavy job that is running
+	witness bool          // its station was one when the fleet had formed
+	leads   bool          // its station was the sequencer when last asked
+	logged  int64         // how much of the station's log has been reported
+	cores   chan struct{} // has a token for each heavy job that is running
 
 	flushing sync.Mutex // keeps the notes in order
 	mu       sync.Mutex
 	outbox   []note // sent when a step ends
 	gauges   []gauge
+	ticks    []tick
 	known    map[string]bool // the roots whose markers have been read here
 	held     rootRow         // the voyages that any of those holds
 }
@@ -91,6 +94,7 @@ func (m *machine) run(ctx context.Context) error {
 	defer cancel()
 	m.cores, m.known = make(chan struct{}, runtime.GOMAXPROCS(0)+1), map[string]bool{}
 	go m.board.beat(ctx, m.Index)
+	m.post(speedTopic, strconv.Itoa(m.Index), speed{m.Index, runtime.NumCPU(), calibrate()})
 	if err := m.open(ctx); err != nil {
 		return err
 	}
@@ -138,7 +142,7 @@ func (m *machine) learnLayout(ctx context.Context) (err error) {
 	if err := m.board.write(ctx, newNote(placeTopic, strconv.Itoa(m.Index), m.place), newNote(scriptTopic, m.Take, m.script)); err != nil {
 		return err
 	}
-	if _, err := m.meet(ctx, "start", arrival{Until: time.Now().Add(m.ChoreLimit), Silence: forever}); err != nil {
+	if _, err := m.meet(ctx, "start", arrival{Until: time.Now().Add(m.Limit), Silence: forever, Tail: m.ChoreLimit / 2}); err != nil {
 		return err
 	}
 	// The machines take turns to propose it, as any of them may be missing.
@@ -227,6 +231,27 @@ func (m *machine) between(ctx context.Context, name string, onClock bool, limit 
 		m.revive(ctx, s)
 		m.flush(ctx)
 		m.note(done)
+	}
+}
+
+var errLeftBehind = errors.New("nearly all other machines had long finished")
+
+// withMost ends work a while after all but a hundredth of the machines have finished theirs.
+// Among a thousand, one that hangs would otherwise cost every step its whole limit.
+func (m *machine) withMost(tail time.Duration, work func(context.Context, step) error) func(context.Context, step) error {
+	return func(ctx context.Context, s step) error {
+		name := strings.TrimPrefix(s.name, m.Take+"/") + "/most"
+		working, cancel := context.WithCancelCause(ctx)
+		go func() {
+			if m.board.read(working, barrierTopic, m.Take+"/"+name, new(closing)) == nil {
+				cancel(errLeftBehind)
+			}
+		}()
+		err := work(working, s)
+		cancel(nil)
+		until, _ := ctx.Deadline()
+		m.meet(ctx, name, arrival{Until: until, Tail: tail}) // if ctx ends first, the step's own barrier follows
+		return err
 	}
 }
 

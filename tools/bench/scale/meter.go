@@ -66,6 +66,7 @@ func (m *machine) watch(ctx context.Context, s step, onClock bool) (stop func())
 	var wg sync.WaitGroup
 	if onClock {
 		wg.Go(func() { m.readGauges(ctx) })
+		wg.Go(func() { m.readTicks(ctx, s) })
 		// The elders have more to do than the rest, and the youngest is slowed.
 		if rank := slices.Index(m.layout.Stations, m.place); m.Profiles > 0 && m.leads || rank >= elders && rank < elders+m.Profiles {
 			role := map[bool]string{true: "sequencer", false: "station"}[m.leads]
@@ -123,7 +124,11 @@ func (p *peer) profile(ctx context.Context, name string) error {
 // postUsage records what the peers have used since an earlier reading.
 func (m *machine) postUsage(ctx context.Context, name string, before reading) {
 	now := m.read(ctx)
-	if m.Station && now.pids[0] != before.pids[0] { // its counters have started again
+	restarted := m.Station && now.pids[0] != before.pids[0]
+	unmetered := m.Station && (len(now.metrics) == 0 || len(before.metrics) == 0 && !restarted)
+	if unmetered {
+		before.sent, before.received, before.metrics = now.sent, now.received, now.metrics
+	} else if restarted { // and so have its counters
 		before.sent, before.received, before.metrics = 0, 0, nil
 	}
 	busy, _ := now.machine.Since(before.machine)
@@ -139,12 +144,12 @@ func (m *machine) postUsage(ctx context.Context, name string, before reading) {
 		row.Resident = max(row.Resident, used.Memory)
 	}
 	m.mu.Lock()
-	row.Gauges, m.gauges = m.gauges, nil
+	row.Gauges, row.Ticks, m.gauges, m.ticks = m.gauges, m.ticks, nil, nil
 	m.mu.Unlock()
 	if m.Station {
 		row.Disk, row.Segments = int64(now.metrics["disk_bytes"]), int64(now.metrics["custody_segments"])
 		_, row.HasLag = now.metrics["checkpoint_lag_seconds"]
-		row.Counters = map[string]float64{}
+		row.Counters, row.Witness, row.Attending, row.Unmetered = map[string]float64{}, m.witness, now.metrics["attending_boats"], unmetered
 		if !strings.HasSuffix(name, untilRoot) {
 			m.readLogInto(&row)
 		}

@@ -45,6 +45,7 @@ type script struct {
 
 	Shape    bool
 	Down, Up float64
+	Shore    float64
 	Restart  bool
 	BoatEnv  string
 
@@ -106,6 +107,7 @@ func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.BoolVar(&s.Shape, "shape", false, "put each boat behind NAT, on a link of its own (needs root, ip and tc)")
 	fs.Float64Var(&s.Down, "down", 50, "with --shape: Mbit/s to each boat")
 	fs.Float64Var(&s.Up, "up", 10, "with --shape: Mbit/s from each boat")
+	fs.Float64Var(&s.Shore, "shore", 200, "Mbit/s that you have given each station, each way; only the report uses it")
 	// Off, as it costs time and warm caches. Turn it on to try another build on a loaded atlas. The gain was not measured. See
 	// journal/scale.md.
 	fs.BoolVar(&s.Restart, "restart", false, "first restart the peers, as for a new binary")

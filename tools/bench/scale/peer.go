@@ -23,6 +23,19 @@ type peer struct {
 	*fleet.Peer
 	link  link
 	files string // the start of the names of its files in the work folder
+
+	knownID string
+}
+
+// id returns the peer's name in the stations' logs, or nothing if it was never served.
+func (p *peer) id() string {
+	if p.knownID == "" {
+		text, _ := os.ReadFile(p.LogPath()) // no log, no id
+		if id := ownID.FindSubmatch(text); id != nil {
+			p.knownID = string(id[1])
+		}
+	}
+	return p.knownID
 }
 
 // patience is every command's --timeout. One that fails is run again until its step's limit.

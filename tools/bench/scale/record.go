@@ -27,6 +27,8 @@ type record struct {
 	cuts      []string
 	ids       map[string]int // the stations' machines, by the first eight digits of their ids
 	outside   []outsideReading
+	speeds    map[int]speed // by machine
+	witnesses map[int]bool
 }
 
 type probeHistory struct{ step, text string }
@@ -41,7 +43,7 @@ func readRecord(journal string) (*record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &record{scripts: map[string]script{}, barriers: map[string]closing{}, usage: map[string][]usageRow{}, ids: map[string]int{}}
+	r := &record{scripts: map[string]script{}, barriers: map[string]closing{}, usage: map[string][]usageRow{}, ids: map[string]int{}, speeds: map[int]speed{}, witnesses: map[int]bool{}}
 	calls := map[string]*call{}
 	for _, n := range notes {
 		if err := r.add(n, calls); err != nil {
@@ -73,6 +75,8 @@ func (r *record) add(n note, calls map[string]*call) error {
 		return decode(n, func(text string) { r.cuts = append(r.cuts, text) })
 	case outsideTopic:
 		return decode(n, func(o outsideReading) { r.outside = append(r.outside, o) })
+	case speedTopic:
+		return decode(n, func(s speed) { r.speeds[s.Machine] = s })
 	case barrierTopic:
 		if step, begins := strings.CutSuffix(n.Key, "/begin"); begins {
 			r.steps = append(r.steps, step)
@@ -81,6 +85,7 @@ func (r *record) add(n note, calls map[string]*call) error {
 	case usageTopic:
 		return decode(n, func(u usageRow) {
 			r.usage[u.Step], r.ids[fmt.Sprintf("%.8s", u.ID)] = append(r.usage[u.Step], u), u.Machine
+			r.witnesses[u.Machine] = r.witnesses[u.Machine] || u.Witness
 		})
 	case callTopic:
 		key := n.Key[:max(0, strings.LastIndex(n.Key, " "))] // without the stage

@@ -35,6 +35,7 @@ func reportCommand(_ context.Context, args []string) error {
 	}
 	s := r.summarize()
 	s.print(os.Stdout, detailed)
+	r.printAccounts(os.Stdout, s)
 	if !*quick {
 		if s.Verdict, err = r.judge(); err != nil {
 			return err

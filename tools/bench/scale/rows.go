@@ -25,6 +25,7 @@ const (
 	outsideTopic = "outside"  // outsideReading
 	barrierTopic = "barriers" // closing
 	newsTopic    = "news"     // a line for the operator
+	speedTopic   = "speeds"   // speed
 	usageTopic   = "usage"    // usageRow
 	callTopic    = "calls"    // call, once for each stage that it reaches
 	rootTopic    = "roots"    // rootRow
@@ -81,15 +82,19 @@ type usageRow struct {
 	Sent     int64   `json:"sent"`
 	Received int64   `json:"received"`
 	Gauges   []gauge `json:"gauges,omitempty"`
+	Ticks    []tick  `json:"ticks,omitempty"`
 
 	// The rest is of stations only.
-	Disk     int64              `json:"disk,omitempty"`
-	Segments int64              `json:"segments,omitempty"`
-	Counters map[string]float64 `json:"counters,omitempty"` // by how much some metrics rose
-	Warnings map[string]int     `json:"warnings,omitempty"` // in its log
-	HasLag   bool               `json:"has_lag,omitempty"`  // older builds have no checkpoint
-	ID       string             `json:"id,omitempty"`       // as logs give it
-	Events   []event            `json:"events,omitempty"`
+	Disk      int64              `json:"disk,omitempty"`
+	Segments  int64              `json:"segments,omitempty"`
+	Counters  map[string]float64 `json:"counters,omitempty"` // by how much some metrics rose
+	Warnings  map[string]int     `json:"warnings,omitempty"` // in its log
+	HasLag    bool               `json:"has_lag,omitempty"`  // older builds have no checkpoint
+	ID        string             `json:"id,omitempty"`       // as logs give it
+	Witness   bool               `json:"witness,omitempty"`
+	Attending float64            `json:"attending,omitempty"` // boats, at the end
+	Unmetered bool               `json:"unmetered,omitempty"` // it gave no metrics, so its bytes and counters are missing
+	Events    []event            `json:"events,omitempty"`
 }
 
 // The kinds of call.
@@ -114,6 +119,7 @@ var (
 type call struct {
 	Step  string `json:"step"`
 	Boat  string `json:"boat"`
+	ID    string `json:"id,omitempty"` // as logs give it
 	Site  string `json:"site"`
 	Kind  string `json:"kind"`
 	Error string `json:"error,omitempty"`

@@ -43,10 +43,11 @@ func TestTheScenarioPassesAndItsJudgeCatchesLies(t *testing.T) {
 	}
 	var report strings.Builder
 	r.summarize().print(&report, regexp.MustCompile("^$"))
+	r.printAccounts(&report, r.summarize())
 	for _, want := range []string{
 		"calls that ended well: 3 (at least 3: met)", "the slowest large call, s: ", "1 scattered with FILTERS", "wait for the root",
 		"stations that the fault struck: 1 (at least 1: met)", "stations that the fault struck: 0 (at least 1: MISSED)", "epochs settled",
-		"calls really offered a minute", "1 giant",
+		"calls really offered a minute", "1 giant", "Where the time of 1/load went", "Where the time of 1/herd went", "| Boats, in a call |", "| `sync` |",
 		"most up over 1.5 U + 1 MB: NOT MEASURED", "MB between stations until the root", "station CPU over that at a tenth of the records",
 	} {
 		if !strings.Contains(report.String(), want) {

@@ -86,18 +86,24 @@ func (p phase) essential() bool {
 
 // allowance returns how long a phase may take, if it begins when so much of the budget is spent.
 func (s *script) allowance(p phase, spent time.Duration) time.Duration {
+	if p.name == "steady" { // which can be of any length
+		return min(p.longest(), s.spare(spent, "herd,end"))
+	}
+	return min(p.longest(), s.spare(spent, "end"))
+}
+
+// spare returns what is left of the budget if some phases are still to have their minutes.
+func (s *script) spare(spent time.Duration, phases string) time.Duration {
 	if s.Budget == 0 {
-		return p.longest()
+		return 24 * time.Hour
 	}
 	last := *s
-	if last.Phases = "end"; p.name == "steady" { // which can be of any length
-		last.Phases = "herd,end"
-	}
+	last.Phases = phases
 	reserved, _ := last.timetable() // validate has read --minutes
 	for _, later := range reserved {
 		spent += later.length
 	}
-	return min(p.longest(), s.Budget-spent)
+	return s.Budget - spent
 }
 
 // play runs a phase within its allowance, or leaves it out if that is under half of what it needs.
@@ -128,8 +134,20 @@ var errCutShort = errors.New("the phase's time was up")
 
 // inTime makes work end at the phase's deadline.
 func (m *machine) inTime(work func(context.Context, step) error) func(context.Context, step) error {
+	return m.until(m.deadline, work)
+}
+
+// inBudget makes work end only when the phase end must begin. Calls have their own limit, however long it took to prepare them.
+func (m *machine) inBudget(work func(context.Context, step) error) func(context.Context, step) error {
+	return m.until(m.budgetFor("end"), work)
+}
+
+// budgetFor returns the last moment at which some phases can begin.
+func (m *machine) budgetFor(phases string) time.Time { return m.layout.Began.Add(m.spare(0, phases)) }
+
+func (m *machine) until(deadline time.Time, work func(context.Context, step) error) func(context.Context, step) error {
 	return func(ctx context.Context, s step) error {
-		timed, cancel := context.WithDeadlineCause(ctx, m.deadline, errCutShort)
+		timed, cancel := context.WithDeadlineCause(ctx, deadline, errCutShort)
 		defer cancel()
 		err := work(timed, s)
 		if context.Cause(timed) == errCutShort {

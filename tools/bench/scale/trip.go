@@ -33,7 +33,7 @@ type trip struct {
 }
 
 func (m *machine) newTrip(step, kind string, p *peer) *trip {
-	return &trip{peer: p, m: m, call: call{Step: step, Boat: p.Name(), Site: m.Site, Kind: kind}}
+	return &trip{peer: p, m: m, call: call{Step: step, Boat: p.Name(), ID: p.id(), Site: m.Site, Kind: kind}}
 }
 
 // do runs the next stage unless an earlier one failed, records how far the call has got, and
@@ -263,6 +263,8 @@ func (m *machine) tallyAll(ctx context.Context, name string, trips []*trip, awai
 		if m.flush(ctx); !awaitShore {
 			return err
 		}
-		return errors.Join(err, m.inTime(m.awaitQuiet)(ctx, s))
+		quiet, cancel := context.WithDeadline(ctx, m.budgetFor("end"))
+		defer cancel()
+		return errors.Join(err, m.noteIfBusy(m.awaitQuiet)(quiet, s))
 	})
 }

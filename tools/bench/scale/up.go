@@ -33,23 +33,23 @@ func (m *machine) up(ctx context.Context) {
 		case rank == 0:
 			return m.found(ctx)
 		case rank > 0 && rank < elders:
-			return m.join(ctx, m.peers[0], stations[0])
+			return m.join(ctx, m.peers[0], stations[:1], 0)
 		}
 		return nil
 	})
-	m.chore(ctx, "stations", func(ctx context.Context, _ step) error {
+	m.between(ctx, "stations", false, m.Limit, func(ctx context.Context, _ step) error {
 		if rank < 0 {
 			return nil
 		}
-		err := m.join(ctx, m.peers[0], stations[rank%elders])
+		err := m.join(ctx, m.peers[0], first(stations, elders), rank)
 		if err == nil {
 			m.post(servingTopic, strconv.Itoa(m.Index), m.Index)
 		}
 		return err
 	})
 	m.chore(ctx, "roster", m.awaitRoster)
-	m.chore(ctx, "boats", func(ctx context.Context, _ step) error {
-		return m.each(m.allBoats(), func(i int, p *peer) error { return m.join(ctx, p, stations[i%len(stations)]) })
+	m.between(ctx, "boats", false, m.Limit, func(ctx context.Context, _ step) error {
+		return m.each(m.allBoats(), func(i int, p *peer) error { return m.join(ctx, p, stations, i) })
 	})
 }
 
@@ -63,6 +63,7 @@ func (m *machine) awaitRoster(ctx context.Context, _ step) error {
 		return err
 	}
 	return m.peers[0].await(ctx, func(status fleet.Report) string {
+		m.witness = slices.ContainsFunc(status.Peers, func(e fleet.RosterEntry) bool { return e.Peer == status.Peer && e.Witness })
 		if m.leads = status.Coordinator == status.Peer; len(status.Peers) < len(serving) {
 			return fmt.Sprintf("knows %d of %d stations", len(status.Peers), len(serving))
 		}
@@ -108,8 +109,8 @@ func peerName(role string, b berth) string {
 	return fmt.Sprintf("b%d-%d", b.machine, b.slot)
 }
 
-// join makes p a member, unless it is one, through a station or, failing that, the founder.
-func (m *machine) join(ctx context.Context, p *peer, at place) error {
+// join makes p a member, unless it is one, through the nth of some stations or, failing that, the next.
+func (m *machine) join(ctx context.Context, p *peer, through []place, n int) error {
 	if m.did(p.Name() + ".joined") {
 		return nil
 	}
@@ -118,8 +119,8 @@ func (m *machine) join(ctx context.Context, p *peer, at place) error {
 		return err
 	}
 	err := retry(ctx, nil, func() error {
-		_, err := p.Do(ctx, "join", token, "--peer", at.addr())
-		at = m.layout.Stations[0]
+		_, err := p.Do(ctx, "join", token, "--peer", through[n%len(through)].addr())
+		n++
 		return err
 	})
 	if err != nil {
@@ -138,7 +139,8 @@ func (m *machine) tenth(ctx context.Context) {
 // load has every boat import a slice of the records and sync. Run again, it only delivers what is missing.
 func (m *machine) load(ctx context.Context) {
 	m.loadSlices(ctx, "load", false)
-	m.chore(ctx, "copies", m.awaitCopies)
+	m.clearBacklog(ctx)
+	m.between(ctx, "copies", false, m.Limit, m.inBudget(m.withMost(m.ChoreLimit/3, m.awaitCopies)))
 }
 
 // loadSlices loads the first tenth, which a tenth of the boats have, or all the records.
@@ -171,7 +173,7 @@ func (m *machine) loadSlices(ctx context.Context, name string, tenth bool) {
 		}
 		m.leaveOut(v)
 	}
-	m.step(ctx, name, m.allowed+m.Limit, func(ctx context.Context, s step) error {
+	m.step(ctx, name, m.allowed+m.Limit, m.withMost(m.Limit, func(ctx context.Context, s step) error {
 		if err := plan(ctx); err != nil {
 			return err
 		}
@@ -184,7 +186,7 @@ func (m *machine) loadSlices(ctx context.Context, name string, tenth bool) {
 			}
 		})
 		return nil
-	})
+	}))
 
 	// Every scattered call corrects records of every slice with random ids, and would fail
 	// if one were missing. So other boats load what the machines that died have not.
@@ -205,13 +207,15 @@ func (m *machine) loadSlices(ctx context.Context, name string, tenth bool) {
 			}
 		}
 		return m.each(first(living, len(orphans)), func(i int, p *peer) error {
+			var root rootRow
 			r, err := p.insist(ctx, "sync")
-			if err != nil {
-				return err
+			if err == nil {
+				root, err = m.readMarkers(ctx, p, r.Root)
 			}
-			root, err := m.readMarkers(ctx, p, r.Root)
-			for ; err == nil && i < len(orphans); i += len(living) {
-				if !root.has(orphans[i].Number) {
+			for ; i < len(orphans); i += len(living) {
+				if err != nil {
+					m.leaveOut(orphans[i])
+				} else if !root.has(orphans[i].Number) {
 					deliver(ctx, s, p, orphans[i])
 				}
 			}
@@ -236,7 +240,7 @@ func (m *machine) admit(ctx context.Context, s step, boats []berth, over time.Du
 		begun++
 		g.Go(func() error {
 			began := time.Now()
-			inTime := began.Add(time.Duration(took.Load())).Before(m.deadline)
+			inTime := ctx.Err() == nil && began.Add(time.Duration(took.Load())).Before(m.deadline)
 			if load(i, inTime); inTime {
 				took.Store(int64(time.Since(began)))
 			}

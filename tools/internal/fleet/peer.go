@@ -202,6 +202,8 @@ type RosterEntry struct {
 	Peer string `json:"peer"`
 	Up   bool   `json:"up"`
 	Slow bool   `json:"slow"`
+
+	Witness bool `json:"witness"`
 }
 
 // Do runs a command with --json.
