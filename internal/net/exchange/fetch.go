@@ -44,6 +44,7 @@ type job struct {
 	plain    bool // parcels have gone wrong, or don't suit the link
 	fine     bool // an earlier command got only a little of it before its link broke
 	glancing bool // only the likely holders are asked, once
+	nearest  bool // custodians are asked in the order of their round trips
 	requests *requests
 	unsought []link.Target // stations that are connected, but did not answer this pass's seek
 	unheard  bool          // some boat or station that is connected may have more than it has sent in this pass
@@ -56,25 +57,33 @@ type job struct {
 
 // Fetch implements fetch.Remote.
 func (x *Exchange) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
-	return x.fetch(ctx, w, got, false)
+	return x.fetch(ctx, w, got, nil)
 }
 
 // Glancing returns a station's reader for what may well be nowhere. It asks only
 // the likely holders, and only once, so a miss costs no wait and no search of the fleet.
-func (x *Exchange) Glancing() fetch.Reader { return fetch.Reader{Store: x.Store, Remote: glance{x}} }
-
-type glance struct{ *Exchange }
-
-func (g glance) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
-	return g.fetch(ctx, w, got, true)
+func (x *Exchange) Glancing() fetch.Reader {
+	return fetch.Reader{Store: x.Store, Remote: glance{x, nil}}
 }
 
-func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk), glancing bool) error {
+type glance struct {
+	*Exchange
+	queue *Queue // may be nil
+}
+
+func (g glance) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	return g.fetch(ctx, w, got, &g)
+}
+
+func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk), g *glance) error {
 	j, err := x.newJob(w, got)
 	if err != nil {
 		return err
 	}
-	if j.glancing = glancing; x.isStation() {
+	if j.glancing = g != nil; j.glancing && g.queue != nil {
+		g.queue.lend(j)
+	}
+	if x.isStation() {
 		j.stall = beforeBoats(ctx, j.stall)
 	}
 	todo, first := w.From, true
@@ -126,9 +135,12 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		if !x.isStation() && !done {
 			fetch.SettleDoubts(ctx)
 		}
-		return done || glancing, err
+		return done || j.glancing, err
 	})
-	if j.requests.running.Wait(); errors.Is(err, op.ErrUnreachable) && outer.Err() == nil {
+	if j.requests.queue == nil {
+		j.requests.running.Wait()
+	}
+	if errors.Is(err, op.ErrUnreachable) && outer.Err() == nil {
 		j.requests.holdUp.charge(outer)
 		return cmp.Or(j.requests.gaveUp, err)
 	}
@@ -272,14 +284,16 @@ func inKeyOrder(subtrees []prolly.Subtree) []prolly.Subtree {
 // have failed lately come last if their links are alive, as they may only have been busy.
 func (j *job) holders(anchor []byte) []member.ID {
 	roster, self := j.x.Rosters.Roster(), j.x.Self.ID()
-	var ids []member.ID
+	var ids, builders []member.ID // those that are asked first, and after the custodians
 	for _, hint := range j.want.Hint {
 		ids = append(ids, hint)
 	}
 	if anchor == nil {
 		ids, anchor = j.x.topHolders(ids), self[:]
-	} else {
+	} else if !j.nearest || j.x.Builders.uncopied(anchor) {
 		ids = append(ids, j.x.Builders.Of(anchor)...)
+	} else {
+		builders = j.x.Builders.Of(anchor)
 	}
 	hints := len(ids)
 	for id := range roster.Order(anchor) {
@@ -287,7 +301,12 @@ func (j *job) holders(anchor []byte) []member.ID {
 			break
 		}
 	}
-	sequencerLast(roster, ids[hints:min(hints+roster.Copies(), len(ids))])
+	custodians := ids[hints:min(hints+roster.Copies(), len(ids))]
+	if j.nearest {
+		j.x.nearestFirst(custodians)
+	}
+	sequencerLast(roster, custodians)
+	ids = slices.Insert(ids, hints+len(custodians), builders...)
 	seen, node := map[member.ID]bool{self: true}, j.x.Node
 	return j.x.Health.UpFirst(slices.DeleteFunc(ids, func(id member.ID) bool {
 		skip := seen[id] || j.x.Health.Down(id) && (!node.Connected(id) || node.Silence(id) > custodianStall)

@@ -22,13 +22,14 @@ import (
 
 // requests is the walks that one fetch has under way.
 type requests struct {
-	running sync.WaitGroup
+	running *sync.WaitGroup
+	ends    *bell  // rings when any of them does
+	queue   *Queue // if not nil, they outlast the fetch
 
 	mu         sync.Mutex
 	unanswered map[link.Target]int
 	slow       map[requestID]bool  // that are left open; nil until there has been one
 	came       map[chunk.Hash]bool // since then
-	ended      chan struct{}       // closed and replaced when any request ends
 	gaveUp     error               // why a station that gathers for this boat last did so
 	holdUp     *holdUp             // nil outside a Fetch, which alone has stations gather
 }
@@ -39,7 +40,7 @@ type requestID struct {
 }
 
 func newRequests() *requests {
-	return &requests{unanswered: map[link.Target]int{}, ended: make(chan struct{})}
+	return &requests{running: new(sync.WaitGroup), ends: new(bell), unanswered: map[link.Target]int{}}
 }
 
 func (r *requests) locked(f func()) {
@@ -86,8 +87,17 @@ var errOvertaken = errors.New("another source has sent it")
 
 // request makes one walk, and returns what it has not brought by the time that it ends or stalls.
 func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtree, depth fetch.Depth, gather bool) []prolly.Subtree {
-	r, id, stall := j.requests, requestID{to, todo[0].Hash}, j.stall
-	ctx, cancel := context.WithCancelCause(outer)
+	r, life := j.requests, outer
+	var over <-chan struct{} // the fetch is, and the request is not
+	if r.queue != nil {
+		var mayAsk bool
+		if todo, mayAsk = j.awaitOwed(outer, to, todo); !mayAsk {
+			return todo
+		}
+		life, over = r.queue.ctx, outer.Done()
+	}
+	id, stall := requestID{to, todo[0].Hash}, j.stall
+	ctx, cancel := context.WithCancelCause(life)
 	watched := r.anySlow()
 	if watched {
 		j.cancelOnceHeld(ctx, todo, cancel)
@@ -114,9 +124,8 @@ func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtr
 			if r.unanswered[id.source] == 0 {
 				delete(r.unanswered, id.source)
 			}
-			close(r.ended)
-			r.ended = make(chan struct{})
 		})
+		r.ends.ring()
 	})
 	patient, stop := j.x.whilePatient(context.WithoutCancel(outer), to.ID)
 	defer stop()
@@ -130,6 +139,10 @@ func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtr
 		}
 		return left
 	case <-stalled:
+	case <-over:
+	}
+	if r.queue != nil {
+		r.queue.noteSlow(to, ended)
 	}
 	j.failed(outer, to, errStalled)
 	if !r.leaveOpen(id) {
@@ -166,8 +179,7 @@ func (j *job) cancelOnceHeld(ctx context.Context, todo []prolly.Subtree, cancel 
 	todo = slices.Clone(todo)
 	r.running.Go(func() {
 		for {
-			var ended <-chan struct{}
-			r.locked(func() { ended = r.ended })
+			ended := r.ends.listen()
 			// The last subtree is the last to come, and is cheap to look for.
 			if len(j.stillLacking(ctx, todo[len(todo)-1:])) == 0 && len(j.stillLacking(ctx, todo)) == 0 {
 				cancel(errOvertaken)

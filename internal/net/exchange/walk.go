@@ -76,12 +76,16 @@ func newWalkRequest(s index.Selection, from []prolly.Subtree, depth fetch.Depth)
 	req := walkRequest{Depth: depth}
 	if depth != fetch.Single {
 		req.From, req.Select = from, s
+		spans := make(prolly.Spans, len(from))
+		for i := range from {
+			spans[i] = from[i].Span
+		}
 		if s.Keys != nil {
-			spans := make(prolly.Spans, len(from))
-			for i := range from {
-				spans[i] = from[i].Span
-			}
 			req.Select.Keys = slices.DeleteFunc(slices.Clone(s.Keys), func(key []byte) bool { return !spans.Overlaps(key, append(slices.Clip(key), 0)) })
+		} else if len(s.Spans) > 1 && disjoint(from) { // a job has hundreds, and each source's nodes lie in a few
+			if near := slices.DeleteFunc(slices.Clone(s.Spans), func(span prolly.Span) bool { return !spans.Overlaps(span.Lo, span.Hi) }); len(near) > 0 {
+				req.Select.Spans = near
+			}
 		}
 		return req
 	}

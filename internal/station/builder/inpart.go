@@ -57,7 +57,7 @@ func (j *job) fetchTouched(ctx context.Context, order *epoch.Order, old []prolly
 	if len(keys) == 0 {
 		return nil
 	}
-	if err := j.x.Glancing().Ensure(ctx, fetch.Want{From: old, Select: index.Selection{Keys: keys}}); err != nil {
+	if err := j.queue.Reader().Ensure(ctx, fetch.Want{From: old, Select: index.Selection{Keys: keys}}); err != nil {
 		return err
 	}
 	j.Running.Go(func() { // only to save time, so the building doesn't wait for it, and asks for itself

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
@@ -31,7 +32,7 @@ type job struct {
 	spans    func() []byte // of its tasks, packed
 	began    time.Time
 	fetching time.Duration              // how long it took to get the old segments
-	tried    bool                       // to fetch them
+	queue    *exchange.Queue            // for them
 	inPart   func() map[chunk.Hash]bool // the old segments of which it fetches only the nodes that it reads
 	fetched  chan struct{}              // closed once it has them
 	movedAt  atomic.Int64               // when the machine was last told so, in intervals since began
@@ -59,6 +60,7 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	j.spans = sync.OnceValue(func() []byte { return packSpans(SpansOf(a.Order.Tasks)) })
 	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
 	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.FetchTimeout(b.x)), func(op.Progress) { j.moved() })
+	j.queue = b.x.NewQueue(j.Ctx, j.moved)
 	j.local, j.made, j.fetched = map[epoch.Name]*extsort.Set{}, make(chan made, 1), make(chan struct{})
 	j.inPart = sync.OnceValue(func() map[chunk.Hash]bool { return b.lackedInPart(a.Order) })
 	holders := map[member.ID]bool{}
@@ -103,6 +105,7 @@ func (b *Builder) dropJob(attempt epoch.Attempt) {
 	j := b.jobs[attempt]
 	delete(b.jobs, attempt)
 	j.Close(func() {
+		j.queue.Wait()
 		j.freeInputs()
 		for _, free := range slices.Backward(j.free) {
 			free()

@@ -25,7 +25,7 @@ import (
 // A job starts from old segments, which its station may lack: as a stand-in, when its copy is
 // late, or when it has been given the job to even out the work. A lane waits while they are fetched,
 // so the job asks only the likely holders. If that fails, a search goes on in the background, and the job
-// tries again. If all of a segment's custodians are down, it fails at once.
+// tries again. A holder that is slow is not asked again, but waited for. If all of a segment's custodians are down, it fails at once.
 
 // missingMemory is how long a failed search counts against a segment.
 const missingMemory = time.Minute
@@ -68,14 +68,11 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 		j.begin(order)
 	}
 	whole := j.copyOwn(ctx, slices.DeleteFunc(slices.Clone(old), j.isInPart), order.Large)
-	if !j.tried { // a job whose segment is lost tries again and again, and must not seem to be getting anywhere
-		ctx, j.tried = op.WithAdvances(ctx, j.moved), true
-	}
 	touched := make(chan error, 1)
 	go func() {
 		touched <- j.fetchTouched(ctx, order, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !j.isInPart(seg) }))
 	}()
-	err := cmp.Or(j.fetchOld(ctx, j.x.Glancing(), whole, spans), <-touched)
+	err := cmp.Or(j.fetchOld(ctx, j.queue.Reader(), whole, spans), <-touched)
 	if e.Failure = failureOf(err); err == nil {
 		j.fetching = time.Since(j.began)
 		j.arrival.Do(func() { close(j.fetched) })
