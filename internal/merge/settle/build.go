@@ -18,9 +18,11 @@ import (
 
 // A Job is one peer's share of a stage.
 type Job struct {
-	Base  history.Root   // that the tasks start from; needed for documents only
-	Tasks []prolly.Task  // in key order
-	Rows  []*extsort.Set // at least all those in the tasks' spans
+	Base  history.Root  // that the tasks start from; needed for documents only
+	Tasks []prolly.Task // in key order
+	// Listed is nil, unless Tasks leaves out old segments that have no entry in their spans. It then has them, for the sums.
+	Listed []prolly.Task
+	Rows   []*extsort.Set // at least all those in the tasks' spans
 	// Partial says that Base has the right documents, but not yet the other ranges.
 	Partial bool
 	// Await is nil unless Rows are still arriving. It waits for all those in span, and
@@ -158,6 +160,10 @@ func (s Merger) Indexes(ctx context.Context, job Job) (Outcome, error) {
 // run builds every task. Each worker gets its edits from start, and calls finish at its end.
 func (j Job) run(ctx context.Context, s Merger, stage string, start func(*Groups, *Sums) (e prolly.Edits, finish func() error)) (Outcome, error) {
 	segments, sums := make([]prolly.Subtree, len(j.Tasks)), make([]Sums, len(j.Tasks))
+	listed := j.Listed
+	if listed == nil {
+		listed = j.Tasks
+	}
 	progress := progress{Job: j, built: make([]bool, len(j.Tasks))}
 	err := eachOn(ctx, max(j.Workers, op.Workers()), len(j.Tasks), func(ctx context.Context, next func() (int, bool)) (err error) {
 		rows := j.newRows(ctx, s.Reader.Store, next)
@@ -178,7 +184,7 @@ func (j Job) run(ctx context.Context, s Merger, stage string, start func(*Groups
 			if err := applied.check(ctx, s.Source(j.Tasks[i]), j.Tasks[i], segments[i]); err != nil {
 				return err
 			}
-			current.noteTask(j.Tasks[i].Span, j.Tasks[i].Old)
+			current.noteTask(listed[i].Span, listed[i].Old)
 			current.noteBuilt(segments[i])
 			sums[i], current = current, Sums{}
 			op.Report(ctx, op.Progress{Stage: stage, Unit: "segments", Done: progress.finish(i), Total: int64(len(j.Tasks))})

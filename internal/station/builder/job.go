@@ -295,7 +295,7 @@ func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 
 // apply builds an order's segments. The rows that documents derive go to derived.
 func (j *job) apply(ctx context.Context, order *epoch.Order, rows []*extsort.Set, derived *extsort.Set) (settle.Outcome, error) {
-	work := settle.Job{Tasks: order.Tasks, Rows: rows, Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
+	work := settle.Job{Tasks: j.order.Work(), Listed: j.order.Tasks, Rows: rows, Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
 	if len(j.inPart()) > 0 {
 		work.Workers = partWorkers
 	} else if !order.Large && len(order.Inputs) == 0 {

@@ -91,7 +91,7 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 func (b *Builder) lackedBy(order *epoch.Order) ([]prolly.Subtree, index.Selection) {
 	b.x.Builders.Note(HintsOf(order.Locations))
 	b.x.Health.SetAbsent(order.Down)
-	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, b.mayLack) })
+	tasks := slices.DeleteFunc(slices.Clone(order.Work()), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, b.mayLack) })
 	return settle.OldSegments(tasks), index.Selection{Spans: SpansOf(tasks)}
 }
 

@@ -96,7 +96,9 @@ type (
 		From   history.Root
 		Log    chunk.Hash
 		Built  prolly.Rebuilt
-		Check  *Check // that must pass first; nil for a partial root
+		// Locations says who has built those, if the epoch is large.
+		Locations []Location
+		Check     *Check // that must pass first; nil for a partial root
 	}
 	// Sign has the partner give its word for its side's root. It is answered by [Signed].
 	Sign struct {

@@ -259,6 +259,8 @@ type Order struct {
 	Urgent bool `cbor:",omitempty"`
 	// Partly has the tasks of whose old segments the owner need fetch only what the rows touch, as the other side builds them whole.
 	Partly Bits `cbor:",omitempty"`
+	// Gaps has tasks whose old segments have no entry in their spans, so that the owner needs none of those.
+	Gaps Bits `cbor:",omitempty"`
 
 	Runs []history.Info `cbor:",omitempty"` // to sort
 
@@ -270,6 +272,20 @@ type Order struct {
 	Locations []Location `cbor:",omitempty"`
 
 	Commits *Commits `cbor:",omitempty"` // for documents
+}
+
+// Work returns the order's tasks, without the old segments that they take nothing from.
+func (o *Order) Work() []prolly.Task {
+	if o.Gaps == nil {
+		return o.Tasks
+	}
+	tasks := slices.Clone(o.Tasks)
+	for i := range tasks {
+		if o.Gaps.Has(i) {
+			tasks[i].Old = nil
+		}
+	}
+	return tasks
 }
 
 // RowsOf returns the name under which one of the order's sources is held.

@@ -121,6 +121,7 @@ type (
 		Tasks   prolly.TaskList
 		Weights []int  // of each task: TaskRows, and about how many rows it has
 		Touches []Bits // of each input that is held: the tasks for which it may have rows
+		Gaps    Bits   // some of the tasks whose old segments have no entry in their spans
 		Needs   []Bits // of each of Divide.Sorted that is inline: the tasks that have inline rows of its records
 		Err     string
 	}

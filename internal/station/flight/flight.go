@@ -428,6 +428,8 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	if e.Tasks, err = prolly.PlanList(ctx, tops, a.Base.Top, added, removed, touched); err != nil {
 		return e, err
 	}
+	gaps := make(chan epoch.Bits, 1)
+	go func(tasks prolly.TaskList) { gaps <- f.findGaps(ctx, &tasks) }(e.Tasks)
 	e.Weights = weigh(&e.Tasks, keys, sample)
 	f.placeSplits(ctx, a.Base, &e.Tasks, func(t int) int { return e.Weights[t] - epoch.TaskRows })
 	touches := covers.against(&e.Tasks, scatteredRuns*(len(f.x.Rosters.Roster().Succession())+1))
@@ -437,6 +439,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	if len(a.Sorted) > 0 {
 		e.Needs, err = f.trace(&e.Tasks, keys, a.Sorted)
 	}
+	e.Gaps = <-gaps
 	return e, cmp.Or(err, context.Cause(ctx))
 }
 
@@ -492,6 +495,9 @@ func (f *flight) inherit(ctx context.Context, root, base history.Root) {
 }
 
 func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
+	if f.looksForGaps() { // the next epoch may do so before this one is published
+		f.x.Builders.Note(builder.HintsOf(a.Locations))
+	}
 	root, err := f.makeRoot(ctx, a)
 	e := epoch.Assembled{Flight: a.Flight, Root: root}
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
@@ -117,5 +118,37 @@ func TestCrowd_catchesUpAfterALossOfPowerEverywhere(t *testing.T) {
 	f.AwaitAllCopies()
 	if r := boat.MustSync(); r.Root != root || !r.Fresh {
 		t.Errorf("a sync reports %+v, and the root was %s", r, root)
+	}
+}
+
+// Each record has a new id after all the old ones, a later time, and the same species and place. So each range has one gap for them all.
+func TestCrowd_newKeysInOneGapDoNotSendEveryBuilderToOneGroup(t *testing.T) {
+	t.Parallel()
+	const stations, records = member.SmallFleet + 2, 6000
+	f := NewFleet(t, stations, 5)
+	f.Load(1000)
+	f.AwaitAllCopies()
+	boat, edits := f.Join("boat"), make([]string, records)
+	for n := range edits {
+		edits[n] = fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"~%05d","scientificName":"Species 3","decimalLongitude":3.25,"decimalLatitude":3.25,"eventDate":"2026-06-01","tag":"%x"}}`,
+			n, Noise(n, 200))
+	}
+	boat.MustCommit(edits...)
+	walks := func(s *TestPeer) int64 { return s.Served("walk") + s.Served("walk.bulk") }
+	before := map[*TestPeer]int64{}
+	for _, s := range f.Stations {
+		before[s] = walks(s)
+	}
+	root := boat.SyncWith(f.Stations[stations-1].Addr()).Root
+	var most, all int64
+	for _, s := range f.Stations {
+		most, all = max(most, walks(s)-before[s]), all+walks(s)-before[s]
+	}
+	// In each range, each side's lead looks at the old segment, and the first and the last piece need it.
+	if t.Logf("%d walks, of which %d at one station", all, most); all > 2*4*3+stations/2 || most > stations/2 {
+		t.Error("that is too many")
+	}
+	if v := Must(f.Stations[1].Verify(Patient, root, tidewater.VerifyOptions{})); !v.OK || len(f.Stations[1].All(root)) != 1000+records {
+		t.Errorf("the root is wrong: %q", v.Problems)
 	}
 }
