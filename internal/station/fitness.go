@@ -110,8 +110,9 @@ func (d *driver) watchFitness(ctx context.Context) {
 		d.passedOver.Store(new(d.machine.PassedOver()))
 		d.mu.Unlock()
 		// What such a station has just built may be out of reach, and the copies would give way to the very queries that wait for it.
+		// In a large fleet some station is passed over in every burst, and all would then copy beside its epochs. There the other side's copy must do.
 		before := passedOver
-		if passedOver = len(d.passedOverBy(d.Sequencer())); passedOver > before {
+		if passedOver = len(d.passedOverBy(d.Sequencer())); passedOver > before && d.x.Slack() == 0 {
 			d.custody.Hurry()
 		}
 	}

@@ -39,6 +39,7 @@ type copier struct {
 	bases   []history.Root // to copy with the next root
 	done    history.Root   // the last that has left the queue
 	excused time.Time      // see excuse
+	slack   time.Duration  // the fleet's, which lengthens the timeouts that the copier gets over by itself
 
 	// held is the last heads of which a repair pass has found the share complete. They are retained, as a replay may start from them.
 	held        []chunk.Hash
@@ -126,6 +127,7 @@ func (cu *Custodian) CopyLoop(ctx context.Context) {
 		}
 		c.mu.Lock()
 		roots, before := slices.Clone(nextBatch(c.queue)), c.done
+		c.slack = cu.x.Slack()
 		c.mu.Unlock()
 		if len(roots) == 0 {
 			continue
@@ -203,6 +205,9 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	}()
 	for _, keys := range pagesOf(all, copiedAtOnce) {
 		c := copying{Custodian: cu, sources: cu.sources, deadline: deadline, before: cu.predecessorsIn(ctx, within(shares, keys))}
+		if countSegments(all) >= leastHeld {
+			c.sides = new(cu.host.Sides())
+		}
 		if c.run(givingWay, segmentsOf(within(all, keys))); givingWay.Err() != nil {
 			return false
 		}

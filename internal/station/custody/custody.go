@@ -58,6 +58,7 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/homes"
 	"tidewater/internal/store/chunk"
 )
@@ -79,6 +80,8 @@ type Host interface {
 	HoldTop(ctx context.Context, root history.Root, from member.ID) error
 	// SourcesOfRoots says whom to ask first for the nodes of a new root.
 	SourcesOfRoots() [][32]byte
+	// Sides returns the two sides as the station last heard of them.
+	Sides() epoch.Sides
 	// HoldBase makes the store hold the chunk and log of a root that a run builds on.
 	HoldBase(ctx context.Context, base chunk.Hash) error
 

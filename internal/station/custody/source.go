@@ -77,7 +77,8 @@ func (s *copySender) addSegment(ctx context.Context, w wantedSegment, position i
 	if err != nil {
 		return err
 	}
-	takers, small := len(without(s.roster().Custodians(w.Segment.Anchor), []member.ID{s.self})), nodes.len() < ownBundles
+	// The other side's builder is nearly always a custodian too. A bundle that waited for it would keep another out.
+	takers, small := len(without(s.roster().Custodians(w.Segment.Anchor), []member.ID{s.self}))-1, nodes.len() < ownBundles
 	for s.nodes += nodes.len(); nodes.len() > pieceNodes; nodes = nodes.after(pieceNodes) {
 		s.pieces = append(s.pieces, piece{nodeQueue: nodes.first(pieceNodes), takers: takers})
 	}

@@ -25,7 +25,9 @@ func (c *copier) excuse(until time.Time) {
 }
 
 // standsStill reports whether the copier is not worth waiting for. The caller holds mu.
-func (c *copier) standsStill() bool { return !c.patient.Load() && time.Since(c.excused) > stillAfter }
+func (c *copier) standsStill() bool {
+	return !c.patient.Load() && time.Since(c.excused) > stillAfter+c.slack
+}
 
 // WaitForCopier has repair passes wait even for a copier that stands still. It is for tests that must keep segments uncopied.
 func (cu *Custodian) WaitForCopier() { cu.copier.patient.Store(true) }

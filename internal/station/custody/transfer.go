@@ -96,6 +96,7 @@ type copying struct {
 	sources  func(anchor []byte) []member.ID
 	deadline time.Time    // until which both ends give way to calls; zero if a call is waiting
 	before   predecessors // nil unless the segments are of several roots
+	sides    *epoch.Sides // nil unless there is so much to copy that both sides should serve it
 
 	failed map[member.ID]bool
 	slow   []member.ID // those of them that were only slow
@@ -107,18 +108,20 @@ type copying struct {
 // run asks each segment's sources in turn.
 func (c *copying) run(ctx context.Context, segments []prolly.Subtree) {
 	defer c.db.Work()()
-	if c.failed = map[member.ID]bool{c.self: true}; c.before != nil {
+	if c.failed = map[member.ID]bool{c.self: true}; c.before != nil || c.sides != nil {
 		segments = c.askBuilders(ctx, slices.Clone(segments))
 	}
 	wanted := c.withOld(ctx, segments)
-	if c.askInTurn(ctx, slices.Clone(wanted), hedgeAfter); len(c.slow) > 0 {
+	terms := copyTerms{giveWay: c.deadline, limit: hedgeAfter}
+	if c.askInTurn(ctx, slices.Clone(wanted), c.sources, terms); len(c.slow) > 0 {
 		c.lastResort = true
-		c.askInTurn(ctx, slices.Clone(wanted), hedgeAfter)
+		c.askInTurn(ctx, slices.Clone(wanted), c.sources, terms)
 		c.lastResort = false
 		for _, id := range c.slow {
 			delete(c.failed, id)
 		}
-		c.askInTurn(ctx, wanted, longestCopy)
+		terms.limit = longestCopy
+		c.askInTurn(ctx, wanted, c.sources, terms)
 	}
 }
 
@@ -139,18 +142,18 @@ func (t copyTerms) grace() time.Duration {
 
 var errSlowSource = errors.New("it is taking too long")
 
-func (c *copying) askInTurn(ctx context.Context, wanted []wantedSegment, limit time.Duration) {
+func (c *copying) askInTurn(ctx context.Context, wanted []wantedSegment, sources func(anchor []byte) []member.ID, terms copyTerms) {
 	for turn := 0; len(wanted) > 0 && ctx.Err() == nil; turn++ {
 		shares := map[member.ID][]wantedSegment{}
 		wanted = slices.DeleteFunc(wanted, func(w wantedSegment) bool {
-			ids := c.sources(w.Segment.Anchor)
+			ids := sources(w.Segment.Anchor)
 			if turn >= len(ids) || c.HoldsWhole(w.Segment.Hash) {
 				return true
 			}
 			shares[ids[turn]] = append(shares[ids[turn]], w)
 			return false
 		})
-		c.askEach(ctx, shares, copyTerms{giveWay: c.deadline, limit: limit})
+		c.askEach(ctx, shares, terms)
 	}
 }
 

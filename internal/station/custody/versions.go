@@ -5,14 +5,17 @@ import (
 	"context"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
 // When copies lag, a custodian lacks several versions of the same keys, made by different builders. Each is cheapest
 // from its own builder, who has its list and its shortcuts, and after the version before, on which its deltas rest.
-// Hints don't say who built which. So every builder is asked for those that are its own, in rounds.
+// Hints don't say who built which. So each builder in turn is asked for those that are its own, in rounds.
 
 // maxRounds bounds those. What is left is taken from whoever has it.
 const maxRounds = 6
@@ -53,17 +56,29 @@ func (before predecessors) ready(lacking []prolly.Subtree) (ready []prolly.Subtr
 // askBuilders gets segments, oldest first, from their own builders. It returns those that are still lacking.
 func (c *copying) askBuilders(ctx context.Context, lacking []prolly.Subtree) []prolly.Subtree {
 	for range maxRounds {
-		shares, had := map[member.ID][]wantedSegment{}, len(lacking)
-		for _, w := range c.withOld(ctx, c.before.ready(lacking)) {
-			for _, id := range c.x.Builders.Of(w.Segment.Anchor) {
-				shares[id] = append(shares[id], w)
-			}
-		}
-		c.askEach(ctx, shares, copyTerms{giveWay: c.deadline, limit: hedgeAfter, own: true})
+		had := len(lacking)
+		c.askInTurn(ctx, c.withOld(ctx, c.before.ready(lacking)), c.builders, copyTerms{giveWay: c.deadline, limit: hedgeAfter, own: true})
 		lacking = slices.DeleteFunc(lacking, func(seg prolly.Subtree) bool { return c.HoldsWhole(seg.Hash) })
 		if len(lacking) == 0 || len(lacking) == had {
 			break
 		}
 	}
 	return lacking
+}
+
+// builders lists the likely builders of an anchor's segments.
+func (c *copying) builders(anchor []byte) []member.ID {
+	hinted := c.x.Builders.Of(anchor)
+	if c.sides == nil || xxh3.Hash(anchor)%2 == 0 {
+		return hinted
+	}
+	return append(unhinted(hinted, c.roster().Custodians(anchor), c.self, *c.sides), hinted...)
+}
+
+// unhinted returns the other custodians on the side of which no builder is known. Hints name one on the partner's side only if it is
+// no custodian, so the sequencer's side would serve all copies. For half of the anchors, all who copy therefore ask these first.
+func unhinted(hinted, custodians []member.ID, self member.ID, sides epoch.Sides) []member.ID {
+	return slices.DeleteFunc(slices.Clone(custodians), func(id member.ID) bool {
+		return id == self || len(hinted) == 0 || slices.ContainsFunc(hinted, func(builder member.ID) bool { return !sides.Apart(id, builder) })
+	})
 }

@@ -1,8 +1,11 @@
 package custody
 
 import (
+	"slices"
 	"testing"
 
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -26,6 +29,27 @@ func TestPredecessors(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("of %s, %s are ready, not %s", lacking, got, want)
+		}
+	}
+}
+
+// Odd stations are on the second side, and station 1 asks.
+func TestUnhinted(t *testing.T) {
+	ids := func(digits string) (all []member.ID) {
+		for _, d := range []byte(digits) {
+			all = append(all, member.ID{d})
+		}
+		return all
+	}
+	for name, c := range map[string]struct{ hinted, custodians, want string }{
+		"its_own_side":      {"2", "1234", "3"},
+		"the_other_side":    {"3", "1234", "24"},
+		"both_are_hinted":   {"27", "1234", ""},
+		"alone_on_its_side": {"2", "1246", ""},
+		"not_lately_built":  {"", "1234", ""},
+	} {
+		if got := unhinted(ids(c.hinted), ids(c.custodians), ids("1")[0], epoch.NewSides(1, ids("1357"))); !slices.Equal(got, ids(c.want)) {
+			t.Errorf("%s: it asks %v, not %v", name, got, ids(c.want))
 		}
 	}
 }
