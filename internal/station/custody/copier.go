@@ -205,7 +205,7 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	}()
 	for _, keys := range pagesOf(all, copiedAtOnce) {
 		c := copying{Custodian: cu, sources: cu.sources, deadline: deadline, before: cu.predecessorsIn(ctx, within(shares, keys))}
-		if countSegments(all) >= leastHeld {
+		if countSegments(all) >= leastSpread {
 			c.sides = new(cu.host.Sides())
 		}
 		if c.run(givingWay, segmentsOf(within(all, keys))); givingWay.Err() != nil {

@@ -66,6 +66,9 @@ func (c *copying) askBuilders(ctx context.Context, lacking []prolly.Subtree) []p
 	return lacking
 }
 
+// leastSpread is the fewest segments that are worth the further requests by which both sides come to serve them.
+const leastSpread = 24
+
 // builders lists the likely builders of an anchor's segments.
 func (c *copying) builders(anchor []byte) []member.ID {
 	hinted := c.x.Builders.Of(anchor)
