@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
@@ -31,7 +32,7 @@ type job struct {
 	spans    func() []byte // of its tasks, packed
 	began    time.Time
 	fetching time.Duration              // how long it took to get the old segments
-	tried    bool                       // to fetch them
+	queue    *exchange.Queue            // for them
 	inPart   func() map[chunk.Hash]bool // the old segments of which it fetches only the nodes that it reads
 	fetched  chan struct{}              // closed once it has them
 	movedAt  atomic.Int64               // when the machine was last told so, in intervals since began
@@ -59,6 +60,7 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	j.spans = sync.OnceValue(func() []byte { return packSpans(SpansOf(a.Order.Tasks)) })
 	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
 	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.FetchTimeout(b.x)), func(op.Progress) { j.moved() })
+	j.queue = b.x.NewQueue(j.Ctx, j.moved)
 	j.local, j.made, j.fetched = map[epoch.Name]*extsort.Set{}, make(chan made, 1), make(chan struct{})
 	j.inPart = sync.OnceValue(func() map[chunk.Hash]bool { return b.lackedInPart(a.Order) })
 	holders := map[member.ID]bool{}
@@ -103,6 +105,7 @@ func (b *Builder) dropJob(attempt epoch.Attempt) {
 	j := b.jobs[attempt]
 	delete(b.jobs, attempt)
 	j.Close(func() {
+		j.queue.Wait()
 		j.freeInputs()
 		for _, free := range slices.Backward(j.free) {
 			free()
@@ -240,6 +243,7 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 		j.custody.NoteLargeJob()
 		m.result.Took = time.Since(pulled)
 		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", j.pulled.Rows(),
+			"pulled_bytes", j.pulled.Bytes(), "lead", order.Lead,
 			"fetching", j.fetching.Round(time.Millisecond), "pulling", pulled.Sub(j.began).Round(time.Millisecond), "building", m.result.Took.Round(time.Millisecond))
 	}
 	j.freeInputs()
@@ -292,7 +296,7 @@ func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 
 // apply builds an order's segments. The rows that documents derive go to derived.
 func (j *job) apply(ctx context.Context, order *epoch.Order, rows []*extsort.Set, derived *extsort.Set) (settle.Outcome, error) {
-	work := settle.Job{Tasks: order.Tasks, Rows: rows, Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
+	work := settle.Job{Tasks: j.order.Work(), Listed: j.order.Tasks, Rows: rows, Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
 	if len(j.inPart()) > 0 {
 		work.Workers = partWorkers
 	} else if !order.Large && len(order.Inputs) == 0 {
