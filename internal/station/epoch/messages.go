@@ -179,7 +179,7 @@ type Heartbeat struct {
 	Term uint64
 	// Deposal is the one that the sender goes by, if any.
 	Deposal Deposal `cbor:",omitzero"`
-	// Work is what the sender has in hand as the partner of Sequencer.
+	// Work is what the sender has in hand as the partner of Sequencer. A change in it waits for the next interval.
 	Work LargeWork `cbor:",omitzero"`
 }
 

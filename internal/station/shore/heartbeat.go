@@ -55,6 +55,7 @@ func (m *Machine) announce(now epoch.Time, newTerm bool) {
 		h.Term++
 	}
 	was := m.current
+	was.Work = h.Work // which can wait for the next heartbeat
 	if m.current = h; h.Unfit && !was.Unfit {
 		m.sayAtOnce(m.callers) // its successor must not wait for the very disk that is at fault
 	} else if h != was {
