@@ -174,3 +174,23 @@ func TestCopiesCostOnlyTheirEdits(t *testing.T) {
 		}
 	}
 }
+
+func TestBothSidesServeCopies(t *testing.T) {
+	withEachNumberOfCopies(t, 6, func(t *testing.T, f *Fleet, _ float64) {
+		const served = "tidewater_custody_served_bytes_total"
+		second := f.Across(f.Stations[0])
+		totals := func() (all, bySecond float64) {
+			for _, s := range second {
+				bySecond += s.Metric(t, served)
+			}
+			return f.Total(served), bySecond
+		}
+		allBefore, secondBefore := totals()
+		f.Stations[0].Rewrite(8000, 1)
+		f.AwaitAllCopies()
+		all, bySecond := totals()
+		if part := (bySecond - secondBefore) / (all - allBefore); !(part > 0.25 && part < 0.75) {
+			t.Errorf("the partner's side served %.0f%% of the bytes", 100*part)
+		}
+	})
+}
