@@ -235,6 +235,9 @@ func (r *record) printAccounts(w io.Writer, s *summary) {
 			for _, print := range []func(io.Writer){a.printLimit, a.printStages, a.printJobs, a.printShares, a.printLast, a.printHotSpots} {
 				print(w)
 			}
+		} else if _, name, _ := strings.Cut(a.step.Name, "/"); name == "boats" || name == "ageing" { // crowds that are not on the clock
+			fmt.Fprintf(w, "\n## %s\n", a.step.Name)
+			a.printHotSpots(w)
 		}
 	}
 }

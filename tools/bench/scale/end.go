@@ -15,7 +15,8 @@ import (
 func (m *machine) end(ctx context.Context) {
 	m.between(ctx, "deliver", false, m.Limit, m.withMost(m.ChoreLimit/3, m.settleAll))
 	var root string
-	m.between(ctx, "agree", false, m.Limit, func(ctx context.Context, _ step) error {
+	m.between(ctx, "agree", false, m.Limit, func(ctx context.Context, s step) error {
+		s.wait(ctx, m.Spread*time.Duration(m.Index)/time.Duration(m.Machines))
 		return m.each(m.everyPeer(), func(_ int, p *peer) error {
 			if _, err := p.insist(ctx, "sync"); err != nil {
 				return err

@@ -32,6 +32,9 @@ func (a *account) printHotSpots(w io.Writer) {
 			}
 			return text
 		}
+		if sum(metered, figure) == 0 {
+			return
+		}
 		sorted := slices.SortedStableFunc(slices.Values(metered), func(x, y *usageRow) int { return cmp.Compare(figure(y), figure(x)) })
 		of := func(is func(int) bool) string {
 			if i := slices.IndexFunc(sorted, func(u *usageRow) bool { return is(u.Machine) }); i >= 0 {
@@ -48,10 +51,12 @@ func (a *account) printHotSpots(w io.Writer) {
 	}
 	none := func(*usageRow) float64 { return 0 }
 	row("CPU, s", func(u *usageRow) float64 { return u.CPU }, none)
+	row("Its machine busy, s", func(u *usageRow) float64 { return u.Busy * a.step.Seconds }, none)
 	row("Sent, MB", func(u *usageRow) float64 { return float64(u.Sent) / megabyte }, none)
 	row("Received, MB", func(u *usageRow) float64 { return float64(u.Received) / megabyte }, none)
 	row("Peak memory, MiB", func(u *usageRow) float64 { return float64(u.PeakMemory) / mebibyte }, none)
 	row("Boats connected", func(u *usageRow) float64 { return u.Attending }, none)
+	row("Serving `rows`, s", func(u *usageRow) float64 { return u.Counters["request_seconds rows"] }, none)
 	most := map[string]float64{}
 	for _, u := range metered {
 		for name, n := range u.Counters {

@@ -24,6 +24,9 @@ import (
 // those are the same from run to run.
 const elders = 5
 
+// joinEvery paces the boats. Each join makes three requests of every witness, and is given up if those take seconds.
+const joinEvery = 15 * time.Millisecond
+
 // up founds the atlas, and has the stations and then the boats join.
 func (m *machine) up(ctx context.Context) {
 	stations := m.layout.Stations
@@ -48,8 +51,11 @@ func (m *machine) up(ctx context.Context) {
 		return err
 	})
 	m.chore(ctx, "roster", m.awaitRoster)
-	m.between(ctx, "boats", false, m.Limit, func(ctx context.Context, _ step) error {
-		return m.each(m.allBoats(), func(i int, p *peer) error { return m.join(ctx, p, stations, i) })
+	m.between(ctx, "boats", false, m.Limit, func(ctx context.Context, s step) error {
+		return m.each(m.allBoats(), func(i int, p *peer) error {
+			s.wait(ctx, time.Duration(i)*joinEvery)
+			return m.join(ctx, p, stations, i)
+		})
 	})
 }
 
