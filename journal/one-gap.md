@@ -27,6 +27,7 @@ One figure doesn't fit: such a try also asks two stand-ins, and no fifth station
 | A large epoch's share that is only waiting for a slow holder is not done again while other shares are being served | Not measured. The script `busy-holder` |
 
 The lead's look takes a round trip, beside its other work on the tasks, and is given up after a second. A false gap would lose entries on one side, and so make no root.
+The sums can't show that, so a job is done again if a later lead's order doesn't name the same gaps.
 
 ## Not built
 - **Sending the shared nodes with the order.** Each would carry some 30 KB through the lead's one core, to say that there is nothing in them.

@@ -15,7 +15,7 @@ import (
 // TestScenarios runs the files in testdata on the owner of station m, which follows
 // sequencer s. Job E1 is of epoch E, and x@b is the rows named x that station b holds.
 //
-//	order E1 x@b y=p@c+q@d   gives a job its inputs, of which y is in two pieces; "hold" has it keep its rows
+//	order E1 x@b y=p@c+q@d   gives a job its inputs, of which y is in two pieces; "hold" has it keep its rows, and "gap" names one
 //	order E1 key=k urgent    has it make the lost segment at key k again
 //	fetched E1               answers its Fetch; "built" its Build; either may add "fails", and the first "late"
 //	pulled E1 b              ends a pull well; "at=k" breaks it at key k, and "gone=x" for want of rows x
@@ -97,6 +97,9 @@ func (w *world) sender(c scenario.Command) member.ID {
 func orderOf(c scenario.Command) *epoch.Order {
 	order := &epoch.Order{Epoch: scenario.Name(c[1][:1]), Name: scenario.Name(c[1]), Hold: c.Has("hold"), Urgent: c.Has("urgent")}
 	order.Sides = epoch.NewSides(0, scenario.IDs(c.Value("second")))
+	if c.Has("gap") {
+		order.Gaps = epoch.AllBits(1)
+	}
 	if key := c.Value("key"); key != "" {
 		order.Tasks = []prolly.Task{{Span: prolly.Span{Lo: []byte(key)}}}
 	}
