@@ -1,6 +1,8 @@
 package assembler
 
 import (
+	"slices"
+
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
@@ -12,8 +14,8 @@ const fewRows = 4096
 // Benched says that a station is not to be waited for. Its unfinished shares go to others. What it has finished is made
 // again as far as it would be slow to hand that over: all if it is out of reach, and its rows if its processor is slow.
 func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
-	if why.OutOfReach() {
-		a.doubtTwin(id)
+	if why.OutOfReach() && a.Sides.Apart(id, a.Here) && !slices.Contains(a.twin.benched, id) {
+		a.twin.benched = append(a.twin.benched, id)
 	}
 	for _, st := range a.stages {
 		for _, sh := range st.all[st.offered:] {
@@ -26,6 +28,17 @@ func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 				sh.lose(why.String())
 				sh.stored = stored
 			}
+		}
+	}
+	a.advance(now)
+}
+
+// Returned says that a station is off the bench. What it had built is in reach again, and nothing need wait for the stand-ins.
+func (a *Assembler) Returned(now epoch.Time, id member.ID) {
+	a.twin.benched = slices.DeleteFunc(a.twin.benched, func(other member.ID) bool { return other == id })
+	for _, sh := range a.shares() {
+		if sh.owner == id && sh.away {
+			sh.away, sh.stored = false, true
 		}
 	}
 	a.advance(now)

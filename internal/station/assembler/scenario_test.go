@@ -45,6 +45,7 @@ import (
 //	restart ab                gives them new streams, on which they list no jobs
 //	distrust ab               marks them as having held up an earlier epoch
 //	slow a                    benches a station for its processor
+//	silent a, back a          benches one as silent, and takes it off the bench
 //	bench a                   has it on the bench when work is given out
 //	still                     shows whether it only waits for old segments
 //	locations                 shows where readers would be told to look
@@ -139,6 +140,10 @@ func (w *world) Do(c scenario.Command) bool {
 		w.benched = scenario.IDs(c.Word(1))
 	case "slow":
 		w.assembler.Benched(w.Now, c.Station(1), epoch.SlowProcessor)
+	case "silent":
+		w.assembler.Benched(w.Now, c.Station(1), epoch.Silent)
+	case "back":
+		w.assembler.Returned(w.Now, c.Station(1))
 	case "busy":
 		w.busy = scenario.IDs(c[1])
 	case "remaking":

@@ -179,7 +179,12 @@ func (a *Assembler) Whole() bool {
 }
 
 // twin is what is known of the other side's copy of the new segments.
-type twin struct{ built, doubted bool }
+type twin struct {
+	built, doubted bool
+	benched        []member.ID // of its stations, those that are out of reach for now
+}
+
+func (t *twin) stands() bool { return t.built && !t.doubted && len(t.benched) == 0 }
 
 // Twinned says that the other side has made the same root. A builder that is lost after that leaves nothing
 // to make again, for as long as all of the other side stays.
@@ -192,7 +197,7 @@ func (a *Assembler) HasTwin() bool {
 			return false
 		}
 	}
-	return a.twin.built && !a.twin.doubted
+	return a.twin.stands()
 }
 
 func (a *Assembler) doubtTwin(id member.ID) {
@@ -200,7 +205,7 @@ func (a *Assembler) doubtTwin(id member.ID) {
 }
 
 func (sh *share) twinned() bool {
-	return sh.stage.twin.built && !sh.stage.twin.doubted && sh.result != nil && !sh.only
+	return sh.stage.twin.stands() && sh.result != nil && !sh.only
 }
 
 // Account says who has made what so far.

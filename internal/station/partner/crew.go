@@ -28,12 +28,13 @@ type crew struct {
 	succession []member.ID
 	earlier    epoch.Roster // whose custodians have the segments, until an assignment says that the new ones do
 
-	term    epoch.Appointment
-	began   epoch.Time
-	hands   map[member.ID]*hand
-	muster  map[member.ID]epoch.Standing
-	bench   epoch.Bench
-	stalled []member.ID // since the last tick
+	term     epoch.Appointment
+	began    epoch.Time
+	joinedAt epoch.Time // when the last station joined
+	hands    map[member.ID]*hand
+	muster   map[member.ID]epoch.Standing
+	bench    epoch.Bench
+	stalled  []member.ID // since the last tick
 }
 
 // A hand is a station that has, or has had, a stream to this one.
@@ -45,6 +46,7 @@ type hand struct {
 	moved    epoch.Time
 	suspect  bool
 	trustAt  epoch.Time
+	drag     assembler.Drag
 }
 
 // SetRoster takes the roster.
@@ -98,9 +100,25 @@ func (c *crew) Joined() (n int) {
 
 // mustered reports whether the side has had time to say which jobs it has.
 func (c *crew) mustered(now epoch.Time) bool {
-	return now-c.began >= joinTimeout || !slices.ContainsFunc(c.succession, func(id member.ID) bool {
-		return !c.term.Sides.Apart(id, c.self) && c.Up(id) && c.bench.Of(id) == 0 && !c.joined(id)
-	})
+	awaited := c.awaited()
+	return awaited == 0 || now-c.began >= joinTimeout && !c.isGathering(now, awaited)
+}
+
+// awaited counts the side's stations that seem sound, and have not joined.
+func (c *crew) awaited() (n int) {
+	for _, id := range c.succession {
+		if !c.term.Sides.Apart(id, c.self) && !c.joined(id) && c.bench.Of(id) == 0 && c.Up(id) {
+			n++
+		}
+	}
+	return n
+}
+
+// isGathering reports whether the joins of a large side are still coming, or so many are missing that the delay is not theirs.
+// Those stations have the side's finished jobs.
+func (c *crew) isGathering(now epoch.Time, awaited int) bool {
+	slack := member.Slack(c.Size())
+	return slack > 0 && now-c.began < joinTimeout+slack && (now-c.joinedAt < joinTimeout || awaited > c.Size()/50)
 }
 
 func (c *crew) found(name epoch.Name) (found []assembler.Found) {
@@ -137,7 +155,7 @@ func (p *Partner) GotUp(now epoch.Time, from member.ID, m epoch.Up) {
 	switch p.now = now; {
 	case m.Join != nil:
 		if p.hand(from).join = m.Join; p.joined(from) {
-			p.hands[from].lost = false
+			p.hands[from].lost, p.joinedAt = false, now
 			p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Attached(now, from, m.Join.Jobs) })
 		}
 	case p.sequencer.IsZero():
@@ -179,16 +197,22 @@ func (p *Partner) setBench(bench epoch.Bench) {
 			p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Benched(p.now, b.Station, b.Why) })
 		}
 	}
+	for _, b := range before {
+		if bench.Of(b.Station) == 0 && p.Up(b.Station) && p.joined(b.Station) {
+			p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Returned(p.now, b.Station) })
+		}
+	}
 }
 
 // noteLosses tells the assemblers of the side's stations that have not joined in time.
 func (p *Partner) noteLosses() {
+	gathering := p.isGathering(p.now, p.awaited())
 	for _, id := range p.succession {
 		if p.term.Sides.Apart(id, p.self) {
 			continue
 		}
 		h := p.hand(id)
-		if h.suspect = p.now < h.trustAt; !h.lost && !p.joined(id) && p.now >= h.lostAt {
+		if h.suspect = p.now < h.trustAt; !h.lost && !p.joined(id) && p.now >= h.lostAt && (!gathering || h.lostAt != p.began+joinTimeout) {
 			h.lost = true
 			p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Lost(p.now, id) })
 		}
@@ -216,8 +240,10 @@ func (c *crew) Stalled(id member.ID)                { c.stalled = append(c.stall
 func (c *crew) Spared(id member.ID) bool            { return c.muster[id].Spared }
 
 func (c *crew) Speed(id member.ID) float64 {
-	return float64(max(epoch.SpeedSteps-int(c.muster[id].Slower), 1)) / epoch.SpeedSteps
+	return c.hand(id).drag.Slow(float64(epoch.SpeedSteps-int(c.muster[id].Slower)) / epoch.SpeedSteps)
 }
+
+func (c *crew) Took(id member.ID, times float64) { c.hand(id).drag.Took(times) }
 
 func (c *crew) Suspect(id member.ID, now epoch.Time) {
 	h := c.hand(id)
@@ -226,7 +252,6 @@ func (c *crew) Suspect(id member.ID, now epoch.Time) {
 
 // The rest is the sequencer's business. An old segment that is being made again holds up its side too.
 
-func (c *crew) Took(member.ID, float64)                               {}
 func (c *crew) Remade(bool) epoch.Time                                { return 0 }
 func (c *crew) LackedSince(now epoch.Time, _ []chunk.Hash) epoch.Time { return now }
 func (c *crew) Repairing() bool                                       { return false }

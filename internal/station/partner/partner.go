@@ -215,6 +215,9 @@ func (p *Partner) planned(f *flight, e epoch.Planned) {
 	name := epoch.NameOf(commits.Base, e.Log, sides)
 	next := assembler.Epoch{Flight: f.number, Name: name, Large: f.Large, Commits: commits, Here: p.self, Sides: sides,
 		Log: e.Log, Lots: e.Lots, Unsorted: e.Unsorted, Found: p.found(name), Patient: true}
+	if f.Large && p.Size() > member.SmallFleet { // its whole side waits for its core
+		next.Spare = p.self
+	}
 	f.assembler = assembler.New(p.now, next, &p.crew, p.out)
 }
 

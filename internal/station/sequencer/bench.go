@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// A station that keeps showing a symptom (symptoms.go) is benched: other custodians are given its work, it gets no more,
+// A station that keeps showing a symptom (symptoms.go, patience.go) is benched: other custodians are given its work, it gets no more,
 // and every station asks it last. It stays up, and its results still count. So benching needs no search or repair,
 // and no replay of any epoch that is remembered. It can thus be far quicker than taking a station for down.
 // A sequencer that benches itself gives up the lead.
@@ -19,20 +19,15 @@ import (
 // is given out once in seatTime, and none is while many stations ail. See journal/benching.md.
 
 const (
-	// benchAfter is how long a symptom must last, unless it is silence. That is three pulses.
-	benchAfter = 2*epoch.PulseInterval + epoch.TickInterval
-	// abdicateAfter is the same for the sequencer itself, which costs more to replace.
-	abdicateAfter = benchAfter + 2*epoch.PulseInterval
-	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are always starved for up to 4.5 s,
-	// and doing one's work again holds up an epoch for longer than this.
-	processorAfter = benchAfter + 8*epoch.PulseInterval
 	// seatTime is about as long as a large epoch takes.
 	seatTime = 30 * time.Second
 	// A station that was silent returns after briefRest without a symptom. A slow one may show none while it is idle,
 	// and so needs firstRest. The rest doubles each time, up to longestRest, until the station has worked for that long.
-	briefRest   = 5 * time.Second
+	briefRest   = time.Second
 	firstRest   = seatTime
 	longestRest = 5 * time.Minute
+	// absentRest outlasts the time in which the stations' links give up on one that was lost with the last sequencer.
+	absentRest = 10 * time.Second
 )
 
 // seatsFor returns how many of so many stations may be benched at once: 2%, but two if that leaves a third of the fleet.
@@ -43,8 +38,9 @@ func mostAiling(stations int) int { return max(seatsFor(stations), stations/8) }
 
 // A bench is what the sequencer remembers of benching, apart from each station's seat.
 type bench struct {
-	usual norms
-	shown epoch.Bench // as the stations were told
+	usual    norms
+	patience patience
+	shown    epoch.Bench // as the stations were told
 }
 
 // A seat is one station's place on the bench.
@@ -118,7 +114,7 @@ func (s *Sequencer) benchSilentSites(stations []*station) {
 func (s *Sequencer) benchAbsent(ids []member.ID) {
 	for _, id := range ids {
 		if s.Size() > member.SmallFleet && s.Benched(id) == 0 {
-			s.station(id).seat = seat{benched: epoch.Silent, absent: true, ailedAt: s.now, rest: member.Slack(s.Size()) + 2*briefRest}
+			s.station(id).seat = seat{benched: epoch.Silent, absent: true, ailedAt: s.now, rest: member.Slack(s.Size()) + absentRest}
 		}
 	}
 	s.showBench()
@@ -168,15 +164,10 @@ func (s *Sequencer) benchWorst(stations []*station) {
 }
 
 func (s *Sequencer) isDue(st *station) bool {
-	if st.symptom == epoch.SlowProcessor && s.Size() >= member.LargeFleet && st.starved < processorAfter {
-		return false
-	} else if st.id != s.self {
-		return st.symptom == epoch.Silent || st.symptom != 0 && st.ailing >= benchAfter
-	}
 	couldLead := func(other *station) bool {
 		return other != st && other.attached && other.ready && other.benched == 0 && !s.PassedOver(other.id)
 	}
-	return st.symptom != 0 && st.ailing >= abdicateAfter && slices.ContainsFunc(s.listed(), couldLead)
+	return s.hasLasted(st) && (st.id != s.self || slices.ContainsFunc(s.listed(), couldLead))
 }
 
 func (s *Sequencer) seatStation(st *station, why epoch.Slowness) {
@@ -224,7 +215,9 @@ func (s *Sequencer) reviewSeat(st *station) {
 		s.tellAll(func(a *assembler.Assembler) { a.Benched(s.now, st.id, st.benched) })
 	}
 	if s.now-st.ailedAt >= st.rest || st.benched == epoch.Silent && !st.up && !st.absent {
-		st.benched = 0
+		if st.benched = 0; st.attached {
+			s.tellAll(func(a *assembler.Assembler) { a.Returned(s.now, st.id) })
+		}
 	}
 }
 
@@ -250,7 +243,7 @@ func (s *Sequencer) showBench() {
 // attachToBench takes a station's hello. Those that an earlier sequencer has found slow stay benched, on their own word or this station's.
 // Anyone's word does for one that has given up the lead and is yet to attach, as this station may not have heard why.
 func (s *Sequencer) attachToBench(st *station, hello epoch.Hello) {
-	st.pulsing, st.quiet, st.ailing = false, 0, 0
+	st.pulsing, st.quiet, st.ailing, st.lasted = false, 0, 0, 0
 	if st.absent || st.benched == epoch.Outvoted && len(hello.Bench) == 0 { // it has restarted, and may have been repaired
 		st.seat = seat{}
 	}

@@ -148,7 +148,7 @@ func (f *fleet) Down() []member.ID {
 func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration) {
 	s.Closed(now, id, false)
 	st := s.station(id)
-	st.open, st.distance = true, distance
+	st.open, st.distance, st.quiet = true, distance, 0 // a silence that ends like this was no mere gap
 }
 
 // station lists one that is new.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 )
 
@@ -18,8 +19,6 @@ const (
 	slowFactor = 4
 	// leastSilence is three missed pulses.
 	leastSilence = 3 * epoch.PulseInterval
-	// A gap between a station's messages is remembered for gapMemory times its length.
-	gapMemory = 30
 	// A flush that is late by less than leastFlush holds up no call for long. Others' flushes count for flushMemory.
 	leastFlush  = time.Second
 	flushMemory = 5 * time.Second
@@ -35,20 +34,15 @@ const (
 type pace struct {
 	pulsing  bool // it has sent a pulse on this stream
 	pulse    epoch.Pulse
-	flushed  epoch.Time    // when it last told of a flush
-	speed    float64       // the mean of its latest pulses
-	drag     float64       // see laggards.go; under 1 counts as 1
-	quiet    time.Duration // since its last message; in ticks, so it leaves out any time in which the sequencer was late
-	gap      time.Duration // the longest such time that has ended lately
-	quickens bool          // its link has carried half as much again as in the pulse before
+	flushed  epoch.Time // when it last told of a flush
+	speed    float64    // the mean of its latest pulses
+	drag     assembler.Drag
+	quickens bool // its link has carried half as much again as in the pulse before
 
 	symptom epoch.Slowness // at the last tick
 	thin    bool           // its link was then, whatever else ailed it
-	ailing  time.Duration  // for about how long it has had one
-	starved time.Duration  // and a slow processor
+	spells
 }
-
-func (p *pace) noteHeard() { p.gap, p.quiet = max(p.gap, p.quiet), 0 }
 
 func (p *pace) notePulse(now epoch.Time, pulse epoch.Pulse) {
 	p.quickens = max(pulse.Sent, pulse.Received)/3 > max(p.pulse.Sent, p.pulse.Received)/2
@@ -99,16 +93,11 @@ func (s *Sequencer) normsOf(stations []*station) norms {
 
 // noteSymptoms is called at each tick, with the stations that send pulses.
 func (s *Sequencer) noteSymptoms(stations []*station) {
-	s.usual = s.normsOf(stations)
+	s.usual, s.patience = s.normsOf(stations), patienceWith(stations)
 	thin := s.thinLinks(stations)
 	for _, st := range stations {
-		st.quiet, st.gap = st.quiet+epoch.TickInterval, max(st.gap-epoch.TickInterval/gapMemory, 0)
-		if st.thin = thin[st]; st.pulse.Speed < s.usual.speed {
-			st.starved = min(st.starved+epoch.TickInterval, processorAfter)
-		} else {
-			st.starved = max(st.starved-epoch.TickInterval, 0)
-		}
-		switch {
+		st.age()
+		switch st.thin = thin[st]; {
 		case st.quiet > s.usual.silence && st.id != s.self:
 			st.symptom = epoch.Silent
 			continue // the first pulse after a pause looks slow, and must not seem to have lasted
@@ -119,10 +108,11 @@ func (s *Sequencer) noteSymptoms(stations []*station) {
 		case thin[st]:
 			st.symptom = epoch.ThinLink
 		default:
-			st.symptom, st.ailing = 0, max(st.ailing-epoch.TickInterval, 0)
+			st.symptom = 0
+			st.noteSound()
 			continue
 		}
-		st.ailing = min(st.ailing+epoch.TickInterval, abdicateAfter)
+		st.noteAiling()
 	}
 }
 
@@ -187,6 +177,15 @@ func excuseFewBacklogs(stations []*station, count map[*station]int, thin map[*st
 		}
 	}
 }
+
+func (f *fleet) Took(id member.ID, times float64) {
+	if st := f.stations[id]; st != nil {
+		st.drag.Took(times)
+	}
+}
+
+// Speed is 1 for the median station, and for one of which nothing is known.
+func (f *fleet) Speed(id member.ID) float64 { return f.stations[id].drag.Slow(f.speedByPulse(id)) }
 
 // speedByPulse is 1 for the median station, and for one that has not said.
 func (f *fleet) speedByPulse(id member.ID) float64 {

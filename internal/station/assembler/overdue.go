@@ -1,0 +1,119 @@
+package assembler
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
+)
+
+// Work that is done again makes other work late. So only a few shares at a time are taken from owners that may
+// just be late, and none for standing still while many do: those all wait for something else.
+
+// stallTimeout is how long a share may go without moving, beyond the time for which it had moved.
+// The long jobs of a busy fleet thus get more.
+const stallTimeout = 10 * time.Second
+
+// busyTimeout takes its place while other jobs of the same owner move, as the share may only be waiting for the core.
+const busyTimeout = 3 * stallTimeout
+
+// A share that does move gets moveTimeout, and rowTimeout for each of its rows, or its owner could
+// hold up the lane for ever. Each later owner of the same work gets twice as long as the last.
+const (
+	moveTimeout = 30 * time.Second
+	rowTimeout  = time.Millisecond
+)
+
+// few is how many shares may be done again at once on suspicion: 4% of a side's, but three.
+func (a *Assembler) few() int { return max(a.fleet.Size()/50, 3) }
+
+// standsStill reports whether an open share has not moved for some part of its timeout.
+func (a *Assembler) standsStill(now epoch.Time, sh *share, part time.Duration) bool {
+	timeout := stallTimeout
+	if moved := a.fleet.Moved(sh.owner); moved > sh.moved && now-moved <= stallTimeout {
+		timeout = busyTimeout
+	}
+	return now-sh.moved > (timeout+member.Slack(a.fleet.Size())+sh.moved-sh.sent)/part
+}
+
+// neverEnds reports whether it has taken too long, whatever it does.
+func (a *Assembler) neverEnds(now epoch.Time, sh *share) bool {
+	rows := uint64(sh.weight) + min(epoch.Offer{Runs: sh.runs}.Edits(), math.MaxUint32)
+	return now-sh.began > (moveTimeout+member.Slack(a.fleet.Size())+time.Duration(rows)*rowTimeout)<<len(sh.parent.owners())
+}
+
+// isJammed reports whether so many owners' shares stand still that the cause is not theirs. They stop at different moments.
+func (a *Assembler) isJammed(now epoch.Time) bool {
+	still := map[member.ID]bool{}
+	for _, sh := range a.busyShares() {
+		if sh.open() && !sh.early && a.standsStill(now, sh, 2) {
+			still[sh.owner] = true
+		}
+	}
+	return len(still) > max(a.few(), a.fleet.Size()/8)
+}
+
+// redoing counts the owners that are up, and whose shares are still being done again.
+func (a *Assembler) redoing() int {
+	owners := map[member.ID]bool{}
+	for _, sh := range a.shares() {
+		if sh.open() && sh.parent != nil && sh.parent.parent == nil && !sh.needless() && a.fleet.Up(sh.parent.owner) {
+			owners[sh.parent.owner] = true
+		}
+	}
+	return len(owners)
+}
+
+// Tick gives up on shares that are overdue.
+func (a *Assembler) Tick(now epoch.Time) {
+	jammed, room := sync.OnceValue(func() bool { return a.isJammed(now) }), sync.OnceValue(func() int { return a.few() - a.redoing() })
+	taken := 0
+	for st, sh := range a.busyShares() {
+		switch straggles := st.straggles(now, sh); {
+		case sh.open() && sh.lacks != "":
+			a.awaitOld(now, sh)
+		case !sh.open() || !straggles && !a.standsStill(now, sh, 1) && !a.neverEnds(now, sh):
+		case !straggles && (sh.early || sh.lacksRows()):
+			sh.began, sh.sent, sh.moved = now, now, now
+		case sh.parent == nil && taken >= room():
+		case straggles:
+			taken++
+			sh.lose("it is far slower than the others")
+			a.fleet.Suspect(sh.owner, now)
+		case a.blameSource(now, st, sh, jammed()):
+			taken++
+		case !jammed() || a.neverEnds(now, sh):
+			taken++
+			a.blameOwner(now, sh)
+		}
+	}
+	a.advance(now)
+}
+
+// blameSource has the rows made again for which an overdue share waits, and reports whether it did. Unless many shares
+// wait, that is tried only once, and not for an owner that is suspected: if new rows don't help, the fault is its own.
+func (a *Assembler) blameSource(now epoch.Time, st *stage, sh *share, jammed bool) bool {
+	const why = "it does not send its rows"
+	if sh.awaits == nil || !jammed && (sh.blamed || a.fleet.Suspected(sh.owner)) || !a.loseSource(st, *sh.awaits, why) {
+		return false
+	}
+	if sh.began, sh.sent, sh.moved, sh.blamed = now, now, now, true; sh.parent == nil {
+		loseAll(a.stages[:st.kind], sh.awaits.Holder, why)
+	}
+	a.fleet.Suspect(sh.awaits.Holder, now)
+	return true
+}
+
+// blameOwner takes the owner's other shares too, as each would cost another wait. That is not so if the share stands in for a lost
+// one: a fleet that is redoing work is behind already, and each loss would then bring more work, more delays and more losses.
+func (a *Assembler) blameOwner(now epoch.Time, sh *share) {
+	const why = "it has stopped getting anywhere"
+	if a.fleet.Suspect(sh.owner, now); sh.parent != nil {
+		sh.lose(why)
+		return
+	}
+	loseAll(a.stages[:], sh.owner, why)
+	a.fleet.Stalled(sh.owner)
+}

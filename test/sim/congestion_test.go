@@ -1,0 +1,132 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/station/epoch"
+)
+
+var congested = flag.Int("congested", 120, "how many stations the test of congestion has")
+
+// lossyRate is about what one connection carries over a long way that loses packets, in bytes a second.
+const lossyRate = 200_000
+
+// congest has stations stall, or lose most of their cores to the network, the more often the more work they have. So work
+// that is done again adds to it. Most such spells are short, and a few last for seconds. Every station is sound.
+func congest(w *world) {
+	w.costs.bytesPerSecond, w.costs.rowBytes, w.costs.runBytes = lossyRate, 50, 25 // as packed
+	for _, st := range w.fleet {
+		usual := 1 + st.number%2
+		var look func()
+		look = func() {
+			draw := func(of string) float64 {
+				return float64(1+hashOf(of, w.seed, uint64(st.number), uint64(w.now))%1e6) / 1e6
+			}
+			spell := func(least, most time.Duration) time.Duration {
+				return min(time.Duration(float64(least)/math.Sqrt(draw("length"))), most)
+			}
+			st.slow = usual
+			switch luck := draw("luck") / float64(loadOf(st.process)); {
+			case !st.process.running():
+			case luck < 0.04 && !st.process.machine.Leading(): // the election has its own tests
+				resume := w.pause(st)
+				w.after(spell(400*time.Millisecond, 6*time.Second), func() { resume(); look() })
+				return
+			case luck < 0.06:
+				st.slow = 4 * usual
+				w.after(spell(time.Second, 12*time.Second), look)
+				return
+			}
+			w.after(epoch.PulseInterval, look)
+		}
+		look()
+	}
+}
+
+// loadOf counts a station's unfinished large jobs. Leading a side is as much as three.
+func loadOf(p *process) (load int) {
+	if p == nil {
+		return 0
+	}
+	for _, j := range p.jobs {
+		if j.order.Large && !j.built {
+			load++
+		}
+	}
+	if p.machine.Sequencing() {
+		load += 3
+	}
+	return load
+}
+
+// A drained is what became of a backlog.
+type drained struct {
+	took                              time.Duration
+	benched, redone, shares, partners int
+	why                               map[string]int
+}
+
+func (d drained) String() string {
+	return fmt.Sprintf("%v, %d benched, %d new partners, %d of %d shares done again %v", d.took, d.benched, d.partners, d.redone, d.shares, d.why)
+}
+
+// drain has a congested fleet settle three epochs of the largest size.
+func drain(t *testing.T, c config, setUp func(*world)) drained {
+	t.Helper()
+	w, d := loadedAs(c, 24*c.stations), drained{why: map[string]int{}}
+	play(t, w, func() {
+		congest(w)
+		w.observer = func(_ *process, action epoch.Action) {
+			switch a := action.(type) {
+			case epoch.SendDown:
+				if _, why, redoes := strings.Cut(a.Redoes, ": "); redoes {
+					d.redone++
+					d.why[why]++
+				}
+			case epoch.Build:
+				d.shares++
+			case epoch.Overdue:
+				if strings.Contains(a.Text, "new lead") {
+					d.partners++
+				}
+			case epoch.Warn:
+				d.why[a.Text]++
+			}
+		}
+		began := w.now
+		for i := range 15 * c.stations / 8 {
+			w.after(times(i, 50*time.Millisecond), func() {
+				if at := w.fleet[8+i%(c.stations-8)]; at.process != nil {
+					at.process.do(func() { w.newCall(at, documentsOf(w, i, 150), 200_000) })
+				}
+			})
+		}
+		setUp(w)
+		w.run(40 * time.Second)
+		if !w.runUntil(20*time.Minute, func() bool { return !slices.ContainsFunc(w.calls, func(c *call) bool { return !c.over }) }) {
+			w.violate("a call was not answered")
+		}
+		d.took, d.benched = w.now-began, w.counts[benched]
+	})
+	return d
+}
+
+func TestCongestion_redoingDoesNotFeedItself(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			without := drain(t, config{seed: seed, stations: *congested, noPulses: true}, func(*world) {})
+			with := drain(t, config{seed: seed, stations: *congested}, func(*world) {})
+			t.Logf("%v; with no benching, %v", with, without)
+			if with.took > without.took*11/10 || with.benched > *congested/20 || with.redone > with.shares/50 || with.partners > 0 {
+				t.Error("that is too much")
+			}
+		})
+	}
+}
