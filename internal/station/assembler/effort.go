@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
 )
 
 // A row that falls among old entries costs the rewriting of their leaf, which is several times its own cost. So shares
@@ -12,13 +14,30 @@ import (
 const (
 	// entriesPerRow is how many old entries a row has rewritten, while rows are too few to share leaves by chance.
 	entriesPerRow = 32
-	// rewrittenPerRow is how many entries can be rewritten for the cost of applying one row.
-	rewrittenPerRow = 4
-	// sentPerRow is how many rows can be packed and sent for that cost.
+	// sentPerRow is how many rows can be packed and sent for the cost of applying one.
 	sentPerRow = 2
 	// effortStep is what the leaves' part is rounded down to.
 	effortStep = 64
 )
+
+// A sharing is how a stage's work is weighed.
+type sharing struct {
+	// For the cost of one row, so many entries can be rewritten, or rows copied
+	// once more after the root, as they are if no custodian has built them.
+	rewritten, copied int
+	// slack is how much more than the mean a station is given before others fetch segments to relieve it.
+	slack      float64
+	heavyFirst bool // see looseLast
+}
+
+// sharingFor goes by the size of the fleet. Among hundreds, most of a station's time goes in moving rows, and the
+// indexes wait for whichever has derived the most. See journal/even-sources.md.
+func sharingFor(kind epoch.Stage, stations int) sharing {
+	if kind == epoch.Documents && stations >= member.LargeFleet {
+		return sharing{rewritten: 16, copied: 8, slack: 1.07, heavyFirst: true}
+	}
+	return sharing{rewritten: 4, copied: 2, slack: 1.15}
+}
 
 func (st *stage) estimateEfforts() {
 	unsampled := st.unsampledRows()
@@ -26,7 +45,7 @@ func (st *stage) estimateEfforts() {
 	for t := range st.efforts {
 		entries := 1 + st.entriesOf(t)
 		rewritten := entries * -math.Expm1(-float64(max(st.rowsOf(t), unsampled))*entriesPerRow/entries)
-		st.efforts[t] = st.weights[t] + int(rewritten/rewrittenPerRow/effortStep)*effortStep
+		st.efforts[t] = st.weights[t] + int(rewritten/float64(st.sharing.rewritten)/effortStep)*effortStep
 	}
 }
 

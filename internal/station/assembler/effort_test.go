@@ -17,7 +17,7 @@ func TestEffort_CountsRewrittenLeaves(t *testing.T) {
 		e.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: key}, Old: []prolly.Subtree{old}})
 		e.Weights = append(e.Weights, epoch.TaskRows+task.sampled*settle.SampleEvery)
 	}
-	var st stage
+	st := stage{sharing: sharingFor(epoch.Documents, 1)}
 	st.divide(e)
 	for task, want := range [][2]int{{0, 0}, {3000, 4000}, {2000, 3500}, {0, 0}, {3900, 4000}} {
 		if leaves := st.efforts[task] - st.weights[task]; leaves < want[0] || leaves > want[1] {

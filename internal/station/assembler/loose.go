@@ -15,12 +15,13 @@ const (
 	looseRows = 2
 )
 
-// looseLast moves the loose tasks to the end, and returns how many others there are.
-func (st *stage) looseLast(tasks []int) (_ []int, bound int) {
+// looseLast moves the loose tasks to the end, and returns how many others there are. Among hundreds, one
+// that is half of a fair share by itself stays in front. Given out last, it would come on top of a station's other tasks.
+func (st *stage) looseLast(tasks []int, fair int) (_ []int, bound int) {
 	var loose []int
 	tasks = slices.DeleteFunc(tasks, func(t int) bool {
 		isLoose := st.rowsOf(t) >= leastLoose && float64(st.rowsOf(t)) >= looseRows*st.entriesOf(t)
-		if isLoose {
+		if isLoose = isLoose && (!st.sharing.heavyFirst || st.efforts[t] < fair/2); isLoose {
 			loose = append(loose, t)
 		}
 		return isLoose

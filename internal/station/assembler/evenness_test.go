@@ -1,0 +1,73 @@
+package assembler_test
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/assembler"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/scenario"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// A ringFleet has four neighbours keep each key.
+type ringFleet struct{ groupedFleet }
+
+func (f ringFleet) Order(key []byte) iter.Seq[member.ID] {
+	h := chunk.Sum(key)
+	return func(yield func(member.ID) bool) {
+		first := int(binary.BigEndian.Uint32(h[:])) % (f.size / 4) * 4
+		for i := 0; i < f.size && yield(member.ID{'a', byte((first + i) % f.size)}); i++ {
+		}
+	}
+}
+
+// burstOfDocuments returns tasks like those of a hundred calls on 200 million records.
+func burstOfDocuments(dice *rand.Rand) (d epoch.Divided) {
+	for _, kind := range []struct {
+		segments      int
+		rows, entries float64 // on average
+	}{{6000, 670, 16384}, {2400, 2000, 16384}, {680, 16384, 1}} { // random ids, corrected cruises, new cruises
+		for range kind.segments {
+			size, anchor := dice.ExpFloat64(), binary.BigEndian.AppendUint32(nil, uint32(d.Tasks.Len()))
+			old := prolly.Subtree{Anchor: anchor, Hash: chunk.Sum(anchor), Count: uint64(size * kind.entries)}
+			d.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: anchor}, Old: []prolly.Subtree{old}})
+			d.Weights = append(d.Weights, epoch.TaskRows+int(size*kind.rows))
+		}
+	}
+	d.Stage, d.Touches = epoch.Documents, make([]epoch.Bits, 1)
+	return d
+}
+
+// The indexes wait for the station that has the most rows to send.
+func TestShares_evenRowsAmongHundreds(t *testing.T) {
+	for seed := range uint64(3) {
+		var out epoch.Outbox
+		runs, fleet := scenario.Runs("1", 1), ringFleet{groupedFleet{world: new(world), size: 244}}
+		e := assembler.Epoch{Large: true, Lots: []epoch.Lot{{Runs: runs, Sorted: new(epoch.Result)}}}
+		e.Plan.Parts = []history.Part{runs[0].Whole()}
+		d := burstOfDocuments(rand.New(rand.NewPCG(seed, 0)))
+		assembler.New(0, e, fleet, &out).Divided(0, d)
+		var rows []int
+		for _, action := range out.Take() {
+			if sent, ok := action.(epoch.SendDown); ok {
+				rows = append(rows, 0)
+				for _, task := range sent.Order.Tasks {
+					i, _ := d.Tasks.Search(task.Span.Lo)
+					rows[len(rows)-1] += d.Weights[i] - epoch.TaskRows
+				}
+			}
+		}
+		slices.Sort(rows)
+		median, tenth, most := rows[len(rows)/2], rows[len(rows)*9/10], rows[len(rows)-1]
+		if largest := slices.Max(d.Weights); tenth > median*5/4 || most > max(median*3/2, largest*11/10) {
+			t.Errorf("the median share has %d rows, a tenth have over %d, and one %d; the largest task has %d", median, tenth, most, largest)
+		}
+	}
+}
