@@ -1,6 +1,6 @@
 # Even sources of rows among hundreds
 
-*This describes [a trial](trials/faster-calls.md) whose code is not in the product.*
+*This describes [a trial](trials/faster-calls.md). Its weights have since been taken into the product, and its rebase has not.*
 
 ## The problem
 On 250 machines, a burst's epoch took 22 s ([the rehearsal](rehearsal.md#what-bounds-it)). By each machine's counters, the mean station was busy for 11 of them, and the slowest for 18.

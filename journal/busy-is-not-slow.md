@@ -1,0 +1,46 @@
+# Busy is not slow
+
+**Problem.** [On 250 machines](two-sides-on-250.md), 243 sound stations were benched during a load, 2,500 shares were done again, and the partner was replaced three times in a minute.
+In a burst, an epoch failed after 161 s while four stations were swamped.
+
+## Reproducing it
+104 real stations on eight cores of one machine benched one, so that shows little: they starve evenly, and a packet costs nothing.
+
+`TestCongestion_redoingDoesNotFeedItself` has simulated stations stall, or lose three quarters of their cores, the more often the more jobs they have. The lengths have a heavy tail,
+up to 6 and 12 s. Half the machines are half as fast, and a connection carries 200 kB/s. **Those rates are guesses,** as nothing recorded the real spells. The backlog is three epochs of the largest size.
+
+| Stations; seed | Before: s; benched; shares done again | After | With no benching, s |
+|---|---|---|---|
+| 120; 0 and 1 | 229; 10; 30 and 327; 10; 47 | 213; 2; 6 and 208; 4; 14 | 205 to 215 |
+| 250, with rows and runs four times as large; 0 and 1 | No end in 20 minutes, and 921; 156; 790 | 454; 8; 13 and 570; 15; 36 | 416 to 441 |
+
+The second row is of the first form of these rules. Its longer runs also had sequencers deposed for a long queue, which is [another fault](deposing.md).
+
+## The causes, and the rules
+The rules went in together, so only those with a test of their own have a gain of their own.
+
+| Cause | Rule |
+|---|---|
+| A symptom had to last a fixed time. Among hundreds, the worst few always pass any such limit | It must last half as long again as the second longest from which a station has lately recovered. A mistake ends in a recovery, and so makes the next rarer. Silence is waited for 7 s at most on that account |
+| The leads are the busiest stations, so they stood out | In a large fleet they get twice the time. The partner builds no large share, as the sequencer builds none |
+| A station that was silent for 2 s lost its finished shares for good, so the stage waited for a whole new job | They count again when it returns, and it returns after 1 s, doubling each time |
+| One such silence on the other side had published epochs made again, urgently, for every later one on this | That doubt ends with the bench |
+| When all jobs waited for one thing, each was blamed | While over a quarter of a side stands still, only sources are blamed. At most 4% of a side's shares are done again on suspicion at once |
+| A lost share went to eight helpers, and then each segment to a stand-in of its own, at every loss | Helpers take the stand-ins' place, and there is only one after a second loss, or if many jobs fail. Idle ones come first |
+| A new partner waited 2 s for its side to join, and did without the finished jobs of the rest | In a large fleet it waits while joins keep coming, or over 4% are missing, for 17 s at most |
+| A silence that ended in a new stream counted as a usual gap. After an outage, the limit for silence was up to 39 s for minutes | It doesn't count. Found by reading |
+| Only the sequencer's side learned which machines are slow at their shares | Each lead keeps its own drags |
+
+**Failing jobs multiplied.** If every job of 120 fails, as for one chunk out of reach, the rounds had 121, 532, 4,585, 7,802, 9,037 and 9,080 jobs. They now have 229 from the second on
+(`TestJobsThatAllFailDoNotMultiply`). Six rounds of a fetch's timeout would explain the 161 s, and so many jobs the 25,000 requests at each holder. That run's logs were not checked for it.
+
+## Tried, and not taken
+- **No thin link on one or two late connections, among hundreds.** A real one then cost a large call 5.1 s more, where 5 are allowed, and the congested fleet gained nothing that patience had not.
+- **Sparing the partner small jobs too.** The sequencer still counted on it for whole segments, so some were built twice, and the slowest small call took 1.8 s in place of 1.4.
+
+## Not built
+- **Smaller epochs.** On real machines pulls end when the busiest source does, while the usual station idles half the time. So the fleet is uneven more than congested, and a smaller epoch pays its fixed 20 s more often.
+  [Even sources](even-sources.md) are taken in instead.
+- **Keeping the work of a failed epoch.** Its halves have other commits, so only the sorts are of use to them.
+- **Calling off a stand-in** once the first owner has finished. It is one share's work, and nothing waits for it.
+- **Giving work only to idle stations.** A dead station's share can't wait for one, and the bounds keep the rest small.
