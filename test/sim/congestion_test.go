@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 
@@ -128,5 +129,48 @@ func TestCongestion_redoingDoesNotFeedItself(t *testing.T) {
 				t.Error("that is too much")
 			}
 		})
+	}
+}
+
+// The partner is killed in the last stage, and half of its side is slow to join the next.
+func TestCongestion_aNewPartnerFindsTheJobsOfThoseThatJoinLate(t *testing.T) {
+	t.Parallel()
+	w := loaded(1, 120, 2880)
+	var burst epoch.Flight // the partner's
+	var killed, stalled bool
+	again := 0
+	w.observer = func(p *process, action epoch.Action) {
+		switch a := action.(type) {
+		case epoch.Plan:
+			if p.number != 0 && len(a.Offers) > 30 {
+				burst = a.Flight
+			}
+		case epoch.Divide:
+			if a.Flight == burst && a.Stage == epoch.Indexes && !killed {
+				w.after(2*time.Second, func() { killed = true; w.takeDown(false, p.station) })
+			}
+		case epoch.SendDown:
+			if a.Appointment != nil && killed && !stalled {
+				stalled = true
+				for _, st := range w.fleet {
+					if a.Appointment.Sides.Apart(st.id, p.id) && st.id != a.Appointment.Partner && st.number%2 == 0 && st.process.running() {
+						w.after(3500*time.Millisecond, w.pause(st))
+					}
+				}
+			}
+		case epoch.Build:
+			if a.Order.Large && a.Order.Stage == epoch.Documents && killed && a.Order.Sides.Apart(p.id, w.fleet[0].id) {
+				again++
+			}
+		}
+	}
+	play(t, w, func() {
+		for i := range 60 {
+			w.newCall(w.fleet[8+i], documentsOf(w, i, 150), 200_000)
+		}
+		w.awaitCalls()
+	})
+	if !stalled || again > 2*member.MaxCopies {
+		t.Errorf("%d jobs of documents were built again; a new partner was appointed: %v", again, stalled)
 	}
 }
