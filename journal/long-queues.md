@@ -31,6 +31,9 @@ One huge commit buys it as much without leading, as [commits have no quota](bugs
 
 A small call that waits for another boat's large commits had only 30 s. It is now excused in the same way. That gives a liar nothing, as it could give that call a ticket.
 
+**Wrong guess:** that only large calls needed this. Among 100 real stations that all restarted in a burst, one small epoch took the partner's side 29 s.
+A small call behind it had the sequencer deposed. The partner now tells of both lanes.
+
 ## Why the stations differed
 - A deposal was heeded only against the station's own sequencer, and not too soon after the last. One that missed it never heard again.
 - The second deposal pardons the first station, which then leads and must tell the rest. But they held it deposed, and so ignored it.
@@ -45,6 +48,10 @@ alone. A station that leads by a deposal which most don't follow now gives way t
 
 ## The work in flight
 `TestDeposal_keepsTheWorkOfLargeEpochs` deposes the sequencer of 9 and of 30 stations at five moments of a backlog. No segment is built twice, on either side. That needed no change.
+
+In that real run the next sequencer did find the work, but threw it away 40 s later, when its own side had the root. The sides had been drawn while few stations were
+ready, about 71 against 29. Two more were then benched, and by the times it was the rule for a side that has lost half its strength that drew new sides. That compared the side only with the other.
+It must now also have lost half of what it had.
 
 ## What is left
 - A station that reaches its sequencer only by a relay knows no partner. It deposes the relay after 3 minutes, and the sequencer after 24 more.

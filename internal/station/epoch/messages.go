@@ -179,12 +179,12 @@ type Heartbeat struct {
 	Term uint64
 	// Deposal is the one that the sender goes by, if any.
 	Deposal Deposal `cbor:",omitzero"`
-	// Work is what the sender has in hand as the partner of Sequencer. A change in it waits for the next interval.
-	Work LargeWork `cbor:",omitzero"`
+	// Small and Large are what the sender has in hand as the partner of Sequencer. A change in them waits for the next interval.
+	Small, Large InHand `cbor:",omitzero"`
 }
 
-// LargeWork is a large epoch that a partner's side is building, or has lately built.
-type LargeWork struct {
+// InHand is an epoch that a partner's side is building, or has lately built.
+type InHand struct {
 	Try   Flight // is new whenever the side begins again
 	Calls int
 }

@@ -50,7 +50,7 @@ type wait struct {
 	factor    time.Duration
 	long      bool      // it has been large, or rightly returned
 	depends   bool      // it needs commits that it didn't bring, which may be in the large lane
-	passing   passing   // since the count began
+	passed    passed    // since the count began
 	returner  member.ID // the first sequencer that returned it
 	countedAt epoch.Time
 }
@@ -95,7 +95,7 @@ func (in *Intake) noteServed(served *call) {
 	for _, c := range in.calls {
 		if w := in.waits[c.key()]; w != nil && behind && c.isLarge() == served.isLarge() {
 			clear(w.on)
-			w.passing = passing{}
+			w.passed = passed{}
 		}
 		behind = behind || c == served
 	}
@@ -117,7 +117,7 @@ func (in *Intake) countWaits(now epoch.Time) {
 	overdue := false
 	for _, c := range in.calls {
 		w := in.waitOf(now, c)
-		excused := (w.long || w.depends) && w.passing.excuses(in.partner, in.partnersWork(), in.stations)
+		excused := in.isExcused(w)
 		if w.countedAt < now && !excused {
 			w.on[blamed] += passed
 		}
@@ -141,7 +141,7 @@ func (in *Intake) forgive() {
 	in.forgiven = in.deposed
 	for _, w := range in.waits {
 		delete(w.on, in.deposed)
-		w.passing = passing{}
+		w.passed = passed{}
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 //	start c abcde         starts station c, with this roster; "roster abd" changes that
 //	leads a               has a say on its stream that it leads, in a new term, perhaps as "firm" or "unfit"; if "mute", it answers no hello
 //	deposal d a           has d say that a is deposed; "bench a bc" has a bench these stations
-//	appoint a c           has a appoint c as its partner, and "works c 7 3" has c say that its try 7 is at three large calls
+//	appoint a c           has a appoint c as its partner, and "works c 7 3" has c say that its try 7 is at three large calls, or "small" ones
 //	goes-by c a 2         has c say that a is deposed, by the second deposal
 //	stands-by b           has b say that it doesn't, or that it follows another: "for=a"
 //	silent a              stops the heartbeats in which a goes on saying so
@@ -88,8 +88,10 @@ func (w *world) Do(c scenario.Command) bool {
 		hear(epoch.Down{Appointment: &epoch.Appointment{Partner: c.Station(2), Sides: epoch.NewSides(1, scenario.IDs(c[2]))}})
 	case "works", "goes-by":
 		h := w.says[c.Station(1)]
-		if c[0] == "works" {
-			h.Work = epoch.LargeWork{Try: epoch.Flight(second), Calls: int(scenario.Number(c[3]))}
+		if inHand := (epoch.InHand{Try: epoch.Flight(second), Calls: int(scenario.Number(c[3]))}); c.Has("small") {
+			h.Small = inHand
+		} else if c[0] == "works" {
+			h.Large = inHand
 		} else {
 			h.Deposal = epoch.Deposal{Station: c.Station(2), Number: scenario.Number(c[3]), Left: 24 * time.Hour}
 		}

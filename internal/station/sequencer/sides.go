@@ -159,6 +159,7 @@ func (s *Sequencer) inheritSides(sides epoch.Sides) {
 }
 
 // isCrippled reports whether a side has just lost so many stations that it would take longer to finish than new sides to begin again.
+// One that has been the smaller all along may be nearly done.
 func (s *Sequencer) isCrippled(workers []member.ID) bool {
 	if slices.Equal(workers, s.workers) {
 		return false
@@ -170,7 +171,7 @@ func (s *Sequencer) isCrippled(workers []member.ID) bool {
 			has[side]++
 		}
 	}
-	crippled := func(side int) bool { return had[side]-has[side] > 1 && 2*has[side] <= has[1-side] }
+	crippled := func(side int) bool { return had[side]-has[side] > 1 && 2*has[side] <= min(had[side], has[1-side]) }
 	return crippled(0) || crippled(1)
 }
 

@@ -45,7 +45,8 @@ func (m *Machine) closed(id member.ID) {
 
 // announce tells of a change of sequencer. A new term has the callers make their offers again.
 func (m *Machine) announce(now epoch.Time, newTerm bool) {
-	h := epoch.Heartbeat{Term: m.current.Term, Unfit: m.intake.Unfit(), Deposal: m.intake.Deposal(now), Work: m.partner.Work(now)}
+	h := epoch.Heartbeat{Term: m.current.Term, Unfit: m.intake.Unfit(), Deposal: m.intake.Deposal(now),
+		Small: m.partner.InHand(now, false), Large: m.partner.InHand(now, true)}
 	if h.Sequencer, h.Firm = m.intake.Following(); m.Leading() {
 		h.Sequencer, h.Firm = m.self, m.sequencer.Firm()
 	} else if m.intake.Doubts() {
@@ -55,7 +56,7 @@ func (m *Machine) announce(now epoch.Time, newTerm bool) {
 		h.Term++
 	}
 	was := m.current
-	was.Work = h.Work // which can wait for the next heartbeat
+	was.Small, was.Large = h.Small, h.Large // which can wait for the next heartbeat
 	if m.current = h; h.Unfit && !was.Unfit {
 		m.sayAtOnce(m.callers) // its successor must not wait for the very disk that is at fault
 	} else if h != was {
