@@ -218,6 +218,8 @@ type claim struct {
 	lastResort    bool // the sequencer ranks last, or the word is a deposed station's
 }
 
+func (c claim) isHearsay() bool { return c.by != c.sequencer }
+
 func (c claim) beats(other claim) bool {
 	switch {
 	case other.sequencer == nil:
@@ -226,6 +228,8 @@ func (c claim) beats(other claim) bool {
 		return other.lastResort
 	case c.firm != other.firm:
 		return c.firm
+	case c.firm && c.isHearsay() != other.isHearsay(): // most can't follow both, and hearsay is the older
+		return other.isHearsay()
 	}
 	return c.sequencer.rank < other.sequencer.rank
 }
