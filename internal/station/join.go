@@ -22,7 +22,7 @@ import (
 
 // A token admits one member: the first that the stations hear of, whether it joins, calls, or has a commit carried ashore.
 // A station that meets a token for the first time since it started asks the witnesses, and takes
-// the word of most of them. A harbour that is cut off must work, so without them it serves the member that it knows,
+// the word of most of them, unless its member only reads (joinproof.go). A harbour that is cut off must work, so without them it serves the member that it knows,
 // or that a station in reach does, or that shows a proof of its join, and asks again later.
 // But only most witnesses can say that a token is new.
 var redeemMethod = link.Method{Name: "redeem"}
@@ -125,6 +125,9 @@ func (s *Station) admitCaller(ctx context.Context, method string, caller member.
 	if caller.Role == member.Station && s.x.Rosters.IsProved(caller) {
 		return nil
 	}
+	if s.readsOnProof(method, caller, link.Shown(ctx)) {
+		return nil
+	}
 	// A restored station would take it for a newcomer, and its new warrant might replace the one that it has forgotten.
 	if _, noted, _ := s.custody.Redeemed(caller.Invite); caller.Role == member.Station && !noted && !s.x.HasShownRoster(caller) {
 		return op.Unreachable("this station has not heard of station %s, which must serve, or join, first", caller.ID)
@@ -185,7 +188,7 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 				first = a.First
 			}
 		}
-		if heardOf = heardOf || s.x.ProvesJoin(link.Shown(ctx), r.Member); known {
+		if heardOf = heardOf || s.x.ProvesJoin(link.Shown(ctx), r.Member) || s.hasShownProof(r.Member); known {
 			first = ours
 		} else if !heardOf && !s.mostAnswer(answers) {
 			return holder{}, op.Unreachable("this station has not heard of the token of %s, and most witnesses are out of reach or catching up; "+

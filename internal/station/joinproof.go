@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
@@ -37,4 +38,30 @@ func (s *Station) serveSecond(_ context.Context, _, m member.Member) ([]byte, er
 		return nil, err
 	}
 	return s.x.ProveJoin(m), nil
+}
+
+// reads are what a query asks of stations beside the boat's own.
+var reads = []string{"deliver", "estimate", "inquire", "parcel", "sift", "walk", "walk.bulk", "echo"}
+
+// readsOnProof reports whether a boat or reader may read here on the word of the station that it joined at, which could send it the
+// same data. Else a crowd of boats, each at a dozen stations, would cost every witness a dozen requests for each.
+// A station that has just started asks all the same, as it may have missed a revocation.
+func (s *Station) readsOnProof(method string, caller member.Member, proof []byte) bool {
+	if caller.Role == member.Station || !slices.Contains(reads, method) || time.Since(s.opened) < doubtInterval {
+		return false
+	} else if _, asked := s.holders.Load(caller.Invite); asked || !s.caughtUp() || s.tokenTaken(caller) {
+		return false
+	}
+	if len(proof) > 0 && !s.hasShownProof(caller) {
+		s.readers.Store(caller, exchange.JoinedAt(proof, caller))
+	}
+	return s.hasShownProof(caller)
+}
+
+// hasShownProof reports whether m has come to read on the word of a current station. A boat shows that only at the start of a connection.
+func (s *Station) hasShownProof(m member.Member) bool {
+	value, _ := s.readers.Load(m)
+	signer, _ := value.(member.ID)
+	_, listed := s.roster().Station(signer)
+	return listed
 }

@@ -68,6 +68,7 @@ type Station struct {
 	submitted submissions
 	leases    sync.Map                // member.ID → when its last call ended
 	holders   sync.Map                // an invite key → holder
+	readers   sync.Map                // member.Member → the station on whose word it reads here
 	refused   chan custody.Redemption // members that were turned away, for barLoop
 	leaving   atomic.Int32            // requests to retire that are looking for a station that stays
 	following atomic.Pointer[followed]

@@ -44,6 +44,12 @@ func signerOf(word []byte, m member.Member) (signer member.ID) {
 	return signer
 }
 
+// JoinedAt returns the station whose word for m begins a proof, or the zero ID.
+func JoinedAt(proof []byte, m member.Member) member.ID {
+	first, _, _ := splitProof(proof)
+	return signerOf(first, m)
+}
+
 // ProvesJoin reports whether a station of the roster has signed a proof for m.
 func (x *Exchange) ProvesJoin(proof []byte, m member.Member) bool {
 	first, _, second := splitProof(proof)
