@@ -113,6 +113,7 @@ func (s *story) surveyed() {
 func (s *story) sailed() {
 	s.add("before sailing", "five", "status --json", nil, `{"root":"`+root("b")+`","pending":1}`)
 	s.add("no-wait", "five", "sync --json --no-wait", nil, `{"root":"`+root("b")+`","handed_over":true}`)
+	s.add("quick", "five", "sync --json --quick", nil, `{"root":"`+root("b")+`","handed_over":true}`)
 }
 
 // recomputed gives the commits of S2 a second root, and then commits on that.
@@ -232,9 +233,12 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a condition misses its edge":    {Snapshot, prints("where")},
 		"no-wait hands nothing over":     {SyncSettles, prints("no-wait", `{"root":"`+root("b")+`"}`)},
 		"no-wait drops the pending head": {HeadGrows, prints("no-wait", settled("stale")...)},
+		"quick hands nothing over":       {SyncSettles, prints("quick", `{"root":"`+root("b")+`"}`)},
+		"quick drops the pending head":   {HeadGrows, prints("quick", settled("stale")...)},
 		"a boat sails and its commit is lost": {HandedOver, func(s *story) {
 			s.call["before sailing"].Stdout = []string{`{"root":"` + root("f") + `"}`}
 			s.call["no-wait"].Stdout = []string{`{"root":"` + root("f") + `","handed_over":true}`}
+			s.call["quick"].Stdout = s.call["no-wait"].Stdout
 		}},
 		"recomputing loses a commit":                {HeadGrows, prints("recompute", settled("S1")...)},
 		"a recomputed set has two roots":            {SameRoot, prints("after recomputing, elsewhere", settled("twin of R2")...)},

@@ -224,7 +224,7 @@ func (j *judge) checkSyncs() {
 			continue
 		}
 		r := j.reports[c]
-		if _, hurried := c.Flag("no-wait"); !r.Settled && !hurried {
+		if !r.Settled && !slices.Contains(c.Args, "--no-wait") && !slices.Contains(c.Args, "--quick") {
 			j.fail(SyncSettles, "sync with the shore exited 0 without a settled root", c)
 		} else if !r.HandedOver && !c.Older {
 			j.fail(SyncSettles, "sync with the shore exited 0 without having handed over", c)

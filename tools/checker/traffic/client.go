@@ -37,7 +37,10 @@ func (c *client) step() {
 		steps = []step{{30, c.edit}, {24, c.sync}, {1, c.queryNarrow}, {3, c.get}, {5, c.status}}
 	}
 	if !c.peer.isOlder() {
-		steps = append(steps, step{5, c.syncNoWait})
+		steps = append(steps, step{5, c.syncNoWait}, step{4, c.syncQuick})
+		if !c.peer.Station {
+			steps = append(steps, step{4, c.syncMetered})
+		}
 		if c.t.Surveyed == 0 {
 			steps = append(steps, step{6, c.syncAndFetch}, step{4, c.queryWhere})
 		} else {
@@ -201,6 +204,19 @@ func (c *client) sync() { c.syncWith() }
 func (c *client) syncNoWait() {
 	c.put("")
 	c.syncWith("--no-wait")
+}
+
+// syncQuick reads its own commit over the root that the sync has moved to.
+func (c *client) syncQuick() {
+	c.put("")
+	c.syncWith("--quick")
+	c.try(append([]string{"query"}, hotFilter()...)...)
+}
+
+// syncMetered has a limit that may end it in any of its stages.
+func (c *client) syncMetered() {
+	c.put("")
+	c.syncWith(append(oneOf(c.dice, nil, nil, []string{"--quick"}), fmt.Sprint("--max-bytes=", 1000+c.skewed(60_000)))...)
 }
 
 // syncAndFetch tells a sync of the query that follows it.
