@@ -277,13 +277,15 @@ func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
 
 func checkOnlyChangesAreSent(t *testing.T, f *Fleet, copies float64) {
 	// Only the packs count. The store's whole size includes its index, which may be saved at any moment.
-	stored := func() (sum int64) {
+	stored := func() (packs [][]byte) {
 		for _, s := range f.Stations {
+			var all []byte
 			for _, path := range Must(filepath.Glob(filepath.Join(s.Dir, "store", "*.pack"))) {
-				sum += Must(os.Stat(path)).Size()
+				all = append(all, Must(os.ReadFile(path))...)
 			}
+			packs = append(packs, all)
 		}
-		return sum
+		return packs
 	}
 	before, entrusted := stored(), f.Entrusted()
 	copied, fetched := f.Total("tidewater_custody_copied_segments_total"), f.Total("tidewater_custody_fetched_segments_total")
@@ -293,8 +295,15 @@ func checkOnlyChangesAreSent(t *testing.T, f *Fleet, copies float64) {
 	if n := f.Total("tidewater_custody_copied_segments_total") - copied; n != copies*4 || f.Total("tidewater_custody_fetched_segments_total") != fetched {
 		t.Errorf("%v segments were copied, not %v of each of a document's four", n, copies)
 	}
-	if grown := stored() - before; grown <= 0 || grown > 64<<10 {
-		t.Errorf("one edit took %d bytes on all the stations", grown)
+	var grown []int
+	unpadded := 0 // zeros fill a sector between the copies of some notes, and so take anything up to 4 KiB each time
+	for i, packs := range stored() {
+		added := packs[len(before[i]):]
+		grown, unpadded = append(grown, len(added)), unpadded+len(bytes.ReplaceAll(added, make([]byte, 32), nil))
+	}
+	slices.Sort(grown)
+	if most := grown[len(grown)-3:]; most[0]+most[1]+most[2] > 64<<10 || unpadded == 0 || unpadded > 52<<10 {
+		t.Errorf("one edit took %d bytes on the stations, and %d in all without the padding", grown, unpadded)
 	}
 	if sent := f.Entrusted() - entrusted; sent > 64<<10 {
 		t.Errorf("one edit had %d bytes built and copied", sent)

@@ -83,16 +83,12 @@ func (tr transfer) cost(t *testing.T, m *Meter, run func(boat *TestPeer)) int64 
 	return bytes - m.Connections.Load()*connectionBytes
 }
 
-// compare fails unless a transfer that m cuts sends at most a tenth more than a whole one. The first cut finds the boat
-// unprepared, so a download may also lose its batch.
-func (tr transfer) compare(t *testing.T, m *Meter, run func(boat *TestPeer)) {
+// compare fails unless a transfer that m cuts sends at most a tenth more than a whole one, beside some bytes that it may lose.
+func (tr transfer) compare(t *testing.T, m *Meter, mayLose int64, run func(boat *TestPeer)) {
 	whole := tr.cost(t, new(Meter), func(boat *TestPeer) { Check(t, tr.run(Patient, boat)) })
 	broken := tr.cost(t, m, run)
 	t.Logf("%d bytes in %d connections, and %d in one", broken, m.Connections.Load(), whole)
-	if !tr.upward {
-		broken -= m.Ration / 2
-	}
-	if broken > whole*11/10 || m.Connections.Load() < whole/m.Ration*3/4 {
+	if broken-mayLose > whole*11/10 || m.Connections.Load() < whole/m.Ration*3/4 {
 		t.Fail()
 	}
 }
@@ -120,7 +116,7 @@ func TestALinkThatCarriesLittleAtATime(t *testing.T) {
 	for name, tr := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			tr.compare(t, &Meter{Ration: ration}, func(boat *TestPeer) { Check(t, tr.run(Patient, boat)) })
+			tr.compare(t, &Meter{Ration: ration}, 0, func(boat *TestPeer) { Check(t, tr.run(Patient, boat)) })
 		})
 	}
 }
@@ -135,7 +131,11 @@ func TestATransferGoesOnAfterARestart(t *testing.T) {
 			prepare := tr.prepare
 			tr.prepare = func(f *Fleet, boat *TestPeer) { station = f.Stations[0]; prepare(f, boat) }
 			m := &Meter{Ration: 4 * ration, ThenShut: true}
-			tr.compare(t, m, func(boat *TestPeer) {
+			var batch int64
+			if name == "many records down" { // the first cut finds the boat unprepared, and takes what it had yet to save
+				batch = m.Ration / 2
+			}
+			tr.compare(t, m, batch, func(boat *TestPeer) {
 				for tries := 0; tr.run(WithTimeout(Patient, 3*time.Second), boat) != nil; tries++ {
 					if tries > 100 {
 						t.Fatal("it gets nowhere")
