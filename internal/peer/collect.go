@@ -50,6 +50,9 @@ func (p *Peer) Limits() Limits {
 	}
 }
 
+// cacheAfterCollection leaves a quarter of the cache for what arrives before the next one.
+func (l Limits) cacheAfterCollection() int64 { return l.CacheBytes - l.CacheBytes/4 }
+
 // CollectResult has the fields of tidewater.CollectResult.
 type CollectResult struct{ FreedBytes, DiskBytes int64 }
 
@@ -64,8 +67,7 @@ func (p *Peer) Collect(ctx context.Context) (CollectResult, error) {
 
 func (p *Peer) collectAndNote(ctx context.Context) (CollectResult, error) {
 	l, began := p.Limits(), time.Now()
-	// A quarter of the cache is left for what arrives before the next collection.
-	if l.CacheBytes -= l.CacheBytes / 4; p.Store.Room() != nil {
+	if l.CacheBytes = l.cacheAfterCollection(); p.Store.Room() != nil {
 		l.CacheBytes = 0
 	}
 	p.Exchange.Partial.Collect()

@@ -178,6 +178,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		defer func() { _ = p.Store.Sync() }() // for the notes of what was sent, which only a repair needs
 	}
 	sent, received := p.Node.Carried()
+	written := p.Store.Stats().BytesWritten
 	caller, with := p.Boat, link.Target{Addr: o.Peer}
 	caller.Casual, caller.NoWait, caller.Quick = automatic, o.NoWait, o.Quick
 	caller.Limited, caller.Unpadded = o.MaxBytes > 0, !p.wantsPadding()
@@ -253,6 +254,8 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	if next != nil {
 		if err := caller.Prefetcher.Finish(ctx); err != nil {
 			result.PrefetchError = err.Error()
+		} else if !p.IsStation() && max(p.Store.Stats().BytesWritten-written, p.receivedSince(received)) > p.Limits().cacheAfterCollection() {
+			result.PrefetchError = "more has come than the cache holds, so it won't all stay; keep the filter, or serve with a larger --cache-size"
 		}
 	}
 	nowSent, nowReceived := p.Node.Carried()
@@ -270,6 +273,11 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		p.Note(broughtKey, []string(nil))
 	}
 	return result, nil
+}
+
+func (p *Peer) receivedSince(before int64) int64 {
+	_, received := p.Node.Carried()
+	return received - before
 }
 
 // countConflicts gives the result of a sync the conflicts at its settled root, or the reason that they are not known.

@@ -222,3 +222,19 @@ func TestASyncThatDoesNotWaitStillHearsOfARefusal(t *testing.T) {
 		t.Errorf("commits that were refused count as handed over: %+v", result)
 	}
 }
+
+func TestASyncSaysThatItsQuerysDataWillNotStayInTheCache(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 10)
+	f.Load(prefetchRecords)
+	for cache, fits := range map[int64]bool{eastBytes / 2: false, 20 * eastBytes: true} {
+		boat := f.Join("boat")
+		boat.Reopen(Options{CacheBytes: cache})
+		result := Must(boat.Sync(Patient, SyncOptions{Filter: &East}))
+		if boat.MustCollect(); fits != (result.PrefetchError == "") {
+			t.Errorf("with a cache of %d bytes, the sync says %q", cache, result.PrefetchError)
+		} else if fits {
+			answersOffline(f, boat, East, result.Root)
+		}
+	}
+}
