@@ -1724,3 +1724,54 @@ A campaign reports a stopped run as failed, and so did these two, and the seeds 
 
 **No answer was wrong, and no commit was lost.** The late exits were not traced, and are counted from a command's start. The latest came 5.1 s after a timeout of 5 s, from a `diff`
 whose custodians were all silent. Stations peaked at 544 MiB beside the liar, and at 584 after hostile members in seed 9711. The limit is 700.
+
+## Fleets of 30, quick and metered syncs, and the rules for 250 stations
+Whoever made this check wrote none of the stations' code. Until the runs of the last builds, the machine had a load of 100 to 300 on 32 cores.
+
+### What is newly promised
+| Promise | Where | Judged by |
+|---|---|---|
+| Two disjoint sides make each root, and no peer takes one without its seal | 54, 90 | Every root against the model. Four faults in ten of the recorder's are aimed at the sequencer, the partner or both |
+| `fresh` is proved by most witnesses | 10 | Each pair of fresh syncs that don't overlap |
+| A broken transfer goes on, and leaves nothing wrong behind | 36 | `--max-bytes` from 1 to 100 kB, which ends calls in every stage; cuts and kills. Only `brokenlink_test.go` counts the bytes |
+| `sync --quick` exits 0 only after the hand-over, keeps the boat's commits, and brings what the stations had | 9, 144 | Both tools now call it. In calm, the recorder also wants every commit that was fresh 2 s before |
+| `--max-bytes` exits 3 at its limit, with at most 70 kB more | crew.md | The recorder, for syncs that exit 0. The others print no count |
+| Above 24 stations: one connection a pair, only witnesses asked for roots, and builders told of gaps | 14 to 17, 58 | Fleets of 30, with commits whose new ids all fall in one gap |
+| A deposed or benched station costs only time | 15, 55 | Paused and slowed leads. **No run has a queue of minutes:** only the simulator has |
+
+The recorder was amended to slow stations, to aim at leads, to pad some commits into large epochs, and to make those syncs. Its build logs each command's clock and each appointment, and is otherwise the same.
+
+### The changed tests
+Each was read against `d3ab02e9`, or against its first form if it is newer.
+
+| Test | As strict as before? |
+|---|---|
+| `brokenlink_test.go`, half a ration off each download | **No, and narrowed.** It was added with a change that made one case fail. Four of the five downloads stay within the tenth without it, and no longer get it. Many records across restarts cost 8.6 and 11.2% more, so **that case misses the tenth** and keeps 40 kB |
+| Its 1,000 bytes for each connection, its wait at the first cut, and 3 s for 1 | The first was always there, and hides 5% on a link that carries 20 kB at a time. The others change no count |
+| `falserows_test.go` | Stricter. The call must settle without the planted value, and the rogue be named. Its three known bugs are ordinary tests of the seal |
+| `follow_test.go` | Yes. Still 60 mangled orders, and nine kinds of garbage, of which one more must end in a root. The rogue now waits to be on the sequencer's side, or it would get no order |
+| `leftbehind_test.go` | The deleted test's subject, the stations' signed lists, is gone |
+| `uncopied_test.go` | Stricter. No false base may be given a job, and the true one must be |
+| `datum_test.go` | Stricter where a record lies in the margin. With all on WGS 84 it wants a refusal where it wanted the answer, as the product can't tell the two apart. The answer must come with `_margin=none` |
+| `undonerescue_test.go` | Stricter for one case, which lost records. **It asks less** where the originals have arrived: a refusal, and not a revert that spares them. The changelog says so |
+| `confirm_test.go`, now `filling_test.go` | The same calls with `copy` refused. With walks refused too, they must wait and lose nothing, as two sides require |
+| `replay_test.go` | Harsher: both builders go at once. `TestACollectionSparesTheCheckpoint` skips segments that were built in part, and fails if that leaves none |
+| `newrecords_test.go` | Stricter: a known bug is an ordinary test, and counts its record |
+| `splits_test.go` | It pins a new rule, and as exactly: a revert moves records back and tells of the split, where it left them |
+| `TestCopiesAreListedAndCompressedOnce` | The same equation, on a fixture made to fit it. **Nothing now shows it for small segments,** where it no longer holds. That is a cost, and no promise |
+| `bench aged`, 19 requests for 18 | Yes. One was added, and its answer is checked |
+| The page's mocked sync | Yes. It gained `settled`, which a real fresh one has, and wants the same words |
+| The simulator's `catch` | Yes, again: 300 seeds, and 900 for the one bug that is named |
+| Its incomplete rows | Yes, again. With the sums off it wants the words of sides that differ, and with them on those of the indexes |
+| Its `missLimit` | **No.** 18 cases only log a miss of their limits on time. The known issues list that |
+| The scripts and tests that came with the new rules for deposing, benching, gaps and copies | They only add cases. No limit, seed or workload of an older one changed |
+
+### Two rare failures
+- **`TestACustodianIsSentOnlyWhatHasChanged` counted padding.** Of what one edit added to four stations' packs, 42 to 48 kB were nodes and notes in each of 34 runs. The rest was zeros,
+  which keep the two copies of some notes in different sectors: 5 to 26 kB, by where each happened to fall, and more in slower runs. Three of those runs passed 64 KiB, a limit that was set for three stations.
+  That limit now holds for the three that grew most, padding and all, and all stations together get 52 KiB without it.
+- **`TestSegmentsThatAreLostWithTheSequencerAreReplayed` did not fail** in 40 runs at loads of 100 to 300, which took 11 to 55 s. No cause was found.
+
+### What broke
+**A boat could sail without its query's data, and without a word** (promise 52, the recorder's seed 9810). `sync FILTERS` fetched 3 MB into a cache of 300 kB, and a collection dropped it two seconds later.
+The sync now says so if it has brought more than the cache keeps (`TestASyncSaysThatItsQuerysDataWillNotStayInTheCache`). What earlier commands had fetched isn't counted, so the promise has that exception.
