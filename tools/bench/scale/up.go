@@ -24,8 +24,8 @@ import (
 // those are the same from run to run.
 const elders = 5
 
-// joinEvery paces the boats. Each join makes three requests of every witness, and is given up if those take seconds.
-const joinEvery = 15 * time.Millisecond
+// joinEvery paces the boats. A join costs the machine of every witness 7 to 19 ms of one core, and is given up if they take seconds.
+const joinEvery = 25 * time.Millisecond
 
 // up founds the atlas, and has the stations and then the boats join.
 func (m *machine) up(ctx context.Context) {
