@@ -122,9 +122,11 @@ func (d *driver) follow(ctx context.Context, to member.ID, m *mailbox) error {
 		m.post(func() (any, error) { return epoch.Up{Conveying: true}, nil })
 		d.stepOn(d.dialled, to, m, epoch.Arriving{From: to})
 	})
-	for {
+	for sides := new(epoch.Sides); ; {
 		var down epoch.Down
 		if err := stream.Recv(&down); err != nil {
+			return err
+		} else if err := restoreSides(down.Order, sides); err != nil {
 			return err
 		}
 		if !down.WellFormed() {
@@ -151,7 +153,7 @@ func (d *driver) serveFollow(ctx context.Context, stream *link.Stream) error {
 		defer cancel()
 		_ = d.readCaller(ctx, stream, m) // the caller dials again
 	})
-	return m.deliver(ctx, stream, tooLargeDown(d.log, d.failOrder(from, m)))
+	return m.deliver(ctx, &sidesOnce{sender: stream}, tooLargeDown(d.log, d.failOrder(from, m)))
 }
 
 func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox) error {

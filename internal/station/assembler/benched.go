@@ -19,14 +19,15 @@ func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 	}
 	for _, st := range a.stages {
 		for _, sh := range st.all[st.offered:] {
-			switch stored := sh.stored; {
+			switch stored, rests := sh.stored, sh.rests || !sh.lost; {
 			case sh.owner != id:
 			case sh.open() || why.OutOfReach():
 				sh.away = sh.away || stored
 				sh.lose(why.String())
+				sh.rests = rests
 			case !sendsRows(why) && (st.kind == epoch.Sort || sh.weight > fewRows):
 				sh.lose(why.String())
-				sh.stored = stored
+				sh.stored, sh.rests = stored, rests
 			}
 		}
 	}
@@ -37,11 +38,23 @@ func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 func (a *Assembler) Returned(now epoch.Time, id member.ID) {
 	a.twin.benched = slices.DeleteFunc(a.twin.benched, func(other member.ID) bool { return other == id })
 	for _, sh := range a.shares() {
-		if sh.owner == id && sh.away {
+		if sh.owner != id {
+			continue
+		} else if sh.away {
 			sh.away, sh.stored = false, true
 		}
+		sh.back = sh.rests
+		sh.regain()
 	}
 	a.advance(now)
+}
+
+// regain has a built share count as never lost, if its owner is back and the stand-ins are not done.
+// The next stage then needs no new orders, each of which lists a whole side.
+func (sh *share) regain() {
+	if sh.back && sh.result != nil && !sh.hasRows() {
+		sh.lost, sh.rests, sh.back = false, false, false
+	}
 }
 
 // sendsRows reports whether others can pull rows from such a station at the usual speed. Rows are never flushed.

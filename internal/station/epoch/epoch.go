@@ -248,6 +248,8 @@ type Order struct {
 	Epoch Name
 	Name  Name
 	Sides Sides `cbor:",omitzero"`
+	// SameSides takes their place on a stream whose last order had them.
+	SameSides bool `cbor:",omitempty"`
 	// Lead is where the order came from. Its owner fills that in.
 	Lead  member.ID `cbor:"-"`
 	Stage Stage

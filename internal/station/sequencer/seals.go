@@ -90,7 +90,7 @@ func (s *Sequencer) assign(f *flight, again bool) {
 		a.After = f.after.number
 	}
 	a.Rebalancing = s.rebalance.from != nil
-	s.sendMuster()
+	s.sendMuster(f.large)
 	s.send(s.Partner, epoch.Down{Assignment: &a})
 }
 

@@ -147,7 +147,7 @@ func (s *Sequencer) reviewSides(afresh bool) {
 		s.appoint(best)
 	}
 	if len(s.unsealed()) > 0 {
-		s.sendMuster()
+		s.sendMuster(false)
 	}
 }
 
@@ -296,23 +296,35 @@ func (s *Sequencer) attachToSides(id member.ID) {
 	}
 }
 
-// sendMuster tells the partner of any change in how the stations are.
-func (s *Sequencer) sendMuster() {
+// sendMuster tells the partner of any change in how the stations are. Among hundreds some speed changes at
+// every tick, and only large epochs go by them. So a change of speeds alone is told only if asked for.
+func (s *Sequencer) sendMuster(speeds bool) {
 	muster := epoch.Muster{}
 	for _, id := range s.succession {
 		st := epoch.Standing{Station: id, Down: !s.Up(id)}
 		if !st.Down {
 			st.PassedOver, st.Suspected = s.PassedOver(id), s.stations[id].suspect > 0
-			st.Spared, st.Slower = s.Spared(id), int8(math.Round((1-s.Speed(id))*epoch.SpeedSteps))
+			if st.Spared = s.Spared(id); s.Sides.Apart(id, s.self) {
+				st.Slower = int8(math.Round((1 - s.Speed(id)) * epoch.SpeedSteps))
+			}
 		}
 		if st != (epoch.Standing{Station: id}) {
 			muster = append(muster, st)
 		}
 	}
-	if s.musterFor != s.Number || !slices.Equal(muster, s.muster) {
+	if s.musterFor != s.Number || !slices.Equal(muster, s.muster) && (speeds || s.Size() < member.LargeFleet || !slices.Equal(withoutSpeeds(muster), withoutSpeeds(s.muster))) {
 		s.muster, s.musterFor = muster, s.Number
 		s.send(s.Partner, epoch.Down{Muster: &muster})
 	}
+}
+
+func withoutSpeeds(muster epoch.Muster) (rest epoch.Muster) {
+	for _, st := range muster {
+		if st.Slower = 0; st != (epoch.Standing{Station: st.Station}) {
+			rest = append(rest, st)
+		}
+	}
+	return rest
 }
 
 // noteVacancy takes fewer than two stations that can work. Their commits are safe, but can't be settled.
