@@ -21,7 +21,8 @@ import (
 
 const (
 	// An epoch may wait for leastWait, and stationWait more for each station, up to longestWait.
-	// In a small fleet, two epochs that overlap are quicker than one that waits long. Among hundreds they are far slower.
+	// In a small fleet, two epochs that overlap are quicker than one that waits long. Among hundreds they are far slower,
+	// so any such fleet may wait for longestWait. That sum is then about what an epoch takes however few edits it has.
 	leastWait   = time.Second
 	stationWait = 40 * time.Millisecond
 	longestWait = 12 * time.Second
@@ -93,9 +94,12 @@ func (s *Sequencer) awaitsUploads() bool {
 	for i := 0; i < min(len(s.large.queue), maxCalls) && queued < s.largeEdits(); i++ {
 		queued += s.large.queue[i].Edits()
 	}
-	longest := min(leastWait+time.Duration(s.Size())*stationWait, longestWait)
+	longest, fixed := min(leastWait+time.Duration(s.Size())*stationWait, longestWait), time.Duration(0)
+	if s.Size() >= member.LargeFleet {
+		longest, fixed = longestWait, longest
+	}
 	perStation := min(queued+s.editsDue(oldest.came+longest), s.largeEdits()) / uint64(max(s.Size(), 1))
-	worth := min(longest, time.Duration(perStation)*cmp.Or(s.pace, firstPace)*2/3)
+	worth := min(longest, (fixed+time.Duration(perStation)*cmp.Or(s.pace, firstPace))*2/3)
 	until := oldest.came + worth
 	s.waiting = queued < s.largeEdits() && oldest.company == 0 && (s.now < until && s.editsDue(until) > 0 || s.awaitsLast(until, worth))
 	if s.lookAt = s.now + 2*epoch.TickInterval; !s.waiting {

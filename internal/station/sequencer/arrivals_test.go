@@ -40,7 +40,7 @@ func TestArrivals_amongHundreds(t *testing.T) {
 		"a_burst_is_one_epoch":     {100 * ms, 9 * time.Second, 19 * time.Second, 100},
 		"with_a_slow_upload":       {100 * ms, 16 * time.Second, 26 * time.Second, 100},
 		"but_not_a_far_slower":     {100 * ms, 20 * time.Second, 19 * time.Second, 99},
-		"a_steady_load_waits_less": {300 * ms, 9 * time.Second, 14 * time.Second, 17},
+		"a_steady_load_waits_once": {300 * ms, 9 * time.Second, 21 * time.Second, 40},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if at, calls := firstCut(c.gap, c.last); at != c.at || calls != c.calls {
