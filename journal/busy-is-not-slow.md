@@ -22,7 +22,7 @@ The rules went in together, so only those with a test of their own have a gain o
 | Cause | Rule |
 |---|---|
 | A symptom had to last a fixed time. Among hundreds, the worst few always pass any such limit | It must last half as long again as the second longest from which a station has lately recovered. A mistake ends in a recovery, and so makes the next rarer. Silence is waited for 7 s at most on that account |
-| The leads are the busiest stations, so they stood out | In a large fleet they get twice the time. The partner builds no large share, as the sequencer builds none |
+| The leads are the busiest stations, so they stood out | In a large fleet they get twice that patience. The partner is spared large shares, as the sequencer is |
 | A station that was silent for 2 s lost its finished shares for good, so the stage waited for a whole new job | They count again when it returns, and it returns after 1 s, doubling each time |
 | One such silence on the other side had published epochs made again, urgently, for every later one on this | That doubt ends with the bench |
 | When all jobs waited for one thing, each was blamed | While over a quarter of a side stands still, only sources are blamed. At most 4% of a side's shares are done again on suspicion at once |
@@ -34,7 +34,21 @@ The rules went in together, so only those with a test of their own have a gain o
 **Failing jobs multiplied.** If every job of 120 fails, as for one chunk out of reach, the rounds had 121, 532, 4,585, 7,802, 9,037 and 9,080 jobs. They now have 229 from the second on
 (`TestJobsThatAllFailDoNotMultiply`). Six rounds of a fetch's timeout would explain the 161 s, and so many jobs the 25,000 requests at each holder. That run's logs were not checked for it.
 
+## On 100 real machines
+A burst of 60 calls benched nobody. Its last job of indexes ended 10 s after nine tenths had. Five stations had been given 1.4 to 1.8 times the usual documents, as a pulse can promise up to twice the usual speed.
+But by their machines' counters a row cost them 26, 22, 21, 20 and 16 µs, where the usual one cost 20. Four were among the last eleven. So in a large fleet a pulse only ever lowers a share.
+
+## What a lead sends among 1,000
+These are counted from the encodings, and none was timed.
+
+| Was | Now |
+|---|---|
+| Every order, even of a small epoch, had the sides: 2.5 kB | Only a stream's first has them |
+| The partner got a muster of up to 40 kB at each tick in which any speed had changed, ahead of its assignments | Speeds go only with a large epoch, and only those of its side |
+| For each share of documents that was done again, all unfinished jobs of indexes were ordered again: 12 MB | Not those that have their rows, nor any if the first owner has returned |
+
 ## Tried, and not taken
+- **Twice the least time for a lead, too.** A sequencer with a slow processor then cost 10.4 s, where 10 are allowed.
 - **No thin link on one or two late connections, among hundreds.** A real one then cost a large call 5.1 s more, where 5 are allowed, and the congested fleet gained nothing that patience had not.
 - **Sparing the partner small jobs too.** The sequencer still counted on it for whole segments, so some were built twice, and the slowest small call took 1.8 s in place of 1.4.
 

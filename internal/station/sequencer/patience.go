@@ -14,7 +14,7 @@ import (
 const (
 	// benchAfter is the least that a symptom must last, unless it is silence. That is three pulses.
 	benchAfter = 2*epoch.PulseInterval + epoch.TickInterval
-	// abdicateAfter is the same for the sequencer itself, which costs more to replace.
+	// abdicateAfter is the same for a lead, which costs more to replace.
 	abdicateAfter = benchAfter + 2*epoch.PulseInterval
 	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are starved for up to 4.5 s
 	// in the first moments of a burst, before any has recovered.
@@ -68,22 +68,21 @@ func patienceWith(stations []*station) patience {
 }
 
 // hasLasted reports whether a station's symptom is more than the load explains.
-// The leads of a large fleet are busier than any other station, and dearer to replace, so they get twice the time.
+// The leads of a large fleet are busier than any other station, and dearer to replace, so they get twice the patience.
 func (s *Sequencer) hasLasted(st *station) bool {
-	large, times := s.Size() >= member.LargeFleet, time.Duration(1)
+	large, times, least := s.Size() >= member.LargeFleet, time.Duration(1), benchAfter
 	if large && (st.id == s.self || s.term != nil && st.id == s.Partner) {
-		times = 2
-	}
-	least := benchAfter
-	switch {
-	case st.symptom == 0:
-		return false
-	case st.symptom == epoch.Silent:
-		return st.quiet > min(times*max(leastSilence, s.patience.gap), mostSilence)
-	case st.symptom == epoch.SlowProcessor && large:
-		least = processorAfter
-	case st.id == s.self && !large:
+		times, least = 2, abdicateAfter
+	} else if st.id == s.self {
 		least = abdicateAfter
 	}
-	return st.ailing >= min(least, abdicateAfter) && st.lasted >= times*max(least, s.patience.spell)
+	switch {
+	case st.symptom == epoch.Silent:
+		return st.quiet > min(times*max(leastSilence, s.patience.gap), mostSilence)
+	case st.symptom == 0 || st.ailing < least:
+		return false
+	case st.symptom == epoch.SlowProcessor && large:
+		least += processorAfter - benchAfter
+	}
+	return st.lasted >= max(least, times*s.patience.spell)
 }

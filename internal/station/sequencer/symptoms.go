@@ -196,5 +196,9 @@ func (f *fleet) speedByPulse(id member.ID) float64 {
 	if speed /= f.usual.meanSpeed; speed < evenSpeeds && speed > 1/evenSpeeds {
 		return 1
 	}
+	if f.Size() >= member.LargeFleet {
+		// A pulse overrates some machines, as most of their time goes in the kernel, and all would wait for those. One that it underrates costs next to nothing.
+		return min(speed, 1)
+	}
 	return min(speed, slowFactor/2) // no station's word gets it all the work
 }
