@@ -181,6 +181,8 @@ func (cu *Custodian) checkBacklog(ctx context.Context) bool {
 	switch {
 	case len(frames)+len(segments) > 0:
 		cu.checkCopies(ctx, frames, segments)
+	case cu.arrivals.marked.reader != nil:
+		return cu.readMarked(ctx) == nil
 	case partial: // until the share is whole, a frame may be in a segment that has no mark yet
 		return cu.Whole() && cu.readMarked(ctx) == nil
 	case ctx.Err() == nil: // or the last check may have been cut short
@@ -221,24 +223,45 @@ func (cu *Custodian) checkCopies(ctx context.Context, frames []uncheckedFrame, s
 	}
 }
 
-// readMarked makes up for a partial backlog: it reads every segment that has been marked since that began.
+// A markedRead is how far readMarked has come.
+type markedRead struct {
+	segments []chunk.Hash
+	reader   *copyReader
+}
+
+// readMarked makes up for a partial backlog: it reads every segment that has been marked since that began. That may be the
+// whole share, so it leaves off as soon as there is a call to serve, and the next idle spell goes on from there.
 func (cu *Custodian) readMarked(ctx context.Context) error {
 	a := &cu.arrivals
-	a.mu.Lock()
-	since := *a.backlog.since
-	a.backlog.partial = false
-	a.mu.Unlock()
-	r := cu.newCopyReader(ctx, func() {})
-	err := cu.eachWhole(func(segment chunk.Hash, at int64) error {
-		if at >= since {
-			r.segment(ctx, segment) // which has a wrong one fetched again
+	if a.marked.reader == nil {
+		a.mu.Lock()
+		since := *a.backlog.since
+		a.backlog.partial = false
+		a.mu.Unlock()
+		var segments []chunk.Hash
+		err := cu.eachWhole(func(segment chunk.Hash, at int64) error {
+			if at >= since {
+				segments = append(segments, segment)
+			}
+			return nil
+		})
+		if err != nil {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.backlog.partial = true
+			return err
 		}
-		return context.Cause(ctx)
-	})
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.backlog.partial = a.backlog.partial || err != nil
-	return err
+		a.marked = markedRead{segments, cu.newCopyReader(ctx, func() {})}
+	}
+	for m := &a.marked; len(m.segments) > 0; {
+		if m.reader.segment(ctx, m.segments[0]); ctx.Err() != nil { // which has a wrong one fetched again
+			return context.Cause(ctx)
+		} else if m.segments = m.segments[1:]; len(m.segments) > 0 && cu.host.ServingCalls() {
+			return nil
+		}
+	}
+	a.marked = markedRead{}
+	return nil
 }
 
 // endBacklog notes that all is checked, unless more has just come.

@@ -144,3 +144,29 @@ func TestIdleCheck_RunsUnasked(t *testing.T) {
 		t.Error("an idle station did not find the wrong frame")
 	}
 }
+
+type calledHost struct {
+	Host
+	serving *bool
+}
+
+func (h calledHost) ServingCalls() bool { return *h.serving }
+
+// After a restart the marks must say what is unchecked, and that may be the whole share.
+func TestIdleCheck_OfAllMarksLeavesOffForCalls(t *testing.T) {
+	const segments = 5
+	cu, serving := custodianWithStore(t), true
+	cu.host, cu.arrivals.backlog = calledHost{serving: &serving}, backlog{partial: true, since: new(cu.unixMilli(time.Now()))}
+	for i := range byte(segments) {
+		if err := cu.MarkWhole([]prolly.Subtree{twoLeaves(t, cu.store, i, 3)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := cu.readMarked(t.Context()); err != nil || cu.store.Stats().ChunksRead != 3 || cu.CheckShare(t.Context()) == nil {
+		t.Fatalf("beside a call it read %d nodes, or its copies count as checked: %v", cu.store.Stats().ChunksRead, err)
+	}
+	serving = false
+	if cu.beIdle(t.Context()); cu.store.Stats().ChunksRead != 3*segments {
+		t.Errorf("it read %d nodes of %d segments", cu.store.Stats().ChunksRead, segments)
+	}
+}
