@@ -35,7 +35,9 @@ func (m *machine) read(ctx context.Context) (r reading) {
 		r.pids, r.peers, r.sent, r.received = append(r.pids, p.PID), append(r.peers, p.Usage()), r.sent+up, r.received+down
 	}
 	if m.Station {
-		r.metrics = m.peers[0].Scrape(ctx)
+		if r.metrics = m.peers[0].Scrape(ctx); len(r.metrics) == 0 {
+			r.metrics = m.peers[0].Scrape(ctx)
+		}
 		r.sent, r.received = int64(r.metrics["sent_bytes_total"]), int64(r.metrics["received_bytes_total"])
 	}
 	return r

@@ -214,8 +214,10 @@ func (s *stepSummary) addUsage(rows []usageRow) {
 		}
 		f.add("cpu_s", u.CPU/peers)
 		f.add("written_mb", float64(u.Written)/megabyte/peers)
-		f.add("sent_mb", float64(u.Sent)/megabyte/peers)
-		f.add("received_mb", float64(u.Received)/megabyte/peers)
+		if !u.Unmetered {
+			f.add("sent_mb", float64(u.Sent)/megabyte/peers)
+			f.add("received_mb", float64(u.Received)/megabyte/peers)
+		}
 		f.add("peak_mib", float64(u.PeakMemory)/mebibyte)
 		f.add("resident_mib", float64(u.Resident)/mebibyte)
 		f.add("busy_percent", 100*u.Busy)

@@ -26,7 +26,10 @@ func (p *Peer) Scrape(ctx context.Context) map[string]float64 {
 		return nil
 	}
 	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
+	text, err := io.ReadAll(response.Body)
+	if err != nil { // counters that were cut off would pass for zero
+		return nil
+	}
 	metrics := map[string]float64{}
 	for line := range strings.Lines(string(text)) {
 		if line, ours := strings.CutPrefix(strings.TrimSpace(line), "tidewater_"); ours {
