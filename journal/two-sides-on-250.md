@@ -44,7 +44,7 @@ The burst's 100 calls were one epoch. It failed after 161 s, for a chunk whose f
 | The fifth busiest | 798 | |
 | The median station | 215 | |
 
-Those four were also too busy to serve their `rows`, so the jobs of others stalled. **Who asks, and for what, is not traced.** The count is about the stations times the calls.
+Those four were also too busy to serve their `rows`, so the jobs of others stalled. [The asker was traced afterwards](one-gap.md), and these were our guesses before. The count is about the stations times the calls.
 One guess is an old segment that every builder needs, as when all new ids fall in one gap. Another is something that is fetched for each run.
 The load on one group also depends on retries: each asker gives up after a few seconds and asks again, so the answers that were begun are wasted.
 
