@@ -14,6 +14,9 @@ up to 6 and 12 s. Half the machines are half as fast, and a connection carries 2
 | 120; 0 and 1 | 229; 10; 30 and 327; 10; 47 | 213; 2; 6 and 208; 4; 14 | 205 to 215 |
 | 250, with rows and runs four times as large; 0 and 1 | No end in 20 minutes, and 921; 156; 790 | 454; 8; 13 and 570; 15; 36 | 416 to 441 |
 
+With the last form, eight seeds among 120 took 213 s on average, and 212 with no benching. One of them replaced the partner once. Single seeds differ by up to an eighth
+either way, so the test's first limit, a tenth for each of two, was replaced by a twentieth for four together.
+
 The second row is of the first form of these rules. Its longer runs also had sequencers deposed for a long queue, which is [another fault](deposing.md).
 
 ## The causes, and the rules
@@ -37,6 +40,11 @@ The rules went in together, so only those with a test of their own have a gain o
 ## On 100 real machines
 A burst of 60 calls benched nobody. Its last job of indexes ended 10 s after nine tenths had. Five stations had been given 1.4 to 1.8 times the usual documents, as a pulse can promise up to twice the usual speed.
 But by their machines' counters a row cost them 26, 22, 21, 20 and 16 µs, where the usual one cost 20. Four were among the last eleven. So in a large fleet a pulse only ever lowers a share.
+
+All stations were then restarted in mid-burst, and the epoch was built twice. One side had 71 jobs: the first drawing had put every station that was not ready yet on it, and the sides were
+presumably drawn again when two more were benched. The first drawing of a large fleet now places all stations.
+
+Sides are judged again 10 s after a change, in place of 20. Among nine simulated stations, a loss late in a burst then costs 14 and 16 s in place of 20 and 21. No case of `TestWhatALostSequencerCosts` got dearer.
 
 ## What a lead sends among 1,000
 These are counted from the encodings, and none was timed.

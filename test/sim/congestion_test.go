@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,15 +119,24 @@ func drain(t *testing.T, c config, setUp func(*world)) drained {
 	return d
 }
 
+// The dice alone move one run's time by a tenth, so the times of several are added up.
 func TestCongestion_redoingDoesNotFeedItself(t *testing.T) {
-	for seed := range uint64(2) {
+	t.Parallel()
+	var benching, without atomic.Int64
+	t.Cleanup(func() {
+		if benching.Load() > without.Load()*21/20 {
+			t.Errorf("the runs took %v, and %v with no benching", time.Duration(benching.Load()), time.Duration(without.Load()))
+		}
+	})
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			without := drain(t, config{seed: seed, stations: *congested, noPulses: true}, func(*world) {})
-			with := drain(t, config{seed: seed, stations: *congested}, func(*world) {})
-			t.Logf("%v; with no benching, %v", with, without)
-			if with.took > without.took*11/10 || with.benched > *congested/20 || with.redone > with.shares/50 || with.partners > 0 {
-				t.Error("that is too much")
+			calm := drain(t, config{seed: seed, stations: *congested, noPulses: true}, func(*world) {})
+			d := drain(t, config{seed: seed, stations: *congested}, func(*world) {})
+			benching.Add(int64(d.took))
+			without.Add(int64(calm.took))
+			if t.Logf("%v; with no benching, %v", d, calm); d.benched > *congested/20 || d.redone > d.shares/50 || d.partners > 0 {
+				t.Error("that is too many")
 			}
 		})
 	}

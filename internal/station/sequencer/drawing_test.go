@@ -56,3 +56,11 @@ func TestDrawing_leavesFewGroupsOnOneSide(t *testing.T) {
 		}
 	}
 }
+
+func TestDraw_placesTheStationsThatAreNotReadyYet(t *testing.T) {
+	s := pulsingFleet(100)
+	s.term, s.roster, s.groups = new(term), sited{sites: 4}, randomGroups(s.succession, 4, 4)
+	if second := len(s.draw(s.succession[:30], true).Second); second < 42 || second > 58 {
+		t.Errorf("the second side has %d stations", second)
+	}
+}

@@ -22,7 +22,7 @@ import (
 const vacancyTimeout = 4 * time.Second
 
 // settleTime is how long the workers must have been other than they were, before the sides are judged again. Most faults are over by then.
-const settleTime = 20 * time.Second
+const settleTime = 10 * time.Second
 
 type siding struct {
 	epoch.Appointment
@@ -199,16 +199,25 @@ func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
 	if s.rebalance.from != nil { // whose custodians still have the segments
 		groups = slices.Concat(groups, s.rebalance.from.Groups())
 	}
+	sides := s.Sides
+	if len(sides.Second) == 0 && s.Size() > member.SmallFleet { // after a restart few are ready at first, and the rest would all be on one side
+		all := newDrawing(groups, s.succession)
+		all.search(s.roster, sides)
+		sides = all.sides(0, s.succession, nil)
+	}
 	d := newDrawing(groups, workers)
-	d.set(func(i int) bool { return s.Sides.OnSecond(workers[i]) })
+	d.set(func(i int) bool { return sides.OnSecond(workers[i]) })
 	present := d.flaw()
-	if d.search(s.roster, s.Sides); !must && d.flaw()+d.groups/50 >= present {
+	if !must && present <= d.groups/50 { // no search could gain enough, and one among 1,000 holds up the sequencer
+		return nil
+	}
+	if d.search(s.roster, sides); !must && d.flaw()+d.groups/50 >= present {
 		return nil
 	}
 	// One that is left out goes beside the fittest, where it is not needed. Any other may be back soon, and stays.
 	beside := d.second[slices.Index(workers, slices.MinFunc(workers, s.compareFitness))]
 	return new(d.sides(s.newNumber(), s.succession, func(id member.ID) bool {
-		return s.isLeftOut(id) && beside || !s.isLeftOut(id) && s.Sides.OnSecond(id)
+		return s.isLeftOut(id) && beside || !s.isLeftOut(id) && sides.OnSecond(id)
 	}))
 }
 
