@@ -14,7 +14,7 @@ up to 6 and 12 s. Half the machines are half as fast, and a connection carries 2
 | 120; 0 and 1 | 229; 10; 30 and 327; 10; 47 | 213; 2; 6 and 208; 4; 14 | 205 to 215 |
 | 250, with rows and runs four times as large; 0 and 1 | No end in 20 minutes, and 921; 156; 790 | 454; 8; 13 and 570; 15; 36 | 416 to 441 |
 
-With the last form, eight seeds among 120 took 213 s on average, and 212 with no benching. One of them replaced the partner once. Single seeds differ by up to an eighth
+With the last form, eight seeds among 120 took 213 s on average, and 212 with no benching. One of them replaced the partner, which has since been given twice the least time too. Single seeds differ by up to an eighth
 either way, so the test's first limit, a tenth for each of two, was replaced by a twentieth for four together.
 
 The second row is of the first form of these rules. Its longer runs also had sequencers deposed for a long queue, which is [another fault](deposing.md).
@@ -45,6 +45,7 @@ All stations were then restarted in mid-burst, and the epoch was built twice. On
 presumably drawn again when two more were benched. The first drawing of a large fleet now places all stations.
 
 Sides are judged again 10 s after a change, in place of 20. Among nine simulated stations, a loss late in a burst then costs 14 and 16 s in place of 20 and 21. No case of `TestWhatALostSequencerCosts` got dearer.
+Among 250 that made a lost site cost 12 s in place of 9, so a large fleet waits 25.
 
 ## What a lead sends among 1,000
 These are counted from the encodings, and none was timed.
@@ -56,7 +57,7 @@ These are counted from the encodings, and none was timed.
 | For each share of documents that was done again, all unfinished jobs of indexes were ordered again: 12 MB | Not those that have their rows, nor any if the first owner has returned |
 
 ## Tried, and not taken
-- **Twice the least time for a lead, too.** A sequencer with a slow processor then cost 10.4 s, where 10 are allowed.
+- **Twice the least time for the sequencer, as for the partner.** A slow processor then cost 10.4 s, where 10 are allowed.
 - **No thin link on one or two late connections, among hundreds.** A real one then cost a large call 5.1 s more, where 5 are allowed, and the congested fleet gained nothing that patience had not.
 - **Sparing the partner small jobs too.** The sequencer still counted on it for whole segments, so some were built twice, and the slowest small call took 1.8 s in place of 1.4.
 

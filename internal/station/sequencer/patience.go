@@ -14,7 +14,7 @@ import (
 const (
 	// benchAfter is the least that a symptom must last, unless it is silence. That is three pulses.
 	benchAfter = 2*epoch.PulseInterval + epoch.TickInterval
-	// abdicateAfter is the same for a lead, which costs more to replace.
+	// abdicateAfter is the same for the sequencer itself, which costs more to replace.
 	abdicateAfter = benchAfter + 2*epoch.PulseInterval
 	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are starved for up to 4.5 s
 	// in the first moments of a burst, before any has recovered.
@@ -67,13 +67,15 @@ func patienceWith(stations []*station) patience {
 	}
 }
 
-// hasLasted reports whether a station's symptom is more than the load explains.
-// The leads of a large fleet are busier than any other station, and dearer to replace, so they get twice the patience.
+// hasLasted reports whether a station's symptom is more than the load explains. The leads of a large fleet are
+// busier than any other station, so they get twice the patience. The partner, which is quickly replaced, also gets twice the least time.
 func (s *Sequencer) hasLasted(st *station) bool {
 	large, times, least := s.Size() >= member.LargeFleet, time.Duration(1), benchAfter
-	if large && (st.id == s.self || s.term != nil && st.id == s.Partner) {
-		times, least = 2, abdicateAfter
-	} else if st.id == s.self {
+	partner := large && s.term != nil && st.id == s.Partner
+	if partner || large && st.id == s.self {
+		times = 2
+	}
+	if st.id == s.self {
 		least = abdicateAfter
 	}
 	switch {
@@ -83,6 +85,9 @@ func (s *Sequencer) hasLasted(st *station) bool {
 		return false
 	case st.symptom == epoch.SlowProcessor && large:
 		least += processorAfter - benchAfter
+	}
+	if partner {
+		least *= 2
 	}
 	return st.lasted >= max(least, times*s.patience.spell)
 }

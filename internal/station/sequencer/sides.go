@@ -22,6 +22,7 @@ import (
 const vacancyTimeout = 4 * time.Second
 
 // settleTime is how long the workers must have been other than they were, before the sides are judged again. Most faults are over by then.
+// A large fleet waits longer, as its builders then lack the latest segments.
 const settleTime = 10 * time.Second
 
 type siding struct {
@@ -138,7 +139,7 @@ func (s *Sequencer) reviewSides(afresh bool) {
 		s.sameAt = s.now
 	}
 	idle := len(s.calls) == 0
-	if s.vacancy = ""; afresh || s.sameAt < s.now && (idle || s.now-s.sameAt > settleTime) || s.judgedBy != s.rosterName {
+	if s.vacancy = ""; afresh || s.sameAt < s.now && (idle || s.now-s.sameAt > settleTime+member.Slack(s.Size())) || s.judgedBy != s.rosterName {
 		s.workers, s.judgedBy, s.sameAt, s.next = workers, s.rosterName, s.now, s.draw(workers, afresh)
 	}
 	if afresh {
