@@ -14,7 +14,7 @@ up to 6 and 12 s. Half the machines are half as fast, and a connection carries 2
 | 120; 0 and 1 | 229; 10; 30 and 327; 10; 47 | 213; 2; 6 and 208; 4; 14 | 205 to 215 |
 | 250, with rows and runs four times as large; 0 and 1 | No end in 20 minutes, and 921; 156; 790 | 454; 8; 13 and 570; 15; 36 | 416 to 441 |
 
-With the last form, eight seeds among 120 took 213 s on average, and 212 with no benching. One of them replaced the partner, which has since been given twice the least time too. Single seeds differ by up to an eighth
+With the last form, eight seeds among 120 took 213 s on average, and 212 with no benching. One of them replaced the partner, which has since been given twice the least time too, and stays until its side takes twice as long over an epoch. Single seeds differ by up to an eighth
 either way, so the test's first limit, a tenth for each of two, was replaced by a twentieth for four together.
 
 The second row is of the first form of these rules. Its longer runs also had sequencers deposed for a long queue, which is [another fault](deposing.md).

@@ -276,10 +276,20 @@ func (s *Sequencer) pickPartner() member.ID {
 	best := slices.MinFunc(others, func(a, b member.ID) int {
 		return cmp.Or(s.compareFitness(a, b), busy[a]-busy[b], cmp.Compare(s.Distance(a), s.Distance(b)))
 	})
-	if slices.Contains(others, s.Partner) && (s.fitnessOf(s.Partner) <= spared || s.compareFitness(s.Partner, best) == 0) {
+	if slices.Contains(others, s.Partner) && (s.fitnessOf(s.Partner) <= spared || s.partnerKeepsUp() || s.compareFitness(s.Partner, best) == 0) {
 		return s.Partner
 	}
 	return best
+}
+
+// partnerKeepsUp reports whether a large fleet's partner is benched only for being busy: its symptom is over,
+// or its side has not taken twice as long over any epoch as this one.
+func (s *Sequencer) partnerKeepsUp() bool {
+	st := s.stations[s.Partner]
+	if s.Size() < member.LargeFleet || s.fitnessOf(s.Partner) != slow || st.benched.OutOfReach() {
+		return false
+	}
+	return st.symptom == 0 || !slices.ContainsFunc(s.unsealed(), func(f *flight) bool { return f.rootedAt > 0 && s.now-f.rootedAt > max(f.took, time.Second) })
 }
 
 // appoint has a station, or none, lead the other side from now on, and gives it all that is not sealed.
