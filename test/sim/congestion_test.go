@@ -184,3 +184,20 @@ func TestCongestion_aNewPartnerFindsTheJobsOfThoseThatJoinLate(t *testing.T) {
 		t.Errorf("%d jobs of documents were built again; a new partner was appointed: %v", again, stalled)
 	}
 }
+
+func TestCongestion_aPartnerThatIsReallySlowCostsLittle(t *testing.T) {
+	var partner int
+	rush(t, config{seed: 1, stations: 120}, func(w *world) {
+		w.observer = func(p *process, action epoch.Action) {
+			if _, signs := action.(epoch.Sign); signs {
+				partner = p.number
+			}
+		}
+	}, everywhere)
+	for name, fault := range slowFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkCost(t, 120, partner, fault, 10*time.Second, 10*time.Second)
+		})
+	}
+}
