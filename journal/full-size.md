@@ -31,7 +31,7 @@ The last two rows are one build, so **10 s of any difference may be chance.** On
 |---|---|---|
 | An epoch was built at 49 s, and its calls had their root at 77 | In the rebase, both sides took a segment's last builder for a stand-in that has only a part. So custodians fetched every such segment before the seal, from the stations that the next epoch was waiting for | The last builder builds it whole. The rebase and the seal then took 5 s, and 2 to 3 later |
 | The partner's side was 3 to 13 s behind at every stage | The partner had one of the largest shares, and its side learned no station's speed | [It is spared](busy-is-not-slow.md) |
-| One station was last in six stages of ten | Its pulse rated it fast, as that times arithmetic and not the kernel | A pulse never raises a share. That came after these runs |
+| That same station was last in all four stages of one burst, and in the next one's indexes | Its pulse rated it fast, as that times arithmetic and not the kernel | A pulse never raises a share. That came after these runs |
 | Half of the stations served no copies, and the others up to 1.1 GB | Hints name only the sequencer's builders | Both sides serve them. The copies then ended 41 s after the last call, from 53 |
 | A quarter of a station's CPU went in checks of copies, some of it during jobs | A check of the whole share ran to its end once begun | It leaves off for calls. That came after these runs |
 | 40 queries cost each witness 440 requests | Each station asked all witnesses about each boat that it met, and a query meets eleven | A boat reads on the word of the station that it joined at. That came after these runs |
