@@ -253,7 +253,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	}
 	p.core.NoteWrite()
 	p.core.NoteShown(op.User(ctx), peer.ResolvedConflict(r.ID, cmp.Or(r.Field, record.LatitudeField)), chunk.Hash{}, false)
-	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
+	return CommitResult{Root: w.Root.String(), Edits: w.Edits, Breaches: p.core.Rules.BreachesOf(ctx, w.Root.String())}, nil
 }
 
 // resolving returns the values that a resolution writes, by field, or the reason why it may not.

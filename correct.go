@@ -47,6 +47,7 @@ type CorrectionResult struct {
 
 	Unclassified bool       `json:"unclassified,omitempty"` // as in QueryResult
 	Unjudged     []Unjudged `json:"unjudged,omitempty"`     // as in QueryResult
+	Breaches     *Breaches  `json:"breaches,omitempty"`     // as in CommitResult
 }
 
 // A RecordChange is one record before and after. One that isn't there is null.
@@ -157,7 +158,7 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 		return ImportResult{}, err
 	}
 	r, err := p.corrected(ctx, options, stale, done.Result, err)
-	result := ImportResult{Root: r.Root, Records: r.Records, Unjudged: r.Unjudged}
+	result := ImportResult{Root: r.Root, Records: r.Records, Unjudged: r.Unjudged, Breaches: r.Breaches}
 	result.ImportCounts = &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed, Contested: done.Contested}
 	for _, u := range done.Unwritten {
 		result.Unwritten = cmp.Or(result.Unwritten, new(Unwritten))
@@ -185,5 +186,6 @@ func (p *Peer) corrected(ctx context.Context, o bulk.Options, stale *Stale, done
 	if o.DryRun {
 		return result, nil
 	}
+	result.Breaches = p.core.Rules.BreachesOf(ctx, result.Root)
 	return result, p.settleIfAlone(ctx, result.Root)
 }

@@ -113,6 +113,12 @@ type FullDB interface {
 	// ImportTaxa commits a classification in place of the head's. It takes NDJSON with taxonID, parentNameUsageID,
 	// acceptedNameUsageID, scientificName and taxonRank. Filter.Taxon then also finds all that lies under a name.
 	ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (TaxaResult, error)
+	// SetRules commits the atlas's rules, from YAML, in place of those in force. It needs the atlas key.
+	SetRules(ctx context.Context, yaml string) (RuleSet, error)
+	// Rules returns the rules in force: the highest that this peer has met, whichever root is read. No revert takes them back.
+	Rules(ctx context.Context) (RuleSet, error)
+	// Publications lists the public atlases that this peer has published to, the latest first. See [Peer.Publish].
+	Publications(ctx context.Context) ([]Publication, error)
 	// Update patches all the records that match, in one commit on the root that it read. With one coordinate it writes
 	// the other too, as it is. The only station of an atlas also settles the commit.
 	Update(ctx context.Context, u Update) (CorrectionResult, error)

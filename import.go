@@ -46,6 +46,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		result.Root = head.Hash.String()
 		return result, err
 	}
+	result.Breaches = p.core.Rules.BreachesOf(ctx, result.Root)
 	return result, p.settleIfAlone(ctx, result.Root)
 }
 

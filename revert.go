@@ -80,7 +80,7 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	}
 	p.core.NoteWrite()
 	result := RevertResult{
-		CommitResult: CommitResult{Root: done.Root.String(), Edits: done.Records},
+		CommitResult: CommitResult{Root: done.Root.String(), Edits: done.Records, Breaches: p.core.Rules.BreachesOf(ctx, done.Root.String())},
 		LeftAlone:    []LeftAlone{}, LeftAloneCount: done.LeftCount, OutOfReach: done.OutOfReach,
 	}
 	for _, left := range done.Left {

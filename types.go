@@ -195,6 +195,8 @@ type CommitResult struct {
 	UndoneBy []string `json:"undone_by,omitempty"`
 	// UndoneUnknown says that there may be such reverts, as later commits were out of reach.
 	UndoneUnknown bool `json:"undone_unknown,omitempty"`
+	// Breaches is set if the edits break the atlas's rules. They are saved all the same.
+	Breaches *Breaches `json:"breaches,omitempty"`
 }
 
 // ImportOptions are the optional parts of an import.
@@ -291,7 +293,8 @@ type ImportResult struct {
 	// it other ids.
 	TakenAsCorrected int64 `json:"taken_as_corrected,omitempty"`
 	// Gone has the rows of this member's earlier imports of the table that the input lacks. Their records stay.
-	Gone *RowList `json:"gone,omitempty"`
+	Gone     *RowList  `json:"gone,omitempty"`
+	Breaches *Breaches `json:"breaches,omitempty"` // as in CommitResult
 }
 
 // A RowList counts the rows of an import that met one fate.

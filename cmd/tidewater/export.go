@@ -97,6 +97,7 @@ func (a *app) export(path, formatName string, q tidewater.Query, p export.Public
 	a.explainNothing(q.Filter, answer.Records)
 	a.noteStale(answer.Stale)
 	a.noteDatums(answer.QueryResult)
+	a.noteOBIS(answer)
 	a.noteUnclassified(answer.Unclassified)
 	a.noteUnjudged(answer.Unjudged)
 	a.noteCredits(answer.Credits)
@@ -199,7 +200,14 @@ func (a *app) print(q tidewater.Query, format export.Format, layout export.Layou
 		return tidewater.QueryResult{}, err
 	}
 	defer answer.Close()
+	defer a.noteOBIS(answer)
 	return answer.QueryResult, answer.Write(a.stdout, layout)
+}
+
+func (a *app) noteOBIS(answer *export.Answer) {
+	if remark := answer.OBISRemark(); remark != "" {
+		a.note("tidewater: warning: %s", remark)
+	}
 }
 
 // replaceFile gives a file its name only once it is whole, and on disk. A device or a pipe

@@ -17,12 +17,12 @@ func (a *app) flawsCommand() *cobra.Command {
 	var root string
 	cmd := &cobra.Command{
 		Use:   "flaws [FILTERS]",
-		Short: "List the values that can't be right",
+		Short: "List the values that can't be right, or that break the rules",
 		Long: `Flaws prints a line of NDJSON for each impossible date, position, depth or count
 among the matching records, for each position at 0,0 or on another datum than
 WGS 84, for each scientific name with odd spaces, for each field whose name
-differs from a standard one only in case, and for each record of an event that
-its data set has under two parents:
+differs from a standard one only in case, for each record of an event that its
+data set has under two parents, and for each breach of the atlas's rules:
 
   {"id", "field", "value", "kind", "problem"}
 

@@ -141,6 +141,7 @@ func (a *app) importFile(path string, f importFlags) (err error) {
 	if result.Summary.Checked < result.Records {
 		a.hint("Only the start of NDJSON is checked on its way in; --dry-run checks it all.")
 	}
+	a.warnOfBreaches(result.Breaches)
 	return a.reportSaved(result, result.Root)
 }
 

@@ -61,6 +61,7 @@ resolved in this terminal. Scripts that run side by side under one account must 
 			if err != nil {
 				return err
 			}
+			a.warnOfBreaches(result.Breaches)
 			return a.reportSaved(result, result.Root)
 		},
 	}

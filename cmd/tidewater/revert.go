@@ -82,5 +82,6 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 		a.hint("No station is in reach. To undo the other %s, revert %s again in port.", count(r.OutOfReach, "record"), printable(o.Root))
 	}
 	a.noteUnjudged(r.Unjudged)
+	a.warnOfBreaches(r.Breaches)
 	return a.reportSaved(r, r.Root)
 }

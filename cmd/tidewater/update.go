@@ -98,6 +98,7 @@ func (a *app) correct(s *tidewater.Selection, verb string,
 		if r.Conflicted > 0 {
 			a.note("%s", leftInConflict(r, verb))
 		}
+		a.warnOfBreaches(r.Breaches)
 		return a.reportSaved(r, r.Root)
 	}
 	return a.report(r, func(w io.Writer) {

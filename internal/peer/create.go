@@ -96,6 +96,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 		p.marker.Level(p.Store)
 		p.noteVersions()
 		p.refreshDirectory(ctx, false)()
+		p.noteRules(ctx)
 		p.noteSynced(time.Now())
 		err = p.Store.Sync()
 	}

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/rulebook"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/directory"
@@ -151,7 +152,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.Store.VoidAudit() // a backup's files may be of different moments
 		p.renewStamp()      // all that follows from that has been noted
 	}
-	p.Importer = importer.New(p.DB)
+	p.Importer, p.Rules = importer.New(p.DB), rulebook.New(p.DB, self)
 	if err := p.DB.TakeInStrays(core.Offline(p.Ctx)); err != nil { // sync and repair try again, and fail
 		p.Log.Warn("this folder may lack some of its saved commits", "error", err)
 	}

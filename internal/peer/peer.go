@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/rulebook"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/directory"
@@ -63,6 +64,7 @@ type Peer struct {
 	ids        *blame.IDIndex  // of a station
 	lookups    inquiry.Lookups // likewise
 	Importer   *importer.Importer
+	Rules      *rulebook.Book
 	Boat       boat.Boat
 	Directory  *directory.Directory
 	marker     station.RestartMarker // of a station

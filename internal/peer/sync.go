@@ -243,6 +243,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	}
 	if peer.Role == member.Station {
 		p.NoteKeptCredits(ctx, automatic)
+		p.noteRules(ctx)
 		awaitDirectory()
 		p.afterCall(ctx, automatic)
 		if !automatic && !o.unread {

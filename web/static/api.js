@@ -151,5 +151,5 @@ export const upload = (path, params, body, signal) =>
 /** Fetches an export. It resolves only once every byte has arrived. */
 export async function file(params, path = 'query') {
   const { headers, blob } = await send(path, params, {});
-  return { name: headers.get('Content-Disposition')?.match(/filename="(.*)"/)[1], blob };
+  return { name: headers.get('Content-Disposition')?.match(/filename="(.*)"/)[1], blob, lacks: headers.get('Tidewater-Lacks-For-Obis') };
 }

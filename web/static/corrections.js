@@ -6,6 +6,7 @@ import { Exact, isNumeral, plain, stringify } from './exact.js';
 import { fieldToWrite, labelOf, valueOf } from './fields.js';
 import { describeFilter } from './filter.js';
 import { newFlaws } from './warnings.js';
+import { breached } from './rules.js';
 
 export class Corrections {
   onCorrected = () => {};
@@ -95,7 +96,7 @@ export class Corrections {
     $('#corrector').close();
     const [n, verb] = path === 'delete' ? [done.changed - (done.conflicted ?? 0), 'deleted'] : [done.changed, 'changed'];
     const what = `${count(n, 'record')} ${verb}. “Changes” can undo it.`;
-    notify([what, ...leftInConflict(path, done.conflicted)].join(' '));
+    notify([what, ...leftInConflict(path, done.conflicted)].join(' ') + breached(done));
     this.onCorrected();
   }
 }

@@ -3,6 +3,7 @@ import * as api from './api.js';
 import { ask, notify, save, saying } from './dom.js';
 import { describeFilter } from './filter.js';
 import { publish } from './publish.js';
+import { lacksForOBIS } from './rules.js';
 
 export const download = (search, format) =>
   format === 'publish' ? publish(metadata => saveAs(search, { ...metadata, format: 'dwca' })) : saveAs(search, { format });
@@ -16,5 +17,5 @@ async function saveAs({ filter, root }, options) {
   });
   if (!file) return;
   save(file.name, file.blob);
-  notify(`Downloaded: ${describeFilter(filter)}.`); // another search may be on show by now
+  notify(`Downloaded: ${describeFilter(filter)}.${file.lacks ? ` ${lacksForOBIS(file.lacks)}` : ''}`); // another search may be on show by now
 }

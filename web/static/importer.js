@@ -5,6 +5,7 @@ import { $, ask, busy, count, el, link, notify, table } from './dom.js';
 import { plain } from './exact.js';
 import { Upload } from './upload.js';
 import { inPageTerms } from './wording.js';
+import { breached } from './rules.js';
 
 const previewed = [
   'occurrenceID',
@@ -207,5 +208,5 @@ function describe(r) {
     ? ` The file is taken for a correction: it replaces ${count(r.taken_as_corrected, 'record')} that you imported` +
       ' with the same ids. If it is another table, it needs a prefix for its ids.'
     : '';
-  return `${count(r.records, 'record')}: ${parts.join(', ')}.${doubt}${(r.unjudged ?? []).map(({ message }) => ` ${message}`).join('')}`;
+  return `${count(r.records, 'record')}: ${parts.join(', ')}.${doubt}${(r.unjudged ?? []).map(({ message }) => ` ${message}`).join('')}${breached(r)}`;
 }

@@ -3,6 +3,7 @@ import * as api from './api.js';
 import { ask, count, el, link, panel, save, table, unseen } from './dom.js';
 import { plain } from './exact.js';
 import { pagedTable, pagesOf, windows } from './pages.js';
+import { showRules } from './rules.js';
 
 const pageSize = 1000;
 
@@ -21,6 +22,8 @@ export const reports = {
       'No search by area or date finds a record whose position or date is impossible.'),
     ...await pagedTable(['Record', 'Field', 'Value', 'Problem'], pages, f => [link(f.id, () => onRecord(f.id)), f.field, f.value, f.problem])];
   }),
+
+  rules: showRules,
 
   changes: async ({ root, ...search }) => {
     const since = await ask('Since which snapshot? Give its name, or its root.', 'Compare', { input: 'Snapshot' });

@@ -4,6 +4,7 @@ import { count, el, link, panel } from './dom.js';
 import { pagedTable, pagesOf } from './pages.js';
 import { inPageTerms } from './wording.js';
 import { writeBack } from './writeback.js';
+import { breached } from './rules.js';
 
 const reasons = new Map([
   ['_deleted', 'Deleted or written whole since'],
@@ -45,7 +46,7 @@ export class Undo {
 
 const undoneBefore = listed => listed?.every(({ fields }) => fields?.includes('_undone'));
 
-function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: waiting = 0, unjudged = [] }) {
+function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: waiting = 0, unjudged = [], breaches }) {
   const written = left > waiting && !undoneBefore(listed);
   return [
     edits
@@ -57,6 +58,7 @@ function describe({ edits, left_alone: listed, left_alone_count: left, out_of_re
     waiting &&
       `${count(waiting, 'record')} can't be undone at sea. Press the same Undo again when a station is in reach.`,
     left > (listed?.length ?? 0) && `The first ${count(listed.length, 'record')} are listed.`,
+    breached({ breaches }).trim(),
     ...unjudged.map(({ message }) => inPageTerms(message)),
   ].filter(Boolean);
 }

@@ -44,22 +44,22 @@ export function replaced(draft) {
 }
 
 /** The flaws that a record would gain. It is checked whole, as a position or a date may be in several fields. */
-export async function newFlaws(doc, result) {
-  const flawsOf = async doc =>
-    (await api.post('check', { edits: [{ op: 'put', doc }] })).flaws.map(
-      ({ field, value, problem }) => `${labelOf(field)} “${value}” ${problem}.`,
+export async function newFlaws(doc, result, isNew) {
+  const flawsOf = async (doc, withRules) =>
+    (await api.post('check', { edits: [{ op: 'put', doc }] })).flaws.filter(({ kind }) => withRules || kind !== 'rule').map(
+      ({ field, value, kind, problem }) => `${labelOf(field)} ${kind === 'rule' && !value ? '' : `“${value}” `}${problem}.`,
     );
-  const [before, after] = await Promise.all([doc, result].map(flawsOf));
+  const [before, after] = await Promise.all([flawsOf(doc, !isNew), flawsOf(result, true)]);
   return after.filter(flaw => !before.includes(flaw));
 }
 
 /** What the record would lack, and the flaws that it would gain. */
-export async function shortcomings({ doc, result }) {
+export async function shortcomings({ doc, result, root }) {
   const missing = coordinates.filter(name => result[name] === undefined);
   return [
     !result.scientificName && 'This record has no species, so no search by name will find it.',
     missing.length &&
       `This record has no ${missing.length > 1 ? 'position' : labelOf(missing[0]).toLowerCase()}, so it will not be on the map or in any area.`,
-    ...(await newFlaws(doc, result)),
+    ...(await newFlaws(doc, result, !root)),
   ].filter(Boolean);
 }

@@ -37,6 +37,8 @@ const (
 	NewMarkedWriter
 	// TaxaWriter is a NewWriter that shows in a root's log as one of a classification.
 	TaxaWriter
+	// RulesWriter is the same for an atlas's rules.
+	RulesWriter
 )
 
 // lastOf returns where s notes the last commit of a writer that goes on from one command to the next, or nil.
@@ -89,6 +91,8 @@ func (tx *Tx) NewChain(ctx context.Context, choice WriterChoice, parent history.
 	}
 	if choice == TaxaWriter {
 		run.Nonce = history.NewTaxaNonce()
+	} else if choice == RulesWriter {
+		run.Nonce = history.NewRulesNonce()
 	}
 	last = Own{Nonce: run.Nonce, Tip: history.Tip{Writer: run.Writer(), Seq: run.First - 1, Hash: run.Prev}}
 	return &Chain{tx: tx, choice: choice, last: last}, nil

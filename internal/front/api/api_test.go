@@ -154,6 +154,18 @@ func TestAVoyage(t *testing.T) {
 		"groups", `[{"scientificName":"Molva molva","month":"2020-05","records":1}]`)
 	want(t, boat.get("/api/summary?by=year&dataset=a&dataset=b&event=c"), "count", "0", "groups", "[]")
 
+	rules := `{"text":"values: {sex: [male]}"}`
+	shore.do(403, "POST", "/api/rules", rules)
+	operator.do(400, "POST", "/api/rules", `{"text":"value: {}"}`, "Authorization", "Bearer "+secret)
+	operator.do(200, "POST", "/api/rules", rules, "Authorization", "Bearer "+secret)
+	boat.post("/api/sync", "{}")
+	want(t, boat.get("/api/rules"), "serial", "1", "text", `"values: {sex: [male]}"`)
+	breach := `{"edits":[{"op":"put","doc":{"occurrenceID":"z","sex":"M"}}]}`
+	want(t, boat.post("/api/check", breach), "flaws.#.kind", `["rule"]`)
+	want(t, boat.post("/api/commit", breach), "breaches.count", "1", "breaches.first.0.field", `"sex"`)
+	want(t, boat.get("/api/flaws?id_from=z"), "flaws.#.kind", `["rule"]`)
+	want(t, boat.get("/api/publications"), "publications", "[]")
+
 	doc, _ := served()
 	for _, item := range doc.Paths.Map() {
 		for _, operation := range item.Operations() {

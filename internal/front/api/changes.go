@@ -227,7 +227,7 @@ func (s *server) members(out *reply, r *http.Request) error {
 }
 
 // Without a token any program on the computer may call the API. That must not lend it the atlas key.
-var errNeedsToken = errors.New("only an API that has a token can invite and revoke; use the command line, or serve with --api-token-file")
+var errNeedsToken = errors.New("only an API that has a token can invite, revoke and set the rules; use the command line, or serve with --api-token-file")
 
 func (s *server) invite(out *reply, r *http.Request) error {
 	if s.Token == "" {

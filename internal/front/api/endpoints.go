@@ -83,7 +83,11 @@ func (s *server) query(out *reply, r *http.Request) error {
 	}
 	out.header.Set("Content-Type", mediaType(format))
 	out.header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="tidewater-%.12s%s"`, a.Root, format.Extension()))
-	return a.Write(out, layout)
+	err = a.Write(out, layout)
+	for _, lack := range a.LacksForOBIS {
+		out.header.Add("Tidewater-Lacks-For-Obis", fmt.Sprintf("%s=%d", lack.Term, lack.Records))
+	}
+	return err
 }
 
 // describePage sets the headers of a page of records.

@@ -7,7 +7,9 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
 	"tidewater/internal/front/dwc"
+	"tidewater/internal/model/rules"
 )
 
 // fileType is that of a file to import. Like JSON's, no other site can send it without asking first.
@@ -53,15 +55,16 @@ func (s *server) check(out *reply, r *http.Request) error {
 	if err := readBody(r, &body); err != nil {
 		return err
 	}
-	return out.json(map[string]any{"flaws": list(flawsOf(body.Edits.String()))})
+	inForce, _ := dwc.RulesOf(op.Within(r.Context(), core.SeaTimeout), s.db) // the write itself says if they are out of reach
+	return out.json(map[string]any{"flaws": list(flawsOf(body.Edits.String(), inForce))})
 }
 
 // maxWarnings bounds the flaws that are listed for a commit.
 const maxWarnings = 100
 
-func flawsOf(edits string) (flaws []dwc.Flaw) {
+func flawsOf(edits string, inForce *rules.Rules) (flaws []dwc.Flaw) {
 	for edit := range strings.Lines(edits) {
-		if flaws = append(flaws, dwc.EditFlaws(edit)...); len(flaws) >= maxWarnings {
+		if flaws = slices.Concat(flaws, dwc.EditFlaws(edit), dwc.EditBreaches(inForce, edit)); len(flaws) >= maxWarnings {
 			return flaws[:maxWarnings]
 		}
 	}

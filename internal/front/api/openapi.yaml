@@ -77,6 +77,7 @@ paths:
             Tidewater-Records: {required: true, description: How many records the body holds., schema: {type: integer}}
             Tidewater-Next: {description: "If limit cut the answer short, the after of the next page.", schema: {type: string}}
             Tidewater-Unclassified: {description: As the member unclassified in other answers., schema: {type: boolean}}
+            Tidewater-Lacks-For-Obis: {description: "For an archive, TERM=RECORDS, once for each term that OBIS requires and records lack.", schema: {type: string}}
             Tidewater-Unjudged: {description: "KIND=COUNT, once for each item of the member unjudged in other answers.", schema: {type: string}}
             Tidewater-Other-Datums: {description: "Of a search by area or a file, how many records name another datum than WGS 84.", schema: {type: integer}}
           content:
@@ -232,10 +233,50 @@ paths:
             application/json:
               schema: {type: object, required: [root, flaws, count], properties: {root: *hash, stale: *stale, unjudged: *unjudged, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
         default: *error
+  /api/rules:
+    get:
+      operationId: rules
+      summary: The rules in force. Their serial is 0 if there are none.
+      parameters: [*timeout]
+      responses:
+        "200": &rules
+          description: The rules, as YAML, and the root of their commit.
+          content:
+            application/json:
+              schema: {type: object, required: [serial, text], properties: {root: *hash, serial: {type: integer}, text: {type: string}}}
+        default: *error
+    post:
+      operationId: setRules
+      summary: Commit rules in place of those in force. It needs what invite needs.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [text], properties: {text: {type: string}}}}}
+      responses:
+        "200": *rules
+        default: *error
+  /api/publications:
+    get:
+      operationId: publications
+      summary: The public atlases that this peer has published to, the latest first.
+      parameters: [*timeout]
+      responses:
+        "200":
+          description: For each, its id, the root that was published, its own root after that, and the time.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [publications]
+                properties:
+                  publications:
+                    type: array
+                    items: {type: object, properties: {atlas: {type: string}, source: *hash, root: *hash, time: {type: string}}}
+        default: *error
   /api/check:
     post:
       operationId: check
-      summary: The first hundred flaws that edits would write. Nothing is changed.
+      summary: The first hundred flaws and breaches of the rules that edits would write. Nothing is changed.
       parameters: [*timeout]
       requestBody:
         required: true
@@ -499,6 +540,7 @@ paths:
                 additionalProperties: false
                 required: [root, edits]
                 properties: {root: *hash, edits: {type: integer},
+                  breaches: {$ref: "#/components/schemas/Breaches"},
                   skipped: {type: integer, description: The commits of a rescue that this peer had already.},
                   undone_by: {type: array, items: *hash, description: "The reverts that keep some of those undone, the newest first."},
                   undone_unknown: {type: boolean, description: "There may be such reverts, as later commits were out of reach."}}
@@ -894,13 +936,21 @@ components:
               parent: {type: string, description: "With confirm, the root whose records were counted. Give it with the write that the user agrees to."}
               suggested_map: {type: object, description: Columns of a refused file that look like standard terms., additionalProperties: *string}
   schemas:
+    Breaches:
+      type: object
+      description: What a write has saved against the rules. An import, an update, a revert and a resolution have this member too.
+      required: [count, first]
+      properties:
+        count: {type: integer}
+        first: {type: array, items: {type: object, properties: {id: {type: string}, field: {type: string}, value: {type: string}, problem: {type: string}}}}
+        unchecked: {type: boolean, description: "There may be more, as the newest rules or the edits could not be read."}
     Flaws:
       type: array
       items:
         type: object
         additionalProperties: false
         required: [field, value, kind, problem]
-        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, datum, depth, count, name, event, field_name]}, problem: *string}
+        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, datum, depth, count, name, event, field_name, rule]}, problem: *string}
     Root: {type: string, pattern: "^[0-9a-f]{64}$"}
     Record:
       type: object

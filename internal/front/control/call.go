@@ -153,7 +153,7 @@ func isDryRun(args any) bool {
 
 func mayCommit(method string) bool {
 	switch method {
-	case "commit", "import", "import-taxa", "resolve", "revert", "update", "delete":
+	case "commit", "import", "import-taxa", "set-rules", "resolve", "revert", "update", "delete":
 		return true
 	}
 	return false

@@ -92,6 +92,7 @@ func routes(mux *router, db tidewater.FullDB) http.Handler {
 	handle(mux, "resolve", db.Resolve)
 	handle(mux, "revert", db.Revert)
 	bulkRoutes(mux, db)
+	publishRoutes(mux, db)
 
 	handleDownload(mux, "query", db.Query)
 	handleDownload(mux, "summary", db.Summary)

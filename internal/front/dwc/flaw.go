@@ -15,6 +15,8 @@ import (
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/terms"
 	"tidewater/internal/model/datum"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/rules"
 	"tidewater/internal/model/spelling"
 	"tidewater/internal/model/splits"
 )
@@ -24,7 +26,7 @@ type Flaw struct {
 	ID      string `json:"id,omitempty"`
 	Field   string `json:"field"`
 	Value   string `json:"value"`
-	Kind    string `json:"kind"` // "date", "position", "datum", "depth", "count", "name", "event" or "field_name"
+	Kind    string `json:"kind"` // "date", "position", "datum", "depth", "count", "name", "event", "field_name" or "rule"
 	Problem string `json:"problem"`
 }
 
@@ -43,7 +45,11 @@ func EditFlaws(edit string) []Flaw {
 }
 
 // EachFlaw calls f with every flaw of the records that match a filter.
-func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, root string, f func(Flaw) error) (tidewater.QueryResult, error) {
+func EachFlaw(ctx context.Context, db tidewater.FullDB, filter tidewater.Filter, root string, f func(Flaw) error) (tidewater.QueryResult, error) {
+	inForce, err := RulesOf(ctx, db)
+	if err != nil {
+		return tidewater.QueryResult{}, err
+	}
 	a, err := export.Ask(ctx, db, tidewater.Query{Filter: filter, Root: root, Splits: true}, export.NDJSON)
 	if err != nil {
 		return tidewater.QueryResult{}, err
@@ -55,7 +61,9 @@ func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, roo
 		parents[s.Event] = s.Parents
 	}
 	return a.QueryResult, a.Objects(func(o object.Object) error {
-		for _, flaw := range append(in.flaws(o), splitFlaws(o, parents)...) {
+		flaws := append(in.flaws(o), splitFlaws(o, parents)...)
+		inForce.CheckJSON(o.Text(terms.IDField), o.Get, func(b rules.Breach) { flaws = append(flaws, flawOf(b)) })
+		for _, flaw := range flaws {
 			if err := f(flaw); err != nil {
 				return err
 			}
@@ -63,6 +71,29 @@ func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, roo
 		return nil
 	})
 }
+
+// RulesOf returns the rules in force, which may be nil.
+func RulesOf(ctx context.Context, db tidewater.FullDB) (*rules.Rules, error) {
+	set, err := db.Rules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return set.Checker()
+}
+
+// EditBreaches returns those in what one line of a commit writes. A bad line has none.
+func EditBreaches(inForce *rules.Rules, edit string) (flaws []Flaw) {
+	add := func(b rules.Breach) { flaws = append(flaws, flawOf(b)) }
+	if doc := gjson.Get(edit, "doc"); doc.IsObject() { // a draft may have no id yet
+		o := object.Parse(nil, doc.Raw)
+		inForce.CheckJSON(o.Text(terms.IDField), o.Get, add)
+	} else if e, err := new(record.Parser).Edit([]byte(strings.TrimSpace(edit))); err == nil {
+		inForce.CheckEdit(e, add)
+	}
+	return flaws
+}
+
+func flawOf(b rules.Breach) Flaw { return Flaw{b.ID, b.Field, b.Value, "rule", b.Problem} }
 
 // splitFlaws returns a flaw for each of a record's events that has several parents.
 func splitFlaws(o object.Object, parents map[splits.Event][]string) (flaws []Flaw) {

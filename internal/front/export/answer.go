@@ -84,6 +84,9 @@ func ParseFields(list string) ([]string, error) {
 // the root and every column before its first row.
 type Answer struct {
 	tidewater.QueryResult
+	// LacksForOBIS is known once an archive has been written.
+	LacksForOBIS []Lack
+
 	format Format
 	query  tidewater.Query
 	lines  scratch.Spool

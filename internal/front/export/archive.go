@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/scratch"
 	"tidewater/internal/front/terms"
+	"tidewater/internal/model/rules"
 )
 
 // A rowFunc takes one row of one of an archive's tables. link is the id of its row of the core, as JSON.
@@ -49,6 +50,7 @@ func (a *Answer) writeArchive(w io.Writer, p Publication) error {
 		}
 	}
 	m.Core, m.Extensions = m.Extensions[0], m.Extensions[1:]
+	l.lacking = make(obisCount, len(rules.OBISTerms))
 	err = mapBlocks(a, l.rowsOf, func(parts map[*terms.ExtensionType]*tablePart) (err error) {
 		for x, part := range parts {
 			err = cmp.Or(err, writingTo(&l.tables[x].held)(part.text))
@@ -65,6 +67,7 @@ func (a *Answer) writeArchive(w io.Writer, p Publication) error {
 		}
 		m.Comment = terms.EventsChecksum(content)
 	}
+	a.LacksForOBIS = l.lacking.lacks()
 	return writeZip(w, files, m, a.eml(p))
 }
 
@@ -74,10 +77,11 @@ type splitFunc func(record object.Object, lists []itemList, emit rowFunc)
 // An archiveLayout says how an answer's records become the rows of tables.
 type archiveLayout struct {
 	*catalogue
-	core   *terms.ExtensionType
-	split  splitFunc
-	tables outTables
-	traced bool // some record has what only a table of events leaves, which serves if its import has no mark
+	core    *terms.ExtensionType
+	split   splitFunc
+	tables  outTables
+	lacking obisCount
+	traced  bool // some record has what only a table of events leaves, which serves if its import has no mark
 }
 
 // chooseCore takes events for the core if that is wanted, or if some of the records are known to have come so.
@@ -154,6 +158,7 @@ func (l archiveLayout) rowsOf(lines string, _ bool) map[*terms.ExtensionType]*ta
 		part.text = appendCSVRow(part.text, values)
 	}
 	for _, o := range recordsOf(lines) {
+		l.lacking.add(o)
 		record, lists := l.splitLists(o)
 		l.split(record, lists, write)
 	}

@@ -74,6 +74,7 @@ func (a *Answer) eml(p Publication) string {
 		tagged("title", escaped(cmp.Or(p.Title, "Occurrences at Tidewater root "+a.Root))),
 		tagged("creator", party),
 		tagged("abstract", tagged("para", escaped(p.Abstract)), tagged("para", escaped(snapshot))),
+		tagged("additionalInfo", tagged("para", escaped(a.OBISRemark()))),
 		tagged("intellectualRights", rights),
 		tagged("contact", party),
 	}

@@ -39,7 +39,7 @@ type Nonce [12]byte
 // NewNonce draws the nonce of a writer that has never been used.
 func NewNonce(now time.Time) Nonce {
 	var n Nonce
-	binary.BigEndian.PutUint16(n[:], min(uint16(now.Unix()/86400), taxaDay-1))
+	binary.BigEndian.PutUint16(n[:], min(uint16(now.Unix()/86400), rulesDay-1))
 	rand.Read(n[2:])
 	return n
 }

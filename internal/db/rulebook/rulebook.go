@@ -1,0 +1,274 @@
+// Package rulebook commits an atlas's rules, and finds those in force.
+//
+// Each edition is the annex of a commit without edits, signed by the atlas key. It is in no tree, so it costs a port call
+// nothing until it is new, and no revert or merge can take it back. journal/rules.md has the reasons.
+package rulebook
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
+	"tidewater/internal/db/head"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/editblock"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/rules"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+)
+
+// An Edition is the rules as they were committed once. The zero value stands for none.
+type Edition struct {
+	Serial uint64 `cbor:"1,keyasint,omitempty"`
+	// Time, in Unix milliseconds, decides between two that copies of the atlas key have given one serial.
+	Time int64  `cbor:"2,keyasint,omitempty"`
+	Text []byte `cbor:"3,keyasint,omitempty"`
+	// IDKey makes the ids of generalized records. Each edition takes it from the last, so that those stay the same.
+	IDKey     []byte `cbor:"4,keyasint,omitempty"`
+	Signature []byte `cbor:"5,keyasint,omitempty"`
+}
+
+// Compare puts the edition that prevails last.
+func (e Edition) Compare(o Edition) int {
+	return cmp.Or(cmp.Compare(e.Serial, o.Serial), cmp.Compare(e.Time, o.Time), bytes.Compare(e.Signature, o.Signature))
+}
+
+// An annex is a signature, and then an edition without one. What is signed is that edition, after signedPrefix.
+const signedPrefix = "tidewater rules\n"
+
+// readAnnex returns the zero edition unless the atlas key has signed the block.
+func readAnnex(atlas member.ID, block []byte) (e Edition, _ error) {
+	content, _ := editblock.CutAnnex(block)
+	if len(content) < ed25519.SignatureSize {
+		return e, nil
+	}
+	signature, body := content[:ed25519.SignatureSize], content[ed25519.SignatureSize:]
+	if !atlas.Verify(append([]byte(signedPrefix), body...), signature) {
+		return e, nil
+	} else if err := history.UnmarshalReceived(body, &e); err != nil {
+		return e, fmt.Errorf("they need a later version of tidewater: %v", err)
+	}
+	e.Signature = bytes.Clone(signature)
+	return e, nil
+}
+
+// An Entry is an edition with the root of its commit.
+type Entry struct {
+	Edition Edition
+	Root    chunk.Hash
+}
+
+// notePrefix and a writer hold the Entry of that writer's commit, so that it is aboard at sea. Its edition is zero unless the atlas key signed it.
+const notePrefix = "rules/"
+
+// A Book knows the highest rules that a peer has met. It is safe for concurrent use.
+type Book struct {
+	db   *atlas.DB
+	self *member.Identity
+
+	committing sync.Mutex
+
+	mu      sync.Mutex
+	read    map[string]bool // the writers that have notes; nil until those are loaded
+	highest Entry
+	parse   func() (*rules.Rules, error)
+}
+
+// New returns the book of a peer.
+func New(db *atlas.DB, self *member.Identity) *Book {
+	return &Book{db: db, self: self, parse: func() (*rules.Rules, error) { return nil, nil }}
+}
+
+// InForce returns the highest rules of the head, of some other versions, and of all that the peer has read before.
+// With an error, they are the highest that it could read.
+func (b *Book) InForce(ctx context.Context, others ...history.Version) (Entry, *rules.Rules, error) {
+	ctx = fetch.AsBestEffort(ctx, nil) // commits are never collected
+	current, release := b.db.HoldHead()
+	defer release()
+	err := b.load()
+	for _, v := range append(slices.Clip(others), current) {
+		if err == nil {
+			err = b.learn(ctx, v)
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("read the atlas's newest rules: %w", err)
+	}
+	b.mu.Lock()
+	entry, parse := b.highest, b.parse
+	b.mu.Unlock()
+	parsed, unknown := parse()
+	if unknown != nil { // they were checked when they were committed
+		unknown = fmt.Errorf("the atlas's rules need a later version of tidewater: %v", unknown)
+	}
+	return entry, parsed, cmp.Or(err, unknown)
+}
+
+func (b *Book) load() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.read != nil {
+		return nil
+	}
+	b.read = map[string]bool{}
+	return history.SkipUnreadable(history.ScanMeta(b.db.Reader().Store, notePrefix, func(key string, e Entry) error {
+		b.takeLocked(strings.TrimPrefix(key, notePrefix), e)
+		return nil
+	}))
+}
+
+func (b *Book) takeLocked(writer string, e Entry) {
+	if b.read[writer] = true; e.Edition.Compare(b.highest.Edition) > 0 {
+		b.highest = e
+		b.parse = sync.OnceValues(func() (*rules.Rules, error) { return rules.Parse(e.Edition.Text) })
+	}
+}
+
+// learn reads the editions of a version that are new to the book.
+func (b *Book) learn(ctx context.Context, v history.Version) error {
+	writers, err := history.RulesWriters(ctx, b.db.Reader(), v)
+	var want []history.Stretch
+	b.mu.Lock()
+	for _, w := range writers {
+		if !b.read[w.String()] {
+			want = append(want, history.Stretch{Writer: w, From: 1, To: 1})
+		}
+	}
+	b.mu.Unlock()
+	if len(want) == 0 {
+		return err
+	}
+	defer b.db.Work()()
+	runs, err := b.db.Commits.FindRuns(ctx, want)
+	for _, s := range want {
+		at := slices.IndexFunc(runs, func(r history.Info) bool { return r.Writer == s.Writer && r.First == 1 })
+		if at < 0 {
+			err = cmp.Or(err, op.Unreachable("no peer in reach has their commit"))
+		} else if failed := b.note(ctx, runs[at]); failed != nil {
+			err = cmp.Or(err, failed)
+		}
+	}
+	return err
+}
+
+func (b *Book) note(ctx context.Context, run history.Info) error {
+	commits, err := b.db.ReadRun(ctx, run, nil)
+	if err != nil {
+		return err
+	}
+	signed, err := b.db.LoadRun(ctx, run)
+	if err != nil {
+		return err
+	}
+	entry := Entry{Root: commits[0].Hash}
+	if annex := commits[0].Outline; slices.Contains(signed.Blocks, annex) {
+		block, err := chunk.GetOne(ctx, b.db.Reader().Source(run.Key()), annex)
+		if err != nil {
+			return err
+		}
+		if entry.Edition, err = readAnnex(b.self.Atlas(), block.Data); err != nil {
+			return err
+		}
+	}
+	var batch chunk.Batch
+	batch.Set(notePrefix+run.Writer.String(), history.Marshal(entry))
+	_ = b.db.Persist(&batch) // on a full disk it is read again after a restart
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.takeLocked(run.Writer.String(), entry)
+	return nil
+}
+
+// Commit makes some YAML the rules. They come after those that InForce would return.
+func (b *Book) Commit(ctx context.Context, text []byte, others ...history.Version) (Entry, error) {
+	if _, err := rules.Parse(text); err != nil {
+		return Entry{}, err
+	}
+	b.committing.Lock()
+	defer b.committing.Unlock()
+	last, _, err := b.InForce(ctx, others...)
+	if err != nil {
+		return Entry{}, err
+	}
+	e := Edition{Serial: last.Edition.Serial + 1, Time: b.db.Config().Now().UnixMilli(), Text: text, IDKey: last.Edition.IDKey}
+	if e.IDKey == nil {
+		e.IDKey = make([]byte, 32)
+		rand.Read(e.IDKey)
+	}
+	body := history.Marshal(e)
+	if e.Signature, err = b.self.SignAsAtlas("commit rules", append([]byte(signedPrefix), body...)); err != nil {
+		return Entry{}, err
+	}
+	current, release := b.db.HoldHead()
+	defer release()
+	commits, err := b.db.Write(ctx, head.Command{
+		Parent: current, Writer: head.RulesWriter, Message: fmt.Sprintf("Rules, serial %d", e.Serial),
+		Header: history.Header{Kind: history.Import}, Outline: slices.Concat(e.Signature, body), // only an import can have an annex
+		Also: func(_ context.Context, batch *chunk.Batch, commits []core.Logged) error {
+			batch.Set(notePrefix+commits[0].Dot.Writer.String(), history.Marshal(Entry{e, commits[0].Hash}))
+			return nil
+		},
+	})
+	if err != nil {
+		return Entry{}, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.takeLocked(commits[0].Dot.Writer.String(), Entry{e, commits[0].Hash})
+	return Entry{e, commits[0].Hash}, nil
+}
+
+// BreachesOf returns those in what the command that returned a root has written, or nil if there are none.
+// The command is saved, so nothing fails it, and no link is waited for long.
+func (b *Book) BreachesOf(ctx context.Context, root string) *rules.Breaches {
+	ctx = core.Briefly(op.Afresh(ctx))
+	found := rules.Breaches{First: []rules.Breach{}}
+	_, inForce, err := b.InForce(ctx)
+	if inForce.HasChecks() {
+		err = cmp.Or(b.eachEdit(ctx, root, func(e record.Edit) { inForce.CheckEdit(e, found.Add) }), err)
+	}
+	if found.Unchecked = err != nil; found.Count == 0 && err == nil {
+		return nil
+	}
+	return &found
+}
+
+func (b *Book) eachEdit(ctx context.Context, root string, f func(record.Edit)) error {
+	if _, open := b.db.Commits.State(); open != nil { // ReadCommit would seal the journal, and so slow a feed of small commits
+		hash, _ := chunk.ParseHash(root)
+		if at := slices.Index(open.Hashes, hash); at >= 0 {
+			seq := open.Run.First + uint64(at)
+			i, _ := slices.BinarySearchFunc(open.Dots, seq, func(d record.Dot, seq uint64) int { return cmp.Compare(d.Seq, seq) })
+			for ; i < len(open.Dots) && open.Dots[i].Seq == seq; i++ {
+				f(open.Edits[i])
+			}
+			return nil
+		}
+	}
+	named, err := b.db.Roots.Resolve(ctx, root)
+	if err != nil {
+		return err
+	}
+	tip, isCommit := named.Tip()
+	if !isCommit {
+		return op.Unreachable("root %s is no commit", named.Hash.Short())
+	}
+	for {
+		c, err := b.db.Commits.ReadCommit(ctx, tip, func(e record.Edit) error { f(e); return nil })
+		if err != nil || c.Before == 0 {
+			return err
+		}
+		tip = c.Parent.Tip(tip.Writer)
+	}
+}

@@ -1,0 +1,179 @@
+package rules
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/record"
+)
+
+// MeasurementPrefix and a type stand for the values of a record's measurements of that type.
+const MeasurementPrefix = "measurement:"
+
+// MeasurementsField lists a record's measurements.
+var MeasurementsField = record.NameOf("measurements")
+
+// A Breach is a field of a record that breaks a rule.
+type Breach struct {
+	ID      string `json:"id"`
+	Field   string `json:"field"`
+	Value   string `json:"value"` // its start
+	Problem string `json:"problem"`
+}
+
+// String is safe for a terminal.
+func (b Breach) String() string {
+	if b.Value == "" {
+		return fmt.Sprintf("record %q: %q %s", b.ID, b.Field, b.Problem)
+	}
+	return fmt.Sprintf("record %q: %q is %q, which %s", b.ID, b.Field, b.Value, b.Problem)
+}
+
+// Breaches counts some, and has the first few.
+type Breaches struct {
+	Count int64    `json:"count"`
+	First []Breach `json:"first"`
+	// Unchecked says that there may be more, as the newest rules or the edits could not be read.
+	Unchecked bool `json:"unchecked,omitempty"`
+}
+
+const listed, valueBytes = 10, 200
+
+// Add counts one.
+func (b *Breaches) Add(breach Breach) {
+	if b.Count++; len(b.First) < listed {
+		b.First = append(b.First, breach)
+	}
+}
+
+// A check is all that the rules ask of one field.
+type check struct {
+	field       string
+	name        record.Name
+	required    bool
+	ranged      bool
+	least, most float64
+	values      []string
+}
+
+func (c *check) setRange(ends []*float64) error {
+	if len(ends) == 2 && ends[0] != nil {
+		c.least, c.ranged = *ends[0], true
+	}
+	if len(ends) == 2 && ends[1] != nil {
+		c.most, c.ranged = *ends[1], true
+	}
+	if !c.ranged || !(c.least <= c.most) {
+		return fmt.Errorf("ranges: give the least and the greatest value of %q, such as [0, 100], with null for an open end", c.field)
+	}
+	return nil
+}
+
+// HasChecks reports whether any record could break a rule.
+func (r *Rules) HasChecks() bool { return r != nil && len(r.checks) > 0 }
+
+// CheckRecord passes f the breaches of a record. A deleted one has none.
+func (r *Rules) CheckRecord(id []byte, s record.State, f func(Breach)) {
+	if r.HasChecks() && s.Live() {
+		r.check(id, func(name record.Name) (record.Text, bool) { return s.Lookup(name), true }, f)
+	}
+}
+
+// CheckEdit passes f the breaches in what an edit writes or removes. It needs no record, so it works at sea.
+func (r *Rules) CheckEdit(e record.Edit, f func(Breach)) {
+	if !r.HasChecks() || record.IsTaxon(e.ID) {
+		return
+	}
+	if e = e.Simplified(); e.Op != record.Put && e.Op != record.Patch {
+		return
+	}
+	r.check(e.ID, func(name record.Name) (record.Text, bool) {
+		for it := record.Iterate(e.Fields); it.Next(); {
+			if slices.Equal(it.Name, name) {
+				return it.Value, true
+			}
+		}
+		return record.Text{}, e.Op == record.Put
+	}, f)
+}
+
+// CheckJSON is CheckRecord for a record whose fields get returns as JSON, or as "" if it lacks them.
+func (r *Rules) CheckJSON(id string, get func(field string) string, f func(Breach)) {
+	if r.HasChecks() {
+		r.check([]byte(id), func(name record.Name) (record.Text, bool) {
+			if value := get(name.String()); value != "" {
+				return record.TextOfJSON([]byte(value)), true
+			}
+			return record.Text{}, true
+		}, f)
+	}
+}
+
+// check leaves out the fields that lookup doesn't know.
+func (r *Rules) check(id []byte, lookup func(record.Name) (_ record.Text, known bool), f func(Breach)) {
+	var few [1]string
+	for i := range r.checks {
+		c := &r.checks[i]
+		values, known := c.valuesIn(few[:0], id, lookup)
+		if known && c.required && len(values) == 0 {
+			f(Breach{string(id), c.field, "", "is required by the rules"})
+		}
+		for _, value := range values {
+			if problem := c.problemOf(value); problem != "" {
+				f(Breach{string(id), c.field, strings.ToValidUTF8(value[:min(len(value), valueBytes)], ""), problem})
+			}
+		}
+	}
+}
+
+// valuesIn appends those that are not blank.
+func (c *check) valuesIn(values []string, id []byte, lookup func(record.Name) (record.Text, bool)) (_ []string, known bool) {
+	add := func(value string) {
+		if strings.TrimSpace(value) != "" {
+			values = append(values, value)
+		}
+	}
+	kind, measured := strings.CutPrefix(c.field, MeasurementPrefix)
+	if c.field == record.IDField {
+		return append(values, string(id)), true
+	} else if !measured {
+		text, known := lookup(c.name)
+		add(string(text.Unescaped(nil)))
+		return values, known
+	}
+	list, known := lookup(MeasurementsField)
+	for _, row := range gjson.ParseBytes(list.Unescaped(nil)).Array() {
+		if row.Get("measurementType").String() == kind {
+			add(row.Get("measurementValue").String())
+		}
+	}
+	return values, known
+}
+
+func (c *check) problemOf(value string) string {
+	if c.values != nil && !slices.Contains(c.values, value) {
+		if len(c.values) > listed {
+			return "is not one of the values that the rules allow"
+		}
+		return fmt.Sprintf("is not one of %q, as the rules ask", c.values)
+	} else if !c.ranged {
+		return ""
+	}
+	n, err := strconv.ParseFloat(strings.TrimSpace(value), 64)
+	if err == nil && n >= c.least && n <= c.most && !strings.ContainsAny(value, "xX_nN") { // Go's own spellings, and "Inf"
+		return ""
+	}
+	least, most := strconv.FormatFloat(c.least, 'f', -1, 64), strconv.FormatFloat(c.most, 'f', -1, 64)
+	switch {
+	case math.IsInf(c.most, 0):
+		return "is not a number of " + least + " or more, as the rules ask"
+	case math.IsInf(c.least, 0):
+		return "is not a number of " + most + " or less, as the rules ask"
+	}
+	return "is not a number from " + least + " to " + most + ", as the rules ask"
+}

@@ -1,0 +1,30 @@
+// The atlas's rules, and what a write or an archive has to say of them.
+import * as api from './api.js';
+import { action, count, el, panel } from './dom.js';
+import { labelOf } from './fields.js';
+
+export const showRules = () => panel('Rules', async () => {
+  const { serial, text } = await api.get('rules');
+  const describe = serial => serial ? `The rules in force have serial ${serial}.` : 'This atlas has no rules.';
+  const outcome = el('p', { role: 'status' }, describe(serial));
+  const input = el('textarea', { value: text, rows: 14, spellcheck: false, autocapitalize: 'off' });
+  const commit = async () => { outcome.textContent = describe((await api.post('rules', { text: input.value })).serial); };
+  return [outcome, el('label', { className: 'field' }, el('span', { className: 'label' }, 'The rules, as YAML'), input),
+    el('p', {}, 'A record that breaks them is saved with a warning, and “Flaws” lists it. Only the holder of the atlas key can change them.'),
+    action('Commit these rules', commit)];
+});
+
+/** What a write has saved against the rules, as sentences that each start with a space. */
+export function breached({ breaches }) {
+  if (!breaches) return '';
+  const [first] = breaches.first;
+  const found = first && ` This is saved, but breaks the rules in ${count(breaches.count, 'value')}, which “Flaws” lists. ` +
+    `In “${first.id}”, ${labelOf(first.field)} ${first.value ? `“${first.value}” ` : ''}${first.problem}.`;
+  return (found ?? '') + (breaches.unchecked ? ' This could not be checked against the newest rules.' : '');
+}
+
+/** Reads the header in which an archive's answer has TERM=RECORDS. */
+export function lacksForOBIS(header) {
+  const parts = header.split(', ').map(part => part.split('=')).map(([term, n]) => `${term} in ${count(Number(n), 'record')}`);
+  return `This archive lacks terms that OBIS requires: ${parts.join(', ')}.`;
+}
