@@ -47,6 +47,9 @@ presumably drawn again when two more were benched. The first drawing of a large 
 Sides are judged again 10 s after a change, in place of 20. Among nine simulated stations, a loss late in a burst then costs 14 and 16 s in place of 20 and 21. No case of `TestWhatALostSequencerCosts` got dearer.
 Among 250 that made a lost site cost 12 s in place of 9, so a large fleet waits 25.
 
+A large epoch keeps the sides that it is cut under. So what the calls in the queue would lose on uneven sides now counts as time already waited. Among nine, with the sequencer lost
+5 s into a burst, the slowest call had taken 16 to 22 s longer than without a fault, by the kind of loss. It now takes from 3 s less to 1 s more.
+
 ## What a lead sends among 1,000
 These are counted from the encodings, and none was timed.
 

@@ -89,23 +89,31 @@ func (s *Sequencer) awaitsUploads() bool {
 		return true
 	}
 	s.forgetSilentUploads()
-	oldest := s.large.queue[0]
-	var queued uint64
-	for i := 0; i < min(len(s.large.queue), maxCalls) && queued < s.largeEdits(); i++ {
-		queued += s.large.queue[i].Edits()
-	}
+	oldest, queued := s.large.queue[0], s.queuedEdits()
 	longest, fixed := min(leastWait+time.Duration(s.Size())*stationWait, longestWait), time.Duration(0)
 	if s.Size() >= member.LargeFleet {
 		longest, fixed = longestWait, longest
 	}
-	perStation := min(queued+s.editsDue(oldest.came+longest), s.largeEdits()) / uint64(max(s.Size(), 1))
-	worth := min(longest, (fixed+time.Duration(perStation)*cmp.Or(s.pace, firstPace))*2/3)
+	worth := min(longest, (fixed+s.timeFor(queued+s.editsDue(oldest.came+longest)))*2/3)
 	until := oldest.came + worth
 	s.waiting = queued < s.largeEdits() && oldest.company == 0 && (s.now < until && s.editsDue(until) > 0 || s.awaitsLast(until, worth))
 	if s.lookAt = s.now + 2*epoch.TickInterval; !s.waiting {
 		s.lastBy = 0
 	}
 	return s.waiting
+}
+
+// queuedEdits counts those of the large calls that wait, until they would fill an epoch.
+func (s *Sequencer) queuedEdits() (edits uint64) {
+	for i := 0; i < min(len(s.large.queue), maxCalls) && edits < s.largeEdits(); i++ {
+		edits += s.large.queue[i].Edits()
+	}
+	return edits
+}
+
+// timeFor returns about how long the work of the next large epoch takes, if it is offered so many edits.
+func (s *Sequencer) timeFor(edits uint64) time.Duration {
+	return time.Duration(min(edits, s.largeEdits())/uint64(max(s.Size(), 1))) * cmp.Or(s.pace, firstPace)
 }
 
 // awaitsLast reports whether the second wait would take some uploads, and leave none that ends soon after it.

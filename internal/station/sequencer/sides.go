@@ -139,7 +139,7 @@ func (s *Sequencer) reviewSides(afresh bool) {
 		s.sameAt = s.now
 	}
 	idle := len(s.calls) == 0
-	if s.vacancy = ""; afresh || s.sameAt < s.now && (idle || s.now-s.sameAt > settleTime+member.Slack(s.Size())) || s.judgedBy != s.rosterName {
+	if s.vacancy = ""; afresh || s.sameAt < s.now && (idle || s.now-s.sameAt+s.lossToComeOn(workers) > settleTime+member.Slack(s.Size())) || s.judgedBy != s.rosterName {
 		s.workers, s.judgedBy, s.sameAt, s.next = workers, s.rosterName, s.now, s.draw(workers, afresh)
 	}
 	if afresh {
@@ -150,6 +150,17 @@ func (s *Sequencer) reviewSides(afresh bool) {
 	if len(s.unsealed()) > 0 {
 		s.sendMuster(false)
 	}
+}
+
+// lossToComeOn returns about how much longer the large calls that wait will take on the present sides than on even ones.
+// The epoch that takes them keeps its sides, so that counts as time already waited.
+func (s *Sequencer) lossToComeOn(workers []member.ID) time.Duration {
+	var has [2]int
+	for _, id := range workers {
+		has[sideOf(s.Sides.OnSecond(id))]++
+	}
+	short, even := max(min(has[0], has[1]), 1), len(workers)/2
+	return s.timeFor(s.queuedEdits()) * time.Duration(even-short) / time.Duration(short)
 }
 
 // inheritSides takes up the last sequencer's, and judges them no sooner than it would have after the loss of any other
