@@ -119,6 +119,8 @@ type FullDB interface {
 	Rules(ctx context.Context) (RuleSet, error)
 	// Publications lists the public atlases that this peer has published to, the latest first. See [Peer.Publish].
 	Publications(ctx context.Context) ([]Publication, error)
+	// TakePublication is the public atlas's end of [Peer.Publish], which alone calls it. It returns the head after that.
+	TakePublication(ctx context.Context, frames io.Reader, o TakeOptions) (root string, err error)
 	// Update patches all the records that match, in one commit on the root that it read. With one coordinate it writes
 	// the other too, as it is. The only station of an atlas also settles the commit.
 	Update(ctx context.Context, u Update) (CorrectionResult, error)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,6 +56,8 @@ func (o Options) forCore() peer.Options {
 // A Peer is one member of an atlas, with its folder open. It is safe for concurrent use.
 type Peer struct {
 	core *peer.Peer
+
+	publishing sync.Mutex
 }
 
 var _ FullDB = (*Peer)(nil)
@@ -105,7 +108,7 @@ func opened(dir string, core *peer.Peer, err error) (*Peer, error) {
 	} else if core == nil {
 		return nil, err
 	}
-	return &Peer{core}, err
+	return &Peer{core: core}, err
 }
 
 // ServeOptions say how a peer appears to the others.

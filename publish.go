@@ -1,11 +1,32 @@
 package tidewater
 
 import (
+	"bufio"
 	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
 	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/db/publish"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/store/chunk"
 )
+
+// PublishOptions are the optional parts of a publication.
+type PublishOptions struct {
+	Root   string `json:"root,omitempty"`    // to publish, if not the head. The rules are the highest all the same
+	DryRun bool   `json:"dry_run,omitempty"` // return the counts or the refusal, and write nothing
+	// Anyway lets records go that break a rule. It never lets out what the rules withhold or generalize.
+	Anyway bool `json:"anyway,omitempty"`
+}
+
+// PublishResult describes a publication. Show the user Exposed, Released, Idle and Unplaced, as each may mean a leak.
+type PublishResult = publish.Result
+
+// TakeOptions are what [Peer.Publish] passes to FullDB.TakePublication.
+type TakeOptions = publish.TakeOptions
 
 // A Publication is the last one that a peer has made to a public atlas.
 type Publication struct {
@@ -13,6 +34,140 @@ type Publication struct {
 	Source string    `json:"source"` // the root that was published
 	Root   string    `json:"root"`   // of the public atlas, after that
 	Time   time.Time `json:"time"`
+}
+
+// publicationMessage is all that a public commit says, besides a credit. It has the source's atlas and the rules' serial.
+const publicationMessage = "Published from atlas %s under rules of serial %d"
+
+// Publish makes another atlas show what this one does, under the rules, by one commit of what differs. That atlas is
+// never given what the rules hide. public must be one of its stations, and it must be new or have come from this
+// atlas. For a dry run, nil stands for a new one.
+func (p *Peer) Publish(ctx context.Context, public FullDB, o PublishOptions) (PublishResult, error) {
+	ctx = fetch.ForTrees(op.Begin(ctx))
+	p.publishing.Lock()
+	defer p.publishing.Unlock()
+	newest, err := p.newest(ctx)
+	if err != nil {
+		return PublishResult{}, fmt.Errorf("find the newest rules: %w", err)
+	}
+	q := publish.Request{DryRun: o.DryRun, Anyway: o.Anyway}
+	source, release, err := p.core.DB.Roots.ResolveToRead(ctx, o.Root)
+	defer release()
+	if err != nil {
+		return PublishResult{}, p.core.Explain(ctx, err)
+	}
+	if q.Source = source; o.Root == "" && p.core.IsStation() {
+		q.Newest = source
+	} else if q.Newest, err = p.core.DB.Roots.Name(ctx, newest); err != nil {
+		return PublishResult{}, err
+	}
+	defer p.core.DB.Hold(q.Newest.Version.Bases...)()
+	entry, inForce, err := p.core.Rules.InForce(ctx, source.Version, newest)
+	if err != nil {
+		return PublishResult{}, err
+	}
+	q.Edition, q.Rules = entry.Edition, inForce
+	q.Message = fmt.Sprintf(publicationMessage, p.core.Self.Atlas(), q.Edition.Serial)
+	if q.To, err = p.describePublic(ctx, public, o.DryRun); err != nil {
+		return PublishResult{}, err
+	}
+	result, err := publish.Run(ctx, p.core.DB, q)
+	return result, p.core.Explain(ctx, err, source.Version)
+}
+
+// describePublic refuses an atlas whose own records a publication would delete.
+func (p *Peer) describePublic(ctx context.Context, public FullDB, dryRun bool) (to publish.Public, err error) {
+	if public == nil && dryRun {
+		return publish.Public{Each: func(context.Context, func(_, _ []byte) error) error { return nil }}, nil
+	} else if public == nil {
+		return to, op.BadInput("name the atlas to publish to")
+	}
+	if err := public.AwaitCaughtUp(ctx); err != nil {
+		return to, err
+	}
+	status, err := public.OwnStatus(ctx)
+	switch {
+	case err != nil:
+		return to, err
+	case status.Atlas == p.core.Self.Atlas().String():
+		return to, op.BadInput("that is a member of this atlas, and every member can read everything; publish to a new folder")
+	case status.Role != "station":
+		return to, op.BadInput("that is a %s of its atlas; publish to one of its stations", status.Role)
+	}
+	if to.Atlas, to.Root = status.Atlas, status.Root; !status.Settled && !dryRun {
+		synced, err := public.Sync(ctx, SyncOptions{})
+		if to.Root = synced.Root; err != nil {
+			return to, fmt.Errorf("settle the public atlas: %w", err)
+		}
+	}
+	if to.Serial, err = p.lastSerial(ctx, public, to.Root); err != nil {
+		return to, err
+	}
+	to.Each = func(ctx context.Context, f func(id, fields []byte) error) error {
+		return eachPacked(ctx, public, to.Root, f)
+	}
+	to.Take = public.TakePublication
+	return to, nil
+}
+
+// lastSerial reads that of the rules from the public atlas's log, so that it binds every peer that publishes there.
+func (p *Peer) lastSerial(ctx context.Context, public FullDB, root string) (highest uint64, _ error) {
+	for _, limit := range []int{20, 0} {
+		log, err := public.Log(ctx, root, limit)
+		if err != nil || len(log) == 0 {
+			return 0, err
+		}
+		found := false
+		for _, c := range log {
+			var atlas string
+			var serial uint64
+			if _, err := fmt.Sscanf(c.Message, publicationMessage, &atlas, &serial); err == nil && atlas == p.core.Self.Atlas().String() {
+				highest, found = max(highest, serial), true
+			}
+		}
+		if found {
+			return highest, nil
+		}
+	}
+	return 0, op.BadInput("that atlas has commits, and none is a publication of this one, so its records would be lost; publish to a new folder")
+}
+
+// eachPacked passes f the id and the fields of each record of a root.
+func eachPacked(ctx context.Context, db DB, root string, f func(id, fields []byte) error) error {
+	packed, w := io.Pipe()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_, err := db.Query(ctx, Query{Root: root, Scan: true, Packed: true}, w)
+		w.CloseWithError(err)
+	}()
+	defer func() { packed.Close(); <-ended }()
+	in := bufio.NewScanner(packed)
+	in.Buffer(make([]byte, 256<<10), chunk.MaxSize)
+	in.Split(splitPacked)
+	for in.Scan() {
+		fieldsAt := packedHeader + binary.BigEndian.Uint32(in.Bytes())
+		if err := f(in.Bytes()[packedHeader:fieldsAt], in.Bytes()[fieldsAt:]); err != nil {
+			return err
+		}
+	}
+	return in.Err()
+}
+
+// TakePublication implements FullDB.
+func (p *Peer) TakePublication(ctx context.Context, frames io.Reader, o TakeOptions) (root string, err error) {
+	ctx = op.Begin(ctx)
+	if !p.core.IsStation() {
+		return "", op.BadInput("only a station takes a publication")
+	} else if err := publish.Take(fetch.ForTrees(ctx), p.core.DB, frames, o); err != nil {
+		return "", err
+	}
+	if err := p.core.Settle(ctx); err != nil { // to pass that on would say that nothing was published
+		p.core.Log.Warn("the publication is saved, but not settled yet; run sync on the public atlas", "error", err)
+		p.core.NoteWrite()
+	}
+	head, err := p.core.DB.Roots.Resolve(op.Afresh(ctx), "")
+	return head.Hash.String(), err
 }
 
 // Publications implements FullDB.

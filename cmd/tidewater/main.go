@@ -99,7 +99,7 @@ were unreachable within --timeout, so that any answer is only a part.`, exitDone
 	root.MarkPersistentFlagDirname("dir")
 
 	a.addGroup(root, "Setting up", a.initCommand(), a.inviteCommand(), a.joinCommand(), a.serveCommand())
-	a.addGroup(root, writing, a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.updateCommand(), a.deleteCommand(), a.resolveCommand(), a.revertCommand(), a.taxaCommand(), a.rulesCommand())
+	a.addGroup(root, writing, a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.updateCommand(), a.deleteCommand(), a.resolveCommand(), a.revertCommand(), a.taxaCommand(), a.rulesCommand(), a.publishCommand())
 	a.addGroup(root, "Reading", a.queryCommand(), a.exportCommand(), a.checklistCommand(), a.summaryCommand(), a.creditsCommand(), a.flawsCommand(), a.getCommand(), a.historyCommand(), a.conflictsCommand())
 	a.addGroup(root, "Roots", a.logCommand(), a.diffCommand(), a.tagCommand(), a.mergeCommand())
 	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.pendingCommand(), a.syncCommand(), a.statusCommand())

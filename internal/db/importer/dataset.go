@@ -190,6 +190,12 @@ func (l label) encode() string {
 	return strings.TrimSpace(text.String())
 }
 
+// DatasetNames returns the names that an import's header has for its data set.
+func DatasetNames(table string) []string {
+	l := decodeLabel(table)
+	return []string{l.Dataset, l.Title, l.Scope}
+}
+
 // decodeLabel takes what it can't read, which another program wrote, for the version of a table.
 func decodeLabel(text string) (l label) {
 	if text != "" && json.Unmarshal([]byte(text), &l) != nil {

@@ -26,6 +26,8 @@ type DiffQuery struct {
 	Filter   index.Filter
 	// Unjudged, unless it is nil, gets the largest note of each kind that the filter gives at either version.
 	Unjudged map[string]unjudged.Note
+	// Unshown adds the records that differ only in their conflicts, in their commits, or in how a value is written.
+	Unshown bool
 }
 
 func (q DiffQuery) note(notes []unjudged.Note) {
@@ -73,6 +75,9 @@ func (db *Reader) Diff(ctx context.Context, q DiffQuery, f func(Difference) erro
 		return err
 	}
 	defer release()
+	for _, v := range views {
+		v.UnderRows = q.Unshown
+	}
 	suspects := db.cfg.Space.NewSet()
 	defer suspects.Close()
 	if core.IsOffline(ctx) {
@@ -147,7 +152,7 @@ func (q DiffQuery) compare(ctx context.Context, views []*View, keys prolly.Keys,
 		if err := q.uncut(ctx, views[0].db, &d); err != nil {
 			return err
 		}
-		if !showSame(d.Before, d.After) {
+		if q.Unshown && !bytes.Equal(d.Before, d.After) || !showSame(d.Before, d.After) {
 			if err := f(d); err != nil {
 				return err
 			}

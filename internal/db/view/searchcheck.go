@@ -75,7 +75,7 @@ func (c searchCheck) countUnplaced(ctx context.Context) []unjudged.Note {
 	_ = c.ifInReach(ctx, func(ctx context.Context) error { // the search needs none of this
 		t, err := c.tally(ctx, c.Filter, spec)
 		if err == nil && t.Len() > 0 {
-			err = c.db.readTaxa(ctx, c.Version, t.Place)
+			err = c.db.ReadTaxa(ctx, c.Version, t.Place)
 		}
 		if err == nil {
 			notes = t.Unplaced.Notes(kind, "record", "that the classification can't place may lie in this taxon too; "+

@@ -34,7 +34,7 @@ func (db *Reader) Tally(ctx context.Context, version history.Version, q Query, s
 	}
 	reading.AtEdge.Merge(t.AtEdge)
 	if len(spec.Sought) > 0 && t.Len() > 0 { // those that were counted here
-		err = db.readTaxa(ctx, version, t.Place)
+		err = db.ReadTaxa(ctx, version, t.Place)
 	}
 	return t, reading, err
 }

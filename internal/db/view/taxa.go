@@ -85,15 +85,15 @@ func (db *Reader) LacksTaxa(ctx context.Context, version history.Version, f inde
 	for i, name := range f.Taxon {
 		lacked[i] = index.TaxonKey(name)
 	}
-	err := db.readTaxa(core.Offline(ctx), version, func(lookup taxa.Lookup) (err error) {
+	err := db.ReadTaxa(core.Offline(ctx), version, func(lookup taxa.Lookup) (err error) {
 		lacked, err = taxa.Lacked(lacked, lookup)
 		return err
 	})
 	return err == nil && len(lacked) > 0
 }
 
-// readTaxa calls read if a version has a classification.
-func (db *Reader) readTaxa(ctx context.Context, version history.Version, read func(taxa.Lookup) error) error {
+// ReadTaxa calls read if a version has a classification.
+func (db *Reader) ReadTaxa(ctx context.Context, version history.Version, read func(taxa.Lookup) error) error {
 	v, err := db.Open(ctx, version)
 	if err != nil {
 		return err
@@ -104,6 +104,34 @@ func (db *Reader) readTaxa(ctx context.Context, version history.Version, read fu
 		return err
 	}
 	return read(lookup)
+}
+
+// SameTaxa reports whether two versions are known to have the same classification.
+func (db *Reader) SameTaxa(ctx context.Context, a, b history.Version) bool {
+	if a.Equal(b) {
+		return true
+	}
+	views, release, err := openViews(ctx, db, a, b)
+	if err != nil {
+		return false
+	}
+	defer release()
+	classified := false
+	for _, v := range views {
+		pending, errPending := v.hasPendingTaxa()
+		settled, err := v.Base.MayHaveTaxa(ctx, db.reader)
+		if classified = classified || settled; pending || err != nil || errPending != nil {
+			return false
+		}
+	}
+	differs := func(key, _, _ []byte) error {
+		if index.TaxaSpan.Contains(key) {
+			return Stop
+		}
+		return nil
+	}
+	from, to := history.Tree(views[0].Base.Top), history.Tree(views[1].Base.Top)
+	return !classified || prolly.Diff(ctx, db.reader, from, to, prolly.Spans{index.TaxaSpan}, differs) == nil
 }
 
 // taxa returns the way to read the view's classification, or nil if it has none.

@@ -101,7 +101,7 @@ func (c searchCheck) checkStrays(ctx context.Context, keys []string) error {
 		c.sought[key] = u.Rank()
 	}
 	confirm := func(lookup taxa.Lookup) error { return strays.Confirm(keys, lookup) }
-	_ = c.db.readTaxa(core.Offline(ctx), c.Version, confirm) // or else a count is less to fetch than the entries of all those names
+	_ = c.db.ReadTaxa(core.Offline(ctx), c.Version, confirm) // or else a count is less to fetch than the entries of all those names
 	if len(strays) == 0 {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (c searchCheck) checkStrays(ctx context.Context, keys []string) error {
 	}
 	if strays = strays.Missed(kin, found); len(strays) == 0 {
 		return nil
-	} else if err := c.db.readTaxa(ctx, c.Version, confirm); err != nil || len(strays) == 0 {
+	} else if err := c.db.ReadTaxa(ctx, c.Version, confirm); err != nil || len(strays) == 0 {
 		return err
 	}
 	var names []string
@@ -141,7 +141,7 @@ func (c searchCheck) checkShallow(ctx context.Context, key string, ends taxa.Ran
 	if err != nil {
 		return unchecked(err)
 	}
-	err = c.db.readTaxa(ctx, c.Version, func(lookup taxa.Lookup) (err error) {
+	err = c.db.ReadTaxa(ctx, c.Version, func(lookup taxa.Lookup) (err error) {
 		open, err = taxa.Unplaced(open, kin, key, ends, lookup)
 		return err
 	})
@@ -173,11 +173,11 @@ func (c searchCheck) kinOf(ctx context.Context, open []taxa.Placing) ([]taxa.Pla
 
 // withClassification calls read if there is one. At sea it is no failure that read lacks some of it.
 func (c searchCheck) withClassification(ctx context.Context, read func(taxa.Lookup) error) error {
-	err := c.db.readTaxa(core.Offline(ctx), c.Version, read)
+	err := c.db.ReadTaxa(core.Offline(ctx), c.Version, read)
 	if err == nil || c.AtSea() {
 		return nil
 	}
-	return c.db.readTaxa(ctx, c.Version, read)
+	return c.db.ReadTaxa(ctx, c.Version, read)
 }
 
 // maxKin bounds the names of which other records are asked where they lie.

@@ -145,6 +145,8 @@ func isDryRun(args any) bool {
 		return o.DryRun
 	case tidewater.Selection:
 		return o.DryRun
+	case publishArgs:
+		return o.Options.DryRun
 	case tidewater.Update:
 		return o.DryRun
 	}
@@ -153,7 +155,7 @@ func isDryRun(args any) bool {
 
 func mayCommit(method string) bool {
 	switch method {
-	case "commit", "import", "import-taxa", "set-rules", "resolve", "revert", "update", "delete":
+	case "commit", "import", "import-taxa", "set-rules", "publish", "take-publication", "resolve", "revert", "update", "delete":
 		return true
 	}
 	return false

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
+	"tidewater/test/corpus"
 )
 
 const example = `
@@ -99,7 +100,7 @@ func TestEmbargoEnds(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add([]byte(example))
+	corpus.Add(f, []byte(example))
 	for text := range refusals {
 		f.Add([]byte(text))
 	}

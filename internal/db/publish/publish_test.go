@@ -1,0 +1,384 @@
+package publish_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater"
+	"tidewater/internal/model/record"
+	"tidewater/internal/peer"
+	"tidewater/test/corpus"
+)
+
+// A scene is an atlas and its public one, with all that the second was ever given.
+type scene struct {
+	*testing.T
+	source *tidewater.Peer
+	public *watched
+	now    time.Time
+}
+
+type watched struct {
+	*tidewater.Peer
+	given bytes.Buffer
+	cutAt int64 // unless it is 0, the frames end there
+	lose  bool  // the answer to a publication
+}
+
+var errCut = errors.New("cut")
+
+func (w *watched) TakePublication(ctx context.Context, frames io.Reader, o tidewater.TakeOptions) (string, error) {
+	if fmt.Fprint(&w.given, o); w.cutAt > 0 {
+		frames = io.LimitReader(frames, w.cutAt)
+	}
+	root, err := w.Peer.TakePublication(ctx, io.TeeReader(iotest.HalfReader(frames), &w.given), o)
+	if w.lose {
+		return "", errCut
+	}
+	return root, err
+}
+
+func newScene(t *testing.T, rules string) *scene {
+	t.Parallel()
+	s := &scene{T: t, now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+	var o tidewater.Options
+	peer.SetClock(&o, func() time.Time { return s.now })
+	s.source, s.public = s.newAtlas(o), &watched{Peer: s.newAtlas(tidewater.Options{})}
+	if rules != "" {
+		s.rules(rules)
+	}
+	return s
+}
+
+func (s *scene) newAtlas(o tidewater.Options) *tidewater.Peer {
+	p := must(tidewater.Init(s.TempDir(), 4, o))
+	s.Cleanup(func() { p.Close() })
+	return p
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (s *scene) rules(text string) string { return must(s.source.SetRules(s.Context(), text)).Root }
+
+func put(id, fields string) string {
+	return fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,%s}}`, id, fields)
+}
+
+func at(name, event string, lat float64, more string) string {
+	return fmt.Sprintf(`"scientificName":%q,"eventID":%q,"decimalLatitude":%v,"decimalLongitude":-3.21,"eventDate":"2026-05-04"%s`, name, event, lat, more)
+}
+
+func (s *scene) commitOn(parent string, edits ...string) string {
+	o := tidewater.CommitOptions{Parent: parent, Message: "SECRET message"}
+	return must(s.source.Commit(s.Context(), strings.NewReader(strings.Join(edits, "\n")), o)).Root
+}
+
+func (s *scene) commit(edits ...string) string { return s.commitOn("", edits...) }
+
+func (s *scene) taxa(rows ...string) string {
+	var lines string
+	for _, row := range rows {
+		cells := strings.Split(row, ",")
+		lines += fmt.Sprintf(`{"taxonID":%q,"scientificName":%q,"parentNameUsageID":%q,"acceptedNameUsageID":%q}`+"\n", cells[0], cells[1], cells[2], cells[3])
+	}
+	return must(s.source.ImportTaxa(s.Context(), strings.NewReader(lines), tidewater.TaxaOptions{})).Root
+}
+
+func (s *scene) try(o tidewater.PublishOptions) (tidewater.PublishResult, error) {
+	return s.source.Publish(s.Context(), s.public, o)
+}
+
+// publish checks the totals against what the public atlas shows.
+func (s *scene) publish() tidewater.PublishResult {
+	s.Helper()
+	r, err := s.try(tidewater.PublishOptions{})
+	if err != nil {
+		s.Fatal(err)
+	}
+	if all, exact := s.records(s.public), s.exact(); int(r.Records) != len(all) || int(r.Generalized) != strings.Count(fmt.Sprint(all), "middle of a cell") {
+		s.Fatalf("%+v, but it shows %d records, and %d with their own ids", r, len(all), len(exact))
+	}
+	return r
+}
+
+func (s *scene) records(db tidewater.DB) (all []gjson.Result) {
+	var lines strings.Builder
+	must(db.Query(s.Context(), tidewater.Query{Scan: true}, &lines))
+	for line := range strings.Lines(lines.String()) {
+		all = append(all, gjson.Parse(line))
+	}
+	return all
+}
+
+func (s *scene) exact() (ids []string) {
+	for _, r := range s.records(s.public) {
+		if id := r.Get("occurrenceID").Str; !strings.HasPrefix(id, "generalized:") {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (s *scene) wantExact(ids ...string) {
+	s.Helper()
+	if got := s.exact(); !slices.Equal(got, ids) {
+		s.Errorf("%q have their own ids, want %q", got, ids)
+	}
+}
+
+func (s *scene) neverGiven(secrets ...string) {
+	s.Helper()
+	for _, secret := range secrets {
+		if at := bytes.Index(s.public.given.Bytes(), []byte(secret)); at >= 0 {
+			s.Errorf("the public atlas was given %q: %q", secret, s.public.given.Bytes()[max(at-60, 0):at+len(secret)])
+		}
+	}
+}
+
+const skates = "generalize: [{taxon: Dipturus, degrees: 0.5}]\n"
+
+func TestNoSecretIsGiven(t *testing.T) {
+	s := newScene(t, skates+"withhold: [{dataset: Skua 2026}, {fields: [recordedBy, 'measurement:bycatch']}, {dataset: Tern, fields: [decimalLatitude]}]")
+	const place = `"decimalLatitude":56.71234,"decimalLongitude":-5.98765,"eventDate":"2026-05-04T13:47:11Z"`
+	s.commit(
+		put("SECRET-skate", `"scientificName":"Dipturus batis","eventID":"SECRET-haul","parentEventID":"station","higherEventIDs":["cruise"],`+place+
+			`,"locality":"SECRET","occurrenceRemarks":"SECRET","minimumDepthInMeters":123.45,"own":"SECRET","footprintWKT":"SECRET","sex":"male",`+
+			`"multimedia":[{"identifier":"SECRET"}],"measurements":[{"measurementValue":"SECRET"}],"lifeStage":{"a":"SECRET"},"coordinateUncertaintyInMeters":37`),
+		put("SECRET-mate", at("Gadus morhua", "SECRET-haul", 56.71299, "")),
+		put("SECRET-subsample", `"eventID":"SECRET-tray","parentEventID":"SECRET-haul","verbatimLatitude":"SECRET"`),
+		put("SECRET-sibling", `"eventID":"SECRET-grab","parentEventID":"station","decimalLatitude":56.712340,"decimalLongitude":"-5.98765"`),
+		put("SECRET-station", `"eventID":"station","parentEventID":"cruise","locality":"SECRET"`),
+		put("SECRET-loose", `"scientificName":"Molva molva",`+place),
+		put("SECRET-remark", at("Gadus morhua", "SECRET-2", 10.71234, `,"eventRemarks":"and one dipturus, released"`)),
+		put("SECRET-cf", at("cf. DIPTURUS sp.", "SECRET-3", 11.71234, "")),
+		put("SECRET-embargo", `"datasetName":"skua  2026"`),
+		put("Skua 2026:SECRET", `"sex":"SECRET"`),
+		put("SECRET-made", `"datasetID":"Tern","decimalLatitude":12.71234,"verbatimCoordinates":"SECRET"`),
+		put("by-SECRET", `"recordedBy":"SECRET"`),
+		put("other", at("Gadus morhua", "haul 2", 57.1, `,"parentEventID":"station 2","higherEventIDs":["cruise"],"recordedBy":"SECRET",`+
+			`"dwc:RecordedBy_2":"SECRET","recordedByID":"SECRET","dynamicProperties":"{\"recorded_by\":\"SECRET\",\"n\":1}","associatedOccurrences":"SECRET-skate",`+
+			`"measurements":[{"measurementType":"length","measurementValue":6.70,"recordedBy":"SECRET"},{"measurementType":"Bycatch","measurementValue":"SECRET"}]`)),
+	)
+	base := s.commit(put("SECRET-doubt", at("Raja", "SECRET-4", 13.71234, "")), put("quarrel", `"n":0`))
+	s.commitOn(base, `{"op":"patch","id":"SECRET-doubt","set":{"scientificName":"Dipturus batis"}}`, `{"op":"patch","id":"quarrel","set":{"n":"SECRET"}}`)
+	s.now = s.now.Add(time.Hour)
+	s.commitOn(base, `{"op":"patch","id":"SECRET-doubt","set":{"scientificName":"Raja clavata"}}`, `{"op":"patch","id":"quarrel","set":{"n":2}}`)
+	credit := tidewater.Credit{Title: "SECRET title"}
+	must(s.source.Import(s.Context(), strings.NewReader(`{"occurrenceID":"SECRET-row"}`),
+		tidewater.ImportOptions{Message: credit.Message(""), NamedAfter: tidewater.FileName{Dataset: "Skua 2026"}}))
+
+	if r := s.publish(); r.Withheld != 3 || r.Generalized != 9 || r.Exposed != 0 || len(r.Idle) > 0 {
+		t.Errorf("%+v", r)
+	}
+	s.wantExact("other", "quarrel")
+	s.neverGiven("SECRET", ".712", "98765", "123.45", "13:47")
+	for _, r := range s.records(s.public) {
+		const skate = `[56.75,-5.75,"2026-05-04","male",32897]`
+		if r.Get("sex").Exists() && r.Get("[decimalLatitude,decimalLongitude,eventDate,sex,coordinateUncertaintyInMeters]").Raw != skate {
+			t.Errorf("got %s, want %s", r.Raw, skate)
+		}
+	}
+	other := must(s.public.Get(s.Context(), "other", "")).Doc
+	if got := gjson.GetBytes(other, "[dynamicProperties,measurements,decimalLatitude]").Raw; got != `["{\"n\":1}",[{"measurementType":"length","measurementValue":6.70}],57.1]` {
+		t.Errorf("got %s", other)
+	}
+}
+
+func TestClassificationProtects(t *testing.T) {
+	s := newScene(t, "generalize: [{taxon: Rajidae, degrees: 1}]")
+	early := s.commit(put("skate", at("Dipturus batis", "1", 1, "")), put("synonym", at("Flapper vetus", "2", 2, "")),
+		put("homonym", at("Twin", "3", 3, "")), put("cod", at("Gadus morhua", "4", 4, "")))
+	if _, err := s.try(tidewater.PublishOptions{Anyway: true}); !errors.Is(err, tidewater.ErrBadInput) {
+		t.Fatalf("a family with no classification: %v", err)
+	}
+	root := s.taxa("1,Rajidae,,", "2,Dipturus,1,", "3,Dipturus batis,2,", "4,Flapper vetus,,3", "5,Gadidae,,", "6,Gadus,5,", "7,Twin,1,", "8,Twin,5,")
+	must(s.try(tidewater.PublishOptions{Root: early}))
+	s.wantExact("cod")
+	s.publish()
+	found := must(s.public.Query(s.Context(), tidewater.Query{Filter: tidewater.Filter{Taxon: []string{"Dipturus"}}, Count: true}, io.Discard))
+	if found.Records != 2 {
+		t.Errorf("the public classification finds %d", found.Records)
+	}
+	must(s.source.Revert(s.Context(), tidewater.RevertOptions{Root: root}))
+	s.taxa("1,Rajidae,,", "5,Gadidae,,", "6,Gadus,5,", "2,Dipturus,5,")
+	s.publish()
+	s.wantExact("cod")
+}
+
+func TestRulesNeverGoBack(t *testing.T) {
+	s := newScene(t, "{}")
+	early := s.commit(put("skate", at("Dipturus", "1", 1.234, "")))
+	must(s.source.Revert(s.Context(), tidewater.RevertOptions{Root: s.rules(skates)}))
+	if r := must(s.try(tidewater.PublishOptions{Root: early})); r.Serial != 2 || r.Generalized != 1 {
+		t.Errorf("%+v", r)
+	}
+	s.neverGiven("1.234")
+}
+
+func TestEmbargoEnds(t *testing.T) {
+	s := newScene(t, "withhold: [{dataset: Skua, until: 2029-01-01}, {dataset: Sku}]")
+	s.commit(put("a", `"datasetName":"Skua"`))
+	if r := s.publish(); r.Withheld != 1 || !slices.Equal(r.Idle, []string{`dataset "Sku"`}) {
+		t.Errorf("%+v", r)
+	}
+	s.now = s.now.AddDate(2, 0, 0)
+	s.publish()
+	s.wantExact("a")
+}
+
+func TestExposureIsTold(t *testing.T) {
+	skate := put("skate", at("Dipturus", "1", 1.1, ""))
+	for name, c := range map[string]struct {
+		first, then       func(*scene)
+		exposed, released int64
+	}{
+		"an edit":            {then: func(s *scene) { s.commit(put("cod", at("Molva", "9", 9, ""))) }},
+		"a new haul":         {then: func(s *scene) { s.commit(put("skate", at("Dipturus", "2", 2, ""))) }},
+		"a record in a haul": {then: func(s *scene) { s.commit(skate) }, exposed: 1},
+		"a new name":         {then: func(s *scene) { s.commit(put("cod", at("Dipturus", "1", 1, ""))) }, exposed: 1},
+		"a replacement":      {then: func(s *scene) { s.commit(skate, `{"op":"delete","id":"cod"}`) }, exposed: 1},
+		"an emptied haul":    {then: func(s *scene) { s.commit(`{"op":"delete","id":"cod"}`); s.publish(); s.commit(skate) }, exposed: 1},
+		"a new taxon":        {then: func(s *scene) { s.rules("generalize: [{taxon: Gadus, degrees: 1}]") }, exposed: 1},
+		"a new data set":     {then: func(s *scene) { s.rules("withhold: [{dataset: D}]") }, exposed: 1},
+		"a new field":        {then: func(s *scene) { s.rules("withhold: [{fields: [sex]}]") }, exposed: 1},
+		"a data set's field": {then: func(s *scene) { s.rules("withhold: [{dataset: D, fields: [sex]}]") }, exposed: 1},
+		"a larger cell": {first: func(s *scene) { s.commit(skate) }, exposed: 2,
+			then: func(s *scene) { s.rules("generalize: [{taxon: Dipturus, degrees: 2}]") }},
+		"a deleted skate": {first: func(s *scene) { s.commit(skate) }, then: func(s *scene) { s.commit(`{"op":"delete","id":"skate"}`) }, released: 1},
+		"a lost answer": {exposed: 1, then: func(s *scene) {
+			s.commit(skate)
+			s.public.lose = true
+			_, err := s.try(tidewater.PublishOptions{})
+			if s.public.lose = false; !errors.Is(err, errCut) {
+				s.Fatal(err)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, skates)
+			if s.commit(put("cod", at("Gadus", "1", 1, `,"datasetID":"D","sex":"male"`))); c.first != nil {
+				c.first(s)
+			}
+			s.publish()
+			c.then(s)
+			for _, r := range []tidewater.PublishResult{must(s.try(tidewater.PublishOptions{DryRun: true})), s.publish()} {
+				if r.Exposed != c.exposed || r.Released != c.released {
+					t.Errorf("%+v", r)
+				}
+			}
+			if r := s.publish(); r.Exposed+r.Released+r.Added+r.Changed+r.Removed+r.Read != 0 {
+				t.Errorf("again: %+v", r)
+			}
+		})
+	}
+}
+
+func TestCreditsGoAlong(t *testing.T) {
+	s := newScene(t, skates)
+	load := func(title, licence, row string) {
+		message := tidewater.Credit{Title: title, Licence: licence}.Message("SECRET")
+		must(s.source.Import(s.Context(), strings.NewReader(row), tidewater.ImportOptions{Message: message, Replace: true}))
+	}
+	same := func() {
+		t.Helper()
+		s.publish()
+		var credits [2]string
+		for i, db := range []tidewater.DB{s.source, s.public} {
+			credits[i] = fmt.Sprintf("%+v", must(db.Query(s.Context(), tidewater.Query{Count: true, Credits: true}, io.Discard)).Credits)
+		}
+		if credits[0] != credits[1] {
+			t.Errorf("got %s, want %s", credits[1], credits[0])
+		}
+	}
+	load("A", "CC0", `{"occurrenceID":"a","scientificName":"Dipturus"}`)
+	load("B", "CC-BY", `{"occurrenceID":"b"}`)
+	s.commit(put("c", `"n":1`), `{"op":"patch","id":"b","set":{"n":1}}`)
+	same()
+	for _, licence := range []string{"CC-BY-NC", "other"} {
+		s.commit(`{"op":"delete","id":"a"}`)
+		load("A", licence, `{"occurrenceID":"a","scientificName":"Dipturus"}`)
+		if licence == "other" {
+			s.rules(skates)
+		}
+		same()
+	}
+	s.neverGiven("SECRET")
+	if log := must(s.public.Log(s.Context(), "", 0)); log[len(log)-1].Parts != 3 {
+		t.Errorf("the first publication is not one command of three parts: %+v", log)
+	}
+}
+
+func TestWholeOrNotAtAll(t *testing.T) {
+	s := newScene(t, skates)
+	s.taxa("1,Dipturus,,", "2,Dipturus batis,1,")
+	s.commit(put("a", `"n":1`), put("b", at("Dipturus", "1", 1, "")))
+	for s.public.cutAt = 1; ; s.public.cutAt += 7 {
+		if _, err := s.try(tidewater.PublishOptions{}); err == nil {
+			break
+		} else if log := must(s.public.Log(s.Context(), "", 0)); len(log) > 0 {
+			t.Fatalf("cut at %d, it has committed %+v", s.public.cutAt, log)
+		}
+	}
+	if r := s.publish(); r.Records != 2 || s.public.cutAt < 400 {
+		t.Errorf("%+v from %d bytes", r, s.public.cutAt)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	s := newScene(t, "required: [sex]\nwithhold: [{dataset: D}, {fields: [sex]}]")
+	refused := func(public tidewater.FullDB, why string) {
+		t.Helper()
+		before := must(public.Status(s.Context())).Root
+		_, err := s.source.Publish(s.Context(), public, tidewater.PublishOptions{})
+		if !errors.Is(err, tidewater.ErrBadInput) || !strings.Contains(err.Error(), why) || must(public.Status(s.Context())).Root != before {
+			t.Errorf("got %v, want %q and no change", err, why)
+		}
+	}
+	s.commit(put("good", `"sex":"male"`), put("withheld", `"datasetID":"D"`))
+	s.publish()
+	s.commit(put("bad", `"n":1`))
+	refused(s.public, `record "bad"`)
+	must(s.try(tidewater.PublishOptions{Anyway: true}))
+	s.wantExact("bad", "good")
+
+	refused(s.source, "member of this atlas")
+	other := s.newAtlas(tidewater.Options{})
+	must(other.Commit(s.Context(), strings.NewReader(put("theirs", `"n":1`)), tidewater.CommitOptions{}))
+	must(other.Sync(s.Context(), tidewater.SyncOptions{}))
+	refused(other, "would be lost")
+
+	must(s.public.Commit(s.Context(), strings.NewReader(put("stray", `"n":1`)+"\n"+put("good", `"n":2`)), tidewater.CommitOptions{}))
+	if r := s.publish(); r.Removed != 1 || r.Changed != 1 {
+		t.Errorf("after a write to the public atlas: %+v", r)
+	}
+}
+
+func FuzzTake(f *testing.F) {
+	corpus.Add(f, []byte("\x00z"), true)
+	edit := must(new(record.Parser).Edit([]byte(put("a", `"n":1`)))).Append(nil)
+	corpus.Add(f, slices.Concat([]byte("\x01ma"), []byte{byte(len(edit)), 'e'}, edit, []byte("\x00z")), false)
+	public := must(tidewater.Init(f.TempDir(), 0, tidewater.Options{}))
+	f.Cleanup(func() { public.Close() })
+	f.Fuzz(func(t *testing.T, frames []byte, classified bool) {
+		before := must(public.Status(t.Context())).Root
+		_, err := public.TakePublication(t.Context(), bytes.NewReader(frames), tidewater.TakeOptions{Classification: classified})
+		if status := must(public.Status(t.Context())); err != nil && (status.Root != before || !errors.Is(err, tidewater.ErrBadInput)) || !status.Settled {
+			t.Fatal(err, status.Root)
+		}
+	})
+}
