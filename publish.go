@@ -78,7 +78,9 @@ func (p *Peer) Publish(ctx context.Context, public FullDB, o PublishOptions) (Pu
 // describePublic refuses an atlas whose own records a publication would delete.
 func (p *Peer) describePublic(ctx context.Context, public FullDB, dryRun bool) (to publish.Public, err error) {
 	if public == nil && dryRun {
-		return publish.Public{Each: func(context.Context, func(_, _ []byte) error) error { return nil }}, nil
+		to.Serial = func(context.Context) (uint64, error) { return 0, nil }
+		to.Each = func(context.Context, func(_, _ []byte) error) error { return nil }
+		return to, nil
 	} else if public == nil {
 		return to, op.BadInput("name the atlas to publish to")
 	}
@@ -100,9 +102,7 @@ func (p *Peer) describePublic(ctx context.Context, public FullDB, dryRun bool) (
 			return to, fmt.Errorf("settle the public atlas: %w", err)
 		}
 	}
-	if to.Serial, err = p.lastSerial(ctx, public, to.Root); err != nil {
-		return to, err
-	}
+	to.Serial = func(ctx context.Context) (uint64, error) { return p.lastSerial(ctx, public, to.Root) }
 	to.Each = func(ctx context.Context, f func(id, fields []byte) error) error {
 		return eachPacked(ctx, public, to.Root, f)
 	}
@@ -112,7 +112,7 @@ func (p *Peer) describePublic(ctx context.Context, public FullDB, dryRun bool) (
 
 // lastSerial reads that of the rules from the public atlas's log, so that it binds every peer that publishes there.
 func (p *Peer) lastSerial(ctx context.Context, public FullDB, root string) (highest uint64, _ error) {
-	for _, limit := range []int{20, 0} {
+	for _, limit := range []int{1, 100, 0} {
 		log, err := public.Log(ctx, root, limit)
 		if err != nil || len(log) == 0 {
 			return 0, err

@@ -19,6 +19,7 @@ type Note struct {
 	Atlas  string `cbor:"-"`
 	Source string `cbor:",omitempty"` // the root that was published
 	Root   string `cbor:",omitempty"` // of the public atlas, after that
+	Serial uint64 `cbor:",omitempty"` // of the rules
 	Time   int64  `cbor:",omitempty"` // Unix milliseconds
 
 	// While these stay the same, a record is published as it was then, unless it or its occasion has changed.
@@ -57,7 +58,7 @@ func (r *run) noteBefore() error {
 func (r *run) noteAfter() error {
 	var b chunk.Batch
 	b.Set(notePrefix+r.To.Atlas, history.Marshal(Note{
-		Source: r.result.Source, Root: r.result.Root, Time: r.db.Config().Now().UnixMilli(),
+		Source: r.result.Source, Root: r.result.Root, Serial: r.Edition.Serial, Time: r.db.Config().Now().UnixMilli(),
 		Reading: reading, Signature: r.Edition.Signature, Holding: r.policy.holding, Newest: r.Newest.Hash.String(),
 		Totals: r.result.Totals, Placed: r.taxa.placed,
 	}))

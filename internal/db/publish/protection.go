@@ -49,16 +49,19 @@ type protected struct {
 type placing struct {
 	Rules chunk.Hash
 	Names map[string]microdegrees
+	// Higher has the rules' keys that some record has stated as a rank above its genus.
+	Higher map[string]bool
 }
 
 func newProtection(views *view.Reader, list []rules.Generalization, earlier placing, source, newest history.Version) *protection {
 	p := &protection{
 		views: views, versions: slices.CompactFunc([]history.Version{source, newest}, history.Version.Equal),
 		byWord: map[string][]*protected{}, cells: map[string]microdegrees{}, lineages: map[string]record.State{},
-		placed: placing{chunk.Sum(history.Marshal(list)), map[string]microdegrees{}},
+		placed: placing{chunk.Sum(history.Marshal(list)), map[string]microdegrees{}, map[string]bool{}},
 	}
 	if earlier.Rules == p.placed.Rules {
 		maps.Copy(p.placed.Names, earlier.Names)
+		maps.Copy(p.placed.Higher, earlier.Higher)
 	}
 	for _, g := range list {
 		key := strings.TrimSuffix(strings.TrimSuffix(index.HigherKey(g.Taxon), " spp."), " sp.")
@@ -233,10 +236,12 @@ func (p *protection) check(ctx context.Context) (unplaced bool, _ error) {
 		}
 		return nil
 	}
-	for _, rule := range p.rules {
-		if !strings.Contains(rule.key, " ") {
-			c.Filter.Taxon = append(c.Filter.Taxon, index.Capitalised(rule.key))
-		}
+	keys, err := p.keysToCheck(ctx, c.Version)
+	if err != nil || len(keys) == 0 || len(p.lineages) == 0 {
+		return false, err
+	}
+	for _, key := range keys {
+		c.Filter.Taxon = append(c.Filter.Taxon, index.Capitalised(key))
 	}
 	notes, err := p.views.CheckSearch(ctx, c)
 	if errors.Is(err, op.ErrBadInput) {
@@ -245,6 +250,32 @@ func (p *protection) check(ctx context.Context) (unplaced bool, _ error) {
 			"import a classification that has those names with `taxa import`, or name its genera in the rules", reason)
 	}
 	return slices.ContainsFunc(notes, func(n unjudged.Note) bool { return n.Kind == "unplaced" }), err
+}
+
+// keysToCheck leaves out the species, and what the classification lacks and nothing shows to be above a genus. To find
+// that out, a search's own check would count every record.
+func (p *protection) keysToCheck(ctx context.Context, at history.Version) (keys []string, _ error) {
+	stated := map[string]bool{}
+	for lineage := range p.lineages {
+		for _, name := range index.ParseLineage(lineage) {
+			if name.Field != "scientificName" && name.Field != "genus" {
+				stated[strings.ToLower(name.Name)] = true
+			}
+		}
+	}
+	for _, rule := range p.rules {
+		if stated[rule.key] {
+			p.placed.Higher[rule.key] = true
+		}
+		if !strings.Contains(rule.key, " ") {
+			keys = append(keys, rule.key)
+		}
+	}
+	lacked := slices.Clone(keys)
+	err := p.views.ReadTaxa(ctx, at, func(lookup taxa.Lookup) (err error) { lacked, err = taxa.Lacked(keys, lookup); return err })
+	return slices.DeleteFunc(keys, func(key string) bool {
+		return slices.Contains(lacked, key) && !p.placed.Higher[key] && taxa.RankByName(key) <= taxa.Genus
+	}), err
 }
 
 // idle describes the rules that no record has matched.

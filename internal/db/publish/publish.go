@@ -22,7 +22,8 @@ import (
 // A Public is the atlas that is published to, as it was when the publication began.
 type Public struct {
 	Atlas, Root string
-	Serial      uint64 // of the rules of its last publication
+	// Serial returns that of the rules of its last publication, or refuses an atlas that has had none, and isn't new.
+	Serial func(ctx context.Context) (uint64, error)
 	// Each passes f the id and the fields of each of its records.
 	Each func(ctx context.Context, f func(id, fields []byte) error) error
 	// Take is [Take] there. It returns the root after that.
@@ -94,13 +95,18 @@ var errWhole = errors.New("every record must be read")
 
 // Run makes the public atlas show what the source does. With ErrBadInput for breaches it returns a result too.
 func Run(ctx context.Context, db *atlas.DB, q Request) (Result, error) {
-	if q.Edition.Serial < q.To.Serial {
-		return Result{}, op.BadInput("the public atlas was last published under rules of serial %d, and the highest here have serial %d, "+
-			"so nothing was published; if the later ones are lost, commit them again until their serial is as high", q.To.Serial, q.Edition.Serial)
-	}
 	last, _, err := history.ReadMeta[Note](db.Reader().Store, notePrefix+q.To.Atlas)
 	if err = history.SkipUnreadable(err); err != nil {
 		return Result{}, err
+	}
+	if last.Root == "" || last.Root != q.To.Root { // to read a log takes as long as to read its commits
+		if last.Serial, err = q.To.Serial(ctx); err != nil {
+			return Result{}, err
+		}
+	}
+	if q.Edition.Serial < last.Serial {
+		return Result{}, op.BadInput("the public atlas was last published under rules of serial %d, and the highest here have serial %d, "+
+			"so nothing was published; if the later ones are lost, commit them again until their serial is as high", last.Serial, q.Edition.Serial)
 	}
 	q.Rules = cmp.Or(q.Rules, new(rules.Rules))
 	result, err := newRun(db, q, last).try(ctx, (*run).readDifference)
@@ -156,7 +162,7 @@ func (r *run) commit(ctx context.Context, edits *extsort.Set) (err error) {
 			defer close(sent)
 			w.CloseWithError(r.send(ctx, w, edits))
 		}()
-		o := TakeOptions{Parent: r.To.Root, Message: r.Message, Classification: r.whole, EvenIfEmpty: r.Edition.Serial > r.To.Serial}
+		o := TakeOptions{Parent: r.To.Root, Message: r.Message, Classification: r.whole, EvenIfEmpty: r.Edition.Serial > r.last.Serial}
 		r.result.Root, err = r.To.Take(ctx, stream, o)
 		stream.Close()
 		if <-sent; err != nil {
