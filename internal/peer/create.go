@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +66,30 @@ func createAlone(dir string, segmentBits int) (*member.Identity, error) {
 		return nil, err
 	}
 	return member.Create(dir, segmentBits)
+}
+
+// ClearUnfinishedInit removes what an Init has left that was killed before it had an identity, if dir has nothing else.
+func ClearUnfinishedInit(dir string) (cleared bool) {
+	files, _ := os.ReadDir(dir)
+	named := func(name string) bool {
+		return slices.ContainsFunc(files, func(f fs.DirEntry) bool { return f.Name() == name })
+	}
+	isOther := func(f fs.DirEntry) bool {
+		return !strings.HasPrefix(f.Name(), "identity.") && !strings.HasPrefix(f.Name(), "atlas.key")
+	}
+	if !named("identity.lock") || slices.ContainsFunc(files, isOther) {
+		return false
+	}
+	lock, err := folderlock.Take(vfs.Default, dir, "identity.lock")
+	if err != nil {
+		return false
+	}
+	defer lock.Close()
+	if _, err := member.Load(dir); !errors.Is(err, fs.ErrNotExist) { // that Init was only slow
+		return false
+	}
+	err = os.Remove(filepath.Join(dir, "atlas.key"))
+	return err == nil || errors.Is(err, fs.ErrNotExist)
 }
 
 // Join sets up dir as a new member, through the station at addr. It copies no records.

@@ -11,6 +11,7 @@ import (
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
+	"tidewater/internal/peer"
 )
 
 // The two ends of the calls about rules and publishing.
@@ -80,7 +81,7 @@ func publishAfresh(ctx context.Context, source *tidewater.Peer, dir string, o ti
 	}
 	files, err := os.ReadDir(dir)
 	isNew := errors.Is(err, fs.ErrNotExist)
-	if len(files) > 0 || err != nil && !isNew {
+	if len(files) > 0 && !peer.ClearUnfinishedInit(dir) || err != nil && !isNew {
 		return tidewater.PublishResult{}, op.BadInput("%s is no atlas, and no empty folder; publish to a new one", dir)
 	}
 	public, err := tidewater.Init(dir, 0, open)

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+)
+
+const samples = "../../internal/front/dwc/testdata/"
+
+// TestDataManagersGuide runs the page's examples in one folder. A command starts with "$ ", and goes on to the end of its
+// quotes or its here-document. The lines after it must be in its output, with … for any text.
+func TestDataManagersGuide(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../docs/publishing.md")
+	archive, errArchive := os.ReadFile(samples + "dwca-nsbs-v1.6.zip")
+	dir := t.TempDir()
+	if err != nil || errArchive != nil || os.WriteFile(filepath.Join(dir, "dwca-nsbs-v1.6.zip"), archive, 0o600) != nil {
+		t.Fatal(err, errArchive)
+	}
+	example, ran := regexp.MustCompile(`(?s)^((?:[^\n]*<<EOF\n.*?\nEOF|'[^']*'|[^\n])+)\n?(.*)`), 0
+	for _, block := range regexp.MustCompile("(?s)```console(\n.*?)\n```").FindAllStringSubmatch(string(page), -1) {
+		for _, text := range strings.Split(block[1], "\n$ ")[1:] {
+			parts := example.FindStringSubmatch(text)
+			cmd := exec.Command("sh", "-c", parts[1])
+			cmd.Dir = dir
+			out, err := cmd.CombinedOutput()
+			want := regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(parts[2]), "…", ".*"))
+			if ran++; err != nil || !want.Match(out) {
+				t.Fatalf("$ %s\n%s\n%v; want\n%s", parts[1], out, err, parts[2])
+			}
+		}
+	}
+	if ran < 15 {
+		t.Errorf("only %d examples were found", ran)
+	}
+}
+
+// The published samples go from a boat to a public atlas that is serving, and an outside reader finds no secret there.
+func TestPublishedDataKeepsItsSecrets(t *testing.T) {
+	t.Parallel()
+	shore := newFolder(t, t.TempDir())
+	shore.must("withhold: [{dataset: noaa-sefsc-gu1901}, {fields: [locality, 'measurement:PlatformName']}]\n"+
+		"generalize: [{taxon: Arctica islandica, degrees: 0.7}, {taxon: Diomedea, degrees: 2}]", "rules", "-")
+	join := func(station folder, role string) folder {
+		member := folder{t, t.TempDir()}
+		token := station.must("", "invite", "--role", role)
+		member.must("", "join", token, "--peer", station.serve().ready[1])
+		return member
+	}
+	boat := join(shore, "boat")
+	for _, file := range []string{"dwca-nsbs-v1.6.zip", "dwca-bas_argos-v1.0.zip", "noaa_edna_occurrence.csv"} {
+		boat.must("", "import", samples+file)
+	}
+	boat.must("", "sync")
+	public := newFolder(t, t.TempDir())
+	reader := join(public, "reader")
+	result := gjson.Parse(shore.must("", "publish", "--to", public.dir, "--json"))
+	reader.must("", "sync")
+
+	words := map[string]bool{}
+	shown := reader.must("", "query") + reader.must("", "log", "--json")
+	for word := range strings.SplitSeq(shown, `"`) {
+		words[word] = true
+	}
+	places := map[string]bool{}
+	const place = "[decimalLatitude,decimalLongitude,eventDate]"
+	for line := range strings.Lines(shown) {
+		places[gjson.Get(line, place).Raw] = true
+	}
+	secret := func(args ...string) (n int64) {
+		for line := range strings.Lines(shore.must("", append([]string{"query"}, args...)...)) {
+			r := gjson.Parse(line)
+			if n++; words[r.Get("occurrenceID").Str] || r.Get("eventID").Exists() && words[r.Get("eventID").Str] || places[r.Get(place).Raw] {
+				t.Fatalf("the public atlas has an id or the place of %s", line)
+			}
+		}
+		return n
+	}
+	protected := secret("--taxon", "Arctica islandica") + secret("--taxon", "Diomedea")
+	withheld := secret("--dataset", "noaa-sefsc-gu1901")
+	if protected < 1000 || result.Get("generalized").Int() <= protected || result.Get("withheld").Int() != withheld ||
+		fmt.Sprint(70_938-withheld) != reader.must("", "query", "--count") || words["locality"] || words["PlatformName"] || !words["abundance"] {
+		t.Errorf("%d protected and %d withheld, but %s", protected, withheld, result.Raw)
+	}
+	if credits := reader.must("", "credits"); !strings.Contains(credits, "Argos") || !strings.Contains(credits, "Benthos") {
+		t.Errorf("the credits are %s", credits)
+	}
+}
+
+// Whenever a publication is killed, the public atlas has all of it or none, and the next one ends it.
+func TestKilledPublication(t *testing.T) {
+	t.Parallel()
+	shore := newFolder(t, t.TempDir())
+	shore.must("generalize: [{taxon: Species, degrees: 1}]", "rules", "-")
+	const batch = 2000
+	for _, title := range []string{"a", "b"} {
+		shore.must(records(title, batch/2, 20), "import", "-", "--title", title)
+	}
+	began := time.Now()
+	shore.must("", "publish", "--to", t.TempDir())
+	whole := time.Since(began)
+	for round := range 12 {
+		public := folder{t, filepath.Join(t.TempDir(), "public")}
+		cmd := shore.command("", "publish", "--to", public.dir)
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(whole * time.Duration(round) / 11)
+		cmd.Process.Kill()
+		cmd.Wait()
+		if count, _, status := public.run("", "query", "--count"); status == exitDone && count != "0\n" && count != fmt.Sprintln(batch) {
+			t.Fatalf("round %d left %s", round, count)
+		}
+		shore.must("", "publish", "--to", public.dir)
+		if count := public.must("", "query", "--count", "--where", "coordinateUncertaintyInMeters>1000"); count != fmt.Sprint(batch) {
+			t.Fatalf("round %d ended with %s", round, count)
+		}
+	}
+}
