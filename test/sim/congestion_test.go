@@ -142,6 +142,24 @@ func TestCongestion_redoingDoesNotFeedItself(t *testing.T) {
 	}
 }
 
+// A successor knows nothing yet of how long the fleet's spells last, and is at its busiest.
+func TestCongestion_aSuccessorKeepsTheLead(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			drain(t, config{seed: seed, stations: 120}, func(w *world) {
+				w.after(25*time.Second, func() { w.takeDown(false, w.fleet[0]) })
+				observe := w.observer
+				w.observer = func(p *process, action epoch.Action) {
+					if observe(p, action); p.number > 1 && p.machine.Leading() {
+						w.violate("station %d took the lead from the successor", p.number)
+					}
+				}
+			})
+		})
+	}
+}
+
 // The partner is killed in the last stage, and half of its side is slow to join the next.
 func TestCongestion_aNewPartnerFindsTheJobsOfThoseThatJoinLate(t *testing.T) {
 	t.Parallel()

@@ -26,7 +26,8 @@ type crew struct {
 	assembler.Builders
 	self       member.ID
 	succession []member.ID
-	earlier    epoch.Roster // whose custodians have the segments, until an assignment says that the new ones do
+	active     map[member.ID]bool // the same
+	earlier    epoch.Roster       // whose custodians have the segments, until an assignment says that the new ones do
 
 	term     epoch.Appointment
 	began    epoch.Time
@@ -34,6 +35,7 @@ type crew struct {
 	hands    map[member.ID]*hand
 	muster   map[member.ID]epoch.Standing
 	bench    epoch.Bench
+	down     []member.ID // remembered until the muster or the roster changes
 	stalled  []member.ID // since the last tick
 }
 
@@ -54,7 +56,10 @@ func (c *crew) SetRoster(roster epoch.Roster) {
 	if c.earlier == nil && len(c.succession) > 1 {
 		c.earlier = c.Roster
 	}
-	c.Roster, c.succession = roster, roster.Succession()
+	c.Roster, c.succession, c.active, c.down = roster, roster.Succession(), map[member.ID]bool{}, nil
+	for _, id := range c.succession {
+		c.active[id] = true
+	}
 }
 
 func (c *crew) Holders(key []byte) (ids []member.ID) {
@@ -77,7 +82,7 @@ func (c *crew) hand(id member.ID) *hand {
 }
 
 func (c *crew) begin(now epoch.Time, a epoch.Appointment) {
-	c.term, c.began, c.muster = a, now, nil
+	c.term, c.began, c.muster, c.down = a, now, nil, nil
 	for _, h := range c.hands {
 		h.lost, h.lostAt = false, now+joinTimeout
 	}
@@ -178,7 +183,7 @@ func (p *Partner) GotUp(now epoch.Time, from member.ID, m epoch.Up) {
 
 func (p *Partner) setMuster(muster epoch.Muster) {
 	before := p.muster
-	p.muster = map[member.ID]epoch.Standing{}
+	p.muster, p.down = map[member.ID]epoch.Standing{}, nil
 	for _, st := range muster {
 		p.muster[st.Station] = st
 	}
@@ -223,12 +228,15 @@ func (c *crew) Size() int { return len(c.succession) }
 
 func (c *crew) Up(id member.ID) bool {
 	h := c.hands[id]
-	return !c.muster[id].Down && (h == nil || !h.lost) && slices.Contains(c.succession, id)
+	return !c.muster[id].Down && (h == nil || !h.lost) && c.active[id]
 }
 
 // Down goes by the muster alone, as a station that can't reach this one may still serve its segments.
 func (c *crew) Down() []member.ID {
-	return slices.DeleteFunc(slices.Clone(c.succession), func(id member.ID) bool { return !c.muster[id].Down })
+	if c.down == nil {
+		c.down = slices.DeleteFunc(append([]member.ID{}, c.succession...), func(id member.ID) bool { return !c.muster[id].Down })
+	}
+	return c.down
 }
 
 func (c *crew) PassedOver(id member.ID) bool        { return c.muster[id].PassedOver }

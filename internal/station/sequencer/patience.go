@@ -83,6 +83,8 @@ func (s *Sequencer) hasLasted(st *station) bool {
 		return st.quiet > min(times*max(leastSilence, s.patience.gap), mostSilence)
 	case st.symptom == 0 || st.ailing < least:
 		return false
+	case st.symptom == epoch.SlowProcessor && large && st.id == s.self && len(s.above()) > 0 && s.now-s.began < seatTime:
+		return false // it has yet to see any recovery, and was fit to lead a moment ago
 	case st.symptom == epoch.SlowProcessor && large:
 		least += processorAfter - benchAfter
 	}
