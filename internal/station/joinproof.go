@@ -58,7 +58,7 @@ func (s *Station) readsOnProof(method string, caller member.Member, proof []byte
 	return s.hasShownProof(caller)
 }
 
-// hasShownProof reports whether m has come to read on the word of a current station. A boat shows that only at the start of a connection.
+// hasShownProof reports whether m has come to read on the word of a listed station. A boat shows that only at the start of a connection.
 func (s *Station) hasShownProof(m member.Member) bool {
 	value, _ := s.readers.Load(m)
 	signer, _ := value.(member.ID)
