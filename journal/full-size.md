@@ -1,5 +1,9 @@
 # The full size
 
+## The questions
+1. With 3,750 boats connected over delayed links, do the root, the top nodes, the witnesses or the leads become hot spots? One machine could serve only 500, with no delay.
+2. Do 250 stations now come through the load and a burst, and where does the time go?
+
 ## Before it: 100 stations
 [The last fleet of 250](two-sides-on-250.md) collapsed, and the full size can be run only once. One machine has no tunnel to pay for, and can't hold 400,000 records for each of 100 stations. So a fleet of 100
 on separate machines, the fewest that count as large, came first. It asked:
