@@ -38,9 +38,15 @@ The rules went in together, so only those with a test of their own have a gain o
 **Failing jobs multiplied.** If every job of 120 fails, as for one chunk out of reach, the rounds had 121, 532, 4,585, 7,802, 9,037 and 9,080 jobs. They now have 229 from the second on
 (`TestJobsThatAllFailDoNotMultiply`). Six rounds of a fetch's timeout would explain the 161 s, and so many jobs the 25,000 requests at each holder. That run's logs were not checked for it.
 
+Six stations that all stall at times now take 1.12 times as long as with no benching, where they took 1.38 and may take 1.25. That case is no longer excused as a known bug.
+
 ## On 100 real machines
 A burst of 60 calls benched nobody. Its last job of indexes ended 10 s after nine tenths had. Five stations had been given 1.4 to 1.8 times the usual documents, as a pulse can promise up to twice the usual speed.
 But by their machines' counters a row cost them 26, 22, 21, 20 and 16 µs, where the usual one cost 20. Four were among the last eleven. So in a large fleet a pulse only ever lowers a share.
+That costs the others about 4% more work. By estimate it would have gained 4 s in that burst, and from 2 s to less than nothing in three later ones.
+
+In two of those, a job's core was busy for 92% of its time, and the busiest used 1.4 and 1.6 times the mean. So the tail is uneven work and speed, and no waiting.
+A machine's cost for a row of the indexes correlated by 0.65 with its cost for a document, but by only 0.35 with the time that a drag goes by. **A drag by processor time is the next thing to try.**
 
 All stations were then restarted in mid-burst, and the epoch was built twice. One side had 71 jobs: the first drawing had put every station that was not ready yet on it, and the sides were
 presumably drawn again when two more were benched. The first drawing of a large fleet now places all stations.
@@ -64,10 +70,12 @@ These are counted from the encodings, and none was timed.
 - **Twice the least time for the sequencer, as for the partner.** A slow processor then cost 10.4 s, where 10 are allowed.
 - **No thin link on one or two late connections, among hundreds.** A real one then cost a large call 5.1 s more, where 5 are allowed, and the congested fleet gained nothing that patience had not.
 - **Sparing the partner small jobs too.** The sequencer still counted on it for whole segments, so some were built twice, and the slowest small call took 1.8 s in place of 1.4.
+- **Any task may go to the idlest station once its custodians are full.** The simulator's bursts gained nothing, nor did `TestShares_followSpeed`.
 
 ## Not built
 - **Smaller epochs.** On real machines pulls end when the busiest source does, while the usual station idles half the time. So the fleet is uneven more than congested, and a smaller epoch pays its fixed 20 s more often.
   [Even sources](even-sources.md) are taken in instead.
 - **Keeping the work of a failed epoch.** Its halves have other commits, so only the sorts are of use to them.
 - **Calling off a stand-in** once the first owner has finished. It is one share's work, and nothing waits for it.
+- **A second owner for the end of a straggler's share.** The last job ends 5 to 8 s after the median, and a helper would need about half of that to pull its rows.
 - **Giving work only to idle stations.** A dead station's share can't wait for one, and the bounds keep the rest small.

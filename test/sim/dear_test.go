@@ -38,7 +38,6 @@ var (
 		"TestSlowStation_costs/26/site/sequencer",
 		"TestSlowStation_costs/250/site/sequencer",
 		"TestSlowStation_costs/250/owner/processor",
-		"TestSlowStation_falseSuspicionsDoNotSpread/6",
 		"TestShares_followSpeed",
 	}
 )
