@@ -162,9 +162,10 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	}
 	defer end()
 	ctx, unlimit := p.limitBytes(ctx, o.MaxBytes)
+	var reported bool // a limit that is reached after that must not take the conflicts away
 	defer func() {
-		if err = unlimit(err); err != nil {
-			result = SyncResult{}
+		if limited := unlimit(err); limited != nil && !reported {
+			result, err = SyncResult{}, limited
 		}
 	}()
 	if o.DryRun || o.MaxBytes > 0 {
@@ -261,8 +262,11 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	}
 	nowSent, nowReceived := p.Node.Carried()
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
-	if counts && result.ConflictsError == "" && ctx.Err() == nil {
+	if counted := counts && result.ConflictsError == ""; counted && ctx.Err() == nil {
 		p.Boat.Reported(&calls)
+		reported = true
+	} else if counted {
+		p.Boat.Unreported(ctx, &calls)
 	}
 	if counts && peer.Role == member.Station {
 		var err error

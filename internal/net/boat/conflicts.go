@@ -83,11 +83,8 @@ func (b Boat) Conflicts(ctx context.Context, r *Report, at chunk.Hash) (count in
 	if err = b.gatherSuspects(ctx, r, at); err == nil {
 		count, ids, err = b.count(ctx, r, at)
 	}
-	if err != nil && r.Listed && len(r.parts) > 0 { // the stations' list won't hold for the next sync's root
-		b.DB.Views.Suspect(core.Offline(ctx), b.suspects(r), r.parts)
-		b.saveSuspects(new(chunk.Batch), r)
-	}
 	if err != nil {
+		b.Unreported(ctx, r)
 		return 0, nil, fmt.Errorf("the conflicts of root %s could not be read: %w", at.Short(), err)
 	}
 	return count, ids, nil
@@ -137,5 +134,13 @@ func (b Boat) Reported(r *Report) {
 		var batch chunk.Batch
 		batch.Delete(suspectsKey)
 		_ = b.X.Store.Apply(&batch) // or they are told again
+	}
+}
+
+// Unreported leaves the conflicts to the next sync. The stations' list won't hold for its root, so that looks at every edited record.
+func (b Boat) Unreported(ctx context.Context, r *Report) {
+	if r.Listed && len(r.parts) > 0 {
+		b.DB.Views.Suspect(core.Offline(context.WithoutCancel(ctx)), b.suspects(r), r.parts)
+		b.saveSuspects(new(chunk.Batch), r)
 	}
 }

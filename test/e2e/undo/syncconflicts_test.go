@@ -278,3 +278,29 @@ func TestASyncNamesTheConflictsThatAnOnlyStationsImportHasSettled(t *testing.T) 
 	Must(station.Import(Patient, strings.NewReader(`{"occurrenceID":"b"}`), ImportOptions{}))
 	namesAOnce(t, station, station.MustSync())
 }
+
+// The stations have listed no conflict for the first sync, which is cut short after its count.
+func TestASyncThatEndsEarlyLeavesAllItsRecordsToTheNext(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(10)
+	boat, other := f.Join("boat"), f.Join("boat")
+	for count, p := range []*TestPeer{boat, other} {
+		p.MustSync()
+		p.MustCommit(Patch(1, fmt.Sprint(`"count":`, count)))
+	}
+	ctx, cancel := context.WithCancel(Patient)
+	defer cancel()
+	_, _ = boat.Sync(WithProgress(ctx, func(p Progress) {
+		if p.Stage == "fetching the query's data" {
+			cancel()
+		}
+	}), SyncOptions{Filter: &West})
+	if ctx.Err() == nil {
+		t.Fatal("the sync was not cut short")
+	}
+	other.MustSync()
+	if r := boat.MustSync(); !slices.Equal(r.ConflictIDs, []string{IDOf(1)}) {
+		t.Errorf("the next sync names %q", r.ConflictIDs)
+	}
+}
