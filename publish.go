@@ -72,6 +72,11 @@ func (p *Peer) Publish(ctx context.Context, public FullDB, o PublishOptions) (Pu
 		return PublishResult{}, err
 	}
 	result, err := publish.Run(ctx, p.core.DB, q)
+	if err == nil && !o.DryRun { // so that the next publication, and a review, can still read that root
+		if _, err := p.Tag(op.Afresh(ctx), "published-"+q.To.Atlas, result.Source); err != nil {
+			p.core.Log.Warn("the root is published, but could not be tagged", "error", err)
+		}
+	}
 	return result, p.core.Explain(ctx, err, source.Version)
 }
 

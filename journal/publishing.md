@@ -23,6 +23,9 @@ The same `eventID` is not enough. In the North Sea Benthos Survey a station's gr
 gives it away. The same parent is too much, as that is often the cruise. The same position at any date is worse than nothing:
 to blur years of a fixed station that are public already points at it. So a position counts within the parent event, or on the day.
 
+At first only the protected record's own position counted. But a crew may add a skate with only its haul's id, and the station's other
+grabs then stayed exact. So every record of its event counts, which costs a third pass when all are read.
+
 Event ids are compared across data sets. Two that both have a haul "1" blur each other's, which errs on the safe side.
 
 ## The difference

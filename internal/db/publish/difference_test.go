@@ -14,15 +14,18 @@ import (
 )
 
 // sharesOccasion is the guide's rule, said again without hashes or counts. p is protected.
-func sharesOccasion(r, p gjson.Result) bool {
+func sharesOccasion(r, p gjson.Result, all []gjson.Result) bool {
 	events := func(r gjson.Result) []string {
 		return slices.DeleteFunc([]string{r.Get("eventID").Str, r.Get("parentEventID").Str}, func(id string) bool { return id == "" })
 	}
-	own, above := events(r), events(p)
-	samePlace := p.Get("decimalLatitude").Exists() && r.Get("decimalLatitude").Raw == p.Get("decimalLatitude").Raw
-	return r.Raw == p.Raw || samePlace && r.Get("eventDate").Str == p.Get("eventDate").Str ||
-		len(own) > 0 && len(above) > 0 && (slices.Contains(own, above[0]) || slices.Contains(above, own[0])) ||
-		samePlace && len(above) > 1 && slices.Contains(own, above[1])
+	inItsEvent := func(r gjson.Result) bool {
+		return r.Raw == p.Raw || len(events(p)) > 0 && slices.Contains(events(r), events(p)[0])
+	}
+	isBeside := func(mate gjson.Result) bool {
+		return mate.Get("decimalLatitude").Exists() && r.Get("decimalLatitude").Raw == mate.Get("decimalLatitude").Raw && inItsEvent(mate) &&
+			(r.Get("eventDate").Str == mate.Get("eventDate").Str || len(events(mate)) > 1 && slices.Contains(events(r), events(mate)[1]))
+	}
+	return inItsEvent(r) || len(events(r)) > 0 && slices.Contains(events(p), events(r)[0]) || slices.ContainsFunc(all, isBeside)
 }
 
 // After any edits, a publication of the difference leaves what a first one would, and both hide what the guide says.
@@ -79,7 +82,7 @@ func randomEdit(random *rand.Rand, live map[string]bool) string {
 func modelExact(all []gjson.Result) (ids []string) {
 	for _, r := range all {
 		guards := func(p gjson.Result) bool {
-			return strings.ContainsAny(p.Get("scientificName").Str, "DS") && sharesOccasion(r, p)
+			return strings.ContainsAny(p.Get("scientificName").Str, "DS") && sharesOccasion(r, p, all)
 		}
 		if !r.Get("datasetName").Exists() && !slices.ContainsFunc(all, guards) {
 			ids = append(ids, r.Get("occurrenceID").Str)

@@ -77,17 +77,34 @@ func (s *fieldSet) has(name string) bool {
 	return matchAll(found)
 }
 
+// madeID matches the end of one.
+var madeID = regexp.MustCompile(`:[0-9a-f]{16}(#\d+)*$`)
+
+var typeField = record.NameOf("measurementType")
+
+// isLooseMeasurement reports whether a record's own fields are those of a measurement that is withheld.
+func (s *fieldSet) isLooseMeasurement(list []byte) bool {
+	for it := record.Iterate(list); it.Next() && it.Name.Compare(typeField) <= 0; {
+		if bytes.Equal(it.Name, typeField) {
+			return matchAll(s.measurements[fold(string(it.Value.Unescaped(nil)))])
+		}
+	}
+	return false
+}
+
 // leastTelling is the shortest value that an id isn't taken to have by chance.
 const leastTelling = 3
 
 // strip returns a list without the set's fields, and without unset ones. telling says that the id would give one of them away.
 func (s *fieldSet) strip(id, list []byte) (kept []byte, telling bool) {
-	kept, telling = make([]byte, 0, len(list)), s.ofMadeIDs
+	kept, telling = make([]byte, 0, len(list)), s.ofMadeIDs && madeID.Match(id)
+	loose := len(s.measurements) > 0 && s.isLooseMeasurement(list)
 	for it := record.Iterate(list); it.Next(); {
 		switch value := it.Value; {
 		case value.IsNull():
 		case len(s.measurements) == 0:
 			kept = record.AppendField(kept, it.Name, value)
+		case loose && !bytes.Equal(it.Name, rules.MeasurementsField) && strings.HasPrefix(it.Name.String(), "measurement"):
 		case s.has(it.Name.String()):
 			telling = telling || len(value.Bytes) >= leastTelling && bytes.Contains(id, value.Unescaped(nil))
 		case mayBeNested(value.Bytes):

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,6 +24,8 @@ import (
 //   - the records of the events above its own, but not of the others under those, or one skate would blur a whole cruise;
 //   - its position, within its parent event, as the samples of a station inherit one;
 //   - its position on its day, as a haul may have no id, or several.
+//
+// Every record of its event has the last two as well, as it may have no position of its own.
 
 // An occasion is the hash of one of those.
 type occasion = xxh3.Uint128
@@ -60,21 +63,28 @@ func (w whereabouts) occasion(kind byte, event string) occasion {
 	return xxh3.Hash128(append(key, event...))
 }
 
-// eachProtected passes f the occasions of a protected record. The records of each are found by its event, if f gets one, or else by its position.
-func (w whereabouts) eachProtected(f func(_ occasion, event string)) {
-	events := slices.DeleteFunc(slices.Clone(w.events), func(id string) bool { return id == "" })
-	for i, id := range events {
-		if i == 0 {
-			f(w.occasion(underEvent, id), id)
-		} else {
-			f(w.occasion(ofEvent, id), id)
-		}
-		if i == 1 && w.placed {
-			f(w.occasion(placeInEvent, id), "")
-		}
+// An occasionsFunc passes f some occasions that a record guards, each with the way to its records.
+type occasionsFunc func(w whereabouts, f func(occasion, finder))
+
+func (w whereabouts) named() []string {
+	return slices.DeleteFunc(slices.Clone(w.events), func(id string) bool { return id == "" })
+}
+
+func (w whereabouts) eachEvent(f func(occasion, finder)) {
+	kind := byte(underEvent)
+	for _, id := range w.named() {
+		f(w.occasion(kind, id), finder{event: id})
+		kind = ofEvent
 	}
-	if w.placed {
-		f(w.occasion(placeOnDay, ""), "")
+}
+
+func (w whereabouts) eachPlace(f func(occasion, finder)) {
+	if !w.placed {
+		return
+	}
+	f(w.occasion(placeOnDay, ""), finder{lon: w.lon, lat: w.lat})
+	if events := w.named(); len(events) > 1 {
+		f(w.occasion(placeInEvent, events[1]), finder{lon: w.lon, lat: w.lat})
 	}
 }
 
@@ -96,7 +106,7 @@ func (w whereabouts) eachShared(f func(occasion)) {
 	}
 }
 
-// A guard counts an occasion's protected records, by the cell that each asks for.
+// A guard counts the records that protect an occasion, by the cell that each asks for.
 type guard map[microdegrees]int64
 
 func (g guard) cell() (largest microdegrees) {
@@ -166,20 +176,17 @@ func (o *occasions) last(at occasion) guard {
 	return g
 }
 
-// count adds n protected records, unless their cell is 0. One with a conflict guards the occasions of every side.
-func (o *occasions) count(s record.State, cell microdegrees, n int64) {
+// count adds n guards, unless their cell is 0. A record with a conflict guards the occasions of every side.
+func (o *occasions) count(s record.State, each occasionsFunc, cell microdegrees, n int64) {
 	if cell == 0 {
 		return
 	}
 	for _, side := range sidesOf(s) {
-		w := whereaboutsOf(side)
-		w.eachProtected(func(at occasion, event string) {
+		each(whereaboutsOf(side), func(at occasion, way finder) {
 			if o.now[at] == nil {
 				if o.now[at] = (guard{}); !o.afresh {
 					maps.Copy(o.now[at], o.last(at))
-					if o.finders[at] = (finder{event: event}); event == "" {
-						o.finders[at] = finder{lon: w.lon, lat: w.lat}
-					}
+					o.finders[at] = way
 				}
 			}
 			if o.now[at][cell] += n; o.now[at][cell] == 0 {
@@ -209,32 +216,47 @@ func sidesOf(s record.State) []record.State {
 	return sides
 }
 
+// widened returns the larger of some cells and an occasion's.
+func (o *occasions) widened(c cells, at occasion) cells {
+	was := o.last(at)
+	now, counted := o.now[at]
+	if !counted && !o.afresh {
+		now = was
+	}
+	return cells{max(c.was, was.cell()), max(c.now, now.cell())}
+}
+
 // cellOf returns the largest cells that a record's occasions ask for.
 func (o *occasions) cellOf(s record.State) (c cells, ofSome bool) {
-	whereaboutsOf(s).eachShared(func(at occasion) {
-		was := o.last(at)
-		now, counted := o.now[at]
-		if !counted && !o.afresh {
-			now = was
+	whereaboutsOf(s).eachShared(func(at occasion) { c, ofSome = o.widened(c, at), true })
+	return c, ofSome
+}
+
+// eventCellOf is cellOf for only the protected events that a record is in or under.
+func (o *occasions) eventCellOf(s record.State) (c cells, ofSome bool) {
+	for _, id := range index.EventsOf(s) {
+		if id != "" {
+			c, ofSome = o.widened(c, whereabouts{}.occasion(underEvent, spelling.Normal(id))), true
 		}
-		c, ofSome = cells{max(c.was, was.cell()), max(c.now, now.cell())}, true
-	})
+	}
 	return c, ofSome
 }
 
 // eventsAtOnce bounds a filter.
 const eventsAtOnce = 10_000
 
-// changedFilters find the records of the occasions whose cells have changed, and few others.
+// changedFilters find the records of the occasions whose cells have changed, of those that were counted since the last call.
 func (o *occasions) changedFilters() (filters []index.Filter) {
 	found := map[finder]bool{}
 	var events []string
-	for at, g := range o.now {
-		f := o.finders[at]
-		if g.cell() == o.was[at].cell() || found[f] {
+	defer clear(o.finders)
+	for at, f := range o.finders {
+		if o.now[at].cell() == o.was[at].cell() || found[f] {
 			continue
 		}
-		if found[f] = true; f.event != "" {
+		if found[f] = true; strings.ContainsAny(f.event, "\U0010FFFE\U0010FFFF") { // which mean something else in a filter
+			o.err = errWhole
+		} else if f.event != "" {
 			events = append(events, f.event)
 			continue
 		}

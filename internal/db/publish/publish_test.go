@@ -164,11 +164,15 @@ func TestNoSecretIsGiven(t *testing.T) {
 		put("SECRET-sibling", `"eventID":"SECRET-grab","parentEventID":"station","decimalLatitude":56.712340,"decimalLongitude":"-5.98765"`),
 		put("SECRET-station", `"eventID":"station","parentEventID":"cruise","locality":"SECRET"`),
 		put("SECRET-loose", `"scientificName":"Molva molva",`+place),
+		put("SECRET-unplaced", `"scientificName":"Dipturus","eventID":"SECRET-5"`),
+		put("SECRET-placed", at("Gadus morhua", "SECRET-5", 14.71234, "")),
+		put("SECRET-beside", at("Gadus morhua", "SECRET-6", 14.71234, "")),
+		put("loose", `"measurementType":"bycatch","measurementValue":"SECRET"`),
 		put("SECRET-remark", at("Gadus morhua", "SECRET-2", 10.71234, `,"eventRemarks":"and one dipturus, released"`)),
 		put("SECRET-cf", at("cf. DIPTURUS sp.", "SECRET-3", 11.71234, "")),
 		put("SECRET-embargo", `"datasetName":"skua  2026"`),
 		put("Skua 2026:SECRET", `"sex":"SECRET"`),
-		put("SECRET-made", `"datasetID":"Tern","decimalLatitude":12.71234,"verbatimCoordinates":"SECRET"`),
+		put("SECRET:0123456789abcdef#2", `"datasetID":"Tern","decimalLatitude":12.71234,"verbatimCoordinates":"SECRET"`),
 		put("by-SECRET", `"recordedBy":"SECRET"`),
 		put("other", at("Gadus morhua", "haul 2", 57.1, `,"parentEventID":"station 2","higherEventIDs":["cruise"],"recordedBy":"SECRET",`+
 			`"dwc:RecordedBy_2":"SECRET","recordedByID":"SECRET","dynamicProperties":"{\"recorded_by\":\"SECRET\",\"n\":1}","associatedOccurrences":"SECRET-skate",`+
@@ -182,10 +186,10 @@ func TestNoSecretIsGiven(t *testing.T) {
 	must(s.source.Import(s.Context(), strings.NewReader(`{"occurrenceID":"SECRET-row"}`),
 		tidewater.ImportOptions{Message: credit.Message(""), NamedAfter: tidewater.FileName{Dataset: "Skua 2026"}}))
 
-	if r := s.publish(); r.Withheld != 3 || r.Generalized != 9 || r.Exposed != 0 || len(r.Idle) > 0 {
+	if r := s.publish(); r.Withheld != 3 || r.Generalized != 12 || r.Exposed != 0 || len(r.Idle) > 0 {
 		t.Errorf("%+v", r)
 	}
-	s.wantExact("other", "quarrel")
+	s.wantExact("loose", "other", "quarrel")
 	s.neverGiven("SECRET", ".712", "98765", "123.45", "13:47")
 	for _, r := range s.records(s.public) {
 		const skate = `[56.75,-5.75,"2026-05-04","male",32897]`
@@ -365,6 +369,18 @@ func TestRefusals(t *testing.T) {
 	must(s.public.Commit(s.Context(), strings.NewReader(put("stray", `"n":1`)+"\n"+put("good", `"n":2`)), tidewater.CommitOptions{}))
 	if r := s.publish(); r.Removed != 1 || r.Changed != 1 {
 		t.Errorf("after a write to the public atlas: %+v", r)
+	}
+}
+
+func TestPublishedRootIsTagged(t *testing.T) {
+	s := newScene(t, "")
+	for _, id := range []string{"a", "b"} {
+		s.commit(put(id, `"n":1`))
+		source := s.publish().Source
+		listed := must(s.source.Publications(s.Context()))
+		if tags := must(s.source.Status(s.Context())).Tags; len(listed) != 1 || listed[0].Source != source || tags["published-"+listed[0].Atlas] != source {
+			t.Errorf("%s was published, but it has %+v and %v", source, listed, tags)
+		}
 	}
 }
 

@@ -76,7 +76,10 @@ func (r *run) readWhole(ctx context.Context) error {
 	all := r.matches(ctx, view.Query{Range: index.Documents})
 	err := r.occasions.startAfresh()
 	if err == nil {
-		err = r.protect(ctx, all)
+		err = r.protectEvents(ctx, all)
+	}
+	if err == nil {
+		err = r.protectPlaces(all)
 	}
 	if err == nil {
 		err = r.judge(ctx, all)
@@ -153,11 +156,32 @@ func (r *run) readDifference(ctx context.Context) error {
 	if err := spill(changed, r.since(ctx, earlier)); err != nil {
 		return errWhole // as when some of the earlier root has been collected
 	}
-	if err := r.protect(ctx, spilled(changed)); errors.Is(err, op.ErrBadInput) {
+	if err := r.protectEvents(ctx, spilled(changed)); errors.Is(err, op.ErrBadInput) {
 		return errWhole // other records may say where the new names lie
 	} else if err != nil {
 		return err
 	}
+	touched := changes(func(f func(change) error) error {
+		if err := spilled(changed)(f); err != nil {
+			return err
+		}
+		return unchanged(spilled(mates), changed)(f)
+	})
+	err = r.findMates(ctx, mates) // those of the events
+	if err == nil {
+		err = r.protectPlaces(touched)
+	}
+	if err == nil {
+		err = r.findMates(ctx, mates) // and of their places
+	}
+	if r.result.Totals = r.last.Totals; err != nil {
+		return err
+	}
+	return r.judge(ctx, touched)
+}
+
+// findMates adds to a set the records of the occasions whose cells have changed.
+func (r *run) findMates(ctx context.Context, mates *extsort.Set) error {
 	filters := r.occasions.changedFilters()
 	if len(filters) > mostSearches {
 		return errWhole
@@ -167,11 +191,7 @@ func (r *run) readDifference(ctx context.Context) error {
 			return err
 		}
 	}
-	r.result.Totals = r.last.Totals
-	if err := r.judge(ctx, spilled(changed)); err != nil {
-		return err
-	}
-	return r.judge(ctx, unchanged(spilled(mates), changed))
+	return nil
 }
 
 // mostSearches take about as long as to read a few million records.
@@ -225,8 +245,8 @@ func unchanged(records changes, changed *extsort.Set) changes {
 	}
 }
 
-// protect counts the protected records of each occasion.
-func (r *run) protect(ctx context.Context, each changes) error {
+// protectEvents counts the protected records of each event.
+func (r *run) protectEvents(ctx context.Context, each changes) error {
 	if len(r.Rules.Generalize) == 0 {
 		return nil
 	}
@@ -235,8 +255,8 @@ func (r *run) protect(ctx context.Context, each changes) error {
 			return err
 		}
 		for _, c := range batch {
-			r.occasions.count(c.before, r.taxa.cellOf(c.before), -1)
-			r.occasions.count(c.after, r.taxa.cellOf(c.after), +1)
+			r.occasions.count(c.before, whereabouts.eachEvent, r.taxa.cellOf(c.before), -1)
+			r.occasions.count(c.after, whereabouts.eachEvent, r.taxa.cellOf(c.after), +1)
 		}
 		return nil
 	})
@@ -244,6 +264,18 @@ func (r *run) protect(ctx context.Context, each changes) error {
 		r.result.Unplaced, err = r.taxa.check(ctx)
 	}
 	return err
+}
+
+// protectPlaces counts the records of those events, and the protected ones of none, at each position.
+func (r *run) protectPlaces(each changes) error {
+	if len(r.Rules.Generalize) == 0 {
+		return nil
+	}
+	return each(func(c change) error {
+		r.occasions.count(c.before, whereabouts.eachPlace, r.cellOf(c.before, r.occasions.eventCellOf).was, -1)
+		r.occasions.count(c.after, whereabouts.eachPlace, r.cellOf(c.after, r.occasions.eventCellOf).now, +1)
+		return nil
+	})
 }
 
 // judge adds the public forms of some changes to was and want.
@@ -260,7 +292,7 @@ func (r *run) judge(ctx context.Context, each changes) error {
 		}
 		for _, c := range batch {
 			if c.before.Live() {
-				id, before := r.policy.publicForm(c.id, c.before, r.origins.of(c.before), r.cellOf(c.before).was)
+				id, before := r.policy.publicForm(c.id, c.before, r.origins.of(c.before), r.cellOf(c.before, r.occasions.cellOf).was)
 				if r.result.Totals.add(before, -1); before.kind == shown {
 					add(was, id, before)
 				}
@@ -278,21 +310,21 @@ func (r *run) judge(ctx context.Context, each changes) error {
 
 // judgeRecord passes add a record's public form, and a hidden row for any id under which it must no longer be.
 func (r *run) judgeRecord(c change, add func(id []byte, value row)) {
-	cell := r.cellOf(c.after)
+	cell := r.cellOf(c.after, r.occasions.cellOf)
 	id, after := r.policy.publicForm(c.id, c.after, r.origins.of(c.after), cell.now)
 	if r.result.Totals.add(after, +1); after.kind == shown {
 		after.breaches = r.breachesOf(c)
 	}
 	if add(id, after); !bytes.Equal(id, c.id) {
 		add(c.id, row{kind: hidden})
-	} else if cell.was > 0 || c.before.Live() && r.cellOf(c.before).was > 0 {
+	} else if cell.was > 0 || c.before.Live() && r.cellOf(c.before, r.occasions.cellOf).was > 0 {
 		add(r.policy.hasher.recordID(c.id), row{kind: released})
 	}
 }
 
-// cellOf returns a record's cells. One that has neither an event nor a position is of no occasion, and goes by its own taxon.
-func (r *run) cellOf(s record.State) cells {
-	c, ofSome := r.occasions.cellOf(s)
+// cellOf returns a record's cells by some kinds of occasion. One that is of none goes by its own taxon.
+func (r *run) cellOf(s record.State, by func(record.State) (cells, bool)) cells {
+	c, ofSome := by(s)
 	if !ofSome && len(r.Rules.Generalize) > 0 {
 		own := r.taxa.cellOf(s)
 		return cells{own, own}
