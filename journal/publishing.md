@@ -46,7 +46,13 @@ is a new process, and opens both folders. The machine was shared and overloaded,
 | One new record, as first written | 0.4 | 6.6 to 7.1 |
 | The same, without reading the public log | 0.4 | 3.0 to 3.5 |
 | The same, without a search's check of each genus | 0.1 | 0.13 |
-| A protected record in an old haul | 0.3 | 1.9 to 2.2 |
+| A protected record in an old haul | 0.3 | 1.8 to 2.2 |
 
 `log` reads a commit's edits to count them, and was asked only for the last serial. The check of a taxon that no classification has counts
 every record, to learn its rank.
+
+With the third pass the first publication took 83, in a minute and 600 MB. About a third is this package's, on one core.
+
+What is left is the search for an event's records, as no index has events. A new process scans for them, in 0.8 s. A peer that serves
+keeps summaries of its segments: its first such publication took 1.2 s, and the next two 0.13 and 0.21. An index of events in the
+publisher's notes would spare that scan, but holds an entry for each event, or for each record if ids are random. It was not built.

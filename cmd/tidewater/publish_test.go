@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -123,5 +124,72 @@ func TestKilledPublication(t *testing.T) {
 		if count := public.must("", "query", "--count", "--where", "coordinateUncertaintyInMeters>1000"); count != fmt.Sprint(batch) {
 			t.Fatalf("round %d ended with %s", round, count)
 		}
+	}
+}
+
+// A boat writes hauls while stations are killed in turn. Each publication that ends shows exactly the root that it names.
+func TestPublishingWhileStationsFail(t *testing.T) {
+	t.Parallel()
+	founder, public := newFolder(t, t.TempDir()), folder{t, t.TempDir()}
+	founder.must("withhold: [{dataset: secret}]\ngeneralize: [{taxon: Dipturus, degrees: 1}]", "rules", "-")
+	founder.must(records("open", 3000, 20), "import", "-", "--licence", "CC0")
+	founder.must(records("embargoed", 500, 20), "import", "-", "--dataset", "secret")
+	addr := founder.serve().ready[1]
+	join := func(role string) folder {
+		member := folder{t, t.TempDir()}
+		member.must("", "join", founder.must("", "invite", "--role", role), "--peer", addr)
+		return member
+	}
+	var others []folder
+	var servers []*server
+	for i := range 4 {
+		others = append(others, join("station"))
+		servers = append(servers, others[i].serve())
+	}
+	boat, stop, stopped := join("boat"), make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for haul := 0; ; haul++ {
+			const line = `{"occurrenceID":"%s-%d","scientificName":%[1]q,"eventID":"haul %[3]d","decimalLatitude":1.%[3]d7,"decimalLongitude":2}` + "\n"
+			boat.run(puts(fmt.Sprintf(line, "Gadus", haul, haul)+fmt.Sprintf(line, "Dipturus", haul, haul/2*2)), "commit", "-")
+			boat.run("", "sync", "--timeout", "5s")
+			select {
+			case <-stop:
+				return
+			default:
+			}
+		}
+	}()
+	defer func() { close(stop); <-stopped }()
+	for round := range 8 {
+		victim := round % len(others)
+		killer := time.AfterFunc(time.Duration(round)*15*time.Millisecond, func() { servers[victim].cmd.Process.Kill() })
+		out, stderr, status := founder.run("", "publish", "--to", public.dir, "--json", "--timeout", "60s")
+		killer.Stop()
+		servers[victim].kill()
+		servers[victim] = others[victim].serve("--listen", servers[victim].ready[1])
+		if status != exitDone {
+			t.Fatalf("round %d: exit %d with one station of five down: %s", round, status, stderr)
+		}
+		source := founder.must("", "query", "--scan", "--root", gjson.Get(out, "source").Str)
+		var want, got []string
+		for line := range strings.Lines(source) {
+			haul := `"scientificName":"Dipturus","decimalLongitude":2,"decimalLatitude":` + gjson.Get(line, "decimalLatitude").Raw + ","
+			if id := gjson.Get(line, "occurrenceID").Str; !strings.HasPrefix(id, "embargoed") && !strings.Contains(source, haul) {
+				want = append(want, id)
+			}
+		}
+		shown := public.must("", "query", "--scan")
+		for line := range strings.Lines(shown) {
+			if id := gjson.Get(line, "occurrenceID").Str; !strings.HasPrefix(id, "generalized:") {
+				got = append(got, id)
+			}
+		}
+		if !slices.Equal(got, want) || strings.Count(shown, "\n") != strings.Count(source, "\n")-500 {
+			t.Fatalf("round %d: %d records are exact, want %d; %s", round, len(got), len(want), out)
+		}
+	}
+	if public.must("", "query", "--count", "--species", "Dipturus") == "0" {
+		t.Error("none of the boat's hauls was published")
 	}
 }

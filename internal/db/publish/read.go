@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -98,20 +99,20 @@ func (r *run) readWhole(ctx context.Context) error {
 		return w.Add(id, buffer)
 	})
 	if err == nil {
-		r.markRecredited(ctx, w)
+		err = r.markRecredited(ctx, w)
 	}
 	return cmp.Or(err, w.Close())
 }
 
 // markRecredited finds the records whose credit is new since the last publication, which the public records don't show.
 // If that root has been collected, one that is otherwise unchanged keeps its old credit.
-func (r *run) markRecredited(ctx context.Context, w *extsort.Writer) {
+func (r *run) markRecredited(ctx context.Context, w *extsort.Writer) error {
 	earlier, release, err := r.resolve(ctx, r.last.Source)
 	defer release()
 	if err != nil {
-		return
+		return nil
 	}
-	_ = r.since(ctx, earlier).inBatches(func(batch []change) error {
+	err = r.since(ctx, earlier).inBatches(func(batch []change) error {
 		err := r.origins.learn(ctx, batch)
 		for _, c := range batch {
 			if err == nil && c.before.Live() && c.after.Live() && r.origins.of(c.before).group != r.origins.of(c.after).group {
@@ -121,6 +122,10 @@ func (r *run) markRecredited(ctx context.Context, w *extsort.Writer) {
 		}
 		return err
 	})
+	if errors.Is(r.db.Roots.Explain(ctx, err, earlier), core.ErrCollected) {
+		return nil
+	}
+	return err
 }
 
 // resolve fails with errWhole unless an earlier root can still be read.
