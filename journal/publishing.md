@@ -53,6 +53,20 @@ every record, to learn its rank.
 
 With the third pass the first publication took 83, in a minute and 600 MB. About a third is this package's, on one core.
 
-What is left is the search for an event's records, as no index has events. A new process scans for them, in 0.8 s. A peer that serves
-keeps summaries of its segments: its first such publication took 1.2 s, and the next two 0.13 and 0.21. An index of events in the
-publisher's notes would spare that scan, but holds an entry for each event, or for each record if ids are random. It was not built.
+What is left is the search for an old event's records, as no index has events. A new process scans for them, in 0.8 s. A peer that serves
+keeps summaries of its segments: its first such publication took 1.2 s, and the next two 0.13 and 0.21. A new haul needs no search, as
+the notes have eight bytes for each event that has been met. An index of each event's records would spare the rest, but holds an entry
+for each record if ids are random. It was not built.
+
+## A search for leaks
+A model that had not written the code tried to get secrets out of the first version, and got seven. Each is now a case in a test.
+
+| It came out exact | Now |
+|---|---|
+| A row of a withheld import, after a `put` of its id. A state keeps no trace of replaced commits | The commits are read, each once, and a hash is noted for each id that one has put in a withheld data set |
+| A skate with only an LSID, or as "D. batis" | A classification stores no ids, so no name means protected. An initial is matched. A rule may give an id |
+| The mate in haul "H5" of a skate in "H5 " | Ids are folded. A search can't find another spelling, so the events' hashes include it, and two spellings have every record read |
+| The same position and day, with the date in `year`, `month` and `day` | A record has up to three days |
+| The haul of a record that was generalized for its position | One more step, and a fourth pass |
+| A withheld field in `dynamicProperties` that are no JSON | The value goes whole |
+| With `--root`, a haul whose skate came later | The records that the newest root has changed guard too |

@@ -157,7 +157,7 @@ func (r *run) noteLoss(id []byte, was, want row) {
 	if was.cell > 0 {
 		exposed = exposed || want.cell > was.cell
 	} else {
-		cell, _ := r.occasions.cellOf(old)
+		cell, _ := r.occasions.cellOf(old, byAll)
 		exposed = exposed || cell.now > 0 || want.kind == absent && r.policy.hides(id, old)
 		r.occasions.noteFormer(old, stateOf(want.fields))
 	}

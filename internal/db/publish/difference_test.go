@@ -13,19 +13,36 @@ import (
 	"tidewater"
 )
 
-// sharesOccasion is the guide's rule, said again without hashes or counts. p is protected.
-func sharesOccasion(r, p gjson.Result, all []gjson.Result) bool {
+// modelExact is the guide's rule, said again without hashes or counts. It lists the records that go as they are.
+func modelExact(all, newest []gjson.Result) (ids []string) {
 	events := func(r gjson.Result) []string {
-		return slices.DeleteFunc([]string{r.Get("eventID").Str, r.Get("parentEventID").Str}, func(id string) bool { return id == "" })
+		return strings.Fields(strings.ToLower(r.Get("eventID").Str + " " + r.Get("parentEventID").Str))
 	}
-	inItsEvent := func(r gjson.Result) bool {
-		return r.Raw == p.Raw || len(events(p)) > 0 && slices.Contains(events(r), events(p)[0])
+	isUnder := func(r, other gjson.Result) bool {
+		return r.Raw == other.Raw || len(events(other)) > 0 && slices.Contains(events(r), events(other)[0])
 	}
-	isBeside := func(mate gjson.Result) bool {
-		return mate.Get("decimalLatitude").Exists() && r.Get("decimalLatitude").Raw == mate.Get("decimalLatitude").Raw && inItsEvent(mate) &&
-			(r.Get("eventDate").Str == mate.Get("eventDate").Str || len(events(mate)) > 1 && slices.Contains(events(r), events(mate)[1]))
+	isAbove := func(r, other gjson.Result) bool {
+		return len(events(r)) > 0 && slices.Contains(events(other), events(r)[0])
 	}
-	return inItsEvent(r) || len(events(r)) > 0 && slices.Contains(events(p), events(r)[0]) || slices.ContainsFunc(all, isBeside)
+	isBeside := func(r, other gjson.Result) bool {
+		return other.Get("decimalLatitude").Exists() && r.Get("decimalLatitude").Raw == other.Get("decimalLatitude").Raw &&
+			(r.Get("eventDate").Str == other.Get("eventDate").Str || len(events(other)) > 1 && slices.Contains(events(r), events(other)[1]))
+	}
+	both := slices.Concat(all, newest)
+	related := func(is func(r, other gjson.Result) bool, others []gjson.Result) []gjson.Result {
+		return slices.DeleteFunc(slices.Clone(both), func(r gjson.Result) bool {
+			return !slices.ContainsFunc(others, func(other gjson.Result) bool { return is(r, other) })
+		})
+	}
+	protected := slices.DeleteFunc(slices.Clone(both), func(r gjson.Result) bool { return !strings.ContainsAny(r.Get("scientificName").Str, "DS") })
+	mates := related(isUnder, protected)
+	hidden := slices.Concat(mates, related(isAbove, protected), related(isUnder, related(isBeside, mates)))
+	for _, r := range all {
+		if r.Get("datasetName").Str != "W" && !slices.ContainsFunc(hidden, func(h gjson.Result) bool { return h.Raw == r.Raw }) {
+			ids = append(ids, r.Get("occurrenceID").Str)
+		}
+	}
+	return ids
 }
 
 // After any edits, a publication of the difference leaves what a first one would, and both hide what the guide says.
@@ -40,19 +57,24 @@ func TestDifferenceEqualsWhole(t *testing.T) {
 				for range 1 + random.IntN(6) {
 					edits = append(edits, randomEdit(random, live))
 				}
-				if s.commit(edits...); random.IntN(2) == 0 {
+				root, shown := s.commit(edits...), s.records(s.source)
+				if random.IntN(3) == 0 { // the head goes on while that root is reviewed
+					s.commit(randomEdit(random, live), randomEdit(random, live))
+				}
+				if random.IntN(2) == 0 {
 					must(s.source.Sync(s.Context(), tidewater.SyncOptions{}))
 				}
-				r := s.publish()
-				s.wantExact(modelExact(s.records(s.source))...)
+				r := must(s.try(tidewater.PublishOptions{Root: root}))
+				s.wantExact(modelExact(shown, s.records(s.source))...)
 				if round%6 == 0 {
 					fresh := s.newAtlas(tidewater.Options{})
-					whole := must(s.source.Publish(s.Context(), fresh, tidewater.PublishOptions{}))
+					whole := must(s.source.Publish(s.Context(), fresh, tidewater.PublishOptions{Root: root}))
 					if got, want := s.withoutHashes(s.public), s.withoutHashes(fresh); got != want || r.Totals != whole.Totals {
 						t.Fatalf("round %d: got %+v\n%s\nwant %+v\n%s", round, r, got, whole, want)
 					}
 				}
 			}
+			s.publish()
 			s.commit(put("apart", `"n":1`))
 			if r := s.publish(); r.Read != 1 {
 				t.Errorf("for one new record it read %d", r.Read)
@@ -70,25 +92,14 @@ func randomEdit(random *rand.Rand, live map[string]bool) string {
 	fields := fmt.Sprintf(`"scientificName":%q,"eventDate":"2026-01-0%d"`, names[random.IntN(len(names))], 1+random.IntN(2))
 	for _, field := range []string{`,"eventID":"e%d"`, `,"parentEventID":"e%d"`, `,"decimalLatitude":-%d.1234567,"decimalLongitude":180`} {
 		if random.IntN(3) > 0 {
-			fields += fmt.Sprintf(field, random.IntN(15))
+			fields += fmt.Sprintf(field, random.IntN(25))
 		}
 	}
-	if random.IntN(8) == 0 {
-		fields += `,"datasetName":"W"`
+	if random.IntN(40) == 0 {
+		fields = strings.Replace(fields, `:"e`, `:"E`, 1)
 	}
+	fields += fmt.Sprintf(`,"datasetName":"%c"`, "WXXXXXXX"[random.IntN(8)])
 	return put(id, fields)
-}
-
-func modelExact(all []gjson.Result) (ids []string) {
-	for _, r := range all {
-		guards := func(p gjson.Result) bool {
-			return strings.ContainsAny(p.Get("scientificName").Str, "DS") && sharesOccasion(r, p, all)
-		}
-		if !r.Get("datasetName").Exists() && !slices.ContainsFunc(all, guards) {
-			ids = append(ids, r.Get("occurrenceID").Str)
-		}
-	}
-	return ids
 }
 
 func (s *scene) withoutHashes(db tidewater.DB) string {

@@ -107,6 +107,7 @@ func (s *fieldSet) strip(id, list []byte) (kept []byte, telling bool) {
 		case loose && !bytes.Equal(it.Name, rules.MeasurementsField) && strings.HasPrefix(it.Name.String(), "measurement"):
 		case s.has(it.Name.String()):
 			telling = telling || len(value.Bytes) >= leastTelling && bytes.Contains(id, value.Unescaped(nil))
+		case s.isNamedIn(it.Name, value):
 		case mayBeNested(value.Bytes):
 			kept = record.AppendField(kept, it.Name, record.TextOfJSON([]byte(s.stripJSON(gjson.ParseBytes(value.AppendJSON(nil))))))
 		default:
@@ -114,6 +115,28 @@ func (s *fieldSet) strip(id, list []byte) (kept []byte, telling bool) {
 		}
 	}
 	return kept, telling
+}
+
+var propertiesField = record.NameOf("dynamicProperties")
+
+// isNamedIn reports whether a text has properties in some other form than JSON, such as "a=1; b=2", and names one of the set.
+func (s *fieldSet) isNamedIn(field record.Name, value record.Text) bool {
+	if !value.Quoted || !bytes.Equal(field, propertiesField) && !bytes.ContainsAny(value.Bytes, "={") {
+		return false
+	}
+	text := string(value.Unescaped(nil))
+	if gjson.Valid(text) && gjson.Parse(text).Type == gjson.JSON {
+		return false
+	}
+	text = fold(text)
+	for _, byName := range []map[string][]*fieldRule{s.rules, s.measurements} {
+		for name, rules := range byName {
+			if strings.Contains(text, name) {
+				return matchAll(rules)
+			}
+		}
+	}
+	return false
 }
 
 // mayBeNested is true of a list or an object, and of a string that has one, as a table's cell or dynamicProperties may.

@@ -8,8 +8,14 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// notePrefix and the id of a public atlas hold its Note.
-const notePrefix = "published/"
+// Each of these is followed by the id of a public atlas.
+const (
+	notePrefix      = "published/"         // its Note
+	membersPrefix   = "published-members/" // see datasets
+	spellingsPrefix = "published-events/"  // see occasions, for these three
+	guardsPrefix    = "published-guards/"
+	formerPrefix    = "published-former/"
+)
 
 // reading is raised by a build that publishes some record otherwise, so that its first run reads them all.
 const reading = 1
@@ -26,7 +32,7 @@ type Note struct {
 	Reading   int    `cbor:",omitempty"`
 	Signature []byte `cbor:",omitempty"` // of the rules
 	Holding   []bool `cbor:",omitempty"` // which of their withholdings had yet to end
-	Newest    string `cbor:",omitempty"` // as in Request; it is its classification that must stay the same
+	Newest    string `cbor:",omitempty"` // as in Request; only its classification must stay the same
 
 	Totals Totals  `cbor:",omitzero"`
 	Placed placing `cbor:",omitzero"`
@@ -63,5 +69,6 @@ func (r *run) noteAfter() error {
 		Totals: r.result.Totals, Placed: r.taxa.placed,
 	}))
 	r.occasions.save(&b)
+	r.members.save(&b)
 	return r.db.Persist(&b)
 }

@@ -1,13 +1,14 @@
 package publish
 
 import (
-	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,84 +26,121 @@ import (
 //   - its position, within its parent event, as the samples of a station inherit one;
 //   - its position on its day, as a haul may have no id, or several.
 //
-// Every record of its event has the last two as well, as it may have no position of its own.
+// Every record of its event has the last two as well, as it may have no position of its own. And a record that is at such a
+// position takes its own event with it, whose other records may have that in words. There it ends.
 
 // An occasion is the hash of one of those.
 type occasion = xxh3.Uint128
 
 // A whereabouts is what a record's occasions are made of.
 type whereabouts struct {
-	events   []string // its own, its parent, and those above. The first two may be empty
+	events   []string // its own, its parent and those above, as far as it has them
 	lon, lat int64
 	placed   bool
-	day      int64
+	days     []string // in UTC, as it is written, and in its parts. One is empty if it has none
+}
+
+func eventsOf(s record.State) []string {
+	return slices.DeleteFunc(index.EventsOf(s), func(id string) bool { return strings.TrimSpace(id) == "" })
+}
+
+// foldEvent leaves of an id what no slip of case or space changes, nor a program that writes 7 as 7.0.
+func foldEvent(id string) string {
+	return strings.TrimSuffix(strings.ToLower(strings.Join(strings.Fields(spelling.Normal(id)), "")), ".0")
 }
 
 func whereaboutsOf(s record.State) (w whereabouts) {
-	w.events = index.EventsOf(s)
-	for i, id := range w.events {
-		w.events[i] = spelling.Normal(id)
-	}
-	w.lon, w.lat, w.placed = index.Microdegrees(s)
-	if start, dated := index.Start(s); dated {
-		w.day = int64(start.Year())<<9 | int64(start.YearDay())
+	w.events = eventsOf(s)
+	if w.lon, w.lat, w.placed = index.Microdegrees(s); w.placed {
+		w.days = daysOf(s)
 	}
 	return w
 }
 
-const underEvent, ofEvent, placeInEvent, placeOnDay = 'u', 'o', 'e', 'd'
+var dayFields = []record.Name{record.NameOf("year"), record.NameOf("month"), record.NameOf("day")}
 
-func (w whereabouts) occasion(kind byte, event string) occasion {
+func daysOf(s record.State) (days []string) {
+	if start, dated := index.Start(s); dated {
+		_, _, _, written := s.Indexed()
+		days = append(days, start.Format(time.DateOnly), string(written.Bytes[:min(len(written.Bytes), len(time.DateOnly))]))
+	}
+	if year := s.Lookup(dayFields[0]); !year.IsNull() {
+		var parts [3]float64
+		for i, field := range dayFields {
+			parts[i], _ = strconv.ParseFloat(strings.TrimSpace(string(s.Lookup(field).Bytes)), 64)
+		}
+		days = append(days, fmt.Sprintf("%04.0f-%02.0f-%02.0f", parts[0], max(parts[1], 1), max(parts[2], 1)))
+	}
+	if days == nil {
+		return []string{""}
+	}
+	return slices.Compact(days)
+}
+
+// The kinds of occasion.
+const underEvent, ofEvent, placeInEvent, placeOnDay, underNeighbour = 'u', 'o', 'e', 'd', 'n'
+
+func (w whereabouts) occasion(kind byte, name string) occasion {
 	key := append(make([]byte, 0, 128), kind)
 	if kind == placeInEvent || kind == placeOnDay {
-		key = append(strconv.AppendInt(append(strconv.AppendInt(key, w.lon, 36), ' '), w.lat, 36), ' ')
+		key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, uint64(w.lon)), uint64(w.lat))
 	}
-	if kind == placeOnDay {
-		key = strconv.AppendInt(key, w.day, 36)
-	}
-	return xxh3.Hash128(append(key, event...))
+	return xxh3.Hash128(append(key, name...))
 }
 
 // An occasionsFunc passes f some occasions that a record guards, each with the way to its records.
 type occasionsFunc func(w whereabouts, f func(occasion, finder))
 
-func (w whereabouts) named() []string {
-	return slices.DeleteFunc(slices.Clone(w.events), func(id string) bool { return id == "" })
-}
-
 func (w whereabouts) eachEvent(f func(occasion, finder)) {
 	kind := byte(underEvent)
-	for _, id := range w.named() {
-		f(w.occasion(kind, id), finder{event: id})
+	for _, id := range w.events {
+		f(w.occasion(kind, foldEvent(id)), finder{event: id})
 		kind = ofEvent
 	}
 }
 
 func (w whereabouts) eachPlace(f func(occasion, finder)) {
-	if !w.placed {
-		return
+	for _, day := range w.days {
+		f(w.occasion(placeOnDay, day), finder{lon: w.lon, lat: w.lat})
 	}
-	f(w.occasion(placeOnDay, ""), finder{lon: w.lon, lat: w.lat})
-	if events := w.named(); len(events) > 1 {
-		f(w.occasion(placeInEvent, events[1]), finder{lon: w.lon, lat: w.lat})
+	if w.placed && len(w.events) > 1 {
+		f(w.occasion(placeInEvent, foldEvent(w.events[1])), finder{lon: w.lon, lat: w.lat})
 	}
 }
 
-// eachShared passes f the occasions that a record is of.
-func (w whereabouts) eachShared(f func(occasion)) {
-	own := cmp.Or(w.events...)
-	for _, id := range w.events {
-		if id == "" {
-			continue
-		} else if id == own {
-			f(w.occasion(ofEvent, id))
+func (w whereabouts) ownEvent(f func(occasion, finder)) {
+	if len(w.events) > 0 {
+		f(w.occasion(underNeighbour, foldEvent(w.events[0])), finder{event: w.events[0]})
+	}
+}
+
+// kinds choose among the occasions that a record is of.
+type kinds byte
+
+const (
+	byEvent kinds = 1 << iota // it is in or under a protected event
+	byPlace
+	byOthers
+	byAll = byEvent | byPlace | byOthers
+)
+
+// eachShared passes f some of the occasions that a record is of.
+func (w whereabouts) eachShared(by kinds, f func(occasion)) {
+	for i, id := range w.events {
+		if id = foldEvent(id); by&byEvent != 0 {
+			f(w.occasion(underEvent, id))
 		}
-		if f(w.occasion(underEvent, id)); w.placed {
+		if by&byPlace != 0 && w.placed {
 			f(w.occasion(placeInEvent, id))
 		}
+		if by&byOthers != 0 {
+			if f(w.occasion(underNeighbour, id)); i == 0 {
+				f(w.occasion(ofEvent, id))
+			}
+		}
 	}
-	if w.placed {
-		f(w.occasion(placeOnDay, ""))
+	for i := 0; by&byPlace != 0 && i < len(w.days); i++ {
+		f(w.occasion(placeOnDay, w.days[i]))
 	}
 }
 
@@ -126,11 +164,13 @@ type occasions struct {
 	store          *chunk.Store
 	guarded, exact string // prefixes of those notes, and of the occasions of former public records
 
-	was, now map[occasion]guard // the second has only those that have been counted
-	afresh   bool               // was has all, and now starts from nothing
-	former   map[occasion]bool  // to be noted as exact
-	finders  map[occasion]finder
-	err      error
+	was, now  map[occasion]guard // the second has only those that have been counted
+	afresh    bool               // was has all, and now starts from nothing
+	former    map[occasion]bool  // to be noted as exact
+	finders   map[occasion]finder
+	searched  map[finder]bool
+	spellings *hashSet // of the ids of all events that have been published from
+	err       error
 }
 
 // A finder leads to an occasion's records.
@@ -141,7 +181,8 @@ type finder struct {
 
 func newOccasions(store *chunk.Store, atlas string) *occasions {
 	return &occasions{
-		store: store, guarded: "guarded/" + atlas + "/", exact: "exact/" + atlas + "/",
+		store: store, guarded: guardsPrefix + atlas + "/", exact: formerPrefix + atlas + "/",
+		spellings: &hashSet{store: store, prefix: spellingsPrefix + atlas + "/"}, searched: map[finder]bool{},
 		was: map[occasion]guard{}, now: map[occasion]guard{}, former: map[occasion]bool{}, finders: map[occasion]finder{},
 	}
 }
@@ -153,7 +194,7 @@ func keyOf(prefix string, at occasion) string {
 
 // startAfresh is for a run that counts every record.
 func (o *occasions) startAfresh() error {
-	o.afresh = true
+	o.afresh, o.spellings.afresh = true, true
 	return o.store.ScanMeta(o.guarded, func(key string, value []byte) error {
 		var at occasion
 		var g guard
@@ -226,20 +267,44 @@ func (o *occasions) widened(c cells, at occasion) cells {
 	return cells{max(c.was, was.cell()), max(c.now, now.cell())}
 }
 
-// cellOf returns the largest cells that a record's occasions ask for.
-func (o *occasions) cellOf(s record.State) (c cells, ofSome bool) {
-	whereaboutsOf(s).eachShared(func(at occasion) { c, ofSome = o.widened(c, at), true })
+// cellOf returns the largest cells that some of a record's occasions ask for.
+func (o *occasions) cellOf(s record.State, by kinds) (c cells, ofSome bool) {
+	w := whereabouts{}
+	if by == byEvent {
+		w.events = eventsOf(s)
+	} else {
+		w = whereaboutsOf(s)
+	}
+	w.eachShared(by, func(at occasion) { c, ofSome = o.widened(c, at), true })
 	return c, ofSome
 }
 
-// eventCellOf is cellOf for only the protected events that a record is in or under.
-func (o *occasions) eventCellOf(s record.State) (c cells, ofSome bool) {
-	for _, id := range index.EventsOf(s) {
-		if id != "" {
-			c, ofSome = o.widened(c, whereabouts{}.occasion(underEvent, spelling.Normal(id))), true
+// spellingBits of an event's hash are of how its id is written. The others are of the folded id.
+const spellingBits = 24
+
+func spellingOf(id string) uint64 {
+	return xxh3.HashString(foldEvent(id))<<spellingBits | xxh3.HashString(spelling.Normal(id))>>(64-spellingBits)
+}
+
+// noteSpellings remembers the ids of a record's events.
+func (o *occasions) noteSpellings(s record.State) {
+	for _, id := range eventsOf(s) {
+		o.spellings.add(spellingOf(id))
+	}
+}
+
+// mayHaveRecords reports whether an event had any at an earlier run, which spares a new haul its search. A search finds
+// an id only as it is written, so if one was written otherwise, every record must be read.
+func (o *occasions) mayHaveRecords(id string) (some bool) {
+	own := spellingOf(id)
+	for _, hash := range o.spellings.earlier(own) {
+		if hash>>spellingBits != own>>spellingBits {
+			continue
+		} else if some = true; hash != own || strings.ContainsAny(id, "\U0010FFFE\U0010FFFF") { // which mean something else in a filter
+			o.err = errWhole
 		}
 	}
-	return c, ofSome
+	return some
 }
 
 // eventsAtOnce bounds a filter.
@@ -247,17 +312,16 @@ const eventsAtOnce = 10_000
 
 // changedFilters find the records of the occasions whose cells have changed, of those that were counted since the last call.
 func (o *occasions) changedFilters() (filters []index.Filter) {
-	found := map[finder]bool{}
 	var events []string
 	defer clear(o.finders)
 	for at, f := range o.finders {
-		if o.now[at].cell() == o.was[at].cell() || found[f] {
+		if o.now[at].cell() == o.was[at].cell() || o.searched[f] {
 			continue
 		}
-		if found[f] = true; strings.ContainsAny(f.event, "\U0010FFFE\U0010FFFF") { // which mean something else in a filter
-			o.err = errWhole
-		} else if f.event != "" {
-			events = append(events, f.event)
+		if o.searched[f] = true; f.event != "" {
+			if o.mayHaveRecords(f.event) {
+				events = append(events, f.event)
+			}
 			continue
 		}
 		west, south := microdegrees(f.lon), microdegrees(f.lat)
@@ -273,8 +337,8 @@ func (o *occasions) changedFilters() (filters []index.Filter) {
 // noteFormer remembers the occasions that an exact public record has left, as the public history still has it there.
 func (o *occasions) noteFormer(was, now record.State) {
 	var kept []occasion
-	whereaboutsOf(now).eachShared(func(at occasion) { kept = append(kept, at) })
-	whereaboutsOf(was).eachShared(func(at occasion) {
+	whereaboutsOf(now).eachShared(byAll, func(at occasion) { kept = append(kept, at) })
+	whereaboutsOf(was).eachShared(byAll, func(at occasion) {
 		if !slices.Contains(kept, at) {
 			o.former[at] = true
 		}
@@ -300,6 +364,7 @@ func (o *occasions) saveFormer(b *chunk.Batch) {
 }
 
 func (o *occasions) save(b *chunk.Batch) {
+	o.spellings.save(b)
 	for at := range o.was {
 		if _, counted := o.now[at]; o.afresh && !counted {
 			b.Delete(keyOf(o.guarded, at))

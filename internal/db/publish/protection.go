@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -29,6 +30,8 @@ type protection struct {
 	versions []history.Version // whose classifications count; the newest is last
 	rules    []*protected
 	byWord   map[string][]*protected // by the first word of their names
+	byID     map[string][]*protected // those that give an id in place of a name
+	largest  microdegrees
 
 	placed   placing
 	cells    map[string]microdegrees // of every name that has been met
@@ -56,7 +59,8 @@ type placing struct {
 func newProtection(views *view.Reader, list []rules.Generalization, earlier placing, source, newest history.Version) *protection {
 	p := &protection{
 		views: views, versions: slices.CompactFunc([]history.Version{source, newest}, history.Version.Equal),
-		byWord: map[string][]*protected{}, cells: map[string]microdegrees{}, lineages: map[string]record.State{},
+		byWord: map[string][]*protected{}, byID: map[string][]*protected{},
+		cells: map[string]microdegrees{}, lineages: map[string]record.State{},
 		placed: placing{chunk.Sum(history.Marshal(list)), map[string]microdegrees{}, map[string]bool{}},
 	}
 	if earlier.Rules == p.placed.Rules {
@@ -66,7 +70,9 @@ func newProtection(views *view.Reader, list []rules.Generalization, earlier plac
 	for _, g := range list {
 		key := strings.TrimSuffix(strings.TrimSuffix(index.HigherKey(g.Taxon), " spp."), " sp.")
 		rule := &protected{name: g.Taxon, key: key, cell: microdegrees(math.Round(g.Degrees * 1e6))}
-		if words := wordsOf(key); len(words) > 0 {
+		if p.largest = max(p.largest, rule.cell); strings.Contains(g.Taxon, ":") || spelling.Digits(g.Taxon) {
+			rule.key, p.byID[endOfID(g.Taxon)] = g.Taxon+" ", append(p.byID[endOfID(g.Taxon)], rule) // a key that no taxon has
+		} else if words := wordsOf(key); len(words) > 0 {
 			rule.rest, p.byWord[words[0]] = words[1:], append(p.byWord[words[0]], rule)
 		}
 		p.rules = append(p.rules, rule)
@@ -76,6 +82,30 @@ func newProtection(views *view.Reader, list []rules.Generalization, earlier plac
 
 func wordsOf(text string) []string {
 	return strings.FieldsFunc(strings.ToLower(spelling.Normal(text)), func(r rune) bool { return !unicode.IsLetter(r) })
+}
+
+// endOfID is the same for an LSID, an address and a bare number.
+func endOfID(id string) string { return strings.TrimSpace(id[strings.LastIndexAny(id, ":/=")+1:]) }
+
+func (p *protection) identifiedBy(id string) (cell microdegrees) {
+	for _, rule := range p.byID[endOfID(id)] {
+		rule.mentioned, cell = true, max(cell, rule.cell)
+	}
+	return cell
+}
+
+var shortened = regexp.MustCompile(`^\s*(\pL)\.\s*(\pL.*)`)
+
+// mayStandFor returns the largest cell of the taxa that a name such as "D. batis" could be of.
+func (p *protection) mayStandFor(name string) (cell microdegrees) {
+	parts := shortened.FindStringSubmatch(strings.ToLower(name))
+	for _, rule := range p.rules {
+		if parts != nil && (strings.HasPrefix(rule.key, parts[1]) && follow(rule.rest, wordsOf(parts[2])) ||
+			len(rule.rest) == 0 && taxa.RankByName(rule.key) > taxa.Genus) {
+			cell = max(cell, rule.cell)
+		}
+	}
+	return cell
 }
 
 // mentionGap is how many words may stand between those of a name, as in "Dipturus cf. batis" or "Raja subg. Dipturus batis".
@@ -106,9 +136,10 @@ func follow(sought, words []string) bool {
 type role byte
 
 const (
-	silent role = iota
-	naming      // it is a name
-	prose       // it may mention one, as a remark, an extension or a column of the publisher's own may
+	silent      role = iota
+	naming           // it is a name
+	identifying      // it is an id
+	prose            // it may mention one, as a remark, an extension or a column of the publisher's own may
 )
 
 // termRoles is by the code of each common term.
@@ -116,6 +147,7 @@ var termRoles = func() (roles [256]role) {
 	for kind, fields := range map[role]string{
 		naming: "scientificName genus genericName subgenus subtribe tribe subfamily family superfamily order class phylum kingdom " +
 			"acceptedNameUsage originalNameUsage parentNameUsage verbatimIdentification",
+		identifying: "scientificNameID taxonID acceptedNameUsageID taxonConceptID",
 		prose: "associatedTaxa associatedOrganisms associatedOccurrences associatedMedia previousIdentifications higherClassification " +
 			"identificationQualifier vernacularName verbatimLabel dynamicProperties measurements fieldNotes occurrenceRemarks eventRemarks " +
 			"organismRemarks identificationRemarks taxonRemarks locationRemarks materialEntityRemarks measurementRemarks",
@@ -127,7 +159,7 @@ var termRoles = func() (roles [256]role) {
 	return roles
 }()
 
-var genusField, epithetField = record.NameOf("genus"), record.NameOf("specificEpithet")
+var nameField, genusField, epithetField = record.NameOf("scientificName"), record.NameOf("genus"), record.NameOf("specificEpithet")
 
 // eachText passes f the values that may name a record's taxon, on every side of its conflicts.
 func (p *protection) eachText(s record.State, f func(role, []byte)) {
@@ -141,7 +173,7 @@ func (p *protection) eachText(s record.State, f func(role, []byte)) {
 			if len(it.Name) == 1 {
 				kind = termRoles[it.Name[0]]
 			}
-			if kind != silent && !it.Value.IsNull() {
+			if kind != silent && len(it.Value.Bytes) > 0 {
 				f(kind, it.Value.Unescaped(nil))
 			}
 			if bytes.Equal(it.Name, epithetField) {
@@ -154,9 +186,14 @@ func (p *protection) eachText(s record.State, f func(role, []byte)) {
 // cellOf returns the cell that a record asks for, or 0. Its batch must have been learnt.
 func (p *protection) cellOf(s record.State) (cell microdegrees) {
 	p.eachText(s, func(kind role, text []byte) {
-		if kind == naming {
+		switch {
+		case kind == naming:
 			cell = max(cell, p.cells[string(text)])
-		} else {
+		case kind == identifying && len(bytes.TrimSpace(s.Lookup(nameField).Bytes)) == 0: // a classification has no ids, so it could be of any taxon
+			cell = p.largest
+		case kind == identifying && len(p.byID) > 0:
+			cell = max(cell, p.identifiedBy(string(text)))
+		case kind == prose:
 			cell = max(cell, p.mentionedIn(string(text)))
 		}
 	})
@@ -171,7 +208,7 @@ func (p *protection) learn(ctx context.Context, batch []change) error {
 			return
 		} else if _, known := p.cells[string(text)]; !known {
 			name := string(text)
-			p.cells[name], names = max(p.mentionedIn(name), p.placed.Names[name]), append(names, name)
+			p.cells[name], names = max(p.mentionedIn(name), p.mayStandFor(name), p.placed.Names[name]), append(names, name)
 		}
 	}
 	for _, c := range batch {

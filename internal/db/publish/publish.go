@@ -33,7 +33,7 @@ type Public struct {
 // A Request is one publication.
 type Request struct {
 	Source history.Named
-	// Newest may have a later classification than the source, and then both protect.
+	// Newest may have a later classification than the source, or later protected records. Then both protect.
 	Newest  history.Named
 	Edition rulebook.Edition
 	Rules   *rules.Rules // of that edition; nil for none
@@ -81,6 +81,7 @@ type run struct {
 	last   Note
 	result Result
 
+	members   *hashSet // see datasets
 	policy    *policy
 	taxa      *protection
 	origins   *origins
@@ -119,9 +120,10 @@ func Run(ctx context.Context, db *atlas.DB, q Request) (Result, error) {
 func newRun(db *atlas.DB, q Request, last Note) *run {
 	r := &run{Request: q, db: db, last: last, was: db.Config().Space.NewSet(), want: db.Config().Space.NewSet()}
 	r.result = Result{Root: q.To.Root, Source: q.Source.Hash.String(), Serial: q.Edition.Serial}
-	r.policy = newPolicy(q.Rules, db.Config().Now(), newHasher(q.Edition.IDKey, q.To.Atlas))
+	r.members = &hashSet{store: db.Reader().Store, prefix: membersPrefix + q.To.Atlas + "/"}
+	r.policy = newPolicy(q.Rules, db.Config().Now(), newHasher(q.Edition.IDKey, q.To.Atlas), r.members)
 	r.taxa = newProtection(db.Views, q.Rules.Generalize, last.Placed, q.Source.Version, q.Newest.Version)
-	r.origins = newOrigins(db, q.Source.Version, q.Message, r.policy.namesDatasets())
+	r.origins = newOrigins(db, q.Source.Version, q.Message)
 	r.occasions = newOccasions(db.Reader().Store, q.To.Atlas)
 	return r
 }
@@ -135,7 +137,7 @@ func (r *run) try(ctx context.Context, read func(*run, context.Context) error) (
 	if err == nil {
 		err = r.compare(ctx, edits)
 	}
-	if err = cmp.Or(err, r.occasions.err); err != nil {
+	if err = cmp.Or(err, r.occasions.err, r.occasions.spellings.err, r.members.err); err != nil {
 		return Result{}, err
 	}
 	r.was.Close()

@@ -153,7 +153,8 @@ func (s *scene) neverGiven(secrets ...string) {
 const skates = "generalize: [{taxon: Dipturus, degrees: 0.5}]\n"
 
 func TestNoSecretIsGiven(t *testing.T) {
-	s := newScene(t, skates+"withhold: [{dataset: Skua 2026}, {fields: [recordedBy, 'measurement:bycatch']}, {dataset: Tern, fields: [decimalLatitude]}]")
+	s := newScene(t, "generalize: [{taxon: Dipturus, degrees: 0.5}, {taxon: 'urn:lsid:marinespecies.org:taxname:105928', degrees: 1}]\n"+
+		"withhold: [{dataset: Skua 2026}, {fields: [recordedBy, 'measurement:bycatch']}, {dataset: Tern, fields: [decimalLatitude]}]")
 	const place = `"decimalLatitude":56.71234,"decimalLongitude":-5.98765,"eventDate":"2026-05-04T13:47:11Z"`
 	s.commit(
 		put("SECRET-skate", `"scientificName":"Dipturus batis","eventID":"SECRET-haul","parentEventID":"station","higherEventIDs":["cruise"],`+place+
@@ -168,6 +169,13 @@ func TestNoSecretIsGiven(t *testing.T) {
 		put("SECRET-placed", at("Gadus morhua", "SECRET-5", 14.71234, "")),
 		put("SECRET-beside", at("Gadus morhua", "SECRET-6", 14.71234, "")),
 		put("loose", `"measurementType":"bycatch","measurementValue":"SECRET"`),
+		put("SECRET-slip", `"eventID":" secret-5"`),
+		put("SECRET-words", `"eventID":"SECRET-6","verbatimCoordinates":"SECRET"`),
+		put("SECRET-parts", `"year":2026,"month":"5","day":4,"decimalLatitude":14.71234,"decimalLongitude":-3.21`),
+		put("SECRET-short", at("D. batis", "SECRET-7", 15.71234, "")),
+		put("SECRET-nameless", `"scientificNameID":"urn:lsid:marinespecies.org:taxname:105869","decimalLatitude":16.71234`),
+		put("SECRET-lsid", at("angel", "SECRET-8", 17.71234, `,"taxonID":"https://example.org/?id=105928"`)),
+		put("properties", `"dynamicProperties":"recordedBy=SECRET; x=1"`),
 		put("SECRET-remark", at("Gadus morhua", "SECRET-2", 10.71234, `,"eventRemarks":"and one dipturus, released"`)),
 		put("SECRET-cf", at("cf. DIPTURUS sp.", "SECRET-3", 11.71234, "")),
 		put("SECRET-embargo", `"datasetName":"skua  2026"`),
@@ -186,10 +194,10 @@ func TestNoSecretIsGiven(t *testing.T) {
 	must(s.source.Import(s.Context(), strings.NewReader(`{"occurrenceID":"SECRET-row"}`),
 		tidewater.ImportOptions{Message: credit.Message(""), NamedAfter: tidewater.FileName{Dataset: "Skua 2026"}}))
 
-	if r := s.publish(); r.Withheld != 3 || r.Generalized != 12 || r.Exposed != 0 || len(r.Idle) > 0 {
+	if r := s.publish(); r.Withheld != 3 || r.Generalized != 18 || r.Exposed != 0 || len(r.Idle) > 0 {
 		t.Errorf("%+v", r)
 	}
-	s.wantExact("loose", "other", "quarrel")
+	s.wantExact("loose", "other", "properties", "quarrel")
 	s.neverGiven("SECRET", ".712", "98765", "123.45", "13:47")
 	for _, r := range s.records(s.public) {
 		const skate = `[56.75,-5.75,"2026-05-04","male",32897]`
@@ -232,6 +240,47 @@ func TestRulesNeverGoBack(t *testing.T) {
 		t.Errorf("%+v", r)
 	}
 	s.neverGiven("1.234")
+}
+
+func TestLaterRecordsProtectAnEarlierRoot(t *testing.T) {
+	s := newScene(t, skates)
+	s.publish()
+	reviewed := s.commit(put("mate", at("Gadus", "1", 1.234, "")))
+	s.commit(put("skate", at("Dipturus", "1", 1.234, "")))
+	for range 2 { // by the difference, and then by reading all
+		if r := must(s.try(tidewater.PublishOptions{Root: reviewed})); r.Records != 1 || r.Generalized != 1 {
+			t.Errorf("%+v", r)
+		}
+		s.rules(skates)
+	}
+	s.publish()
+	s.neverGiven("1.234")
+}
+
+func TestCorrectionsStayInTheirDataset(t *testing.T) {
+	for _, between := range []bool{false, true} {
+		t.Run(fmt.Sprint("published between: ", between), func(t *testing.T) {
+			s := newScene(t, "withhold: [{dataset: Skua}]")
+			load := func(dataset, row string) {
+				o := tidewater.ImportOptions{NamedAfter: tidewater.FileName{Dataset: dataset}, Corrects: true}
+				must(s.source.Import(s.Context(), strings.NewReader(row), o))
+			}
+			load("Skua", `{"occurrenceID":"row"}`)
+			if s.commit(put("named", `"datasetName":"Skua"`), put("moved", `"datasetName":"Skua"`)); between {
+				s.publish()
+			}
+			s.commit(put("row", `"n":"SECRET"`), put("named", `"n":"SECRET"`), put("moved", `"datasetName":"Tern"`))
+			reviewed := s.commit(put("relabelled", `"n":1`))
+			s.publish()
+			s.wantExact("moved", "relabelled")
+			s.commit(`{"op":"patch","id":"relabelled","set":{"datasetID":"Skua"}}`)
+			must(s.try(tidewater.PublishOptions{Root: reviewed}))
+			s.wantExact("moved")
+			s.publish()
+			s.wantExact("moved")
+			s.neverGiven("SECRET")
+		})
+	}
 }
 
 func TestEmbargoEnds(t *testing.T) {

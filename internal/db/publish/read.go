@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 // A change is one record at the last publication and now. A state that isn't live stands for none.
@@ -63,24 +64,49 @@ func (r *run) matches(ctx context.Context, q view.Query) changes {
 	}
 }
 
-// since are the records that differ from an earlier version's, be it only in their conflicts or their credits.
-func (r *run) since(ctx context.Context, earlier history.Version) changes {
+// between are the records that differ in two versions, be it only in their conflicts or their credits.
+func (r *run) between(ctx context.Context, from, to history.Version) changes {
 	return func(f func(change) error) error {
-		q := view.DiffQuery{From: earlier, To: r.Source.Version, Unshown: true}
+		if from.Equal(to) {
+			return nil
+		}
+		q := view.DiffQuery{From: from, To: to, Unshown: true}
 		return r.db.Views.Diff(ctx, q, func(d view.Difference) error { return f(change{d.ID, d.Before, d.After}) })
+	}
+}
+
+// later are the records that a newer version than a source has changed, as they are there. They protect, and aren't
+// published. If gone is set they are given as removed, and otherwise as new.
+func (r *run) later(ctx context.Context, source, newest history.Version, gone bool) changes {
+	return func(f func(change) error) error {
+		return r.between(ctx, source, newest)(func(c change) error {
+			if gone {
+				return f(change{id: c.id, before: c.after})
+			}
+			return f(change{id: c.id, after: c.after})
+		})
+	}
+}
+
+func concat(all ...changes) changes {
+	return func(f func(change) error) (err error) {
+		for i := 0; i < len(all) && err == nil; i++ {
+			err = all[i](f)
+		}
+		return err
 	}
 }
 
 // readWhole assumes nothing of the public atlas.
 func (r *run) readWhole(ctx context.Context) error {
-	r.whole = true
+	r.whole, r.members.afresh = true, true
 	all := r.matches(ctx, view.Query{Range: index.Documents})
 	err := r.occasions.startAfresh()
 	if err == nil {
-		err = r.protectEvents(ctx, all)
+		err = r.policy.datasets.learn(ctx, r.db, func([]byte) {}, history.Settled(r.db.Empty().Hash), r.Source.Version, r.Newest.Version)
 	}
 	if err == nil {
-		err = r.protectPlaces(all)
+		err = r.protect(ctx, concat(all, r.later(ctx, r.Source.Version, r.Newest.Version, false)), func() error { return nil })
 	}
 	if err == nil {
 		err = r.judge(ctx, all)
@@ -112,10 +138,10 @@ func (r *run) markRecredited(ctx context.Context, w *extsort.Writer) error {
 	if err != nil {
 		return nil
 	}
-	err = r.since(ctx, earlier).inBatches(func(batch []change) error {
+	err = r.between(ctx, earlier, r.Source.Version).inBatches(func(batch []change) error {
 		err := r.origins.learn(ctx, batch)
 		for _, c := range batch {
-			if err == nil && c.before.Live() && c.after.Live() && r.origins.of(c.before).group != r.origins.of(c.after).group {
+			if err == nil && c.before.Live() && c.after.Live() && r.origins.of(c.before) != r.origins.of(c.after) {
 				mark := row{kind: recredited}.append(nil)
 				err = cmp.Or(w.Add(c.id, mark), w.Add(r.policy.hasher.recordID(c.id), mark))
 			}
@@ -158,37 +184,58 @@ func (r *run) readDifference(ctx context.Context) error {
 	changed, mates := r.db.Config().Space.NewSet(), r.db.Config().Space.NewSet()
 	defer changed.Close()
 	defer mates.Close()
-	if err := spill(changed, r.since(ctx, earlier)); err != nil {
-		return errWhole // as when some of the earlier root has been collected
+	later := r.db.Config().Space.NewSet()
+	defer later.Close()
+	if spill(changed, r.between(ctx, earlier, r.Source.Version)) != nil || spill(later, r.later(ctx, earlier, newest, true)) != nil {
+		return errWhole // as when some of an earlier root has been collected
 	}
-	if err := r.protectEvents(ctx, spilled(changed)); errors.Is(err, op.ErrBadInput) {
+	if err := r.findMembers(ctx, earlier, mates); err != nil {
+		return err
+	}
+	touched := concat(spilled(changed), unchanged(spilled(mates), changed))
+	guarding := concat(touched, spilled(later), r.later(ctx, r.Source.Version, r.Newest.Version, false))
+	if err := r.protect(ctx, guarding, func() error { return r.findMates(ctx, mates) }); errors.Is(err, op.ErrBadInput) {
 		return errWhole // other records may say where the new names lie
 	} else if err != nil {
 		return err
 	}
-	touched := changes(func(f func(change) error) error {
-		if err := spilled(changed)(f); err != nil {
-			return err
-		}
-		return unchanged(spilled(mates), changed)(f)
-	})
-	err = r.findMates(ctx, mates) // those of the events
-	if err == nil {
-		err = r.protectPlaces(touched)
-	}
-	if err == nil {
-		err = r.findMates(ctx, mates) // and of their places
-	}
-	if r.result.Totals = r.last.Totals; err != nil {
+	r.result.Totals = r.last.Totals
+	return r.judge(ctx, touched)
+}
+
+// findMembers adds to a set the records that new commits have put in a rule's data set. Those need not have changed.
+func (r *run) findMembers(ctx context.Context, earlier history.Version, records *extsort.Set) error {
+	keys := r.db.Config().Space.NewSet()
+	defer keys.Close()
+	w := keys.NewWriter()
+	joined := func(id []byte) { _ = w.Add(index.DocKey(nil, id), nil) } // a writer's failure sticks
+	err := r.policy.datasets.learn(ctx, r.db, joined, earlier, r.Source.Version, r.Newest.Version)
+	if err = cmp.Or(err, w.Close()); err != nil || keys.Rows() == 0 {
 		return err
 	}
-	return r.judge(ctx, touched)
+	source, err := r.db.Views.Snapshot(ctx, r.Source.Version, view.SnapshotOptions{UnderRows: true})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return spill(records, func(f func(change) error) error {
+		return view.EachKeys(keys, func(some prolly.Keys) error {
+			states, err := source.States(ctx, some)
+			for i := 0; i < len(states) && err == nil; i++ {
+				c := change{id: index.ID(some[i])}
+				if c.after, err = r.db.Views.Uncut(ctx, r.Source.Version, c.id, states[i]); err == nil {
+					err = f(c)
+				}
+			}
+			return err
+		})
+	})
 }
 
 // findMates adds to a set the records of the occasions whose cells have changed.
 func (r *run) findMates(ctx context.Context, mates *extsort.Set) error {
 	filters := r.occasions.changedFilters()
-	if len(filters) > mostSearches {
+	if len(filters) > mostSearches || r.occasions.err != nil {
 		return errWhole
 	}
 	for _, f := range filters {
@@ -250,8 +297,8 @@ func unchanged(records changes, changed *extsort.Set) changes {
 	}
 }
 
-// protectEvents counts the protected records of each event.
-func (r *run) protectEvents(ctx context.Context, each changes) error {
+// protect counts the guards of each occasion, in three steps. After each, more is called, and may add to the changes.
+func (r *run) protect(ctx context.Context, each changes, more func() error) error {
 	if len(r.Rules.Generalize) == 0 {
 		return nil
 	}
@@ -262,25 +309,33 @@ func (r *run) protectEvents(ctx context.Context, each changes) error {
 		for _, c := range batch {
 			r.occasions.count(c.before, whereabouts.eachEvent, r.taxa.cellOf(c.before), -1)
 			r.occasions.count(c.after, whereabouts.eachEvent, r.taxa.cellOf(c.after), +1)
+			r.occasions.noteSpellings(c.after)
 		}
 		return nil
 	})
 	if err == nil {
 		r.result.Unplaced, err = r.taxa.check(ctx)
 	}
-	return err
-}
-
-// protectPlaces counts the records of those events, and the protected ones of none, at each position.
-func (r *run) protectPlaces(each changes) error {
-	if len(r.Rules.Generalize) == 0 {
-		return nil
+	step := func(by kinds, guards occasionsFunc) error {
+		if err := more(); err != nil {
+			return err
+		}
+		return each(func(c change) error {
+			r.occasions.count(c.before, guards, r.cellOf(c.before, by).was, -1)
+			r.occasions.count(c.after, guards, r.cellOf(c.after, by).now, +1)
+			return nil
+		})
 	}
-	return each(func(c change) error {
-		r.occasions.count(c.before, whereabouts.eachPlace, r.cellOf(c.before, r.occasions.eventCellOf).was, -1)
-		r.occasions.count(c.after, whereabouts.eachPlace, r.cellOf(c.after, r.occasions.eventCellOf).now, +1)
-		return nil
-	})
+	if err == nil {
+		err = step(byEvent, whereabouts.eachPlace)
+	}
+	if err == nil {
+		err = step(byPlace, whereabouts.ownEvent)
+	}
+	if err != nil {
+		return err
+	}
+	return more()
 }
 
 // judge adds the public forms of some changes to was and want.
@@ -297,7 +352,7 @@ func (r *run) judge(ctx context.Context, each changes) error {
 		}
 		for _, c := range batch {
 			if c.before.Live() {
-				id, before := r.policy.publicForm(c.id, c.before, r.origins.of(c.before), r.cellOf(c.before, r.occasions.cellOf).was)
+				id, before := r.policy.publicForm(c.id, c.before, r.origins.of(c.before), r.cellOf(c.before, byAll).was, r.members.had)
 				if r.result.Totals.add(before, -1); before.kind == shown {
 					add(was, id, before)
 				}
@@ -315,22 +370,25 @@ func (r *run) judge(ctx context.Context, each changes) error {
 
 // judgeRecord passes add a record's public form, and a hidden row for any id under which it must no longer be.
 func (r *run) judgeRecord(c change, add func(id []byte, value row)) {
-	cell := r.cellOf(c.after, r.occasions.cellOf)
-	id, after := r.policy.publicForm(c.id, c.after, r.origins.of(c.after), cell.now)
+	cell := r.cellOf(c.after, byAll)
+	id, after := r.policy.publicForm(c.id, c.after, r.origins.of(c.after), cell.now, r.members.has)
 	if r.result.Totals.add(after, +1); after.kind == shown {
 		after.breaches = r.breachesOf(c)
 	}
 	if add(id, after); !bytes.Equal(id, c.id) {
 		add(c.id, row{kind: hidden})
-	} else if cell.was > 0 || c.before.Live() && r.cellOf(c.before, r.occasions.cellOf).was > 0 {
+	} else if cell.was > 0 || c.before.Live() && r.cellOf(c.before, byAll).was > 0 {
 		add(r.policy.hasher.recordID(c.id), row{kind: released})
 	}
 }
 
-// cellOf returns a record's cells by some kinds of occasion. One that is of none goes by its own taxon.
-func (r *run) cellOf(s record.State, by func(record.State) (cells, bool)) cells {
-	c, ofSome := by(s)
-	if !ofSome && len(r.Rules.Generalize) > 0 {
+// cellOf returns a record's cells by some kinds of occasion. One with no event, or nothing at all, goes by its own taxon.
+func (r *run) cellOf(s record.State, by kinds) cells {
+	if len(r.Rules.Generalize)+len(r.occasions.was) == 0 || !s.Live() {
+		return cells{}
+	}
+	c, ofSome := r.occasions.cellOf(s, by)
+	if !ofSome && by != byPlace {
 		own := r.taxa.cellOf(s)
 		return cells{own, own}
 	}
