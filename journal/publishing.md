@@ -51,7 +51,9 @@ is a new process, and opens both folders. The machine was shared and overloaded,
 `log` reads a commit's edits to count them, and was asked only for the last serial. The check of a taxon that no classification has counts
 every record, to learn its rank.
 
-With the third pass the first publication took 83, in a minute and 600 MB. About a third is this package's, on one core.
+With the fixes for the leaks below, which add two passes and a reading of the commits, the first publication takes 4.4 and 97, the second in
+66 s and 600 MB. This package's passes run on one core. One new record then takes 0.1 at either size, a new protected haul 0.14, and
+a protected record in an old haul 0.26 and 1.8.
 
 What is left is the search for an old event's records, as no index has events. A new process scans for them, in 0.8 s. A peer that serves
 keeps summaries of its segments: its first such publication took 1.2 s, and the next two 0.13 and 0.21. A new haul needs no search, as
