@@ -8,75 +8,25 @@ import (
 	"slices"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
-
-// A change is one record at the last publication and now. A state that isn't live stands for none.
-type change struct {
-	id            []byte
-	before, after record.State
-}
-
-// changes passes f some, each valid during the call.
-type changes func(f func(change) error) error
-
-// A batch is large enough that its new names and commits take few lookups.
-const batchRecords, batchBytes = 16 << 10, 8 << 20
-
-func (each changes) inBatches(f func([]change) error) error {
-	var batch []change
-	var arena []byte
-	hold := func(b []byte) []byte {
-		arena = append(arena, b...)
-		return slices.Clip(arena[len(arena)-len(b):])
-	}
-	err := each(func(c change) (err error) {
-		if batch = append(batch, change{hold(c.id), hold(c.before), hold(c.after)}); len(batch) == batchRecords || len(arena) >= batchBytes {
-			err = f(batch)
-			batch, arena = batch[:0], arena[:0]
-		}
-		return err
-	})
-	if err != nil || len(batch) == 0 {
-		return err
-	}
-	return f(batch)
-}
-
-// matches are the source's records that pass a filter, as if they were new.
-func (r *run) matches(ctx context.Context, q view.Query) changes {
-	q.UnderRows = true
-	return func(f func(change) error) error {
-		_, err := r.db.Views.Query(ctx, r.Source.Version, q, func(key []byte, s record.State) (err error) {
-			if s, err = r.db.Views.Uncut(ctx, r.Source.Version, index.ID(key), s); err != nil {
-				return err
-			}
-			return f(change{id: index.ID(key), after: s})
-		})
-		return err
-	}
-}
-
-// since are the records that differ from an earlier version's, be it only in their conflicts or their credits.
-func (r *run) since(ctx context.Context, earlier history.Version) changes {
-	return func(f func(change) error) error {
-		q := view.DiffQuery{From: earlier, To: r.Source.Version, Unshown: true}
-		return r.db.Views.Diff(ctx, q, func(d view.Difference) error { return f(change{d.ID, d.Before, d.After}) })
-	}
-}
 
 // readWhole assumes nothing of the public atlas.
 func (r *run) readWhole(ctx context.Context) error {
-	r.whole = true
+	r.whole, r.members.afresh = true, true
 	all := r.matches(ctx, view.Query{Range: index.Documents})
 	err := r.occasions.startAfresh()
 	if err == nil {
-		err = r.protect(ctx, all)
+		err = r.policy.datasets.learn(ctx, r.db, func([]byte) {}, history.Settled(r.db.Empty().Hash), r.Source.Version, r.Newest.Version)
+	}
+	if err == nil {
+		err = r.protect(ctx, concat(all, r.later(ctx, r.Source.Version, r.Newest.Version, false)), func() error { return nil })
 	}
 	if err == nil {
 		err = r.judge(ctx, all)
@@ -95,29 +45,33 @@ func (r *run) readWhole(ctx context.Context) error {
 		return w.Add(id, buffer)
 	})
 	if err == nil {
-		r.markRecredited(ctx, w)
+		err = r.markRecredited(ctx, w)
 	}
 	return cmp.Or(err, w.Close())
 }
 
 // markRecredited finds the records whose credit is new since the last publication, which the public records don't show.
 // If that root has been collected, one that is otherwise unchanged keeps its old credit.
-func (r *run) markRecredited(ctx context.Context, w *extsort.Writer) {
+func (r *run) markRecredited(ctx context.Context, w *extsort.Writer) error {
 	earlier, release, err := r.resolve(ctx, r.last.Source)
 	defer release()
 	if err != nil {
-		return
+		return nil
 	}
-	_ = r.since(ctx, earlier).inBatches(func(batch []change) error {
+	err = r.between(ctx, earlier, r.Source.Version).inBatches(func(batch []change) error {
 		err := r.origins.learn(ctx, batch)
 		for _, c := range batch {
-			if err == nil && c.before.Live() && c.after.Live() && r.origins.of(c.before).group != r.origins.of(c.after).group {
+			if err == nil && c.before.Live() && c.after.Live() && r.origins.of(c.before) != r.origins.of(c.after) {
 				mark := row{kind: recredited}.append(nil)
 				err = cmp.Or(w.Add(c.id, mark), w.Add(r.policy.hasher.recordID(c.id), mark))
 			}
 		}
 		return err
 	})
+	if errors.Is(r.db.Roots.Explain(ctx, err, earlier), core.ErrCollected) {
+		return nil
+	}
+	return err
 }
 
 // resolve fails with errWhole unless an earlier root can still be read.
@@ -150,16 +104,58 @@ func (r *run) readDifference(ctx context.Context) error {
 	changed, mates := r.db.Config().Space.NewSet(), r.db.Config().Space.NewSet()
 	defer changed.Close()
 	defer mates.Close()
-	if err := spill(changed, r.since(ctx, earlier)); err != nil {
-		return errWhole // as when some of the earlier root has been collected
+	later := r.db.Config().Space.NewSet()
+	defer later.Close()
+	if spill(changed, r.between(ctx, earlier, r.Source.Version)) != nil || spill(later, r.later(ctx, earlier, newest, true)) != nil {
+		return errWhole // as when some of an earlier root has been collected
 	}
-	if err := r.protect(ctx, spilled(changed)); errors.Is(err, op.ErrBadInput) {
+	if err := r.findMembers(ctx, earlier, mates); err != nil {
+		return err
+	}
+	touched := concat(spilled(changed), unchanged(spilled(mates), changed))
+	guarding := concat(touched, spilled(later), r.later(ctx, r.Source.Version, r.Newest.Version, false))
+	if err := r.protect(ctx, guarding, func() error { return r.findMates(ctx, mates) }); errors.Is(err, op.ErrBadInput) {
 		return errWhole // other records may say where the new names lie
 	} else if err != nil {
 		return err
 	}
+	r.result.Totals = r.last.Totals
+	return r.judge(ctx, touched)
+}
+
+// findMembers adds to a set the records that new commits have put in a rule's data set. Those need not have changed.
+func (r *run) findMembers(ctx context.Context, earlier history.Version, records *extsort.Set) error {
+	keys := r.db.Config().Space.NewSet()
+	defer keys.Close()
+	w := keys.NewWriter()
+	joined := func(id []byte) { _ = w.Add(index.DocKey(nil, id), nil) } // a writer's failure sticks
+	err := r.policy.datasets.learn(ctx, r.db, joined, earlier, r.Source.Version, r.Newest.Version)
+	if err = cmp.Or(err, w.Close()); err != nil || keys.Rows() == 0 {
+		return err
+	}
+	source, err := r.db.Views.Snapshot(ctx, r.Source.Version, view.SnapshotOptions{UnderRows: true})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return spill(records, func(f func(change) error) error {
+		return view.EachKeys(keys, func(some prolly.Keys) error {
+			states, err := source.States(ctx, some)
+			for i := 0; i < len(states) && err == nil; i++ {
+				c := change{id: index.ID(some[i])}
+				if c.after, err = r.db.Views.Uncut(ctx, r.Source.Version, c.id, states[i]); err == nil {
+					err = f(c)
+				}
+			}
+			return err
+		})
+	})
+}
+
+// findMates adds to a set the records of the occasions whose cells have changed.
+func (r *run) findMates(ctx context.Context, mates *extsort.Set) error {
 	filters := r.occasions.changedFilters()
-	if len(filters) > mostSearches {
+	if len(filters) > mostSearches || r.occasions.err != nil {
 		return errWhole
 	}
 	for _, f := range filters {
@@ -167,66 +163,14 @@ func (r *run) readDifference(ctx context.Context) error {
 			return err
 		}
 	}
-	r.result.Totals = r.last.Totals
-	if err := r.judge(ctx, spilled(changed)); err != nil {
-		return err
-	}
-	return r.judge(ctx, unchanged(spilled(mates), changed))
+	return nil
 }
 
 // mostSearches take about as long as to read a few million records.
 const mostSearches = 5000
 
-// spill adds changes to a set.
-func spill(set *extsort.Set, each changes) error {
-	w := set.NewWriter()
-	var value []byte
-	err := each(func(c change) error {
-		value = append(wire.AppendBytes(value[:0], c.before), c.after...)
-		return w.Add(c.id, value)
-	})
-	return cmp.Or(err, w.Close())
-}
-
-// spilled has one change for each id in a set, in order.
-func spilled(set *extsort.Set) changes {
-	return func(f func(change) error) (err error) {
-		it := set.Read(nil, nil)
-		defer it.Close()
-		var last []byte
-		for err == nil && it.Next() {
-			if !bytes.Equal(it.Key(), last) {
-				last = append(last[:0], it.Key()...)
-				in := wire.NewReader(it.Value())
-				before := in.Bytes()
-				err = f(change{last, before, in.Take(in.Len())})
-			}
-		}
-		return cmp.Or(err, it.Err())
-	}
-}
-
-// unchanged has those of some records, in order, that are not in a set of changes. They were as they are.
-func unchanged(records changes, changed *extsort.Set) changes {
-	return func(f func(change) error) error {
-		it := changed.Read(nil, nil)
-		defer it.Close()
-		more := it.Next()
-		err := records(func(c change) error {
-			for more && bytes.Compare(it.Key(), c.id) < 0 {
-				more = it.Next()
-			}
-			if more && bytes.Equal(it.Key(), c.id) {
-				return nil
-			}
-			return f(change{c.id, c.after, c.after})
-		})
-		return cmp.Or(err, it.Err())
-	}
-}
-
-// protect counts the protected records of each occasion.
-func (r *run) protect(ctx context.Context, each changes) error {
+// protect counts the guards of each occasion, in three steps. After each, more is called, and may add to the changes.
+func (r *run) protect(ctx context.Context, each changes, more func() error) error {
 	if len(r.Rules.Generalize) == 0 {
 		return nil
 	}
@@ -235,15 +179,35 @@ func (r *run) protect(ctx context.Context, each changes) error {
 			return err
 		}
 		for _, c := range batch {
-			r.occasions.count(c.before, r.taxa.cellOf(c.before), -1)
-			r.occasions.count(c.after, r.taxa.cellOf(c.after), +1)
+			r.occasions.count(c.before, whereabouts.eachEvent, r.taxa.cellOf(c.before), -1)
+			r.occasions.count(c.after, whereabouts.eachEvent, r.taxa.cellOf(c.after), +1)
+			r.occasions.noteSpellings(c.after)
 		}
 		return nil
 	})
 	if err == nil {
 		r.result.Unplaced, err = r.taxa.check(ctx)
 	}
-	return err
+	step := func(by kinds, guards occasionsFunc) error {
+		if err := more(); err != nil {
+			return err
+		}
+		return each(func(c change) error {
+			r.occasions.count(c.before, guards, r.cellOf(c.before, by).was, -1)
+			r.occasions.count(c.after, guards, r.cellOf(c.after, by).now, +1)
+			return nil
+		})
+	}
+	if err == nil {
+		err = step(byEvent, whereabouts.eachPlace)
+	}
+	if err == nil {
+		err = step(byPlace, whereabouts.ownEvent)
+	}
+	if err != nil {
+		return err
+	}
+	return more()
 }
 
 // judge adds the public forms of some changes to was and want.
@@ -260,7 +224,7 @@ func (r *run) judge(ctx context.Context, each changes) error {
 		}
 		for _, c := range batch {
 			if c.before.Live() {
-				id, before := r.policy.publicForm(c.id, c.before, r.origins.of(c.before), r.cellOf(c.before).was)
+				id, before := r.policy.publicForm(c.id, c.before, r.origins.of(c.before), r.cellOf(c.before, byAll).was, r.members.had)
 				if r.result.Totals.add(before, -1); before.kind == shown {
 					add(was, id, before)
 				}
@@ -278,22 +242,25 @@ func (r *run) judge(ctx context.Context, each changes) error {
 
 // judgeRecord passes add a record's public form, and a hidden row for any id under which it must no longer be.
 func (r *run) judgeRecord(c change, add func(id []byte, value row)) {
-	cell := r.cellOf(c.after)
-	id, after := r.policy.publicForm(c.id, c.after, r.origins.of(c.after), cell.now)
+	cell := r.cellOf(c.after, byAll)
+	id, after := r.policy.publicForm(c.id, c.after, r.origins.of(c.after), cell.now, r.members.has)
 	if r.result.Totals.add(after, +1); after.kind == shown {
 		after.breaches = r.breachesOf(c)
 	}
 	if add(id, after); !bytes.Equal(id, c.id) {
 		add(c.id, row{kind: hidden})
-	} else if cell.was > 0 || c.before.Live() && r.cellOf(c.before).was > 0 {
+	} else if cell.was > 0 || c.before.Live() && r.cellOf(c.before, byAll).was > 0 {
 		add(r.policy.hasher.recordID(c.id), row{kind: released})
 	}
 }
 
-// cellOf returns a record's cells. One that has neither an event nor a position is of no occasion, and goes by its own taxon.
-func (r *run) cellOf(s record.State) cells {
-	c, ofSome := r.occasions.cellOf(s)
-	if !ofSome && len(r.Rules.Generalize) > 0 {
+// cellOf returns a record's cells by some kinds of occasion. One with no event, or nothing at all, goes by its own taxon.
+func (r *run) cellOf(s record.State, by kinds) cells {
+	if len(r.Rules.Generalize)+len(r.occasions.was) == 0 || !s.Live() {
+		return cells{}
+	}
+	c, ofSome := r.occasions.cellOf(s, by)
+	if !ofSome && by != byPlace {
 		own := r.taxa.cellOf(s)
 		return cells{own, own}
 	}
