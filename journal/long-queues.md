@@ -50,9 +50,22 @@ alone. A station that leads by a deposal which most don't follow now gives way t
 `TestDeposal_keepsTheWorkOfLargeEpochs` deposes the sequencer of 9 and of 30 stations at five moments of a backlog. No segment is built twice, on either side. That needed no change.
 
 In that real run the next sequencer did find the work, but threw it away 40 s later, when its own side had the root. The sides had been drawn while few stations were
-ready, about 71 against 29. Two more were then benched, and by the times it was the rule for a side that has lost half its strength that drew new sides. That compared the side only with the other.
-It must now also have lost half of what it had.
+ready, about 71 against 29. Two more were then benched, and new sides were drawn. By the times, that was the rule for a crippled side, which compared it only with the other.
+A side must now also have lost half of what it had.
+
+## Three more, from a congested fleet
+The simulator ran 48 large calls on 120 [congested](busy-is-not-slow.md) stations. The sequencer was paused, or lost power with a tenth of the fleet, at 5, 15, 30 or 45 s.
+With no fault the slowest call took 76 s. Each figure is of one run.
+
+| Fault | Change | Gain alone |
+|---|---|---|
+| A station that had been held up still vouched for the paused sequencer. That outranked the firm successor, which ended its term | A firm claim at first hand beats hearsay | 1.8 s with no sequencer, in the one run that was traced |
+| With no epoch in flight, the successor drew sides from nothing, and 79 of 120 stations changed sides. The waiting calls' runs were then fetched and sorted again | It starts from the last sides. 11 change | The four faults before the first epoch: 101, 103, 112 and 123 s became 103, 83, 87 and 90. The simulator overprices such a fetch, as it sorts nothing ahead |
+| The epoch after an inherited one must hold the tip too, and its backup didn't say so. A second change of lead began it again | The backup names that tip | 102 s became 88, in the one run with such a change |
+
+Turns are now dealt again before every large epoch, if any call has come. They were only once a quarter of the queue was new, so a boat could wait behind any number of one station's calls.
 
 ## What is left
 - A station that reaches its sequencer only by a relay knows no partner. It deposes the relay after 3 minutes, and the sequencer after 24 more.
 - Large work that needs no partner, such as making lost segments again, excuses nothing.
+- In about half of the congested runs the successor was a slow machine, benched itself within 15 s, and handed on again. One paused at 5 s still cost 26 s, and one that lost power at 45 s cost 30.

@@ -133,3 +133,54 @@ func TestDeposal_keepsTheWorkOfLargeEpochs(t *testing.T) {
 		}
 	}
 }
+
+// The epoch after an inherited one also takes in the small calls that were settled meanwhile.
+func TestDeposal_keepsThatWorkTheSecondTimeToo(t *testing.T) {
+	t.Parallel()
+	w := loaded(1, 9, 1200)
+	l, inherited := keepLedger(w, nil), 0
+	note := w.observer
+	w.observer = func(p *process, action epoch.Action) {
+		note(p, action)
+		if a, ok := action.(epoch.Plan); ok && p.number == 1 && p.machine.Leading() && a.Tip == nil && a.Holding != nil {
+			inherited++
+			w.after(10*time.Second, func() {
+				for _, st := range w.fleet {
+					accuse(st, w.fleet[5])
+				}
+			})
+		}
+	}
+	play(t, w, func() {
+		for i := range 18 {
+			w.newCall(w.fleet[i%9], documentsOf(w, i, 8), 400_000)
+		}
+		for i := range 20 {
+			if w.newCall(w.fleet[i%9], documentsOf(w, i, 2), 10); i == 12 {
+				accuse(w.fleet[1], w.fleet[5])
+			}
+			w.run(4 * time.Second)
+		}
+		w.awaitCalls()
+	})
+	if built, wasted := l.waste(nil); wasted > 0 || inherited == 0 || !slices.Equal(w.leaders(), []int{0}) {
+		t.Errorf("stations %v lead, %d epochs followed an inherited one, and %d of %d segments were built in vain", w.leaders(), inherited, wasted, built)
+	}
+}
+
+// The runs of the calls that wait have been sorted for the last sequencer's sides.
+func TestNewSequencer_keepsNearToTheSides(t *testing.T) {
+	t.Parallel()
+	w := loaded(1, 120, 100)
+	before := w.fleet[1].process.machine.Sides()
+	play(t, w, func() {
+		w.takeDown(false, w.fleet[0])
+		w.newCall(w.fleet[9], w.someDocuments(3), 10)
+		w.awaitCalls()
+	})
+	after := w.fleet[1].process.machine.Sides()
+	moved := slices.DeleteFunc(slices.Clone(w.fleet), func(st *station) bool { return before.OnSecond(st.id) == after.OnSecond(st.id) })
+	if len(moved) > len(w.fleet)/8 || after.Equal(before) {
+		t.Errorf("%d stations changed sides, and the drawing is the same: %v", len(moved), after.Equal(before))
+	}
+}

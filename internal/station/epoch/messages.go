@@ -102,6 +102,8 @@ type Batch struct {
 	Name    Name
 	Offers  []Offer
 	Carried []Offer `cbor:",omitempty"` // that the other lane has settled already
+	// Holding is as in Plan.
+	Holding *history.Root `cbor:",omitempty"`
 }
 
 // Uncopied is an epoch that has been published. A standby keeps it until it is released. If segments

@@ -49,7 +49,8 @@ func (a *Assignment) wellFormed() bool {
 
 func (b *Backup) wellFormed() bool {
 	return b == nil || !slices.ContainsFunc(b.Epochs, func(batch Batch) bool {
-		return slices.ContainsFunc(slices.Concat(batch.Offers, batch.Carried), func(o Offer) bool { return !o.wellFormed() })
+		return batch.Holding != nil && !batch.Holding.Valid() ||
+			slices.ContainsFunc(slices.Concat(batch.Offers, batch.Carried), func(o Offer) bool { return !o.wellFormed() })
 	})
 }
 

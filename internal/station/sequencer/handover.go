@@ -63,6 +63,7 @@ type scripted struct {
 	base    *history.Root // of the first
 	calls   []*call
 	carried []epoch.Offer
+	holding *history.Root
 }
 
 // backUp sends the large epochs that are planned and not yet published.
@@ -75,7 +76,7 @@ func (s *Sequencer) backUp() {
 		if len(backup.Epochs) == 0 {
 			backup.Base, backup.Sides = f.base, s.Sides
 		}
-		batch := epoch.Batch{Name: f.name, Carried: f.carried}
+		batch := epoch.Batch{Name: f.name, Carried: f.carried, Holding: f.holding}
 		for _, c := range f.calls {
 			batch.Offers = append(batch.Offers, c.Offer)
 		}
@@ -180,6 +181,10 @@ func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
 	}
 }
 
+// NoteSides takes those of the sequencer that the station follows. Its own first
+// drawing keeps near to them, as the runs of the calls that wait have been sorted for them.
+func (s *Sequencer) NoteSides(sides epoch.Sides) { s.lastSides = sides }
+
 // resume turns the backup into the large lane's first epochs.
 func (s *Sequencer) resume() {
 	backup := s.backup
@@ -189,6 +194,9 @@ func (s *Sequencer) resume() {
 	inScript := map[*call]bool{}
 	for _, b := range backup.Epochs {
 		next := scripted{name: b.Name, carried: b.Carried}
+		if b.Holding != nil && slices.Contains(s.pastHeads, b.Holding.Hash) { // or it may never have been published
+			next.holding = b.Holding
+		}
 		for _, offer := range b.Offers {
 			c := s.calls[idOf(offer)]
 			if c == nil {
@@ -210,7 +218,7 @@ func (s *Sequencer) resume() {
 // follow makes f the next epoch of the script.
 func (s *Sequencer) follow(f *flight) {
 	next := s.script[0]
-	f.name = next.name // keeps its jobs while it is planned
+	f.name, f.holding = next.name, next.holding // keeps its jobs while it is planned
 	if f.calls, f.carried, f.inherited, s.script = next.calls, next.carried, true, s.script[1:]; next.base != nil {
 		f.base = *next.base
 	}

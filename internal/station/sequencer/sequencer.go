@@ -65,8 +65,8 @@
 //
 // # Cost
 //
-// Each call is touched a fixed number of times, on average, however long the queues are,
-// and once more for each epoch with conflicts that ends while it waits for a vote.
+// Each call is touched a fixed number of times, on average, however long the queues are. It is once more
+// for each large epoch that passes it, and each epoch with conflicts that ends while it waits for a vote.
 // Only the loss or return of a station looks through the epochs that wait for their copies.
 // The rest of the work is for each epoch, and goes with the segments that it changes.
 package sequencer
@@ -90,6 +90,7 @@ type Sequencer struct {
 
 	heads     []history.Root
 	pastHeads []chunk.Hash // the latest, oldest first
+	lastSides epoch.Sides
 	flights   epoch.Flight // how many there have been
 	*term                  // nil unless it leads
 }
@@ -136,7 +137,7 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 		s.rebalance = rebalance{}
 		s.term = &term{began: now, tip: s.heads[0], calls: map[callID]*call{}, large: lane{large: true}}
 		s.numbers, s.names = map[chunk.Hash]uint64{}, map[epoch.Name][]*flight{}
-		s.found = map[epoch.Name][]assembler.Found{}
+		s.found, s.Sides = map[epoch.Name][]assembler.Found{}, s.lastSides
 	} else {
 		for _, f := range s.allFlights() {
 			if f.number > 0 {

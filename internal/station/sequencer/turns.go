@@ -10,10 +10,10 @@ import (
 // The uploads at one station share its core and end together. In their order of arrival, an
 // epoch's rows would all be at a few stations, and every job would wait for those.
 //
-// The same tickets are dealt out again, so places stay true. That is done only once a quarter of
-// the queue has arrived since the last time, which keeps the work for each call constant.
+// The same tickets are dealt out again, so places stay true. That is done for each epoch before which a call has
+// come, as stations depose a sequencer that lets too many pass one of theirs (package intake).
 func (s *Sequencer) takeTurns() {
-	if 4*(s.tickets-s.dealt) < s.tickets-s.served {
+	if s.tickets == s.dealt {
 		return
 	}
 	s.dealt = s.tickets

@@ -290,6 +290,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.remember(*e.Uncopied)
 	case e.Appointment != nil:
 		m.appoint(now, e.From, *e.Appointment)
+		m.sequencer.NoteSides(e.Appointment.Sides)
 	case e.Assignment != nil:
 		m.intake.Busy(now, e.From)
 		m.partner.GotDown(now, e.Down)
