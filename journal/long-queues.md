@@ -66,6 +66,7 @@ With no fault the slowest call took 76 s. Each figure is of one run.
 Turns are now dealt again before every large epoch, if any call has come. They were only once a quarter of the queue was new, so a boat could wait behind any number of one station's calls.
 
 ## What is left
-- A station that reaches its sequencer only by a relay knows no partner. It deposes the relay after 3 minutes, and the sequencer after 24 more.
+- A station that reaches its sequencer only by a relay knows no partner. In a long queue it deposes the relay, which moves no lead.
+  Having the relay name the partner was tried, and taken back: the sequencer was not deposed in 30 minutes without it either.
 - Large work that needs no partner, such as making lost segments again, excuses nothing.
 - In about half of the congested runs the successor was a slow machine, benched itself within 15 s, and handed on again. One paused at 5 s still cost 26 s, and one that lost power at 45 s cost 30.

@@ -184,3 +184,30 @@ func TestNewSequencer_keepsNearToTheSides(t *testing.T) {
 		t.Errorf("%d stations changed sides, and the drawing is the same: %v", len(moved), after.Equal(before))
 	}
 }
+
+func TestLongQueue_behindARelayDeposesNoSequencer(t *testing.T) {
+	for _, stations := range []int{3, 6} {
+		t.Run(fmt.Sprint(stations), func(t *testing.T) {
+			t.Parallel()
+			w := loaded(1, stations, 400)
+			w.costs.documentEdit, w.costs.indexEdit = 4*w.costs.documentEdit, 4*w.costs.indexEdit
+			last := w.fleet[stations-1]
+			w.observer = func(p *process, _ epoch.Action) {
+				if p.machine.Deposes(w.fleet[0].id) {
+					w.violate("station %d has deposed the sequencer", p.number)
+				}
+			}
+			play(t, w, func() {
+				w.split(w.fleet[:1], []*station{last}, true)
+				w.run(30 * time.Second)
+				first := w.newCall(w.fleet[1], documentsOf(w, 0, 100), uint64(stations)*4_000_000)
+				w.runUntil(time.Hour, func() bool { return first.queued })
+				w.run(10 * time.Second)
+				c := w.newCall(last, documentsOf(w, 1, 8), 100_000)
+				if w.awaitCalls(); c.took < 30*time.Minute {
+					w.violate("the call took only %v", c.took)
+				}
+			})
+		})
+	}
+}
