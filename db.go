@@ -103,7 +103,7 @@ type FullDB interface {
 	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
 	// PendingUnjudged says what Pending and PendingEdits can't judge with a filter.
 	PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error)
-	// Summary writes a line of NDJSON for each group of matching records, in order: each key's value, and "records".
+	// Summary writes a line of NDJSON for each group of matching records, in order: each key's value, "records", and any sums.
 	Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error)
 	// Overview returns what a map needs of the matching records. Like a count, a summary and FieldTypes, it fetches only
 	// its answer, on the signed word of two stations.

@@ -3,8 +3,6 @@ package tidewater
 import (
 	"bufio"
 	"context"
-	"encoding/json"
-	"fmt"
 	"io"
 	"slices"
 
@@ -16,35 +14,38 @@ import (
 	"tidewater/internal/peer"
 )
 
-// A SummaryQuery asks how many of one root's matching records fall in each group.
+// A SummaryQuery asks how many of one root's matching records fall in each group, and what their numbers come to.
 type SummaryQuery struct {
 	Filter
-	// By has the keys of the groups: "year", "month", "cell:DEGREES", "_absent" or a field's name.
-	By   []string `json:"by"`
-	Root string   `json:"root,omitempty"`
-	Scan bool     `json:"scan,omitempty"` // as in Query
+	// By has the keys of the groups: "year", "month", "cell:DEGREES", "_absent" or a field. With none, all records are one group.
+	By []string `json:"by"`
+	// These list fields. A field is a name, or "measurement:TYPE" for a record's measurements of that type. Sums are exact.
+	Sum  []string `json:"sum,omitempty"`
+	Mean []string `json:"mean,omitempty"`
+	Min  []string `json:"min,omitempty"`
+	Max  []string `json:"max,omitempty"`
+
+	Root string `json:"root,omitempty"`
+	Scan bool   `json:"scan,omitempty"` // as in Query
 }
+
+// Missing returns the condition, for Filter.Where, that a record lacks a field or has it blank.
+func Missing(field string) string { return index.Missing(field) }
 
 // Summary implements FullDB.
 func (p *Peer) Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error) {
-	if len(q.By) == 0 {
-		return QueryResult{}, op.BadInput("a summary needs a key to group by: year, month, cell:DEGREES or a field's name")
+	report, err := tally.NewReport(q.By, q.Sum, q.Mean, q.Min, q.Max)
+	if err != nil {
+		return QueryResult{}, err
 	}
-	t, result, err := p.tally(ctx, Query{Filter: q.Filter, Root: q.Root, Scan: q.Scan}, tally.Spec{By: q.By})
+	t, result, err := p.tally(ctx, Query{Filter: q.Filter, Root: q.Root, Scan: q.Scan}, report.Spec)
 	if err != nil {
 		return result, err
 	}
-	names := make([][]byte, len(q.By))
-	for i, key := range q.By {
-		names[i], _ = json.Marshal(tally.NameOf(key)) // a string can't fail
-	}
+	result.Unjudged = append(result.Unjudged, t.Unjudged()...)
 	out := bufio.NewWriterSize(w, peer.OutputBytes) // keeps its first error for Flush
-	for _, g := range t.Groups() {
-		out.WriteByte('{')
-		for i, value := range g.Values {
-			fmt.Fprintf(out, "%s:%s,", names[i], value)
-		}
-		fmt.Fprintf(out, "\"records\":%d}\n", g.Records)
+	for line := range report.Lines(t) {
+		out.Write(line)
 	}
 	return result, out.Flush()
 }

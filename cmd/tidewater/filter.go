@@ -22,7 +22,8 @@ it is UTC.
 
 A condition is a field, one of = != < <= > >=, and a value. Put it in quotes, or
 the shell takes < and > for files. Numbers are compared exactly, dates by their
-first instant, and a value in quotes of its own as text: --where 'locality>="M"'.`
+first instant, and a value in quotes of its own as text: --where 'locality>="M"'.
+A field may be measurement:TYPE, as in --where 'measurement:length>50'.`
 
 // neededFilterHelp is filterHelp for a command that never takes every record by default.
 var neededFilterHelp = strings.Replace(filterHelp, "no filter means every record", "at least one must be given", 1)
@@ -48,6 +49,7 @@ func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags.Var((*idBound)(&f.IDFrom), "id-from", "id at or after `A`, as UTF-8 bytes")
 	flags.Var((*idBound)(&f.IDTo), "id-to", "id before `B`, as UTF-8 bytes")
 	flags.Var((*conditions)(&f.Where), "where", "this `CONDITION` holds, such as 'individualCount>=10'; may be repeated")
+	flags.Var((*missing)(&f.Where), "missing", "the record lacks this `FIELD`, or has it blank; may be repeated")
 	flags.Var((*absences)(&f.Where), "absences", "whether to list the records of something that was looked for and not found (default include)")
 }
 
@@ -85,6 +87,14 @@ func (c *conditions) Set(s string) error {
 	*c = append(*c, s)
 	return nil
 }
+
+// missing is a flag that adds a condition.
+type missing []string
+
+func (m *missing) String() string { return "" }
+func (m *missing) Type() string   { return "stringArray" }
+
+func (m *missing) Set(s string) error { return (*conditions)(m).Set(tidewater.Missing(s)) }
 
 // absences is a flag that adds a condition.
 type absences []string

@@ -171,7 +171,7 @@ func (s *search) unlessAtEdge(count *unjudged.Count, f func([]byte, record.State
 // ifMatchesUncut returns f for just the matches among the records that may match.
 func (s *search) ifMatchesUncut(ctx context.Context, f func([]byte, record.State) error) func([]byte, record.State) error {
 	return func(key []byte, state record.State) error {
-		if index.MayBeCut(state) && !s.matcher.Match(index.ID(key), state) {
+		if index.MayBeCut(state) && !s.matcher.MatchesAsCut(index.ID(key), state) {
 			whole, err := s.db.Uncut(ctx, s.at, index.ID(key), state)
 			if err != nil || !s.matcher.Match(index.ID(key), whole) {
 				return err

@@ -77,7 +77,7 @@ func (db *Reader) eachLineage(ctx context.Context, c SearchCheck, filter index.F
 	if err != nil {
 		return err
 	}
-	for _, g := range t.Groups() {
+	for g := range t.Groups() {
 		f(splits.PlacesOf(func(field string) string { return g.Values[slices.Index(splits.Fields, field)] }))
 	}
 	return nil

@@ -32,6 +32,9 @@ func (db *Reader) Tally(ctx context.Context, version history.Version, q Query, s
 		}
 		t.AtEdge.Merge(whole.AtEdge)
 	}
+	if err = t.AddEvents(); err != nil {
+		return t, reading, err
+	}
 	reading.AtEdge.Merge(t.AtEdge)
 	if len(spec.Sought) > 0 && t.Len() > 0 { // those that were counted here
 		err = db.readTaxa(ctx, version, t.Place)

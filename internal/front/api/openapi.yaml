@@ -29,6 +29,7 @@ x-lists: # of parameters that several operations share
     - &id_from {$ref: "#/components/parameters/id_from"}
     - &id_to {$ref: "#/components/parameters/id_to"}
     - &where {$ref: "#/components/parameters/where"}
+    - &missing {$ref: "#/components/parameters/missing"}
     - &absences {$ref: "#/components/parameters/absences"}
     - {$ref: "#/components/parameters/datetime"}
     - {$ref: "#/components/parameters/scientificName"}
@@ -56,7 +57,7 @@ paths:
       operationId: query
       summary: The records of one root that match every filter given.
       parameters:
-        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
          {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. _depth is the depths that min_depth and max_depth go by. Needs a limit of at most 10,000.", schema: {type: string}},
@@ -93,7 +94,7 @@ paths:
       operationId: map
       summary: A query's answer reduced for a map, as points if there are at most 2,000 and otherwise as a density grid.
       parameters:
-        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
          {name: cell, in: query, description: "The width of a cell in degrees. Doubled until there are at most 8,000.",
           schema: {type: number, default: 1, minimum: 0.000001, maximum: 360}}]
       responses:
@@ -124,7 +125,7 @@ paths:
     get:
       operationId: checklist
       summary: How many matching records have each scientific name, as it is spelled.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
         {name: by_year, in: query, description: A line for each name and year., schema: {type: boolean}}]
       responses:
         "200":
@@ -158,13 +159,19 @@ paths:
   /api/summary:
     get:
       operationId: summary
-      summary: How many matching records fall in each group.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
-        {name: by, in: query, required: true, description: "Keys, with commas between them: year, month, cell:DEGREES, _absent or a field's name.",
-         schema: {type: array, items: {type: string}}}]
+      summary: How many matching records fall in each group, and what their numbers come to.
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
+        {name: by, in: query, description: "Keys, with commas between them: year, month, cell:DEGREES, _absent, measurement:TYPE, measurementUnit:TYPE or a field's name.",
+         schema: {type: array, items: {type: string}}},
+        {name: sum, in: query, description: "Fields to add up exactly, with commas between them. A field may be measurement:TYPE.", schema: {type: array, items: {type: string}}},
+        {name: mean, in: query, description: Fields to give the mean of., schema: {type: array, items: {type: string}}},
+        {name: min, in: query, description: Fields to give the least value of., schema: {type: array, items: {type: string}}},
+        {name: max, in: query, description: Fields to give the greatest value of., schema: {type: array, items: {type: string}}}]
       responses:
         "200":
           description: The groups, in order. Each has every key under its own name, with null for what its records lack.
+            sum, mean, min and max are objects with a number or null under each field. _n has how many numbers there were, _unit
+            their unit, and _not_numbers how many values were left out.
           content:
             application/json:
               schema:
@@ -199,7 +206,7 @@ paths:
     get:
       operationId: credits
       summary: The title, licence and citation of each data set that a matching record was imported with, and the terms that records state.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
         &partial {name: partial, in: query, description: "Take a part of the answer, which says that it is one, in place of 503.", schema: {type: boolean}}]
       responses:
         "200":
@@ -222,7 +229,7 @@ paths:
     get:
       operationId: flaws
       summary: The values of matching records that can't be right.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
         {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1, default: 1000}},
         &skip {name: skip, in: query, description: How many to pass over before those that are listed., schema: {type: integer, minimum: 0}}]
       responses:
@@ -355,7 +362,7 @@ paths:
     get:
       operationId: pending
       summary: The records that unsettled commits touch. A deleted one matches only if there is no filter.
-      parameters: [*timeout, *limit, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *limit, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
         {name: after, in: query, description: List and count only the records after this id., schema: {type: string}}]
       responses:
         "200":
@@ -372,7 +379,7 @@ paths:
     get:
       operationId: pendingEdits
       summary: The unsettled commits, as pending --edits prints them. Any member can POST that to /api/commit, to rescue them.
-      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences]
       responses:
         "200":
           description: A header line for each commit, and then its edits of the matching records. It is empty if there are none.
@@ -401,7 +408,7 @@ paths:
       parameters:
         [*timeout, *limit, *skip, *partial, {name: from, in: query, required: true, schema: {type: string}},
          {name: to, in: query, description: The head by default., schema: {type: string}},
-         *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+         *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
          {name: date_from, in: query, description: What from is in a query., schema: {type: string}},
          {name: date_to, in: query, description: What to is in a query., schema: {type: string}},
          {name: stat, in: query, description: "Give added, removed, changed and fields, in place of changes and count.", schema: {type: boolean}}]
@@ -455,7 +462,7 @@ paths:
     get:
       operationId: measure
       summary: How much keeping a filter would take, without downloading its records.
-      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences]
       responses:
         "200":
           description: An estimate.
@@ -872,6 +879,7 @@ components:
       style: form
       explode: false
       schema: *string
+    missing: {name: missing, in: query, description: "A field that the record lacks, or has blank. It may be measurement:TYPE.", schema: {type: array, items: {type: string}}}
     absences: {name: absences, in: query, description: Whether to list the records of something that was not found., schema: {type: string, default: include, enum: [include, exclude, only]}}
     scientificName: {name: scientificName, in: query, description: Exactly this name., schema: *string}
     f: {name: f, in: query, description: "Ignored, as every answer is JSON.", schema: *string}

@@ -20,7 +20,7 @@ func parseQuery(r *http.Request) (url.Values, error) {
 		return nil, op.BadInput("the query string: %w", err)
 	}
 	for name, values := range params {
-		switch isList := slices.Contains([]string{"species", "taxon", "dataset", "where", "fields", "by", "map"}, name); {
+		switch isList := slices.Contains([]string{"species", "taxon", "dataset", "where", "missing", "fields", "by", "sum", "mean", "min", "max", "map"}, name); {
 		case slices.Contains(values, "") && !(name == "scientificName" && params.Has("view")): // a GIS's condition
 			return nil, errEmpty(name)
 		case isList || len(slices.Compact(slices.Clone(values))) == 1:
@@ -47,17 +47,21 @@ func errEmpty(name string) error {
 
 func filterParams() []string {
 	return []string{"species", "taxon", "dataset", "event", "bbox", "wkt", "from", "to", "min_depth", "max_depth", "id_from", "id_to", "where",
-		"absences", "stated_only", "aboard"}
+		"missing", "absences", "stated_only", "aboard"}
 }
 
 func filterOf(p url.Values) tidewater.Filter {
 	absences, _ := index.Absences(p.Get("absences")) // parseQuery has checked it
+	where := slices.Clone(p["where"])
+	for _, field := range p["missing"] {
+		where = append(where, tidewater.Missing(field))
+	}
 	statedOnly, _ := boolOf(p, "stated_only")
 	aboard, _ := boolOf(p, "aboard")
 	return tidewater.Filter{
 		Species: p["species"], BBox: p.Get("bbox"), WKT: p.Get("wkt"), From: p.Get("from"), To: p.Get("to"),
 		MinDepth: p.Get("min_depth"), MaxDepth: p.Get("max_depth"), IDFrom: p.Get("id_from"), IDTo: p.Get("id_to"),
-		Where: append(p["where"], absences...), Taxon: p["taxon"], Dataset: p["dataset"], Event: p.Get("event"),
+		Where: append(where, absences...), Taxon: p["taxon"], Dataset: p["dataset"], Event: p.Get("event"),
 		StatedOnly: statedOnly, Aboard: aboard,
 	}
 }

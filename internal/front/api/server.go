@@ -106,7 +106,7 @@ func (s *server) routes() []route {
 			"title", "abstract", "creator", "email", "licence", "citation", "core"), s.query},
 		{"GET /api/map", with("root", "cell"), s.overview},
 		{"GET /api/checklist", with("root", "by_year"), s.checklist},
-		{"GET /api/summary", with("root", "by"), s.summary},
+		{"GET /api/summary", with("root", "by", "sum", "mean", "min", "max"), s.summary},
 		{"POST /api/taxa/import", []string{"name", "message"}, s.importTaxa},
 		{"GET /api/credits", with("root", "partial"), s.credits},
 		{"GET /api/flaws", with("root", "limit", "skip"), s.flaws},

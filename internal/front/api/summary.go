@@ -11,12 +11,15 @@ import (
 
 func (s *server) summary(out *reply, r *http.Request) error {
 	p := r.URL.Query()
-	by, err := namesOf(p["by"])
-	if err != nil {
-		return err
+	q := tidewater.SummaryQuery{Filter: filterOf(p), Root: p.Get("root")}
+	for name, list := range map[string]*[]string{"by": &q.By, "sum": &q.Sum, "mean": &q.Mean, "min": &q.Min, "max": &q.Max} {
+		var err error
+		if *list, err = namesOf(p[name]); err != nil {
+			return err
+		}
 	}
 	var lines bytes.Buffer
-	res, err := s.db.Summary(r.Context(), tidewater.SummaryQuery{Filter: filterOf(p), By: by, Root: p.Get("root")}, &lines)
+	res, err := s.db.Summary(r.Context(), q, &lines)
 	groups := []json.RawMessage{}
 	for line := range bytes.Lines(lines.Bytes()) {
 		groups = append(groups, line)

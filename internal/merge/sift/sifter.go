@@ -145,7 +145,7 @@ func (r *run) add(ctx context.Context, a Answer) error {
 		r.found = append(r.found, Answer{Spans: a.Spans, Entries: a.Entries})
 		return nil
 	}
-	if r.total.Len() > manyGroups {
+	if r.total.Size() > manyGroups {
 		if err := r.becomeLarge(ctx); err != nil {
 			return err
 		}

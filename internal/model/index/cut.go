@@ -29,6 +29,11 @@ func MayLack(s record.State, field record.Name) bool {
 // MayMatch is Match, but takes each condition on such a field to hold.
 func (m *Matcher) MayMatch(id []byte, s record.State) bool { return m.asFarAs(s).Match(id, s) }
 
+// MatchesAsCut reports whether a state matches, whatever fields it had no room for.
+func (m *Matcher) MatchesAsCut(id []byte, s record.State) bool {
+	return m.Match(id, s) && !(MayBeCut(s) && slices.ContainsFunc(m.derived, (*derived).isOfMissing))
+}
+
 // asFarAs returns m without those conditions.
 func (m *Matcher) asFarAs(s record.State) *Matcher {
 	if !MayBeCut(s) {
@@ -36,7 +41,7 @@ func (m *Matcher) asFarAs(s record.State) *Matcher {
 	}
 	rest := *m
 	rest.conditions = slices.DeleteFunc(slices.Clone(m.conditions), func(c condition) bool {
-		return !c.ofID && (MayLack(s, c.field) || c.listed && c.valueOf(s).IsNull())
+		return !c.ofID && (MayLack(s, c.field) || (c.listed || c.IsMeasured()) && c.Own(s).IsNull())
 	})
 	rest.memberships = slices.DeleteFunc(slices.Clone(m.memberships), func(c membership) bool { return MayLack(s, c.fields[len(c.fields)-1]) })
 	if _, _, hasDepth := readDepths(s); !hasDepth && MayLack(s, depthNames[2]) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strconv"
 
+	"github.com/cockroachdb/apd/v3"
+
 	"tidewater/internal/model/record"
 )
 
@@ -156,4 +158,29 @@ func (d *decimal) append(dst []byte) []byte {
 		return dst
 	}
 	return strconv.AppendInt(append(dst, 'e'), d.exponent-1, 10)
+}
+
+// SetNumber sets n to the number that a value is or holds, in its shortest form. It fails if a digit of that is more than
+// so many places from the point.
+func SetNumber(n *apd.Decimal, value record.Text, places int64) bool {
+	const digitsOfInt64 = 18
+	d, ok := readDecimal(value)
+	if !ok && value.Quoted {
+		d, ok = parseDecimal(plainText(value))
+	}
+	exponent := d.exponent - int64(d.digits())
+	if !ok || d.exponent > places || exponent < -places {
+		return false
+	}
+	if d.digits() <= digitsOfInt64 {
+		var whole int64
+		for i := range d.digits() {
+			whole = 10*whole + d.digit(i)
+		}
+		n.Coeff.SetInt64(whole)
+	} else {
+		n.Coeff.SetString(string(d.head)+string(d.tail), 10)
+	}
+	n.Form, n.Negative, n.Exponent = apd.Finite, d.sign < 0, int32(exponent)
+	return true
 }

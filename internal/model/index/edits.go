@@ -16,7 +16,7 @@ import (
 // in another, as one does to pick out a slip.
 func (m *Matcher) CheckEdit(id []byte, s record.State) error {
 	for i := range m.conditions {
-		if c := &m.conditions[i]; c.listed && m.lists == "" && c.valueOf(s).IsNull() {
+		if c := &m.conditions[i]; c.listed && m.lists == "" && c.Own(s).IsNull() {
 			return op.BadInput("record %q has %s only in a list, such as its measurements, so nothing was changed; add --where %s "+
 				"to change such records whole, or --where %s to leave them out", id, c.name, withLists, withoutLists)
 		}

@@ -82,16 +82,18 @@ func (c membership) facet() Facet {
 
 func (c *condition) facet() Facet {
 	fields := sortedNames(c.forms)
-	if c.listed {
+	if c.listed || c.IsMeasured() {
 		fields = nil // a list may have any name
 	}
 	return Facet{
 		Name: fmt.Sprintf("field %q", c.forms), Fields: fields,
 		Values: func(s record.State, f func([]byte)) {
-			if value := c.valueOf(s); !value.IsNull() {
+			if value := c.Own(s); !value.IsNull() {
 				f(textOf(value))
 			} else if c.listed {
 				c.eachListed(s, f)
+			} else if c.IsMeasured() {
+				c.Each(s, func(r Reading) { f(textOf(r.Value)) })
 			}
 		},
 		MayHold: func(text []byte) bool { return c.holdsOf(text, true) || c.holdsOf(text, false) },
@@ -100,7 +102,7 @@ func (c *condition) facet() Facet {
 
 // UnnamedFacet returns the facet of OnlyUnnamed.
 func UnnamedFacet() Facet {
-	d, _ := parseDerived(OnlyUnnamed)
+	d, _ := parseDerived(OnlyUnnamed, false)
 	return d.facet
 }
 

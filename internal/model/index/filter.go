@@ -65,7 +65,7 @@ func Compile(f Filter) (*Matcher, error) {
 		} else if (text == withLists || text == withoutLists) && cmp.Or(m.lists, text) == text {
 			m.lists = text
 			continue
-		} else if test, err := parseDerived(text); err != nil {
+		} else if test, err := parseDerived(text, !slices.Contains(f.Where, withoutLists)); err != nil {
 			return nil, err
 		} else if test != nil {
 			m.derived = append(m.derived, test)
@@ -77,7 +77,7 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 		m.conditions = append(m.conditions, c)
 	}
-	if m.lists != "" && len(m.conditions) == 0 {
+	if m.lists != "" && len(m.conditions) == 0 && !slices.ContainsFunc(m.derived, (*derived).isOfMissing) {
 		return nil, op.BadInput("where %q says how conditions on fields are read; give one too, or leave it out", m.lists)
 	}
 	m.noteAbnormal(f)
@@ -120,6 +120,8 @@ func Doubts(f Filter) (doubts []string) {
 		if slices.Contains(DepthFields[:], c.name) {
 			doubts = append(doubts, fmt.Sprintf("records may have their depth in another field than %q; "+
 				"a condition on %s goes by whichever they have", c.name, Depth))
+		} else if c.IsMeasured() {
+			doubts = append(doubts, fmt.Sprintf("%q must be a measurementType as the records spell it, or a measurementTypeID", c.kind))
 		} else if !c.ofID && !record.IsTerm(c.name) {
 			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.name))
 		}

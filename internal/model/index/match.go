@@ -90,10 +90,13 @@ func (m *Matcher) matchDepth(s record.State) bool {
 }
 
 func (m *Matcher) matchConditions(id []byte, s record.State) bool {
-	var lacked []*condition
+	var lacked, measured []*condition
 	for i := range m.conditions {
-		if holds, has := m.conditions[i].holds(id, s); !has && m.conditions[i].listed && m.lists != withoutLists {
-			lacked = append(lacked, &m.conditions[i])
+		c := &m.conditions[i]
+		if holds, has := c.holds(id, s); !has && c.listed && m.lists != withoutLists {
+			lacked = append(lacked, c)
+		} else if !has && c.IsMeasured() {
+			measured = append(measured, c)
 		} else if !holds {
 			return false
 		}
@@ -108,7 +111,7 @@ func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 			return false
 		}
 	}
-	return len(lacked) == 0 || holdInLists(lacked, s)
+	return (len(lacked) == 0 || holdInLists(lacked, s)) && (len(measured) == 0 || holdOfMeasurements(measured, s))
 }
 
 // shortWindow is the number of days up to which the time index usually reads

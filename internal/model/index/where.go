@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,12 +18,12 @@ import (
 // anything else must have its value: so the catalogue number "007" is
 // not 7. The other operators order numbers, dates, or quoted text, as the value is.
 type condition struct {
+	Field
 	field    record.Name
-	name     string        // of the field, in its normal form
-	forms    []record.Name // of that
-	listed   bool          // see mayBeListed
-	ofID     bool          // the field is the id, which a state doesn't hold
-	ofDates  bool          // it is one of dateFields
+	name     string // of the field, in its normal form
+	listed   bool   // see mayBeListed
+	ofID     bool   // the field is the id, which a state doesn't hold
+	ofDates  bool   // it is one of dateFields
 	operator string
 	given    string // the value, before it is made normal
 	text     []byte
@@ -61,20 +62,13 @@ func parseCondition(text string) (c condition, err error) {
 		value = strings.TrimSpace(value)
 	}
 	value, quoted := unquote(value)
-	c.name, c.forms, c.ofID = spelling.Normal(field), namesOf(spelling.Forms(field)...), field == record.IDField
+	if err := c.setField(field, fieldQuoted); err != nil {
+		return refuse(err.Error())
+	}
 	if !c.ofID { // ids are bytes
-		c.given, value, c.listed = value, spelling.Normal(value), mayBeListed(field)
+		c.given, value = value, spelling.Normal(value)
 	}
-	c.field, c.text = record.NameOf(c.name), []byte(value)
-	if term := record.TermLike(field); term != field && !fieldQuoted {
-		return refuse("the standard field is spelled " + term + "; if you mean another, put its name in quotes")
-	}
-	if term := record.TermMistyped(field); term != "" && !fieldQuoted {
-		return refuse("that is one letter from the standard field " + term + "; if you mean another, put its name in quotes")
-	}
-	if strings.HasPrefix(field, "_") {
-		return refuse("no record has a field whose name starts with _")
-	}
+	c.text = []byte(value)
 	if quoted && strings.HasPrefix(text, record.IDField+"=") { // compileScope takes the quotes for part of the id
 		return refuse("write the id without quotes, or with a space on each side of the =")
 	}
@@ -109,6 +103,23 @@ func parseCondition(text string) (c condition, err error) {
 	return c, nil
 }
 
+// setField refuses a name that is more likely a slip than meant, unless it was quoted.
+func (c *condition) setField(field string, quoted bool) (err error) {
+	if term := record.TermLike(field); term != field && !quoted {
+		return errors.New("the standard field is spelled " + term + "; if you mean another, put its name in quotes")
+	}
+	if term := record.TermMistyped(field); term != "" && !quoted {
+		return errors.New("that is one letter from the standard field " + term + "; if you mean another, put its name in quotes")
+	}
+	if strings.HasPrefix(field, "_") {
+		return errors.New("no record has a field whose name starts with _")
+	}
+	c.Field, err = ParseField(field)
+	c.name, c.ofID = spelling.Normal(field), field == record.IDField
+	c.field, c.listed = record.NameOf(c.name), !c.ofID && !c.IsMeasured() && mayBeListed(field)
+	return err
+}
+
 // CheckSlips refuses a condition that would spare no record, and is more likely a slip than meant. Compile doesn't,
 // as a boat may be keeping one.
 func CheckSlips(f Filter) error {
@@ -135,21 +146,13 @@ func unquote(s string) (_ string, quoted bool) {
 
 func (c *condition) orders() bool { return c.operator != "=" && c.operator != "!=" }
 
-// valueOf returns a record's own value of the condition's field.
-func (c *condition) valueOf(s record.State) (value record.Text) {
-	for i := 0; i < len(c.forms) && value.IsNull(); i++ {
-		value = s.Lookup(c.forms[i])
-	}
-	return value
-}
-
 // holds tests a record's own field, and reports whether it has that.
 func (c *condition) holds(id []byte, s record.State) (holds, has bool) {
 	if c.ofID {
 		return c.holdsOf(id, true), true
 	}
 	var scratch textBuffer
-	value := c.valueOf(s)
+	value := c.Own(s)
 	return !value.IsNull() && c.holdsOf(value.Unescaped(scratch[:]), value.Quoted), !value.IsNull()
 }
 

@@ -50,7 +50,7 @@ func typeOf(value record.Text) byte {
 // Fields returns, for each field but the id, the JSON Schema type that holds all its values.
 func (t *Tally) Fields() map[string]string {
 	types := map[string]string{}
-	for group := range t.groups {
+	for group := range t.counts() {
 		if len(group) < 2 {
 			continue
 		}

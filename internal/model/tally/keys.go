@@ -30,30 +30,33 @@ func isField(key string) bool {
 	return !slices.Contains([]string{"year", "month", "cell", Absent, record.IDField}, NameOf(key))
 }
 
-func parseKeys(texts []string) (keys []key, err error) {
+func parseKeys(texts []string) (keys []key, fields []index.Field, err error) {
 	if len(texts) > maxKeys {
-		return nil, op.BadInput("a summary may have %d keys at most", maxKeys)
+		return nil, nil, op.BadInput("a summary may have %d keys at most", maxKeys)
 	}
 	names := []string{"records"}
 	for _, text := range texts {
 		if slices.Contains(names, NameOf(text)) {
-			return nil, op.BadInput("by %q: each line would have %q twice; leave this key out", text, NameOf(text))
+			return nil, nil, op.BadInput("by %q: each line would have %q twice; leave this key out", text, NameOf(text))
 		}
 		k, err := parseKey(text)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		if field, _ := index.ParseField(text); isField(text) { // parseKey has checked it
+			fields = append(fields, field)
 		}
 		keys, names = append(keys, k), append(names, NameOf(text))
 	}
-	return keys, nil
+	return keys, fields, nil
 }
 
 func parseKey(text string) (key, error) {
 	switch NameOf(text) {
 	case "year":
-		return appendYear, nil
+		return ofDate(appendYear), nil
 	case "month":
-		return appendMonth, nil
+		return ofDate(appendMonth), nil
 	case "cell":
 		return parseCell(text)
 	case Absent:
@@ -62,10 +65,41 @@ func parseKey(text string) (key, error) {
 		return func(dst, id []byte, _ record.State) []byte { return record.AppendString(dst, id) }, nil
 	}
 	if text == "" || text[0] == '_' {
-		return nil, op.BadInput("by %q: a key is year, month, cell:DEGREES or a field's name", text)
+		return nil, op.BadInput("by %q: a key is year, month, cell:DEGREES, measurement:TYPE or a field's name", text)
 	}
-	field := record.NameOf(text)
-	return func(dst, _ []byte, s record.State) []byte { return index.AppendValue(dst, s.Lookup(field)) }, nil
+	field, err := index.ParseField(text)
+	if field.IsMeasured() {
+		return func(dst, _ []byte, s record.State) []byte { return appendMeasured(dst, &field, s) }, nil
+	}
+	name := record.NameOf(text)
+	return func(dst, _ []byte, s record.State) []byte { return index.AppendValue(dst, s.Lookup(name)) }, err
+}
+
+// appendMeasured appends the value of a record's measurements of one type, or a list if they have different ones.
+func appendMeasured(dst []byte, field *index.Field, s record.State) []byte {
+	var values []string
+	field.Each(s, func(r index.Reading) { values = append(values, string(index.AppendValue(nil, r.Value))) })
+	slices.Sort(values)
+	if values = slices.Compact(values); len(values) < 2 {
+		return append(dst, strings.Join(values, "")...)
+	}
+	opening := byte('[')
+	for _, i := range asJSON(values) {
+		dst, opening = append(append(dst, opening), values[i]...), ','
+	}
+	return append(dst, ']')
+}
+
+// ofDate saves a key that reads only eventDate from parsing that again, as the records of a haul lie side by side.
+func ofDate(k key) key {
+	var last record.Text
+	var value []byte
+	return func(dst, id []byte, s record.State) []byte {
+		if _, _, _, date := s.Indexed(); !date.Equal(last) {
+			last, value = record.Text{Bytes: append(last.Bytes[:0], date.Bytes...), Quoted: date.Quoted}, k(value[:0], id, s)
+		}
+		return append(dst, value...)
+	}
 }
 
 func appendYear(dst, _ []byte, s record.State) []byte {

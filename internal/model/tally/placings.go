@@ -25,7 +25,7 @@ func (t *Tally) addPlacing(s record.State) error {
 
 // Placings lists the different ones that the records have, in order.
 func (t *Tally) Placings() (placings []taxa.Placing) {
-	for _, group := range slices.Sorted(maps.Keys(t.groups)) {
+	for _, group := range slices.Sorted(maps.Keys(t.counts())) {
 		var p taxa.Placing
 		if json.Unmarshal([]byte(group), &p) == nil {
 			placings = append(placings, p)
@@ -37,10 +37,10 @@ func (t *Tally) Placings() (placings []taxa.Placing) {
 // PlacingCounts returns the number of records with each.
 func (t *Tally) PlacingCounts() taxa.Counts {
 	counts := taxa.Counts{}
-	for group, n := range t.groups {
+	for group, n := range t.counts() {
 		var p taxa.Placing
 		if json.Unmarshal([]byte(group), &p) == nil {
-			counts[p] += *n
+			counts[p] += n
 		}
 	}
 	return counts
@@ -49,9 +49,10 @@ func (t *Tally) PlacingCounts() taxa.Counts {
 // Place ends the groups of a tally of Sought taxa, and counts in Unplaced what a classification leaves open. It comes
 // before the tally is sent, which thus stays small however many names there are.
 func (t *Tally) Place(lookup taxa.Lookup) error {
-	err := taxa.EachUnplaced(slices.Sorted(maps.Keys(t.groups)), t.spec.Sought, lookup, func(identification, name string) {
-		t.Unplaced.Add(*t.groups[identification], name)
+	counts := t.counts()
+	err := taxa.EachUnplaced(slices.Sorted(maps.Keys(counts)), t.spec.Sought, lookup, func(identification, name string) {
+		t.Unplaced.Add(counts[identification], name)
 	})
-	t.groups, t.groupBytes = map[string]*int64{}, 0
+	t.groups = newTable(1)
 	return err
 }

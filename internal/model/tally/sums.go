@@ -1,34 +1,37 @@
 package tally
 
 import (
-	"maps"
-	"slices"
+	"cmp"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/unjudged"
 )
 
 // Sums is a tally in the form that is sent. Equal tallies have equal sums.
 type Sums struct {
-	Records     int64    `cbor:"1,keyasint,omitempty"`
-	OtherDatums int64    `cbor:"2,keyasint,omitempty"`
-	Groups      [][]byte `cbor:"3,keyasint,omitempty"`
-	Counts      []int64  `cbor:"4,keyasint,omitempty"` // of those groups
-	Chart       *Chart   `cbor:"5,keyasint,omitempty"`
-	Points      []Point  `cbor:"6,keyasint,omitempty"`
+	Records     int64   `cbor:"1,keyasint,omitempty"`
+	OtherDatums int64   `cbor:"2,keyasint,omitempty"`
+	Groups      []byte  `cbor:"3,keyasint,omitempty"` // a table, with each group's figures
+	Copies      []byte  `cbor:"4,keyasint,omitempty"` // a table of the measurements of events
+	Chart       *Chart  `cbor:"5,keyasint,omitempty"`
+	Points      []Point `cbor:"6,keyasint,omitempty"`
 	// TooManyGroups stands for a tally that has failed with ErrTooManyGroups.
 	TooManyGroups bool     `cbor:"7,keyasint,omitempty"`
 	Cut           []string `cbor:"8,keyasint,omitempty"` // see Tally.Cut
 
-	AtEdge   unjudged.Count `cbor:"9,keyasint,omitzero"`
-	Unplaced unjudged.Count `cbor:"10,keyasint,omitzero"`
+	AtEdge     unjudged.Count   `cbor:"9,keyasint,omitzero"`
+	Unplaced   unjudged.Count   `cbor:"10,keyasint,omitzero"`
+	NotNumbers []unjudged.Count `cbor:"11,keyasint,omitempty"` // for each of Spec.Numbers
 }
 
 // Sums returns the tally's sums, with at most so many species in their chart.
 func (t *Tally) Sums(species int) Sums {
 	s := Sums{Records: t.Records, OtherDatums: t.OtherDatums(), Points: t.Points(), Cut: t.Cut()}
 	s.AtEdge, s.Unplaced = t.AtEdge, t.Unplaced
-	for _, values := range slices.Sorted(maps.Keys(t.groups)) {
-		s.Groups, s.Counts = append(s.Groups, []byte(values)), append(s.Counts, *t.groups[values])
+	if f := &t.figures; f.copies == nil {
+		s.Groups = t.groups.encode(nil)
+	} else {
+		s.Groups, s.Copies, s.NotNumbers = t.groups.encode(f.encode), f.copies.encode(nil), f.notNumbers
 	}
 	if t.spec.Cell > 0 {
 		s.Chart = new(t.Chart(species))
@@ -48,10 +51,28 @@ func (t *Tally) Merge(s Sums) error {
 	if t.addPoints(s.Points...); s.Chart != nil {
 		t.plotter.merge(*s.Chart)
 	}
-	for i := range min(len(s.Groups), len(s.Counts)) {
-		if err := t.addToGroup(s.Groups[i], s.Counts[i]); err != nil {
-			return err
-		}
+	f := &t.figures
+	if f.copies == nil {
+		return t.groups.merge(s.Groups, nil)
 	}
-	return nil
+	for i := range min(len(s.NotNumbers), len(f.notNumbers)) {
+		f.notNumbers[i].Merge(s.NotNumbers[i])
+	}
+	return cmp.Or(t.groups.merge(s.Groups, f.merge), f.copies.merge(s.Copies, nil))
+}
+
+func (f *figures) encode(dst []byte, group int) []byte {
+	all, _ := f.of(group) // they exist
+	for i := range all {
+		dst = all[i].encode(dst)
+	}
+	return dst
+}
+
+func (f *figures) merge(r *wire.Reader, group int) error {
+	all, err := f.of(group)
+	for i := range all {
+		all[i].merge(r, f.intern)
+	}
+	return err
 }

@@ -1,9 +1,11 @@
-// Package tally reduces the records of an answer to counts. Tallies of different records can be merged, in any
+// Package tally reduces the records of an answer to counts and sums. Tallies of different records can be merged, in any
 // order, so that custodians can count their own segments.
 package tally
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -29,6 +31,8 @@ type Spec struct {
 	Open     taxa.Rank `cbor:"7,keyasint,omitempty"`
 	// Sought asks, in place of groups, for the records that the classification can't place in or outside those taxa.
 	Sought []taxa.Sought `cbor:"8,keyasint,omitempty"`
+	// Numbers are the fields of which each group gets a Figure. With no keys, all records are one group.
+	Numbers []string `cbor:"9,keyasint,omitempty"`
 }
 
 // A tally is held in memory, so its groups are bounded.
@@ -38,8 +42,8 @@ const (
 )
 
 // ErrTooManyGroups is the bad input of passing those bounds.
-var ErrTooManyGroups = op.BadInput("the answer has more than %d groups, or %d MiB of their values; "+
-	"narrow the search, or use fewer or coarser keys", maxGroups, maxGroupBytes>>20)
+var ErrTooManyGroups = op.BadInput("the answer has more than %d groups, or %d MiB of their values, or as many sums or "+
+	"measurements of events; narrow the search, or use fewer or coarser keys", maxGroups, maxGroupBytes>>20)
 
 // A Tally counts records, from one goroutine.
 type Tally struct {
@@ -47,14 +51,15 @@ type Tally struct {
 	AtEdge   unjudged.Count // the records of index.Matcher.AtEdge, by id; they are in no other count
 	Unplaced unjudged.Count // see Place
 
-	spec       Spec
-	keys       []key
-	datums     datum.Counter
-	groups     map[string]*int64 // by their values as JSON, each followed by a newline
-	groupBytes int
-	scratch    []byte
-	plotter    plotter
-	points     []Point
+	spec      Spec
+	keys      []key
+	keyFields []index.Field // those that the keys read
+	datums    datum.Counter
+	groups    *table // with a column for each key, whose values are JSON, or empty for what is lacking
+	figures   figures
+	scratch   []byte
+	plotter   plotter
+	points    []Point
 
 	cut         []string // see Cut
 	placer      taxa.Placer
@@ -63,14 +68,29 @@ type Tally struct {
 
 // New returns a tally of no records. Its errors are op.ErrBadInput.
 func New(spec Spec) (*Tally, error) {
-	keys, err := parseKeys(spec.By)
-	t := &Tally{spec: spec, keys: keys, groups: map[string]*int64{}}
+	t := &Tally{spec: spec, groups: newTable(len(spec.By))}
+	var err, errFigures error
+	t.keys, t.keyFields, err = parseKeys(spec.By)
+	t.figures, errFigures = newFigures(spec)
+	if spec.Fields || spec.Placings || len(spec.Sought) > 0 {
+		if t.groups = newTable(1); len(spec.By)+len(spec.Numbers) > 0 {
+			err = op.BadInput("a tally of fields or taxa has no other groups")
+		}
+	}
 	t.plotter = plotter{cells: map[[2]int64]int64{}, species: map[string]*int64{}}
-	return t, err
+	return t, cmp.Or(err, errFigures)
 }
 
 // Len returns the number of groups.
-func (t *Tally) Len() int { return len(t.groups) }
+func (t *Tally) Len() int { return len(t.groups.counts) }
+
+// Size returns a measure of the tally's memory, in groups that are only counted.
+func (t *Tally) Size() int {
+	if t.figures.copies == nil {
+		return t.Len()
+	}
+	return t.Len() + 2*(len(t.figures.ofGroups)+len(t.figures.copies.counts))
+}
 
 // OtherDatums returns the number of records that are not on WGS 84, if the spec asks for it.
 func (t *Tally) OtherDatums() int64 { return t.datums.Others }
@@ -85,7 +105,7 @@ func (t *Tally) AddCut(id []byte) { t.cut = append(t.cut, string(id)) }
 func (t *Tally) AddIfMatch(m *index.Matcher, id []byte, s record.State) error {
 	switch {
 	case !m.MayMatch(id, s):
-	case index.MayBeCut(s) && !m.Match(id, s):
+	case index.MayBeCut(s) && !m.MatchesAsCut(id, s):
 		t.AddCut(id)
 	case m.AtEdge(s):
 		t.AtEdge.Add(1, string(id))
@@ -97,7 +117,8 @@ func (t *Tally) AddIfMatch(m *index.Matcher, id []byte, s record.State) error {
 
 // Add counts the record of an entry. It fails with op.ErrBadInput once there are too many groups.
 func (t *Tally) Add(id []byte, s record.State) error {
-	if index.MayBeCut(s) && slices.ContainsFunc(t.spec.By, func(key string) bool { return isField(key) && index.MayLack(s, record.NameOf(key)) }) {
+	isLost := func(f index.Field) bool { return f.MayBeLost(s) }
+	if index.MayBeCut(s) && (slices.ContainsFunc(t.keyFields, isLost) || slices.ContainsFunc(t.figures.fields, isLost)) {
 		t.AddCut(id)
 		return nil
 	}
@@ -124,62 +145,81 @@ func (t *Tally) AddWhole(id []byte, s record.State) error {
 		return t.addToGroup(t.scratch, 1)
 	} else if t.spec.Placings {
 		return t.addPlacing(s)
-	} else if len(t.keys) == 0 {
+	} else if len(t.keys)+len(t.figures.fields) == 0 {
 		return nil
 	}
-	t.scratch = t.scratch[:0]
-	for _, k := range t.keys {
-		t.scratch = append(k(t.scratch, id, s), '\n')
+	for i, k := range t.keys {
+		t.scratch = k(t.scratch[:0], id, s)
+		t.groups.set(i, t.scratch)
 	}
-	return t.addToGroup(t.scratch, 1)
+	group, err := t.groups.add(1)
+	if err != nil || len(t.figures.fields) == 0 {
+		return err
+	}
+	return t.addNumbers(group, id, s)
 }
 
-func (t *Tally) addToGroup(values []byte, n int64) error {
-	if count := t.groups[string(values)]; count != nil {
-		*count += n
-		return nil
+// addToGroup is for the tallies whose groups have one value, of their own making.
+func (t *Tally) addToGroup(value []byte, n int64) error {
+	t.groups.set(0, value)
+	_, err := t.groups.add(n)
+	return err
+}
+
+// counts returns the groups of such a tally.
+func (t *Tally) counts() map[string]int64 {
+	counts := make(map[string]int64, t.Len())
+	for group, n := range t.groups.counts {
+		counts[t.groups.value(group, 0)] = n
 	}
-	if t.groupBytes += len(values); len(t.groups) == maxGroups || t.groupBytes > maxGroupBytes {
-		return ErrTooManyGroups
-	}
-	t.groups[string(values)] = new(n)
-	return nil
+	return counts
 }
 
 // A Group is the records that agree in every key.
 type Group struct {
 	Values  []string // as JSON
 	Records int64
+	Figures []Figure // of Spec.Numbers
 }
 
-// Groups lists the groups in the order of their values. What is lacking comes first.
-func (t *Tally) Groups() []Group {
-	groups := make([]Group, 0, len(t.groups))
-	for text, n := range t.groups {
-		values := make([]string, len(t.keys))
-		for i := range values {
-			values[i], text, _ = strings.Cut(text, "\n")
-			values[i] = cmp.Or(values[i], "null")
+// Groups yields the groups in the order of their values. What is lacking comes first. Each is valid until the next.
+func (t *Tally) Groups() iter.Seq[Group] {
+	return func(yield func(Group) bool) {
+		rows, _ := t.groups.sorted(asJSON)
+		g := Group{Values: make([]string, len(t.keys))}
+		for _, row := range rows {
+			for i := range g.Values {
+				g.Values[i] = cmp.Or(t.groups.value(int(row), i), "null")
+			}
+			g.Records = t.groups.counts[row]
+			if g.Figures, _ = t.figures.of(int(row)); !yield(g) { // they exist
+				return
+			}
 		}
-		groups = append(groups, Group{values, *n})
 	}
-	slices.SortFunc(groups, func(a, b Group) int { return slices.CompareFunc(a.Values, b.Values, compareJSON) })
-	return groups
 }
 
-func compareJSON(a, b string) int {
-	if a == b {
-		return 0
+// asJSON orders values by their types, and then as numbers or texts. A list goes by its first two numbers, as a cell should.
+func asJSON(values []string) []int32 {
+	type parsed struct {
+		kind          gjson.Type
+		first, second float64
+		text          string
+		json          *string
 	}
-	return cmp.Or(compareValues(gjson.Parse(a), gjson.Parse(b)), strings.Compare(a, b))
-}
-
-func compareValues(a, b gjson.Result) int {
-	if a.IsArray() && b.IsArray() { // as a cell is
-		if order := cmp.Compare(a.Get("0").Num, b.Get("0").Num); order != 0 {
+	all := make([]parsed, len(values))
+	for i := range values {
+		v := gjson.Parse(values[i])
+		if all[i] = (parsed{v.Type, v.Num, 0, v.Str, &values[i]}); v.IsArray() {
+			all[i].first, all[i].second = v.Get("0").Num, v.Get("1").Num
+		} else if v.IsObject() {
+			all[i].first = math.Inf(1)
+		}
+	}
+	return sortedIDs(all, func(a, b *parsed) int {
+		if order := cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.first, b.first), cmp.Compare(a.second, b.second), strings.Compare(a.text, b.text)); order != 0 {
 			return order
 		}
-		return cmp.Compare(a.Get("1").Num, b.Get("1").Num)
-	}
-	return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Num, b.Num), strings.Compare(a.Str, b.Str))
+		return strings.Compare(*a.json, *b.json)
+	})
 }

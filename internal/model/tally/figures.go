@@ -1,0 +1,237 @@
+package tally
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/apd/v3"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/unjudged"
+)
+
+// A record's own numbers go straight into its group's figures. An event's measurement is copied into each of its
+// records, which may lie with different custodians. So those copies are listed, in a table with the groups' keys and
+// these further columns, and are added only once all is counted.
+const (
+	ofField   = iota // its place in the spec, as a byte
+	ofDataset        // in which the event's id means something
+	ofEvent
+	ofCopy // a record's rows of that event and field, in order: each has its number, unit and measurementID
+	copyColumns
+)
+
+const (
+	maxFields = 8
+	// maxFigures take some 150 MiB.
+	maxFigures = 1_100_000
+)
+
+// figures has those of each group, for the fields of Spec.Numbers.
+type figures struct {
+	fields     []index.Field
+	ofGroups   []Figure // a group's are side by side
+	copies     *table
+	notNumbers []unjudged.Count // for each field, the records that have such a value
+	split      []unjudged.Count // for each field, the events whose records have different copies
+	units      map[string]string
+
+	number apd.Decimal
+	rows   []eventRow // of one record
+}
+
+type eventRow struct{ event, row string }
+
+func newFigures(spec Spec) (f figures, err error) {
+	if len(spec.Numbers) > maxFields {
+		return f, op.BadInput("a summary may add up %d fields at most", maxFields)
+	}
+	for _, name := range spec.Numbers {
+		field, err := index.ParseField(name)
+		if err != nil {
+			return f, err
+		} else if name == "" || name[0] == '_' || name == record.IDField {
+			return f, op.BadInput("%q has no numbers to add up; give a field's name, or measurement:TYPE", name)
+		}
+		f.fields = append(f.fields, field)
+	}
+	if len(f.fields) > 0 {
+		f.copies, f.units = newTable(len(spec.By)+copyColumns), map[string]string{}
+		f.notNumbers, f.split = make([]unjudged.Count, len(f.fields)), make([]unjudged.Count, len(f.fields))
+	}
+	return f, nil
+}
+
+// of returns the figures of a group, which may be the next new one.
+func (f *figures) of(group int) ([]Figure, error) {
+	end := (group + 1) * len(f.fields)
+	if end > maxFigures {
+		return nil, ErrTooManyGroups
+	} else if end > len(f.ofGroups) {
+		f.ofGroups = append(f.ofGroups, make([]Figure, end-len(f.ofGroups))...)
+	}
+	return f.ofGroups[end-len(f.fields) : end], nil
+}
+
+func (f *figures) intern(unit []byte) string {
+	known, ok := f.units[string(unit)]
+	if !ok {
+		known = string(unit)
+		f.units[known] = known
+	}
+	return known
+}
+
+func (t *Tally) addNumbers(group int, id []byte, s record.State) error {
+	f := &t.figures
+	all, err := f.of(group)
+	for i := 0; i < len(all) && err == nil; i++ {
+		figure, before := &all[i], all[i].NotNumbers
+		f.rows = f.rows[:0]
+		f.fields[i].Each(s, func(r index.Reading) {
+			switch isNumber := index.SetNumber(&f.number, r.Value, maxPlaces); {
+			case isNumber && len(r.Event) == 0:
+				figure.add(&f.number, f.intern(r.Unit))
+			case isNumber:
+				t.scratch = wire.AppendBytes(wire.AppendBytes(appendNumber(t.scratch[:0], &f.number), r.Unit), r.ID)
+				f.rows = append(f.rows, eventRow{string(r.Event), string(t.scratch)})
+			case !index.IsBlank(r.Value):
+				figure.NotNumbers++
+			}
+		})
+		if figure.NotNumbers > before {
+			f.notNumbers[i].Add(1, string(id))
+		}
+		if len(f.rows) > 0 {
+			err = t.addCopies(group, i, s)
+		}
+	}
+	return err
+}
+
+// addCopies lists a record's rows of events.
+func (t *Tally) addCopies(group, field int, s record.State) (err error) {
+	copies, rows, keys := t.figures.copies, t.figures.rows, len(t.keys)
+	for i := range keys {
+		t.scratch = append(t.scratch[:0], t.groups.value(group, i)...)
+		copies.set(i, t.scratch)
+	}
+	copies.set(keys+ofField, []byte{byte(field)})
+	copies.set(keys+ofDataset, []byte(index.DatasetOf(s)))
+	slices.SortFunc(rows, func(a, b eventRow) int { return slices.Compare([]string{a.event, a.row}, []string{b.event, b.row}) })
+	for len(rows) > 0 && err == nil {
+		event := rows[0].event
+		for t.scratch = t.scratch[:0]; len(rows) > 0 && rows[0].event == event; rows = rows[1:] {
+			t.scratch = wire.AppendBytes(t.scratch, rows[0].row)
+		}
+		copies.set(keys+ofEvent, []byte(event))
+		copies.set(keys+ofCopy, t.scratch)
+		_, err = copies.add(0)
+	}
+	return err
+}
+
+// AddEvents adds the measurements of events to the figures, once all records are counted. Each counts once in every
+// group that has a record with it. One that a record has twice was made twice.
+func (t *Tally) AddEvents() error {
+	f, keys := &t.figures, len(t.keys)
+	if f.copies == nil {
+		return nil
+	}
+	copies := f.copies
+	f.copies = newTable(keys + copyColumns)
+	rows, _ := copies.sorted(func(values []string) []int32 { return upTo(len(values)) })
+	cell := func(row int32, column int) int32 { return copies.columns[column].cells[row] }
+	const differ = -1
+	firstCopy, added := map[[3]int32]int32{}, map[string]int{}
+	for n, row := range rows {
+		for column := 0; n > 0 && column < keys+ofCopy; column++ {
+			if cell(row, column) != cell(rows[n-1], column) {
+				clear(added)
+			}
+		}
+		for i := range keys {
+			t.scratch = append(t.scratch[:0], copies.value(int(row), i)...)
+			t.groups.set(i, t.scratch)
+		}
+		group, err := t.groups.add(0)
+		if err != nil {
+			return err
+		}
+		all, err := f.of(group)
+		field := copies.value(int(row), keys+ofField)
+		if err != nil || len(field) != 1 || int(field[0]) >= len(all) {
+			return wire.ErrMalformed
+		} else if err = f.addCopy(&all[field[0]], copies.value(int(row), keys+ofCopy), added); err != nil {
+			return err
+		}
+		event := [3]int32{cell(row, keys+ofField), cell(row, keys+ofDataset), cell(row, keys+ofEvent)}
+		if first, met := firstCopy[event]; !met {
+			firstCopy[event] = cell(row, keys+ofCopy)
+		} else if first != differ && first != cell(row, keys+ofCopy) {
+			firstCopy[event] = differ
+			f.split[field[0]].Add(1, copies.value(int(row), keys+ofEvent))
+		}
+	}
+	return nil
+}
+
+// addCopy adds those rows of a copy that others have not brought. added says how often each row has been.
+func (f *figures) addCopy(to *Figure, rows string, added map[string]int) error {
+	var last []byte
+	r, times := wire.NewReader([]byte(rows)), 0
+	for r.Len() > 0 {
+		row := r.Bytes()
+		if times++; !bytes.Equal(row, last) {
+			last, times = row, 1
+		}
+		if added[string(row)] >= times {
+			continue
+		}
+		parts := wire.NewReader(row)
+		readNumber(&parts, &f.number)
+		unit := parts.Bytes()
+		if parts.Err() != nil {
+			return parts.Err()
+		}
+		added[string(row)] = times
+		to.add(&f.number, f.intern(unit))
+	}
+	return r.Err()
+}
+
+// Unjudged says what the figures leave out, or may have wrong. It follows AddEvents.
+func (t *Tally) Unjudged() (notes []unjudged.Note) {
+	f := &t.figures
+	for i, name := range t.spec.Numbers {
+		var mixed unjudged.Count
+		var values int64
+		for at := i; at < len(f.ofGroups); at += len(f.fields) {
+			figure := &f.ofGroups[at]
+			if values += figure.Numbers + figure.NotNumbers; figure.IsMixed() {
+				mixed.Add(1, figure.Unit, figure.OtherUnit)
+			}
+		}
+		quoted := strconv.Quote(name)
+		notes = slices.Concat(notes,
+			f.notNumbers[i].Notes("not_numbers", "record", "had a value of "+quoted+" that is no number, and it was left out"),
+			mixed.Notes("mixed_units", "group", fmt.Sprintf("had %s in several units, and so got null; add the key %q to keep those apart",
+				quoted, index.UnitOf(name))),
+			f.split[i].Notes("split_measurement", "event", "had different values of "+quoted+" in different records, and each value counted once"))
+		if values == 0 && t.Records > 0 {
+			advice := "for one of a record's measurements, write measurement:TYPE"
+			if strings.HasPrefix(name, index.MeasurementPrefix) {
+				advice = "give a measurementType as the records spell it"
+			}
+			notes = append(notes, unjudged.Note{Kind: "no_values", Count: t.Records, Names: []string{name},
+				Message: fmt.Sprintf("No matching record has %s: %s.", quoted, advice)})
+		}
+	}
+	return notes
+}
