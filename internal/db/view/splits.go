@@ -78,7 +78,7 @@ func (db *Reader) eachLineage(ctx context.Context, c SearchCheck, filter index.F
 		return err
 	}
 	for g := range t.Groups() {
-		f(splits.PlacesOf(func(field string) string { return g.Values[slices.Index(splits.Fields, field)] }))
+		f(splits.PlacesOf(func(field string) string { return string(g.Values[slices.Index(splits.Fields, field)]) }))
 	}
 	return nil
 }

@@ -101,11 +101,15 @@ func (r *run) place(ctx context.Context, a Answer) (Answer, error) {
 	if err == nil {
 		err = t.Place(func(keys prolly.Keys, f func(int, record.State)) error { return r.lookUp(ctx, keys, f) })
 	}
-	return Answer{Sums: new(t.Sums(speciesOfASegment))}, err
+	return Answer{Sums: new(t.Unsorted(speciesOfASegment))}, err
 }
 
 func (r attempt) count(ctx context.Context, segment prolly.Subtree, m *index.Matcher) (Answer, error) {
+	if n, ok, err := r.countByValues(ctx, segment, m); ok || err != nil {
+		return Answer{Sums: &tally.Sums{Records: n}}, err
+	}
 	t, _ := tally.New(*r.Tally) // prepare has checked it
+	defer t.Release()
 	err := r.scan(ctx, segment, m.Facets(), func(_ *prolly.Subtree, id []byte, s record.State) error {
 		if r.excepted(id) {
 			return nil
@@ -115,7 +119,7 @@ func (r attempt) count(ctx context.Context, segment prolly.Subtree, m *index.Mat
 	if t.Records+t.AtEdge.N == 0 && len(t.Cut()) == 0 {
 		return Answer{}, err
 	}
-	return Answer{Sums: new(t.Sums(speciesOfASegment))}, err
+	return Answer{Sums: new(t.Unsorted(speciesOfASegment))}, err
 }
 
 func (r attempt) locate(ctx context.Context, segment prolly.Subtree, m *index.Matcher, within []string) (a Answer, err error) {

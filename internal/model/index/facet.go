@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -51,6 +52,20 @@ func (m *Matcher) Facets() (facets []Facet) {
 		facets = append(facets, Facet{Name: NamesFacet, Fields: taxonFields, Values: EachName, MayHold: m.mayBeInTaxa})
 	}
 	return facets
+}
+
+// OnlyFields returns the fields of a matcher that reads nothing else of a record, not even its id. Otherwise it returns nil.
+func (m *Matcher) OnlyFields() (fields []record.Name) {
+	if m.scoped || len(m.taxa) > 0 || slices.ContainsFunc(m.conditions, func(c condition) bool { return c.ofID }) {
+		return nil
+	}
+	for _, f := range m.Facets() {
+		if f.Fields == nil {
+			return nil
+		}
+		fields = append(fields, f.Fields...)
+	}
+	return slices.CompactFunc(sortedNames(fields), func(a, b record.Name) bool { return a.Compare(b) == 0 })
 }
 
 // facet has short hashes for values, as a segment may have thousands of events with long ids. For a series they are of

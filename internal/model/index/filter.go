@@ -139,7 +139,7 @@ func compileScope(f Filter) (*Matcher, error) {
 	if len(f.WKT)+len(f.BBox)+len(f.From)+len(f.To) > maxScopeText {
 		return nil, op.BadInput("the area and dates may have %d MiB of text at most; give a simpler area", maxScopeText>>20)
 	}
-	m := &Matcher{scope: scope{idFrom: []byte(max(f.IDFrom, "\x00"))}} // no id is empty
+	m := &Matcher{scoped: f.HasScope(), scope: scope{idFrom: []byte(max(f.IDFrom, "\x00"))}} // no id is empty
 	if f.IDTo != "" {
 		m.scope.idTo = []byte(f.IDTo)
 	}

@@ -7,7 +7,8 @@ import (
 
 // A Matcher is a compiled Filter. It is safe for concurrent use.
 type Matcher struct {
-	scope scope
+	scope  scope
+	scoped bool // see Filter.HasScope
 
 	// The exact conditions. Each is nil or empty if it was not given.
 	species            map[string]bool
@@ -40,9 +41,13 @@ func (m *Matcher) matchAnyTaxon(id []byte, s record.State) bool {
 	if !s.Live() || !m.scope.hasID(id) || record.IsTaxon(id) {
 		return false
 	}
-	name, longitude, latitude, date := s.Indexed()
-	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(s, longitude, latitude) &&
-		m.matchDepth(s) && m.matchConditions(id, s)
+	if m.scoped {
+		name, longitude, latitude, date := s.Indexed()
+		if !m.matchSpecies(name) || !m.matchTime(date) || !m.matchArea(s, longitude, latitude) {
+			return false
+		}
+	}
+	return m.matchDepth(s) && m.matchConditions(id, s)
 }
 
 func (m *Matcher) matchSpecies(name record.Text) bool {

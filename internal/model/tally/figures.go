@@ -119,8 +119,7 @@ func (t *Tally) addNumbers(group int, id []byte, s record.State) error {
 func (t *Tally) addCopies(group, field int, s record.State) (err error) {
 	copies, rows, keys := t.figures.copies, t.figures.rows, len(t.keys)
 	for i := range keys {
-		t.scratch = append(t.scratch[:0], t.groups.value(group, i)...)
-		copies.set(i, t.scratch)
+		copies.set(i, t.groups.value(int32(group), i))
 	}
 	copies.set(keys+ofField, []byte{byte(field)})
 	copies.set(keys+ofDataset, []byte(index.DatasetOf(s)))
@@ -146,46 +145,44 @@ func (t *Tally) AddEvents() error {
 	}
 	copies := f.copies
 	f.copies = newTable(keys + copyColumns)
-	rows, _ := copies.sorted(func(values []string) []int32 { return upTo(len(values)) })
-	cell := func(row int32, column int) int32 { return copies.columns[column].cells[row] }
+	rows, _ := copies.sorted(asMet)
 	const differ = -1
 	firstCopy, added := map[[3]int32]int32{}, map[string]int{}
 	for n, row := range rows {
 		for column := 0; n > 0 && column < keys+ofCopy; column++ {
-			if cell(row, column) != cell(rows[n-1], column) {
+			if copies.id(row, column) != copies.id(rows[n-1], column) {
 				clear(added)
 			}
 		}
 		for i := range keys {
-			t.scratch = append(t.scratch[:0], copies.value(int(row), i)...)
-			t.groups.set(i, t.scratch)
+			t.groups.set(i, copies.value(row, i))
 		}
 		group, err := t.groups.add(0)
 		if err != nil {
 			return err
 		}
 		all, err := f.of(group)
-		field := copies.value(int(row), keys+ofField)
+		field := copies.value(row, keys+ofField)
 		if err != nil || len(field) != 1 || int(field[0]) >= len(all) {
 			return wire.ErrMalformed
-		} else if err = f.addCopy(&all[field[0]], copies.value(int(row), keys+ofCopy), added); err != nil {
+		} else if err = f.addCopy(&all[field[0]], copies.value(row, keys+ofCopy), added); err != nil {
 			return err
 		}
-		event := [3]int32{cell(row, keys+ofField), cell(row, keys+ofDataset), cell(row, keys+ofEvent)}
+		event := [3]int32{copies.id(row, keys+ofField), copies.id(row, keys+ofDataset), copies.id(row, keys+ofEvent)}
 		if first, met := firstCopy[event]; !met {
-			firstCopy[event] = cell(row, keys+ofCopy)
-		} else if first != differ && first != cell(row, keys+ofCopy) {
+			firstCopy[event] = copies.id(row, keys+ofCopy)
+		} else if first != differ && first != copies.id(row, keys+ofCopy) {
 			firstCopy[event] = differ
-			f.split[field[0]].Add(1, copies.value(int(row), keys+ofEvent))
+			f.split[field[0]].Add(1, string(copies.value(row, keys+ofEvent)))
 		}
 	}
 	return nil
 }
 
 // addCopy adds those rows of a copy that others have not brought. added says how often each row has been.
-func (f *figures) addCopy(to *Figure, rows string, added map[string]int) error {
+func (f *figures) addCopy(to *Figure, rows []byte, added map[string]int) error {
 	var last []byte
-	r, times := wire.NewReader([]byte(rows)), 0
+	r, times := wire.NewReader(rows), 0
 	for r.Len() > 0 {
 		row := r.Bytes()
 		if times++; !bytes.Equal(row, last) {

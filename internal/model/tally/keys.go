@@ -77,15 +77,14 @@ func parseKey(text string) (key, error) {
 
 // appendMeasured appends the value of a record's measurements of one type, or a list if they have different ones.
 func appendMeasured(dst []byte, field *index.Field, s record.State) []byte {
-	var values []string
-	field.Each(s, func(r index.Reading) { values = append(values, string(index.AppendValue(nil, r.Value))) })
-	slices.Sort(values)
-	if values = slices.Compact(values); len(values) < 2 {
-		return append(dst, strings.Join(values, "")...)
+	var values dictionary
+	field.Each(s, func(r index.Reading) { values.number(index.AppendValue(nil, r.Value)) })
+	if values.len() < 2 {
+		return append(dst, values.text...)
 	}
 	opening := byte('[')
-	for _, i := range asJSON(values) {
-		dst, opening = append(append(dst, opening), values[i]...), ','
+	for _, id := range asJSON(&values) {
+		dst, opening = append(append(dst, opening), values.at(id)...), ','
 	}
 	return append(dst, ']')
 }

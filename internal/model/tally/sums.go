@@ -25,13 +25,18 @@ type Sums struct {
 }
 
 // Sums returns the tally's sums, with at most so many species in their chart.
-func (t *Tally) Sums(species int) Sums {
+func (t *Tally) Sums(species int) Sums { return t.sums(species, true) }
+
+// Unsorted is Sums for merging, and no more: it depends on the order in which the records came.
+func (t *Tally) Unsorted(species int) Sums { return t.sums(species, false) }
+
+func (t *Tally) sums(species int, sorted bool) Sums {
 	s := Sums{Records: t.Records, OtherDatums: t.OtherDatums(), Points: t.Points(), Cut: t.Cut()}
 	s.AtEdge, s.Unplaced = t.AtEdge, t.Unplaced
 	if f := &t.figures; f.copies == nil {
-		s.Groups = t.groups.encode(nil)
+		s.Groups = t.groups.encode(sorted, nil)
 	} else {
-		s.Groups, s.Copies, s.NotNumbers = t.groups.encode(f.encode), f.copies.encode(nil), f.notNumbers
+		s.Groups, s.Copies, s.NotNumbers = t.groups.encode(sorted, f.encode), f.copies.encode(sorted, nil), f.notNumbers
 	}
 	if t.spec.Cell > 0 {
 		s.Chart = new(t.Chart(species))

@@ -1,96 +1,94 @@
 package tally
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/binary"
 	"slices"
-	"strings"
+	"sync"
 
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/wire"
 )
 
 // A table counts rows of values. Groups are many and their values few, so each column has a dictionary, and a row is
 // found, sorted and sent by its values' numbers.
 type table struct {
-	columns []column
-	counts  []int64 // of each row
-	bytes   int     // of the dictionaries
-	ids     []int32 // scratch
+	columns []dictionary
+	rows    dictionary // of their values' numbers
+	counts  []int64    // of each row
+	next    []byte     // the row that is being set
 }
 
-type column struct {
-	values []string
-	ids    map[string]int32 // of those
-	last   int32            // the id that was last asked for, as neighbours are often alike
-	cells  []int32          // each row's id
-	// prefixes numbers the rows' different beginnings up to this column: by the number of the one before, and the id.
-	prefixes map[uint64]int32
-}
+const idSize = 4
 
 func newTable(width int) *table {
-	t := &table{columns: make([]column, width), ids: make([]int32, width)}
-	for i := range t.columns {
-		t.columns[i].ids, t.columns[i].prefixes = map[string]int32{}, map[uint64]int32{}
+	if t, _ := spareTables.Get().(*table); t != nil && len(t.columns) == width {
+		return t
 	}
-	return t
+	return &table{columns: make([]dictionary, width), next: make([]byte, width*idSize)}
 }
 
-// set chooses a column's value for the next call of add.
-func (t *table) set(column int, value []byte) {
-	c := &t.columns[column]
-	if len(c.values) == 0 || c.values[c.last] != string(value) {
-		var known bool
-		if c.last, known = c.ids[string(value)]; !known {
-			c.last, c.values, t.bytes = int32(len(c.values)), append(c.values, string(value)), t.bytes+len(value)
-			c.ids[c.values[c.last]] = c.last
-		}
+// spareTables have grown to the size of a segment's, and are likely to be in the processor's cache.
+var spareTables sync.Pool
+
+func (t *table) release() {
+	for i := range t.columns {
+		t.columns[i].reset()
 	}
-	t.ids[column] = c.last
+	t.rows.reset()
+	t.counts = t.counts[:0]
+	clear(t.next)
+	spareTables.Put(t)
+}
+
+func idIn(row []byte, column int) int32 {
+	return int32(binary.LittleEndian.Uint32(row[column*idSize:]))
+}
+
+func (t *table) setID(column int, id int32) {
+	binary.LittleEndian.PutUint32(t.next[column*idSize:], uint32(id))
+}
+
+// set chooses a column's value for the next call of add. Neighbours often have the same.
+func (t *table) set(column int, value []byte) {
+	if c := &t.columns[column]; c.len() == 0 || !bytes.Equal(c.at(idIn(t.next, column)), value) {
+		t.setID(column, c.number(value))
+	}
 }
 
 // add counts n more in the row of the values that are set, and returns its number. After an error the table is of no use.
 func (t *table) add(n int64) (int, error) {
-	var row int32
-	for i, id := range t.ids {
-		if i == 0 {
-			row = id
-			continue
+	row := int(t.rows.number(t.next))
+	if row >= len(t.counts) {
+		size := 0
+		for i := range t.columns {
+			size += len(t.columns[i].text)
 		}
-		prefixes, prefix := t.columns[i].prefixes, uint64(row)<<32|uint64(id)
-		var known bool
-		if row, known = prefixes[prefix]; !known {
-			row = int32(len(prefixes))
-			prefixes[prefix] = row
-		}
-	}
-	if int(row) >= len(t.counts) {
-		if int(row) > len(t.counts) || row == maxGroups || t.bytes > maxGroupBytes {
+		if row > len(t.counts) || row == maxGroups || size > maxGroupBytes {
 			return 0, ErrTooManyGroups
-		}
-		for i, id := range t.ids {
-			t.columns[i].cells = append(t.columns[i].cells, id)
+		} else if row == cap(t.counts) {
+			t.counts = slices.Grow(t.counts, cap(t.rows.ends)-row)
 		}
 		t.counts = append(t.counts, 0)
 	}
 	t.counts[row] += n
-	return int(row), nil
+	return row, nil
 }
 
-func (t *table) value(row, column int) string {
-	c := &t.columns[column]
-	return c.values[c.cells[row]]
+func (t *table) id(row int32, column int) int32 {
+	return idIn(t.rows.text, int(row)*len(t.columns)+column)
 }
 
-// An order lists the ids of some values, the least first.
-type order func(values []string) []int32
+func (t *table) value(row int32, column int) []byte { return t.columns[column].at(t.id(row, column)) }
 
-func byBytes(values []string) []int32 {
-	return sortedIDs(values, func(a, b *string) int { return strings.Compare(*a, *b) })
-}
+// An order lists the numbers of some values, the least first.
+type order func(*dictionary) []int32
 
-func sortedIDs[T any](values []T, compare func(a, b *T) int) []int32 {
-	ids := upTo(len(values))
-	slices.SortFunc(ids, func(a, b int32) int { return compare(&values[a], &values[b]) })
+func asMet(d *dictionary) []int32 { return upTo(d.len()) }
+
+func byBytes(d *dictionary) []int32 {
+	ids := asMet(d)
+	slices.SortFunc(ids, func(a, b int32) int { return bytes.Compare(d.at(a), d.at(b)) })
 	return ids
 }
 
@@ -107,18 +105,18 @@ func upTo(n int) []int32 {
 func (t *table) sorted(by order) (rows []int32, ids [][]int32) {
 	rows, ids = upTo(len(t.counts)), make([][]int32, len(t.columns))
 	placed := make([]int32, len(rows))
-	for i, c := range slices.Backward(t.columns) {
-		next := make([]int32, len(c.values)) // the place of each value's next row
-		for _, id := range c.cells {
-			next[id]++
+	for i := len(t.columns) - 1; i >= 0; i-- {
+		next := make([]int32, t.columns[i].len()) // the place of each value's next row
+		for row := range rows {
+			next[t.id(int32(row), i)]++
 		}
 		var at int32
-		ids[i] = by(c.values)
+		ids[i] = by(&t.columns[i])
 		for _, id := range ids[i] {
 			next[id], at = at, at+next[id]
 		}
 		for _, row := range rows {
-			id := c.cells[row]
+			id := t.id(row, i)
 			placed[next[id]] = row
 			next[id]++
 		}
@@ -127,64 +125,102 @@ func (t *table) sorted(by order) (rows []int32, ids [][]int32) {
 	return rows, ids
 }
 
-// encode returns the dictionaries, and then each row's ids and count, followed by what more appends. Equal tables have
-// equal bytes.
-func (t *table) encode(more func(dst []byte, row int) []byte) (out []byte) {
+// encode returns the dictionaries, the number of rows, and each row's ids and count. Then comes what more appends for
+// each row. If they are sorted, equal tables have equal bytes.
+func (t *table) encode(sorted bool, more func(dst []byte, row int) []byte) (out []byte) {
 	if len(t.counts) == 0 {
 		return nil
 	}
-	rows, ids := t.sorted(byBytes)
-	ranks := make([][]uint64, len(ids))
-	for i, c := range t.columns {
-		out, ranks[i] = binary.AppendUvarint(out, uint64(len(c.values))), make([]uint64, len(c.values))
+	rows, ids, size := upTo(len(t.counts)), make([][]int32, len(t.columns)), len(t.counts)*(2*len(t.columns)+1)
+	for i := range t.columns {
+		ids[i], size = asMet(&t.columns[i]), size+len(t.columns[i].text)+len(t.columns[i].ends)
+	}
+	if out = make([]byte, 0, size); sorted {
+		rows, ids = t.sorted(byBytes)
+	}
+	ranks := make([][]int32, len(ids))
+	for i := range t.columns {
+		out, ranks[i] = binary.AppendUvarint(out, uint64(len(ids[i]))), make([]int32, len(ids[i]))
 		for rank, id := range ids[i] {
-			out, ranks[i][id] = wire.AppendBytes(out, c.values[id]), uint64(rank)
+			out, ranks[i][id] = wire.AppendBytes(out, t.columns[i].at(id)), int32(rank)
 		}
 	}
-	out = slices.Grow(out, len(rows)*(2*len(ids)+1))
+	out = binary.AppendUvarint(out, uint64(len(rows)))
 	for _, row := range rows {
-		for i := range t.columns {
-			out = binary.AppendUvarint(out, ranks[i][t.columns[i].cells[row]])
+		for i := range ranks {
+			out = binary.AppendUvarint(out, uint64(ranks[i][t.id(row, i)]))
 		}
-		if out = binary.AppendUvarint(out, uint64(t.counts[row])); more != nil {
-			out = more(out, int(row))
-		}
+		out = binary.AppendUvarint(out, uint64(t.counts[row]))
+	}
+	for i := 0; i < len(rows) && more != nil; i++ {
+		out = more(out, int(rows[i]))
 	}
 	return out
 }
 
-// merge adds an encoded table. more reads what follows a row.
+// merge adds an encoded table. more reads what follows for a row.
 func (t *table) merge(encoded []byte, more func(r *wire.Reader, row int) error) error {
 	if len(encoded) == 0 {
 		return nil
 	}
-	r, values := wire.NewReader(encoded), make([][][]byte, len(t.columns))
-	ids := make([][]int32, len(t.columns)) // one more than the id here, once a row has had the value
-	for i := range values {
-		values[i] = make([][]byte, min(r.Count(1), maxGroups))
-		for rank := range values[i] {
-			values[i][rank] = r.Bytes()
+	r, ids := wire.NewReader(encoded), make([][]int32, len(t.columns))
+	for i := range ids {
+		ids[i] = make([]int32, min(r.Count(1), maxGroups))
+		for rank := range ids[i] {
+			ids[i][rank] = t.columns[i].number(r.Bytes())
 		}
-		ids[i] = make([]int32, len(values[i]))
 	}
-	for r.Len() > 0 {
-		for i := range ids {
-			rank := r.Uvarint()
-			if rank >= uint64(len(ids[i])) {
-				return wire.ErrMalformed
-			} else if ids[i][rank] == 0 {
-				t.set(i, values[i][rank])
-				ids[i][rank] = t.ids[i] + 1
+	rows := min(r.Count(len(ids)+1), maxGroups)
+	t.rows.grow(rows - len(t.counts))
+	var places []int
+	const atOnce = 32
+	var counts [atOnce]int64
+	width := len(t.next)
+	for batch := make([]byte, 0, atOnce*width); rows > 0; rows -= atOnce {
+		n := min(rows, atOnce)
+		batch = batch[:0]
+		for row := range n {
+			for i := range ids {
+				rank := r.Uvarint()
+				if rank >= uint64(len(ids[i])) {
+					return wire.ErrMalformed
+				}
+				batch = binary.LittleEndian.AppendUint32(batch, uint32(ids[i][rank]))
 			}
-			t.ids[i] = ids[i][rank] - 1
+			counts[row] = int64(r.Uvarint())
 		}
-		row, err := t.add(int64(r.Uvarint()))
-		if err == nil && more != nil {
-			err = more(&r, row)
+		t.expect(batch)
+		for row := range n {
+			copy(t.next, batch[row*width:])
+			place, err := t.add(counts[row])
+			if err != nil {
+				return err
+			} else if more != nil {
+				places = append(places, place)
+			}
 		}
-		if err = cmp.Or(r.Err(), err); err != nil {
+	}
+	for _, place := range places {
+		if err := more(&r, place); err != nil {
 			return err
 		}
 	}
-	return r.Err()
+	return r.Close()
+}
+
+// expect brings into the cache what adding some rows will read, so that the processor waits once for them all.
+func (t *table) expect(rows []byte) {
+	var room [32][]slot
+	homes := room[:0]
+	for ; len(rows) > 0; rows = rows[len(t.next):] {
+		homes = append(homes, t.rows.home(rows[:len(t.next)]))
+		prefetch.Slice(homes[len(homes)-1])
+	}
+	for _, home := range homes {
+		if row := int(home[0].next) - 1; row >= 0 && row < len(t.counts) {
+			prefetch.Slice(t.rows.ends[row : row+2])
+			prefetch.Slice(t.rows.text[row*len(t.next):][:1])
+			prefetch.Slice(t.counts[row : row+1])
+		}
+	}
 }

@@ -3,6 +3,7 @@
 package tally
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"math"
@@ -79,6 +80,12 @@ func New(spec Spec) (*Tally, error) {
 	}
 	t.plotter = plotter{cells: map[[2]int64]int64{}, species: map[string]*int64{}}
 	return t, cmp.Or(err, errFigures)
+}
+
+// Release lets the next tally have this one's memory. Its Sums stay valid.
+func (t *Tally) Release() {
+	t.groups.release()
+	t.groups = nil
 }
 
 // Len returns the number of groups.
@@ -170,26 +177,30 @@ func (t *Tally) addToGroup(value []byte, n int64) error {
 func (t *Tally) counts() map[string]int64 {
 	counts := make(map[string]int64, t.Len())
 	for group, n := range t.groups.counts {
-		counts[t.groups.value(group, 0)] = n
+		counts[string(t.groups.value(int32(group), 0))] = n
 	}
 	return counts
 }
 
 // A Group is the records that agree in every key.
 type Group struct {
-	Values  []string // as JSON
+	Values  [][]byte // as JSON
 	Records int64
 	Figures []Figure // of Spec.Numbers
 }
+
+var null = []byte("null")
 
 // Groups yields the groups in the order of their values. What is lacking comes first. Each is valid until the next.
 func (t *Tally) Groups() iter.Seq[Group] {
 	return func(yield func(Group) bool) {
 		rows, _ := t.groups.sorted(asJSON)
-		g := Group{Values: make([]string, len(t.keys))}
+		g := Group{Values: make([][]byte, len(t.keys))}
 		for _, row := range rows {
 			for i := range g.Values {
-				g.Values[i] = cmp.Or(t.groups.value(int(row), i), "null")
+				if g.Values[i] = t.groups.value(row, i); len(g.Values[i]) == 0 {
+					g.Values[i] = null
+				}
 			}
 			g.Records = t.groups.counts[row]
 			if g.Figures, _ = t.figures.of(int(row)); !yield(g) { // they exist
@@ -200,26 +211,27 @@ func (t *Tally) Groups() iter.Seq[Group] {
 }
 
 // asJSON orders values by their types, and then as numbers or texts. A list goes by its first two numbers, as a cell should.
-func asJSON(values []string) []int32 {
+func asJSON(d *dictionary) []int32 {
 	type parsed struct {
 		kind          gjson.Type
 		first, second float64
 		text          string
-		json          *string
 	}
-	all := make([]parsed, len(values))
-	for i := range values {
-		v := gjson.Parse(values[i])
-		if all[i] = (parsed{v.Type, v.Num, 0, v.Str, &values[i]}); v.IsArray() {
-			all[i].first, all[i].second = v.Get("0").Num, v.Get("1").Num
+	ids, all := asMet(d), make([]parsed, d.len())
+	for _, id := range ids {
+		v := gjson.ParseBytes(d.at(id))
+		if all[id] = (parsed{v.Type, v.Num, 0, v.Str}); v.IsArray() {
+			all[id].first, all[id].second = v.Get("0").Num, v.Get("1").Num
 		} else if v.IsObject() {
-			all[i].first = math.Inf(1)
+			all[id].first = math.Inf(1)
 		}
 	}
-	return sortedIDs(all, func(a, b *parsed) int {
+	slices.SortFunc(ids, func(i, j int32) int {
+		a, b := &all[i], &all[j]
 		if order := cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.first, b.first), cmp.Compare(a.second, b.second), strings.Compare(a.text, b.text)); order != 0 {
 			return order
 		}
-		return strings.Compare(*a.json, *b.json)
+		return bytes.Compare(d.at(i), d.at(j))
 	})
+	return ids
 }

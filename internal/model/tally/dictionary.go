@@ -1,0 +1,80 @@
+package tally
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+)
+
+// A dictionary numbers byte strings from 0, as they come. Half of a large summary's lookups are of something new. A map
+// would allocate each of those, and hash it again whenever it grows: see journal/sums.md.
+type dictionary struct {
+	text  []byte
+	ends  []uint32 // of each string in that, after a 0
+	slots []slot   // at most half are taken
+}
+
+type slot struct {
+	hash uint32
+	next int32 // one more than the number, or 0 if the slot is free
+}
+
+var seed = maphash.MakeSeed()
+
+func (d *dictionary) len() int { return max(len(d.ends)-1, 0) }
+
+func (d *dictionary) at(number int32) []byte { return d.text[d.ends[number]:d.ends[number+1]] }
+
+func (d *dictionary) number(b []byte) int32 {
+	if 2*len(d.ends) >= len(d.slots) {
+		d.grow(1)
+	}
+	hash, mask := uint32(maphash.Bytes(seed, b)), uint32(len(d.slots)-1)
+	for i := hash; ; i++ {
+		if s := &d.slots[i&mask]; s.next == 0 {
+			if cap(d.text)-len(d.text) < len(b) {
+				d.text = slices.Grow(d.text, len(d.text)+len(b))
+			}
+			d.text = append(d.text, b...)
+			*s, d.ends = slot{hash, int32(len(d.ends))}, append(d.ends, uint32(len(d.text)))
+			return s.next - 1
+		} else if s.hash == hash && bytes.Equal(d.at(s.next-1), b) {
+			return s.next - 1
+		}
+	}
+}
+
+// grow makes room for so many more strings.
+func (d *dictionary) grow(more int) {
+	size := max(len(d.slots), 16)
+	for size <= 2*(len(d.ends)+more) {
+		size *= 2
+	}
+	if size == len(d.slots) {
+		return
+	}
+	old, mask := d.slots, uint32(size-1)
+	d.slots, d.ends = make([]slot, size), slices.Grow(d.ends, size/2-len(d.ends))
+	if len(d.ends) == 0 {
+		d.ends = append(d.ends, 0)
+	}
+	for _, s := range old {
+		if s.next != 0 {
+			i := s.hash
+			for d.slots[i&mask].next != 0 {
+				i++
+			}
+			d.slots[i&mask] = s
+		}
+	}
+}
+
+// home returns the first slot in which a string is looked for. The dictionary has been grown.
+func (d *dictionary) home(b []byte) []slot {
+	return d.slots[uint32(maphash.Bytes(seed, b))&uint32(len(d.slots)-1):][:1]
+}
+
+func (d *dictionary) reset() {
+	clear(d.slots)
+	d.text, d.ends = d.text[:0], d.ends[:min(len(d.ends), 1)]
+}
