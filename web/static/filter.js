@@ -6,6 +6,8 @@ import { $, el } from './dom.js';
 const lists = ['species', 'taxon', 'dataset', 'where'];
 const texts = ['event', 'min_depth', 'max_depth'];
 const formParts = [...lists, ...texts, 'bbox', 'from', 'to', 'absences'];
+const missing = '_missing=';
+const describeCondition = text => text.startsWith(missing) ? `lacks ${text.slice(missing.length)}` : text;
 const maxNames = 5000;
 const otherParts = filter => Object.keys(filter).filter(name => !formParts.includes(name));
 const partsInWords = new Map([['wkt', 'inside a polygon'], ['stated_only', 'only records that name the group'], ['aboard', 'only what is aboard']]);
@@ -19,7 +21,7 @@ function describeDepths({ min_depth: least, max_depth: most }) {
 export function describeFilter(f) {
   if (isAllTaxa(f)) return 'The whole classification';
   const parts = [f.species?.join(' or '), f.taxon?.join(' or '), f.bbox && describeBox(f.bbox), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
-    describeDepths(f), f.dataset && `data set ${f.dataset.join(' or ')}`, f.event && `event ${f.event}`, ...f.where ?? [],
+    describeDepths(f), f.dataset && `data set ${f.dataset.join(' or ')}`, f.event && `event ${f.event}`, ...f.where?.map(describeCondition) ?? [],
     ...otherParts(f).map(name => describePart(name, f[name]))];
   return parts.filter(Boolean).join(' · ') || 'Everything';
 }
@@ -65,6 +67,8 @@ export class FilterForm {
     const withTyped = name => [...new Set([...this.#filter[name] ?? [], ...[$(`#${name}`).value.trim()].filter(Boolean)])];
     const filter = { ...this.#filter, ...Object.fromEntries(lists.map(name => [name, withTyped(name)])),
       ...Object.fromEntries(texts.map(name => [name, $(`#${name}`).value.trim()])), absences: $('#absences').value };
+    const lacked = $('#missing').value.trim();
+    if (lacked) filter.where = [...new Set([...filter.where, missing + lacked])];
     filter.stated_only = filter.taxon.length > 0 && String(filter.stated_only) === 'true';
     filter.aboard = String(filter.aboard) === 'true';
     return Object.fromEntries(Object.entries(filter).filter(([, value]) => value === true || value?.length));
@@ -92,7 +96,7 @@ export class FilterForm {
 
   show(filter) {
     this.#filter = { ...filter };
-    for (const name of lists) $(`#${name}`).value = '';
+    for (const name of [...lists, 'missing']) $(`#${name}`).value = '';
     for (const name of texts) $(`#${name}`).value = filter[name] ?? '';
     $('#absences').value = filter.absences ?? 'exclude';
     this.#render();
@@ -129,7 +133,7 @@ export class FilterForm {
         chip(el('i', {}, part === 'taxon' ? `all ${name}` : name), { [part]: f[part].filter(other => other !== name) }))),
       ...otherParts(f).map(name => chip(describePart(name, f[name]), { [name]: '' })));
     $('#conditions').replaceChildren(...['dataset', 'where'].flatMap(part => (f[part] ?? []).map(text =>
-      chip(part === 'dataset' ? `data set ${text}` : text, { [part]: f[part].filter(other => other !== text) }))));
+      chip(part === 'dataset' ? `data set ${text}` : describeCondition(text), { [part]: f[part].filter(other => other !== text) }))));
     for (const name of ['from', 'to']) $(`#${name}`).value = f[name] ? `${f[name]}-01-01`.slice(0, 10) : ''; // "2020" is 2020-01-01
     this.chart.show({ area: f.bbox });
     this.onEdit();

@@ -17,7 +17,7 @@ export async function* explainNothing({ filter, root, overview: { doubts = [] },
   if (filter.dataset) {
     yield el('p', { className: 'advice' }, 'A data set is found by the exact datasetName, datasetID or datasetKey in its records. ',
       'The title in its credit, and the start of its ids, may differ from those, and some records have none. ',
-      link('List the data sets', () => summary({ ...without(filter, 'dataset'), root }, 'datasetName,datasetID,datasetKey')));
+      link('List the data sets', () => summary({ ...without(filter, 'dataset'), root }, { by: 'datasetName,datasetID,datasetKey' })));
   }
   for await (const [text, other, n] of alternatives(filter, form.names, signal)) {
     yield el('p', {}, link(text, () => form.search(other)), `: ${count(n, 'record')}`);

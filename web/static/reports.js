@@ -1,19 +1,20 @@
 // What else can be asked of the search that is shown: its checklist, a summary, its flaws, its changes and its credits.
 import * as api from './api.js';
 import { ask, count, el, link, panel, save, table, unseen } from './dom.js';
-import { plain } from './exact.js';
+import { isNumeral, plain } from './exact.js';
 import { pagedTable, pagesOf, windows } from './pages.js';
+import { inPageTerms } from './wording.js';
 
 const pageSize = 1000;
 
 // A spreadsheet would run a name that starts like a formula, even in quotes.
-const csvCell = value => `"${String(value).replace(/^\s*[-=+@]/, "'$&").replaceAll('"', '""')}"`;
+const csvCell = value => isNumeral(value) ? `"${value}"` : `"${String(value).replace(/^\s*[-=+@]/, "'$&").replaceAll('"', '""')}"`;
 const saveAsCSV = (name, rows) => link('Save as CSV', () => save(name, new Blob([rows.map(row => `${row.map(csvCell).join(',')}\n`).join('')])));
 
 export const reports = {
   checklist: search => checklist(search, false),
   years: search => checklist(search, true),
-  summary: search => summary(search, 'year'),
+  summary: search => summary(search, { by: 'year' }),
 
   flaws: (search, onRecord) => panel('Flaws', async () => {
     const { first: { count: total }, pages } = await windows('flaws', { ...search, absences: 'include', limit: pageSize });
@@ -50,18 +51,32 @@ const checklist = (search, byYear) => panel(byYear ? 'Checklist by year' : 'Chec
   ...await pagedTable(headings, pagesOf(rows, pageSize), row => row)];
 });
 
-export const summary = (search, by) => panel('Summary', async () => {
-  const input = el('input', { value: by, required: true, autocapitalize: 'off', spellcheck: false });
+const figures = { sum: 'Sum of', mean: 'Mean of', min: 'Least', max: 'Greatest' };
+const besides = { _unit: 'Unit of', _n: 'Numbers in', _not_numbers: 'Left out of' };
+
+export const summary = (search, asked) => panel('Summary', async () => {
+  const input = (name, label, placeholder = '') => el('label', { className: 'field' }, el('span', { className: 'label' }, label),
+    el('input', { name, value: asked[name] ?? '', placeholder, autocapitalize: 'off', spellcheck: false }));
   const onsubmit = event => {
     event.preventDefault();
-    summary(search, input.value.trim());
+    summary(search, Object.fromEntries([...new FormData(event.target)].map(([name, text]) => [name, text.trim()]).filter(([, text]) => text)));
   };
-  const chooser = el('form', { onsubmit }, el('label', { className: 'field' },
-    el('span', { className: 'label' }, 'Count by year, month, cell:DEGREES or fields, such as datasetName, year'), input), el('button', {}, 'Show counts'));
-  const answer = await api.get('summary', { ...search, by }).catch(error => ({ error }));
+  const chooser = el('form', { onsubmit }, input('by', 'Count by year, month, cell:DEGREES or fields, such as datasetName, year'),
+    el('div', { className: 'row' }, input('sum', figures.sum, 'individualCount'), input('mean', figures.mean, 'measurement:length')),
+    el('div', { className: 'row' }, input('min', figures.min), input('max', figures.max)), el('button', {}, 'Show counts'));
+  const answer = await api.get('summary', { ...search, ...asked }).catch(error => ({ error }));
   if (answer.error) return [chooser, el('p', { className: 'error' }, answer.error.message)];
-  const headings = Object.keys(answer.groups[0] ?? {});
-  const rows = answer.groups.map(group => headings.map(name => plain(group[name])));
+  const columns = new Map(); // what each heading reads of a group
+  for (const group of answer.groups) {
+    for (const [name, value] of Object.entries(group)) {
+      const words = asked[name] && Object.hasOwn(figures, name) ? figures[name] : Object.hasOwn(besides, name) && besides[name];
+      if (!words) columns.set(name, g => g[name]);
+      else for (const field of Object.keys(value)) columns.set(`${words} ${field}`, g => g[name]?.[field]);
+    }
+  }
+  const headings = [...columns.keys()];
+  const rows = answer.groups.map(group => headings.map(name => plain(columns.get(name)(group))));
   return [chooser, el('p', {}, `${count(answer.count, 'record')} in ${count(rows.length, 'group')}. `, saveAsCSV('summary.csv', [headings, ...rows])),
+    ...(answer.unjudged ?? []).map(({ message }) => el('p', { className: 'advice' }, inPageTerms(message))),
     ...await pagedTable(headings, pagesOf(rows, pageSize), row => row)];
 });

@@ -3,10 +3,12 @@ import { test } from 'node:test';
 import { laptop, picture, press, shows } from './fleet.js';
 import { put, shore, skip } from './scenes.js';
 
+const length = (measurementValue, measurementUnit) => ({ measurementType: 'length', measurementValue, measurementUnit });
+
 test('groups of records', { skip }, async t => {
   const { station, open } = await shore(t);
-  station.commit(put('a', { scientificName: 'Abra alba', datasetName: 'north', parentEventID: 'cruise', eventDate: '2020' }),
-    put('b', { scientificName: 'Abra nitida', datasetName: 'north', eventDate: '2021' }),
+  station.commit(put('a', { scientificName: 'Abra alba', datasetName: 'north', parentEventID: 'cruise', eventDate: '2020', weight: 0.1, measurements: [length(4, 'cm')] }),
+    put('b', { scientificName: 'Abra nitida', datasetName: 'north', eventDate: '2021', weight: 0.2, measurements: [length(40, 'mm')] }),
     put('c', { scientificName: 'Gadus morhua', datasetName: '<b>south</b>', eventDate: '2021' }));
   await station.serve();
 
@@ -28,10 +30,33 @@ test('groups of records', { skip }, async t => {
     await shows(page, '#summary', /^3 records/);
     await page.selectOption('#reports', 'summary');
     await shows(page, '#panel', /3 records in 2 groups/);
-    await page.fill('#panel input', 'datasetName, year');
+    await page.fill('#panel [name=by]', 'datasetName, year');
     await press(page, 'Show counts');
     await shows(page, '#panel', /3 records in 3 groups[^]*<b>south<\/b>/);
     await picture(page, 'summary');
+  });
+
+  await t.test('have exact sums, but none of mixed units', async () => {
+    const page = await open(station.url, laptop);
+    await shows(page, '#summary', /^3 records/);
+    await page.selectOption('#reports', 'summary');
+    await page.fill('#panel [name=by]', '');
+    await page.fill('#panel [name=sum]', 'weight');
+    await page.fill('#panel [name=mean]', 'measurement:length');
+    await press(page, 'Show counts');
+    await shows(page, '#panel', /several units[^]*Sum of weight[^]*3\s*0\.3\s*2/);
+    await picture(page, 'sums');
+  });
+
+  await t.test('are found by a field that they lack', async () => {
+    const page = await open(station.url, laptop);
+    await shows(page, '#summary', /^3 records/);
+    await page.fill('#missing', 'measurement:length');
+    await press(page, 'Search');
+    await shows(page, '#summary', /^1 record/);
+    await picture(page, 'missing');
+    await page.getByText('lacks measurement:length ×').click();
+    await shows(page, '#summary', /^3 records/);
   });
 
   await t.test('that no classification has are kept by the way that the refusal names', async () => {
