@@ -7,7 +7,7 @@ import (
 )
 
 // A dictionary numbers byte strings from 0, as they come. Half of a large summary's lookups are of something new. A map
-// would allocate each of those, and hash it again whenever it grows: see journal/sums.md.
+// would allocate each of those, and hash it again whenever it grows.
 type dictionary struct {
 	text  []byte
 	ends  []uint32 // of each string in that, after a 0
