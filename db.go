@@ -118,6 +118,8 @@ type FullDB interface {
 	Update(ctx context.Context, u Update) (CorrectionResult, error)
 	// Delete is Update, but deletes the records.
 	Delete(ctx context.Context, s Selection) (CorrectionResult, error)
+	// LogWith is Log of one member's commits, or of those that an earlier root lacks.
+	LogWith(ctx context.Context, q LogQuery) ([]CommitInfo, error)
 	// DiffWith is Diff with a filter. With Stat it returns counts, and writes nothing.
 	DiffWith(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error)
 	// SyncToFile writes the pending and carried commits, signed as they are. It needs no link, and they stay aboard.

@@ -235,22 +235,7 @@ func (p *Peer) commitInfo(c core.Logged) CommitInfo {
 
 // Log implements DB.
 func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, error) {
-	ctx = op.Begin(ctx)
-	ctx = p.core.OfflineIfAtSea(fetch.ForReading(ctx), root)
-	named, err := p.core.DB.Roots.Resolve(ctx, root)
-	if err != nil {
-		return nil, p.core.ExplainIfOffline(ctx, err)
-	}
-	commits, err := p.core.Blame.Log(ctx, p.core.DB, named.Version, max(limit, 0))
-	for _, c := range commits {
-		p.core.Directory.Want(c.Invite)
-	}
-	p.core.FetchNames(ctx)
-	log := make([]CommitInfo, len(commits))
-	for i, c := range commits {
-		log[i] = p.commitInfo(c)
-	}
-	return log, peer.Unseen(p.core.ExplainIfOffline(ctx, err), "only the commits aboard are listed, and most of other members' are not")
+	return p.LogWith(ctx, LogQuery{Root: root, Limit: limit})
 }
 
 // Writers implements DB.

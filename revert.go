@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,11 @@ import (
 // RevertOptions say what to undo.
 // The switches that the command line has too are explained at their flags, in cmd/tidewater/revert.go.
 type RevertOptions struct {
-	Root    string `json:"root"` // that the commit, import or revert returned
+	Root string `json:"root"` // that the commit, import or revert returned
+	// Author, a member's name or id, and Since, a root, take its place together: all that member's commits which the head has
+	// and Since lacks are undone, or none is.
+	Author  string `json:"author,omitempty"`
+	Since   string `json:"since,omitempty"`
 	Message string `json:"message,omitempty"`
 	Ask     bool   `json:"ask,omitempty"` // as in CommitOptions
 	// Anyway takes a root that another command may have returned too: that of a commit which an older version made,
@@ -26,6 +31,7 @@ type RevertOptions struct {
 // RevertResult describes the commit that undoes another. Edits counts the records that it changed, and may be 0.
 type RevertResult struct {
 	CommitResult
+	Commits        int         `json:"commits,omitempty"` // that were undone, if they were given by their author
 	LeftAlone      []LeftAlone `json:"left_alone"`
 	LeftAloneCount int64       `json:"left_alone_count"`
 	// OutOfReach is how many of those were left because no station is in reach. The same revert in port undoes them.
@@ -50,13 +56,15 @@ type LeftAlone struct {
 // Revert implements DB.
 func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error) {
 	ctx = op.Begin(ctx)
-	if o.Root == "" {
-		return RevertResult{}, op.BadInput("name the root of the commit or import to undo")
+	if byAuthor := o.Author != "" && o.Since != ""; byAuthor == (o.Root != "") || !byAuthor && o.Author+o.Since != "" {
+		return RevertResult{}, op.BadInput("name the root of the commit or import to undo, or else both an author and the root since which to undo its commits")
 	}
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return RevertResult{}, err
 	}
-	ctx = p.core.OfflineIfAtSea(ctx, o.Root)
+	if ctx = p.core.OfflineIfAtSea(ctx, o.Root); o.Author != "" {
+		return p.revertAll(ctx, o)
+	}
 	options := revert.Options{Message: o.Message, Ask: o.Ask, Anyway: o.Anyway}
 	if op.Timeout(ctx) > 0 && !p.core.IsStation() { // to find out takes the whole timeout, so it waits until it must know
 		options.Probe = func(reading context.Context) context.Context {
@@ -78,6 +86,30 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if err != nil {
 		return RevertResult{}, p.core.ExplainAtHead(ctx, explainRevert(err, o.Root, core.IsOffline(ctx)))
 	}
+	return p.reverted(ctx, done), nil
+}
+
+func (p *Peer) revertAll(ctx context.Context, o RevertOptions) (RevertResult, error) {
+	var done revert.Result
+	commits, err := p.selectCommits(ctx, p.core.DB.Head(), LogQuery{Author: o.Author, Since: o.Since})
+	if err == nil && len(commits) == 0 {
+		return RevertResult{}, op.BadInput("this peer's head has no commit of %q that %s lacks, so nothing was undone; sync first, or give an earlier root", o.Author, o.Since)
+	} else if err == nil {
+		text := cmp.Or(o.Message, fmt.Sprintf("Undo the commits of %s since %s", o.Author, o.Since))
+		done, err = revert.RunAll(ctx, p.core.DB, commits, revert.Options{Message: text, Ask: o.Ask})
+	}
+	if core.IsOffline(ctx) && (errors.Is(err, ErrUnreachable) || errors.Is(err, ErrPartial)) {
+		return RevertResult{}, op.Unreachable("no station is in reach, and those commits and their records are not all aboard, so nothing was undone; " +
+			"give the same command in port")
+	} else if err != nil {
+		return RevertResult{}, p.core.ExplainAtHead(ctx, explainRevert(err, "those commits", false))
+	}
+	result := p.reverted(ctx, done)
+	result.Commits = len(commits)
+	return result, nil
+}
+
+func (p *Peer) reverted(ctx context.Context, done revert.Result) RevertResult {
 	p.core.NoteWrite()
 	result := RevertResult{
 		CommitResult: CommitResult{Root: done.Root.String(), Edits: done.Records},
@@ -90,7 +122,7 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 		check := p.searchCheck(ctx, named.Version, Filter{}, nil)
 		result.Unjudged = splits.Notes(p.core.DB.Views.SplitsOf(fetch.ForTrees(ctx), check, done.Regained))
 	}
-	return result, nil
+	return result
 }
 
 func explainRevert(err error, root string, atSea bool) error {

@@ -20,8 +20,7 @@ all, it says on stderr what is missing, and exits 3. Given both a root and --tim
 it waits for the whole answer.`
 
 func (a *app) logCommand() *cobra.Command {
-	var root string
-	var limit int
+	var q tidewater.LogQuery
 	var writers bool
 	cmd := &cobra.Command{
 		Use:   "log",
@@ -30,18 +29,19 @@ func (a *app) logCommand() *cobra.Command {
 one, and the copies that a repair or a rescue has made, which keep their times.
 
 ` + atSeaHelp,
-		Example: "  tidewater log --limit 5",
+		Example: "  tidewater log --limit 5\n  tidewater log --author Skua --since published",
 		Args:    cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			if writers {
-				return a.logWriters(root)
+				return a.logWriters(q.Root)
 			}
-			if limit < 1 {
+			if q.Limit < 1 {
 				return op.BadInput("--limit must be at least 1")
+			} else if q.Since != "" && !cmd.Flags().Changed("limit") {
+				q.Limit = 0
 			}
 			commits, err := ask(a, func(ctx context.Context, db tidewater.FullDB) ([]tidewater.CommitInfo, error) {
-				ctx = a.checkStale(ctx, db, root)
-				return db.Log(ctx, root, limit)
+				return db.LogWith(a.checkStale(ctx, db, q.Root), q)
 			})
 			if err = a.orPart(err); err != nil {
 				return err
@@ -53,12 +53,16 @@ one, and the copies that a repair or a rescue has made, which keep their times.
 			})
 		},
 	}
-	addRootFlag(cmd, &root)
-	cmd.Flags().IntVarP(&limit, "limit", "n", 50, "list at most `N` commits")
+	addRootFlag(cmd, &q.Root)
+	cmd.Flags().Var((*once)(&q.Author), "author", "list only the commits of the `MEMBER` with this name or id")
+	cmd.Flags().Var((*once)(&q.Since), "since", "list only the commits that this `ROOT` lacks, and all of them unless --limit is given")
+	cmd.Flags().IntVarP(&q.Limit, "limit", "n", 50, "list at most `N` commits")
 	// Reads only the root's log, where a full log took 33 s for 638 commits (journal/scale.md); its own time is not recorded. Off, as it
 	// leaves out all earlier commits. Turn it on to learn which commits a root holds.
 	cmd.Flags().BoolVar(&writers, "writers", false, "list only each writer's latest commit, which is quick at any size")
-	cmd.MarkFlagsMutuallyExclusive("limit", "writers")
+	for _, other := range []string{"limit", "author", "since"} {
+		cmd.MarkFlagsMutuallyExclusive(other, "writers")
+	}
 	return cmd
 }
 

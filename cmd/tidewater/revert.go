@@ -14,8 +14,8 @@ import (
 func (a *app) revertCommand() *cobra.Command {
 	var o tidewater.RevertOptions
 	cmd := &cobra.Command{
-		Use:   "revert ROOT",
-		Short: "Undo a commit or an import, and print the new root",
+		Use:   "revert ROOT | --author MEMBER --since ROOT",
+		Short: "Undo a commit, an import or a member's hand-in, and print the new root",
 		Long: `Revert commits the undoing of the commit, import or revert that printed ROOT, whoever
 made it; log lists them. What it replaced comes back, with its conflicts and credits.
 
@@ -39,17 +39,24 @@ printed is no command's, and is refused. A commit that an older version made nee
 --anyway, as an import that wrote nothing may have printed its root too. So does
 such a version's rescue of several writers, as it may have current members' commits.
 
-After you revert an import of your own, importing the file again adds its rows.`,
-		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"`,
-		Args:    noEmptyArgs(cobra.ExactArgs(1)),
+After you revert an import of your own, importing the file again adds its rows.
+
+With --author and --since it undoes all the commits that log lists with those, as if
+each were reverted in turn, the newest first. That is one command, which is saved
+whole or not at all. At sea it makes no commit unless it can reach every record.`,
+		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"
+  tidewater revert --author Skua --since published`,
+		Args: noEmptyArgs(cobra.MaximumNArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			o.Root = args[0]
+			o.Root = optionalArg(args, 0)
 			return a.askingFirst("", &o.Ask, nil, func() error { return a.revert(o) })
 		},
 	}
 	// It lets a commit from before there were headers be undone. It is off, as the root may have been printed by a later command
 	// that wrote nothing. Turn it on once log shows that the commit is the right one. See journal/revert-by-states.md.
 	cmd.Flags().BoolVar(&o.Anyway, "anyway", false, "undo an earlier version's commit or rescue, which may not be what you mean")
+	cmd.Flags().Var((*once)(&o.Author), "author", "undo the commits of the `MEMBER` with this name or id")
+	cmd.Flags().Var((*once)(&o.Since), "since", "of those, undo the ones that this `ROOT` lacks")
 	addMessageFlag(cmd, &o.Message)
 	return cmd
 }
@@ -77,7 +84,7 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 		}
 	}
 	none := either(r.LeftAloneCount == 0, "There was nothing to undo.", "Nothing was undone.")
-	a.hint("%s", either(r.Edits == 0, none, "Reverted "+count(r.Edits, "record")+"."))
+	a.hint("%s", either(r.Edits == 0, none, "Reverted "+count(r.Edits, "record")+either(r.Commits > 0, " of "+count(int64(r.Commits), "commit"), "")+"."))
 	if r.OutOfReach > 0 {
 		a.hint("No station is in reach. To undo the other %s, revert %s again in port.", count(r.OutOfReach, "record"), printable(o.Root))
 	}

@@ -51,6 +51,16 @@ func (p *Peer) Name(ctx context.Context, who, name string) error {
 	return err
 }
 
+// Recognize returns the test of whether a member is the one with a name or an id.
+func (p *Peer) Recognize(ctx context.Context, who string) (func(member.Member) bool, error) {
+	isIt := func(m member.Member) bool { return m.ID.String() == who }
+	if known, _ := p.Directory.Known(); isIt(p.Self.Member()) || slices.ContainsFunc(known, func(c directory.Call) bool { return isIt(c.Member) }) {
+		return isIt, nil
+	}
+	invite, err := p.inviteOf(ctx, who)
+	return func(m member.Member) bool { return m.Invite == invite }, err
+}
+
 // inviteOf returns the invite key of a member that is given by its token, name or id.
 func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
 	if invited, err := member.Redeem(who); err == nil {

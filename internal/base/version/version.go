@@ -6,9 +6,9 @@
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
 //	2027-01-10  folder 11    Roots have seals, and edits name their rows. What earlier builds left unclear is marked.
-//	2027-01-10  protocol 12  Roots carry seals, and freshness is proved. Edits name their rows.
-//	2027-01-10  shore 12     Two sides build each root, and seal it.
-//	2027-01-10  socket 13    Commands name their folder. Answers count what they could not judge.
+//	2027-01-10  protocol 13  Questions have sums, measurements and missing fields. Groups are sent as tables.
+//	2027-01-10  shore 13     The same. Heartbeats tell of deposals and of the partner's work, and orders of gaps.
+//	2027-01-10  socket 14    Summaries have sums. Commits can be listed and undone by member.
 package version
 
 import (
@@ -20,14 +20,14 @@ const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
 	Folder = 11
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 12
+	Protocol = 13
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
-	// ones would give wrong answers: those before protocol 12 would misread new commits or answers.
-	OldestProtocol = 12
+	// ones would give wrong answers: those before protocol 13 would take a measurement for a field that no record has.
+	OldestProtocol = 13
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 12
+	Shore = 13
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 13
+	Socket = 14
 )
 
 // build is set by the linker; see the Makefile.

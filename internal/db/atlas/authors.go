@@ -54,6 +54,12 @@ func (a *Authors) Of(ctx context.Context, d record.Dot) member.Member {
 	return answer.(func() member.Member)()
 }
 
+// Find is Of for a caller that must know, and will wait.
+func (a *Authors) Find(ctx context.Context, d record.Dot) (member.Member, error) {
+	credential, err := a.credential(ctx, d)
+	return member.Claimed(credential), err
+}
+
 func (a *Authors) credential(ctx context.Context, d record.Dot) ([]byte, error) {
 	db := a.db
 	if s, open := db.Commits.State(); db.cfg.Signer != nil && (d.Writer == s.Own.Tip.Writer || open != nil && d.Writer == open.Info.Writer) {

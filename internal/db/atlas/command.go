@@ -54,7 +54,7 @@ func (db *DB) Write(ctx context.Context, c head.Command) (commits []core.Logged,
 // startDrafts drafts a command's edits in the background, until stop returns.
 func (db *DB) startDrafts(ctx context.Context, c head.Command) (drafts func() ([]head.Draft, error), stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	drafts = sync.OnceValues(func() ([]head.Draft, error) { return db.Commits.Draft(ctx, c.Edits, c.DraftOptions) })
+	drafts = sync.OnceValues(func() ([]head.Draft, error) { return db.Commits.DraftCommand(ctx, c) })
 	go drafts()
 	return drafts, func() { cancel(); _, _ = drafts() }
 }

@@ -54,6 +54,7 @@ type lister struct {
 	db       *atlas.DB
 	limit    int
 	frontier *frontier
+	first    map[record.Writer]uint64 // the least number that is wanted, if there is one
 	runs     []history.Info
 	read     []core.Logged
 	seen     map[chunk.Hash]bool // the commits in read
@@ -119,7 +120,7 @@ func (l *lister) rivals(ctx context.Context, e *listEntry) ([]*listEntry, error)
 func (l *lister) readRun(ctx context.Context, e *listEntry) (entries []*listEntry, err error) {
 	commits, err := l.db.ReadRun(ctx, l.runs[e.index], nil)
 	for _, c := range commits {
-		if c.Dot.Seq <= e.dot.Seq && !l.seen[c.Hash] {
+		if l.first[c.Dot.Writer] <= c.Dot.Seq && c.Dot.Seq <= e.dot.Seq && !l.seen[c.Hash] {
 			entries = append(entries, &listEntry{dot: c.Dot, hash: c.Hash, parent: c.Parent, index: len(l.read)})
 			l.seen[c.Hash], l.read = true, append(l.read, c)
 		}

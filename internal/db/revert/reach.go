@@ -337,7 +337,7 @@ func (r *reverter) checkStillReadable(ctx context.Context, _ *chunk.Batch, _ []c
 		}
 		return err
 	}
-	err = r.eachEdit(func(e record.Edit) error {
+	add := func(e record.Edit) error {
 		if e.Op != record.Seen {
 			batch, size = append(batch, e.Clone()), size+e.Size()
 		}
@@ -345,11 +345,16 @@ func (r *reverter) checkStillReadable(ctx context.Context, _ *chunk.Batch, _ []c
 			return nil
 		}
 		return check()
-	})
-	if err != nil {
-		return err
 	}
-	return check()
+	for _, s := range r.sortedSteps() {
+		if err = r.editsOf(s)(add); err == nil {
+			err = check()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkedBytes bounds the edits that checkStillReadable holds.

@@ -3,19 +3,22 @@
 // Each record that the command edits is read before it, after it and at the head, and those three states decide
 // what is written (undo.go). No later commit's edits are read, so the cost doesn't grow with what has happened since.
 // Where the command's values stand beside another's, that one's parent is looked up too (beside.go).
-// At sea a record may be out of reach; reach.go says what can be done for it even so.
+// At sea a record may be out of reach; reach.go says what can be done for it even so. spans.go undoes many commands.
 package revert
 
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/head"
+	"tidewater/internal/db/view"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -89,6 +92,10 @@ func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Resu
 	if t.parent = t.first().Parent; o.Base != nil && slices.Equal(t.parent.Bases, root.Version.Bases) {
 		t.parent = o.Base.With(t.parent.Tips...)
 	}
+	return t.run(ctx, db, o)
+}
+
+func (t *target) run(ctx context.Context, db *atlas.DB, o Options) (Result, error) {
 	for {
 		if result, err := attempt(ctx, db, t, o); !errors.Is(err, errOvertaken) {
 			return result, err
@@ -108,7 +115,8 @@ type reverter struct {
 	recopies *recopies
 	places   map[place]*occupants
 
-	edits   *extsort.Set // by id
+	edits   *extsort.Set // by step and id
+	steps   map[step]bool
 	writer  *extsort.Writer
 	credits credit.Tally // the commits whose values come back
 	deleted int          // other members' records, if Ask is set
@@ -132,7 +140,7 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 	if err := r.undoAll(trees); err != nil {
 		return Result{}, err
 	}
-	if r.result.Records == 0 && r.result.OutOfReach > 0 {
+	if r.result.OutOfReach > 0 && (r.result.Records == 0 || t.spans != nil) {
 		return Result{}, errAtSea
 	}
 	if err := atlas.Unconfirmed(r.deleted, 0); err != nil {
@@ -145,8 +153,9 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 func (r *reverter) undoAll(ctx context.Context) error {
 	var done int64
 	r.writer, r.credits, r.result.Regained = r.edits.NewWriter(), credit.Tally{}, splits.Census{}
-	err := r.target.eachBatch(func(keys prolly.Keys, edits []edit) error {
-		verdicts, err := r.decideBatch(ctx, keys, edits)
+	r.steps = map[step]bool{{}: true}
+	err := view.EachKeys(r.target.edits, func(keys prolly.Keys) error {
+		verdicts, err := r.decideBatch(ctx, keys)
 		for i := 0; i < len(verdicts) && err == nil; i++ {
 			err = r.record(index.ID(keys[i]), verdicts[i])
 		}
@@ -160,30 +169,45 @@ func (r *reverter) undoAll(ctx context.Context) error {
 	return cmp.Or(err, r.writer.Close())
 }
 
-// record adds a verdict to the commit and to the result.
-func (r *reverter) record(id []byte, v verdict) error {
-	if v.left != nil {
-		r.result.Left, r.result.LeftCount = append(r.result.Left, Left{string(id), slices.Clone(v.left)}), r.result.LeftCount+1
-	}
-	if slices.Equal(v.left, waitsForPort.left) {
-		if record.IsTaxon(id) { // the entries of two editions make no classification
-			return errAtSea
+// record adds the verdicts on one record to the commit and to the result.
+func (r *reverter) record(id []byte, verdicts []verdict) error {
+	var left []string
+	for _, v := range verdicts {
+		if slices.Equal(v.left, waitsForPort.left) {
+			if record.IsTaxon(id) { // the entries of two editions make no classification
+				return errAtSea
+			}
+			r.result.OutOfReach++
 		}
-		r.result.OutOfReach++
+		if v.left != nil {
+			fresh := slices.DeleteFunc(slices.Clone(v.left), func(field string) bool { return slices.Contains(left, field) })
+			left = append(append([]string{}, left...), fresh...)
+		}
+		r.result.Regained.Ask(v.regained)
+		for _, d := range v.credits {
+			r.credits.AddDot(d)
+		}
+		if v.edit.Op != 0 {
+			r.steps[v.step] = true
+			if err := r.writer.Add(append(v.step.prefix(), id...), v.edit.Append(nil)); err != nil {
+				return err
+			}
+		}
 	}
-	if v.deletesOthers {
+	if left != nil {
+		r.result.Left, r.result.LeftCount = append(r.result.Left, Left{string(id), left}), r.result.LeftCount+1
+	}
+	if slices.ContainsFunc(verdicts, func(v verdict) bool { return v.deletesOthers }) {
 		r.deleted++
 	}
-	r.result.Regained.Ask(v.regained)
-	for _, d := range v.credits {
-		r.credits.AddDot(d)
-	}
-	if v.changesRecord() {
+	if slices.ContainsFunc(verdicts, verdict.changesRecord) {
 		r.result.Records++
-	} else if v.edit.Op == 0 {
-		return nil
 	}
-	return r.writer.Add(id, v.edit.Append(nil))
+	return nil
+}
+
+func (s step) prefix() []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(s.stage)<<32|uint64(s.turn))
 }
 
 // commit writes the edits on the head that was read, so that whatever is written meanwhile conflicts, and isn't replaced.
@@ -201,12 +225,17 @@ func (r *reverter) commit(ctx context.Context) (Result, error) {
 	}
 	c := head.Command{
 		Parent: r.head, Header: history.Header{Kind: history.Revert, Target: last.Origin()}, Messages: credits.Messages,
-		Edits: r.eachEdit, DraftOptions: head.DraftOptions{InParts: true, Count: r.edits.Rows()},
+		Edits: r.editsFrom(nil, nil), DraftOptions: head.DraftOptions{InParts: true, Count: r.edits.Rows()},
 	}
 	if core.IsOffline(ctx) {
 		c.Also = r.checkStillReadable
 	}
-	if r.target.inLedger() {
+	if r.target.spans != nil {
+		for _, s := range r.sortedSteps() {
+			c.Steps = append(c.Steps, head.Step{Target: r.target.stages[s.stage].target, Edits: r.editsOf(s)})
+		}
+	}
+	if r.target.stageOf(0).inLedger || slices.ContainsFunc(r.target.stages, func(s stage) bool { return s.inLedger }) {
 		c.Writer = head.ImportWriter
 	}
 	commits, err := r.db.Write(ctx, c)
@@ -217,17 +246,28 @@ func (r *reverter) commit(ctx context.Context) (Result, error) {
 	return r.result, nil
 }
 
-func (r *reverter) eachEdit(f func(record.Edit) error) error {
-	it := r.edits.Read(nil, nil)
-	defer it.Close()
-	for it.Next() {
-		e, err := record.DecodeEdit(it.Value())
-		if err == nil {
-			err = f(e)
+func (r *reverter) sortedSteps() []step {
+	return slices.SortedFunc(maps.Keys(r.steps), func(a, b step) int { return cmp.Or(a.stage-b.stage, a.turn-b.turn) })
+}
+
+// editsOf returns a step's edits, in order of id.
+func (r *reverter) editsOf(s step) head.Edits {
+	return r.editsFrom(s.prefix(), step{s.stage, s.turn + 1}.prefix())
+}
+
+func (r *reverter) editsFrom(first, end []byte) head.Edits {
+	return func(f func(record.Edit) error) error {
+		it := r.edits.Read(first, end)
+		defer it.Close()
+		for it.Next() {
+			e, err := record.DecodeEdit(it.Value())
+			if err == nil {
+				err = f(e)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
-		}
+		return it.Err()
 	}
-	return it.Err()
 }

@@ -84,7 +84,9 @@ type recordSight struct {
 }
 
 func (s *recordSight) saw(rival, earlier record.Dot) bool {
-	if !s.sawItsNumber(rival, earlier) {
+	if rival.Writer == unwritten {
+		return true
+	} else if !s.sawItsNumber(rival, earlier) {
 		return false
 	}
 	find, _ := s.apart.LoadOrStore([2]record.Dot{rival, earlier}, sync.OnceValues(func() (bool, error) {

@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/core"
-	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -32,6 +31,10 @@ type target struct {
 	rescue  bool
 	carried []history.Tip
 	parent  history.Version // of the first commit, as it is to be read
+	// These are nil for one command: see spans.go. tips are those of the one span that is being read.
+	spans, commands division
+	stages          []stage
+	tips            []history.Tip
 }
 
 // An edit is what a target did to one record.
@@ -42,6 +45,7 @@ type edit struct {
 	removesNothing bool
 	// besideCarried is set if a rescue's copy that stays has edited the record too. Only editsOf knows that.
 	besideCarried bool
+	repeated      bool // it stands for several
 }
 
 func (e edit) append(dst []byte) []byte {
@@ -101,16 +105,21 @@ func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bo
 	return t, nil
 }
 
-// readCommits reads a command from its last commit back, and passes on a row for each edit. check is called once that one is read.
-func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip, row func(key, value []byte) error, check func() error) error {
+// editAdder returns what passes on the row of an edit of one of the commits.
+func (t *target) editAdder(row func(key, value []byte) error) func(part int, e record.Edit) error {
 	var key, value []byte
-	add := func(part int, e record.Edit) error {
+	return func(part int, e record.Edit) error {
 		_, listed := record.CutReplaced(e.Fields)
 		t.whole = t.whole || e.Op.Whole()
 		key = index.DocKey(key[:0], e.ID)
 		value = edit{op: e.Op, part: part, removesNothing: e.Op == record.Import && len(listed) == 0}.append(value[:0])
 		return row(key, value)
 	}
+}
+
+// readCommits reads a command from its last commit back, and passes on a row for each edit. check is called once that one is read.
+func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip, row func(key, value []byte) error, check func() error) error {
+	add := t.editAdder(row)
 	for found := true; found; {
 		c, err := db.Commits.ReadCommit(ctx, tip, func(e record.Edit) error { return add(len(t.commits), e) })
 		if t.commits = append(t.commits, c); err == nil && len(t.commits) == 1 {
@@ -184,22 +193,14 @@ func (t *target) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Ver
 // versions returns the roots before and after the target.
 func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after history.Version, err error) {
 	before, err = db.Roots.Trusted(ctx, t.parent)
+	if t.tips != nil {
+		return before, before.With(t.tips...), err
+	}
 	tips := make([]history.Tip, len(t.commits))
 	for i, c := range t.commits {
 		tips[i] = c.Tip()
 	}
 	return before, before.With(append(tips, t.carried...)...), err
-}
-
-// eachBatch passes f the target's records in order; see view.EachKeys.
-func (t *target) eachBatch(f func(prolly.Keys, []edit) error) error {
-	return view.EachKeys(t.edits, func(keys prolly.Keys) error {
-		edits, err := t.editsOf(keys)
-		if err != nil {
-			return err
-		}
-		return f(keys, edits)
-	})
 }
 
 // editsOf returns the first edit of each of some consecutive records. One that was too large for an edit has several.
@@ -213,11 +214,17 @@ func (t *target) editsOf(keys prolly.Keys) ([]edit, error) {
 			edits = append(edits, e)
 			continue
 		}
-		beside := edits[n-1].besideCarried || t.rescue && (e.op == record.Seen || edits[n-1].op == record.Seen)
-		if e.part > edits[n-1].part {
-			edits[n-1] = e
-		}
-		edits[n-1].removesNothing, edits[n-1].besideCarried = false, beside
+		edits[n-1] = t.firstOf(edits[n-1], e)
 	}
 	return edits, it.Err()
+}
+
+// firstOf returns the edit that stands for two of one record.
+func (t *target) firstOf(a, b edit) edit {
+	beside := a.besideCarried || t.rescue && (a.op == record.Seen || b.op == record.Seen)
+	if b.part > a.part {
+		a = b
+	}
+	a.removesNothing, a.besideCarried, a.repeated = false, beside, true
+	return a
 }

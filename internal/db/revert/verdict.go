@@ -21,7 +21,11 @@ type verdict struct {
 	credits       []record.Dot
 	deletesOthers bool
 	regained      []splits.Place // where the record was, and now is not
+	step          step
 }
+
+// A step is edits that are committed together, after those of the steps before. One command takes one.
+type step struct{ stage, turn int }
 
 var waitsForPort = verdict{left: []string{OutOfReachField}}
 
@@ -33,12 +37,24 @@ const (
 	decidedAtOnce = 256
 )
 
-func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []edit) ([]verdict, error) {
+// decideBatch returns the verdicts on each of some consecutive records.
+func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys) ([][]verdict, error) {
+	if r.target.spans != nil {
+		return r.decideSpans(ctx, keys)
+	}
+	edits, err := r.target.editsOf(keys)
+	if err != nil {
+		return nil, err
+	}
 	readings, err := r.reader.read(ctx, keys, edits)
 	if err != nil {
 		return nil, err
 	}
-	ctx = r.reader.context(ctx)
+	verdicts, err := r.decideAll(r.reader.context(ctx), keys, edits, readings)
+	return slices.Collect(slices.Chunk(verdicts, 1)), err
+}
+
+func (r *reverter) decideAll(ctx context.Context, keys prolly.Keys, edits []edit, readings []reading) ([]verdict, error) {
 	if err := r.findOccupants(ctx, readings); err != nil {
 		return nil, err
 	}
@@ -54,7 +70,7 @@ func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []ed
 			return err
 		})
 	}
-	err = g.Wait()
+	err := g.Wait()
 	if err == nil && core.IsOffline(ctx) {
 		err = r.reader.keepReadable(ctx, verdicts)
 	}
@@ -66,7 +82,7 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading,
 	switch {
 	case e.op == record.Seen && r.target.rescue:
 		return verdict{left: []string{CarriedField}}, nil
-	case e.op == record.Seen && r.target.inLedger():
+	case e.op == record.Seen && r.target.stageOf(e.part).inLedger:
 		return verdict{edit: record.NewSeen(id, nil)}, nil // so that the row counts when it comes again
 	case read.withdrawn && read.stored[now].Live(): // a later commit has brought the record back
 		return verdict{left: []string{record.DeletedField}}, nil
@@ -143,7 +159,7 @@ func (r *reverter) isOthers(ctx context.Context, s record.State) (is bool) {
 	s.Dots(func(d record.Dot) {
 		if d.Writer == r.target.last().Dot.Writer {
 			is = is || !r.target.own
-		} else {
+		} else if d.Writer != unwritten {
 			is = is || !r.authors.IsOwn(ctx, d)
 		}
 	})

@@ -188,12 +188,16 @@ func (s *server) tellPendingUnjudged(out *reply, r *http.Request) {
 }
 
 func (s *server) commits(out *reply, r *http.Request) error {
-	limit, err := limitOf(r.URL.Query(), 50)
+	p, usual := r.URL.Query(), int64(50)
+	if p.Has("since") {
+		usual = 0
+	}
+	limit, err := limitOf(p, usual)
 	if err != nil {
 		return err
 	}
 	stale := s.stale(r, "root")
-	commits, err := s.db.Log(r.Context(), r.URL.Query().Get("root"), int(limit))
+	commits, err := s.db.LogWith(r.Context(), tidewater.LogQuery{Root: p.Get("root"), Author: p.Get("author"), Since: p.Get("since"), Limit: int(limit)})
 	return out.perhapsPartial(r, withStale(map[string]any{"commits": list(commits)}, stale), err)
 }
 

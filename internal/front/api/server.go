@@ -119,7 +119,7 @@ func (s *server) routes() []route {
 		{"GET /api/conflicts", []string{"root", "limit", "skip", "id", "partial", "choices"}, s.conflicts},
 		{"GET /api/pending", with("limit", "after"), s.pending},
 		{"GET /api/pending/edits", with(), s.pendingEdits},
-		{"GET /api/log", []string{"root", "limit", "partial"}, s.commits},
+		{"GET /api/log", []string{"root", "author", "since", "limit", "partial"}, s.commits},
 		{"GET /api/diff", diffParams(), s.diff},
 		{"GET /api/members", []string{"partial"}, s.members},
 		{"GET /api/measure", with(), s.measure},

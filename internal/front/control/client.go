@@ -133,7 +133,7 @@ func (c *Client) Diff(ctx context.Context, a, b string, w io.Writer) error {
 }
 
 func (c *Client) Log(ctx context.Context, root string, limit int) ([]tidewater.CommitInfo, error) {
-	return call[[]tidewater.CommitInfo](ctx, c, "log", logArgs{root, limit})
+	return c.LogWith(ctx, tidewater.LogQuery{Root: root, Limit: limit})
 }
 
 func (c *Client) Writers(ctx context.Context, root string) ([]tidewater.WriterTip, error) {

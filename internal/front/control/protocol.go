@@ -81,11 +81,6 @@ type verifyArgs struct {
 	Options tidewater.VerifyOptions
 }
 
-type logArgs struct {
-	Root  string
-	Limit int
-}
-
 // errorClasses are the errors that errors.Is still finds after the crossing.
 // Their positions are part of the protocol.
 func errorClasses() []error {

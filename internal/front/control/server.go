@@ -92,6 +92,7 @@ func routes(mux *router, db tidewater.FullDB) http.Handler {
 	handle(mux, "resolve", db.Resolve)
 	handle(mux, "revert", db.Revert)
 	bulkRoutes(mux, db)
+	reviewRoutes(mux, db)
 
 	handleDownload(mux, "query", db.Query)
 	handleDownload(mux, "summary", db.Summary)
@@ -116,9 +117,6 @@ func routes(mux *router, db tidewater.FullDB) http.Handler {
 	})
 	handleDownload(mux, "diff", func(ctx context.Context, p pair, w io.Writer) (none, error) {
 		return none{}, db.Diff(ctx, p.First, p.Second, w)
-	})
-	handle(mux, "log", func(ctx context.Context, a logArgs) ([]tidewater.CommitInfo, error) {
-		return db.Log(ctx, a.Root, a.Limit)
 	})
 	handle(mux, "writers", db.Writers)
 	handle(mux, "history", func(ctx context.Context, p pair) (tidewater.History, error) {

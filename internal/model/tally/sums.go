@@ -7,12 +7,12 @@ import (
 	"tidewater/internal/model/unjudged"
 )
 
-// Sums is a tally in the form that is sent. Equal tallies have equal sums.
+// Sums is a tally in the form that is sent. Equal tallies have equal sums. Keys 3 and 4 had the groups of protocol 12.
 type Sums struct {
 	Records     int64   `cbor:"1,keyasint,omitempty"`
 	OtherDatums int64   `cbor:"2,keyasint,omitempty"`
-	Groups      []byte  `cbor:"3,keyasint,omitempty"` // a table, with each group's figures
-	Copies      []byte  `cbor:"4,keyasint,omitempty"` // a table of the measurements of events
+	Groups      []byte  `cbor:"12,keyasint,omitempty"` // a table, with each group's figures
+	Copies      []byte  `cbor:"13,keyasint,omitempty"` // a table of the measurements of events
 	Chart       *Chart  `cbor:"5,keyasint,omitempty"`
 	Points      []Point `cbor:"6,keyasint,omitempty"`
 	// TooManyGroups stands for a tally that has failed with ErrTooManyGroups.

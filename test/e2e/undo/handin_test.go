@@ -1,0 +1,78 @@
+package undo_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+// scribble makes a random commit of a few records, or none if it is refused.
+func scribble(dice *rand.Rand, p *TestPeer) {
+	id, value := fmt.Sprint("r", dice.IntN(6)), dice.IntN(1000)
+	field := []string{"sex", "lifeStage", "behavior"}[dice.IntN(3)]
+	doc := fmt.Sprintf(`{"occurrenceID":%q,%q:"%d"}`, id, field, value)
+	var err error
+	switch n := dice.IntN(10); {
+	case n < 5:
+		_, err = p.Commit(Patient, strings.NewReader(fmt.Sprintf(`{"op":"patch","id":%q,"set":{%q:"%d"}}`, id, field, value)), CommitOptions{})
+	case n < 7:
+		_, err = p.Commit(Patient, strings.NewReader(`{"op":"put","doc":`+doc+`}`), CommitOptions{})
+	case n < 8:
+		_, err = p.Commit(Patient, strings.NewReader(fmt.Sprintf(`{"op":"delete","id":%q}`, id)), CommitOptions{})
+	default:
+		_, err = p.Import(Patient, strings.NewReader(doc), ImportOptions{})
+	}
+	if !errors.Is(err, ErrBadInput) && !errors.Is(err, ErrNotFound) {
+		Check(p.T, err)
+	}
+}
+
+func TestAHandInIsUndoneAsByEachRevertInTurn(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			dice := rand.New(rand.NewPCG(seed, 67))
+			f := NewFleet(t, 1, 4)
+			skua, other, atOnce, inTurn := f.Join("boat"), f.Join("boat"), f.Join("boat"), f.Join("boat")
+			for range 4 {
+				scribble(dice, other)
+			}
+			since := other.MustSync().Root
+			skua.MustSync()
+			skua.MustCommit(Put(0))
+			for range 30 {
+				p := []*TestPeer{skua, skua, other}[dice.IntN(3)]
+				if scribble(dice, p); dice.IntN(3) == 0 {
+					p.MustSync()
+				}
+			}
+			for _, p := range []*TestPeer{skua, other, atOnce, inTurn} {
+				p.MustSync()
+			}
+			author, _ := skua.Member()
+			was, log := atOnce.All(""), Must(inTurn.LogWith(Patient, LogQuery{Author: author, Since: since}))
+			all := slices.DeleteFunc(Must(inTurn.Log(Patient, "", 0)), func(c CommitInfo) bool { return c.Peer != author })
+			if !slices.Equal(log, all) {
+				t.Fatalf("the member's log is %v, want %v", log, all)
+			}
+			for _, c := range log {
+				Must(inTurn.Revert(Patient, RevertOptions{Root: c.Root}))
+			}
+			undone := Must(atOnce.Revert(Patient, RevertOptions{Author: author, Since: since}))
+			want := inTurn.All("")
+			if atOnce.Shows("", want); undone.Commits != len(log) {
+				t.Errorf("%d commits were undone, want %d", undone.Commits, len(log))
+			}
+			other.Shows(atOnce.MustSync().Root, want)
+			Must(atOnce.Revert(Patient, RevertOptions{Root: undone.Root}))
+			atOnce.Shows("", was)
+		})
+	}
+}
