@@ -112,7 +112,7 @@ func (p *Peer) revertAll(ctx context.Context, o RevertOptions) (RevertResult, er
 func (p *Peer) reverted(ctx context.Context, done revert.Result) RevertResult {
 	p.core.NoteWrite()
 	result := RevertResult{
-		CommitResult: CommitResult{Root: done.Root.String(), Edits: done.Records},
+		CommitResult: CommitResult{Root: done.Root.String(), Edits: done.Records, Breaches: p.core.Rules.BreachesOf(ctx, done.Root.String())},
 		LeftAlone:    []LeftAlone{}, LeftAloneCount: done.LeftCount, OutOfReach: done.OutOfReach,
 	}
 	for _, left := range done.Left {

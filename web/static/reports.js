@@ -4,6 +4,7 @@ import { ask, count, el, link, panel, save, table, unseen } from './dom.js';
 import { isNumeral, plain } from './exact.js';
 import { pagedTable, pagesOf, windows } from './pages.js';
 import { inPageTerms } from './wording.js';
+import { showRules } from './rules.js';
 
 const pageSize = 1000;
 
@@ -22,6 +23,8 @@ export const reports = {
       'No search by area or date finds a record whose position or date is impossible.'),
     ...await pagedTable(['Record', 'Field', 'Value', 'Problem'], pages, f => [link(f.id, () => onRecord(f.id)), f.field, f.value, f.problem])];
   }),
+
+  rules: showRules,
 
   changes: async ({ root, ...search }) => {
     const since = await ask('Since which snapshot? Give its name, or its root.', 'Compare', { input: 'Snapshot' });

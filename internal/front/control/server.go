@@ -93,6 +93,7 @@ func routes(mux *router, db tidewater.FullDB) http.Handler {
 	handle(mux, "revert", db.Revert)
 	bulkRoutes(mux, db)
 	reviewRoutes(mux, db)
+	publishRoutes(mux, db)
 
 	handleDownload(mux, "query", db.Query)
 	handleDownload(mux, "summary", db.Summary)
