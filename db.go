@@ -126,6 +126,12 @@ type FullDB interface {
 	Delete(ctx context.Context, s Selection) (CorrectionResult, error)
 	// LogWith is Log of one member's commits, or of those that an earlier root lacks.
 	LogWith(ctx context.Context, q LogQuery) ([]CommitInfo, error)
+	// Review says what each member has committed that the head has and a root lacks. If since is empty, that is the root
+	// which this peer last published, or else the beginning.
+	Review(ctx context.Context, since string) (Review, error)
+	// Changes writes lines as Diff does, up to the newest settled root, which it returns for the next call to go on from.
+	// They are all the changes only if the error is nil. It hands nothing over, and leaves the head where it is.
+	Changes(ctx context.Context, q ChangesQuery, w io.Writer) (ChangesResult, error)
 	// DiffWith is Diff with a filter. With Stat it returns counts, and writes nothing.
 	DiffWith(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error)
 	// SyncToFile writes the pending and carried commits, signed as they are. It needs no link, and they stay aboard.

@@ -2,10 +2,14 @@ package tidewater
 
 import (
 	"context"
+	"errors"
+	"io"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/core"
+	"tidewater/internal/db/review"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/peer"
@@ -28,7 +32,12 @@ func (p *Peer) LogWith(ctx context.Context, q LogQuery) ([]CommitInfo, error) {
 		return nil, p.core.ExplainIfOffline(ctx, err)
 	}
 	commits, err := p.selectCommits(ctx, named.Version, q)
-	p.learnNames(ctx, commits)
+	for i, c := range commits {
+		if i == 0 || c.Invite != commits[i-1].Invite {
+			p.core.Directory.Want(c.Invite)
+		}
+	}
+	p.core.FetchNames(ctx)
 	log := make([]CommitInfo, len(commits))
 	for i, c := range commits {
 		log[i] = p.commitInfo(c)
@@ -57,11 +66,69 @@ func (p *Peer) selectCommits(ctx context.Context, v history.Version, q LogQuery)
 	return s.Log(ctx, p.core.DB, v, max(q.Limit, 0))
 }
 
-func (p *Peer) learnNames(ctx context.Context, commits []core.Logged) {
-	for i, c := range commits {
-		if i == 0 || c.Invite != commits[i-1].Invite {
-			p.core.Directory.Want(c.Invite)
+// A Review is what has come between two roots.
+type Review struct {
+	Since   string   `json:"since"`
+	Root    string   `json:"root"`
+	Stale   *Stale   `json:"stale,omitempty"`
+	HandIns []HandIn `json:"hand_ins"` // the latest first
+}
+
+// A HandIn is one member's commits. It counts the records that they edit by how those differ between the two roots, so a
+// record that two members have edited counts for both, and one that is as it was for neither.
+type HandIn struct {
+	Author
+	Commits  int64     `json:"commits"`
+	First    time.Time `json:"first"` // by that member's clock
+	Last     time.Time `json:"last"`
+	Added    int64     `json:"added"`
+	Changed  int64     `json:"changed"`
+	Removed  int64     `json:"removed"`
+	Breaches Breaches  `json:"breaches"` // of the rules in force, in those records as they are now
+}
+
+// Review implements FullDB.
+func (p *Peer) Review(ctx context.Context, since string) (Review, error) {
+	if since == "" {
+		published, err := p.Publications(ctx)
+		if since = p.core.DB.Empty().Hash.String(); err != nil {
+			return Review{}, err
+		} else if len(published) > 0 {
+			since = published[0].Source
 		}
 	}
+	return reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (Review, error) { return p.review(ctx, since) }, since)
+}
+
+func (p *Peer) review(ctx context.Context, since string) (Review, error) {
+	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), "")
+	from, _, err := p.core.DB.Roots.ResolveToRead(ctx, since) // which holds only the head
+	if err != nil {
+		return Review{}, p.core.ExplainIfOffline(ctx, err)
+	}
+	head, release, err := p.core.DB.Roots.ResolveToRead(ctx, "")
+	defer release()
+	if err != nil {
+		return Review{}, err
+	}
+	var all []review.HandIn
+	_, rules, err := p.core.Rules.InForce(ctx)
+	if err == nil {
+		all, err = review.HandIns(ctx, p.core.DB, from.Version, head.Version, rules)
+	}
+	if errors.Is(err, ErrPartial) {
+		return Review{}, op.Unreachable("no station is in reach, and what has come since %s is not all aboard; review it in port", since)
+	} else if err != nil {
+		return Review{}, p.core.Explain(ctx, err, from.Version, head.Version)
+	}
+	for _, h := range all {
+		p.core.Directory.Want(h.Member.Invite)
+	}
 	p.core.FetchNames(ctx)
+	r := Review{Since: from.Hash.String(), Root: head.Hash.String(), Stale: p.stale(""), HandIns: make([]HandIn, len(all))}
+	for i, h := range all {
+		first, last := time.UnixMilli(h.First).UTC(), time.UnixMilli(h.Last).UTC()
+		r.HandIns[i] = HandIn{p.author(h.Member), h.Commits, first, last, h.Added, h.Changed, h.Removed, h.Breaches}
+	}
+	return r, nil
 }

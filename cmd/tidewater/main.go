@@ -101,7 +101,7 @@ were unreachable within --timeout, so that any answer is only a part.`, exitDone
 	a.addGroup(root, "Setting up", a.initCommand(), a.inviteCommand(), a.joinCommand(), a.serveCommand())
 	a.addGroup(root, writing, a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.updateCommand(), a.deleteCommand(), a.resolveCommand(), a.revertCommand(), a.taxaCommand(), a.rulesCommand())
 	a.addGroup(root, "Reading", a.queryCommand(), a.exportCommand(), a.checklistCommand(), a.summaryCommand(), a.creditsCommand(), a.flawsCommand(), a.getCommand(), a.historyCommand(), a.conflictsCommand())
-	a.addGroup(root, "Roots", a.logCommand(), a.diffCommand(), a.tagCommand(), a.mergeCommand())
+	a.addGroup(root, "Roots", a.logCommand(), a.reviewCommand(), a.diffCommand(), a.changesCommand(), a.tagCommand(), a.mergeCommand())
 	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.pendingCommand(), a.syncCommand(), a.statusCommand())
 	a.addGroup(root, "Upkeep", a.verifyCommand(), a.repairCommand(), a.recomputeCommand(), a.gcCommand())
 	a.addGroup(root, "Members", a.membersCommand(), a.nameCommand(), a.revokeCommand(), a.retireCommand(), a.copiesCommand())

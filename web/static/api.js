@@ -11,7 +11,7 @@ const shutOut = 'That needs records which are not aboard, and the stations refus
 
 // These wait for a station: as long as the peer will while there is a link, however slow, and only briefly at sea.
 // Other reads answer from what is aboard, unless they name a timeout.
-const readsOfRecords = ['map', 'query', 'record', 'measure', 'checklist', 'summary', 'flaws', 'credits'];
+const readsOfRecords = ['map', 'query', 'record', 'measure', 'checklist', 'summary', 'flaws', 'credits', 'review'];
 const writes = ['commit', 'resolve', 'revert', 'tag', 'revoke', 'taxa/import']; // whose callers can't find out what became of them
 
 export const heartbeat = new Heartbeat();

@@ -15,6 +15,7 @@ import { Peer } from './peer.js';
 import { Results } from './results.js';
 import { Stations } from './stations.js';
 import { offerTaxaImport } from './taxa.js';
+import { Review } from './review.js';
 import { Undo } from './undo.js';
 
 const chart = window.L && window.topojson ? new Chart() : new NoChart();
@@ -25,6 +26,7 @@ const conflicts = new Conflicts();
 const peer = new Peer(chart, form);
 const activity = new Activity();
 const importer = new Importer();
+const review = new Review();
 const undo = new Undo();
 const corrections = new Corrections();
 const handOver = new HandOver();
@@ -64,8 +66,8 @@ addEventListener('popstate', () => {
   followAddress();
 });
 
-results.onRecord = chart.onRecord = activity.onRecord = undo.onRecord = id => editor.open(id);
-activity.onUndo = importer.onUndo = root => undo.revert(root);
+results.onRecord = chart.onRecord = activity.onRecord = review.onRecord = undo.onRecord = id => editor.open(id);
+activity.onUndo = review.onUndo = importer.onUndo = target => undo.revert(target);
 peer.onShowKept = filter => form.search(filter);
 const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = undo.onUndone = importer.onImported = () => {
   if (!results.refresh()) form.onReset();
@@ -84,7 +86,7 @@ let atlas, head, online, missed;
 peer.onStatus = status => {
   if (!atlas) editor.start(atlas = status.atlas);
   if (status.atlas !== atlas) return location.reload(); // another is served at this address, and nothing here is of that one
-  [activity.status, results.online] = [status, status.online];
+  [activity.status, review.status, results.online] = [status, status, status.online];
   conflicts.mayWrite = status.role !== 'reader';
   stations.show(status);
   handOver.show(status);

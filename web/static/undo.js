@@ -18,10 +18,12 @@ export class Undo {
   onUndone = () => {};
   onRecord = () => {};
 
-  async revert(root) {
+  /** Takes a root, or an author and the root since which. */
+  async revert(target) {
+    const what = typeof target === 'string' ? { root: target, anyway: true } : target;
     const result = await api
-      .askingFirst('Undo anyway', options => api.post('revert', { root, anyway: true, ...options }))
-      .catch(error => this.#refused(root, error));
+      .askingFirst('Undo anyway', options => api.post('revert', { ...what, ...options }))
+      .catch(error => what.root ? this.#refused(what.root, error) : Promise.reject(error));
     if (!result) return;
     this.onUndone();
     const row = ({ id, fields }) => [

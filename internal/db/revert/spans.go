@@ -111,7 +111,7 @@ func (t *target) stageOf(commit int) stage {
 func (t *target) standIn(ctx context.Context, db *atlas.DB, c core.Logged) bool {
 	ctx = fetch.AsBestEffort(ctx, nil)
 	named, err := db.Roots.Resolve(ctx, c.Hash.String())
-	if err != nil {
+	if err != nil && !errors.Is(err, core.ErrCollected) {
 		return false
 	}
 	base, ok := db.Roots.BaseFromCommits(ctx, named)

@@ -166,6 +166,15 @@ func TestAVoyage(t *testing.T) {
 	want(t, boat.get("/api/flaws?id_from=z"), "flaws.#.kind", `["rule"]`)
 	want(t, boat.get("/api/publications"), "publications", "[]")
 
+	since, me := boat.get("/api/changes").Get("root").Str, boat.get("/api/status").Get("peer").Str
+	want(t, boat.get("/api/review?since="+since), "hand_ins.#.added", "[1]", "hand_ins.0.breaches.first.0.id", `"z"`)
+	want(t, boat.get("/api/log?author="+me+"&since="+since), "commits.#", "1")
+	want(t, boat.get("/api/changes?wait=10ms&since="+since), "changes", "[]", "root", `"`+since+`"`)
+	boat.post("/api/sync", "{}")
+	want(t, boat.get("/api/changes?wait=30s&missing=eventDate&since="+since), "changes.#.id", `["z"]`)
+	want(t, boat.get("/api/summary?sum=n,measurement:x&id_from=z"), "groups.0.sum", `{"n":null,"measurement:x":null}`, "unjudged.#.kind", `["no_values","no_values"]`)
+	want(t, boat.post("/api/revert", `{"author":"`+me+`","since":"`+since+`"}`), "commits", "1", "edits", "1")
+
 	doc, _ := served()
 	for _, item := range doc.Paths.Map() {
 		for _, operation := range item.Operations() {

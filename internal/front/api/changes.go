@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
@@ -81,22 +83,27 @@ func (r *reply) perhapsPartial(request *http.Request, answer map[string]any, err
 // If omit isn't nil, it sees each line in turn, and those that it reports are no part of either.
 func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale, omit func(line []byte) bool,
 	write func(io.Writer) error) error {
+	return r.linesWith(request, name, withStale(map[string]any{}, stale), omit, write)
+}
+
+// linesWith is lines with more members, to which write may add.
+func (r *reply) linesWith(request *http.Request, name string, more map[string]any, omit func(line []byte) bool,
+	write func(io.Writer) error) error {
 	wanted, err := windowOf(request.URL.Query(), 1<<62)
 	if err != nil {
 		return err
 	}
 	var held scratch.Spool
 	defer held.Close()
-	var notes []byte
 	if err := write(&held); takesPart(request, err) {
-		unseen, _ := json.Marshal(err.Error())
-		notes = append([]byte(`,"unseen":`), unseen...)
+		more["unseen"] = err.Error()
 	} else if err != nil {
 		return err
 	}
-	if stale != nil {
-		text, _ := json.Marshal(stale) // its time is this peer's own
-		notes = append(append(notes, `,"stale":`...), text...)
+	var notes []byte
+	for _, name := range slices.Sorted(maps.Keys(more)) {
+		text, _ := json.Marshal(more[name]) // they are texts, and this peer's own times
+		notes = fmt.Appendf(notes, ",%q:%s", name, text)
 	}
 	all, err := held.Reader()
 	if err != nil {

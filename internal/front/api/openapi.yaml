@@ -429,8 +429,10 @@ paths:
   /api/log:
     get:
       operationId: log
-      summary: The latest commits, newest first. 50 by default.
-      parameters: [*timeout, *root, *limit, *partial]
+      summary: The latest commits, newest first. 50 by default, or with since all.
+      parameters: [*timeout, *root, *limit, *partial,
+        {name: author, in: query, description: "Only those of the member with this name or id.", schema: {type: string}},
+        {name: since, in: query, description: Only those that this root lacks., schema: {type: string}}]
       responses:
         "200":
           description: The commits.
@@ -481,6 +483,56 @@ paths:
                         before: {type: object, nullable: true}
                         after: {type: object, nullable: true}
                         unseen: {type: string, enum: [before, after], description: "The side that is left out, as it is not aboard."}
+        default: *error
+  /api/changes:
+    get:
+      operationId: changes
+      summary: The records that differ between a root and the newest settled one, and match every filter given at either.
+      parameters: [*timeout, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences, *aboard,
+        {name: since, in: query, description: "The root of the last answer. Without it, every record is new.", schema: {type: string}},
+        {name: wait, in: query, description: "How long to wait for a newer root, such as 30s, and at most 55s.", schema: {type: string}}]
+      responses:
+        "200":
+          description: All the changes, in order of id, and the root to give next time.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [changes, count, root]
+                properties:
+                  root: *hash
+                  count: *count
+                  changes: {type: array, items: {type: object, required: [id, before, after]}}
+        default: *error
+  /api/review:
+    get:
+      operationId: review
+      summary: What each member has committed that the head has and a root lacks.
+      parameters: [*timeout,
+        {name: since, in: query, description: "By default the root that this peer last published, or else the beginning.", schema: {type: string}}]
+      responses:
+        "200":
+          description: The members, the latest first. The records that a member has edited count by how they differ between the two roots.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [since, root, hand_ins]
+                properties:
+                  since: *hash
+                  root: *hash
+                  stale: *stale
+                  hand_ins:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [peer, commits, first, last, added, changed, removed, breaches]
+                      properties: {peer: {type: string}, name: {type: string}, yours: {type: boolean}, commits: {type: integer},
+                        first: {type: string, format: date-time}, last: {type: string, format: date-time},
+                        added: {type: integer}, changed: {type: integer}, removed: {type: integer}, breaches: {$ref: "#/components/schemas/Breaches"}}
         default: *error
   /api/members:
     get:
@@ -575,13 +627,14 @@ paths:
   /api/revert:
     post:
       operationId: revert
-      summary: Commit the undoing of the commit, import or revert that returned a root.
+      summary: Commit the undoing of the commit, import or revert that returned a root, or of all the commits of an author that the root since lacks.
       parameters: [*timeout]
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, required: [root], properties: {root: {type: string}, message: {type: string}, ask: *ask,
+            schema: {type: object, additionalProperties: false, oneOf: [{required: [root]}, {required: [author, since]}],
+              properties: {root: {type: string}, author: {type: string}, since: {type: string}, message: {type: string}, ask: *ask,
               anyway: {type: boolean, description: "Take a root that another command may have returned too: that of a commit which an older version made, or the settled root of another station's import. Also undo all of a rescue that doesn't say which commits were only carried."}}}
       responses:
         "200":
@@ -595,6 +648,7 @@ paths:
                 properties:
                   root: *hash
                   edits: {type: integer}
+                  commits: {type: integer, description: "How many were undone, if they were given by their author."}
                   left_alone_count: *count
                   unjudged: *unjudged
                   out_of_reach: {type: integer, description: "How many of those records were left because no station is in reach. The same request in port undoes them."}

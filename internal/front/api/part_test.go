@@ -20,7 +20,7 @@ func (shortDB) ExplainConflicts(context.Context, tidewater.ConflictQuery, io.Wri
 func (shortDB) DiffWith(context.Context, tidewater.DiffQuery, io.Writer) (tidewater.DiffStat, error) {
 	return tidewater.DiffStat{Fields: map[string]int64{}}, notAll
 }
-func (shortDB) Log(context.Context, string, int) ([]tidewater.CommitInfo, error) {
+func (shortDB) LogWith(context.Context, tidewater.LogQuery) ([]tidewater.CommitInfo, error) {
 	return nil, notAll
 }
 func (shortDB) OwnStatus(context.Context) (tidewater.Status, error)     { return tidewater.Status{}, nil }

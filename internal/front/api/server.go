@@ -124,6 +124,8 @@ func (s *server) routes() []route {
 		{"GET /api/pending/edits", with(), s.pendingEdits},
 		{"GET /api/log", []string{"root", "author", "since", "limit", "partial"}, s.commits},
 		{"GET /api/diff", diffParams(), s.diff},
+		{"GET /api/review", []string{"since"}, s.review},
+		{"GET /api/changes", with("since", "wait"), s.changes},
 		{"GET /api/members", []string{"partial"}, s.members},
 		{"GET /api/measure", with(), s.measure},
 		{"POST /api/commit", nil, s.commit},

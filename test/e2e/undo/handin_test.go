@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	. "tidewater"
 	. "tidewater/test/harness"
@@ -75,4 +76,72 @@ func TestAHandInIsUndoneAsByEachRevertInTurn(t *testing.T) {
 			atOnce.Shows("", was)
 		})
 	}
+}
+
+func rows(ids ...string) *strings.Reader {
+	return strings.NewReader(`{"occurrenceID":"` + strings.Join(ids, `","sex":"male"}`+"\n"+`{"occurrenceID":"`) + `","sex":"male"}`)
+}
+
+func TestOwnImportsCountAgainOnceTheirHandInIsUndone(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	boat := f.Join("boat")
+	author, _ := boat.Member()
+	Must(boat.Import(Patient, rows("early"), ImportOptions{}))
+	since := boat.MustSync().Root
+	Must(boat.Import(Patient, rows("early", "a", "b"), ImportOptions{}))
+	boat.MustCommit(SetA(`"sex":"female"`))
+	boat.MustSync()
+	Must(boat.Import(Patient, rows("a", "b", "c"), ImportOptions{}))
+	boat.MustSync()
+	Must(boat.Revert(Patient, RevertOptions{Author: author, Since: since}))
+	boat.Shows("", boat.All(since))
+	Must(boat.Import(Patient, rows("early", "a", "b", "c"), ImportOptions{}))
+	if got := f.Stations[0].All(boat.MustSync().Root); len(got) != 4 || strings.Contains(fmt.Sprint(got), "female") {
+		t.Errorf("after the next import, the records are %q", got)
+	}
+}
+
+func TestAHandInAtSeaIsUndoneWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(300)
+	boat := f.Join("boat")
+	author, _ := boat.Member()
+	boat.MustCommit(Patch(1, `"count":1`))
+	boat.MustSync()
+	f.Stations[0].Rewrite(300, 1)
+	sailed := boat.MustSync().Root
+	f.CutOff(true)
+	Must(boat.Import(Patient, rows("a", "b"), ImportOptions{}))
+	last := Must(boat.Import(Patient, rows("c"), ImportOptions{})).Root
+
+	soon := WithTimeout(Patient, time.Second)
+	if _, err := boat.Revert(soon, RevertOptions{Author: author, Since: f.Loaded}); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("with a record out of reach, the error is %v", err)
+	} else if head := Must(boat.Status(Patient)).Root; head != last {
+		t.Errorf("a refused revert has moved the head")
+	}
+	if undone := Must(boat.Revert(soon, RevertOptions{Author: author, Since: sailed})); undone.Edits != 3 || undone.LeftAloneCount != 0 {
+		t.Errorf("of the rows that were added at sea: %+v", undone)
+	}
+	f.CutOff(false)
+	f.Stations[0].Shows(boat.MustSync().Root, f.Stations[0].All(sailed))
+}
+
+func TestAHandInOnACollectedRootIsUndone(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	f.Load(200)
+	station, boat := f.Stations[0], f.Join("boat")
+	author, _ := boat.Member()
+	boat.MustCommit(Put(1000))
+	boat.MustCommit(Remove(1))
+	station.Rewrite(1, 1)
+	since := station.MustSync().Root
+	Eventually(t, "the root was collected", func() bool { station.CollectWith(Brief); return station.HasGivenUp(f.Loaded) })
+	want := station.All("")
+	boat.MustSync()
+	Must(station.Revert(Patient, RevertOptions{Author: author, Since: since}))
+	station.Shows("", want)
 }
