@@ -113,10 +113,10 @@ func TestAHandInAtSeaIsUndoneWholeOrNotAtAll(t *testing.T) {
 	f.Stations[0].Rewrite(300, 1)
 	sailed := boat.MustSync().Root
 	f.CutOff(true)
-	Must(boat.Import(Patient, rows("a", "b"), ImportOptions{}))
-	last := Must(boat.Import(Patient, rows("c"), ImportOptions{})).Root
-
 	soon := WithTimeout(Patient, time.Second)
+	Must(boat.Import(soon, rows("a", "b"), ImportOptions{}))
+	last := Must(boat.Import(soon, rows("c"), ImportOptions{})).Root
+
 	if _, err := boat.Revert(soon, RevertOptions{Author: author, Since: f.Loaded}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("with a record out of reach, the error is %v", err)
 	} else if head := Must(boat.Status(Patient)).Root; head != last {
