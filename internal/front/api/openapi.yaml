@@ -89,6 +89,7 @@ paths:
             text/plain: {}
             application/vnd.apache.parquet: {}
             application/zip: {}
+        "206": {description: "A range of the answer that was made for the last HEAD of this address, with its ETag."}
         default: *error
   /api/map:
     get:

@@ -84,6 +84,7 @@ type server struct {
 	Options
 	views   views
 	tickets tickets
+	held    heldAnswers
 }
 
 // A route is one operation of openapi.yaml.
@@ -183,8 +184,10 @@ func (r *reply) result(v any, err error) error {
 
 func (s *server) handle(rt route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.held.serveRange(w, r) {
+			return
+		}
 		out := &reply{header: http.Header{}}
-		defer out.Close()
 		ctx, err := checkParams(r, rt.params)
 		if err == nil {
 			err = rt.handler(out, r.WithContext(ctx))
@@ -193,6 +196,12 @@ func (s *server) handle(rt route) http.Handler {
 		if err == nil {
 			body, err = out.Reader()
 		}
+		if err == nil && r.Method == http.MethodHead && r.URL.Path == "/api/query" {
+			if err = s.held.hold(w, r, out, body); err == nil {
+				return
+			}
+		}
+		defer out.Close()
 		if err != nil {
 			s.fail(w, r, err)
 			return

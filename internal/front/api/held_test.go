@@ -1,0 +1,54 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"tidewater"
+)
+
+type countedQueries struct {
+	tidewater.FullDB
+	n atomic.Int64
+}
+
+func (c *countedQueries) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
+	c.n.Add(1)
+	return c.FullDB.Query(ctx, q, w)
+}
+
+// DuckDB asks so, and refuses a range of another length, or with another ETag than the HEAD had.
+func TestRangesAfterAHeadAreOfOneAnswer(t *testing.T) {
+	t.Parallel()
+	const path = "/api/query?format=geoparquet"
+	db := &countedQueries{FullDB: newStation(t, 3000)}
+	s := newSite(t, db, Options{})
+	whole, _ := s.do(http.StatusOK, "GET", path, "", "Range", "bytes=0-9") // nothing is held yet
+	_, head := s.do(http.StatusOK, "HEAD", path, "")
+	s.post("/api/commit", `{"edits":[{"op":"delete","id":"r0000"}]}`)
+	queries, tag := db.n.Load(), head.Header.Get("ETag")
+	var joined strings.Builder
+	for at := int64(0); at < head.ContentLength; at += 4096 {
+		part, response := s.do(http.StatusPartialContent, "GET", path, "", "Range", fmt.Sprintf("bytes=%d-%d", at, at+4095))
+		if joined.WriteString(part.Raw); tag == "" || response.Header.Get("ETag") != tag {
+			t.Fatalf("the ETag was %q, and is %q", tag, response.Header.Get("ETag"))
+		}
+	}
+	if joined.String() != whole.Raw || db.n.Load() != queries {
+		t.Errorf("the ranges have %d of %d bytes, and took %d queries", joined.Len(), len(whole.Raw), db.n.Load()-queries)
+	}
+	for _, method := range []string{"GET", "HEAD"} {
+		if _, later := s.do(http.StatusOK, method, path, ""); later.Header.Get("Tidewater-Records") != "2999" || later.Header.Get("ETag") == tag {
+			t.Errorf("a later %s has the headers %v", method, later.Header)
+		}
+	}
+	for i := range maxHeld {
+		s.do(http.StatusOK, "HEAD", fmt.Sprint(path, "&limit=", i+1), "")
+	}
+	s.do(http.StatusOK, "GET", path, "", "Range", "bytes=0-9")
+}
