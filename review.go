@@ -57,21 +57,31 @@ func (p *Peer) selectCommits(ctx context.Context, v history.Version, q LogQuery)
 		}
 	}
 	if q.Since != "" {
-		since, err := p.core.DB.Roots.Resolve(ctx, q.Since)
+		since, err := p.resolveLog(ctx, q.Since)
 		if err != nil {
 			return nil, err
 		}
 		s.Since = since.Version
 	}
-	return s.Log(ctx, p.core.DB, v, max(q.Limit, 0))
+	return s.Log(fetch.AsBestEffort(ctx, nil), p.core.DB, v, max(q.Limit, 0))
+}
+
+// resolveLog resolves a root of which only the log is wanted. That is kept when the root is collected.
+func (p *Peer) resolveLog(ctx context.Context, root string) (history.Named, error) {
+	named, err := p.core.DB.Roots.Resolve(fetch.AsBestEffort(ctx, nil), root)
+	if errors.Is(err, ErrCollected) && len(named.Version.Bases) > 0 {
+		err = nil
+	}
+	return named, err
 }
 
 // A Review is what has come between two roots.
 type Review struct {
-	Since   string   `json:"since"`
-	Root    string   `json:"root"`
-	Stale   *Stale   `json:"stale,omitempty"`
-	HandIns []HandIn `json:"hand_ins"` // the latest first
+	Since    string     `json:"since"`
+	Root     string     `json:"root"`
+	Stale    *Stale     `json:"stale,omitempty"`
+	HandIns  []HandIn   `json:"hand_ins"`           // the latest first
+	Unjudged []Unjudged `json:"unjudged,omitempty"` // says so if Since has been collected
 }
 
 // A HandIn is one member's commits. It counts the records that they edit by how those differ between the two roots, so a
@@ -97,12 +107,21 @@ func (p *Peer) Review(ctx context.Context, since string) (Review, error) {
 			since = published[0].Source
 		}
 	}
-	return reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (Review, error) { return p.review(ctx, since) }, since)
+	r, err := reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (Review, error) { return p.review(ctx, since, false) }, since)
+	if errors.Is(err, ErrCollected) {
+		r, err = p.review(op.Afresh(ctx), since, true)
+		r.Unjudged = []Unjudged{{Kind: "collected", Message: "That root has been collected, so the counts go by the records as they are now: " +
+			"one that was replaced counts as added, and one that was undone counts still. Tag a root to compare with it for longer."}}
+	}
+	return r, err
 }
 
-func (p *Peer) review(ctx context.Context, since string) (Review, error) {
+func (p *Peer) review(ctx context.Context, since string, collected bool) (Review, error) {
 	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), "")
-	from, _, err := p.core.DB.Roots.ResolveToRead(ctx, since) // which holds only the head
+	from, err := p.resolveLog(ctx, since)
+	if err == nil && !collected {
+		from, _, err = p.core.DB.Roots.ResolveToRead(ctx, since) // which holds only the head
+	}
 	if err != nil {
 		return Review{}, p.core.ExplainIfOffline(ctx, err)
 	}
@@ -114,7 +133,7 @@ func (p *Peer) review(ctx context.Context, since string) (Review, error) {
 	var all []review.HandIn
 	_, rules, err := p.core.Rules.InForce(ctx)
 	if err == nil {
-		all, err = review.HandIns(ctx, p.core.DB, from.Version, head.Version, rules)
+		all, err = review.HandIns(ctx, p.core.DB, from.Version, head.Version, collected, rules)
 	}
 	if errors.Is(err, ErrPartial) {
 		return Review{}, op.Unreachable("no station is in reach, and what has come since %s is not all aboard; review it in port", since)

@@ -2,10 +2,7 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -15,28 +12,11 @@ import (
 
 const samples = "../../internal/front/dwc/testdata/"
 
-// TestDataManagersGuide runs the page's examples in one folder. A command starts with "$ ", and goes on to the end of its
-// quotes or its here-document. The lines after it must be in its output, with … for any text.
 func TestDataManagersGuide(t *testing.T) {
 	t.Parallel()
-	page, err := os.ReadFile("../../docs/publishing.md")
-	archive, errArchive := os.ReadFile(samples + "dwca-nsbs-v1.6.zip")
-	dir := t.TempDir()
-	if err != nil || errArchive != nil || os.WriteFile(filepath.Join(dir, "dwca-nsbs-v1.6.zip"), archive, 0o600) != nil {
-		t.Fatal(err, errArchive)
-	}
-	example, ran := regexp.MustCompile(`(?s)^((?:[^\n]*<<EOF\n.*?\nEOF|'[^']*'|[^\n])+)\n?(.*)`), 0
-	for _, block := range regexp.MustCompile("(?s)```console(\n.*?)\n```").FindAllStringSubmatch(string(page), -1) {
-		for _, text := range strings.Split(block[1], "\n$ ")[1:] {
-			parts := example.FindStringSubmatch(text)
-			cmd := exec.Command("sh", "-c", parts[1])
-			cmd.Dir = dir
-			out, err := cmd.CombinedOutput()
-			want := regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(parts[2]), "…", ".*"))
-			if ran++; err != nil || !want.Match(out) {
-				t.Fatalf("$ %s\n%s\n%v; want\n%s", parts[1], out, err, parts[2])
-			}
-		}
+	g, ran := openGuide(t, "publishing.md"), 0
+	for _, block := range g.blocks("console") {
+		ran += g.run(block)
 	}
 	if ran < 15 {
 		t.Errorf("only %d examples were found", ran)

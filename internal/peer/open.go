@@ -127,7 +127,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	shore := inquiry.New(p.Exchange, busy)
 	if cfg.Shore = shore; p.IsStation() {
 		p.ids = blame.NewIDIndex(filepath.Join(dir, "scratch"), busy)
-		p.lookups = shore.Lookups(p.ids)
+		p.lookups, p.saveSummaries = shore.Lookups(p.ids), shore.Remember(filepath.Join(dir, "summaries"))
 		hooks.FindEdits = p.lookups.FindEdits
 	}
 	cfg.MetAuthor = func(m member.Member) { p.Directory.Want(m.Invite) }
@@ -206,6 +206,7 @@ func (p *Peer) Close() (err error) {
 		p.Background.Wait()
 		if p.ids != nil {
 			p.ids.Close()
+			p.saveSummaries()
 		}
 		if p.DB != nil {
 			err = errors.Join(err, p.DB.Close())

@@ -41,7 +41,7 @@ export class Review {
       ...[h.added, h.changed, h.removed].map(n => n.toLocaleString('en')),
       h.breaches.count ? link(h.breaches.count.toLocaleString('en'), () => this.#breaches(h, again)) : '0',
       this.status.role === 'reader' ? '' : action('Undo all', () => this.#undo(h, answer.since, words))];
-    return [age(answer), el('p', {}, `${count(answer.hand_ins.length, 'member')} made commits since ${words}. `,
+    return [age(answer), ...(answer.unjudged ?? []).map(({ message }) => el('p', { className: 'advice' }, message)), el('p', {}, `${count(answer.hand_ins.length, 'member')} made commits since ${words}. `,
       'Records count by how they differ now, so what is undone or mended does not.'),
     ...await pagedTable(['Member', 'Latest', 'Commits', 'Added', 'Changed', 'Removed', 'Breaches', ''], pagesOf(answer.hand_ins, 200), row),
     this.#chooser()];

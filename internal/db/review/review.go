@@ -13,9 +13,12 @@ import (
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/rules"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 // A HandIn is one member's commits. It counts the records that they edit by how those differ between the two roots, so a
@@ -29,22 +32,25 @@ type HandIn struct {
 }
 
 // HandIns lists those of the commits that to has and since lacks, the latest first. The rules may be nil.
-func HandIns(ctx context.Context, db *atlas.DB, since, to history.Version, r *rules.Rules) ([]HandIn, error) {
+// If only the log of since is left, it must be told so, and goes by what each record says of its own past.
+func HandIns(ctx context.Context, db *atlas.DB, since, to history.Version, collected bool, r *rules.Rules) ([]HandIn, error) {
 	commits, err := blame.Selection{Since: since}.Log(ctx, db, to, 0)
 	if err != nil {
 		return nil, err
 	}
 	all, places := byMember(commits)
-	edited := db.Config().Space.NewSet() // id → the place of a member who has edited it
+	edited := db.Config().Space.NewSet() // a document's key → the place of a member who has edited it
 	defer edited.Close()
 	w := edited.NewWriter()
 	var place [4]byte
+	var key []byte
 	err = blame.EditsOf(ctx, db, commits, func(commit int, e record.Edit) error {
 		if e.Op == record.Seen {
 			return nil
 		}
 		binary.BigEndian.PutUint32(place[:], places[commits[commit].Author])
-		return w.Add(e.ID, place[:])
+		key = index.DocKey(key[:0], e.ID)
+		return w.Add(key, place[:])
 	})
 	if err = cmp.Or(err, w.Close()); err != nil {
 		return nil, err
@@ -52,16 +58,41 @@ func HandIns(ctx context.Context, db *atlas.DB, since, to history.Version, r *ru
 	it := edited.Read(nil, nil)
 	defer it.Close()
 	more, editors := it.Next(), []uint32(nil)
-	err = db.Views.Diff(ctx, view.DiffQuery{From: since, To: to}, func(d view.Difference) error {
-		for editors = editors[:0]; more && bytes.Compare(it.Key(), d.ID) <= 0; more = it.Next() {
-			if i := binary.BigEndian.Uint32(it.Value()); bytes.Equal(it.Key(), d.ID) && !slices.Contains(editors, i) {
+	count := func(id []byte, was bool, now record.State) error {
+		key = index.DocKey(key[:0], id)
+		for editors = editors[:0]; more && bytes.Compare(it.Key(), key) <= 0; more = it.Next() {
+			if i := binary.BigEndian.Uint32(it.Value()); bytes.Equal(it.Key(), key) && !slices.Contains(editors, i) {
 				editors = append(editors, i)
-				all[i].add(d, r)
+				all[i].add(id, was, now, r)
 			}
 		}
 		return it.Err()
+	}
+	if collected {
+		return all, eachByItsPast(ctx, db, since, to, edited, count)
+	}
+	return all, db.Views.Diff(ctx, view.DiffQuery{From: since, To: to}, func(d view.Difference) error { return count(d.ID, d.Before.Live(), d.After) })
+}
+
+// eachByItsPast passes f some records as they are at to, and whether they still have a value that since held.
+func eachByItsPast(ctx context.Context, db *atlas.DB, since, to history.Version, keys *extsort.Set, f func(id []byte, was bool, now record.State) error) error {
+	s, err := db.Views.Snapshot(ctx, to, view.SnapshotOptions{})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	past := history.NewPast(ctx, db.Reader(), since)
+	return view.EachKeys(keys, func(keys prolly.Keys) error {
+		states, err := s.States(ctx, keys)
+		for i := 0; i < len(states) && err == nil; i++ {
+			was := !states[i].Live()
+			states[i].Sources(func(s record.Source) { was = was || past.Has(s.Origin) })
+			if id := index.ID(keys[i]); !record.IsTaxon(id) {
+				err = f(id, was, states[i])
+			}
+		}
+		return cmp.Or(err, past.Err())
 	})
-	return all, err
 }
 
 // byMember counts some commits, of which the newest is first, and gives each author's place.
@@ -79,14 +110,14 @@ func byMember(commits []core.Logged) (all []HandIn, places map[[32]byte]uint32) 
 	return all, places
 }
 
-func (h *HandIn) add(d view.Difference, r *rules.Rules) {
+func (h *HandIn) add(id []byte, was bool, now record.State, r *rules.Rules) {
 	switch {
-	case !d.Before.Live():
+	case !was:
 		h.Added++
-	case !d.After.Live():
+	case !now.Live():
 		h.Removed++
 	default:
 		h.Changed++
 	}
-	r.CheckRecord(d.ID, d.After, h.Breaches.Add)
+	r.CheckRecord(id, now, h.Breaches.Add)
 }

@@ -525,6 +525,7 @@ paths:
                   since: *hash
                   root: *hash
                   stale: *stale
+                  unjudged: *unjudged
                   hand_ins:
                     type: array
                     items:

@@ -27,6 +27,8 @@ type Sifter struct {
 	large   *semaphore.Weighted // is held by the one question that may have more than manyGroups, or a long list of ids
 	// Both are by a segment's hash, so they never go stale.
 	summaries, answers cache
+	path               string // see Remember
+	loading            sync.Once
 }
 
 // manyGroups take some 5 MiB.
@@ -61,6 +63,7 @@ type run struct {
 func (s *Sifter) Answer(ctx context.Context, reader fetch.Reader, q Question, segments []prolly.Subtree, done func()) (Answer, error) {
 	r := &run{Sifter: s, Question: q, reader: reader, entries: map[string]record.State{}, names: taxa.Names{}}
 	defer r.close()
+	s.loading.Do(s.load)
 	if err := r.prepare(ctx); err != nil {
 		return Answer{}, err
 	}

@@ -75,7 +75,8 @@ func (d *draft) encode() []byte {
 type cache struct {
 	mu         sync.Mutex
 	young, old map[cacheKey][]byte
-	bytes      int // of the young
+	bytes      int  // of the young
+	learnt     bool // a value has been put that it didn't have
 }
 
 type cacheKey struct {
@@ -109,5 +110,7 @@ func (c *cache) put(key cacheKey, value []byte) {
 	if c.young == nil || c.bytes > generationBytes {
 		c.old, c.young, c.bytes = c.young, map[cacheKey][]byte{}, 0
 	}
+	_, isOld := c.old[key]
+	c.learnt = c.learnt || !isOld
 	c.young[key], c.bytes = value, c.bytes+len(value)+entryBytes
 }

@@ -29,8 +29,8 @@ type derived struct {
 	facet Facet
 }
 
-// parseDerived returns nil for any other condition. lists says whether a field in a record's lists counts as its own.
-func parseDerived(text string, lists bool) (*derived, error) {
+// parseDerived returns nil for any other condition.
+func parseDerived(text string) (*derived, error) {
 	test := func(of func(record.State) bool, want bool) (*derived, error) {
 		holds := func(s record.State) bool { return s.Live() && of(s) == want }
 		return &derived{holds, testFacet(text, holds)}, nil
@@ -46,7 +46,7 @@ func parseDerived(text string, lists bool) (*derived, error) {
 	if bounds, ok := strings.CutPrefix(text, duringPrefix); ok {
 		return parseDuring(bounds)
 	} else if field, ok := strings.CutPrefix(text, missingPrefix); ok {
-		return parseMissing(field, lists)
+		return parseMissing(field)
 	} else if parts := depthCondition.FindStringSubmatch(text); parts != nil {
 		return parseDepth(parts[1], parts[2])
 	}

@@ -117,7 +117,7 @@ func (c *condition) facet() Facet {
 
 // UnnamedFacet returns the facet of OnlyUnnamed.
 func UnnamedFacet() Facet {
-	d, _ := parseDerived(OnlyUnnamed, false)
+	d, _ := parseDerived(OnlyUnnamed)
 	return d.facet
 }
 

@@ -65,7 +65,7 @@ func Compile(f Filter) (*Matcher, error) {
 		} else if (text == withLists || text == withoutLists) && cmp.Or(m.lists, text) == text {
 			m.lists = text
 			continue
-		} else if test, err := parseDerived(text, !slices.Contains(f.Where, withoutLists)); err != nil {
+		} else if test, err := parseDerived(text); err != nil {
 			return nil, err
 		} else if test != nil {
 			m.derived = append(m.derived, test)
@@ -77,7 +77,7 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 		m.conditions = append(m.conditions, c)
 	}
-	if m.lists != "" && len(m.conditions) == 0 && !slices.ContainsFunc(m.derived, (*derived).isOfMissing) {
+	if m.lists != "" && len(m.conditions) == 0 {
 		return nil, op.BadInput("where %q says how conditions on fields are read; give one too, or leave it out", m.lists)
 	}
 	m.noteAbnormal(f)

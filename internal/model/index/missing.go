@@ -2,7 +2,6 @@ package index
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 
 	"tidewater/internal/base/op"
@@ -15,7 +14,8 @@ const missingPrefix = "_missing="
 func Missing(field string) string { return missingPrefix + field }
 
 // parseMissing is as wary of a slip as a condition is, for every record lacks a field that is misspelt.
-func parseMissing(text string, lists bool) (*derived, error) {
+// It always looks in lists: were _lists=false to widen a filter, Within would be wrong.
+func parseMissing(text string) (*derived, error) {
 	name, quoted := unquote(text)
 	var c condition
 	err := c.setField(name, quoted)
@@ -25,16 +25,15 @@ func parseMissing(text string, lists bool) (*derived, error) {
 	if err != nil {
 		return nil, op.BadInput("missing %q: %w", text, err)
 	}
-	lists = lists && c.listed
 	holds := func(s record.State) bool {
 		has := c.ofID || !s.Live()
 		c.Each(s, func(r Reading) { has = has || !IsBlank(r.Value) })
-		if !has && lists {
+		if !has && c.listed {
 			c.eachListed(s, func(text []byte) { has = has || len(text) > 0 })
 		}
 		return !has
 	}
-	return &derived{holds, testFacet(fmt.Sprint(missingPrefix, name, " ", lists), holds)}, nil
+	return &derived{holds, testFacet(missingPrefix+name, holds)}, nil
 }
 
 func (d *derived) isOfMissing() bool { return strings.HasPrefix(d.facet.Name, missingPrefix) }

@@ -44,6 +44,12 @@ func New(x *exchange.Exchange, busy func() bool) *Shore {
 	return sh
 }
 
+// Remember has a station keep in a file what it has learnt of its segments. Call save once it has stopped answering.
+func (sh *Shore) Remember(path string) (save func()) {
+	sh.sifter.Remember(path)
+	return sh.sifter.Save
+}
+
 // Ask implements core.Shore.
 func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) (sift.Outcome, error) {
 	var v verdict

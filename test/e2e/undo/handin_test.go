@@ -3,6 +3,7 @@ package undo_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -144,4 +145,29 @@ func TestAHandInOnACollectedRootIsUndone(t *testing.T) {
 	boat.MustSync()
 	Must(station.Revert(Patient, RevertOptions{Author: author, Since: since}))
 	station.Shows("", want)
+}
+
+func TestAHandInSinceACollectedRoot(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	f.Load(200)
+	station := f.Stations[0]
+	station.Rewrite(1, 1)
+	Eventually(t, "the root was collected", func() bool { station.CollectWith(Brief); return station.HasGivenUp(f.Loaded) })
+	want, boat := station.All(""), f.Join("boat")
+	boat.MustCommit(Put(1000), Remove(1), Patch(2, `"count":1`))
+	boat.MustSync()
+	manager := f.Join("boat")
+	for _, p := range []*TestPeer{station, manager} {
+		r := Must(p.Review(Patient, f.Loaded))
+		if h := r.HandIns[0]; len(r.HandIns) != 2 || len(r.Unjudged) != 1 || h.Added != 1 || h.Changed != 1 || h.Removed != 1 {
+			t.Errorf("the review is %+v", r)
+		}
+		if _, err := p.Changes(Patient, ChangesQuery{Since: f.Loaded}, io.Discard); !errors.Is(err, ErrCollected) {
+			t.Errorf("the feed's error is %v", err)
+		}
+	}
+	author, _ := boat.Member()
+	Must(manager.Revert(Patient, RevertOptions{Author: author, Since: f.Loaded}))
+	manager.Shows("", want)
 }
