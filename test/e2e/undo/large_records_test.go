@@ -70,7 +70,7 @@ func TestRecordBeyondItsSummary_isSearchedWhole(t *testing.T) {
 	s, reader := addPhotos(f.Stations[0], 17), f.Join("reader")
 	check := func(p *TestPeer) {
 		t.Helper()
-		for condition, want := range map[string]int64{"vesselCallSign=Skua": 1, "vesselCallSign=Tern": 0} {
+		for condition, want := range map[string]int64{"vesselCallSign=Skua": 1, "vesselCallSign=Tern": 0, Missing("vesselCallSign"): 0, Missing("zone"): 1} {
 			for _, count := range []bool{true, false} {
 				q := Query{Filter: Filter{Where: []string{condition}}, Count: count}
 				if got := Must(p.Query(Patient, q, io.Discard)).Records; got != want {
