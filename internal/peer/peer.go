@@ -52,28 +52,26 @@ var (
 
 // A Peer is one member of an atlas, with its folder open. It is safe for concurrent use.
 type Peer struct {
-	options  Options
-	Log      *slog.Logger
-	Self     *member.Identity
-	Rosters  *member.RosterStore
-	Store    *chunk.Store
-	Node     *link.Node
-	Exchange *exchange.Exchange
-	DB       *atlas.DB
-	Blame    blame.Shore
-	ids      *blame.IDIndex  // of a station
-	lookups  inquiry.Lookups // likewise
-	// saveSummaries is set with ids.
-	saveSummaries func()
-	Importer      *importer.Importer
-	Rules         *rulebook.Book
-	Boat          boat.Boat
-	Directory     *directory.Directory
-	marker        station.RestartMarker // of a station
-	stamp         *stamp.Stamp
-	stamped       atomic.Uint64 // the marker's changes, when the stamp was last made or found
-	catchingUp    op.Lock
-	Level         atomic.Pointer[member.Roster] // under which a station at rest last found its head fit to use
+	options    Options
+	Log        *slog.Logger
+	Self       *member.Identity
+	Rosters    *member.RosterStore
+	Store      *chunk.Store
+	Node       *link.Node
+	Exchange   *exchange.Exchange
+	DB         *atlas.DB
+	Blame      blame.Shore
+	ids        *blame.IDIndex  // of a station
+	lookups    inquiry.Lookups // likewise
+	Importer   *importer.Importer
+	Rules      *rulebook.Book
+	Boat       boat.Boat
+	Directory  *directory.Directory
+	marker     station.RestartMarker // of a station
+	stamp      *stamp.Stamp
+	stamped    atomic.Uint64 // the marker's changes, when the stamp was last made or found
+	catchingUp op.Lock
+	Level      atomic.Pointer[member.Roster] // under which a station at rest last found its head fit to use
 
 	Ctx        context.Context // ends with Close
 	stop       context.CancelFunc
@@ -92,6 +90,8 @@ type Peer struct {
 	mu      sync.Mutex
 	station *station.Station // while this peer works as one
 	serving bool
+
+	saveSummaries func() // is set with ids
 }
 
 func (p *Peer) IsStation() bool { return p.Self.Role() == member.Station }

@@ -57,7 +57,7 @@ func (r attempt) sift(ctx context.Context, segment prolly.Subtree) (a Answer, er
 	} else {
 		a, err = r.locate(ctx, segment, m, within)
 	}
-	if err == nil {
+	if err == nil && (a.Sums == nil || len(a.Sums.Groups)+len(a.Sums.Copies) < maxCached) {
 		r.answers.put(key, history.Marshal(a))
 	}
 	return a, err
@@ -110,11 +110,13 @@ func (r attempt) count(ctx context.Context, segment prolly.Subtree, m *index.Mat
 	}
 	t, _ := tally.New(*r.Tally) // prepare has checked it
 	defer t.Release()
-	err := r.scan(ctx, segment, m.Facets(), func(_ *prolly.Subtree, id []byte, s record.State) error {
-		if r.excepted(id) {
-			return nil
-		}
-		return t.AddIfMatch(m, id, s)
+	err := t.InBatches(func() error {
+		return r.scan(ctx, segment, m.Facets(), func(_ *prolly.Subtree, id []byte, s record.State) error {
+			if r.excepted(id) {
+				return nil
+			}
+			return t.AddIfMatch(m, id, s)
+		})
 	})
 	if t.Records+t.AtEdge.N == 0 && len(t.Cut()) == 0 {
 		return Answer{}, err

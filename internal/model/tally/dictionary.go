@@ -7,11 +7,12 @@ import (
 )
 
 // A dictionary numbers byte strings from 0, as they come. Half of a large summary's lookups are of something new. A map
-// would allocate each of those, and hash it again whenever it grows.
+// would allocate each of those, and hash it again whenever it grows: see journal/adding-up.md.
 type dictionary struct {
-	text  []byte
-	ends  []uint32 // of each string in that, after a 0
-	slots []slot   // at most half are taken
+	text    []byte
+	ends    []uint32 // of each string in that, after a 0
+	slots   []slot   // at most half are taken
+	touched byte     // keeps the compiler from dropping reads that only fill the cache
 }
 
 type slot struct {
@@ -29,8 +30,12 @@ func (d *dictionary) number(b []byte) int32 {
 	if 2*len(d.ends) >= len(d.slots) {
 		d.grow(1)
 	}
-	hash, mask := uint32(maphash.Bytes(seed, b)), uint32(len(d.slots)-1)
-	for i := hash; ; i++ {
+	return d.find(uint32(maphash.Bytes(seed, b)), b)
+}
+
+// find is number once there is room.
+func (d *dictionary) find(hash uint32, b []byte) int32 {
+	for i, mask := hash, uint32(len(d.slots)-1); ; i++ {
 		if s := &d.slots[i&mask]; s.next == 0 {
 			if cap(d.text)-len(d.text) < len(b) {
 				d.text = slices.Grow(d.text, len(d.text)+len(b))
@@ -69,9 +74,30 @@ func (d *dictionary) grow(more int) {
 	}
 }
 
-// home returns the first slot in which a string is looked for. The dictionary has been grown.
-func (d *dictionary) home(b []byte) []slot {
-	return d.slots[uint32(maphash.Bytes(seed, b))&uint32(len(d.slots)-1):][:1]
+// atOnce is how many strings are looked up together.
+const atOnce = 32
+
+// numbers is number for up to atOnce strings. A lookup waits for memory three times in a row, so it first takes each of
+// those steps for them all, and the processor waits only once.
+func (d *dictionary) numbers(into []int32, strings [][]byte) {
+	d.grow(len(strings))
+	var hashes, places [atOnce]uint32
+	for i, b := range strings {
+		hashes[i] = uint32(maphash.Bytes(seed, b))
+	}
+	mask := uint32(len(d.slots) - 1)
+	for i := range strings {
+		places[i] = uint32(max(d.slots[hashes[i]&mask].next-1, 0))
+	}
+	for i := range strings {
+		places[i] = d.ends[places[i]]
+	}
+	for i := 0; i < len(strings) && len(d.text) > 0; i++ {
+		d.touched += d.text[min(int(places[i]), len(d.text)-1)]
+	}
+	for i, b := range strings {
+		into[i] = d.find(hashes[i], b)
+	}
 }
 
 func (d *dictionary) reset() {

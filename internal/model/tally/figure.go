@@ -1,7 +1,9 @@
 package tally
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 
 	"github.com/cockroachdb/apd/v3"
 
@@ -31,10 +33,10 @@ func (f *Figure) add(n *apd.Decimal, unit string) { f.join(1, n, n, n, unit, uni
 
 func (f *Figure) join(numbers int64, sum, least, greatest *apd.Decimal, unit, otherUnit string) {
 	first := f.Numbers == 0
-	if first || least.Cmp(&f.least) < 0 {
+	if first || compare(least, &f.least) < 0 {
 		f.least.Set(least)
 	}
-	if first || greatest.Cmp(&f.greatest) > 0 {
+	if first || compare(greatest, &f.greatest) > 0 {
 		f.greatest.Set(greatest)
 	}
 	if first || unit < f.Unit {
@@ -42,6 +44,20 @@ func (f *Figure) join(numbers int64, sum, least, greatest *apd.Decimal, unit, ot
 	}
 	f.Numbers, f.OtherUnit = f.Numbers+numbers, max(f.OtherUnit, otherUnit)
 	_, _ = exactly.Add(&f.sum, &f.sum, sum) // fails only far beyond maxPlaces
+}
+
+// compare is Cmp, which counts both numbers' digits, with a short cut: doubles tell most numbers apart.
+func compare(a, b *apd.Decimal) int {
+	const wellWithin = 100
+	if a.Exponent != b.Exponent && a.Coeff.IsUint64() && b.Coeff.IsUint64() && a.Negative == b.Negative && max(a.Exponent-b.Exponent, b.Exponent-a.Exponent) < wellWithin {
+		x, y := float64(a.Coeff.Uint64())*math.Pow10(int(a.Exponent-b.Exponent)), float64(b.Coeff.Uint64())
+		if math.Abs(x-y) > 1e-9*y && a.Negative {
+			return cmp.Compare(y, x)
+		} else if math.Abs(x-y) > 1e-9*y {
+			return cmp.Compare(x, y)
+		}
+	}
+	return a.Cmp(b)
 }
 
 // IsMixed reports whether the numbers are in different units. To have none is a unit too.

@@ -29,6 +29,8 @@ const (
 
 const (
 	maxFields = 8
+	// pageGroups spares a large tally the copying of its figures as it grows.
+	pageGroups = 256
 	// maxFigures take some 150 MiB.
 	maxFigures = 1_100_000
 )
@@ -36,7 +38,7 @@ const (
 // figures has those of each group, for the fields of Spec.Numbers.
 type figures struct {
 	fields     []index.Field
-	ofGroups   []Figure // a group's are side by side
+	pages      [][]Figure // each of pageGroups groups, whose figures are side by side
 	copies     *table
 	notNumbers []unjudged.Count // for each field, the records that have such a value
 	split      []unjudged.Count // for each field, the events whose records have different copies
@@ -70,16 +72,20 @@ func newFigures(spec Spec) (f figures, err error) {
 
 // of returns the figures of a group, which may be the next new one.
 func (f *figures) of(group int) ([]Figure, error) {
-	end := (group + 1) * len(f.fields)
-	if end > maxFigures {
+	n := len(f.fields)
+	if (group+1)*n > maxFigures {
 		return nil, ErrTooManyGroups
-	} else if end > len(f.ofGroups) {
-		f.ofGroups = append(f.ofGroups, make([]Figure, end-len(f.ofGroups))...)
 	}
-	return f.ofGroups[end-len(f.fields) : end], nil
+	for len(f.pages) <= group/pageGroups {
+		f.pages = append(f.pages, make([]Figure, pageGroups*n))
+	}
+	return f.pages[group/pageGroups][group%pageGroups*n:][:n], nil
 }
 
 func (f *figures) intern(unit []byte) string {
+	if len(unit) == 0 {
+		return ""
+	}
 	known, ok := f.units[string(unit)]
 	if !ok {
 		known = string(unit)
@@ -209,8 +215,9 @@ func (t *Tally) Unjudged() (notes []unjudged.Note) {
 	for i, name := range t.spec.Numbers {
 		var mixed unjudged.Count
 		var values int64
-		for at := i; at < len(f.ofGroups); at += len(f.fields) {
-			figure := &f.ofGroups[at]
+		for group := range t.Len() {
+			all, _ := f.of(group) // they exist
+			figure := &all[i]
 			if values += figure.Numbers + figure.NotNumbers; figure.IsMixed() {
 				mixed.Add(1, figure.Unit, figure.OtherUnit)
 			}

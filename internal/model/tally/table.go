@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/wire"
 )
 
@@ -58,7 +57,23 @@ func (t *table) set(column int, value []byte) {
 
 // add counts n more in the row of the values that are set, and returns its number. After an error the table is of no use.
 func (t *table) add(n int64) (int, error) {
-	row := int(t.rows.number(t.next))
+	return t.count(int(t.rows.number(t.next)), n)
+}
+
+// addAll is add for up to atOnce rows, which lie end to end. It gives their numbers.
+func (t *table) addAll(places []int32, rows []byte, counts []int64) (err error) {
+	var each [atOnce][]byte
+	for i := range counts {
+		each[i] = rows[i*len(t.next):][:len(t.next)]
+	}
+	t.rows.numbers(places, each[:len(counts)])
+	for i := 0; i < len(counts) && err == nil; i++ {
+		_, err = t.count(int(places[i]), counts[i])
+	}
+	return err
+}
+
+func (t *table) count(row int, n int64) (int, error) {
 	if row >= len(t.counts) {
 		size := 0
 		for i := range t.columns {
@@ -166,20 +181,21 @@ func (t *table) merge(encoded []byte, more func(r *wire.Reader, row int) error) 
 	r, ids := wire.NewReader(encoded), make([][]int32, len(t.columns))
 	for i := range ids {
 		ids[i] = make([]int32, min(r.Count(1), maxGroups))
-		for rank := range ids[i] {
-			ids[i][rank] = t.columns[i].number(r.Bytes())
+		var values [atOnce][]byte
+		for some := range slices.Chunk(ids[i], atOnce) {
+			for n := range some {
+				values[n] = r.Bytes()
+			}
+			t.columns[i].numbers(some, values[:len(some)])
 		}
 	}
 	rows := min(r.Count(len(ids)+1), maxGroups)
 	t.rows.grow(rows - len(t.counts))
-	var places []int
-	const atOnce = 32
 	var counts [atOnce]int64
-	width := len(t.next)
-	for batch := make([]byte, 0, atOnce*width); rows > 0; rows -= atOnce {
-		n := min(rows, atOnce)
+	places, batch := make([]int32, rows), make([]byte, 0, atOnce*len(t.next))
+	for some := range slices.Chunk(places, atOnce) {
 		batch = batch[:0]
-		for row := range n {
+		for row := range some {
 			for i := range ids {
 				rank := r.Uvarint()
 				if rank >= uint64(len(ids[i])) {
@@ -189,38 +205,46 @@ func (t *table) merge(encoded []byte, more func(r *wire.Reader, row int) error) 
 			}
 			counts[row] = int64(r.Uvarint())
 		}
-		t.expect(batch)
-		for row := range n {
-			copy(t.next, batch[row*width:])
-			place, err := t.add(counts[row])
-			if err != nil {
-				return err
-			} else if more != nil {
-				places = append(places, place)
-			}
+		if err := t.addAll(some, batch, counts[:len(some)]); err != nil {
+			return err
 		}
 	}
-	for _, place := range places {
-		if err := more(&r, place); err != nil {
+	for i := 0; i < len(places) && more != nil; i++ {
+		if err := more(&r, int(places[i])); err != nil {
 			return err
 		}
 	}
 	return r.Close()
 }
 
-// expect brings into the cache what adding some rows will read, so that the processor waits once for them all.
-func (t *table) expect(rows []byte) {
-	var room [32][]slot
-	homes := room[:0]
-	for ; len(rows) > 0; rows = rows[len(t.next):] {
-		homes = append(homes, t.rows.home(rows[:len(t.next)]))
-		prefetch.Slice(homes[len(homes)-1])
-	}
-	for _, home := range homes {
-		if row := int(home[0].next) - 1; row >= 0 && row < len(t.counts) {
-			prefetch.Slice(t.rows.ends[row : row+2])
-			prefetch.Slice(t.rows.text[row*len(t.next):][:1])
-			prefetch.Slice(t.counts[row : row+1])
+// A queue has the values of rows that are yet to be counted, once each.
+type queue struct {
+	text []byte
+	ends []int // of each row's values in turn
+	rows []byte
+}
+
+// flush adds a queue's rows, and empties it.
+func (t *table) flush(q *queue) error {
+	width := len(t.columns)
+	n := len(q.ends) / width
+	q.rows = slices.Grow(q.rows[:0], n*len(t.next))[:n*len(t.next)]
+	var values [atOnce][]byte
+	var ids [atOnce]int32
+	var ones [atOnce]int64
+	for column := range width {
+		for row := range n {
+			start, at := 0, row*width+column
+			if at > 0 {
+				start = q.ends[at-1]
+			}
+			values[row], ones[row] = q.text[start:q.ends[at]], 1
+		}
+		t.columns[column].numbers(ids[:], values[:n])
+		for row := range n {
+			binary.LittleEndian.PutUint32(q.rows[(row*width+column)*idSize:], uint32(ids[row]))
 		}
 	}
+	q.text, q.ends = q.text[:0], q.ends[:0]
+	return t.addAll(ids[:], q.rows, ones[:n])
 }

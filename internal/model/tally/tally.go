@@ -57,6 +57,7 @@ type Tally struct {
 	keyFields []index.Field // those that the keys read
 	datums    datum.Counter
 	groups    *table // with a column for each key, whose values are JSON, or empty for what is lacking
+	queue     *queue // nil unless groups may be counted late
 	figures   figures
 	scratch   []byte
 	plotter   plotter
@@ -82,6 +83,19 @@ func New(spec Spec) (*Tally, error) {
 	return t, cmp.Or(err, errFigures)
 }
 
+// InBatches runs add, which may add records and must not read the tally. Many groups are counted faster so.
+func (t *Tally) InBatches(add func() error) error {
+	if len(t.keys) == 0 || len(t.figures.fields) > 0 { // a record's numbers need its group at once
+		return add()
+	}
+	t.queue = new(queue)
+	defer func() { t.queue = nil }()
+	if err := add(); err != nil {
+		return err
+	}
+	return t.groups.flush(t.queue)
+}
+
 // Release lets the next tally have this one's memory. Its Sums stay valid.
 func (t *Tally) Release() {
 	t.groups.release()
@@ -96,7 +110,7 @@ func (t *Tally) Size() int {
 	if t.figures.copies == nil {
 		return t.Len()
 	}
-	return t.Len() + 2*(len(t.figures.ofGroups)+len(t.figures.copies.counts))
+	return t.Len() + 2*(t.Len()*len(t.figures.fields)+len(t.figures.copies.counts))
 }
 
 // OtherDatums returns the number of records that are not on WGS 84, if the spec asks for it.
@@ -154,6 +168,16 @@ func (t *Tally) AddWhole(id []byte, s record.State) error {
 		return t.addPlacing(s)
 	} else if len(t.keys)+len(t.figures.fields) == 0 {
 		return nil
+	}
+	if q := t.queue; q != nil {
+		for _, k := range t.keys {
+			q.text = k(q.text, id, s)
+			q.ends = append(q.ends, len(q.text))
+		}
+		if len(q.ends) < atOnce*len(t.keys) {
+			return nil
+		}
+		return t.groups.flush(q)
 	}
 	for i, k := range t.keys {
 		t.scratch = k(t.scratch[:0], id, s)

@@ -33,8 +33,13 @@ func stateOf(doc string) record.State {
 func count(t testing.TB, spec Spec, docs ...string) *Tally {
 	t.Helper()
 	tally, err := New(spec)
-	for i := 0; i < len(docs) && err == nil; i++ {
-		err = tally.Add([]byte("id"), stateOf(docs[i]))
+	if err == nil {
+		err = tally.InBatches(func() (err error) {
+			for i := 0; i < len(docs) && err == nil; i++ {
+				err = tally.Add([]byte("id"), stateOf(docs[i]))
+			}
+			return err
+		})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -59,6 +64,7 @@ func TestFigures(t *testing.T) {
 	}{
 		"tenths":       {"n", []string{`{"n":0.1}`, `{"n":0.20}`, `{}`}, "0.3 0.15 0.1 0.2"},
 		"beyond int64": {"n", []string{`{"n":9223372036854775807}`, `{"n":1e30}`, `{"n":-1e30}`, `{"n":1}`}, "9223372036854775808 2305843009213693952 -1" + strings.Repeat("0", 30) + " 1" + strings.Repeat("0", 30)},
+		"near ties":    {"n", []string{`{"n":-2.5}`, `{"n":-3}`, `{"n":1e17}`, `{"n":100000000000000001}`}, "199999999999999995.5 49999999999999998.875 -3 100000000000000001"},
 		"thirds":       {"n", []string{`{"n":1}`, `{"n":" 1 "}`, `{"n":-0}`}, "2 0.66666666666666666667 0 1"},
 		"nothing left": {"n", []string{`{"n":-1.5}`, `{"n":1.5}`}, "0 0 -1.5 1.5"},
 		"no numbers":   {"n", []string{`{"n":2}`, `{"n":"<5"}`, `{"n":true}`, `{"n":[1]}`, `{"n":1e999}`}, "2 2 2 2 not_numbers"},
@@ -111,11 +117,11 @@ func randomDocs(dice *rand.Rand) (docs []string) {
 func TestSumsAreOrderless(t *testing.T) {
 	for seed := range uint64(50) {
 		dice := rand.New(rand.NewPCG(seed, 0))
-		docs := randomDocs(dice)
-		want, merged := count(t, mixedSpec, docs...).Sums(0), count(t, mixedSpec)
+		docs, spec := randomDocs(dice), []Spec{mixedSpec, {By: mixedSpec.By}}[seed%2]
+		want, merged := count(t, spec, docs...).Sums(0), count(t, spec)
 		dice.Shuffle(len(docs), reflect.Swapper(docs))
 		for part := range slices.Chunk(docs, 1+dice.IntN(20)) {
-			if err := merged.Merge(count(t, mixedSpec, part...).Sums(0)); err != nil {
+			if err := merged.Merge(count(t, spec, part...).Sums(0)); err != nil {
 				t.Fatal(err)
 			}
 		}
