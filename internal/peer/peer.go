@@ -90,6 +90,8 @@ type Peer struct {
 	mu      sync.Mutex
 	station *station.Station // while this peer works as one
 	serving bool
+
+	saveSummaries func() // is set with ids
 }
 
 func (p *Peer) IsStation() bool { return p.Self.Role() == member.Station }

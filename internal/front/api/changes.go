@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
@@ -81,22 +83,27 @@ func (r *reply) perhapsPartial(request *http.Request, answer map[string]any, err
 // If omit isn't nil, it sees each line in turn, and those that it reports are no part of either.
 func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale, omit func(line []byte) bool,
 	write func(io.Writer) error) error {
+	return r.linesWith(request, name, withStale(map[string]any{}, stale), omit, write)
+}
+
+// linesWith is lines with more members, to which write may add.
+func (r *reply) linesWith(request *http.Request, name string, more map[string]any, omit func(line []byte) bool,
+	write func(io.Writer) error) error {
 	wanted, err := windowOf(request.URL.Query(), 1<<62)
 	if err != nil {
 		return err
 	}
 	var held scratch.Spool
 	defer held.Close()
-	var notes []byte
 	if err := write(&held); takesPart(request, err) {
-		unseen, _ := json.Marshal(err.Error())
-		notes = append([]byte(`,"unseen":`), unseen...)
+		more["unseen"] = err.Error()
 	} else if err != nil {
 		return err
 	}
-	if stale != nil {
-		text, _ := json.Marshal(stale) // its time is this peer's own
-		notes = append(append(notes, `,"stale":`...), text...)
+	var notes []byte
+	for _, name := range slices.Sorted(maps.Keys(more)) {
+		text, _ := json.Marshal(more[name]) // they are texts, and this peer's own times
+		notes = fmt.Appendf(notes, ",%q:%s", name, text)
 	}
 	all, err := held.Reader()
 	if err != nil {
@@ -188,12 +195,16 @@ func (s *server) tellPendingUnjudged(out *reply, r *http.Request) {
 }
 
 func (s *server) commits(out *reply, r *http.Request) error {
-	limit, err := limitOf(r.URL.Query(), 50)
+	p, usual := r.URL.Query(), int64(50)
+	if p.Has("since") {
+		usual = 0
+	}
+	limit, err := limitOf(p, usual)
 	if err != nil {
 		return err
 	}
 	stale := s.stale(r, "root")
-	commits, err := s.db.Log(r.Context(), r.URL.Query().Get("root"), int(limit))
+	commits, err := s.db.LogWith(r.Context(), tidewater.LogQuery{Root: p.Get("root"), Author: p.Get("author"), Since: p.Get("since"), Limit: int(limit)})
 	return out.perhapsPartial(r, withStale(map[string]any{"commits": list(commits)}, stale), err)
 }
 

@@ -7,7 +7,8 @@ import (
 
 // A Matcher is a compiled Filter. It is safe for concurrent use.
 type Matcher struct {
-	scope scope
+	scope  scope
+	scoped bool // see Filter.HasScope
 
 	// The exact conditions. Each is nil or empty if it was not given.
 	species            map[string]bool
@@ -40,9 +41,13 @@ func (m *Matcher) matchAnyTaxon(id []byte, s record.State) bool {
 	if !s.Live() || !m.scope.hasID(id) || record.IsTaxon(id) {
 		return false
 	}
-	name, longitude, latitude, date := s.Indexed()
-	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(s, longitude, latitude) &&
-		m.matchDepth(s) && m.matchConditions(id, s)
+	if m.scoped {
+		name, longitude, latitude, date := s.Indexed()
+		if !m.matchSpecies(name) || !m.matchTime(date) || !m.matchArea(s, longitude, latitude) {
+			return false
+		}
+	}
+	return m.matchDepth(s) && m.matchConditions(id, s)
 }
 
 func (m *Matcher) matchSpecies(name record.Text) bool {
@@ -90,10 +95,13 @@ func (m *Matcher) matchDepth(s record.State) bool {
 }
 
 func (m *Matcher) matchConditions(id []byte, s record.State) bool {
-	var lacked []*condition
+	var lacked, measured []*condition
 	for i := range m.conditions {
-		if holds, has := m.conditions[i].holds(id, s); !has && m.conditions[i].listed && m.lists != withoutLists {
-			lacked = append(lacked, &m.conditions[i])
+		c := &m.conditions[i]
+		if holds, has := c.holds(id, s); !has && c.listed && m.lists != withoutLists {
+			lacked = append(lacked, c)
+		} else if !has && c.IsMeasured() {
+			measured = append(measured, c)
 		} else if !holds {
 			return false
 		}
@@ -108,7 +116,7 @@ func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 			return false
 		}
 	}
-	return len(lacked) == 0 || holdInLists(lacked, s)
+	return (len(lacked) == 0 || holdInLists(lacked, s)) && (len(measured) == 0 || holdOfMeasurements(measured, s))
 }
 
 // shortWindow is the number of days up to which the time index usually reads
