@@ -33,7 +33,7 @@ func (s *Station) Status(ctx context.Context) Status {
 		return st
 	}
 	whyNot := s.heartbeat.CallRoll(ctx)
-	if err := s.custody.CheckShare(ctx); err != nil {
+	if err := s.custody.Checks().CheckShare(ctx); err != nil {
 		whyNot = append(whyNot, fmt.Sprintf("this station can't vouch for its share: %v", err))
 	} else if !s.custody.Safe() || !s.restIsCopied() || s.Head() != head || s.roster().Digest() != roster {
 		whyNot = append(whyNot, checkingShare)

@@ -76,6 +76,7 @@ func (p *process) takeRoster(r *roster) {
 		p.roster = r
 		p.witnessDoes(p.witness.SetRoster(p.clock(), r.forQuorum(p.id)))
 		p.step(epoch.RosterChanged{Roster: r})
+		p.share.RosterChanged(p.clock())
 		clear(p.holds)
 		p.saidAfresh = false
 	}
@@ -120,7 +121,8 @@ func (st *station) addHeads(roots []history.Root) {
 			p := st.process
 			p.do(func() {
 				p.step(epoch.HeadsChanged{Heads: st.heads})
-				p.learned(root)
+				p.share.Learned(p.clock(), root)
+				p.share.HeadsChanged(p.clock(), heads)
 			})
 		}
 	}
@@ -200,7 +202,7 @@ func (p *process) broadcast(st *station, v epoch.Vote) {
 func (p *process) hearSome(v epoch.Vote) {
 	if !p.w.chance(10 * p.w.noise.lost) {
 		p.hear(v.Locations)
-		p.bases = append(p.bases, v.Bases...)
+		p.share.CopyToo(v.Bases)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/custody/check"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -17,7 +18,7 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 	if err := j.awaitOld(ctx, t); err != nil {
 		return prolly.Subtree{}, err
 	}
-	var written custody.Written
+	var written check.Written
 	frames := FrameSink{j.store, j.custody, func(f chunk.Frame) {
 		if written.Add(f)%framesPerPause != 1 {
 			return
@@ -32,14 +33,14 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 	}
 	segment, err := prolly.TrySegment(ctx, j.merger.Source(t), sink, t.Span, t.Old, edits)
 	if err == nil && j.holdsWhole(t) {
-		j.custody.Built(segment, t.Old, written)
+		j.custody.Checks().Built(segment, t.Old, written)
 	}
 	return segment, err
 }
 
 type shortcutSink struct {
 	FrameSink
-	written *custody.Written
+	written *check.Written
 }
 
 // PutShortcut implements chunk.ShortcutSink.

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/pace"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -75,7 +76,7 @@ func (cu *Custodian) serveAudit(ctx context.Context, stream *link.Stream) error 
 			answer.Finding, err = read(ctx, i)
 			return err
 		})
-		cu.auditIfMissing(req.Order.Segments[i].Hash, err)
+		cu.checks.AuditIfMissing(req.Order.Segments[i].Hash, err)
 		if missing, ok := errors.AsType[*chunk.MissingError](err); ok && missing.Damaged {
 			answer.Damage = missing.Error()
 		} else if answer.Lacking = ok; !ok && err != nil {
@@ -104,5 +105,5 @@ func (cu *Custodian) inAuditTurn(ctx context.Context, f func() error) error {
 	if err := f(); err != nil {
 		return err
 	}
-	return cu.giveWay(ctx, upkeepRest*time.Since(began))
+	return pace.GiveWay(ctx, cu.servingCalls, pace.Rest*time.Since(began))
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,8 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/pace"
+	"tidewater/internal/station/custody/share"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -27,7 +28,6 @@ import (
 const maxGrace = 10 * time.Minute
 
 type collector struct {
-	entrusted atomic.Int64
 	surplus   atomic.Int64 // see Surplus
 	hurried   atomic.Int64 // see HurryCollections
 	takenBack atomic.Int64 // roots that had been collected
@@ -38,33 +38,12 @@ type collector struct {
 	times     *chunk.Expiries // see dater
 	logs      keptLogs
 	placement member.Placement // under which they were given
-
-	mu      sync.Mutex
-	leaving []unmarked
 }
 
 // mayDropRetained reports whether a root has been taken back since the running collection began.
 func (c *collector) mayDropRetained() bool {
 	began := c.began.Load()
 	return began != nil && *began != c.takenBack.Load()
-}
-
-// unmarked is segments that lost their marks, and when.
-type unmarked struct {
-	segments []chunk.Hash
-	at       time.Time
-}
-
-// Entrusted returns about how many bytes of the store this station has built or
-// been shipped since it started. Such growth is no reason to collect: it stays until its roots expire.
-func (cu *Custodian) Entrusted() int64 { return cu.collector.entrusted.Load() }
-
-// frameOverhead is what a pack and the index add to a frame's body.
-const frameOverhead = 100
-
-// Entrust counts a frame towards Entrusted.
-func (cu *Custodian) Entrust(f chunk.Frame) {
-	cu.collector.entrusted.Add(int64(f.StoredSize() + frameOverhead))
 }
 
 // editBytes is about what an edit takes in a run.
@@ -104,8 +83,8 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	}
 	cu.collector.began.Store(new(cu.collector.takenBack.Load()))
 	defer func() {
-		if cu.collector.mayDropRetained() { // what a pass found of that root may have been dropped since
-			cu.checkAll()
+		if cu.collector.mayDropRetained() { // what was found of that root may have been dropped since
+			cu.doubt(share.Doubt{})
 		}
 		cu.collector.began.Store(nil)
 	}()
@@ -163,7 +142,7 @@ func (cu *Custodian) HurryCollections() (done func()) {
 // that went on resting would leave a larger store to the next, which would take longer still.
 func (cu *Custodian) collectionPacer(ctx context.Context, retention time.Duration) (pause func()) {
 	began := time.Now()
-	return pacerWhile(ctx, func() bool {
+	return pace.Upkeep(ctx, func() bool {
 		return cu.collector.hurried.Load() == 0 && time.Since(began) < retention/8 && cu.servingCalls()
 	})
 }
@@ -225,7 +204,7 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 	cu.collector.surplus.Store((editsOf(sur.runs) - editsOf(safe.runs)) * editBytes / 2) // it tries again, but not for ever
 
 	var going []chunk.Hash
-	err = cu.eachWhole(func(segment chunk.Hash, at int64) error {
+	err = cu.EachWhole(func(segment chunk.Hash, at int64) error {
 		if r.cached[segment] || at < cutoff && !l.listed[segment] && !unexpired(segment) {
 			going = append(going, segment)
 		}
@@ -238,7 +217,7 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 		cu.unmarkRuns() // it is of another share, which may come back
 	}
 	defer cu.recheckAfter(roots)
-	if err := cu.unmark(going); err != nil {
+	if err := cu.Unmark(going); err != nil {
 		return r, err
 	}
 	return r, cu.db.Unshelve(safe.runs)
@@ -278,7 +257,7 @@ func editsOf(runs []history.Info) (edits int64) {
 // markCutoff returns the time, in Unix milliseconds, from which a mark stays even if no retained root has its segment.
 func (cu *Custodian) markCutoff(inv inventory, grace time.Duration) (int64, error) {
 	// A segment marked since then may belong to a root that is still being built.
-	cutoff := cu.unixMilli(inv.busySince.Add(-grace))
+	cutoff := cu.UnixMilli(inv.busySince.Add(-grace))
 	if inv.behind { // or to one that is newer than the head
 		head, _, err := history.Names{Store: cu.store}.Get(cu.newest().Hash)
 		if err != nil {
@@ -289,35 +268,31 @@ func (cu *Custodian) markCutoff(inv inventory, grace time.Duration) (int64, erro
 	return cutoff, nil
 }
 
-// recheckAfter has the next pass make sure that nothing was released that it counts on. The roster may have changed
+// recheckAfter makes sure that nothing was released that the station counts on. The roster may have changed
 // meanwhile, and a root that is not among the listed ones may share segments with one that has expired.
 func (cu *Custodian) recheckAfter(listed []chunk.Hash) {
-	defer cu.wake()
-	if cu.roster().Placement() != cu.collector.placement {
-		cu.doubtRuns()
-	}
-	cu.state.mu.Lock()
-	defer cu.state.mu.Unlock()
-	if cu.state.unsure = true; cu.state.listed == nil {
-		cu.state.listed = map[chunk.Hash]bool{}
+	d := share.Doubt{Runs: true}
+	if cu.roster().Placement() == cu.collector.placement {
+		d = share.Doubt{Except: map[chunk.Hash]bool{}}
 		for _, h := range listed {
-			cu.state.listed[h] = true
+			d.Except[h] = true
 		}
 	}
+	cu.doubt(d)
 }
 
 // markTrees keeps the marked segments, and all that the store holds of the
 // roots apart from the cached segments.
 func (cu *Custodian) markTrees(ctx context.Context, m gc.Marker, roots []history.Root, r released) error {
 	// Work that has ended by now has marked what it built, and that is read next.
-	leaving := cu.collector.stillLeaving(cu.db.BusySince())
-	err := cu.eachWhole(func(segment chunk.Hash, _ int64) error { return m.Whole(ctx, prolly.Subtree{Hash: segment}) })
+	leaving := cu.StillLeaving(cu.db.BusySince())
+	err := cu.EachWhole(func(segment chunk.Hash, _ int64) error { return m.Whole(ctx, prolly.Subtree{Hash: segment}) })
 	if _, damaged := errors.AsType[*chunk.MissingError](err); damaged {
 		cu.Damaged()
 		return op.Unreachable("nothing is collected until a damaged segment is repaired: %w", err)
 	}
 	// An audit may have unmarked more meanwhile.
-	for _, h := range append(leaving, cu.collector.stillLeaving(time.Time{})...) {
+	for _, h := range append(leaving, cu.StillLeaving(time.Time{})...) {
 		if err == nil {
 			err = m.Keep(ctx, prolly.Subtree{Hash: h})
 		}
@@ -342,17 +317,6 @@ func (cu *Custodian) markTrees(ctx context.Context, m gc.Marker, roots []history
 		}
 	}
 	return err
-}
-
-// stillLeaving returns the unmarked segments on whose marks work that is busy since then may have relied.
-func (c *collector) stillLeaving(busySince time.Time) (segments []chunk.Hash) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.leaving = slices.DeleteFunc(c.leaving, func(u unmarked) bool { return u.at.Before(busySince) })
-	for _, u := range c.leaving {
-		segments = append(segments, u.segments...)
-	}
-	return segments
 }
 
 // whileSlow runs try again while witnesses don't answer, unless they refuse the first try at once. The last try has what is left of timeout.

@@ -58,8 +58,13 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/check"
+	"tidewater/internal/station/custody/marks"
+	"tidewater/internal/station/custody/share"
+	"tidewater/internal/station/custody/transfer"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/homes"
+	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
 )
 
@@ -114,6 +119,8 @@ type Host interface {
 
 // A Custodian looks after one station's share. It is safe for concurrent use.
 type Custodian struct {
+	*marks.Marks
+	*transfer.Copier
 	host   Host
 	x      *exchange.Exchange
 	db     *atlas.DB
@@ -121,69 +128,71 @@ type Custodian struct {
 	reader fetch.Reader // searches the other stations for what the store lacks
 	log    *slog.Logger
 	self   member.ID
-	opened time.Time
 	homes  *homes.Keeper
 	names  history.NameIndex
 
-	serving   atomic.Pointer[time.Time] // since when; nil if it is only open
-	copier    copier
-	replaying op.Lock
-	state     repairState
-	woken     chan struct{} // of capacity one: a repair pass is wanted
-	inventory inventoryState
-	collector collector
-	shortcuts shortcuts
-	written   writtenLists
-	sealed    sealedBundles
-	takers    atomic.Int64 // the streams that share copyWindow
-	outflow   outflow
-	throttle  throttle
-	arrivals  arrivals
-	auditors  chan struct{} // bounds the segments being verified
-	records   recordsLock
-	holders   atomic.Pointer[listedHolders]
-	unsaved   sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
-	summary   summary
-	counted   counted
-	metrics   metrics
+	checks *check.Checker
+	driver *driver
+
+	serving    atomic.Pointer[time.Time] // since when; nil if it is only open
+	checkpoint checkpoint
+	replaying  op.Lock
+	rebuilding op.Lock
+	logs       logQueue
+	inventory  inventoryState
+	collector  collector
+	auditors   chan struct{} // bounds the segments being verified
+	records    recordsLock
+	holders    atomic.Pointer[listedHolders]
+	unsaved    sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
+	summary    summary
+	counted    counted
+	metrics    metrics
 }
 
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.
-// A running station also calls Serve, and runs CopyLoop, RepairLoop, RecordsLoop and CheckLoop.
+// A running station also calls Serve, and runs ShareLoop, RecordsLoop and its checks' Loop.
 func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
-	held, _, _ := history.ReadMeta[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
-	cu := &Custodian{
-		copier: copier{woken: make(chan struct{}, 1), held: held},
-		host:   host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(), opened: time.Now(),
-		woken:    make(chan struct{}, 1),
-		arrivals: arrivals{woken: make(chan struct{}, 1)},
-		auditors: make(chan struct{}, op.Workers()),
-		metrics:  newMetrics(),
-		names:    history.NameIndex{Store: x.Store},
-	}
+	cu := &Custodian{Marks: marks.New(x.Store), host: host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(),
+		names: history.NameIndex{Store: x.Store}, auditors: make(chan struct{}, op.Workers()), metrics: newMetrics()}
+	cu.checkpoint.held, _, _ = history.ReadMeta[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
 	cu.names.Read = cu.inventory.recent.noteIfRecent
-	cu.state.lastAudit = cu.store.Audited()
-	cu.loadBacklog()
-	cu.homes = homes.Open(x, cu.wake)
+	cu.checks = check.New(x, db, cu.Marks, partsHost{host, cu})
+	cu.Copier = transfer.New(x, db, cu.Marks, cu.checks, partsHost{host, cu})
+	cu.driver = cu.newDriver(share.Config{AuditIn: share.Daily - min(time.Since(cu.store.Audited()), share.Daily)})
+	cu.homes = homes.Open(x, func() { task.Signal(cu.driver.woken) })
 	return cu
 }
+
+// partsHost is the rest of the station for packages check and transfer.
+type partsHost struct {
+	Host
+	cu *Custodian
+}
+
+func (h partsHost) Whole() bool          { return h.cu.Whole() }
+func (h partsHost) WantAudit()           { h.cu.doubt(share.Doubt{Marks: true, Runs: true}) }
+func (h partsHost) Copied() history.Root { return ask(h.cu.driver, (*share.Machine).Copied) }
+
+// Checks returns the part that checks the station's copies.
+func (cu *Custodian) Checks() *check.Checker { return cu.checks }
 
 // Serve answers other peers' requests, until the node closes.
 func (cu *Custodian) Serve() {
 	cu.serving.Store(new(time.Now()))
 	cu.homes.Serve()
+	cu.Copier.Serve()
+	cu.checks.Serve()
 	cu.x.Pacer.Store(new(cu.walkPacer))
 	node := cu.x.Node
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
 	link.HandleCall(node, exchange.MissingMethod, cu.serveMissing)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)
-	link.HandleCall(node, madeMethod, cu.serveMade)
 	link.HandleCall(node, holdsMethod, cu.serveHolds)
 	link.HandleCall(node, smallRunsMethod, cu.serveSmallRuns)
 	link.HandleCall(node, keepsMethod, cu.serveKeeps)
 	node.Handle(exchange.VerifyMethod, cu.serveVerify)
 	node.Handle(vouchMethod, cu.serveVouch)
-	node.Handle(copyMethod, cu.serveCopy)
 	node.Handle(auditMethod, cu.serveAudit)
 	node.Handle(inventoryMethod, cu.serveInventory)
 }
@@ -196,9 +205,15 @@ func (cu *Custodian) Homes() *homes.Keeper { return cu.homes }
 // newest returns the station's head.
 func (cu *Custodian) newest() history.Root { return cu.host.Heads()[0] }
 
-func (cu *Custodian) persist(b *chunk.Batch) error {
-	if err := cu.store.Apply(b); err != nil {
-		return err
-	}
-	return cu.store.Sync()
+// InCustody reports whether this station is a custodian of a key.
+func (cu *Custodian) InCustody(key []byte) bool {
+	return cu.roster().Keeps(cu.self, member.HashKey(key))
+}
+
+// keepsSegment is InCustody for a caller that remembers the answer, which holds until the roster's Placement changes.
+func (cu *Custodian) keepsSegment(anchor []byte) bool { return cu.keepsAnchor(member.HashKey(anchor)) }
+
+func (cu *Custodian) keepsAnchor(anchor member.KeyHash) bool {
+	cu.homes.Pin(anchor)
+	return cu.roster().Keeps(cu.self, anchor)
 }

@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"context"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -14,35 +13,22 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/share"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 func TestARepairQueuesOnlyForItsTimeoutBehindAReplay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cu := &Custodian{host: vainReplays{}, log: slog.New(slog.DiscardHandler)}
-		ctx, _ := cu.state.running.Take(t.Context())
-		go func() {
-			defer cu.state.running.Unlock()
-			_ = cu.replay(ctx, history.Root{}, history.Root{})
-		}()
+		go func() { _ = cu.replay(t.Context(), history.Root{}, history.Root{}) }()
+		synctest.Wait()
 		began := time.Now()
-		if _, err := cu.state.running.Take(op.WithTimeout(t.Context(), 2*time.Second)); err != op.ErrQueued {
+		if err := cu.replay(op.WithTimeout(t.Context(), 2*time.Second), history.Root{}, history.Root{}); err != op.ErrQueued {
 			t.Errorf("the queue ended after %v with: %v", time.Since(began), err)
 		}
 		time.Sleep(time.Minute)
 	})
-}
-
-func TestARepairDoesNotTryTheHeadsTwiceForAShortAudit(t *testing.T) {
-	for audit, want := range map[time.Duration]int{repairDelay / 2: 0, 5 * repairDelay / 2: 2} {
-		synctest.Test(t, func(t *testing.T) {
-			host := checkpointCounter{moves: new(int)}
-			err := (&pass{Custodian: &Custodian{x: exchangeWithNoStations(t), host: host}, urgent: true}).whileRepairingHeads(t.Context(), func(ctx context.Context) error { return op.Sleep(ctx, audit) })
-			if err != nil || *host.moves != want {
-				t.Errorf("in an audit of %v the heads were seen to %d times: %v", audit, *host.moves, err)
-			}
-		})
-	}
 }
 
 type headsHost struct {
@@ -51,6 +37,7 @@ type headsHost struct {
 }
 
 func (h headsHost) Heads() []history.Root { return h.heads }
+func (headsHost) ServingCalls() bool      { return false }
 
 // withLostHead returns an only station that has neither the trees of its head nor those of its checkpoint.
 func withLostHead(t *testing.T) (_ *Custodian, head history.Root) {
@@ -79,9 +66,8 @@ func withLostHead(t *testing.T) (_ *Custodian, head history.Root) {
 		history.Names{Store: store}.AddRoot(&b, root.Hash)
 	}
 	check(store.Apply(&b))
-	cu := &Custodian{x: exchange.New(self, rosters, node, store, log), db: db, store: store, reader: db.Merger().Reader,
-		log: log, self: self.ID(), metrics: newMetrics()}
-	cu.copier.held, cu.state.seen = []chunk.Hash{checkpoint.Hash}, new(hashSet)
+	cu := New(exchange.New(self, rosters, node, store, log), db, headsHost{heads: []history.Root{head}})
+	cu.checkpoint.held = []chunk.Hash{checkpoint.Hash}
 	return cu, head
 }
 
@@ -89,48 +75,22 @@ func TestTheReplayOfAHeadHasOnlyWhatIsLeftOfARepairsTimeout(t *testing.T) {
 	cu, head := withLostHead(t)
 	deadline := new(time.Time)
 	cu.host = headsHost{deadlineOfReplay{at: deadline}, []history.Root{head}}
-	p := &pass{Custodian: cu, urgent: true, attempts: &attempts{urgent: true, timeout: 3 * time.Hour, vain: 2 * time.Hour}}
-	if !p.replayHead(t.Context(), head.Hash) || deadline.IsZero() || time.Until(*deadline) > time.Hour {
-		t.Errorf("the replay had until %v", *deadline)
+	j := &job{driver: &driver{Custodian: cu, repair: &attempts{timeout: 3 * time.Hour, vain: 2 * time.Hour}}, findings: new(findings)}
+	lacking := share.Share{Root: head, Lost: 1}
+	if err := j.replayFromRecent(t.Context(), lacking); err != nil || deadline.IsZero() || time.Until(*deadline) > time.Hour {
+		t.Errorf("the replay had until %v: %v", *deadline, err)
 	}
-	if p.urgent = false; !p.replayHead(t.Context(), head.Hash) || !deadline.IsZero() {
+	if j.repair = nil; j.replayFromRecent(t.Context(), lacking) != nil || !deadline.IsZero() {
 		t.Errorf("a replay that nobody waits for had until %v", *deadline)
 	}
 }
 
-type refusedReplays struct {
-	Host
-	asked *int
-}
-
-func (refusedReplays) SourcesOfRoots() [][32]byte { return nil }
-
-func (h refusedReplays) Replay(context.Context, history.Root, history.Root) error {
-	*h.asked++
-	return op.ErrUnreachable
-}
-
-func TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails(t *testing.T) {
+// Hundreds of roots may wait for theirs, and each would take as long.
+func TestAReplayThatBringsNothingHasFailed(t *testing.T) {
 	cu, head := withLostHead(t)
-	host := refusedReplays{asked: new(int)}
-	cu.host = host
-	var collected []newRoot
-	for i := range byte(20) {
-		collected = append(collected, newRoot{Root: history.NewRoot(4, chunk.Hash{3, i}, chunk.Hash{})})
-	}
-	if done := cu.copyRoots(t.Context(), head, collected); !done || *host.asked != 1 {
-		t.Errorf("it asked for %d replays; done: %t", *host.asked, done)
-	}
-}
-
-func TestAPassDoesNotWaitForTheCopierWhileARepairQueues(t *testing.T) {
-	cu, _ := withLostHead(t)
-	empty := cu.db.Empty()
-	cu.copier.queue, cu.copier.excused = []newRoot{{Root: empty}}, time.Now().Add(time.Hour) // and no copier runs
-	cu.state.repairs.Add(1)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if err := (&pass{Custodian: cu}).fetchShare(ctx, empty.Hash); err != nil {
-		t.Error(err)
+	cu.host = headsHost{deadlineOfReplay{at: new(time.Time)}, []history.Root{head}}
+	lacking := share.Share{Root: head, Segments: []prolly.Subtree{{Hash: chunk.Hash{4}, Anchor: []byte{1}}}, Lost: 1}
+	if err := (&job{driver: cu.driver, findings: new(findings)}).replayFromRecent(t.Context(), lacking); err != errMadeNothing {
+		t.Errorf("it ends with %v", err)
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/share"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/store/chunk"
@@ -72,9 +74,8 @@ type listedRoot struct {
 
 // inventoryState is when this station last took an inventory, and what it has to tell others.
 type inventoryState struct {
-	asked  sync.Map     // member.ID → its last hearing
-	forgot atomic.Int64 // how often those have been forgotten
-	last   atomic.Pointer[time.Time]
+	asked  sync.Map                  // member.ID → its last hearing
+	forgot atomic.Int64              // how often those have been forgotten
 	needed atomic.Pointer[time.Time] // when the last one began that was due, and not just routine
 	recent recentRoots
 	spread spreadState
@@ -133,88 +134,18 @@ func (cu *Custodian) unheard() []member.ID {
 	})
 }
 
-// An urgency is how much custody needs to hear of roots that it may have missed.
-type urgency int
-
-const (
-	sometime  urgency = iota
-	whenQuiet         // as soon, once the head has stood still from one pass to the next
-	soon
-	atOnce // and a pass fails without
-)
-
-// Every station takes an inventory from the same few witnesses, so in a large fleet none may do so often.
-const (
-	inventoryInterval = 5 * time.Minute
-	inventoryGap      = 10 * time.Second
-	busyInventoryGap  = time.Minute // while it has calls to serve, as the witnesses then have too
-)
-
-func (c *repairState) wantInventory(u urgency) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.inventoryDue, c.wanted = max(c.inventoryDue, u), c.wanted+1
-}
-
-func (c *repairState) wantsInventory(u urgency) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.inventoryDue >= u
-}
-
-// isTooSoon reports whether an inventory must wait for a gap after the last. A collection's doesn't stand for one that is due.
-func (s *inventoryState) isTooSoon(u urgency, gap time.Duration) bool {
-	last := s.last.Load()
-	if u == soon {
-		last = s.needed.Load()
-	}
-	return last != nil && time.Since(*last) < gap
-}
-
-func (p *pass) takeInventoryIfDue(ctx context.Context) error {
-	c := &p.state
-	c.mu.Lock()
-	u, wanted := c.inventoryDue, c.wanted
-	if u == whenQuiet && c.head == p.head {
-		u = soon
-	}
-	c.mu.Unlock()
-	gap := inventoryInterval
-	switch {
-	case u == atOnce, u == soon && len(p.roster().Stations()) <= member.SmallFleet:
-		gap = 0
-	case u == soon && p.host.ServingCalls():
-		gap = busyInventoryGap
-	case u == soon:
-		gap = inventoryGap
-	}
-	if p.inventory.isTooSoon(u, gap) {
-		return nil
-	}
-	if len(p.gaps) > 0 { // that the others list their roots must not renew the search for what is lost
+// takeStock takes an inventory from the record keepers, and reports whether it then had roots to tell others of.
+func (j *job) takeStock(ctx context.Context) (again bool, err error) {
+	if j.Stuck { // that the others list their roots must not renew the search for what is lost
 		var done func()
 		ctx, done = op.Aside(ctx)
 		defer done()
 	}
 	began := time.Now()
-	_, err := p.takeInventory(ctx, peers.RecordKeepers(p.x), 0)
-	if u > sometime {
-		p.inventory.needed.Store(&began)
+	if _, err = j.takeInventory(ctx, peers.RecordKeepers(j.x), 0); j.Urgency > share.Sometime {
+		j.inventory.needed.Store(&began)
 	}
-	if err != nil && u == atOnce {
-		return err
-	}
-	offered := err == nil && p.offerRoots(ctx)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if offered && c.wanted == wanted {
-		c.inventoryDue = sometime
-	} else if err == nil && !offered {
-		c.inventoryDue = soon
-	} else {
-		c.inventoryDue = min(c.inventoryDue, soon)
-	}
-	return nil
+	return err == nil && !j.offerRoots(ctx), err
 }
 
 // An inventory is what the stations reported.
@@ -240,7 +171,6 @@ func (cu *Custodian) mostWitnesses(are func(member.ID) bool) bool {
 // unless most witnesses answer, as then it may have missed a root or a tag. Only a collection gives its retention.
 func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID, retention time.Duration) (inventory, error) {
 	began, keepers := time.Now(), peers.RecordKeepers(cu.x)
-	cu.inventory.last.Store(&began)
 	own, err := cu.ownReport(ctx)
 	if err == nil && retention > 0 {
 		err = cu.renewOwnBuiltOn(retention)
@@ -402,7 +332,7 @@ func (cu *Custodian) listRoots(roots []listedRoot, from member.ID) error {
 	cu.host.NamesLock().Lock()
 	defer cu.host.NamesLock().Unlock()
 	defer cu.db.Work()()
-	names, c, inv := history.Names{Store: cu.store}, &cu.state, &cu.inventory
+	names, inv := history.Names{Store: cu.store}, &cu.inventory
 	if time.Since(inv.adoptedAt) > inventoryInterval && cu.Safe() {
 		cu.forgetAdopted()
 	}
@@ -461,14 +391,13 @@ func (cu *Custodian) listRoots(roots []listedRoot, from member.ID) error {
 			cu.queueOldLog(named.Hash)
 		} else {
 			cu.inventory.recent.add(r.Root)
-			c.enqueue(named.Hash)
+			cu.driver.tell(func(m *share.Machine, _ epoch.Time) { m.Named(named.Hash) })
 		}
 		if takeBack {
 			cu.collector.takenBack.Add(1) // for a collection that has begun since
-			cu.checkAll()
+			cu.doubt(share.Doubt{})
 		}
 		cu.records.changes.Add(1) // it may have a tag
-		cu.wake()
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/merge/fetch"
+	"tidewater/internal/station/custody/marks"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	"tidewater/test/knownbug"
@@ -20,7 +21,7 @@ func TestKnownBugAStationsMemoryGrowsWithItsSegments(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer store.Close()
-		cu := &Custodian{host: checkpointCounter{}, store: store, reader: fetch.Reader{Store: store}}
+		cu := &Custodian{Marks: marks.New(store), host: headsHost{}, store: store, reader: fetch.Reader{Store: store}}
 		var held [2]int64
 		for round := range held {
 			segments := make([]prolly.Subtree, step)

@@ -3,13 +3,17 @@ package custody
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/share"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -17,10 +21,10 @@ import (
 
 // Only a late commit on a collected root needs that root's log. A station keeps the logs that it has had whole,
 // but only the custodians of the root's hash fetch one that they lack. So a new station pays for its share of them, and a
-// restart for those that were collected since its last full pass.
+// restart for those that were collected since its last round.
 //
 // A mark has the sums of the buckets of roots (see history.NameIndex) that the station has been through, and under
-// which share. The daily pass doesn't go by it, and so looks again for any log that was not found.
+// which share. The daily round doesn't go by it, and so looks again for any log that was not found.
 const logsMarkKey = "station/logs-held"
 
 // logsAtOnce is how many logs are fetched together, with a round trip for each of their levels.
@@ -31,77 +35,99 @@ type logsMark struct {
 	Sums  map[history.Bucket]uint64
 }
 
-// oldLogs is the collected roots whose logs a station has yet to look for. repairState.mu guards it.
-type oldLogs struct {
-	queued []chunk.Hash
-	mark   *logsMark  // to save once there are none
-	roster chunk.Hash // under which they were listed
+// logQueue is the collected roots whose logs a station has yet to look for.
+type logQueue struct {
+	working op.Lock // only its holder takes any off
+
+	mu    sync.Mutex
+	roots []chunk.Hash
 }
 
-// queueOldLog has a pass look for the log of a collected root, if it is in this station's custody.
+func (q *logQueue) add(roots ...chunk.Hash) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.roots = append(q.roots, roots...)
+}
+
+// after drops the first n, and returns the rest.
+func (q *logQueue) after(n int) []chunk.Hash {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.roots = q.roots[n:]; len(q.roots) == 0 {
+		q.roots = nil
+	}
+	return q.roots
+}
+
+// queueOldLog has the log of a collected root looked for, if it is in this station's custody.
 func (cu *Custodian) queueOldLog(root chunk.Hash) {
-	if c := &cu.state; cu.InCustody(root[:]) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.oldLogs.queued = append(c.oldLogs.queued, root)
+	if cu.InCustody(root[:]) {
+		cu.logs.add(root)
+		cu.driver.tell(func(m *share.Machine, _ epoch.Time) { m.WantLogs() })
 	}
 }
 
-// queueOldLogs does so for all collected roots, or for those that the mark doesn't cover.
-func (p *pass) queueOldLogs(all bool) (err error) {
-	mark, _, _ := history.ReadMeta[logsMark](p.store, logsMarkKey) // without it, all are queued
-	if share := p.rosterWas.ShareOf(p.self); all || mark.Share != share {
-		mark = logsMark{Share: share}
-		p.saveLogsMark(mark)
+// oldLogs works through the queue. In a new round it first adds all collected roots, or those that the mark doesn't cover.
+func (j *job) oldLogs(ctx context.Context) error {
+	ctx, err := j.logs.working.Take(ctx)
+	if err != nil {
+		return err
 	}
-	mark.Sums, err = p.names.EachCollected(mark.Sums, func(named history.Named) error {
-		p.queueOldLog(named.Hash)
+	defer j.logs.working.Unlock()
+	var mark logsMark
+	if j.Doubt != nil {
+		if mark, err = j.queueOldLogs(); err != nil {
+			return err
+		}
+	}
+	pause := j.pacer(ctx)
+	for left := j.logs.after(0); len(left) > 0; {
+		batch := left[:min(len(left), logsAtOnce)]
+		if j.fetchLogs(ctx, batch, &j.seen); ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if left = j.logs.after(len(batch)); j.repair == nil {
+			pause()
+		}
+	}
+	if j.Doubt != nil {
+		j.saveLogsMark(mark)
+	}
+	return nil
+}
+
+// queueOldLogs returns the mark to save once the queue is empty.
+func (j *job) queueOldLogs() (mark logsMark, err error) {
+	mark, _, _ = history.ReadMeta[logsMark](j.store, logsMarkKey) // without it, all are queued
+	if own := j.x.Rosters.Roster().ShareOf(j.self); j.ignoresMarks() || mark.Share != own {
+		mark = logsMark{Share: own}
+		j.saveLogsMark(mark)
+	}
+	left := j.logs.after(0) // by a try that was cut short
+	roots := slices.Clone(left)
+	mark.Sums, err = j.names.EachCollected(mark.Sums, func(named history.Named) error {
+		if j.InCustody(named.Hash[:]) {
+			roots = append(roots, named.Hash)
+		}
 		return nil
 	})
-	if c := &p.state; err == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		slices.SortFunc(c.oldLogs.queued, chunk.Hash.Compare)
-		c.oldLogs = oldLogs{slices.Compact(c.oldLogs.queued), &mark, p.rosterWas.Digest()}
+	slices.SortFunc(roots, chunk.Hash.Compare)
+	j.logs.add(slices.Compact(roots)...)
+	j.logs.after(len(left))
+	return mark, err
+}
+
+// oldLogsLeft counts the logs that this station has yet to look for under a roster. It is at least 1 until all are listed.
+func (cu *Custodian) oldLogsLeft(roster chunk.Hash) int {
+	if roster != cu.roster().Digest() || !ask(cu.driver, (*share.Machine).LogsQueued) {
+		return len(cu.logs.after(0)) + 1
 	}
-	return err
+	return len(cu.logs.after(0))
 }
 
 func (cu *Custodian) saveLogsMark(mark logsMark) {
 	var b chunk.Batch
 	b.Set(logsMarkKey, history.Marshal(mark))
-	_ = cu.store.Apply(&b) // the daily pass doesn't go by it
-}
-
-// fetchOldLogs works through the queue until it is empty, or leaveOff says so.
-func (p *pass) fetchOldLogs(ctx context.Context, leaveOff func() bool) {
-	c, pause := &p.state, p.pacer(ctx)
-	for {
-		c.mu.Lock()
-		batch, mark := c.oldLogs.queued[:min(len(c.oldLogs.queued), logsAtOnce)], c.oldLogs.mark
-		if len(batch) == 0 {
-			c.oldLogs.queued, c.oldLogs.mark = nil, nil
-		}
-		if c.mu.Unlock(); len(batch) == 0 {
-			if mark != nil {
-				p.saveLogsMark(*mark)
-			}
-			return
-		}
-		if p.fetchLogs(ctx, batch, c.seen); ctx.Err() != nil {
-			return
-		}
-		c.mu.Lock()
-		c.oldLogs.queued = c.oldLogs.queued[len(batch):]
-		if c.mu.Unlock(); p.sawTo != nil {
-			p.sawTo()
-		}
-		if leaveOff() {
-			return
-		} else if !p.urgent {
-			pause()
-		}
-	}
+	_ = cu.store.Apply(&b) // the daily round doesn't go by it
 }
 
 // fetchLogs fetches what the likely holders have of some roots' logs, and reports whether the store then holds them all.
@@ -194,17 +220,6 @@ func (cu *Custodian) glanceFor(ctx context.Context, nodes []prolly.Subtree, hold
 	if ctx.Err() == nil {
 		_ = cu.x.Glancing().Ensure(ctx, fetch.Want{From: nodes, Depth: fetch.Single, Hint: holders}) // the store shows what came
 	}
-}
-
-// oldLogsLeft counts the logs that this station has yet to look for under a roster, or returns 1 if it has not listed them
-// since the store's last loss.
-func (c *repairState) oldLogsLeft(roster chunk.Hash, losses int64) int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.oldLogs.roster != roster || c.losses != losses {
-		return 1
-	}
-	return len(c.oldLogs.queued)
 }
 
 // oldLogsNotHandedOn counts those that the other stations have yet to look for, since this one retired.

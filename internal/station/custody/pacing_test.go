@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater/internal/station/custody/pace"
 )
 
 type neverIdle struct{ Host }
@@ -15,7 +17,7 @@ func TestACollectionGivesWayToCallsUnlessItIsWaitedFor(t *testing.T) {
 		cu := &Custodian{host: neverIdle{}}
 		pause := cu.collectionPacer(t.Context(), 8*time.Minute)
 		restAfterAStep := func() time.Duration {
-			time.Sleep(2 * upkeepTurn)
+			time.Sleep(2 * pace.Turn)
 			began := time.Now()
 			pause()
 			return time.Since(began)

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/share"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -66,7 +67,7 @@ func (cu *Custodian) prove(ctx context.Context, sur surplus, advanced func()) su
 			parts = append(parts, seg)
 		}
 	}
-	slices.SortStableFunc(whole, byAnchor) // so that a segment's versions are in one request
+	slices.SortStableFunc(whole, share.ByAnchor) // so that a segment's versions are in one request
 	roster := cu.roster().Digest()
 	safe := cu.confirmBy(ctx, surplus{whole, sur.runs}, func(ctx context.Context, ids []member.ID, req func(member.ID) holdsRequest) map[member.ID]holdsAnswer {
 		held := map[member.ID]holdsAnswer{}

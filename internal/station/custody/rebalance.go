@@ -60,10 +60,10 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 	return cu.answerHolds(ctx, req, cu.canRead, cu.db.HoldsShelved)
 }
 
-// A check reports whether a segment that is marked, or a run that is shelved, counts as held.
-type check[T any] func(context.Context, T) bool
+// A heldIf reports whether a segment that is marked, or a run that is shelved, counts as held.
+type heldIf[T any] func(context.Context, T) bool
 
-func (cu *Custodian) answerHolds(ctx context.Context, req holdsRequest, segment check[chunk.Hash], run check[history.Info]) (a holdsAnswer, err error) {
+func (cu *Custodian) answerHolds(ctx context.Context, req holdsRequest, segment heldIf[chunk.Hash], run heldIf[history.Info]) (a holdsAnswer, err error) {
 	if !req.Roster.IsZero() && req.Roster != cu.roster().Digest() {
 		return a, nil
 	}
@@ -101,7 +101,7 @@ func (cu *Custodian) answerHolds(ctx context.Context, req holdsRequest, segment 
 }
 
 // heldSegments returns the positions of those of a request's segments that count.
-func (cu *Custodian) heldSegments(ctx context.Context, req holdsRequest, counts check[chunk.Hash]) (held []int) {
+func (cu *Custodian) heldSegments(ctx context.Context, req holdsRequest, counts heldIf[chunk.Hash]) (held []int) {
 	anchors, positions := make([]member.KeyHash, len(req.Segments)), make([]int, len(req.Segments))
 	copy(anchors, req.Anchors)
 	for i := range positions {
@@ -230,7 +230,7 @@ func (cu *Custodian) list(ctx context.Context, roots []chunk.Hash, skip func(chu
 		return l, err
 	}
 	l.marked, l.listed = map[chunk.Hash]int64{}, map[chunk.Hash]bool{}
-	if err := cu.eachWhole(func(segment chunk.Hash, at int64) error { l.marked[segment] = at; return nil }); err != nil {
+	if err := cu.EachWhole(func(segment chunk.Hash, at int64) error { l.marked[segment] = at; return nil }); err != nil {
 		return l, err
 	}
 	var heads []chunk.Hash
@@ -408,4 +408,14 @@ func hashesOf(roots []history.Named) []chunk.Hash {
 		hashes[i] = named.Hash
 	}
 	return hashes
+}
+
+// eachShoreRoot calls f for the retained roots that stations have settled.
+func (cu *Custodian) eachShoreRoot(f func(history.Named) error) error {
+	return cu.names.EachLive(func(named history.Named) error {
+		if !named.IsShoreRoot() {
+			return nil
+		}
+		return f(named)
+	})
 }

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +13,7 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/share"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -31,82 +30,8 @@ const (
 	lostAnywayAfter = time.Minute
 )
 
-// fillGaps gives up the roots with gaps that other stations have collected, or else
-// replays them, or else rebuilds one that is lost. It reports whether it did any of these.
-func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, a *attempts) (bool, error) {
-	if given, err := cu.giveUpCollected(ctx, gaps); given > 0 || err != nil {
-		return err == nil, err
-	}
-	gaps = slices.DeleteFunc(slices.Clone(gaps), func(g gap) bool { return a.failed[g.root] })
-	c := &cu.state
-	if c.missed == nil {
-		c.missed = map[chunk.Hash]time.Time{}
-	}
-	for _, g := range gaps {
-		if c.missed[g.root].IsZero() {
-			c.missed[g.root] = time.Now()
-		}
-	}
-	lost := func(g gap) bool { return a.urgent || cu.x.Alone() || cu.isLost(ctx, g, time.Since(c.missed[g.root])) }
-	if replayed, err := cu.replayGaps(ctx, gaps, a, lost); replayed || err != nil {
-		return err == nil, err
-	}
-	for _, g := range gaps {
-		if !lost(g) {
-			continue
-		}
-		delete(c.missed, g.root)
-		if a.urgent {
-			err := cu.rebuildFor(ctx, g, a)
-			return err == nil, err
-		}
-		err := unlessFound(ctx, func(ctx context.Context) error { return cu.rebuild(ctx, g) },
-			func(ctx context.Context) bool { return !cu.isLost(ctx, g, forEver) })
-		return err == nil, err
-	}
-	return false, nil
-}
-
-// forEver is longer than any station is waited for.
-const forEver = time.Duration(math.MaxInt64)
-
-var errFound = errors.New("a station that has it is back")
-
-// unlessFound runs a rebuild, and stops it if what is lost turns up. A rebuild may take hours, and nothing else is repaired meanwhile.
-func unlessFound(ctx context.Context, rebuild func(context.Context) error, found func(context.Context) bool) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	defer cancel(nil)
-	watching.Go(func() {
-		for op.Sleep(ctx, lostIfDownAfter) == nil {
-			if found(ctx) {
-				cancel(errFound)
-			}
-		}
-	})
-	if err := rebuild(ctx); err == nil || context.Cause(ctx) != errFound {
-		return err
-	}
-	return errFound
-}
-
-// giveUpCollected gives up those of the roots with gaps that most other witnesses have collected.
-func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, error) {
-	var roots []history.Named
-	for _, g := range gaps {
-		named, _, err := history.Names{Store: cu.store}.Get(g.root)
-		if err != nil {
-			return 0, err
-		}
-		roots = append(roots, named)
-	}
-	collected, err := cu.needless(ctx, roots)
-	if err != nil {
-		return 0, err
-	}
-	return cu.giveUp(collected)
-}
+// forEver is longer than any repair takes.
+const forEver = 10_000 * share.Daily
 
 // giveUp marks roots as collected, less those that have been tagged since they were found needless. As in expire, no claim can be saved meanwhile.
 func (cu *Custodian) giveUp(roots []history.Named) (int, error) {
@@ -157,20 +82,24 @@ func (cu *Custodian) isAbandoned(ctx context.Context, root chunk.Hash) bool {
 	return len(needless) > 0
 }
 
-// isLost reports whether some of a gap is on no station. It asks everyone only if the likely holders don't settle that.
-func (cu *Custodian) isLost(ctx context.Context, g gap, missing time.Duration) bool {
-	if missing < lostAfter {
+// isProvedLost reports whether some of a share is on no station. It asks everyone only if the likely holders don't settle that.
+// An operator needs no proof.
+func (j *job) isProvedLost(ctx context.Context, sh share.Share) bool {
+	if j.repair != nil || j.x.Alone() {
+		return true
+	} else if j.Missing < lostAfter {
 		return false
 	}
-	req, likely := holdsRequest{Root: g.root}, cu.roster().Witnesses()
-	if len(g.segments) > 0 {
+	roster := j.x.Rosters.Roster()
+	req, likely := holdsRequest{Root: sh.Root.Hash}, roster.Witnesses()
+	if len(sh.Segments) > 0 {
 		req, likely = holdsRequest{}, nil
 	}
-	for _, seg := range g.segments {
-		req.Segments, likely = append(req.Segments, seg.Hash), append(likely, cu.roster().Custodians(seg.Anchor)...)
+	for _, seg := range sh.Segments {
+		req.Segments, likely = append(req.Segments, seg.Hash), append(likely, roster.Custodians(seg.Anchor)...)
 	}
-	likely = slices.DeleteFunc(slices.Compact(slices.SortedFunc(slices.Values(likely), member.ID.Compare)), func(id member.ID) bool { return id == cu.self })
-	return cu.noneHolds(ctx, likely, req, missing) && cu.noneHolds(ctx, peers.Others(cu.x), req, missing)
+	likely = peers.Without(slices.Compact(slices.SortedFunc(slices.Values(likely), member.ID.Compare)), j.self)
+	return j.noneHolds(ctx, likely, req, j.Missing) && j.noneHolds(ctx, peers.Others(j.x), req, j.Missing)
 }
 
 // noneHolds reports whether the stations deny having some part of what is asked after.
@@ -217,15 +146,33 @@ func (cu *Custodian) RoomToRebuild(ctx context.Context, parts int) error {
 	return err
 }
 
-// rebuildFor is rebuild for an operator's repair, which tries each root once.
-func (cu *Custodian) rebuildFor(ctx context.Context, g gap, a *attempts) error {
-	ctx, stop := bestEffortOnceSpent(ctx, a.timeout)
-	defer stop()
-	err := cu.rebuild(ctx, g)
-	if err != nil {
-		a.failed[g.root] = true
+func (j *job) rebuildIfLost(ctx context.Context, sh share.Share) (err error) {
+	if !j.mayGoOn() {
+		return errOutOfTime
+	} else if !j.isProvedLost(ctx, sh) {
+		return share.ErrTooSoon
 	}
-	return err
+	if a := j.repair; a != nil {
+		var stop func()
+		ctx, stop = bestEffortOnceSpent(ctx, a.timeout)
+		defer stop()
+		defer func(began time.Time) {
+			if err != nil {
+				a.failing += time.Since(began)
+			}
+		}(time.Now())
+	}
+	if ctx, err = j.rebuilding.Take(ctx); err != nil {
+		return err
+	}
+	defer j.rebuilding.Unlock()
+	local := fetch.Reader{Store: j.store}
+	if j.fetchBatch(ctx, local, sh.Segments) == nil && (!sh.TopLost || j.holdsTop(ctx, sh.Root.Hash)) {
+		return nil // the station's other driver has just made it
+	} else if err := j.rebuild(ctx, sh); err != nil {
+		return err
+	}
+	return j.fetchBatch(ctx, local, sh.Segments)
 }
 
 // bestEffortOnceSpent has a rebuild stop waiting for what everyone in reach denies having, once its repair has got nowhere
@@ -247,18 +194,18 @@ func bestEffortOnceSpent(ctx context.Context, timeout time.Duration) (_ context.
 	return reading, func() { timer.Stop() }
 }
 
-// rebuild fills a gap from the commits. The next pass marks its segments.
-func (cu *Custodian) rebuild(ctx context.Context, g gap) error {
-	h := g.root
+// rebuild makes what is lacking of a root from its commits.
+func (cu *Custodian) rebuild(ctx context.Context, sh share.Share) error {
+	h := sh.Root.Hash
 	if err := cu.RoomToRebuild(ctx, 1); err != nil {
 		return fmt.Errorf("no station has part of root %s, and it can't be rebuilt from its commits: %w", h.Short(), err)
 	}
 	defer cu.db.Work()()
-	cu.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(g.segments))
+	cu.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(sh.Segments))
 	began := time.Now()
 	root, err := history.LoadRoot(ctx, cu.reader, h)
 	if err == nil {
-		err = cu.db.Rebuild(ctx, root, g.segments)
+		err = cu.db.Rebuild(ctx, root, sh.Segments)
 	}
 	if errors.Is(err, op.ErrUnreachable) {
 		return fmt.Errorf("rebuild root %s from its commits: %w; bring back the stations or boats that have them or, "+

@@ -10,19 +10,6 @@ import (
 	"tidewater/internal/merge/fetch"
 )
 
-func TestARebuildStopsOnlyIfWhatIsLostTurnsUp(t *testing.T) {
-	for back, want := range map[time.Duration]error{time.Minute: errFound, 2 * time.Hour: nil} {
-		synctest.Test(t, func(t *testing.T) {
-			began := time.Now()
-			err := unlessFound(t.Context(), func(ctx context.Context) error { return op.Sleep(ctx, time.Hour) },
-				func(context.Context) bool { return time.Since(began) >= back })
-			if err != want {
-				t.Errorf("with a station back after %v, a rebuild of an hour ended with: %v", back, err)
-			}
-		})
-	}
-}
-
 // waitInVain waits as a fetch does for what everyone denies having.
 func waitInVain(ctx context.Context) {
 	waiting, wait := op.Wait(ctx)
@@ -38,9 +25,9 @@ func checkVainRepairEndsInTime(t *testing.T, work time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 3 * time.Second
 		ctx, began := op.Begin(op.WithTimeout(t.Context(), timeout)), time.Now()
-		p := &pass{Custodian: &Custodian{x: exchangeWithNoStations(t)}, urgent: true, attempts: &attempts{timeout: timeout}}
+		d := &driver{Custodian: &Custodian{x: exchangeWithNoStations(t)}, repair: &attempts{timeout: timeout}}
 		for range 2 {
-			waitInVain(p.leavingTimeToRebuild(ctx))
+			waitInVain(d.leavingTimeToRebuild(ctx))
 			time.Sleep(work)
 		}
 		rebuilding, stop := bestEffortOnceSpent(ctx, timeout)

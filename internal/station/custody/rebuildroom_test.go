@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/station/custody/share"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	"tidewater/test/knownbug"
@@ -52,7 +53,7 @@ func TestRoomToRebuildIsThatOfAStationsPart(t *testing.T) {
 func TestKnownBugARebuildNeedsRoomForEveryEdit(t *testing.T) {
 	knownbug.Expect(t, "needs about 1200000 MB free", func(t *testing.T) {
 		cu := custodianOfBillions(t)
-		if err := cu.rebuild(t.Context(), gap{root: cu.newest().Hash}); err != nil {
+		if err := cu.rebuild(t.Context(), share.Share{Root: cu.newest()}); err != nil {
 			t.Error(err)
 		}
 	})

@@ -13,6 +13,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/share"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 )
@@ -220,15 +222,18 @@ func (cu *Custodian) RecordsLoop(ctx context.Context) {
 		wg.Wait()
 		cu.tellReadOver(ctx)
 		cu.giveUpOutdated(ctx, false)
-		if len(peers.Up(cu.x, cu.untold())) > 0 && !cu.state.wantsInventory(soon) {
-			cu.state.wantInventory(soon) // which ends by telling them
-			cu.wake()
+		if len(peers.Up(cu.x, cu.untold())) > 0 {
+			cu.driver.tell(func(m *share.Machine, _ epoch.Time) {
+				if !m.WantsInventory(share.Soon) {
+					m.WantInventory(share.Soon) // which ends by telling them
+				}
+			})
 		}
 		switch {
 		case len(ids) == 0:
 			pause = peers.HeartbeatInterval / 2
 		case cu.inLargeFleet():
-			pause = inventoryGap
+			pause = share.InventoryGap
 		default:
 			pause = min(2*pause, maxRecordsRetry)
 		}

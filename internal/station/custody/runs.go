@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/share"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 )
@@ -56,15 +57,36 @@ func (cu *Custodian) markRuns(root history.Root, roster *member.Roster) {
 func (cu *Custodian) unmarkRuns() {
 	var b chunk.Batch
 	b.Delete(runsMarkKey)
-	_ = cu.store.Apply(&b) // the daily pass doesn't go by it
+	_ = cu.store.Apply(&b) // the daily round doesn't go by it
 }
 
-// doubtRuns has the next pass check all of this station's share, its runs too.
-func (cu *Custodian) doubtRuns() {
-	c := &cu.state
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.runsDoubted, c.due, c.unsure = true, max(c.due, full), true
+// ignoresMarks reports whether the runs and the old logs must all be looked for again. For that, a station must hear a custodian of every writer.
+func (j *job) ignoresMarks() bool {
+	return j.Doubt != nil && (j.Doubt.Runs || j.Doubt.Routine && j.reachesEveryGroup())
+}
+
+func (j *job) runs(ctx context.Context) error {
+	roster, since, fetching := j.x.Rosters.Roster(), j.Base, ctx
+	if since.Hash.IsZero() {
+		if since = j.markedRuns(roster); j.ignoresMarks() || since == j.db.Empty() {
+			since = j.db.Empty()
+			j.unmarkRuns()
+		}
+	}
+	if j.Stuck {
+		fetching = j.leavingTimeToRebuild(ctx)
+	}
+	err := j.fetchRuns(fetching, since, j.Head)
+	if err == nil {
+		j.markRuns(j.Head, roster)
+	}
+	_, _ = j.host.Unsettled(ctx) // custody now answers for the runs that have settled, so they leave the inbox
+	if audit := j.audit.Load(); j.Doubt != nil && j.Doubt.Marks {
+		if err = cmp.Or(err, j.db.RepairRuns(ctx)); err == nil && audit != nil {
+			j.store.PassAudit(*audit)
+		}
+	}
+	return err
 }
 
 func (cu *Custodian) reachesEveryGroup() bool {
@@ -109,7 +131,7 @@ func (cu *Custodian) fetchRuns(ctx context.Context, since, head history.Root) (f
 	if err == nil {
 		fetchPage()
 	} else if ctx.Err() == nil && since != cu.db.Empty() {
-		cu.doubtRuns() // it may be the older log that is lost
+		cu.doubt(share.Doubt{Runs: true}) // it may be the older log that is lost
 	}
 	return cmp.Or(err, failure)
 }
@@ -133,7 +155,7 @@ func (cu *Custodian) fetchSought(ctx context.Context, sought []soughtRuns) error
 		}
 		for one := range slices.Chunk(batch, 1) {
 			if err := cu.keepRuns(ctx, one); err != nil {
-				return cmp.Or(failure, err) // the next pass begins with others
+				return cmp.Or(failure, err) // the next try begins with others
 			}
 		}
 	}
@@ -218,4 +240,24 @@ func (cu *Custodian) noteElsewhere(stretches []history.Stretch, runs []history.I
 		}
 	}
 	return nil
+}
+
+// HeldChunks returns those of a run's chunks that the store holds, and whether that is all of them.
+func (cu *Custodian) HeldChunks(ctx context.Context, h chunk.Hash) (held []chunk.Hash, all bool) {
+	c, err := chunk.GetOne(ctx, cu.store, h)
+	if err != nil {
+		return nil, false
+	}
+	run, err := history.DecodeRun(c)
+	if err != nil {
+		return nil, false
+	}
+	held = slices.DeleteFunc(slices.Clone(run.Blocks), func(b chunk.Hash) bool { return !cu.store.Has(b) })
+	return append(held, h), len(held) == len(run.Blocks)
+}
+
+// HoldsRun reports whether the store holds all of a run's chunks.
+func (cu *Custodian) HoldsRun(ctx context.Context, r history.Info) bool {
+	_, all := cu.HeldChunks(ctx, r.Hash)
+	return all
 }

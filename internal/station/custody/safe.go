@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/share"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/store/chunk"
@@ -102,7 +103,7 @@ func (cu *Custodian) answerKeeps(ctx context.Context, from member.ID, req keepsR
 		case named.Collected:
 			a.Collected = append(a.Collected, i)
 		case !req.Tops || cu.collector.mayDropRetained():
-		case cu.hasSeenTo(h) || cu.holdsTopBeside(ctx, h, whole):
+		case ask(cu.driver, func(m *share.Machine) bool { return m.Holds(h) }) || cu.holdsTopBeside(ctx, h, whole):
 			a.Roots = append(a.Roots, i)
 		}
 	}
@@ -111,27 +112,16 @@ func (cu *Custodian) answerKeeps(ctx context.Context, from member.ID, req keepsR
 		a.Alike = err == nil && sumHashes(hashesOf(roots)) == req.Retained
 	}
 	if !req.LogsUnder.IsZero() {
-		a.LogsLeft = cu.state.oldLogsLeft(req.LogsUnder, cu.store.Losses())
+		a.LogsLeft = cu.oldLogsLeft(req.LogsUnder)
 	}
 	a.Records, a.Commits = cu.Records(), req.Commits != nil && cu.holdsCommitsOf(ctx, *req.Commits)
 	return a, cu.store.Sync()
 }
 
-// hasSeenTo reports whether a pass has found the share of a retained root complete, with nothing lost since.
-func (cu *Custodian) hasSeenTo(root chunk.Hash) bool {
-	c, losses := &cu.state, cu.store.Losses()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.head.Hash.IsZero() && !c.unsure && c.losses == losses && !c.queued[root]
-}
-
-// holdsCommitsOf reports whether a pass has found this station's share of a root's commits complete, under the present roster.
+// holdsCommitsOf reports whether this station's share of a root's commits has been found complete, under the present roster.
 func (cu *Custodian) holdsCommitsOf(ctx context.Context, root history.Root) bool {
-	c, losses := &cu.state, cu.store.Losses()
-	c.mu.Lock()
-	held, current := c.runsHeld, c.runsRoster == cu.roster().Digest() && c.losses == losses
-	c.mu.Unlock()
-	if !current {
+	held := ask(cu.driver, (*share.Machine).RunsHeld)
+	if held.Hash.IsZero() {
 		return false
 	}
 	contained, _ := cu.db.Ancestry().Contains(op.WithTimeout(ctx, peers.FetchTimeout(cu.x)), held, root)
@@ -225,7 +215,7 @@ func (cu *Custodian) HandOn(ctx context.Context, retention time.Duration) error 
 				why = err.Error()
 			}
 		}
-		if op.Sleep(waitCtx, repairDelay/2) == nil {
+		if op.Sleep(waitCtx, share.Delay/2) == nil {
 			continue
 		}
 		if ctx.Err() != nil {

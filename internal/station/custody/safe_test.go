@@ -77,7 +77,7 @@ func TestARootThatComesDuringARetirementMustBeOnMostWitnessesAndTwoDisks(t *test
 }
 
 type directoryHost struct {
-	bareHost
+	headsHost
 	directory *directory.Directory
 	names     *sync.Mutex
 }
@@ -87,7 +87,7 @@ func (h directoryHost) NamesLock() sync.Locker          { return h.names }
 
 func TestAnswerKeeps_ReadsTreesOnlyIfAskedAfterThem(t *testing.T) {
 	cu, treeless := withLostHead(t)
-	cu.host = directoryHost{directory: directory.New(cu.x), names: new(sync.Mutex)}
+	cu.host = directoryHost{headsHost: cu.host.(headsHost), directory: directory.New(cu.x), names: new(sync.Mutex)}
 	var entries []prolly.Change
 	for i := range 5000 {
 		entries = append(entries, prolly.Change{Key: fmt.Appendf(nil, "%05d", i), Value: make([]byte, 40)})

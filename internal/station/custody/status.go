@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -56,30 +57,22 @@ func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, kno
 }
 
 type metrics struct {
-	copied, compared, sealed, served, taken, walked, checked, attested, rebuilds prometheus.Counter
+	taken, walked, rebuilds prometheus.Counter
 }
 
 func newMetrics() metrics {
-	counter := func(name, help string) prometheus.Counter {
-		return prometheus.NewCounter(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help})
-	}
 	return metrics{
-		copied:   counter("custody_copied_segments", "New segments that this station copied from their builders."),
-		compared: counter("custody_compared_segments", "Segments of which this station served a copy without a list of their new nodes."),
-		sealed:   counter("custody_sealed_bytes", "Compressed bytes that this station has made for copies."),
-		served:   counter("custody_served_bytes", "Compressed bytes of copies that this station has served."),
-		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
-		walked:   counter("custody_walked_nodes", "Nodes of top trees and logs that this station's repair passes have read."),
-		checked:  counter("shipped_checked_chunks", "Chunks that were copied here, and have since been read to check them."),
-		attested: counter("shipped_attested_chunks", "Chunks that were copied here, and that two builders have spared that reading."),
-		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
+		taken:    task.Counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
+		walked:   task.Counter("custody_walked_nodes", "Nodes of top trees and logs that this station has read to list its share."),
+		rebuilds: task.Counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
 	}
 }
 
 // Metrics sends custody's counters.
 func (cu *Custodian) Metrics(to chan<- prometheus.Metric) {
-	m := cu.metrics
-	for _, c := range []prometheus.Counter{m.copied, m.compared, m.sealed, m.served, m.taken, m.walked, m.checked, m.attested, m.rebuilds} {
+	cu.Copier.Metrics(to)
+	cu.checks.Metrics(to)
+	for _, c := range []prometheus.Counter{cu.metrics.taken, cu.metrics.walked, cu.metrics.rebuilds} {
 		c.Collect(to)
 	}
 }

@@ -39,7 +39,7 @@ func (cu *Custodian) NewSurvey(hidden []member.ID) *Survey {
 	ask := func(ctx context.Context, id member.ID, req holdsRequest) (holdsAnswer, error) {
 		return link.Call[holdsRequest, holdsAnswer](ctx, cu.x.Node, link.Target{ID: id}, holdsMethod, req)
 	}
-	inReach := slices.DeleteFunc(without(peers.Others(cu.x), hidden), cu.x.Health.Choked)
+	inReach := slices.DeleteFunc(peers.Without(peers.Others(cu.x), hidden...), cu.x.Health.Choked)
 	return &Survey{cu, inReach, inReach, ask, cu.isTalking}
 }
 
@@ -56,7 +56,7 @@ func (sv *Survey) Lost(ctx context.Context, base, root history.Root) ([]prolly.S
 func (sv *Survey) askUp(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
 	lost := slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return sv.cu.HoldsWhole(seg.Hash) })
 	sv.stations = peers.Up(sv.cu.x, sv.stations) // a silent station would cost each of a series of replays seconds
-	lost, _ = sv.round(ctx, lost, sv.stations, sv.cu.sources)
+	lost, _ = sv.round(ctx, lost, sv.stations, func(anchor []byte) []member.ID { return peers.Sources(sv.cu.x, anchor) })
 	lost, _ = sv.askForAll(ctx, lost, sv.stations)
 	return lost
 }
@@ -74,10 +74,10 @@ func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree) []pr
 
 func (sv *Survey) locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
 	lost := sv.askUp(ctx, segments)
-	unheard := without(sv.inReach, sv.stations)
+	unheard := peers.Without(sv.inReach, sv.stations...)
 	askForAll := func(ctx context.Context, ids []member.ID) {
 		lost, ids = sv.askForAll(ctx, lost, ids)
-		unheard = without(unheard, ids)
+		unheard = peers.Without(unheard, ids...)
 	}
 	if since := sv.cu.serving.Load(); since != nil {
 		starting, cancel := context.WithDeadline(ctx, since.Add(startSpread))
@@ -88,7 +88,7 @@ func (sv *Survey) locate(ctx context.Context, segments []prolly.Subtree) []proll
 	}
 	unheard = slices.DeleteFunc(unheard, func(id member.ID) bool { return !sv.talking(id) })
 	if askForAll(ctx, unheard); len(lost) > 0 {
-		sv.inReach = without(sv.inReach, unheard)
+		sv.inReach = peers.Without(sv.inReach, unheard...)
 	}
 	return lost
 }
@@ -96,10 +96,6 @@ func (sv *Survey) locate(ctx context.Context, segments []prolly.Subtree) []proll
 // isTalking reports whether a station has just been heard from, and is not behind with an answer. It may have failed lately all the same.
 func (cu *Custodian) isTalking(id member.ID) bool {
 	return cu.x.Node.HeardSince(id, time.Now().Add(-peers.PingTimeout)) && cu.x.Node.Silence(id) < peers.PingTimeout/3
-}
-
-func without(ids, others []member.ID) []member.ID {
-	return slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return slices.Contains(others, id) })
 }
 
 // round asks each of some stations about the segments that it may hold, until all are found. It returns the rest, and who answered.
@@ -127,7 +123,7 @@ func (sv *Survey) round(ctx context.Context, segments []prolly.Subtree, ids []me
 			if len(sought) == 0 {
 				cancel()
 			} else if err != nil {
-				sv.stations = without(sv.stations, []member.ID{id})
+				sv.stations = peers.Without(sv.stations, id)
 			} else {
 				answered = append(answered, id)
 			}
@@ -152,7 +148,7 @@ func (sv *Survey) heldBy(ctx context.Context, id member.ID, segments []*prolly.S
 		if at < 0 || at >= len(segments) {
 			continue
 		}
-		if held = append(held, segments[at].Hash); !slices.Contains(sv.cu.sources(segments[at].Anchor), id) {
+		if held = append(held, segments[at].Hash); !slices.Contains(peers.Sources(sv.cu.x, segments[at].Anchor), id) {
 			unexpected = append(unexpected, segments[at].Anchor)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// The copier reads all that a root's top tree adds to the one before. It leaves what it found for the repair pass, which
+// A Diff reads all that a root's top tree adds to the one before. It leaves what it found for the root's listing, which
 // then reads no node of that tree, and looks up only the changed segments that may be this station's.
 // A root that has no such diff, or lacks a segment, is walked.
 
@@ -28,40 +28,27 @@ type addedSegment struct {
 	anchor member.KeyHash
 }
 
-// topDiffs is safe for concurrent use. Whatever makes a pass forget the nodes that it has seen voids the diffs too.
+// topDiffs is safe for concurrent use.
 type topDiffs struct {
-	mu     sync.Mutex
-	byTop  map[chunk.Hash]topDiff
-	size   int
-	voided int
+	mu    sync.Mutex
+	byTop map[chunk.Hash]topDiff
+	size  int
 }
 
-func (d *topDiffs) void() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.byTop, d.size, d.voided = nil, 0, d.voided+1
-}
-
-// begin is called before two trees are compared. It returns a function that takes the result, unless that is void by then.
-func (d *topDiffs) begin(top, base chunk.Hash) (found func([]prolly.Subtree)) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	voided := d.voided
-	return func(segments []prolly.Subtree) {
-		diff := topDiff{top, base, make([]addedSegment, len(segments))}
-		for i, seg := range segments {
-			diff.segments[i] = addedSegment{seg.Hash, member.HashKey(seg.Anchor)}
-		}
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if _, known := d.byTop[top]; known || top == base || d.voided != voided {
-			return
-		}
-		if d.byTop == nil || d.size > maxDiffed {
-			d.byTop, d.size = map[chunk.Hash]topDiff{}, 0
-		}
-		d.byTop[top], d.size = diff, d.size+1+len(segments)
+func (d *topDiffs) add(top, base chunk.Hash, segments []prolly.Subtree) {
+	diff := topDiff{top, base, make([]addedSegment, len(segments))}
+	for i, seg := range segments {
+		diff.segments[i] = addedSegment{seg.Hash, member.HashKey(seg.Anchor)}
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, known := d.byTop[top]; known || top == base {
+		return
+	}
+	if d.byTop == nil || d.size > maxDiffed {
+		d.byTop, d.size = map[chunk.Hash]topDiff{}, 0
+	}
+	d.byTop[top], d.size = diff, d.size+1+len(segments)
 }
 
 // advance uses up the diffs that lead to a top tree. It adds to whole each tree whose base is in it, and that lacks no segment.
@@ -80,6 +67,6 @@ func (d *topDiffs) advance(whole *hashSet, top chunk.Hash, lacks func(addedSegme
 	}
 }
 
-func (cu *Custodian) lacksAdded(seg addedSegment) bool {
-	return cu.keepsAnchor(seg.anchor) && !cu.HoldsWhole(seg.hash)
+func (j *job) lacksAdded(seg addedSegment) bool {
+	return j.keepsAnchor(seg.anchor) && !j.HoldsWhole(seg.hash)
 }

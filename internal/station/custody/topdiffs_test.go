@@ -11,7 +11,7 @@ import (
 // Tree 1 is whole. Each later tree adds the segment of its own number to the tree before.
 func TestTopDiffs(t *testing.T) {
 	add := func(d *topDiffs, top, base byte) {
-		d.begin(chunk.Hash{top}, chunk.Hash{base})([]prolly.Subtree{{Hash: chunk.Hash{top}}})
+		d.add(chunk.Hash{top}, chunk.Hash{base}, []prolly.Subtree{{Hash: chunk.Hash{top}}})
 	}
 	chain := func(d *topDiffs) { add(d, 2, 1); add(d, 3, 2); add(d, 4, 3) }
 	for name, c := range map[string]struct {
@@ -23,12 +23,6 @@ func TestTopDiffs(t *testing.T) {
 		"lacking_segment": {copier: chain, lacking: 3, whole: []byte{2}},
 		"gap":             {copier: func(d *topDiffs) { add(d, 2, 1); add(d, 4, 3) }},
 		"cycle":           {copier: func(d *topDiffs) { add(d, 3, 4); add(d, 4, 3) }},
-		"voided":          {copier: func(d *topDiffs) { chain(d); d.void() }},
-		"voided_meanwhile": {copier: func(d *topDiffs) {
-			found := d.begin(chunk.Hash{4}, chunk.Hash{1})
-			d.void()
-			found(nil)
-		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var d topDiffs

@@ -36,7 +36,10 @@ func (cu *Custodian) keepUnions(by member.ID, aliases []history.Alias) error {
 	for _, a := range aliases {
 		all = append(all, merged{history.Alias{Hash: a.Hash, Version: a.Version}, time.Now().Unix()})
 	}
-	return cu.persist(cu.replaceUnions(source, old, latestMerges(all)))
+	if err := cu.store.Apply(cu.replaceUnions(source, old, latestMerges(all))); err != nil {
+		return err
+	}
+	return cu.store.Sync()
 }
 
 func (cu *Custodian) replaceUnions(source string, old, now []merged) *chunk.Batch {

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/audit"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -76,7 +77,7 @@ func TestVerifier_AsksForEachCopyOnceAndForFewAtATime(t *testing.T) {
 			}
 			for _, seg := range c.segments {
 				got, want := a.readers[seg.Hash], roster.Custodians(seg.Anchor)
-				if len(got) != len(want) || len(without(want, got)) > 0 {
+				if len(got) != len(want) || len(peers.Without(want, got...)) > 0 {
 					t.Fatalf("segment %s was read by %v, and not by %v", seg.Anchor, got, want)
 				}
 			}

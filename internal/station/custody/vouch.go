@@ -2,17 +2,12 @@ package custody
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"runtime"
 	"time"
 
-	"tidewater/internal/merge/audit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/prolly"
 )
 
 // Marks and the store's index say what was once written. A sector may have gone bad since, or a file been deleted.
@@ -57,7 +52,7 @@ func (cu *Custodian) vouch(ctx context.Context, req vouchRequest, step func()) (
 	if err := cu.store.CheckFiles(); err != nil {
 		return a, err
 	}
-	r := cu.newCopyReader(ctx, step)
+	r := cu.checks.NewReader(ctx, step)
 	count := func(read bool) error {
 		if !read {
 			a.Unread++
@@ -65,108 +60,21 @@ func (cu *Custodian) vouch(ctx context.Context, req vouchRequest, step func()) (
 		return context.Cause(ctx)
 	}
 	for i := 0; i < len(req.Roots) && err == nil; i++ {
-		err = count(cu.db.IsCollected(req.Roots[i]) || r.root(ctx, req.Roots[i]))
+		err = count(cu.db.IsCollected(req.Roots[i]) || r.Root(ctx, req.Roots[i]))
 	}
 	if runs := (history.RunIndex{Store: cu.store}); req.Commits && err == nil {
 		err = runs.EachInParts(func(run history.Info) error {
-			return count(!cu.InCustody(run.Key()) || r.run(ctx, run))
+			return count(!cu.InCustody(run.Key()) || r.Run(ctx, run))
 		})
 	}
 	if req.OldLogs && err == nil {
 		_, err = cu.names.EachCollected(nil, func(named history.Named) error {
-			return count(!cu.InCustody(named.Hash[:]) || r.oldLog(ctx, named.Hash))
+			return count(!cu.InCustody(named.Hash[:]) || r.OldLog(ctx, named.Hash))
 		})
 	}
 	if len(req.Holds.Segments)+len(req.Holds.Runs) > 0 && err == nil {
-		a.Holds, err = cu.answerHolds(ctx, req.Holds, r.segment, r.run)
+		a.Holds, err = cu.answerHolds(ctx, req.Holds, r.Segment, r.Run)
 	}
-	a.Done, a.Damage = true, r.damage.Problems
+	a.Done, a.Damage = true, r.Damage.Problems
 	return a, err
-}
-
-// maxReadNodes bounds the nodes that are remembered as read. The versions of a tree share most of theirs, and
-// so are read one after another.
-const maxReadNodes = 1 << 18
-
-// A copyReader reads what this station holds, for one request. Each method reports whether all was there, and right.
-type copyReader struct {
-	cu     *Custodian
-	step   func()
-	sound  map[chunk.Hash]bool // nodes under which all has been read
-	damage audit.Report
-}
-
-func (cu *Custodian) newCopyReader(ctx context.Context, step func()) *copyReader {
-	pause := cu.pacer(ctx)
-	return &copyReader{cu: cu, sound: map[chunk.Hash]bool{}, step: func() {
-		runtime.Gosched() // see walkPacer
-		pause()
-		step()
-	}}
-}
-
-func (r *copyReader) segment(ctx context.Context, h chunk.Hash) bool {
-	err := r.trees(ctx, history.Tree(h))
-	r.cu.auditIfMissing(h, err)
-	return err == nil
-}
-
-func (r *copyReader) run(ctx context.Context, run history.Info) bool {
-	chunks, err := r.cu.db.ShelvedChunks(ctx, run)
-	for i := 0; i < len(chunks) && err == nil; i++ {
-		if r.step(); chunks[i] != run.Hash {
-			_, err = chunk.GetOne(ctx, r.cu.store, chunks[i])
-		}
-	}
-	if err != nil {
-		r.noteDamage(err, fmt.Sprintf("commits %d to %d of writer %s", run.First, run.Last, run.Writer))
-	}
-	return err == nil
-}
-
-func (r *copyReader) root(ctx context.Context, h chunk.Hash) bool {
-	root, err := history.LoadRoot(ctx, r.cu.store, h)
-	if r.step(); err == nil {
-		err = r.trees(ctx, append(history.Tree(root.Log), history.Tree(root.Top)...))
-	}
-	r.noteDamage(err, "the log or top tree of root "+h.Short())
-	return err == nil
-}
-
-// oldLog fails only for damage that is news. A log that no station has any more must not hold anything up (oldlogs.go).
-func (r *copyReader) oldLog(ctx context.Context, h chunk.Hash) bool {
-	losses := r.cu.store.Losses()
-	root, err := history.LoadRoot(ctx, r.cu.store, h)
-	if r.step(); err == nil {
-		err = r.trees(ctx, history.Tree(root.Log))
-	}
-	if err == nil || r.cu.store.Losses() == losses {
-		return true
-	}
-	r.noteDamage(err, "the log of collected root "+h.Short())
-	return false
-}
-
-// trees reads all nodes of some trees, down to the segments if they are top trees.
-func (r *copyReader) trees(ctx context.Context, trees []prolly.Subtree) error {
-	unread := func(sub prolly.Subtree) bool { return !r.sound[sub.Hash] }
-	return prolly.Walk(ctx, r.cu.store, trees, nil, unread, func(sub prolly.Subtree, node *prolly.Node) error {
-		if r.step(); node.Kind() == prolly.Inner || node.Kind() == prolly.Top && node.Level() > 1 {
-			if err := r.trees(ctx, node.Children(sub)); err != nil {
-				return err
-			}
-		}
-		if len(r.sound) >= maxReadNodes {
-			clear(r.sound)
-		}
-		r.sound[sub.Hash] = true
-		return prolly.SkipChildren
-	})
-}
-
-func (r *copyReader) noteDamage(err error, what string) {
-	if missing, ok := errors.AsType[*chunk.MissingError](err); ok && missing.Damaged {
-		r.damage.Add(fmt.Sprintf("%s: on station %s, %v", what, r.cu.self, missing))
-		r.cu.Damaged()
-	}
 }

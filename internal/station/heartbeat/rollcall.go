@@ -193,7 +193,7 @@ func (m *Monitor) serveRoll(ctx context.Context, _ member.Member, question rollQ
 		call, _ := m.joinRollCall() // the caller knows how long it can wait
 		allWhole = len(m.awaitRollCall(ctx, call)) == 0
 	}
-	unchecked := m.host.Custody().CheckShare(ctx) != nil
+	unchecked := m.host.Custody().Checks().CheckShare(ctx) != nil
 	answer := m.OwnPing()
 	answer.Unchecked, answer.AllWhole = unchecked, answer.AllWhole && allWhole
 	return answer, nil

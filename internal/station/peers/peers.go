@@ -153,3 +153,13 @@ func NoteFailure(ctx context.Context, x *exchange.Exchange, id member.ID, err er
 		x.Health.Failed(id)
 	}
 }
+
+// Sources lists the stations that are likely to have the latest segment under an anchor.
+func Sources(x *exchange.Exchange, anchor []byte) []member.ID {
+	return x.Builders.Before(anchor, x.Rosters.Roster().Custodians(anchor))
+}
+
+// Without returns a copy of some stations, less some others.
+func Without(ids []member.ID, others ...member.ID) []member.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return slices.Contains(others, id) })
+}

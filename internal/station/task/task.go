@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"tidewater/internal/station/epoch"
 )
 
@@ -134,4 +136,17 @@ func CrashOnPanic() {
 		go panic(fmt.Sprintf("%v\n\n%s", p, debug.Stack()))
 		select {}
 	}
+}
+
+// Signal leaves word in a channel of capacity one.
+func Signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Counter returns one of the station's metrics.
+func Counter(name, help string) prometheus.Counter {
+	return prometheus.NewCounter(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help})
 }
