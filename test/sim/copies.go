@@ -167,8 +167,6 @@ func (w *world) uncopiedRoot() string {
 		}
 		if len(p.asks) > 0 {
 			return "stuck replay: " + p.name() + " waits for that of root " + p.asks[0].Root.Hash.Short()
-		} else if !p.share.Whole() {
-			return "stuck custody: " + p.name() + " has all its copies, but does not say so"
 		} else if w.now < p.lagUntil {
 			return "false lag: " + p.name() + " is still told of one"
 		}

@@ -2,22 +2,22 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
-	"tidewater/internal/station/custody/share"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
 const (
-	// inventoryInterval is the time between two inventories. A real station also takes one when it sees that it has missed a root.
-	inventoryInterval = 5 * time.Second
+	// The copier lets roots gather for copyDelay, and then gives way to the station's work until a root is copyTimeout old.
+	copyDelay   = time.Second
+	copyTimeout = 30 * time.Second
+	// repairInterval is the time between two repair passes.
+	repairInterval = 5 * time.Second
 	// surveyTimeout is how long a station of a small fleet may take to say which segments it has, or to answer a ping.
 	surveyTimeout = 5 * time.Second
 	// lagLife is how long the sequencer's word for the lag counts.
@@ -26,16 +26,20 @@ const (
 	likelyHolders = 5
 )
 
-// custody is the I/O layer of a process's share.Machine.
+// custody is how a process comes by its share of each root: from the copier, or else from a repair pass.
 type custody struct {
-	share      *share.Machine
-	cancels    map[int]func()         // of its tasks
 	builders   map[string][]member.ID // the last two that it has heard of for each anchor, latest first
-	holds      map[history.Root]bool  // the roots of which the disk is known to have its share
+	holds      map[history.Root]bool  // the roots of which it has found that it has its share
 	said       []history.Root         // in its last HoldsChanged
 	saidAfresh bool                   // since it started, and by its present roster
-	asks       []ask                  // for replays; the machine has the first
-	lagUntil   time.Duration          // for how long it shows the lag that the sequencer told it of
+	queue      []history.Root         // for the copier, with those that it is at
+	learnedAt  map[history.Root]time.Duration
+	bases      []history.Root // that are not published, and that it copies with them
+	hurried    bool           // a job has missed an old segment, so the copier gives way no longer
+	passed     bool           // a repair pass has been made
+	previous   history.Root   // the root before the first in the queue
+	asks       []ask          // for replays; the machine has the first
+	lagUntil   time.Duration  // for how long it shows the lag that the sequencer told it of
 }
 
 type ask struct {
@@ -132,197 +136,36 @@ func (p *process) lacking(roots ...history.Root) (items []*item) {
 
 func (p *process) lacks(root history.Root) bool { return len(p.lacking(root)) > 0 }
 
-func (p *process) startCustody() {
-	p.custody = custody{cancels: map[int]func(){}, builders: map[string][]member.ID{}, holds: map[history.Root]bool{},
-		share: share.New(share.Config{AuditIn: share.Daily, InventoryInterval: inventoryInterval})}
-	p.share.HeadsChanged(0, p.heads)
-}
-
-// stepCustody carries out what the share's machine says.
-func (p *process) stepCustody() {
-	n := len(p.roster.ids)
-	s := share.Situation{Slack: member.Slack(n), Large: n > member.SmallFleet}
-	if p.share.Copying() {
-		s.Lost = slices.DeleteFunc(slices.Clone(p.roster.ids), func(id member.ID) bool { return !p.seemsLost(id) })
-	}
-	for _, action := range p.share.Next(p.clock(), s) {
-		switch a := action.(type) {
-		case share.Task:
-			p.startTask(a)
-		case share.Cancel:
-			if cancel := p.cancels[a.ID]; cancel != nil {
-				cancel()
-			}
-		case share.Holds:
-			p.sayHolds(a.Heads)
-		}
-	}
-	if ready := p.witness.CaughtUp() && p.share.Ready(); p.ready != ready {
-		p.ready = ready
-		p.step(epoch.ReadyChanged{Ready: ready})
-	}
-}
-
-func (w *world) rootOf(h chunk.Hash) history.Root {
-	if i := slices.IndexFunc(w.published, func(pub publication) bool { return pub.root.Hash == h }); i >= 0 {
-		return w.published[i].root
-	}
-	return w.model.empty
-}
-
-func (p *process) sayHolds(hashes []chunk.Hash) {
-	var heads []history.Root
-	for _, h := range hashes {
-		if heads = append(heads, p.w.rootOf(h)); p.lacks(p.w.rootOf(h)) {
-			p.w.violate("false checkpoint: station %d lacks its share of root %s", p.number, h.Short())
-		}
-	}
-	if !slices.Equal(heads, p.said) || !p.saidAfresh {
-		p.checkpoints, p.saidAfresh = append(p.checkpoints, savedHeads{p.w.now, heads}), true
-		p.sayCheckpoint()
-	}
-}
-
-// A custodyTask is one of the share's machine that is under way.
-type custodyTask struct {
-	*process
-	share.Task
-	result share.Result
-	ended  bool
-}
-
-func (t *custodyTask) end() {
-	if !t.ended {
-		t.ended = true
-		t.after(0, func() {
-			delete(t.cancels, t.ID)
-			t.result.Shares = t.Shares
-			t.share.Ended(t.clock(), t.ID, t.result)
-			t.stepCustody()
-		})
-	}
-}
-
-func (p *process) startTask(task share.Task) {
-	t := &custodyTask{process: p, Task: task}
-	p.w.counts["custody: "+t.Step.String()]++
-	p.cancels[t.ID], t.Shares = t.end, slices.Clone(t.Shares)
-	switch t.Step {
-	case share.Diff, share.List:
-		p.onDisk(t.list)
-	case share.Copy:
-		t.copy()
-	case share.Rescue:
-		t.leaveOut(func(it *item) bool { return !slices.ContainsFunc(p.builders[string(it.key)], p.seemsLost) })
-		t.get(p.among(p.roster.Copies()))
-	case share.Fetch:
-		t.get(p.among(likelyHolders))
-	case share.Search:
-		t.get(p.holderOf)
-	case share.Survey:
-		p.survey(nil, t.countLost)
-	case share.Replay, share.Remake:
-		t.replay(t.Shares[0])
-	case share.Rebuild: // within the promises, a replay can always do it
-		t.result.Err = share.ErrTooSoon
-		t.end()
-	default:
-		p.onDisk(t.chore)
-	}
-}
-
-func (t *custodyTask) list() {
-	for i, sh := range t.Shares {
-		if !sh.Unpublished {
-			sh.Root = t.w.rootOf(sh.Root.Hash)
-		}
-		sh.Age.Time = int64(slices.IndexFunc(t.w.published, func(pub publication) bool { return pub.root == sh.Root }))
-		sh.Segments, sh.Err = nil, nil
-		for _, it := range t.lacking(sh.Root) {
-			sh.Segments = append(sh.Segments, prolly.Subtree{Hash: it.hash, Anchor: it.key})
-		}
-		t.Shares[i] = sh
-	}
-	t.end()
-}
-
-// copy gives way for as long as the station has work, and may.
-func (t *custodyTask) copy() {
-	if t.working() && t.clock() < t.GiveWay && !t.ended {
-		t.after(epoch.TickInterval, t.copy)
-	} else {
-		t.get(t.among(t.roster.Copies()))
-	}
-}
-
-// leaveOut takes some segments from the shares, and returns the rest.
-func (t *custodyTask) leaveOut(done func(*item) bool) (left []*item) {
-	for i := range t.Shares {
-		sh := &t.Shares[i]
-		sh.Segments, sh.Err = slices.DeleteFunc(slices.Clone(sh.Segments), func(seg prolly.Subtree) bool { return done(t.w.model.byHash[seg.Hash]) }), nil
-		for _, seg := range sh.Segments {
-			if sh.Err = op.ErrUnreachable; !slices.Contains(left, t.w.model.byHash[seg.Hash]) {
-				left = append(left, t.w.model.byHash[seg.Hash])
-			}
-		}
-	}
-	return left
-}
-
-// get fetches as much of the shares as it can find.
-func (t *custodyTask) get(find finder) {
-	if t.ended {
-		return
-	}
-	items := slices.DeleteFunc(t.leaveOut(t.has), func(it *item) bool { return find(it) == nil })
+// copyIn gets as much of its share of some roots as it can find.
+func (p *process) copyIn(roots []history.Root, find finder, then func()) {
+	items := slices.DeleteFunc(p.lacking(roots...), func(it *item) bool { return find(it) == nil })
 	if len(items) == 0 {
-		t.onDisk(t.end)
+		p.onDisk(then)
 		return
 	}
-	moved := func() { t.share.Moved(t.clock(), t.ID) }
-	t.compute(&work{left: times(len(items), t.w.costs.copySegment), large: true, moved: moved, done: func() {
-		t.fetchFrom(find, items, moved, func(*item) { t.get(find) })
+	p.compute(&work{left: times(len(items), p.w.costs.copySegment), large: true, done: func() {
+		p.fetchFrom(find, items, func() {}, func(missing *item) {
+			if missing != nil {
+				p.copyIn(roots, find, then)
+			} else {
+				then()
+			}
+		})
 	}})
 }
 
-func (t *custodyTask) countLost(heard []*station) {
-	for i := range t.Shares {
-		t.Shares[i].Lost = 0
-		for _, seg := range t.Shares[i].Segments {
-			if !anyHas(heard, t.w.model.byHash[seg.Hash]) {
-				t.Shares[i].Lost++
-			}
+// sayHolds tells the machine of its heads, or else of those that it had when it began to copy, if it has its share of them.
+func (p *process) sayHolds(earlier []history.Root) {
+	for _, heads := range [][]history.Root{p.heads, earlier} {
+		if slices.ContainsFunc(heads, p.lacks) {
+			continue
+		} else if !slices.Equal(heads, p.said) || !p.saidAfresh {
+			p.checkpoints = append(p.checkpoints, savedHeads{p.w.now, heads})
+			p.saidAfresh = true
+			p.sayCheckpoint()
 		}
+		return
 	}
-	t.end()
-}
-
-func (t *custodyTask) replay(sh share.Share) {
-	base := sh.Base
-	if t.Step == share.Remake || base.Hash.IsZero() || !t.w.model.contains(sh.Root, base) {
-		base = t.newestHeldIn(sh.Root)
-	}
-	t.askReplay(base, sh.Root, func(err string) {
-		if err != "" {
-			t.result.Err = errors.New(err)
-		}
-		t.end()
-	})
-}
-
-// chore hears of the roots that other stations list, and gets the station's runs.
-func (t *custodyTask) chore() {
-	t.refill()
-	for _, pub := range t.w.published {
-		top, due := t.w.model.byHash[pub.root.Hash], t.Urgency == share.AtOnce || t.w.now-pub.at >= inventoryInterval
-		if t.Step == share.Retained && t.has(top) {
-			t.result.Roots = append(t.result.Roots, pub.root.Hash)
-		} else if t.Step == share.Inventory && due && !t.holds[pub.root] && t.holderOf(top) != nil {
-			t.store(top)
-			t.share.Named(pub.root.Hash)
-		}
-	}
-	t.end()
 }
 
 // sayCheckpoint tells the machine of the last heads that the disk has saved as held, if there are any.
@@ -338,6 +181,15 @@ func (p *process) sayCheckpoint() {
 	p.step(epoch.HoldsChanged{Roots: hashes, Saved: !p.saidAfresh})
 }
 
+// learned gives the copier a new head. Until the first repair pass, that is left to the pass.
+func (p *process) learned(root history.Root) {
+	if p.learnedAt[root] = p.w.now; !p.passed {
+		p.previous = root
+	} else if p.queue = append(p.queue, root); len(p.queue) == 1 {
+		p.after(copyDelay, p.copyQueued)
+	}
+}
+
 // working reports whether some job is getting on. One that can't find an old segment is not.
 func (p *process) working() bool {
 	for _, j := range p.jobs {
@@ -346,6 +198,75 @@ func (p *process) working() bool {
 		}
 	}
 	return false
+}
+
+// copyQueued is one round of the copier. It sees first to the segments of builders that are down, or to all if it
+// has been hurried. For the rest it waits until the station has no work, or the oldest root has waited long enough.
+// It begins again if it is hurried meanwhile, or a station goes down.
+func (p *process) copyQueued() {
+	roots, heads, hurried := slices.Clone(p.queue), p.heads, p.hurried
+	up := slices.DeleteFunc(slices.Clone(p.roster.ids), p.seemsLost)
+	urgent := func(it *item) bool { return hurried || slices.ContainsFunc(p.builders[string(it.key)], p.seemsLost) }
+	done := func(bool) {
+		p.sayHolds(heads)
+		if p.queue, p.previous = p.queue[len(roots):], roots[len(roots)-1]; len(p.queue) > 0 {
+			p.after(copyDelay, p.copyQueued)
+		}
+	}
+	var giveWay func(replays bool)
+	giveWay = func(replays bool) {
+		switch {
+		case !p.working() || p.w.now-p.learnedAt[roots[0]] >= copyTimeout:
+			all := slices.Concat(p.bases, roots)
+			p.bases = nil
+			p.copyIn(all, p.among(p.roster.Copies()), func() {
+				if replays {
+					p.copyOrReplay(roots, func(*item) bool { return true }, done)
+				} else {
+					done(false)
+				}
+			})
+		case p.hurried || slices.ContainsFunc(up, p.seemsLost):
+			p.after(copyDelay, p.copyQueued)
+		default:
+			p.after(epoch.TickInterval, func() { giveWay(replays) })
+		}
+	}
+	p.hurried = false
+	p.copyOrReplay(roots, urgent, giveWay)
+}
+
+// copyOrReplay gets some of its share of the first roots in the queue. It has those replayed that it can't copy, until that fails.
+func (p *process) copyOrReplay(roots []history.Root, wanted func(*item) bool, then func(ok bool)) {
+	likely := p.among(p.roster.Copies())
+	find := func(it *item) *station {
+		if !wanted(it) {
+			return nil
+		}
+		return likely(it)
+	}
+	var replayFrom func(i int)
+	replayFrom = func(i int) {
+		for i < len(roots) && !slices.ContainsFunc(p.lacking(roots[i]), wanted) {
+			i++
+		}
+		if i == len(roots) {
+			then(true)
+			return
+		}
+		base := slices.Insert(slices.Clone(roots), 0, p.previous)[i]
+		if !p.w.model.contains(roots[i], base) {
+			base = p.newestHeldIn(roots[i])
+		}
+		p.askReplay(base, roots[i], func(err string) {
+			if err != "" {
+				then(false)
+			} else {
+				p.copyIn(roots[i:], find, func() { replayFrom(i + 1) })
+			}
+		})
+	}
+	p.copyIn(roots, find, func() { replayFrom(0) })
 }
 
 // newestHeldIn returns the newest root that another contains and of which the disk has its share.
@@ -394,6 +315,61 @@ func (p *process) doForCustody(action epoch.Action) bool {
 	return true
 }
 
+// repair stands for a repair pass. It hears of the roots that other stations list, and searches all stations for its share.
+// The station is ready if its last pass left nothing lacking.
+func (p *process) repair() {
+	if !p.witness.CaughtUp() {
+		p.after(time.Second, p.repair)
+		return
+	}
+	p.onDisk(func() {
+		p.refill()
+		var roots []history.Root
+		for _, pub := range p.w.published {
+			top := p.w.model.byHash[pub.root.Hash]
+			if p.passed && p.w.now-pub.at < repairInterval || slices.Contains(p.queue, pub.root) {
+				continue
+			} else if p.has(top) || p.holderOf(top) != nil {
+				p.store(top)
+				roots = append(roots, pub.root)
+			}
+		}
+		heads := p.heads
+		p.copyIn(roots, p.holderOf, func() {
+			if p.passed = true; !slices.ContainsFunc(roots, p.lacks) {
+				p.setReady(true)
+			}
+			p.replayHead(roots, func() {
+				p.replayLacking(roots, func() {
+					p.setReady(!slices.ContainsFunc(roots, p.lacks))
+					p.sayHolds(heads)
+					p.after(repairInterval, p.repair)
+				})
+			})
+		})
+	})
+}
+
+// replayHead has a head that is among the roots replayed from the station's checkpoint, if the disk lacks part of it.
+func (p *process) replayHead(roots []history.Root, then func()) {
+	for _, head := range p.heads {
+		for _, base := range p.said {
+			if base != head && slices.Contains(roots, head) && p.lacks(head) && p.w.model.contains(head, base) {
+				p.askReplay(base, head, func(string) { p.copyIn([]history.Root{head}, p.holderOf, then) })
+				return
+			}
+		}
+	}
+	then()
+}
+
+func (p *process) setReady(ready bool) {
+	if p.ready != ready {
+		p.ready = ready
+		p.step(epoch.ReadyChanged{Ready: ready})
+	}
+}
+
 // refill gets the station's share of the runs at once.
 func (p *process) refill() {
 	for _, c := range p.w.model.commits {
@@ -401,6 +377,24 @@ func (p *process) refill() {
 			p.store(it)
 		}
 	}
+}
+
+// replayLacking has the roots replayed that the disk still lacks, oldest first, until one fails.
+func (p *process) replayLacking(roots []history.Root, then func()) {
+	i := slices.IndexFunc(roots, p.lacks)
+	if i < 0 {
+		then()
+		return
+	}
+	p.askReplay(p.newestHeldIn(roots[i]), roots[i], func(string) {
+		p.copyIn(roots[i:], p.holderOf, func() {
+			if p.lacks(roots[i]) {
+				then()
+			} else {
+				p.replayLacking(roots[i+1:], then)
+			}
+		})
+	})
 }
 
 // survey finds the stations that say what they hold, apart from hidden ones.

@@ -148,7 +148,7 @@ func (j *job) fetch(order *epoch.Order) {
 		}
 		p.w.counts["old segment late"]++
 		noteMissed()
-		p.share.Hurry(p.clock())
+		p.hurried = true
 		p.search(items)
 		failure := &epoch.Failure{Kind: epoch.Late, Why: notFound(missing)}
 		for _, it := range items {

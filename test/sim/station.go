@@ -103,13 +103,14 @@ func (st *station) start() {
 	p := &process{station: st, started: st.w.now, machine: shore.New(st.id, st.roster, st.heads),
 		up: map[member.ID]*end{}, down: map[member.ID]*end{}, flights: map[epoch.Flight]*flight{}, jobs: map[epoch.Attempt]*job{},
 		waiting: map[uint64]*call{}, held: map[epoch.Name]*heldRows{}, notFound: map[*item]bool{}, ballots: map[uint64]func(quorum.Ballot){}}
+	p.custody = custody{builders: map[string][]member.ID{}, learnedAt: map[history.Root]time.Duration{}, holds: map[history.Root]bool{}, previous: st.heads[0]}
 	p.searching, p.parts, p.attached = map[*item]bool{}, map[*item]bool{}, map[member.ID]bool{}
 	st.process, st.off = p, false
-	p.startCustody()
 	p.startWitness()
 	p.sayCheckpoint()
 	p.after(st.w.between(0, epoch.TickInterval), p.tick)
 	p.after(st.w.between(0, heartbeatInterval), p.heartbeat)
+	p.after(st.w.between(0, time.Second), p.repair)
 	p.after(st.w.between(0, epoch.PulseInterval), p.pulse)
 }
 
@@ -180,7 +181,6 @@ func (p *process) tick() {
 	p.watchStreams()
 	p.watchFlaws()
 	p.step(epoch.Tick{})
-	p.stepCustody()
 	if p.witness.Deadline() <= p.clock() {
 		p.witnessDoes(p.witness.Tick(p.clock()))
 	}

@@ -76,7 +76,6 @@ func (p *process) takeRoster(r *roster) {
 		p.roster = r
 		p.witnessDoes(p.witness.SetRoster(p.clock(), r.forQuorum(p.id)))
 		p.step(epoch.RosterChanged{Roster: r})
-		p.share.RosterChanged(p.clock())
 		clear(p.holds)
 		p.saidAfresh = false
 	}
@@ -121,8 +120,7 @@ func (st *station) addHeads(roots []history.Root) {
 			p := st.process
 			p.do(func() {
 				p.step(epoch.HeadsChanged{Heads: st.heads})
-				p.share.Learned(p.clock(), root)
-				p.share.HeadsChanged(p.clock(), heads)
+				p.learned(root)
 			})
 		}
 	}
@@ -202,7 +200,7 @@ func (p *process) broadcast(st *station, v epoch.Vote) {
 func (p *process) hearSome(v epoch.Vote) {
 	if !p.w.chance(10 * p.w.noise.lost) {
 		p.hear(v.Locations)
-		p.share.CopyToo(v.Bases)
+		p.bases = append(p.bases, v.Bases...)
 	}
 }
 

@@ -2,17 +2,12 @@
 //
 // A station's share is the top tree and log of every retained root, and the segments, runs and logs of
 // collected roots (oldlogs.go) whose keys the roster gives to it. Nobody hands out shares. Each station works out its own
-// from the roster, and five activities bring its disk into line.
+// from the roster, and four activities bring its disk into line.
 //
-// The copier (copier.go, transfer.go, source.go) fetches the new segments of each root from the stations that built
-// them. No boat waits for that, so it gives way to calls, for a limited time.
-//
-// A repair pass (schedule.go, repair.go) fetches what the station should hold and doesn't. It comes after
-// the copier, so it usually finds nothing. It matters after the station has joined, been away or lost data.
-// Every new root is queued, and stays in the queue until a pass has found its share complete, so a pass
-// costs what has changed since the last. The last heads found complete are the station's checkpoint.
-// What no station has any more is replayed from an older root (replay.go) or, if that fails, rebuilt
-// here from all the commits (rebuild.go).
+// Fetching is decided by the state machine of package share, and done by a driver (driver.go). A new root's segments are
+// copied from their builders (package transfer). Every root is then listed (listing.go), and what is still lacking is
+// fetched (fetch.go), replayed from an older root (replay.go) or rebuilt from all the commits (rebuild.go). The last heads
+// found complete are the station's checkpoint.
 //
 // An inventory (inventory.go) asks other stations which roots exist, which they need, and how long their
 // oldest work has been under way. Heartbeats spread only the heads, so this is how a station hears of roots
@@ -30,7 +25,7 @@
 // These activities are safe together because of three rules:
 //
 //  1. A segment that the store holds whole has a mark, and a mark never outlives the segment's chunks.
-//     All else goes by the marks and not by the chunks. marks.go says how that is kept true.
+//     All else goes by the marks and not by the chunks. Package marks says how that is kept true.
 //  2. A whole copy of something retained is given up only when all its custodians say that they hold it,
 //     under the same roster as this station's, and that they take themselves for its custodians. Each reads its copy
 //     when it is asked (proof.go, vouch.go).
@@ -38,9 +33,8 @@
 //     that any report needs. Nothing is dropped that is younger than the oldest work reported, as that work may
 //     yet put it in a root. A station that has collected a tagged root takes it back if any other retains it.
 //
-// Damage is found by reads, by the check of what was copied (arrivals.go), and by a member's request to
-// verify a root (verify.go, verifier.go, audit.go). It makes the next pass check every mark. All of this work gives way
-// to boats' calls (pacing.go).
+// Damage is found by reads, by the check of what was copied (package check), and by a member's request to verify a root
+// (verify.go, verifier.go, audit.go). Every mark is then checked. All of this work gives way to boats' calls (package pace).
 package custody
 
 import (

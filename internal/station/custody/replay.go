@@ -28,12 +28,12 @@ const (
 )
 
 func (cu *Custodian) replay(ctx context.Context, base, root history.Root) error {
-	defer op.Waiting(ctx)() // it may be failing, which takes the sequencer long to say
 	ctx, err := cu.replaying.Take(ctx)
 	if err != nil {
 		return err
 	}
 	defer cu.replaying.Unlock()
+	defer op.Waiting(ctx)() // it may be failing, which takes the sequencer long to say
 	if err = cu.host.Replay(ctx, base, root); err != nil && ctx.Err() == nil {
 		cu.log.Warn("segments of a root can't be found, and replaying its commits failed", "root", root.Hash.Short(), "error", err)
 	}

@@ -44,7 +44,7 @@ const (
 	toldEach = 8
 	// pullDelay is how often a station looks whether it is behind. It leaves time for entries that are on their way.
 	pullDelay = 250 * time.Millisecond
-	// callTimeout bounds a request, and longestWait how long a repair pass waits for a pull.
+	// callTimeout bounds a request, and longestWait how long custody waits for a pull.
 	callTimeout = 20 * time.Second
 	longestWait = 10 * time.Second
 	// firstPing is how long after its start a station has surely exchanged a ping, if any other is up.
