@@ -58,63 +58,22 @@ func latestMerges(merges []merged) (kept []merged) {
 }
 
 // expireMerges has this station say of the members' old merges that they are collected. The caller holds records.
-func (cu *Custodian) expireMerges(retention time.Duration) error {
-	claims, err := cu.claims()
+func (rg *registry) expireMerges(retention time.Duration) error {
+	claims, err := rg.claims()
 	for _, c := range claims {
 		var b chunk.Batch
 		for _, m := range c.Merges {
 			if time.Since(time.Unix(m.Time+1, 0)) > retention {
-				history.Aliases{Store: cu.store}.Expire(&b, mergeSource(c.Member.ID), m.Alias)
+				history.Aliases{Store: rg.store}.Expire(&b, mergeSource(c.Member.ID), m.Alias)
 			}
 		}
-		_ = cu.store.Apply(&b) // a full disk must not stand in the way of the collection
+		_ = rg.store.Apply(&b) // a full disk must not stand in the way of the collection
 	}
 	return err
 }
 
 // aliasesAtOnce is how many aliases a station can store in a fraction of a second.
 const aliasesAtOnce = 1024
-
-// handOnAliases gives the remaining record keepers the unions and merges that this station has named, and those that
-// were handed on to it. It counts those that some of them still lack.
-func (cu *Custodian) handOnAliases(ctx context.Context, h *handing) (left int, err error) {
-	keepers := cu.remainingKeepers()
-	if h.aliases == nil || !slices.Equal(keepers, h.keepers) {
-		h.keepers, h.aliases = keepers, map[chunk.Hash]bool{}
-	}
-	first := len(h.aliases) == 0 // to hand on those that keep coming is no progress
-	due := map[chunk.Hash]history.Alias{}
-	add := func(a history.Alias) error {
-		if id := idOf(a); !h.aliases[id] {
-			due[id] = a
-		}
-		return nil
-	}
-	if err := cu.db.Roots.EachAlias(ctx, add); err != nil {
-		return 0, err
-	} else if err := (history.Aliases{Store: cu.store}).EachFrom(handedOnPrefix, add); err != nil {
-		return 0, err
-	} else if err := cu.eachLiveUnion(add); err != nil {
-		return 0, err
-	}
-	for ids := range slices.Chunk(slices.Collect(maps.Keys(due)), aliasesAtOnce) {
-		var req keepsRequest
-		for _, id := range ids {
-			req.Aliases = append(req.Aliases, due[id])
-		}
-		if left > 0 || len(cu.askKeeps(ctx, keepers, req)) < len(keepers) {
-			left += len(ids)
-			continue
-		}
-		for _, id := range ids {
-			h.aliases[id] = true
-		}
-		if first {
-			h.advanced()
-		}
-	}
-	return left, nil
-}
 
 // handedOn is the sum of the aliases that have been handed on. Like claims, they belong on every station.
 type handedOn struct {
@@ -123,20 +82,20 @@ type handedOn struct {
 }
 
 // handedOnAliases returns the readable ones, by their ids.
-func (cu *Custodian) handedOnAliases() (map[chunk.Hash]history.Alias, error) {
+func (rg *registry) handedOnAliases() (map[chunk.Hash]history.Alias, error) {
 	all := map[chunk.Hash]history.Alias{}
-	return all, history.Aliases{Store: cu.store}.EachFrom(handedOnPrefix, func(a history.Alias) error { all[idOf(a)] = a; return nil })
+	return all, history.Aliases{Store: rg.store}.EachFrom(handedOnPrefix, func(a history.Alias) error { all[idOf(a)] = a; return nil })
 }
 
 // sumHandedOn is zero if there are none.
-func (cu *Custodian) sumHandedOn() (sum chunk.Hash) {
-	h := &cu.summary.handedOn
+func (rg *registry) sumHandedOn() (sum chunk.Hash) {
+	h := &rg.summary.handedOn
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.sum != nil {
 		return *h.sum
 	}
-	all, err := cu.handedOnAliases()
+	all, err := rg.handedOnAliases()
 	if len(all) > 0 {
 		sum = chunk.Sum(history.Marshal(slices.SortedFunc(maps.Keys(all), chunk.Hash.Compare)))
 	}
@@ -147,9 +106,9 @@ func (cu *Custodian) sumHandedOn() (sum chunk.Hash) {
 }
 
 // keepAliases stores those that a station has handed on. Notes may use the reserve that a collection needs, so a full disk takes none.
-func (cu *Custodian) keepAliases(aliases []history.Alias) error {
+func (rg *registry) keepAliases(aliases []history.Alias) error {
 	var b chunk.Batch
-	kept, news := history.Aliases{Store: cu.store}, false
+	kept, news := history.Aliases{Store: rg.store}, false
 	for _, a := range aliases {
 		if source := handedOnPrefix + idOf(a).String(); !kept.Has(source, a) {
 			kept.Set(&b, source, a)
@@ -158,22 +117,22 @@ func (cu *Custodian) keepAliases(aliases []history.Alias) error {
 	}
 	if !news {
 		return nil
-	} else if err := cu.store.Room(); err != nil {
+	} else if err := rg.store.Room(); err != nil {
 		return err
 	}
-	h := &cu.summary.handedOn
-	defer cu.records.changes.Add(1)
+	h := &rg.summary.handedOn
+	defer rg.records.changes.Add(1)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.sum = nil
-	return cu.store.Apply(&b)
+	return rg.store.Apply(&b)
 }
 
 // lostShared returns the roots of the shared tags that the shore doesn't have as its own, as after a restore.
-func (cu *Custodian) lostShared() (lost []chunk.Hash) {
-	if d := cu.host.Directory(); d != nil {
+func (rg *registry) lostShared() (lost []chunk.Hash) {
+	if d := rg.host.Directory(); d != nil {
 		for _, h := range d.Tags() {
-			if named, _, _ := (history.Names{Store: cu.store}).Get(h); !named.IsShoreRoot() {
+			if named, _, _ := (history.Names{Store: rg.store}).Get(h); !named.IsShoreRoot() {
 				lost = append(lost, h)
 			}
 		}
@@ -183,11 +142,11 @@ func (cu *Custodian) lostShared() (lost []chunk.Hash) {
 
 // keepSharedAliases takes over the aliases by which members have brought such roots back, as a shared tag outlives any
 // claim. It returns the roots under those that were news.
-func (cu *Custodian) keepSharedAliases(ctx context.Context) (under []chunk.Hash, err error) {
+func (rg *registry) keepSharedAliases(ctx context.Context) (under []chunk.Hash, err error) {
 	var news []history.Alias
-	kept := history.Aliases{Store: cu.store}
+	kept := history.Aliases{Store: rg.store}
 	willDo := func(a history.Alias) bool { return kept.CanMake(ctx, a) }
-	for _, h := range cu.lostShared() {
+	for _, h := range rg.lostShared() {
 		if slices.ContainsFunc(kept.Of(h, handedOnPrefix), willDo) {
 			continue
 		}
@@ -197,5 +156,5 @@ func (cu *Custodian) keepSharedAliases(ctx context.Context) (under []chunk.Hash,
 			news, under = append(news, all[i]), append(under, all[i].Version.Bases...)
 		}
 	}
-	return under, cu.keepAliases(news)
+	return under, rg.keepAliases(news)
 }

@@ -37,10 +37,10 @@ type audited struct {
 const auditStall = 30 * time.Second
 
 // askToAudit passes answered as many answers as the request has segments, or fails.
-func (cu *Custodian) askToAudit(ctx context.Context, id member.ID, req auditRequest, answered func(audited) error) error {
+func (pr *prover) askToAudit(ctx context.Context, id member.ID, req auditRequest, answered func(audited) error) error {
 	ctx, timeout := op.Wait(op.WithTimeout(ctx, auditStall))
 	defer timeout.End()
-	stream, err := cu.x.Node.Open(ctx, link.Target{ID: id}, auditMethod)
+	stream, err := pr.x.Node.Open(ctx, link.Target{ID: id}, auditMethod)
 	if err != nil {
 		return err
 	}
@@ -56,27 +56,27 @@ func (cu *Custodian) askToAudit(ctx context.Context, id member.ID, req auditRequ
 	return err
 }
 
-func (cu *Custodian) serveAudit(ctx context.Context, stream *link.Stream) error {
+func (pr *prover) serveAudit(ctx context.Context, stream *link.Stream) error {
 	var req auditRequest
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	reader := audit.NewReader(ctx, req.Order, fetch.Reader{Store: cu.store}, cu.reader)
+	reader := audit.NewReader(ctx, req.Order, fetch.Reader{Store: pr.store}, pr.reader)
 	read := reader.Read
 	if req.HashesOnly {
 		read = func(ctx context.Context, i int) (audit.Finding, error) {
-			return audit.Finding{}, prolly.Walk(ctx, cu.store, req.Order.Segments[i:i+1], nil, nil, func(prolly.Subtree, *prolly.Node) error { return nil })
+			return audit.Finding{}, prolly.Walk(ctx, pr.store, req.Order.Segments[i:i+1], nil, nil, func(prolly.Subtree, *prolly.Node) error { return nil })
 		}
 	}
 	var sending sync.Mutex
 	var sent time.Time
 	return settle.Each(ctx, len(req.Order.Segments), func(ctx context.Context, i int) error {
 		var answer audited
-		err := cu.inAuditTurn(ctx, func() (err error) {
+		err := pr.inAuditTurn(ctx, func() (err error) {
 			answer.Finding, err = read(ctx, i)
 			return err
 		})
-		cu.checks.AuditIfMissing(req.Order.Segments[i].Hash, err)
+		pr.checks.AuditIfMissing(req.Order.Segments[i].Hash, err)
 		if missing, ok := errors.AsType[*chunk.MissingError](err); ok && missing.Damaged {
 			answer.Damage = missing.Error()
 		} else if answer.Lacking = ok; !ok && err != nil {
@@ -94,16 +94,16 @@ func (cu *Custodian) serveAudit(ctx context.Context, stream *link.Stream) error 
 }
 
 // inAuditTurn runs f. However many members are verifying, together they get a fifth of a station that has calls to serve.
-func (cu *Custodian) inAuditTurn(ctx context.Context, f func() error) error {
+func (pr *prover) inAuditTurn(ctx context.Context, f func() error) error {
 	select {
-	case cu.auditors <- struct{}{}:
+	case pr.auditors <- struct{}{}:
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	defer func() { <-cu.auditors }()
+	defer func() { <-pr.auditors }()
 	began := time.Now()
 	if err := f(); err != nil {
 		return err
 	}
-	return pace.GiveWay(ctx, cu.servingCalls, pace.Rest*time.Since(began))
+	return pace.GiveWay(ctx, pr.servingCalls, pace.Rest*time.Since(began))
 }

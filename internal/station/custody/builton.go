@@ -30,28 +30,28 @@ func retentionSlack(retention time.Duration) time.Duration {
 
 // ReadOver tells the station of the bases over which a caller has read the commits that it brings. After a swap, those
 // may be newer than any that the runs were made on. The runs' holders then don't note them, so the record keepers are told.
-func (cu *Custodian) ReadOver(bases []chunk.Hash, runs []history.Info) {
+func (rg *registry) ReadOver(bases []chunk.Hash, runs []history.Info) {
 	var b chunk.Batch
-	if !cu.noteBuiltOn(&b, bases) {
+	if !rg.noteBuiltOn(&b, bases) {
 		return
 	}
-	if err := cu.store.Apply(&b); err != nil { // the commits are safe, so the call goes on
-		cu.log.Debug("a caller's base was not noted", "error", err)
+	if err := rg.store.Apply(&b); err != nil { // the commits are safe, so the call goes on
+		rg.log.Debug("a caller's base was not noted", "error", err)
 	}
 	parents := history.BasesOf(runs)
 	for _, h := range bases {
 		if !slices.Contains(parents, h) {
-			cu.summary.readOver.Store(h, true)
+			rg.summary.readOver.Store(h, true)
 		}
 	}
 }
 
 // tellReadOver gives those notes to the record keepers that are up, until one has them.
-func (cu *Custodian) tellReadOver(ctx context.Context) {
+func (st *stocktaker) tellReadOver(ctx context.Context) {
 	var notes []handedBuiltOn
-	for key := range cu.summary.readOver.Range {
-		cu.summary.readOver.Delete(key)
-		if n, ok, _ := history.ReadMeta[builtOn](cu.store, builtOnPrefix+key.(chunk.Hash).String()); ok {
+	for key := range st.registry.summary.readOver.Range {
+		st.registry.summary.readOver.Delete(key)
+		if n, ok, _ := history.ReadMeta[builtOn](st.store, builtOnPrefix+key.(chunk.Hash).String()); ok {
 			notes = append(notes, handedBuiltOn{key.(chunk.Hash), time.Now().Unix() - n.Time, n.Lag})
 		}
 	}
@@ -60,19 +60,19 @@ func (cu *Custodian) tellReadOver(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 	defer cancel()
-	if keepers := cu.remainingKeepers(); len(keepers) > 0 && len(cu.askKeeps(ctx, keepers, keepsRequest{BuiltOn: notes})) == 0 {
+	if keepers := st.remainingKeepers(); len(keepers) > 0 && len(st.askKeeps(ctx, keepers, keepsRequest{BuiltOn: notes})) == 0 {
 		for _, n := range notes {
-			cu.summary.readOver.Store(n.Root, true)
+			st.registry.summary.readOver.Store(n.Root, true)
 		}
 	}
 }
 
-func (cu *Custodian) noteBuiltOn(b *chunk.Batch, bases []chunk.Hash) (noted bool) {
+func (rg *registry) noteBuiltOn(b *chunk.Batch, bases []chunk.Hash) (noted bool) {
 	now := time.Now().Unix()
 	for _, h := range bases {
-		named, known, _ := history.Names{Store: cu.store}.Get(h)
+		named, known, _ := history.Names{Store: rg.store}.Get(h)
 		if known && !named.Collected && named.Time < now {
-			was, _, _ := history.ReadMeta[builtOn](cu.store, builtOnPrefix+h.String())
+			was, _, _ := history.ReadMeta[builtOn](rg.store, builtOnPrefix+h.String())
 			b.Set(builtOnPrefix+h.String(), history.Marshal(builtOn{now, max(was.Lag, now-named.Time)}))
 			noted = true
 		}
@@ -84,9 +84,9 @@ func (cu *Custodian) noteBuiltOn(b *chunk.Batch, bases []chunk.Hash) (noted bool
 const maxBuiltOn = 1 << 16
 
 // builtOnWithin returns the ages in seconds of the notes that matter under a retention, and the keys of the others.
-func (cu *Custodian) builtOnWithin(retention time.Duration) (ages map[chunk.Hash]int64, stale []string, err error) {
+func (rg *registry) builtOnWithin(retention time.Duration) (ages map[chunk.Hash]int64, stale []string, err error) {
 	ages, now := map[chunk.Hash]int64{}, time.Now().Unix()
-	err = history.ScanMetaInPages(cu.store, builtOnPrefix, func(key string, n builtOn) error {
+	err = history.ScanMetaInPages(rg.store, builtOnPrefix, func(key string, n builtOn) error {
 		h, err := chunk.ParseHash(strings.TrimPrefix(key, builtOnPrefix))
 		if err != nil || now-n.Time > int64(retention.Seconds())+1 || n.Lag <= int64(retentionSlack(retention).Seconds()) {
 			stale = append(stale, key)
@@ -99,48 +99,31 @@ func (cu *Custodian) builtOnWithin(retention time.Duration) (ages map[chunk.Hash
 }
 
 // renewOwnBuiltOn applies this station's own notes, and forgets those that no longer matter.
-func (cu *Custodian) renewOwnBuiltOn(retention time.Duration) error {
-	ages, stale, err := cu.builtOnWithin(retention)
-	cu.forgetNotes(stale)
-	return cmp.Or(err, cu.renewBuiltOn(ages))
+func (rg *registry) renewOwnBuiltOn(retention time.Duration) error {
+	ages, stale, err := rg.builtOnWithin(retention)
+	rg.forgetNotes(stale)
+	return cmp.Or(err, rg.renewBuiltOn(ages))
 }
 
 // renewBuiltOn gives retained roots the times at which they were last built on.
-func (cu *Custodian) renewBuiltOn(ages map[chunk.Hash]int64) error {
+func (rg *registry) renewBuiltOn(ages map[chunk.Hash]int64) error {
 	if len(ages) == 0 {
 		return nil
 	}
-	cu.host.NamesLock().Lock()
-	defer cu.host.NamesLock().Unlock()
+	rg.host.NamesLock().Lock()
+	defer rg.host.NamesLock().Unlock()
 	var b chunk.Batch
-	names, now := history.Names{Store: cu.store}, time.Now().Unix()
+	names, now := history.Names{Store: rg.store}, time.Now().Unix()
 	for h, age := range ages {
 		if named, known, _ := names.Get(h); known && !named.Collected && named.Time < now-max(age, 0) {
 			named.Time = now - max(age, 0)
 			names.Set(&b, named)
 		}
 	}
-	if err := cu.store.Apply(&b); !errors.Is(err, chunk.ErrDiskFull) { // which must not stop the collection
+	if err := rg.store.Apply(&b); !errors.Is(err, chunk.ErrDiskFull) { // which must not stop the collection
 		return err
 	}
 	return nil
-}
-
-// handOnBuiltOn gives the remaining record keepers the notes of a station that retires, and counts those that lack them.
-// Their retention may be another, so it leaves none out.
-func (cu *Custodian) handOnBuiltOn(ctx context.Context) (left int, err error) {
-	var notes []handedBuiltOn
-	now, keepers := time.Now().Unix(), cu.remainingKeepers()
-	err = history.ScanMetaInPages(cu.store, builtOnPrefix, func(key string, n builtOn) error {
-		if h, err := chunk.ParseHash(strings.TrimPrefix(key, builtOnPrefix)); err == nil {
-			notes = append(notes, handedBuiltOn{h, now - n.Time, n.Lag})
-		}
-		return nil
-	})
-	for batch := range slices.Chunk(notes, maxBuiltOn) {
-		left = max(left, len(keepers)-len(cu.askKeeps(ctx, keepers, keepsRequest{BuiltOn: batch})))
-	}
-	return left, history.SkipUnreadable(err)
 }
 
 // A handedBuiltOn is a builtOn with an age for its time, as clocks differ.
@@ -150,18 +133,18 @@ type handedBuiltOn struct {
 }
 
 // keepBuiltOn makes such notes this station's own.
-func (cu *Custodian) keepBuiltOn(notes []handedBuiltOn) error {
+func (rg *registry) keepBuiltOn(notes []handedBuiltOn) error {
 	if len(notes) == 0 {
 		return nil
 	}
 	var b chunk.Batch
 	now := time.Now().Unix()
 	for _, n := range notes {
-		if _, known, _ := (history.Names{Store: cu.store}).Get(n.Root); known {
+		if _, known, _ := (history.Names{Store: rg.store}).Get(n.Root); known {
 			key := builtOnPrefix + n.Root.String()
-			was, _, _ := history.ReadMeta[builtOn](cu.store, key)
+			was, _, _ := history.ReadMeta[builtOn](rg.store, key)
 			b.Set(key, history.Marshal(builtOn{max(was.Time, now-max(n.Age, 0)), max(was.Lag, n.Lag)}))
 		}
 	}
-	return cu.store.Apply(&b)
+	return rg.store.Apply(&b)
 }

@@ -20,8 +20,8 @@ type checkpoint struct {
 	toldLag  time.Time
 }
 
-func (cu *Custodian) noteHeld(heads []chunk.Hash) {
-	c := &cu.checkpoint
+func (ba *base) noteHeld(heads []chunk.Hash) {
+	c := &ba.checkpoint
 	c.mu.Lock()
 	moved := !slices.Equal(c.held, heads)
 	c.held = heads
@@ -29,9 +29,9 @@ func (cu *Custodian) noteHeld(heads []chunk.Hash) {
 	if moved {
 		var b chunk.Batch
 		b.Set(checkpointKey, history.Marshal(heads))
-		_ = cu.store.Apply(&b) // an older note only retains an older root
+		_ = ba.store.Apply(&b) // an older note only retains an older root
 	}
-	cu.host.Holds(heads)
+	ba.host.Holds(heads)
 }
 
 // ForgetCheckpoint deletes, as part of b, the notes of the roots of which a station holds its share.
@@ -42,17 +42,17 @@ func ForgetCheckpoint(b *chunk.Batch) {
 }
 
 // Checkpoint returns the last heads of which this station was found to hold its share.
-func (cu *Custodian) Checkpoint() []chunk.Hash {
-	cu.checkpoint.mu.Lock()
-	defer cu.checkpoint.mu.Unlock()
-	return slices.Clone(cu.checkpoint.held)
+func (ba *base) Checkpoint() []chunk.Hash {
+	ba.checkpoint.mu.Lock()
+	defer ba.checkpoint.mu.Unlock()
+	return slices.Clone(ba.checkpoint.held)
 }
 
 // SetShoreLag takes the sequencer's word for how far the whole shore's checkpoint lags.
-func (cu *Custodian) SetShoreLag(lag time.Duration) {
-	cu.checkpoint.mu.Lock()
-	defer cu.checkpoint.mu.Unlock()
-	cu.checkpoint.shoreLag, cu.checkpoint.toldLag = lag, time.Now()
+func (ba *base) SetShoreLag(lag time.Duration) {
+	ba.checkpoint.mu.Lock()
+	defer ba.checkpoint.mu.Unlock()
+	ba.checkpoint.shoreLag, ba.checkpoint.toldLag = lag, time.Now()
 }
 
 // shoreLagLife is how long that word counts. A sequencer repeats it while the lag lasts.

@@ -121,34 +121,34 @@ func (o claimOutline) print() ([32]byte, chunk.Hash)      { return o.member.ID, 
 func (o claimOutline) wholePrint() ([32]byte, chunk.Hash) { return o.member.ID, o.whole }
 
 // claimOutlines leaves out those of revoked members.
-func (cu *Custodian) claimOutlines() ([]claimOutline, error) {
-	all, err := cu.records.claims.all(cu.store)
-	roster := cu.roster()
+func (rg *registry) claimOutlines() ([]claimOutline, error) {
+	all, err := rg.records.claims.all(rg.store)
+	roster := rg.roster()
 	return slices.DeleteFunc(all, func(o claimOutline) bool { return roster.Revoked(o.member) }), err
 }
 
 // sumClaims is for claimsBeyond on another station.
-func (cu *Custodian) sumClaims() bucketSums {
-	claims, _ := cu.claimOutlines() // what can't be read is sent
+func (rg *registry) sumClaims() bucketSums {
+	claims, _ := rg.claimOutlines() // what can't be read is sent
 	return sumBuckets(claims, claimOutline.wholePrint)
 }
 
 // claimsBeyond returns the claims that a station with these sums may lack.
-func (cu *Custodian) claimsBeyond(theirs bucketSums) ([]claim, error) {
-	claims, err := cu.claimOutlines()
+func (rg *registry) claimsBeyond(theirs bucketSums) ([]claim, error) {
+	claims, err := rg.claimOutlines()
 	if err != nil {
 		return nil, err
 	}
-	return cu.records.claims.read(cu.store, differing[member.ID](claims, claimOutline.wholePrint, theirs))
+	return rg.records.claims.read(rg.store, differing[member.ID](claims, claimOutline.wholePrint, theirs))
 }
 
-func (cu *Custodian) claimOf(id member.ID) (claim, error) {
-	c, _, err := history.ReadMeta[claim](cu.store, claimPrefix+id.Hex())
+func (rg *registry) claimOf(id member.ID) (claim, error) {
+	c, _, err := history.ReadMeta[claim](rg.store, claimPrefix+id.Hex())
 	return c, err
 }
 
 // newClaim checks what a member asks for, and reports whether it adds to what this station has.
-func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (c claim, news bool, err error) {
+func (rg *registry) newClaim(from member.Member, asked exchange.Claim) (c claim, news bool, err error) {
 	c = claim{Member: from, Tags: asked.Tags, Aliases: asked.Aliases, Unions: asked.Unions, Withdrawn: map[string]int64{}}
 	for _, id := range asked.Withdrawn {
 		c.Withdrawn[id] = time.Now().Unix()
@@ -159,7 +159,7 @@ func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (c claim
 	if slices.ContainsFunc(slices.AppendSeq(asked.Withdrawn, maps.Keys(c.Tags)), func(id string) bool { return len(id) > maxTagID }) {
 		return c, false, op.BadInput("a tag's id is longer than %d bytes", maxTagID)
 	}
-	old, err := cu.claimOf(from.ID)
+	old, err := rg.claimOf(from.ID)
 	sum := old.with(c)
 	if max(len(sum.Tags), len(sum.roots())) > maxClaimedRoots {
 		return c, false, op.BadInput("a member can have at most %d roots retained; delete some tags", maxClaimedRoots)
@@ -192,35 +192,35 @@ func (a savedClaim) missesARootOf(c claim) bool {
 }
 
 // Claim is serveClaim for this station's own member.
-func (cu *Custodian) Claim(ctx context.Context, asked exchange.Claim) (exchange.ClaimAnswer, error) {
-	return cu.serveClaim(ctx, cu.x.Self.Member(), asked)
+func (rg *registry) Claim(ctx context.Context, asked exchange.Claim) (exchange.ClaimAnswer, error) {
+	return rg.serveClaim(ctx, rg.x.Self.Member(), asked)
 }
 
 // serveClaim saves a claim on most witnesses. Each station collects in its own time, so all that are up are told of one that is news.
 // A root is late if it has been collected and no station retains it. If one does, the others take it back.
-func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked exchange.Claim) (answer exchange.ClaimAnswer, err error) {
+func (rg *registry) serveClaim(ctx context.Context, from member.Member, asked exchange.Claim) (answer exchange.ClaimAnswer, err error) {
 	if len(asked.Ask) > 0 {
-		answer.Retained, _, err = cu.sortRoots(asked.Ask)
+		answer.Retained, _, err = rg.sortRoots(asked.Ask)
 		return answer, err
 	}
-	c, news, err := cu.newClaim(from, asked)
+	c, news, err := rg.newClaim(from, asked)
 	if err != nil {
 		return answer, err
 	}
-	own, err := cu.serveClaims(ctx, from, c)
+	own, err := rg.serveClaims(ctx, from, c)
 	if err != nil {
 		return answer, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimTimeout/2)
 	defer cancel()
-	to := peers.RecordKeepers(cu.x)
-	if news || own.missesARootOf(c) && !slices.ContainsFunc(peers.Others(cu.x), cu.x.Health.Down) { // it takes all to say that a root is lost
-		to = append(to, peers.Up(cu.x, peers.Others(cu.x))...)
-	} else if up := peers.Up(cu.x, to); cu.mostWitnesses(func(id member.ID) bool { return id == cu.self || slices.Contains(up, id) }) {
+	to := peers.RecordKeepers(rg.x)
+	if news || own.missesARootOf(c) && !slices.ContainsFunc(peers.Others(rg.x), rg.x.Health.Down) { // it takes all to say that a root is lost
+		to = append(to, peers.Up(rg.x, peers.Others(rg.x))...)
+	} else if up := peers.Up(rg.x, to); rg.mostWitnesses(func(id member.ID) bool { return id == rg.self || slices.Contains(up, id) }) {
 		to = up // every sync repeats the claim, and must not wait for a silent station
 	}
 	slices.SortFunc(to, member.ID.Compare)
-	answers, accepted := cu.spreadClaim(ctx, slices.Compact(to), c, own, cmp.Or(asked.Linger, exchange.ClaimTimeout))
+	answers, accepted := rg.spreadClaim(ctx, slices.Compact(to), c, own, cmp.Or(asked.Linger, exchange.ClaimTimeout))
 	if !accepted {
 		return answer, op.Unreachable("most witnesses are down or still catching up")
 	}
@@ -239,24 +239,24 @@ func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked e
 		_, late := slices.BinarySearchFunc(answer.Late, root, chunk.Hash.Compare)
 		return late || retained[root]
 	})
-	answer.Everyone = len(answer.Unknown) > 0 && !slices.ContainsFunc(peers.Others(cu.x), func(id member.ID) bool { _, ok := answers[id]; return !ok })
+	answer.Everyone = len(answer.Unknown) > 0 && !slices.ContainsFunc(peers.Others(rg.x), func(id member.ID) bool { _, ok := answers[id]; return !ok })
 	return answer, nil
 }
 
 // spreadClaim reports whether most witnesses have saved a claim. Once they have, the others have until linger has passed since the start.
-func (cu *Custodian) spreadClaim(ctx context.Context, to []member.ID, c claim, own savedClaim, linger time.Duration) (answers map[member.ID]savedClaim, accepted bool) {
+func (rg *registry) spreadClaim(ctx context.Context, to []member.ID, c claim, own savedClaim, linger time.Duration) (answers map[member.ID]savedClaim, accepted bool) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	came := make(chan map[member.ID]savedClaim, len(to))
 	for _, id := range to {
-		wg.Go(func() { came <- peers.AskEach[claim, savedClaim](ctx, cu.x, []member.ID{id}, claimsMethod, c) })
+		wg.Go(func() { came <- peers.AskEach[claim, savedClaim](ctx, rg.x, []member.ID{id}, claimsMethod, c) })
 	}
 	answers = map[member.ID]savedClaim{}
 	for left, lingering := len(to), time.After(linger); ; {
-		answers[cu.self] = own
-		accepted = cu.mostWitnesses(func(id member.ID) bool { return answers[id].CaughtUp })
+		answers[rg.self] = own
+		accepted = rg.mostWitnesses(func(id member.ID) bool { return answers[id].CaughtUp })
 		if left == 0 || accepted && lingering == nil {
 			return answers, accepted
 		}
@@ -271,14 +271,14 @@ func (cu *Custodian) spreadClaim(ctx context.Context, to []member.ID, c claim, o
 }
 
 // serveClaims saves a claim. This station will collect none of its roots that it retains.
-func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (answer savedClaim, err error) {
-	answer.CaughtUp = cu.host.CaughtUp()
-	if err := cu.mergeClaims([]claim{c}); err != nil {
+func (rg *registry) serveClaims(_ context.Context, _ member.Member, c claim) (answer savedClaim, err error) {
+	answer.CaughtUp = rg.host.CaughtUp()
+	if err := rg.mergeClaims([]claim{c}); err != nil {
 		return answer, err
-	} else if err := cu.keepUnions(c.Member.ID, c.Unions); err != nil {
+	} else if err := rg.keepUnions(c.Member.ID, c.Unions); err != nil {
 		return answer, err
 	}
-	saved, err := cu.claimOf(c.Member.ID)
+	saved, err := rg.claimOf(c.Member.ID)
 	if err != nil {
 		return answer, err
 	}
@@ -287,14 +287,14 @@ func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (a
 			answer.Withdrawn = append(answer.Withdrawn, id)
 		}
 	}
-	answer.Retained, answer.Collected, err = cu.sortRoots(c.roots())
+	answer.Retained, answer.Collected, err = rg.sortRoots(c.roots())
 	return answer, err
 }
 
 // sortRoots returns those of some roots that this station retains as the shore's, and those that it has collected.
-func (cu *Custodian) sortRoots(roots []chunk.Hash) (retained, collected []chunk.Hash, err error) {
+func (rg *registry) sortRoots(roots []chunk.Hash) (retained, collected []chunk.Hash, err error) {
 	for _, root := range roots {
-		if named, known, err := (history.Names{Store: cu.store}).Get(root); err != nil {
+		if named, known, err := (history.Names{Store: rg.store}).Get(root); err != nil {
 			return nil, nil, err
 		} else if named.Collected {
 			collected = append(collected, root)
@@ -307,66 +307,66 @@ func (cu *Custodian) sortRoots(roots []chunk.Hash) (retained, collected []chunk.
 
 // expire gives up the old roots that are neither wanted nor claimed. No claim
 // can be saved meanwhile, so each is either in time or is told that it was not.
-func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted []chunk.Hash) error {
-	cu.records.Lock()
-	defer cu.records.Unlock()
-	defer cu.records.changes.Add(1)
-	under, _ := cu.keepSharedAliases(ctx) // a full disk must not stand in the way
+func (rg *registry) expire(ctx context.Context, retention time.Duration, wanted []chunk.Hash) error {
+	rg.records.Lock()
+	defer rg.records.Unlock()
+	defer rg.records.changes.Add(1)
+	under, _ := rg.keepSharedAliases(ctx) // a full disk must not stand in the way
 	wanted = append(under, wanted...)
-	claimed, err := cu.claimed()
+	claimed, err := rg.claimed()
 	var retained []history.Named
-	err = cmp.Or(err, cu.names.EachLive(func(named history.Named) error {
+	err = cmp.Or(err, rg.names.EachLive(func(named history.Named) error {
 		if named.Version.IsSettled() && !named.Collected {
 			retained = append(retained, named)
 		}
 		return nil
 	}))
 	if err == nil {
-		_, err = gc.ExpireAmong(ctx, cu.db, retained, retention, append(claimed, wanted...))
+		_, err = gc.ExpireAmong(ctx, rg.db, retained, retention, append(claimed, wanted...))
 	}
-	return cmp.Or(err, cu.expireMerges(retention), cu.expireUnions(retention))
+	return cmp.Or(err, rg.expireMerges(retention), rg.expireUnions(retention))
 }
 
 // mergeClaims adds claims of different members to those that are here, durably.
-func (cu *Custodian) mergeClaims(claims []claim) error {
-	cu.records.Lock()
-	defer cu.records.Unlock()
+func (rg *registry) mergeClaims(claims []claim) error {
+	rg.records.Lock()
+	defer rg.records.Unlock()
 	var b chunk.Batch
 	var news []claim
 	for _, c := range claims {
-		old, err := cu.claimOf(c.Member.ID)
+		old, err := rg.claimOf(c.Member.ID)
 		if err != nil {
 			return err
 		}
 		sum := old.with(c)
 		if !sum.equal(old) {
 			b.Set(claimPrefix+c.Member.ID.Hex(), history.Marshal(sum))
-			cu.indexAliases(&b, old, sum)
+			rg.indexAliases(&b, old, sum)
 			news = append(news, sum)
 		}
 		// A copy of the member's folder may still have a tag that is withdrawn. It gets a whole retention period to say so.
 		for id, roots := range old.Tags {
 			if _, stands := sum.Tags[id]; !stands {
-				if err := (history.Names{Store: cu.store}).Renew(&b, roots...); err != nil {
+				if err := (history.Names{Store: rg.store}).Renew(&b, roots...); err != nil {
 					return err
 				}
 			}
 		}
 	}
-	if len(news) == 0 && cu.records.synced { // every sync repeats its boat's claim
+	if len(news) == 0 && rg.records.synced { // every sync repeats its boat's claim
 		return nil
 	}
-	err := cu.records.claims.apply(cu.store, &b, news)
+	err := rg.records.claims.apply(rg.store, &b, news)
 	if err == nil {
-		err = cu.store.Sync()
+		err = rg.store.Sync()
 	}
-	cu.records.synced = err == nil
+	rg.records.synced = err == nil
 	return err
 }
 
 // indexAliases lets the aliases of a member's claim be found by their hashes, as part of b.
-func (cu *Custodian) indexAliases(b *chunk.Batch, old, now claim) {
-	aliases := history.Aliases{Store: cu.store}
+func (rg *registry) indexAliases(b *chunk.Batch, old, now claim) {
+	aliases := history.Aliases{Store: rg.store}
 	for id, alias := range old.Aliases {
 		if kept, ok := now.Aliases[id]; !ok || kept.Hash != alias.Hash {
 			aliases.Delete(b, tagSource(now.Member.ID, id), alias)
@@ -377,12 +377,12 @@ func (cu *Custodian) indexAliases(b *chunk.Batch, old, now claim) {
 			aliases.Set(b, tagSource(now.Member.ID, id), alias)
 		}
 	}
-	cu.indexMerged(b, mergeSource(now.Member.ID), old.Merges, now.Merges)
+	rg.indexMerged(b, mergeSource(now.Member.ID), old.Merges, now.Merges)
 }
 
 // indexMerged does that for one sorted list of aliases.
-func (cu *Custodian) indexMerged(b *chunk.Batch, source string, old, now []merged) {
-	aliases := history.Aliases{Store: cu.store}
+func (rg *registry) indexMerged(b *chunk.Batch, source string, old, now []merged) {
+	aliases := history.Aliases{Store: rg.store}
 	for _, m := range old {
 		if _, kept := slices.BinarySearchFunc(now, m, merged.compare); !kept {
 			aliases.Delete(b, source, m.Alias)
@@ -395,9 +395,9 @@ func (cu *Custodian) indexMerged(b *chunk.Batch, source string, old, now []merge
 	}
 }
 
-func (cu *Custodian) claims() (claims []claim, err error) {
-	roster := cu.roster()
-	err = history.ScanMeta(cu.store, claimPrefix, func(_ string, c claim) error {
+func (rg *registry) claims() (claims []claim, err error) {
+	roster := rg.roster()
+	err = history.ScanMeta(rg.store, claimPrefix, func(_ string, c claim) error {
 		claims = append(claims, c)
 		return nil
 	})
@@ -405,17 +405,17 @@ func (cu *Custodian) claims() (claims []claim, err error) {
 }
 
 // claimed returns the roots that members have tagged, and those from which a shared tag's is made again.
-func (cu *Custodian) claimed() (roots []chunk.Hash, err error) {
-	claims, err := cu.claims()
+func (rg *registry) claimed() (roots []chunk.Hash, err error) {
+	claims, err := rg.claims()
 	for _, c := range claims {
 		roots = append(roots, c.roots()...)
 	}
-	return append(roots, cu.underLostShared()...), err
+	return append(roots, rg.underLostShared()...), err
 }
 
-func (cu *Custodian) underLostShared() (roots []chunk.Hash) {
-	for _, h := range cu.lostShared() {
-		for _, a := range (history.Aliases{Store: cu.store}).Of(h, handedOnPrefix) {
+func (rg *registry) underLostShared() (roots []chunk.Hash) {
+	for _, h := range rg.lostShared() {
+		for _, a := range (history.Aliases{Store: rg.store}).Of(h, handedOnPrefix) {
 			roots = append(roots, a.Version.Bases...)
 		}
 	}

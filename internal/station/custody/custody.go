@@ -39,14 +39,11 @@ package custody
 
 import (
 	"context"
-	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
@@ -112,48 +109,38 @@ type Host interface {
 }
 
 // A Custodian looks after one station's share. It is safe for concurrent use.
+// Each of its parts has its own state, and names the others that it uses.
 type Custodian struct {
-	*marks.Marks
+	*base
 	*transfer.Copier
-	host   Host
-	x      *exchange.Exchange
-	db     *atlas.DB
-	store  *chunk.Store
-	reader fetch.Reader // searches the other stations for what the store lacks
-	log    *slog.Logger
-	self   member.ID
-	homes  *homes.Keeper
-	names  history.NameIndex
-
-	checks *check.Checker
+	*registry
+	*prover
+	*stocktaker
+	*collector
 	driver *driver
 
-	serving    atomic.Pointer[time.Time] // since when; nil if it is only open
-	checkpoint checkpoint
+	// These are for all its drivers.
 	replaying  op.Lock
 	rebuilding op.Lock
 	logs       logQueue
-	inventory  inventoryState
-	collector  collector
-	auditors   chan struct{} // bounds the segments being verified
-	records    recordsLock
-	holders    atomic.Pointer[listedHolders]
-	unsaved    sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
-	summary    summary
-	counted    counted
-	metrics    metrics
+
+	counted counted
+	metrics metrics
 }
 
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.
 // A running station also calls Serve, and runs ShareLoop, RecordsLoop and its checks' Loop.
 func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
-	cu := &Custodian{Marks: marks.New(x.Store), host: host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(),
-		names: history.NameIndex{Store: x.Store}, auditors: make(chan struct{}, op.Workers()), metrics: newMetrics()}
+	b := &base{Marks: marks.New(x.Store), host: host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(),
+		names: history.NameIndex{Store: x.Store}}
+	cu := &Custodian{base: b, registry: &registry{base: b}, prover: &prover{base: b, auditors: make(chan struct{}, op.Workers())}, metrics: newMetrics()}
 	cu.checkpoint.held, _, _ = history.ReadMeta[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
-	cu.names.Read = cu.inventory.recent.noteIfRecent
 	cu.checks = check.New(x, db, cu.Marks, partsHost{host, cu})
 	cu.Copier = transfer.New(x, db, cu.Marks, cu.checks, partsHost{host, cu})
 	cu.driver = cu.newDriver(share.Config{AuditIn: share.Daily - min(time.Since(cu.store.Audited()), share.Daily)})
+	cu.stocktaker = &stocktaker{base: b, registry: cu.registry, prover: cu.prover, driver: cu.driver}
+	cu.collector = &collector{base: b, registry: cu.registry, prover: cu.prover, stocktaker: cu.stocktaker, driver: cu.driver}
+	cu.names.Read = cu.inventory.recent.noteIfRecent
 	cu.homes = homes.Open(x, func() { task.Signal(cu.driver.woken) })
 	return cu
 }
@@ -167,9 +154,6 @@ type partsHost struct {
 func (h partsHost) Whole() bool          { return h.cu.Whole() }
 func (h partsHost) WantAudit()           { h.cu.doubt(share.Doubt{Marks: true, Runs: true}) }
 func (h partsHost) Copied() history.Root { return ask(h.cu.driver, (*share.Machine).Copied) }
-
-// Checks returns the part that checks the station's copies.
-func (cu *Custodian) Checks() *check.Checker { return cu.checks }
 
 // Serve answers other peers' requests, until the node closes.
 func (cu *Custodian) Serve() {
@@ -189,25 +173,4 @@ func (cu *Custodian) Serve() {
 	node.Handle(vouchMethod, cu.serveVouch)
 	node.Handle(auditMethod, cu.serveAudit)
 	node.Handle(inventoryMethod, cu.serveInventory)
-}
-
-func (cu *Custodian) roster() *member.Roster { return cu.x.Rosters.Roster() }
-
-// Homes returns the keeper of the station's map of homes.
-func (cu *Custodian) Homes() *homes.Keeper { return cu.homes }
-
-// newest returns the station's head.
-func (cu *Custodian) newest() history.Root { return cu.host.Heads()[0] }
-
-// InCustody reports whether this station is a custodian of a key.
-func (cu *Custodian) InCustody(key []byte) bool {
-	return cu.roster().Keeps(cu.self, member.HashKey(key))
-}
-
-// keepsSegment is InCustody for a caller that remembers the answer, which holds until the roster's Placement changes.
-func (cu *Custodian) keepsSegment(anchor []byte) bool { return cu.keepsAnchor(member.HashKey(anchor)) }
-
-func (cu *Custodian) keepsAnchor(anchor member.KeyHash) bool {
-	cu.homes.Pin(anchor)
-	return cu.roster().Keeps(cu.self, anchor)
 }

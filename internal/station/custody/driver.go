@@ -3,6 +3,7 @@ package custody
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,7 +31,7 @@ type driver struct {
 
 	mu        sync.Mutex
 	machine   *share.Machine
-	roster    chunk.Hash // these three are as the machine last heard
+	rosterSum chunk.Hash // these three are as the machine last heard
 	placement member.Placement
 	losses    int64
 	found     *findings
@@ -70,12 +71,12 @@ func (d *driver) observe() epoch.Time {
 	if d.repair != nil && !first {
 		return now
 	}
-	roster, losses := d.Custodian.roster(), d.store.Losses()
+	roster, losses := d.roster(), d.store.Losses()
 	switch placement := roster.Placement(); {
 	case first:
-		d.roster, d.placement = roster.Digest(), placement
-	case d.roster != roster.Digest():
-		d.roster, d.placement = roster.Digest(), placement
+		d.rosterSum, d.placement = roster.Digest(), placement
+	case d.rosterSum != roster.Digest():
+		d.rosterSum, d.placement = roster.Digest(), placement
 		m.RosterChanged(now)
 	case d.placement != placement:
 		d.placement = placement
@@ -108,6 +109,9 @@ func (d *driver) run(ctx context.Context) {
 		over, tick := d.repair != nil && !d.machine.UnderWay(), epoch.TickInterval
 		if d.machine.Whole() {
 			tick = idleTick
+		}
+		if d.machine.OnlyNew() {
+			d.found.marked.clear()
 		}
 		d.mu.Unlock()
 		for _, action := range actions {
@@ -154,8 +158,7 @@ func (d *driver) carryOut(ctx context.Context, action share.Action, tasks *sync.
 			cancel()
 		}
 	case share.Holds:
-		d.found.marked.clear()
-		if d.repair == nil || d.serving.Load() == nil && d.placement == d.Custodian.roster().Placement() {
+		if d.repair == nil || d.serving.Load() == nil && d.placement == d.roster().Placement() {
 			d.noteHeld(a.Heads)
 		}
 	case share.Complaint:
@@ -232,7 +235,12 @@ func (cu *Custodian) Repair(ctx context.Context) error {
 	d.repair = &attempts{timeout: op.Read(ctx).Timeout}
 	defer cu.doubt(share.Doubt{}) // it may have taken marks, or made what the station was waiting for
 	d.run(ctx)
-	return cmp.Or(context.Cause(ctx), ask(d, (*share.Machine).Failure))
+	if err := cmp.Or(context.Cause(ctx), ask(d, (*share.Machine).Failure)); err != nil {
+		return err
+	} else if n := ask(d, (*share.Machine).Opened); n > 0 {
+		return fmt.Errorf("the repair has not been through %d roots; run it again", n)
+	}
+	return nil
 }
 
 // Learned opens a root that is about to join the heads, or to be found superseded. Call it before the heads change.
@@ -274,7 +282,7 @@ func (cu *Custodian) Damaged() { cu.checks.Damaged() }
 func (cu *Custodian) Forgot() {
 	cu.inventory.forget()
 	cu.records.changes.Add(1)
-	cu.Damaged()
+	cu.checks.Damaged()
 }
 
 // Ready reports whether the station has been through its share since it started, and lacks nothing that it has tried to get.

@@ -22,7 +22,7 @@ import (
 // The times only save work. A collection walks whatever has none: roots that are older than the
 // retention period but still wanted, and all roots after a start or a change of roster.
 type dater struct {
-	*Custodian
+	*base
 	times       *chunk.Expiries
 	marked      map[chunk.Hash]int64
 	unconfirmed map[chunk.Hash]bool

@@ -66,7 +66,7 @@ func (j *job) toCopy(ctx context.Context, sh share.Share) ([]prolly.Subtree, err
 // mustCopy reports whether this station is a key's custodian or, while only one of those is up, their first stand-in that is.
 // New segments would otherwise stay on one disk. A stand-in's copies go at a collection, once all the custodians have theirs.
 func (j *job) mustCopy(key []byte) bool {
-	roster, rank, up := j.x.Rosters.Roster(), 0, 0
+	roster, rank, up := j.roster(), 0, 0
 	for id := range roster.Order(key) {
 		if rank++; id == j.self {
 			return rank <= roster.Copies() || up == 1
@@ -84,13 +84,13 @@ func (j *job) mustCopy(key []byte) bool {
 // broadcast a moment later. If the sequencer is lost first, the next one makes them again, by a replay from an older root.
 
 // fetchTop asks the likely holders for what a root's top tree adds to an older one's.
-func (cu *Custodian) fetchTop(ctx context.Context, older, root history.Root) error {
-	return cu.x.Glancing().RefreshBeside(ctx, history.Tree(older.Top), history.Tree(root.Top), fetch.Top, cu.host.SourcesOfRoots()...)
+func (ba *base) fetchTop(ctx context.Context, older, root history.Root) error {
+	return ba.x.Glancing().RefreshBeside(ctx, history.Tree(older.Top), history.Tree(root.Top), fetch.Top, ba.host.SourcesOfRoots()...)
 }
 
 // TopLost is fetchTop, and reports whether they all lack some of that.
-func (cu *Custodian) TopLost(ctx context.Context, older, root history.Root) bool {
-	err := cu.fetchTop(ctx, older, root)
+func (ba *base) TopLost(ctx context.Context, older, root history.Root) bool {
+	err := ba.fetchTop(ctx, older, root)
 	return errors.Is(err, op.ErrUnreachable) && !errors.Is(err, exchange.ErrLate)
 }
 

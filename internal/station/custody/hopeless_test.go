@@ -20,7 +20,7 @@ import (
 
 func TestARepairQueuesOnlyForItsTimeoutBehindAReplay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cu := &Custodian{host: vainReplays{}, log: slog.New(slog.DiscardHandler)}
+		cu := &driver{Custodian: &Custodian{base: &base{host: vainReplays{}, log: slog.New(slog.DiscardHandler)}}}
 		go func() { _ = cu.replay(t.Context(), history.Root{}, history.Root{}) }()
 		synctest.Wait()
 		began := time.Now()

@@ -19,7 +19,6 @@ import (
 	"tidewater/internal/station/custody/share"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
-	"tidewater/internal/station/quorum"
 	"tidewater/internal/store/chunk"
 )
 
@@ -72,6 +71,17 @@ type listedRoot struct {
 	Keep      bool // it has a tag, or is being handed on, so a station that has collected it takes it back
 }
 
+// A stocktaker tells other stations which roots and records this one has, and takes in theirs.
+type stocktaker struct {
+	*base
+	registry *registry
+	prover   *prover
+	driver   *driver
+
+	inventory inventoryState
+	takenBack atomic.Int64 // roots that had been collected
+}
+
 // inventoryState is when this station last took an inventory, and what it has to tell others.
 type inventoryState struct {
 	asked  sync.Map                  // member.ID → its last hearing
@@ -96,20 +106,10 @@ func (s *inventoryState) forget() {
 const adoptedPrefix = "station/adopted/"
 
 // forgetAdopted is for when every record keeper has been heard. A note that stays only makes the station keep more.
-func (cu *Custodian) forgetAdopted() {
+func (st *stocktaker) forgetAdopted() {
 	var keys []string
-	_ = cu.store.ScanMeta(adoptedPrefix, func(key string, _ []byte) error { keys = append(keys, key); return nil })
-	cu.forgetNotes(keys)
-}
-
-func (cu *Custodian) forgetNotes(keys []string) {
-	for batch := range slices.Chunk(keys, 4096) {
-		var b chunk.Batch
-		for _, key := range batch {
-			b.Delete(key)
-		}
-		_ = cu.store.Apply(&b)
-	}
+	_ = st.store.ScanMeta(adoptedPrefix, func(key string, _ []byte) error { keys = append(keys, key); return nil })
+	st.forgetNotes(keys)
 }
 
 // A hearing is when a station that had caught up was asked for its records, and gave them all.
@@ -120,16 +120,16 @@ type hearing struct {
 }
 
 // unheard returns the record keepers that have not given their records since an inventory was last due. Any of them may alone know of some root.
-func (cu *Custodian) unheard() []member.ID {
-	needed := cu.inventory.needed.Load()
+func (st *stocktaker) unheard() []member.ID {
+	needed := st.inventory.needed.Load()
 	if needed == nil {
 		return nil // the first is still due
 	}
-	return slices.DeleteFunc(peers.RecordKeepers(cu.x), func(id member.ID) bool {
-		if e, _ := cu.roster().Station(id); e.Retired && !cu.summary.heardLately(id) {
+	return slices.DeleteFunc(peers.RecordKeepers(st.x), func(id member.ID) bool {
+		if e, _ := st.roster().Station(id); e.Retired && !st.registry.summary.heardLately(id) {
 			return true // it has been switched off, however long its connection lingers
 		}
-		last, ok := cu.inventory.asked.Load(id)
+		last, ok := st.inventory.asked.Load(id)
 		return ok && !last.(hearing).at.Before(*needed)
 	})
 }
@@ -160,96 +160,89 @@ type inventory struct {
 
 var errNotCaughtUp = op.Unreachable("most witnesses are down or still catching up, so it is not known which roots are tagged")
 
-// mostWitnesses reports whether something is true of most witnesses. This station counts like any other.
-func (cu *Custodian) mostWitnesses(are func(member.ID) bool) bool {
-	witnesses := cu.roster().Witnesses()
-	n := len(witnesses)
-	return n-len(slices.DeleteFunc(witnesses, are)) >= quorum.Majority(n)
-}
-
 // takeInventory takes in the reports of the given stations and this one. It fails
 // unless most witnesses answer, as then it may have missed a root or a tag. Only a collection gives its retention.
-func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID, retention time.Duration) (inventory, error) {
-	began, keepers := time.Now(), peers.RecordKeepers(cu.x)
-	own, err := cu.ownReport(ctx)
+func (st *stocktaker) takeInventory(ctx context.Context, from []member.ID, retention time.Duration) (inventory, error) {
+	began, keepers := time.Now(), peers.RecordKeepers(st.x)
+	own, err := st.ownReport(ctx)
 	if err == nil && retention > 0 {
-		err = cu.renewOwnBuiltOn(retention)
+		err = st.registry.renewOwnBuiltOn(retention)
 	}
 	if err != nil {
 		return inventory{}, err
 	}
-	reports := map[member.ID]inventoryReport{cu.self: own}
+	reports := map[member.ID]inventoryReport{st.self: own}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, id := range from {
 		wg.Go(func() {
-			report, err := cu.askInventory(ctx, id, inventoryRequest{Records: slices.Contains(keepers, id), Retention: retention})
+			report, err := st.askInventory(ctx, id, inventoryRequest{Records: slices.Contains(keepers, id), Retention: retention})
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
 				reports[id] = report
 			} else if ctx.Err() == nil {
-				cu.log.Debug("no inventory report", "peer", id, "error", err)
+				st.log.Debug("no inventory report", "peer", id, "error", err)
 			}
 		})
 	}
 	wg.Wait()
-	if !peers.IsMajority(cu.x, func(id member.ID) bool { _, ok := reports[id]; return ok }) {
+	if !peers.IsMajority(st.x, func(id member.ID) bool { _, ok := reports[id]; return ok }) {
 		return inventory{}, op.Unreachable("most witnesses don't answer, so it is not known which roots are retained")
 	}
 	inv := inventory{everyone: len(reports) > len(from), unnamed: map[history.Root]member.ID{}}
 	// With the records of every station there is nothing left to catch up on, if one that has caught up vouches for the roster.
 	// So a station that doesn't serve can collect in a fleet of two.
 	caughtUp := func(id member.ID) bool { return reports[id].CaughtUp }
-	others := peers.Others(cu.x)
+	others := peers.Others(st.x)
 	all := !slices.ContainsFunc(others, func(id member.ID) bool { _, ok := reports[id]; return !ok || !slices.Contains(keepers, id) })
-	inv.sure = cu.mostWitnesses(caughtUp) || all && (own.CaughtUp || slices.ContainsFunc(others, caughtUp))
+	inv.sure = st.mostWitnesses(caughtUp) || all && (own.CaughtUp || slices.ContainsFunc(others, caughtUp))
 	var busy time.Duration
 	for id, r := range reports {
 		busy, inv.wanted = max(busy, r.Busy), append(inv.wanted, r.Wanted...)
 		inv.behind = inv.behind || r.unstored
 		for _, tip := range r.Tips {
 			inv.wanted = append(inv.wanted, tip.Hash)
-			if _, named, _ := (history.Names{Store: cu.store}).Get(tip.Hash); !named {
+			if _, named, _ := (history.Names{Store: st.store}).Get(tip.Hash); !named {
 				inv.unnamed[tip] = id
 			}
 		}
 	}
 	inv.busySince = began.Add(-busy)
-	claimed, err := cu.claimed()
+	claimed, err := st.registry.claimed()
 	inv.wanted = append(inv.wanted, claimed...)
 	return inv, err
 }
 
 // Pull takes in, durably, all of another station's claims, used tokens and roots, whether or not
 // either has caught up. It is how a station catches up.
-func (cu *Custodian) Pull(ctx context.Context, id member.ID) error {
-	cu.inventory.asked.Delete(id)
-	report, err := cu.askInventory(ctx, id, inventoryRequest{Records: true})
+func (st *stocktaker) Pull(ctx context.Context, id member.ID) error {
+	st.inventory.asked.Delete(id)
+	report, err := st.askInventory(ctx, id, inventoryRequest{Records: true})
 	if err == nil && report.unstored {
 		err = chunk.ErrDiskFull
 	}
-	return cmp.Or(err, cu.store.Sync())
+	return cmp.Or(err, st.store.Sync())
 }
 
-func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req inventoryRequest) (report inventoryReport, err error) {
-	forgot := cu.inventory.forgot.Load()
-	now, records, whole := hearing{time.Now(), len(cu.roster().Former())}, req.Records, req.Within == 0
-	if last, ok := cu.inventory.asked.Load(id); ok && whole && last.(hearing).former == now.former {
+func (st *stocktaker) askInventory(ctx context.Context, id member.ID, req inventoryRequest) (report inventoryReport, err error) {
+	forgot := st.inventory.forgot.Load()
+	now, records, whole := hearing{time.Now(), len(st.roster().Former())}, req.Records, req.Within == 0
+	if last, ok := st.inventory.asked.Load(id); ok && whole && last.(hearing).former == now.former {
 		req.Within = time.Since(last.(hearing).at) + time.Minute
 	}
-	if records && (req.Within == 0 || cu.comparesTokensWith(id)) {
-		req.Tokens = cu.sumHolders()
+	if records && (req.Within == 0 || st.registry.comparesTokensWith(id)) {
+		req.Tokens = st.registry.sumHolders()
 	}
 	if records {
-		req.Claims, req.Tagged, req.Aliases = cu.sumClaims(), cu.sumTagged(), cu.sumHandedOn()
+		req.Claims, req.Tagged, req.Aliases = st.registry.sumClaims(), st.registry.sumTagged(), st.registry.sumHandedOn()
 	}
 	if records && (req.Within == 0 || req.Within > recentSpan) {
-		req.Collected, _ = cu.names.CollectedSums() // without them, it is sent all
+		req.Collected, _ = st.names.CollectedSums() // without them, it is sent all
 	}
-	callCtx, timeout := op.Wait(op.WithTimeout(ctx, op.AtMost(ctx, inventoryTimeout+cu.x.Slack())))
+	callCtx, timeout := op.Wait(op.WithTimeout(ctx, op.AtMost(ctx, inventoryTimeout+st.x.Slack())))
 	defer timeout.End()
-	stream, err := cu.x.Node.Open(callCtx, link.Target{ID: id}, inventoryMethod)
+	stream, err := st.x.Node.Open(callCtx, link.Target{ID: id}, inventoryMethod)
 	if err != nil {
 		return report, err
 	}
@@ -267,76 +260,76 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 		aliases = append(aliases, page...)
 	}
 	var roots []listedRoot
-	hear := sync.OnceValue(func() error { return cu.host.Hear(ctx, report.Heads, id) })
+	hear := sync.OnceValue(func() error { return st.host.Hear(ctx, report.Heads, id) })
 	for err == nil {
 		var page []listedRoot
 		timeout.Advanced()
 		err = stream.Recv(&page)
-		early := len(roots) >= maxRootsHeld && report.Roster == cu.roster().Digest() &&
+		early := len(roots) >= maxRootsHeld && report.Roster == st.roster().Digest() &&
 			!slices.ContainsFunc(page, func(r listedRoot) bool { return !r.Collected })
-		if !early || hear() != nil || cu.listRoots(page, id) != nil {
+		if !early || hear() != nil || st.listRoots(page, id) != nil {
 			roots = append(roots, page...)
 		}
 	}
 	if err != io.EOF || slices.ContainsFunc(report.Tips, func(r history.Root) bool { return !r.Valid() }) {
 		return report, fmt.Errorf("no whole report: %w", err)
 	}
-	if report.Roster != cu.roster().Digest() { // it decides who the witnesses are
-		if err := cu.x.ShareRosterNews(callCtx, link.Target{ID: id}); err != nil {
+	if report.Roster != st.roster().Digest() { // it decides who the witnesses are
+		if err := st.x.ShareRosterNews(callCtx, link.Target{ID: id}); err != nil {
 			return report, err
 		}
 	}
-	if err := cmp.Or(cu.mergeClaims(report.Claims), cu.mergeRedemptions(report.Tokens), cu.renewBuiltOn(report.BuiltOn)); err != nil {
+	if err := cmp.Or(st.registry.mergeClaims(report.Claims), st.registry.mergeRedemptions(report.Tokens), st.registry.renewBuiltOn(report.BuiltOn)); err != nil {
 		return report, err
 	}
-	if disputed := cu.disputed(report.Tokens); len(disputed) > 0 {
-		cu.host.CheckTokens(disputed)
+	if disputed := st.registry.disputed(report.Tokens); len(disputed) > 0 {
+		st.host.CheckTokens(disputed)
 	}
 	if err = hear(); err == nil {
-		err = cu.pullSeals(ctx, id, roots)
+		err = st.pullSeals(ctx, id, roots)
 	}
 	if err == nil {
-		err = cu.listRoots(roots, id)
+		err = st.listRoots(roots, id)
 	}
 	for page := range slices.Chunk(aliases, aliasesAtOnce) {
 		if err == nil {
-			err = cu.keepAliases(page)
+			err = st.registry.keepAliases(page)
 		}
 	}
 	// A full disk must not stand in the way of the collection that would empty it.
 	if report.unstored = errors.Is(err, chunk.ErrDiskFull); report.unstored {
 		return report, nil
 	}
-	if e, _ := cu.roster().Station(id); err == nil && records && whole && (report.CaughtUp || e.Retired) {
-		if cu.inventory.asked.Store(id, now); cu.inventory.forgot.Load() != forgot {
-			cu.inventory.asked.Delete(id) // it may have asked only for recent ones
+	if e, _ := st.roster().Station(id); err == nil && records && whole && (report.CaughtUp || e.Retired) {
+		if st.inventory.asked.Store(id, now); st.inventory.forgot.Load() != forgot {
+			st.inventory.asked.Delete(id) // it may have asked only for recent ones
 		}
 	}
 	return report, err
 }
 
 // pullSeals asks a station for the seals of the roots that it retains, unless this one has them or has done with those roots.
-func (cu *Custodian) pullSeals(ctx context.Context, from member.ID, roots []listedRoot) error {
+func (st *stocktaker) pullSeals(ctx context.Context, from member.ID, roots []listedRoot) error {
 	var retained []chunk.Hash
 	for _, r := range roots {
-		if !r.Collected && (r.Keep || !cu.db.IsCollected(r.Root.Hash)) {
+		if !r.Collected && (r.Keep || !st.db.IsCollected(r.Root.Hash)) {
 			retained = append(retained, r.Root.Hash)
 		}
 	}
-	return cu.x.PullSeals(ctx, from, retained...)
+	return st.x.PullSeals(ctx, from, retained...)
 }
 
 // listRoots names the roots of a station's list that are news, takes back those that it must keep, and has custody see
 // to them. One without a seal is kept too, as its proof may come later, but is marked so that nobody believes it.
-func (cu *Custodian) listRoots(roots []listedRoot, from member.ID) error {
-	cu.host.NamesLock().Lock()
-	defer cu.host.NamesLock().Unlock()
-	defer cu.db.Work()()
-	names, inv := history.Names{Store: cu.store}, &cu.inventory
-	if time.Since(inv.adoptedAt) > inventoryInterval && cu.Safe() {
-		cu.forgetAdopted()
+func (st *stocktaker) listRoots(roots []listedRoot, from member.ID) error {
+	st.host.NamesLock().Lock()
+	defer st.host.NamesLock().Unlock()
+	defer st.db.Work()()
+	names, inv := history.Names{Store: st.store}, &st.inventory
+	if time.Since(inv.adoptedAt) > inventoryInterval && st.Safe() {
+		st.forgetAdopted()
 	}
-	isSponsor := from == cu.x.Seals.Sponsor()
+	isSponsor := from == st.x.Seals.Sponsor()
 	for _, r := range roots {
 		known, ok, err := names.Get(r.Root.Hash)
 		if err != nil {
@@ -344,7 +337,7 @@ func (cu *Custodian) listRoots(roots []listedRoot, from member.ID) error {
 		}
 		takeBack, adoptedKey := known.Collected && !r.Collected, adoptedPrefix+r.Root.Hash.String()
 		if takeBack && !r.Keep {
-			if _, takeBack, err = cu.store.Meta(adoptedKey); err != nil {
+			if _, takeBack, err = st.store.Meta(adoptedKey); err != nil {
 				return err
 			}
 		}
@@ -355,16 +348,16 @@ func (cu *Custodian) listRoots(roots []listedRoot, from member.ID) error {
 				inv.outdated.watch(known.Hash, lead)
 			}
 		}
-		isProved := func() bool { return isSponsor || ok && !known.Unsealed || cu.x.Seals.Holds(r.Root.Hash) }
+		isProved := func() bool { return isSponsor || ok && !known.Unsealed || st.x.Seals.Holds(r.Root.Hash) }
 		if known.Unsealed && !takeBack && isProved() {
 			var b chunk.Batch
 			known.Unsealed = false
 			names.Set(&b, known)
-			if err := cu.store.Apply(&b); err != nil {
+			if err := st.store.Apply(&b); err != nil {
 				return err
 			}
 		}
-		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != cu.db.Merger().Bits {
+		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != st.db.Merger().Bits {
 			continue
 		}
 		named := history.Named{Hash: r.Root.Hash, Version: history.Settled(r.Root.Hash), Time: time.Now().Unix() - r.Age, Collected: r.Collected}
@@ -378,82 +371,82 @@ func (cu *Custodian) listRoots(roots []listedRoot, from member.ID) error {
 			inv.adoptedAt = time.Now()
 		} else if takeBack {
 			b.Delete(adoptedKey)
-			cu.collector.takenBack.Add(1) // before the root is seen to be retained
+			st.takenBack.Add(1) // before the root is seen to be retained
 		}
-		if err = cu.store.Put(r.Root.Chunk(), chunk.Chunk{}); err == nil {
-			err = cu.store.Apply(&b)
+		if err = st.store.Put(r.Root.Chunk(), chunk.Chunk{}); err == nil {
+			err = st.store.Apply(&b)
 		}
 		if err != nil {
 			return err
 		}
 		if named.Collected {
-			cu.inventory.recent.noteIfRecent(named)
-			cu.queueOldLog(named.Hash)
+			st.inventory.recent.noteIfRecent(named)
+			st.driver.queueOldLog(named.Hash)
 		} else {
-			cu.inventory.recent.add(r.Root)
-			cu.driver.tell(func(m *share.Machine, _ epoch.Time) { m.Named(named.Hash) })
+			st.inventory.recent.add(r.Root)
+			st.driver.tell(func(m *share.Machine, _ epoch.Time) { m.Named(named.Hash) })
 		}
 		if takeBack {
-			cu.collector.takenBack.Add(1) // for a collection that has begun since
-			cu.doubt(share.Doubt{})
+			st.takenBack.Add(1) // for a collection that has begun since
+			st.driver.doubt(share.Doubt{})
 		}
-		cu.records.changes.Add(1) // it may have a tag
+		st.registry.records.changes.Add(1) // it may have a tag
 	}
 	return nil
 }
 
 // ownReport reads how long work has been under way before it reads the roots, so
 // that whatever an epoch has built is accounted for by one or the other.
-func (cu *Custodian) ownReport(ctx context.Context) (r inventoryReport, err error) {
-	r.CaughtUp, r.Roster = cu.host.CaughtUp(), cu.roster().Digest()
-	r.Busy = time.Since(cu.db.BuildingSince())
-	r.Tips = cu.host.Unpublished()
-	r.Heads = cu.host.Heads()
-	r.Wanted, err = cu.needed(ctx)
+func (st *stocktaker) ownReport(ctx context.Context) (r inventoryReport, err error) {
+	r.CaughtUp, r.Roster = st.host.CaughtUp(), st.roster().Digest()
+	r.Busy = time.Since(st.db.BuildingSince())
+	r.Tips = st.host.Unpublished()
+	r.Heads = st.host.Heads()
+	r.Wanted, err = st.needed(ctx)
 	return r, err
 }
 
 // needed returns the roots that this station needs the others to retain.
-func (cu *Custodian) needed(ctx context.Context) ([]chunk.Hash, error) {
-	roots, err := cu.db.Roots.InUse(ctx)
+func (st *stocktaker) needed(ctx context.Context) ([]chunk.Hash, error) {
+	roots, err := st.db.Roots.InUse(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, head := range cu.host.Heads() {
+	for _, head := range st.host.Heads() {
 		roots = append(roots, head.Hash)
 	}
-	runs, err := cu.host.Unsettled(ctx)
-	return history.BasesOf(runs, append(roots, cu.Checkpoint()...)...), err
+	runs, err := st.host.Unsettled(ctx)
+	return history.BasesOf(runs, append(roots, st.Checkpoint()...)...), err
 }
 
 // wanted returns the roots that this station knows to be needed or claimed.
-func (cu *Custodian) wanted(ctx context.Context) ([]chunk.Hash, error) {
-	needed, err := cu.needed(ctx)
+func (st *stocktaker) wanted(ctx context.Context) ([]chunk.Hash, error) {
+	needed, err := st.needed(ctx)
 	if err != nil {
 		return nil, err
 	}
-	claimed, err := cu.claimed()
+	claimed, err := st.registry.claimed()
 	return append(needed, claimed...), err
 }
 
-func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) error {
+func (st *stocktaker) serveInventory(ctx context.Context, stream *link.Stream) error {
 	var req inventoryRequest
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	report, err := cu.ownReport(op.WithTimeout(ctx, inventoryTimeout))
+	report, err := st.ownReport(op.WithTimeout(ctx, inventoryTimeout))
 	if err == nil && req.Retention > 0 {
-		report.BuiltOn, _, err = cu.builtOnWithin(req.Retention)
+		report.BuiltOn, _, err = st.registry.builtOnWithin(req.Retention)
 	}
 	if err == nil && req.Records {
-		report.Claims, err = cu.claimsBeyond(req.Claims)
+		report.Claims, err = st.registry.claimsBeyond(req.Claims)
 	}
 	if err == nil && req.Records && (req.Within == 0 || req.Tokens != nil) {
-		report.Tokens, err = cu.redemptionsBeyond(req.Tokens)
+		report.Tokens, err = st.registry.redemptionsBeyond(req.Tokens)
 	}
 	var aliases map[chunk.Hash]history.Alias
-	if err == nil && req.Records && req.Aliases != cu.sumHandedOn() {
-		aliases, err = cu.handedOnAliases()
+	if err == nil && req.Records && req.Aliases != st.registry.sumHandedOn() {
+		aliases, err = st.registry.handedOnAliases()
 	}
 	pages := slices.Collect(slices.Chunk(slices.Collect(maps.Values(aliases)), aliasPage))
 	if report.AliasPages = len(pages); err == nil {
@@ -466,15 +459,15 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 		return err
 	}
 	if req.Within == 0 {
-		cu.noteListTaken(stream.Peer().ID)
+		st.noteListTaken(stream.Peer().ID)
 	}
-	claims, err := cu.claimOutlines()
+	claims, err := st.registry.claimOutlines()
 	if err != nil {
 		return err
 	}
-	tagged, sent := cu.taggedBy(claims), map[chunk.Hash]bool{}
+	tagged, sent := st.registry.taggedBy(claims), map[chunk.Hash]bool{}
 	var page []listedRoot
-	pause := cu.pacer(ctx)
+	pause := st.pacer(ctx)
 	send := func(listed listedRoot, ok bool) error {
 		if ok {
 			listed.Keep = tagged[listed.Root.Hash]
@@ -486,17 +479,17 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 		defer func() { page = page[:0] }()
 		return stream.Send(page)
 	}
-	for _, h := range differing[chunk.Hash](cu.lookUpTagged(maps.Clone(tagged), cu.taggedRoots()), taggedRoot.print, req.Tagged) { // whatever their age
+	for _, h := range differing[chunk.Hash](st.registry.lookUpTagged(maps.Clone(tagged), st.registry.taggedRoots()), taggedRoot.print, req.Tagged) { // whatever their age
 		sent[h] = true
-		if err := send(cu.listed(ctx, h)); err != nil {
+		if err := send(st.listed(ctx, h)); err != nil {
 			return err
 		}
 	}
-	err = cu.eachRootWithin(req.Within, req.Collected, func(named history.Named) error {
+	err = st.eachRootWithin(req.Within, req.Collected, func(named history.Named) error {
 		if pause(); sent[named.Hash] || req.Within > 0 && time.Now().Unix()-named.Time > int64(req.Within/time.Second) {
 			return nil
 		}
-		return send(cu.describe(ctx, named))
+		return send(st.describe(ctx, named))
 	})
 	if err != nil {
 		return err

@@ -28,18 +28,18 @@ const (
 )
 
 // namesToMark is for gc.Policy.Names. The caller holds collector.running.
-func (cu *Custodian) namesToMark(ctx context.Context, m gc.Marker, f func(history.Named) error) error {
+func (co *collector) namesToMark(ctx context.Context, m gc.Marker, f func(history.Named) error) error {
 	// The live ones come first, so that a root which is collected meanwhile is in both lists.
 	// One that is taken back meanwhile is in the last.
-	k := &cu.collector.logs
-	if n := cu.collector.takenBack.Load(); n != k.takenBack {
+	k := &co.kept
+	if n := co.stocktaker.takenBack.Load(); n != k.takenBack {
 		k.sums, k.takenBack = nil, n
 	}
-	if err := cu.names.EachLive(f); err != nil {
+	if err := co.names.EachLive(f); err != nil {
 		return err
 	}
-	sums, err := cu.names.EachCollected(k.sums, func(named history.Named) error {
-		if cu.collector.times.Of(named.Hash) != forGood {
+	sums, err := co.names.EachCollected(k.sums, func(named history.Named) error {
+		if co.times.Of(named.Hash) != forGood {
 			k.partial[named.Hash] = true
 		}
 		return context.Cause(ctx)
@@ -53,40 +53,39 @@ func (cu *Custodian) namesToMark(ctx context.Context, m gc.Marker, f func(histor
 		if err != nil {
 			return err
 		}
-		if !root.Hash.IsZero() && cu.keepLogForGood(ctx, root) {
+		if !root.Hash.IsZero() && co.keepLogForGood(ctx, root) {
 			delete(k.partial, h)
 		}
 	}
-	if cu.collector.mayDropRetained() {
-		return cu.names.EachLive(f)
+	if co.mayDropRetained() {
+		return co.names.EachLive(f)
 	}
 	return nil
 }
 
 // keepLogForGood reports whether later collections may leave a collected root out. They may if it is another station's
 // and none of its log is here: a log that comes for a run is kept with that run.
-func (cu *Custodian) keepLogForGood(ctx context.Context, root history.Root) bool {
+func (co *collector) keepLogForGood(ctx context.Context, root history.Root) bool {
 	for _, log := range history.Tree(root.Log) {
-		if !cu.store.Has(log.Hash) && !cu.InCustody(root.Hash[:]) {
-			return cu.collector.times.Set(root.Hash, withoutLog)
-		} else if !cu.keepForGood(ctx, log) {
+		if !co.store.Has(log.Hash) && !co.InCustody(root.Hash[:]) {
+			return co.times.Set(root.Hash, withoutLog)
+		} else if !co.keepForGood(ctx, log) {
 			return false
 		}
 	}
-	return cu.collector.times.Set(root.Hash, forGood)
+	return co.times.Set(root.Hash, forGood)
 }
 
-func (cu *Custodian) keepForGood(ctx context.Context, sub prolly.Subtree) bool {
-	c := &cu.collector
-	if c.times.Of(sub.Hash) == forGood {
+func (co *collector) keepForGood(ctx context.Context, sub prolly.Subtree) bool {
+	if co.times.Of(sub.Hash) == forGood {
 		return true
-	} else if c.logs.nodes >= maxKeptForGood {
+	} else if co.kept.nodes >= maxKeptForGood {
 		return false
 	}
-	children, held := cu.heldChildren(ctx, sub)
-	if !held || slices.ContainsFunc(children, func(child prolly.Subtree) bool { return !cu.keepForGood(ctx, child) }) {
+	children, held := co.heldChildren(ctx, sub)
+	if !held || slices.ContainsFunc(children, func(child prolly.Subtree) bool { return !co.keepForGood(ctx, child) }) {
 		return false
 	}
-	c.logs.nodes++
-	return c.times.Set(sub.Hash, forGood)
+	co.kept.nodes++
+	return co.times.Set(sub.Hash, forGood)
 }

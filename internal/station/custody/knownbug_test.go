@@ -21,7 +21,7 @@ func TestKnownBugAStationsMemoryGrowsWithItsSegments(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer store.Close()
-		cu := &Custodian{Marks: marks.New(store), host: headsHost{}, store: store, reader: fetch.Reader{Store: store}}
+		cu := &prover{base: &base{Marks: marks.New(store), host: headsHost{}, store: store, reader: fetch.Reader{Store: store}}}
 		var held [2]int64
 		for round := range held {
 			segments := make([]prolly.Subtree, step)

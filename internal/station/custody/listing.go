@@ -126,7 +126,7 @@ func (j *job) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash, 
 	return l, err
 }
 
-// foundWhole is HoldsWhole, but remembers a mark until the heads are next found held, as seen does for the nodes above it.
+// foundWhole is HoldsWhole, but remembers a mark while old roots are being listed, as seen does for the nodes above it.
 // The versions of a top node list mostly the same segments, and each look-up may read the disk.
 func (j *job) foundWhole(segment chunk.Hash) bool {
 	if j.marked.has(segment) {

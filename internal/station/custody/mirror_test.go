@@ -11,9 +11,9 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// A claimKeeper is a custodian that has nothing but a store.
+// A claimKeeper is a registry that has nothing but a store.
 type claimKeeper struct {
-	*Custodian
+	*registry
 	t *testing.T
 }
 
@@ -23,7 +23,7 @@ func newClaimKeeper(t *testing.T, claims []claim) claimKeeper {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	k := claimKeeper{&Custodian{store: store}, t}
+	k := claimKeeper{&registry{base: &base{store: store}}, t}
 	k.outlines() // so that it must keep them up
 	k.merge(claims...)
 	return k
@@ -69,7 +69,7 @@ func TestMirror(t *testing.T) {
 	t.Run("has_what_the_store_has", func(t *testing.T) {
 		k := newClaimKeeper(t, claims)
 		k.merge(claimOfBoat(7, "second"), claim{Member: claims[8].Member, Withdrawn: map[string]int64{"first": 1}})
-		if restarted := (claimKeeper{&Custodian{store: k.store}, t}); !slices.Equal(k.sums(), restarted.sums()) {
+		if restarted := (claimKeeper{&registry{base: &base{store: k.store}}, t}); !slices.Equal(k.sums(), restarted.sums()) {
 			t.Error("the outlines that were kept up differ from those that are read")
 		}
 	})

@@ -18,14 +18,14 @@ import (
 const missingTimeout = 2 * time.Second
 
 // serveMissing says what no station in reach has of the head and its commits.
-func (cu *Custodian) serveMissing(ctx context.Context, _ member.Member, _ bool) (missing []string, _ error) {
-	ctx, head := fetch.ForReading(op.WithTimeout(ctx, missingTimeout)), cu.newest()
+func (pr *prover) serveMissing(ctx context.Context, _ member.Member, _ bool) (missing []string, _ error) {
+	ctx, head := fetch.ForReading(op.WithTimeout(ctx, missingTimeout)), pr.newest()
 	var commits error
 	var wg sync.WaitGroup
-	wg.Go(func() { commits = blame.FindCommitsAshore(ctx, cu.db, head.Hash) })
-	if lacking, err := cu.unmarkedOf(ctx, head); err != nil {
+	wg.Go(func() { commits = blame.FindCommitsAshore(ctx, pr.db, head.Hash) })
+	if lacking, err := pr.unmarkedOf(ctx, head); err != nil {
 		missing = append(missing, fmt.Sprintf("the top tree of root %s: %v", head.Hash.Short(), err))
-	} else if lost := len(cu.Locate(ctx, lacking)); lost > 0 {
+	} else if lost := len(pr.Locate(ctx, lacking)); lost > 0 {
 		missing = append(missing, fmt.Sprintf("%d of the segments of root %s, which the stations rebuild if they have its commits", lost, head.Hash.Short()))
 	}
 	if wg.Wait(); commits != nil {
@@ -35,15 +35,15 @@ func (cu *Custodian) serveMissing(ctx context.Context, _ member.Member, _ bool) 
 }
 
 // unmarkedOf returns the segments of some roots that this station doesn't hold whole.
-func (cu *Custodian) unmarkedOf(ctx context.Context, roots ...history.Root) (lacking []prolly.Subtree, _ error) {
+func (pr *prover) unmarkedOf(ctx context.Context, roots ...history.Root) (lacking []prolly.Subtree, _ error) {
 	enter := func(sub prolly.Subtree) bool {
-		if sub.Anchor != nil && !cu.HoldsWhole(sub.Hash) {
+		if sub.Anchor != nil && !pr.HoldsWhole(sub.Hash) {
 			lacking = append(lacking, sub)
 		}
 		return sub.Anchor == nil
 	}
 	for _, root := range roots {
-		if err := prolly.Walk(ctx, cu.reader, history.Tree(root.Top), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil }); err != nil {
+		if err := prolly.Walk(ctx, pr.reader, history.Tree(root.Top), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil }); err != nil {
 			return nil, err
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody/share"
 	"tidewater/internal/station/epoch"
-	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -98,7 +97,7 @@ func (j *job) oldLogs(ctx context.Context) error {
 // queueOldLogs returns the mark to save once the queue is empty.
 func (j *job) queueOldLogs() (mark logsMark, err error) {
 	mark, _, _ = history.ReadMeta[logsMark](j.store, logsMarkKey) // without it, all are queued
-	if own := j.x.Rosters.Roster().ShareOf(j.self); j.ignoresMarks() || mark.Share != own {
+	if own := j.roster().ShareOf(j.self); j.ignoresMarks() || mark.Share != own {
 		mark = logsMark{Share: own}
 		j.saveLogsMark(mark)
 	}
@@ -124,20 +123,20 @@ func (cu *Custodian) oldLogsLeft(roster chunk.Hash) int {
 	return len(cu.logs.after(0))
 }
 
-func (cu *Custodian) saveLogsMark(mark logsMark) {
+func (j *job) saveLogsMark(mark logsMark) {
 	var b chunk.Batch
 	b.Set(logsMarkKey, history.Marshal(mark))
-	_ = cu.store.Apply(&b) // the daily round doesn't go by it
+	_ = j.store.Apply(&b) // the daily round doesn't go by it
 }
 
 // fetchLogs fetches what the likely holders have of some roots' logs, and reports whether the store then holds them all.
 // It searches for nothing. whole has nodes under which nothing is lacking, and gains some.
-func (cu *Custodian) fetchLogs(ctx context.Context, roots []chunk.Hash, whole *hashSet) (all bool) {
-	defer cu.db.RepairWork()()
+func (j *job) fetchLogs(ctx context.Context, roots []chunk.Hash, whole *hashSet) (all bool) {
+	defer j.db.RepairWork()()
 	byHolder := map[member.ID][]chunk.Hash{}
 	for _, h := range roots {
 		var first member.ID
-		if holders := cu.LogHolders(h); len(holders) > 0 {
+		if holders := j.LogHolders(h); len(holders) > 0 {
 			first = holders[0]
 		}
 		byHolder[first] = append(byHolder[first], h)
@@ -146,12 +145,12 @@ func (cu *Custodian) fetchLogs(ctx context.Context, roots []chunk.Hash, whole *h
 	var singly errgroup.Group
 	singly.SetLimit(rootsAtOnce)
 	for _, roots := range byHolder {
-		if cu.fetchLogsTogether(ctx, roots, whole) {
+		if j.fetchLogsTogether(ctx, roots, whole) {
 			continue
 		}
 		for one := range slices.Chunk(roots, 1) { // their other holders differ
 			singly.Go(func() error {
-				if len(roots) == 1 || !cu.fetchLogsTogether(ctx, one, whole) {
+				if len(roots) == 1 || !j.fetchLogsTogether(ctx, one, whole) {
 					lacking.Store(true)
 				}
 				return nil
@@ -164,17 +163,17 @@ func (cu *Custodian) fetchLogs(ctx context.Context, roots []chunk.Hash, whole *h
 
 // LogHolders returns whom to ask for a collected root's log: its other custodians that are up, the stations
 // that were its custodians before the last ones joined, and any that are retiring.
-func (cu *Custodian) LogHolders(root chunk.Hash) (holders [][32]byte) {
-	roster := cu.roster()
+func (st *stocktaker) LogHolders(root chunk.Hash) (holders [][32]byte) {
+	roster := st.roster()
 	for id := range roster.Order(root[:]) {
-		if id != cu.self && !cu.x.Health.Down(id) {
+		if id != st.self && !st.x.Health.Down(id) {
 			if holders = append(holders, id); len(holders) == 2*roster.Copies() {
 				break
 			}
 		}
 	}
 	for _, e := range roster.Former() {
-		if e.ID != cu.self && cu.summary.heardLately(e.ID) {
+		if e.ID != st.self && st.registry.summary.heardLately(e.ID) {
 			holders = append(holders, e.ID)
 		}
 	}
@@ -182,22 +181,22 @@ func (cu *Custodian) LogHolders(root chunk.Hash) (holders [][32]byte) {
 }
 
 // fetchLogsTogether is fetchLogs from the holders of the first root, a level at a time.
-func (cu *Custodian) fetchLogsTogether(ctx context.Context, roots []chunk.Hash, whole *hashSet) (all bool) {
-	holders := cu.LogHolders(roots[0])
-	cu.glanceFor(ctx, fetch.Chunks(nil, roots...).From, holders)
+func (j *job) fetchLogsTogether(ctx context.Context, roots []chunk.Hash, whole *hashSet) (all bool) {
+	holders := j.LogHolders(roots[0])
+	j.glanceFor(ctx, fetch.Chunks(nil, roots...).From, holders)
 	var level []prolly.Subtree
 	all = true
 	for _, h := range roots {
-		root, err := history.LoadRoot(ctx, cu.store, h)
+		root, err := history.LoadRoot(ctx, j.store, h)
 		level, all = append(level, history.Tree(root.Log)...), all && err == nil
 	}
 	met := map[chunk.Hash]bool{}
 	var inner []chunk.Hash
 	for len(level) > 0 {
-		cu.glanceFor(ctx, level, holders)
+		j.glanceFor(ctx, level, holders)
 		var below []prolly.Subtree
 		for _, sub := range level {
-			children, held := cu.heldChildren(ctx, sub)
+			children, held := j.heldChildren(ctx, sub)
 			if all = all && held; len(children) > 0 {
 				inner = append(inner, sub.Hash)
 			}
@@ -216,36 +215,18 @@ func (cu *Custodian) fetchLogsTogether(ctx context.Context, roots []chunk.Hash, 
 }
 
 // glanceFor asks the likely holders for those of some nodes that the store lacks.
-func (cu *Custodian) glanceFor(ctx context.Context, nodes []prolly.Subtree, holders [][32]byte) {
+func (j *job) glanceFor(ctx context.Context, nodes []prolly.Subtree, holders [][32]byte) {
 	if ctx.Err() == nil {
-		_ = cu.x.Glancing().Ensure(ctx, fetch.Want{From: nodes, Depth: fetch.Single, Hint: holders}) // the store shows what came
+		_ = j.x.Glancing().Ensure(ctx, fetch.Want{From: nodes, Depth: fetch.Single, Hint: holders}) // the store shows what came
 	}
-}
-
-// oldLogsNotHandedOn counts those that the other stations have yet to look for, since this one retired.
-func (cu *Custodian) oldLogsNotHandedOn(ctx context.Context, h *handing) (left int, err error) {
-	if collected, err := cu.names.CollectedSums(); err != nil || len(collected) == 0 {
-		return 0, err
-	}
-	up := peers.Up(cu.x, peers.Others(cu.x))
-	answers := cu.askAnyKeeps(ctx, up, keepsRequest{LogsUnder: cu.roster().Digest()})
-	left = max(len(up)-len(answers), 0)
-	for _, a := range answers {
-		left += a.LogsLeft
-	}
-	if left < h.logsLeft {
-		h.advanced()
-	}
-	h.logsLeft = left
-	return left, nil
 }
 
 // heldChildren returns the children of a node, and whether the store holds that node.
-func (cu *Custodian) heldChildren(ctx context.Context, sub prolly.Subtree) (_ []prolly.Subtree, held bool) {
+func (ba *base) heldChildren(ctx context.Context, sub prolly.Subtree) (_ []prolly.Subtree, held bool) {
 	if sub.Kind == prolly.Leaf {
-		return nil, cu.store.Has(sub.Hash)
+		return nil, ba.store.Has(sub.Hash)
 	}
-	c, err := chunk.GetOne(ctx, cu.store, sub.Hash)
+	c, err := chunk.GetOne(ctx, ba.store, sub.Hash)
 	if err != nil {
 		return nil, false
 	}

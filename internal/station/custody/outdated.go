@@ -120,39 +120,39 @@ func (o *outdated) toAskAfter(interval time.Duration) []chunk.Hash {
 
 // giveUpOutdated gives up the outdated roots that are needless, and of which a part is on no station. One that can still be read stays.
 // Unless all is set, it sees only to those whose time has come.
-func (cu *Custodian) giveUpOutdated(ctx context.Context, all bool) {
-	o := &cu.inventory.outdated
-	if o.isEmpty() || !cu.host.CaughtUp() || slices.ContainsFunc(peers.Others(cu.x), cu.x.Health.Down) {
+func (st *stocktaker) giveUpOutdated(ctx context.Context, all bool) {
+	o := &st.inventory.outdated
+	if o.isEmpty() || !st.host.CaughtUp() || slices.ContainsFunc(peers.Others(st.x), st.x.Health.Down) {
 		return
 	}
-	ctx = op.Within(ctx, peers.FetchTimeout(cu.x))
-	cu.askAfterWatched(ctx, all)
+	ctx = op.Within(ctx, peers.FetchTimeout(st.x))
+	st.askAfterWatched(ctx, all)
 	for _, h := range o.due(all) {
-		named, _, err := history.Names{Store: cu.store}.Get(h)
+		named, _, err := history.Names{Store: st.store}.Get(h)
 		if named.Collected {
 			o.forget(h)
 			continue
 		}
-		if err == nil && cu.isAbandoned(ctx, h) && cu.lacksASegment(ctx, h) {
-			_, err = cu.giveUp([]history.Named{named})
+		if err == nil && st.isAbandoned(ctx, h) && st.lacksASegment(ctx, h) {
+			_, err = st.registry.giveUp([]history.Named{named})
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			cu.log.Debug("can't give up a root that the others have collected", "root", h.Short(), "error", err)
+			st.log.Debug("can't give up a root that the others have collected", "root", h.Short(), "error", err)
 		}
 		o.lookedInto(h)
 	}
 }
 
 // askAfterWatched notes as outdated the watched roots that a witness has collected by now.
-func (cu *Custodian) askAfterWatched(ctx context.Context, now bool) {
-	o, interval := &cu.inventory.outdated, watchInterval
+func (st *stocktaker) askAfterWatched(ctx context.Context, now bool) {
+	o, interval := &st.inventory.outdated, watchInterval
 	if now {
 		interval = 0
-	} else if cu.inLargeFleet() {
+	} else if st.inLargeFleet() {
 		interval = inventoryInterval
 	}
 	roots := slices.DeleteFunc(o.toAskAfter(interval), func(h chunk.Hash) bool {
-		named, _, _ := history.Names{Store: cu.store}.Get(h)
+		named, _, _ := history.Names{Store: st.store}.Get(h)
 		if named.Collected {
 			o.forget(h)
 		}
@@ -161,8 +161,8 @@ func (cu *Custodian) askAfterWatched(ctx context.Context, now bool) {
 	if len(roots) == 0 {
 		return
 	}
-	witnesses := slices.DeleteFunc(cu.roster().Witnesses(), func(id member.ID) bool { return id == cu.self })
-	for _, a := range cu.askKeeps(ctx, witnesses, keepsRequest{Roots: roots}) {
+	witnesses := slices.DeleteFunc(st.roster().Witnesses(), func(id member.ID) bool { return id == st.self })
+	for _, a := range st.askKeeps(ctx, witnesses, keepsRequest{Roots: roots}) {
 		for i, h := range roots {
 			if slices.Contains(a.Collected, i) {
 				o.add(h)
@@ -172,23 +172,23 @@ func (cu *Custodian) askAfterWatched(ctx context.Context, now bool) {
 }
 
 // lacksASegment reports whether all stations deny having some segment of a root.
-func (cu *Custodian) lacksASegment(ctx context.Context, h chunk.Hash) bool {
-	root, err := history.LoadRoot(ctx, cu.store, h)
+func (st *stocktaker) lacksASegment(ctx context.Context, h chunk.Hash) bool {
+	root, err := history.LoadRoot(ctx, st.store, h)
 	if err != nil {
 		return false
 	}
 	var elsewhere []chunk.Hash
 	enter := func(sub prolly.Subtree) bool {
-		if sub.Anchor != nil && !cu.HoldsWhole(sub.Hash) {
+		if sub.Anchor != nil && !st.HoldsWhole(sub.Hash) {
 			elsewhere = append(elsewhere, sub.Hash)
 		}
 		return sub.Anchor == nil
 	}
-	if prolly.Walk(ctx, cu.store, history.Tree(root.Top), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil }) != nil {
+	if prolly.Walk(ctx, st.store, history.Tree(root.Top), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil }) != nil {
 		return false // repair sees to a lost top tree
 	}
 	for batch := range slices.Chunk(elsewhere, holdsBatch) {
-		if cu.noneHolds(ctx, peers.Others(cu.x), holdsRequest{Segments: batch}, 0) {
+		if st.prover.noneHolds(ctx, peers.Others(st.x), holdsRequest{Segments: batch}, 0) {
 			return true
 		}
 	}

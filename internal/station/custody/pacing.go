@@ -9,16 +9,16 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-func (cu *Custodian) servingCalls() bool { return cu.host.ServingCalls() }
+func (ba *base) servingCalls() bool { return ba.host.ServingCalls() }
 
-func (cu *Custodian) pacer(ctx context.Context) (pause func()) {
-	return pace.Upkeep(ctx, cu.servingCalls)
+func (ba *base) pacer(ctx context.Context) (pause func()) {
+	return pace.Upkeep(ctx, ba.servingCalls)
 }
 
 // walkPacer is pacer for either end of a walk, which would itself count as a call. It also yields at each node,
 // or on one processor each goroutine that a small request passes through would wait for a preemption.
-func (cu *Custodian) walkPacer(ctx context.Context) (pause func()) {
-	giveWay := pace.Upkeep(ctx, cu.host.Computing)
+func (ba *base) walkPacer(ctx context.Context) (pause func()) {
+	giveWay := pace.Upkeep(ctx, ba.host.Computing)
 	return func() {
 		runtime.Gosched()
 		giveWay()
@@ -26,8 +26,8 @@ func (cu *Custodian) walkPacer(ctx context.Context) (pause func()) {
 }
 
 // upkeepReader asks the likely holders, once. Both ends give way to calls.
-func (cu *Custodian) upkeepReader() fetch.Reader {
-	reader := cu.x.Glancing()
+func (ba *base) upkeepReader() fetch.Reader {
+	reader := ba.x.Glancing()
 	reader.Remote = upkeepRemote{reader.Remote}
 	return reader
 }

@@ -14,7 +14,7 @@ func (neverIdle) ServingCalls() bool { return true }
 
 func TestACollectionGivesWayToCallsUnlessItIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cu := &Custodian{host: neverIdle{}}
+		cu := &collector{base: &base{host: neverIdle{}}}
 		pause := cu.collectionPacer(t.Context(), 8*time.Minute)
 		restAfterAStep := func() time.Duration {
 			time.Sleep(2 * pace.Turn)

@@ -16,12 +16,12 @@ import (
 )
 
 // askToVouch has a station read its copies (vouch.go). It waits for as long as that gets on, and tells advanced of it.
-func (cu *Custodian) askToVouch(ctx context.Context, id member.ID, req vouchRequest, advanced func()) (vouchAnswer, error) {
+func (pr *prover) askToVouch(ctx context.Context, id member.ID, req vouchRequest, advanced func()) (vouchAnswer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := peers.NewWatch(holdsTimeout, cancel)
 	defer silence.Stop()
-	stream, err := cu.x.Node.Open(ctx, link.Target{ID: id}, vouchMethod)
+	stream, err := pr.x.Node.Open(ctx, link.Target{ID: id}, vouchMethod)
 	if err != nil {
 		return vouchAnswer{}, err
 	}
@@ -39,13 +39,13 @@ func (cu *Custodian) askToVouch(ctx context.Context, id member.ID, req vouchRequ
 }
 
 // askEachToVouch returns the answers that came. It may call advanced from several goroutines at once.
-func (cu *Custodian) askEachToVouch(ctx context.Context, ids []member.ID, req func(member.ID) vouchRequest, advanced func()) map[member.ID]vouchAnswer {
+func (pr *prover) askEachToVouch(ctx context.Context, ids []member.ID, req func(member.ID) vouchRequest, advanced func()) map[member.ID]vouchAnswer {
 	answers := map[member.ID]vouchAnswer{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, id := range ids {
 		wg.Go(func() {
-			if a, err := cu.askToVouch(ctx, id, req(id), advanced); err == nil {
+			if a, err := pr.askToVouch(ctx, id, req(id), advanced); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[id] = a
@@ -58,25 +58,25 @@ func (cu *Custodian) askEachToVouch(ctx context.Context, ids []member.ID, req fu
 
 // prove returns the part of a confirmed surplus that may go: the runs and whole segments of which all custodians
 // have just read their copies, and the parts of segments, which are only a cache.
-func (cu *Custodian) prove(ctx context.Context, sur surplus, advanced func()) surplus {
+func (pr *prover) prove(ctx context.Context, sur surplus, advanced func()) surplus {
 	var whole, parts []prolly.Subtree
 	for _, seg := range sur.segments {
-		if cu.HoldsWhole(seg.Hash) {
+		if pr.HoldsWhole(seg.Hash) {
 			whole = append(whole, seg)
 		} else {
 			parts = append(parts, seg)
 		}
 	}
 	slices.SortStableFunc(whole, share.ByAnchor) // so that a segment's versions are in one request
-	roster := cu.roster().Digest()
-	safe := cu.confirmBy(ctx, surplus{whole, sur.runs}, func(ctx context.Context, ids []member.ID, req func(member.ID) holdsRequest) map[member.ID]holdsAnswer {
+	roster := pr.roster().Digest()
+	safe := pr.confirmBy(ctx, surplus{whole, sur.runs}, func(ctx context.Context, ids []member.ID, req func(member.ID) holdsRequest) map[member.ID]holdsAnswer {
 		held := map[member.ID]holdsAnswer{}
-		for id, a := range cu.askEachToVouch(ctx, ids, func(id member.ID) vouchRequest { return vouchRequest{Holds: req(id)} }, advanced) {
+		for id, a := range pr.askEachToVouch(ctx, ids, func(id member.ID) vouchRequest { return vouchRequest{Holds: req(id)} }, advanced) {
 			held[id] = a.Holds
 		}
 		return held
 	})
-	if cu.roster().Digest() != roster { // those that answered first may be counting on this station by now
+	if pr.roster().Digest() != roster { // those that answered first may be counting on this station by now
 		safe = surplus{}
 	}
 	safe.segments = append(safe.segments, parts...)
@@ -95,9 +95,9 @@ type proof struct {
 }
 
 // proveHandedOn has the others read their copies of what they say that they hold, and counts what they could not.
-func (cu *Custodian) proveHandedOn(ctx context.Context, h *handing, sur surplus, roots []chunk.Hash) (left leftovers) {
+func (h *handing) proveHandedOn(ctx context.Context, sur surplus, roots []chunk.Hash) (left leftovers) {
 	p, began, advanced := &h.proof, time.Now(), h.advanced
-	if roster := cu.roster().Digest(); p.roster != roster {
+	if roster := h.roster().Digest(); p.roster != roster {
 		p.roster, p.read, p.oldLogs = roster, map[chunk.Hash]bool{}, false
 	}
 	if p.failures >= maxFailedProofs {
@@ -106,7 +106,7 @@ func (cu *Custodian) proveHandedOn(ctx context.Context, h *handing, sur surplus,
 	first := len(p.read) == 0
 	sur.segments = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return p.read[seg.Hash] })
 	sur.runs = slices.DeleteFunc(sur.runs, func(run history.Info) bool { return p.read[run.Hash] })
-	safe := cu.prove(ctx, sur, advanced)
+	safe := h.prove(ctx, sur, advanced)
 	for _, seg := range safe.segments {
 		p.read[seg.Hash] = true
 	}
@@ -117,14 +117,14 @@ func (cu *Custodian) proveHandedOn(ctx context.Context, h *handing, sur surplus,
 
 	roots = slices.DeleteFunc(roots, func(root chunk.Hash) bool { return p.read[root] || h.early != nil && !h.early[root] })
 	for batch := range slices.Chunk(roots, holdsBatch) {
-		unread := cu.countUnread(ctx, cu.remainingKeepers(), vouchRequest{Roots: batch}, advanced)
+		unread := h.countUnread(ctx, h.remainingKeepers(), vouchRequest{Roots: batch}, advanced)
 		for _, root := range batch {
 			p.read[root] = unread == 0
 		}
 		left.roots += unread
 	}
-	if collected, err := cu.names.CollectedSums(); !p.oldLogs && (err != nil || len(collected) > 0) {
-		unread := cu.countUnread(ctx, peers.Up(cu.x, peers.Others(cu.x)), vouchRequest{OldLogs: true}, advanced)
+	if collected, err := h.names.CollectedSums(); !p.oldLogs && (err != nil || len(collected) > 0) {
+		unread := h.countUnread(ctx, peers.Up(h.x, peers.Others(h.x)), vouchRequest{OldLogs: true}, advanced)
 		p.oldLogs, left.roots = unread == 0, left.roots+unread
 	}
 	if left.count() > 0 {
@@ -136,8 +136,8 @@ func (cu *Custodian) proveHandedOn(ctx context.Context, h *handing, sur surplus,
 }
 
 // countUnread has some stations read the same things, and counts what they could not. No answer counts as one.
-func (cu *Custodian) countUnread(ctx context.Context, ids []member.ID, req vouchRequest, advanced func()) int {
-	answers := cu.askEachToVouch(ctx, ids, func(member.ID) vouchRequest { return req }, advanced)
+func (pr *prover) countUnread(ctx context.Context, ids []member.ID, req vouchRequest, advanced func()) int {
+	answers := pr.askEachToVouch(ctx, ids, func(member.ID) vouchRequest { return req }, advanced)
 	unread := len(ids) - len(answers)
 	for _, a := range answers {
 		unread += min(max(a.Unread, 0), holdsBatch)

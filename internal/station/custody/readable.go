@@ -8,13 +8,13 @@ import (
 )
 
 // Readable reports whether each segment of some roots is held by this station, or by a custodian that answers.
-func (cu *Custodian) Readable(ctx context.Context, roots []history.Root) bool {
-	lacking, err := cu.unmarkedOf(ctx, roots...)
+func (pr *prover) Readable(ctx context.Context, roots []history.Root) bool {
+	lacking, err := pr.unmarkedOf(ctx, roots...)
 	if err != nil {
 		return false
 	}
 	for batch := range slices.Chunk(lacking, holdsBatch) {
-		if slices.Contains(cu.countSegmentHolders(ctx, cu.askHolds, cu.roster(), batch), 0) {
+		if slices.Contains(pr.countSegmentHolders(ctx, pr.askHolds, pr.roster(), batch), 0) {
 			return false
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,13 @@ const (
 	holdsTimeout = 20 * time.Second
 	holdsBatch   = 1 << 16
 )
+
+// A prover says what this station holds, and finds out what others do.
+type prover struct {
+	*base
+	serving  atomic.Pointer[time.Time] // since when; nil if the station is only open
+	auditors chan struct{}             // bounds the segments being verified
+}
 
 type holdsRequest struct {
 	// If it is set, the answer is empty unless the rosters agree. Otherwise two
@@ -56,22 +64,22 @@ type holdsAnswer struct {
 	Root           bool
 }
 
-func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsRequest) (holdsAnswer, error) {
-	return cu.answerHolds(ctx, req, cu.canRead, cu.db.HoldsShelved)
+func (pr *prover) serveHolds(ctx context.Context, _ member.Member, req holdsRequest) (holdsAnswer, error) {
+	return pr.answerHolds(ctx, req, pr.canRead, pr.db.HoldsShelved)
 }
 
 // A heldIf reports whether a segment that is marked, or a run that is shelved, counts as held.
 type heldIf[T any] func(context.Context, T) bool
 
-func (cu *Custodian) answerHolds(ctx context.Context, req holdsRequest, segment heldIf[chunk.Hash], run heldIf[history.Info]) (a holdsAnswer, err error) {
-	if !req.Roster.IsZero() && req.Roster != cu.roster().Digest() {
+func (pr *prover) answerHolds(ctx context.Context, req holdsRequest, segment heldIf[chunk.Hash], run heldIf[history.Info]) (a holdsAnswer, err error) {
+	if !req.Roster.IsZero() && req.Roster != pr.roster().Digest() {
 		return a, nil
 	}
-	a.Segments = cu.heldSegments(ctx, req, segment)
-	a.Root = !req.Root.IsZero() && cu.holdsTop(ctx, req.Root)
+	a.Segments = pr.heldSegments(ctx, req, segment)
+	a.Root = !req.Root.IsZero() && pr.holdsTop(ctx, req.Root)
 	inInbox := map[history.Tip]bool{}
 	if req.InInbox {
-		unsettled, err := cu.host.Unsettled(op.WithTimeout(ctx, peers.FetchTimeout(cu.x)))
+		unsettled, err := pr.host.Unsettled(op.WithTimeout(ctx, peers.FetchTimeout(pr.x)))
 		if err != nil {
 			return a, err
 		}
@@ -80,7 +88,7 @@ func (cu *Custodian) answerHolds(ctx context.Context, req holdsRequest, segment 
 		}
 	}
 	// The same commits may be in runs with different custodians, who must not each rely on the other's surplus.
-	held, err := cu.runsOf(req.Runs, func(r history.Info) bool { return req.Roster.IsZero() || cu.InCustody(r.Key()) })
+	held, err := pr.runsOf(req.Runs, func(r history.Info) bool { return req.Roster.IsZero() || pr.InCustody(r.Key()) })
 	if err != nil {
 		return a, err
 	}
@@ -97,11 +105,11 @@ func (cu *Custodian) answerHolds(ctx context.Context, req holdsRequest, segment 
 			a.Runs = append(a.Runs, i)
 		}
 	}
-	return a, cu.store.Sync() // a mark is visible before it is durable
+	return a, pr.store.Sync() // a mark is visible before it is durable
 }
 
 // heldSegments returns the positions of those of a request's segments that count.
-func (cu *Custodian) heldSegments(ctx context.Context, req holdsRequest, counts heldIf[chunk.Hash]) (held []int) {
+func (pr *prover) heldSegments(ctx context.Context, req holdsRequest, counts heldIf[chunk.Hash]) (held []int) {
 	anchors, positions := make([]member.KeyHash, len(req.Segments)), make([]int, len(req.Segments))
 	copy(anchors, req.Anchors)
 	for i := range positions {
@@ -109,8 +117,8 @@ func (cu *Custodian) heldSegments(ctx context.Context, req holdsRequest, counts 
 	}
 	slices.SortFunc(positions, func(a, b int) int { return cmp.Compare(anchors[a], anchors[b]) })
 	for _, i := range positions {
-		h, isOwn := req.Segments[i], i >= len(req.Anchors) || cu.roster().Keeps(cu.self, anchors[i])
-		if isOwn && cu.HoldsWhole(h) && counts(ctx, h) {
+		h, isOwn := req.Segments[i], i >= len(req.Anchors) || pr.roster().Keeps(pr.self, anchors[i])
+		if isOwn && pr.HoldsWhole(h) && counts(ctx, h) {
 			held = append(held, i)
 		}
 	}
@@ -125,14 +133,14 @@ type writerRuns struct {
 }
 
 // runsOf reads the runs that may hold some commits, and that count. It reads each writer's once.
-func (cu *Custodian) runsOf(asked []commits, counts func(history.Info) bool) (map[record.Writer]writerRuns, error) {
+func (pr *prover) runsOf(asked []commits, counts func(history.Info) bool) (map[record.Writer]writerRuns, error) {
 	stretches := make([]history.Stretch, len(asked))
 	for i, c := range asked {
 		stretches[i] = history.StretchTo(c.First-1, c.Tip)
 	}
 	held := map[record.Writer]writerRuns{}
 	for _, own := range history.JoinByWriter(stretches) {
-		runs, err := history.RunIndex{Store: cu.store}.Runs(history.Stretch{Writer: own[0].Writer, From: own[0].From, To: own[len(own)-1].To})
+		runs, err := history.RunIndex{Store: pr.store}.Runs(history.Stretch{Writer: own[0].Writer, From: own[0].From, To: own[len(own)-1].To})
 		if err != nil {
 			return nil, err
 		}
@@ -154,27 +162,27 @@ func (w writerRuns) near(c commits) []history.Info {
 }
 
 // canRead tries a segment's first node if the disk has been failing reads. Nobody has a segment made again while a station vouches for it.
-func (cu *Custodian) canRead(ctx context.Context, segment chunk.Hash) bool {
-	if !cu.store.Misreads() {
+func (pr *prover) canRead(ctx context.Context, segment chunk.Hash) bool {
+	if !pr.store.Misreads() {
 		return true
 	}
-	_, err := chunk.GetOne(ctx, cu.store, segment)
+	_, err := chunk.GetOne(ctx, pr.store, segment)
 	return err == nil
 }
 
 // holdsTop reports whether the store holds a root's chunk, top tree and log.
-func (cu *Custodian) holdsTop(ctx context.Context, h chunk.Hash) bool {
-	return cu.holdsTopBeside(ctx, h, map[chunk.Hash]bool{})
+func (ba *base) holdsTop(ctx context.Context, h chunk.Hash) bool {
+	return ba.holdsTopBeside(ctx, h, map[chunk.Hash]bool{})
 }
 
 // holdsTopBeside is holdsTop for one of many roots, which share most of their nodes. whole has those under which nothing is lacking.
-func (cu *Custodian) holdsTopBeside(ctx context.Context, h chunk.Hash, whole map[chunk.Hash]bool) bool {
+func (ba *base) holdsTopBeside(ctx context.Context, h chunk.Hash, whole map[chunk.Hash]bool) bool {
 	var lacks func(prolly.Subtree) bool
 	lacks = func(sub prolly.Subtree) bool {
 		if sub.Anchor != nil || whole[sub.Hash] {
 			return false
 		}
-		children, held := cu.heldChildren(ctx, sub)
+		children, held := ba.heldChildren(ctx, sub)
 		if !held || slices.ContainsFunc(children, lacks) {
 			return true
 		} else if len(whole) >= maxSeen {
@@ -183,7 +191,7 @@ func (cu *Custodian) holdsTopBeside(ctx context.Context, h chunk.Hash, whole map
 		whole[sub.Hash] = true
 		return false
 	}
-	root, err := history.LoadRoot(ctx, cu.store, h)
+	root, err := history.LoadRoot(ctx, ba.store, h)
 	return err == nil && !slices.ContainsFunc(append(history.Tree(root.Top), history.Tree(root.Log)...), lacks)
 }
 
@@ -195,7 +203,7 @@ type surplus struct {
 
 // fetchTops fetches the top trees that the store has nothing of, and stops at the first failure. A station
 // that refills lacks hundreds. The walk in list would fetch them a node at a time, and rest after each.
-func (cu *Custodian) fetchTops(ctx context.Context, roots []chunk.Hash) error {
+func (pr *prover) fetchTops(ctx context.Context, roots []chunk.Hash) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(rootsAtOnce)
 	for _, h := range roots {
@@ -203,9 +211,9 @@ func (cu *Custodian) fetchTops(ctx context.Context, roots []chunk.Hash) error {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			root, err := history.LoadRoot(ctx, cu.reader, h)
-			if err == nil && !cu.store.Has(root.Top) {
-				err = cu.reader.RefreshBeside(ctx, history.Tree(cu.newest().Top), history.Tree(root.Top), fetch.Top)
+			root, err := history.LoadRoot(ctx, pr.reader, h)
+			if err == nil && !pr.store.Has(root.Top) {
+				err = pr.reader.RefreshBeside(ctx, history.Tree(pr.newest().Top), history.Tree(root.Top), fetch.Top)
 			}
 			if err != nil {
 				return fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
@@ -224,17 +232,17 @@ type listing struct {
 }
 
 // list walks the roots' top trees. It doesn't look under the nodes that skip reports, unless they are in a head.
-func (cu *Custodian) list(ctx context.Context, roots []chunk.Hash, skip func(chunk.Hash) bool, pause func()) (l listing, err error) {
+func (pr *prover) list(ctx context.Context, roots []chunk.Hash, skip func(chunk.Hash) bool, pause func()) (l listing, err error) {
 	ctx = fetch.ForReading(ctx) // a full disk must not stand in the way of the collection that would empty it
-	if err := cu.fetchTops(ctx, roots); err != nil && !fetch.MayCarryOn(ctx, err) {
+	if err := pr.fetchTops(ctx, roots); err != nil && !fetch.MayCarryOn(ctx, err) {
 		return l, err
 	}
 	l.marked, l.listed = map[chunk.Hash]int64{}, map[chunk.Hash]bool{}
-	if err := cu.EachWhole(func(segment chunk.Hash, at int64) error { l.marked[segment] = at; return nil }); err != nil {
+	if err := pr.EachWhole(func(segment chunk.Hash, at int64) error { l.marked[segment] = at; return nil }); err != nil {
 		return l, err
 	}
 	var heads []chunk.Hash
-	for _, head := range cu.host.Heads() {
+	for _, head := range pr.host.Heads() {
 		heads = append(heads, head.Hash)
 	}
 	for i, h := range slices.Concat(heads, roots) {
@@ -243,17 +251,17 @@ func (cu *Custodian) list(ctx context.Context, roots []chunk.Hash, skip func(chu
 				return false
 			}
 			// A damaged segment must keep its mark, for the audit to find.
-			if _, marked := l.marked[sub.Hash]; sub.Anchor != nil && !marked && !cu.store.Has(sub.Hash) {
+			if _, marked := l.marked[sub.Hash]; sub.Anchor != nil && !marked && !pr.store.Has(sub.Hash) {
 				return false
 			}
-			if l.listed[sub.Hash] = true; sub.Anchor != nil && !cu.keepsSegment(sub.Anchor) {
+			if l.listed[sub.Hash] = true; sub.Anchor != nil && !pr.keepsSegment(sub.Anchor) {
 				l.foreign = append(l.foreign, sub)
 			}
 			return sub.Anchor == nil
 		}
-		root, err := history.LoadRoot(ctx, cu.reader, h)
+		root, err := history.LoadRoot(ctx, pr.reader, h)
 		if err == nil {
-			err = prolly.Walk(ctx, cu.reader, history.Tree(root.Top), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+			err = prolly.Walk(ctx, pr.reader, history.Tree(root.Top), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
 		}
 		if err != nil {
 			return l, fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
@@ -265,16 +273,16 @@ func (cu *Custodian) list(ctx context.Context, roots []chunk.Hash, skip func(chu
 func skipNothing(chunk.Hash) bool { return false }
 
 // findSurplus adds the runs to the foreign segments of a listing.
-func (cu *Custodian) findSurplus(ctx context.Context, l listing) (sur surplus, err error) {
+func (pr *prover) findSurplus(ctx context.Context, l listing) (sur surplus, err error) {
 	ctx, sur.segments = fetch.ForReading(ctx), l.foreign
 	// Until this peer's own head has moved on, it may need a run that the station's has.
-	base, err := history.LoadRoot(ctx, cu.reader, cu.db.Head().Bases[0])
+	base, err := history.LoadRoot(ctx, pr.reader, pr.db.Head().Bases[0])
 	if err != nil {
 		return sur, err
 	}
-	ledger := history.NewLedger(ctx, cu.reader, base)
-	err = history.RunIndex{Store: cu.store}.EachInParts(func(info history.Info) error {
-		if cu.InCustody(info.Key()) {
+	ledger := history.NewLedger(ctx, pr.reader, base)
+	err = history.RunIndex{Store: pr.store}.EachInParts(func(info history.Info) error {
+		if pr.InCustody(info.Key()) {
 			return nil
 		}
 		chain, err := ledger.Chain(info.Writer)
@@ -289,32 +297,32 @@ func (cu *Custodian) findSurplus(ctx context.Context, l listing) (sur surplus, e
 // confirm returns the part of a surplus that its custodians say that they hold.
 // It takes all of them for a whole copy, but two for part of a segment, so that
 // one station that is down doesn't make every cache grow. They go by their notes, so nothing may be dropped without prove.
-func (cu *Custodian) confirm(ctx context.Context, sur surplus) surplus {
-	return cu.confirmBy(ctx, sur, cu.askHolds)
+func (pr *prover) confirm(ctx context.Context, sur surplus) surplus {
+	return pr.confirmBy(ctx, sur, pr.askHolds)
 }
 
 // A holdsAsker sends each of some stations its request, and returns the answers that came.
 type holdsAsker func(ctx context.Context, ids []member.ID, req func(member.ID) holdsRequest) map[member.ID]holdsAnswer
 
-func (cu *Custodian) askHolds(ctx context.Context, ids []member.ID, req func(member.ID) holdsRequest) map[member.ID]holdsAnswer {
+func (pr *prover) askHolds(ctx context.Context, ids []member.ID, req func(member.ID) holdsRequest) map[member.ID]holdsAnswer {
 	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
-	return peers.AskEachFor[holdsRequest, holdsAnswer](ctx, cu.x, ids, holdsMethod, req)
+	return peers.AskEachFor[holdsRequest, holdsAnswer](ctx, pr.x, ids, holdsMethod, req)
 }
 
-func (cu *Custodian) confirmBy(ctx context.Context, sur surplus, ask holdsAsker) (safe surplus) {
-	roster := cu.roster()
+func (pr *prover) confirmBy(ctx context.Context, sur surplus, ask holdsAsker) (safe surplus) {
+	roster := pr.roster()
 	copies := min(roster.Copies(), len(roster.Stations()))
 	for batch := range slices.Chunk(sur.segments, holdsBatch) {
-		counts := cu.countSegmentHolders(ctx, ask, roster, batch)
+		counts := pr.countSegmentHolders(ctx, ask, roster, batch)
 		for i, seg := range batch {
-			if counts[i] == copies && copies > 0 || counts[i] >= 2 && !cu.HoldsWhole(seg.Hash) {
+			if counts[i] == copies && copies > 0 || counts[i] >= 2 && !pr.HoldsWhole(seg.Hash) {
 				safe.segments = append(safe.segments, seg)
 			}
 		}
 	}
 	for batch := range slices.Chunk(sur.runs, holdsBatch/16) {
-		counts := cu.countHolders(ctx, ask, roster, len(batch), func(i int) []byte { return batch[i].Key() },
+		counts := pr.countHolders(ctx, ask, roster, len(batch), func(i int) []byte { return batch[i].Key() },
 			func(req *holdsRequest, i int) {
 				req.Runs = append(req.Runs, commits{First: batch[i].First, Tip: batch[i].LastTip()})
 			})
@@ -327,25 +335,25 @@ func (cu *Custodian) confirmBy(ctx context.Context, sur surplus, ask holdsAsker)
 	return safe
 }
 
-func (cu *Custodian) countSegmentHolders(ctx context.Context, ask holdsAsker, roster *member.Roster, segments []prolly.Subtree) []int {
-	return cu.countHolders(ctx, ask, roster, len(segments), func(i int) []byte { return segments[i].Anchor },
+func (pr *prover) countSegmentHolders(ctx context.Context, ask holdsAsker, roster *member.Roster, segments []prolly.Subtree) []int {
+	return pr.countHolders(ctx, ask, roster, len(segments), func(i int) []byte { return segments[i].Anchor },
 		func(req *holdsRequest, i int) {
 			req.Segments, req.Anchors = append(req.Segments, segments[i].Hash), append(req.Anchors, member.HashKey(segments[i].Anchor))
 		})
 }
 
 // countHolders returns how many other custodians hold each of n segments, or n runs.
-func (cu *Custodian) countHolders(ctx context.Context, ask holdsAsker, roster *member.Roster, n int, key func(i int) []byte, add func(req *holdsRequest, i int)) []int {
+func (pr *prover) countHolders(ctx context.Context, ask holdsAsker, roster *member.Roster, n int, key func(i int) []byte, add func(req *holdsRequest, i int)) []int {
 	var to []member.ID
 	shares := map[member.ID][]int{}
 	for i := range n {
 		for _, id := range roster.Custodians(key(i)) {
-			if shares[id] = append(shares[id], i); len(shares[id]) == 1 && id != cu.self {
+			if shares[id] = append(shares[id], i); len(shares[id]) == 1 && id != pr.self {
 				to = append(to, id)
 			}
 		}
 	}
-	answers := ask(ctx, peers.Up(cu.x, to), func(id member.ID) holdsRequest {
+	answers := ask(ctx, peers.Up(pr.x, to), func(id member.ID) holdsRequest {
 		req := holdsRequest{Roster: roster.Digest()}
 		for _, i := range shares[id] {
 			add(&req, i)
@@ -364,7 +372,7 @@ func (cu *Custodian) countHolders(ctx context.Context, ask holdsAsker, roster *m
 }
 
 // FindCopies returns, for each run, those of its candidates that say that they hold it, and those that say that they don't.
-func (cu *Custodian) FindCopies(ctx context.Context, runs []history.Info, candidates func(history.Info) []member.ID) (holders, lackers [][]member.ID) {
+func (pr *prover) FindCopies(ctx context.Context, runs []history.Info, candidates func(history.Info) []member.ID) (holders, lackers [][]member.ID) {
 	var to []member.ID
 	shares := map[member.ID][]int{}
 	for i, run := range runs {
@@ -374,7 +382,7 @@ func (cu *Custodian) FindCopies(ctx context.Context, runs []history.Info, candid
 			}
 		}
 	}
-	answers := peers.AskEachFor[holdsRequest, holdsAnswer](ctx, cu.x, to, holdsMethod, func(id member.ID) (req holdsRequest) {
+	answers := peers.AskEachFor[holdsRequest, holdsAnswer](ctx, pr.x, to, holdsMethod, func(id member.ID) (req holdsRequest) {
 		for _, i := range shares[id] {
 			req.Runs = append(req.Runs, commits{First: runs[i].First, Tip: runs[i].LastTip()})
 		}
@@ -391,31 +399,4 @@ func (cu *Custodian) FindCopies(ctx context.Context, runs []history.Info, candid
 		}
 	}
 	return holders, lackers
-}
-
-// shoreRoots returns the retained roots that stations have settled.
-func (cu *Custodian) shoreRoots() (roots []history.Named, err error) {
-	err = cu.eachShoreRoot(func(named history.Named) error {
-		roots = append(roots, named)
-		return nil
-	})
-	return roots, err
-}
-
-func hashesOf(roots []history.Named) []chunk.Hash {
-	hashes := make([]chunk.Hash, len(roots))
-	for i, named := range roots {
-		hashes[i] = named.Hash
-	}
-	return hashes
-}
-
-// eachShoreRoot calls f for the retained roots that stations have settled.
-func (cu *Custodian) eachShoreRoot(f func(history.Named) error) error {
-	return cu.names.EachLive(func(named history.Named) error {
-		if !named.IsShoreRoot() {
-			return nil
-		}
-		return f(named)
-	})
 }

@@ -34,26 +34,26 @@ const (
 const forEver = 10_000 * share.Daily
 
 // giveUp marks roots as collected, less those that have been tagged since they were found needless. As in expire, no claim can be saved meanwhile.
-func (cu *Custodian) giveUp(roots []history.Named) (int, error) {
+func (rg *registry) giveUp(roots []history.Named) (int, error) {
 	if len(roots) == 0 {
 		return 0, nil
 	}
-	cu.records.Lock()
-	defer cu.records.Unlock()
-	defer cu.records.changes.Add(1)
-	tagged, err := cu.tagged()
+	rg.records.Lock()
+	defer rg.records.Unlock()
+	defer rg.records.changes.Add(1)
+	tagged, err := rg.tagged()
 	if err != nil {
 		return 0, err
 	}
-	return cu.db.GiveUp(slices.DeleteFunc(roots, func(n history.Named) bool { return tagged[n.Hash] })...)
+	return rg.db.GiveUp(slices.DeleteFunc(roots, func(n history.Named) bool { return tagged[n.Hash] })...)
 }
 
 // needless returns those of some roots that most other witnesses have collected, and that this station doesn't know to be wanted.
-func (cu *Custodian) needless(ctx context.Context, roots []history.Named) ([]history.Named, error) {
-	if len(roots) == 0 || !cu.host.CaughtUp() { // it may have forgotten their tags
+func (st *stocktaker) needless(ctx context.Context, roots []history.Named) ([]history.Named, error) {
+	if len(roots) == 0 || !st.host.CaughtUp() { // it may have forgotten their tags
 		return nil, nil
 	}
-	wanted, err := cu.wanted(ctx)
+	wanted, err := st.wanted(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (cu *Custodian) needless(ctx context.Context, roots []history.Named) ([]his
 	asking.SetLimit(rootsAtOnce)
 	for i, root := range roots {
 		asking.Go(func() error {
-			if !slices.Contains(wanted, root.Hash) && cu.x.MostHaveCollected(ctx, root.Hash) {
+			if !slices.Contains(wanted, root.Hash) && st.x.MostHaveCollected(ctx, root.Hash) {
 				found[i] = root
 			}
 			return nil
@@ -73,12 +73,12 @@ func (cu *Custodian) needless(ctx context.Context, roots []history.Named) ([]his
 }
 
 // isAbandoned reports whether a root is not worth a search. One station's word is not enough for that, as its clock may be wrong.
-func (cu *Custodian) isAbandoned(ctx context.Context, root chunk.Hash) bool {
-	named, known, _ := history.Names{Store: cu.store}.Get(root)
+func (st *stocktaker) isAbandoned(ctx context.Context, root chunk.Hash) bool {
+	named, known, _ := history.Names{Store: st.store}.Get(root)
 	if !known || named.Collected {
 		return known
 	}
-	needless, _ := cu.needless(ctx, []history.Named{named})
+	needless, _ := st.needless(ctx, []history.Named{named})
 	return len(needless) > 0
 }
 
@@ -90,7 +90,7 @@ func (j *job) isProvedLost(ctx context.Context, sh share.Share) bool {
 	} else if j.Missing < lostAfter {
 		return false
 	}
-	roster := j.x.Rosters.Roster()
+	roster := j.roster()
 	req, likely := holdsRequest{Root: sh.Root.Hash}, roster.Witnesses()
 	if len(sh.Segments) > 0 {
 		req, likely = holdsRequest{}, nil
@@ -103,16 +103,16 @@ func (j *job) isProvedLost(ctx context.Context, sh share.Share) bool {
 }
 
 // noneHolds reports whether the stations deny having some part of what is asked after.
-func (cu *Custodian) noneHolds(ctx context.Context, ids []member.ID, req holdsRequest, missing time.Duration) bool {
+func (pr *prover) noneHolds(ctx context.Context, ids []member.ID, req holdsRequest, missing time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
-	answers := peers.AskEach[holdsRequest, holdsAnswer](ctx, cu.x, ids, holdsMethod, req)
+	answers := peers.AskEach[holdsRequest, holdsAnswer](ctx, pr.x, ids, holdsMethod, req)
 	for _, id := range ids {
 		timeout := lostAnywayAfter
-		if cu.x.Health.Down(id) {
+		if pr.x.Health.Down(id) {
 			timeout = lostIfDownAfter
 		}
-		if _, answered := answers[id]; !answered && missing < timeout+4*cu.x.Slack() {
+		if _, answered := answers[id]; !answered && missing < timeout+4*pr.x.Slack() {
 			return false
 		}
 	}
@@ -131,8 +131,8 @@ func (cu *Custodian) noneHolds(ctx context.Context, ids []member.ID, req holdsRe
 const rebuildBytes = 100
 
 // RoomToRebuild fails if this station's part of a rebuild would fill the disk, going by the size of the head. The work is cut into so many parts.
-func (cu *Custodian) RoomToRebuild(ctx context.Context, parts int) error {
-	top, err := chunk.GetOne(ctx, cu.store, cu.newest().Top)
+func (ba *base) RoomToRebuild(ctx context.Context, parts int) error {
+	top, err := chunk.GetOne(ctx, ba.store, ba.newest().Top)
 	if err != nil {
 		return nil // no way to know
 	}
@@ -140,7 +140,7 @@ func (cu *Custodian) RoomToRebuild(ctx context.Context, parts int) error {
 	if err != nil {
 		return err
 	}
-	if need := int64(n.Count()) * rebuildBytes / int64(max(parts, 1)); need > cu.store.Free() {
+	if need := int64(n.Count()) * rebuildBytes / int64(max(parts, 1)); need > ba.store.Free() {
 		err = fmt.Errorf("that needs about %d MB free on this station; make room, or bring back a station that has the data", need/1e6)
 	}
 	return err
@@ -195,17 +195,17 @@ func bestEffortOnceSpent(ctx context.Context, timeout time.Duration) (_ context.
 }
 
 // rebuild makes what is lacking of a root from its commits.
-func (cu *Custodian) rebuild(ctx context.Context, sh share.Share) error {
+func (j *job) rebuild(ctx context.Context, sh share.Share) error {
 	h := sh.Root.Hash
-	if err := cu.RoomToRebuild(ctx, 1); err != nil {
+	if err := j.RoomToRebuild(ctx, 1); err != nil {
 		return fmt.Errorf("no station has part of root %s, and it can't be rebuilt from its commits: %w", h.Short(), err)
 	}
-	defer cu.db.Work()()
-	cu.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(sh.Segments))
+	defer j.db.Work()()
+	j.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(sh.Segments))
 	began := time.Now()
-	root, err := history.LoadRoot(ctx, cu.reader, h)
+	root, err := history.LoadRoot(ctx, j.reader, h)
 	if err == nil {
-		err = cu.db.Rebuild(ctx, root, sh.Segments)
+		err = j.db.Rebuild(ctx, root, sh.Segments)
 	}
 	if errors.Is(err, op.ErrUnreachable) {
 		return fmt.Errorf("rebuild root %s from its commits: %w; bring back the stations or boats that have them or, "+
@@ -213,8 +213,8 @@ func (cu *Custodian) rebuild(ctx context.Context, sh share.Share) error {
 	} else if err != nil {
 		return fmt.Errorf("rebuild root %s from its commits: %w", h.Short(), err)
 	}
-	cu.metrics.rebuilds.Inc()
+	j.metrics.rebuilds.Inc()
 	op.Reached(ctx, remade(h), 1)
-	cu.log.Info("rebuilt", "root", h.Short(), "took", time.Since(began).Round(time.Millisecond))
-	return cu.store.Sync()
+	j.log.Info("rebuilt", "root", h.Short(), "took", time.Since(began).Round(time.Millisecond))
+	return j.store.Sync()
 }

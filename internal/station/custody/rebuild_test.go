@@ -25,7 +25,7 @@ func checkVainRepairEndsInTime(t *testing.T, work time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 3 * time.Second
 		ctx, began := op.Begin(op.WithTimeout(t.Context(), timeout)), time.Now()
-		d := &driver{Custodian: &Custodian{x: exchangeWithNoStations(t)}, repair: &attempts{timeout: timeout}}
+		d := &driver{Custodian: &Custodian{base: &base{x: exchangeWithNoStations(t)}}, repair: &attempts{timeout: timeout}}
 		for range 2 {
 			waitInVain(d.leavingTimeToRebuild(ctx))
 			time.Sleep(work)

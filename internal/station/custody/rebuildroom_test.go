@@ -38,7 +38,7 @@ func custodianOfBillions(t *testing.T) *Custodian {
 			t.Error(err)
 		}
 	})
-	return &Custodian{host: oneHead{head: history.NewRoot(14, top, chunk.Hash{})}, store: store}
+	return &Custodian{base: &base{host: oneHead{head: history.NewRoot(14, top, chunk.Hash{})}, store: store}}
 }
 
 func TestRoomToRebuildIsThatOfAStationsPart(t *testing.T) {
@@ -53,7 +53,7 @@ func TestRoomToRebuildIsThatOfAStationsPart(t *testing.T) {
 func TestKnownBugARebuildNeedsRoomForEveryEdit(t *testing.T) {
 	knownbug.Expect(t, "needs about 1200000 MB free", func(t *testing.T) {
 		cu := custodianOfBillions(t)
-		if err := cu.rebuild(t.Context(), share.Share{Root: cu.newest()}); err != nil {
+		if err := (&job{driver: &driver{Custodian: cu}}).rebuild(t.Context(), share.Share{Root: cu.newest()}); err != nil {
 			t.Error(err)
 		}
 	})

@@ -71,24 +71,24 @@ func (r *recentRoots) noteIfRecent(named history.Named) {
 
 // eachRootWithin calls f for the shore's roots, collected ones too. It may leave out those that were last a head more
 // than d ago, unless that is 0, and the collected ones of the buckets that have the given sums.
-func (cu *Custodian) eachRootWithin(d time.Duration, unless map[history.Bucket]uint64, f func(history.Named) error) error {
-	if err := cu.names.Refresh(); err != nil { // which notes those from before this station started
+func (st *stocktaker) eachRootWithin(d time.Duration, unless map[history.Bucket]uint64, f func(history.Named) error) error {
+	if err := st.names.Refresh(); err != nil { // which notes those from before this station started
 		return err
 	}
-	roots, complete := cu.inventory.recent.within(d)
+	roots, complete := st.inventory.recent.within(d)
 	if !complete {
-		takenBack := cu.collector.takenBack.Load()
-		err := cu.eachShoreRoot(f)
+		takenBack := st.takenBack.Load()
+		err := st.eachShoreRoot(f)
 		if err == nil {
-			_, err = cu.names.EachCollected(unless, f)
+			_, err = st.names.EachCollected(unless, f)
 		}
-		if err == nil && cu.collector.takenBack.Load() != takenBack { // that root may have been in neither list
-			err = cu.eachShoreRoot(f)
+		if err == nil && st.takenBack.Load() != takenBack { // that root may have been in neither list
+			err = st.eachShoreRoot(f)
 		}
 		return err
 	}
 	for _, h := range roots {
-		named, known, err := history.Names{Store: cu.store}.Get(h)
+		named, known, err := history.Names{Store: st.store}.Get(h)
 		if err == nil && known {
 			err = f(named)
 		}

@@ -27,6 +27,15 @@ type Records struct {
 	Directory uint64
 }
 
+// A registry keeps the claims, aliases and used tokens, and which roots have been built on. It asks no station for any.
+type registry struct {
+	*base
+	records recordsLock
+	summary summary
+	holders atomic.Pointer[listedHolders]
+	unsaved sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
+}
+
 // A recordsLock is held to change a claim or a redemption, or to give a root up.
 type recordsLock struct {
 	sync.Mutex
@@ -76,22 +85,22 @@ func (r taggedRoot) print() ([32]byte, chunk.Hash) {
 }
 
 // Records returns this station's.
-func (cu *Custodian) Records() Records {
-	s := &cu.summary
+func (rg *registry) Records() Records {
+	s := &rg.summary
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	cu.sumUp()
+	rg.sumUp()
 	return s.records
 }
 
 // sumUp brings the summary up to date. The caller holds its lock.
-func (cu *Custodian) sumUp() {
-	s, l := &cu.summary, &cu.records
-	if now := l.tokens.version(cu.store); now != s.tokens || s.records.Tokens.IsZero() {
-		s.tokens, s.records.Tokens = now, cu.sumTokens()
+func (rg *registry) sumUp() {
+	s, l := &rg.summary, &rg.records
+	if now := l.tokens.version(rg.store); now != s.tokens || s.records.Tokens.IsZero() {
+		s.tokens, s.records.Tokens = now, rg.sumTokens()
 	}
-	now := tagsVersion{claims: l.claims.version(cu.store), names: l.changes.Load(), roster: cu.roster().Digest()}
-	if d := cu.host.Directory(); d != nil {
+	now := tagsVersion{claims: l.claims.version(rg.store), names: l.changes.Load(), roster: rg.roster().Digest()}
+	if d := rg.host.Directory(); d != nil {
 		now.directory = d.Digest()
 	}
 	if now == s.tags {
@@ -100,14 +109,14 @@ func (cu *Custodian) sumUp() {
 		s.tagged = nil
 	}
 	// What can't be read is left out. The sum then differs from the other stations', as it should.
-	claims, _ := cu.claimOutlines()
-	s.tags, s.tagged, s.records.Directory = now, cu.lookUpTagged(cu.taggedBy(claims), s.tagged), now.directory
-	handedOn := cu.sumHandedOn()
+	claims, _ := rg.claimOutlines()
+	s.tags, s.tagged, s.records.Directory = now, rg.lookUpTagged(rg.taggedBy(claims), s.tagged), now.directory
+	handedOn := rg.sumHandedOn()
 	s.records.Tags = chunk.Sum(slices.Concat(sumBuckets(claims, claimOutline.print), sumBuckets(s.tagged, taggedRoot.print), handedOn[:]))
 }
 
 // lookUpTagged returns those of the tagged roots that are the shore's. It doesn't look again at those that were.
-func (cu *Custodian) lookUpTagged(tagged map[chunk.Hash]bool, were []taggedRoot) (found []taggedRoot) {
+func (rg *registry) lookUpTagged(tagged map[chunk.Hash]bool, were []taggedRoot) (found []taggedRoot) {
 	for _, r := range were {
 		if tagged[r.hash] {
 			found = append(found, r)
@@ -115,7 +124,7 @@ func (cu *Custodian) lookUpTagged(tagged map[chunk.Hash]bool, were []taggedRoot)
 		}
 	}
 	for h := range tagged {
-		if named, _, _ := (history.Names{Store: cu.store}).Get(h); named.Version.IsSettled() && named.MadeOf == nil {
+		if named, _, _ := (history.Names{Store: rg.store}).Get(h); named.Version.IsSettled() && named.MadeOf == nil {
 			found = append(found, taggedRoot{h, named.Collected, named.Unsealed})
 		}
 	}
@@ -123,23 +132,23 @@ func (cu *Custodian) lookUpTagged(tagged map[chunk.Hash]bool, were []taggedRoot)
 }
 
 // taggedRoots returns those that this station lists as the shore's. The caller must not change the slice.
-func (cu *Custodian) taggedRoots() []taggedRoot {
-	cu.summary.mu.Lock()
-	defer cu.summary.mu.Unlock()
-	cu.sumUp()
-	return cu.summary.tagged
+func (rg *registry) taggedRoots() []taggedRoot {
+	rg.summary.mu.Lock()
+	defer rg.summary.mu.Unlock()
+	rg.sumUp()
+	return rg.summary.tagged
 }
 
 // sumTagged leaves out the roots whose seals this station lacks, so that it is told of them again.
-func (cu *Custodian) sumTagged() bucketSums {
-	return sumBuckets(slices.DeleteFunc(slices.Clone(cu.taggedRoots()), func(r taggedRoot) bool { return r.unsealed }), taggedRoot.print)
+func (rg *registry) sumTagged() bucketSums {
+	return sumBuckets(slices.DeleteFunc(slices.Clone(rg.taggedRoots()), func(r taggedRoot) bool { return r.unsealed }), taggedRoot.print)
 }
 
-func (cu *Custodian) sumTokens() chunk.Hash {
-	holders, _ := cu.records.tokens.all(cu.store)
+func (rg *registry) sumTokens() chunk.Hash {
+	holders, _ := rg.records.tokens.all(rg.store)
 	var invites []chunk.Hash
 	for _, m := range holders {
-		if !cu.isUnsaved(m.Invite) {
+		if !rg.isUnsaved(m.Invite) {
 			invites = append(invites, chunk.Hash(m.Invite))
 		}
 	}
@@ -147,22 +156,22 @@ func (cu *Custodian) sumTokens() chunk.Hash {
 }
 
 // tagged returns the roots that are claimed, or have a shared tag.
-func (cu *Custodian) tagged() (map[chunk.Hash]bool, error) {
-	roots, err := cu.claimed()
-	return cu.withShared(roots), err
+func (rg *registry) tagged() (map[chunk.Hash]bool, error) {
+	roots, err := rg.claimed()
+	return rg.withShared(roots), err
 }
 
 // taggedBy is tagged by the claims' outlines.
-func (cu *Custodian) taggedBy(claims []claimOutline) map[chunk.Hash]bool {
-	roots := cu.underLostShared()
+func (rg *registry) taggedBy(claims []claimOutline) map[chunk.Hash]bool {
+	roots := rg.underLostShared()
 	for _, c := range claims {
 		roots = append(roots, c.roots...)
 	}
-	return cu.withShared(roots)
+	return rg.withShared(roots)
 }
 
-func (cu *Custodian) withShared(roots []chunk.Hash) map[chunk.Hash]bool {
-	if d := cu.host.Directory(); d != nil {
+func (rg *registry) withShared(roots []chunk.Hash) map[chunk.Hash]bool {
+	if d := rg.host.Directory(); d != nil {
 		roots = slices.AppendSeq(roots, maps.Values(d.Tags()))
 	}
 	tagged := make(map[chunk.Hash]bool, len(roots))
@@ -172,58 +181,56 @@ func (cu *Custodian) withShared(roots []chunk.Hash) map[chunk.Hash]bool {
 	return tagged
 }
 
-func (cu *Custodian) inLargeFleet() bool { return len(cu.roster().Stations()) > member.SmallFleet }
-
 // keepsTokens reports whether a station must have every used token. One that has retired must leave none behind.
-func (cu *Custodian) keepsTokens(id member.ID) bool {
-	e, _ := cu.roster().Station(id)
-	return !cu.inLargeFleet() || e.Retired || slices.Contains(cu.roster().Witnesses(), id)
+func (rg *registry) keepsTokens(id member.ID) bool {
+	e, _ := rg.roster().Station(id)
+	return !rg.inLargeFleet() || e.Retired || slices.Contains(rg.roster().Witnesses(), id)
 }
 
 // Agrees reports whether another station's records are the same as this one's.
-func (cu *Custodian) Agrees(id member.ID, theirs Records) bool {
-	ours := cu.Records()
+func (rg *registry) Agrees(id member.ID, theirs Records) bool {
+	ours := rg.Records()
 	return ours.Tags == theirs.Tags && ours.Directory == theirs.Directory &&
-		(ours.Tokens == theirs.Tokens || !cu.keepsTokens(id) || !cu.keepsTokens(cu.self))
+		(ours.Tokens == theirs.Tokens || !rg.keepsTokens(id) || !rg.keepsTokens(rg.self))
 }
 
 // Compare is Agrees for what a station has just said. If they differ, RecordsLoop asks it for them.
-func (cu *Custodian) Compare(id member.ID, theirs Records) bool {
-	if cu.summary.said.Store(id, time.Now()); cu.Agrees(id, theirs) {
-		cu.summary.differing.Delete(id)
+func (rg *registry) Compare(id member.ID, theirs Records) bool {
+	if rg.summary.said.Store(id, time.Now()); rg.Agrees(id, theirs) {
+		rg.summary.differing.Delete(id)
 		return true
 	}
-	cu.summary.differing.Store(id, true)
+	rg.summary.differing.Store(id, true)
 	return false
 }
 
 // RecordsLoop asks the stations whose records differ from this one's, and those that the last inventory missed, as soon as they are up.
 // It also tells those of its roots that were down when the others were told.
-func (cu *Custodian) RecordsLoop(ctx context.Context) {
+func (st *stocktaker) RecordsLoop(ctx context.Context) {
 	var seenTo Records
 	for pause := peers.HeartbeatInterval / 2; op.Sleep(ctx, pause) == nil; {
-		if now := cu.Records(); now != seenTo {
-			if _, err := cu.keepSharedAliases(ctx); err == nil {
+		if now := st.registry.Records(); now != seenTo {
+			if _, err := st.registry.keepSharedAliases(ctx); err == nil {
 				seenTo = now
 			}
 		}
-		ids := slices.DeleteFunc(cu.unheard(), func(id member.ID) bool { return cu.x.Health.Down(id) && !cu.summary.heardLately(id) })
-		cu.summary.differing.Range(func(id, _ any) bool {
-			cu.summary.differing.Delete(id)
+		ids := slices.DeleteFunc(st.unheard(), func(id member.ID) bool { return st.x.Health.Down(id) && !st.registry.summary.heardLately(id) })
+		st.registry.summary.differing.Range(func(id, _ any) bool {
+			st.registry.summary.differing.Delete(id)
 			if !slices.Contains(ids, id.(member.ID)) {
 				ids = append(ids, id.(member.ID))
 			}
-			return !cu.inLargeFleet() // most of them differ in the same way
+			return !st.inLargeFleet() // most of them differ in the same way
 		})
 		var wg sync.WaitGroup
 		for _, id := range ids {
-			wg.Go(func() { cu.askRecords(ctx, id) })
+			wg.Go(func() { st.askRecords(ctx, id) })
 		}
 		wg.Wait()
-		cu.tellReadOver(ctx)
-		cu.giveUpOutdated(ctx, false)
-		if len(peers.Up(cu.x, cu.untold())) > 0 {
-			cu.driver.tell(func(m *share.Machine, _ epoch.Time) {
+		st.tellReadOver(ctx)
+		st.giveUpOutdated(ctx, false)
+		if len(peers.Up(st.x, st.untold())) > 0 {
+			st.driver.tell(func(m *share.Machine, _ epoch.Time) {
 				if !m.WantsInventory(share.Soon) {
 					m.WantInventory(share.Soon) // which ends by telling them
 				}
@@ -232,7 +239,7 @@ func (cu *Custodian) RecordsLoop(ctx context.Context) {
 		switch {
 		case len(ids) == 0:
 			pause = peers.HeartbeatInterval / 2
-		case cu.inLargeFleet():
+		case st.inLargeFleet():
 			pause = share.InventoryGap
 		default:
 			pause = min(2*pause, maxRecordsRetry)
@@ -242,23 +249,23 @@ func (cu *Custodian) RecordsLoop(ctx context.Context) {
 
 const maxRecordsRetry = 4 * time.Second
 
-func (cu *Custodian) askRecords(ctx context.Context, id member.ID) {
-	if err := cu.pullRecords(ctx, id); err != nil && ctx.Err() == nil {
-		cu.log.Debug("no records", "peer", id, "error", err)
+func (st *stocktaker) askRecords(ctx context.Context, id member.ID) {
+	if err := st.pullRecords(ctx, id); err != nil && ctx.Err() == nil {
+		st.log.Debug("no records", "peer", id, "error", err)
 	}
 }
 
 // pullRecords fails unless it has taken in all the records that a station had when it was called.
-func (cu *Custodian) pullRecords(ctx context.Context, id member.ID) error {
+func (st *stocktaker) pullRecords(ctx context.Context, id member.ID) error {
 	pullCtx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
-	pullErr := cu.host.Directory().Pull(pullCtx, id)
+	pullErr := st.host.Directory().Pull(pullCtx, id)
 	req := inventoryRequest{Records: true}
-	if !slices.Contains(peers.RecordKeepers(cu.x), id) {
+	if !slices.Contains(peers.RecordKeepers(st.x), id) {
 		req.Within = time.Nanosecond // that leaves the tagged roots; it tells all stations of its others, unless the witnesses have them
 	}
-	report, err := cu.askInventory(ctx, id, req)
-	cu.records.changes.Add(1) // the sum may have been taken just before a tagged root came as a head
+	report, err := st.askInventory(ctx, id, req)
+	st.registry.records.changes.Add(1) // the sum may have been taken just before a tagged root came as a head
 	if err == nil && report.unstored {
 		err = chunk.ErrDiskFull
 	}

@@ -27,15 +27,15 @@ const (
 	basesTried = 64
 )
 
-func (cu *Custodian) replay(ctx context.Context, base, root history.Root) error {
-	ctx, err := cu.replaying.Take(ctx)
+func (d *driver) replay(ctx context.Context, base, root history.Root) error {
+	ctx, err := d.replaying.Take(ctx)
 	if err != nil {
 		return err
 	}
-	defer cu.replaying.Unlock()
+	defer d.replaying.Unlock()
 	defer op.Waiting(ctx)() // it may be failing, which takes the sequencer long to say
-	if err = cu.host.Replay(ctx, base, root); err != nil && ctx.Err() == nil {
-		cu.log.Warn("segments of a root can't be found, and replaying its commits failed", "root", root.Hash.Short(), "error", err)
+	if err = d.host.Replay(ctx, base, root); err != nil && ctx.Err() == nil {
+		d.log.Warn("segments of a root can't be found, and replaying its commits failed", "root", root.Hash.Short(), "error", err)
 	}
 	return err
 }
@@ -44,15 +44,15 @@ func isShort(base, root history.Named) bool {
 	return time.Duration(root.Time-base.Time)*time.Second <= shortReplay
 }
 
-func (cu *Custodian) ageOf(named history.Named) share.Age {
-	return share.Age{Time: named.Time, Stamp: cu.db.Ancestry().Summaries.Of(named.Hash).Own}
+func (ba *base) ageOf(named history.Named) share.Age {
+	return share.Age{Time: named.Time, Stamp: ba.db.Ancestry().Summaries.Of(named.Hash).Own}
 }
 
 // containedIn returns those of some roots whose commits another has, oldest first.
-func (cu *Custodian) containedIn(ctx context.Context, root history.Root, names []history.Named) (roots []history.Root) {
-	for _, named := range slices.SortedFunc(slices.Values(names), func(a, b history.Named) int { return cu.ageOf(a).Compare(cu.ageOf(b)) }) {
-		if older, err := history.LoadRoot(ctx, cu.store, named.Hash); err == nil {
-			if contained, _ := cu.db.Ancestry().Contains(ctx, root, older); contained {
+func (ba *base) containedIn(ctx context.Context, root history.Root, names []history.Named) (roots []history.Root) {
+	for _, named := range slices.SortedFunc(slices.Values(names), func(a, b history.Named) int { return ba.ageOf(a).Compare(ba.ageOf(b)) }) {
+		if older, err := history.LoadRoot(ctx, ba.store, named.Hash); err == nil {
+			if contained, _ := ba.db.Ancestry().Contains(ctx, root, older); contained {
 				roots = append(roots, older)
 			}
 		}
@@ -203,8 +203,8 @@ func (d *driver) replayInTime(ctx context.Context, base, root history.Root) (err
 }
 
 // rootsBefore returns the newest retained roots that are usable, and no newer than another.
-func (cu *Custodian) rootsBefore(root history.Named, usable func(history.Named) bool) (older []history.Named) {
-	_ = cu.eachShoreRoot(func(n history.Named) error { // the empty root will always do
+func (ba *base) rootsBefore(root history.Named, usable func(history.Named) bool) (older []history.Named) {
+	_ = ba.eachShoreRoot(func(n history.Named) error { // the empty root will always do
 		if n.Hash != root.Hash && n.Time <= root.Time+1 && usable(n) {
 			older = append(older, n)
 		}

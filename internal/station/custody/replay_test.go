@@ -28,7 +28,7 @@ func (vainReplays) Replay(ctx context.Context, _, _ history.Root) error {
 func TestReplaysThatFailUseUpTheTimeoutOfARepair(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := &attempts{timeout: 30 * time.Second}
-		d := &driver{Custodian: &Custodian{host: vainReplays{}, log: slog.New(slog.DiscardHandler)}, repair: a}
+		d := &driver{Custodian: &Custodian{base: &base{host: vainReplays{}, log: slog.New(slog.DiscardHandler)}}, repair: a}
 		began := time.Now()
 		for range 300 {
 			if d.replayInTime(t.Context(), history.Root{}, history.Root{}) == nil {
@@ -55,7 +55,7 @@ func (h deadlineOfReplay) Replay(ctx context.Context, _, _ history.Root) error {
 func TestTheReplayOfARepairHasOnlyWhatIsLeftOfItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host, a := deadlineOfReplay{at: new(time.Time)}, &attempts{timeout: time.Minute, vain: 20 * time.Second}
-		err := (&driver{Custodian: &Custodian{host: host}, repair: a}).replayInTime(t.Context(), history.Root{}, history.Root{})
+		err := (&driver{Custodian: &Custodian{base: &base{host: host}}, repair: a}).replayInTime(t.Context(), history.Root{}, history.Root{})
 		if left := time.Until(*host.at); err != nil || left != 40*time.Second {
 			t.Errorf("the replay had %v: %v", left, err)
 		}
@@ -71,7 +71,7 @@ func TestAReplayStartsFromARootsOwnPast(t *testing.T) {
 		boats[0].Online(func() { boats[0].Call(station) })
 		roots = append(roots, atlastest.Must(station.Base(t.Context(), station.Head())))
 	}
-	cu := &Custodian{x: exchangeWithNoStations(t), db: station.DB, store: station.Store(), checkpoint: checkpoint{held: []chunk.Hash{roots[0].Hash}}}
+	cu := &Custodian{base: &base{x: exchangeWithNoStations(t), db: station.DB, store: station.Store(), checkpoint: checkpoint{held: []chunk.Hash{roots[0].Hash}}}}
 	j := &job{driver: &driver{Custodian: cu}}
 	if base, ok := j.recentBase(t.Context(), share.Share{Root: roots[1], Base: roots[2]}); !ok || base != roots[0] {
 		t.Errorf("it would start from %s, of %v", base.Hash.Short(), roots)

@@ -25,11 +25,11 @@ type span struct {
 	First, Last uint64
 }
 
-func (cu *Custodian) serveSmallRuns(ctx context.Context, _ member.Member, stretches []history.Stretch) ([][]span, error) {
+func (ba *base) serveSmallRuns(ctx context.Context, _ member.Member, stretches []history.Stretch) ([][]span, error) {
 	spans := make([][]span, len(stretches))
 	for i, s := range stretches {
 		var err error
-		if spans[i], err = cu.smallSpans(s); err != nil {
+		if spans[i], err = ba.smallSpans(s); err != nil {
 			return nil, err
 		} else if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
@@ -40,10 +40,10 @@ func (cu *Custodian) serveSmallRuns(ctx context.Context, _ member.Member, stretc
 
 // smallSpans returns the commits of a stretch that this station holds in small runs. If it knows of a large run with
 // one of the same numbers, it can't tell which of the two the asker's root has, and returns none.
-func (cu *Custodian) smallSpans(s history.Stretch) (spans []span, err error) {
-	runs, err := history.RunIndex{Store: cu.store}.Runs(s)
+func (ba *base) smallSpans(s history.Stretch) (spans []span, err error) {
+	runs, err := history.RunIndex{Store: ba.store}.Runs(s)
 	if err == nil {
-		runs, err = cu.appendElsewhere(runs, s.Writer)
+		runs, err = ba.appendElsewhere(runs, s.Writer)
 	}
 	var lastSmall, lastLarge uint64
 	for _, run := range history.ByWriter(runs)[s.Writer] {
@@ -64,11 +64,11 @@ func (cu *Custodian) smallSpans(s history.Stretch) (spans []span, err error) {
 
 // lessSmallRuns leaves out the commits that other writers' custodians hold in small runs.
 // It asks those in turn until one knows any, as a custodian may be new itself.
-func (cu *Custodian) lessSmallRuns(ctx context.Context, sought []soughtRuns) []soughtRuns {
-	roster, toAsk := cu.roster(), make([][]member.ID, len(sought))
+func (j *job) lessSmallRuns(ctx context.Context, sought []soughtRuns) []soughtRuns {
+	roster, toAsk := j.roster(), make([][]member.ID, len(sought))
 	for i, s := range sought {
-		if ids := roster.Custodians(s.Writer[:]); !slices.Contains(ids, cu.self) && s.From <= s.trunk {
-			toAsk[i] = peers.Up(cu.x, cu.x.Health.UpFirst(ids))
+		if ids := roster.Custodians(s.Writer[:]); !slices.Contains(ids, j.self) && s.From <= s.trunk {
+			toAsk[i] = peers.Up(j.x, j.x.Health.UpFirst(ids))
 		}
 	}
 	for range roster.Copies() {
@@ -78,7 +78,7 @@ func (cu *Custodian) lessSmallRuns(ctx context.Context, sought []soughtRuns) []s
 				shares[ids[0]], toAsk[i] = append(shares[ids[0]], i), ids[1:]
 			}
 		}
-		for id, answer := range cu.askSmallRuns(ctx, sought, shares) {
+		for id, answer := range j.askSmallRuns(ctx, sought, shares) {
 			for k, i := range shares[id] {
 				if k < len(answer) && len(answer[k]) > 0 {
 					sought[i].leaveOut(answer[k])
@@ -89,15 +89,15 @@ func (cu *Custodian) lessSmallRuns(ctx context.Context, sought []soughtRuns) []s
 	}
 	var left []soughtRuns
 	for _, s := range sought {
-		if cu.mayBeShare(&s) {
+		if j.mayBeShare(&s) {
 			left = append(left, s)
 		}
 	}
 	return left
 }
 
-func (cu *Custodian) askSmallRuns(ctx context.Context, sought []soughtRuns, shares map[member.ID][]int) map[member.ID][][]span {
-	ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, peers.FetchTimeout(cu.x)))
+func (j *job) askSmallRuns(ctx context.Context, sought []soughtRuns, shares map[member.ID][]int) map[member.ID][][]span {
+	ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, peers.FetchTimeout(j.x)))
 	defer cancel()
 	request := func(id member.ID) (stretches []history.Stretch) {
 		for _, i := range shares[id] {
@@ -105,7 +105,7 @@ func (cu *Custodian) askSmallRuns(ctx context.Context, sought []soughtRuns, shar
 		}
 		return stretches
 	}
-	return peers.AskEachFor[[]history.Stretch, [][]span](ctx, cu.x, slices.Collect(maps.Keys(shares)), smallRunsMethod, request)
+	return peers.AskEachFor[[]history.Stretch, [][]span](ctx, j.x, slices.Collect(maps.Keys(shares)), smallRunsMethod, request)
 }
 
 // leaveOut takes some commits as known, up to any fork.

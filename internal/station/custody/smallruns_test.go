@@ -9,7 +9,7 @@ import (
 )
 
 // holding returns a custodian whose store lists some runs of one writer.
-func holding(t *testing.T, runs ...history.Info) *Custodian {
+func holding(t *testing.T, runs ...history.Info) *prover {
 	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
 	if err != nil {
 		t.Fatal(err)
@@ -23,7 +23,7 @@ func holding(t *testing.T, runs ...history.Info) *Custodian {
 	if err := store.Apply(&b); err != nil {
 		t.Fatal(err)
 	}
-	return &Custodian{store: store}
+	return &prover{base: &base{store: store}}
 }
 
 func TestSmallSpans(t *testing.T) {

@@ -24,56 +24,56 @@ type spreadState struct {
 }
 
 // noteListTaken is called before a station is sent the list of roots. A disk that fails must not keep that station from catching up.
-func (cu *Custodian) noteListTaken(by member.ID) {
-	if !cu.offersRoots() || !slices.Contains(cu.roster().Witnesses(), by) {
+func (st *stocktaker) noteListTaken(by member.ID) {
+	if !st.offersRoots() || !slices.Contains(st.roster().Witnesses(), by) {
 		return
 	}
-	s := &cu.inventory.spread
+	s := &st.inventory.spread
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.taken, s.told = s.taken+1, map[member.ID]bool{}
-	if _, noted, _ := cu.store.Meta(listTakenKey); !noted {
+	if _, noted, _ := st.store.Meta(listTakenKey); !noted {
 		var b chunk.Batch
 		b.Set(listTakenKey, []byte{1})
-		_ = cu.store.Save(&b)
+		_ = st.store.Save(&b)
 	}
 }
 
 // offersRoots reports whether this station must tell the others of its roots, as they don't ask it.
-func (cu *Custodian) offersRoots() bool {
-	return cu.inLargeFleet() && !slices.Contains(cu.roster().Witnesses(), cu.self)
+func (st *stocktaker) offersRoots() bool {
+	return st.inLargeFleet() && !slices.Contains(st.roster().Witnesses(), st.self)
 }
 
 // untold returns the stations that have yet to be compared with the list.
-func (cu *Custodian) untold() []member.ID {
-	s := &cu.inventory.spread
+func (st *stocktaker) untold() []member.ID {
+	s := &st.inventory.spread
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.told == nil || !cu.offersRoots() {
+	if s.told == nil || !st.offersRoots() {
 		return nil
 	}
-	return slices.DeleteFunc(peers.Others(cu.x), func(id member.ID) bool { return s.told[id] })
+	return slices.DeleteFunc(peers.Others(st.x), func(id member.ID) bool { return s.told[id] })
 }
 
 // spreadRoots reports whether every station that is up has heard of all the roots that a witness may have taken from this one.
-func (cu *Custodian) spreadRoots(ctx context.Context) (done bool) {
-	s := &cu.inventory.spread
+func (st *stocktaker) spreadRoots(ctx context.Context) (done bool) {
+	s := &st.inventory.spread
 	s.mu.Lock()
-	if _, noted, _ := cu.store.Meta(listTakenKey); noted && s.told == nil {
+	if _, noted, _ := st.store.Meta(listTakenKey); noted && s.told == nil {
 		s.told = map[member.ID]bool{}
 	}
 	taken, owed := s.taken, s.told != nil
-	left := slices.DeleteFunc(peers.Others(cu.x), func(id member.ID) bool { return s.told[id] })
+	left := slices.DeleteFunc(peers.Others(st.x), func(id member.ID) bool { return s.told[id] })
 	s.mu.Unlock()
 	if !owed {
 		return true
 	}
 	// One that can't store the roots will ask the witnesses for them at once, which is of no use until those have them.
-	ask, up := cu.askKeeps, peers.Up(cu.x, left)
-	if cu.mostWitnesses(func(id member.ID) bool { return !slices.Contains(left, id) }) {
-		ask = cu.askAnyKeeps
+	ask, up := st.askKeeps, peers.Up(st.x, left)
+	if st.mostWitnesses(func(id member.ID) bool { return !slices.Contains(left, id) }) {
+		ask = st.askAnyKeeps
 	}
-	told := cu.tellRoots(ctx, slices.Clone(up), ask)
+	told := st.tellRoots(ctx, slices.Clone(up), ask)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -83,7 +83,7 @@ func (cu *Custodian) spreadRoots(ctx context.Context) (done bool) {
 	if len(told) == len(left) {
 		var b chunk.Batch
 		b.Delete(listTakenKey)
-		_ = cu.store.Apply(&b) // if the note stays, this is only done again
+		_ = st.store.Apply(&b) // if the note stays, this is only done again
 		s.told = nil
 	} else if s.told != nil {
 		for _, id := range told {
@@ -94,8 +94,8 @@ func (cu *Custodian) spreadRoots(ctx context.Context) (done bool) {
 }
 
 // tellRoots gives stations the retained roots that they have not heard of, and returns those that answered each time.
-func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID, ask func(context.Context, []member.ID, keepsRequest) map[member.ID]keepsAnswer) []member.ID {
-	roots, err := cu.shoreRoots()
+func (st *stocktaker) tellRoots(ctx context.Context, ids []member.ID, ask func(context.Context, []member.ID, keepsRequest) map[member.ID]keepsAnswer) []member.ID {
+	roots, err := st.shoreRoots()
 	if len(ids) == 0 || err != nil {
 		return nil
 	}
@@ -118,7 +118,7 @@ func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID, ask func(co
 			if !slices.ContainsFunc(lacking, func(id member.ID) bool { _, unknown := slices.BinarySearch(answers[id].Unknown, i); return unknown }) {
 				continue
 			}
-			if listed, ok := cu.listed(ctx, h); ok {
+			if listed, ok := st.listed(ctx, h); ok {
 				take = append(take, listed)
 			}
 		}

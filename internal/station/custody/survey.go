@@ -27,7 +27,7 @@ const (
 // plans it. It serves one piece of work. It waits for a silent station only once, and only while some segment is
 // not found. That a station seems down only puts it last, if it is talking. It is not safe for concurrent use.
 type Survey struct {
-	cu       *Custodian
+	pr       *prover
 	inReach  []member.ID // whose segments count
 	stations []member.ID // those of them that it asks first
 	ask      func(context.Context, member.ID, holdsRequest) (holdsAnswer, error)
@@ -35,17 +35,17 @@ type Survey struct {
 }
 
 // NewSurvey returns a survey of the stations, apart from hidden ones and those whose links are too thin to use.
-func (cu *Custodian) NewSurvey(hidden []member.ID) *Survey {
+func (pr *prover) NewSurvey(hidden []member.ID) *Survey {
 	ask := func(ctx context.Context, id member.ID, req holdsRequest) (holdsAnswer, error) {
-		return link.Call[holdsRequest, holdsAnswer](ctx, cu.x.Node, link.Target{ID: id}, holdsMethod, req)
+		return link.Call[holdsRequest, holdsAnswer](ctx, pr.x.Node, link.Target{ID: id}, holdsMethod, req)
 	}
-	inReach := slices.DeleteFunc(peers.Without(peers.Others(cu.x), hidden...), cu.x.Health.Choked)
-	return &Survey{cu, inReach, inReach, ask, cu.isTalking}
+	inReach := slices.DeleteFunc(peers.Without(peers.Others(pr.x), hidden...), pr.x.Health.Choked)
+	return &Survey{pr, inReach, inReach, ask, pr.isTalking}
 }
 
 // Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has.
 func (sv *Survey) Lost(ctx context.Context, base, root history.Root) ([]prolly.Subtree, error) {
-	added, err := prolly.AddedSegments(ctx, sv.cu.reader, root.Top, base.Top, func([]byte) bool { return true })
+	added, err := prolly.AddedSegments(ctx, sv.pr.reader, root.Top, base.Top, func([]byte) bool { return true })
 	if err != nil {
 		return nil, err
 	}
@@ -54,9 +54,9 @@ func (sv *Survey) Lost(ctx context.Context, base, root history.Root) ([]prolly.S
 
 // askUp asks the likely holders of some segments, and then all stations. It returns those that none has.
 func (sv *Survey) askUp(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
-	lost := slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return sv.cu.HoldsWhole(seg.Hash) })
-	sv.stations = peers.Up(sv.cu.x, sv.stations) // a silent station would cost each of a series of replays seconds
-	lost, _ = sv.round(ctx, lost, sv.stations, func(anchor []byte) []member.ID { return peers.Sources(sv.cu.x, anchor) })
+	lost := slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return sv.pr.HoldsWhole(seg.Hash) })
+	sv.stations = peers.Up(sv.pr.x, sv.stations) // a silent station would cost each of a series of replays seconds
+	lost, _ = sv.round(ctx, lost, sv.stations, func(anchor []byte) []member.ID { return peers.Sources(sv.pr.x, anchor) })
 	lost, _ = sv.askForAll(ctx, lost, sv.stations)
 	return lost
 }
@@ -68,8 +68,8 @@ func (sv *Survey) askForAll(ctx context.Context, segments []prolly.Subtree, ids 
 // Locate asks which stations have some segments, and returns those that none in reach has. As a replay or a search would follow, it also asks
 // those that may be down no longer. An unlikely one that has a segment is noted as its builder, so that readers and copiers go there. That is how
 // a station finds what was not yet copied when it restarted, as the builders' names are not kept on disk.
-func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
-	return cu.NewSurvey(nil).locate(ctx, segments)
+func (pr *prover) Locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
+	return pr.NewSurvey(nil).locate(ctx, segments)
 }
 
 func (sv *Survey) locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
@@ -79,7 +79,7 @@ func (sv *Survey) locate(ctx context.Context, segments []prolly.Subtree) []proll
 		lost, ids = sv.askForAll(ctx, lost, ids)
 		unheard = peers.Without(unheard, ids...)
 	}
-	if since := sv.cu.serving.Load(); since != nil {
+	if since := sv.pr.serving.Load(); since != nil {
 		starting, cancel := context.WithDeadline(ctx, since.Add(startSpread))
 		defer cancel()
 		for len(lost) > 0 && len(unheard) > 0 && op.Sleep(starting, startSpread/20) == nil {
@@ -94,8 +94,8 @@ func (sv *Survey) locate(ctx context.Context, segments []prolly.Subtree) []proll
 }
 
 // isTalking reports whether a station has just been heard from, and is not behind with an answer. It may have failed lately all the same.
-func (cu *Custodian) isTalking(id member.ID) bool {
-	return cu.x.Node.HeardSince(id, time.Now().Add(-peers.PingTimeout)) && cu.x.Node.Silence(id) < peers.PingTimeout/3
+func (pr *prover) isTalking(id member.ID) bool {
+	return pr.x.Node.HeardSince(id, time.Now().Add(-peers.PingTimeout)) && pr.x.Node.Silence(id) < peers.PingTimeout/3
 }
 
 // round asks each of some stations about the segments that it may hold, until all are found. It returns the rest, and who answered.
@@ -108,7 +108,7 @@ func (sv *Survey) round(ctx context.Context, segments []prolly.Subtree, ids []me
 		}
 	}
 	defer op.Waiting(ctx)()
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout+sv.cu.x.Slack())
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout+sv.pr.x.Slack())
 	defer cancel()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -148,26 +148,26 @@ func (sv *Survey) heldBy(ctx context.Context, id member.ID, segments []*prolly.S
 		if at < 0 || at >= len(segments) {
 			continue
 		}
-		if held = append(held, segments[at].Hash); !slices.Contains(peers.Sources(sv.cu.x, segments[at].Anchor), id) {
+		if held = append(held, segments[at].Hash); !slices.Contains(peers.Sources(sv.pr.x, segments[at].Anchor), id) {
 			unexpected = append(unexpected, segments[at].Anchor)
 		}
 	}
-	sv.cu.x.Builders.Note([]exchange.Built{exchange.NewBuilt(id, unexpected)})
+	sv.pr.x.Builders.Note([]exchange.Built{exchange.NewBuilt(id, unexpected)})
 	return held, nil
 }
 
 // WholeBefore returns base if it has lost no segments since the stations' checkpoints, or else the newest of those that hasn't.
 // The station that asks for a replay knows only that its own share of the base is whole.
 func (sv *Survey) WholeBefore(ctx context.Context, base history.Root, checkpoints []chunk.Hash) history.Root {
-	cu := sv.cu
-	named, _, _ := history.Names{Store: cu.store}.Get(base.Hash)
+	pr := sv.pr
+	named, _, _ := history.Names{Store: pr.store}.Get(base.Hash)
 	var older []history.Named
 	for _, h := range checkpoints {
-		if n, ok, _ := (history.Names{Store: cu.store}).Get(h); ok && !n.Collected && h != base.Hash && isShort(n, named) {
+		if n, ok, _ := (history.Names{Store: pr.store}).Get(h); ok && !n.Collected && h != base.Hash && isShort(n, named) {
 			older = append(older, n)
 		}
 	}
-	roots := append(cu.containedIn(ctx, base, older), base)
+	roots := append(pr.containedIn(ctx, base, older), base)
 	for _, root := range slices.Backward(roots[1:]) {
 		if lost, err := sv.Lost(ctx, roots[0], root); err == nil && len(lost) == 0 {
 			return root

@@ -50,7 +50,7 @@ func TestAStationOfALargeFleetAsksOneWitnessForNewTokens(t *testing.T) {
 	log := slog.New(slog.DiscardHandler)
 	node := link.New(self, rosters, log)
 	defer node.Close()
-	cu, asked := &Custodian{x: exchange.New(self, rosters, node, store, log), store: store, self: self.ID()}, 0
+	cu, asked := &registry{base: &base{x: exchange.New(self, rosters, node, store, log), store: store, self: self.ID()}}, 0
 	for _, id := range roster.Witnesses() {
 		if cu.comparesTokensWith(id) {
 			asked++

@@ -22,29 +22,29 @@ const (
 )
 
 // keepUnions adds to a member's, durably.
-func (cu *Custodian) keepUnions(by member.ID, aliases []history.Alias) error {
+func (rg *registry) keepUnions(by member.ID, aliases []history.Alias) error {
 	if len(aliases) == 0 {
 		return nil
-	} else if err := cu.store.Room(); err != nil {
+	} else if err := rg.store.Room(); err != nil {
 		return err
 	}
-	cu.records.Lock()
-	defer cu.records.Unlock()
+	rg.records.Lock()
+	defer rg.records.Unlock()
 	source := unionSource + by.Hex()
-	old, _, _ := history.ReadMeta[[]merged](cu.store, unionsPrefix+source) // a damaged list starts again
+	old, _, _ := history.ReadMeta[[]merged](rg.store, unionsPrefix+source) // a damaged list starts again
 	all := slices.Clone(old)
 	for _, a := range aliases {
 		all = append(all, merged{history.Alias{Hash: a.Hash, Version: a.Version}, time.Now().Unix()})
 	}
-	if err := cu.store.Apply(cu.replaceUnions(source, old, latestMerges(all))); err != nil {
+	if err := rg.store.Apply(rg.replaceUnions(source, old, latestMerges(all))); err != nil {
 		return err
 	}
-	return cu.store.Sync()
+	return rg.store.Sync()
 }
 
-func (cu *Custodian) replaceUnions(source string, old, now []merged) *chunk.Batch {
+func (rg *registry) replaceUnions(source string, old, now []merged) *chunk.Batch {
 	var b chunk.Batch
-	if cu.indexMerged(&b, source, old, now); len(now) > 0 {
+	if rg.indexMerged(&b, source, old, now); len(now) > 0 {
 		b.Set(unionsPrefix+source, history.Marshal(now))
 	} else {
 		b.Delete(unionsPrefix + source)
@@ -56,22 +56,22 @@ func (cu *Custodian) replaceUnions(source string, old, now []merged) *chunk.Batc
 const unionsOutlast = 365 * 24 * time.Hour
 
 // expireUnions forgets those that are older, and whose base is gone. The caller holds records.
-func (cu *Custodian) expireUnions(retention time.Duration) error {
-	return history.SkipUnreadable(history.ScanMetaInPages(cu.store, unionsPrefix, func(key string, old []merged) error {
+func (rg *registry) expireUnions(retention time.Duration) error {
+	return history.SkipUnreadable(history.ScanMetaInPages(rg.store, unionsPrefix, func(key string, old []merged) error {
 		now := slices.DeleteFunc(slices.Clone(old), func(m merged) bool {
-			return time.Since(time.Unix(m.Time, 0))-unionsOutlast > retention && slices.ContainsFunc(m.Alias.Version.Bases, cu.db.IsCollected)
+			return time.Since(time.Unix(m.Time, 0))-unionsOutlast > retention && slices.ContainsFunc(m.Alias.Version.Bases, rg.db.IsCollected)
 		})
 		if len(now) < len(old) {
-			_ = cu.store.Apply(cu.replaceUnions(strings.TrimPrefix(key, unionsPrefix), old, now)) // as in expireMerges
+			_ = rg.store.Apply(rg.replaceUnions(strings.TrimPrefix(key, unionsPrefix), old, now)) // as in expireMerges
 		}
 		return nil
 	}))
 }
 
 // eachLiveUnion calls f for those whose bases are not collected.
-func (cu *Custodian) eachLiveUnion(f func(history.Alias) error) error {
-	return history.Aliases{Store: cu.store}.EachFrom(unionSource, func(a history.Alias) error {
-		if slices.ContainsFunc(a.Version.Bases, cu.db.IsCollected) {
+func (rg *registry) eachLiveUnion(f func(history.Alias) error) error {
+	return history.Aliases{Store: rg.store}.EachFrom(unionSource, func(a history.Alias) error {
+		if slices.ContainsFunc(a.Version.Bases, rg.db.IsCollected) {
 			return nil
 		}
 		return f(a)

@@ -30,13 +30,13 @@ type vouchAnswer struct {
 	Damage []string    `cbor:",omitempty"` // what was damaged, and not just absent
 }
 
-func (cu *Custodian) serveVouch(ctx context.Context, stream *link.Stream) error {
+func (pr *prover) serveVouch(ctx context.Context, stream *link.Stream) error {
 	var req vouchRequest
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
 	told := time.Now()
-	a, err := cu.vouch(ctx, req, func() {
+	a, err := pr.vouch(ctx, req, func() {
 		if time.Since(told) > exchange.NoticeInterval {
 			_, told = stream.Send(vouchAnswer{}), time.Now() // a cut stream ends ctx
 		}
@@ -48,11 +48,11 @@ func (cu *Custodian) serveVouch(ctx context.Context, stream *link.Stream) error 
 }
 
 // vouch reads all that a request names, and calls step for each chunk. The station fetches again what it fails to read.
-func (cu *Custodian) vouch(ctx context.Context, req vouchRequest, step func()) (a vouchAnswer, err error) {
-	if err := cu.store.CheckFiles(); err != nil {
+func (pr *prover) vouch(ctx context.Context, req vouchRequest, step func()) (a vouchAnswer, err error) {
+	if err := pr.store.CheckFiles(); err != nil {
 		return a, err
 	}
-	r := cu.checks.NewReader(ctx, step)
+	r := pr.checks.NewReader(ctx, step)
 	count := func(read bool) error {
 		if !read {
 			a.Unread++
@@ -60,20 +60,20 @@ func (cu *Custodian) vouch(ctx context.Context, req vouchRequest, step func()) (
 		return context.Cause(ctx)
 	}
 	for i := 0; i < len(req.Roots) && err == nil; i++ {
-		err = count(cu.db.IsCollected(req.Roots[i]) || r.Root(ctx, req.Roots[i]))
+		err = count(pr.db.IsCollected(req.Roots[i]) || r.Root(ctx, req.Roots[i]))
 	}
-	if runs := (history.RunIndex{Store: cu.store}); req.Commits && err == nil {
+	if runs := (history.RunIndex{Store: pr.store}); req.Commits && err == nil {
 		err = runs.EachInParts(func(run history.Info) error {
-			return count(!cu.InCustody(run.Key()) || r.Run(ctx, run))
+			return count(!pr.InCustody(run.Key()) || r.Run(ctx, run))
 		})
 	}
 	if req.OldLogs && err == nil {
-		_, err = cu.names.EachCollected(nil, func(named history.Named) error {
-			return count(!cu.InCustody(named.Hash[:]) || r.OldLog(ctx, named.Hash))
+		_, err = pr.names.EachCollected(nil, func(named history.Named) error {
+			return count(!pr.InCustody(named.Hash[:]) || r.OldLog(ctx, named.Hash))
 		})
 	}
 	if len(req.Holds.Segments)+len(req.Holds.Runs) > 0 && err == nil {
-		a.Holds, err = cu.answerHolds(ctx, req.Holds, r.Segment, r.Run)
+		a.Holds, err = pr.answerHolds(ctx, req.Holds, r.Segment, r.Run)
 	}
 	a.Done, a.Damage = true, r.Damage.Problems
 	return a, err

@@ -207,7 +207,7 @@ func (m *Machine) moveCheckpoint() {
 		break
 	}
 	m.ready = m.ready || m.passed.number > 0 && m.choresDone(Runs, Retained) && m.inventory.urgency < AtOnce &&
-		(m.numbered > m.roundHeads || len(m.roots)+m.backlog.len() == 0)
+		(m.numbered > m.roundHeads || m.Opened() == 0)
 }
 
 func hashesOf(roots []history.Root) (hashes []chunk.Hash) {
@@ -220,12 +220,20 @@ func hashesOf(roots []history.Root) (hashes []chunk.Hash) {
 // Open reports whether a root has yet to be found held.
 func (m *Machine) Open(root chunk.Hash) bool { return m.byHash[root] != nil || m.backlog.has[root] }
 
+// Opened returns how many roots are open.
+func (m *Machine) Opened() int { return len(m.roots) + m.backlog.len() }
+
+// OnlyNew reports whether all is held but roots that are yet to be copied.
+func (m *Machine) OnlyNew() bool {
+	return m.choresDone(Retained) && m.backlog.len() == 0 && !slices.ContainsFunc(m.roots, func(r *root) bool { return r.stage == done })
+}
+
 // Holds reports whether a root that is retained has been found held, with nothing in doubt since.
 func (m *Machine) Holds(root chunk.Hash) bool { return m.choresDone(Retained) && !m.Open(root) }
 
 // Whole reports whether the station holds its share of all that it knows to be retained.
 func (m *Machine) Whole() bool {
-	return len(m.roots)+m.backlog.len()+len(m.heads) == 0 && m.choresDone(Runs, Retained, Logs) && m.runsOf == m.Heads[0] &&
+	return m.Opened()+len(m.heads) == 0 && m.choresDone(Runs, Retained, Logs) && m.runsOf == m.Heads[0] &&
 		m.inventory.urgency == Sometime
 }
 
