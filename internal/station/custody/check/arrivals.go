@@ -37,7 +37,8 @@ const (
 
 // arrivals decides which of the copies that arrive are checked at once.
 type arrivals struct {
-	woken chan struct{} // of capacity one: Loop has work
+	woken  chan struct{} // of capacity one: Loop has work
+	marked markedRead    // only Loop uses it
 
 	mu               sync.Mutex
 	dice             *rand.Rand // nil until the first draw

@@ -143,3 +143,29 @@ func TestIdleCheck_RunsUnasked(t *testing.T) {
 		t.Error("an idle station did not find the wrong frame")
 	}
 }
+
+type calledHost struct {
+	Host
+	serving *bool
+}
+
+func (h calledHost) ServingCalls() bool { return *h.serving }
+
+// After a restart the marks must say what is unchecked, and that may be the whole share.
+func TestIdleCheck_OfAllMarksLeavesOffForCalls(t *testing.T) {
+	const segments = 5
+	ch, serving := checkerWithStore(t), true
+	ch.host, ch.arrivals.backlog = calledHost{ch.host, &serving}, backlog{partial: true, since: new(ch.marks.UnixMilli(time.Now()))}
+	for i := range byte(segments) {
+		if err := ch.marks.MarkWhole([]prolly.Subtree{twoLeaves(t, ch.store, i, 3)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := ch.readMarked(t.Context()); err != nil || ch.store.Stats().ChunksRead != 3 || ch.CheckShare(t.Context()) == nil {
+		t.Fatalf("beside a call it read %d nodes, or its copies count as checked: %v", ch.store.Stats().ChunksRead, err)
+	}
+	serving = false
+	if ch.beIdle(t.Context()); ch.store.Stats().ChunksRead != 3*segments {
+		t.Errorf("it read %d nodes of %d segments", ch.store.Stats().ChunksRead, segments)
+	}
+}
