@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -311,11 +310,9 @@ func TestARootThatIsTaggedWhileTheOthersAreAskedIsNotGivenUp(t *testing.T) {
 		}
 	})
 	for _, s := range others {
-		var calls atomic.Int32
 		link.HandleCall(s.Core().Node, link.Method{Name: "locate"}, func(context.Context, member.Member, any) ([]history.Named, error) {
-			if <-made; calls.Add(1) > 1 { // the first is to see whether the root is worth a search
-				tag()
-			}
+			<-made
+			tag() // the station gives the root up on these very answers
 			return []history.Named{{Hash: root, Version: history.Settled(root), Collected: true}}, nil
 		})
 	}
