@@ -22,7 +22,8 @@ import (
 const vacancyTimeout = 4 * time.Second
 
 // settleTime is how long the workers must have been other than they were, before the sides are judged again. Most faults are over by then.
-const settleTime = 20 * time.Second
+// A large fleet waits longer, as its builders then lack the latest segments.
+const settleTime = 10 * time.Second
 
 type siding struct {
 	epoch.Appointment
@@ -138,7 +139,7 @@ func (s *Sequencer) reviewSides(afresh bool) {
 		s.sameAt = s.now
 	}
 	idle := len(s.calls) == 0
-	if s.vacancy = ""; afresh || s.sameAt < s.now && (idle || s.now-s.sameAt > settleTime) || s.judgedBy != s.rosterName {
+	if s.vacancy = ""; afresh || s.sameAt < s.now && (idle || s.now-s.sameAt > settleTime+member.Slack(s.Size())) || s.judgedBy != s.rosterName {
 		s.workers, s.judgedBy, s.sameAt, s.next = workers, s.rosterName, s.now, s.draw(workers, afresh)
 	}
 	if afresh {
@@ -200,16 +201,25 @@ func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
 	if s.rebalance.from != nil { // whose custodians still have the segments
 		groups = slices.Concat(groups, s.rebalance.from.Groups())
 	}
+	sides := s.Sides
+	if len(sides.Second) == 0 && s.Size() > member.SmallFleet { // after a restart few are ready at first, and the rest would all be on one side
+		all := newDrawing(groups, s.succession)
+		all.search(s.roster, sides)
+		sides = all.sides(0, s.succession, nil)
+	}
 	d := newDrawing(groups, workers)
-	d.set(func(i int) bool { return s.Sides.OnSecond(workers[i]) })
+	d.set(func(i int) bool { return sides.OnSecond(workers[i]) })
 	present := d.flaw()
-	if d.search(s.roster, s.Sides); !must && d.flaw()+d.groups/50 >= present {
+	if !must && present <= d.groups/50 { // no search could gain enough, and one among 1,000 holds up the sequencer
+		return nil
+	}
+	if d.search(s.roster, sides); !must && d.flaw()+d.groups/50 >= present {
 		return nil
 	}
 	// One that is left out goes beside the fittest, where it is not needed. Any other may be back soon, and stays.
 	beside := d.second[slices.Index(workers, slices.MinFunc(workers, s.compareFitness))]
 	return new(d.sides(s.newNumber(), s.succession, func(id member.ID) bool {
-		return s.isLeftOut(id) && beside || !s.isLeftOut(id) && s.Sides.OnSecond(id)
+		return s.isLeftOut(id) && beside || !s.isLeftOut(id) && sides.OnSecond(id)
 	}))
 }
 
@@ -266,10 +276,20 @@ func (s *Sequencer) pickPartner() member.ID {
 	best := slices.MinFunc(others, func(a, b member.ID) int {
 		return cmp.Or(s.compareFitness(a, b), busy[a]-busy[b], cmp.Compare(s.Distance(a), s.Distance(b)))
 	})
-	if slices.Contains(others, s.Partner) && (s.fitnessOf(s.Partner) <= spared || s.compareFitness(s.Partner, best) == 0) {
+	if slices.Contains(others, s.Partner) && (s.fitnessOf(s.Partner) <= spared || s.partnerKeepsUp() || s.compareFitness(s.Partner, best) == 0) {
 		return s.Partner
 	}
 	return best
+}
+
+// partnerKeepsUp reports whether a large fleet's partner is benched only for being busy: its symptom is over,
+// or its side has not taken twice as long over any epoch as this one.
+func (s *Sequencer) partnerKeepsUp() bool {
+	st := s.stations[s.Partner]
+	if s.Size() < member.LargeFleet || s.fitnessOf(s.Partner) != slow || st.benched.OutOfReach() {
+		return false
+	}
+	return st.symptom == 0 || !slices.ContainsFunc(s.unsealed(), func(f *flight) bool { return f.rootedAt > 0 && s.now-f.rootedAt > max(f.took, time.Second) })
 }
 
 // appoint has a station, or none, lead the other side from now on, and gives it all that is not sealed.
