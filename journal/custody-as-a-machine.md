@@ -1,49 +1,64 @@
-# Custody as a state machine: a design
+# Custody as a state machine
 
-**Not built.** Only the idle checks have the shape so far: `arrivals.next` takes the time and returns a step, and a `tally` is a pure function of answers.
+**The problem.** Two queues of roots, the copier's and the repair pass's, fetched the same thing and waited for each other. The checkpoint waited for a pass,
+a pass for the copier, the copier for a replay, and a replay for the checkpoint. A file of timers broke that ring. The simulator could not find
+such [stalls](bugs/copies-that-stood-still.md), as it ran a second program, with a pass every 5 s and no lull, hedge or standstill. And `Custodian` had about 285 methods.
 
-**The problem.** Two queues of roots, the copier's and the repair pass's, fetch the same thing and wait for each other. The checkpoint waits for a pass,
-a pass for the copier, the copier for a replay, and a replay for the checkpoint. `standstill.go` breaks that ring with timers. The simulator can't find
-such [stalls](bugs/copies-that-stood-still.md), as `test/sim/custody.go` is a second program, with a pass every 5 s and no lull, hedge or standstill.
+**The rule.** A root is open until a listing finds no segment of the station's share unmarked. Nothing else closes it. So no other task has to be trusted,
+and none has to be waited for: whatever goes wrong costs time. `custody/share` owns the open roots, and has no clock and no I/O.
 
-**The rule.** A station wants its share of the retained roots, less its marks. One machine, `custody/share`, owns that set. Nothing in it waits for
-another part: each wanted segment has its own state and deadline.
+## The machine
+A new root is diffed and copied. What a listing then finds lacking goes down one ladder:
 
-## State
-| Of | Has |
+    List → Fetch → Survey → Replay → Fetch → Search → rest → List
+
+| Rule | What it replaces |
 |---|---|
-| A root | When it was learned, the root that it was listed against, whether it is a head, and how many of its segments are wanted. It is `unlisted`, `listing`, `open` or `held` |
-| A wanted segment | Its anchor, the wanted version before it, its roots, who has failed it, and a deadline. It is `waiting`, `asked` (of whom), `sought`, `replaying` or `rebuilding` |
-| The station | The roster's placement, who is down or benched, how busy it is, the one replay that stands, and the unchecked copies |
+| Each kind of task has one lane for the roots since the checkpoint, and one for older ones. A task takes all the roots that wait for it | A pass's tries by segment, its count of vain searches, its turns for older roots, and the two ways to see to the heads during other work |
+| A copy or a replay that gets nowhere for 15 s loses its roots | The waits of a pass for the copier, and their timers |
+| A long replay or a rebuild runs beside the ladder, and is cancelled when its root closes | A watcher that asked all stations every 20 s. Nothing else was repaired during a rebuild, and the checkpoint stood still |
+| A lost station has only its own segments copied at once | Breaking off all copies, and listing them again |
+| A doubt begins a round, which opens every root again | Three depths of pass, and five flags that `Whole` had to read |
+| An operator's `repair` is a second machine, which does one thing at a time, and each once | A flag in most functions of a pass, and a loop for the roots after the first failure |
 
-A segment goes down one ladder: its builders, its custodians, a survey of all, a replay, a rebuild. Today's copier is the first two rungs with a later
-deadline, and today's pass is all five. A listing returns at most `listedAtOnce` segments and a place to go on from, which bounds the memory.
+Its scenarios are text files, like the sequencer's. They took the place of 14 tests that built a pass or a copier by hand.
 
-## Events and actions
-| Event | Action that it may cause | Done by, today |
+## Choices
+| Question | Chosen | Passed over, and why |
 |---|---|---|
-| `Learned`, `RosterChanged`, `Collected` | `List{root, against, from}` | `newShare`, `listLacking` |
-| `Listed`, `Tick`, `Load`, `Down`, `Needed` (by a job) | `Copy{source, segments, giveWay}`, `Cancel` | `copyFrom`, which keeps its offers and pacing |
-| `Copied{whole, failure}`, `Moved`, `Built` | The next `Copy`; `Survey`; `Holds{heads}`; `Attest` | `Locate`, `noteHeld`, `askBuildersOf` |
-| `Surveyed` | `Copy`, `Replay{base, root}` or `Rebuild` | `Host.Replay`, `rebuild` |
-| `Attested`, `Asked` (a roll call) | `Read{frames, segments}` | `checkCopies` |
-| `Damaged`, `Audited{broken}` | `Audit`; `List` for every root | `audit` |
+| State by segment, or by root? | By root | By segment, as first designed. A replay, a rebuild, a lost top tree and a root that was given up all concern a root. And a count of wanted segments would have to be right through every collection and audit, where a listing just reads the marks |
+| Does the machine pick sources? | No. A copy is one task | One task for each source. A job's own copy needs the same hedging, and waits for it |
+| Do frames and walks become one way to fetch? | No | A walk checks every hash, and can piece a segment together from several damaged copies. A copy costs both ends far less |
+| Does `repair` take over the station's machine? | No | It would have to cancel a rebuild of hours, and new roots would count as its progress. The two share locks for replays and rebuilds |
 
-`Holds` follows as soon as the heads' counts are zero, whatever older roots lack. `Whole` is "no root is open, nothing is unchecked, no audit is due".
-Runs and old logs are further kinds of wanted item, with no rung for a replay. Inventories, collection and `vouch` stay outside, and send events.
+## What it gained, and didn't
+**The product did not shrink.** Without comments and imports, `custody` went from 7,995 lines to about 8,400. The machine takes more to say than the loops did, as a place in a
+loop has become a field. Its reward is that all of it runs in a quarter of a second, and in the simulator.
 
-## What goes
-`standstill.go`, `copier.await`, `whileCopying`, `whileRepairingHeads`, `inTheWay`, `fetchOnce` and its tries, the rounds of `versions.go`, the three turns of
-`copying.run`, and `fetchBatch` as a second way to fetch a segment. In the simulator all from `learned` to `replayLacking` goes. It keeps `among`,
-`fetchFrom` and `survey`, as the doers of actions.
+`Custodian` has 29 methods of its own. The largest of its parts, the registry of claims and tokens, has 61. Copies, their checks and the marks are packages.
 
-## In what order
-1. The copier alone, with `List`, `Copy`, `Survey` and `Replay`. The simulator runs it in place of `copyQueued`. Its scenarios are text files, like the sequencer's.
-2. A pass's segments join it, and the waits between the two are deleted. This is the risky step, and the tests of `test/e2e/repair` must pass unchanged.
-3. The checks and the audit. Then runs and old logs.
+Speed was not the aim, and was not measured. The checkpoint no longer waits a second for a pass after the copy.
 
-The simulator should then assert that every wanted segment has an action under way or a deadline, and that `Holds` is never said with a segment lacking.
+**Not done:** one request to read a copy. `vouch`, and the second pass of `verify --all-copies`, still ask apart. The second needs an answer and a report of progress for each segment,
+so joining them would have saved about ten lines.
 
-## Two traps
-- An operator's `repair` has one timeout for all its replays and rebuilds (`attempts`). That belongs to the caller, who watches the machine's progress, and not in the machine.
-- A `Copy` must hold `Work` until its marks are written, or a collection may drop what it has renewed. So the doer marks, and the machine only hears of it.
+## Wrong guesses
+- **That a root which is not open can be a replay's base.** Damage is found in the middle of a round, when older roots with the same segment are closed already. The replay then found nothing
+  lost, and a lone station rebuilt from the first commit. No root is now made again while a doubt is pending.
+- **That older roots and chores can always wait for the heads.** With a lost segment, a silent holder and new roots every second, the heads are being fetched for ever. They stop coming first once a search has failed.
+- **That a queue behind a replay would time out as before.** The holder of the lock must be seen to wait, and said so before it had the lock.
+
+## Tests that changed
+`TestARootThatIsTaggedWhileTheOthersAreAskedIsNotGivenUp` tagged the root when the witnesses were asked for the second time. They are now asked once, so it tags at the first. It fails without the check that it is for.
+No other test from outside changed. These tests of the package's insides have become scenarios in `share/testdata`:
+
+| Test | Scenario |
+|---|---|
+| Lag | `lag` |
+| AwaitLull; NextBatch | `lulls`; `giving-way` |
+| Copier_standstill, Pass_waitsForTheCopier | `standstill`, and `TestAReplayThatBringsNothingHasFailed` |
+| Copier_givesUpOnLostTopsAtTheFirstReplayThatFails | `replays` |
+| ARebuildStopsOnlyIfWhatIsLostTurnsUp, ARepairPassGivesUpARebuildOfWhatIsNotLost | `rebuilds` |
+| TheHeadsAreSeenToThroughoutALongAudit, AuditDaily, and the voided cases of TopDiffs | `rounds` |
+| ARepairDoesNotTryTheHeadsTwiceForAShortAudit, and two of a pass that a repair queued behind | `repair`. No repair queues behind a pass now |
+| Inventory_ThatIsDueWaitsForNoCollection | `roster`. A collection's inventory no longer puts off the routine one |
