@@ -21,7 +21,7 @@ E2E      = ./test/e2e/...
 RACED    = . ./cmd/... ./test/attack ./internal/station \
            $(addprefix ./internal/,base/op front/api front/control merge/fetch model/nodebatch store/chunk store/extsort) \
            $(addprefix ./internal/net/,directory exchange link member partial) \
-           $(addprefix ./internal/station/,broadcast builder custody flight heartbeat homes inbox peers task)
+           $(addprefix ./internal/station/,broadcast builder custody custody/check custody/transfer flight heartbeat homes inbox peers task)
 FLEETS   = $(addprefix ./tools/,checker fleet/... bench/...) ./internal/base/version
 THE_REST = $(filter-out $(shell go list $(E2E) $(RACED) $(FLEETS)),$(shell go list ./...))
 # The tests of atlas that start goroutines. It would take too long to race the others.

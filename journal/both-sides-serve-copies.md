@@ -24,7 +24,7 @@ One burst each, on 100 machines. They had 12 and 8 million edits, and other chan
 | The second busiest | 3.7 | 2.0 |
 | Bytes compressed for each one served | 0.85 | 0.53 |
 
-The first three rows are the choice of side, and the last is the count of takers. Why one station still served so much was not traced.
+We infer that the first three rows are the choice of side, and the last the count of takers. Why one station still served so much was not traced.
 
 ## Reading every mark after a restart
 A station that restarts with copies unchecked reads all the segments that it has marked since. After a load that is its whole share. The reading began in a lull of 3 s, and then went on through

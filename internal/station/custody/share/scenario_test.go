@@ -33,10 +33,12 @@ import (
 //	doubt marks              and "doubt runs", "doubt except=01", "roster", "hurry", "job", "moved copy", "inventory 2", "gone 01"
 //	status                   shows what the machine says of itself
 func TestScenarios(t *testing.T) {
-	scenario.Run(t, func(s *scenario.Script) scenario.Machine {
-		return &world{Script: s, roots: map[chunk.Hash]*root{}, marked: map[byte]bool{}, where: map[byte]string{},
-			held: map[string]bool{}, fails: map[string]error{}}
-	})
+	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return newWorld(s) })
+}
+
+func newWorld(s *scenario.Script) *world {
+	return &world{Script: s, roots: map[chunk.Hash]*root{}, marked: map[byte]bool{}, where: map[byte]string{},
+		held: map[string]bool{}, fails: map[string]error{}}
 }
 
 type root struct {
