@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/custody/transfer"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/sequencer"
 	"tidewater/internal/station/task"
@@ -76,7 +77,7 @@ func newLargeFleet(b *testing.B) *largeFleet {
 	l := &largeFleet{B: b, dice: rand.New(rand.NewPCG(1, 2)), costs: map[string]float64{}, follower: sure(chunk.Open(b.TempDir(), chunk.Options{}))}
 	store := sure(chunk.Open(b.TempDir(), chunk.Options{}))
 	b.Cleanup(func() { store.Close(); l.follower.Close() })
-	l.Runner = &Runner{self: roster.Succession()[0], x: &exchange.Exchange{Rosters: rosters}, custody: new(custody.Custodian), store: store,
+	l.Runner = &Runner{self: roster.Succession()[0], x: &exchange.Exchange{Rosters: rosters}, custody: &custody.Custodian{Copier: new(transfer.Copier)}, store: store,
 		merger: settle.Merger{Reader: fetch.Reader{Store: store}, Space: extsort.NewSpace(b.TempDir(), 16<<20)}, log: slog.New(slog.DiscardHandler)}
 	l.scheduler = task.NewScheduler()
 	for i := range fleetSegments {

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/custody/transfer"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
 )
@@ -48,7 +49,7 @@ func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 	if err := store.PutFrame(chunk.Raw(base.Chunk())); err != nil {
 		t.Fatal(err)
 	}
-	f := &flight{Runner: &Runner{custody: new(custody.Custodian), store: store, merger: settle.Merger{Reader: fetch.Reader{Store: store}},
+	f := &flight{Runner: &Runner{custody: &custody.Custodian{Copier: new(transfer.Copier)}, store: store, merger: settle.Merger{Reader: fetch.Reader{Store: store}},
 		ancestry: history.NewAncestry(store, store, emptyLibrary{}), log: slog.New(slog.DiscardHandler)}}
 	empty := history.Settled(base.Hash)
 	branch := firstRun(1, "clone", empty)
