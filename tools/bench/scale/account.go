@@ -91,9 +91,10 @@ func (r *record) account(step *stepSummary) *account {
 	}
 	a.usualLoop = quantile(loops, 50)
 	answers := a.readEvents()
-	for _, c := range r.calls {
+	calls := slices.DeleteFunc(slices.Clone(r.calls), func(c *call) bool { return c.Step != step.Name || c.Began.IsZero() || c.Kind == kindAgeing })
+	slices.SortStableFunc(calls, func(x, y *call) int { return x.Synced.Compare(y.Synced) })
+	for _, c := range calls {
 		switch {
-		case c.Step != step.Name || c.Began.IsZero() || c.Kind == kindAgeing:
 		case c.Kind == kindSmall:
 			a.small = append(a.small, a.follow(c, nil))
 		default:
@@ -138,7 +139,8 @@ func commonest(counts map[int]int) int {
 	return most
 }
 
-// follow times a call's stages. Its epoch is taken to be the last before its answer that had as many edits.
+// follow times a call's stages. Calls must come in the order of their answers, as no log names a call's epoch:
+// it is taken to be the first that was cut after its upload, and has enough edits left that are no earlier call's.
 // A station logs no answer to a small call or one without commits, so the wait of those is all in the rest of sync.
 func (a *account) follow(c *call, answers []event) passage {
 	p := passage{call: c, start: a.since(c.Began), end: a.since(c.ended())}
@@ -158,11 +160,13 @@ func (a *account) follow(c *call, answers []event) passage {
 		if p.ends[stageSeal] = at; c.Retries == 0 { // else the upload was that of an earlier try
 			p.ends[stageUpload] = at - f.seconds("settling") - f.seconds("securing")
 		}
-		for _, epoch := range a.epochs {
-			if epoch.edits >= float64(c.Edits) && epoch.made <= at+clockSlack.Seconds() {
-				p.ends[stageCut], p.ends[stageDocuments], p.ends[stageIndexes] = epoch.cut, epoch.divided, epoch.made
-			}
-		}
+	}
+	holds := func(e epoch) bool {
+		return e.edits >= float64(c.Edits) && e.cut >= p.ends[stageUpload]-clockSlack.Seconds() && e.made <= p.ends[stageSeal]+clockSlack.Seconds()
+	}
+	if i := slices.IndexFunc(a.epochs, holds); i >= 0 && p.ends[stageSeal] > 0 {
+		e := &a.epochs[i]
+		p.ends[stageCut], p.ends[stageDocuments], p.ends[stageIndexes], e.edits = e.cut, e.divided, e.made, e.edits-float64(c.Edits)
 	}
 	if p.ends[stageSync], p.ends[stageQuery] = synced, p.end; c.Error != "" {
 		p.ends[stageQuery] = never

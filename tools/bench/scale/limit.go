@@ -39,6 +39,9 @@ func (a *account) bounds() (hardware, asBuilt []bound) {
 		} else if p.Answer != nil {
 			down, aboard[p.machine] = cmp.Or(down, d), aboard[p.machine]+leastResult*float64(p.Answer.Records)
 		}
+		if a.script.Shape && p.Answer != nil { // Tidewater's own coding is mostly the shorter
+			up, down = min(up, float64(p.Up)), min(down, float64(p.Down))
+		}
 		floor := linkSeconds(up, a.script.Up) + linkSeconds(down, a.script.Down)
 		if !a.script.Shape {
 			floor = 0
@@ -60,7 +63,7 @@ func (a *account) bounds() (hardware, asBuilt []bound) {
 	shore, n := sum(a.stations, func(u *usageRow) float64 { return cores(u.Machine) }), float64(len(a.stations))
 	cpu, sent := sum(a.stations, func(u *usageRow) float64 { return u.CPU }), sum(a.stations, func(u *usageRow) float64 { return float64(u.Sent) })
 	return []bound{
-			{"Boats' links", links, fmt.Sprintf("the worst call's bytes at %g Mbit/s up and %g down, if links are shaped, from when it was due", a.script.Up, a.script.Down)},
+			{"Boats' links", links, fmt.Sprintf("the worst call's bytes (U and D, or what it moved if less) at %g Mbit/s up and %g down, if links are shaped, from when it was due", a.script.Up, a.script.Down)},
 			{"Boats' cores", quantile(slices.Collect(maps.Values(aboard)), 100), fmt.Sprintf("the fullest machine, at %.1f µs to import a record and %.2f to print one", 1e6*leastImport, 1e6*leastResult)},
 			{"Stations' cores", leastEdit * edits / shore, fmt.Sprintf("%.1f million edits at %.1f µs, on %.0f cores", edits/1e6, 1e6*leastEdit, shore)},
 			{"Stations' links", linkSeconds(bytes, a.script.Shore) / n, fmt.Sprintf("%.0f MB to or from boats, over %.0f links of %g Mbit/s", bytes/megabyte, n, a.script.Shore)},

@@ -52,6 +52,7 @@ func (s *summary) latencyChart() chart {
 		{"burst", kindSmall, "small calls"}, {"burst", kindSurvey, "survey calls"}, {"burst", kindScattered, "scattered calls"},
 		{"filters", kindSurvey + withFilters, "survey, FILTERS"}, {"filters", kindScattered + withFilters, "scattered, FILTERS"},
 		{"herd", kindHerd, "herd, one query"}, {"herd-many", kindHerd, "herd, many queries"}, {"steady", kindSurvey, "survey calls, steady"},
+		{"power", kindSurvey, "survey, power lost"},
 	} {
 		if step := s.step(which[0]); step != nil {
 			l := line{name: which[2]}
