@@ -47,7 +47,11 @@ func plotCommand(_ context.Context, args []string) error {
 }
 
 func (s *summary) latencyChart() chart {
-	c := chart{title: fmt.Sprintf("Time of a call: %d million records, %d machines", s.Records/1e6, s.Machines), x: "seconds", y: "% of calls done"}
+	loaded := 0.0 // a load that was cut short has fewer than were planned
+	for _, step := range s.Steps {
+		loaded += step.total("edits", kindLoad)
+	}
+	c := chart{title: fmt.Sprintf("Time of a call: %.0f million records, %d machines", loaded/1e6, s.Machines), x: "seconds", y: "% of calls done"}
 	for _, which := range [][3]string{
 		{"burst", kindSmall, "small calls"}, {"burst", kindSurvey, "survey calls"}, {"burst", kindScattered, "scattered calls"},
 		{"filters", kindSurvey + withFilters, "survey, FILTERS"}, {"filters", kindScattered + withFilters, "scattered, FILTERS"},
