@@ -140,7 +140,7 @@ func (c chart) ticks(axis int) (step float64, n int) {
 
 func (c chart) svg() []byte {
 	const left, top, width, height = 60.0, 40.0, 500.0, 280.0
-	colours := []string{"#0072b2", "#009e73", "#d55e00", "#cc79a7", "#e69f00", "#555555", "#56b4e9", "#000000"}
+	colours := []string{"#0072b2", "#009e73", "#d55e00", "#cc79a7", "#e69f00", "#555555", "#56b4e9", "#000000", "#882255"}
 	var b bytes.Buffer
 	text := func(x, y float64, attributes, words string) {
 		fmt.Fprintf(&b, "<text x=\"%.1f\" y=\"%.1f\" %s>%s</text>\n", x, y, attributes, html.EscapeString(words))
