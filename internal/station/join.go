@@ -125,7 +125,7 @@ func (s *Station) admitCaller(ctx context.Context, method string, caller member.
 	if caller.Role == member.Station && s.x.Rosters.IsProved(caller) {
 		return nil
 	}
-	if s.readsOnProof(method, caller, link.Shown(ctx)) {
+	if s.readsOnProof(time.Now(), method, caller, link.Shown(ctx)) {
 		return nil
 	}
 	// A restored station would take it for a newcomer, and its new warrant might replace the one that it has forgotten.

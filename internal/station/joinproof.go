@@ -46,8 +46,8 @@ var reads = []string{"deliver", "estimate", "inquire", "parcel", "sift", "walk",
 // readsOnProof reports whether a boat or reader may read here on the word of the station that it joined at, which could send it the
 // same data. Else a crowd of boats, each at a dozen stations, would cost every witness a dozen requests for each.
 // A station that has just started asks all the same, as it may have missed a revocation.
-func (s *Station) readsOnProof(method string, caller member.Member, proof []byte) bool {
-	if caller.Role == member.Station || !slices.Contains(reads, method) || time.Since(s.opened) < doubtInterval {
+func (s *Station) readsOnProof(now time.Time, method string, caller member.Member, proof []byte) bool {
+	if caller.Role == member.Station || !slices.Contains(reads, method) || now.Sub(s.opened) < doubtInterval {
 		return false
 	} else if _, asked := s.holders.Load(caller.Invite); asked || !s.caughtUp() || s.tokenTaken(caller) {
 		return false

@@ -11,20 +11,21 @@ import (
 
 func TestReadsOnProof(t *testing.T) {
 	s := onlyStation(t)
+	now := s.opened
 	join := func(role member.Role) (first, second *member.Identity) {
 		token := got(s.x.Self.Invite(role))
 		return got(member.Redeem(token)), got(member.Redeem(token))
 	}
 	check := func(what string, want bool, method string, caller *member.Identity, proof []byte) {
 		t.Helper()
-		if s.readsOnProof(method, caller.Member(), proof) != want {
+		if s.readsOnProof(now, method, caller.Member(), proof) != want {
 			t.Errorf("%s: reading without the witnesses should be %v", what, want)
 		}
 	}
 	boat, thief := join(member.Boat)
 	proof := s.x.JoinProof(boat.Member(), nil)
 	check("just after a start", false, "parcel", boat, proof)
-	s.opened = s.opened.Add(-doubtInterval)
+	now = now.Add(doubtInterval)
 
 	check("with no proof", false, "parcel", boat, nil)
 	check("with its proof", true, "parcel", boat, proof)
