@@ -185,12 +185,13 @@ func TestADamagedPartIsSentAgain(t *testing.T) {
 			tr, f := transfers[name], NewFleet(t, 1, 10)
 			boat, station := f.Join("boat"), f.Stations[0]
 			tr.prepare(f, boat)
-			station.Gate.SetMeter(&Meter{Ration: 5 * ration, ThenShut: true})
 			var parts []string
-			Eventually(t, "a part was kept", func() bool {
+			Eventually(t, "a part was kept", func() bool { // none is, if the link breaks before the station has begun to read
+				station.Gate.SetMeter(&Meter{Ration: 5 * ration, ThenShut: true})
+				f.CutOff(false)
 				_ = tr.run(WithTimeout(Patient, time.Second), boat)
 				parts = slices.Concat(Must(filepath.Glob(boat.Dir+"/link-cache/partial/early*")), Must(filepath.Glob(station.Dir+"/link-cache/partial/*")))
-				return len(parts) > 0
+				return len(parts) > 0 && !slices.ContainsFunc(parts, func(path string) bool { return len(Must(os.ReadFile(path))) == 0 })
 			})
 			for _, path := range parts {
 				data := Must(os.ReadFile(path))
