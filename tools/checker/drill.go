@@ -106,6 +106,8 @@ type exercise struct {
 	printed map[string]int
 	// destroyed is true if some data has no copy left, so that the fleet can't heal.
 	destroyed bool
+	// killing is true once stations may be killed at any moment, and their commands with them.
+	killing bool
 
 	busy    sync.Mutex // held for each step of the load
 	loaded  []string   // the records that it has written
@@ -170,6 +172,7 @@ func (x *exercise) load(boat *machine) {
 
 // unrest kills or pauses one station after another, which may cost boats only time.
 func (x *exercise) unrest() {
+	x.killing = true
 	b, stations := x.newBlow("unrest", nil), x.draw(fleet.Station)
 	x.repeat(func() {
 		if b.victim = stations[b.dice.IntN(len(stations))]; b.dice.IntN(2) == 0 {

@@ -48,6 +48,9 @@ func (x *exercise) passOn(from, to *machine, dice *rand.Rand, want history.Want)
 	case draw == 0 || from.client.Station:
 		file := filepath.Join(x.dir, from.name+".commits")
 		x.do(from, done(114, "a file needs no link"), "sync", "--json", "--to-file="+file)
+		if to.client.Station && x.killing {
+			want.Exits = append(slices.Clip(want.Exits), history.Unknown)
+		}
 		x.do(to, want, "sync", "--json", "--from-file="+file)
 	case draw == 1 && to.client.Station:
 		x.do(from, want, "sync", "--json", "--no-wait", "--peer="+to.server.Listen)
