@@ -1775,3 +1775,61 @@ Each was read against `d3ab02e9`, or against its first form if it is newer.
 ### What broke
 **A boat could sail without its query's data, and without a word** (promise 52, the recorder's seed 9810). `sync FILTERS` fetched 3 MB into a cache of 300 kB, and a collection dropped it two seconds later.
 The sync now says so if it has brought more than the cache keeps (`TestASyncSaysThatItsQuerysDataWillNotStayInTheCache`). What earlier commands had fetched isn't counted, so the promise has that exception.
+
+**A sync that `--max-bytes` ended after its count left the next one too few records to look at** (promise 82, seed 10001). The stations had listed no conflict for the first root, and two arose before the second.
+`conflicts` was right. Such a sync now leaves all its records to the next (`TestASyncThatEndsEarlyLeavesAllItsRecordsToTheNext`), and a limit that is reached just after the report no longer takes it away.
+A process that is killed at that moment still leaves only the stations' list.
+
+**Two small syncs had no end for 94 s among 30 stations** (promise 14, the checker's seed 9931), at a load of 275, while a station was wiped and another joined. Small epochs took 10 to 20 s.
+Small calls deposed two honest sequencers within 61 s, and each successor began epochs again. Nothing was lost. The partner's word [now excuses](deposing.md) small calls too.
+Three such windows and a whole seed then passed on 30 stations, but mostly at lower loads, so **that is not shown to be the whole cure.**
+
+### The runs
+None was repeated or dropped. Fleets have six stations unless it says otherwise. The recorder's profile is `core`, with a retention of 4 s where it says short.
+
+| Build | Tool | Passed | Failed |
+|---|---|---|---|
+| `d72fd089` | Recorder | 9803; short 9811 | Short 9810 (above). 9801, of 30 stations, judged no first answer of an old or empty station |
+| | Checker | 9810 | 9802, of 30, was stopped after 20 minutes. Its record faults only three calls that this killed |
+| `ec8bbe12`, with the new deposing, benching and gaps | Recorder | 9900 to 9902; 9900 of 30 | |
+| | Checker | 9900 | 9931, of 30 (above) |
+| `a518bc76`, of the full size | Recorder | 10000, 10003, 10010 to 10013, 10100; short 10021 to 10023; 10031 of 30 | 10001 (above). 10002, short 10020 and 10030 of 30, by the judge (below) |
+| | Checker | 10040, 10041, 10050, 10051; 10060 of 30, with only `window-join` | |
+| `a9274327` | Recorder | 10230 to 10233 | |
+| | Checker | 10220 of 30; the liar's 10200 to 10202 | The drills' 10210, in one of 33, by the checker (below) |
+| That with custody's machine, `7ae40a5b` | Recorder | 10300 to 10303; short 10310 to 10313 | All six of `roster` and `upkeep`, by the model (below) |
+| | Checker | 10320, 10330, 10331 | 10321 was stopped after 6 minutes, and not judged |
+
+**No commit was lost, no record was wrong, and no stale root was called fresh,** but for the one record that the older model has otherwise. Stations peaked at 591 MiB.
+
+| The tools' own errors | Seed | Now |
+|---|---|---|
+| A put exited 3 and changed nothing, as its own serving peer was paused | 10030 | Allowed if it says so, and that pause overlaps it |
+| A patch of one coordinate at a collected root was refused, as promise 165 requires | 10020 | Allowed for just such a patch |
+| `sync --no-wait` had handed a swapped commit over, and still carried it | 10002 | It is owed to the next sync that waits |
+| A drill killed a station, and so that station's command | 10210 | Allowed for that one command |
+| The model outside `core` is that of `d3ab02e9`. It lacks the conflicts of sheets | 10400, 10401, 10410, 10411 | **Not mended.** All 17 records had been written by a sheet |
+| With no sheets: it lacks named rows. It brought a record back whose put and import were both undone, and misread a row in `pending --edits` | 10420, 10430 | **Not mended.** Nothing else was faulted, so repairs, damage, joins and retirements held |
+
+### Late exits
+The recorder counted 87 that came over 2 s after their timeouts, in runs that logged the clocks.
+
+| Exits | Since what the timeout ran | Verdict |
+|---|---|---|
+| 60 | Nodes, segments checked, or another answer that was new | In time |
+| 23 | A sync's last word of work ashore, mostly while leads were lost | In time by that, but for one that was 0.1 s over. Some of that work came to nothing: one sync took 10 s with a timeout of 3. This is `TestKnownBugManyBriefTriesRenewATimeout` |
+| 2 | Many quick fetches, which the log leaves out; an epoch's second try | As documented |
+| 2 | The start. A `tag --share` and a `commit` had 2.2 and 2.6 s that were not on the clock | **Not explained.** The load was over 200 |
+
+### The tests of custody's machine, and others of the last changes
+| Test | As strict as before? |
+|---|---|
+| The unit tests of the copier and the pass | Their cases are scenarios in `custody/share`, which pin every action and its time. The two of a pass that gives way to a `repair` have no like, as a repair now runs its own machine |
+| `TestARootThatIsTaggedWhileTheOthersAreAskedIsNotGivenUp` | Yes. It tags at the first question, as there is no second. Without the check of tags in `giveUp` it fails five times of five |
+| `TestTopDiffs`, without its voided cases | Yes. Diffs now belong to one round, and go with it |
+| `TestCongestion_redoingDoesNotFeedItself` | **Otherwise.** 1.1 times for each of two seeds became 1.05 for the sum of four. That is stricter on average, but one seed may take 1.2 |
+| `TestArrivals_amongHundreds` | It pins a new rule: a steady load's first epoch is cut after 21 s, and not 14 |
+| `TestDifferenceEqualsWhole` | Stricter: its model hides more, and it publishes older roots |
+
+`TestADamagedPartIsSentAgain` waited for ever in 5 runs of 16 on a busy machine. If the link broke before the station had begun to read, no part was kept, and the set-up tried again at a gate that stayed shut.
+Each try ended within its timeout. The set-up now breaks the link again, and the checks are the same. It passed 60 times of 60.
