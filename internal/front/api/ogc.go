@@ -86,7 +86,26 @@ func address(r *http.Request, path string, params ...string) string {
 	if r.Header.Get("X-Forwarded-Proto") == "https" {
 		u.Scheme = "https"
 	}
+	if prefix := forwardedPrefix(r); prefix != "" {
+		u.RawPath = prefix + u.EscapedPath()
+		u.Path, _ = url.PathUnescape(u.RawPath) // both parts are well formed
+	}
 	return u.String()
+}
+
+// forwardedPrefix returns, escaped, the path under which proxies serve the API. Each of a chain adds its own to the list.
+func forwardedPrefix(r *http.Request) (prefix string) {
+	for _, list := range r.Header.Values("X-Forwarded-Prefix") {
+		for _, part := range strings.FieldsFunc(list, func(c rune) bool { return c == '/' || c == ',' }) {
+			if plain, err := url.PathUnescape(part); err == nil {
+				part = plain
+			}
+			if part = strings.TrimSpace(part); part != "" {
+				prefix += "/" + url.PathEscape(part)
+			}
+		}
+	}
+	return prefix
 }
 
 func (s *server) landing(out *reply, r *http.Request) error {

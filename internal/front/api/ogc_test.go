@@ -35,6 +35,26 @@ func TestPagingIsPinnedToOneRoot(t *testing.T) {
 	}
 }
 
+func TestLinksStayUnderAProxysPath(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newStation(t, 3), Options{})
+	view := regexp.MustCompile(`view=\w+`) // each answer has its own
+	for header, prefix := range map[string]string{
+		"/atlas": "/atlas", "atlas/": "/atlas", "/": "", "/data, /north%20sea": "/data/north%20sea", "//a.example/?#%": "/a.example/%3F%23%25",
+	} {
+		for path, links := range map[string]string{
+			"/ogc": "links.#.href", "/ogc/api": "servers.#.url", collectionPath: "links.#.href",
+			collectionPath + "/items?limit=1": "links.#.href", collectionPath + "/items/r0001": "links.#.href",
+		} {
+			answer, _ := s.do(200, "GET", path, "", "X-Forwarded-Prefix", header)
+			got, plain := view.ReplaceAllString(answer.Get(links).Raw, ""), view.ReplaceAllString(s.get(path).Get(links).Raw, "")
+			if want := strings.ReplaceAll(plain, s.URL, s.URL+prefix); got != want || !strings.Contains(got, s.URL+prefix+"/ogc") {
+				t.Errorf("under %q, %s links to %s, and not to %s", header, path, got, want)
+			}
+		}
+	}
+}
+
 func TestStandardParameters(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, newStation(t, 28), Options{})
