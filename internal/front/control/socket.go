@@ -9,8 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-
-	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -43,13 +41,15 @@ func socketAddress(dir string) (address string, done func(), err error) {
 	return filepath.Join(alias, socketName), done, err
 }
 
-// listen creates the folder's socket: in the folder or, if its disk has no room even for that, elsewhere.
+// listen creates the folder's socket: in the folder or, if that can't hold one, elsewhere. A full disk can't, nor can FAT
+// and exFAT, for which each driver has an error of its own.
 func (s *Server) listen() (net.Listener, error) {
 	s.remove = func() error { return os.Remove(filepath.Join(s.dir, socketName)) }
 	l, err := listenInFolder(s.dir)
-	if !chunk.IsNoSpace(err) {
-		return l, err
+	if err == nil {
+		return l, nil
 	}
+	_ = s.remove() // exfat-fuse leaves a plain file
 	var otherErr error
 	if l, s.remove, otherErr = listenElsewhere(s.dir); otherErr != nil {
 		return nil, errors.Join(err, otherErr)

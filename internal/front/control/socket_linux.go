@@ -28,7 +28,7 @@ func restrictBeforeBind(_, _ string, c syscall.RawConn) error {
 
 var memory = "/dev/shm" // tests replace it
 
-// elsewhere returns the directory in memory for the socket of a folder on a full disk, and the folder's owner.
+// elsewhere returns the directory in memory for the socket of a folder that can't hold one, and the folder's owner.
 // It goes by the inode, so that every path to the folder leads to it, and none to a copy.
 func elsewhere(folder os.FileInfo) (dir string, owner uint32) {
 	id, owner := idOf(folder), folder.Sys().(*syscall.Stat_t).Uid
@@ -53,7 +53,7 @@ func listenElsewhere(folder string) (l net.Listener, remove func() error, err er
 	}
 	dir, owner := elsewhere(info)
 	if int(owner) != os.Geteuid() {
-		return nil, nil, errors.Join(errors.New("only the folder's owner can serve it until there is room"), f.Close())
+		return nil, nil, errors.Join(errors.New("a folder that can't hold a socket can be served only by its owner"), f.Close())
 	}
 	if _ = os.Mkdir(dir, 0o700); !isPrivate(dir, owner) {
 		return nil, nil, errors.Join(fmt.Errorf("can't have %s as a private directory for the socket", dir), f.Close())

@@ -14,6 +14,16 @@ import (
 )
 
 func TestAFolderWithNoRoomForItsSocketIsServedToItsOwnerAlone(t *testing.T) {
+	serveWithoutASocket(t, syscall.ENOSPC)
+}
+
+func TestAFolderOnFATIsServedToItsOwnerAlone(t *testing.T) {
+	for driver, refusal := range map[string]error{"kernel": syscall.EPERM, "fuse": syscall.EIO} {
+		t.Run(driver, func(t *testing.T) { serveWithoutASocket(t, refusal) })
+	}
+}
+
+func serveWithoutASocket(t *testing.T, refusal error) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -22,7 +32,7 @@ func TestAFolderWithNoRoomForItsSocketIsServedToItsOwnerAlone(t *testing.T) {
 	}
 	defer func(was string) { memory, listenInFolder = was, listen }(memory)
 	t.Chdir(t.TempDir()) // for short paths
-	memory, listenInFolder = ".", func(string) (net.Listener, error) { return nil, syscall.ENOSPC }
+	memory, listenInFolder = ".", func(string) (net.Listener, error) { return nil, refusal }
 	check(errors.Join(os.Mkdir("full", 0o755), os.Mkdir("other", 0o755), os.Symlink("full", "link")))
 	db := scriptedDB{query: func(context.Context, tidewater.Query, io.Writer) error { return nil }}
 	server, err := Serve("full", db)
@@ -44,7 +54,7 @@ func TestAFolderWithNoRoomForItsSocketIsServedToItsOwnerAlone(t *testing.T) {
 	if _, err := Dial(t.Context(), "full"); err == nil {
 		t.Error("a command trusts a socket that anybody may have made")
 	}
-	if _, err := Serve("full", db); !errors.Is(err, syscall.ENOSPC) {
+	if _, err := Serve("full", db); !errors.Is(err, refusal) {
 		t.Errorf("serving from a directory that is open to all gives %v", err)
 	}
 	check(server.Close())
