@@ -26,8 +26,12 @@ func (p *plan) checkAgreed(ctx context.Context, rows []*row) error {
 	} else if held, _ := history.NewPast(ctx, p.records.db.Reader(), p.head).HasRoot(root); held {
 		return nil
 	}
-	was := p.statesIfInReach(ctx, history.Version{Bases: p.head.Bases}, keysOf(rows))
-	is := p.statesIfInReach(ctx, history.Settled(root), keysOf(rows))
+	// Both versions have the head's pending commits, whether or not those have settled meanwhile.
+	synced, err := history.Join(ctx, p.records.db.Reader(), p.head, history.Settled(root))
+	if err != nil {
+		return nil
+	}
+	was, is := p.statesIfInReach(ctx, p.head, keysOf(rows)), p.statesIfInReach(ctx, synced, keysOf(rows))
 	for i := range min(len(was), len(is)) {
 		if !bytes.Equal(was[i], is[i]) {
 			return op.BadInput("record %q has been edited since this folder's last sync, so nothing was imported; "+
@@ -38,7 +42,7 @@ func (p *plan) checkAgreed(ctx context.Context, rows []*row) error {
 }
 
 func (p *plan) statesIfInReach(ctx context.Context, v history.Version, keys prolly.Keys) []record.State {
-	s, err := p.records.db.Views.Snapshot(ctx, v, view.SnapshotOptions{})
+	s, err := p.records.db.Views.Snapshot(ctx, v, view.SnapshotOptions{Conflicts: true, Tombstones: true})
 	if err != nil {
 		return nil
 	}
