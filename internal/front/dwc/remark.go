@@ -51,13 +51,15 @@ const countUnits, noUnits = `#|n|no\.?|count|number|ind(ividuals|\.)?`, `-+|unit
 func (r *remarks) skip(cells []string, at rawtable.Place, end int64) bool {
 	apart := at.N > r.end+1
 	r.end = end
-	if r.rows == 0 && r.isSubheading(cells) {
+	switch {
+	case r.rows == 0 && r.areTypes(cells):
+	case r.rows == 0 && r.isSubheading(cells):
 		for i := range min(len(cells), len(r.cols)) {
 			if c := &r.cols[i]; len(c.units) < 100 {
 				c.units = strings.TrimSpace(c.units + " " + object.ToUTF8(cells[i]))
 			}
 		}
-	} else if !r.isRemark(cells, apart) {
+	case !r.isRemark(cells, apart):
 		if !r.isExported(cells) {
 			r.watchFirst(line{at, cells})
 			r.statistics.watch(r.cols, line{at, cells})
@@ -66,6 +68,16 @@ func (r *remarks) skip(cells []string, at rawtable.Place, end int64) bool {
 		return false
 	}
 	noteRemark(r.sum, line{at, cells})
+	return true
+}
+
+// areTypes reports whether a row marks every column as text or float, as in EcoTaxa's tables. By itself, [f] may be feet.
+func (r *remarks) areTypes(cells []string) bool {
+	for i, c := range r.cols {
+		if mark := strings.TrimSpace(line{cells: cells}.cell(i)); mark != "[t]" && mark != "[f]" && (mark != "" || c.heading != "") {
+			return false
+		}
+	}
 	return true
 }
 
