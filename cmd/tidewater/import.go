@@ -85,7 +85,7 @@ docs/formats.md has the details.`,
 	// Keeps measurements that belong to no occurrence: 5,267 of 22,123 in one survey. Off, as those records would be in every count and
 	// map. Turn it on if the summary says that measurements were left out, and you need them (journal/importing-published-files.md).
 	flags.BoolVar(&f.EventRecords, "event-records", false, "make records of events that have no occurrence under them")
-	flags.StringArrayVar(&f.mapping, "map", nil, "rename a column, as `COLUMN=FIELD`; COLUMN= leaves it out; may be repeated")
+	flags.StringArrayVar(&f.mapping, "map", nil, "rename a column, as `COLUMN=FIELD`; COLUMN= leaves it out; FILE:COLUMN is that of one table; may be repeated")
 	// Off, as a search by time needs an eventDate. Turn it on if records must come back with no field added. The gain was not measured.
 	// See journal/entry-and-credit.md.
 	flags.BoolVar(&f.NoMadeDates, "no-made-dates", false, "don't make a missing eventDate from year, month and day")

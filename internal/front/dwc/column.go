@@ -1,7 +1,9 @@
 package dwc
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -27,6 +29,7 @@ type column struct {
 // of it were used, since one that never is must be a mistake.
 type renamer struct {
 	mapping map[string]string
+	givenAs map[string]string // how the user wrote those of its columns that are for this table alone
 	used    map[string]bool
 	named   map[string]bool    // the fields that tables have columns for
 	factors map[string]float64 // of the scales that mapped names in JSON have
@@ -42,9 +45,22 @@ func newRenamer(mapping map[string]string) *renamer {
 		factors: map[string]float64{}, formerly: map[string]string{}}
 }
 
+// forTable returns the renamer of one file or sheet, in which TABLE:COLUMN goes before COLUMN.
+func (r *renamer) forTable(name string) *renamer {
+	own := *r
+	own.mapping, own.givenAs = maps.Clone(r.mapping), map[string]string{}
+	maps.Copy(own.givenAs, r.givenAs)
+	for from, to := range r.mapping {
+		if heading, ok := strings.CutPrefix(from, name+":"); ok {
+			own.mapping[heading], own.givenAs[heading] = to, from
+		}
+	}
+	return &own
+}
+
 func (r *renamer) lookup(name string) (to string, ok bool) {
 	if to, ok = r.mapping[name]; ok {
-		r.used[name] = true
+		r.used[name], r.used[cmp.Or(r.givenAs[name], name)] = true, true
 	}
 	return to, ok
 }
@@ -53,12 +69,18 @@ func (r *renamer) lookup(name string) (to string, ok bool) {
 func (r *renamer) columns(file string, headings []string, sum *Summary) ([]column, error) {
 	cols := make([]column, len(headings))
 	taken, size := map[string]int{}, 0
+	mappedFrom := map[string]string{}
 	for _, heading := range headings { // a mapped column wins its name
 		if size += len(heading); size > rawtable.MaxCell || len(headings) > rawtable.MaxFields {
 			return nil, op.BadInput("%s: its headings are too many, or too long", file)
 		}
-		if to := r.mapping[strings.TrimSpace(heading)]; to != "" {
-			taken[to] = 1
+		heading = strings.TrimSpace(object.ToUTF8(heading))
+		if to := r.mapping[heading]; to != "" {
+			if first := cmp.Or(mappedFrom[to], heading); first != heading {
+				return nil, op.BadInput("%s: --map gives both %q and %q the name %q; to rename a column in only one table, "+
+					"put the name of that file or sheet before it, as in --map %q", file, first, heading, to, "hauls.csv:"+heading+"="+to)
+			}
+			taken[to], mappedFrom[to] = 1, heading
 		}
 	}
 	holders := map[string]string{} // the heading that has got each standard name

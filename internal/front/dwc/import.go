@@ -57,15 +57,10 @@ func (o *Options) validate() error {
 	if !slices.Contains([]string{"", formatNDJSON, formatText, formatJSON, formatWorkbook, formatParquet, formatArchive}, o.Format) {
 		return op.BadInput("no format %q to import: choose ndjson, csv, tsv, json, geojson, xlsx, parquet or dwca", o.Format)
 	}
-	targets := map[string]bool{}
 	for from, to := range o.Map {
 		if strings.HasPrefix(to, "_") {
 			return op.BadInput("--map %s=%s: names that start with _ are reserved", from, to)
 		}
-		if to != "" && targets[to] {
-			return op.BadInput("--map gives two columns the name %q", to)
-		}
-		targets[to] = true
 	}
 	if o.Memory == 0 {
 		o.Memory = scratch.DefaultMemory

@@ -55,6 +55,7 @@ func mayBeTable(files fs.FS, name string) bool {
 // roleOf judges a file by its start, which it also returns. One that can't be read may hold anything.
 func (s *source) roleOf(files fs.FS, name string, mapping map[string]string, main preview) (role, preview) {
 	p := preview{name: path.Base(name)}
+	mapping = newRenamer(mapping).forTable(p.name).mapping
 	if isMeta(name) || path.Base(name) == packageFile {
 		return ofOccurrences, p
 	} else if stem := foreignName().ReplaceAllString(p.name, ""); stem != p.name {

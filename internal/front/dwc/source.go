@@ -281,8 +281,18 @@ func (s *source) workbook(files fs.FS, rename *renamer, check tableCheck) workbo
 	return workbookTable{file: s.name, files: files, sheet: s.sheet, rename: rename, check: check}
 }
 
+// baseName is the file's name without its folders, or the zip that holds it.
+func (s *source) baseName() string {
+	name := s.name
+	if i := strings.LastIndex(name, ": "); s.depth > 0 && i >= 0 {
+		name = name[i+len(": "):]
+	}
+	return filepath.Base(name)
+}
+
 // table returns the source as one table. Unless again is set, JSON may be good for only one reading.
 func (s *source) table(rename *renamer, check tableCheck, again bool) (table, error) {
+	rename = rename.forTable(s.baseName())
 	switch s.format {
 	case formatArchive:
 		return s.onlyTable(rename, check)

@@ -40,6 +40,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 	if err != nil {
 		return err
 	}
+	t.rename = t.rename.forTable(book.sheets[slices.Index(book.sheetFiles, book.sheetFile)])
 	for _, name := range t.unread {
 		sum.note(otherSheet, object.Clip(name, 80))
 	}

@@ -91,7 +91,7 @@ func (t workbookTable) eachPreview(f func(preview, error)) error {
 			failure = t.eachLine(book, func(_ sheetRow, l line, _ map[int]string) error { return p.add(l) })
 		}
 		seen[book.sheetFile] = true
-		p.findHeadings(t.rename.mapping)
+		p.findHeadings(t.rename.forTable(p.name).mapping)
 		f(p, rawtable.UnlessEnough(failure))
 	}
 	return err
