@@ -103,7 +103,7 @@ type FullDB interface {
 	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
 	// PendingUnjudged says what Pending and PendingEdits can't judge with a filter.
 	PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error)
-	// Summary writes a line of NDJSON for each group of matching records, in order: each key's value, and "records".
+	// Summary writes a line of NDJSON for each group of matching records, in order: each key's value, "records", and any sums.
 	Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error)
 	// Overview returns what a map needs of the matching records. Like a count, a summary and FieldTypes, it fetches only
 	// its answer, on the signed word of two stations.
@@ -126,6 +126,14 @@ type FullDB interface {
 	Update(ctx context.Context, u Update) (CorrectionResult, error)
 	// Delete is Update, but deletes the records.
 	Delete(ctx context.Context, s Selection) (CorrectionResult, error)
+	// LogWith is Log of one member's commits, or of those that an earlier root lacks.
+	LogWith(ctx context.Context, q LogQuery) ([]CommitInfo, error)
+	// Review says what each member has committed that the head has and a root lacks. If since is empty, that is the root
+	// which this peer last published, or else the beginning.
+	Review(ctx context.Context, since string) (Review, error)
+	// Changes writes lines as Diff does, up to the newest settled root, which it returns for the next call to go on from.
+	// They are all the changes only if the error is nil. It hands nothing over, and leaves the head where it is.
+	Changes(ctx context.Context, q ChangesQuery, w io.Writer) (ChangesResult, error)
 	// DiffWith is Diff with a filter. With Stat it returns counts, and writes nothing.
 	DiffWith(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error)
 	// SyncToFile writes the pending and carried commits, signed as they are. It needs no link, and they stay aboard.

@@ -77,8 +77,8 @@ func (db *Reader) eachLineage(ctx context.Context, c SearchCheck, filter index.F
 	if err != nil {
 		return err
 	}
-	for _, g := range t.Groups() {
-		f(splits.PlacesOf(func(field string) string { return g.Values[slices.Index(splits.Fields, field)] }))
+	for g := range t.Groups() {
+		f(splits.PlacesOf(func(field string) string { return string(g.Values[slices.Index(splits.Fields, field)]) }))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -53,6 +54,20 @@ func (m *Matcher) Facets() (facets []Facet) {
 	return facets
 }
 
+// OnlyFields returns the fields of a matcher that reads nothing else of a record, not even its id. Otherwise it returns nil.
+func (m *Matcher) OnlyFields() (fields []record.Name) {
+	if m.scoped || len(m.taxa) > 0 || slices.ContainsFunc(m.conditions, func(c condition) bool { return c.ofID }) {
+		return nil
+	}
+	for _, f := range m.Facets() {
+		if f.Fields == nil {
+			return nil
+		}
+		fields = append(fields, f.Fields...)
+	}
+	return slices.CompactFunc(sortedNames(fields), func(a, b record.Name) bool { return a.Compare(b) == 0 })
+}
+
 // facet has short hashes for values, as a segment may have thousands of events with long ids. For a series they are of
 // the ids without their digits.
 func (c membership) facet() Facet {
@@ -82,16 +97,18 @@ func (c membership) facet() Facet {
 
 func (c *condition) facet() Facet {
 	fields := sortedNames(c.forms)
-	if c.listed {
+	if c.listed || c.IsMeasured() {
 		fields = nil // a list may have any name
 	}
 	return Facet{
 		Name: fmt.Sprintf("field %q", c.forms), Fields: fields,
 		Values: func(s record.State, f func([]byte)) {
-			if value := c.valueOf(s); !value.IsNull() {
+			if value := c.Own(s); !value.IsNull() {
 				f(textOf(value))
 			} else if c.listed {
 				c.eachListed(s, f)
+			} else if c.IsMeasured() {
+				c.Each(s, func(r Reading) { f(textOf(r.Value)) })
 			}
 		},
 		MayHold: func(text []byte) bool { return c.holdsOf(text, true) || c.holdsOf(text, false) },

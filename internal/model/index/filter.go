@@ -120,6 +120,8 @@ func Doubts(f Filter) (doubts []string) {
 		if slices.Contains(DepthFields[:], c.name) {
 			doubts = append(doubts, fmt.Sprintf("records may have their depth in another field than %q; "+
 				"a condition on %s goes by whichever they have", c.name, Depth))
+		} else if c.IsMeasured() {
+			doubts = append(doubts, fmt.Sprintf("%q must be a measurementType as the records spell it, or a measurementTypeID", c.kind))
 		} else if !c.ofID && !record.IsTerm(c.name) {
 			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.name))
 		}
@@ -137,7 +139,7 @@ func compileScope(f Filter) (*Matcher, error) {
 	if len(f.WKT)+len(f.BBox)+len(f.From)+len(f.To) > maxScopeText {
 		return nil, op.BadInput("the area and dates may have %d MiB of text at most; give a simpler area", maxScopeText>>20)
 	}
-	m := &Matcher{scope: scope{idFrom: []byte(max(f.IDFrom, "\x00"))}} // no id is empty
+	m := &Matcher{scoped: f.HasScope(), scope: scope{idFrom: []byte(max(f.IDFrom, "\x00"))}} // no id is empty
 	if f.IDTo != "" {
 		m.scope.idTo = []byte(f.IDTo)
 	}
