@@ -29,6 +29,7 @@ x-lists: # of parameters that several operations share
     - &id_from {$ref: "#/components/parameters/id_from"}
     - &id_to {$ref: "#/components/parameters/id_to"}
     - &where {$ref: "#/components/parameters/where"}
+    - &missing {$ref: "#/components/parameters/missing"}
     - &absences {$ref: "#/components/parameters/absences"}
     - {$ref: "#/components/parameters/datetime"}
     - {$ref: "#/components/parameters/scientificName"}
@@ -56,7 +57,7 @@ paths:
       operationId: query
       summary: The records of one root that match every filter given.
       parameters:
-        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
          {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. _depth is the depths that min_depth and max_depth go by. Needs a limit of at most 10,000.", schema: {type: string}},
@@ -88,13 +89,14 @@ paths:
             text/plain: {}
             application/vnd.apache.parquet: {}
             application/zip: {}
+        "206": {description: "A range of the answer that was made for the last HEAD of this address, with its ETag."}
         default: *error
   /api/map:
     get:
       operationId: map
       summary: A query's answer reduced for a map, as points if there are at most 2,000 and otherwise as a density grid.
       parameters:
-        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
          {name: cell, in: query, description: "The width of a cell in degrees. Doubled until there are at most 8,000.",
           schema: {type: number, default: 1, minimum: 0.000001, maximum: 360}}]
       responses:
@@ -125,7 +127,7 @@ paths:
     get:
       operationId: checklist
       summary: How many matching records have each scientific name, as it is spelled.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
         {name: by_year, in: query, description: A line for each name and year., schema: {type: boolean}}]
       responses:
         "200":
@@ -159,13 +161,19 @@ paths:
   /api/summary:
     get:
       operationId: summary
-      summary: How many matching records fall in each group.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
-        {name: by, in: query, required: true, description: "Keys, with commas between them: year, month, cell:DEGREES, _absent or a field's name.",
-         schema: {type: array, items: {type: string}}}]
+      summary: How many matching records fall in each group, and what their numbers come to.
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
+        {name: by, in: query, description: "Keys, with commas between them: year, month, cell:DEGREES, _absent, measurement:TYPE, measurementUnit:TYPE or a field's name.",
+         schema: {type: array, items: {type: string}}},
+        {name: sum, in: query, description: "Fields to add up exactly, with commas between them. A field may be measurement:TYPE.", schema: {type: array, items: {type: string}}},
+        {name: mean, in: query, description: Fields to give the mean of., schema: {type: array, items: {type: string}}},
+        {name: min, in: query, description: Fields to give the least value of., schema: {type: array, items: {type: string}}},
+        {name: max, in: query, description: Fields to give the greatest value of., schema: {type: array, items: {type: string}}}]
       responses:
         "200":
           description: The groups, in order. Each has every key under its own name, with null for what its records lack.
+            sum, mean, min and max are objects with a number or null under each field. _n has how many numbers there were, _unit
+            their unit, and _not_numbers how many values were left out.
           content:
             application/json:
               schema:
@@ -200,7 +208,7 @@ paths:
     get:
       operationId: credits
       summary: The title, licence and citation of each data set that a matching record was imported with, and the terms that records state.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
         &partial {name: partial, in: query, description: "Take a part of the answer, which says that it is one, in place of 503.", schema: {type: boolean}}]
       responses:
         "200":
@@ -223,7 +231,7 @@ paths:
     get:
       operationId: flaws
       summary: The values of matching records that can't be right.
-      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
         {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1, default: 1000}},
         &skip {name: skip, in: query, description: How many to pass over before those that are listed., schema: {type: integer, minimum: 0}}]
       responses:
@@ -396,7 +404,7 @@ paths:
     get:
       operationId: pending
       summary: The records that unsettled commits touch. A deleted one matches only if there is no filter.
-      parameters: [*timeout, *limit, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *limit, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
         {name: after, in: query, description: List and count only the records after this id., schema: {type: string}}]
       responses:
         "200":
@@ -413,7 +421,7 @@ paths:
     get:
       operationId: pendingEdits
       summary: The unsettled commits, as pending --edits prints them. Any member can POST that to /api/commit, to rescue them.
-      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences]
       responses:
         "200":
           description: A header line for each commit, and then its edits of the matching records. It is empty if there are none.
@@ -422,8 +430,10 @@ paths:
   /api/log:
     get:
       operationId: log
-      summary: The latest commits, newest first. 50 by default.
-      parameters: [*timeout, *root, *limit, *partial]
+      summary: The latest commits, newest first. 50 by default, or with since all.
+      parameters: [*timeout, *root, *limit, *partial,
+        {name: author, in: query, description: "Only those of the member with this name or id.", schema: {type: string}},
+        {name: since, in: query, description: Only those that this root lacks., schema: {type: string}}]
       responses:
         "200":
           description: The commits.
@@ -442,7 +452,7 @@ paths:
       parameters:
         [*timeout, *limit, *skip, *partial, {name: from, in: query, required: true, schema: {type: string}},
          {name: to, in: query, description: The head by default., schema: {type: string}},
-         *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+         *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences,
          {name: date_from, in: query, description: What from is in a query., schema: {type: string}},
          {name: date_to, in: query, description: What to is in a query., schema: {type: string}},
          {name: stat, in: query, description: "Give added, removed, changed and fields, in place of changes and count.", schema: {type: boolean}}]
@@ -475,6 +485,57 @@ paths:
                         after: {type: object, nullable: true}
                         unseen: {type: string, enum: [before, after], description: "The side that is left out, as it is not aboard."}
         default: *error
+  /api/changes:
+    get:
+      operationId: changes
+      summary: The records that differ between a root and the newest settled one, and match every filter given at either.
+      parameters: [*timeout, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences, *aboard,
+        {name: since, in: query, description: "The root of the last answer. Without it, every record is new.", schema: {type: string}},
+        {name: wait, in: query, description: "How long to wait for a newer root, such as 30s, and at most 55s.", schema: {type: string}}]
+      responses:
+        "200":
+          description: All the changes, in order of id, and the root to give next time.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [changes, count, root]
+                properties:
+                  root: *hash
+                  count: *count
+                  changes: {type: array, items: {type: object, required: [id, before, after]}}
+        default: *error
+  /api/review:
+    get:
+      operationId: review
+      summary: What each member has committed that the head has and a root lacks.
+      parameters: [*timeout,
+        {name: since, in: query, description: "By default the root that this peer last published, or else the beginning.", schema: {type: string}}]
+      responses:
+        "200":
+          description: The members, the latest first. The records that a member has edited count by how they differ between the two roots.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [since, root, hand_ins]
+                properties:
+                  since: *hash
+                  root: *hash
+                  stale: *stale
+                  unjudged: *unjudged
+                  hand_ins:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [peer, commits, first, last, added, changed, removed, breaches]
+                      properties: {peer: {type: string}, name: {type: string}, yours: {type: boolean}, commits: {type: integer},
+                        first: {type: string, format: date-time}, last: {type: string, format: date-time},
+                        added: {type: integer}, changed: {type: integer}, removed: {type: integer}, breaches: {$ref: "#/components/schemas/Breaches"}}
+        default: *error
   /api/members:
     get:
       operationId: members
@@ -496,7 +557,7 @@ paths:
     get:
       operationId: measure
       summary: How much keeping a filter would take, without downloading its records.
-      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *species, *taxon, *stated_only, *aboard, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences]
       responses:
         "200":
           description: An estimate.
@@ -568,13 +629,14 @@ paths:
   /api/revert:
     post:
       operationId: revert
-      summary: Commit the undoing of the commit, import or revert that returned a root.
+      summary: Commit the undoing of the commit, import or revert that returned a root, or of all the commits of an author that the root since lacks.
       parameters: [*timeout]
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, required: [root], properties: {root: {type: string}, message: {type: string}, ask: *ask,
+            schema: {type: object, additionalProperties: false, oneOf: [{required: [root]}, {required: [author, since]}],
+              properties: {root: {type: string}, author: {type: string}, since: {type: string}, message: {type: string}, ask: *ask,
               anyway: {type: boolean, description: "Take a root that another command may have returned too: that of a commit which an older version made, or the settled root of another station's import. Also undo all of a rescue that doesn't say which commits were only carried."}}}
       responses:
         "200":
@@ -588,6 +650,7 @@ paths:
                 properties:
                   root: *hash
                   edits: {type: integer}
+                  commits: {type: integer, description: "How many were undone, if they were given by their author."}
                   left_alone_count: *count
                   unjudged: *unjudged
                   out_of_reach: {type: integer, description: "How many of those records were left because no station is in reach. The same request in port undoes them."}
@@ -914,6 +977,7 @@ components:
       style: form
       explode: false
       schema: *string
+    missing: {name: missing, in: query, description: "A field that the record lacks, or has blank. It may be measurement:TYPE.", schema: {type: array, items: {type: string}}}
     absences: {name: absences, in: query, description: Whether to list the records of something that was not found., schema: {type: string, default: include, enum: [include, exclude, only]}}
     scientificName: {name: scientificName, in: query, description: Exactly this name., schema: *string}
     f: {name: f, in: query, description: "Ignored, as every answer is JSON.", schema: *string}

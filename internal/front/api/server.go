@@ -84,6 +84,7 @@ type server struct {
 	Options
 	views   views
 	tickets tickets
+	held    heldAnswers
 }
 
 // A route is one operation of openapi.yaml.
@@ -106,7 +107,7 @@ func (s *server) routes() []route {
 			"title", "abstract", "creator", "email", "licence", "citation", "core"), s.query},
 		{"GET /api/map", with("root", "cell"), s.overview},
 		{"GET /api/checklist", with("root", "by_year"), s.checklist},
-		{"GET /api/summary", with("root", "by"), s.summary},
+		{"GET /api/summary", with("root", "by", "sum", "mean", "min", "max"), s.summary},
 		{"POST /api/taxa/import", []string{"name", "message"}, s.importTaxa},
 		{"GET /api/credits", with("root", "partial"), s.credits},
 		{"GET /api/flaws", with("root", "limit", "skip"), s.flaws},
@@ -122,8 +123,10 @@ func (s *server) routes() []route {
 		{"GET /api/conflicts", []string{"root", "limit", "skip", "id", "partial", "choices"}, s.conflicts},
 		{"GET /api/pending", with("limit", "after"), s.pending},
 		{"GET /api/pending/edits", with(), s.pendingEdits},
-		{"GET /api/log", []string{"root", "limit", "partial"}, s.commits},
+		{"GET /api/log", []string{"root", "author", "since", "limit", "partial"}, s.commits},
 		{"GET /api/diff", diffParams(), s.diff},
+		{"GET /api/review", []string{"since"}, s.review},
+		{"GET /api/changes", with("since", "wait"), s.changes},
 		{"GET /api/members", []string{"partial"}, s.members},
 		{"GET /api/measure", with(), s.measure},
 		{"POST /api/commit", nil, s.commit},
@@ -181,8 +184,10 @@ func (r *reply) result(v any, err error) error {
 
 func (s *server) handle(rt route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.held.serveRange(w, r) {
+			return
+		}
 		out := &reply{header: http.Header{}}
-		defer out.Close()
 		ctx, err := checkParams(r, rt.params)
 		if err == nil {
 			err = rt.handler(out, r.WithContext(ctx))
@@ -191,6 +196,12 @@ func (s *server) handle(rt route) http.Handler {
 		if err == nil {
 			body, err = out.Reader()
 		}
+		if err == nil && r.Method == http.MethodHead && r.URL.Path == "/api/query" {
+			if err = s.held.hold(w, r, out, body); err == nil {
+				return
+			}
+		}
+		defer out.Close()
 		if err != nil {
 			s.fail(w, r, err)
 			return

@@ -57,7 +57,7 @@ func (r attempt) sift(ctx context.Context, segment prolly.Subtree) (a Answer, er
 	} else {
 		a, err = r.locate(ctx, segment, m, within)
 	}
-	if err == nil {
+	if err == nil && (a.Sums == nil || len(a.Sums.Groups)+len(a.Sums.Copies) < maxCached) {
 		r.answers.put(key, history.Marshal(a))
 	}
 	return a, err
@@ -101,21 +101,27 @@ func (r *run) place(ctx context.Context, a Answer) (Answer, error) {
 	if err == nil {
 		err = t.Place(func(keys prolly.Keys, f func(int, record.State)) error { return r.lookUp(ctx, keys, f) })
 	}
-	return Answer{Sums: new(t.Sums(speciesOfASegment))}, err
+	return Answer{Sums: new(t.Unsorted(speciesOfASegment))}, err
 }
 
 func (r attempt) count(ctx context.Context, segment prolly.Subtree, m *index.Matcher) (Answer, error) {
+	if n, ok, err := r.countByValues(ctx, segment, m); ok || err != nil {
+		return Answer{Sums: &tally.Sums{Records: n}}, err
+	}
 	t, _ := tally.New(*r.Tally) // prepare has checked it
-	err := r.scan(ctx, segment, m.Facets(), func(_ *prolly.Subtree, id []byte, s record.State) error {
-		if r.excepted(id) {
-			return nil
-		}
-		return t.AddIfMatch(m, id, s)
+	defer t.Release()
+	err := t.InBatches(func() error {
+		return r.scan(ctx, segment, m.Facets(), func(_ *prolly.Subtree, id []byte, s record.State) error {
+			if r.excepted(id) {
+				return nil
+			}
+			return t.AddIfMatch(m, id, s)
+		})
 	})
 	if t.Records+t.AtEdge.N == 0 && len(t.Cut()) == 0 {
 		return Answer{}, err
 	}
-	return Answer{Sums: new(t.Sums(speciesOfASegment))}, err
+	return Answer{Sums: new(t.Unsorted(speciesOfASegment))}, err
 }
 
 func (r attempt) locate(ctx context.Context, segment prolly.Subtree, m *index.Matcher, within []string) (a Answer, err error) {
