@@ -33,7 +33,7 @@ Its scenarios are text files, like the sequencer's. They took the place of 14 te
 
 ## What it gained, and didn't
 **The product did not shrink.** Without comments and imports, `custody` went from 7,995 lines to about 8,400. The machine takes more to say than the loops did, as a place in a
-loop has become a field. Its reward is that all of it runs in a quarter of a second, and in the simulator.
+loop has become a field. Its reward is that its scenarios run in a quarter of a second, and that it can be tried on random events.
 
 `Custodian` has 29 methods of its own. The largest of its parts, the registry of claims and tokens, has 61. Copies, their checks and the marks are packages.
 
@@ -41,6 +41,20 @@ Speed was not the aim, and was not measured. The checkpoint no longer waits a se
 
 **Not done:** one request to read a copy. `vouch`, and the second pass of `verify --all-copies`, still ask apart. The second needs an answer and a report of progress for each segment,
 so joining them would have saved about ten lines.
+
+## In the simulator
+[A patch](trials/custody-in-the-simulator.patch) on `6d5a11ef` has the simulator run the machine in place of its rewrite. It adds two checks: no checkpoint moves with a segment lacking, and no machine is left open.
+**It is not in the tree, as two tests with fixed seeds fail with it.** Any change moves the dice, and both tests miss their limits about as often without it:
+
+| Test | Its own seeds, before; with the patch | Other seeds that miss the limit, before; with it |
+|---|---|---|
+| A new custodian is given no small job: at most a tenth fetched | 8 of 97; 13 of 101 | 15 of 24; 15 of 24 |
+| Another station can't reach the sequencer: at most 18 s more | 15.3 s; 19.0 s | 4 of 48; 3 of 48 |
+
+In the second, over 72 seeds, large calls took 7.0 s more on average before, and 9.6 with the patch. That may be more than chance, and was not traced.
+
+The real station is not ready while it has not caught up, as after a change of roster. When the simulator did likewise, the sides were drawn again and again in those seconds, and twice as many small jobs
+had to fetch their segments. The patch leaves that out, as the rewrite did.
 
 ## Wrong guesses
 - **That a root which is not open can be a replay's base.** Damage is found in the middle of a round, when older roots with the same segment are closed already. The replay then found nothing
