@@ -76,6 +76,7 @@ func TestFigures(t *testing.T) {
 		"a unit and none": {x, []string{measured("", `1,"measurementUnit":"cm"`, `2`)}, "null null null null mixed_units"},
 		"units by id":     {x, []string{measured("", `1,"measurementUnitID":"ULCM"`, `2,"measurementUnitID":"UXMM"`)}, "null null null null mixed_units"},
 		"a flat table":    {x, []string{`{"measurementType":"x","measurementValue":4}`, `{"measurementType":"y","measurementValue":5}`}, "4 4 4 4"},
+		"respelt types":   {x, []string{`{"measurements":[{"measurementType":"\u0078","measurementValue":1}]}`, "{\"measurements\":[{\"measurementType\":\"x\u200b\",\"measurementValue\":2}]}"}, "3 1.5 1 2"},
 		"equal fish":      {x, []string{measured("", "7"), measured("", "7")}, "14 7 7 7"},
 		"an event's":      {x, []string{measured("", "7"+haul), measured("", "7.0"+haul), measured("", `7,"eventID":"other"`)}, "14 7 7 7"},
 		"replicates":      {x, []string{measured("", "7"+haul, "7"+haul, "1"), measured("", "7"+haul, "7"+haul)}, "15 5 1 7"},
