@@ -77,19 +77,37 @@ func (s *fieldSet) has(name string) bool {
 	return matchAll(found)
 }
 
+// madeID matches the end of one.
+var madeID = regexp.MustCompile(`:[0-9a-f]{16}(#\d+)*$`)
+
+var typeField = record.NameOf("measurementType")
+
+// isLooseMeasurement reports whether a record's own fields are those of a measurement that is withheld.
+func (s *fieldSet) isLooseMeasurement(list []byte) bool {
+	for it := record.Iterate(list); it.Next() && it.Name.Compare(typeField) <= 0; {
+		if bytes.Equal(it.Name, typeField) {
+			return matchAll(s.measurements[fold(string(it.Value.Unescaped(nil)))])
+		}
+	}
+	return false
+}
+
 // leastTelling is the shortest value that an id isn't taken to have by chance.
 const leastTelling = 3
 
 // strip returns a list without the set's fields, and without unset ones. telling says that the id would give one of them away.
 func (s *fieldSet) strip(id, list []byte) (kept []byte, telling bool) {
-	kept, telling = make([]byte, 0, len(list)), s.ofMadeIDs
+	kept, telling = make([]byte, 0, len(list)), s.ofMadeIDs && madeID.Match(id)
+	loose := len(s.measurements) > 0 && s.isLooseMeasurement(list)
 	for it := record.Iterate(list); it.Next(); {
 		switch value := it.Value; {
 		case value.IsNull():
 		case len(s.measurements) == 0:
 			kept = record.AppendField(kept, it.Name, value)
+		case loose && !bytes.Equal(it.Name, rules.MeasurementsField) && strings.HasPrefix(it.Name.String(), "measurement"):
 		case s.has(it.Name.String()):
 			telling = telling || len(value.Bytes) >= leastTelling && bytes.Contains(id, value.Unescaped(nil))
+		case s.isNamedIn(it.Name, value):
 		case mayBeNested(value.Bytes):
 			kept = record.AppendField(kept, it.Name, record.TextOfJSON([]byte(s.stripJSON(gjson.ParseBytes(value.AppendJSON(nil))))))
 		default:
@@ -97,6 +115,28 @@ func (s *fieldSet) strip(id, list []byte) (kept []byte, telling bool) {
 		}
 	}
 	return kept, telling
+}
+
+var propertiesField = record.NameOf("dynamicProperties")
+
+// isNamedIn reports whether a text has properties in some other form than JSON, such as "a=1; b=2", and names one of the set.
+func (s *fieldSet) isNamedIn(field record.Name, value record.Text) bool {
+	if !value.Quoted || !bytes.Equal(field, propertiesField) && !bytes.ContainsAny(value.Bytes, "={") {
+		return false
+	}
+	text := string(value.Unescaped(nil))
+	if gjson.Valid(text) && gjson.Parse(text).Type == gjson.JSON {
+		return false
+	}
+	text = fold(text)
+	for _, byName := range []map[string][]*fieldRule{s.rules, s.measurements} {
+		for name, rules := range byName {
+			if strings.Contains(text, name) {
+				return matchAll(rules)
+			}
+		}
+	}
+	return false
 }
 
 // mayBeNested is true of a list or an object, and of a string that has one, as a table's cell or dynamicProperties may.

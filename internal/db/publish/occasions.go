@@ -1,12 +1,11 @@
 package publish
 
 import (
-	"cmp"
 	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,86 +16,7 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// A record gives away the place of a protected one if they share an occasion. A protected record has these:
-//
-//   - its event, with all that lies under that;
-//   - the records of the events above its own, but not of the others under those, or one skate would blur a whole cruise;
-//   - its position, within its parent event, as the samples of a station inherit one;
-//   - its position on its day, as a haul may have no id, or several.
-
-// An occasion is the hash of one of those.
-type occasion = xxh3.Uint128
-
-// A whereabouts is what a record's occasions are made of.
-type whereabouts struct {
-	events   []string // its own, its parent, and those above. The first two may be empty
-	lon, lat int64
-	placed   bool
-	day      int64
-}
-
-func whereaboutsOf(s record.State) (w whereabouts) {
-	w.events = index.EventsOf(s)
-	for i, id := range w.events {
-		w.events[i] = spelling.Normal(id)
-	}
-	w.lon, w.lat, w.placed = index.Microdegrees(s)
-	if start, dated := index.Start(s); dated {
-		w.day = int64(start.Year())<<9 | int64(start.YearDay())
-	}
-	return w
-}
-
-const underEvent, ofEvent, placeInEvent, placeOnDay = 'u', 'o', 'e', 'd'
-
-func (w whereabouts) occasion(kind byte, event string) occasion {
-	key := append(make([]byte, 0, 128), kind)
-	if kind == placeInEvent || kind == placeOnDay {
-		key = append(strconv.AppendInt(append(strconv.AppendInt(key, w.lon, 36), ' '), w.lat, 36), ' ')
-	}
-	if kind == placeOnDay {
-		key = strconv.AppendInt(key, w.day, 36)
-	}
-	return xxh3.Hash128(append(key, event...))
-}
-
-// eachProtected passes f the occasions of a protected record. The records of each are found by its event, if f gets one, or else by its position.
-func (w whereabouts) eachProtected(f func(_ occasion, event string)) {
-	events := slices.DeleteFunc(slices.Clone(w.events), func(id string) bool { return id == "" })
-	for i, id := range events {
-		if i == 0 {
-			f(w.occasion(underEvent, id), id)
-		} else {
-			f(w.occasion(ofEvent, id), id)
-		}
-		if i == 1 && w.placed {
-			f(w.occasion(placeInEvent, id), "")
-		}
-	}
-	if w.placed {
-		f(w.occasion(placeOnDay, ""), "")
-	}
-}
-
-// eachShared passes f the occasions that a record is of.
-func (w whereabouts) eachShared(f func(occasion)) {
-	own := cmp.Or(w.events...)
-	for _, id := range w.events {
-		if id == "" {
-			continue
-		} else if id == own {
-			f(w.occasion(ofEvent, id))
-		}
-		if f(w.occasion(underEvent, id)); w.placed {
-			f(w.occasion(placeInEvent, id))
-		}
-	}
-	if w.placed {
-		f(w.occasion(placeOnDay, ""))
-	}
-}
-
-// A guard counts an occasion's protected records, by the cell that each asks for.
+// A guard counts the records that protect an occasion, by the cell that each asks for.
 type guard map[microdegrees]int64
 
 func (g guard) cell() (largest microdegrees) {
@@ -116,11 +36,13 @@ type occasions struct {
 	store          *chunk.Store
 	guarded, exact string // prefixes of those notes, and of the occasions of former public records
 
-	was, now map[occasion]guard // the second has only those that have been counted
-	afresh   bool               // was has all, and now starts from nothing
-	former   map[occasion]bool  // to be noted as exact
-	finders  map[occasion]finder
-	err      error
+	was, now  map[occasion]guard // the second has only those that have been counted
+	afresh    bool               // was has all, and now starts from nothing
+	former    map[occasion]bool  // to be noted as exact
+	finders   map[occasion]finder
+	searched  map[finder]bool
+	spellings *hashSet // of the ids of all events that have been published from
+	err       error
 }
 
 // A finder leads to an occasion's records.
@@ -131,7 +53,8 @@ type finder struct {
 
 func newOccasions(store *chunk.Store, atlas string) *occasions {
 	return &occasions{
-		store: store, guarded: "guarded/" + atlas + "/", exact: "exact/" + atlas + "/",
+		store: store, guarded: guardsPrefix + atlas + "/", exact: formerPrefix + atlas + "/",
+		spellings: &hashSet{store: store, prefix: spellingsPrefix + atlas + "/"}, searched: map[finder]bool{},
 		was: map[occasion]guard{}, now: map[occasion]guard{}, former: map[occasion]bool{}, finders: map[occasion]finder{},
 	}
 }
@@ -143,7 +66,7 @@ func keyOf(prefix string, at occasion) string {
 
 // startAfresh is for a run that counts every record.
 func (o *occasions) startAfresh() error {
-	o.afresh = true
+	o.afresh, o.spellings.afresh = true, true
 	return o.store.ScanMeta(o.guarded, func(key string, value []byte) error {
 		var at occasion
 		var g guard
@@ -166,20 +89,17 @@ func (o *occasions) last(at occasion) guard {
 	return g
 }
 
-// count adds n protected records, unless their cell is 0. One with a conflict guards the occasions of every side.
-func (o *occasions) count(s record.State, cell microdegrees, n int64) {
+// count adds n guards, unless their cell is 0. A record with a conflict guards the occasions of every side.
+func (o *occasions) count(s record.State, each occasionsFunc, cell microdegrees, n int64) {
 	if cell == 0 {
 		return
 	}
 	for _, side := range sidesOf(s) {
-		w := whereaboutsOf(side)
-		w.eachProtected(func(at occasion, event string) {
+		each(whereaboutsOf(side), func(at occasion, way finder) {
 			if o.now[at] == nil {
 				if o.now[at] = (guard{}); !o.afresh {
 					maps.Copy(o.now[at], o.last(at))
-					if o.finders[at] = (finder{event: event}); event == "" {
-						o.finders[at] = finder{lon: w.lon, lat: w.lat}
-					}
+					o.finders[at] = way
 				}
 			}
 			if o.now[at][cell] += n; o.now[at][cell] == 0 {
@@ -209,33 +129,71 @@ func sidesOf(s record.State) []record.State {
 	return sides
 }
 
-// cellOf returns the largest cells that a record's occasions ask for.
-func (o *occasions) cellOf(s record.State) (c cells, ofSome bool) {
-	whereaboutsOf(s).eachShared(func(at occasion) {
-		was := o.last(at)
-		now, counted := o.now[at]
-		if !counted && !o.afresh {
-			now = was
-		}
-		c, ofSome = cells{max(c.was, was.cell()), max(c.now, now.cell())}, true
-	})
+// widened returns the larger of some cells and an occasion's.
+func (o *occasions) widened(c cells, at occasion) cells {
+	was := o.last(at)
+	now, counted := o.now[at]
+	if !counted && !o.afresh {
+		now = was
+	}
+	return cells{max(c.was, was.cell()), max(c.now, now.cell())}
+}
+
+// cellOf returns the largest cells that some of a record's occasions ask for.
+func (o *occasions) cellOf(s record.State, by kinds) (c cells, ofSome bool) {
+	w := whereabouts{}
+	if by == byEvent {
+		w.events = eventsOf(s)
+	} else {
+		w = whereaboutsOf(s)
+	}
+	w.eachShared(by, func(at occasion) { c, ofSome = o.widened(c, at), true })
 	return c, ofSome
+}
+
+// spellingBits of an event's hash are of how its id is written. The others are of the folded id.
+const spellingBits = 24
+
+func spellingOf(id string) uint64 {
+	return xxh3.HashString(foldEvent(id))<<spellingBits | xxh3.HashString(spelling.Normal(id))>>(64-spellingBits)
+}
+
+// noteSpellings remembers the ids of a record's events.
+func (o *occasions) noteSpellings(s record.State) {
+	for _, id := range eventsOf(s) {
+		o.spellings.add(spellingOf(id))
+	}
+}
+
+// mayHaveRecords reports whether an event had any at an earlier run, which spares a new haul its search. A search finds
+// an id only as it is written, so if one was written otherwise, every record must be read.
+func (o *occasions) mayHaveRecords(id string) (some bool) {
+	own := spellingOf(id)
+	for _, hash := range o.spellings.earlier(own) {
+		if hash>>spellingBits != own>>spellingBits {
+			continue
+		} else if some = true; hash != own || strings.ContainsAny(id, "\U0010FFFE\U0010FFFF") { // which mean something else in a filter
+			o.err = errWhole
+		}
+	}
+	return some
 }
 
 // eventsAtOnce bounds a filter.
 const eventsAtOnce = 10_000
 
-// changedFilters find the records of the occasions whose cells have changed, and few others.
+// changedFilters find the records of the occasions whose cells have changed, of those that were counted since the last call.
 func (o *occasions) changedFilters() (filters []index.Filter) {
-	found := map[finder]bool{}
 	var events []string
-	for at, g := range o.now {
-		f := o.finders[at]
-		if g.cell() == o.was[at].cell() || found[f] {
+	defer clear(o.finders)
+	for at, f := range o.finders {
+		if o.now[at].cell() == o.was[at].cell() || o.searched[f] {
 			continue
 		}
-		if found[f] = true; f.event != "" {
-			events = append(events, f.event)
+		if o.searched[f] = true; f.event != "" {
+			if o.mayHaveRecords(f.event) {
+				events = append(events, f.event)
+			}
 			continue
 		}
 		west, south := microdegrees(f.lon), microdegrees(f.lat)
@@ -251,8 +209,8 @@ func (o *occasions) changedFilters() (filters []index.Filter) {
 // noteFormer remembers the occasions that an exact public record has left, as the public history still has it there.
 func (o *occasions) noteFormer(was, now record.State) {
 	var kept []occasion
-	whereaboutsOf(now).eachShared(func(at occasion) { kept = append(kept, at) })
-	whereaboutsOf(was).eachShared(func(at occasion) {
+	whereaboutsOf(now).eachShared(byAll, func(at occasion) { kept = append(kept, at) })
+	whereaboutsOf(was).eachShared(byAll, func(at occasion) {
 		if !slices.Contains(kept, at) {
 			o.former[at] = true
 		}
@@ -278,6 +236,7 @@ func (o *occasions) saveFormer(b *chunk.Batch) {
 }
 
 func (o *occasions) save(b *chunk.Batch) {
+	o.spellings.save(b)
 	for at := range o.was {
 		if _, counted := o.now[at]; o.afresh && !counted {
 			b.Delete(keyOf(o.guarded, at))
