@@ -20,6 +20,32 @@ It ignores `_lists=false`, which would widen it, and so mislead the test of whet
 the North Sea survey's abundance and biomass by species, and its 21 numeric measurements of events; the eDNA reads, the Argos latitudes and the seagrass
 depths; and `organismQuantity` of the 2 million records, in 16,384 groups.
 
+## What counts cost
+The figures are CPU seconds of one command, in the folder of an only station that is not serving, on `fleet gen records --seed 1`. The machine was shared, and
+runs of one build differ by a fifth. [The benchmarks](../docs/benchmarks.md#counts-and-sums) have the last alternate runs.
+
+**By species and year the target was 1.5 s, and it is missed: 1.8.** Reading and checking the leaves takes 0.55 of that. The segments have 982,000 groups between them,
+so nearly every other record makes a new one.
+
+| Step | Seconds | Load | Note |
+|---|---|---|---|
+| A map of strings, sorted by parsing JSON in each comparison | 6.5 to 7.0 | 30 to 50 | |
+| A dictionary for each key, in Go's maps; rows sorted by counting | 3.6 | 150 | Only 16,000 values are compared. Most of the rest was misses of the cache, and maps growing |
+| One open table without pointers, reused between segments; no sort for a segment; a prefetch in merges | 2.3 to 2.5 | 30 | The parts were tried at a load of 200 to 300, where they could not be told apart |
+| 32 lookups at a time, for records too | 1.8 to 1.9 | 50 | Each had waited for memory three times in a row |
+| Copying a string with no escapes as it is | The same | 40 | Dropped |
+
+**By a field with no index the target was 0.3 s. It is 0.06 for every count but the first, which takes 0.8.** A segment's histogram of that field answers any
+bound. In memory alone that helps no command in a folder that nobody serves, so a station writes its summaries to a file when it closes.
+
+The first count could skip the other columns of each leaf. By the profile that would take about 0.3 s. It was not built, as a leaf's hash or fingerprint covers all its
+columns, and a custodian's copies must be checked. Histograms serve only conditions on the standard's fields, depths, data sets and events, with up to some 4,000 values in a
+segment. Any other field may be in a list.
+
+**Sums.** Two by year take 1.7 s. A mean by species and year takes 4.4, as each figure has 150 bytes, and is coded and merged twice. Pages of figures, and comparing by doubles first,
+together took 0.7 from each. On 500,000 records with three measurements each, a plain field's sum takes 0.5 s and a measurement's 1.7: the list is JSON. Skipping the items that lack
+the type's text gained nothing that could be measured, and was dropped.
+
 ## Reading the API from DuckDB
 Its `httpfs` sends a `HEAD`, and then asks for ranges. Each of those made the whole answer again, and ignored the range: 32 s, where one download took 5.
 The answer of a `HEAD` is now held, and ranges are cut from it. A range that follows no `HEAD` still gets a whole answer, or a resumed download could join

@@ -43,3 +43,5 @@ save those questions, but answers only every 10 s, and for kept areas. It was no
 | `review` | 0.34 | 1.1 |
 | `changes` | 0.24 | 0.33 |
 | `revert --author --since` | 1.4 | 3.7 |
+
+With one import of 500,000 records, on the station, `review` took 2.4 s and `changes` 3.4. `revert --author` took 9.9 s, as did `revert` of that import's root.
