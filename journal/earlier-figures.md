@@ -437,6 +437,62 @@ All stay under the limit of 700 MiB. [The journal](speed-of-files.md#every-inter
   push 5% larger (`scattered`), so there is none.
 - Against Hyperbee2, at `39a7b3c` and a load of 10 to 24, the ratios were 6.8 to 8.6, and Tidewater received 0.9 MB less than at `5443211`.
 
+## 250 stations, each root made once
+These two runs had [the usual machines](../docs/scale.md#the-machines), but the boats shared a few of eight cores.
+
+The commit is `7666d2a8`. There were four copies, and 90 boats on each of six machines of eight cores. Half of the records have random ids, and scattered corrections fall among all of those.
+A burst is 80 survey and 20 scattered calls in ten seconds, with 20 small ones among them. The phases ran in this order on one fleet, so the atlas grew from 200 to 333 million records.
+
+    bench scale run --phases up,load,burst,filters,power,move,slow-thin,silent,cut,steady,end --steady-for 2m \
+        --boats 90 --ageing 100 --small-site b --shape ...
+    bench scale run --take 2 --phases herd,burst --herd 150 ...
+
+| Phase | Large calls, s | Small calls, s | Target for the worst |
+|---|---|---|---|
+| **A burst, on 200 million records** | **48 / 57** | 4.0 / 5.5 | 35 and 3: **missed** |
+| With `sync FILTERS` | 43 / 51 | 3.2 / 6.1 | 30 and 3: **missed** |
+| A tenth of the stations lose power for 45 s. [A whole group was among them](a-tenth-loses-power.md#a-later-run-lost-a-whole-group) | 124 / 133 | 55 / 69 | 10 more: **missed** |
+| One station has a tenth of its CPU, and another 1 Mbit/s | 67 / 82 | 12.5 / 20.1 | 5 and 3 more: **missed** |
+| The sequencer is paused | 60 / 69 | 5.8 / 11.9 | 10 more: **missed** by large calls |
+| A site is cut off for 50 s | 71 / 122 elsewhere, and 142 in that site | 4.7 / 8.4 | 10 more: **missed** by large calls |
+| 200 calls a minute, for two minutes | 154 / 229. One more had not ended at the step's limit | | No growing backlog, and p99 under 45: **missed** |
+| 150 boats ask for a new root and one query of 250,000 records | 12.4 / 15.5 | | 30: met, but the target is for 3,750 boats |
+| **A burst again, on 333 million** | **59 / 73** | 3.9 / 7.1 | **missed** |
+
+| What | Result | Target |
+|---|---|---|
+| Load | 472,000 records/s: 424 s, and 98 s more for the copies | 600,000: **missed** |
+| A large call's cost ashore, in the first burst and the last | 51 and 88 s of CPU, 430 and 540 MB between stations, 0.9 and 1.3 GB written | |
+| A large call's download, at most | 1.26 times its bound, in the last burst | 2 D + 1 MB: **missed** there |
+| What the busiest station sent to the 150 boats | 3.6 times the mean | 3: **missed** |
+| A station's peak memory | 661 MiB | 700: met |
+| After the steady load | All 790 peers at one root, whose log has all 1,763 acknowledged commits. `verify --ashore --all-copies` passes in 140 s | met |
+
+The judge checked 1,392 answers with 277 million records, and the promise checker the boats that edited the same records during the loss of power and the cut. Raw: [the report](../docs/scale/250-stations.txt).
+
+- [The design before](#the-run-that-took-83-s) took 60 / 83 s for a burst, with three copies, on 239 million records. Three copies were not run again.
+  Each run had other machines, and their speeds differ, so part of the difference may be theirs.
+- **The fleet settled about 90 large calls a minute.** Under 200, calls without a root rose from 164 to 303 in a minute, and the last of 400 had its root after 285 s.
+- Each burst with a fault began while the copies of the one before were unfinished, and on a larger atlas than the first. Both add to what the fault seems to cost.
+- Why the last burst was slower and dearer than the first was not traced. [What bounds the first](rehearsal.md#what-bounds-it).
+
+## 26 stations, each root made once
+The commit is `d6473f84`, with three copies, 20 million records and 48 boats. A burst is ten large calls in ten seconds, and ten small ones.
+
+    bench scale run --phases up,load,burst,power,move,slow,silent,steady,end --records 20000000 --boats 12 --burst 10 --small 10 \
+        --ageing 20 --probes 4 --giants 1 --rate 15 --steady-for 2m --small-site b --shape ...
+
+| Phase | Large calls, s | Small calls, s |
+|---|---|---|
+| A burst | 22.4 / 27.5 | 2.6 / 3.9 |
+| Two stations lose power | 28.5 / 34.6 | 2.8 / 5.6 |
+| One has a tenth of its CPU | 26.7 / 36.1 | 2.8 / 4.2 |
+| The sequencer is paused | 31.0 / 41.5 | 3.2 / 8.2 |
+| 15 calls a minute, for two minutes | 21.9 / 41.8 | |
+
+With the slow CPU and the paused sequencer, the worst call had an answer of two to three times the usual size. The next worst took 29.9 and 36.4 s.
+Two minutes are too few to show that the fleet keeps up. The load ran at 80,000 records/s, and its copies took 69 s more. Raw: [the report](../docs/scale/26-stations.txt).
+
 ## The first two rehearsals on 250 stations
 ### The first
 There were four copies, and 90 boats on each of six machines of eight cores. Half of the records have random ids, and scattered corrections fall among all of those.

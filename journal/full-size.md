@@ -5,8 +5,8 @@
 2. Do 250 stations now come through the load and a burst, and where does the time go?
 
 ## The answers
-The run was of `a518bc76`. [The manual](../docs/scale.md#the-full-size) has its command and results, and [the report](../docs/scale/full-size.txt) every table.
-That commit had passed the same phases on one machine, and a crowd of 250 stations and 3,750 boats with faults.
+The run was of `a518bc76`, and took 802 core-hours with its start. [The manual](../docs/scale.md#the-full-size) has its command and results, and [the report](../docs/scale/full-size.txt) every table.
+That commit had passed the same phases on one machine, and a crowd of 250 stations and 3,750 boats with faults. The stations' logs were copied while the first burst was being prepared.
 
 1. **In a burst, none of them is a hot spot. In the herd, the sequencer is nearly full and the witnesses fail requests, but the time goes in the query, whose bytes a few other stations send.** [Below](#hot-spots).
 2. **They come through, with no call failed, no wrong answer and no sequencer deposed.** But the load was cut short at 180 million records, and a burst takes four times its limit.
@@ -63,7 +63,9 @@ Times are seconds from the start of the step. A triple is when half, 90% and the
 | Sent, MB | 1,889; 741; 1,271 | 99; 93; 86 | 335; 127; 231 |
 
 - In the herd the witnesses served 25,000 `redeem`, and 29% of those failed or were cut off. Still, 90% of the boats had their fresh root within 3 s.
-- **Some of the sequencer's load in the herd is the measurement's.** Reading a station's metrics makes it ask for a roll call. The sequencer served 4,071 `roll`, and every other station 237.
+  That is 4,200 questions to all six, or about one for each boat. **Which requests caused them is not recorded.** The likeliest are the 3,822 `locate` and 4,347 `runs`, which a boat can't make on its proof of joining.
+- **Some of the sequencer's load in the herd is the measurement's.** The scenario reads each station's metrics every 5 s, and `all_copies` among them asks the sequencer for a roll call.
+  It was asked 4,071 times, and so called the roll of 249 stations 237 times. That is all 63,081 `roll`, and at least a fifth of its profile. Any monitor would cause the same.
 - Each join makes about five requests of every witness. The scenario therefore paces the boats, at 40 a second, and the founder's machine was still 73% busy. 3,750 at once were not tried.
 - The top nodes have no count of their own. The sequencer served 112 `walk.bulk` in the burst, and three in the herd.
 

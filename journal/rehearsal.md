@@ -27,7 +27,7 @@ One fleet at `1602e607`, with three copies, 20 million records, and 48 boats on 
 - **Copies ran at full rate during epochs.** They give way to work that the station can see, and it can't see the tunnel's.
 
 A second fleet, at `d6473f84`, had first fixes for these, and also tried the scenario's new phases. It took 11 core-hours. Nobody was benched falsely, a call moved 338 MB in place of 445 to 507,
-and the slowest of ten took 27.5 s ([the figures](../docs/scale.md#26-stations)). We took that as a sign that 250 would do well too. It was none.
+and the slowest of ten took 27.5 s ([the figures](earlier-figures.md#26-stations-each-root-made-once)). We took that as a sign that 250 would do well too. It was none.
 
 ## 250 stations: the rehearsal failed
 It took 44 minutes of 298 cores, or 219 core-hours. [The earlier figures](earlier-figures.md#the-first) have its table. No answer was wrong. To the two questions:
@@ -128,7 +128,7 @@ Two questions need 250 machines again.
 1. Do [early epochs](early-epochs.md) gain there? The model says that they lose 4 s, and a reckoning from the last run's logs that they gain up to 5. One fleet will take bursts with and without them in turn, and no other phase.
 2. With that choice made, does the rehearsal pass?
 
-One fleet answered both, as there was no time for a second. It took 262 core-hours. **Early epochs gain nothing there, and the rehearsal failed again, so the full size was not run.** [The figures](../docs/scale.md#250-stations).
+One fleet answered both, as there was no time for a second. It took 262 core-hours. **Early epochs gain nothing there, and the rehearsal failed again, so the full size was not run.** [The figures](earlier-figures.md#250-stations-each-root-made-once).
 
 | Burst | Early epoch, from four tenths of the edits | Edits left for the last epoch | Its documents; indexes, s | Its root, s from the start | Median / slowest call, s | CPU a call, s |
 |---|---|---|---|---|---|---|
