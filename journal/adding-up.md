@@ -34,6 +34,7 @@ so nearly every other record makes a new one.
 | One open table without pointers, reused between segments; no sort for a segment; a prefetch in merges | 2.3 to 2.5 | 30 | The parts were tried at a load of 200 to 300, where they could not be told apart |
 | 32 lookups at a time, for records too | 1.8 to 1.9 | 50 | Each had waited for memory three times in a row |
 | Copying a string with no escapes as it is | The same | 40 | Dropped |
+| Writing a new table before reading it, which saves a page fault | 3.31 to 3.25 | Rising to 260 | Medians of seven alternate runs, while the whole machine was slow |
 
 **By a field with no index the target was 0.3 s. It is 0.06 for every count but the first, which takes 0.8.** A segment's histogram of that field answers any
 bound. In memory alone that helps no command in a folder that nobody serves, so a station writes its summaries to a file when it closes.

@@ -60,6 +60,7 @@ func (d *dictionary) grow(more int) {
 	}
 	old, mask := d.slots, uint32(size-1)
 	d.slots, d.ends = make([]slot, size), slices.Grow(d.ends, size/2-len(d.ends))
+	clear(d.slots) // a new page that is read before it is written takes two faults, and the second interrupts every core
 	if len(d.ends) == 0 {
 		d.ends = append(d.ends, 0)
 	}
