@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +13,7 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/share"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -31,104 +30,30 @@ const (
 	lostAnywayAfter = time.Minute
 )
 
-// fillGaps gives up the roots with gaps that other stations have collected, or else
-// replays them, or else rebuilds one that is lost. It reports whether it did any of these.
-func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, a *attempts) (bool, error) {
-	if given, err := cu.giveUpCollected(ctx, gaps); given > 0 || err != nil {
-		return err == nil, err
-	}
-	gaps = slices.DeleteFunc(slices.Clone(gaps), func(g gap) bool { return a.failed[g.root] })
-	c := &cu.state
-	if c.missed == nil {
-		c.missed = map[chunk.Hash]time.Time{}
-	}
-	for _, g := range gaps {
-		if c.missed[g.root].IsZero() {
-			c.missed[g.root] = time.Now()
-		}
-	}
-	lost := func(g gap) bool { return a.urgent || cu.x.Alone() || cu.isLost(ctx, g, time.Since(c.missed[g.root])) }
-	if replayed, err := cu.replayGaps(ctx, gaps, a, lost); replayed || err != nil {
-		return err == nil, err
-	}
-	for _, g := range gaps {
-		if !lost(g) {
-			continue
-		}
-		delete(c.missed, g.root)
-		if a.urgent {
-			err := cu.rebuildFor(ctx, g, a)
-			return err == nil, err
-		}
-		err := unlessFound(ctx, func(ctx context.Context) error { return cu.rebuild(ctx, g) },
-			func(ctx context.Context) bool { return !cu.isLost(ctx, g, forEver) })
-		return err == nil, err
-	}
-	return false, nil
-}
-
-// forEver is longer than any station is waited for.
-const forEver = time.Duration(math.MaxInt64)
-
-var errFound = errors.New("a station that has it is back")
-
-// unlessFound runs a rebuild, and stops it if what is lost turns up. A rebuild may take hours, and nothing else is repaired meanwhile.
-func unlessFound(ctx context.Context, rebuild func(context.Context) error, found func(context.Context) bool) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	defer cancel(nil)
-	watching.Go(func() {
-		for op.Sleep(ctx, lostIfDownAfter) == nil {
-			if found(ctx) {
-				cancel(errFound)
-			}
-		}
-	})
-	if err := rebuild(ctx); err == nil || context.Cause(ctx) != errFound {
-		return err
-	}
-	return errFound
-}
-
-// giveUpCollected gives up those of the roots with gaps that most other witnesses have collected.
-func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, error) {
-	var roots []history.Named
-	for _, g := range gaps {
-		named, _, err := history.Names{Store: cu.store}.Get(g.root)
-		if err != nil {
-			return 0, err
-		}
-		roots = append(roots, named)
-	}
-	collected, err := cu.needless(ctx, roots)
-	if err != nil {
-		return 0, err
-	}
-	return cu.giveUp(collected)
-}
+// forEver is longer than any repair takes.
+const forEver = 10_000 * share.Daily
 
 // giveUp marks roots as collected, less those that have been tagged since they were found needless. As in expire, no claim can be saved meanwhile.
-func (cu *Custodian) giveUp(roots []history.Named) (int, error) {
+func (rg *registry) giveUp(roots []history.Named) (int, error) {
 	if len(roots) == 0 {
 		return 0, nil
 	}
-	cu.records.Lock()
-	defer cu.records.Unlock()
-	defer cu.records.changes.Add(1)
-	tagged, err := cu.tagged()
+	rg.records.Lock()
+	defer rg.records.Unlock()
+	defer rg.records.changes.Add(1)
+	tagged, err := rg.tagged()
 	if err != nil {
 		return 0, err
 	}
-	return cu.db.GiveUp(slices.DeleteFunc(roots, func(n history.Named) bool { return tagged[n.Hash] })...)
+	return rg.db.GiveUp(slices.DeleteFunc(roots, func(n history.Named) bool { return tagged[n.Hash] })...)
 }
 
 // needless returns those of some roots that most other witnesses have collected, and that this station doesn't know to be wanted.
-func (cu *Custodian) needless(ctx context.Context, roots []history.Named) ([]history.Named, error) {
-	if len(roots) == 0 || !cu.host.CaughtUp() { // it may have forgotten their tags
+func (st *stocktaker) needless(ctx context.Context, roots []history.Named) ([]history.Named, error) {
+	if len(roots) == 0 || !st.host.CaughtUp() { // it may have forgotten their tags
 		return nil, nil
 	}
-	wanted, err := cu.wanted(ctx)
+	wanted, err := st.wanted(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +62,7 @@ func (cu *Custodian) needless(ctx context.Context, roots []history.Named) ([]his
 	asking.SetLimit(rootsAtOnce)
 	for i, root := range roots {
 		asking.Go(func() error {
-			if !slices.Contains(wanted, root.Hash) && cu.x.MostHaveCollected(ctx, root.Hash) {
+			if !slices.Contains(wanted, root.Hash) && st.x.MostHaveCollected(ctx, root.Hash) {
 				found[i] = root
 			}
 			return nil
@@ -148,42 +73,46 @@ func (cu *Custodian) needless(ctx context.Context, roots []history.Named) ([]his
 }
 
 // isAbandoned reports whether a root is not worth a search. One station's word is not enough for that, as its clock may be wrong.
-func (cu *Custodian) isAbandoned(ctx context.Context, root chunk.Hash) bool {
-	named, known, _ := history.Names{Store: cu.store}.Get(root)
+func (st *stocktaker) isAbandoned(ctx context.Context, root chunk.Hash) bool {
+	named, known, _ := history.Names{Store: st.store}.Get(root)
 	if !known || named.Collected {
 		return known
 	}
-	needless, _ := cu.needless(ctx, []history.Named{named})
+	needless, _ := st.needless(ctx, []history.Named{named})
 	return len(needless) > 0
 }
 
-// isLost reports whether some of a gap is on no station. It asks everyone only if the likely holders don't settle that.
-func (cu *Custodian) isLost(ctx context.Context, g gap, missing time.Duration) bool {
-	if missing < lostAfter {
+// isProvedLost reports whether some of a share is on no station. It asks everyone only if the likely holders don't settle that.
+// An operator needs no proof.
+func (j *job) isProvedLost(ctx context.Context, sh share.Share) bool {
+	if j.repair != nil || j.x.Alone() {
+		return true
+	} else if j.Missing < lostAfter {
 		return false
 	}
-	req, likely := holdsRequest{Root: g.root}, cu.roster().Witnesses()
-	if len(g.segments) > 0 {
+	roster := j.roster()
+	req, likely := holdsRequest{Root: sh.Root.Hash}, roster.Witnesses()
+	if len(sh.Segments) > 0 {
 		req, likely = holdsRequest{}, nil
 	}
-	for _, seg := range g.segments {
-		req.Segments, likely = append(req.Segments, seg.Hash), append(likely, cu.roster().Custodians(seg.Anchor)...)
+	for _, seg := range sh.Segments {
+		req.Segments, likely = append(req.Segments, seg.Hash), append(likely, roster.Custodians(seg.Anchor)...)
 	}
-	likely = slices.DeleteFunc(slices.Compact(slices.SortedFunc(slices.Values(likely), member.ID.Compare)), func(id member.ID) bool { return id == cu.self })
-	return cu.noneHolds(ctx, likely, req, missing) && cu.noneHolds(ctx, peers.Others(cu.x), req, missing)
+	likely = peers.Without(slices.Compact(slices.SortedFunc(slices.Values(likely), member.ID.Compare)), j.self)
+	return j.noneHolds(ctx, likely, req, j.Missing) && j.noneHolds(ctx, peers.Others(j.x), req, j.Missing)
 }
 
 // noneHolds reports whether the stations deny having some part of what is asked after.
-func (cu *Custodian) noneHolds(ctx context.Context, ids []member.ID, req holdsRequest, missing time.Duration) bool {
+func (pr *prover) noneHolds(ctx context.Context, ids []member.ID, req holdsRequest, missing time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
-	answers := peers.AskEach[holdsRequest, holdsAnswer](ctx, cu.x, ids, holdsMethod, req)
+	answers := peers.AskEach[holdsRequest, holdsAnswer](ctx, pr.x, ids, holdsMethod, req)
 	for _, id := range ids {
 		timeout := lostAnywayAfter
-		if cu.x.Health.Down(id) {
+		if pr.x.Health.Down(id) {
 			timeout = lostIfDownAfter
 		}
-		if _, answered := answers[id]; !answered && missing < timeout+4*cu.x.Slack() {
+		if _, answered := answers[id]; !answered && missing < timeout+4*pr.x.Slack() {
 			return false
 		}
 	}
@@ -202,8 +131,8 @@ func (cu *Custodian) noneHolds(ctx context.Context, ids []member.ID, req holdsRe
 const rebuildBytes = 100
 
 // RoomToRebuild fails if this station's part of a rebuild would fill the disk, going by the size of the head. The work is cut into so many parts.
-func (cu *Custodian) RoomToRebuild(ctx context.Context, parts int) error {
-	top, err := chunk.GetOne(ctx, cu.store, cu.newest().Top)
+func (ba *base) RoomToRebuild(ctx context.Context, parts int) error {
+	top, err := chunk.GetOne(ctx, ba.store, ba.newest().Top)
 	if err != nil {
 		return nil // no way to know
 	}
@@ -211,21 +140,39 @@ func (cu *Custodian) RoomToRebuild(ctx context.Context, parts int) error {
 	if err != nil {
 		return err
 	}
-	if need := int64(n.Count()) * rebuildBytes / int64(max(parts, 1)); need > cu.store.Free() {
+	if need := int64(n.Count()) * rebuildBytes / int64(max(parts, 1)); need > ba.store.Free() {
 		err = fmt.Errorf("that needs about %d MB free on this station; make room, or bring back a station that has the data", need/1e6)
 	}
 	return err
 }
 
-// rebuildFor is rebuild for an operator's repair, which tries each root once.
-func (cu *Custodian) rebuildFor(ctx context.Context, g gap, a *attempts) error {
-	ctx, stop := bestEffortOnceSpent(ctx, a.timeout)
-	defer stop()
-	err := cu.rebuild(ctx, g)
-	if err != nil {
-		a.failed[g.root] = true
+func (j *job) rebuildIfLost(ctx context.Context, sh share.Share) (err error) {
+	if !j.mayGoOn() {
+		return errOutOfTime
+	} else if !j.isProvedLost(ctx, sh) {
+		return share.ErrTooSoon
 	}
-	return err
+	if a := j.repair; a != nil {
+		var stop func()
+		ctx, stop = bestEffortOnceSpent(ctx, a.timeout)
+		defer stop()
+		defer func(began time.Time) {
+			if err != nil {
+				a.failing += time.Since(began)
+			}
+		}(time.Now())
+	}
+	if ctx, err = j.rebuilding.Take(ctx); err != nil {
+		return err
+	}
+	defer j.rebuilding.Unlock()
+	local := fetch.Reader{Store: j.store}
+	if j.fetchBatch(ctx, local, sh.Segments) == nil && (!sh.TopLost || j.holdsTop(ctx, sh.Root.Hash)) {
+		return nil // the station's other driver has just made it
+	} else if err := j.rebuild(ctx, sh); err != nil {
+		return err
+	}
+	return j.fetchBatch(ctx, local, sh.Segments)
 }
 
 // bestEffortOnceSpent has a rebuild stop waiting for what everyone in reach denies having, once its repair has got nowhere
@@ -247,18 +194,18 @@ func bestEffortOnceSpent(ctx context.Context, timeout time.Duration) (_ context.
 	return reading, func() { timer.Stop() }
 }
 
-// rebuild fills a gap from the commits. The next pass marks its segments.
-func (cu *Custodian) rebuild(ctx context.Context, g gap) error {
-	h := g.root
-	if err := cu.RoomToRebuild(ctx, 1); err != nil {
+// rebuild makes what is lacking of a root from its commits.
+func (j *job) rebuild(ctx context.Context, sh share.Share) error {
+	h := sh.Root.Hash
+	if err := j.RoomToRebuild(ctx, 1); err != nil {
 		return fmt.Errorf("no station has part of root %s, and it can't be rebuilt from its commits: %w", h.Short(), err)
 	}
-	defer cu.db.Work()()
-	cu.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(g.segments))
+	defer j.db.Work()()
+	j.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(sh.Segments))
 	began := time.Now()
-	root, err := history.LoadRoot(ctx, cu.reader, h)
+	root, err := history.LoadRoot(ctx, j.reader, h)
 	if err == nil {
-		err = cu.db.Rebuild(ctx, root, g.segments)
+		err = j.db.Rebuild(ctx, root, sh.Segments)
 	}
 	if errors.Is(err, op.ErrUnreachable) {
 		return fmt.Errorf("rebuild root %s from its commits: %w; bring back the stations or boats that have them or, "+
@@ -266,8 +213,8 @@ func (cu *Custodian) rebuild(ctx context.Context, g gap) error {
 	} else if err != nil {
 		return fmt.Errorf("rebuild root %s from its commits: %w", h.Short(), err)
 	}
-	cu.metrics.rebuilds.Inc()
+	j.metrics.rebuilds.Inc()
 	op.Reached(ctx, remade(h), 1)
-	cu.log.Info("rebuilt", "root", h.Short(), "took", time.Since(began).Round(time.Millisecond))
-	return cu.store.Sync()
+	j.log.Info("rebuilt", "root", h.Short(), "took", time.Since(began).Round(time.Millisecond))
+	return j.store.Sync()
 }
