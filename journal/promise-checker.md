@@ -1799,8 +1799,10 @@ None was repeated or dropped. Fleets have six stations unless it says otherwise.
 | | Checker | 10220 of 30; the liar's 10200 to 10202 | The drills' 10210, in one of 33, by the checker (below) |
 | That with custody's machine, `7ae40a5b` | Recorder | 10300 to 10303; short 10310 to 10313 | All six of `roster` and `upkeep`, by the model (below) |
 | | Checker | 10320, 10330, 10331 | 10321 was stopped after 6 minutes, and not judged |
+| `aaed726f`, with that machine merged | Recorder | 10500 to 10502, 10600, 10601; short 10610, 10611; 10620 of 30 | |
+| | Checker | 10640 | The drill `random-reverts`, 10700, by its model (below) |
 
-**No commit was lost, no record was wrong, and no stale root was called fresh,** but for the one record that the older model has otherwise. Stations peaked at 591 MiB.
+**No commit was lost, no record was wrong, and no stale root was called fresh,** but for two records that outdated models have otherwise. Stations peaked at 591 MiB.
 
 | The tools' own errors | Seed | Now |
 |---|---|---|
@@ -1808,6 +1810,7 @@ None was repeated or dropped. Fleets have six stations unless it says otherwise.
 | A patch of one coordinate at a collected root was refused, as promise 165 requires | 10020 | Allowed for just such a patch |
 | `sync --no-wait` had handed a swapped commit over, and still carried it | 10002 | It is owed to the next sync that waits |
 | A drill killed a station, and so that station's command | 10210 | Allowed for that one command |
+| After an import, a delete of its row and the import's revert, the drills' model has the delete's revert bring the row back. The product lists it as left alone, as `d3ab02e9` does, and no fault is needed | 10700 | **Not mended.** A row whose import is undone should stay away, but the manual doesn't say so |
 | The model outside `core` is that of `d3ab02e9`. It lacks the conflicts of sheets | 10400, 10401, 10410, 10411 | **Not mended.** All 17 records had been written by a sheet |
 | With no sheets: it lacks named rows. It brought a record back whose put and import were both undone, and misread a row in `pending --edits` | 10420, 10430 | **Not mended.** Nothing else was faulted, so repairs, damage, joins and retirements held |
 
