@@ -149,6 +149,9 @@ func (s *Sequencer) benchWorst(stations []*station) {
 	}
 	slices.SortStableFunc(due, func(a, b *station) int { return cmp.Compare(b.ailing+b.quiet, a.ailing+a.quiet) })
 	for _, st := range due {
+		if st.symptom != epoch.Silent && s.bearsAnother(st.id) {
+			continue
+		}
 		// The sequencer's thin link may have filled the seats with stations that only seemed silent or, if it is late
 		// to most, thin. It gets only one seat more, or the lead would go round a fleet whose links are all thin.
 		seats := seatsFor(len(stations))
@@ -161,6 +164,15 @@ func (s *Sequencer) benchWorst(stations []*station) {
 		s.seatStation(st, st.symptom)
 		st.seatedTo = s.now + seatTime
 	}
+}
+
+// bearsAnother reports whether a station of a large fleet shares a group with one that is benched. It then has that one's work, or serves the
+// old segments to those that do, which explains any slowness. To bench it would pass twice the load on to the next. See journal/full-size-stall.md.
+func (s *Sequencer) bearsAnother(id member.ID) bool {
+	benched := func(other member.ID) bool { return other != id && s.Benched(other) != 0 }
+	return s.Size() >= member.LargeFleet && id != s.self && slices.ContainsFunc(s.groups, func(group []member.ID) bool {
+		return slices.Contains(group, id) && slices.ContainsFunc(group, benched)
+	})
 }
 
 func (s *Sequencer) isDue(st *station) bool {

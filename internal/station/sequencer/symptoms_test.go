@@ -161,3 +161,18 @@ func TestBench_endsWithItsCause(t *testing.T) {
 		})
 	}
 }
+
+func TestBench_takesOneOfAGroupForSlowness(t *testing.T) {
+	s := pulsingFleet(250)
+	all := s.listed()
+	s.groups = [][]member.ID{s.succession[:4], s.succession[4:8]}
+	for _, st := range []*station{all[0], all[1], all[4]} {
+		st.symptom, st.ailing, st.lasted = epoch.ThinLink, benchAfter, benchAfter
+	}
+	all[2].symptom, all[2].quiet, s.usual.silence = epoch.Silent, mostSilence, leastSilence
+	all[0].benched = epoch.ThinLink
+	s.benchWorst(all)
+	if got := [3]epoch.Slowness{all[1].benched, all[2].benched, all[4].benched}; got != [3]epoch.Slowness{0, epoch.Silent, epoch.ThinLink} {
+		t.Errorf("a slow and a silent one of its group, and a slow one of another: %q", got)
+	}
+}
