@@ -26,7 +26,7 @@ The rules went in together, so only those with a test of their own have a gain o
 |---|---|
 | A symptom had to last a fixed time. Among hundreds, the worst few always pass any such limit | It must last half as long again as the second longest from which a station has lately recovered. A mistake ends in a recovery, and so makes the next rarer. Silence is waited for 7 s at most on that account |
 | The leads are the busiest stations, so they stood out | In a large fleet they get twice that patience. The partner is spared large shares, as the sequencer is |
-| A successor had seen no recovery yet, and benched itself for its processor in two of four runs | Its spell must last 30 s at first, which fades over four minutes. So a second fault in that time costs more. With 15 s, one run still changed the lead |
+| A successor had seen no recovery yet, and benched itself for its processor in two of four runs | For five minutes, any slowness of its own must last 30 s. So a second fault in that time costs more. With 15 s, or 30 that faded and were only for the processor, some runs still changed the lead |
 | A station that was silent for 2 s lost its finished shares for good, so the stage waited for a whole new job | They count again when it returns, and it returns after 1 s, doubling each time |
 | One such silence on the other side had published epochs made again, urgently, for every later one on this | That doubt ends with the bench |
 | When all jobs waited for one thing, each was blamed | While over a quarter of a side stands still, only sources are blamed. At most 4% of a side's shares are done again on suspicion at once |

@@ -23,8 +23,6 @@ const (
 	mostSilence = 7 * time.Second
 	// A recovery is remembered for spellMemory times as long as it took.
 	spellMemory = 60
-	// A successor has seen no recovery yet, and was fit a moment ago. So it gives its own processor firstSpell, less a firstFading-th of its term.
-	firstSpell, firstFading = seatTime, 10
 )
 
 // spells are how long a station's symptoms last. They count in ticks, and so leave out any time in which the sequencer was late.
@@ -85,8 +83,8 @@ func (s *Sequencer) hasLasted(st *station) bool {
 		return st.quiet > min(times*max(leastSilence, s.patience.gap), mostSilence)
 	case st.symptom == 0 || st.ailing < least:
 		return false
-	case st.symptom == epoch.SlowProcessor && large && st.id == s.self && len(s.above()) > 0:
-		least = max(least+processorAfter-benchAfter, firstSpell-(s.now-s.began)/firstFading)
+	case large && st.id == s.self && len(s.above()) > 0 && s.now-s.began < longestRest:
+		least = seatTime // a successor was fit a moment ago, has its predecessor's backlog, and has seen few recoveries
 	case st.symptom == epoch.SlowProcessor && large:
 		least += processorAfter - benchAfter
 	}
