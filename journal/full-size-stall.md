@@ -1,7 +1,9 @@
-# Four minutes without a root, in the load at full size
+# Two stalls at full size
 
-**What was seen.** At `a518bc76`, 250 stations loaded 20 million records every 63 s, with four benchings in seven minutes. Then no root came from 05:47:44 to 05:51:46. Nothing was lost.
-This is traced from the logs and final counters of 225 stations. The other 25 were not fetched, and no machine kept counters by the second.
+One came [in the load](#the-timeline), and one [after a loss of power](#a-tenth-loses-power).
+
+**In the load,** at `a518bc76`, 250 stations loaded 20 million records every 63 s, with four benchings in seven minutes. Then no root came from 05:47:44 to 05:51:46. Nothing was lost.
+This is traced from the logs and final counters of 225 stations. No machine kept counters by the second.
 
 ## The timeline
 | Time | What happened |
@@ -26,10 +28,10 @@ Yet they used little more CPU than others, and sent about as many bytes. They co
 
 | Guess | For | Against |
 |---|---|---|
-| **Benching passed along their groups.** A benched station's work goes to those that share its segments, and all stand-ins fetch from those | They fell one after another, over a minute. Seven runs had no copy elsewhere, so some share groups. Two had parts of an earlier one's shares | The second to fall had no part of the first one's. They sent few bytes for stations that were swamped |
+| **Benching passed along their groups.** A benched station's work goes to those that share its segments, and all stand-ins fetch from those | They fell one after another, over a minute. Seven runs had no copy elsewhere, so some share groups. Each of the four sites had two or three of the nine, as two whole groups would. Two had parts of an earlier one's shares | The second to fall had no part of the first one's. They sent few bytes for stations that were swamped |
 | **Their machines' network failed,** as on one host, and the walks only piled up | The few bytes, and the failed connections | Nine by chance would seldom hold all copies of seven runs |
 
-The roster was not kept, so their groups could not be worked out. The next run should keep it, and each machine's counters.
+The whole roster was not kept, so their groups could not be worked out. The next run should keep it, and each machine's counters.
 
 ## What was changed
 **Neither change has run on real machines,** and the simulator, whose streams don't slow each other, can't show the stall.
@@ -43,3 +45,24 @@ The roster was not kept, so their groups could not be worked out. The next run s
 - **An epoch fails for one run that it can't sort again,** although most of its rows are built, and its holders are up. It should wait for those, as it does for old segments, or go on without that call.
 - **What is made again after a root goes to a stand-in for each segment,** as readers look for it there. Each such job pulls from a whole side. They should be few, and tell the readers.
 - **That work is urgent, even while nothing waits for it.**
+
+## A tenth loses power
+25 stations lost power early in a burst of 100 calls, and were ready again about 50 s later. Large calls took 228 s in the median and 299 at most, against 75 and 85. No epoch failed, and no lead changed.
+
+| Time | What happened |
+|---|---|
+| 06:03:13 | Their connections are reset. Small epochs take up to 8 s for the next 20 s, and then no longer than usual |
+| 06:03:26 | The jobs of 99 large calls begin, without them |
+| 06:04:44, 06:05:02 | The partner's side and the sequencer's have that root. In the burst before, the two stages had taken 42 s, and now they took 96 |
+| 06:05:02 | **New sides are taken up, between that epoch and its rebase.** 15 stations change sides, and the same partner is appointed again |
+| 06:05:33, 06:06:30 | The sequencer's side and the partner's have the rebase. The 99 calls are answered |
+| 06:05:35, 06:07:57 | Likewise for the last call's epoch. It waited for two stations that had lost power, which fetched for two minutes. Its caller was told that it was getting nowhere |
+
+**An appointment made the partner forget who had built the new segments.** Its side's jobs therefore went to custodians that had no copies yet. In the last call's indexes, its median job fetched for 20 s,
+and for 50 on a restarted station. On the sequencer's side, which remembered, those were 1.4 and 4.9. So that cost most calls about 57 s, and the last 140.
+
+A partner that is appointed again in a large fleet now remembers its builders for three minutes (`TestAppoint_againKeepsTheBuildersOfFinishedEpochs`). **That has not run on real machines,** and no gain was measured.
+
+- **Another partner still starts without them,** and builders that change sides are of no use to either. New sides should wait for the copies, unless a side is crippled. Here the 25 were back before they were taken up.
+- **A job that fetches is never given away,** as it moves.
+- **Not traced:** why the sequencer's side fetched for 25 s in the median job of the first epoch's indexes, where the partner's took 3. Nor why calls took another 60 s or more after their root.

@@ -11,6 +11,7 @@ package partner
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
@@ -28,7 +29,13 @@ type Partner struct {
 	appointment epoch.Appointment
 	flights     []*flight // in the order of their assignments
 	numbered    epoch.Flight
+
+	kept      []*assembler.Assembler // of earlier appointments, whose builders it still knows
+	keptUntil epoch.Time
 }
+
+// keepTime is as long as a sequencer waits for an epoch's copies.
+const keepTime = 3 * time.Minute
 
 // A flight is one assignment.
 type flight struct {
@@ -58,6 +65,11 @@ func New(self member.ID, out *epoch.Outbox) *Partner {
 // Appoint takes the appointment of the sequencer that the station follows, which may be none, or name another station.
 // All flights end. Their jobs stay, for whoever leads the side next.
 func (p *Partner) Appoint(now epoch.Time, sequencer member.ID, a epoch.Appointment) {
+	if a.Partner == p.self && p.Size() >= member.LargeFleet {
+		p.keepBuilders(now)
+	} else {
+		p.forgetKept()
+	}
 	for _, f := range p.flights {
 		p.end(f)
 	}
@@ -66,6 +78,27 @@ func (p *Partner) Appoint(now epoch.Time, sequencer member.ID, a epoch.Appointme
 		p.sequencer = sequencer
 	}
 	p.begin(now, a)
+}
+
+// keepBuilders lets a partner that is appointed again, as for new sides, remember who has the segments of its finished
+// epochs. Their custodians have no copies yet, and would all have to fetch them for the rebase. See journal/full-size-stall.md.
+func (p *Partner) keepBuilders(now epoch.Time) {
+	if now >= p.keptUntil {
+		p.forgetKept()
+		p.keptUntil = now + keepTime
+	}
+	for _, f := range p.flights {
+		if f.root() != nil {
+			p.kept, f.assembler = append(p.kept, f.assembler), nil
+		}
+	}
+}
+
+func (p *Partner) forgetKept() {
+	for _, a := range p.kept {
+		p.Forget(a)
+	}
+	p.kept = nil
 }
 
 // Roots returns those that it is building on, or has made. Collections must spare them.
@@ -282,7 +315,9 @@ func (p *Partner) Tick(now epoch.Time) {
 	if p.now = now; p.sequencer.IsZero() {
 		return
 	}
-	p.noteLosses()
+	if p.noteLosses(); now >= p.keptUntil {
+		p.forgetKept()
+	}
 	p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Tick(now) })
 	for _, id := range p.stalled {
 		p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Stalled(now, id) })

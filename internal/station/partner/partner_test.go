@@ -2,12 +2,15 @@ package partner_test
 
 import (
 	"testing"
+	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/partner"
 	"tidewater/internal/station/scenario"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // Both lanes may have the same commits on the same base, and give their jobs to different stations.
@@ -34,6 +37,44 @@ func TestDismiss_releasesTheOwnersOfAllFlightsWithTheName(t *testing.T) {
 		}
 		if released != want {
 			t.Errorf("dismissing flight %d released %q, not %q", i+1, released, want)
+		}
+	}
+}
+
+// A hundred has so many stations, and is otherwise like a roster of four.
+type hundred struct{ scenario.Roster }
+
+func (h hundred) Succession() []member.ID {
+	return append(h.Roster.Succession(), make([]member.ID, member.LargeFleet)...)
+}
+
+func TestAppoint_againKeepsTheBuildersOfFinishedEpochs(t *testing.T) {
+	var out epoch.Outbox
+	ids, segment := scenario.IDs("abcd"), chunk.Hash{1}
+	p := partner.New(ids[1], &out)
+	p.SetRoster(hundred{"abcd"})
+	p.Appoint(0, ids[0], epoch.Appointment{Partner: ids[1], Sides: epoch.NewSides(1, ids[1:])})
+	p.GotDown(0, epoch.Down{Assignment: &epoch.Assignment{Flight: 1}})
+	for actions := out.Take(); len(actions) > 0; actions = append(actions[1:], out.Take()...) {
+		switch a := actions[0].(type) {
+		case epoch.Plan:
+			p.Step(0, a.Flight, epoch.Planned{Plan: history.Plan{Parts: make([]history.Part, 1)}})
+		case epoch.Divide:
+			divided := epoch.Divided{Stage: a.Stage, Weights: []int{1000}, Touches: make([]epoch.Bits, 1)}
+			divided.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: []byte("D-bcd")}})
+			p.Step(0, a.Flight, divided)
+		case epoch.SendDown:
+			built := prolly.Subtree{Hash: segment, Count: 1, Kind: prolly.Leaf, Anchor: []byte("D-bcd")}
+			p.GotUp(0, a.To, epoch.Up{Report: &epoch.Report{Epoch: a.Order.Epoch, Name: a.Order.Name, Result: &epoch.Result{Segments: []prolly.Subtree{built}}}})
+		case epoch.Assemble:
+			p.Step(0, a.Flight, epoch.Assembled{})
+		}
+	}
+	p.Appoint(time.Second, ids[0], epoch.Appointment{Number: 2, Partner: ids[1], Sides: epoch.NewSides(2, ids[1:])})
+	for _, at := range []time.Duration{time.Minute, time.Hour} {
+		p.Tick(at)
+		if _, known := p.Builder(segment); known != (at == time.Minute) {
+			t.Errorf("after %v it knows the builder: %v", at, known)
 		}
 	}
 }
