@@ -34,12 +34,14 @@ Yet they used little more CPU than others, and sent about as many bytes. They co
 The whole roster was not kept, so their groups could not be worked out. The next run should keep it, and each machine's counters.
 
 ## What was changed
-**Neither change has run on real machines,** and the simulator, whose streams don't slow each other, can't show the stall.
+**This has not run on real machines,** and the simulator, whose streams don't slow each other, can't show the stall.
 
 | Change | Test |
 |---|---|
 | In a large fleet, a station is not benched for slowness while one that shares a group with it is benched. Silence still counts. That would end the first guess's chain | `TestBench_takesOneOfAGroupForSlowness` |
-| A sealed share is made again only if a benched station of the other side shares a group with its owner. Before, any did. If the nine share groups, this would have saved only a part | `TestASealedShareIsMadeAgainOnlyIfItsTwinIsOutOfReachToo` |
+
+**Tried, and taken back:** a sealed share was made again only if a benched station of the other side shared a group with its owner ([patch](trials/own-twin.patch)). Among 250 simulated stations, a lost site then cost
+19.9 s at one moment, in place of 9.2. Presumably both builders of some segment were there, and were no custodians.
 
 ## What is left
 - **An epoch fails for one run that it can't sort again,** although most of its rows are built, and its holders are up. It should wait for those, as it does for old segments, or go on without that call.

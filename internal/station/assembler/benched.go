@@ -16,11 +16,6 @@ const fewRows = 4096
 func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 	if why.OutOfReach() && a.Sides.Apart(id, a.Here) && !slices.Contains(a.twin.benched, id) {
 		a.twin.benched = append(a.twin.benched, id)
-		for _, sh := range a.shares() {
-			if a.mayBeTwin(id, sh) {
-				sh.doubts = append(sh.doubts, id)
-			}
-		}
 	}
 	for _, st := range a.stages {
 		for _, sh := range st.all[st.offered:] {
@@ -41,10 +36,9 @@ func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 
 // Returned says that a station is off the bench. What it had built is in reach again, and nothing need wait for the stand-ins.
 func (a *Assembler) Returned(now epoch.Time, id member.ID) {
-	isIt := func(other member.ID) bool { return other == id }
-	a.twin.benched = slices.DeleteFunc(a.twin.benched, isIt)
+	a.twin.benched = slices.DeleteFunc(a.twin.benched, func(other member.ID) bool { return other == id })
 	for _, sh := range a.shares() {
-		if sh.doubts = slices.DeleteFunc(sh.doubts, isIt); sh.owner != id {
+		if sh.owner != id {
 			continue
 		} else if sh.away {
 			sh.away, sh.stored = false, true

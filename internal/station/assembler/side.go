@@ -191,6 +191,8 @@ type twin struct {
 	benched        []member.ID // of its stations, those that are out of reach for now
 }
 
+func (t *twin) stands() bool { return t.built && !t.doubted && len(t.benched) == 0 }
+
 // Twinned says that the other side has made the same root. A builder that is lost after that leaves nothing
 // to make again, for as long as all of the other side stays.
 func (a *Assembler) Twinned() { a.twin.built = len(a.Sides.Second) > 0 }
@@ -202,7 +204,7 @@ func (a *Assembler) HasTwin() bool {
 			return false
 		}
 	}
-	return a.twin.built && !a.twin.doubted && len(a.twin.benched) == 0
+	return a.twin.stands()
 }
 
 func (a *Assembler) doubtTwin(id member.ID) {
@@ -210,17 +212,7 @@ func (a *Assembler) doubtTwin(id member.ID) {
 }
 
 func (sh *share) twinned() bool {
-	twin := sh.stage.twin
-	return twin.built && !twin.doubted && len(sh.doubts) == 0 && sh.result != nil && !sh.only
-}
-
-// mayBeTwin reports whether a station of the other side may have built some of a share's segments. In a large fleet that is
-// taken to be so only if it and the owner are custodians of one. The few others that it has built are replayed if both copies are lost.
-func (a *Assembler) mayBeTwin(id member.ID, sh *share) bool {
-	return a.fleet.Size() < member.LargeFleet || slices.ContainsFunc(sh.tasks, func(t int) bool {
-		key := sh.stage.tasks.Anchor(t)
-		return a.hasCustody(id, key) && a.hasCustody(sh.owner, key)
-	})
+	return sh.stage.twin.stands() && sh.result != nil && !sh.only
 }
 
 // Account says who has made what so far.
