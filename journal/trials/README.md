@@ -21,3 +21,4 @@ apply one with `git apply` to the commit named.
 [Copying only the newest versions](../checks-by-two-builders.md#logs-of-rows-or-only-the-newest-versions) saved nothing under steady load. [Its patch](newest-versions.patch) is kept.
 [Fewer documents for a station that holds several calls](../rows-on-real-machines.md#what-was-tried) gained 0.2 s in the model. [Its patch](sending-in-documents.patch) is on `75043fde`.
 [Custody in the simulator](../custody-as-a-machine.md#in-the-simulator) waits for two tests that depend on their seeds.
+[Doubting only a share's own twin](../full-size-stall.md#what-was-changed) made a lost site twice as dear. [Its patch](own-twin.patch) is kept.
