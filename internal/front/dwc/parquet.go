@@ -61,7 +61,8 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 // A parquetReader makes rows of a file's columns.
 type parquetReader struct {
 	*header
-	top     []*parquet.Column
+	top     []*parquet.Column // with the members of opened groups
+	twins   map[string]string // see openGroups
 	values  rawtable.Assembler
 	shapes  geometry
 	byArrow bool
@@ -69,11 +70,11 @@ type parquetReader struct {
 }
 
 func (t parquetTable) newReader(file *parquet.File, sum *Summary) (p *parquetReader, err error) {
-	p = &parquetReader{header: new(header), top: file.Root().Columns(), values: rawtable.Assembler{Elements: rawtable.SchemaElements(file)}}
+	p = &parquetReader{header: new(header), values: rawtable.Assembler{Elements: rawtable.SchemaElements(file)}}
 	_, p.byArrow = file.Lookup("ARROW:schema")
-	names := make([]string, len(p.top))
-	for i, c := range p.top {
-		names[i] = c.Name()
+	var names []string
+	if p.top, names, p.twins, err = t.openGroups(file.Root().Columns()); err != nil {
+		return nil, err
 	}
 	cited, exported := file.Lookup(terms.CitationKey)
 	if p.cols, err = t.rename.columns(t.file, names, sum); err == nil && !exported {
@@ -169,6 +170,7 @@ func (p *parquetReader) read(r *row, flat parquet.Row, sum *Summary) error {
 	if g.column >= 0 && p.cols[g.column].name != "" {
 		g.place(r, p.cols[g.column].name, shape)
 	}
+	p.dropRepeats(r)
 	return nil
 }
 
