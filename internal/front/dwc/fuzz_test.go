@@ -37,6 +37,7 @@ func checkAnyInput(t *testing.T, format, content string) {
 func FuzzText(f *testing.F) {
 	corpus.Add(f, "occurrenceID,decimalLatitude,measurements,_x\n\"a\"\"\nb\",+.5,\"[{}]\",\xff\n")
 	corpus.Add(f, "\ufeffscientificName\tyear\r\"a\t2020\r")
+	corpus.Add(f, "*GLOBAL*,a,b\nyear,*SCALAR*,7i\nx,*DATA_TYPE*,char\nx,_FillValue,1\n*END_METADATA*\noccurrenceID,x\na,'\\t'\n*END_DATA*\n")
 	f.Fuzz(func(t *testing.T, content string) { checkAnyInput(t, formatText, content) })
 }
 

@@ -48,6 +48,8 @@ type headingSearch struct {
 	lines  []line
 	best   int
 	score  int
+	// NCCSV says itself where its headings are.
+	inMetadata, afterMetadata bool
 }
 
 // plainColumns names a line's columns, with no regard to each other, and counts those that are known.
@@ -71,6 +73,15 @@ func (r *renamer) plainColumns(headings []string) (cols []column, known int) {
 
 // add reports whether later lines are of interest.
 func (s *headingSearch) add(l line) bool {
+	if s.inMetadata = s.inMetadata || l.startsWith(nccsvStart) && s.score <= 2*rawtable.MaxFields; s.inMetadata {
+		s.lines = append(s.lines, l)
+		if s.afterMetadata && l.width() > 0 {
+			s.best = len(s.lines) - 1
+			return false
+		}
+		s.afterMetadata = s.afterMetadata || l.startsWith(nccsvEndMetadata)
+		return true
+	}
 	cols, known := s.rename.plainColumns(l.cells)
 	names := make([]string, len(cols))
 	for i, c := range cols {
@@ -95,6 +106,14 @@ func (s *headingSearch) add(l line) bool {
 
 // readHeader names the columns. The lines above are noted, and refused if one looks like a record.
 func readHeader(headings line, above []line, rename *renamer, check tableCheck, sum *Summary) (*header, error) {
+	if headings.startsWith(nccsvStart) {
+		return nil, op.BadInput("%v: NCCSV's metadata starts here, but the first %d KiB have no line %s with headings after it",
+			headings.at, textAhead>>10, nccsvEndMetadata)
+	}
+	metadata := readNCCSV(above)
+	if metadata != nil {
+		headings.cells = slices.Concat(headings.cells, metadata.scalars)
+	}
 	cols, err := rename.columns(headings.at.File, headings.cells, sum)
 	if err == nil {
 		err = rename.nameTerms(headings.at.File, cols, sum)
@@ -106,7 +125,7 @@ func readHeader(headings line, above []line, rename *renamer, check tableCheck, 
 		return nil, err
 	}
 	for _, l := range above {
-		if !isComment(l.cells) && looksLikeRecord(l.cells, cols) {
+		if metadata == nil && !isComment(l.cells) && looksLikeRecord(l.cells, cols) {
 			return nil, op.BadInput("%v: this looks like a record, but the headings are in %s %d; move it below them, or remove it",
 				l.at, headings.at.Unit, headings.at.N)
 		}
@@ -114,7 +133,11 @@ func readHeader(headings line, above []line, rename *renamer, check tableCheck, 
 			noteRemark(sum, l)
 		}
 	}
-	return &header{cols: cols, exported: hasRootColumn(cols) || rename.root != "", root: rename.root}, nil
+	h := &header{cols: cols, exported: hasRootColumn(cols) || rename.root != "", root: rename.root, nccsv: metadata}
+	if metadata != nil {
+		err = metadata.describe(h)
+	}
+	return h, err
 }
 
 func checkNotHeadings(cells, headings []string, at rawtable.Place) error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/rawtable"
 	"tidewater/internal/front/terms"
@@ -24,6 +25,13 @@ type remarks struct {
 	first      line // if it may describe the columns
 	doubt      error
 	statistics statistics
+
+	isNCCSV, ended bool // all after its end mark is no data
+}
+
+// newRemarks starts after the line of the headings.
+func newRemarks(h *header, sum *Summary, headings int64) *remarks {
+	return &remarks{cols: h.cols[:h.width()], sum: sum, end: headings, isNCCSV: h.nccsv != nil}
 }
 
 // refusal is the verdict on a table that has ended.
@@ -52,6 +60,12 @@ func (r *remarks) skip(cells []string, at rawtable.Place, end int64) bool {
 	apart := at.N > r.end+1
 	r.end = end
 	switch {
+	case r.ended:
+		if r.doubt == nil && looksLikeRecord(cells, r.cols) {
+			r.doubt = op.BadInput("%v: this looks like a record, but comes after %s; if files were joined, import each by itself", at, nccsvEndData)
+		}
+	case r.isNCCSV && (line{at, cells}).startsWith(nccsvEndData):
+		r.ended = true
 	case r.rows == 0 && r.areTypes(cells):
 	case r.rows == 0 && r.isSubheading(cells):
 		for i := range min(len(cells), len(r.cols)) {

@@ -26,7 +26,7 @@ type row struct {
 	// What a table hands on for respelling.
 	header  *header
 	cells   []cell
-	shown   *row          // its fields and cells as a sheet shows them, if that is otherwise
+	shown   *row          // its fields and cells as a sheet shows them or its metadata reads them, if that is otherwise
 	amended object.Object // fields to set, or with no value to remove
 	coreID  string        // a link that the literal reading doesn't see
 
@@ -79,6 +79,15 @@ type header struct {
 	exported  bool   // by Tidewater, so that its cells hold what records held, unless a program has respelt them
 	typed     bool   // its values are just what records held, and no cells to read
 	root      string // that the file names for all its rows
+	nccsv     *nccsv // or nil
+}
+
+// width counts the columns that rows have cells for.
+func (h *header) width() int {
+	if h.nccsv != nil {
+		return len(h.cols) - len(h.nccsv.scalars)
+	}
+	return len(h.cols)
 }
 
 // A tableCheck refuses a table of the wrong kind, by the headings at a place.

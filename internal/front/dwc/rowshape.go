@@ -15,9 +15,10 @@ import (
 
 // eachRow calls f with every row that has something in it. It refuses rows that look shifted, split or cut.
 // If the width isn't exact, the first row may raise it.
-// cols is nil unless they are in the order of the cells; only then are remarks passed over.
-func eachRow(split *rawtable.Splitter, width int, exact bool, cols []column, sum *Summary, f func([]string, rawtable.Place) error) error {
-	extra, remarks := surplus{cols: cols}, remarks{cols: cols, sum: sum, end: split.At.N}
+// h is nil unless its columns are in the order of the cells; only then are remarks passed over.
+func eachRow(split *rawtable.Splitter, width int, exact bool, h *header, sum *Summary, f func([]string, rawtable.Place) error) error {
+	remarks := newRemarks(cmp.Or(h, new(header)), sum, split.At.N)
+	extra := surplus{cols: remarks.cols}
 	var short shortage
 	var opened rawtable.Place // the row before, if a cell of it opens a quote that its line doesn't close
 	for {
@@ -32,7 +33,7 @@ func eachRow(split *rawtable.Splitter, width int, exact bool, cols []column, sum
 		case !slices.ContainsFunc(cells, object.Filled):
 			sum.noteAt(emptyRow, at, "", "")
 			continue
-		case cols != nil && opened.N == 0 && remarks.skip(cells, at, split.At.N):
+		case h != nil && opened.N == 0 && remarks.skip(cells, at, split.At.N):
 			continue
 		case !exact:
 			width, exact = max(width, len(cells)), true

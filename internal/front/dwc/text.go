@@ -53,7 +53,7 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	numbered := hasRowNumbers(h.cols)
 	headings = slices.Clone(headings)
 	var r row
-	return eachRow(split, len(h.cols), true, h.cols, sum, func(cells []string, at rawtable.Place) error {
+	return eachRow(split, h.width(), true, h, sum, func(cells []string, at rawtable.Place) error {
 		if err := checkNotHeadings(cells, headings, at); err != nil {
 			return err
 		}
@@ -66,12 +66,17 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 				}
 			}
 		}
+		if err := h.nccsv.restate(&r, cells); err != nil {
+			return err
+		}
 		return f(r)
 	})
 }
 
 // separatorLine is a first line that tells Excel the delimiter.
 var separatorLine = object.LazyRegexp(`(?i)^"?sep=([^"\r\n])"?[,;\t]*[\r\n]`)
+
+var nccsvLine = object.LazyRegexp(`^"?\*GLOBAL\*"?([,;\t|])`)
 
 // atHeadings returns a splitter whose next row is the headings, and the lines above those.
 func (t textTable) atHeadings(text *bufio.Reader) (*rawtable.Splitter, []line) {
@@ -85,6 +90,9 @@ func (t textTable) atHeadings(text *bufio.Reader) (*rawtable.Splitter, []line) {
 	for start, n := 0, int64(1); start < len(head); n++ {
 		size, text, _ := rawtable.ScanLine(head[start:], true)
 		if len(bytes.TrimRight(text, "\r\n")) > 0 {
+			if m := nccsvLine().FindSubmatch(text); m != nil { // its values are lists, with delimiters of their own
+				declared = string(m[1])
+			}
 			cells, _, err := rawtable.NewSplitter(bytes.NewReader(head[start:]), "", sniffDialect(text, declared)).Next()
 			if err != nil { // a title's quotes need not pair up
 				cells = []string{string(text)}

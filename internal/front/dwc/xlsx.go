@@ -57,15 +57,15 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 	h.workbook = true
 	var first, last int64 // of the rows that make records
 	var r row
-	remarks, before := remarks{cols: h.cols, sum: sum, end: headings.at.N}, len(above)+1
+	remarks, before := newRemarks(h, sum, headings.at.N), len(above)+1
 	err = t.eachLine(book, func(raw sheetRow, l line, forID map[int]string) error {
 		if raw.Merged != "" {
 			return t.checkMerged(raw.Merged, h.cols, first, last)
 		}
 		padded := append(l.cells, make([]string, max(0, len(h.cols)-len(l.cells)))...)
-		if before--; before >= 0 || remarks.skip(padded, l.at, l.at.N) {
+		if before--; before >= 0 || remarks.skip(padded[:max(len(l.cells), h.width())], l.at, l.at.N) {
 			return nil
-		} else if slices.ContainsFunc(padded[len(h.cols):], object.Filled) {
+		} else if slices.ContainsFunc(padded[h.width():], object.Filled) {
 			return op.BadInput("%v: a cell is under no heading; row %d must name every column", l.at, headings.at.N)
 		}
 		r.next(l.at, h)
@@ -73,7 +73,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		if err := cmp.Or(checkNotHeadings(l.cells, headings.cells, l.at), r.addSheetCells(raw, padded, forID, sum)); err != nil {
 			return err
 		}
-		if err := book.addShown(&r, raw, padded, sum); err != nil {
+		if err := cmp.Or(book.addShown(&r, raw, padded, sum), h.nccsv.restate(&r, padded)); err != nil {
 			return err
 		}
 		return f(r)
