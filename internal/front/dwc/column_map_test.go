@@ -1,6 +1,9 @@
 package dwc
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // A field form's export has a KEY in each table, and the catch has its haul's as PARENT_KEY.
 func TestTablesWithTheirOwnNamesForTheLink(t *testing.T) {
@@ -30,6 +33,9 @@ func TestTablesWithTheirOwnNamesForTheLink(t *testing.T) {
 		got, _ = converted(t, both, mapped("", pairs...))
 		wantRecords(t, got, want)
 	}
+	rows := func(text string) []string { return strings.Split(strings.ReplaceAll(strings.TrimSpace(text), ",", "|"), "\n") }
+	got, _ = converted(t, writeFile(t, "form.xlsx", bookOf(t, rows(catch), rows(hauls))), mapped("", "a:KEY=occurrenceID", "b:KEY=eventID"))
+	wantRecords(t, got, want)
 	refused(t, "catch.csv", catch, mapped(events, "KEY=eventID"), `--map gives both "PARENT_KEY" and "KEY" the name "eventID"`)
 	refused(t, "catch.csv", catch, mapped(events, "hauls.csv:KEY=eventID", "haul.csv:KEY=x"), `has no column "haul.csv:KEY"`)
 	refused(t, "catch.ndjson", `{"occurrenceID":"a","KEY":"1","PARENT_KEY":"2"}`, mapped("", "KEY=eventID"), `"eventID" comes twice`)

@@ -169,9 +169,11 @@ func TestTermsWithUnits_MendAnEarlierImportThatKeepsItsIDs(t *testing.T) {
 func TestARowOfTypesHasNoUnits(t *testing.T) {
 	const headings, row = "object_id|object_date|object_depth_max", "net3_1|20190304|75"
 	o := Options{Map: map[string]string{"object_id": "occurrenceID", "object_date": "eventDate", "object_depth_max": "maximumDepthInMeters"}}
-	for file, content := range tablesOf(t, headings, "[t]|[t]|[f]", row) {
-		got, _ := converted(t, writeFile(t, file, content), o)
-		wantRecords(t, got, `{"occurrenceID":"net3_1","eventDate":"20190304","maximumDepthInMeters":75}`)
+	for _, types := range []string{"[t]|[t]|[f]", "[t]||[f]"} { // a column may have been added by hand
+		for file, content := range tablesOf(t, headings, types, row) {
+			got, _ := converted(t, writeFile(t, file, content), o)
+			wantRecords(t, got, `{"occurrenceID":"net3_1","eventDate":"20190304","maximumDepthInMeters":75}`)
+		}
 	}
 	for _, units := range []string{"||[f]", "[-]|[-]|[f]", "[t]|[t]|[dbar]"} {
 		for file, content := range tablesOf(t, headings, units, row) {

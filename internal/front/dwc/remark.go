@@ -66,11 +66,10 @@ func (r *remarks) skip(cells []string, at rawtable.Place, end int64) bool {
 		}
 	case r.isNCCSV && (line{at, cells}).startsWith(nccsvEndData):
 		r.ended = true
-	case r.rows == 0 && r.areTypes(cells):
 	case r.rows == 0 && r.isSubheading(cells):
-		for i := range min(len(cells), len(r.cols)) {
+		for i, unit := range r.withoutTypes(cells)[:min(len(cells), len(r.cols))] {
 			if c := &r.cols[i]; len(c.units) < 100 {
-				c.units = strings.TrimSpace(c.units + " " + object.ToUTF8(cells[i]))
+				c.units = strings.TrimSpace(c.units + " " + object.ToUTF8(unit))
 			}
 		}
 	case !r.isRemark(cells, apart):
@@ -85,14 +84,19 @@ func (r *remarks) skip(cells []string, at rawtable.Place, end int64) bool {
 	return true
 }
 
-// areTypes reports whether a row marks every column as text or float, as in EcoTaxa's tables. By itself, [f] may be feet.
-func (r *remarks) areTypes(cells []string) bool {
-	for i, c := range r.cols {
-		if mark := strings.TrimSpace(line{cells: cells}.cell(i)); mark != "[t]" && mark != "[f]" && (mark != "" || c.heading != "") {
-			return false
+// withoutTypes drops the marks by which EcoTaxa's tables tell text from floats. By themselves they may be tonnes and
+// feet, but not if a column of ids or names has one.
+func (r *remarks) withoutTypes(cells []string) []string {
+	rest, areTypes := slices.Clone(cells), false
+	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
+		if mark := strings.TrimSpace(cells[i]); mark == "[t]" || mark == "[f]" {
+			rest[i], areTypes = "", areTypes || identifies(c)
 		}
 	}
-	return true
+	if areTypes {
+		return rest
+	}
+	return cells
 }
 
 func (r *remarks) isSubheading(cells []string) bool {
