@@ -1566,7 +1566,7 @@ Nearly every seed failed, for these:
 |---|---|---|
 | 14, a late exit | 177 of 2,843 timed calls, not traced | Most |
 | 14, with no link | A count ended after 4.6 s, with a timeout of 3 s. Not traced | 27204 |
-| 33 and 73 | `import --replace` was refused as "edited since this folder's last sync". That is meant if another member had edited the record. Not traced, and an earlier run had a case where none had | 27224, 27226 |
+| 33 and 73 | `import --replace` was refused as "edited since this folder's last sync". That is meant if another member had edited the record. Not traced, and an earlier run had a case where none had. [One such cause](ordinary-refusals.md#an-import-after-the-boats-own-edit-has-settled) is fixed | 27224, 27226 |
 | 74, on a full disk | [`gc`](bugs/small-store-cannot-gc.md), and [a new shared tag](bugs/full-disk-stops-query-by-shared-tag.md). The stores' sizes were not checked | 27202, 27210, 27221 |
 | 74 and 76 | A write to a peer that was paused, or didn't answer | 27212, 27224 |
 | 80 | 17 originals settled beside their copies, which can be allowed. Not traced | 27219, 27220, 27224 |

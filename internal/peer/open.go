@@ -135,7 +135,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		cfg.BeforeLeaving = p.renewStamp
 	}
 	cfg.BeforeHeadMoves = p.indexImports
-	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.Disk == nil {
+	if cfg.Place, err = stamp.PlaceOf(dir); err != nil && o.Disk == nil {
 		return nil, err
 	}
 	if self.Role() >= member.Boat {

@@ -38,14 +38,18 @@ type fileID struct {
 	Born, Modified int64
 }
 
-func identify(path string) (fileID, error) {
+func (s *Stamp) identify(path string) (fileID, error) {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fileID{}, nil
 	} else if err != nil {
 		return fileID{}, err
 	}
-	return fileID{Inode(info), BirthTime(path), info.ModTime().UnixNano()}, nil
+	id := fileID{Born: BirthTime(path), Modified: info.ModTime().UnixNano()}
+	if s.numbered {
+		id.Inode = Inode(info)
+	}
+	return id, nil
 }
 
 // A Stamp is safe for concurrent use.
@@ -55,16 +59,17 @@ type Stamp struct {
 	// Missing says that there was no file.
 	Missing bool
 
-	store *chunk.Store
-	path  string
-	mu    sync.Mutex
+	store    *chunk.Store
+	path     string
+	numbered bool // see KeepsInodes
+	mu       sync.Mutex
 }
 
 // Open looks at the stamp of the store in dir.
 func Open(dir string, store *chunk.Store) (*Stamp, error) {
-	s := &Stamp{store: store, path: filepath.Join(dir, File)}
+	s := &Stamp{store: store, path: filepath.Join(dir, File), numbered: KeepsInodes(dir)}
 	noted, found, noteErr := history.ReadMeta[stampNote](store, stampKey)
-	file, err := identify(s.path)
+	file, err := s.identify(s.path)
 	// A backup of folder 7 has neither the file nor the note, so only the directory can tell of those.
 	s.Foreign = noteErr != nil || file != noted.New && file != noted.Old || !found && isMarked(dir)
 	s.Missing = file == fileID{}
@@ -84,8 +89,8 @@ func (s *Stamp) Renew() error {
 	if err != nil {
 		return err
 	}
-	old, oldErr := identify(s.path)
-	next, err := identify(path)
+	old, oldErr := s.identify(s.path)
+	next, err := s.identify(path)
 	if err = cmp.Or(err, oldErr); err == nil {
 		var b chunk.Batch
 		b.Set(stampKey, history.Marshal(stampNote{next, old}))
