@@ -2,17 +2,12 @@
 //
 // A station's share is the top tree and log of every retained root, and the segments, runs and logs of
 // collected roots (oldlogs.go) whose keys the roster gives to it. Nobody hands out shares. Each station works out its own
-// from the roster, and five activities bring its disk into line.
+// from the roster, and four activities bring its disk into line.
 //
-// The copier (copier.go, transfer.go, source.go) fetches the new segments of each root from the stations that built
-// them. No boat waits for that, so it gives way to calls, for a limited time.
-//
-// A repair pass (schedule.go, repair.go) fetches what the station should hold and doesn't. It comes after
-// the copier, so it usually finds nothing. It matters after the station has joined, been away or lost data.
-// Every new root is queued, and stays in the queue until a pass has found its share complete, so a pass
-// costs what has changed since the last. The last heads found complete are the station's checkpoint.
-// What no station has any more is replayed from an older root (replay.go) or, if that fails, rebuilt
-// here from all the commits (rebuild.go).
+// Fetching is decided by the state machine of package share, and done by a driver (driver.go). A new root's segments are
+// copied from their builders (package transfer). Every root is then listed (listing.go), and what is still lacking is
+// fetched (fetch.go), replayed from an older root (replay.go) or rebuilt from all the commits (rebuild.go). The last heads
+// found complete are the station's checkpoint.
 //
 // An inventory (inventory.go) asks other stations which roots exist, which they need, and how long their
 // oldest work has been under way. Heartbeats spread only the heads, so this is how a station hears of roots
@@ -30,7 +25,7 @@
 // These activities are safe together because of three rules:
 //
 //  1. A segment that the store holds whole has a mark, and a mark never outlives the segment's chunks.
-//     All else goes by the marks and not by the chunks. marks.go says how that is kept true.
+//     All else goes by the marks and not by the chunks. Package marks says how that is kept true.
 //  2. A whole copy of something retained is given up only when all its custodians say that they hold it,
 //     under the same roster as this station's, and that they take themselves for its custodians. Each reads its copy
 //     when it is asked (proof.go, vouch.go).
@@ -38,28 +33,29 @@
 //     that any report needs. Nothing is dropped that is younger than the oldest work reported, as that work may
 //     yet put it in a root. A station that has collected a tagged root takes it back if any other retains it.
 //
-// Damage is found by reads, by the check of what was copied (arrivals.go), and by a member's request to
-// verify a root (verify.go, verifier.go, audit.go). It makes the next pass check every mark. All of this work gives way
-// to boats' calls (pacing.go).
+// Damage is found by reads, by the check of what was copied (package check), and by a member's request to verify a root
+// (verify.go, verifier.go, audit.go). Every mark is then checked. All of this work gives way to boats' calls (package pace).
 package custody
 
 import (
 	"context"
-	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/custody/check"
+	"tidewater/internal/station/custody/marks"
+	"tidewater/internal/station/custody/share"
+	"tidewater/internal/station/custody/transfer"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/homes"
+	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
 )
 
@@ -113,92 +109,68 @@ type Host interface {
 }
 
 // A Custodian looks after one station's share. It is safe for concurrent use.
+// Each of its parts has its own state, and names the others that it uses.
 type Custodian struct {
-	host   Host
-	x      *exchange.Exchange
-	db     *atlas.DB
-	store  *chunk.Store
-	reader fetch.Reader // searches the other stations for what the store lacks
-	log    *slog.Logger
-	self   member.ID
-	opened time.Time
-	homes  *homes.Keeper
-	names  history.NameIndex
+	*base
+	*transfer.Copier
+	*registry
+	*prover
+	*stocktaker
+	*collector
+	driver *driver
 
-	serving   atomic.Pointer[time.Time] // since when; nil if it is only open
-	copier    copier
-	replaying op.Lock
-	state     repairState
-	woken     chan struct{} // of capacity one: a repair pass is wanted
-	inventory inventoryState
-	collector collector
-	shortcuts shortcuts
-	written   writtenLists
-	sealed    sealedBundles
-	takers    atomic.Int64 // the streams that share copyWindow
-	outflow   outflow
-	throttle  throttle
-	arrivals  arrivals
-	auditors  chan struct{} // bounds the segments being verified
-	records   recordsLock
-	holders   atomic.Pointer[listedHolders]
-	unsaved   sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
-	summary   summary
-	counted   counted
-	metrics   metrics
+	// These are for all its drivers.
+	replaying  op.Lock
+	rebuilding op.Lock
+	logs       logQueue
+
+	counted counted
+	metrics metrics
 }
 
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.
-// A running station also calls Serve, and runs CopyLoop, RepairLoop, RecordsLoop and CheckLoop.
+// A running station also calls Serve, and runs ShareLoop, RecordsLoop and its checks' Loop.
 func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
-	held, _, _ := history.ReadMeta[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
-	cu := &Custodian{
-		copier: copier{woken: make(chan struct{}, 1), held: held},
-		host:   host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(), opened: time.Now(),
-		woken:    make(chan struct{}, 1),
-		arrivals: arrivals{woken: make(chan struct{}, 1)},
-		auditors: make(chan struct{}, op.Workers()),
-		metrics:  newMetrics(),
-		names:    history.NameIndex{Store: x.Store},
-	}
+	b := &base{Marks: marks.New(x.Store), host: host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(),
+		names: history.NameIndex{Store: x.Store}}
+	cu := &Custodian{base: b, registry: &registry{base: b}, prover: &prover{base: b, auditors: make(chan struct{}, op.Workers())}, metrics: newMetrics()}
+	cu.checkpoint.held, _, _ = history.ReadMeta[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
+	cu.checks = check.New(x, db, cu.Marks, partsHost{host, cu})
+	cu.Copier = transfer.New(x, db, cu.Marks, cu.checks, partsHost{host, cu})
+	cu.driver = cu.newDriver(share.Config{AuditIn: share.Daily - min(time.Since(cu.store.Audited()), share.Daily)})
+	cu.stocktaker = &stocktaker{base: b, registry: cu.registry, prover: cu.prover, driver: cu.driver}
+	cu.collector = &collector{base: b, registry: cu.registry, prover: cu.prover, stocktaker: cu.stocktaker, driver: cu.driver}
 	cu.names.Read = cu.inventory.recent.noteIfRecent
-	cu.state.lastAudit = cu.store.Audited()
-	cu.loadBacklog()
-	cu.homes = homes.Open(x, cu.wake)
+	cu.homes = homes.Open(x, func() { task.Signal(cu.driver.woken) })
 	return cu
 }
+
+// partsHost is the rest of the station for packages check and transfer.
+type partsHost struct {
+	Host
+	cu *Custodian
+}
+
+func (h partsHost) Whole() bool          { return h.cu.Whole() }
+func (h partsHost) WantAudit()           { h.cu.doubt(share.Doubt{Marks: true, Runs: true}) }
+func (h partsHost) Copied() history.Root { return ask(h.cu.driver, (*share.Machine).Copied) }
 
 // Serve answers other peers' requests, until the node closes.
 func (cu *Custodian) Serve() {
 	cu.serving.Store(new(time.Now()))
 	cu.homes.Serve()
+	cu.Copier.Serve()
+	cu.checks.Serve()
 	cu.x.Pacer.Store(new(cu.walkPacer))
 	node := cu.x.Node
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
 	link.HandleCall(node, exchange.MissingMethod, cu.serveMissing)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)
-	link.HandleCall(node, madeMethod, cu.serveMade)
 	link.HandleCall(node, holdsMethod, cu.serveHolds)
 	link.HandleCall(node, smallRunsMethod, cu.serveSmallRuns)
 	link.HandleCall(node, keepsMethod, cu.serveKeeps)
 	node.Handle(exchange.VerifyMethod, cu.serveVerify)
 	node.Handle(vouchMethod, cu.serveVouch)
-	node.Handle(copyMethod, cu.serveCopy)
 	node.Handle(auditMethod, cu.serveAudit)
 	node.Handle(inventoryMethod, cu.serveInventory)
-}
-
-func (cu *Custodian) roster() *member.Roster { return cu.x.Rosters.Roster() }
-
-// Homes returns the keeper of the station's map of homes.
-func (cu *Custodian) Homes() *homes.Keeper { return cu.homes }
-
-// newest returns the station's head.
-func (cu *Custodian) newest() history.Root { return cu.host.Heads()[0] }
-
-func (cu *Custodian) persist(b *chunk.Batch) error {
-	if err := cu.store.Apply(b); err != nil {
-		return err
-	}
-	return cu.store.Sync()
 }
