@@ -33,7 +33,9 @@ func TestTablesWithTheirOwnNamesForTheLink(t *testing.T) {
 		got, _ = converted(t, both, mapped("", pairs...))
 		wantRecords(t, got, want)
 	}
-	rows := func(text string) []string { return strings.Split(strings.ReplaceAll(strings.TrimSpace(text), ",", "|"), "\n") }
+	rows := func(text string) []string {
+		return strings.Split(strings.ReplaceAll(strings.TrimSpace(text), ",", "|"), "\n")
+	}
 	got, _ = converted(t, writeFile(t, "form.xlsx", bookOf(t, rows(catch), rows(hauls))), mapped("", "a:KEY=occurrenceID", "b:KEY=eventID"))
 	wantRecords(t, got, want)
 	refused(t, "catch.csv", catch, mapped(events, "KEY=eventID"), `--map gives both "PARENT_KEY" and "KEY" the name "eventID"`)
