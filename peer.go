@@ -114,6 +114,7 @@ type ServeOptions struct {
 	Advertise  string // HOST:PORT at which others reach a station; by default, where it listens
 	Site       string // stations in one site are taken to fail together
 	ManualSync bool   // exchange commits only on Sync
+	NoSharing  bool   // a boat in reach of a station neither takes from the boats on its network, nor offers them anything
 }
 
 // Serve answers other members on l, and starts the peer's background work: a

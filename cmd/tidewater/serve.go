@@ -31,6 +31,7 @@ type serveFlags struct {
 	logLevel, logFormat        string
 	cacheSize                  byteSize
 	retention                  period
+	noSharing                  bool
 }
 
 func (a *app) serveCommand() *cobra.Command {
@@ -59,6 +60,9 @@ NAME=VALUE pairs; with port 0 it picks a free port. Logs go to stderr.`,
 	// syncs. Turn it on for a costly link, or for work that needs a steady head. The gain was not measured, and there is no journal
 	// entry.
 	addChoiceFlag(cmd, &f.sync, "sync", "with manual, a boat exchanges commits and moves its head only on sync", "auto", "manual")
+	// Off, as boats behind one link then each bring down the same records. Turn it on if the local network itself is paid for by the
+	// byte, or if other members must not learn what this boat asks for (journal/harbour.md).
+	flags.BoolVar(&f.noSharing, "no-sharing", false, "don't share what this boat fetches with the boats on its network")
 	flags.Var(&f.cacheSize, "cache-size", "disk for data that is neither kept nor in custody, such as 2GB")
 	addRetentionFlag(cmd, &f.retention)
 	// Off, as it asks for no token, and gives out profiles. Turn it on, on a private address, to monitor or profile a peer. The gain was
@@ -125,7 +129,7 @@ func (s *service) start(dir string, f serveFlags, web api.Options) error {
 	if err != nil {
 		return err
 	}
-	options := tidewater.ServeOptions{Advertise: string(f.advertise), Site: f.site, ManualSync: f.sync == "manual"}
+	options := tidewater.ServeOptions{Advertise: string(f.advertise), Site: f.site, ManualSync: f.sync == "manual", NoSharing: f.noSharing}
 	if err := s.peer.Serve(l, options); err != nil {
 		l.Close()
 		return err

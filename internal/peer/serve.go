@@ -16,6 +16,7 @@ import (
 type ServeOptions struct {
 	Advertise, Site string
 	ManualSync      bool
+	NoSharing       bool
 }
 
 // Serve answers other members on l, and starts the peer's background work: a
@@ -51,6 +52,10 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		if tcp, ok := l.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
 			if err := p.Node.Announce(p.Ctx, tcp); err != nil {
 				p.Log.Warn("other boats can't find this one by themselves yet", "error", err)
+			}
+			if !o.NoSharing {
+				p.Exchange.Share(tcp.Port)
+				p.Background.Go(func() { p.Exchange.WatchHarbour(p.Ctx) })
 			}
 		}
 		p.Background.Go(func() { p.attend(o.ManualSync) })

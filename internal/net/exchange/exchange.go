@@ -66,6 +66,7 @@ type Exchange struct {
 	gathers   shared[struct{}]
 	slowBoats slowBoats
 	denials   denials
+	harbour   harbour
 
 	locateLimit time.Duration                 // askAllTimeout, but for tests
 	rtt         func(member.ID) time.Duration // Node.RTT, but for tests

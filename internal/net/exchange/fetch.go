@@ -110,7 +110,7 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		} else {
 			done, err = x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 				if station {
-					if todo = j.fromStation(ctx, to, todo); len(todo) > 0 {
+					if todo = j.fromHarbour(ctx, to, todo); len(todo) > 0 {
 						x.forfeitIfOutlasted(ctx, wait, j.cause, todo[0].Anchor)
 					}
 				} else {
@@ -152,11 +152,7 @@ func (j *job) lessMadeHere(ctx context.Context, todo []prolly.Subtree) []prolly.
 	if !slices.ContainsFunc(todo, func(s prolly.Subtree) bool { return j.x.Store.Has(s.Hash) }) {
 		return todo
 	}
-	missing, err := fetch.Missing(ctx, j.x.Store, todo, j.sel, j.want.Depth)
-	if err != nil {
-		return todo
-	}
-	return missing
+	return j.missing(ctx, todo)
 }
 
 // denied reports whether everyone in reach has said in this pass that they have no more. A boat goes by its station's word.

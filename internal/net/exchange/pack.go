@@ -186,7 +186,7 @@ func (k packing) asStored(ctx context.Context) error {
 		return k.await(ctx, func() bool { return k.sent >= len(k.pieces)-1 })
 	}
 	err := k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) {
-		body, c, err := k.storedForm(s)
+		body, c, err := storedForm(k.store, s)
 		if err != nil {
 			return c, err
 		}
@@ -202,13 +202,13 @@ func (k packing) asStored(ctx context.Context) error {
 }
 
 // storedForm returns a node's self-contained frame. It leaves a leaf that is stored whole unread.
-func (k packing) storedForm(s prolly.Subtree) ([]byte, chunk.Chunk, error) {
+func storedForm(store *chunk.Store, s prolly.Subtree) ([]byte, chunk.Chunk, error) {
 	if s.Kind == prolly.Leaf {
-		if frames, err := k.store.Stored(s.Hash); err == nil && len(frames) == 1 && frames[0].Hash == s.Hash {
+		if frames, err := store.Stored(s.Hash); err == nil && len(frames) == 1 && frames[0].Hash == s.Hash {
 			return frames[0].Body, chunk.Chunk{}, nil
 		}
 	}
-	frame, c, err := k.store.Frame(s.Hash)
+	frame, c, err := store.Frame(s.Hash)
 	return frame.Body, c, err
 }
 

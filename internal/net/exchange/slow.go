@@ -29,7 +29,7 @@ type requests struct {
 	mu         sync.Mutex
 	unanswered map[link.Target]int
 	slow       map[requestID]bool  // that are left open; nil until there has been one
-	came       map[chunk.Hash]bool // since then
+	came       map[chunk.Hash]bool // since expectRepeats
 	gaveUp     error               // why a station that gathers for this boat last did so
 	holdUp     *holdUp             // nil outside a Fetch, which alone has stations gather
 }
@@ -56,13 +56,23 @@ func (r *requests) anySlow() (any bool) {
 
 // leaveOpen lists a slow request. It reports false if an older one asks the same source for the same.
 func (r *requests) leaveOpen(id requestID) (first bool) {
+	r.expectRepeats()
 	r.locked(func() {
 		if r.slow == nil {
-			r.slow, r.came = map[requestID]bool{}, map[chunk.Hash]bool{}
+			r.slow = map[requestID]bool{}
 		}
 		first, r.slow[id] = !r.slow[id], true
 	})
 	return first
+}
+
+// expectRepeats is called before a second source is asked for the same nodes.
+func (r *requests) expectRepeats() {
+	r.locked(func() {
+		if r.came == nil {
+			r.came = map[chunk.Hash]bool{}
+		}
+	})
 }
 
 // isNews notes a node that is now in the store, and reports whether no other request has brought it.
@@ -166,11 +176,7 @@ func (j *job) stillLacking(ctx context.Context, todo []prolly.Subtree) []prolly.
 	if !j.requests.anySlow() {
 		return todo
 	}
-	missing, err := fetch.Missing(ctx, j.x.Store, todo, j.sel, j.want.Depth)
-	if err != nil {
-		return todo
-	}
-	return missing
+	return j.missing(ctx, todo)
 }
 
 // cancelOnceHeld calls cancel once other requests have brought all of todo, unless ctx ends first.

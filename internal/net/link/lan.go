@@ -38,7 +38,7 @@ func (n *Node) lanAtlas() string { return "atlas=" + n.self.Atlas().String() }
 // network at sea may have no default route.
 type lan struct {
 	net.Interface
-	IP net.IP
+	*net.IPNet
 }
 
 // findLANs returns the addresses of the interfaces that are up and have all the flags.
@@ -52,7 +52,7 @@ func findLANs(flags net.Flags) []lan {
 		addrs, _ := i.Addrs()
 		for _, a := range addrs {
 			if network, ok := a.(*net.IPNet); ok && network.IP.To4() != nil {
-				lans = append(lans, lan{i, network.IP})
+				lans = append(lans, lan{i, network})
 			}
 		}
 	}

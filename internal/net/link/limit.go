@@ -60,6 +60,9 @@ func (n *Node) Limit(bytes int64, reached func()) (lift func()) {
 	}
 }
 
+// Limited reports whether there is a Limit.
+func (n *Node) Limited() bool { return n.meter.limited() != nil }
+
 // await reports whether the limit is reached before it is lifted. What has been written is given time to arrive.
 func (l *limit) await(n *Node, before int64) bool {
 	ticker := time.NewTicker(limitTick)

@@ -1,0 +1,148 @@
+package exchange
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+)
+
+// Boats that serve on one network share what they fetch. Each brings from the shore only what it wants itself, and
+// only what no neighbour has or is bringing.
+//
+//	harbour.go  who the neighbours are
+//	errand.go   how they agree on who brings what
+//	follow.go   how one takes nodes from another, as they arrive there
+//	divide.go   a fetch that uses those, and leaves a neighbour that is too slow
+
+const (
+	// mostNeighbours bounds the questions that one fetch asks.
+	mostNeighbours = 64
+	// A boat searches when its networks change, and every searchInterval. A neighbour that has failed is looked for sooner.
+	networkWatch, searchInterval, searchSoon = 2 * time.Second, 5 * time.Minute, 10 * time.Second
+	// shunTime is how long a neighbour that has lied, or lost a race with the shore, is not asked.
+	shunTime = time.Minute
+)
+
+// A harbour is what a boat knows of the others that share. The zero value shares nothing.
+type harbour struct {
+	arrived   bell         // rings when a node is stored, or an errand changes
+	shoreRate atomic.Int64 // bytes of nodes a second, in the last large fetch from a station
+
+	mu      sync.Mutex
+	port    int
+	boats   map[member.ID]string // their addresses
+	shunned map[member.ID]time.Time
+	lost    bool // one has been dropped since the last search
+	errands []*errand
+}
+
+// Share has a boat that serves at a port answer its neighbours, and use those that it meets.
+func (x *Exchange) Share(port int) {
+	h := &x.harbour
+	h.mu.Lock()
+	h.port, h.boats, h.shunned = port, map[member.ID]string{}, map[member.ID]time.Time{}
+	h.mu.Unlock()
+	link.HandleCall(x.Node, offersMethod, x.serveOffers)
+	x.Node.Handle(followMethod, x.serveFollow)
+}
+
+// WatchHarbour looks for neighbours until ctx ends, so that no fetch has to.
+func (x *Exchange) WatchHarbour(ctx context.Context) {
+	var networks string
+	for searched := time.Now(); ; {
+		if now := link.Networks(); now != networks || x.harbour.searchIsDue(searched) {
+			networks, searched = now, time.Now()
+			x.Greet(ctx, x.Node.Neighbours(ctx)...)
+		}
+		if op.Sleep(ctx, networkWatch) != nil {
+			return
+		}
+	}
+}
+
+func (h *harbour) searchIsDue(last time.Time) (due bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if due = time.Since(last) > searchInterval || h.lost && time.Since(last) > searchSoon; due {
+		h.lost = false
+	}
+	return due
+}
+
+// Greet makes neighbours of those boats that share and are on this one's networks. They then know of this one too.
+func (x *Exchange) Greet(ctx context.Context, boats ...link.Target) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, boat := range boats {
+		wg.Go(func() {
+			_, err := link.Call[question, []offer](ctx, x.Node, boat, offersMethod, question{Port: x.harbour.ownPort()})
+			if err == nil && x.Node.LocalIP(boat.ID) != nil {
+				x.harbour.meet(boat)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func (h *harbour) ownPort() uint16 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return uint16(h.port)
+}
+
+var errNotLocal = op.Unreachable("this boat shares only over its local network, and not while its bytes are limited")
+
+// admitNeighbour meets a caller that serves at a port, or refuses one whose answer might cross a metered link.
+func (x *Exchange) admitNeighbour(id member.ID, port uint16) error {
+	ip := x.Node.LocalIP(id)
+	if ip == nil {
+		return errNotLocal
+	}
+	x.harbour.meet(link.Target{ID: id, Addr: net.JoinHostPort(ip.String(), strconv.Itoa(int(port)))})
+	return nil
+}
+
+func (h *harbour) meet(boat link.Target) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Now().Before(h.shunned[boat.ID]) {
+		h.lost = true
+	} else if delete(h.shunned, boat.ID); len(h.boats) < mostNeighbours || h.boats[boat.ID] != "" {
+		h.boats[boat.ID] = boat.Addr
+	}
+}
+
+// drop forgets a neighbour until it is met again, and that for some time at least.
+func (h *harbour) drop(id member.ID, atLeast time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.boats, id)
+	if h.lost = true; atLeast > 0 {
+		h.shunned[id] = time.Now().Add(atLeast)
+	}
+}
+
+// neighbours lists all but some, by their ids.
+func (h *harbour) neighbours(but []member.ID) (boats []link.Target) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id, addr := range h.boats {
+		if !slices.Contains(but, id) {
+			boats = append(boats, link.Target{ID: id, Addr: addr})
+		}
+	}
+	slices.SortFunc(boats, func(a, b link.Target) int { return a.ID.Compare(b.ID) })
+	return boats
+}
+
+// Sharers is how many neighbours this boat shares with.
+func (x *Exchange) Sharers() int { return len(x.harbour.neighbours(nil)) }

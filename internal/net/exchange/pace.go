@@ -1,0 +1,65 @@
+package exchange
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// mostBehind is how far neighbours may fall behind a boat's pace. With offersTimeout, it is under a second.
+	mostBehind = 600 * time.Millisecond
+	// A boat that has not measured its link expects leastRate bytes of nodes a second, which about a Mbit/s of parcels
+	// carries, or less in proportion if a round trip takes over usualRTT.
+	leastRate, usualRTT = 1 << 20, 250 * time.Millisecond
+	// A smaller fetch than measuredBytes tells more of the round trip than of the rate.
+	measuredBytes = 4 << 20
+)
+
+// A pace tells whether nodes are coming at a rate. They earn time, of which no more than mostBehind can be saved.
+type pace struct {
+	rate     float64       // bytes a second
+	caughtUp chan struct{} // gets an element whenever that much is
+
+	mu  sync.Mutex
+	due time.Time
+}
+
+// newPace returns half the rate of this boat's own link, as a neighbour behind the same link brings no more than the whole.
+func (x *Exchange) newPace(rtt time.Duration) *pace {
+	rate := float64(x.harbour.shoreRate.Load()) / 2
+	if rate == 0 {
+		rate = leastRate * usualRTT.Seconds() / max(rtt, usualRTT).Seconds()
+	}
+	return &pace{rate: rate, caughtUp: make(chan struct{}, 1), due: time.Now().Add(mostBehind)}
+}
+
+func (p *pace) came(bytes int) { p.earn(time.Duration(float64(bytes) / p.rate * float64(time.Second))) }
+
+func (p *pace) earn(d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	saved := min(max(p.due.Sub(now), 0)+d, mostBehind)
+	if p.due = now.Add(saved); saved == mostBehind && len(p.caughtUp) == 0 {
+		p.caughtUp <- struct{}{}
+	}
+}
+
+// fallsBehind waits until the time is used up, and reports false if ended is closed first.
+func (p *pace) fallsBehind(ended <-chan struct{}) bool {
+	for {
+		p.mu.Lock()
+		saved := time.Until(p.due)
+		if saved <= 0 {
+			p.caughtUp = make(chan struct{}, 1)
+		}
+		if p.mu.Unlock(); saved <= 0 {
+			return true
+		}
+		select {
+		case <-ended:
+			return false
+		case <-time.After(saved):
+		}
+	}
+}
