@@ -181,7 +181,7 @@ func (t *trip) race(ctx context.Context, f *following, todo []prolly.Subtree, bu
 	case <-over:
 		return left, true
 	case <-f.whole:
-		t.pace.earn(mostBehind)
+		t.pace.earn(t.pace.most)
 	case <-t.pace.caughtUp:
 	}
 	cancel()

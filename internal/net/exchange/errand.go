@@ -185,7 +185,7 @@ func (j *job) divide(ctx context.Context, todo []prolly.Subtree, but []member.ID
 
 // askOffers drops the boats that don't answer in time.
 func (j *job) askOffers(outer context.Context, boats []link.Target, todo []prolly.Subtree) map[member.ID][]offer {
-	ctx, cancel := context.WithTimeout(outer, offersTimeout)
+	ctx, cancel := context.WithTimeout(outer, j.x.harbour.offersLimit)
 	defer cancel()
 	req, all := j.question(todo), map[member.ID][]offer{}
 	var wg sync.WaitGroup

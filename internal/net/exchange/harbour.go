@@ -35,6 +35,8 @@ const (
 type harbour struct {
 	arrived   bell         // rings when a node is stored, or an errand changes
 	shoreRate atomic.Int64 // bytes of nodes a second, in the last large fetch from a station
+	// offersTimeout and mostBehind, but for tests
+	offersLimit, behindLimit time.Duration
 
 	mu      sync.Mutex
 	port    int
@@ -49,6 +51,7 @@ func (x *Exchange) Share(port int) {
 	h := &x.harbour
 	h.mu.Lock()
 	h.port, h.boats, h.shunned = port, map[member.ID]string{}, map[member.ID]time.Time{}
+	h.offersLimit, h.behindLimit = offersTimeout, mostBehind
 	h.mu.Unlock()
 	link.HandleCall(x.Node, offersMethod, x.serveOffers)
 	x.Node.Handle(followMethod, x.serveFollow)

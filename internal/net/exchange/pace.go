@@ -18,6 +18,7 @@ const (
 // A pace tells whether nodes are coming at a rate. They earn time, of which no more than mostBehind can be saved.
 type pace struct {
 	rate     float64       // bytes a second
+	most     time.Duration // mostBehind
 	caughtUp chan struct{} // gets an element whenever that much is
 
 	mu  sync.Mutex
@@ -30,7 +31,8 @@ func (x *Exchange) newPace(rtt time.Duration) *pace {
 	if rate == 0 {
 		rate = leastRate * usualRTT.Seconds() / max(rtt, usualRTT).Seconds()
 	}
-	return &pace{rate: rate, caughtUp: make(chan struct{}, 1), due: time.Now().Add(mostBehind)}
+	most := x.harbour.behindLimit
+	return &pace{rate: rate, most: most, caughtUp: make(chan struct{}, 1), due: time.Now().Add(most)}
 }
 
 func (p *pace) came(bytes int) { p.earn(time.Duration(float64(bytes) / p.rate * float64(time.Second))) }
@@ -39,8 +41,8 @@ func (p *pace) earn(d time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	saved := min(max(p.due.Sub(now), 0)+d, mostBehind)
-	if p.due = now.Add(saved); saved == mostBehind && len(p.caughtUp) == 0 {
+	saved := min(max(p.due.Sub(now), 0)+d, p.most)
+	if p.due = now.Add(saved); saved == p.most && len(p.caughtUp) == 0 {
 		p.caughtUp <- struct{}{}
 	}
 }

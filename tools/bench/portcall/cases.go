@@ -23,6 +23,8 @@ var presets = []preset{
 	// One of 250 stations at 3 billion records. It has four copies' worth, and builds for one side of a burst of 100.
 	{"share", "case=scattered stations=1 procs=1 records=48000000 earlier=0 boats=4 edits=40000 results=20000 " +
 		"station-rtt=0 page-cache=3000 upkeep=true timeout=30m"},
+	// Twenty boats behind one link.
+	{"moored", "moored=20 stations=3 records=1000000 earlier=0 results=100000 down=20 up=5 rtt=50ms loss=0.1 station-rtt=20ms"},
 	// These two are for --fault.
 	{"faults-6", "stations=6 sites=3 procs=1 records=480000 earlier=0 boats=6 edits=80000 results=80000 small=8"},
 	{"faults-26", "case=faults-6 stations=26 records=1500000 boats=10"},

@@ -49,6 +49,7 @@ type options struct {
 	Moves       bool   `json:"moves"`
 	Small       int    `json:"small"`
 	Herd        int    `json:"herd"`
+	Moored      int    `json:"moored"`
 	Upkeep      bool   `json:"upkeep"`
 	PageCache   int64  `json:"page_cache_mb"`
 
@@ -140,6 +141,7 @@ func parseOptions(args []string) (*options, error) {
 	fs.BoolVar(&o.Moves, "moves", false, "unkind: corrections move whole ranges of every index")
 	fs.IntVar(&o.Small, "small", 0, "small calls (1,000 edits, 2,000 results, 150 ms) spread over each burst")
 	fs.IntVar(&o.Herd, "herd", 0, "instead of waves, have this many boats only sync and query at once: first the same query, then different ones")
+	fs.IntVar(&o.Moored, "moored", 0, "instead of waves, have this many boats query on one LAN, behind one link")
 	// Off, as they are no part of a call, and gain no speed. Turn them on after a change to the store (journal/the-real-share.md).
 	fs.BoolVar(&o.Upkeep, "upkeep", false, "after each wave, time a restart and a collection of all stations")
 	fs.Int64Var(&o.PageCache, "page-cache", 0, "`MB` of each station's files that may be in memory during a wave (default: no limit)")
@@ -182,6 +184,10 @@ func (o *options) validate() error {
 		return errors.New("stations, boats, waves, repeats, records, edits, results and link rates must be above 0")
 	case min(o.Small, o.Earlier, o.WarmUp) < 0 || o.PageCache < 0:
 		return errors.New("--small, --earlier, --warm-up and --page-cache must not be negative")
+	case o.Moored < 0 || o.Moored > 250:
+		return errors.New("--moored must be at most 250, and not negative")
+	case o.Moored > 0 && (o.Herd > 0 || o.Sustain > 0 || o.Faults != nil || o.Upkeep || o.PageCache > 0 || o.cpuProfile != ""):
+		return errors.New("--moored doesn't go with --herd, --sustain, --fault, --upkeep, --page-cache or --cpu-profile")
 	case (o.Upkeep || o.PageCache > 0) && (o.Herd > 0 || o.Sustain > 0):
 		return errors.New("--upkeep and --page-cache don't go with --herd or --sustain")
 	case o.cpuProfile != "" && (o.Faults != nil || o.Herd > 0 || o.Sustain > 0):

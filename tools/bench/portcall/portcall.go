@@ -63,7 +63,7 @@ func Run(ctx context.Context, args []string) error {
 			}
 		}
 	}
-	if o.json == "-" || o.Herd > 0 {
+	if o.json == "-" || o.Herd > 0 || o.Moored > 0 {
 		return nil
 	}
 	return printDigests(os.Stdout, digests)
@@ -107,6 +107,9 @@ func (b *bench) run(ctx context.Context) (err error) {
 func (b *bench) runCalls(ctx context.Context) error {
 	if b.Herd > 0 {
 		return b.runHerd(ctx)
+	}
+	if b.Moored > 0 {
+		return b.runMoored(ctx)
 	}
 	if b.Sustain > 0 {
 		return b.sustain(ctx)

@@ -1,0 +1,25 @@
+package link
+
+import (
+	"net"
+	"testing"
+	"time"
+)
+
+func TestOnlyANearMemberOfAnOwnNetworkIsLocal(t *testing.T) {
+	lans := []lan{{IPNet: &net.IPNet{IP: net.IPv4(192, 168, 1, 7), Mask: net.CIDRMask(24, 32)}}}
+	for _, c := range []struct {
+		ip    string
+		rtt   time.Duration
+		local bool
+	}{
+		{"192.168.1.9", time.Millisecond, true},
+		{"127.0.0.1", time.Millisecond, true},
+		{"192.168.2.9", time.Millisecond, false},      // beyond a router
+		{"192.168.1.9", 40 * time.Millisecond, false}, // through a tunnel
+	} {
+		if got := isLocal(lans, net.ParseIP(c.ip), c.rtt); got != c.local {
+			t.Errorf("%s at %v: local is %v", c.ip, c.rtt, got)
+		}
+	}
+}
