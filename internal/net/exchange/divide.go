@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,9 @@ import (
 func (j *job) fromHarbour(ctx context.Context, station link.Target, todo []prolly.Subtree) []prolly.Subtree {
 	if j.want.Depth != fetch.Leaves || j.want.Select.Range == 0 || !disjoint(todo) {
 		return j.fromStation(ctx, station, todo)
-	} else if j.x.Sharers() == 0 || j.x.Node.Limited() {
+	}
+	defer j.x.harbour.remember(j.sel)
+	if j.x.Sharers() == 0 || j.x.Node.Limited() {
 		return j.ashore(ctx, station, todo)
 	}
 	if tops := slices.DeleteFunc(slices.Clone(todo), func(s prolly.Subtree) bool { return s.Anchor != nil }); len(tops) > 0 {
@@ -62,13 +65,12 @@ func (j *job) isDoomed() bool {
 	return j.fatal != nil
 }
 
-// ashore is fromStation that wakes this boat's followers, and measures its link.
+// ashore is fromStation that measures this boat's link.
 func (j *job) ashore(ctx context.Context, station link.Target, todo []prolly.Subtree) (left []prolly.Subtree) {
 	var size atomic.Int64
 	began := time.Now()
 	j.inPart(j.want.Depth, func(c chunk.Chunk) {
 		size.Add(int64(len(c.Data)))
-		j.x.harbour.arrived.ring()
 		j.got(c)
 	}, func(part *job) { left = part.fromStation(ctx, station, todo) })
 	if n := size.Load(); n >= measuredBytes {
@@ -77,8 +79,8 @@ func (j *job) ashore(ctx context.Context, station link.Target, todo []prolly.Sub
 	return left
 }
 
-// mostVain is how often a neighbour may offer what it then doesn't send. An honest one does when it gives way to a third.
-const mostVain = 2
+// mostVain is how often a neighbour may offer what it then doesn't send. An honest one may at each level of a tree, by giving way.
+const mostVain = 8
 
 // bring gets todo from any neighbours but some, and from the station what none of them offers. It returns what that did not supply.
 func (j *job) bring(ctx context.Context, station link.Target, todo []prolly.Subtree, but []member.ID) (left []prolly.Subtree) {
@@ -88,7 +90,11 @@ func (j *job) bring(ctx context.Context, station link.Target, todo []prolly.Subt
 		for len(todo) > 0 && len(todo) <= mostOffered && ctx.Err() == nil && !paced.isDoomed() {
 			d := j.divide(ctx, todo, t.but)
 			t.errand(ctx, d.own, d.done)
-			todo = t.followAll(ctx, d.shares)
+			if len(d.akin) == 0 {
+				todo = t.followAll(ctx, d.shares)
+			} else {
+				todo = inKeyOrder(slices.Concat(append(slices.Collect(maps.Values(d.shares)), t.open(ctx, d.akin))...))
+			}
 		}
 		t.errand(ctx, todo, func() {})
 		t.errands.Wait()
@@ -126,9 +132,27 @@ func (t *trip) errand(ctx context.Context, todo []prolly.Subtree, done func()) {
 	}
 	t.errands.Go(func() {
 		defer done()
-		t.leave(t.paced.ashore(ctx, t.station, todo))
+		left := t.paced.ashore(ctx, t.station, todo)
+		if t.leave(left); len(left) == 0 && t.want.Depth == fetch.Leaves {
+			t.x.harbour.remember(t.sel)
+		}
 	})
 }
+
+// open brings the first node of each subtree from the station, and returns what is missing below those.
+func (t *trip) open(ctx context.Context, subtrees []prolly.Subtree) []prolly.Subtree {
+	began, failed := time.Now(), false
+	t.paced.inPart(fetch.Single, t.got, func(j *job) { failed = len(j.from(ctx, t.station, subtrees, true)) > 0 })
+	t.pace.earn(time.Since(began))
+	below := t.missing(ctx, subtrees)
+	if failed || slices.EqualFunc(below, subtrees, sameNode) {
+		t.leave(below)
+		return nil
+	}
+	return below
+}
+
+func sameNode(a, b prolly.Subtree) bool { return a.Hash == b.Hash }
 
 // followAll takes each share from its neighbour, and returns what is to be divided again.
 //
@@ -206,7 +230,7 @@ func (t *trip) startFollowing(ctx context.Context, shares map[link.Target][]prol
 			left := t.paced.takeFrom(ctx, boat, share, t.pace.earn)
 			t.mu.Lock()
 			defer t.mu.Unlock()
-			if slices.EqualFunc(left, share, func(a, b prolly.Subtree) bool { return a.Hash == b.Hash }) {
+			if slices.EqualFunc(left, share, sameNode) {
 				if t.vain[boat.ID]++; t.vain[boat.ID] == mostVain {
 					t.but = append(t.but, boat.ID)
 				}

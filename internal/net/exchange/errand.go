@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
@@ -42,8 +43,9 @@ type question struct {
 type offer uint8
 
 const (
-	offerWanted offer = 1 << iota // it has not decided who brings it
-	offerComing                   // it is bringing some of it
+	offerAkin   offer = 1 << iota // it has lately wanted those keys, so it may have nodes below this one, from another version
+	offerWanted                   // it has not decided who brings it
+	offerComing                   // it is bringing it, or a node that it may lie below
 	offerHeld                     // it has the first node
 )
 
@@ -54,15 +56,38 @@ type scope struct {
 	depth fetch.Depth
 }
 
-// has reports whether s is one of them. Below a root it can't tell one version of a node from another.
-func (r scope) has(s prolly.Subtree) bool {
-	i := sort.Search(len(r.from), func(i int) bool { return bytes.Compare(r.from[i].Span.Lo, s.Span.Lo) > 0 }) - 1
-	if i < 0 || !r.depth.Reaches(s) || r.sel != nil && !r.sel.Overlaps(s.Span.Lo, s.Span.Hi) {
+// above returns the subtree in which s starts, if the walk would select s.
+func (c scope) above(s prolly.Subtree) (above prolly.Subtree, ok bool) {
+	i := sort.Search(len(c.from), func(i int) bool { return bytes.Compare(c.from[i].Span.Lo, s.Span.Lo) > 0 }) - 1
+	if i < 0 || !c.depth.Reaches(s) || c.sel != nil && !c.sel.Overlaps(s.Span.Lo, s.Span.Hi) {
+		return above, false
+	}
+	above = c.from[i]
+	return above, len(above.Span.Hi) == 0 || bytes.Compare(s.Span.Lo, above.Span.Hi) < 0
+}
+
+// offer returns exact if s may be one of the nodes. Without reading a subtree, nobody can tell which versions lie below it.
+func (c scope) offer(s prolly.Subtree, exact offer) offer {
+	above, ok := c.above(s)
+	switch isRoot := s.Level == 0 && s.Kind != prolly.Leaf; {
+	case ok && above.Hash == s.Hash:
+		return exact
+	case !ok || above.Kind == prolly.Leaf:
+		return 0
+	case isRoot:
+		return offerAkin
+	}
+	return exact
+}
+
+// awaits reports whether a walk that is under way may yet put s in the store.
+func (c scope) awaits(ctx context.Context, store *chunk.Store, s prolly.Subtree) bool {
+	if c.offer(s, offerComing) != offerComing {
 		return false
 	}
-	above, isRoot := r.from[i], s.Level == 0 && s.Kind != prolly.Leaf
-	within := len(above.Span.Hi) == 0 || len(s.Span.Hi) > 0 && bytes.Compare(s.Span.Hi, above.Span.Hi) <= 0
-	return above.Hash == s.Hash || within && !isRoot
+	above, _ := c.above(s)
+	c.from, _ = fetch.Missing(ctx, store, []prolly.Subtree{above}, prolly.Spans{s.Span}, c.depth) // if it can't be read, it awaits nothing
+	return c.offer(s, offerComing) == offerComing
 }
 
 // An errand is what this boat may bring from the shore or, once it has decided, is bringing. The harbour's mu guards it.
@@ -72,42 +97,44 @@ type errand struct {
 	rivals  map[member.ID]scope // lower ids that have asked meanwhile
 }
 
-// offerTo returns what this boat's errands offer to a neighbour, and has them give way if that one goes first.
-func (h *harbour) offerTo(id member.ID, theirs scope, goesFirst bool) []offer {
+// currentErrands returns copies.
+func (h *harbour) currentErrands() (errands []errand) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	offers := make([]offer, len(theirs.from))
 	for _, e := range h.errands {
-		o := offerComing
-		if !e.decided && goesFirst {
-			if slices.ContainsFunc(theirs.from, e.has) || slices.ContainsFunc(e.from, theirs.has) {
-				e.rivals[id] = theirs
-			}
-			continue
-		} else if !e.decided {
-			o = offerWanted
-		}
-		for i, s := range theirs.from {
-			if e.has(s) {
-				offers[i] |= o
-			}
+		errands = append(errands, *e)
+	}
+	return errands
+}
+
+// giveWay has the errands that are not decided leave what they can to a rival, and returns the others.
+func (h *harbour) giveWay(rival member.ID, theirs scope) (decided []errand) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, e := range h.errands {
+		if e.decided {
+			decided = append(decided, *e)
+		} else if len(theirs.from) > 0 && len(e.rivals) < mostNeighbours {
+			e.rivals[rival] = theirs
 		}
 	}
-	return offers
+	return decided
 }
 
-// expects reports whether an errand may yet bring s.
-func (h *harbour) expects(s prolly.Subtree) bool {
+// rememberedQueries is how many of its last fetches a boat offers as akin.
+const rememberedQueries = 16
+
+// remember notes that the store has some version of what sel selects.
+func (h *harbour) remember(sel prolly.Selector) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.ContainsFunc(h.errands, func(e *errand) bool { return e.has(s) })
+	h.fetched = append(slices.Clone(h.fetched[max(len(h.fetched)-rememberedQueries+1, 0):]), sel)
 }
 
-func (h *harbour) changeErrands(f func()) {
+func (h *harbour) locked(f func()) {
 	h.mu.Lock()
+	defer h.mu.Unlock()
 	f()
-	h.mu.Unlock()
-	h.arrived.ring()
 }
 
 func (j *job) question(from []prolly.Subtree) question {
@@ -124,16 +151,37 @@ func (x *Exchange) admitQuestion(from member.ID, q question) (scope, error) {
 	return scope{q.From, sel, q.Depth}, x.admitNeighbour(from, q.Port)
 }
 
-func (x *Exchange) serveOffers(_ context.Context, from member.Member, req question) ([]offer, error) {
+// serveOffers looks at the errands first, as one that ends meanwhile leaves its nodes in the store.
+func (x *Exchange) serveOffers(ctx context.Context, from member.Member, req question) ([]offer, error) {
 	theirs, err := x.admitQuestion(from.ID, req)
 	if err != nil {
 		return nil, err
 	}
-	// In this order, an errand that ends meanwhile has left its nodes in the store.
-	offers := x.harbour.offerTo(from.ID, theirs, from.ID.Compare(x.Self.ID()) < 0)
+	h := &x.harbour
+	var errands []errand
+	if from.ID.Compare(x.Self.ID()) < 0 {
+		errands = h.giveWay(from.ID, theirs)
+	} else {
+		errands = h.currentErrands()
+	}
+	var fetched []prolly.Selector
+	h.locked(func() { fetched = h.fetched })
+	offers := make([]offer, len(req.From))
 	for i, s := range req.From {
+		for _, e := range errands {
+			switch {
+			case !e.decided:
+				offers[i] |= e.offer(s, offerWanted)
+			case e.awaits(ctx, x.Store, s):
+				offers[i] |= offerComing
+			default:
+				offers[i] |= e.offer(s, offerAkin)
+			}
+		}
 		if x.Store.Has(s.Hash) {
 			offers[i] |= offerHeld
+		} else if slices.ContainsFunc(fetched, func(sel prolly.Selector) bool { return sel == nil || sel.Overlaps(s.Span.Lo, s.Span.Hi) }) {
+			offers[i] |= offerAkin
 		}
 	}
 	return offers, nil
@@ -144,6 +192,7 @@ type division struct {
 	shares map[link.Target][]prolly.Subtree
 	own    []prolly.Subtree // for this boat to bring from the shore
 	done   func()           // ends that errand
+	akin   []prolly.Subtree // for it to bring only the first node of
 }
 
 // divide agrees with all neighbours but some on who brings todo.
@@ -151,31 +200,31 @@ func (j *job) divide(ctx context.Context, todo []prolly.Subtree, but []member.ID
 	h := &j.x.harbour
 	e := &errand{scope: scope{todo, j.sel, j.want.Depth}, rivals: map[member.ID]scope{}}
 	d := division{shares: map[link.Target][]prolly.Subtree{}, done: func() {
-		h.changeErrands(func() { h.errands = slices.DeleteFunc(h.errands, func(other *errand) bool { return other == e }) })
+		h.locked(func() { h.errands = slices.DeleteFunc(h.errands, func(other *errand) bool { return other == e }) })
 	}}
-	h.changeErrands(func() { h.errands = append(h.errands, e) })
+	h.locked(func() { h.errands = append(h.errands, e) })
 	offers := j.askOffers(ctx, h.neighbours(but), todo)
 	boats := h.neighbours(but)
-	h.changeErrands(func() {
+	h.locked(func() {
 		for i, s := range todo {
 			var best offer
 			var source link.Target
 			for _, boat := range boats {
-				var o offer
+				o := e.rivals[boat.ID].offer(s, offerWanted)
 				if said := offers[boat.ID]; said != nil {
-					o = said[i]
-				}
-				if e.rivals[boat.ID].has(s) {
-					o |= offerWanted
+					o |= said[i]
 				}
 				if o > best {
 					best, source = o, boat
 				}
 			}
-			if best == 0 {
-				d.own = append(d.own, s)
-			} else {
+			switch {
+			case best > offerAkin:
 				d.shares[source] = append(d.shares[source], s)
+			case best == offerAkin && s.Kind != prolly.Leaf && j.want.Depth == fetch.Leaves:
+				d.akin = append(d.akin, s)
+			default:
+				d.own = append(d.own, s)
 			}
 		}
 		e.from, e.decided = slices.Clone(d.own), true

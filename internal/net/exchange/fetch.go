@@ -447,7 +447,7 @@ func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree, timeout time
 	})
 	holders = j.x.Health.UpFirst(holders)[:min(len(holders), member.MinCopies)]
 	left := j.inTurn(ctx, todo, func([]byte) []member.ID { return holders })
-	if slices.EqualFunc(left, todo, func(a, b prolly.Subtree) bool { return a.Hash == b.Hash }) {
+	if slices.EqualFunc(left, todo, sameNode) {
 		for _, id := range holders {
 			j.x.Health.Failed(id)
 		}

@@ -1,8 +1,10 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -39,18 +41,15 @@ func (x *Exchange) serveFollow(ctx context.Context, s *link.Stream) error {
 	return err
 }
 
+// followPoll is how often a walk that waits looks again. Waking it for each node would send each in a packet of its own.
+const followPoll = 10 * time.Millisecond
+
 // awaitErrands returns once the store has a node, or no errand will bring it. It calls idle before it waits.
 func (x *Exchange) awaitErrands(ctx context.Context, s prolly.Subtree, idle func() error) error {
-	for ctx.Err() == nil {
-		arrived := x.harbour.arrived.listen()
-		if x.Store.Has(s.Hash) || !x.harbour.expects(s) {
-			return nil
-		} else if err := idle(); err != nil {
+	awaits := func(e errand) bool { return e.awaits(ctx, x.Store, s) }
+	for !x.Store.Has(s.Hash) && slices.ContainsFunc(x.harbour.currentErrands(), awaits) {
+		if err := cmp.Or(idle(), op.Sleep(ctx, followPoll)); err != nil {
 			return err
-		}
-		select {
-		case <-arrived:
-		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)

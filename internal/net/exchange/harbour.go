@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/prolly"
 )
 
 // Boats that serve on one network share what they fetch. Each brings from the shore only what it wants itself, and
@@ -21,6 +22,7 @@ import (
 //	errand.go   how they agree on who brings what
 //	follow.go   how one takes nodes from another, as they arrive there
 //	divide.go   a fetch that uses those, and leaves a neighbour that is too slow
+//	pace.go     what is too slow
 
 const (
 	// mostNeighbours bounds the questions that one fetch asks.
@@ -33,7 +35,6 @@ const (
 
 // A harbour is what a boat knows of the others that share. The zero value shares nothing.
 type harbour struct {
-	arrived   bell         // rings when a node is stored, or an errand changes
 	shoreRate atomic.Int64 // bytes of nodes a second, in the last large fetch from a station
 	// offersTimeout and mostBehind, but for tests
 	offersLimit, behindLimit time.Duration
@@ -44,6 +45,7 @@ type harbour struct {
 	shunned map[member.ID]time.Time
 	lost    bool // one has been dropped since the last search
 	errands []*errand
+	fetched []prolly.Selector // oldest first
 }
 
 // Share has a boat that serves at a port answer its neighbours, and use those that it meets.

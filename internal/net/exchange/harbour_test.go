@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,6 +96,44 @@ func TestHarbour_BringsDownOneCopy(t *testing.T) {
 			})
 			if t.Logf("%.2f copies", copies); copies > 2 {
 				t.Errorf("the station sent %.2f copies", copies)
+			}
+		})
+	}
+}
+
+// Each boat's root has another value for one entry of every segment.
+func TestHarbour_BoatsOnDifferentRootsShareTheLeavesThatAreTheSame(t *testing.T) {
+	for name, atOnce := range map[string]bool{"at once": true, "in turn": false} {
+		t.Run(name, func(t *testing.T) {
+			q := newQuay(t, 5)
+			store, versions := q.stations[0].Store, make([]shore, len(q.boats))
+			seen, distinct := map[chunk.Hash]bool{}, 0.0
+			for i := range versions {
+				edited := slices.Clone(q.segments)
+				for n, s := range edited {
+					change := prolly.Changes([]prolly.Change{{Key: fmt.Appendf(nil, "d%07d", n*quayEntries+i), Value: []byte("edited")}})
+					edited[n] = must(prolly.BuildSegment(patient, store, store, s.Span, []prolly.Subtree{s}, change))
+				}
+				versions[i] = *q.shore
+				versions[i].top = must(prolly.EditTop(patient, store, store, chunk.Hash{}, edited))
+				must(q.stations[0].reader().Walk(patient, fetch.Want{From: edited}, func(_ prolly.Subtree, n *prolly.Node) error {
+					if c := n.Chunk(); !seen[c.Hash] {
+						seen[c.Hash], distinct = true, distinct+float64(len(c.Data))/(quaySegments*quayEntries*quayValue)
+					}
+					return nil
+				}))
+			}
+			copies := q.copies(func() {
+				var wg sync.WaitGroup
+				for i, boat := range q.boats {
+					if wg.Go(func() { versions[i].query(boat) }); !atOnce {
+						wg.Wait()
+					}
+				}
+				wg.Wait()
+			})
+			if copies > 1.1*distinct {
+				t.Errorf("the station sent %.2f copies, where the distinct nodes make %.2f", copies, distinct)
 			}
 		})
 	}
