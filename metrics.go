@@ -40,6 +40,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	m.flag("online", "Whether the peer is in touch with a station.", st.Online)
 	s := c.core.WorkingStation()
 	if s == nil {
+		m.gauge("neighbours", "Boats on the local networks that this one shares with.", int64(c.core.Exchange.Sharers()))
 		return
 	}
 	var up int64

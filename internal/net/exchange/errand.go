@@ -122,7 +122,7 @@ func (h *harbour) giveWay(rival member.ID, theirs scope) (decided []errand) {
 }
 
 // rememberedQueries is how many of its last fetches a boat offers as akin.
-const rememberedQueries = 16
+const rememberedQueries = 64
 
 // remember notes that the store has some version of what sel selects.
 func (h *harbour) remember(sel prolly.Selector) {
@@ -232,13 +232,16 @@ func (j *job) divide(ctx context.Context, todo []prolly.Subtree, but []member.ID
 	return d
 }
 
-// askOffers drops the boats that don't answer in time.
+// askOffers drops the boats that don't answer in time, and one whose late answers have come to as much in this fetch.
 func (j *job) askOffers(outer context.Context, boats []link.Target, todo []prolly.Subtree) map[member.ID][]offer {
 	ctx, cancel := context.WithTimeout(outer, j.x.harbour.offersLimit)
 	defer cancel()
 	req, all := j.question(todo), map[member.ID][]offer{}
 	var wg sync.WaitGroup
 	var mu sync.Mutex
+	var last member.ID
+	var alone time.Duration // for which only that one was awaited
+	answered := time.Now()
 	for _, boat := range boats {
 		wg.Go(func() {
 			offers, err := link.Call[question, []offer](ctx, j.x.Node, boat, offersMethod, req)
@@ -248,13 +251,27 @@ func (j *job) askOffers(outer context.Context, boats []link.Target, todo []proll
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				all[boat.ID] = offers
+				all[boat.ID], last, alone, answered = offers, boat.ID, time.Since(answered), time.Now()
 			} else if outer.Err() == nil {
 				j.x.Log.Debug("passing over a neighbour", "peer", boat, "error", err)
 				j.x.harbour.drop(boat.ID, 0)
 			}
 		})
 	}
-	wg.Wait()
+	if wg.Wait(); j.requests.waitedFor(last, alone) > j.x.harbour.offersLimit {
+		j.x.harbour.drop(last, searchSoon)
+	}
 	return all
+}
+
+// waitedFor adds to the time that a fetch has waited for one neighbour alone, and returns the sum.
+func (r *requests) waitedFor(id member.ID, d time.Duration) (sum time.Duration) {
+	r.locked(func() {
+		if r.waited == nil {
+			r.waited = map[member.ID]time.Duration{}
+		}
+		r.waited[id] += d
+		sum = r.waited[id]
+	})
+	return sum
 }

@@ -17,7 +17,7 @@ import (
 // To follow a neighbour is to walk its store, except that it waits for a node which one of its errands may bring. It fetches
 // nothing for the caller. Nodes go as they are stored: a LAN has more room than a boat has cores to code them for twenty.
 
-var followMethod = link.Method{Name: "follow", Least: member.Reader, MaxConcurrent: 8, MaxBytes: offersMethod.MaxBytes}
+var followMethod = link.Method{Name: "follow.boat", Least: member.Reader, MaxConcurrent: 8, MaxBytes: offersMethod.MaxBytes}
 
 func (x *Exchange) serveFollow(ctx context.Context, s *link.Stream) error {
 	var req question

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -28,10 +30,11 @@ type requests struct {
 
 	mu         sync.Mutex
 	unanswered map[link.Target]int
-	slow       map[requestID]bool  // that are left open; nil until there has been one
-	came       map[chunk.Hash]bool // since expectRepeats
-	gaveUp     error               // why a station that gathers for this boat last did so
-	holdUp     *holdUp             // nil outside a Fetch, which alone has stations gather
+	slow       map[requestID]bool          // that are left open; nil until there has been one
+	came       map[chunk.Hash]bool         // since expectRepeats
+	waited     map[member.ID]time.Duration // see waitedFor
+	gaveUp     error                       // why a station that gathers for this boat last did so
+	holdUp     *holdUp                     // nil outside a Fetch, which alone has stations gather
 }
 
 type requestID struct {

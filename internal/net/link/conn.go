@@ -119,7 +119,7 @@ func (c *conn) fail(cause error) {
 // drop ends a connection whose link has failed under it. If that has cut a transfer, the next one gets a tether.
 func (c *conn) drop(cause error) {
 	if c.addr != "" && c.ctx.Err() == nil && c.node.self.Role() != member.Station && c.watch.isInMidTransfer() {
-		c.node.conditions.noteDrop(c.peer.ID)
+		c.noteDrop()
 	}
 	c.fail(cause)
 }

@@ -19,6 +19,8 @@ const (
 	lanQueries   = 3
 	lanWatch     = 2 * time.Second // between looks for networks that have come or gone
 
+	lanFlags = net.FlagMulticast | net.FlagBroadcast
+
 	lanPacket  = 1500
 	lanPadding = 800 // makes a query larger than its answer
 
@@ -61,7 +63,7 @@ func findLANs(flags net.Flags) []lan {
 
 // localNetworks falls back on loopback, where peers on one machine can still meet.
 func localNetworks() []lan {
-	if lans := findLANs(net.FlagMulticast | net.FlagBroadcast); len(lans) > 0 {
+	if lans := findLANs(lanFlags); len(lans) > 0 {
 		return lans
 	}
 	return findLANs(net.FlagLoopback)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ func (n *Node) LocalIP(id member.ID) (ip net.IP) {
 	if n.Limited() {
 		return nil
 	}
-	lans := findLANs(net.FlagMulticast | net.FlagBroadcast)
+	lans := findLANs(lanFlags)
 	for _, c := range n.connsWhere(func(c *conn) bool { return c.peer.ID == id }) {
 		l := c.socket()
 		if l == nil {
@@ -37,6 +38,15 @@ func (n *Node) LocalIP(id member.ID) (ip net.IP) {
 
 func isLocal(lans []lan, ip net.IP, rtt time.Duration) bool {
 	return rtt < localRTT && (ip.IsLoopback() || slices.ContainsFunc(lans, func(l lan) bool { return l.Contains(ip) }))
+}
+
+// noteDrop blames the link for a break, unless the other end is a boat on the LAN, which has more likely sailed.
+func (c *conn) noteDrop() {
+	at, err := netip.ParseAddrPort(c.addr)
+	onLAN := err == nil && slices.ContainsFunc(findLANs(lanFlags), func(l lan) bool { return l.Contains(at.Addr().AsSlice()) })
+	if c.peer.Role == member.Station || !onLAN || c.lag() > 0 {
+		c.node.conditions.noteDrop(c.peer.ID)
+	}
 }
 
 // Networks describes the local networks. It changes when the machine joins or leaves one.

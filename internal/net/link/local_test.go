@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"tidewater/internal/net/member"
 )
 
 func TestOnlyANearMemberOfAnOwnNetworkIsLocal(t *testing.T) {
@@ -21,5 +23,14 @@ func TestOnlyANearMemberOfAnOwnNetworkIsLocal(t *testing.T) {
 		if got := isLocal(lans, net.ParseIP(c.ip), c.rtt); got != c.local {
 			t.Errorf("%s at %v: local is %v", c.ip, c.rtt, got)
 		}
+	}
+}
+
+func TestANeighbourDoesNotChangeTheLag(t *testing.T) {
+	f := newFleet(t)
+	boat, neighbour := f.node(member.Boat), f.node(member.Boat)
+	boat.conditions.noteLag(ThinLag)
+	if must(boat.Connect(t.Context(), Target{neighbour.self.ID(), serve(neighbour)})); boat.Lag() != ThinLag {
+		t.Errorf("the lag is now %v", boat.Lag())
 	}
 }

@@ -92,7 +92,10 @@ func (m *mender) tieOn(l *leg) error {
 
 // dialled makes a connection of a socket that this node has dialled. It gets a tether if the link seems to need one.
 func (n *Node) dialled(s shaken) *conn {
-	if n.conditions.noteLag(s.lag); n.self.Role() == member.Station || s.lag == 0 && !n.conditions.drops() {
+	if s.lag > 0 || s.peer.Role == member.Station { // a neighbour says nothing of the link to the shore
+		n.conditions.noteLag(s.lag)
+	}
+	if n.self.Role() == member.Station || s.lag == 0 && !n.conditions.drops() {
 		return n.newConn(s.secure, s.socket, s.peer, s.rtt)
 	}
 	t, began := tie{lag: s.lag}, time.Now()
@@ -179,7 +182,7 @@ func (m *mender) lost(cause error) {
 	case !c.watch.isBusy() && (m.dialled || m.inDoubt() <= smallRest && c.isStale()):
 		c.fail(cause)
 	case m.dialled:
-		c.node.conditions.noteDrop(c.peer.ID)
+		c.noteDrop()
 		m.mend()
 	default:
 		time.AfterFunc(mostPatience, func() {
