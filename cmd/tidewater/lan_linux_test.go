@@ -69,7 +69,7 @@ func TestBoatsOnOneLANFindEachOther(t *testing.T) {
 		}
 		boat.must(puts(records(fmt.Sprint("new", i), 1, 8)), "commit", "-")
 		d.ip(t, "link set lo up", fmt.Sprintf("addr add 192.0.2.%d/24 dev lan%d", i+1, i), fmt.Sprintf("link set lan%d up", i))
-		s, err := startServer(d.command("tidewater", "serve", "--dir", boat.dir, "--listen", "0.0.0.0:0"))
+		s, err := startServer(d.command("tidewater", "serve", "--dir", boat.dir, "--listen", "0.0.0.0:0", "--metrics", "127.0.0.1:9100"))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -87,6 +87,15 @@ func TestBoatsOnOneLANFindEachOther(t *testing.T) {
 	}
 	if stdout, stderr, status := boats[1].run("", "query", "--root", "0123abcd", "--timeout", "300ms"); status != exitUnreachable || stdout != "" {
 		t.Errorf("at a root that neither boat has: exit status %d\n%s%s", status, stdout, stderr)
+	}
+
+	for _, d := range decks {
+		const scrape = `exec 3<>/dev/tcp/127.0.0.1/9100 && printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3 && grep -x 'tidewater_neighbours 1' <&3`
+		for deadline := time.Now().Add(time.Minute); d.command("bash", "-c", scrape).Run() != nil; time.Sleep(time.Second) {
+			if time.Now().After(deadline) {
+				t.Fatal("a boat never began to share with the other")
+			}
+		}
 	}
 
 	if err := servers[1].stop(); err != nil {

@@ -26,6 +26,7 @@ func (j *job) fromHarbour(ctx context.Context, station link.Target, todo []proll
 	if j.x.Sharers() == 0 || j.x.Node.Limited() {
 		return j.ashore(ctx, station, todo)
 	}
+	j.requests.locked(func() { j.requests.waited, j.requests.ahead = map[member.ID]time.Duration{}, map[member.ID]bool{} })
 	if tops := slices.DeleteFunc(slices.Clone(todo), func(s prolly.Subtree) bool { return s.Anchor != nil }); len(tops) > 0 {
 		var left []prolly.Subtree
 		j.inPart(fetch.Top, j.got, func(top *job) { left = top.bring(ctx, station, tops, nil) })
@@ -130,13 +131,36 @@ func (t *trip) errand(ctx context.Context, todo []prolly.Subtree, done func()) {
 		done()
 		return
 	}
+	t.mu.Lock()
+	but := slices.Clone(t.but)
+	t.mu.Unlock()
 	t.errands.Go(func() {
-		defer done()
-		left := t.paced.ashore(ctx, t.station, todo)
-		if t.leave(left); len(left) == 0 && t.want.Depth == fetch.Leaves {
+		left, overtaken := t.ashoreUntilOvertaken(ctx, todo, but)
+		if len(left) == 0 && t.want.Depth == fetch.Leaves {
 			t.x.harbour.remember(t.sel)
 		}
+		if done(); overtaken && len(left) > 0 {
+			left = t.paced.bring(ctx, t.station, left, but)
+		}
+		t.leave(left)
 	})
+}
+
+func (t *trip) ashoreUntilOvertaken(outer context.Context, todo []prolly.Subtree, but []member.ID) (left []prolly.Subtree, overtaken bool) {
+	ctx, giveUp := context.WithCancel(outer) // it outlasts this call, as a request that has stalled is left open
+	watching, stop := context.WithCancel(ctx)
+	var watch sync.WaitGroup
+	watch.Go(func() {
+		if overtaken = t.awaitOvertaking(watching, todo, but); overtaken {
+			giveUp()
+		}
+	})
+	left = t.paced.ashore(ctx, t.station, todo)
+	stop()
+	if watch.Wait(); overtaken {
+		left = t.missing(outer, left)
+	}
+	return left, overtaken
 }
 
 // open brings the first node of each subtree from the station, and returns what is missing below those.

@@ -3,7 +3,6 @@ package exchange
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -232,46 +231,68 @@ func (j *job) divide(ctx context.Context, todo []prolly.Subtree, but []member.ID
 	return d
 }
 
-// askOffers drops the boats that don't answer in time, and one whose late answers have come to as much in this fetch.
-func (j *job) askOffers(outer context.Context, boats []link.Target, todo []prolly.Subtree) map[member.ID][]offer {
-	ctx, cancel := context.WithTimeout(outer, j.x.harbour.offersLimit)
-	defer cancel()
-	req, all := j.question(todo), map[member.ID][]offer{}
+// ask puts one question to some boats at once, and passes f their answers one at a time. Those are nil if they did not come.
+func (j *job) ask(ctx context.Context, boats []link.Target, from []prolly.Subtree, f func(link.Target, []offer)) {
 	var wg sync.WaitGroup
 	var mu sync.Mutex
-	var last member.ID
-	var alone time.Duration // for which only that one was awaited
-	answered := time.Now()
 	for _, boat := range boats {
 		wg.Go(func() {
-			offers, err := link.Call[question, []offer](ctx, j.x.Node, boat, offersMethod, req)
-			if err == nil && len(offers) != len(todo) {
-				err = errors.New("its offers are not for what was asked")
+			offers, err := link.Call[question, []offer](ctx, j.x.Node, boat, offersMethod, j.question(from))
+			if err != nil || len(offers) != len(from) {
+				offers = nil
 			}
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				all[boat.ID], last, alone, answered = offers, boat.ID, time.Since(answered), time.Now()
-			} else if outer.Err() == nil {
-				j.x.Log.Debug("passing over a neighbour", "peer", boat, "error", err)
-				j.x.harbour.drop(boat.ID, 0)
-			}
+			mu.Lock()
+			defer mu.Unlock()
+			f(boat, offers)
 		})
 	}
-	if wg.Wait(); j.requests.waitedFor(last, alone) > j.x.harbour.offersLimit {
-		j.x.harbour.drop(last, searchSoon)
-	}
+	wg.Wait()
+}
+
+// askOffers waits offersTimeout for each boat, over all the questions of a fetch. Time in which others are awaited too is free.
+// One that fails is dropped until it answers a greeting, so that a boat which has sailed holds up only one fetch.
+func (j *job) askOffers(outer context.Context, boats []link.Target, todo []prolly.Subtree) map[member.ID][]offer {
+	h, r := &j.x.harbour, j.requests
+	ctx, cancel := context.WithTimeout(outer, h.offersLimit)
+	defer cancel()
+	r.locked(func() {
+		boats = slices.DeleteFunc(boats, func(b link.Target) bool { return r.waited[b.ID] >= h.offersLimit })
+	})
+	all, waiting, answered := map[member.ID][]offer{}, len(boats), time.Now()
+	j.ask(ctx, boats, todo, func(boat link.Target, offers []offer) {
+		if waiting--; offers == nil && outer.Err() == nil {
+			r.locked(func() { r.waited[boat.ID] = h.offersLimit })
+			h.drop(boat.ID, 0)
+			j.x.Node.Go(func(ctx context.Context) { j.x.Greet(ctx, boat) })
+		} else if waiting == 0 {
+			r.locked(func() { r.waited[boat.ID] += time.Since(answered) })
+		}
+		all[boat.ID], answered = offers, time.Now()
+	})
 	return all
 }
 
-// waitedFor adds to the time that a fetch has waited for one neighbour alone, and returns the sum.
-func (r *requests) waitedFor(id member.ID, d time.Duration) (sum time.Duration) {
-	r.locked(func() {
-		if r.waited == nil {
-			r.waited = map[member.ID]time.Duration{}
+// lookAround is how often a boat that is bringing nodes asks whether another is ahead of it, and how long it waits to hear.
+const lookAround = 500 * time.Millisecond
+
+// awaitOvertaking reports true once a neighbour has the next node of todo, and is to get the last too. Two boats come to bring the
+// same if one was too busy to answer, or a race has no clear winner. A fetch believes that of each neighbour once.
+func (j *job) awaitOvertaking(ctx context.Context, todo []prolly.Subtree, but []member.ID) (overtaken bool) {
+	r := j.requests
+	for !overtaken && op.Sleep(ctx, lookAround) == nil {
+		if todo = j.missing(ctx, todo); len(todo) < 2 {
+			return false
 		}
-		r.waited[id] += d
-		sum = r.waited[id]
-	})
-	return sum
+		asking, cancel := context.WithTimeout(ctx, lookAround)
+		j.ask(asking, j.x.harbour.neighbours(but), []prolly.Subtree{todo[0], todo[len(todo)-1]}, func(boat link.Target, o []offer) {
+			r.locked(func() {
+				if o != nil && o[0] >= offerHeld && o[1] >= offerComing && !r.ahead[boat.ID] {
+					overtaken, r.ahead[boat.ID], r.waited[boat.ID] = true, true, 0
+					cancel()
+				}
+			})
+		})
+		cancel()
+	}
+	return overtaken
 }

@@ -258,10 +258,36 @@ func TestHarbour_ASlowOrSilentNeighbourLosesTheRace(t *testing.T) {
 	}
 }
 
+// The first boat is nowhere to be seen until the second has gone to a station that sends nothing.
+func TestHarbour_ABoatThatIsOvertakenFollows(t *testing.T) {
+	q := newQuay(t, 2)
+	q.query(q.boats[0])
+	late := q.boats[1]
+	late.harbour.meet(link.Target{ID: member.ID{1}, Addr: q.at[0].Addr}) // so that it is not alone
+	late.harbour.drop(q.at[0].ID, 0)
+	if err := late.reader().Ensure(patient, fetch.Want{From: history.Tree(q.top), Select: documents, Depth: fetch.Top}); err != nil {
+		t.Fatal(err)
+	}
+	q.stations[0].Node.Handle(deliverMethod, func(ctx context.Context, _ *link.Stream) error {
+		late.Greet(ctx, q.at[0])
+		<-ctx.Done()
+		return nil
+	})
+	if q.query(late); late.Node.Requests(deliverMethod.Name) != 1 || late.Node.Requests(followMethod.Name) == 0 {
+		t.Errorf("it asked its station %d times", late.Node.Requests(deliverMethod.Name))
+	}
+}
+
 func TestHarbour_OneThatDoesNotAnswerIsAskedOnce(t *testing.T) {
 	q := newQuay(t, 2)
 	var asked atomic.Int64
-	q.boats[0].Node.Handle(offersMethod, func(ctx context.Context, _ *link.Stream) error { asked.Add(1); <-ctx.Done(); return nil })
+	link.HandleCall(q.boats[0].Node, offersMethod, func(ctx context.Context, _ member.Member, req question) ([]offer, error) {
+		if len(req.From) > 0 { // and so is no greeting
+			asked.Add(1)
+		}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
 	q.boats[1].harbour.offersLimit = offersTimeout
 	if q.query(q.boats[1]); asked.Load() > 1 || q.boats[1].Sharers() != 0 {
 		t.Errorf("it was asked %d times, and %d neighbours are left", asked.Load(), q.boats[1].Sharers())

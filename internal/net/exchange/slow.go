@@ -32,7 +32,8 @@ type requests struct {
 	unanswered map[link.Target]int
 	slow       map[requestID]bool          // that are left open; nil until there has been one
 	came       map[chunk.Hash]bool         // since expectRepeats
-	waited     map[member.ID]time.Duration // see waitedFor
+	waited     map[member.ID]time.Duration // for each neighbour's offers
+	ahead      map[member.ID]bool          // neighbours for which an errand was given up
 	gaveUp     error                       // why a station that gathers for this boat last did so
 	holdUp     *holdUp                     // nil outside a Fetch, which alone has stations gather
 }
