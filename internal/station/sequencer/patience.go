@@ -14,7 +14,7 @@ import (
 const (
 	// benchAfter is the least that a symptom must last, unless it is silence. That is three pulses.
 	benchAfter = 2*epoch.PulseInterval + epoch.TickInterval
-	// abdicateAfter is the same for a lead, which costs more to replace.
+	// abdicateAfter is the same for the sequencer itself, which costs more to replace.
 	abdicateAfter = benchAfter + 2*epoch.PulseInterval
 	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are starved for up to 4.5 s
 	// in the first moments of a burst, before any has recovered.
@@ -23,6 +23,8 @@ const (
 	mostSilence = 7 * time.Second
 	// A recovery is remembered for spellMemory times as long as it took.
 	spellMemory = 60
+	// A successor has seen no recovery yet, and was fit a moment ago. So it gives its own processor firstSpell, less a firstFading-th of its term.
+	firstSpell, firstFading = seatTime, 10
 )
 
 // spells are how long a station's symptoms last. They count in ticks, and so leave out any time in which the sequencer was late.
@@ -67,13 +69,15 @@ func patienceWith(stations []*station) patience {
 	}
 }
 
-// hasLasted reports whether a station's symptom is more than the load explains.
-// The leads of a large fleet are busier than any other station, and dearer to replace, so they get twice the patience.
+// hasLasted reports whether a station's symptom is more than the load explains. The leads of a large fleet are
+// busier than any other station, so they get twice the patience. The partner, which is quickly replaced, also gets twice the least time.
 func (s *Sequencer) hasLasted(st *station) bool {
 	large, times, least := s.Size() >= member.LargeFleet, time.Duration(1), benchAfter
-	if large && (st.id == s.self || s.term != nil && st.id == s.Partner) {
-		times, least = 2, abdicateAfter
-	} else if st.id == s.self {
+	partner := large && s.term != nil && st.id == s.Partner
+	if partner || large && st.id == s.self {
+		times = 2
+	}
+	if st.id == s.self {
 		least = abdicateAfter
 	}
 	switch {
@@ -81,8 +85,13 @@ func (s *Sequencer) hasLasted(st *station) bool {
 		return st.quiet > min(times*max(leastSilence, s.patience.gap), mostSilence)
 	case st.symptom == 0 || st.ailing < least:
 		return false
+	case st.symptom == epoch.SlowProcessor && large && st.id == s.self && len(s.above()) > 0:
+		least = max(least+processorAfter-benchAfter, firstSpell-(s.now-s.began)/firstFading)
 	case st.symptom == epoch.SlowProcessor && large:
 		least += processorAfter - benchAfter
+	}
+	if partner {
+		least *= 2
 	}
 	return st.lasted >= max(least, times*s.patience.spell)
 }
