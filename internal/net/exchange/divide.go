@@ -86,6 +86,9 @@ const mostVain = 8
 // bring gets todo from any neighbours but some, and from the station what none of them offers. It returns what that did not supply.
 func (j *job) bring(ctx context.Context, station link.Target, todo []prolly.Subtree, but []member.ID) (left []prolly.Subtree) {
 	p := j.x.newPace(j.x.rtt(station.ID))
+	if j.requests.hasRaced() {
+		p.relax()
+	}
 	j.inPart(j.want.Depth, func(c chunk.Chunk) { p.came(len(c.Data)); j.got(c) }, func(paced *job) {
 		t := &trip{job: j, paced: paced, station: station, pace: p, but: slices.Clone(but), vain: map[member.ID]int{}}
 		for len(todo) > 0 && len(todo) <= mostOffered && ctx.Err() == nil && !paced.isDoomed() {
@@ -102,6 +105,12 @@ func (j *job) bring(ctx context.Context, station link.Target, todo []prolly.Subt
 		left = inKeyOrder(t.left)
 	})
 	return left
+}
+
+// hasRaced reports whether two boats have been bringing the same for this fetch.
+func (r *requests) hasRaced() (raced bool) {
+	r.locked(func() { raced = r.raced || len(r.ahead) > 0 })
+	return raced
 }
 
 // A trip is one call of bring.
@@ -200,13 +209,10 @@ func (t *trip) followAll(outer context.Context, shares map[link.Target][]prolly.
 		if !ran {
 			continue
 		}
-		t.mu.Lock()
-		for boat := range f.running {
-			if len(left) == 0 {
-				t.x.harbour.drop(boat.ID, shunTime)
-			}
+		// A reader that has its last node ends the fetch, so only the store shows whether the race was won.
+		if won := len(left) == 0 || len(t.missing(context.WithoutCancel(ctx), left)) == 0; won && !f.endsWhole() {
+			t.x.harbour.noteSlow(slow)
 		}
-		t.mu.Unlock()
 		cancel()
 		<-f.ended
 		t.leave(left)
@@ -218,6 +224,7 @@ func (t *trip) followAll(outer context.Context, shares map[link.Target][]prolly.
 // race makes another trip for todo. It reports false if it has called that off, as the neighbours have caught up or sent all.
 func (t *trip) race(ctx context.Context, f *following, todo []prolly.Subtree, but []member.ID) (left []prolly.Subtree, ran bool) {
 	t.requests.expectRepeats()
+	t.requests.locked(func() { t.requests.raced = true })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	over := make(chan struct{})
@@ -229,11 +236,11 @@ func (t *trip) race(ctx context.Context, f *following, todo []prolly.Subtree, bu
 	case <-over:
 		return left, true
 	case <-f.whole:
-		t.pace.earn(t.pace.most)
 	case <-t.pace.caughtUp:
 	}
 	cancel()
 	<-over
+	t.pace.relax()
 	return nil, false
 }
 
@@ -243,6 +250,16 @@ type following struct {
 	left    []prolly.Subtree
 	ended   chan struct{} // is closed when all have
 	whole   chan struct{} // likewise, if nothing is left
+}
+
+// endsWhole reports whether the neighbours have sent all, or do in a moment. A race may be won with their own nodes, by way of others.
+func (f *following) endsWhole() bool {
+	select {
+	case <-f.whole:
+		return true
+	case <-time.After(5 * followPoll):
+		return false
+	}
 }
 
 func (t *trip) startFollowing(ctx context.Context, shares map[link.Target][]prolly.Subtree) *following {

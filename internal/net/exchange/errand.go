@@ -202,8 +202,8 @@ func (j *job) divide(ctx context.Context, todo []prolly.Subtree, but []member.ID
 		h.locked(func() { h.errands = slices.DeleteFunc(h.errands, func(other *errand) bool { return other == e }) })
 	}}
 	h.locked(func() { h.errands = append(h.errands, e) })
-	offers := j.askOffers(ctx, h.neighbours(but), todo)
-	boats := h.neighbours(but)
+	offers := j.askOffers(ctx, h.sources(but), todo)
+	boats := h.sources(but)
 	h.locked(func() {
 		for i, s := range todo {
 			var best offer
@@ -288,6 +288,7 @@ func (j *job) awaitOvertaking(ctx context.Context, todo []prolly.Subtree, but []
 			r.locked(func() {
 				if o != nil && o[0] >= offerHeld && o[1] >= offerComing && !r.ahead[boat.ID] {
 					overtaken, r.ahead[boat.ID], r.waited[boat.ID] = true, true, 0
+					j.x.harbour.locked(func() { delete(j.x.harbour.slow, boat.ID) })
 					cancel()
 				}
 			})

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -41,9 +42,10 @@ type harbour struct {
 
 	mu      sync.Mutex
 	port    int
-	boats   map[member.ID]string // their addresses
-	shunned map[member.ID]time.Time
-	lost    bool // one has been dropped since the last search
+	boats   map[member.ID]string    // their addresses
+	shunned map[member.ID]time.Time // until when
+	slow    map[member.ID]time.Time // likewise; they are asked only whether they are ahead
+	lost    bool                    // one has been dropped since the last search
 	errands []*errand
 	fetched []prolly.Selector // oldest first
 }
@@ -53,6 +55,7 @@ func (x *Exchange) Share(port int) {
 	h := &x.harbour
 	h.mu.Lock()
 	h.port, h.boats, h.shunned = port, map[member.ID]string{}, map[member.ID]time.Time{}
+	h.slow = map[member.ID]time.Time{}
 	h.offersLimit, h.behindLimit = offersTimeout, mostBehind
 	h.mu.Unlock()
 	link.HandleCall(x.Node, offersMethod, x.serveOffers)
@@ -134,6 +137,23 @@ func (h *harbour) drop(id member.ID, atLeast time.Duration) {
 	if h.lost = true; atLeast > 0 {
 		h.shunned[id] = time.Now().Add(atLeast)
 	}
+}
+
+func (h *harbour) noteSlow(ids []member.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, id := range ids {
+		h.slow[id] = time.Now().Add(shunTime)
+	}
+}
+
+// sources is neighbours, less those that have lately lost a race.
+func (h *harbour) sources(but []member.ID) []link.Target {
+	boats := h.neighbours(but)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.DeleteFunc(h.slow, func(_ member.ID, until time.Time) bool { return time.Now().After(until) })
+	return slices.DeleteFunc(boats, func(boat link.Target) bool { return !h.slow[boat.ID].IsZero() })
 }
 
 // neighbours lists all but some, by their ids.

@@ -250,8 +250,8 @@ func TestHarbour_ASlowOrSilentNeighbourLosesTheRace(t *testing.T) {
 			}
 			q.queryAtOnce(q.boats[1:])
 			for _, boat := range q.boats[1:] {
-				if boat.harbour.meet(q.at[0]); boat.harbour.boats[q.at[0].ID] != "" {
-					t.Errorf("it is still a neighbour, after %d late nodes", nodes.Load())
+				if boat.harbour.meet(q.at[0]); slices.Contains(boat.harbour.sources(nil), q.at[0]) {
+					t.Errorf("it is still a source, after %d late nodes", nodes.Load())
 				}
 			}
 		})

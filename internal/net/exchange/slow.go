@@ -34,6 +34,7 @@ type requests struct {
 	came       map[chunk.Hash]bool         // since expectRepeats
 	waited     map[member.ID]time.Duration // for each neighbour's offers
 	ahead      map[member.ID]bool          // neighbours for which an errand was given up
+	raced      bool                        // a race with neighbours has begun
 	gaveUp     error                       // why a station that gathers for this boat last did so
 	holdUp     *holdUp                     // nil outside a Fetch, which alone has stations gather
 }
