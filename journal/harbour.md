@@ -22,7 +22,21 @@ Only the last was built, so the others have no figures.
 Boats, stations and the emulator shared eight cores with other work, at loads of 100 to 290 on the machine. So the times of twenty are mostly
 their CPU's, and vary by two times. Each figure is one run. Every answer was checked against the model.
 
-TABLE
+| 100,000 records, 20 Mbit/s, 50 ms | Boats | Worst, s | MB down | Of one boat's |
+|---|---|---|---|---|
+| Alone | 1 | 2.61 | 5.79 | 1 |
+| Alone, with `--no-sharing` | 1 | 2.63 | 5.82 | 1 |
+| The same query at once, with `--no-sharing` | 20 | 48.4 | 116.4 | 20.0 |
+| The same query at once | 20 | 6.8 | 5.83 | 1.01 |
+| The same, 150 ms apart | 20 | 4.7 | 5.83 | 1.01 |
+| The same, after each has measured the link | 20 | 6.5 | 5.83 | 1.01 |
+| The same, each at another root | 20 | 4.4 | 8.04 | 1.39 |
+| Overlapping boxes, at once; 150 ms apart | 20 | 7.6; 11.6 | 16.5; 16.1 | 2.9; 2.8 |
+| A neighbour began first, on a link of 0.25 Mbit/s | 1; 20 | 3.33; 5.7 | 5.79; 5.89 | 1.00; 1.02 |
+| One began first, and vanished | 1; 20 | 3.26; 4.2 | 6.35; 6.50 | 1.10; 1.12 |
+
+That table is from before the last changes below, to long links and to who is noted as slow. After them, with
+`--down 4 --up 1 --rtt 600ms --loss 1 --results 20000`, twenty took 1.26 times one boat's bytes at once, and 1.24 times 150 ms apart.
 
 A liar was tested with real sockets in one process, and not on the emulated link. It is found out at its first wrong node.
 
