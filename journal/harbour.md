@@ -36,7 +36,17 @@ their CPU's, and vary by two times. Each figure is one run. Every answer was che
 | One began first, and vanished | 1; 20 | 3.26; 4.2 | 6.35; 6.50 | 1.10; 1.12 |
 
 That table is from before the last changes below, to long links and to who is noted as slow. After them, with
-`--down 4 --up 1 --rtt 600ms --loss 1 --results 20000`, twenty took 1.26 times one boat's bytes at once, and 1.24 times 150 ms apart.
+`--down 4 --up 1 --rtt 600ms --loss 1 --results 20000`, twenty took 1.26 times one boat's bytes at once, and 1.24 times 150 ms apart. Some rows were also run again, while test suites had the same cores:
+
+| Last build, starved of CPU | Boats | Worst, s | Of one boat's bytes |
+|---|---|---|---|
+| Alone | 1 | 2.75 | 1 |
+| The same query at once | 20 | 6.1 | 1.01 |
+| Each at another root | 20 | 16.6 | **2.51** |
+| A slow neighbour | 1; 20 | 3.49; 11.0 | 1.00; **2.06** |
+| A vanished one | 1 | **5.32** | 1.13 |
+
+Those in bold miss the aims. Starved boats have missed them before, but no run on idle cores has shown that this is the whole cause.
 
 A liar was tested with real sockets in one process, and not on the emulated link. It is found out at its first wrong node.
 
