@@ -46,7 +46,16 @@ That table is from before the last changes below, to long links and to who is no
 | A slow neighbour | 1; 20 | 3.49; 11.0 | 1.00; **2.06** |
 | A vanished one | 1 | **5.32** | 1.13 |
 
-Those in bold miss the aims. Starved boats have missed them before, but no run on idle cores has shown that this is the whole cause.
+Those in bold miss the aims. The same binary, on twelve cores once those suites had ended:
+
+| Last build | Boats | Worst, s | Of one boat's bytes |
+|---|---|---|---|
+| Alone | 1 | 2.66 | 1 |
+| Each at another root | 20 | 3.53 | 1.02 |
+| A slow neighbour | 20 | 3.51 | 1.00 |
+| A vanished one | 1; 20 | 3.21; 3.67 | 1.06; 1.13 |
+
+A root each varies with how many of the query's segments the edits between the syncs happen to touch.
 
 A liar was tested with real sockets in one process, and not on the emulated link. It is found out at its first wrong node.
 
@@ -68,6 +77,7 @@ neighbour has wanted those keys. That costs two round trips. It was added before
 which five versions cost no more than their distinct nodes.
 
 ## What is left
+- Boats that are starved of CPU take each other for slow, and can bring down more than twice one boat's bytes.
 - A neighbour that keeps to half the boat's measured rate is followed to the end, and so can cost more than a second. So can one at
   1 Mbit/s, if the boat has not measured its link. A stricter pace would send boats ashore whenever a shared link is busy.
 - A second bad neighbour in one fetch costs six round trips more than the first. So does one that lies that it is ahead.
