@@ -19,6 +19,8 @@ const (
 	lanQueries   = 3
 	lanWatch     = 2 * time.Second // between looks for networks that have come or gone
 
+	lanFlags = net.FlagMulticast | net.FlagBroadcast
+
 	lanPacket  = 1500
 	lanPadding = 800 // makes a query larger than its answer
 
@@ -38,7 +40,7 @@ func (n *Node) lanAtlas() string { return "atlas=" + n.self.Atlas().String() }
 // network at sea may have no default route.
 type lan struct {
 	net.Interface
-	IP net.IP
+	*net.IPNet
 }
 
 // findLANs returns the addresses of the interfaces that are up and have all the flags.
@@ -52,7 +54,7 @@ func findLANs(flags net.Flags) []lan {
 		addrs, _ := i.Addrs()
 		for _, a := range addrs {
 			if network, ok := a.(*net.IPNet); ok && network.IP.To4() != nil {
-				lans = append(lans, lan{i, network.IP})
+				lans = append(lans, lan{i, network})
 			}
 		}
 	}
@@ -61,7 +63,7 @@ func findLANs(flags net.Flags) []lan {
 
 // localNetworks falls back on loopback, where peers on one machine can still meet.
 func localNetworks() []lan {
-	if lans := findLANs(net.FlagMulticast | net.FlagBroadcast); len(lans) > 0 {
+	if lans := findLANs(lanFlags); len(lans) > 0 {
 		return lans
 	}
 	return findLANs(net.FlagLoopback)
