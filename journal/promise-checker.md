@@ -1799,8 +1799,10 @@ None was repeated or dropped. Fleets have six stations unless it says otherwise.
 | | Checker | 10220 of 30; the liar's 10200 to 10202 | The drills' 10210, in one of 33, by the checker (below) |
 | That with custody's machine, `7ae40a5b` | Recorder | 10300 to 10303; short 10310 to 10313 | All six of `roster` and `upkeep`, by the model (below) |
 | | Checker | 10320, 10330, 10331 | 10321 was stopped after 6 minutes, and not judged |
-| `aaed726f`, with that machine merged | Recorder | 10500 to 10502, 10600, 10601; short 10610, 10611; 10620 of 30 | |
-| | Checker | 10640 | The drill `random-reverts`, 10700, by its model (below) |
+| `aaed726f`, with that machine merged | Recorder | 10500 to 10502, 10600, 10601; short 10610 to 10612; 10620 of 30 | 10602, by the judge (below) |
+| | Checker | 10630, 10640, 10641 | The drill `random-reverts`, 10700, by its model (below) |
+| `a9bc1bd2` | Recorder; checker | 10800, short 10810; 10820 | |
+| `3f0b50e6`, with sharing in harbours and the last benching | Recorder | 10900 to 10902. Whether its boats shared was not seen | |
 
 **No commit was lost, no record was wrong, and no stale root was called fresh,** but for two records that outdated models have otherwise. Stations peaked at 591 MiB.
 
@@ -1809,6 +1811,7 @@ None was repeated or dropped. Fleets have six stations unless it says otherwise.
 | A put exited 3 and changed nothing, as its own serving peer was paused | 10030 | Allowed if it says so, and that pause overlaps it |
 | A patch of one coordinate at a collected root was refused, as promise 165 requires | 10020 | Allowed for just such a patch |
 | `sync --no-wait` had handed a swapped commit over, and still carried it | 10002 | It is owed to the next sync that waits |
+| `all_copies` was true while two stations were only slowed, which the judge took for a pause | 10602 | A slowed station is not away |
 | A drill killed a station, and so that station's command | 10210 | Allowed for that one command |
 | After an import, a delete of its row and the import's revert, the drills' model has the delete's revert bring the row back. The product lists it as left alone, as `d3ab02e9` does, and no fault is needed | 10700 | **Not mended.** A row whose import is undone should stay away, but the manual doesn't say so |
 | The model outside `core` is that of `d3ab02e9`. It lacks the conflicts of sheets | 10400, 10401, 10410, 10411 | **Not mended.** All 17 records had been written by a sheet |
@@ -1832,6 +1835,9 @@ The recorder counted 87 that came over 2 s after their timeouts, in runs that lo
 | `TestTopDiffs`, without its voided cases | Yes. Diffs now belong to one round, and go with it |
 | `TestCongestion_redoingDoesNotFeedItself` | **Otherwise.** 1.1 times for each of two seeds became 1.05 for the sum of four. That is stricter on average, but one seed may take 1.2 |
 | `TestArrivals_amongHundreds` | It pins a new rule: a steady load's first epoch is cut after 21 s, and not 14 |
+| `bench scale`'s waits for copies | **No.** One that runs out, or fails, is now a mark where it was a failure. So a run no longer demands `all_copies`, and only its last `verify --all-copies` shows the copies |
+| `TestNewSequencer_keepsNearToTheSides` | New. Its limit of 15 stations was set after seeing 11, but 79 moved without the change. It has one seed |
+| The new tests of benching, and of a harbour's liars and slow boats | Sound. A neighbour lies only from its first node, and no test bounds what it costs in time. `TestBoatsOnOneLANFindEachOther` only gained a check |
 | `TestDifferenceEqualsWhole` | Stricter: its model hides more, and it publishes older roots |
 
 `TestADamagedPartIsSentAgain` waited for ever in 5 runs of 16 on a busy machine. If the link broke before the station had begun to read, no part was kept, and the set-up tried again at a gate that stayed shut.
