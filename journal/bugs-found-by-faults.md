@@ -1,7 +1,7 @@
 # Bugs that faults found
 
 Each entry says what was seen, why, and which test now holds it. The promises are numbered as in
-[promises.md](../docs/promises.md).
+[PROMISES.md](../tools/checker/PROMISES.md).
 
 ## No commit could be read back
 
@@ -240,7 +240,7 @@ such a plan whole. `TestACommitIsPostponedWithTheBranchThatItBuildsOn` makes tha
 The seed doesn't fix the timing, so that test is the evidence, and not a second run.
 
 Inboxes deliver a writer at a time, so they can still part a commit from such a branch. Waiting for any claimed commit would
-let a false claim hold up honest ones ([forked writers](forked-writers.md)). That is a [known exception](../docs/promises.md#known-exceptions).
+let a false claim hold up honest ones ([forked writers](forked-writers.md)). That is a [known exception](../tools/checker/PROMISES.md#known-exceptions).
 
 With the fix, `checker run --rounds 0 --trials 2 --only clone,clone-split` passed with seeds 9101, 9102 and 9104, and **failed with 9103**
 (promises 7 and 8, eight times each). That was the older exception, which is on the boat and is not fixed: during the split, the original

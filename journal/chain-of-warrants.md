@@ -44,7 +44,7 @@ The code is longer all the same.
 - **Three or five witnesses.** A join needs most of them, and two such majorities may share only the hostile one. To an honest witness that missed the first join, the second is a first join with
   one witness down. Wanting all three would close that, but no station could then be added while one is lost.
 - **A boat's token, at sea.** A boat still takes an unknown station's word on another boat's join, as the proof comes with a request, before any roster does.
-- A peer that lists the hostile station as its only current one believes it. [The threat model](../docs/threat-model.md#membership) has the full list.
+- A peer that lists the hostile station as its only current one believes it. [The threat model](../docs/threats.md#membership) has the full list.
 
 ## Tests
 `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` is now `TestAStationThatMissedAStationsJoin_ServesItAndNotItsThief`, which also wants the true station listed. These were changed:

@@ -20,7 +20,7 @@ So they come from profiles, function by function. "Sparse" and "scattered" are t
 | Deltas come with the nodes of a skipped version that they rest on | With [early epochs](early-epochs.md), 63,000 of 255,000 nodes lacked their bases | Not measured by itself |
 | Waiting streams poll at the same moments, and less often after half a second | | Not measured by itself |
 
-**The idle check stays whole.** It is [promise 48](../docs/promises.md), and [came back](bugs/breaking-the-store.md) because a frame that goes wrong in
+**The idle check stays whole.** It is [promise 48](../tools/checker/PROMISES.md), and [came back](bugs/breaking-the-store.md) because a frame that goes wrong in
 its builder is wrong in every copy. Sharing the frames out between two custodians would halve it, but would miss a fault in a receiver's own memory.
 
 **Large runs.** A run that a station relays is shelved on that station's word. A large one is relayed to only two custodians, and the third

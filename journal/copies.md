@@ -4,7 +4,7 @@
 ([the ledger](trials/ledger.md)). For sparse edits they cost three times as much as building. A source walked both versions of a segment and compressed
 the difference, once for each custodian. Each custodian then read every whole frame again, and looked up every node of the segment.
 
-**What was built** is in [the protocol](../docs/protocol.md#copies-and-replay), and [what is checked when](../docs/storage.md#what-is-checked-when).
+**What was built** is in [the protocol](../docs/protocol.md#copies-and-replay), and [what is checked when](../docs/format.md#what-is-checked-when).
 It follows [the trial](trials/cheap-copies.md), but keeps no frames in memory while it builds.
 
 ## Method

@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-[docs/benchmarks.md](../docs/benchmarks.md) and [docs/scale.md](../docs/scale.md) give the latest measurement of each thing, and the method. This file keeps the
+[docs/speed.md](../docs/speed.md) and [docs/scale.md](../docs/scale.md) give the latest measurement of each thing, and the method. This file keeps the
 comparisons between builds, and the runs of designs that were replaced, as they were written down at the time. Pairs are the median and the worst call.
 
 | Build | Design |
@@ -13,7 +13,7 @@ comparisons between builds, and the runs of designs that were replaced, as they 
 ## Bursts between `5e6d719c` and `7666d2a8`
     bench portcall --binary BUILD --case burst --small 10
 
-Each build took turns with `5e6d719c`, alone on the machine of [the latest burst](../docs/benchmarks.md#a-burst). Ratios are of medians.
+Each build took turns with `5e6d719c`, alone on the machine of [the latest burst](../docs/speed.md#a-burst). Ratios are of medians.
 
 | | `5e6d719c` | `e01e69d6` | Ratio |
 |---|---|---|---|

@@ -70,7 +70,7 @@ Five changed tests were checked apart from the work that changed them, by runnin
 | `dcd98da` | Yes: it counted the index of the load against one edit | Each batch of marks writes 39 KB more | Fails | Fails |
 | | | A copy doesn't name the old segments | Passes | Fails |
 | `93f77d9` | Yes: it had no end if the rogue got no work | A small job is never given up, and the rogue is far away | Not tried | **Passes** |
-| `f24534b` | Yes: it asked for what [storage.md](../docs/storage.md) rules out, the rewrite of a larger disk's pack | A collection stores the top trees that it lacks | Fails | Fails |
+| `f24534b` | Yes: it asked for what [format.md](../docs/format.md) rules out, the rewrite of a larger disk's pack | A collection stores the top trees that it lacks | Fails | Fails |
 | `5378c6f` | Yes: it supplied the limit that it tested | The wait has no limit, or no slack for silence | Not tried | Fails for each |
 
 Four are as strict as they were, or stricter. `93f77d9` was looser: the test used to pass only once a small epoch had reached the rogue, and now a large one would do.

@@ -4,7 +4,7 @@ Once hashing was cheap, unpacking was the largest step in [rewriting leaves](rew
 [Packed rows](rowpack.md) have a step for each changed cell, and the processor must guess each. LZ4 is five times faster, but takes a quarter more disk and
 45% more bytes on links ([the trial](trials/cheap-copies.md)).
 
-[Packed columns](../docs/storage.md#packed-columns) keep the same three streams. Each column lists its distinct cells, and columns that change together share
+[Packed columns](../docs/format.md#packed-columns) keep the same three streams. Each column lists its distinct cells, and columns that change together share
 one pattern. Unpacking spells all the noise in bulk, makes each distinct cell once, and then copies cells into rows.
 
 | A leaf, as rows / as columns | Stored, bytes | On a link, bytes | Packing, µs | Unpacking, µs |

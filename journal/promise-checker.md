@@ -223,7 +223,7 @@ This too was run independently of the authorship of both. Machine n of ten, with
 | 8130, 8137 | 7, 8 | In `clone-split`, after `commit --root` on the other side's settled root, the head lacked that side's branch for a moment; once on a boat and once on a station |
 | 8152 | 14, 15, 17 | In `amnesia` all three forgetful witnesses drew an empty store. That destroyed every copy of some segments and of some commits' runs, so copies never became whole, and calls failed or hung |
 
-The last is beyond [the bounds](../docs/promises.md#what-no-one-promises), and so a fault of the checker: `forget` must not empty three stores
+The last is beyond [the bounds](../tools/checker/PROMISES.md#what-no-one-promises), and so a fault of the checker: `forget` must not empty three stores
 at once, and since e21481c it doesn't. Its hung calls were the product's fault. The others are in [bugs-found-by-faults.md](bugs-found-by-faults.md).
 **Only the row for 7ceebd8 has the fixes that came after 11f8728** (77b0478, 1bb95d1), **and it is not a full campaign.** Another person who wrote
 none of the code ran it on one machine of 32 cores (`--first 9201 --seeds 32 --parallel 8`), and stopped it at a deadline. Seeds 9228-9232 were
@@ -576,7 +576,7 @@ The same reading found the test of 88f484b as strict as the one before 93f77d9, 
 
 ## Every promise, while the known bugs were being fixed
 
-This check was made apart from the fixes, against [the full list](../docs/promises.md). Every peer was its own process, on one machine of 32 cores that others
+This check was made apart from the fixes, against [the full list](../tools/checker/PROMISES.md). Every peer was its own process, on one machine of 32 cores that others
 were using. The load is the minute's average as a run ended. No seed was run twice. **No query gave wrong records and no saved commit was lost, but promises 14, 29, 59, 61, 74, 76 and 81 broke.**
 The tables say what was so at the commit that they name, and not what has been fixed since.
 
@@ -738,7 +738,7 @@ After these runs K got [a fix](bugs/halving-counts-as-progress.md), which no rec
 
 ## The formats, and a station that builds wrongly
 
-**Promise 35 held,** at 3d70ca8. A reader of 270 lines of Python was written from [format.md](../docs/format.md), [storage.md](../docs/storage.md) and the table of terms, and not kept. Its author had read the latest changes to `internal/chunk`, but none of the codecs or trees.
+**Promise 35 held,** at 3d70ca8. A reader of 270 lines of Python was written from [format.md](../docs/format.md), [format.md](../docs/format.md) and the table of terms, and not kept. Its author had read the latest changes to `internal/chunk`, but none of the codecs or trees.
 It read three stopped stations with 25,000 records, published and generated, and worked at the first try.
 
 | Part | What it did |
@@ -1005,7 +1005,7 @@ It is **stricter than the product** for an emptied folder, or a backup from befo
 
 ## The promises that were left, at 8d05f9c and 59fb43e (2027-01-05)
 
-Each has a story with real processes and known answers, which the recorder's `check` now runs. They read and damage packs by [storage.md](../docs/storage.md), and some use a build with deliberate bugs. The load was 14 to 111, on 32 cores.
+Each has a story with real processes and known answers, which the recorder's `check` now runs. They read and damage packs by [format.md](../docs/format.md), and some use a build with deliberate bugs. The load was 14 to 111, on 32 cores.
 **No answer was wrong. Promises 48 and 58 broke in [a later run](#the-same-at-18aa490), and two chunks then lost their last copy. Promises 14 and 64 broke too, which cost only time and work.**
 In this table, seed 600 ran at 8d05f9c, and the others at 59fb43e.
 
@@ -1483,7 +1483,7 @@ A second reader agrees that both old checks were wrong, and found these gaps, wh
 | | Simulator seeds 203000 to 204499 | No violation |
 
 ### What checked which promise
-The numbers are those of [the promises](../docs/promises.md).
+The numbers are those of [the promises](../tools/checker/PROMISES.md).
 
 | By | Promises |
 |---|---|
@@ -1542,7 +1542,7 @@ Five of the seven were added after a run had failed, and the same histories were
 | A revert at sea within a pending row | Yes, by `help revert`. The recorded scope must be exactly the predicted one |
 | The refusal of a file that lacks a field | **In part.** It asks that two rows would lose it, and counts those in doubt. For JSON the rule also needs most rows, so a needless refusal could pass |
 | `--corrects` writing unchanged rows after a restore | Yes, by docs/formats.md. It ends at the next settled sync, and also follows other losses of a disk |
-| A rescuer's head without the file's settled commits | Yes, as they must be in the final root. But only the changelog said so: `help commit`, docs/operations.md and docs/promises.md said that the head always moves |
+| A rescuer's head without the file's settled commits | Yes, as they must be in the final root. But only the changelog said so: `help commit`, docs/operations.md and tools/checker/PROMISES.md said that the head always moves |
 | A part of `credits`, with exit 3 | Yes, by its help. It must say so, and count no record too many. The peer needn't be at sea |
 | The refusal of an export's `--update` | **In part.** Right for a deleted record, and for an export ahead of the head. But after any earlier try of that export, even a failed one, the refusal's cause is not checked |
 | The refusal of a rescue's revert | Yes, by docs/operations.md. The rescue must have that member's imports or reverts |

@@ -5,7 +5,7 @@ This is the decision of `2b9e605`. It was written up afterwards, from the commit
 **The problem.** A commit's parent names other commits. If their writer has [forked](forked-writers.md), a root can reach their numbers on another branch. Such a
 claim used to be **void**: the commit went in anyway, and was gone over again when the branch arrived. At sea, a boat presumed that its base held an older one.
 So a root could hold a commit without its ancestors, against promises 7 and 8. The checker showed it in seeds 8010, 8130, 8137 and 9103
-([promise checker](promise-checker.md), [bugs found by faults](bugs-found-by-faults.md)), and docs/promises.md listed three exceptions.
+([promise checker](promise-checker.md), [bugs found by faults](bugs-found-by-faults.md)), and the promises listed three exceptions.
 
 ## Options
 | Option | Why not |

@@ -118,7 +118,7 @@ When 20 boats loaded 1.2 million records into 6 stations with `tools/scale`, the
 
 ### Checking what is shipped
 A receiver read every frame: it decoded the whole leaf under a delta of 300 bytes, and hashed the result. Both receivers did, and only when idle, so a busy station checked nothing.
-[storage.md](../docs/storage.md#what-is-checked-when) lists what is now checked when. These are the ways in which a delta can be wrong:
+[format.md](../docs/format.md#what-is-checked-when) lists what is now checked when. These are the ways in which a delta can be wrong:
 
 | Cause | Found by |
 |---|---|

@@ -4,7 +4,7 @@
 the broadcast and the heartbeats. Any of it could touch any of the station's state, and none of it could be tested without a fleet.
 
 **Chosen.** Each part is a package under `internal/station`, with its own state and an essay on top. It sees the rest of the station through a small `Host` interface that it declares
-itself, so its needs can be read in one place. [docs/architecture.md](../docs/architecture.md#packages) lists them. `Station` had 199 methods in 39 files. It now has about 50, in 2,000 lines:
+itself, so its needs can be read in one place. [docs/design.md](../docs/design.md#packages) lists them. `Station` had 199 methods in 39 files. It now has about 50, in 2,000 lines:
 the heads, the votes, the boat's call, and the driver that turns the machines' actions into I/O. The moves were ecb3ba3, 5084077, 50c14a8, fff3733 and 5d57c60, and were meant to change no behaviour.
 
 **Passed over**, by reasoning only.

@@ -1,6 +1,6 @@
 # Storage: deltas, the index, and what the fault tests found
 
-[docs/storage.md](../docs/storage.md) has the result; [station-cpu.md](station-cpu.md) has later changes to deltas and the index,
+[docs/format.md](../docs/format.md) has the result; [station-cpu.md](station-cpu.md) has later changes to deltas and the index,
 which the figures here predate. Times are from one run each on a shared AMD EPYC with SHA
 instructions, under a load average near 20, built without cgo; trust the bytes more than the microseconds.
 

@@ -10,7 +10,7 @@
 | 51.34 | s0 is destroyed |
 | Until 120 | The other five witnesses all lose their power or their disks |
 
-So s0 was on every roster. Witnesses that may all have forgotten must hear every station, [as promised](../../docs/promises.md#when-a-root-is-fresh), and a station repairs nothing before it has caught up.
+So s0 was on every roster. Witnesses that may all have forgotten must hear every station, [as promised](../../tools/checker/PROMISES.md#when-a-root-is-fresh), and a station repairs nothing before it has caught up.
 
 **The fault was the simulator's.** The first guess, an old bug of package `quorum`, was wrong. The real `retire` exits 0 only after `Peer.SpreadRoster` has told another station.
 This one would have died with s8, and its operator would have run it again. The simulator's operator took it for done. No rule of the stations could help, as none of them knew of the change.

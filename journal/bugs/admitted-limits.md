@@ -1,7 +1,7 @@
 # What became of the limits that had been admitted
 
 At d609c87 the documents excused some failures, some tests asked for less than they once had, and some failures had never been explained. This is each of them now.
-**Open** names a test that is expected to fail, by what follows `TestKnownBug`. Numbers are those of [the promises](../../docs/promises.md).
+**Open** names a test that is expected to fail, by what follows `TestKnownBug`. Numbers are those of [the promises](../../tools/checker/PROMISES.md).
 A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed doesn't fix the timing.
 
 | What | Verdict | By what, or why | Test |

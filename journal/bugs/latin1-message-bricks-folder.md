@@ -22,7 +22,7 @@ One such note also ended a scan, and so hid all that came after it.
 
 ## Long lists, tried again
 A call on a root that names 131,073 writers had a station look for each on its shelf, which could not be stopped, so closing it took minutes. That search now ends with its
-context (`TestTheSearchForTheCommitsOfCountlessWritersCanBeStopped` in `internal/atlas`). It takes a core for as long as it is tried. That is load from a writer, which [the threat model](../../docs/threat-model.md) leaves to revoking it.
+context (`TestTheSearchForTheCommitsOfCountlessWritersCanBeStopped` in `internal/atlas`). It takes a core for as long as it is tried. That is load from a writer, which [the threat model](../../docs/threats.md) leaves to revoking it.
 
 The first test of `long-lists-make-notes-unreadable` waits to hear "handed over" of a call whose base has commits that are not ashore. A station rightly no longer says that.
 So that reproduction can't finish its set-up. `TestACommitWithVeryManyTipsLeavesEveryInboxReadable` in `internal/attack` is the same test, but waits for the notice that the commit waits.

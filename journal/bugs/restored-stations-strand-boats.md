@@ -26,7 +26,7 @@ before the pending ones (`atlas/orphans.go`). `status` has `base_lost`. `TestCom
 That costs `Notice.Lacks` and the note `lost-base`. The edits are made again as one commit, so they win over what others have written since the restore.
 A record that was both imported and edited comes back as a put. If the sync ends before the station has settled what it can, those edits are listed too.
 
-`settleRemains` was read as a way in for a revoked member's commits. Like `bringIn`, it starts only on a writer's word, which [the threat model](../../docs/threat-model.md) allows.
+`settleRemains` was read as a way in for a revoked member's commits. Like `bringIn`, it starts only on a writer's word, which [the threat model](../../docs/threats.md) allows.
 
 ## Replaced by replay
 The edits are made again commit by commit, on what is left of their parents, so they conflict with what others have written since the restore: see [replay](../replay.md).

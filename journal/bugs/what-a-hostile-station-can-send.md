@@ -16,7 +16,7 @@ Sound chunks that nobody asked for still stay until the next collection. That is
 ## Still open: false rows
 A station that offers a run serves its sorted edits too, and owners don't compare those with the signed run. Well-formed false ones make a wrong root, which only `verify --commits` notices.
 `TestKnownBugAStationsFalseRowsMakeAWrongRoot` in `internal/attack` shows it. Checking the rows would not close it: an owner can as well report a false segment. Only doing every job on two stations would, and the
-[threat model](../../docs/threat-model.md) trusts stations instead.
+[threat model](../../docs/threats.md) trusts stations instead.
 
 The same rows were also put into a false uncopied epoch, and the true commit was then settled, by a call or by an offer. In six runs the later epoch had the true record. That doesn't rule it out, but it would give a station nothing that an offer doesn't.
 

@@ -78,15 +78,15 @@ var step = regexp.MustCompile("(?m)^\\| `([\\w/]+\\.go)` \\|([^|]*)\\|")
 
 func TestStepsThroughTheCode(t *testing.T) {
 	r := readRepository(t)
-	steps := step.FindAllStringSubmatch(r.pages["docs/architecture.md"].text, -1)
+	steps := step.FindAllStringSubmatch(r.pages["docs/design.md"].text, -1)
 	if len(steps) == 0 {
-		t.Fatal("docs/architecture.md has no steps")
+		t.Fatal("docs/design.md has no steps")
 	}
 	for _, s := range steps {
 		declared := functionsOf(t, s[1])
 		for _, name := range codeIn(s[2]) {
 			if !slices.Contains(declared, name) {
-				t.Errorf("docs/architecture.md names %s in %s, which has no such function", name, s[1])
+				t.Errorf("docs/design.md names %s in %s, which has no such function", name, s[1])
 			}
 		}
 	}

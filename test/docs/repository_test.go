@@ -60,7 +60,7 @@ func (r *repository) read(files fs.FS, name string) error {
 // manual returns the pages that describe the code as it is. The journal's entries describe it as it was.
 func (r *repository) manual() (pages []page) {
 	for name, p := range r.pages {
-		if dir := path.Dir(name); dir == "." || dir == "docs" || name == "examples/README.md" {
+		if dir := path.Dir(name); dir == "." || dir == "docs" || name == "examples/README.md" || name == "tools/checker/PROMISES.md" {
 			pages = append(pages, p)
 		}
 	}

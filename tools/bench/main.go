@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command bench holds the benchmarks. ../README.md says what each needs, and docs/benchmarks.md has their figures.
+// Command bench holds the benchmarks. ../README.md says what each needs, and docs/speed.md has their figures.
 package main
 
 import (

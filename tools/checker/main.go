@@ -1,7 +1,7 @@
 //go:build linux
 
 // Checker drives real peers while faults strike, records what every client sent and got
-// back, and checks that record against docs/promises.md. See README.md.
+// back, and checks that record against tools/checker/PROMISES.md. See README.md.
 package main
 
 import (
@@ -85,7 +85,7 @@ func complain(v judge.Verdict) error {
 		}
 	}
 	if len(v.Violations) > 0 {
-		return fmt.Errorf("%d violations (by promise: %v); see docs/promises.md", len(v.Violations), counts)
+		return fmt.Errorf("%d violations (by promise: %v); see tools/checker/PROMISES.md", len(v.Violations), counts)
 	}
 	return nil
 }

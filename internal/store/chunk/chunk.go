@@ -1,5 +1,5 @@
 // Package chunk names immutable byte strings by their hash, and keeps them on disk.
-// docs/storage.md has the format, and the order of writes that makes it safe.
+// docs/format.md has the format, and the order of writes that makes it safe.
 package chunk
 
 import (

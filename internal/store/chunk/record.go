@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// Packs and journals are sequences of records; docs/storage.md has the format.
+// Packs and journals are sequences of records; docs/format.md has the format.
 // A header is the kind, the payload's length, the payload's checksum and its own checksum.
 const (
 	headerSize = 13

@@ -3,7 +3,7 @@ package rowpack
 // Packed columns are a second form of the same rows, for leaves that are stored. A leaf is unpacked far more often
 // than it is packed, and packed rows ask the processor to guess the next step at every cell. Here each column lists its
 // distinct cells, and a pattern says which of them each row has. So unpacking is a few loops that hardly branch.
-// docs/storage.md has the format, and journal/packed-columns.md the measurements.
+// docs/format.md has the format, and journal/packed-columns.md the measurements.
 
 const (
 	// maxColumnsSize is the size of the largest input. With its keys, twice that must fit in a pool.

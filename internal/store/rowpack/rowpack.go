@@ -7,7 +7,7 @@
 // There is no search and no entropy coder, so both directions are several times
 // faster than zstd. The result is three [Streams]. Stored as they are, they take
 // about what zstd makes of one leaf. For a link, zstd can take the steps and the
-// text of many leaves together, and pass over the noise. docs/storage.md has the
+// text of many leaves together, and pass over the noise. docs/format.md has the
 // format, and journal/rowpack.md the measurements.
 package rowpack
 

@@ -119,7 +119,7 @@ These are from excerpts of the sources. Those marked * were read in others' copi
 |---|---|---|
 | NOMT | 50,000 updates among 134 million in 1.15 s, of which the commit takes 0.43. 25,000 transfers/s among a billion, on 16 cores | rob.tech/blog/introducing-nomt; rph.eth.limo/blog/nomt-1.0-preview |
 | QMDB | 2.28 million updates/s on an i8g.metal-24xl: about 24,000 a core, if it has 96 | arXiv 2501.05262* |
-| Dolt 2.3.1, merging with three indexes | 15,600 survey or 3,900 scattered edits a CPU-second. Tidewater: 43,000 or 6,300 | [Measured](../../../docs/benchmarks.md) |
+| Dolt 2.3.1, merging with three indexes | 15,600 survey or 3,900 scattered edits a CPU-second. Tidewater: 43,000 or 6,300 | [Measured](../../../docs/speed.md) |
 | Aurora | Shipping only the log: 35 times the transactions, with 7.7 times fewer I/Os each | SIGMOD 2017* |
 | Neon; Socrates | A replicated log, from which pages are made later. No figure was found, nor any for Firewood | dbdb.io/db/neon; SIGMOD 2019* |
 | Copysets | Chance of loss in a power cut of 5,000 nodes: 99.99% to 0.15% | ATC 2013* |

@@ -7,7 +7,7 @@
 //	GOMAXPROCS=1 go run ./tools/bench corebench --profile scattered --edits 50000 series
 //	go run ./tools/bench corebench --records 1000000 commits
 //
-// docs/benchmarks.md has the results, and says what each line means.
+// docs/speed.md has the results, and says what each line means.
 package corebench
 
 import (

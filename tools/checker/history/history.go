@@ -86,7 +86,7 @@ type Call struct {
 
 // A Want says how a call must end. A drill knows that, as it makes its edits one after the other.
 type Want struct {
-	// Promise is the number, in docs/promises.md, of what is broken otherwise.
+	// Promise is the number, in tools/checker/PROMISES.md, of what is broken otherwise.
 	Promise int    `json:"promise"`
 	Why     string `json:"why"`
 	Exits   []int  `json:"exits"`

@@ -1,4 +1,4 @@
-// Package judge checks a history against the promises in docs/promises.md. It has its own
+// Package judge checks a history against the promises in tools/checker/PROMISES.md. It has its own
 // model of the merge rule and of filters, and imports nothing from the product.
 package judge
 
@@ -15,7 +15,7 @@ import (
 	"tidewater/tools/checker/history"
 )
 
-// A Promise is a number in docs/promises.md.
+// A Promise is a number in tools/checker/PROMISES.md.
 type Promise int
 
 // The promises that violations name.
