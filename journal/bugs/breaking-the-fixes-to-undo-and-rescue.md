@@ -36,7 +36,7 @@ as damage to the ledger's tree always was. At sea that import exits 3, and the n
   This has [since been fixed](../journal-gaps.md): the folder replays at once, and its first sync takes the originals in place of the copies.
 - **A revert lists 1,000 of the records that it left.** Its answer is one message, and a million ids of any length don't fit the bound on memory. Listing all takes a stream, on the socket and over HTTP.
 
-A field that comes back unlisted, after `--give-up` or two rescues, is among the [proved limits](../../docs/known-issues.md#commits-and-tags).
+A field that comes back unlisted, after `--give-up` or two rescues, is among the [proved limits](../proved-limits.md#commits-and-tags).
 
 ## A try at the copy's journal, not kept
 The idea was to open in the state that a lost run leaves, which `repair` already handles. The journal is replayed, but the head and the copies' parents also name the last lost commit.

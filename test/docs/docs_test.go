@@ -112,22 +112,25 @@ func functionsOf(t *testing.T, name string) (functions []string) {
 
 var knownBug = regexp.MustCompile(`^TestKnownBug\w+$`)
 
+// A test that is expected to fail shows an open bug or a proved limit.
 func TestKnownIssues(t *testing.T) {
+	const bugs, limits = "docs/known-issues.md", "journal/proved-limits.md"
 	r := readRepository(t)
 	entries := map[string]int{}
-	for _, code := range codeIn(r.pages["docs/known-issues.md"].text) {
-		if knownBug.MatchString(code) {
+	for _, list := range []string{bugs, limits} {
+		for _, code := range codeIn(r.pages[list].text) {
+			if !knownBug.MatchString(code) {
+				continue
+			}
 			entries[code]++
+			if !slices.Contains(r.tests, code) {
+				t.Errorf("%s has an entry for %s, which is gone", list, code)
+			}
 		}
 	}
 	for _, name := range r.tests {
 		if knownBug.MatchString(name) && entries[name] != 1 {
-			t.Errorf("docs/known-issues.md has %d entries for %s, and must have one", entries[name], name)
-		}
-	}
-	for name := range entries {
-		if !slices.Contains(r.tests, name) {
-			t.Errorf("docs/known-issues.md has an entry for %s, which is gone", name)
+			t.Errorf("%s and %s have %d entries for %s, and must have one", bugs, limits, entries[name], name)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// Each such test has an entry in docs/known-issues.md.
+// Each such test has an entry in docs/known-issues.md or, if it shows a proved limit, in journal/proved-limits.md.
 package knownbug
 
 import (

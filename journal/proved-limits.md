@@ -1,0 +1,146 @@
+# Proved limits and chosen behaviour
+
+These look like bugs, and are not going to be fixed. The manual tells of each where a user would meet it; this page
+gathers the proofs and the reasons. The tests that it names show a limit, and are expected to fail, like those of
+[the open bugs](../docs/known-issues.md).
+
+## Proved limits
+In each, two situations look the same to the peer that must decide, and need different answers. The links give the
+proofs, and say why Tidewater errs the way that it does.
+
+### Commits and tags
+- **A write exits 1 and not 3 if the peer that serves its folder is paused** after it has been sent all of it. The error
+  says that the commit may yet be made. Check `log` before you repeat it.
+  [Why](one-clock.md#a-write-to-a-paused-peer). `TestKnownBugAWriteToAStoppedPeerExits1`
+- **The last copy on a manual boat is not found after its link has broken without a reset,** until that boat's next command.
+  [Why](bugs/manual-boat-with-a-broken-link.md). `TestKnownBugAManualBoatWhoseLinkHasBrokenIsNotAskedForALastCopy`
+- **A commit that was given up can still arrive,** if another boat carries it. The values and records that later commits
+  had replaced then come back as conflicts: resolve them. Let that boat call before `repair --give-up`. Without that
+  option, `repair` waits. The same can follow if a folder whose journal has lost
+  commits syncs, swaps or is copied before it can find them ashore. If `status` reports such a loss and an intact copy of
+  the folder exists, sync that first, and then the damaged one.
+  [Why](limits-of-recovery.md#a-commit-that-was-given-up-settles-by-way-of-another-boat). `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat`
+- **A commit that exited 1 on a failing disk can be there after a reboot,** whole, if the disk took no further write.
+  Without `/dev/shm`, or for another user, a restart is enough. Its error says so. Check `log` before you repeat it.
+  [Why](limits-of-recovery.md#a-failed-commit-comes-back-if-the-disk-takes-no-more-writes). `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites`
+- **A folder that was restored, or moved to another file system, never frees the roots that it had tagged.** They take
+  up room ashore until its member is revoked. Delete the tags that you don't need before a move.
+  [Why](bugs/copied-folder-gives-up-a-tagged-root.md#attempts-to-break-it). `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged`
+
+### Stale roots that are called fresh
+No commit is lost in any of these.
+
+- **A first station whose whole machine goes back to before any other joined takes itself for the only one,** until
+  another member calls it. It answers from its old root, and calls that `fresh`. Restore the folder by copying it, or
+  with the newest `roster`.
+  [Why](limits-of-freshness.md#whole-machines-that-go-back). `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone`
+- **So do all the stations of an earlier, smaller fleet,** if each machine goes back in that way. The remedy is the
+  same.
+  [Why](limits-of-freshness.md#whole-machines-that-go-back). `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet`
+- **Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current,** until its
+  clock is put right, or it meets a witness that heard from it since or a boat that it has given a later root. Meanwhile
+  a stale `sync` may be called `fresh`. Have six witnesses, or reboot such a machine before it rejoins.
+  [Why](limits-of-freshness.md#a-snapshot-among-five-witnesses-or-fewer). `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent`
+- **If the disks of all witnesses that have a root go back block by block, a `sync` can be `fresh` without it.** The
+  stations can't tell that from a power cut, until a member calls that has the root. Restore a folder by copying it,
+  which they notice.
+  [Why](limits-of-freshness.md#a-root-whose-holders-all-go-back-block-by-block). `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh`
+
+### Stations that can't decide
+- **Stations that are all restored from backups of different times may have a head that can't be read.** Queries and
+  calls then exit 3. Boats keep their roots, unless whole machines went back. Run `repair --back-to` on each station
+  first, [as the guide says](../docs/operations.md#restoring-backups-of-different-times).
+  [Why](limits-of-freshness.md#a-head-that-cant-be-read). `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead`
+- **A hostile station can split the witnesses evenly over a shared tag** that most have never endorsed. Each half keeps
+  its own root, no boat takes either, and `all_copies` stays false. Revoke that station.
+  [Why](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses). `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree`
+
+### Members that a peer has not heard of
+- **A revoked member can read at a station that was away** during the revocation, while that reaches none that
+  knows. A revoked station can take or delete a shared tag there. Revoke while all stations are up, if you can.
+  [Why](bugs/revocation-that-has-not-arrived.md). `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead`
+- **A boat at sea serves a member that was revoked since it sailed.** If it builds on that member's commits, they settle,
+  and its `sync` names them. Revert them.
+  [Why](bugs/revocation-that-has-not-arrived.md). `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince`
+- **A station that is cut off doesn't serve a member whose join it missed, if that has no proof of it.** That takes a join
+  with an older build, and no sync since the upgrade. Its commands exit 3 there. Call at another station.
+  [Why](bugs/cut-off-station-refuses-a-member.md). `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself`
+
+### Tables
+Check a new kind of file with `import --dry-run`. `revert` undoes an import.
+
+- **At sea, a file without ids is doubled if another member imported it with folder version 10 or earlier,** and it has loose accents
+  or a heading such as `eventDate (UTC)`. A warning counts the rows of the second kind. Import such a file in port, or revert one of the two imports.
+  [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubledAtSea`
+- **A statistic is a record if neither its word, its cells nor its numbers set it apart,** as with a median in Icelandic
+  under a list of species and counts. Delete the line.
+  [Why](ambiguous-sheets.md#lines-of-statistics). `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord`
+- **A sound table is refused if it has the very bytes of a damaged one,** as with a short last row and no line end.
+  [Change it as the error says](../docs/formats.md#a-sound-table-that-is-refused).
+  [Why](bugs/csv-shifted-rows.md#sound-files-that-are-refused). `TestKnownBugASoundTableThatLooksDamagedIsRefused`
+- **At sea, a sheet is refused for lacking a column that its records no longer have, if they are not aboard.** Give `--corrects`.
+  [Why](bugs/sound-tables-are-refused.md). `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`
+
+### What no record shows
+- **A long particle between a genus and its author passes for an epithet,** so `--taxon "Lanice ould Ahmed, 2003"` finds nothing, with a hint on the
+  command line. Leave the author out. [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugALongParticleAfterAGenusPassesForAnEpithet`
+- **A little-known higher name passes for a genus if nothing shows its rank,** as with Scolecida. `--taxon` then finds only the records
+  that name it, with a warning. Import a classification that has it. [Why](whole-taxa.md#what-is-left).
+  `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus`
+
+## Chosen behaviour
+
+### Merging
+- **A field that a put or import leaves out conflicts with any concurrent value,** as `null`. So two members who import one
+  record from files with different columns get a conflict for each column that only one has. Puts by folder version 7 or
+  earlier keep their meaning, and list no such conflict.
+- **A value remembers only the 256 newest writers that have imported over it.** If more have, and all their imports of
+  the row are gone, an older writer's import may not hide it. It is then listed as a conflict.
+- **Queries don't tell of conflicts.** `get`, `conflicts` and `/api/record` do.
+
+### Importing
+- **At sea, a file exits 3 if folder version 8 or earlier imported it, and another member rescued that,** unless its records are aboard. Import it in port.
+  [Why](bugs/grown-file-is-refused-at-sea.md).
+- **An empty cell removes its value,** unless you give `--update`.
+- **Importing rows that another member's records already show conflicts with corrections that were made apart,** though
+  the rows count as `unchanged`. [Why](bugs/unchanged-import-overrides-corrections.md).
+- **Importing over a put that was undone lists conflicts.** Resolve them, or give `--replace`.
+- **So does importing again after you have undone another member's rescued copy of your import.** The remedy is the same.
+- **An archive has occurrences as its core if a record has no event, or two data sets share one.** An event's measurement is then
+  repeated for each record, with its `eventID`. Export each data set by itself.
+- **Edits in an archive's table of events are listed by `import --update`, and not written.**
+
+### Revoking
+- **Commits that are set aside stay so until all their edits have settled.** If you adopt only some, `status` goes on
+  counting them, and `pending --edits` prints them.
+- **Two revoked stations that reach only each other go on taking calls.** A boat keeps what it gave them, and settles it
+  at a current station. If it corrected another boat's records there, and comes back first, those corrections are conflicts
+  until it calls again after that boat.
+
+### Undoing
+- **Undoing a put or an import that removed values writes all of the record's earlier fields.** Another member's
+  concurrent edit or removal of one becomes a conflict.
+- **Undoing a put brings back what it replaced, even if another member has undone that meanwhile.** The two are then in conflict.
+- **Undo the newest commit first.** If you undo a put and then a later patch, the patched field has the put's value.
+- **Some records are left alone, and listed.** A [crowded](../docs/format.md#crowded-records) one is, unless the commit only
+  deleted it. So is a removed field of a record that was last put before folder version 6, if all its other fields have
+  been written since.
+
+### Timeouts
+- **`verify --ashore` and `--all-copies` start again if they lose their station.** Reading the same segments again
+  renews no timeout, but doesn't count against it either, or a long check could never finish. One that then gets
+  nowhere ends later by that time. [Why](bugs/a-check-repeats-its-work.md).
+  `TestKnownBugWorkThatACheckRepeatsDoesNotSpendItsTimeout`
+- **A `sync` stays while the second try of its epoch moves,** and so can end late by that time.
+- **A `tag` whose timeout is spent has about a second to tell the stations.** It exits 0 even if none has answered, as
+  the tag is saved. It says so, as does `status`, and the next `sync` tells them.
+
+### Tags
+- **After all stations are restored, a root that was tagged since the backup comes back only from a boat or reader that has the tag.**
+  Its `sync` sees to that, or says that it takes [one more command](../docs/operations.md#tags). A tag that only stations had is lost with them.
+  [Why](bugs/restore-leaves-dead-tags.md#a-root-with-many-edits).
+- **`tag` lists nothing until its peer has caught up,** not even its own tags. It exits 3, and `status` has them.
+
+### An idle boat
+- **With `--sync manual`, a serving boat still sends about 20 kB an hour while it has pending or carried commits.** It pings, so that
+  the shore can reach their only copy after a link has broken unnoticed. To send nothing, `sync` or stop serving.
