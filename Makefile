@@ -101,7 +101,7 @@ lint:
 	@if command -v shellcheck >/dev/null; then shellcheck packaging/make-deb packaging/debian/p*; \
 		else echo "SKIPPED: shellcheck is not installed"; fi
 
-# Writes the golden files of the versions that are dated today. See docs/versions.md.
+# Writes the golden files of the versions that are dated today. See CONTRIBUTING.md.
 golden:
 	go test ./internal/base/version -count=1 -run Golden -update
 

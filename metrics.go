@@ -11,7 +11,7 @@ import (
 )
 
 // Metrics returns the peer's Prometheus metrics, with those of the Go runtime
-// and the process. docs/operations.md says which to watch.
+// and the process. docs/running.md says which to watch.
 func (p *Peer) Metrics() prometheus.Gatherer {
 	r := prometheus.NewRegistry()
 	r.MustRegister(peerCollector{p}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

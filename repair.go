@@ -57,7 +57,7 @@ func (p *Peer) acceptLoss(ctx context.Context, o RepairOptions) (result RepairRe
 
 // GoBack makes the folder of a stopped station forget the roots that are later than ref, a settled root's tag, its hash or the start of that.
 // It is for when all stations are restored from backups of different times, and must be done to each before any is started:
-// see docs/operations.md. Unless dropPending is set it gives up no pending commit, and none that this station wrote.
+// see docs/recovery.md. Unless dropPending is set it gives up no pending commit, and none that this station wrote.
 // The peer must then be closed.
 func (p *Peer) GoBack(ctx context.Context, ref string, dropPending bool) (result GoBackResult, err error) {
 	if !p.core.IsStation() {

@@ -155,7 +155,7 @@ func (p *Peer) stationStatus(e member.Entry, witness bool) StationStatus {
 	return s
 }
 
-// A Version is a build's name, and the versions of its folders and protocols. docs/versions.md says which work together.
+// A Version is a build's name, and the versions of its folders and protocols. docs/upgrading.md says which work together.
 type Version = version.Info
 
 // ThisVersion returns the version of this build.

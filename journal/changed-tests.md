@@ -410,7 +410,7 @@ The reader wrote none of them.
 | `TestABoatCannotActAsAStation`, with `conflicts` open | Yes. The method is new, and only reads what a boat may fetch. But nothing tested that only a station may name a segment to it. `TestACountOfConflictsIsWholeOrFails` does |
 | `FuzzDelta` | **No.** The search had its budget before, so a fuzzer's input may rightly use it up. But the four seeds were excused too, and one of them gives up if the budget is 0. They must give a delta again, and the test fails with that budget |
 | The oracle's `noteContest` | Stricter than its first form, by two conditions. It still accepts any unreturned commit that only unsets such fields, as the model doesn't say when a contest is due |
-| `TestRevertAtSea/twice`, `/import_twice`, and their sequence | Yes. Lists and edits are compared exactly, and the count of records that wait for port must still be 0. [The API](../docs/http.md#undoing) says so |
+| `TestRevertAtSea/twice`, `/import_twice`, and their sequence | Yes. Lists and edits are compared exactly, and the count of records that wait for port must still be 0. [The API](../docs/http.md) says so |
 | `TestTheModelIsNearWhatRealStationsDid` | **No.** Its times are held to a build of the modelled design, which is better. But it dropped the median small call and a station's CPU. The first holds, and is back. The second fails, with 18.5 s for 13, and is `TestKnownBugTheModelOverstatesAStationsCPU`. The model was not fitted again |
 | The tests of covers and grids | Yes. Each malformed cover has its like in the new coding, and the bit masks name the same cells. Joined spans are merged before they are compared, as they come cell by cell. Each cover's cells are checked, where only their union was |
 | `TestALongPlanIsStoredInPiecesAndReadBack` | Stricter: the short plan is read back too, and its bytes are bounded |
@@ -701,7 +701,7 @@ The reader wrote none of these changes. A fault was planted only where a row say
 | The set-up in `replay_test.go` | Yes, the last stations to stop could mend the fault | Yes. It still wants a replay |
 | The four changes of the reading above | Yes, too loose | Stricter. But one dropped a sequence with a fork, which is back (c), and passed 30 of 30 |
 | The random searches, outside this repository | Yes. A taxon may be refused, and a polygon holds on every turn of the world | For polygons. **It excused refusing a family where all records state theirs,** and failed on the refusal for names that a classification lacks. A copy that mends both passed three seeds, one with faults. Neither demands a refusal |
-| The upgrade drill's `--replace`, outside this repository | Yes. `docs/formats.md` asks for it after a revert of a version 1 import, as it did at `d98252e2` | Yes. Only that case gets it, and the checks are the same |
+| The upgrade drill's `--replace`, outside this repository | Yes. `docs/files.md` asks for it after a revert of a version 1 import, as it did at `d98252e2` | Yes. Only that case gets it, and the checks are the same |
 
 ## A reading of the tests of sheets, splits, rescues and old data, after d3ab02e9
 The reader wrote none of these changes. Its own two (a and b) only add checks, and have had no second reader.

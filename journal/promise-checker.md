@@ -1541,11 +1541,11 @@ Five of the seven were added after a run had failed, and the same histories were
 |---|---|
 | A revert at sea within a pending row | Yes, by `help revert`. The recorded scope must be exactly the predicted one |
 | The refusal of a file that lacks a field | **In part.** It asks that two rows would lose it, and counts those in doubt. For JSON the rule also needs most rows, so a needless refusal could pass |
-| `--corrects` writing unchanged rows after a restore | Yes, by docs/formats.md. It ends at the next settled sync, and also follows other losses of a disk |
-| A rescuer's head without the file's settled commits | Yes, as they must be in the final root. But only the changelog said so: `help commit`, docs/operations.md and docs/promises.md said that the head always moves |
+| `--corrects` writing unchanged rows after a restore | Yes, by docs/files.md. It ends at the next settled sync, and also follows other losses of a disk |
+| A rescuer's head without the file's settled commits | Yes, as they must be in the final root. But only the changelog said so: `help commit`, docs/running.md and docs/promises.md said that the head always moves |
 | A part of `credits`, with exit 3 | Yes, by its help. It must say so, and count no record too many. The peer needn't be at sea |
 | The refusal of an export's `--update` | **In part.** Right for a deleted record, and for an export ahead of the head. But after any earlier try of that export, even a failed one, the refusal's cause is not checked |
-| The refusal of a rescue's revert | Yes, by docs/operations.md. The rescue must have that member's imports or reverts |
+| The refusal of a rescue's revert | Yes, by docs/running.md. The rescue must have that member's imports or reverts |
 
 One more was not listed: on a second import of an export, the judge doesn't check that others' later values survive. That is **not justified,** as only the folder's own cells may be replaced. So promise 112 was checked only for first imports.
 The judge caught all 29 planted lies, but none of those is in an export's cells. Its other changes predict exactly, or are stricter, as the removal of a wait before the last syncs is.

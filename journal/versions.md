@@ -10,7 +10,7 @@ Nothing had a version that was ever raised. A review of `f704318`, whose runs th
 
 The second had three causes. Old tags had no id, so all were claimed under the empty one. The stations' old claims had other field
 names, and read as claims of nothing. And the boat's note of its last claim no longer decoded, which it took to mean that no claim was due.
-[docs/versions.md](../docs/versions.md) has the design that came of this.
+[docs/upgrading.md](../docs/upgrading.md) has the design that came of this.
 
 ## Decisions
 

@@ -45,7 +45,7 @@ With --update, each row corrects the record with its occurrenceID, and leaves it
 other fields alone. An unknown id is refused. Of an export, only the cells that you
 have changed are written: later edits stay, or are conflicts with your changes.
 
-docs/formats.md has the details.`,
+docs/files.md has the details.`,
 		Example: `  tidewater import dwca-nsbs-v1.6.zip
   tidewater import occurrence.csv --events event.csv --dry-run
   tidewater import log.csv --dataset skua-2025 --map species=scientificName --map lat=decimalLatitude`,

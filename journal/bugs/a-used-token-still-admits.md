@@ -55,7 +55,7 @@ Such a member sends just what a thief does, so 15 and 27 can't both hold for it.
 
 **Attempts to break it.** With real processes, two stations or a site were killed or paused in fleets of 3, 4, 5, 6, 9 and 26. Boats of this build and of both older ones then called at a station that
 had been down when two of them joined. All were served wherever one station that had heard of them was up. Losing one of two and two of three stations for good, restoring all,
-and moving a folder went as [operations.md](../../docs/operations.md) says. The error of a `join` without most witnesses now says what to do.
+and moving a folder went as [running.md](../../docs/running.md) says. The error of a `join` without most witnesses now says what to do.
 
 ## Boats at sea
 They served any member of any token. Beside each call, a boat or reader now fetches the list of the members that tokens have made, if that has changed (`exchange/holders.go`).

@@ -31,7 +31,7 @@ if a row starts as the first or the last before it did.
 ## Sound files that are refused
 Five kinds are left: rows that end in a delimiter (only one row, only some rows, rows with what may be a split number, or with a first column like R's); R's row numbers; a short last row without a line end;
 tabs with quoted line breaks or tabs, under unquoted headings; and short rows that add up in pairs. Each has the bytes of some damaged file, so no reader can take the one and refuse the other.
-The advice for three of them didn't help, or meant writing the whole file again. Now each refusal names the smallest change that says what was meant, as does [formats.md](../../docs/formats.md#a-sound-table-that-is-refused).
+The advice for three of them didn't help, or meant writing the whole file again. Now each refusal names the smallest change that says what was meant, as does [files.md](../../docs/files.md).
 
 **Test.** `TestASoundFileThatLooksDamagedIsImportedAsItsRefusalSays` makes each change, checks the record, and checks that a damaged row is still refused.
 **Cost.** Once the headings have a column for the trailing delimiter, a row that shifts into that column and lacks its own trailing delimiter is not noticed, as in any file whose rows leave out empty cells.

@@ -60,7 +60,7 @@ The search now keeps nothing once the disk has under 1 GiB free. The same sync t
 The check failed with it, so not even a put that had left some fields was contested. Only runs of 2,048 edits in all are now asked for together (`TestASearchFetchesLargeRunsOneAfterAnother`), and the search goes on over that link.
 **Cost:** two round trips for each such group.
 
-**Not changed.** The search has the import lock and the turn to sync. So imports wait for it, and a serving boat's later commits wait for a `sync` by hand, which stops it. docs/formats.md says so.
+**Not changed.** The search has the import lock and the turn to sync. So imports wait for it, and a serving boat's later commits wait for a `sync` by hand, which stops it. docs/files.md says so.
 
 ## Closed by the merge rule
 A put now leaves a [stamp](../sources.md). A field that only imports have, and that another whole write left out, is a conflict

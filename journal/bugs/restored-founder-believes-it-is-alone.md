@@ -79,7 +79,7 @@ Once the original had a second station, its older copies did. They went on again
 
 On another machine, or with the whole machine restored, nothing at all differs from an only station that was restored. That one must answer, with nobody to ask.
 So it is wrong until a station, or a boat that knows of one, calls it (`TestKnownBugAFounderThatIsRestoredOnAnotherMachineTakesItselfForAlone`).
-[operations.md](../../docs/operations.md#backup) says to restore the newest roster too.
+[recovery.md](../../docs/recovery.md) says to restore the newest roster too.
 
 To have every lone founder with a copied store wait for its operator's word was considered. It would miss a machine that is restored whole, and break the rule that an only station waits for nobody.
 

@@ -79,7 +79,7 @@ A rescue that a member made of its own import with an older build could still be
 | In port, where it fetches 27 MB into the cache | 1.8 s | 552 MB |
 
 **Held.** 700 more seasons had repairs of lost commits. In 900 others a boat was backed up, restored and rebooted at random, in port, and no row that differed from its last import was left out.
-A restored folder does write a row again that it imported only after the backup, if the record has been edited since, or refuses it as another member's. Those are rows that its log doesn't know, as [the docs](../../docs/formats.md) say.
+A restored folder does write a row again that it imported only after the backup, if the record has been edited since, or refuses it as another member's. Those are rows that its log doesn't know, as [the docs](../../docs/files.md) say.
 
 **The log's catching up** was played in 2,000 throw-away seasons of 40 steps, in which a boat's disk was copied and put back at random, with and without a reboot, and with imports in port and at sea.
 One row was left out, which is the case under "Still open". A backup from before the folder's first import has no log, and doesn't catch up, so that a boat which never imports asks about nobody.

@@ -34,4 +34,4 @@ a field that it unsets is in conflict with the row, if the record has values tha
 In 1,500 more seasons, with another member's patches and the member's own, no import replaced one of their values without a conflict.
 
 **Needless conflicts are no bug.** With no edit but imports and reverts, at sea, 4% of seasons had one, and 10% with `--replace`. Those that were read came after a revert of `--replace`, or after two reverts of one row. A revert writes values as any edit does,
-and at sea nothing tells whose they had been. The file's values are shown, and none is lost. To replace them on a guess could drop a correction that the revert had brought back. [The docs](../../docs/formats.md) now say so.
+and at sea nothing tells whose they had been. The file's values are shown, and none is lost. To replace them on a guess could drop a correction that the revert had brought back. [The docs](../../docs/files.md) now say so.

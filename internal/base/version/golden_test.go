@@ -94,7 +94,7 @@ func TestGoldenMessagesAndNotes(t *testing.T) {
 		}
 		golden := parse(text)
 		if gone, added := without(golden, found[subject]), without(found[subject], golden); len(gone)+len(added) > 0 {
-			t.Errorf("%s %d has changed. Raise its number in version.go, date its line there, and run make golden; see docs/versions.md.\n"+
+			t.Errorf("%s %d has changed. Raise its number in version.go, date its line there, and run make golden; see CONTRIBUTING.md.\n"+
 				"--- Only in %s:\n%s--- Only in the source:\n%s", subject, number, file, render(gone), render(added))
 		}
 	}

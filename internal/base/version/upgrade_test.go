@@ -176,7 +176,7 @@ func laterBuild(t *testing.T, versions ...string) string {
 	return must(buildCommand(t.TempDir(), "-overlay", overlay))
 }
 
-// This follows "Upgrading" in docs/operations.md, and makes on the way the mistakes that it warns of.
+// This follows docs/upgrading.md, and makes on the way the mistakes that it warns of.
 func TestUpgradingAFleet(t *testing.T) {
 	t.Parallel()
 	this, later := thisBuild(t), laterBuild(t, "Folder", "Protocol", "Shore", "Socket")

@@ -1,5 +1,5 @@
 // Package version numbers everything that builds of different ages share: the
-// folder, and the protocols. docs/versions.md says what each promises, and how
+// folder, and the protocols. docs/upgrading.md says what each promises, and how
 // to raise one. The tests fail if one of them changes and its number doesn't.
 //
 // Each current version has a line here, with the day on which it was raised and what a reader must know of it.

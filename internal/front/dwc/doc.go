@@ -17,5 +17,5 @@
 //     file and line.
 //   - Memory is bounded: what a join must remember spills to disk..
 //
-// docs/formats.md describes it for users.
+// docs/files.md describes it for users.
 package dwc

@@ -121,7 +121,7 @@ func TestAPinnedStreamIsStillRead(t *testing.T) {
 	ranges, in := trawls(t, 700), wire.NewReader(stream)
 	for _, r := range []index.Range{index.Documents, index.Species, index.Cell, index.Time, index.Conflicts} {
 		if got, err := d.Decode(in.Bytes()); err != nil || !slices.EqualFunc(got, ranges[r], bytes.Equal) {
-			t.Fatalf("the %v range is not what was sent (%v); see docs/versions.md", r, err)
+			t.Fatalf("the %v range is not what was sent (%v); see CONTRIBUTING.md", r, err)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (j *judge) checkListing(c *history.Call) {
 	}
 }
 
-// mostSearched is how many edits an atlas may have before history ends at a collected root; see docs/operations.md.
+// mostSearched is how many edits an atlas may have before history ends at a collected root; see docs/running.md.
 const mostSearched = 250_000
 
 // editsSent is the most edits that any root can hold.
