@@ -49,7 +49,7 @@ No commit is lost in any of these.
 ### Stations that can't decide
 - **Stations that are all restored from backups of different times may have a head that can't be read.** Queries and
   calls then exit 3. Boats keep their roots, unless whole machines went back. Run `repair --back-to` on each station
-  first, [as the guide says](../docs/operations.md#restoring-backups-of-different-times).
+  first, [as the guide says](../docs/recovery.md).
   [Why](limits-of-freshness.md#a-head-that-cant-be-read). `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead`
 - **A hostile station can split the witnesses evenly over a shared tag** that most have never endorsed. Each half keeps
   its own root, no boat takes either, and `all_copies` stays false. Revoke that station.
@@ -76,7 +76,7 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
   under a list of species and counts. Delete the line.
   [Why](ambiguous-sheets.md#lines-of-statistics). `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord`
 - **A sound table is refused if it has the very bytes of a damaged one,** as with a short last row and no line end.
-  [Change it as the error says](../docs/formats.md#a-sound-table-that-is-refused).
+  [Change it as the error says](../docs/files.md).
   [Why](bugs/csv-shifted-rows.md#sound-files-that-are-refused). `TestKnownBugASoundTableThatLooksDamagedIsRefused`
 - **At sea, a sheet is refused for lacking a column that its records no longer have, if they are not aboard.** Give `--corrects`.
   [Why](bugs/sound-tables-are-refused.md). `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`
@@ -137,7 +137,7 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 
 ### Tags
 - **After all stations are restored, a root that was tagged since the backup comes back only from a boat or reader that has the tag.**
-  Its `sync` sees to that, or says that it takes [one more command](../docs/operations.md#tags). A tag that only stations had is lost with them.
+  Its `sync` sees to that, or says that it takes [one more command](../docs/running.md). A tag that only stations had is lost with them.
   [Why](bugs/restore-leaves-dead-tags.md#a-root-with-many-edits).
 - **`tag` lists nothing until its peer has caught up,** not even its own tags. It exits 3, and `status` has them.
 
