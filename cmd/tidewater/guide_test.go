@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tidewater/test/testnet"
 )
 
 // A guide is a page of the manual, and the folder in which its examples are run. That has the North Sea survey.
@@ -49,6 +51,43 @@ func (g guide) run(block string) (ran int) {
 		}
 	}
 	return ran
+}
+
+func TestReadme(t *testing.T) {
+	t.Parallel()
+	g := openGuide(t, "../README.md")
+	if ran := g.run(strings.ReplaceAll(g.blocks("console")[0], "internal/front/dwc/testdata/", "")); ran < 6 {
+		t.Errorf("only %d examples were found", ran)
+	}
+}
+
+// The cruise starts and stops its station as a job of the reader's shell. The test does that part itself, on a free port.
+func TestWorkedCruise(t *testing.T) {
+	t.Parallel()
+	const (
+		usual = "127.0.0.1:7400"
+		start = "tidewater --dir harbour serve --listen " + usual + " 2> harbour.log &\nready " + usual + " …"
+		stop  = "kill $!; wait"
+	)
+	free := testnet.Listen()
+	free.Close()
+	g, ran, address := openGuide(t, "crew.md"), 0, free.Addr().String()
+	var station *server
+	for _, text := range strings.Split(strings.Join(g.blocks("console"), ""), "\n$ ")[1:] {
+		switch text {
+		case start:
+			station = folder{t, filepath.Join(g.dir, "harbour")}.serve("--listen", address)
+		case stop:
+			if err := station.stop(); err != nil {
+				t.Fatal(err)
+			}
+		default:
+			ran += g.run("\n$ " + strings.ReplaceAll(text, usual, address))
+		}
+	}
+	if ran < 24 {
+		t.Errorf("only %d examples were found", ran)
+	}
 }
 
 func TestAnalystsGuide(t *testing.T) {
