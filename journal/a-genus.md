@@ -22,7 +22,7 @@ in which the name changes, and only those with the genus are read. One record th
 Whether the name is classified is looked up beside those questions, and not after them. That was not timed by itself.
 
 ## Numbers
-[The benchmarks](../docs/speed.md#filters-without-an-index) have the method. The builds took turns: `51c181ac`, and the same without this change. All gave the same records.
+[The earlier figures](earlier-figures.md#filters-without-an-index) have the method. The builds took turns: `51c181ac`, and the same without this change. All gave the same records.
 The classification has 1.5 million names, among them all the records'. The load average of the 32 cores was 45 to 75 for the first two rows, and 70 to 101 for the others.
 
 | | Seconds, before | After | The station's CPU seconds, before | After |

@@ -22,7 +22,7 @@ depths; and `organismQuantity` of the 2 million records, in 16,384 groups.
 
 ## What counts cost
 The figures are CPU seconds of one command, in the folder of an only station that is not serving, on `fleet gen records --seed 1`. The machine was shared, and
-runs of one build differ by a fifth. [The benchmarks](../docs/speed.md#counts-and-sums) have the last alternate runs.
+runs of one build differ by a fifth. [The earlier figures](earlier-figures.md#counts-and-sums) have the last alternate runs.
 
 **By species and year the target was 1.5 s, and it is missed: 1.8.** Reading and checking the leaves takes 0.55 of that. The segments have 982,000 groups between them,
 so nearly every other record makes a new one.

@@ -65,7 +65,7 @@ With five stations, a million records and a classification of 1.5 million names,
   to 1.5 s. The room for values then came to grow with the segment, which was not measured.
 
 ## A cheaper first scan
-The records were 20 million, with their random text, on one station. [The benchmarks](../docs/speed.md#filters-without-an-index) have the method.
+The records were 20 million, with their random text, on one station. [The earlier figures](earlier-figures.md#filters-without-an-index) have the method.
 The machine's load was 85 to 240, so only CPU seconds are compared, and those wander by a fifth.
 
 **The floor.** The documents are about 3 GB on disk and 7 GB unpacked. At 5 GB/s from the page cache, 2 GB/s for unpacking and 50 ns to step through a record's fields,

@@ -13,7 +13,7 @@ A signed run for each commit was not built. Its fixed fields alone are about 250
 block of one edit is 259 bytes against 47 an edit in a block of 1,000 ([edit-blocks.md](edit-blocks.md)).
 
 ## Measured
-`go run ./tools/corebench --records 1000000 commits`; the table is in [docs/speed.md](../docs/speed.md).
+`go run ./tools/corebench --records 1000000 commits`; the table is among [the earlier figures](earlier-figures.md#200000-one-record-commits).
 
 - **Disk:** 70-82 bytes a commit while pending, and 786-964 once they are in the documents and three indexes. That is for
   settling them all at once; a peer that settles after every few commits also rewrites leaves each time, which was not measured.

@@ -1,7 +1,7 @@
 # Figures of earlier builds
 
 [docs/speed.md](../docs/speed.md) and [docs/scale.md](../docs/scale.md) give the latest measurement of each thing, and the method. This file keeps the
-comparisons between builds, and the runs of designs that were replaced, as they were written down at the time. Pairs are the median and the worst call.
+comparisons between builds, and the runs of designs that were replaced, as they were written down at the time. [The last part](#every-run-of-the-benchmarks-up-to-6fd92925) has the single runs behind the manual's ranges. Pairs are the median and the worst call.
 
 | Build | Design |
 |---|---|
@@ -13,7 +13,7 @@ comparisons between builds, and the runs of designs that were replaced, as they 
 ## Bursts between `5e6d719c` and `7666d2a8`
     bench portcall --binary BUILD --case burst --small 10
 
-Each build took turns with `5e6d719c`, alone on the machine of [the latest burst](../docs/speed.md#a-burst). Ratios are of medians.
+Each build took turns with `5e6d719c`, alone on the machine of [the latest burst](#a-burst). Ratios are of medians.
 
 | | `5e6d719c` | `e01e69d6` | Ratio |
 |---|---|---|---|
@@ -438,7 +438,7 @@ All stay under the limit of 700 MiB. [The journal](speed-of-files.md#every-inter
 - Against Hyperbee2, at `39a7b3c` and a load of 10 to 24, the ratios were 6.8 to 8.6, and Tidewater received 0.9 MB less than at `5443211`.
 
 ## 250 stations, each root made once
-These two runs had [the usual machines](../docs/scale.md#the-machines), but the boats shared a few of eight cores.
+These two runs had [the usual machines](../docs/scale.md), but the boats shared a few of eight cores.
 
 The commit is `7666d2a8`. There were four copies, and 90 boats on each of six machines of eight cores. Half of the records have random ids, and scattered corrections fall among all of those.
 A burst is 80 survey and 20 scattered calls in ten seconds, with 20 small ones among them. The phases ran in this order on one fleet, so the atlas grew from 200 to 333 million records.
@@ -468,7 +468,7 @@ A burst is 80 survey and 20 scattered calls in ten seconds, with 20 small ones a
 | A station's peak memory | 661 MiB | 700: met |
 | After the steady load | All 790 peers at one root, whose log has all 1,763 acknowledged commits. `verify --ashore --all-copies` passes in 140 s | met |
 
-The judge checked 1,392 answers with 277 million records, and the promise checker the boats that edited the same records during the loss of power and the cut. Raw: [the report](../docs/scale/250-stations.txt).
+The judge checked 1,392 answers with 277 million records, and the promise checker the boats that edited the same records during the loss of power and the cut. Raw: [the report](reports/250-stations.txt).
 
 - [The design before](#the-run-that-took-83-s) took 60 / 83 s for a burst, with three copies, on 239 million records. Three copies were not run again.
   Each run had other machines, and their speeds differ, so part of the difference may be theirs.
@@ -491,7 +491,7 @@ The commit is `d6473f84`, with three copies, 20 million records and 48 boats. A 
 | 15 calls a minute, for two minutes | 21.9 / 41.8 | |
 
 With the slow CPU and the paused sequencer, the worst call had an answer of two to three times the usual size. The next worst took 29.9 and 36.4 s.
-Two minutes are too few to show that the fleet keeps up. The load ran at 80,000 records/s, and its copies took 69 s more. Raw: [the report](../docs/scale/26-stations.txt).
+Two minutes are too few to show that the fleet keeps up. The load ran at 80,000 records/s, and its copies took 69 s more. Raw: [the report](reports/26-stations.txt).
 
 ## The first two rehearsals on 250 stations
 ### The first
@@ -518,7 +518,7 @@ A burst is 80 survey and 20 scattered calls in ten seconds, with 20 small ones a
 | The end | All 790 peers at one root, whose log has all 1,328 acknowledged commits. `verify --ashore` passes on 261 million records | met |
 | `verify --all-copies` | It exited 3, as one station's machine was lost while it ran. The cause of that loss is not known | **not shown** |
 
-The judge checked 593 answers with 106 million records, and the promise checker the boats that edited the same records during the loss of power. Raw: [the report](../docs/scale/250-stations-first.txt).
+The judge checked 593 answers with 106 million records, and the promise checker the boats that edited the same records during the loss of power. Raw: [the report](reports/250-stations-first.txt).
 
 - **A burst is no faster than with [the design before](#the-run-that-took-83-s),** which had three copies and took 60 / 83 s. Three copies were not run again.
 - At `2c564f2e` one station hung, at some time before the loss of power, through a deadlock that is fixed. Two replays for it were still running when that burst began.
@@ -527,7 +527,7 @@ The judge checked 593 answers with 106 million records, and the promise checker 
 - Read from outside during the first burst, the median machine used 43% of its core, and the sequencer's 93%.
 
 ### The second
-The commit is `63ded7ef`, on a new fleet of the same shape. The judge checked 606 answers, and all were right. The last check of the log and the copies was not run. Raw: [the report](../docs/scale/250-stations-second.txt).
+The commit is `63ded7ef`, on a new fleet of the same shape. The judge checked 606 answers, and all were right. The last check of the log and the copies was not run. Raw: [the report](reports/250-stations-second.txt).
 
 | Phase | Large calls, s | Small calls, s |
 |---|---|---|
@@ -568,7 +568,7 @@ A burst is 80 survey and 20 scattered calls in ten seconds, with 20 small ones a
 | A station's peak memory | 661 MiB | 700: met |
 | After the steady load | All 790 peers at one root, whose log has all 1,763 acknowledged commits. `verify --ashore --all-copies` passes in 140 s | met |
 
-The judge checked 1,392 answers with 277 million records, and the promise checker the boats that edited the same records during the loss of power and the cut. Raw: [the report](../docs/scale/250-stations.txt).
+The judge checked 1,392 answers with 277 million records, and the promise checker the boats that edited the same records during the loss of power and the cut. Raw: [the report](reports/250-stations.txt).
 
 - [The design before](#the-run-that-took-83-s) took 60 / 83 s for a burst, with three copies, on 239 million records. Three copies were not run again.
   Each run had other machines, and their speeds differ, so part of the difference may be theirs.
@@ -577,7 +577,7 @@ The judge checked 1,392 answers with 277 million records, and the promise checke
 - Why the last burst was slower and dearer than the first was not traced. [What bounds the first](rehearsal.md#what-bounds-it).
 
 ## Many machines, with copies in the background
-These runs had three copies, [the same machines](../docs/scale.md#the-machines), and the scenario's earlier phases and targets.
+These runs had three copies, [the same machines](../docs/scale.md), and the scenario's earlier phases and targets.
 
 ### One burst on 26 stations
 Ten large calls in ten seconds, on 20 million records. The five runs are of successive builds [that make copies in the background](background-copies.md#measurements), so they are not repeats. The first is `bb1ca55`, and the others' commits were not noted.
@@ -613,7 +613,7 @@ This is one run of `edc8032`, with 300 boats, 60 to a machine of eight cores. Ha
 | The end, before and after those faults | All 550 peers at one root; `verify --ashore --all-copies` passes in 62 and 67 s, on 226 and 239 million records; all 940 acknowledged commits of the large and small calls are in the log | met |
 
 The judge checked 460 answers with 78 million records, and the promise checker 633 commits and 1,990 queries of the boats that edit the same records during the faults.
-No station passed 649 MiB. Raw: [the report](../docs/scale/250-stations-background-copies.txt). [The journal](large-fleet.md) has the design that this size needs.
+No station passed 649 MiB. Raw: [the report](reports/250-stations-background-copies.txt). [The journal](large-fleet.md) has the design that this size needs.
 
 - **These 250 stations can't take 100 calls a minute.** Two bursts took three minutes, and their copies most of another.
 - The stations' folders were not on the disks that lose unsynced writes, so the kills did not test `fsync`.
@@ -651,7 +651,7 @@ This is one run of `ae81499`, with 26 stations, and 352 boats, 16 to a machine. 
 | The load | 348 s, 57,000 records/s, and 61 s more for the copies | 100,000: **missed** |
 | The end | All 378 peers at one root; `verify --ashore --all-copies` passes in 198 s; all 740 acknowledged commits are in the log | met |
 
-The judge checked 348 answers with 51 million records. Raw: [the report](../docs/scale/30-minutes.txt), which has every minute, and [its summary](../docs/scale/30-minutes.json).
+The judge checked 348 answers with 51 million records. Raw: [the report](reports/30-minutes.txt), which has every minute, and [its summary](reports/30-minutes.json).
 
 - **The later calls are not the standard ones.** No two calls may correct the same record, so from the tenth minute survey calls had none left, and 165 only added records.
   The backlog began at about that time. This run can't tell that cause from the growth of the atlas.
@@ -744,3 +744,431 @@ Costs for each call will be higher at that size, by a factor that is not known.
 
 So bursts decide the size, and a few large stations suit the design better than many small ones: every station pulls rows from every other in each large epoch.
 **The first thing to break is likely to be the sequencer's one core,** as it lists and hands out every segment that an epoch changes. At 3 billion records that may be 700,000.
+
+## Every run of the benchmarks, up to `6fd92925`
+Each table names the commit that was measured. Of the port calls, only the first table is of builds that make each root twice. The commands belong to [`bench`](../tools/README.md), as it was then.
+
+### The port call
+A boat's clock runs from link up, through `sync` with 200,000 edits, to the last record of a cold query for about 200,000. A small call has 1,000 edits and 2,000 results, at 150 ms.
+Boats have 50/10 Mbit/s, round trips of 50-300 ms and 0.5% loss, packet by packet, and stations are 50-300 ms apart. U and D are the `zstd -3` sizes of the edits and of the answer,
+and the link floor F is U / uplink + D / downlink. A pair such as 20.0 / 24.0 is the median and the worst call, and commas separate runs.
+[The benchmark](../tools/bench/portcall/README.md) checks every answer against an independent model, and all were right.
+
+Two builds in a table took turns, and a ratio is of their medians. A target without a unit is such a ratio. Unless a section says otherwise, the machine was a virtual one of 32 AMD EPYC cores
+that ran only benchmarks. The links between stations had no loss and no limit on rate, and other cores carried the packets. **So the network doesn't cost what it would,** nor does the disk
+where the folders were in memory (`TMPDIR=/dev/shm`). Where [separate machines](../docs/scale.md) give worse figures, those decide. "In all" ends when every copy is made and the stations are idle, and includes the queries.
+
+#### A burst
+    sudo bin/bench portcall --binary BUILD --case burst --small 10
+
+Eight large and ten small calls meet at 16 stations of one thread, which hold 5 million records on disk. Each run had the whole machine. F is 15.5 s.
+
+| | `d3ab02e9` | `6fd92925` | Ratio |
+|---|---|---|---|
+| The slowest call, s | 30.7, 32.7, 30.4 | 27.1, 24.9, 23.4 | 0.81 |
+| The slowest small call, s | 4.03, 4.01, 3.40 | 3.34, 3.12, 3.33 | 0.83 |
+| Station CPU until the root, s | 193, 194, 148 | 142, 137, 116 | 0.71 |
+| Station CPU in all, s | 253, 254, 208 | 205, 190, 172 | 0.75 |
+| Between stations, MB | 1,933, 1,932, 1,849 | 1,927, 1,866, 1,851 | 0.97 |
+| Written, MB | 4,221, 4,090, 4,178 | 4,023, 4,020, 3,818 | 0.96 |
+| A boat's peak MiB | 394, 410, 396 | 511, 505, 515 | 1.29 |
+
+These builds made each root once:
+
+| | `5e6d719c` | `7666d2a8` | Ratio | Target |
+|---|---|---|---|---|
+| The slowest call, s | 22.0, 24.5, 22.7 | 20.8, 21.6, 21.4 | 0.94 | 0.75: **missed** |
+| The median call, s | 20.3, 20.5, 19.5 | 19.4, 18.8, 17.3 | 0.93 | |
+| The slowest small call, s | 3.07, 2.69, 3.14 | 2.58, 2.68, 2.67 | 0.87 | 2 s: **missed** |
+| Station CPU until the root, s | 92.4, 123, 109 | 66.4, 77.6, 83.6 | 0.71 | 0.5: **missed** |
+| Station CPU in all, s | 181, 209, 201 | 131, 145, 151 | 0.72 | 0.5: **missed** |
+| Between stations, MB | 2,617, 2,904, 2,975 | 1,888, 1,934, 1,950 | 0.67 | 0.7: met |
+| Disk at rest, MB | 16,395, 16,317, 16,770 | 13,705, 14,127, 13,975 | 0.85 | 1.1: met |
+| A boat's MB up | 8.85, 8.82, 8.88 | 8.85, 8.88, 8.90 | 1.00 | 1: met |
+| A boat's MB down | 13.1, 13.1, 13.1 | 13.1, 13.1, 13.1 | 1.00 | 1: met |
+| A boat's peak MiB | 377, 385, 384 | 394, 395, 389 | 1.03 | 700 MiB: met |
+| A station's peak MiB | 572, 574, 572 | 570, 570, 571 | 1.00 | 700 MiB: met |
+
+- **The slowest call** is [a chain](the-critical-path.md): about 9.5 s of upload at 300 ms, 5 to 6 s ashore, and a query of about 4 s. Only work that overlaps the upload, or more connections, would shorten it much.
+- **A small call** is nearly all round trips, [six of them ashore](replacing-the-sequencer.md#small-calls-nothing-was-gained).
+- **CPU until the root** is a quarter less when a burst settles in one epoch than in two, but the median call then takes 2 s longer.
+  **CPU in all** adds the queries, the copies and [their checks in idle spells](copies.md#the-price). These runs were not profiled.
+
+#### Filters, scattered edits and a lone call
+    sudo taskset -c CORES bin/bench portcall --binary BUILD FLAGS
+
+**These cases shared the machine, each on cores of its own.** The first had 22, and followed the faults below. The other three ran at once, on 13, 11 and 8.
+All but the scattered burst had their folders in memory. None has small calls.
+
+| `--case burst --prefetch`: each call uses `sync FILTERS` | `5e6d719c` | `7666d2a8` | Ratio | Target |
+|---|---|---|---|---|
+| The slowest call, s | 20.0, 19.1, 19.3 | 16.6, 17.6, 16.9 | 0.88 | 0.6: **missed** |
+| The median call, s | 15.4, 15.8, 15.6 | 13.5, 16.3, 13.7 | 0.88 | |
+| Station CPU until the root, s | 141, 128, 119 | 88.3, 74.7, 82.1 | 0.64 | 0.5: **missed** |
+| Station CPU in all, s | 179, 168, 154 | 133, 124, 124 | 0.74 | 0.5: **missed** |
+| Between stations, MB | 2,653, 2,698, 2,652 | 1,814, 1,784, 1,846 | 0.68 | 0.7: met |
+
+Against the older build's burst without filters, the slowest call's ratio is 0.74, which misses too. The query takes 0.6 s, so the upload and the epoch are nearly all that is left.
+
+| | `5e6d719c` | `093b4205` | Ratio | Target |
+|---|---|---|---|---|
+| **`--case burst,scattered`** | | | | |
+| The slowest call, s | 29.4, 28.1, 28.0 | 24.3, 23.0, 24.1 | 0.86 | |
+| Station CPU until the root, s | 148, 138, 137 | 78.0, 77.1, 84.3 | 0.57 | 0.5: **missed** |
+| Station CPU in all, s | 260, 240, 231 | 148, 154, 162 | 0.64 | 0.4: **missed** |
+| Between stations, MB | 3,742, 3,768, 3,703 | 2,742, 2,747, 2,760 | 0.73 | 0.7: **missed** |
+| A boat's MB down | 20.5, 21.7, 20.9 | 18.7, 18.7, 18.7 | 0.89 | 1: met |
+| **`--case burst-sparse`:** 5,000 scattered edits a call | | | | |
+| The slowest call, s | 8.04, 7.33, 7.11 | 6.58, 5.14, 5.30 | 0.72 | |
+| Station CPU until the root, s | 21.6, 19.7, 21.4 | 11.5, 12.7, 12.6 | 0.59 | 0.5: **missed** |
+| Station CPU in all, s | 49.8, 37.6, 43.8 | 28.2, 27.8, 28.7 | 0.64 | 0.25: **missed** |
+| Between stations, MB | 189, 185, 182 | 134, 135, 132 | 0.72 | 0.7: **missed** |
+| **`--case lone --prefetch`:** six stations, 150 ms apart | | | | |
+| The slowest call, s | 14.1, 12.9, 12.8 | 13.0, 12.3, 12.3 | 0.95 | |
+| All but its upload, median, s | 5.64, 4.52, 4.78 | 4.04, 3.86, 3.73 | 0.81 | 2.5 s: **missed** |
+| Station CPU until the root, s | 14.9, 13.0, 12.4 | 10.6, 9.8, 10.2 | 0.78 | |
+| Station CPU in all, s | 22.7, 17.2, 17.4 | 17.6, 16.5, 18.1 | 1.01 | |
+| Between stations, MB | 300, 304, 302 | 224, 219, 224 | 0.74 | |
+
+Scattered and sparse edits change many leaves by a little, and their cost is in [finding, reading and hashing old nodes](station-cpu.md). A lone call waits for its documents, its indexes and the vote,
+[one after another](the-critical-path.md). With their loads, these three cases together took **longer** in the newer build: 276, 263 and 266 s against 255, 258 and 254. The cause is not known.
+
+#### One station's real share
+    sudo bin/bench portcall --binary BUILD --case share --dir FOLDER
+
+An only station of one thread holds 48 million records in 38 GB, with 3 GB of page cache. It builds 160,000 scattered edits, which is its part of a burst
+of 100 calls at 3 billion records. These are three waves of `d3ab02e9`; [the journal](the-real-share.md) says what they leave out.
+
+| | Seconds | CPU, s | Peak, MiB |
+|---|---|---|---|
+| The slowest of four calls | 98, 95, 100 | 66, 64, 69 | 579 |
+| A restart, until `all_copies` | 84, 96, 96 | 76, 89, 88 | 564 |
+| A restart and `gc` | 122, 134, 145 | 109, 120, 130 | 622 |
+
+#### A slow, silent or lost station
+    sudo TMPDIR=/dev/shm taskset -c CORES bin/bench portcall --binary BUILD --case faults-6 --fault FAULTS
+
+Six calls of 80,000 edits and eight small ones meet at six stations. [A fault](../tools/bench/portcall/README.md#faults) strikes when half of the uploads have ended.
+**Three fleets ran at once, on ten cores each,** with the FAULTS `none,thin-link:idlest`, `kill,slow-cpu:idlest` and `pause,pause:sequencer`.
+"Added" is the excess of `7666d2a8` over the same run's wave without a fault. That was a first wave, and a fleet's second has warmer caches and more records.
+The targets are for 26 stations and more, so these six only indicate them.
+
+| The slowest large call, s | `5e6d719c` | `7666d2a8` | Ratio | Added, s | Target for that |
+|---|---|---|---|---|---|
+| No fault | 14.6, 15.2, 14.6 | 13.1, 15.1, 14.2 | 0.97 | | |
+| A busy station is killed | 18.1, 17.0, 14.8 | 15.7, 16.7, 16.6 | 0.98 | 2.6, 1.6, 2.4 | 5 s: met |
+| A busy station is paused | 20.1, 21.0, 21.0 | 17.0, 15.3, 16.2 | 0.77 | 3.9, 0.2, 2.0 | 5 s: met |
+| The idlest is ten times slower | 61.5, 60.2, 44.2 | 17.3, 17.5, 18.6 | 0.29 | 4.2, 2.4, 4.4 | 5 s: met |
+| The idlest has 1 Mbit/s | 38.7, 48.3, 36.9 | 16.8, 17.2, 16.9 | 0.44 | 3.7, 2.1, 2.7 | 5 s: met |
+| The sequencer is paused | 24.9, 20.2, 22.3 | 21.6, 20.9, 20.9 | 0.94 | 8.5, 5.8, 6.7 | 10 s: met |
+
+| The slowest small call, s | `5e6d719c` | `7666d2a8` | Ratio | Added, s | Target for that |
+|---|---|---|---|---|---|
+| No fault | 2.29, 2.86, 2.64 | 2.54, 2.51, 2.69 | 0.96 | | |
+| A busy station is killed | 3.48, 3.39, 6.87 | 2.69, 7.10, 4.36 | 1.25 | 0.2, 4.6, 1.7 | 3 s: **missed** once |
+| A busy station is paused | 6.79, 6.80, 11.1 | 6.84, 2.42, 5.31 | 0.78 | 4.3, -0.1, 2.6 | 3 s: **missed** once |
+| The idlest is ten times slower | 2.43, 2.34, 2.43 | 2.75, 3.74, 3.89 | 1.54 | 0.2, 1.2, 1.2 | 3 s: met |
+| The idlest has 1 Mbit/s | 30.1, 10.2, 2.26 | 3.34, 2.14, 7.31 | 0.33 | 0.8, -0.4, 4.6 | 3 s: **missed** once |
+| The sequencer is paused | 13.3, 9.55, 11.4 | 7.54, 8.27, 8.91 | 0.73 | 5.0, 5.8, 6.2 | 10 s: met |
+
+`status` named the victim in every run of `7666d2a8`: a killed station after 1 s, a paused one after 2, a slow one or a thin link after 2 to 3, and the sequencer after 5.
+The older build never named the slow one. A small call that needs the victim probably waits until it is [benched](benching.md), but the misses were not traced.
+**Beside a slow processor, the slowest small call is slower than in the older build,** in every run. No station passed 576 MiB.
+
+#### Against the baseline
+    sudo TMPDIR=/dev/shm taskset -c 24-31 bin/bench portcall --binary BUILD --beside BASELINE --case burst --small 10 --repeat 3
+
+This is the first burst again, beside [the baseline](baseline.md), but **all 16 stations and the boats shared eight cores of a busy machine.** Its load average was 27 to 41 in the first two runs, and 42 to 207 in the third.
+A shortage of cores favours the build that needs less CPU. With a machine to itself, the baseline [took 44 to 47 s for six calls](#survey-calls).
+
+| | `a1ae6b8` | `7666d2a8` | Ratio |
+|---|---|---|---|
+| The slowest call, s | 60.3, 50.1, 65.7 | 26.0, 22.3, 26.1 | 0.43 |
+| The median call, s | 57.1, 47.7, 64.3 | 22.1, 21.9, 24.0 | 0.39 |
+| The slowest small call, s | 9.09, 7.20, 7.28 | 3.09, 2.98, 3.04 | 0.42 |
+| Station CPU until the root, s | 190, 160, 185 | 82.1, 55.5, 69.0 | 0.37 |
+| Station CPU in all, s | 204.8, 172.6, 198.5 | 151.7, 115.8, 138.2 | 0.70 |
+| Between stations, MB | 4,399, 4,364, 4,344 | 2,051, 1,900, 1,946 | 0.45 |
+| A boat's MB down, median of the runs | 11.6 | 13.1 | 1.13 |
+
+#### Unkind data
+    sudo bin/bench portcall --binary BUILD --dir /dev/shm/FLEET --case burst --boats 6 --small 10 --seed SEED FLAGS
+
+**The commit is `ae81499`, which is older than `5e6d719c`.** The three runs are successive bursts on one fleet. Each had 16 of the cores, and the host kept them waiting in some of the second and third runs.
+`--payload 200` makes records compress badly, so that F is 38.8 s. Small calls **miss** their target in all runs but one.
+
+| FLAGS, and seed | Large calls, s | Worst time - 1.5 F, s (target 15) | Worst small call, s (target 3) |
+|---|---|---|---|
+| `--moves`, 70142 | 20.0 / 24.0, 24.6 / 27.1, 19.2 / 23.7 | 1.3, 4.2, 1.8 | 2.9, 3.4, 3.4 |
+| `--contested`, 70142 | 19.7 / 20.6, 24.7 / 28.0, 20.4 / 22.0 | -2.2, 5.2, -0.7 | 3.1, 3.9, 3.4 |
+| `--hot-spot`, 70144 | 20.4 / 21.8, 20.0 / 21.0, 21.3 / 21.9 | -1.4, -2.2, -1.2 | 3.1, 3.7, 3.6 |
+| `--payload 200`, 70145 | 45.5 / 47.4, 44.2 / 56.3, 45.6 / 47.5 | -10.6, -2.1, -10.7 | 3.9, 3.5, 3.6 |
+
+#### The four links
+    sudo bin/bench portcall --case LINK[,one][,outage]
+
+One boat calls at three stations, for the first time on that link. `one` has a single record, and a query of 32. `outage` cuts the link for 30 s in
+mid-upload, or at the start with `one`. The large calls without an outage, but for Iridium's, are three runs on the quiet machine. The others
+are single runs on a busy one, where `one` had 20,000 records ashore. Bytes are whole packets.
+
+| Link: Mbit/s down / up, round trip, loss | Edits | U, D | Floor F, s | Call, s | Up, down | With the outage, s | Up, down |
+|---|---|---|---|---|---|---|---|
+| `harbour`: 100 / 100, 10 ms, 0.1% | 200,000 | 15.5, 19.5 MB | 2.8 | 6.4, 6.2, 6.5 | 8.8, 5.5 MB | 38.1 | 8.8, 5.5 MB |
+| | 1 | 0.5, 3.9 kB | 0 | 0.6 | 5, 25 kB | 30.3 | 7, 25 kB |
+| `starlink`: 50 / 10, 50 ms, 0.5% | 200,000 | 15.5, 19.5 MB | 15.5 | 13.9, 14.1, 13.0 | 8.8, 5.6 MB | 45.3 | 8.9, 5.7 MB |
+| | 1 | 0.5, 3.9 kB | 0 | 0.9 | 5, 24 kB | 30.9 | 3, 23 kB |
+| `vsat`: 4 / 1, 600 ms, 1% | 50,000 | 3.9, 4.9 MB | 40.7 | 37.2, 36.0, 33.6 | 2.3, 2.9 MB | 70.6 | 2.4, 3.0 MB |
+| | 1 | 0.5, 3.9 kB | 0 | 3.7 | 5, 24 kB | 33.4 | 4, 23 kB |
+| `iridium`: 0.0024 each way, 1.8 s, 1% | 200 | 18.0, 13.5 kB | 105 | 203, of which `sync` 66 | 23, 48 kB | 254 | 24, 49 kB |
+| | 1 | 0.5, 3.9 kB | 15 | 108, of which `sync` 26 | 9, 28 kB | 129 | 8, 27 kB |
+
+A small query is **far above its floor on Iridium,** as it fetches whole leaves and their paths. A `sync` of one record by itself takes 4.3 kB and 16 s there with one
+station, and 5.5 kB with three. With 14 the first takes 6.1 kB, which just **misses** the target of 6, or 5.1 with `--no-wait`, and later ones take 4.8.
+
+#### Other kinds of call
+    sudo bin/bench portcall --binary BUILD --records 1000000 --earlier 30 --procs 1 --seed SEED FLAGS
+
+The commit is `ae81499` here too, and the seeds are 70146, 70147 and 70148.
+
+| FLAGS | The worst call, s | Bytes |
+|---|---|---|
+| `--stations 3 --boats 1 --one-record` | 18.4, 18.0, 17.5 | 10.0 MB up. Making the 200,000 commits took 137 s |
+| `--stations 4 --boats 3 --rtt 150ms --keep-on --results 20000` | 18.5, 20.1, 21.4 | `sync` took 0.62 of its allowance, which is three times what others changed, compressed, plus 2 MB |
+
+#### Targets that were measured elsewhere, or not at all
+| What | Target | Result |
+|---|---|---|
+| A site is cut off for 45 s | Calls elsewhere take twice as long, and its own end 30 s after the heal | Only [simulated](recovering-from-a-loss.md#simulated-results). Large calls elsewhere meet it. Small calls and the site's own **miss** it |
+| A boat's CPU for a cold query | 1.5 s | Not measured on machines of one core, and probably **missed**. [Decoding columns bounds it](query-cpu.md) |
+| One member imports everything (`bench loaddisk`) | The fullest station holds 1.5 times the mean | [Met at 2 million records](placing-runs.md), once the copies are made |
+| Disk while random ids load, with `--retention 1m` (`bench loaddisk`) | Twice what the last root needs | [Met at 1 million records](cost-of-collection.md#disk-during-a-load-of-random-ids), and not measured at 20 million |
+| Steady corrections (`bench steadyload`) | The disk levels off, and a collection's cost doesn't grow | [The disk levels off](cost-of-collection.md), on 50,000 records. The cost is **missed**, as a collection reads the whole index |
+
+### Round trips of a cold query
+    go test ./test/e2e/sync -run '^$' -bench ColdQuery -benchtime 1x
+
+An empty boat queries 700,000 records at a named root, over a link that only delays, with its connection open. Round trips
+are counted twice: as the boat's requests, and as the extra time that the whole answer takes at 1,150 ms instead of 150 ms.
+The figures were recorded in commit `7166337`; the machine was not noted.
+
+| Filters | Leaves | Requests | First record at 150 ms | Round trips by time, segment bits 16 / 8 |
+|---|---|---|---|---|
+| a small box | 70 | 1 | 165 ms | 1.0 / 1.0 |
+| a box | 10,988 | 1 | 161 ms | 2.4 / 2.4 |
+| an id range | 10,868 | 1 | 180 ms | 2.1 / 2.3 |
+| a box and years | 10,835 | 2 | 338 ms | 3.0 / 3.3 |
+| a box, years and species | 12,434 | 2 | 334 ms | 3.4 / 2.9 |
+
+One request streams the whole walk. Where several indexes would do, another comes first to ask which is smallest; a root
+that the boat has never heard of, or an area that it has partly cached, adds more. The large answers also take between one
+and two round trips more than their requests. The likely cause is a stream's window of 8 MiB, which only a link without a
+rate can fill: at 50 Mbit/s and 300 ms, 1.9 MB are in flight. These figures are for one station. One that must gather adds
+its own round trips ashore. `TestAColdQueryTakesFewRequestsWhateverTheDepth` holds the requests to these numbers.
+
+### Filters without an index
+One station holds 20 million records (`fleet gen records --records 20000000 --seed 41`, with each cruise's name added as its `datasetID`), in a folder in memory.
+It is restarted before each search, with no file of `summaries`, so that it remembers nothing. Once it is idle, a new reader asks, over `fleet slowlink -rtt 100ms`. The commit is `176c898c`.
+A search marked "Then" follows at once, from the same reader. There were six runs, which gave the same answers. **Other work kept the load average of the 32 cores between 18 and 41.**
+
+| Search | Records | Seconds (target 3) | The station's CPU seconds |
+|---|---|---|---|
+| `query --dataset` | 4,096 | 1.77, 1.63, 1.63, 1.55, 1.67, 1.90 | 9.7 to 12.1 |
+| Then another data set | 4,096 | 0.89, 0.89, 0.91, 0.87, 0.90, 0.88 | 0.1 |
+| `query --event` | 4 | 1.61, 1.46, 1.47, 1.28, 1.98, 2.23 | 11.5 to 13.9 |
+| `query --min-depth 2500 --max-depth 2500` | 375 | 1.84, 1.72, 2.41, 1.56, 1.82, 1.86 | 10.1 to 13.2 |
+| `query --taxon`, a genus | 7,582 | 2.39, 2.49, **3.43**, 2.58, 2.77, 2.95 | 18.9 to 22.4 |
+| Then another genus | 5,650 | 1.04, 1.04, 1.06, 1.08, 1.07, 1.05 | 0.1 to 0.2 |
+| `summary --by year` | all | 2.16, 1.40, 2.20, 1.31, 1.44, 1.27 | 12.9 to 16.3 |
+| `summary --by cell:5` of the North Atlantic |  | 0.58, 0.55, 0.75, 0.59, 0.73, 0.60 | 2.4 to 3.2 |
+
+A first genus takes two scans. It **missed** the target once, at the highest load, and [misses it widely on a busy machine](#filters-without-an-index-under-a-heavy-load).
+A scan uses up to 16 cores, so a lone station with few would miss it for most first searches. Each station of a fleet scans only its own part.
+The station stayed under 530 MiB. [The journal](asking-the-shore.md#a-cheaper-first-scan) says where the time goes.
+
+### Counts and sums
+An only station holds 2 million records (`fleet gen records --records 2000000 --seed 1`), and is not serving. Each command had six cores of an AMD EPYC, and **other work kept
+the load average of all 32 near 55.** These are CPU seconds of three alternate runs. DuckDB 1.5.1 has a table sorted by id, with the year worked out beforehand.
+
+| Command | `d72fd089` | `620ae68a` | Target | DuckDB |
+|---|---|---|---|---|
+| `summary --by scientificName,year`, 503,170 groups | 6.12, 6.15, 5.59 | **1.82, 1.80, 1.92** | 1.5, missed | 0.73, 0.94, 0.97 |
+| `query --count --where 'individualCount>=N'`, the first by that field | 0.96, 0.93, 1.07 | **0.79, 0.80, 0.78** | 0.3, missed | |
+| Then with another N | As the first | 0.06, 0.06, 0.05 | 0.3 | |
+| `summary --by year --sum organismQuantity,individualCount` | | 1.70, 1.90, 1.66 | | |
+| `summary --by scientificName,year --mean organismQuantity` | | 4.21, 4.51, 4.52 | | |
+
+With the machine much busier, the first row took 2.0 to 3.6 s, where the earlier build took up to 9.7 and DuckDB up to 1.6.
+[The journal](adding-up.md#what-counts-cost) says where the time goes, and [has the times of a review](review.md#times).
+
+### A data manager's day
+    bin/fleet gen records --records 1000000 --seed 61803 --profile scattered >records.ndjson
+    GOMAXPROCS=4 TMPDIR=/dev/shm tools/bench/days-work.sh BUILD alone records.ndjson     # or socket, or http
+
+A boat that keeps all of a million records works on all of them, and then imports 1.5 million taxa. Settling ashore is not timed. The commit is `176c898c`.
+There were three runs with each command alone, three through the socket of a serving boat, and three over HTTP. **The load average of the 32 cores was 23 to 55 in the third runs
+and the first alone, and 43 to 200 in the others.** The last column is the worst of three runs on the 53,176 published Argos tracks and 10,000 taxa, with each command alone.
+
+| Step | Alone, s | Socket, s | HTTP, s | CPU seconds | Peak MiB | Argos, s |
+|---|---|---|---|---|---|---|
+| `import` | 5.2, 11.1, 4.4 | 4.8, 10.8, 4.0 | 4.8, 10.5, 4.1 | 14.1 to 16.9 | 573 | 0.71 |
+| `sync --to-file` of that | 0.4, 0.4, 0.3 | 0.4, 0.5, 0.3 | 0.5, 0.4, 0.3 | 0.3 to 0.5 | 573 | 0.02 |
+| `sync --from-file`, on another boat | 4.2, 5.7, 3.4 | 4.6, 5.6, 3.3 | 4.6, 5.8, 3.2 | 7.3 to 9.9 | 570 | 0.37 |
+| `export` as NDJSON | 2.7, 3.0, 2.6 | 3.5, 3.9, 3.0 | 3.5, 4.2, 2.9 | 2.7 to 4.1 | 181 | 0.19 |
+| as CSV | 3.2, 5.4, 3.0 | 4.3, 5.9, 3.5 | 5.0, 6.2, 3.5 | 5.0 to 6.6 | 167 | 0.21 |
+| as GeoJSON | 3.9, 4.8, 3.1 | 4.0, 5.1, 3.6 | 4.7, 6.1, 4.1 | 4.4 to 6.2 | 186 | 0.21 |
+| as GeoParquet | 13.6, 13.9, 10.2 | 12.7, 14.1, 10.1 | 11.8, 12.8, 9.3 | 10.5 to 13.9 | 518 | 0.48 |
+| as an archive | 8.4, 12.2, 8.2 | 9.5, 12.8, 8.9 | 9.5, 11.6, 8.4 | 10.3 to 12.1 | 532 | 0.31 |
+| `import --dry-run` of the archive | 10.5, 16.1, 8.9 | 11.5, 15.2, 10.0 | 10.7, 15.6, 8.8 | 13.6 to 18.3 | 578 | 0.51 |
+| `update --dry-run` of all | 1.2, 1.4, 1.0 | 1.2, 1.5, 1.0 | 1.2, 1.8, 1.1 | 1.1 to 1.4 | 574 | 0.06 |
+| `update` of all | 2.7, 4.0, 2.5 | 2.9, 4.9, 2.4 | 2.5, 3.7, 2.4 | 5.1 to 5.7 | 568 | 0.19 |
+| `diff --stat` of that | 3.7, 4.7, 3.3 | 4.0, 4.7, 3.2 | 4.0, 5.4, 3.0 | 5.8 to 7.1 | 553 | 0.22 |
+| Its `revert` | 11.0, 15.7, 10.1 | 10.4, 16.0, 9.3 | 10.8, 15.3, 9.4 | 20.2 to 22.9 | 577 | 0.70 |
+| `import --update` of a column | 6.6, 6.9, 5.1 | 8.6, 8.2, 5.3 | 6.7, 6.9, 5.1 | 7.8 to 10.2 | 577 | 0.41 |
+| Its `revert` | 11.4, 16.0, 10.8 | 17.0, 16.1, 10.1 | 15.2, 14.8, 10.2 | 21.6 to 24.1 | 577 | 0.87 |
+| `delete` of all | 2.7, 3.1, 2.9 | 5.5, 2.9, 2.8 | 3.0, 2.7, 2.8 | 5.3 to 6.2 | 577 | 0.23 |
+| Its `revert` | 10.6, 12.3, 9.6 | 15.3, 11.1, 8.8 | 15.8, 11.1, 8.8 | 19.0 to 21.5 | 577 | 0.71 |
+| `taxa import` | 11.8, 10.8, 9.7 | 14.7, 11.5, 10.0 | 13.0, 11.2, 10.3 | 14.2 to 18.8 | 579 | 0.09 |
+
+All stay under the limit of 700 MiB. [The journal](speed-of-files.md#every-interface) has an earlier build's steps on the page and from Go.
+On one core, an only station [imports about 46,000 rows of CSV a second](speed-of-files.md#a-third-pass), which **misses** the aim of 110,000.
+
+### An old atlas
+    sudo bin/bench aged --binary BUILD --dir FOLDER --sizes 0.015625,0.0625,0.25 \
+        --writers 32000 --roots 8000 --commits 400000 --segments 730000
+
+[This benchmark](../tools/bench/aged/README.md) puts the same requests to a young fleet and to three with a long history, each of six stations.
+Segments hold about four records, and nearly all roots are collected. Bytes are whole IP packets, both ways. A port call is a sync of 100
+or 10,000 edits and a cold query, at 50/10 Mbit/s and 150 ms, by a boat whose kept area has not changed.
+
+This is one run of `1a43750d` on six cores, and every answer was right. **Other work kept the load average of the 32 cores between 20 and 88,** so bytes are firm, and times are rough.
+**The largest fleet is far smaller than the one that the targets are for:** 4,000 names, a million writers, 200,000 roots, 100 million commits and 730,000 segments.
+The verdicts are of the largest here.
+
+| | Young | Small | Middle | Largest | Target |
+|---|---|---|---|---|---|
+| Names | 0 | 63 | 250 | 1,000 | |
+| Writers | 1 | 505 | 2,005 | 8,005 | |
+| Roots | 1 | 156 | 597 | 2,371 | |
+| Commits | 1 | 6,254 | 25,006 | 100,017 | |
+| Segments | 1,556 | 12,950 | 47,335 | 184,403 | |
+| A small call after a week: s; kB | 1.59; 62 | 1.85; 113 | 2.15; 227 | 2.41; 611 | 1.2 times: **missed**, 1.5 |
+| Its sync alone | 0.91; 31 | 0.94; 35 | 0.99; 34 | 1.05; 40 | |
+| A small call after a year | 1.60; 69 | 2.23; 161 | 3.06; 333 | 3.87; 1,010 | 1.2 times: **missed**, 2.4 |
+| Its sync alone | 0.95; 43 | 1.33; 87 | 1.99; 146 | 2.56; 447 | |
+| A large call after a week | 2.46; 430 | 2.85; 480 | 3.07; 593 | 3.25; 972 | 1.2 times: **missed**, 1.3 |
+| A large call after a year | 2.47; 432 | 2.99; 524 | 3.88; 641 | 4.11; 1,277 | 1.2 times: **missed**, 1.7 |
+| A sync of ten edits: round trips; kB | 2; 5.5 | 2; 6.0 | 2; 5.9 | 2; 5.9 | 2; 10: met |
+| A sync with nothing to do: CPU s | 0.025 | 0.025 | 0.022 | 0.026 | 0.1: met, with 731,000 records kept and not 10 million |
+| A join: kB | 7.2 | 49 | 101 | 377 | 100: **missed** |
+| `log -n 20`: kB | 13 | 20 | 21 | 21 | 100: met |
+| One record's `history`, the first since the stations' start: s; kB | 0.07; 8.9 | 0.52; 11 | 1.74; 14 | 3.67; 12 | 100 kB: met |
+| Another record's | 0.07; 5.6 | 0.41; 6.3 | 0.69; 8.7 | 0.48; 8.1 | 100 kB: met |
+| A restart, until a call has ended: s | 0.14 | 0.15 | 0.12 | 0.18 | 5: met |
+| A new station: MB on its disk | 3.2 | 10 | 36 | 141 | |
+| Its s; MB received; peak MiB | 5.1; 6.3; 97 | 6.7; 17; 175 | 32; 57; 228 | 30; 178; 421 | Follow its share: met |
+| `retire`: s; MB received by all | 1.3; 1.7 | 1.8; 5.0 | 2.3; 15 | 8.2; 37 | Follow its share: met |
+| A scattered call: the sequencer's CPU s | 0.04 | 0.28 | 0.72 | 1.93 | 5 at 730,000 segments: **missed**, see below |
+| An idle boat, with `manual`; `auto`: kB an hour | 0; 14 | 0; 14 | 0; 14 | 0; 14 | 0; 30: met, but **missed** with pending commits |
+| Peak MiB of any boat; any station | 69; 304 | 74; 340 | 75; 413 | 71; 632 | 700: met here, **missed** below |
+
+- **A join takes 47 bytes for each writer,** which would be 47 MB for a million. A call takes as much for each that has written since the boat's last.
+- **After a week, most of a call's excess is its query's.** That box shares cells of the index with the area that grows, so it follows the records within about 2° of its edge.
+  After a year the writers come on top, and six more round trips.
+- **A `manual` boat with pending commits sends about 20 kB an hour,** at any age. It pings, so that the shore can reach their only copy.
+- Of six stations, each keeps at least half of the atlas, so this can't tell a cost of the share from one of the whole.
+- Adding a fourth station after 5,000 roots cost 1.8 to 4.9 times the CPU that it did after 500, in [several runs](repair-passes.md#a-new-station-among-many-collected-roots).
+  So the target of 2 is **not reliably met.** That station's share of the commits was four times as large.
+- In a separate run with 26 stations and about 730,000 segments of one record, a call of 208,000 scattered edits took 5.9 s. It cost the sequencer 6.6 s of CPU,
+  and the median station 2.1. No station passed 687 MiB.
+- **Every station receives every changed node of the top tree, which misses that target.** That is at most the whole top tree, about 25 MB at that size. In that run one received 41 MB for the call, its copies included.
+- Growing a fleet four times the largest was given up at about 450,000 segments, with `9cd31248`. Its stations had reached 860 MiB, and calls took minutes.
+
+[The journal](aged-fleet.md#figures) has the figures of an earlier build.
+
+### One peer
+    GOMAXPROCS=10 bin/bench corebench --profile survey --records 50000000 import
+    bin/bench corebench --records 1000000 [--corrections 0] [--dir /dev/shm] commits
+
+Each line is one run, on 32 virtual AMD EPYC cores and a disk that writes about 300 MB/s. **Other work kept the load average between 25 and 90,** so times are pessimistic,
+and CPU times vary by a quarter between runs.
+
+#### Import
+`tidewater import -` on an atlas's only station, from the first byte until all three indexes are built and synced.
+
+| Profile | Records | Commit | `GOMAXPROCS` | Time | Records/s | CPU a record | Peak memory | Disk a record | At the peak |
+|---|---|---|---|---|---|---|---|---|---|
+| survey | 1 million | `29f7202` | 10 | 15.5 s | 65,000 | 33 µs | 572 MiB | 624 B | 1,183 B |
+| survey | 50 million | `29f7202` | 10 | 508 s | 99,000 | 40 µs | 587 MiB | 624 B | 879 B |
+| scattered | 1 million | `29f7202` | 10 | 16.8 s | 60,000 | 38 µs | 571 MiB | 780 B | 1,514 B |
+| scattered, in memory | 50 million | `e1647fa` | 14 | 488 s | 102,000 | 56 µs | 618 MiB | 784 B | 1,280 B |
+
+Memory is under the limit of 700 MiB at every size. The aim of 150,000 records/s on 5 cores is **missed**: it needs 33 µs a record with every core busy.
+[The journal](import.md) says where the time goes.
+
+#### 200,000 one-record commits
+Through the socket of a serving peer with 1 million survey records, one at a time, all left pending and then settled at once. Times are the medians of the first and the last 20,000.
+
+| Folder | Commit | Patches and deletes | Put, first | Put, last | Patch, first | Patch, last | Disk a commit, pending | Settled |
+|---|---|---|---|---|---|---|---|---|
+| in memory | `433ab37` | none | 0.59 ms | 0.61 ms | | | 82 B | 964 B |
+| in memory | `433ab37` | 30% | 0.71 ms | 0.92 ms | 1.63 ms | 2.56 ms | 70 B | 786 B |
+| on disk | `1ae92a1` | 30% | 1.34 ms | 1.85 ms | 2.29 ms | 3.86 ms | 70 B | 908 B |
+
+Puts alone don't slow down. With patches, [the last commits are slower than the first](commit-journal.md).
+
+### Side by side
+    taskset -c 0-4 bin/bench sidebyside --dolt PATH/TO/dolt --records 10000000 --profile survey     # or scattered
+    sudo taskset -c 0-4 bin/bench sidebyside --hyperbee FOLDER --records 2000000 --profile survey
+
+[Its README](../tools/bench/sidebyside/README.md) says what is on the clock, and how each system is set up. Tidewater is commit `5443211`, unless another is named. Every run had 5 of 32 virtual AMD EPYC cores,
+**but not to itself**, and the runs shared a disk. The machine's load average at the end of each step is in brackets. Ratios say how many times better Tidewater is. Every answer was right.
+
+#### Dolt 2.3.1
+10 million records, the same three indexes, and 200,000 edits on each side of the merge. There was one run for each profile.
+
+| | Profile | Dolt | Tidewater | Ratio | Target |
+|---|---|---|---|---|---|
+| Import | `survey` | 629 s [3] | 59.2 s [9] | 10.6 | 5: met |
+| | `scattered` | 632 s [3] | 70.7 s [15] | 8.9 | 5: met |
+| Merge | `survey` | 9.66 s [181] | 1.08 s [9] | 8.9 | 5: met |
+| | `scattered` | 38.3 s [13] | 7.03 s [16] | 5.5 | 3: met |
+| Hand in one side | `survey` | 105.8 MB | 8.4 MB | 12.6 | 10: met |
+| | `scattered` | 959.7 MB | 10.0 MB | 96 | 10: met |
+| Make one side | `survey` | 21.1 s [212] | 2.57 s [9] | 8.2 | |
+| | `scattered` | 49.9 s [21] | 6.21 s [16] | 8.0 | |
+| Disk a record | `survey` | 239 B | 626 B | **0.38** | |
+| | `scattered` | 386 B | 785 B | **0.49** | |
+| CPU: import; merge | `survey` | 830 s; 12.8 s | 204 s; 4.6 s | 4.1; 2.8 | |
+| | `scattered` | 822 s; 51.3 s | 223 s; 31.6 s | 3.7; 1.6 | |
+
+- **The load was uneven, to Dolt's cost.** It was about 50 as Dolt's imports began, and under 13 two minutes later. A burst of other work
+  fell on Dolt's `survey` edits and merge. That merge still kept 1.3 cores busy, as the `scattered` one did at a load of 13, but its ratio is the least certain.
+- [An earlier commit, under heavier loads](#earlier-runs-against-dolt-and-hyperbee2), missed most of the targets for time, and no known change explains all of the gain.
+- Much of the lead in time comes from using more cores: 3 to 4.5, against Dolt's 1.3. Covering indexes cost 2.0 to 2.6 times Dolt's disk.
+- The ratio of bytes is lower in a smaller database.
+
+**Dolt has not been run again, so there are no alternating runs against it.** No current release could be installed on the machine.
+To see whether the table still holds, Tidewater's half ran by itself (without `--dolt`), with that commit and `176c898c` in turn. Every answer was right.
+
+| Seconds | Profile | `5443211` | `176c898c` |
+|---|---|---|---|
+| Import | `survey` | 68.0 [16], 74.5 [11], 68.7 [8] | 57.4 [8], 71.7 [22], 94.3 [112] |
+| | `scattered` | 71.9 [6], 87.5 [24], 100.7 [63] | 74.2 [6], 70.2 [13], 69.4 [23] |
+| Merge | `survey` | 1.41 [15], 1.48 [13], 1.35 [10] | 1.08 [7], 1.32 [30], 1.54 [114] |
+| | `scattered` | 7.55 [5], 10.18 [24], 9.89 [72] | 6.34 [6], 5.07 [14], 6.33 [25] |
+
+At like loads the later commit is about as fast, and it merges `scattered` faster. Its disk and the bytes that it hands in are within 1% of the first table's.
+A run of it before these, at loads of 52 to 90, took 125 and 136 s to import, and 2.16 and 10.26 s to merge.
+
+#### Hyperbee2 2.14.0
+A new peer asks for a period of time with 202,176 of 2 million records, at 150 ms and 50/10 Mbit/s without loss. The systems took turns, three times, at a load of 3 to 6.
+Tidewater's time includes `join` (0.65 s). Bytes are IP packets.
+
+| Profile | Hyperbee2 | Down | Tidewater | Down | Ratio | Target |
+|---|---|---|---|---|---|---|
+| `survey` | 36.3, 36.6, 35.4 s | 157.4 MB | 4.6, 4.3, 4.6 s | 12.1 MB | 8.0, 8.5, 7.7 | 5: met |
+| `scattered` | 36.7, 36.4, 36.2 s | 156.1 MB | 5.0, 4.9, 5.0 s | 15.7 MB | 7.3, 7.4, 7.2 | 5: met |
+
+The difference is mostly compression: Hyperbee2 sends its values as they are stored, here as JSON. Its bytes alone need
+25 s of this link, so a reader that kept the link full would bring the ratios to between 5.0 and 5.8. An application that
+compressed its values would lower them further.

@@ -76,7 +76,7 @@ Each guard was removed in turn, and these failed:
 
 ## What faults cost
 We expected the dropped work to be a fault's main cost. **Keeping it cost more.** An early epoch was dropped if a benched station was taking one of its uploads, but not if that station had only built some of it.
-These are the slowest large calls on 26 stations, in seconds, by [the benchmark's method](../docs/speed.md#a-slow-silent-or-lost-station). Each figure is one wave, on a machine 32 to 97% busy.
+These are the slowest large calls on 26 stations, in seconds, by [the benchmark's method](earlier-figures.md#a-slow-silent-or-lost-station). Each figure is one wave, on a machine 32 to 97% busy.
 
 | Build | No fault | A slow processor | A thin link | A pause | A kill | The sequencer paused |
 |---|---|---|---|---|---|---|

@@ -79,7 +79,7 @@ on separate machines, the fewest that count as large, came first. It asked:
 2. Why does a job pull its rows for 20 s?
 3. Do the new rules for deposing and benching hold under a real load?
 
-It had the links of [the other runs](../docs/scale.md#the-machines), 40 million records and 180 boats on three machines, and took 79 core-hours. The judge found no wrong answer. It had no `end` phase.
+It had the links of [the other runs](../docs/scale.md), 40 million records and 180 boats on three machines, and took 79 core-hours. The judge found no wrong answer. It had no `end` phase.
 
 - **The first question was answered on one machine:** [new keys that fall in one gap](one-gap.md). No group was crowded here, even before the fix.
 - **Pulls end when the busiest source has.** Its core is full, two thirds of it in the kernel, the tunnel and the host, while the median station idles half of the time. TCP was not the bound. [The counts](rows-on-real-machines.md).

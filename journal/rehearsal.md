@@ -8,7 +8,7 @@ One machine has fast cores, and a network that costs it next to nothing. It coul
 2. **The rehearsal, on 250:** does the new shore meet its targets on the network of the run that took 83 s, and is a slow station set aside without a collapse?
 
 ## 26 stations
-One fleet at `1602e607`, with three copies, 20 million records, and 48 boats on four machines. It took 9 core-hours. All 53 answers were right, and `verify` passed. [The report](../docs/scale/26-stations-first.txt) has every step.
+One fleet at `1602e607`, with three copies, 20 million records, and 48 boats on four machines. It took 9 core-hours. All 53 answers were right, and `verify` passed. [The report](reports/26-stations-first.txt) has every step.
 
 | | Before, in [five runs](background-copies.md#measurements) | `1602e607` |
 |---|---|---|

@@ -7,7 +7,7 @@ an epoch, and looked for round trips, requests and bytes to cut. **None was foun
 A job builds while it pulls, and its log counts as building only what is left after the last row. So a long pull says that some core was full, and not what filled it.
 
 ## The counts
-These are of one epoch of 40 calls on 100 one-core stations, with [the usual links](../docs/scale.md#the-machines). A station has as many rows there as in a burst of 100 calls on 250, but fewer segments.
+These are of one epoch of 40 calls on 100 one-core stations, with [the usual links](../docs/scale.md). A station has as many rows there as in a burst of 100 calls on 250, but fewer segments.
 Each machine's processor and interface were read every second.
 
 | For the median job | Documents | Indexes |

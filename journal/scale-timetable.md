@@ -1,6 +1,6 @@
 # Fitting the scale scenario into half an hour
 The machines for [the scenario](../tools/bench/scale/README.md) can be had for 38 minutes at 250 stations, with 48 cores for all boats, and for about 33 at full size.
-[The last run](../docs/scale/250-stations-background-copies.txt) took 32 minutes for a load and four bursts. This one must have six bursts, a steady load and a herd.
+[The last run](reports/250-stations-background-copies.txt) took 32 minutes for a load and four bursts. This one must have six bursts, a steady load and a herd.
 The figures below are estimates from that run, with a third more disk for a fourth copy, unless they are said to be measured.
 
 | Phase | Minutes | Boats' CPU, core-s | The fullest station then holds, GB |

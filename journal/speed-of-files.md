@@ -82,7 +82,7 @@ On a boat, coding columns and proving that they read back is half of an import. 
 by a station's quick blocks, but it can't know its next link when it commits.
 
 ### Every interface
-[The benchmarks](../docs/speed.md#a-data-managers-day) have the command line and HTTP. These are seconds for the same million records, with four cores
+[The earlier figures](earlier-figures.md#a-data-managers-day) have the command line and HTTP. These are seconds for the same million records, with four cores
 at a load of 150 to 275. The page was a boat's, in Chromium, and its update was still pending when it was compared and undone.
 The Go program opened an atlas's only station, so its steps include some settling. It set no limit on memory.
 
@@ -132,7 +132,7 @@ The rest is compressing, hashing and sorting four copies of each record, which o
   7.2 and 7.1, at a load of about 100. The 17 s above were on the page, at about twice that load. Later maps still take 3.1 to 3.6 s, as each goes through all pending edits on one core.
 - **A revert** of a million patches took 15.4, 16.6 and 15.6 s on four cores, and takes 12.9, 11.5 and 10.3, at a load that fell from 55 to 24. It reads its three roots side by side while all is aboard,
   compares less, and shares the map's gain. Its CPU seconds went from 27.7, 29.8 and 28.2 to 26.1, 23.7 and 21.8. Reads that fetch still take turns, or a boat would download each leaf twice.
-- **A genus** was not changed. Its 5.6 s were mostly the machine's load: [on a quieter one](../docs/speed.md#filters-without-an-index) it takes half that, for the same CPU.
+- **A genus** was not changed. Its 5.6 s were mostly the machine's load: [on a quieter one](earlier-figures.md#filters-without-an-index) it takes half that, for the same CPU.
 
 **A wrong guess.** A flat profile looked like a case for profile-guided compilation. Over nine pairs of imports it changed the time by -14 to +15%, and by -2% in all, so it was dropped.
 

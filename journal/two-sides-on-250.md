@@ -8,7 +8,7 @@ One machine can run 250 stations only with tiny data, and its network costs it n
 3. What does the same burst then take, and which step bounds it? A side has half of the cores, and a builder half as many sources.
 4. Stations of a large fleet no longer pad their connections to each other. Does a stage start more slowly for that over real delays?
 
-The smallest fleet that answers them is that of [the last run](../docs/scale.md#the-machines): the costs in question grow with the number of stations.
+The smallest fleet that answers them is that of [the last run](../docs/scale.md): the costs in question grow with the number of stations.
 
 ## What happened
 **Neither build came through.** No wrong answer was seen, but few answers were given. Each figure is of one run, and nothing here is fixed yet.
