@@ -36,6 +36,6 @@ later bursts: it was 23% of three stations' CPU, four minutes after the restart.
 | Serving; of that, compressing | 8.0; 7.0 | 8.9; 5.5 |
 | Receiving and storing | 5.5 | 6.5 |
 
-That leaves out the system's time for the packets. **Bytes are the larger cost:** 500 to 700 for each edit and copy on those machines, where [its rows](../docs/protocol.md#rows-and-frames) take about 250.
+That leaves out the system's time for the packets. **Bytes are the larger cost:** 500 to 700 for each edit and copy on those machines, where [its rows](../internal/store/chunk/bundle.go) take about 250.
 A sixth of the segments were copied without a builder's list, which suggests splits that leave their group and take old leaves along. Their share of the bytes was not measured.
 [Logs of rows](checks-by-two-builders.md#logs-of-rows-or-only-the-newest-versions) would save about half of those bytes, and are still not built.

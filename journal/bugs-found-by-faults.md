@@ -325,7 +325,7 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
 - **Cause:** a large epoch waits 10 s for a lost segment at each of two custodians. Then it fails, and each half waits as long, so three calls take 100 s.
   It also waits while segments are being made again, and planning a replay counted as that. The stations kept asking for replays, and each searched for the lost commits for seconds.
   No call heard of any of this until it had failed alone. A station does say `Waiting` after 45 s without a word from the sequencer, but the small lane kept that talking.
-- **Fix:** the sequencer tells the stations when [the large lane is stuck](../docs/protocol.md#the-stream-to-the-sequencer). And for a minute after a replay has failed, planning another is no reason to wait.
+- **Fix:** the sequencer tells the stations when [the large lane is stuck](../docs/protocol.md#who-leads). And for a minute after a replay has failed, planning another is no reason to wait.
 - **Other options:** failing large epochs at once after such a loss would also fail them for copies that are merely late, which is usual in a busy fleet.
   Giving their calls back would cost them their places, and start the halving over. Telling changes nothing about what is built.
 - **Tests:** the scenarios `stuck`, `unstuck` and `vain-replays` of the sequencer, and `stuck` of the intake.

@@ -4,7 +4,7 @@
 and any one station could have a boat list whom it liked. A root's seal is two stations' signatures, so one hostile station with a used token could have signed for both.
 
 **Choice.** Each witness keeps a warrant on the roster: a signed list of the stations that it vouches for. A peer lists a station once two that it lists
-already vouch for it. [The protocol](../docs/protocol.md#warrants) has the rule, and `internal/net/member/chain.go` the code.
+already vouch for it. [The protocol](../docs/protocol.md#tokens-and-warrants) has the rule, and `internal/net/member/chain.go` the code.
 
 | Question | Chosen | Passed over, and why |
 |---|---|---|
@@ -44,7 +44,7 @@ The code is longer all the same.
 - **Three or five witnesses.** A join needs most of them, and two such majorities may share only the hostile one. To an honest witness that missed the first join, the second is a first join with
   one witness down. Wanting all three would close that, but no station could then be added while one is lost.
 - **A boat's token, at sea.** A boat still takes an unknown station's word on another boat's join, as the proof comes with a request, before any roster does.
-- A peer that lists the hostile station as its only current one believes it. [The threat model](../docs/threats.md#membership) has the full list.
+- A peer that lists the hostile station as its only current one believes it. [The threat model](../docs/threats.md#a-stolen-token) has the full list.
 
 ## Tests
 `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` is now `TestAStationThatMissedAStationsJoin_ServesItAndNotItsThief`, which also wants the true station listed. These were changed:

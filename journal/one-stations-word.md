@@ -76,4 +76,4 @@ A lead *assumes* what it has no proof of, for one plan and only for the parts in
 - **A line's number has 64 bits.** The partner chooses its salt last. If it serves two sequencers at once, about 2³³ hashes give both lines one
   number, and a summary can then say that one side of the split holds the other. This is reasoned, and has no test.
 - **A search can be spoiled.** The first description counts as the one to prove. If its run doesn't exist, the asker waits, and fails.
-- Counts of conflicts, and the rest of [the threat model's table](../docs/threats.md#hostile-stations).
+- Counts of conflicts, and the rest of [the threat model's table](../docs/threats.md#one-hostile-station-or-two).

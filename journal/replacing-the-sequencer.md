@@ -5,7 +5,7 @@ A sequencer whose disk hung was never replaced. A station that could reach all b
 took the lead at once, from a stand-in in the middle of an epoch. And a silent one was replaced only after two timeouts.
 
 **Choice.** Each station names its sequencer in a heartbeat that waits for its disk, and one rule picks among those named: one that most stations follow, or else the one of highest rank.
-[docs/protocol.md](../docs/protocol.md#the-stream-to-the-sequencer) has the details. The greeting and its timeout went, and so did the second try after silence.
+[docs/protocol.md](../docs/protocol.md#who-leads) has the details. The greeting and its timeout went, and so did the second try after silence.
 
 | Question | Chosen | Passed over, and why |
 |---|---|---|

@@ -36,7 +36,7 @@ The third is no fair baseline: each burst leaves more deltas for the next to rea
 A tenth of the first's CPU is stations checking what they were shipped, after the round.
 
 ## What was kept
-**Lists instead of Pebble** ([format.md](../docs/format.md#the-index)). A general store must compare keys on the way down each
+**Lists instead of Pebble** ([format.md](../internal/store/chunk/doc.go)). A general store must compare keys on the way down each
 level. Ours are hashes, so their bits can say where a row is. The cache, its proofs and the Bloom filter went too. So did the pass
 over the whole index that filled them, which was 12% of a survey merge, on one core: part of why the command was slower than
 the same merge in a warm process. Finding chunks fell from 32% of a scattered merge to 13% of a far smaller total.

@@ -57,10 +57,13 @@ func (r *repository) read(files fs.FS, name string) error {
 	return nil
 }
 
+// besideTheCode are the pages outside docs that are held to the same checks.
+var besideTheCode = []string{"examples/README.md", "test/attack/README.md", "tools/checker/PROMISES.md"}
+
 // manual returns the pages that describe the code as it is. The journal's entries describe it as it was.
 func (r *repository) manual() (pages []page) {
 	for name, p := range r.pages {
-		if dir := path.Dir(name); dir == "." || dir == "docs" || name == "examples/README.md" || name == "tools/checker/PROMISES.md" {
+		if dir := path.Dir(name); dir == "." || dir == "docs" || slices.Contains(besideTheCode, name) {
 			pages = append(pages, p)
 		}
 	}

@@ -11,7 +11,8 @@
 // of what was made, so a wrong recipe leaves only garbage and a segment that is
 // still missing, to be fetched in the usual way.
 //
-// docs/protocol.md has the format, and journal/kept-refresh.md the measurements.
+// A recipe is a list of the steps below, in pages. It is done when the stack holds just the segment.
+// journal/kept-refresh.md has the measurements.
 package recipe
 
 import (

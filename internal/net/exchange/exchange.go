@@ -1,5 +1,5 @@
 // Package exchange is how peers get chunks, runs and roots from each other:
-// both ends of the requests that any member may make. docs/protocol.md has the messages.
+// both ends of the requests that any member may make. docs/protocol.md describes them.
 //
 // A station asks a segment's custodians directly. A boat asks one station,
 // which gathers for it: that costs a hop ashore, and saves the boat a handshake

@@ -1,5 +1,5 @@
 // Package inquiry has the stations answer a question about their own segments, so that a peer need not download
-// records in order to leave them out or to count them. It has both ends. docs/protocol.md has the messages.
+// records in order to leave them out or to count them. It has both ends. docs/protocol.md describes them.
 //
 // Hashes can't prove that nothing else matches. That rests on the signatures of two stations, which a boat checks
 // itself. Where it can't have two it reads the segments, unless the atlas has only one station.

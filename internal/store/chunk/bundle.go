@@ -9,7 +9,12 @@ import (
 )
 
 // A Bundle gathers frames for a link. It compresses across them, which takes two fifths off packed rows and off deltas,
-// and gives back each frame without decoding any. docs/protocol.md has the format. The zero value is empty.
+// and gives back each frame without decoding any. The zero value is empty.
+//
+// On the link it is columns of the frames' hashes and deltas (deltacolumns.go), a CRC-32C of those, and then compressed
+// [rowpack.Streams]. Each frame has a byte in the steps. codecDelta or stepShortcut stands for the next delta in the
+// columns. After codecRows or codecColumns come the frame's own steps, and the lengths of its text and its noise, which
+// lie in the bundle's. After codecRaw come any base and the length of any other body, which is in the noise.
 //
 // A delta's base comes back as Hash.Stub makes it.
 type Bundle struct {

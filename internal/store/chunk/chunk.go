@@ -1,5 +1,3 @@
-// Package chunk names immutable byte strings by their hash, and keeps them on disk.
-// docs/format.md has the format, and the order of writes that makes it safe.
 package chunk
 
 import (

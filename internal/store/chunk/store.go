@@ -39,7 +39,7 @@ func (o Options) limits() limits {
 }
 
 // A Store keeps chunks and named metadata in a folder. It is a Source and a
-// Sink, and safe for concurrent use. docs/format.md explains the design.
+// Sink, and safe for concurrent use. The package's comment explains the design.
 type Store struct {
 	disk   vfs.FS
 	dir    string

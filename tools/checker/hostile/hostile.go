@@ -1,5 +1,5 @@
 // Package hostile is a member whose key has been stolen. It takes the place of a boat or a
-// station in a real fleet, and does all that docs/threats.md says is stopped.
+// station in a real fleet, and does all that test/attack/README.md says is stopped.
 //
 // It is the only part of the checker that imports the product, and only to speak the
 // protocol. It judges nothing: it records the commits that it sends, as any client does.
