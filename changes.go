@@ -29,7 +29,7 @@ type ChangesResult struct {
 // ChangesInterval is how often one who waits for changes asks a station.
 const ChangesInterval = time.Second
 
-// Changes implements FullDB.
+// Changes implements DB.
 func (p *Peer) Changes(ctx context.Context, q ChangesQuery, w io.Writer) (ChangesResult, error) {
 	ctx = op.Begin(ctx)
 	if _, err := index.Compile(index.Filter(q.Filter)); err != nil {

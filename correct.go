@@ -60,7 +60,7 @@ type RecordChange struct {
 	Conflicted bool                         `json:"conflicted,omitempty"` // see CorrectionResult.Conflicted
 }
 
-// Update implements FullDB.
+// Update implements DB.
 func (p *Peer) Update(ctx context.Context, u Update) (CorrectionResult, error) {
 	fields, err := u.fields()
 	if err != nil {
@@ -71,7 +71,7 @@ func (p *Peer) Update(ctx context.Context, u Update) (CorrectionResult, error) {
 	})
 }
 
-// Delete implements FullDB.
+// Delete implements DB.
 func (p *Peer) Delete(ctx context.Context, s Selection) (CorrectionResult, error) {
 	return p.correct(ctx, s, func(ctx context.Context, f index.Filter, o bulk.Options) (bulk.Result, error) {
 		return bulk.Delete(ctx, p.core.DB, f, o)

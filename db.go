@@ -6,7 +6,8 @@ import (
 )
 
 // DB is what can be asked of a peer. A [Peer] implements it directly, and the
-// command line reaches a running peer through another implementation.
+// command line reaches a running peer through another implementation. It gains methods, so a program's own
+// implementation should embed one.
 //
 // Wherever a root is a string, it may be a full hash, a unique prefix of at
 // least four digits, a tag, or empty for the head. A name that is both this peer's
@@ -22,9 +23,16 @@ type DB interface {
 	// It leaves out those that this member has imported before, and makes a commit even if that is all of them.
 	// What other members wrote is never just overwritten: the import is refused, or the differences become conflicts.
 	Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error)
+	// ImportTaxa commits a classification in place of the head's. It takes NDJSON with taxonID, parentNameUsageID,
+	// acceptedNameUsageID, scientificName and taxonRank. Filter.Taxon then also finds all that lies under a name.
+	ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (TaxaResult, error)
+	// Update patches all the records that match, in one commit on the root that it read. With one coordinate it writes
+	// the other too, as it is. The only station of an atlas also settles the commit.
+	Update(ctx context.Context, u Update) (CorrectionResult, error)
+	// Delete is Update, but deletes the records.
+	Delete(ctx context.Context, s Selection) (CorrectionResult, error)
 	// Resolve ends a conflict by committing one value for the field.
 	Resolve(ctx context.Context, r Resolution) (CommitResult, error)
-
 	// Revert commits the undoing of the commit, import or revert that returned a root. It makes a commit even if nothing is left to undo.
 	Revert(ctx context.Context, o RevertOptions) (RevertResult, error)
 
@@ -33,20 +41,43 @@ type DB interface {
 	Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error)
 	// Get returns one record, or an error that matches ErrNotFound.
 	Get(ctx context.Context, id, root string) (Record, error)
+	// Summary writes a line of NDJSON for each group of matching records, in order: each key's value, "records", and any sums.
+	Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error)
+	// Overview returns what a map needs of the matching records. Like a count, a summary and FieldTypes, it fetches only
+	// its answer, on the signed word of two stations.
+	Overview(ctx context.Context, q OverviewQuery) (Overview, error)
+	// FieldTypes returns the fields that a root's matching records have.
+	FieldTypes(ctx context.Context, f Filter, root string) (FieldTypes, error)
 	// Conflicts writes one NDJSON [Conflict] for each field in conflict.
 	Conflicts(ctx context.Context, root string, w io.Writer) error
 	// ExplainConflicts is Conflicts with the member behind each value, and the values before.
 	ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Writer) error
 	// Pending writes one NDJSON [PendingRecord] for each matching record that the head's unsettled commits touch.
 	Pending(ctx context.Context, f Filter, w io.Writer) error
-	// Diff writes {"id","before","after"} for each record that differs.
-	Diff(ctx context.Context, a, b string, w io.Writer) error
+	// PendingEdits writes the unsettled commits themselves, with the edits of the matching records, as NDJSON that
+	// Commit replays on any member. That rescues the work of a peer that can't hand it over.
+	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
+	// PendingUnjudged says what Pending and PendingEdits can't judge with a filter.
+	PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error)
+
 	// Log lists up to limit of a root's commits, newest first.
 	Log(ctx context.Context, root string, limit int) ([]CommitInfo, error)
+	// LogWith is Log of one member's commits, or of those that an earlier root lacks.
+	LogWith(ctx context.Context, q LogQuery) ([]CommitInfo, error)
 	// Writers lists each writer's latest commit at a root. Unlike Log, it fetches no commits.
 	Writers(ctx context.Context, root string) ([]WriterTip, error)
 	// History lists the edits that a root holds for one record, newest first.
 	History(ctx context.Context, id, root string) (History, error)
+	// Review says what each member has committed that the head has and a root lacks. If since is empty, that is the root
+	// which this peer last published, or else the beginning.
+	Review(ctx context.Context, since string) (Review, error)
+	// Diff writes {"id","before","after"} for each record that differs.
+	Diff(ctx context.Context, a, b string, w io.Writer) error
+	// DiffWith is Diff with a filter. With Stat it returns counts, and writes nothing.
+	DiffWith(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error)
+	// Changes writes lines as Diff does, up to the newest settled root, which it returns for the next call to go on from.
+	// They are all the changes only if the error is nil. It hands nothing over, and leaves the head where it is.
+	Changes(ctx context.Context, q ChangesQuery, w io.Writer) (ChangesResult, error)
 
 	// Merge computes the settled root of all that the roots hold. The head stays.
 	Merge(ctx context.Context, roots []string) (string, error)
@@ -70,9 +101,20 @@ type DB interface {
 	Release(ctx context.Context, f *Filter) (int, error)
 	// Sync hands over pending commits, and moves to the newest root.
 	Sync(ctx context.Context, o SyncOptions) (SyncResult, error)
+	// SyncToFile writes the pending and carried commits, signed as they are. It needs no link, and they stay aboard.
+	SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, error)
+	// SyncFromFile takes those in on a boat or station, as a swap does. A cut or damaged file is bad input.
+	SyncFromFile(ctx context.Context, r io.Reader) (FileSyncResult, error)
 
-	// Status describes the peer.
-	Status(ctx context.Context) (Status, error)
+	// SetRules commits the atlas's rules, from YAML, in place of those in force. It needs the atlas key.
+	SetRules(ctx context.Context, yaml string) (RuleSet, error)
+	// Rules returns the rules in force: the highest that this peer has met, whichever root is read. No revert takes them back.
+	Rules(ctx context.Context) (RuleSet, error)
+	// Publications lists the public atlases that this peer has published to, the latest first. See [Peer.Publish].
+	Publications(ctx context.Context) ([]Publication, error)
+	// TakePublication is the public atlas's end of [Peer.Publish], which alone calls it. It returns the head after that.
+	TakePublication(ctx context.Context, frames io.Reader, o TakeOptions) (root string, err error)
+
 	// Invite makes a token for one new "station", "boat" or "reader".
 	Invite(ctx context.Context, role string) (string, error)
 	// Name names a member, given by its id, its name so far, or its token.
@@ -85,72 +127,32 @@ type DB interface {
 	// Retire takes a station off the roster: this one, once it has handed its
 	// data on, if peer is empty; otherwise one that is lost.
 	Retire(ctx context.Context, peer string) error
+	// Missing says what no station in reach has of the newest root and its commits: what a lost station may have taken with it.
+	// It goes by the stations' notes, where Verify has their copies read.
+	Missing(ctx context.Context) ([]string, error)
+	// SetCopies sets how many stations keep each part of the atlas: 3, 4 or [CopiesBySize]. It needs the atlas key.
+	// The stations then fetch their new shares in the background, and drop nothing until those are complete.
+	SetCopies(ctx context.Context, copies int) error
+
+	// Status describes the peer.
+	Status(ctx context.Context) (Status, error)
+	// OwnStatus is Status without a question to the other stations, so AllCopies is false.
+	OwnStatus(ctx context.Context) (Status, error)
+	// AwaitCaughtUp returns once this peer may answer from its disk. One that is old or empty waits for the stations,
+	// and until then its Status may lack shared tags.
+	AwaitCaughtUp(ctx context.Context) error
 	// Collect frees the disk of trees that no retention rule keeps.
 	Collect(ctx context.Context) (CollectResult, error)
 	// Repair checks every stored chunk, and fetches whatever this peer should hold and lacks.
 	// It returns ErrUnreachable, and gives nothing up, if a pending commit is lost that another peer may have.
 	Repair(ctx context.Context) (RepairResult, error)
+	// RepairWith is Repair with options.
+	RepairWith(ctx context.Context, o RepairOptions) (RepairResult, error)
 
 	Close() error
 }
 
-// FullDB is [DB] and the rest of what can be asked of a peer. DB never gains a method, so a program may implement it.
-// FullDB does gain them, so a program's own implementation should embed one.
-type FullDB interface {
-	DB
-	// PendingEdits writes the unsettled commits themselves, with the edits of the matching records, as NDJSON that
-	// Commit replays on any member. That rescues the work of a peer that can't hand it over.
-	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
-	// PendingUnjudged says what Pending and PendingEdits can't judge with a filter.
-	PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error)
-	// Summary writes a line of NDJSON for each group of matching records, in order: each key's value, "records", and any sums.
-	Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error)
-	// Overview returns what a map needs of the matching records. Like a count, a summary and FieldTypes, it fetches only
-	// its answer, on the signed word of two stations.
-	Overview(ctx context.Context, q OverviewQuery) (Overview, error)
-	// FieldTypes returns the fields that a root's matching records have.
-	FieldTypes(ctx context.Context, f Filter, root string) (FieldTypes, error)
-	// ImportTaxa commits a classification in place of the head's. It takes NDJSON with taxonID, parentNameUsageID,
-	// acceptedNameUsageID, scientificName and taxonRank. Filter.Taxon then also finds all that lies under a name.
-	ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (TaxaResult, error)
-	// SetRules commits the atlas's rules, from YAML, in place of those in force. It needs the atlas key.
-	SetRules(ctx context.Context, yaml string) (RuleSet, error)
-	// Rules returns the rules in force: the highest that this peer has met, whichever root is read. No revert takes them back.
-	Rules(ctx context.Context) (RuleSet, error)
-	// Publications lists the public atlases that this peer has published to, the latest first. See [Peer.Publish].
-	Publications(ctx context.Context) ([]Publication, error)
-	// TakePublication is the public atlas's end of [Peer.Publish], which alone calls it. It returns the head after that.
-	TakePublication(ctx context.Context, frames io.Reader, o TakeOptions) (root string, err error)
-	// Update patches all the records that match, in one commit on the root that it read. With one coordinate it writes
-	// the other too, as it is. The only station of an atlas also settles the commit.
-	Update(ctx context.Context, u Update) (CorrectionResult, error)
-	// Delete is Update, but deletes the records.
-	Delete(ctx context.Context, s Selection) (CorrectionResult, error)
-	// LogWith is Log of one member's commits, or of those that an earlier root lacks.
-	LogWith(ctx context.Context, q LogQuery) ([]CommitInfo, error)
-	// Review says what each member has committed that the head has and a root lacks. If since is empty, that is the root
-	// which this peer last published, or else the beginning.
-	Review(ctx context.Context, since string) (Review, error)
-	// Changes writes lines as Diff does, up to the newest settled root, which it returns for the next call to go on from.
-	// They are all the changes only if the error is nil. It hands nothing over, and leaves the head where it is.
-	Changes(ctx context.Context, q ChangesQuery, w io.Writer) (ChangesResult, error)
-	// DiffWith is Diff with a filter. With Stat it returns counts, and writes nothing.
-	DiffWith(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error)
-	// SyncToFile writes the pending and carried commits, signed as they are. It needs no link, and they stay aboard.
-	SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, error)
-	// SyncFromFile takes those in on a boat or station, as a swap does. A cut or damaged file is bad input.
-	SyncFromFile(ctx context.Context, r io.Reader) (FileSyncResult, error)
-	// SetCopies sets how many stations keep each part of the atlas: 3, 4 or [CopiesBySize]. It needs the atlas key.
-	// The stations then fetch their new shares in the background, and drop nothing until those are complete.
-	SetCopies(ctx context.Context, copies int) error
-	// AwaitCaughtUp returns once this peer may answer from its disk. One that is old or empty waits for the stations,
-	// and until then its Status may lack shared tags.
-	AwaitCaughtUp(ctx context.Context) error
-	// Missing says what no station in reach has of the newest root and its commits: what a lost station may have taken with it.
-	// It goes by the stations' notes, where Verify has their copies read.
-	Missing(ctx context.Context) ([]string, error)
-	// OwnStatus is Status without a question to the other stations, so AllCopies is false.
-	OwnStatus(ctx context.Context) (Status, error)
-	// RepairWith is Repair with options.
-	RepairWith(ctx context.Context, o RepairOptions) (RepairResult, error)
-}
+// FullDB is another name for [DB].
+//
+// Deprecated: use DB.
+type FullDB = DB

@@ -55,7 +55,7 @@ func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 	return err
 }
 
-// DiffWith implements FullDB.
+// DiffWith implements DB.
 func (p *Peer) DiffWith(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error) {
 	return reread(ctx, p, w, func(ctx context.Context, w io.Writer) (DiffStat, error) { return p.diff(ctx, q, w) }, q.From, q.To)
 }

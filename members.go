@@ -101,7 +101,7 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 	return p.core.Retire(ctx, peer)
 }
 
-// Missing implements FullDB.
+// Missing implements DB.
 func (p *Peer) Missing(ctx context.Context) ([]string, error) {
 	station, err := p.core.Partner(ctx, link.Target{})
 	if err != nil {
@@ -110,10 +110,10 @@ func (p *Peer) Missing(ctx context.Context) ([]string, error) {
 	return p.core.Exchange.Missing(ctx, station.ID)
 }
 
-// CopiesBySize is a new atlas's setting for [FullDB.SetCopies]: three copies, and four from 30 stations on.
+// CopiesBySize is a new atlas's setting for [DB.SetCopies]: three copies, and four from 30 stations on.
 const CopiesBySize = member.CopiesBySize
 
-// SetCopies implements FullDB.
+// SetCopies implements DB.
 func (p *Peer) SetCopies(ctx context.Context, copies int) error {
 	return p.core.SetCopies(ctx, copies)
 }

@@ -42,7 +42,7 @@ type Point struct {
 	Lat     float64 `json:"lat"`
 }
 
-// Overview implements FullDB.
+// Overview implements DB.
 func (p *Peer) Overview(ctx context.Context, q OverviewQuery) (o Overview, err error) {
 	if q.Cell = cmp.Or(q.Cell, 1); !(q.Cell >= 1e-6 && q.Cell <= 360) {
 		return o, op.BadInput("cell must be a width in degrees, from 0.000001 to 360, not %v", q.Cell)
@@ -96,7 +96,7 @@ type FieldTypes struct {
 	Types map[string]string `json:"types"`
 }
 
-// FieldTypes implements FullDB.
+// FieldTypes implements DB.
 func (p *Peer) FieldTypes(ctx context.Context, f Filter, root string) (FieldTypes, error) {
 	t, res, err := p.tally(ctx, Query{Filter: f, Root: root}, tally.Spec{Fields: true})
 	if err != nil {

@@ -60,7 +60,7 @@ type Peer struct {
 	publishing sync.Mutex
 }
 
-var _ FullDB = (*Peer)(nil)
+var _ DB = (*Peer)(nil)
 
 func init() {
 	peer.Of = func(public any) *peer.Peer { return public.(*Peer).core }
@@ -95,7 +95,7 @@ func Open(dir string, o Options) (*Peer, error) {
 // ErrDamagedFolder matches the error of an Open that the loss of the folder's identity or roster has stopped.
 var ErrDamagedFolder = member.ErrDamaged
 
-// SalvageEdits is [FullDB.PendingEdits], without a filter, for a folder of which Open says ErrDamagedFolder.
+// SalvageEdits is [DB.PendingEdits], without a filter, for a folder of which Open says ErrDamagedFolder.
 func SalvageEdits(ctx context.Context, dir string, o Options, w io.Writer) error {
 	_, err := opened(dir, nil, peer.SalvageEdits(op.Begin(ctx), dir, o.forCore(), w))
 	return err

@@ -34,7 +34,7 @@ type PendingRecord struct {
 	// Unchecked is set for a row that was deleted without its record, while that is out of reach. Another member's edit may keep it alive.
 	Unchecked bool `json:"unchecked,omitempty"`
 	// Edits are in order, in the form that Commit takes. It refuses those that would do the wrong thing without their
-	// commits, such as concurrent ones. To commit a peer's work elsewhere, use FullDB.PendingEdits.
+	// commits, such as concurrent ones. To commit a peer's work elsewhere, use DB.PendingEdits.
 	Edits []json.RawMessage `json:"edits"`
 }
 
@@ -78,7 +78,7 @@ func (p *Peer) compilePending(ctx context.Context, f Filter) (m *index.Matcher, 
 	return m, notes, err
 }
 
-// PendingUnjudged implements FullDB.
+// PendingUnjudged implements DB.
 func (p *Peer) PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error) {
 	if len(f.Taxon) == 0 && f.WKT+f.BBox+f.Event == "" {
 		return nil, nil
@@ -168,7 +168,7 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 		"as they seem to have settled; pending --edits has them"))
 }
 
-// PendingEdits implements FullDB.
+// PendingEdits implements DB.
 func (p *Peer) PendingEdits(ctx context.Context, f Filter, w io.Writer) error {
 	ctx = fetch.ForReading(op.Begin(ctx))
 	match, err := p.pendingMatcher(ctx, f)

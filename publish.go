@@ -25,7 +25,7 @@ type PublishOptions struct {
 // PublishResult describes a publication. Show the user Exposed, Released, Idle and Unplaced, as each may mean a leak.
 type PublishResult = publish.Result
 
-// TakeOptions are what [Peer.Publish] passes to FullDB.TakePublication.
+// TakeOptions are what [Peer.Publish] passes to DB.TakePublication.
 type TakeOptions = publish.TakeOptions
 
 // A Publication is the last one that a peer has made to a public atlas.
@@ -42,7 +42,7 @@ const publicationMessage = "Published from atlas %s under rules of serial %d"
 // Publish makes another atlas show what this one does, under the rules, by one commit of what differs. That atlas is
 // never given what the rules hide. public must be one of its stations, and it must be new or have come from this
 // atlas. For a dry run, nil stands for a new one.
-func (p *Peer) Publish(ctx context.Context, public FullDB, o PublishOptions) (PublishResult, error) {
+func (p *Peer) Publish(ctx context.Context, public DB, o PublishOptions) (PublishResult, error) {
 	ctx = fetch.ForTrees(op.Begin(ctx))
 	p.publishing.Lock()
 	defer p.publishing.Unlock()
@@ -81,7 +81,7 @@ func (p *Peer) Publish(ctx context.Context, public FullDB, o PublishOptions) (Pu
 }
 
 // describePublic refuses an atlas whose own records a publication would delete.
-func (p *Peer) describePublic(ctx context.Context, public FullDB, dryRun bool) (to publish.Public, err error) {
+func (p *Peer) describePublic(ctx context.Context, public DB, dryRun bool) (to publish.Public, err error) {
 	if public == nil && dryRun {
 		to.Serial = func(context.Context) (uint64, error) { return 0, nil }
 		to.Each = func(context.Context, func(_, _ []byte) error) error { return nil }
@@ -116,7 +116,7 @@ func (p *Peer) describePublic(ctx context.Context, public FullDB, dryRun bool) (
 }
 
 // lastSerial reads that of the rules from the public atlas's log, so that it binds every peer that publishes there.
-func (p *Peer) lastSerial(ctx context.Context, public FullDB, root string) (highest uint64, _ error) {
+func (p *Peer) lastSerial(ctx context.Context, public DB, root string) (highest uint64, _ error) {
 	for _, limit := range []int{1, 100, 0} {
 		log, err := public.Log(ctx, root, limit)
 		if err != nil || len(log) == 0 {
@@ -159,7 +159,7 @@ func eachPacked(ctx context.Context, db DB, root string, f func(id, fields []byt
 	return in.Err()
 }
 
-// TakePublication implements FullDB.
+// TakePublication implements DB.
 func (p *Peer) TakePublication(ctx context.Context, frames io.Reader, o TakeOptions) (root string, err error) {
 	ctx = op.Begin(ctx)
 	if !p.core.IsStation() {
@@ -175,7 +175,7 @@ func (p *Peer) TakePublication(ctx context.Context, frames io.Reader, o TakeOpti
 	return head.Hash.String(), err
 }
 
-// Publications implements FullDB.
+// Publications implements DB.
 func (p *Peer) Publications(context.Context) ([]Publication, error) {
 	notes, err := publish.Notes(p.core.Store)
 	all := make([]Publication, len(notes))

@@ -16,7 +16,7 @@ func (p *Peer) Repair(ctx context.Context) (RepairResult, error) {
 	return p.RepairWith(ctx, RepairOptions{})
 }
 
-// RepairWith implements FullDB.
+// RepairWith implements DB.
 func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairResult, err error) {
 	if ctx = op.Begin(ctx); o.AcceptLoss {
 		return p.acceptLoss(ctx, o)

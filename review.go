@@ -23,7 +23,7 @@ type LogQuery struct {
 	Limit  int    `json:"limit,omitempty"`  // of the newest; 0 for all
 }
 
-// LogWith implements FullDB.
+// LogWith implements DB.
 func (p *Peer) LogWith(ctx context.Context, q LogQuery) ([]CommitInfo, error) {
 	ctx = op.Begin(ctx)
 	ctx = p.core.OfflineIfAtSea(fetch.ForReading(ctx), q.Root)
@@ -97,7 +97,7 @@ type HandIn struct {
 	Breaches Breaches  `json:"breaches"` // of the rules in force, in those records as they are now
 }
 
-// Review implements FullDB.
+// Review implements DB.
 func (p *Peer) Review(ctx context.Context, since string) (Review, error) {
 	if since == "" {
 		published, err := p.Publications(ctx)

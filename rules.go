@@ -37,7 +37,7 @@ func ruleSetOf(e rulebook.Entry) RuleSet {
 	return RuleSet{Root: e.Root.String(), Serial: e.Edition.Serial, Text: string(e.Edition.Text)}
 }
 
-// SetRules implements FullDB.
+// SetRules implements DB.
 func (p *Peer) SetRules(ctx context.Context, yaml string) (RuleSet, error) {
 	ctx = op.Begin(ctx)
 	if _, err := rules.Parse([]byte(yaml)); err != nil {
@@ -63,7 +63,7 @@ func (p *Peer) newest(ctx context.Context) (history.Version, error) {
 	return history.Settled(root), err
 }
 
-// Rules implements FullDB.
+// Rules implements DB.
 func (p *Peer) Rules(ctx context.Context) (RuleSet, error) {
 	entry, _, err := p.core.Rules.InForce(op.Begin(ctx))
 	if err != nil {

@@ -27,10 +27,10 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	return st, err
 }
 
-// AwaitCaughtUp implements FullDB.
+// AwaitCaughtUp implements DB.
 func (p *Peer) AwaitCaughtUp(ctx context.Context) error { return p.core.AwaitHead(op.Begin(ctx)) }
 
-// OwnStatus implements FullDB.
+// OwnStatus implements DB.
 func (p *Peer) OwnStatus(ctx context.Context) (Status, error) {
 	p.core.EndIdling(ctx)
 	p.core.CheckLink()

@@ -32,7 +32,7 @@ type SummaryQuery struct {
 // Missing returns the condition, for Filter.Where, that a record lacks a field or has it blank.
 func Missing(field string) string { return index.Missing(field) }
 
-// Summary implements FullDB.
+// Summary implements DB.
 func (p *Peer) Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error) {
 	report, err := tally.NewReport(q.By, q.Sum, q.Mean, q.Min, q.Max)
 	if err != nil {

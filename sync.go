@@ -44,7 +44,7 @@ type FileSyncResult struct {
 	SetAside int64  `json:"set_aside,omitempty"` // likewise
 }
 
-// SyncToFile implements FullDB.
+// SyncToFile implements DB.
 func (p *Peer) SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, error) {
 	ctx = op.Begin(ctx)
 	given, err := p.core.Boat.WriteFile(ctx, w)
@@ -54,7 +54,7 @@ func (p *Peer) SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, err
 	return p.fileSyncResult(ctx, given)
 }
 
-// SyncFromFile implements FullDB.
+// SyncFromFile implements DB.
 func (p *Peer) SyncFromFile(ctx context.Context, r io.Reader) (FileSyncResult, error) {
 	ctx = op.Begin(ctx)
 	if err := p.core.DB.RefuseIfRetired(); err != nil {

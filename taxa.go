@@ -28,7 +28,7 @@ type TaxaResult struct {
 	Changed int64  `json:"changed"` // names that are new, gone or changed
 }
 
-// ImportTaxa implements FullDB.
+// ImportTaxa implements DB.
 func (p *Peer) ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (TaxaResult, error) {
 	ctx = op.Begin(ctx)
 	if err := p.core.AwaitHead(ctx); err != nil {

@@ -213,7 +213,7 @@ type ImportOptions struct {
 	// Corrects says that the records are corrections, whichever table or data set had their ids before.
 	Corrects bool `json:"corrects,omitempty"`
 	// Update sets only the fields that each line has, in the record with its id, which must exist. It makes an ordinary
-	// commit of the values that differ, as FullDB.Update does. A line whose first member is "_root" is compared with that
+	// commit of the values that differ, as DB.Update does. A line whose first member is "_root" is compared with that
 	// root, so that only what was changed since its export is written. The rest go only with Update.
 	Update bool   `json:"update,omitempty"`
 	Parent string `json:"parent,omitempty"` // as in Selection
@@ -232,8 +232,6 @@ type FileName struct {
 	// Version and Sheet are what made ids leave out of the file's name. A version may be a voyage's number.
 	Version string `json:"version,omitempty"`
 	Sheet   string `json:"sheet,omitempty"`
-	// Deprecated: Chosen has no effect, as each import notes its sheet, whether that was asked for or not.
-	Chosen bool `json:"chosen,omitempty"`
 	// Dataset is the archive's own name for the data set, or the one that the user gave.
 	Dataset string `json:"dataset,omitempty"`
 	// Title is the archive's own title. It counts for less than that name, as two data sets may share one.
@@ -260,11 +258,6 @@ const (
 	// for one that it didn't have. A row that it imported so counts as unchanged.
 	WasPrefix = importer.WasPrefix
 )
-
-// ShortPrefix may stand where MadePrefix does, and says nothing.
-//
-// Deprecated: use WasPrefix to say that an older build gave a row more than it has.
-const ShortPrefix = "{"
 
 // ImportResult describes a finished import.
 type ImportResult struct {

@@ -45,7 +45,7 @@ func (a *app) options() tidewater.Options {
 
 // ask puts one request to the folder's peer. It has let go of the folder when
 // it returns, so that a command further down a pipe can open it.
-func ask[R any](a *app, f func(context.Context, tidewater.FullDB) (R, error)) (result R, err error) {
+func ask[R any](a *app, f func(context.Context, tidewater.DB) (R, error)) (result R, err error) {
 	ctx, done := a.operation()
 	defer done()
 	db, err := control.Connect(ctx, a.dir, a.options())
@@ -65,8 +65,8 @@ func (a *app) orPart(err error) error {
 }
 
 // tell is ask for a request without a result.
-func (a *app) tell(f func(context.Context, tidewater.FullDB) error) error {
-	_, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (struct{}, error) { return struct{}{}, f(ctx, db) })
+func (a *app) tell(f func(context.Context, tidewater.DB) error) error {
+	_, err := ask(a, func(ctx context.Context, db tidewater.DB) (struct{}, error) { return struct{}{}, f(ctx, db) })
 	return err
 }
 
@@ -80,9 +80,9 @@ func (a *app) close(db io.Closer) {
 
 // download prints the lines that f writes. Unless stream is set, it prints
 // nothing until f has succeeded.
-func (a *app) download(stream bool, f func(context.Context, tidewater.FullDB, io.Writer) error) error {
+func (a *app) download(stream bool, f func(context.Context, tidewater.DB, io.Writer) error) error {
 	if stream {
-		return a.tell(func(ctx context.Context, db tidewater.FullDB) error { return f(a.besideOutput(ctx), db, a.stdout) })
+		return a.tell(func(ctx context.Context, db tidewater.DB) error { return f(a.besideOutput(ctx), db, a.stdout) })
 	}
 	return a.whenWhole(f, func(held io.Reader) error {
 		_, err := io.Copy(a.stdout, held)
@@ -91,10 +91,10 @@ func (a *app) download(stream bool, f func(context.Context, tidewater.FullDB, io
 }
 
 // whenWhole holds what f writes, and passes it to use only if f succeeds.
-func (a *app) whenWhole(f func(context.Context, tidewater.FullDB, io.Writer) error, use func(io.Reader) error) error {
+func (a *app) whenWhole(f func(context.Context, tidewater.DB, io.Writer) error, use func(io.Reader) error) error {
 	held := &spool{dir: a.dir, memory: spoolMemory}
 	defer held.Close()
-	if err := a.tell(func(ctx context.Context, db tidewater.FullDB) error { return f(ctx, db, held) }); err != nil {
+	if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return f(ctx, db, held) }); err != nil {
 		return err
 	}
 	r, err := held.Reader()

@@ -49,7 +49,7 @@ it is. With --follow it goes on as roots come, and waits while no station answer
 // printChanges prints one whole batch, and its root unless that was the last to be printed.
 func (a *app) printChanges(q tidewater.ChangesQuery, printed string) (root string, err error) {
 	var result tidewater.ChangesResult
-	err = a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) (err error) {
+	err = a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
 		if result, err = db.Changes(ctx, q, w); err == nil && result.Root != printed {
 			_, err = fmt.Fprintf(w, "{\"root\":%q}\n", result.Root)
 		}

@@ -29,7 +29,7 @@ it names the root, and says how many records have no name.
 		Example: "  tidewater checklist --bbox=2,54,6,57 --taxon Mollusca",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			c, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (export.Checklist, error) {
+			c, err := ask(a, func(ctx context.Context, db tidewater.DB) (export.Checklist, error) {
 				return export.AskChecklist(ctx, db, filter, root, byYear)
 			})
 			if err != nil {

@@ -56,7 +56,7 @@ func addCommitFlags(cmd *cobra.Command, options *tidewater.CommitOptions) {
 
 func (a *app) commit(edits func(context.Context) io.Reader, options tidewater.CommitOptions) error {
 	var start commitStart
-	result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.CommitResult, error) {
+	result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.CommitResult, error) {
 		return db.Commit(ctx, io.TeeReader(edits(ctx), &start), options)
 	})
 	if err != nil {

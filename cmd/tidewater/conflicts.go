@@ -32,7 +32,7 @@ and "yours" if it is. Each line then has "root", for resolve --root, and the fir
 		Example: "  tidewater conflicts",
 		Args:    noEmptyArgs(cobra.MaximumNArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
+			return a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
 				ctx = a.checkStale(ctx, db, q.Root)
 				if q.ID = optionalArg(args, 0); explain || q.ID != "" || isTerminal(a.stdout) {
 					return a.orPart(db.ExplainConflicts(ctx, q, w))

@@ -30,7 +30,7 @@ those are complete. Status shows the number of copies, and when all are there.`,
 			if !ok {
 				return op.BadInput("%q is no number of copies; give 3, 4 or auto", args[0])
 			}
-			if err := a.tell(func(ctx context.Context, db tidewater.FullDB) error { return db.SetCopies(ctx, setting) }); err != nil {
+			if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return db.SetCopies(ctx, setting) }); err != nil {
 				return err
 			}
 			return a.reportLine(object{"setting": args[0]}, "Set the number of copies to %s.", args[0])

@@ -18,7 +18,7 @@ const (
 )
 
 func (a *app) measure(f tidewater.Filter) (tidewater.Size, error) {
-	return ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.Size, error) { return db.Measure(ctx, f) })
+	return ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Size, error) { return db.Measure(ctx, f) })
 }
 
 func describeCost(s tidewater.Size) string {
@@ -37,7 +37,7 @@ func (a *app) checkCost(f tidewater.Filter) error {
 	if a.timeout > 0 {
 		limit = max(min(limit, a.timeout/2), 1)
 	}
-	s, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.Size, error) {
+	s, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Size, error) {
 		return db.Measure(tidewater.WithTimeout(ctx, limit), f)
 	})
 	if errors.Is(err, tidewater.ErrUnreachable) && a.timeout > limit {

@@ -28,7 +28,7 @@ files. If some may be missing, as can happen at sea, credits says so and exits 3
 			if err := a.checkCost(q.Filter); err != nil {
 				return err
 			}
-			r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.QueryResult, error) {
+			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.QueryResult, error) {
 				return db.Query(ctx, q, io.Discard)
 			})
 			if err == nil {

@@ -28,7 +28,7 @@ func (a *app) deleteCommand() *cobra.Command {
 			if len(ids) > 0 {
 				return a.deleteByID(ids, s)
 			}
-			return a.correct(&s, "delete", func(ctx context.Context, db tidewater.FullDB) (tidewater.CorrectionResult, error) {
+			return a.correct(&s, "delete", func(ctx context.Context, db tidewater.DB) (tidewater.CorrectionResult, error) {
 				return db.Delete(ctx, s)
 			})
 		},

@@ -34,7 +34,7 @@ A side that is not aboard is left out, and named in "unseen". B counts as the ro
 			if q.From, q.To = args[0], optionalArg(args, 1); q.Stat {
 				return a.diffStat(q)
 			}
-			return a.download(stream, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
+			return a.download(stream, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
 				stat, err := db.DiffWith(a.checkStale(ctx, db, q.To), q, w)
 				a.noteUnjudged(stat.Unjudged)
 				return a.orPart(err)
@@ -53,7 +53,7 @@ A side that is not aboard is left out, and named in "unseen". B counts as the ro
 }
 
 func (a *app) diffStat(q tidewater.DiffQuery) error {
-	stat, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.DiffStat, error) {
+	stat, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.DiffStat, error) {
 		return db.DiffWith(a.checkStale(ctx, db, q.To), q, io.Discard)
 	})
 	if err = a.orPart(err); err != nil {

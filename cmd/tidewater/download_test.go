@@ -12,7 +12,7 @@ import (
 )
 
 // halfAnswers is a peer that loses its link in the middle of every answer.
-type halfAnswers struct{ tidewater.FullDB }
+type halfAnswers struct{ tidewater.DB }
 
 func (halfAnswers) OwnStatus(context.Context) (tidewater.Status, error) {
 	return tidewater.Status{}, nil

@@ -185,7 +185,7 @@ func partialName(path string) string { return fmt.Sprintf("%s.%d.partial", path,
 
 // answer holds a query's whole answer, and has let go of the folder.
 func (a *app) answer(q tidewater.Query, format export.Format) (*export.Answer, error) {
-	return ask(a, func(ctx context.Context, db tidewater.FullDB) (*export.Answer, error) {
+	return ask(a, func(ctx context.Context, db tidewater.DB) (*export.Answer, error) {
 		return export.Ask(ctx, db, q, format)
 	})
 }

@@ -37,7 +37,7 @@ so leave those filters out to see them all.
 				return err
 			}
 			var result tidewater.QueryResult
-			err := a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) (err error) {
+			err := a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
 				result, err = dwc.EachFlaw(ctx, db, filter, root, func(f dwc.Flaw) error { return encodeJSON(w, f) })
 				return err
 			})

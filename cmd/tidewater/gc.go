@@ -39,7 +39,7 @@ func addRetentionFlag(cmd *cobra.Command, retention *period) {
 
 func (a *app) collect(retention time.Duration) (tidewater.CollectResult, error) {
 	if retention == 0 {
-		return ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.CollectResult, error) {
+		return ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.CollectResult, error) {
 			return db.Collect(ctx)
 		})
 	}

@@ -18,7 +18,7 @@ func (a *app) getCommand() *cobra.Command {
 		Example: "  tidewater get haul-7/1",
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			record, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.Record, error) {
+			record, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Record, error) {
 				return db.Get(ctx, args[0], root)
 			})
 			if a.noteStale(record.Stale); err != nil {

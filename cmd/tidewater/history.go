@@ -25,7 +25,7 @@ with --json, and exits 3. Ask again: the indexing goes on from where it was.
 		Example: "  tidewater history haul-7/1",
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			h, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.History, error) {
+			h, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.History, error) {
 				ctx = a.checkStale(ctx, db, root)
 				return db.History(ctx, args[0], root)
 			})

@@ -121,7 +121,7 @@ func (a *app) importFile(path string, f importFlags) (err error) {
 	if _, err := member.Load(a.dir); f.how.DryRun && errors.Is(err, fs.ErrNotExist) {
 		return a.summarize(path, f.Options)
 	}
-	result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (dwc.Result, error) {
+	result, err := ask(a, func(ctx context.Context, db tidewater.DB) (dwc.Result, error) {
 		return dwc.Import(ctx, db, path, f.how, f.Options)
 	})
 	if err != nil {

@@ -27,7 +27,7 @@ atlas key. The token is a secret: whoever has it can join.`,
 			if name != "" && n > 1 {
 				return op.BadInput("--name is for one member, so it can't go with --count")
 			}
-			tokens, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tokens []string, err error) {
+			tokens, err := ask(a, func(ctx context.Context, db tidewater.DB) (tokens []string, err error) {
 				tokens = make([]string, n)
 				for i := 0; i < n && err == nil; i++ {
 					tokens[i], err = db.Invite(ctx, role)

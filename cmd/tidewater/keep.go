@@ -57,7 +57,7 @@ func (a *app) keep(filter tidewater.Filter, dryRun bool) error {
 		}
 		a.note(estimate, count(s.Records, "record"), size(s.Bytes))
 	}
-	kept, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.KeepResult, error) {
+	kept, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.KeepResult, error) {
 		return db.Keep(ctx, filter)
 	})
 	if err != nil {

@@ -40,7 +40,7 @@ one, and the copies that a repair or a rescue has made, which keep their times.
 			} else if q.Since != "" && !cmd.Flags().Changed("limit") {
 				q.Limit = 0
 			}
-			commits, err := ask(a, func(ctx context.Context, db tidewater.FullDB) ([]tidewater.CommitInfo, error) {
+			commits, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.CommitInfo, error) {
 				return db.LogWith(a.checkStale(ctx, db, q.Root), q)
 			})
 			if err = a.orPart(err); err != nil {
@@ -67,7 +67,7 @@ one, and the copies that a repair or a rescue has made, which keep their times.
 }
 
 func (a *app) logWriters(root string) error {
-	tips, err := ask(a, func(ctx context.Context, db tidewater.FullDB) ([]tidewater.WriterTip, error) {
+	tips, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.WriterTip, error) {
 		ctx = a.checkStale(ctx, db, root)
 		return db.Writers(ctx, root)
 	})

@@ -1,6 +1,6 @@
 // Tidewater is the command line of a database for fleets that are mostly offline.
 //
-// Each command has a file of its own, and is a thin shell over [tidewater.FullDB].
+// Each command has a file of its own, and is a thin shell over [tidewater.DB].
 // What they share is in app.go (reaching the folder), flags.go, input.go,
 // output.go, terminal.go, spool.go and progress.go.
 package main

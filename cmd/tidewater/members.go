@@ -26,7 +26,7 @@ knows of, says so on stderr, and exits 3.`,
 		Example: "  tidewater members",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
+			return a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
 				members, err := db.Members(ctx)
 				a.noteUnjudged(tidewater.UnjudgedCalls(members))
 				if err = a.orPart(err); isTerminal(a.stdout) && !a.json {
@@ -60,7 +60,7 @@ It needs the folder that holds the atlas key. The name shows on earlier commits 
 		Example: "  tidewater name 5c1e09a7d2b34f68 Shearwater",
 		Args:    noEmptyArgs(cobra.ExactArgs(2)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			if err := a.tell(func(ctx context.Context, db tidewater.FullDB) error { return db.Name(ctx, args[0], args[1]) }); err != nil {
+			if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return db.Name(ctx, args[0], args[1]) }); err != nil {
 				return err
 			}
 			who := describeMember(args[0])

@@ -19,7 +19,7 @@ is collected. That holds for a member's last thousand or so merges.`,
 		Example: "  tidewater merge 9f3a61c2 04be77d1",
 		Args:    noEmptyArgs(cobra.MinimumNArgs(1)),
 		RunE: func(_ *cobra.Command, roots []string) error {
-			root, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (string, error) { return db.Merge(ctx, roots) })
+			root, err := ask(a, func(ctx context.Context, db tidewater.DB) (string, error) { return db.Merge(ctx, roots) })
 			if err != nil {
 				return err
 			}

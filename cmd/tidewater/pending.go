@@ -45,7 +45,7 @@ commits that were lost with it count as unsettled too. Their records have no doc
 			if edits {
 				return a.pendingEdits(filter)
 			}
-			return a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
+			return a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
 				a.notePendingUnjudged(ctx, db, filter)
 				return a.orPart(db.Pending(ctx, filter, w))
 			})
@@ -58,14 +58,14 @@ commits that were lost with it count as unsettled too. Their records have no doc
 	return cmd
 }
 
-func (a *app) notePendingUnjudged(ctx context.Context, db tidewater.FullDB, filter tidewater.Filter) {
+func (a *app) notePendingUnjudged(ctx context.Context, db tidewater.DB, filter tidewater.Filter) {
 	notes, _ := db.PendingUnjudged(ctx, filter) // the list fails likewise
 	a.noteUnjudged(notes)
 }
 
 func (a *app) pendingEdits(filter tidewater.Filter) error {
 	var status tidewater.Status
-	err := a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
+	err := a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
 		a.notePendingUnjudged(ctx, db, filter)
 		err := db.PendingEdits(ctx, filter, w)
 		if err == nil {

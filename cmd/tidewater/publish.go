@@ -33,7 +33,7 @@ docs/publishing.md says what a public atlas can still give away.`,
 		Example: "  tidewater publish --to ../public --dry-run\n  tidewater publish --to ../public",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.PublishResult, error) {
+			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.PublishResult, error) {
 				return control.Publish(ctx, db, a.dir, to, o, a.options())
 			})
 			if err != nil {

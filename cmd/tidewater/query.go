@@ -97,7 +97,7 @@ func (a *app) printRecords(f queryFlags) (result tidewater.QueryResult, err erro
 	}
 	switch {
 	case f.Count || format == "" || format == export.NDJSON:
-		run := func(ctx context.Context, db tidewater.FullDB, w io.Writer) (err error) {
+		run := func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
 			result, err = db.Query(ctx, f.Query, w)
 			return err
 		}

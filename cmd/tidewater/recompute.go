@@ -26,7 +26,7 @@ commit, so if the command is cut short, run sync to wait for the result.`,
   tidewater verify --ashore`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.SyncResult, error) {
+			result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.SyncResult, error) {
 				return db.Sync(ctx, tidewater.SyncOptions{Recompute: true})
 			})
 			if err != nil {

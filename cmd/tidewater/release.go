@@ -29,7 +29,7 @@ none. Status lists what is kept. Pending commits are untouched.`,
 }
 
 func (a *app) release(filter *tidewater.Filter) error {
-	n, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (int, error) { return db.Release(ctx, filter) })
+	n, err := ask(a, func(ctx context.Context, db tidewater.DB) (int, error) { return db.Release(ctx, filter) })
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ up what only those had, but for what boats bring again.`,
 			} else if dropPending {
 				return op.BadInput("--drop-pending needs --back-to")
 			}
-			r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.RepairResult, error) {
+			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RepairResult, error) {
 				return db.RepairWith(ctx, options)
 			})
 			if err != nil {

@@ -55,7 +55,7 @@ resolved in this terminal. Scripts that run side by side under one account must 
 			if err != nil {
 				return err
 			}
-			result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.CommitResult, error) {
+			result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.CommitResult, error) {
 				return db.Resolve(ctx, r)
 			})
 			if err != nil {
@@ -85,7 +85,7 @@ func parsePosition(assignments []string) (*tidewater.Position, error) {
 func (a *app) combinedValue(r tidewater.Resolution) (_ json.RawMessage, root string, err error) {
 	id, field := r.ID, r.Field
 	var lines bytes.Buffer
-	err = a.tell(func(ctx context.Context, db tidewater.FullDB) error {
+	err = a.tell(func(ctx context.Context, db tidewater.DB) error {
 		return db.ExplainConflicts(ctx, tidewater.ConflictQuery{Root: r.Root, ID: id, Before: math.MaxInt32, Unshown: true}, &lines)
 	})
 	if err != nil {

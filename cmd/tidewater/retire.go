@@ -24,7 +24,7 @@ copy that station's share from each other. It lists what none of them has.`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
 			peer := optionalArg(args, 0)
-			r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (retirement, error) { return retire(ctx, db, peer) })
+			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (retirement, error) { return retire(ctx, db, peer) })
 			if err != nil {
 				return err
 			}
@@ -46,7 +46,7 @@ type retirement struct {
 }
 
 // retire succeeds once the station has retired, even if what that leaves can't be found out.
-func retire(ctx context.Context, db tidewater.FullDB, peer string) (r retirement, err error) {
+func retire(ctx context.Context, db tidewater.DB, peer string) (r retirement, err error) {
 	if err := db.Retire(ctx, peer); err != nil {
 		return r, err
 	}

@@ -62,7 +62,7 @@ whole or not at all. At sea it makes no commit unless it can reach every record.
 }
 
 func (a *app) revert(o tidewater.RevertOptions) error {
-	r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.RevertResult, error) {
+	r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RevertResult, error) {
 		return db.Revert(ctx, o)
 	})
 	if err != nil {

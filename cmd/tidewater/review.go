@@ -26,7 +26,7 @@ Give the same root to log or revert, with --author and --since, to see or undo a
 		Example: "  tidewater review --since last-week",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.Review, error) {
+			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Review, error) {
 				return db.Review(ctx, since)
 			})
 			if err != nil {

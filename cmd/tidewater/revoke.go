@@ -22,7 +22,7 @@ To rescue edits that it has not handed over, see pending --edits.`,
 		Example: "  tidewater revoke Shearwater\n  tidewater revoke 5c1e09a7d2b34f68",
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			if err := a.tell(func(ctx context.Context, db tidewater.FullDB) error { return db.Revoke(ctx, args[0]) }); err != nil {
+			if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return db.Revoke(ctx, args[0]) }); err != nil {
 				return err
 			}
 			who := describeMember(args[0])

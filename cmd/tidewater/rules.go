@@ -45,7 +45,7 @@ docs/publishing.md has the details.`,
 }
 
 func (a *app) printRules() error {
-	set, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.RuleSet, error) { return db.Rules(ctx) })
+	set, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RuleSet, error) { return db.Rules(ctx) })
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (a *app) setRules(path string) error {
 	if err != nil {
 		return err
 	}
-	set, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.RuleSet, error) {
+	set, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RuleSet, error) {
 		return db.SetRules(ctx, string(text))
 	})
 	if err != nil {

@@ -59,7 +59,7 @@ func TestInAScriptCommitsAndConflictsSayThatTheHeadIsOld(t *testing.T) {
 }
 
 type fixedStatus struct {
-	tidewater.FullDB
+	tidewater.DB
 	status tidewater.Status
 }
 

@@ -28,7 +28,7 @@ const justSynced = time.Minute
 
 // checkStale has the command end with noteStale, unless it names its root. The time that this takes comes off the timeout of the context that it returns.
 // Scripts that sync a serving peer and then read expect nothing on stderr, so they aren't told of a head that is as new as a following peer's.
-func (a *app) checkStale(ctx context.Context, db tidewater.FullDB, root string) context.Context {
+func (a *app) checkStale(ctx context.Context, db tidewater.DB, root string) context.Context {
 	if root != "" {
 		return ctx
 	}
@@ -76,7 +76,7 @@ func (a *app) offerSync(s *tidewater.Stale) (bool, error) {
 	if err != nil || !strings.HasPrefix("yes", strings.ToLower(strings.TrimSpace(answer))) {
 		return false, nil
 	}
-	result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.SyncResult, error) {
+	result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.SyncResult, error) {
 		return db.Sync(ctx, tidewater.SyncOptions{})
 	})
 	if err == nil {

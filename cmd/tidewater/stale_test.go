@@ -9,7 +9,7 @@ import (
 	"tidewater"
 )
 
-type failingStatus struct{ tidewater.FullDB }
+type failingStatus struct{ tidewater.DB }
 
 func (failingStatus) OwnStatus(context.Context) (tidewater.Status, error) {
 	return tidewater.Status{}, syscall.EIO

@@ -31,7 +31,7 @@ func (a *app) statusCommand() *cobra.Command {
 
 // status returns a status whose JSON has no null for an empty collection.
 func (a *app) status() (tidewater.Status, error) {
-	s, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.Status, error) { return db.Status(ctx) })
+	s, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Status, error) { return db.Status(ctx) })
 	s.Kept, s.Stations = list(s.Kept), list(s.Stations)
 	if s.Tags == nil {
 		s.Tags = map[string]string{}

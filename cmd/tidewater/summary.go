@@ -37,7 +37,7 @@ a warning. With no --by, all records are one group.
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			var result tidewater.QueryResult
-			err := a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) (err error) {
+			err := a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
 				result, err = db.Summary(ctx, q, w)
 				return err
 			})

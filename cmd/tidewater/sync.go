@@ -77,7 +77,7 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
 			if !noFilter(filter) {
 				o.Filter = &filter
 			}
-			result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.SyncResult, error) {
+			result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.SyncResult, error) {
 				return db.Sync(ctx, o)
 			})
 			if err != nil {

@@ -18,7 +18,7 @@ func (a *app) syncToFile(path string) error {
 	target := followLinks(path)
 	defer tidyIfStopped([]string{target})()
 	err := replaceFile(target, func(f *os.File) error {
-		return a.tell(func(ctx context.Context, db tidewater.FullDB) (err error) {
+		return a.tell(func(ctx context.Context, db tidewater.DB) (err error) {
 			result, err = db.SyncToFile(ctx, f)
 			return err
 		})
@@ -36,7 +36,7 @@ func (a *app) syncFromFile(path string) error {
 		return err
 	}
 	defer in.Close()
-	result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.FileSyncResult, error) {
+	result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.FileSyncResult, error) {
 		return db.SyncFromFile(ctx, in.reader(ctx))
 	})
 	if err != nil {

@@ -59,7 +59,7 @@ as ambiguous, until that tag is deleted.`,
 
 func (a *app) setTag(name, root string, share bool) error {
 	unclaimed := false
-	hash, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (string, error) {
+	hash, err := ask(a, func(ctx context.Context, db tidewater.DB) (string, error) {
 		if share {
 			return db.ShareTag(ctx, name, root)
 		}
@@ -83,7 +83,7 @@ func (a *app) setTag(name, root string, share bool) error {
 }
 
 func (a *app) deleteTag(name string, share bool) error {
-	err := a.tell(func(ctx context.Context, db tidewater.FullDB) error {
+	err := a.tell(func(ctx context.Context, db tidewater.DB) error {
 		if share {
 			return db.UnshareTag(ctx, name)
 		}
@@ -96,7 +96,7 @@ func (a *app) deleteTag(name string, share bool) error {
 }
 
 func (a *app) listTags() error {
-	status, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.Status, error) {
+	status, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Status, error) {
 		if err := db.AwaitCaughtUp(ctx); err != nil {
 			return tidewater.Status{}, err
 		}

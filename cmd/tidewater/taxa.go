@@ -57,7 +57,7 @@ func (a *app) importTaxa(path string, how tidewater.TaxaOptions) error {
 		}
 		o.Stdin = in.r
 	}
-	result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.TaxaResult, error) {
+	result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.TaxaResult, error) {
 		return dwc.ImportTaxa(ctx, db, path, how, o)
 	})
 	if err != nil {
@@ -68,7 +68,7 @@ func (a *app) importTaxa(path string, how tidewater.TaxaOptions) error {
 }
 
 func (a *app) keepTaxa() error {
-	kept, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.KeepResult, error) {
+	kept, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.KeepResult, error) {
 		return db.Keep(ctx, tidewater.AllTaxa())
 	})
 	if err != nil {

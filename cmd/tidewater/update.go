@@ -42,7 +42,7 @@ func (a *app) updateCommand() *cobra.Command {
 				return err
 			}
 			u.Set = e.Set
-			err = a.correct(&u.Selection, "update", func(ctx context.Context, db tidewater.FullDB) (tidewater.CorrectionResult, error) {
+			err = a.correct(&u.Selection, "update", func(ctx context.Context, db tidewater.DB) (tidewater.CorrectionResult, error) {
 				return db.Update(ctx, u)
 			})
 			if line, _ := json.Marshal(e); err == nil {
@@ -81,7 +81,7 @@ func addSelectionFlags(cmd *cobra.Command, s *tidewater.Selection) {
 
 // correct makes a correction of the selected records, and reports it. verb ends in e.
 func (a *app) correct(s *tidewater.Selection, verb string,
-	run func(context.Context, tidewater.FullDB) (tidewater.CorrectionResult, error)) error {
+	run func(context.Context, tidewater.DB) (tidewater.CorrectionResult, error)) error {
 	var r tidewater.CorrectionResult
 	if err := a.askingFirst("", &s.Ask, &s.Parent, func() (err error) { r, err = ask(a, run); return err }); err != nil {
 		return err

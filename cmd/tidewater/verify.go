@@ -29,7 +29,7 @@ a boat has named may be made up, and is always checked against its commits.`,
   tidewater verify --since before-cruise`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.VerifyResult, error) {
+			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.VerifyResult, error) {
 				return db.Verify(ctx, root, o)
 			})
 			if err != nil {

@@ -394,7 +394,7 @@ func TestWholeOrNotAtAll(t *testing.T) {
 
 func TestRefusals(t *testing.T) {
 	s := newScene(t, "required: [sex]\nwithhold: [{dataset: D}, {fields: [sex]}]")
-	refused := func(public tidewater.FullDB, why string) {
+	refused := func(public tidewater.DB, why string) {
 		t.Helper()
 		before := must(public.Status(s.Context())).Root
 		_, err := s.source.Publish(s.Context(), public, tidewater.PublishOptions{})

@@ -258,20 +258,20 @@ func TestDensityStaysSmallAndCountsEveryRecord(t *testing.T) {
 }
 
 // lateFailure is a peer whose reads fail after they have written all but the end.
-type lateFailure struct{ tidewater.FullDB }
+type lateFailure struct{ tidewater.DB }
 
 func (db lateFailure) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
-	res, err := db.FullDB.Query(ctx, q, w)
+	res, err := db.DB.Query(ctx, q, w)
 	return res, errors.Join(err, tidewater.ErrUnreachable)
 }
 
 func (db lateFailure) Summary(ctx context.Context, q tidewater.SummaryQuery, w io.Writer) (tidewater.QueryResult, error) {
-	res, err := db.FullDB.Summary(ctx, q, w)
+	res, err := db.DB.Summary(ctx, q, w)
 	return res, errors.Join(err, tidewater.ErrUnreachable)
 }
 
 func (db lateFailure) Overview(ctx context.Context, q tidewater.OverviewQuery) (tidewater.Overview, error) {
-	res, err := db.FullDB.Overview(ctx, q)
+	res, err := db.DB.Overview(ctx, q)
 	return res, errors.Join(err, tidewater.ErrUnreachable)
 }
 

@@ -18,7 +18,7 @@ const fileType = "application/octet-stream"
 var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation",
 	"decimal", "date_format", "positions", "update", "parent", "event_records", "id_columns", "edited", "untouched"}
 
-func importFile(db tidewater.FullDB, out *reply, r *http.Request) error {
+func importFile(db tidewater.DB, out *reply, r *http.Request) error {
 	p := r.URL.Query()
 	how := tidewater.ImportOptions{Message: p.Get("message"), Parent: p.Get("parent"), Edited: p.Get("edited"), Untouched: p.Get("untouched")}
 	o := dwc.Options{

@@ -13,20 +13,20 @@ import (
 )
 
 type countedQueries struct {
-	tidewater.FullDB
+	tidewater.DB
 	n atomic.Int64
 }
 
 func (c *countedQueries) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
 	c.n.Add(1)
-	return c.FullDB.Query(ctx, q, w)
+	return c.DB.Query(ctx, q, w)
 }
 
 // DuckDB asks so, and refuses a range of another length, or with another ETag than the HEAD had.
 func TestRangesAfterAHeadAreOfOneAnswer(t *testing.T) {
 	t.Parallel()
 	const path = "/api/query?format=geoparquet"
-	db := &countedQueries{FullDB: newStation(t, 3000)}
+	db := &countedQueries{DB: newStation(t, 3000)}
 	s := newSite(t, db, Options{})
 	whole, _ := s.do(http.StatusOK, "GET", path, "", "Range", "bytes=0-9") // nothing is held yet
 	_, head := s.do(http.StatusOK, "HEAD", path, "")

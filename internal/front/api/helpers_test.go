@@ -49,7 +49,7 @@ type site struct {
 	succeeded map[string]bool // by operation id
 }
 
-func newSite(t *testing.T, db tidewater.FullDB, o Options) *site {
+func newSite(t *testing.T, db tidewater.DB, o Options) *site {
 	doc, err := served()
 	must(t, err)
 	router, err := gorillamux.NewRouter(doc)

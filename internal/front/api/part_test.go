@@ -10,7 +10,7 @@ import (
 )
 
 // shortDB has only a part of every answer.
-type shortDB struct{ tidewater.FullDB }
+type shortDB struct{ tidewater.DB }
 
 const notAll = part("Some are missing.")
 

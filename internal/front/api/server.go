@@ -1,7 +1,7 @@
 // Package api serves a peer over HTTP: JSON endpoints under /api, OGC API -
 // Features under /ogc, and the web page. openapi.yaml describes them, and the
 // tests hold every request and answer against it. The package reaches the
-// database only through [tidewater.FullDB].
+// database only through [tidewater.DB].
 //
 // No handler writes to the client. Each fills a reply, which is sent with its
 // length once the handler has succeeded. So a failure is an error status, or a
@@ -64,7 +64,7 @@ func (o Options) CheckAddress(addr string) error {
 }
 
 // Handler serves db. Serve it only at an address that CheckAddress accepts.
-func Handler(db tidewater.FullDB, o Options) http.Handler {
+func Handler(db tidewater.DB, o Options) http.Handler {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
@@ -80,7 +80,7 @@ func Handler(db tidewater.FullDB, o Options) http.Handler {
 }
 
 type server struct {
-	db tidewater.FullDB
+	db tidewater.DB
 	Options
 	views   views
 	tickets tickets

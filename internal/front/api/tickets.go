@@ -73,18 +73,18 @@ func (name unknownTicket) Error() string {
 
 // ticketedDB notes in a ticket what was saved, even if something fails afterwards.
 type ticketedDB struct {
-	tidewater.FullDB
+	tidewater.DB
 	tickets *tickets
 	ticket  *ticket
 }
 
 func (db ticketedDB) Import(ctx context.Context, records io.Reader, o tidewater.ImportOptions) (tidewater.ImportResult, error) {
 	if o.DryRun {
-		return db.FullDB.Import(ctx, records, o)
+		return db.DB.Import(ctx, records, o)
 	}
 	// Nothing is saved before the last record has been read.
 	inDoubt := atEnd(func() error { return db.tickets.note(db.ticket, ticketNote{InDoubt: true}) })
-	result, err := db.FullDB.Import(ctx, io.MultiReader(records, inDoubt), o)
+	result, err := db.DB.Import(ctx, io.MultiReader(records, inDoubt), o)
 	_ = db.tickets.note(db.ticket, ticketNote{Root: result.Root, Records: result.Records}) // or else a restart finds it in doubt
 	return result, err
 }

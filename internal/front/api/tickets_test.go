@@ -17,7 +17,7 @@ import (
 
 // A slowDB waits to be cancelled, once it has read an import's last row or once it has saved it.
 type slowDB struct {
-	tidewater.FullDB
+	tidewater.DB
 	afterSaving bool
 	waiting     chan struct{}
 }
@@ -33,9 +33,9 @@ func (db slowDB) Import(ctx context.Context, records io.Reader, o tidewater.Impo
 		return 0, io.EOF
 	}
 	if !db.afterSaving {
-		return db.FullDB.Import(ctx, io.MultiReader(records, readerFunc(wait)), o)
+		return db.DB.Import(ctx, io.MultiReader(records, readerFunc(wait)), o)
 	}
-	result, err := db.FullDB.Import(ctx, records, o)
+	result, err := db.DB.Import(ctx, records, o)
 	wait(nil)
 	return result, errors.Join(err, ctx.Err())
 }

@@ -31,7 +31,7 @@ func TestPagesAreOfTheSchemasRoot(t *testing.T) {
 
 // outage fails every query while it is down.
 type outage struct {
-	tidewater.FullDB
+	tidewater.DB
 	down atomic.Bool
 }
 
@@ -39,19 +39,19 @@ func (o *outage) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tid
 	if o.down.Load() {
 		return tidewater.QueryResult{}, op.Unreachable("no station is in reach")
 	}
-	return o.FullDB.Query(ctx, q, w)
+	return o.DB.Query(ctx, q, w)
 }
 
 func (o *outage) FieldTypes(ctx context.Context, f tidewater.Filter, root string) (tidewater.FieldTypes, error) {
 	if _, err := o.Query(ctx, tidewater.Query{Count: true}, io.Discard); err != nil {
 		return tidewater.FieldTypes{}, err
 	}
-	return o.FullDB.FieldTypes(ctx, f, root)
+	return o.DB.FieldTypes(ctx, f, root)
 }
 
 func TestNoPageFollowsAFailedSchema(t *testing.T) {
 	t.Parallel()
-	db := &outage{FullDB: newStation(t, 3)}
+	db := &outage{DB: newStation(t, 3)}
 	s := newSite(t, db, Options{})
 	schema, items := linksOf(s)
 	db.down.Store(true)
@@ -81,10 +81,10 @@ func TestGDALFindsAFeatureByItsID(t *testing.T) {
 }
 
 // uncredited finds no query's credits.
-type uncredited struct{ tidewater.FullDB }
+type uncredited struct{ tidewater.DB }
 
 func (u uncredited) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
-	res, err := u.FullDB.Query(ctx, q, w)
+	res, err := u.DB.Query(ctx, q, w)
 	if q.Credits {
 		res.Credits = &tidewater.Credits{Incomplete: true}
 	}
@@ -175,10 +175,10 @@ func TestAForgottenViewHasNoFirstPage(t *testing.T) {
 }
 
 // oldHead says that every answer from the head is stale.
-type oldHead struct{ tidewater.FullDB }
+type oldHead struct{ tidewater.DB }
 
 func (o oldHead) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
-	res, err := o.FullDB.Query(ctx, q, w)
+	res, err := o.DB.Query(ctx, q, w)
 	if q.Root == "" {
 		res.Stale = &tidewater.Stale{}
 	}
@@ -186,7 +186,7 @@ func (o oldHead) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tid
 }
 
 func (o oldHead) FieldTypes(ctx context.Context, f tidewater.Filter, root string) (tidewater.FieldTypes, error) {
-	res, err := o.FullDB.FieldTypes(ctx, f, root)
+	res, err := o.DB.FieldTypes(ctx, f, root)
 	if root == "" {
 		res.Stale = &tidewater.Stale{}
 	}

@@ -9,7 +9,7 @@ import (
 
 // The two ends of the calls that correct records in bulk, compare roots, and hand commits over by file.
 
-func bulkRoutes(mux *router, db tidewater.FullDB) {
+func bulkRoutes(mux *router, db tidewater.DB) {
 	handle(mux, "update", db.Update)
 	handle(mux, "delete", db.Delete)
 	handleDownload(mux, "diff-with", db.DiffWith)

@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/base/op"
 )
 
-// A Client is the [tidewater.FullDB] of the peer that serves a folder. It is safe
+// A Client is the [tidewater.DB] of the peer that serves a folder. It is safe
 // for concurrent use. When Commit or Import fails before its input has ended,
 // a read of that input may still be under way.
 type Client struct {
@@ -22,7 +22,7 @@ type Client struct {
 	spare net.Conn // the connection that Dial made, until a call takes it
 }
 
-var _ tidewater.FullDB = (*Client)(nil)
+var _ tidewater.DB = (*Client)(nil)
 
 // Dial returns a client of the peer that serves dir, or an error if none does.
 func Dial(ctx context.Context, dir string) (*Client, error) {

@@ -20,7 +20,7 @@ const (
 // Connect returns the peer that serves dir, or else opens the folder. If another
 // process has the folder but doesn't answer, Connect waits for it to do either,
 // and fails with tidewater.ErrBusy once the context's timeout has passed.
-func Connect(ctx context.Context, dir string, o tidewater.Options) (tidewater.FullDB, error) {
+func Connect(ctx context.Context, dir string, o tidewater.Options) (tidewater.DB, error) {
 	client, peer, err := reach(ctx, dir, o)
 	switch {
 	case err != nil:

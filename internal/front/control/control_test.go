@@ -22,7 +22,7 @@ import (
 
 // scriptedDB answers the two streaming calls as a test says.
 type scriptedDB struct {
-	tidewater.FullDB
+	tidewater.DB
 	commit func(context.Context, io.Reader) error
 	query  func(context.Context, tidewater.Query, io.Writer) error
 }
@@ -35,7 +35,7 @@ func (s scriptedDB) Query(ctx context.Context, q tidewater.Query, w io.Writer) (
 	return tidewater.QueryResult{Root: q.Root}, s.query(ctx, q, w)
 }
 
-func start(t testing.TB, dir string, db tidewater.FullDB) (*Server, *Client) {
+func start(t testing.TB, dir string, db tidewater.DB) (*Server, *Client) {
 	t.Helper()
 	server, err := Serve(dir, db)
 	if err != nil {

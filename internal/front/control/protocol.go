@@ -1,6 +1,6 @@
 // Package control lets a command reach the peer that is serving a folder.
 //
-// A [Server] offers a [tidewater.FullDB] over HTTP on a unix socket in the folder,
+// A [Server] offers a [tidewater.DB] over HTTP on a unix socket in the folder,
 // and a [Client] is that DB again at the other end. Only the socket's file mode
 // guards it: whoever can open it could also read the peer's key.
 //

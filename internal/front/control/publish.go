@@ -16,7 +16,7 @@ import (
 
 // The two ends of the calls about rules and publishing.
 
-func publishRoutes(mux *router, db tidewater.FullDB) {
+func publishRoutes(mux *router, db tidewater.DB) {
 	handle(mux, "publish", func(ctx context.Context, a publishArgs) (tidewater.PublishResult, error) {
 		return Publish(ctx, db, a.From, a.Dir, a.Options, tidewater.Options{})
 	})
@@ -49,7 +49,7 @@ type publishArgs struct {
 
 // Publish is [tidewater.Peer.Publish] to the atlas in dir, which is created if there is none. db has the folder from.
 // The secrets never leave the process that has that open, so it is the one that reaches dir.
-func Publish(ctx context.Context, db tidewater.FullDB, from, dir string, o tidewater.PublishOptions, open tidewater.Options) (tidewater.PublishResult, error) {
+func Publish(ctx context.Context, db tidewater.DB, from, dir string, o tidewater.PublishOptions, open tidewater.Options) (tidewater.PublishResult, error) {
 	from, errFrom := filepath.Abs(from)
 	dir, err := filepath.Abs(dir)
 	if err = errors.Join(errFrom, err); err != nil {

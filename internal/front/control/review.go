@@ -9,7 +9,7 @@ import (
 
 // The two ends of the calls that tell what has come since a root.
 
-func reviewRoutes(mux *router, db tidewater.FullDB) {
+func reviewRoutes(mux *router, db tidewater.DB) {
 	handle(mux, "log", db.LogWith)
 	handle(mux, "review", db.Review)
 	handleDownload(mux, "changes", db.Changes)

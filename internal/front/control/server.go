@@ -30,7 +30,7 @@ type Server struct {
 }
 
 // Serve starts answering for db in dir, which the caller must have open.
-func Serve(dir string, db tidewater.FullDB) (*Server, error) {
+func Serve(dir string, db tidewater.DB) (*Server, error) {
 	folder, err := identify(dir)
 	if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ type router struct {
 }
 
 // routes has one entry for each method of the DB, and one that does nothing.
-func routes(mux *router, db tidewater.FullDB) http.Handler {
+func routes(mux *router, db tidewater.DB) http.Handler {
 	handle(mux, "ping", noResult(func(context.Context, none) error { return nil }))
 	handleUpload(mux, "commit", db.Commit)
 	handleUpload(mux, "import", db.Import)

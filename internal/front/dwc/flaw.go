@@ -45,7 +45,7 @@ func EditFlaws(edit string) []Flaw {
 }
 
 // EachFlaw calls f with every flaw of the records that match a filter.
-func EachFlaw(ctx context.Context, db tidewater.FullDB, filter tidewater.Filter, root string, f func(Flaw) error) (tidewater.QueryResult, error) {
+func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, root string, f func(Flaw) error) (tidewater.QueryResult, error) {
 	inForce, err := RulesOf(ctx, db)
 	if err != nil {
 		return tidewater.QueryResult{}, err
@@ -73,7 +73,7 @@ func EachFlaw(ctx context.Context, db tidewater.FullDB, filter tidewater.Filter,
 }
 
 // RulesOf returns the rules in force, which may be nil.
-func RulesOf(ctx context.Context, db tidewater.FullDB) (*rules.Rules, error) {
+func RulesOf(ctx context.Context, db tidewater.DB) (*rules.Rules, error) {
 	set, err := db.Rules(ctx)
 	if err != nil {
 		return nil, err

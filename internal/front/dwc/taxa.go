@@ -25,7 +25,7 @@ var taxonTerms = []string{"taxonID", "parentNameUsageID", "acceptedNameUsageID",
 
 // ImportTaxa commits the classification in a Taxon table, or in an archive that has one. Of the options, it uses
 // Stdin and Name.
-func ImportTaxa(ctx context.Context, db tidewater.FullDB, path string, how tidewater.TaxaOptions, o Options) (res tidewater.TaxaResult, err error) {
+func ImportTaxa(ctx context.Context, db tidewater.DB, path string, how tidewater.TaxaOptions, o Options) (res tidewater.TaxaResult, err error) {
 	failure := new(ioWatch)
 	ctx = context.WithValue(ctx, ioWatchKey{}, failure)
 	defer func() { err = failure.or(err) }()

@@ -27,7 +27,7 @@ type NameCount struct {
 }
 
 // AskChecklist lists names as they are spelled, so that each one works as a filter by species.
-func AskChecklist(ctx context.Context, db tidewater.FullDB, f tidewater.Filter, root string, byYear bool) (c Checklist, err error) {
+func AskChecklist(ctx context.Context, db tidewater.DB, f tidewater.Filter, root string, byYear bool) (c Checklist, err error) {
 	by := []string{"scientificName", tally.Absent}
 	if byYear {
 		by = slices.Insert(by, 1, "year")
