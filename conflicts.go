@@ -11,6 +11,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -25,6 +26,49 @@ import (
 	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 )
+
+// This file lists conflicts, and ends them.
+
+// Conflict is one field of one record with differing concurrent values. A
+// delete against an edit has the field "_deleted".
+type Conflict struct {
+	ID    string `json:"id"`
+	Field string `json:"field"`
+	// Root is where it was read, for Resolution.Root. Only ExplainConflicts gives it.
+	Root   string          `json:"root,omitempty"`
+	Values []ConflictValue `json:"values"` // the one that queries show comes first
+	// Before is the value that they were all made from, if ExplainConflicts was asked for it, there is one, and it could be reached.
+	Before json.RawMessage `json:"before,omitempty"`
+	// Combined comes with Before if the field is a list, such as of measurements, whose edits don't contradict each other. It holds them all.
+	Combined json.RawMessage `json:"combined,omitempty"`
+}
+
+// ConflictValue is one side of a conflict. Unset is null.
+type ConflictValue struct {
+	Value  json.RawMessage `json:"value"`
+	Writer string          `json:"writer"`
+	Time   time.Time       `json:"time"`
+	Author                 // Conflicts gives only members that have names, and never says Yours
+	// Position is the one that a latitude or longitude was reported in.
+	// It is given where Before is asked for, if it can be told.
+	Position *Position `json:"position,omitempty"`
+}
+
+// Resolution picks the value that ends a conflict. Null unsets the field. For
+// "_deleted", true deletes the record and false keeps it.
+//
+// A position is chosen whole. To pick a latitude or a longitude picks the one that was
+// reported with it too, and is refused unless that is known, and is only one.
+type Resolution struct {
+	ID    string          `json:"id"`
+	Field string          `json:"field"`
+	Value json.RawMessage `json:"value,omitempty"`
+	// Position, in place of Field and Value, ends the conflicts of both coordinates.
+	Position *Position `json:"position,omitempty"`
+	// Root is where the conflict was read. Values that came later stay, and conflict with this one. Without it
+	// the head's values are replaced, unless one of them has come since this peer last listed the conflict to its caller. See ConflictQuery.Shared.
+	Root string `json:"root,omitempty"`
+}
 
 // A ConflictQuery says which conflicts to explain.
 type ConflictQuery struct {
@@ -332,3 +376,93 @@ func (p *Peer) mayReplace(ctx context.Context, version history.Version, r Resolu
 	}
 	return true, nil
 }
+
+// A Position is a latitude and a longitude that belong together, each as JSON. Unset is null.
+type Position struct {
+	Latitude  json.RawMessage `json:"decimalLatitude"`
+	Longitude json.RawMessage `json:"decimalLongitude"`
+}
+
+// positionOf returns the position that has value in field, and other in its other coordinate.
+func positionOf(field string, value, other []byte) *Position {
+	if field == record.LongitudeField {
+		return &Position{other, value}
+	}
+	return &Position{value, other}
+}
+
+// addPositions gives each value of a conflict in a coordinate the position that it was reported in.
+func (p *Peer) addPositions(ctx context.Context, to *Conflict, state record.State, c record.Conflict) {
+	if record.OtherCoordinate(c.Field) == "" {
+		return
+	}
+	for i, other := range blame.OtherCoordinates(ctx, p.core.DB, to.ID, state, c) {
+		if other != nil {
+			to.Values[len(c.Values)-1-i].Position = positionOf(c.Field, c.Values[i].JSON, other)
+		}
+	}
+}
+
+// chosen returns the values that a resolution gives, by field.
+func (r Resolution) chosen() (map[string]json.RawMessage, error) {
+	switch {
+	case r.Position == nil:
+		return map[string]json.RawMessage{r.Field: r.Value}, nil
+	case r.Field != "" || r.Value != nil || r.Position.Latitude == nil || r.Position.Longitude == nil:
+		return nil, op.BadInput("a resolution by position needs both coordinates, and no field or value")
+	}
+	return map[string]json.RawMessage{record.LatitudeField: r.Position.Latitude, record.LongitudeField: r.Position.Longitude}, nil
+}
+
+// otherCoordinate returns the coordinate that goes with the one that a resolution has chosen.
+func (p *Peer) otherCoordinate(ctx context.Context, version history.Version, r Resolution) ([]byte, error) {
+	state, _, err := p.getWithConflicts(ctx, version, r.ID)
+	if err != nil {
+		return nil, err
+	}
+	c := record.Conflict{Field: r.Field}
+	err = p.eachToResolve(ctx, version, r.ID, func(field string, v record.Value) error {
+		if field == r.Field && len(c.Values) < maxPositions {
+			v.JSON = bytes.Clone(v.JSON)
+			c.Values = append(c.Values, v)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var others [][]byte
+	for i, other := range blame.OtherCoordinates(ctx, p.core.DB, r.ID, state, c) {
+		if bytes.Equal(c.Values[i].JSON, bytes.TrimSpace(r.Value)) {
+			others = append(others, other)
+		}
+	}
+	if others = slices.CompactFunc(others, bytes.Equal); len(others) != 1 || others[0] == nil || len(c.Values) == maxPositions {
+		return nil, op.BadInput("%s=%.40s does not say which position of record %q is meant; give both %s and %s",
+			r.Field, r.Value, r.ID, record.LatitudeField, record.LongitudeField)
+	}
+	return others[0], nil
+}
+
+// confirmCoordinate is otherCoordinate for a position that is in no conflict. A program that goes through
+// a list of conflicts comes to the second coordinate after its first choice has ended both. It may agree with that.
+func (p *Peer) confirmCoordinate(ctx context.Context, version history.Version, r Resolution) (json.RawMessage, error) {
+	state, err := p.core.DB.Views.Get(ctx, version, r.ID)
+	if err != nil {
+		return nil, err
+	}
+	shown := func(field string) []byte {
+		if value := state.Field(field); value != nil {
+			return value
+		}
+		return []byte("null")
+	}
+	other := record.OtherCoordinate(r.Field)
+	if !state.Live() || !bytes.Equal(shown(r.Field), bytes.TrimSpace(r.Value)) {
+		return nil, op.BadInput("record %q has no conflict in field %q; a choice of its %s ends that one too", r.ID, r.Field, other)
+	}
+	return shown(other), nil
+}
+
+// maxPositions bounds the values that are held to find the one position that a coordinate belongs to.
+const maxPositions = 64

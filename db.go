@@ -1,8 +1,30 @@
+// Package tidewater is a peer-to-peer database of observation records.
+//
+// A [Peer] owns one folder. By itself it is an embedded database with history:
+// every write is a commit, and every root that it ever returned can be queried
+// until it is collected, which a tag prevents. As a member of a larger atlas it holds only what it has asked for, fetches the
+// rest when it must, and merges with everyone else in [Peer.Sync].
+//
+// Things to know:
+//
+//   - A write is saved when it returns. It is pending until a sync has settled it.
+//     Meanwhile other members can get it by a swap, or read its root from this peer.
+//   - A query writes its answer while it finds it. If it returns an error,
+//     whatever it wrote is incomplete and must be thrown away.
+//   - Only one process can have a folder open; see [ErrBusy].
+//   - Large merges work in the folder's scratch space, but leave much garbage to
+//     the Go runtime. Set a memory limit, as the command does, to bound the process.
 package tidewater
 
 import (
 	"context"
+	"errors"
 	"io"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/core"
 )
 
 // DB is what can be asked of a peer. A [Peer] implements it directly, and the
@@ -156,3 +178,36 @@ type DB interface {
 //
 // Deprecated: use DB.
 type FullDB = DB
+
+var (
+	// ErrBadInput matches a request that was refused before it changed anything.
+	ErrBadInput = op.ErrBadInput
+	// ErrUnreachable matches data or peers that could not be reached in time.
+	ErrUnreachable = op.ErrUnreachable
+	// ErrNotFound matches a record that does not exist at the root asked.
+	ErrNotFound = errors.New("no such record")
+	// ErrCollected matches a read at a root whose trees are no longer kept.
+	ErrCollected = core.ErrCollected
+	// ErrPartial comes beside an answer that has only what is in reach, and says what is missing. Such an error matches ErrUnreachable too.
+	ErrPartial = core.ErrPartial
+	// ErrUnconfirmed matches the refusal of a write with Ask, and says what it would do. Such an error matches ErrBadInput too.
+	ErrUnconfirmed = atlas.ErrUnconfirmed
+	// ErrBusy matches a folder that another process has open.
+	ErrBusy = errors.New("another process has this folder open")
+)
+
+// Progress says how far one stage of a long operation has come.
+type Progress = op.Progress
+
+// WithProgress returns a context whose operations report to f, possibly from
+// several goroutines at once.
+func WithProgress(ctx context.Context, f func(Progress)) context.Context {
+	return op.WithProgress(ctx, f)
+}
+
+// WithTimeout sets how long operations wait for peers without getting anywhere
+// before they fail with ErrUnreachable. All the waits of one operation share that time, and
+// those that follow a vain one may take it over by 1.25 s in all. Work that advances may take longer.
+func WithTimeout(ctx context.Context, d time.Duration) context.Context {
+	return op.WithTimeout(ctx, d)
+}

@@ -15,6 +15,8 @@ import (
 	"tidewater/internal/net/member"
 )
 
+// This file says who belongs to the atlas.
+
 // Member returns this peer's id and role. Unlike Status, it needs none of the peer's data.
 func (p *Peer) Member() (id, role string) {
 	return p.core.Self.ID().String(), p.core.Self.Role().String()

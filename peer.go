@@ -19,6 +19,8 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
+// This file opens, serves and closes a folder.
+
 const (
 	// DefaultSegmentBits gives segments of 16,384 entries on average.
 	DefaultSegmentBits = 14

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/version"
 	"tidewater/internal/db/core"
@@ -16,6 +19,72 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer"
 )
+
+// This file describes a peer, to people and to Prometheus.
+
+// Status describes a peer.
+type Status struct {
+	Peer         string             `json:"peer"`
+	Name         string             `json:"name,omitempty"`
+	Role         string             `json:"role"`
+	Atlas        string             `json:"atlas"`
+	Version      Version            `json:"version"`
+	Root         string             `json:"root"`    // the head
+	Settled      bool               `json:"settled"` // the head is a settled root
+	Base         string             `json:"base"`    // the settled root under the head
+	Pending      int64              `json:"pending"` // commits
+	PendingEdits int64              `json:"pending_edits"`
+	Carried      int64              `json:"carried"`
+	BaseLost     bool               `json:"base_lost,omitempty"` // the last sync found that no station has some commits of Base
+	Kept         []Filter           `json:"kept"`
+	Tags         map[string]string  `json:"tags"`
+	SharedTags   map[string]string  `json:"shared_tags,omitempty"`
+	DiskBytes    int64              `json:"disk_bytes"`
+	Serving      bool               `json:"serving"`
+	Online       bool               `json:"online"`               // in touch with a station
+	Connecting   bool               `json:"connecting,omitempty"` // not online, but no try for a link has failed yet
+	Synced       time.Time          `json:"synced,omitzero"`      // as in Stale
+	Stale        *Stale             `json:"stale,omitempty"`      // as in an answer from the head
+	Syncing      *Progress          `json:"syncing,omitempty"`
+	Stations     []StationStatus    `json:"peers"`
+	Boats        map[string]Version `json:"boats,omitempty"`   // and readers, by peer: those met since this peer started
+	Waiting      []string           `json:"waiting,omitempty"` // what is waiting on what
+	// SetAside counts the commits of shut-out members that this peer keeps, and won't hand over. PendingEdits has them.
+	SetAside int64 `json:"set_aside,omitempty"`
+	// Refused says that the last station to answer has shut this member out: it is revoked, or its token was used twice.
+	Refused bool `json:"refused,omitempty"`
+
+	// The rest is known on stations only.
+	Sequencer   string `json:"sequencer,omitempty"`   // that it follows
+	Coordinator string `json:"coordinator,omitempty"` // the same, under its older name
+	Segments    int64  `json:"segments,omitempty"`    // in this station's custody
+	Copies      int    `json:"copies,omitempty"`      // how many stations keep each segment and run
+	Replicated  bool   `json:"replicated"`            // this station holds all that it should
+	AllCopies   bool   `json:"all_copies"`            // so does every other, and all are up
+	Unsettled   int64  `json:"unsettled,omitempty"`   // handed-over runs
+	// CheckpointLag is the age in seconds of the oldest root whose new segments are still being copied to their custodians.
+	CheckpointLag float64 `json:"checkpoint_lag_seconds"`
+}
+
+// StationStatus is one station of the roster, as this peer sees it.
+type StationStatus struct {
+	Peer    string `json:"peer"`
+	Addr    string `json:"addr"`
+	Site    string `json:"site,omitempty"`
+	Witness bool   `json:"witness"`
+	Up      bool   `json:"up"`
+	State   string `json:"state"` // "up", "slow" or "down", for people to read. It may gain other words
+	Name    string `json:"name,omitempty"`
+	// Slow says that others do its work, as it is silent or far slower than they are. Only stations know that.
+	Slow bool `json:"slow,omitempty"`
+	// The next four are known on stations only, and are as that station last told them.
+	Calls         int64 `json:"calls,omitempty"` // port calls under way
+	DiskBytes     int64 `json:"disk_bytes,omitempty"`
+	DiskFreeBytes int64 `json:"disk_free_bytes,omitempty"`
+	DiskFull      bool  `json:"disk_full,omitempty"`
+	// Version is what it ran when this peer last met it, or nil if they have not met.
+	Version *Version `json:"version,omitempty"`
+}
 
 // Status implements DB.
 func (p *Peer) Status(ctx context.Context) (Status, error) {
@@ -160,3 +229,108 @@ type Version = version.Info
 
 // ThisVersion returns the version of this build.
 func ThisVersion() Version { return version.Current() }
+
+// Metrics returns the peer's Prometheus metrics, with those of the Go runtime
+// and the process. docs/operations.md says which to watch.
+func (p *Peer) Metrics() prometheus.Gatherer {
+	r := prometheus.NewRegistry()
+	r.MustRegister(peerCollector{p}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return r
+}
+
+// A peerCollector reads the peer's counters when it is scraped.
+type peerCollector struct{ *Peer }
+
+// Describe sends nothing, as the metrics depend on what the peer works as.
+func (peerCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c peerCollector) Collect(to chan<- prometheus.Metric) {
+	m := meter(to)
+	c.traffic(m)
+	c.disk(m)
+	ctx, cancel := context.WithTimeout(op.WithTimeout(c.core.Ctx, time.Second), 5*time.Second)
+	defer cancel()
+	st, err := c.status(ctx, true)
+	if m.flag("status_ok", "Whether the peer could work out its status.", err == nil); err != nil {
+		return
+	}
+	m.gauge("pending_commits", "Commits in the head that are not settled.", st.Pending)
+	m.gauge("carried_commits", "Commits aboard that the head doesn't hold.", st.Carried)
+	m.gauge("waiting", "Lines of status that say what is waiting on what.", int64(len(st.Waiting)))
+	m.flag("online", "Whether the peer is in touch with a station.", st.Online)
+	s := c.core.WorkingStation()
+	if s == nil {
+		m.gauge("neighbours", "Boats on the local networks that this one shares with.", int64(c.core.Exchange.Sharers()))
+		return
+	}
+	var up int64
+	for _, station := range st.Stations {
+		if station.Up {
+			up++
+		}
+	}
+	m.gauge("stations", "Stations on the roster.", int64(len(st.Stations)))
+	m.gauge("stations_up", "Stations that this one takes to be up.", up)
+	m.gauge("attending_boats", "Boats connected to this station.", int64(len(c.core.Node.Attending())))
+	m.gauge("inbox_runs", "Handed-over runs that are not settled.", st.Unsettled)
+	m.gauge("custody_segments", "Segments of the head in this station's custody.", st.Segments)
+	m.flag("custody_whole", "Whether this station holds all its share.", st.Replicated)
+	m.flag("custody_lacking", "Whether it has tried to fetch its share, and failed.", s.Custody().Problem() != nil)
+	m.send("checkpoint_lag_seconds", "Age of the oldest root that is not yet copied.", prometheus.GaugeValue, st.CheckpointLag)
+	m.flag("all_copies", "Whether all stations are up and hold their shares.", st.AllCopies)
+	m.flag("coordinator", "Whether this station takes itself to be the sequencer.", st.Coordinator == st.Peer)
+	s.Metrics(to)
+}
+
+func (c peerCollector) traffic(m meter) {
+	sent, received := c.core.Node.Traffic()
+	m.counter("sent_bytes", "Bytes written to sockets.", float64(sent))
+	m.counter("received_bytes", "Bytes read from sockets.", float64(received))
+	for _, u := range c.core.Node.Usage() {
+		m.counter("requests", `Requests of other peers that have ended; a port call is "sync".`, float64(u.Calls), "method", u.Method)
+		m.counter("request_failures", "Those that failed or were cut off.", float64(u.Failures), "method", u.Method)
+		m.counter("request_seconds", "Time that they took.", u.Time.Seconds(), "method", u.Method)
+		m.send("requests_running", "Requests under way or waiting their turn.", prometheus.GaugeValue, float64(u.Running), "method", u.Method)
+	}
+}
+
+func (c peerCollector) disk(m meter) {
+	st, u := c.core.Store.Stats(), &c.core.Upkeep
+	m.gauge("disk_bytes", "Size of the store.", st.Bytes)
+	m.flag("disk_full", "Whether writes are refused for lack of space.", c.core.Store.Room() != nil)
+	m.counter("store_read_bytes", "Bytes of chunks read.", float64(st.BytesRead))
+	m.counter("store_written_bytes", "Bytes written to packs, journals and the index.", float64(st.BytesWritten))
+	m.counter("store_read_chunks", "Chunks read.", float64(st.ChunksRead))
+	m.counter("store_written_chunks", "Chunks written.", float64(st.ChunksWritten))
+	m.counter("store_damaged", "Damaged records found.", float64(st.Damaged))
+	m.counter("store_lost_notes", "Metadata found to have no intact copy.", float64(st.MetaLost))
+	m.counter("collections", "Collections completed.", float64(u.Collections.Load()))
+	m.counter("collection_seconds", "Time that they took.", time.Duration(u.Collecting.Load()).Seconds())
+	m.counter("collected_bytes", "Bytes that collections freed.", float64(u.Freed.Load()))
+	m.counter("scrubs", "Background scrubs completed.", float64(u.Scrubs.Load()))
+}
+
+// A meter sends the values of one scrape.
+type meter chan<- prometheus.Metric
+
+// send takes either no label, or one's name and value.
+func (m meter) send(name, help string, kind prometheus.ValueType, value float64, label ...string) {
+	half := len(label) / 2
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name, help, label[:half], nil), kind, value, label[half:]...)
+}
+
+func (m meter) counter(name, help string, value float64, label ...string) {
+	m.send(name+"_total", help, prometheus.CounterValue, value, label...)
+}
+
+func (m meter) gauge(name, help string, value int64) {
+	m.send(name, help, prometheus.GaugeValue, float64(value))
+}
+
+func (m meter) flag(name, help string, set bool) {
+	var value int64
+	if set {
+		value = 1
+	}
+	m.gauge(name, help, value)
+}

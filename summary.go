@@ -2,17 +2,20 @@ package tidewater
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
+	"math"
 	"slices"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/tally"
 	"tidewater/internal/peer"
 )
+
+// This file counts records, without listing them.
 
 // A SummaryQuery asks how many of one root's matching records fall in each group, and what their numbers come to.
 type SummaryQuery struct {
@@ -97,21 +100,98 @@ func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error)
 	return result, p.core.Explain(ctx, err, root.Version)
 }
 
-// compile checks the query's filter, and says where to read.
-func (q Query) compile() (view.Query, error) {
-	query := view.Query{Filter: index.Filter(q.Filter), Limit: q.Limit, UnderRows: q.Credits}
-	if q.Scan {
-		query.Range = index.Documents
-	}
-	_, err := index.Compile(query.Filter)
-	return query, err
+// An OverviewQuery asks for the map of one root's matching records.
+type OverviewQuery struct {
+	Filter
+	Root string  `json:"root,omitempty"`
+	Cell float64 `json:"cell,omitempty"` // the least width of a cell in degrees; 0 for 1
 }
 
-func (f Filter) hasArea() bool { return f.BBox != "" || f.WKT != "" }
+// An Overview is what a map needs of an answer: its points if they are at most 2,000, and otherwise how many fall in
+// each cell of a grid.
+type Overview struct {
+	Root    string       `json:"root"`
+	Stale   *Stale       `json:"stale,omitempty"`
+	Count   int64        `json:"count"`
+	Placed  int64        `json:"placed"`
+	Extent  *[4]float64  `json:"extent,omitempty"`
+	Points  []Point      `json:"points"`
+	Cell    float64      `json:"cell"`    // doubled until there are at most 8,000
+	Cells   [][3]float64 `json:"cells"`   // west, south, count
+	Species []string     `json:"species"` // some of the commonest
 
-func planOf(r view.Reading) Plan {
-	return Plan{
-		Index: r.Range.String(), Nodes: r.Nodes, Leaves: r.Leaves, Entries: r.Entries,
-		PendingEdits: r.PendingEdits, Fetched: r.Fetched.Nodes, FetchedBytes: r.Fetched.Bytes,
+	OtherDatums  int64      `json:"other_datums,omitempty"`
+	Unclassified bool       `json:"unclassified,omitempty"` // as in QueryResult
+	Unjudged     []Unjudged `json:"unjudged,omitempty"`     // as in QueryResult
+}
+
+// A Point is one record on a map.
+type Point struct {
+	ID      string  `json:"id"`
+	Species string  `json:"species"`
+	Lon     float64 `json:"lon"`
+	Lat     float64 `json:"lat"`
+}
+
+// Overview implements DB.
+func (p *Peer) Overview(ctx context.Context, q OverviewQuery) (o Overview, err error) {
+	if q.Cell = cmp.Or(q.Cell, 1); !(q.Cell >= 1e-6 && q.Cell <= 360) {
+		return o, op.BadInput("cell must be a width in degrees, from 0.000001 to 360, not %v", q.Cell)
 	}
+	var chart tally.Chart
+	var points []tally.Point
+	res, err := p.counting(ctx, Query{Filter: q.Filter, Root: q.Root}, func(count counter) error {
+		t, err := count(tally.Spec{Cell: q.Cell})
+		if err != nil {
+			return err
+		}
+		// Each custodian would send its points unless it knew that all together have too many.
+		if chart = t.Chart(tally.MaxSpecies); chart.Placed > 0 && chart.Placed <= tally.MaxPoints {
+			if t, err = count(tally.Spec{Points: true}); err == nil {
+				points, chart.Cells = t.Points(), nil
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return o, err
+	}
+	o = Overview{
+		Root: res.Root, Stale: res.Stale, Count: res.Records, OtherDatums: res.OtherDatums, Placed: chart.Placed,
+		Cell: math.Ldexp(q.Cell, int(chart.Doublings)), Points: []Point{}, Cells: [][3]float64{}, Species: []string{},
+		Unclassified: res.Unclassified, Unjudged: res.Unjudged,
+	}
+	o.draw(chart, points)
+	return o, nil
+}
+
+func (o *Overview) draw(chart tally.Chart, points []tally.Point) {
+	if chart.Placed > 0 {
+		o.Extent = &chart.Extent
+	}
+	for _, p := range points {
+		o.Points = append(o.Points, Point{p.ID, p.Species, p.Lon, p.Lat})
+	}
+	for _, c := range chart.Cells {
+		o.Cells = append(o.Cells, [3]float64{float64(c[0]) * o.Cell, float64(c[1]) * o.Cell, float64(c[2])})
+	}
+	for _, s := range chart.Species {
+		o.Species = append(o.Species, s.Name)
+	}
+}
+
+// FieldTypes has the fields of an answer's records, but for their id.
+type FieldTypes struct {
+	QueryResult
+	// Types has, by field, the JSON Schema type that holds all its values: "number", "boolean", or else "string".
+	Types map[string]string `json:"types"`
+}
+
+// FieldTypes implements DB.
+func (p *Peer) FieldTypes(ctx context.Context, f Filter, root string) (FieldTypes, error) {
+	t, res, err := p.tally(ctx, Query{Filter: f, Root: root}, tally.Spec{Fields: true})
+	if err != nil {
+		return FieldTypes{}, err
+	}
+	return FieldTypes{res, t.Fields()}, nil
 }
