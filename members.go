@@ -15,6 +15,8 @@ import (
 	"tidewater/internal/net/member"
 )
 
+// This file says who belongs to the atlas.
+
 // Member returns this peer's id and role. Unlike Status, it needs none of the peer's data.
 func (p *Peer) Member() (id, role string) {
 	return p.core.Self.ID().String(), p.core.Self.Role().String()
@@ -101,7 +103,7 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 	return p.core.Retire(ctx, peer)
 }
 
-// Missing implements FullDB.
+// Missing implements DB.
 func (p *Peer) Missing(ctx context.Context) ([]string, error) {
 	station, err := p.core.Partner(ctx, link.Target{})
 	if err != nil {
@@ -110,10 +112,10 @@ func (p *Peer) Missing(ctx context.Context) ([]string, error) {
 	return p.core.Exchange.Missing(ctx, station.ID)
 }
 
-// CopiesBySize is a new atlas's setting for [FullDB.SetCopies]: three copies, and four from 30 stations on.
+// CopiesBySize is a new atlas's setting for [DB.SetCopies]: three copies, and four from 30 stations on.
 const CopiesBySize = member.CopiesBySize
 
-// SetCopies implements FullDB.
+// SetCopies implements DB.
 func (p *Peer) SetCopies(ctx context.Context, copies int) error {
 	return p.core.SetCopies(ctx, copies)
 }

@@ -10,9 +10,77 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/publish"
+	"tidewater/internal/db/rulebook"
 	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/rules"
 	"tidewater/internal/store/chunk"
 )
+
+// This file sets the rules, and publishes the records that meet them.
+
+// A RuleSet is an atlas's rules. Its Serial is 0 if there are none.
+type RuleSet struct {
+	Root   string `json:"root,omitempty"` // of their commit
+	Serial uint64 `json:"serial"`
+	Text   string `json:"text"` // YAML, as it was given
+}
+
+// A Breach is a field of a record that breaks a rule.
+type Breach = rules.Breach
+
+// Breaches counts some, and has the first ten.
+type Breaches = rules.Breaches
+
+// Checker returns what finds the breaches of records. Its methods work if it is nil, as it is for no rules.
+func (s RuleSet) Checker() (*rules.Rules, error) {
+	if s.Serial == 0 {
+		return nil, nil
+	}
+	return rules.Parse([]byte(s.Text))
+}
+
+func ruleSetOf(e rulebook.Entry) RuleSet {
+	if e.Edition.Serial == 0 {
+		return RuleSet{}
+	}
+	return RuleSet{Root: e.Root.String(), Serial: e.Edition.Serial, Text: string(e.Edition.Text)}
+}
+
+// SetRules implements DB.
+func (p *Peer) SetRules(ctx context.Context, yaml string) (RuleSet, error) {
+	ctx = op.Begin(ctx)
+	if _, err := rules.Parse([]byte(yaml)); err != nil {
+		return RuleSet{}, err
+	}
+	newest, err := p.newest(ctx)
+	if err != nil {
+		return RuleSet{}, err
+	}
+	entry, err := p.core.Rules.Commit(ctx, []byte(yaml), newest)
+	if err != nil {
+		return RuleSet{}, err
+	}
+	return ruleSetOf(entry), p.settleIfAlone(ctx, entry.Root.String())
+}
+
+// newest returns the newest version that the stations know, for a command that must not go by old rules.
+func (p *Peer) newest(ctx context.Context) (history.Version, error) {
+	if err := p.core.AwaitHead(ctx); err != nil || p.core.IsStation() {
+		return p.core.DB.Head(), err
+	}
+	root, err := p.core.NewestRoot(ctx)
+	return history.Settled(root), err
+}
+
+// Rules implements DB.
+func (p *Peer) Rules(ctx context.Context) (RuleSet, error) {
+	entry, _, err := p.core.Rules.InForce(op.Begin(ctx))
+	if err != nil {
+		return RuleSet{}, err
+	}
+	return ruleSetOf(entry), nil
+}
 
 // PublishOptions are the optional parts of a publication.
 type PublishOptions struct {
@@ -25,7 +93,7 @@ type PublishOptions struct {
 // PublishResult describes a publication. Show the user Exposed, Released, Idle and Unplaced, as each may mean a leak.
 type PublishResult = publish.Result
 
-// TakeOptions are what [Peer.Publish] passes to FullDB.TakePublication.
+// TakeOptions are what [Peer.Publish] passes to DB.TakePublication.
 type TakeOptions = publish.TakeOptions
 
 // A Publication is the last one that a peer has made to a public atlas.
@@ -42,7 +110,7 @@ const publicationMessage = "Published from atlas %s under rules of serial %d"
 // Publish makes another atlas show what this one does, under the rules, by one commit of what differs. That atlas is
 // never given what the rules hide. public must be one of its stations, and it must be new or have come from this
 // atlas. For a dry run, nil stands for a new one.
-func (p *Peer) Publish(ctx context.Context, public FullDB, o PublishOptions) (PublishResult, error) {
+func (p *Peer) Publish(ctx context.Context, public DB, o PublishOptions) (PublishResult, error) {
 	ctx = fetch.ForTrees(op.Begin(ctx))
 	p.publishing.Lock()
 	defer p.publishing.Unlock()
@@ -81,7 +149,7 @@ func (p *Peer) Publish(ctx context.Context, public FullDB, o PublishOptions) (Pu
 }
 
 // describePublic refuses an atlas whose own records a publication would delete.
-func (p *Peer) describePublic(ctx context.Context, public FullDB, dryRun bool) (to publish.Public, err error) {
+func (p *Peer) describePublic(ctx context.Context, public DB, dryRun bool) (to publish.Public, err error) {
 	if public == nil && dryRun {
 		to.Serial = func(context.Context) (uint64, error) { return 0, nil }
 		to.Each = func(context.Context, func(_, _ []byte) error) error { return nil }
@@ -116,7 +184,7 @@ func (p *Peer) describePublic(ctx context.Context, public FullDB, dryRun bool) (
 }
 
 // lastSerial reads that of the rules from the public atlas's log, so that it binds every peer that publishes there.
-func (p *Peer) lastSerial(ctx context.Context, public FullDB, root string) (highest uint64, _ error) {
+func (p *Peer) lastSerial(ctx context.Context, public DB, root string) (highest uint64, _ error) {
 	for _, limit := range []int{1, 100, 0} {
 		log, err := public.Log(ctx, root, limit)
 		if err != nil || len(log) == 0 {
@@ -159,7 +227,7 @@ func eachPacked(ctx context.Context, db DB, root string, f func(id, fields []byt
 	return in.Err()
 }
 
-// TakePublication implements FullDB.
+// TakePublication implements DB.
 func (p *Peer) TakePublication(ctx context.Context, frames io.Reader, o TakeOptions) (root string, err error) {
 	ctx = op.Begin(ctx)
 	if !p.core.IsStation() {
@@ -175,7 +243,7 @@ func (p *Peer) TakePublication(ctx context.Context, frames io.Reader, o TakeOpti
 	return head.Hash.String(), err
 }
 
-// Publications implements FullDB.
+// Publications implements DB.
 func (p *Peer) Publications(context.Context) ([]Publication, error) {
 	notes, err := publish.Notes(p.core.Store)
 	all := make([]Publication, len(notes))
