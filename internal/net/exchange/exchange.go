@@ -58,6 +58,8 @@ type Exchange struct {
 	arrivals     atomic.Int64              // of nodes and their parts, for all fetches
 	salvaged     atomic.Pointer[time.Time] // when a search of the fleet last brought all that it was for
 
+	callTurns, upkeepTurns turns // of stations' bulk walks
+
 	library   Library
 	parcels   parcelCache
 	packers   packers
@@ -92,7 +94,7 @@ func (x *Exchange) Slack() time.Duration { return member.Slack(len(x.Rosters.Ros
 func (x *Exchange) Serve(library Library) {
 	x.library = library
 	x.Node.Handle(walkMethod, x.serveWalk)
-	x.Node.Handle(bulkWalkMethod, x.serveWalk)
+	x.Node.Handle(bulkWalkMethod, x.serveBulkWalk)
 	if x.isStation() {
 		x.Node.Handle(deliverMethod, x.serveDeliver)
 		x.Node.Handle(parcelMethod, x.serveParcel)

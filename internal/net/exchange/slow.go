@@ -129,7 +129,7 @@ func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtr
 			return awaited.Load() != nil && *awaited.Load() == h && j.x.Store.Has(h)
 		})
 		r.locked(func() {
-			if outer.Err() == nil { // otherwise it was still awaited when the time ran out
+			if outer.Err() == nil && !errors.Is(err, errSwamped) { // otherwise it has yet to say what it has
 				r.unanswered[id.source]--
 			}
 			if _, said := errors.AsType[*link.RemoteError](err); said && gather && errors.Is(err, op.ErrUnreachable) {
@@ -149,6 +149,8 @@ func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtr
 	case <-ended:
 		if context.Cause(ctx) == errOvertaken {
 			return nil
+		} else if errors.Is(err, errSwamped) {
+			j.failed(outer, to, errStalled)
 		} else if err != nil {
 			j.failed(outer, to, err)
 		}

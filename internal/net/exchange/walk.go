@@ -367,6 +367,30 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	if err := s.Recv(&req); err != nil {
 		return err
 	}
+	return x.answerWalk(ctx, s, req)
+}
+
+// serveBulkWalk has stations' walks take turns. Upkeep has its own, as it gives way to calls while it holds a place.
+func (x *Exchange) serveBulkWalk(ctx context.Context, s *link.Stream) error {
+	var req walkRequest
+	if err := s.Recv(&req); err != nil {
+		return err
+	}
+	if s.Peer().Role == member.Station {
+		turns := &x.callTurns
+		if req.Upkeep {
+			turns = &x.upkeepTurns
+		}
+		giveBack, err := turns.take(ctx, s.Peer().ID)
+		if err != nil {
+			return err
+		}
+		defer giveBack()
+	}
+	return x.answerWalk(ctx, s, req)
+}
+
+func (x *Exchange) answerWalk(ctx context.Context, s *link.Stream, req walkRequest) error {
 	if !req.Upkeep {
 		x.awaitedWalks.Add(1)
 		defer x.awaitedWalks.Add(-1)

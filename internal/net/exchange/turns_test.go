@@ -1,0 +1,110 @@
+package exchange
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/net/member"
+)
+
+func (t *turn) hasCome() bool {
+	select {
+	case <-t.come:
+		return true
+	default:
+		return false
+	}
+}
+
+// fill has n walks join, each from another asker.
+func (q *turns) fill(n int) (all []*turn) {
+	for i := range n {
+		all = append(all, q.join(member.ID{0xff, byte(i >> 8), byte(i)}))
+	}
+	return all
+}
+
+func (q *turns) waiters() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)
+}
+
+func TestTurns_comeInOrder(t *testing.T) {
+	var q turns
+	all := q.fill(3 * walkPlaces)
+	q.leave(all[walkPlaces]) // before its turn
+	for all = slices.Delete(all, walkPlaces, walkPlaces+1); len(all) > 0; all = all[1:] {
+		for i, walk := range all {
+			if walk.hasCome() != (i < walkPlaces) {
+				t.Fatalf("of %d that are left, number %d runs: %t", len(all), i, walk.hasCome())
+			}
+		}
+		q.leave(all[0])
+	}
+}
+
+func TestTurns_passAnAskerThatHasItsShare(t *testing.T) {
+	var q turns
+	var own []*turn
+	for range walkPlaces {
+		own = append(own, q.join(member.ID{1}))
+	}
+	if next := own[ownWalkPlaces]; next.hasCome() || !q.join(member.ID{2}).hasCome() {
+		t.Error("one asker holds up another")
+	} else if q.leave(own[0]); !next.hasCome() {
+		t.Error("its next walk still waits")
+	}
+}
+
+// busyHolders returns a shore whose custodians each have so many bulk walks of calls, and a station that lacks its segment.
+func busyHolders(t *testing.T, walks int) (sh *shore, asker *Exchange, others map[*Exchange][]*turn) {
+	sh = newShore(t, 4, 1, bulkEntries, 1)
+	asker, others = sh.strangers()[0], map[*Exchange][]*turn{}
+	for _, x := range sh.stations {
+		if x != asker {
+			others[x] = x.callTurns.fill(walks)
+		}
+	}
+	return sh, asker, others
+}
+
+func TestBulkWalk_waitsAndIsWithdrawn(t *testing.T) {
+	sh, asker, others := busyHolders(t, walkPlaces)
+	waiting := func(want int) func() bool {
+		return func() bool {
+			n := 0
+			for x := range others {
+				n += min(x.callTurns.waiters(), 1)
+			}
+			return n == want
+		}
+	}
+	done := make(chan error, 1)
+	go func() { done <- asker.reader().Ensure(patient, fetch.Want{From: sh.segments}) }()
+	eventually(t, "it waited at every holder", waiting(len(others)))
+	for x, walks := range others {
+		x.callTurns.leave(walks[0])
+		break
+	}
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the other requests were dropped", waiting(0))
+}
+
+func TestBulkWalk_refusedIsOnlyLate(t *testing.T) {
+	sh, asker, _ := busyHolders(t, walkPlaces+mostWaitingWalks)
+	if _, err := sh.packer().callTurns.take(context.Background(), asker.Self.ID()); !errors.Is(err, errSwamped) {
+		t.Errorf("one walk too many got: %v", err)
+	}
+	if err := asker.Glancing().Ensure(patient, fetch.Want{From: sh.segments}); !errors.Is(err, ErrLate) {
+		t.Errorf("its asker got: %v", err)
+	}
+	if err := asker.reader().Ensure(patient, fetch.Want{From: sh.segments, Upkeep: true}); err != nil {
+		t.Errorf("upkeep got: %v", err)
+	}
+}
