@@ -47,6 +47,7 @@ import (
 //	slow a                    benches a station for its processor
 //	silent a, back a          benches one as silent, and takes it off the bench
 //	bench a                   has it on the bench when work is given out
+//	urgency                   has later orders show whether they are urgent
 //	still                     shows whether it only waits for old segments
 //	locations                 shows where readers would be told to look
 func TestScenarios(t *testing.T) {
@@ -70,6 +71,7 @@ type world struct {
 	divide    epoch.Divide
 	assemble  epoch.Assemble
 	ended     string // the outcome that was last shown
+	urgency   bool   // is shown
 }
 
 func (w *world) Up(id member.ID) bool                { return !slices.Contains(w.down, id) }
@@ -148,6 +150,8 @@ func (w *world) Do(c scenario.Command) bool {
 		w.busy = scenario.IDs(c[1])
 	case "remaking":
 		w.remade, w.repairing = w.Now, c.Has("published")
+	case "urgency":
+		w.urgency = true
 	case "still":
 		w.Say("still: %v", w.assembler.Lacks() != "")
 	case "locations":
@@ -375,5 +379,5 @@ func (w *world) showOrder(to member.ID, o *epoch.Order) {
 	found := scenario.Join(o.Locations, " and ", func(at epoch.Location) string {
 		return string(bytes.Join(at.Anchors, []byte(","))) + " at " + scenario.Letters(at.Station)
 	})
-	w.Say("order %s to do %s%s%s", to, label+scenario.If(o.Partly != nil, " in part"), scenario.If(manifest != "", ", from "+manifest), scenario.If(found != "", "; it finds "+found))
+	w.Say("order %s to do %s%s%s", to, label+scenario.If(o.Partly != nil, " in part")+scenario.If(w.urgency && o.Urgent, " at once"), scenario.If(manifest != "", ", from "+manifest), scenario.If(found != "", "; it finds "+found))
 }

@@ -215,6 +215,12 @@ func (sh *share) twinned() bool {
 	return sh.stage.twin.stands() && sh.result != nil && !sh.only
 }
 
+// isPrecaution reports whether a share stands in for one that both sides have built, and whose owner is only benched.
+func (sh *share) isPrecaution() bool {
+	first := sh.parent
+	return first != nil && sh.stage.twin.built && (first.rests && first.result != nil && !first.only || first.isPrecaution())
+}
+
 // Account says who has made what so far.
 func (a *Assembler) Account() (account epoch.Account) {
 	if a.root != nil {
