@@ -84,6 +84,12 @@ func (d *drawing) flaw() (groups int) {
 	return groups + d.groups*max(lead, -lead)/max(len(d.workers), 1)/2
 }
 
+// flawOf puts the workers on some sides, and returns the flaw of those.
+func (d *drawing) flawOf(sides epoch.Sides) int {
+	d.set(func(i int) bool { return sides.OnSecond(d.workers[i]) })
+	return d.flaw()
+}
+
 // cost is what the search lowers. A group that lacks a side counts most, and then one that is uneven.
 func cost(c [2]int) int {
 	if uneven := (c[0] - c[1]) * (c[0] - c[1]); min(c[0], c[1]) > 0 {

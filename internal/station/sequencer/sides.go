@@ -15,7 +15,7 @@ import (
 
 // The sequencer leads the side that it is on, and appoints a partner to lead the other. The sides change only where
 // every base is sealed, or one station could spoil the base on one side and the epoch on the other. Better sides
-// therefore wait until the epochs in flight have their seals. Only if a side has nobody left to work are those begun again.
+// therefore wait until the epochs in flight have their seals, and a large one its rebase. Only if a side has nobody left to work are those begun again.
 // Another partner needs no such wait, and finds its side's finished jobs by name.
 
 // vacancyTimeout is how long calls are kept while there is no second station. That outlasts a restart.
@@ -138,8 +138,7 @@ func (s *Sequencer) reviewSides(afresh bool) {
 	if slices.Equal(workers, s.workers) {
 		s.sameAt = s.now
 	}
-	idle := len(s.calls) == 0
-	if s.vacancy = ""; afresh || s.sameAt < s.now && (idle || s.now-s.sameAt+s.lossToComeOn(workers) > settleTime+member.Slack(s.Size())) || s.judgedBy != s.rosterName {
+	if s.vacancy = ""; afresh || s.sameAt < s.now && s.isTimeToJudge(workers) || s.judgedBy != s.rosterName {
 		s.workers, s.judgedBy, s.sameAt, s.next = workers, s.rosterName, s.now, s.draw(workers, afresh)
 	}
 	if afresh {
@@ -152,15 +151,44 @@ func (s *Sequencer) reviewSides(afresh bool) {
 	}
 }
 
-// lossToComeOn returns about how much longer the large calls that wait will take on the present sides than on even ones.
-// The epoch that takes them keeps its sides, so that counts as time already waited.
-func (s *Sequencer) lossToComeOn(workers []member.ID) time.Duration {
+// isTimeToJudge takes workers that are not those by which the sides were last judged. The epoch that takes the
+// large calls which wait keeps its sides, so what it will lose by those counts as time already waited.
+//
+// A large fleet's new sides would forget who has built the latest segments, and fetch those for up to maxLag. So
+// until the large epochs are copied, it keeps its sides unless they cost more than that.
+func (s *Sequencer) isTimeToJudge(workers []member.ID) bool {
+	waited, toCome := s.now-s.sameAt, s.timeFor(s.queuedEdits())
+	switch {
+	case s.next != nil && !s.isBetter(*s.next, workers):
+		return true
+	case s.Size() > member.SmallFleet && slices.ContainsFunc(s.allFlights(), func(f *flight) bool { return f.large }):
+		return s.lossOn(workers, waited+toCome) > maxLag
+	}
+	return len(s.calls) == 0 || waited+s.lossOn(workers, toCome) > settleTime+member.Slack(s.Size())
+}
+
+// isBetter reports whether some sides are worth a change from the present ones.
+func (s *Sequencer) isBetter(sides epoch.Sides, workers []member.ID) bool {
+	d := newDrawing(s.groupsToServe(), workers)
+	return d.flawOf(sides)+d.groups/50 < d.flawOf(s.Sides)
+}
+
+// groupsToServe adds the groups before a rebalance, whose custodians still have the segments.
+func (s *Sequencer) groupsToServe() [][]member.ID {
+	if s.rebalance.from == nil {
+		return s.groups
+	}
+	return slices.Concat(s.groups, s.rebalance.from.Groups())
+}
+
+// lossOn returns about how much longer some work takes on the present sides than on even ones.
+func (s *Sequencer) lossOn(workers []member.ID, work time.Duration) time.Duration {
 	var has [2]int
 	for _, id := range workers {
 		has[sideOf(s.Sides.OnSecond(id))]++
 	}
 	short, even := max(min(has[0], has[1]), 1), len(workers)/2
-	return s.timeFor(s.queuedEdits()) * time.Duration(even-short) / time.Duration(short)
+	return work * time.Duration(even-short) / time.Duration(short)
 }
 
 // inheritSides takes up the last sequencer's, and judges them no sooner than it would have after the loss of any other
@@ -208,19 +236,14 @@ func (s *Sequencer) isManned(workers []member.ID) bool {
 
 // draw returns new sides. Unless it must, it does so only if they are worth a pause in the lanes.
 func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
-	groups := s.groups
-	if s.rebalance.from != nil { // whose custodians still have the segments
-		groups = slices.Concat(groups, s.rebalance.from.Groups())
-	}
-	sides := s.Sides
+	groups, sides := s.groupsToServe(), s.Sides
 	if len(sides.Second) == 0 && s.Size() > member.SmallFleet { // after a restart few are ready at first, and the rest would all be on one side
 		all := newDrawing(groups, s.succession)
 		all.search(s.roster, sides)
 		sides = all.sides(0, s.succession, nil)
 	}
 	d := newDrawing(groups, workers)
-	d.set(func(i int) bool { return sides.OnSecond(workers[i]) })
-	present := d.flaw()
+	present := d.flawOf(sides)
 	if !must && present <= d.groups/50 { // no search could gain enough, and one among 1,000 holds up the sequencer
 		return nil
 	}
@@ -240,16 +263,16 @@ func (s *Sequencer) newNumber() uint64 {
 	return xxh3.Hash(fmt.Append(s.self[:], s.now, s.flights, s.tip.Hash))
 }
 
-// changeSides takes up better sides once all that is in flight is sealed.
+// changeSides takes up better sides once all that is in flight is sealed. A rebase goes first, as only these sides know the builders of its base.
 func (s *Sequencer) changeSides() {
-	if s.next != nil && s.vacancy == "" && len(s.unsealed())+len(s.script) == 0 {
+	if s.next != nil && s.vacancy == "" && len(s.unsealed())+len(s.large.flights)+len(s.script) == 0 {
 		s.setSides(*s.next)
 	}
 }
 
 // awaitsSides reports whether a lane must not cut an epoch. Small calls go on for as long as a large epoch holds up the change.
 func (s *Sequencer) awaitsSides(l *lane) bool {
-	return !s.hasSides() || s.next != nil && len(s.script) == 0 && (l.large || !slices.ContainsFunc(s.large.flights, (*flight).isUnsealed))
+	return !s.hasSides() || s.next != nil && len(s.script) == 0 && (l.large || len(s.large.flights) == 0)
 }
 
 // setSides begins again each lane's first epoch that is not sealed, and gives up those that build on it.
