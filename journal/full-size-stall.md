@@ -43,10 +43,25 @@ The whole roster was not kept, so their groups could not be worked out. The next
 **Tried, and taken back:** a sealed share was made again only if a benched station of the other side shared a group with its owner ([patch](trials/own-twin.patch)). Among 250 simulated stations, a lost site then cost
 19.9 s at one moment, in place of 9.2. Presumably both builders of some segment were there, and were no custodians.
 
+Three more changes followed. They too have run only on one machine.
+
+| Change | Test |
+|---|---|
+| **Stations' bulk walks take turns.** 48 run, eight at most for one asker, and the rest wait in order. Upkeep has a queue of its own, as it pauses while it holds a place. Beyond 2,048 waiting, an asker is refused, and takes that for lateness | `TestTurns`, `TestBulkWalk` |
+| **A large epoch waits for a run whose holders are late.** After six failures to sort it, it makes six more tries, 10 s apart, while a custodian is up but benched. Here they answered 12 s after the epoch failed | The scenario `late-runs` |
+| **A sealed large epoch's stand-ins are not urgent while its builder is only benched.** The segments are then on two disks. The work shares a core with the epoch in flight, and no longer stops it | The scenario `urgency` |
+
+The first was measured in one process, on six busy cores. Sixty stations each asked one for a segment of 3 MB, 25 times at once. Memory is what was live at both ends together.
+
+| Two runs each | Peak, MiB | A tenth had finished, s | Half | All |
+|---|---|---|---|---|
+| All at once | 1,956, 2,362 | 6.9, 11.1 | 10.8, 15.5 | 13.2, 17.8 |
+| In turns | 368, 414 | 1.9, 2.5 | 9.8, 7.7 | 19.5, 12.1 |
+
 ## What is left
-- **An epoch fails for one run that it can't sort again,** although most of its rows are built, and its holders are up. It should wait for those, as it does for old segments, or go on without that call.
 - **What is made again after a root goes to a stand-in for each segment,** as readers look for it there. Each such job pulls from a whole side. They should be few, and tell the readers.
-- **That work is urgent, even while nothing waits for it.**
+- **A stand-in that is not urgent stays so,** even if a later job comes to wait for it. It then has half of a core.
+- An epoch still fails, and is halved, for a run that stays out of reach. It could go on without that call.
 
 ## A tenth loses power
 25 stations lost power early in a burst of 100 calls, and were ready again about 50 s later. Large calls took 228 s in the median and 299 at most, against 75 and 85. No epoch failed, and no lead changed.
@@ -65,6 +80,14 @@ and for 50 on a restarted station. On the sequencer's side, which remembered, th
 
 A partner that is appointed again in a large fleet now remembers its builders for three minutes (`TestAppoint_againKeepsTheBuildersOfFinishedEpochs`). **That has not run on real machines,** and no gain was measured.
 
-- **Another partner still starts without them,** and builders that change sides are of no use to either. New sides should wait for the copies, unless a side is crippled. Here the 25 were back before they were taken up.
+Builders that change sides are of no use to either lead, and here the 25 were back before the new sides were taken up. So there are three more rules (`TestSides`), whose gain was not measured either:
+
+- New sides wait for a large epoch's rebase.
+- Above 24 stations, sides are not judged while a large epoch is in flight or uncopied, unless one is crippled, or their unevenness has cost a minute. Holding up large calls until the copies were made would have cost 40 s.
+- Sides that wait are dropped once they are no better for the present workers.
+
+What is left:
+
+- **Another partner still starts without the builders.**
 - **A job that fetches is never given away,** as it moves.
 - **Not traced:** why the sequencer's side fetched for 25 s in the median job of the first epoch's indexes, where the partner's took 3. Nor why calls took another 60 s or more after their root.
