@@ -3,7 +3,7 @@
 # The web page's map comes from npm; without npm, everything else still builds.
 
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X tidewater/internal/base/version.build=$(VERSION)'
+BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '$(STRIP) -X tidewater/internal/base/version.build=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
 .PHONY: build web test test-page test-tools lint golden demo sim capacity campaign mutants dist clean $(PLATFORMS)
@@ -24,13 +24,12 @@ RACED    = . ./cmd/... ./test/attack ./internal/station \
            $(addprefix ./internal/station/,broadcast builder custody custody/check custody/transfer flight heartbeat homes inbox peers task)
 FLEETS   = $(addprefix ./tools/,checker fleet/... bench/...) ./internal/base/version
 THE_REST = $(filter-out $(shell go list $(E2E) $(RACED) $(FLEETS)),$(shell go list ./...))
-# The tests of atlas that start goroutines. It would take too long to race the others.
-RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
-# The tests with the most stations or records. The race detector makes them many times as costly, so they don't run
-# under it beside the others, but afterwards, two at a time. Those that are NEVER_RACED would run out of time even then.
-NEVER_RACED = CarriesLittleAtATime|GoesOnAfterARestart|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|MembersRequestsThatWait
-TOO_LARGE_TO_RACE = CarriesLittleAtATime|GoesOnAfterARestart|TestTopNodes|ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
-	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop|MembersRequestsThatWait|AChainOfManyWriters|RetireTogetherLeave|TestRepairPass|TestCollectedRoots
+# A test chooses its lane by a mark on the line above its func:
+#   //test:large   It has many stations or records, which the race detector makes many times as costly. So it runs without
+#                  the detector, and in E2E also with it, after the others and two at a time.
+#   //test:norace  It is large, and would run out of time even then.
+#   //test:race    It starts goroutines, in atlas or head. It would take too long to race their other tests.
+marked = ^($(shell grep -rhE -A1 --include='*_test.go' '^//test:($1)$$' cmd internal test | sed -n 's/^func \(Test[[:alnum:]_]*\).*/\1/p' | paste -sd'|' -))$$
 # Each raced test runs several peers, so a test for every core would starve them. With few cores, Go's default is low enough.
 AT_ONCE = $(shell [ $$(getconf _NPROCESSORS_ONLN) -gt 18 ] && [ $$(nproc 2>/dev/null || echo 32) -gt 18 ] && echo -parallel 18)
 # Go's limit is for each package, so those of E2E share that number, or else run in turn.
@@ -68,17 +67,17 @@ test-compile:
 test-race: export GORACE += clear_shadow_mmap_threshold=1073741824
 test-race:
 	@CGO_ENABLED=1 $(COMPILE) -race $(E2E) $(RACED)
-	CGO_ENABLED=1 $(FEW_COLLECTIONS) $(TEST) -race $(E2E_AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(E2E) & e2e=$$!; \
-	CGO_ENABLED=1 $(TEST) -race $(AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(RACED); others=$$?; \
+	CGO_ENABLED=1 $(FEW_COLLECTIONS) $(TEST) -race $(E2E_AT_ONCE) -skip '$(call marked,large|norace)' $(E2E) & e2e=$$!; \
+	CGO_ENABLED=1 $(TEST) -race $(AT_ONCE) -skip '$(call marked,large|norace)' $(RACED); others=$$?; \
 	wait $$e2e && exit $$others
-	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/db/atlas ./internal/db/head
-	CGO_ENABLED=1 $(TEST) -race -p 1 -parallel 2 -run '$(TOO_LARGE_TO_RACE)' -skip '$(NEVER_RACED)' $(E2E)
+	CGO_ENABLED=1 $(TEST) -race -run '$(call marked,race)' ./internal/db/atlas ./internal/db/head
+	CGO_ENABLED=1 $(TEST) -race -p 1 -parallel 2 -run '$(call marked,large)' $(E2E)
 
 # The tools' tests run the binary, so the race detector would see only the tool. The large tests, all at once, have some 19,000 files open.
 test-fleets:
 	@$(MAKE) --no-print-directory test-page
 	$(TEST) $(FLEETS)
-	$(TEST) -p 2 -parallel 4 -run '$(TOO_LARGE_TO_RACE)' $(E2E) ./test/attack
+	$(TEST) -p 2 -parallel 4 -run '$(call marked,large|norace)' $(E2E) ./test/attack
 
 test-rest:
 	@nice -n 19 $(MAKE) --no-print-directory lint
@@ -139,6 +138,9 @@ dist: $(PLATFORMS)
 .PHONY: install map
 map: web
 	@[ -f web/static/lib/leaflet.js ] || { echo "the map is missing; install npm, and try again" >&2; exit 1; }
+
+# A crash still names its functions, but a debugger needs the binary of make build.
+install $(PLATFORMS): STRIP = -s -w
 
 PREFIX ?= /usr/local
 install: map

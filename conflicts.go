@@ -24,6 +24,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/shown"
 	"tidewater/internal/store/chunk"
 )
 
@@ -126,13 +127,13 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 	if withRoot {
 		root = named.Hash.String()
 	}
-	var shown peer.ShownConflicts
+	var listed shown.Conflicts
 	write := func(key []byte, state record.State) error {
 		id := string(index.ID(key))
 		if q.ID != "" && id != q.ID || record.IsTaxon(index.ID(key)) {
 			return nil
 		} else if found = q.ID != ""; state.Crowded() {
-			err := p.writeCrowded(ctx, named.Version, Conflict{ID: id, Root: root}, out, &shown, author)
+			err := p.writeCrowded(ctx, named.Version, Conflict{ID: id, Root: root}, out, &listed, author)
 			if core.IsOffline(ctx) && errors.Is(err, op.ErrUnreachable) { // its shares are not aboard, and nothing of it is written
 				lacked, err = true, nil
 			}
@@ -140,7 +141,7 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 		}
 		for _, c := range state.Conflicts() {
 			for _, v := range c.Values {
-				shown.Add(id, c.Field, v)
+				listed.Add(id, c.Field, v)
 			}
 			c.Values = slices.CompactFunc(c.Values, areCopies)
 			conflict := newConflict(id, c, author)
@@ -179,7 +180,7 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 		return p.core.Explain(ctx, err, named.Version)
 	}
 	if !q.Unshown {
-		p.core.NoteShown(op.User(ctx), shown, named.Hash, q.Shared)
+		p.core.Shown.Note(op.User(ctx), listed, named.Hash, q.Shared)
 	}
 	return cmp.Or(out.Flush(), peer.Unseen(err, "only the conflicts of records aboard are listed"))
 }
@@ -197,7 +198,7 @@ func combined(c Conflict) json.RawMessage {
 }
 
 // writeCrowded writes the conflicts of a crowded record, whose lines may be too long to hold.
-func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conflict, out *bufio.Writer, shown *peer.ShownConflicts, author func(record.Dot) Author) error {
+func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conflict, out *bufio.Writer, listed *shown.Conflicts, author func(record.Dot) Author) error {
 	var buf bytes.Buffer
 	encoder := newEncoder(&buf)
 	write := func(prefix string, v any, cut string) error {
@@ -212,7 +213,7 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 	var current, end string // the field whose line is open, and what closes that
 	var last record.Value
 	err := p.core.DB.Views.EachConflict(ctx, version, c.ID, func(field string, v record.Value) error {
-		shown.Add(c.ID, field, v)
+		listed.Add(c.ID, field, v)
 		separator := ","
 		if end == "" || field != current {
 			if err := write(end, Conflict{ID: c.ID, Root: c.Root, Field: field, Values: []ConflictValue{}}, "]}"); err != nil {
@@ -296,7 +297,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to that root
 	}
 	p.core.NoteWrite()
-	p.core.NoteShown(op.User(ctx), peer.ResolvedConflict(r.ID, cmp.Or(r.Field, record.LatitudeField)), chunk.Hash{}, false)
+	p.core.Shown.Note(op.User(ctx), shown.Resolved(r.ID, cmp.Or(r.Field, record.LatitudeField)), chunk.Hash{}, false)
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits, Breaches: p.core.Rules.BreachesOf(ctx, w.Root.String())}, nil
 }
 
@@ -353,11 +354,11 @@ func (p *Peer) mayReplace(ctx context.Context, version history.Version, r Resolu
 	var listed []uint64
 	var wasListed, deleted, unseen bool
 	if r.Root == "" {
-		listed, wasListed = p.core.LastShown(ctx, r.ID, field)
+		listed, wasListed = p.core.Shown.Last(ctx, r.ID, field)
 	}
 	err = p.eachToResolve(ctx, version, r.ID, func(name string, v record.Value) error {
 		if deleted = deleted || name == record.DeletedField; name == field {
-			found, unseen = true, unseen || wasListed && !slices.Contains(listed, peer.ShownValueOf(field, v))
+			found, unseen = true, unseen || wasListed && !slices.Contains(listed, shown.ValueOf(field, v))
 		}
 		return nil
 	})

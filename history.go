@@ -123,12 +123,17 @@ func (p *Peer) history(ctx context.Context, id, root string) (History, error) {
 	if err != nil {
 		return History{}, p.core.ExplainIfOffline(ctx, err)
 	}
-	if !core.IsOffline(ctx) {
-		if _, err := p.core.DB.Views.Get(trees, named.Version, id); err != nil {
-			return History{}, p.core.DB.Roots.Explain(op.WithTimeout(trees, peer.MaxAside), err, named.Version)
-		}
+	var found []blame.Change
+	var truncated bool
+	if core.IsOffline(ctx) {
+		found, err = blame.HistoryAboard(ctx, p.core.DB, named.Version, id)
+	} else if _, err = p.core.DB.Views.Get(trees, named.Version, id); err != nil {
+		return History{}, p.core.DB.Roots.Explain(op.WithTimeout(trees, peer.MaxAside), err, named.Version)
+	} else {
+		var whole bool
+		found, whole, err = p.core.Blame.History(ctx, p.core.DB, named.Version, id)
+		truncated = !whole
 	}
-	found, whole, err := p.core.Blame.History(ctx, p.core.DB, named.Version, id)
 	if err == nil && len(found) == 0 {
 		err = fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
@@ -144,7 +149,6 @@ func (p *Peer) history(ctx context.Context, id, root string) (History, error) {
 		}
 	}
 	err = peer.Unseen(p.core.ExplainIfOffline(ctx, err), "earlier edits may be left out, and one whose commit is not aboard shows only the values that are")
-	truncated := !whole && !core.IsOffline(ctx)
 	if truncated && err == nil {
 		err = peer.PartialError("Older edits may be left out: the roots that lead to them were collected.")
 	}
@@ -183,10 +187,12 @@ func (p *Peer) LogWith(ctx context.Context, q LogQuery) ([]CommitInfo, error) {
 
 // selectCommits lists those of a version that a query asks for, the newest first.
 func (p *Peer) selectCommits(ctx context.Context, v history.Version, q LogQuery) (_ []core.Logged, err error) {
-	if q.Author+q.Since == "" {
+	s := blame.Selection{Aboard: core.IsOffline(ctx)}
+	if all := q.Author+q.Since == ""; all && s.Aboard {
+		return blame.LogAboard(ctx, p.core.DB, v, max(q.Limit, 0))
+	} else if all {
 		return p.core.Blame.Log(ctx, p.core.DB, v, max(q.Limit, 0))
 	}
-	var s blame.Selection
 	if q.Author != "" {
 		if s.By, err = p.core.Recognize(ctx, q.Author); err != nil {
 			return nil, err
@@ -269,7 +275,9 @@ func (p *Peer) review(ctx context.Context, since string, collected bool) (Review
 	var all []review.HandIn
 	_, rules, err := p.core.Rules.InForce(ctx)
 	if err == nil {
-		all, err = review.HandIns(ctx, p.core.DB, from.Version, head.Version, collected, rules)
+		all, err = review.HandIns(ctx, p.core.DB, review.Query{
+			Since: from.Version, To: head.Version, Rules: rules, Collected: collected, Aboard: core.IsOffline(ctx),
+		})
 	}
 	if errors.Is(err, ErrPartial) {
 		return Review{}, op.Unreachable("no station is in reach, and what has come since %s is not all aboard; review it in port", since)
@@ -346,7 +354,10 @@ func (p *Peer) diff(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, er
 		return DiffStat{}, p.core.ExplainIfOffline(ctx, err)
 	}
 	stat, out := DiffStat{Fields: map[string]int64{}}, bufio.NewWriterSize(w, peer.OutputBytes)
-	query := view.DiffQuery{From: versions[0], To: versions[1], Filter: index.Filter(q.Filter), Unjudged: map[string]Unjudged{}}
+	query := view.DiffQuery{
+		From: versions[0], To: versions[1], Filter: index.Filter(q.Filter),
+		Unjudged: map[string]Unjudged{}, Aboard: core.IsOffline(ctx),
+	}
 	err = p.core.DB.Views.Diff(ctx, query, func(d view.Difference) (err error) {
 		if q.Stat {
 			stat.add(d)

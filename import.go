@@ -147,12 +147,12 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	}
 	options := importer.Options{
 		Message: o.Message, Table: o.NamedAfter.table(), IDPrefix: o.NamedAfter.IDPrefix,
-		Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun,
+		Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun, Ask: o.Ask, Founded: p.core.Rosters.Roster().Founded(),
 	}
 	if !p.core.IsStation() {
 		options.Newest = p.core.NewestRoot
 	}
-	w, err := p.core.Importer.Import(askIf(ctx, o.Ask), records, options)
+	w, err := p.core.Importer.Import(ctx, records, options)
 	if err != nil {
 		return ImportResult{}, err
 	}

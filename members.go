@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/unjudged"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/peer/roster"
 )
 
 // This file says who belongs to the atlas.
@@ -117,5 +118,5 @@ const CopiesBySize = member.CopiesBySize
 
 // SetCopies implements DB.
 func (p *Peer) SetCopies(ctx context.Context, copies int) error {
-	return p.core.SetCopies(ctx, copies)
+	return roster.SetCopies(ctx, p.core.Exchange, copies)
 }

@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/store/chunk"
 )
 
@@ -50,8 +51,8 @@ func (o Options) forCore() peer.Options {
 	}
 	return peer.Options{
 		Log: o.Log, Disk: o.disk, Now: now,
-		Limits:   peer.Limits{CacheBytes: o.CacheBytes, Retention: o.Retention},
-		Defaults: peer.Limits{CacheBytes: DefaultCacheBytes, Retention: DefaultRetention},
+		Limits:   upkeep.Limits{CacheBytes: o.CacheBytes, Retention: o.Retention},
+		Defaults: upkeep.Limits{CacheBytes: DefaultCacheBytes, Retention: DefaultRetention},
 	}
 }
 

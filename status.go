@@ -103,10 +103,12 @@ func (p *Peer) AwaitCaughtUp(ctx context.Context) error { return p.core.AwaitHea
 func (p *Peer) OwnStatus(ctx context.Context) (Status, error) {
 	p.core.EndIdling(ctx)
 	p.core.CheckLink()
-	return p.status(ctx, false)
+	st, err := p.status(ctx, false)
+	st.AllCopies = false
+	return st, err
 }
 
-// status is Status without any use of a boat's link.
+// status is Status without any use of a boat's link. Unless it asks the stations, AllCopies is only what they last said.
 func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 	p.core.WorkingStation().EndRest(ctx)
 	holdings, stranded := recovery.Stranded(ctx, p.core.DB)
@@ -187,7 +189,7 @@ func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 	st.Sequencer, st.Coordinator = shore.Sequencer.String(), shore.Sequencer.String()
 	st.Segments, st.Unsettled = shore.Segments, shore.Unsettled
 	st.CheckpointLag = shore.Lag.Round(time.Millisecond).Seconds()
-	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, askStations && shore.AllWhole, append(st.Waiting, shore.Waiting...)
+	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
 	return st, nil
 }
 
@@ -250,7 +252,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	c.disk(m)
 	ctx, cancel := context.WithTimeout(op.WithTimeout(c.core.Ctx, time.Second), 5*time.Second)
 	defer cancel()
-	st, err := c.status(ctx, true)
+	st, err := c.status(ctx, false)
 	if m.flag("status_ok", "Whether the peer could work out its status.", err == nil); err != nil {
 		return
 	}
@@ -260,7 +262,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	m.flag("online", "Whether the peer is in touch with a station.", st.Online)
 	s := c.core.WorkingStation()
 	if s == nil {
-		m.gauge("neighbours", "Boats on the local networks that this one shares with.", int64(c.core.Exchange.Sharers()))
+		m.gauge("neighbours", "Boats on the local networks that this one shares with.", int64(c.core.Exchange.Harbour.Sharers()))
 		return
 	}
 	var up int64
@@ -277,7 +279,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	m.flag("custody_whole", "Whether this station holds all its share.", st.Replicated)
 	m.flag("custody_lacking", "Whether it has tried to fetch its share, and failed.", s.Custody().Problem() != nil)
 	m.send("checkpoint_lag_seconds", "Age of the oldest root that is not yet copied.", prometheus.GaugeValue, st.CheckpointLag)
-	m.flag("all_copies", "Whether all stations are up and hold their shares.", st.AllCopies)
+	m.flag("all_copies", "Whether all stations are up and hold their shares, by their last heartbeats. Only status proves it.", st.AllCopies)
 	m.flag("coordinator", "Whether this station takes itself to be the sequencer.", st.Coordinator == st.Peer)
 	s.Metrics(to)
 }
@@ -295,7 +297,7 @@ func (c peerCollector) traffic(m meter) {
 }
 
 func (c peerCollector) disk(m meter) {
-	st, u := c.core.Store.Stats(), &c.core.Upkeep
+	st, u := c.core.Store.Stats(), c.core.Upkeep
 	m.gauge("disk_bytes", "Size of the store.", st.Bytes)
 	m.flag("disk_full", "Whether writes are refused for lack of space.", c.core.Store.Room() != nil)
 	m.counter("store_read_bytes", "Bytes of chunks read.", float64(st.BytesRead))

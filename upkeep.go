@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
+	"tidewater/internal/peer"
 	"tidewater/internal/station"
 	"tidewater/internal/store/chunk"
 )
@@ -19,22 +20,22 @@ import (
 
 // Tag implements DB.
 func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
-	return p.core.Tag(ctx, name, root)
+	return p.core.Tags.Tag(ctx, name, root)
 }
 
 // Untag implements DB.
 func (p *Peer) Untag(ctx context.Context, name string) error {
-	return p.core.Untag(ctx, name)
+	return p.core.Tags.Untag(ctx, name)
 }
 
 // ShareTag implements DB.
 func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) {
-	return p.core.ShareTag(ctx, name, root)
+	return p.core.Tags.ShareTag(ctx, name, root)
 }
 
 // UnshareTag implements DB.
 func (p *Peer) UnshareTag(ctx context.Context, name string) error {
-	return p.core.UnshareTag(ctx, name)
+	return p.core.Tags.UnshareTag(ctx, name)
 }
 
 // CollectResult describes a collection.
@@ -45,7 +46,7 @@ type CollectResult struct {
 
 // Collect implements DB.
 func (p *Peer) Collect(ctx context.Context) (CollectResult, error) {
-	result, err := p.core.Collect(ctx)
+	result, err := p.core.Upkeep.Collect(ctx)
 	return CollectResult(result), err
 }
 
@@ -81,7 +82,8 @@ func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (Verify
 		return VerifyResult{}, err
 	}
 	report, err := p.core.DB.Roots.Verify(ctx, named.Version, checks...)
-	if !errors.Is(err, exchange.ErrCheckStalled) { // which leaves no time to ask why
+	// A station that has fallen silent, or was late to say what is wrong, has used up the time for asking why.
+	if !errors.Is(err, exchange.ErrCheckStalled) && op.Read(ctx).Left()+peer.MaxAside > 0 {
 		err = p.core.Explain(ctx, err, named.Version)
 	}
 	return VerifyResult{
@@ -182,7 +184,7 @@ func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairRe
 		err = p.core.RegainHead(ctx)
 	}
 	if err == nil {
-		err = p.core.RepairOwn(ctx)
+		err = p.core.Upkeep.RepairOwn(ctx)
 	}
 	err = cmp.Or(err, strayErr)
 	result.Whole = err == nil

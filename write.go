@@ -69,7 +69,7 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 	var w rescue.Result
 	var err error
 	bases := p.core.DB.Head().Bases
-	switch ctx = askIf(ctx, o.Ask); {
+	switch {
 	case o.Add && o.Parent != "":
 		err = op.BadInput("a record is added on the head, so give no parent")
 	case o.Add:
@@ -93,7 +93,7 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 }
 
 func (p *Peer) rescueOptions(o CommitOptions) rescue.Options {
-	options := rescue.Options{Parent: o.Parent, Message: o.Message, Revoked: p.revokedMembers}
+	options := rescue.Options{Parent: o.Parent, Message: o.Message, Ask: o.Ask, Revoked: p.revokedMembers}
 	if p.core.WorkingStation() == nil && !p.core.IsOnlyStation() {
 		options.Newest = p.core.NewestRoot
 	}
@@ -110,13 +110,6 @@ func (p *Peer) revokedMembers(ctx context.Context) map[[32]byte]bool {
 		revoked[c.Member.ID] = roster.Revoked(c.Member)
 	}
 	return revoked
-}
-
-func askIf(ctx context.Context, ask bool) context.Context {
-	if ask {
-		return atlas.AskFirst(ctx)
-	}
-	return ctx
 }
 
 // newEncoder writes JSON that leaves values as they went in.
@@ -251,14 +244,14 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 		return CorrectionResult{}, op.BadInput("the filter's list %s is empty, so nothing was changed; "+
 			"leave it nil if it is to be no condition", name)
 	}
-	options := bulk.Options{Parent: s.Parent, Message: s.Message, DryRun: s.DryRun}
+	options := bulk.Options{Parent: s.Parent, Message: s.Message, DryRun: s.DryRun, Ask: s.Ask}
 	ctx = p.forSearch(op.Begin(ctx), s.Filter)
 	notes, err := p.checkFilterAt(ctx, s.Parent, s.Filter)
 	if err != nil {
 		return CorrectionResult{}, err
 	}
 	stale := p.stale(options.Parent)
-	done, err := run(askIf(ctx, s.Ask), index.Filter(s.Filter), options)
+	done, err := run(ctx, index.Filter(s.Filter), options)
 	done.Unjudged = append(notes, done.Unjudged...)
 	result, err := p.corrected(ctx, options, stale, done, err)
 	return result, offerAboard(err, s.Filter)
@@ -320,6 +313,7 @@ type RevertResult struct {
 	// Ended is always 0, as a revert brings back the conflicts that a commit had ended.
 	Ended int `json:"ended,omitempty"`
 	// Unjudged tells of the events that it has brought records back to, and whose records now give them different parents.
+	// It also counts an earlier version's rows that were undone at sea.
 	Unjudged []Unjudged `json:"unjudged,omitempty"`
 }
 
@@ -403,6 +397,8 @@ func (p *Peer) reverted(ctx context.Context, done revert.Result) RevertResult {
 		check := p.searchCheck(ctx, named.Version, Filter{}, nil)
 		result.Unjudged = splits.Notes(p.core.DB.Views.SplitsOf(fetch.ForTrees(ctx), check, done.Regained))
 	}
+	result.Unjudged = append(result.Unjudged, done.OldRows.Notes("old_rows", "row", "of an earlier version's import may have lain over "+
+		"other records, which are out of reach and may change too; after the next sync, `tidewater history ID` shows any")...)
 	return result
 }
 

@@ -52,5 +52,34 @@ Its `httpfs` sends a `HEAD`, and then asks for ranges. Each of those made the wh
 The answer of a `HEAD` is now held, and ranges are cut from it. A range that follows no `HEAD` still gets a whole answer, or a resumed download could join
 two roots' bytes.
 
-**DuckDB itself was not timed against this.** The build at hand refuses its own `httpfs`, which is unsigned. The requests were read from that extension's source, and
+**DuckDB's `httpfs` was not timed against this.** The build at hand refuses its own `httpfs`, which is unsigned. The requests were read from that extension's source, and
 `TestRangesAfterAHeadAreOfOneAnswer` makes them, and sees one query.
+
+**One `HEAD` was a wrong guess.** DuckDB 1.5.1 for Python can also read through `fsspec`, with no extension, once that has been given the `modified` method that its HTTP side lacks. For one `CREATE TABLE … AS FROM read_parquet(…)`
+it sent a `GET`, 17 `HEAD`s and three ranges, and each `HEAD` made the answer again. Now a `HEAD` asks for the query's first record. If the root is the held answer's, so is the answer.
+One that is of what is aboard, may be a part, or has something unjudged is made anew, as its root doesn't decide it.
+
+302,000 generated records, 22.6 MB of GeoParquet, on two shared cores with the machine's load at 50 to 80. The last two builds ran alternately, and all their tables had every record.
+
+| Build | One download, s | DuckDB through `fsspec`, s |
+|---|---|---|
+| `d3ab02e9` | 2.4, 2.2, 3.9 | Fails, for want of ranges |
+| Ranges of a held answer | 2.8, 2.0, 2.2 | 25.0, 32.0, 51.5 |
+| `HEAD`s share it too | 1.9, 2.3, 3.3 | 4.0, 2.8, 5.2 |
+
+To share it for some seconds without asking would be simpler, but a program that commits and then reads would miss its own write.
+
+## A second look
+Three alternate runs on four cores, at a load of 60, as CPU seconds. The answers had the same checksums.
+
+| | Before | After |
+|---|---|---|
+| Two sums by year | 2.34, 2.22, 1.82 | 1.84, 1.79, 1.59 |
+| A mean by species and year | 4.41, 5.06, 4.11 | 4.25, 3.89, 4.14 |
+| A count by species and year | 1.88, 1.96, 1.73 | 1.92, 1.78, 1.96 |
+| The first count by a field with no index | 0.88, 0.96, 0.79 | 0.89, 0.92, 0.78 |
+
+A field is now found without cutting each one before it, and sums that fit a word are added in one. Those had 17% and 6% of the first row's profile, and were
+not timed apart. **Both targets for counts are still missed.** Reading and unpacking the leaves takes 0.5 s of each, which is more than the whole of the second
+target. A quarter of the first is the dictionaries, and most of that is waiting for memory, 32 lookups at a time.
+At `c4d6f2a8`, the first row took 1.4 to 1.7 s and the third 1.6 to 1.9 at a load of 70. At a load of 450 they took 2.2 to 3.0, and 3.2 to 3.5.

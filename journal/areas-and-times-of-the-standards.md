@@ -33,3 +33,16 @@ A feature is found by its id under either, so links survive.
 
 Tests changed with that: those that let GDAL read every layer now name one, and fixtures that had no position, and were not about that, got one. A record dated
 2020-05-02 now matches an instant within that day, where a test had expected no match.
+
+## Four departures from version 1.0.1
+A reading of the requirements found four. The landing page now links to a definition in HTML (`oas-definition-1`), a `limit` of any size is the maximum (`fc-limit-response-1`),
+and a box with a height that is no number, or a latitude beyond a pole, is refused (`query-param-invalid`). GDAL 3.6 clamps its own box first. A longitude beyond ±180 still wraps, as the manual has promised.
+
+**One stays.** `sfc-md-success` has a collection's own page repeat the links that `/collections` gave it, and ours differ in `view`. That name is what keeps GDAL from reading pages
+under a schema that it guessed, or one of another root, and so dropping fields in silence. It works because no two openings share one.
+
+| Option | Why not |
+|---|---|
+| Name a view by its root and filter, or keep a name until it is used | Two clients then share it. One's schema lets the other's pages through, although its own request for that had failed |
+| Repeat the last list's links beside new ones | A client may take its schema from one pair, and its pages from the other |
+| No view in `/collections` | That is where GDAL takes its links from |

@@ -837,3 +837,62 @@ Each was read against the commit before it. **Three were looser,** and are mende
 | `TestRootlessSheet_AtSeaUndoesNoRow` | **No.** Its sheet lost the two cells that differ from first values, whose outcome had changed, so nothing said what becomes of those. A second sheet now has them, and all values of each conflict are checked |
 | The model's pin of a revert's null | Yes. The comparison is still exact, and editcheck, which doesn't use the model, has the history that needs it |
 | The filler of `TestWithNoByteFree_ABoatListsHandsOverAndFreesItself` | Yes. Only the way to make room before the last `verify` has changed, and every command before it still meets a full disk |
+
+## The last reading after d3ab02e9
+The reader wrote none of these changes. **Four were looser, and are put right. One is looser and stays so.** The reader's own changes only bring back or add checks.
+The simulator's figures are of `e38d891b`.
+
+| Test | As strict as before? |
+|---|---|
+| `bench scale`'s waits for copies | **No, and put right.** A wait after a burst, or the last one, that ran out was only a mark. It fails the run again. It still takes no time from the next measurement |
+| `TestCongestion_redoingDoesNotFeedItself` | **No, and put right as far as can be.** Its limit of 1.1 for each of two seeds became 1.05 for the sum of four. The old limit is back beside the new, and **seed 0 misses it,** at 1.101. Over 20 seeds, benching made a backlog take 0.92 to 1.14 times as long, and 1.03 on average. Two were over 1.1. That is a known issue now, with its own test |
+| `TestRescue_ThatDoesNotTellOfCarriedCommits…` | **No, and put right.** It took the wanted records from the station after the rescue, so a rescue that lost the current member's would have passed. It checks for that again |
+| `TestAPI`, deleted | **No, and put right.** Two of its three subjects are gone, as the changelog says. The third is back as `TestOptionsAreComparable` |
+| `TestATransferGoesOnAfterARestart`, 40 kB more for many records | **No, and left so.** Three more runs cost 8.7, 9.9 and 11.0% more than in one piece, so the product misses the tenth about as often as it meets it. The first cut loses what the boat had yet to save. The other two cases cost 4.4 to 6.7%, and get nothing |
+| The 1,000 bytes for each connection in those tests | Yes. They were there from the first, and the target leaves handshakes aside. With them, a link that carries 20 kB at a time costs 3.2 to 7.6% more |
+| `TestAnUploadOnAThinLinkOutlastsAShortTimeout` | Stricter: the known bug's very steps must succeed |
+| `TestNewSequencer_keepsNearToTheSides` | It is new, so nothing was loosened. But **its limit describes one seed.** Over 24 seeds, 0 to 24 of 120 stations changed sides, and five seeds were over its 15. It tells inherited sides from new ones, where 79 moved, and shows no bound |
+| `TestLostBuilder_failsNoEpoch` | Unchanged, but **it passes by its dice.** It was run with three other sets of seeds, and two failed. None of those 10,368 losses failed an epoch, but after three a call took over the test's minute (below) |
+| `falserows_test.go`, `uncopied_test.go` | Stricter, as the readings above found |
+| `follow_test.go` | Yes. The 60 mangled orders may now go to several fleets, so no one sequencer need get them all. Each fleet must recover |
+| `leftbehind_test.go`, and `TestSmallRuns` of `tools/bench` | Their subjects are gone: the stations' signed lists, and five benchmarks |
+| `datum_test.go`, `splits_test.go`, `confirm_test.go` | They pin new rules as exactly as the old. Each now wants a refusal, a warning or a wait in a case that used to be answered, as the readings above say |
+| `replay_test.go`, `newrecords_test.go` | Harsher, and stricter |
+| The tests of tags, conflicts and timeouts in `test/e2e`, and the lanes' marks | Yes. Only names have changed |
+
+**One of those losses was traced:** station 5's at 21 s, with the seed 21,000,000,019. It was on the smaller side, of four with the sequencer. Two stations then built nearly all of that side's documents,
+and the sequencer alone half of its indexes. So that side ended 38 s after the other, and two calls came 2.5 s after the test's minute. Nothing was built wrongly or lost.
+That is one more of [the faults that two sides make dearer](two-sides.md#faults-that-are-dearer), and a change to the machines will more often than not bring such a case into the test's own seeds.
+
+## A second reading, and a try of the last fixes
+The reader wrote none of the last reading's changes, nor those from `fb59e383` to `82290673`. **No test in the repository became looser in them.**
+
+| Test | As strict as before? |
+|---|---|
+| `bench scale`'s waits, the rescue's test, `TestOptionsAreComparable` | Yes. Each wait ends as it did before it was loosened, and the others only add checks |
+| `TestCongestion_redoingDoesNotFeedItself` | Stricter than the sum alone, but **not as strict as at first.** Seed 0's miss is only logged, so nothing but the sum bounds it. The known issues say so |
+| The lanes' marks | Yes. A script compared each test's mark with the old lists, and all have the same lanes |
+| Two known bugs that became ordinary tests, and `syncAndCount` | Yes. The fork has the same history, the species has more names, and the count runs as a user's sync now does |
+| The known bug of a row that is doubled at sea | Yes. Its check of the warning is now a test of its own, with the exact count |
+| `TestSortedPage_HoldsNoWholeRecords` | Stricter. The limit is the same, an import's edits can no longer hide a page, and the rows are weighed too |
+| `TestRevertAtSea…` and `undoes` | Yes. The lists are still compared exactly, and the count is the same for every list that it had |
+| `TestDebianScripts`, `TestSmallRuns` | The first wants the same calls. The second went with its five benchmarks |
+| The script for a boat of protocol 1 | Yes. It also takes exit 2 for a refusal, but only with "token is damaged" |
+| The script for repeated transfers | Stricter in outcome, as the sync must succeed, and **looser in time:** 240 s for 110. The upload takes 118 s, so one that sent everything twice might pass |
+| The rest | Yes. Only names have changed |
+
+These were tried on the real programs, but for the forks.
+
+| What | Outcome |
+|---|---|
+| 710 publications from a boat, between random puts, moves, deletes, imports at sea, reverts and another boat's edits | Each equalled a fresh one. None of 1,888 secrets was in a public folder, its log, its credits or its latest roots. With no pending record taken for a mate, two of two runs differed within 14 publications |
+| Odd names in `query`, `summary`, `checklist`, `update` and `delete`: cold, kept, at sea and upgraded | Whole, or with the warning, **but for a kept name with an accent** (below) |
+| 38 killed syncs | One lost its conflict. That fits [the gap after the note is deleted](bugs/two-last-short-answers.md), so a kill can hit it |
+| HTTP lists at sea and with the station killed, `at_least` from eight clients at once, and 336 `HEAD`s between changes | Each list was whole, marked or a 503. One client wrote. No answer was old |
+| An archive's uncounted headings | **`dwc:scientificName` or `Scientific Name` still made a record,** and no longer do in a first row. Two cases of the test passed without the rule, and now fail. One heading alone is still taken for a record |
+| 120 histories that rescue and revert on a fork | All agree with the model |
+
+**A kept name with an accent.** `d3ab02e9` kept only the name's own bytes, and a search now also reads its form with loose accents. After an upgrade at sea that leaf is not aboard, so the search exits 3.
+`--aboard` answers, and a sync ends it. No filter selects only the old keys, and what a filter selects can change only with the protocol.
+
+The scenario `stalling` of `intake` expects one more `dial a`, since [a station hangs up on a deposed leader](bugs/a-deposed-sequencer-leads-alone.md). A second reader found it as strict: it still pins every action, and the others are unchanged.

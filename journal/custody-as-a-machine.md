@@ -53,6 +53,8 @@ so joining them would have saved about ten lines.
 
 In the second, over 72 seeds, large calls took 7.0 s more on average before, and 9.6 with the patch. That may be more than chance, and was not traced.
 
+Tried again on `312688d4`, the first still fails, with 13 of 101. The moved dice also showed [a bug of the election](bugs/a-deposed-sequencer-leads-alone.md).
+
 The real station is not ready while it has not caught up, as after a change of roster. When the simulator did likewise, the sides were drawn again and again in those seconds, and twice as many small jobs
 had to fetch their segments. The patch leaves that out, as the rewrite did.
 

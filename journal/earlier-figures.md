@@ -10,6 +10,43 @@ comparisons between builds, and the runs of designs that were replaced, as they 
 | `a6994b8` | Settles in [epochs](epochs.md), and still makes every copy while the boat waits |
 | `ae81499`, "now" below | Epochs, with [copies in the background](background-copies.md) |
 
+## The runs behind the latest bursts
+    bench portcall --binary BUILD --case burst --small 10
+
+The builds took turns, alone on 32 cores. Every answer was right. [The runs of `6fd92925`](#a-burst) are below.
+
+| | `d3ab02e9` | `312688d4` | Ratio of medians |
+|---|---|---|---|
+| The slowest call, s | 30.3, 30.1, 30.1 | 23.5, 23.2, 25.1 | 0.78 |
+| The median call, s | 29.6, 27.6, 23.8 | 19.8, 22.3, 22.7 | 0.81 |
+| The slowest small call, s | 4.05, 3.81, 4.55 | 2.95, 3.48, 3.68 | 0.86 |
+| Station CPU until the root, s | 166, 134, 168 | 128, 122, 126 | 0.76 |
+| Station CPU in all, s | 224, 190, 222 | 170, 161, 173 | 0.77 |
+| Between stations, MB | 1,871, 1,880, 1,972 | 1,919, 1,990, 1,969 | 1.05 |
+| Written, MB | 4,193, 4,086, 4,186 | 4,023, 4,010, 4,096 | 0.96 |
+| Disk at rest, MB | 14,519, 14,308, 14,801 | 15,243, 15,010, 15,532 | 1.05 |
+| A boat's peak, MiB | 400, 391, 399 | 299, 293, 309 | 0.75 |
+
+| Against [the baseline](baseline.md) | `a1ae6b8` | `312688d4` | Ratio of medians |
+|---|---|---|---|
+| The slowest call, s | 55.0, 49.1, 47.5 | 25.0, 23.5, 23.8 | 0.48 |
+| The median call, s | 54.0, 48.0, 45.7 | 23.6, 22.1, 22.7 | 0.47 |
+| The slowest small call, s | 8.65, 9.45, 8.49 | 3.17, 3.30, 3.23 | 0.37 |
+| Station CPU until the root, s | 241, 186, 192 | 132, 119, 119 | 0.62 |
+| Station CPU in all, s | 255, 200, 206 | 187, 175, 170 | 0.85 |
+| Between stations, MB | 4,341, 4,325, 4,331 | 1,922, 1,936, 1,885 | 0.44 |
+| A boat's MB down | 11.6, 11.7, 11.6 | 12.6, 12.6, 12.6 | 1.09 |
+| A boat's peak, MiB | 352, 361, 401 | 309, 310, 347 | 0.86 |
+
+| `--case burst-sparse`, in turns | `d3ab02e9` | `e38d891b` | Ratio of medians |
+|---|---|---|---|
+| The slowest call, s | 9.47, 8.79, 7.02 | 7.11, 8.62, 9.31 | 0.98 |
+| Station CPU until the root, s | 23.3, 21.4, 21.9 | 21.5, 21.9, 22.5 | 1.00 |
+| Station CPU in all, s | 39.3, 35.8, 37.5 | 30.1, 31.6, 31.3 | 0.83 |
+| Between stations, MB | 108, 107, 108 | 169, 149, 148 | 1.38 |
+| Written, MB | 349, 319, 330 | 392, 362, 387 | 1.17 |
+| A station's peak, MiB | 555, 562, 555 | 522, 558, 497 | 0.94 |
+
 ## Bursts between `5e6d719c` and `7666d2a8`
     bench portcall --binary BUILD --case burst --small 10
 

@@ -72,7 +72,7 @@ JSON is never changed, and a table may show nothing, so the flaw for 0,0 now cov
 
 ## Accents
 Made ids are in NFC. A line carries the id that earlier builds may have made: of its bytes, or else of its data set's name in NFD. The row keeps
-that if the ledger has it, or if the atlas has some row of the file only under such an id. At sea another member's loose records can't be seen, and double as before.
+that if the ledger has it, or if the atlas has some row of the file only under such an id. At sea another member's loose records can't be seen, so they double, [with a warning](bugs/two-last-short-answers.md).
 
 ## The statistic that looks like a row
 [The proof](ambiguous-sheets.md#lines-of-statistics) holds: `Miðgildi 7` and `Síld 7` under 4, 7 and 12 differ only in a word. It is stronger than it says. If the last count is any

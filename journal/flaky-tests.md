@@ -125,6 +125,18 @@ With 8 or 32 copies at once on eight busy cores, each passed 32 times of 32, and
 in 2 runs, and in none of those 17. They were the right ones: in the others the station had not yet settled the import, so the test would have gone on "failing" after a fix.
 It now waits for that root, and expects the conflict of `n` without that of `sex`: 100 of 100.
 
+## A sorted page that seemed to hold 41 MB
+`TestSortedPage_HoldsNoWholeRecords` failed once in its package, and passed alone. The first guess was that it weighed parallel tests too, but it is not parallel. A profile showed the station's own
+`LotWriter`: it holds the 40 MB of the test's import for 1.05 to 1.17 s after that has returned. If it let go between the sorted page and the plain one after it, their difference was the whole page.
+The test now waits for that, and its sizes and limit are the same. It also weighs the sorted rows: it used to pass with rows that each pinned their whole record, as those are garbage before the first byte is sent.
+
+## Two set-ups that raced on a busy machine
+**`TestAnUploadGoesOnAtAnotherStation`** waited in vain for the start to be passed on. With six raced copies on each two cores, 4 of 24 processes failed within four runs, and each time the first station had no part either.
+The gate passes its 210 kB at once, so the link can break before a starved station has begun to read the block. What it had only buffered is then sent again. The gate now holds the cut until the station has begun to read. There is still one try, with the same checks.
+Under that load, 96 runs of 96 then passed. Our first repair tried a new boat if nothing was kept. A second reader found that looser, as it would miss a station that loses a start now and then, and proposed this one.
+
+**The page's test of the keyboard** pressed Enter on *Edit* without waiting for the record to open. The browser's driver doesn't wait for a hidden button, so we take it that the key went to the row again. It now waits for the record. That was read from the code, and not reproduced.
+
 ## Not explained, as of folder 10
 | Test | How often | What is known |
 |---|---|---|

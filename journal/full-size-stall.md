@@ -22,7 +22,7 @@ This is traced from the logs and final counters of 225 stations. No machine kept
 So two minutes went in waiting for nine stations, one in building half an epoch again, and one more on the side that was redoing sealed work. That this work caused the last is inferred.
 The sequencer and the partner stayed, nobody was deposed, and no station but those was benched meanwhile.
 
-## Why the nine did not answer is not known
+## Why the nine did not answer
 Seven of them have counters. Each served 1,100 to 1,800 bulk walks, for 26,000 to 35,000 s in all. The eighth busiest spent 1,100 s on them, and the median station 36.
 Yet they used little more CPU than others, and sent about as many bytes. They could not open connections, and one heard of its own benching 71 s late.
 
@@ -31,10 +31,10 @@ Yet they used little more CPU than others, and sent about as many bytes. They co
 | **Benching passed along their groups.** A benched station's work goes to those that share its segments, and all stand-ins fetch from those | They fell one after another, over a minute. Seven runs had no copy elsewhere, so some share groups. Each of the four sites had two or three of the nine, as two whole groups would. Two had parts of an earlier one's shares | The second to fall had no part of the first one's. They sent few bytes for stations that were swamped |
 | **Their machines' network failed,** as on one host, and the walks only piled up | The few bytes, and the failed connections | Nine by chance would seldom hold all copies of seven runs |
 
-The whole roster was not kept, so their groups could not be worked out. The next run should keep it, and each machine's counters.
+Their groups were worked out later, from the sequencer's status. **Four of the nine were one whole group, and three more shared another.** That is no chance among 120 groups, so the first guess stands. Why the first of each fell is not known.
 
 ## What was changed
-**This has not run on real machines,** and the simulator, whose streams don't slow each other, can't show the stall.
+The simulator, whose streams don't slow each other, can't show the stall. [A later run](after-the-full-size.md#what-each-change-did) had all these changes, and no such stall.
 
 | Change | Test |
 |---|---|
@@ -43,7 +43,7 @@ The whole roster was not kept, so their groups could not be worked out. The next
 **Tried, and taken back:** a sealed share was made again only if a benched station of the other side shared a group with its owner ([patch](trials/own-twin.patch)). Among 250 simulated stations, a lost site then cost
 19.9 s at one moment, in place of 9.2. Presumably both builders of some segment were there, and were no custodians.
 
-Three more changes followed. They too have run only on one machine.
+Three more changes followed.
 
 | Change | Test |
 |---|---|
@@ -78,9 +78,9 @@ The first was measured in one process, on six busy cores. Sixty stations each as
 **An appointment made the partner forget who had built the new segments.** Its side's jobs therefore went to custodians that had no copies yet. In the last call's indexes, its median job fetched for 20 s,
 and for 50 on a restarted station. On the sequencer's side, which remembered, those were 1.4 and 4.9. So that cost most calls about 57 s, and the last 140.
 
-A partner that is appointed again in a large fleet now remembers its builders for three minutes (`TestAppoint_againKeepsTheBuildersOfFinishedEpochs`). **That has not run on real machines,** and no gain was measured.
+A partner that is appointed again in a large fleet now remembers its builders for three minutes (`TestAppoint_againKeepsTheBuildersOfFinishedEpochs`).
 
-Builders that change sides are of no use to either lead, and here the 25 were back before the new sides were taken up. So there are three more rules (`TestSides`), whose gain was not measured either:
+Builders that change sides are of no use to either lead, and here the 25 were back before the new sides were taken up. So there are three more rules (`TestSides`):
 
 - New sides wait for a large epoch's rebase.
 - Above 24 stations, sides are not judged while a large epoch is in flight or uncopied, unless one is crippled, or their unevenness has cost a minute. Holding up large calls until the copies were made would have cost 40 s.
@@ -90,4 +90,4 @@ What is left:
 
 - **Another partner still starts without the builders.**
 - **A job that fetches is never given away,** as it moves.
-- **Not traced:** why the sequencer's side fetched for 25 s in the median job of the first epoch's indexes, where the partner's took 3. Nor why calls took another 60 s or more after their root.
+- The sequencer's side fetched for 25 s in the median job of the first epoch's indexes, where the partner's took 3. [Two groups had lost that side.](lent-custodians.md)

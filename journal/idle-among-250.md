@@ -1,7 +1,7 @@
 # An idle sequencer, and a lone call, among 250
 
 **The targets** are 5% of a core and 250 MB for an idle sequencer of 250 stations, and 0.4 s of the fleet's CPU for a lone call of ten edits.
-**Only the memory is met.** This entry says where the rest goes. Nothing was changed.
+**Only the memory is met.** This entry says where the rest goes. Nothing was changed then; [one beat](one-beat.md) came later.
 
 The fleets ran on one machine whose cores were 83 to 88% busy with other work, which inflates CPU times. Each figure is of one run.
 

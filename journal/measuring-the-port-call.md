@@ -62,3 +62,19 @@ Under `bench busy`, that build settled 36 calls a minute, and its folders passed
 settled 26 a minute. With half the records, three new stations took the worst call from 10.6 s to 17.9, and `retire` took 85 s.
 
 The checker's first runs with slow faults found that [a sequencer on a thin link holds up all calls](bugs/a-sequencer-on-a-thin-link.md).
+
+## Five small benchmarks are gone
+Each was written for one decision, and had a fleet, flags and a table of its own: 1,130 lines in all. No target that is
+still open and no figure of the manual needs them. They are last in `d5c9b445`, for whoever repeats an entry's figures.
+
+| Was | Now | No longer measured |
+|---|---|---|
+| `steadyload`, and `busy`'s steady phases | `portcall --case steady`, or any `--sustain` with `--retention` | Rewriting the same records for ever; a collection's CPU as roots pile up |
+| `busy`'s `grow`, `retire` and `flood` | `aged` times a new station and a retirement | Those under load, and a flood of `--no-wait` |
+| `upkeepcost` | `portcall --case upkeep`, and the phases `idle` and `lone` of `scale` | The CPU of `status` and of `verify` |
+| `loaddisk` | The load's line in `portcall`'s report, and the phase `load` of `scale` | The peak of the disks during a load, and the fullest station's share |
+| `corebench import` | `fleet gen records` into `tidewater import -`, under `time` | The folder's peak |
+| `corebench merge`, `series`, `commits` | `sidebyside`, `portcall --waves` and `portcall --one-record` | Chunks read and written by a merge in one process |
+
+`aged` stays a command. It shares no step with a port call or with `scale`'s phases: it grows its history by its own
+model, and compares fleets. As a case it would only have had another name.

@@ -51,3 +51,14 @@ With two of five stations paused, a count took 9.1 s each time, and then 6.1 s. 
 
 A `sync --timeout 3s` at stations that had just been restored ended after 6.2 s, and the next, with `8s`, after 8.5 s.
 The first probably waited for them to catch up, and then made its upload, which is progress. That was not traced.
+
+## Traced again
+Seven recorded runs of `core`, on four busy cores, logged each command's clock. Of about 600 calls that were timed against
+their timeout, 25 were late when counted from their start. **Each ended within its timeout and 1.5 s of its last renewal.**
+
+Reads and checks had been renewed by new nodes, statements or segments. Nine were syncs, of which seven had last been renewed
+by `Working`. In the three whose notices were logged, none was marked doubtful, so `doubtedNotices` played no part. Mostly the
+notices came one to three at a time, 1.5 to 2.5 s apart, while stations were paused.
+
+Nothing was changed. A boat could demand that settling go on without a pause, but a sound epoch on busy stations pauses too, and
+its calls would then exit 3. Only the sequencer can tell the two apart, so its notices must name what is finished.

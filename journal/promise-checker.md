@@ -1842,3 +1842,78 @@ The recorder counted 87 that came over 2 s after their timeouts, in runs that lo
 
 `TestADamagedPartIsSentAgain` waited for ever in 5 runs of 16 on a busy machine. If the link broke before the station had begun to read, no part was kept, and the set-up tried again at a gate that stayed shut.
 Each try ended within its timeout. The set-up now breaks the link again, and the checks are the same. It passed 60 times of 60.
+
+## The last check of the two sides
+Whoever made this check wrote none of the stations' code. The build is `312688d4` unless it says otherwise. **No commit was lost, no record was wrong, and no stale root was called fresh.**
+One command was wrongly refused, which is fixed. Two fleets of 30 stopped settling on an overloaded machine, and those two runs could not be judged for losses.
+The first quarter of an hour had a load of 400 to 600 on 16 cores, from running too much at once. It then fell from 300 to 50.
+
+### The recorder's other profiles
+They no longer predicted contested reverts, sheets, or edits of pending rows, and left such records unjudged. The model now has named rows, scopes and the conflicts of sheets.
+
+| Option | Why not, or why |
+|---|---|
+| Predict every revert's edits | Those depend on what was aboard. It would be the product's rule again, and no check of it |
+| **Read such an edit's bytes, and judge what it does** | Chosen. A scratch build prints them in `history`. The model merges them as any edit. A revert must take back or list each change, and erase nobody else's value. A sheet must spare another member's correction |
+
+A build whose reverts erase concurrent edits, and whose sheets replace others' corrections, failed 56 times in one run. All 36 kinds of falsified answer are caught, one line at a time.
+Of 7.0 million records compared below, 1,373 were held only against other answers, as an edit's bytes were never seen.
+
+Seeds 11001 to 11028 served to make the model, on earlier builds: 24 runs, and the broken one. Five failed, each by a gap in the model that was then closed, such as a `resolve` that writes a restore.
+In nine, the scratch build printed no bytes by mistake, so they judged less.
+
+### The runs
+Fleets have six stations unless it says otherwise. No run is left out.
+
+| Check | Passed | Failed |
+|---|---|---|
+| The recorder: 14 seeds of `core`, 5 of `mixed`, 3 each of `upkeep`, `roster` and `retention`, one each of `large` and `loss`. With seed 12030, 72,309 calls and 1,305 faults | 28 of 12000 to 12029 | 12018, by the product. 12015, by the judge, which didn't know a rescued `resolve`. That record passes now |
+| The recorder, on 30 stations | 12030 | |
+| The liar: 35,422 lies beside 189 faults, and 19.7 million records | All of 12100 to 12114 | |
+| The liar among 30: 10,784 lies beside 49 faults in those that passed | 12122 to 12125 | **12120 and 12121** |
+| Those two again, to find the cause, at loads of 50 to 250 | Both | |
+| An upgrade of six stations and four boats from `d3ab02e9`, with pending imports, reverts, tags and kept areas, and a boat at sea. 56 openings were killed | All 309 checks | |
+| The 285 outside reproductions | 282 | Three scripts that are out of date (below) |
+| At `e6e35fb2`, with the fix: the recorder; the checker with `hostile-station` | 12040 to 12042; 12130, and 12131 of 30 | |
+| At `dd4fa0f9`, where stations hang up on a deposed sequencer: the recorder, with 26,938 calls and 462 faults. It aimed 62 times at a lead | 12300 to 12307, and 12310 of 30 | |
+| The same build: the liar, which led at the start of every round | 12320, 12322, 12325, 12327, and 12330 of 30 | |
+| The same: the checker, each seed with a hung and a hidden sequencer | 12342, 12346, 12350 | |
+| The same: upgrades from `d3ab02e9`, and from folder versions 8 and 9 | All 919 checks | |
+
+At `314dab19`, five more fleets of `d3ab02e9` were upgraded, with one to six stations, and one fleet each of folder versions 0 to 7. All checks passed.
+The recorder's stations logged no deposal at `dd4fa0f9`, and the checker doesn't count them, so **these runs are not known to have met that last fix.**
+Stations peaked at 588 MiB. At `312688d4` the recorder couldn't judge 1,316 answers, and the liar's runs that passed couldn't judge 34. Six writes at a paused peer exited 1, which is a proved limit.
+
+### What broke in it
+**A `resolve --root` exited 1 just after a split had healed** (promise 74, seed 12018). Its root was of one side, and the boat's own sync took the other side's meanwhile. The command had compared roots
+before that, and took the refusal for a fork's. Nothing was written. `d3ab02e9` has the same lines. It now looks again if the head has moved (`TestACommitOnOneSideOfASplitWhileTheHeadMovesToTheOther`).
+Whoever made this check made that fix.
+
+**Two fleets of 30 lost all their links for six and eleven minutes** (promises 14 to 16, seeds 12120 and 12121), until the checker gave up. 85 calls failed and eight never ended. No answer was wrong.
+No network fault was on, and both began in the same minute, at a load of 600. Dials got no answer. The checker forwards each packet itself, in four threads, and the recorder's 30 stations, whose links are the kernel's,
+passed in those minutes on the same cores. So **a starved checker is the likely cause, which is not proved.** One fleet had not recovered when the load had halved, and the stations' own dials may have kept it so.
+In 12121 some calls hung from two minutes earlier, amid deposals. [A deposed sequencer that led alone](bugs/a-deposed-sequencer-leads-alone.md) could do that, and was not yet fixed in this build.
+
+| Reproduction | Why it fails | A copy that is brought up to date |
+|---|---|---|
+| `early-protocol-1-boat-misreads-records` | The old build can't read a new token, so it is refused with exit 2. The script wants 1 | Passes, at `e38d891b`. It no longer gets as far as the station's refusal |
+| `repeated-transfers-count-as-progress` | It wants an end within 110 s. The upload now goes on after each cut, and gets through in 118 s | Passes, at `e38d891b`. It demands exit 0, within 240 s |
+| `empty-list-drops-pending-deletes` | It looks for a source file that has moved | Passes |
+
+Those copies have had no second reader. At `314dab19`, `long-voyage-can-never-be-handed-over` ran out of its 20 minutes. Its set-up takes eight minutes of processor time, as pending writers cost their square, and about as much at `d3ab02e9`.
+
+### Its late exits
+Of the recorder's 2,441 timed calls, 171 exited 3 over 2 s after their timeouts, counted from their start. Only seeds 12025 and 12028 had none, and 12030 had most, with 25.
+By the clocks' logs, 164 ended within their timeout and 1.5 s of the last renewal. That is generous, as the log doesn't tell a peer's calls with one timeout apart. The other seven were all at loads of over 400:
+
+| Seed | Command | Timeout, s | Took | Past its timeout, since the last renewal |
+|---|---|---|---|---|
+| 12006 | `keep`; `log`; `commit` | 1; 1; 5 | 5.4; 3.0; 13.7 | 3.9; 2.0; 1.6 |
+| 12007 | Two of `query` | 1; 2 | 3.1; 8.1 | 2.1; 1.8 |
+| 12030 | `tag`; `commit` | 3; 2 | 5.6; 4.3 | 2.3; 1.5 |
+
+Commands took over a second to start then. The `keep` has 2.8 s after its last wait that are **not explained.** Seeds 12040 to 12042, at a load of 65, had ten, all in time by their renewals.
+The checker only counts such exits: 554 with the liar among six, from 133 in a seed at the highest load to one at the lowest, and 126 in the four seeds of 30 that passed.
+
+At `dd4fa0f9` the checker counted 85, and the recorder 37, at loads of about 100. **Two of those were late, both of `sync --timeout 3s`.** One wait lasted 4.7 s in a split (seed 12305), and one 5.2 s while 30 stations
+restarted (seed 12310), where promise 14 allows 4.5. Nothing renewed either, and why they ran over was not found.

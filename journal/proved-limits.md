@@ -1,6 +1,6 @@
 # Proved limits and chosen behaviour
 
-These look like bugs, and are not going to be fixed. The manual tells of each where a user would meet it; this page
+These look like bugs, and are not going to be fixed. The manual tells of the common ones where a user would meet them; this page
 gathers the proofs and the reasons. The tests that it names show a limit, and are expected to fail, like those of
 [the open bugs](../docs/known-issues.md).
 
@@ -70,7 +70,7 @@ No commit is lost in any of these.
 Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 
 - **At sea, a file without ids is doubled if another member imported it with folder version 10 or earlier,** and it has loose accents
-  or a heading such as `eventDate (UTC)`. A warning counts the rows of the second kind. Import such a file in port, or revert one of the two imports.
+  or a heading such as `eventDate (UTC)`. A warning counts and names those rows. Import such a file in port, or revert one of the two imports.
   [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubledAtSea`
 - **A statistic is a record if neither its word, its cells nor its numbers set it apart,** as with a median in Icelandic
   under a list of species and counts. Delete the line.
@@ -82,6 +82,12 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
   [Why](bugs/sound-tables-are-refused.md). `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea`
 
 ### What no record shows
+- **A record keeps only the last 3 MiB of its undone rows,** so a concurrent edit of an earlier one shows without its row. That is
+  always a conflict: put the record again from `history`. Only records without a bound could do better.
+  [Why](rows-that-hide.md#tried-from-outside). `TestKnownBugAnEditMissesALargeRowThatWasUndoneLongAgo`
+- **`--event` misses records that folder version 5 or earlier imported,** by the events above their parent. It warns wherever another
+  record shows the link, and if it finds nothing. Import them again.
+  [Why](bugs/event-misses-older-imports.md#what-no-rule-can-tell). `TestKnownBugAHigherEventMissesOlderImports`
 - **A long particle between a genus and its author passes for an epithet,** so `--taxon "Lanice ould Ahmed, 2003"` finds nothing, with a hint on the
   command line. Leave the author out. [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugALongParticleAfterAGenusPassesForAnEpithet`
 - **A little-known higher name passes for a genus if nothing shows its rank,** as with Scolecida. `--taxon` then finds only the records
@@ -89,6 +95,7 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
   `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus`
 
 ## Chosen behaviour
+These are the rarer cases, and the finer points of those in the manual.
 
 ### Merging
 - **A field that a put or import leaves out conflicts with any concurrent value,** as `null`. So two members who import one
@@ -101,11 +108,7 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 ### Importing
 - **At sea, a file exits 3 if folder version 8 or earlier imported it, and another member rescued that,** unless its records are aboard. Import it in port.
   [Why](bugs/grown-file-is-refused-at-sea.md).
-- **An empty cell removes its value,** unless you give `--update`.
-- **Importing rows that another member's records already show conflicts with corrections that were made apart,** though
-  the rows count as `unchanged`. [Why](bugs/unchanged-import-overrides-corrections.md).
-- **Importing over a put that was undone lists conflicts.** Resolve them, or give `--replace`.
-- **So does importing again after you have undone another member's rescued copy of your import.** The remedy is the same.
+- **Importing again after you have undone another member's rescued copy of your import lists conflicts.** Resolve them, or give `--replace`.
 - **An archive has occurrences as its core if a record has no event, or two data sets share one.** An event's measurement is then
   repeated for each record, with its `eventID`. Export each data set by itself.
 - **Edits in an archive's table of events are listed by `import --update`, and not written.**
@@ -121,7 +124,6 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 - **Undoing a put or an import that removed values writes all of the record's earlier fields.** Another member's
   concurrent edit or removal of one becomes a conflict.
 - **Undoing a put brings back what it replaced, even if another member has undone that meanwhile.** The two are then in conflict.
-- **Undo the newest commit first.** If you undo a put and then a later patch, the patched field has the put's value.
 - **Some records are left alone, and listed.** A [crowded](../docs/format.md#crowded-records) one is, unless the commit only
   deleted it. So is a removed field of a record that was last put before folder version 6, if all its other fields have
   been written since.
@@ -134,13 +136,3 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 - **A `sync` stays while the second try of its epoch moves,** and so can end late by that time.
 - **A `tag` whose timeout is spent has about a second to tell the stations.** It exits 0 even if none has answered, as
   the tag is saved. It says so, as does `status`, and the next `sync` tells them.
-
-### Tags
-- **After all stations are restored, a root that was tagged since the backup comes back only from a boat or reader that has the tag.**
-  Its `sync` sees to that, or says that it takes [one more command](../docs/running.md). A tag that only stations had is lost with them.
-  [Why](bugs/restore-leaves-dead-tags.md#a-root-with-many-edits).
-- **`tag` lists nothing until its peer has caught up,** not even its own tags. It exits 3, and `status` has them.
-
-### An idle boat
-- **With `--sync manual`, a serving boat still sends about 20 kB an hour while it has pending or carried commits.** It pings, so that
-  the shore can reach their only copy after a link has broken unnoticed. To send nothing, `sync` or stop serving.

@@ -78,3 +78,27 @@ On random records the walk still reads leaves back, for 13% of the peer's time. 
   command: 1.42 and 1.24 s against 1.36 and 1.30 on survey records, and 1.22 and 1.28 against 1.22 and 1.15 on published ones. It saved 20 to 30 MiB, for twice the code.
 - **That the arithmetic coder's inner loop could be made much quicker.** It was a fifth of the codec's profile, and rewriting it took only 3 to 6% off decoding.
 - Copying short fields in fixed blocks took 5% off decoding, which is 2% of a query, and was hard to read. Profile-guided optimisation took 1 to 3% off the codec. Both were dropped.
+
+## Again, after the herd of 3,750
+There a boat needed 5.4 s for 336,000 records. Here the same size takes 1.4 to 2.0 s on one core, as the machine is quiet or busy.
+**Nothing was gained that can be measured, as no large cause is left.** By `perf`, on loopback, the peer and the command together spend:
+
+| On | Share |
+|---|---|
+| Decoding columns | 34% |
+| Packing leaves for the store, with the check that they unpack, and writing them | 18% |
+| The command: holding the answer 5%, making JSON 6%, and the kernel's write of it 4% | 16% |
+| Walking the leaves, matching, and the socket | 14% |
+| Hashing | 3% |
+| Go's monitor thread; behind a link of 50 Mbit/s, where packets wake it, 6 to 10% of the peer | 3% |
+
+No function but `memmove` has over 3.2%, and all allocation together has 5%.
+
+| Change | Gain | Taken |
+|---|---|---|
+| A serving boat of one thread has 500 µs of timer slack ([patch](trials/timer-slack.patch)) | Behind the link, the monitor's share fell from 6.4 and 7.4% to 5.0 and 4.2, and the peer's sleeps from 5,400 and 5,900 to 4,300 and 3,600 | No: 2% doesn't pay for a special case |
+| A field is found without cutting those before it, as each record's datum is | About 1%, which three builds on one core could not tell apart | Yes, for [sums](adding-up.md#a-second-look) |
+| Huge pages for the command's answer ([patch](trials/huge-pages.patch)) | A loss: its time in the kernel rose from 0.18 to 0.20 s to 0.23 to 0.39. We suppose that the virtual machine's host must back each one afresh | No |
+
+A boat that holds a part of a segment fetches the rest by a plain walk, beside the parcels of other segments. Leaves then come out of
+order, and reading them back took 7% in a small atlas of which the boat had kept a large part. With no such overlap it took 0.3%.

@@ -114,7 +114,7 @@ To undo an import that has replaced an undone one uploads the earlier rows again
 
 ## What is left
 - **Rows of earlier builds keep their meaning.** One that is taken back at sea can still change a record under it that has only its id, or is an edit of an undone row (`TestKnownBugARowOfAnEarlierBuildLeavesATrace`).
-  A query could exit 3 for each such row. But then any upgrade at sea with an undone import would stop all queries until port.
+  A query could exit 3 for each such row. But then any upgrade at sea with an undone import would stop all queries until port. So the `revert` counts and names those rows.
 - A row of over 1 MiB is imported with patches, which name no row, as it has no origin yet. If it is deleted at sea, queries exit 3 until its record is aboard. A patch on a collected root names none either.
 - A put and its undo leave three traces, which the model's `rewritten` lists. None changes a value that is shown. The undo of a row may cease to contest a concurrent put over it. It may be back although
   a concurrent commit had replaced it. And a corrected value may cease to be in conflict with its correction.
@@ -150,6 +150,8 @@ A second author tried to break the rule on the real programs, before its bytes w
 **Undone rows piled up.** Each undo writes again all the undone rows that its target had removed, and nothing ever dropped one. The fifth put and undo of a 900 kB record
 crowded it. Its redo was then left alone, and the sixth revert left the record in place. `d3ab02e9` did all eight rounds. Now the oldest rows go once there is no room for
 another (`TestUndoneRowsCrowdNoRecord`). An edit of a row that went is shown without it, but always in a conflict.
+No rule that bounds a record can do better. The merge sees only the record and the edit, which has the row's name and not its values. Any undone row may be the one that a boat
+at sea has edited, so the record would have to hold them all. Crowded records have no bound, but a revert leaves those alone, which was the worse fault.
 
 The same cause makes the undos of a file that is imported again and again grow. These are the bytes of `sync --to-file` for the undo of 5,000 rows, with one column corrected each time:
 

@@ -76,6 +76,20 @@ And both sides now keep sorted and derived rows, where a second opinion was stre
 | The busiest other, often the partner, is paused | 21.4–24.6 | 19.9–26.5 | 4.4–7.8 | 4.3–10.9 |
 | The sequencer is paused | 23.5–26.1 | 24.9–29.1 | 9.3–10.6 | 10.6–11.8 |
 
+### Faults again
+The same case at `3890beb9`, in three alternate runs beside `d3ab02e9`. All answers were right.
+
+| The slowest call, s | Large, before | After | Small, before | After |
+|---|---|---|---|---|
+| No fault | 19.6, 17.5, 17.2 | 14.6, 14.4, 15.3 | 3.8, 3.4, 4.0 | 3.0, 3.2, 2.7 |
+| A station is killed | 23.6, 22.9, 19.0 | 18.5, 20.4, 21.0 | 4.7, 8.7, 6.7 | 5.1, 4.6, 5.4 |
+| The sequencer is killed | 20.9, 21.0, 21.3 | 19.8, 18.7, 21.5 | 5.2, 5.1, 6.0 | 3.7, 3.4, 3.4 |
+| The sequencer is paused | 24.3, 27.5, 23.8 | 21.6, 23.6, 22.4 | 8.3, 10.2, 9.8 | 9.0, 9.8, 8.3 |
+
+Every median is lower. But **what a fault adds to the large calls is 0.5 to 1.7 s more** than before: 5.7, 5.2 and 7.1 s, against 4.0, 3.5 and 6.6.
+
+These runs also showed an idle boat at 40.5 MiB, over its target of 40, where `e38d891b` had 37.2. A page that describes the OGC API had brought in `html/template`, for which the linker keeps every method. The page is now printed without it.
+
 ### Faults that are dearer
 A lost lead cost 3 to 5 s more than before, of which [a part is mended](losing-a-lead.md). And 18 cases of the simulator now miss their limits. Those were set while it built each edit once: it never
 charged for second opinions. With the prices of building halved, eleven of them meet their limits again, so twice the work is their cause.

@@ -12,7 +12,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) changesCommand() *cobra.Command {
+func changesCommand(a *app) *cobra.Command {
 	var q tidewater.ChangesQuery
 	var follow bool
 	cmd := &cobra.Command{

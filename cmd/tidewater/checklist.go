@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/front/export"
 )
 
-func (a *app) checklistCommand() *cobra.Command {
+func checklistCommand(a *app) *cobra.Command {
 	var filter tidewater.Filter
 	var root string
 	var byYear bool
@@ -21,7 +21,7 @@ func (a *app) checklistCommand() *cobra.Command {
 
   {"scientificName", "records"}
 
-Names are listed as they are spelled. A line also has "absences" if some of its
+Names that look alike share one line. A line also has "absences" if some of its
 records are, and with --by-year "year", unless they have no usable date. On stderr
 it names the root, and says how many records have no name.
 

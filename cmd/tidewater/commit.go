@@ -11,7 +11,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) commitCommand() *cobra.Command {
+func commitCommand(a *app) *cobra.Command {
 	var options tidewater.CommitOptions
 	cmd := &cobra.Command{
 		Use:   "commit FILE",

@@ -3,7 +3,7 @@ package main
 import "github.com/spf13/cobra"
 
 // completionCommand replaces cobra's own, which exits 0 on a shell it doesn't know.
-func (a *app) completionCommand() *cobra.Command {
+func completionCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "completion bash|zsh|fish|powershell",
 		Short: "Print a script that completes commands in a shell",

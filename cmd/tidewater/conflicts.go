@@ -9,7 +9,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) conflictsCommand() *cobra.Command {
+func conflictsCommand(a *app) *cobra.Command {
 	q := tidewater.ConflictQuery{Before: 20}
 	var explain bool
 	cmd := &cobra.Command{

@@ -11,7 +11,7 @@ import (
 
 var copiesSettings = map[string]int{"3": 3, "4": 4, "auto": tidewater.CopiesBySize}
 
-func (a *app) copiesCommand() *cobra.Command {
+func copiesCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "copies 3|4|auto",
 		Short: "Set how many stations keep each part of the atlas",

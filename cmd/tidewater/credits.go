@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/front/export"
 )
 
-func (a *app) creditsCommand() *cobra.Command {
+func creditsCommand(a *app) *cobra.Command {
 	q := tidewater.Query{Count: true, Credits: true}
 	cmd := &cobra.Command{
 		Use:   "credits [FILTERS]",

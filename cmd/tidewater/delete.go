@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/base/op"
 )
 
-func (a *app) deleteCommand() *cobra.Command {
+func deleteCommand(a *app) *cobra.Command {
 	var s tidewater.Selection
 	cmd := &cobra.Command{
 		Use:   "delete ID... | FILTERS",

@@ -12,7 +12,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) diffCommand() *cobra.Command {
+func diffCommand(a *app) *cobra.Command {
 	var stream bool
 	var q tidewater.DiffQuery
 	cmd := &cobra.Command{

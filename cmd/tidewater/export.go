@@ -22,7 +22,7 @@ import (
 	"tidewater/internal/front/export"
 )
 
-func (a *app) exportCommand() *cobra.Command {
+func exportCommand(a *app) *cobra.Command {
 	var q tidewater.Query
 	var format string
 	var p export.Publication

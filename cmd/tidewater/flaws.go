@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/front/export"
 )
 
-func (a *app) flawsCommand() *cobra.Command {
+func flawsCommand(a *app) *cobra.Command {
 	var filter tidewater.Filter
 	var root string
 	cmd := &cobra.Command{

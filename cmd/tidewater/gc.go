@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/front/control"
 )
 
-func (a *app) gcCommand() *cobra.Command {
+func gcCommand(a *app) *cobra.Command {
 	var retention period
 	cmd := &cobra.Command{
 		Use:   "gc",

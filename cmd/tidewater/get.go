@@ -9,7 +9,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) getCommand() *cobra.Command {
+func getCommand(a *app) *cobra.Command {
 	var root string
 	cmd := &cobra.Command{
 		Use:     "get ID",

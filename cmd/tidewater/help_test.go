@@ -7,7 +7,7 @@ import (
 
 // TestExamples parses every example in the help as a user would type it.
 func TestExamples(t *testing.T) {
-	for _, cmd := range new(app).rootCommand().Commands() {
+	for _, cmd := range rootCommand(new(app)).Commands() {
 		if !strings.Contains(cmd.Example, "tidewater "+cmd.Name()) {
 			t.Errorf("%s has no example", cmd.Name())
 		}
@@ -24,7 +24,7 @@ func TestExamples(t *testing.T) {
 }
 
 func parseOnly(words []string) error {
-	cmd, args, err := new(app).rootCommand().Find(words)
+	cmd, args, err := rootCommand(new(app)).Find(words)
 	if err != nil {
 		return err
 	}

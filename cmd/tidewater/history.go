@@ -10,7 +10,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) historyCommand() *cobra.Command {
+func historyCommand(a *app) *cobra.Command {
 	var root string
 	cmd := &cobra.Command{
 		Use:   "history ID",

@@ -23,7 +23,7 @@ type importFlags struct {
 	how                        tidewater.ImportOptions
 }
 
-func (a *app) importCommand() *cobra.Command {
+func importCommand(a *app) *cobra.Command {
 	var f importFlags
 	cmd := &cobra.Command{
 		Use:   "import FILE",

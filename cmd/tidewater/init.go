@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/base/op"
 )
 
-func (a *app) initCommand() *cobra.Command {
+func initCommand(a *app) *cobra.Command {
 	var segmentBits int
 	cmd := &cobra.Command{
 		Use:   "init",

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/base/op"
 )
 
-func (a *app) inviteCommand() *cobra.Command {
+func inviteCommand(a *app) *cobra.Command {
 	var role, name string
 	var n int
 	cmd := &cobra.Command{

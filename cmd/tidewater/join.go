@@ -20,7 +20,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) joinCommand() *cobra.Command {
+func joinCommand(a *app) *cobra.Command {
 	var station address
 	cmd := &cobra.Command{
 		Use:   "join TOKEN --peer HOST:PORT",

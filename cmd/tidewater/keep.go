@@ -9,7 +9,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) keepCommand() *cobra.Command {
+func keepCommand(a *app) *cobra.Command {
 	var filter tidewater.Filter
 	var dryRun bool
 	cmd := &cobra.Command{

@@ -19,7 +19,7 @@ const atSeaHelp = `With no station in reach it answers at once from what is aboa
 all, it says on stderr what is missing, and exits 3. Given both a root and --timeout,
 it waits for the whole answer.`
 
-func (a *app) logCommand() *cobra.Command {
+func logCommand(a *app) *cobra.Command {
 	var q tidewater.LogQuery
 	var writers bool
 	cmd := &cobra.Command{

@@ -33,13 +33,14 @@ const (
 func main() {
 	hideFromProcessList(os.Args)
 	debug.SetTraceback("crash") // or a crash would exit 2, which says that nothing has changed, and that a restart is no use
+	hideFromCoreFiles()
 	limitMemory()
 	os.Exit(run(os.Args[1:]))
 }
 
 func run(args []string) int {
 	a := &app{stdin: os.Stdin, stdout: guarded(os.Stdout), stderr: guarded(os.Stderr)}
-	root := a.rootCommand()
+	root := rootCommand(a)
 	root.SetArgs(args)
 	cmd, err := root.ExecuteC()
 	if err == nil || errors.Is(err, tidewater.ErrNotFound) {
@@ -70,7 +71,7 @@ func run(args []string) int {
 	return exitFailed
 }
 
-func (a *app) rootCommand() *cobra.Command {
+func rootCommand(a *app) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "tidewater",
 		Short: "A database of species records for boats that are mostly offline",
@@ -98,14 +99,14 @@ were unreachable within --timeout, so that any answer is only a part.`, exitDone
 	flags.Var((*period)(&a.timeout), "timeout", "give up after waiting for peers this long without progress, such as 30s")
 	root.MarkPersistentFlagDirname("dir")
 
-	a.addGroup(root, "Setting up", a.initCommand(), a.inviteCommand(), a.joinCommand(), a.serveCommand())
-	a.addGroup(root, writing, a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.updateCommand(), a.deleteCommand(), a.resolveCommand(), a.revertCommand(), a.taxaCommand(), a.rulesCommand(), a.publishCommand())
-	a.addGroup(root, "Reading", a.queryCommand(), a.exportCommand(), a.checklistCommand(), a.summaryCommand(), a.creditsCommand(), a.flawsCommand(), a.getCommand(), a.historyCommand(), a.conflictsCommand())
-	a.addGroup(root, "Roots", a.logCommand(), a.reviewCommand(), a.diffCommand(), a.changesCommand(), a.tagCommand(), a.mergeCommand())
-	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.pendingCommand(), a.syncCommand(), a.statusCommand())
-	a.addGroup(root, "Upkeep", a.verifyCommand(), a.repairCommand(), a.recomputeCommand(), a.gcCommand())
-	a.addGroup(root, "Members", a.membersCommand(), a.nameCommand(), a.revokeCommand(), a.retireCommand(), a.copiesCommand())
-	a.addGroup(root, "About", a.versionCommand(), a.completionCommand())
+	a.addGroup(root, "Setting up", initCommand(a), inviteCommand(a), joinCommand(a), serveCommand(a))
+	a.addGroup(root, writing, importCommand(a), commitCommand(a), putCommand(a), patchCommand(a), updateCommand(a), deleteCommand(a), resolveCommand(a), revertCommand(a), taxaCommand(a), rulesCommand(a), publishCommand(a))
+	a.addGroup(root, "Reading", queryCommand(a), exportCommand(a), checklistCommand(a), summaryCommand(a), creditsCommand(a), flawsCommand(a), getCommand(a), historyCommand(a), conflictsCommand(a))
+	a.addGroup(root, "Roots", logCommand(a), reviewCommand(a), diffCommand(a), changesCommand(a), tagCommand(a), mergeCommand(a))
+	a.addGroup(root, "At sea and in port", keepCommand(a), releaseCommand(a), pendingCommand(a), syncCommand(a), statusCommand(a))
+	a.addGroup(root, "Upkeep", verifyCommand(a), repairCommand(a), recomputeCommand(a), gcCommand(a))
+	a.addGroup(root, "Members", membersCommand(a), nameCommand(a), revokeCommand(a), retireCommand(a), copiesCommand(a))
+	a.addGroup(root, "About", versionCommand(a), completionCommand(a))
 	root.SetHelpCommandGroupID("About")
 	return root
 }

@@ -12,7 +12,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) membersCommand() *cobra.Command {
+func membersCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "members",
 		Short: "List everyone who has joined",
@@ -51,7 +51,7 @@ func describeMembers(w io.Writer, members []tidewater.MemberInfo) error {
 	return table.Flush()
 }
 
-func (a *app) nameCommand() *cobra.Command {
+func nameCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "name MEMBER NAME",
 		Short: "Name a member, or rename it",

@@ -17,6 +17,8 @@ const (
 	// gcPercent spends memory under that limit to save CPU. What it costs an
 	// idle peer, releaseWhenIdle gives back.
 	gcPercent = 400
+	// boatGCPercent is for a serving boat or reader, which saves no CPU by more. See journal/a-boats-memory.md.
+	boatGCPercent = 200
 
 	idleInterval = 3 * time.Second
 	// idleAllocation is the most that an idle peer allocates in one interval.
@@ -33,8 +35,12 @@ func limitMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit)
 	}
+	allowGarbage(gcPercent)
+}
+
+func allowGarbage(percent int) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		debug.SetGCPercent(percent)
 	}
 }
 

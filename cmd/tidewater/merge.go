@@ -8,7 +8,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) mergeCommand() *cobra.Command {
+func mergeCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "merge ROOT...",
 		Short: "Compute the settled root of all that some roots hold",

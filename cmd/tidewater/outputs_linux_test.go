@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -19,6 +20,14 @@ func TestACrashIsNotTakenForBadInput(t *testing.T) {
 	harness.Check(t, s.cmd.Process.Signal(syscall.SIGQUIT)) // which the runtime ends as it does a fatal error
 	if err := s.cmd.Wait(); err == nil || s.cmd.ProcessState.ExitCode() == exitBadInput || !strings.Contains(s.log.String(), "goroutine") {
 		t.Errorf("it ended with %v, and the log has %.200s", err, &s.log)
+	}
+}
+
+func TestACoreFileWouldHaveNoMemory(t *testing.T) {
+	t.Parallel()
+	s := newFolder(t, t.TempDir()).serve()
+	if kinds := harness.Must(os.ReadFile(fmt.Sprintf("/proc/%d/coredump_filter", s.cmd.Process.Pid))); string(kinds) != "00000000\n" {
+		t.Errorf("the kinds of memory that would be dumped are %s", kinds)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/base/op"
 )
 
-func (a *app) patchCommand() *cobra.Command {
+func patchCommand(a *app) *cobra.Command {
 	var options tidewater.CommitOptions
 	var unset []string
 	cmd := &cobra.Command{

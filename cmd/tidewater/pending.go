@@ -11,7 +11,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) pendingCommand() *cobra.Command {
+func pendingCommand(a *app) *cobra.Command {
 	var filter tidewater.Filter
 	var edits bool
 	cmd := &cobra.Command{

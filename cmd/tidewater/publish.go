@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/front/control"
 )
 
-func (a *app) publishCommand() *cobra.Command {
+func publishCommand(a *app) *cobra.Command {
 	var o tidewater.PublishOptions
 	var to string
 	cmd := &cobra.Command{

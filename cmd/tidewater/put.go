@@ -14,7 +14,7 @@ import (
 // maxPutInput is far more than a record can take, however it is indented.
 const maxPutInput = 16 << 20
 
-func (a *app) putCommand() *cobra.Command {
+func putCommand(a *app) *cobra.Command {
 	var options tidewater.CommitOptions
 	cmd := &cobra.Command{
 		Use:   "put RECORD",

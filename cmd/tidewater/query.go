@@ -18,7 +18,7 @@ type queryFlags struct {
 	stream, explain, dryRun bool
 }
 
-func (a *app) queryCommand() *cobra.Command {
+func queryCommand(a *app) *cobra.Command {
 	var f queryFlags
 	cmd := &cobra.Command{
 		Use:   "query [FILTERS]",

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -11,7 +10,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) recomputeCommand() *cobra.Command {
+func recomputeCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "recompute",
 		Short: "Replace a wrong root by settling all commits again",
@@ -31,9 +30,6 @@ commit, so if the command is cut short, run sync to wait for the result.`,
 			})
 			if err != nil {
 				return err
-			}
-			if !result.Recomputed {
-				return errors.New("nothing was recomputed, as an older build is serving this folder; restart every station with this build, and try again")
 			}
 			return a.report(result, func(w io.Writer) {
 				fmt.Fprintln(w, "Recomputed the root from all commits.")

@@ -8,7 +8,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) releaseCommand() *cobra.Command {
+func releaseCommand(a *app) *cobra.Command {
 	var filter tidewater.Filter
 	cmd := &cobra.Command{
 		Use:   "release [FILTERS]",

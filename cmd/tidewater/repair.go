@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/front/control"
 )
 
-func (a *app) repairCommand() *cobra.Command {
+func repairCommand(a *app) *cobra.Command {
 	var backTo string
 	var dropPending bool
 	var options tidewater.RepairOptions

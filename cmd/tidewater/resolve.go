@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/model/record"
 )
 
-func (a *app) resolveCommand() *cobra.Command {
+func resolveCommand(a *app) *cobra.Command {
 	var combine bool
 	var root string
 	cmd := &cobra.Command{

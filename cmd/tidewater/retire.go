@@ -11,7 +11,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) retireCommand() *cobra.Command {
+func retireCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "retire [PEER]",
 		Short: "Take a station off the roster",

@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/db/revert"
 )
 
-func (a *app) revertCommand() *cobra.Command {
+func revertCommand(a *app) *cobra.Command {
 	var o tidewater.RevertOptions
 	cmd := &cobra.Command{
 		Use:   "revert ROOT | --author MEMBER --since ROOT",
@@ -73,6 +73,9 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 			a.hint("Left alone, as out of reach: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.UndoneField) {
 			a.hint("Undone before, and any other record with its id is out of reach: %s", printable(left.ID))
+		} else if slices.Index(left.Fields, revert.OutOfReachField) == 0 {
+			a.hint("Left alone, as written since, and any other record with its id is out of reach: %s: %s", printable(left.ID),
+				printable(strings.Join(left.Fields[1:], ", ")))
 		} else if slices.Contains(left.Fields, revert.CrowdedField) {
 			a.hint("Left alone, as its values and conflicts are too large to bring back; history shows them: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.RescuedField) {

@@ -12,7 +12,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) reviewCommand() *cobra.Command {
+func reviewCommand(a *app) *cobra.Command {
 	var since string
 	cmd := &cobra.Command{
 		Use:   "review [--since ROOT]",

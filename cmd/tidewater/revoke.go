@@ -8,7 +8,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) revokeCommand() *cobra.Command {
+func revokeCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke NAME|PEER",
 		Short: "Shut a member out of the atlas",

@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/model/rules"
 )
 
-func (a *app) rulesCommand() *cobra.Command {
+func rulesCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "rules [FILE]",
 		Short: "Commit the atlas's rules, or print them",

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"runtime"
 	"strconv"
 	"strings"
@@ -17,6 +18,14 @@ func hideFromProcessList(args []string) {
 			args[i] = strings.Clone(arg)
 			copy(unsafe.Slice(unsafe.StringData(arg), len(arg)), strings.Repeat("x", len(arg)))
 		}
+	}
+}
+
+// hideFromCoreFiles has Linux leave all memory, and so the keys, out of a core file. A limit on its size would not do, as that
+// is ignored where dumps are piped to a collector. GOTRACEBACK=crash asks for a whole one.
+func hideFromCoreFiles() {
+	if runtime.GOOS == "linux" && os.Getenv("GOTRACEBACK") != "crash" {
+		_ = os.WriteFile("/proc/self/coredump_filter", []byte("0"), 0) // there may be no /proc
 	}
 }
 

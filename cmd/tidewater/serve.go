@@ -34,7 +34,7 @@ type serveFlags struct {
 	noSharing                  bool
 }
 
-func (a *app) serveCommand() *cobra.Command {
+func serveCommand(a *app) *cobra.Command {
 	f := serveFlags{sync: "auto", logLevel: "info", logFormat: "text"}
 	cmd := &cobra.Command{
 		Use:   "serve --listen HOST:PORT",
@@ -94,6 +94,9 @@ func (a *app) serve(f serveFlags) error {
 	s := &service{peer: peer, log: log, closers: []io.Closer{peer}}
 	if err := s.start(a.dir, f, web); err != nil {
 		return errors.Join(err, s.close())
+	}
+	if _, role := peer.Member(); role != "station" {
+		allowGarbage(boatGCPercent)
 	}
 	// Scripts wait for this line, so --json doesn't change it.
 	fmt.Fprintln(a.stdout, "ready", strings.Join(s.ready, " "))

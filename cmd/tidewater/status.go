@@ -13,7 +13,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) statusCommand() *cobra.Command {
+func statusCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "status",
 		Short:   "Show the head, pending commits, peers and disk",

@@ -9,7 +9,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) summaryCommand() *cobra.Command {
+func summaryCommand(a *app) *cobra.Command {
 	var q tidewater.SummaryQuery
 	cmd := &cobra.Command{
 		Use:   "summary [--by KEY[,KEY]] [--sum|--mean|--min|--max FIELD] [FILTERS]",

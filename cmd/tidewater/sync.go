@@ -15,7 +15,7 @@ import (
 // conflictsShown is how many ids a summary lists.
 const conflictsShown = 10
 
-func (a *app) syncCommand() *cobra.Command {
+func syncCommand(a *app) *cobra.Command {
 	var peer address
 	var filter tidewater.Filter
 	var noWait, quick, dryRun bool

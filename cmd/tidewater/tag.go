@@ -14,7 +14,7 @@ import (
 	"tidewater/internal/peer"
 )
 
-func (a *app) tagCommand() *cobra.Command {
+func tagCommand(a *app) *cobra.Command {
 	var remove, share bool
 	cmd := &cobra.Command{
 		Use:   "tag [NAME [ROOT]]",

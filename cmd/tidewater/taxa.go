@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/front/dwc"
 )
 
-func (a *app) taxaCommand() *cobra.Command {
+func taxaCommand(a *app) *cobra.Command {
 	var how tidewater.TaxaOptions
 	cmd := &cobra.Command{
 		Use:   "taxa import FILE | keep | release",

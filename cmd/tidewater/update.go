@@ -26,7 +26,7 @@ change exactly the records that it counted.
 It makes no choice in a conflict. An update replaces only the value that is shown.
 A record that matches only by one side of a conflict stays until you resolve its delete.`
 
-func (a *app) updateCommand() *cobra.Command {
+func updateCommand(a *app) *cobra.Command {
 	var u tidewater.Update
 	cmd := &cobra.Command{
 		Use:   "update FILTERS [FIELD=VALUE]... [--unset FIELD]...",

@@ -10,7 +10,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) verifyCommand() *cobra.Command {
+func verifyCommand(a *app) *cobra.Command {
 	var root string
 	var o tidewater.VerifyOptions
 	cmd := &cobra.Command{

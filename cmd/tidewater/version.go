@@ -8,7 +8,7 @@ import (
 	"tidewater"
 )
 
-func (a *app) versionCommand() *cobra.Command {
+func versionCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "version",
 		Short:   "Print the version of this build, its folders and its protocols",

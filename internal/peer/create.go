@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/folderlock"
 	"tidewater/internal/base/op"
+	"tidewater/internal/base/version"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
@@ -32,10 +33,14 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	}
 	p.marker.Level(p.Store)
 	p.marker.Found(self.ID())
+	bySize := func(r *member.Roster) (*member.Roster, error) {
+		return r.WithCopies(p.Self, member.CopiesBySize, time.Time{})
+	}
 	startChain := func(r *member.Roster) (*member.Roster, error) {
 		return r.WithWarrant(p.Self, time.Now(), self.Member())
 	}
-	if err := errors.Join(p.noteCopies(member.CopiesBySize, time.Time{}), p.AmendRoster(startChain)); err != nil {
+	found := func(r *member.Roster) (*member.Roster, error) { return r.WithFounding(p.Self, version.Folder) }
+	if err := errors.Join(p.Rosters.Amend(bySize), p.Rosters.Amend(found), p.Rosters.Amend(startChain)); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/station"
 )
 
@@ -23,11 +24,11 @@ func (p *Peer) handOn(ctx context.Context, s *station.Station) error {
 		return fmt.Errorf("this station has retired, but keep it running and run retire again: a write is under way: %w", err)
 	}
 	defer p.settleMeanwhile()()
-	p.ClaimTags(ctx) // its own station saves the claim, whether or not the others answer
+	p.Tags.Claim(ctx) // its own station saves the claim, whether or not the others answer
 	carries := func() bool { return len(p.DB.Commits.Holdings().Carried) > 0 }
 	for {
 		carried := carries() // they may settle meanwhile, after custody has looked
-		if err := s.Custody().HandOn(ctx, p.Limits().Retention); err != nil || !carried && !carries() {
+		if err := s.Custody().HandOn(ctx, p.Upkeep.Limits().Retention); err != nil || !carried && !carries() {
 			return err
 		}
 		err := exchange.Retry(ctx, "settle the commits that it carries", func(ctx context.Context, _ func()) (bool, error) {
@@ -50,7 +51,7 @@ func (p *Peer) settleMeanwhile() (stop func()) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		for op.Sleep(ctx, upkeepInterval) == nil {
+		for op.Sleep(ctx, upkeep.Interval) == nil {
 			if len(p.DB.Head().Tips) > 0 {
 				_ = p.Settle(ctx) // or else retire says that the others lack them
 			}

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/peer/tags"
 	"tidewater/internal/store/chunk"
 )
 
@@ -45,7 +46,7 @@ func (p *Peer) tellMerges(ctx context.Context) { p.tellAliases(ctx, false) }
 func (p *Peer) tellAliases(ctx context.Context, automatic bool) {
 	var told chunk.Batch
 	claim := exchange.Claim{Linger: mergeLinger, Merges: history.TakeAliases(p.Store, untoldMergePrefix, &told, exchange.MaxAliasBytes)}
-	if last := p.unionsTold.Load(); !automatic || last == nil || time.Since(*last) >= automaticRenewal {
+	if last := p.unionsTold.Load(); !automatic || last == nil || time.Since(*last) >= tags.AutomaticRenewal {
 		if claim.Unions = p.DB.Roots.UntoldUnions(&told, exchange.MaxAliasBytes); len(claim.Unions) > 0 {
 			p.unionsTold.Store(new(time.Now()))
 		}

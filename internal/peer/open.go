@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/db/rulebook"
+	"tidewater/internal/db/stamp"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/directory"
@@ -24,11 +25,14 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/net/partial"
 	"tidewater/internal/peer/migrate"
+	"tidewater/internal/peer/roster"
+	"tidewater/internal/peer/shown"
+	"tidewater/internal/peer/tags"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/station"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
-	"tidewater/internal/store/stamp"
 )
 
 // linkCache is the folder with what only saves bytes on the link. It may be deleted.
@@ -92,8 +96,8 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if err := p.Rosters.Damage(); err != nil && p.IsStation() && !p.Rosters.Lacks(p.Rosters.Roster()) { // no other would bring it back
 		return nil, fmt.Errorf("%w; replace that file alone with the roster of the member that synced last, or of a backup", err)
 	}
-	if roster := p.Rosters.Roster(); self.HoldsAtlasKey() && p.IsStation() && len(roster.Stations())+len(roster.Former()) == 0 {
-		if err := p.Enlist("", ""); err != nil {
+	if r := p.Rosters.Roster(); self.HoldsAtlasKey() && p.IsStation() && len(r.Stations())+len(r.Former()) == 0 {
+		if err := roster.Enlist(self, p.Rosters, "", ""); err != nil {
 			return nil, err
 		}
 	}
@@ -144,6 +148,10 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if p.DB, err = atlas.Open(p.Ctx, cfg, hooks); err != nil {
 		return nil, err
 	}
+	p.Upkeep = upkeep.New(p.Ctx, p, p.DB, p.Log, upkeep.Config{
+		Limits: o.Limits, Defaults: o.Defaults, Partial: p.Exchange.Partial, OnBeat: p.Node.OnBeat, Stamp: p.stampChanges,
+		Claim: func(ctx context.Context) { p.Tags.Claim(ctx); p.tellMerges(ctx) },
+	})
 	p.Exchange.Seals.Summaries = p.DB.Ancestry().Summaries
 	if p.stamp.Foreign && !p.IsStation() {
 		importer.NoteRestored(p.Store)
@@ -153,6 +161,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		p.renewStamp()      // all that follows from that has been noted
 	}
 	p.Importer, p.Rules = importer.New(p.DB), rulebook.New(p.DB, self)
+	p.Tags, p.Shown = tags.New(p, p.DB, p.Exchange, p.Directory), shown.New(p.DB)
 	if err := p.DB.TakeInStrays(core.Offline(p.Ctx)); err != nil { // sync and repair try again, and fail
 		p.Log.Warn("this folder may lack some of its saved commits", "error", err)
 	}
@@ -194,7 +203,9 @@ func (s Signer) PublicKey() [32]byte { return s.ID() }
 // have returned; everything that was acknowledged is on disk already.
 func (p *Peer) Close() (err error) {
 	p.closing.Do(func() {
-		p.trimCache()
+		if p.Upkeep != nil {
+			p.Upkeep.TrimCache()
+		}
 		p.stop()
 		if s := p.WorkingStation(); s != nil {
 			s.Close()

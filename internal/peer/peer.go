@@ -1,5 +1,5 @@
 // Package peer is the inside of a tidewater.Peer. It opens a folder, wires the layers together, and runs the work that
-// goes on between calls: syncing, collecting, scrubbing and claiming tags.
+// goes on between calls: syncing, upkeep and claiming tags.
 //
 // The root package holds the public types, and each call that only puts the layers' answers in those terms.
 package peer
@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/rulebook"
+	"tidewater/internal/db/stamp"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/directory"
@@ -26,16 +27,18 @@ import (
 	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/peer/shown"
+	"tidewater/internal/peer/tags"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/station"
 	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/stamp"
 )
 
 // Options are the settings of a peer that can change from one start to the next.
 type Options struct {
-	Log      *slog.Logger // nil for none
-	Limits   Limits       // zero means Defaults while the peer serves, and otherwise what it last served with
-	Defaults Limits
+	Log      *slog.Logger  // nil for none
+	Limits   upkeep.Limits // as in upkeep.Config
+	Defaults upkeep.Limits
 	Disk     vfs.FS           // of the store; nil but in tests
 	Now      func() time.Time // dates commits; nil but in tests
 }
@@ -65,6 +68,9 @@ type Peer struct {
 	lookups    inquiry.Lookups // likewise
 	Importer   *importer.Importer
 	Rules      *rulebook.Book
+	Tags       *tags.Tags
+	Upkeep     *upkeep.Upkeep
+	Shown      *shown.Notes
 	Boat       boat.Boat
 	Directory  *directory.Directory
 	marker     station.RestartMarker // of a station
@@ -79,13 +85,12 @@ type Peer struct {
 	closing    sync.Once
 	wrote      chan struct{} // there may be something to sync
 	Syncer     Syncer
-	Upkeep     Upkeep
 	attended   atomic.Pointer[member.ID] // the station that a serving boat attends, or nil
 	adrift     atomic.Bool               // a serving boat's last try for a station failed
 	unionsTold atomic.Pointer[time.Time] // when it last tried to tell the stations of some
 	pingsSpent atomic.Int64              // until when, in Unix nanoseconds, the pings of a status are used up
 
-	shownMu sync.Mutex // held to change the note of the conflicts that were listed
+	opening sync.Mutex // held while a station that isn't working is open, and to start one
 
 	mu      sync.Mutex
 	station *station.Station // while this peer works as one
@@ -107,8 +112,8 @@ func (p *Peer) IsRestoredAlone() bool { return p.IsOnlyStation() && p.marker.Was
 
 // startStation has this peer work as a station from now on.
 func (p *Peer) startStation() (err error) {
-	p.Upkeep.idle.Lock()
-	defer p.Upkeep.idle.Unlock()
+	p.opening.Lock()
+	defer p.opening.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.station == nil && p.Ctx.Err() == nil {
@@ -166,12 +171,12 @@ func (p *Peer) Note(key string, value any) {
 
 // WithStation runs f on the station that this peer works as, or else on one that is opened for it.
 func (p *Peer) WithStation(f func(*station.Station) error) error {
-	p.Upkeep.idle.Lock()
+	p.opening.Lock()
 	if s := p.WorkingStation(); s != nil {
-		p.Upkeep.idle.Unlock()
+		p.opening.Unlock()
 		return f(s)
 	}
-	defer p.Upkeep.idle.Unlock()
+	defer p.opening.Unlock()
 	s, err := station.Open(p.Exchange, p.DB, p.Directory, &p.marker)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
+	"tidewater/internal/peer/roster"
 )
 
 // ServeOptions has the fields of tidewater.ServeOptions, which explains them.
@@ -40,7 +42,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		if o.Advertise == "" {
 			o.Advertise, later = p.ownAddr(l.Addr())
 		}
-		if err := p.Enlist(o.Advertise, o.Site); err != nil {
+		if err := roster.Enlist(p.Self, p.Rosters, o.Advertise, o.Site); err != nil {
 			return err
 		}
 		if err := p.startStation(); err != nil {
@@ -48,19 +50,20 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		}
 		p.Background.Go(func() { p.stayListed(o, later) })
 		p.Background.Go(func() { p.Directory.Follow(p.Ctx) })
+		p.Background.Go(p.indexLoop)
 	} else {
 		if tcp, ok := l.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
 			if err := p.Node.Announce(p.Ctx, tcp); err != nil {
 				p.Log.Warn("other boats can't find this one by themselves yet", "error", err)
 			}
 			if !o.NoSharing {
-				p.Exchange.Share(tcp.Port)
-				p.Background.Go(func() { p.Exchange.WatchHarbour(p.Ctx) })
+				p.Exchange.Harbour.Share(tcp.Port)
+				p.Background.Go(func() { p.Exchange.Harbour.Watch(p.Ctx) })
 			}
 		}
 		p.Background.Go(func() { p.attend(o.ManualSync) })
 	}
-	p.Background.Go(p.keepUp)
+	p.Background.Go(p.Upkeep.Run)
 	if !o.ManualSync {
 		p.Syncer.Periodic.Store(true)
 		p.Background.Go(p.autoSync)
@@ -80,7 +83,7 @@ func (p *Peer) ownAddr(listening net.Addr) (addr string, later <-chan string) {
 	}
 	port, first, found := strconv.Itoa(tcp.Port), reachableHost(""), make(chan string)
 	p.Background.Go(func() {
-		for last := first; op.Sleep(p.Ctx, time.Second) == nil; {
+		for last := first; op.Sleep(p.Ctx, p.Node.OnBeat(time.Second)) == nil; {
 			if host := reachableHost(first); host != "" && host != last {
 				select {
 				case found <- net.JoinHostPort(host, port):
@@ -133,7 +136,7 @@ func reachableHost(preferred string) string {
 func (p *Peer) stayListed(o ServeOptions, addr <-chan string) {
 	for {
 		changed := p.Rosters.Changed()
-		if err := p.Enlist(o.Advertise, o.Site); err != nil {
+		if err := roster.Enlist(p.Self, p.Rosters, o.Advertise, o.Site); err != nil {
 			p.Log.Warn("can't list this station on the roster", "error", err)
 		}
 		select {
@@ -143,6 +146,19 @@ func (p *Peer) stayListed(o ServeOptions, addr <-chan string) {
 			p.Rosters.RenewSpare()
 		case <-p.Ctx.Done():
 			return
+		}
+	}
+}
+
+const indexInterval = time.Hour
+
+// indexLoop keeps a station's part of the index of ids up, so that a history reads only the commits of the last hour or two.
+func (p *Peer) indexLoop() {
+	for op.Sleep(p.Ctx, indexInterval+rand.N(indexInterval/2)) == nil {
+		if s := p.WorkingStation(); s != nil {
+			if err := p.lookups.Update(p.Ctx, p.DB, s.Head().Hash); err != nil && p.Ctx.Err() == nil {
+				p.Log.Debug("the index of ids was not brought up to date", "error", err) // a history does the rest
+			}
 		}
 	}
 }

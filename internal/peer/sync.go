@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/peer/tags"
 	"tidewater/internal/station"
 	"tidewater/internal/store/chunk"
 )
@@ -182,7 +183,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	written := p.Store.Stats().BytesWritten
 	caller, with := p.Boat, link.Target{Addr: o.Peer}
 	caller.Casual, caller.NoWait, caller.Quick = automatic, o.NoWait, o.Quick
-	caller.Limited, caller.Unpadded = o.MaxBytes > 0, !p.wantsPadding()
+	caller.Limited, caller.Unpadded, caller.Reports = o.MaxBytes > 0, !p.wantsPadding(), !automatic && !o.unread
 	if next != nil {
 		defer p.DB.Work()()
 		caller.Prefetcher = caller.StartPrefetch(ctx, next)
@@ -239,7 +240,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	}
 	result.Root, result.SetAside = root.String(), backlog.Aside
 	// Every settled root that a user gets is counted here, however the sync came by it.
-	counts := result.Settled && result.ConflictsError == "" && !automatic && !o.unread
+	counts := result.Settled && result.ConflictsError == "" && caller.Reports
 	if counts {
 		countConflicts(ctx, caller, &result, &calls, root)
 	}
@@ -248,25 +249,23 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		p.noteRules(ctx)
 		awaitDirectory()
 		p.afterCall(ctx, automatic)
-		if !automatic && !o.unread {
+		if caller.Reports {
 			result.RevokedCommits = p.brought()
 		}
-		result.LateTags = p.lateTags()
+		result.LateTags = p.Tags.Late()
 	}
 	if next != nil {
 		if err := caller.Prefetcher.Finish(ctx); err != nil {
 			result.PrefetchError = err.Error()
-		} else if !p.IsStation() && max(p.Store.Stats().BytesWritten-written, p.receivedSince(received)) > p.Limits().cacheAfterCollection() {
+		} else if !p.IsStation() && max(p.Store.Stats().BytesWritten-written, p.receivedSince(received)) > p.Upkeep.Limits().CacheAfterCollection() {
 			result.PrefetchError = "more has come than the cache holds, so it won't all stay; keep the filter, or serve with a larger --cache-size"
 		}
 	}
 	nowSent, nowReceived := p.Node.Carried()
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
-	if counted := counts && result.ConflictsError == ""; counted && ctx.Err() == nil {
+	if counts && result.ConflictsError == "" && ctx.Err() == nil {
 		p.Boat.Reported(&calls)
 		reported = true
-	} else if counted {
-		p.Boat.Unreported(ctx, &calls)
 	}
 	if counts && peer.Role == member.Station {
 		var err error
@@ -299,9 +298,9 @@ func countConflicts(ctx context.Context, caller boat.Boat, result *SyncResult, c
 // afterCall does what else is due while a station is in reach.
 func (p *Peer) afterCall(ctx context.Context, automatic bool) {
 	if automatic {
-		p.RenewClaim(ctx, automaticRenewal)
+		p.Tags.RenewClaim(ctx, tags.AutomaticRenewal)
 	} else {
-		p.RenewClaim(ctx, 0)
+		p.Tags.RenewClaim(ctx, 0)
 	}
 	p.tellAliases(ctx, automatic)
 	p.noteVersions()

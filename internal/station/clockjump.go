@@ -112,7 +112,7 @@ func (s *Station) hasAlibi(m *quorum.Witness) bool {
 
 // clocksLoop reads the clocks of the witnesses that no hearing has heard lately, or at all.
 func (s *Station) clocksLoop(ctx context.Context) {
-	for op.Sleep(ctx, peers.HeartbeatInterval+s.x.Slack()) == nil {
+	for op.Sleep(ctx, s.x.Node.OnBeat(peers.HeartbeatInterval+s.x.Slack())) == nil {
 		for _, id := range peers.Up(s.x, s.roster().Witnesses()) {
 			if at, read := s.witness.clocksRead.Load(id); id == s.self || read && time.Since(at.(time.Time)) < clocksInterval {
 				continue

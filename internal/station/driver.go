@@ -63,8 +63,8 @@ func (d *driver) start() {
 	d.spawn(d.watchFitness)
 	d.spawn(d.sendPulses)
 	d.spawn(func(ctx context.Context) {
-		ticker := time.NewTicker(epoch.TickInterval)
-		defer ticker.Stop()
+		tick := time.NewTimer(epoch.TickInterval)
+		defer tick.Stop()
 		for ready := false; ; {
 			select {
 			case <-roster:
@@ -73,7 +73,8 @@ func (d *driver) start() {
 			case <-heads:
 				heads = d.heads.changed.Listen()
 				d.step(epoch.HeadsChanged{Heads: d.heads.list()})
-			case <-ticker.C:
+			case <-tick.C:
+				tick.Reset(d.x.Node.OnBeat(epoch.TickInterval))
 				if now := d.caughtUp() && d.custody.Ready(); now != ready {
 					ready = now
 					d.step(epoch.ReadyChanged{Ready: ready})

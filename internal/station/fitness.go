@@ -88,7 +88,7 @@ func (d *driver) watchFitness(ctx context.Context) {
 	var failing bool
 	var unreached []member.ID
 	var passedOver int
-	for op.Sleep(ctx, fitnessInterval) == nil {
+	for op.Sleep(ctx, d.x.Node.OnBeat(fitnessInterval)) == nil {
 		if now := d.heartbeat.Unreached(); !slices.Equal(now, unreached) {
 			unreached = now
 			d.step(epoch.ReachChanged{Unreached: unreached})

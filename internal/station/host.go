@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
-	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/store/chunk"
 )
@@ -27,7 +26,7 @@ func (h host) HeadsChanged() <-chan struct{} { return h.s.heads.changed.Listen()
 func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
-func (h host) Answering() bool               { return peers.Serving(h.s.x, "deliver", "parcel", "recipes", "walk") }
+func (h host) Answering() bool               { return h.s.x.Node.Serving("deliver", "parcel", "recipes", "walk") }
 func (h host) Crunching() bool               { return h.s.crunching() }
 func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
@@ -45,7 +44,7 @@ func (h host) Sides() epoch.Sides {
 }
 
 func (h host) QueriedWithin(d time.Duration) bool {
-	return peers.ServedWithin(h.s.x, d, "deliver", "parcel", "recipes")
+	return h.s.x.Node.ServedWithin(d, "deliver", "parcel", "recipes")
 }
 
 func (h host) Replay(ctx context.Context, base, root history.Root) error {
@@ -110,7 +109,7 @@ func (h host) Custody() *custody.Custodian     { return h.s.custody }
 
 // servingCalls reports whether this station is doing something that a boat waits for.
 func (s *Station) servingCalls() bool {
-	return s.working() || peers.Serving(s.x, "sync", "relay", "vote", "copy")
+	return s.working() || s.x.Node.Serving("sync", "relay", "vote", "copy")
 }
 
 // working leaves out calls that are uploading or waiting, which take little of the station.
@@ -119,7 +118,7 @@ func (s *Station) working() bool {
 }
 
 func (s *Station) computing() bool {
-	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
+	return s.tasks.Busy() || s.driver.inDemand.Load() || s.x.Node.Serving("rows", "deliver", "parcel", "recipes")
 }
 
 // crunching reports whether an epoch or an upload is held up by this station now. A job that waits for others' rows doesn't count.

@@ -41,7 +41,7 @@ func (s *Station) serveSecond(_ context.Context, _, m member.Member) ([]byte, er
 }
 
 // reads are what a query asks of stations beside the boat's own.
-var reads = []string{"deliver", "estimate", "inquire", "parcel", "sift", "walk", "walk.bulk", "echo"}
+var reads = []string{"deliver", "estimate", "inquire", "locate", "parcel", "runs", "sift", "walk", "walk.bulk", "echo"}
 
 // readsOnProof reports whether a boat or reader may read here on the word of the station that it joined at, which could send it the
 // same data. Else a crowd of boats, each at a dozen stations, would cost every witness a dozen requests for each.

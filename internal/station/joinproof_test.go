@@ -31,7 +31,9 @@ func TestReadsOnProof(t *testing.T) {
 	check("with its proof", true, "parcel", boat, proof)
 	check("later on that connection", true, "walk", boat, nil)
 	check("for a call", false, exchange.SyncMethod.Name, boat, proof)
-	check("with another's proof", false, "parcel", thief, proof)
+	for _, method := range reads {
+		check("with another's proof", false, method, thief, proof)
+	}
 
 	stranger, _ := join(member.Station)
 	word := (&exchange.Exchange{Self: stranger}).ProveJoin(thief.Member())

@@ -13,11 +13,11 @@ import (
 
 	"tidewater/internal/base/atomicfile"
 	"tidewater/internal/db/head"
+	"tidewater/internal/db/stamp"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/stamp"
 )
 
 // acknowledged is the prefixes of the notes that others rely on a station to keep: its heads, claims,

@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"tidewater/internal/db/stamp"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/stamp"
 )
 
 // A station without a restart marker has mostly just lost power. But often it can see that its store is not the one that it last

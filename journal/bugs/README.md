@@ -235,8 +235,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`verify --ashore` and `--all-copies` ended late](a-check-ashore-ends-late.md)
 - [A search for a root renewed the timeout](searches-renew-a-timeout.md)
 - [`tag` got a second timeout to claim its root](a-tag-gets-a-second-timeout.md)
+- [A deposed sequencer led alone](a-deposed-sequencer-leads-alone.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
 - [A `repair` that could mend nothing took minutes](a-hopeless-repair-takes-minutes.md)
+- [`repair` of many roots was slow, or gave up](repair-searches-for-each-batch.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
 - [An import waited for its own lock](import-replace-deadlock.md)
 - [At sea, an import of rows with dates in their ids was refused late](a-dated-import-is-refused-late.md)
@@ -253,6 +255,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [At sea, every request to a neighbour first waited for a station](neighbours-wait-for-a-station-each-time.md)
 - [A boat's read of lost data took two timeouts](held-up-nodes-earn-a-second-timeout.md)
 - [A station that stood still took the others for dead](a-stall-counts-against-the-others.md)
+- [A wrong base had every sequencer outvoted, and a recomputation never ended](a-wrong-base-outvotes-every-sequencer.md)
+- [A check that was late still asked why it had failed](a-late-check-still-asks-why.md)
+- [A killed sync's conflicts, and rows that doubled at sea](two-last-short-answers.md)
 - [A silent sequencer got the lead back with each greeting](a-greeting-ends-a-term.md)
 - [Waits that came before a command's work were added to its timeout](members-adds-its-probe-to-the-timeout.md)
 - [One silent station kept another from reading a boat's root](boats-root-takes-two-timeouts.md)

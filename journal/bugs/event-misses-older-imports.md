@@ -22,6 +22,9 @@ Later pages don't. At sea, what is not aboard isn't checked, and a boat may take
 | A synced query while the custodians of other records are down | Exit 3 | At once |
 | Another table's station of the same name, before only old records counted | Exit 2 | The answer |
 
+Where a link does show, [the search for split events](../splits-are-found-by-reading.md) now names that event at no further cost, as some records give it no parent
+(`TestEvent_tellsOfOlderImportsUnderIt`).
+
 ## What no rule can tell
 Take two tables of events, of which one has the station under the cruise and the other has it under nothing. If only the hauls have records, the old build wrote the same commit for both.
 The cruise's answer is all of them for the first, and none for the second. To refuse both would refuse every search by event in an atlas that has any survey of just two levels.

@@ -32,8 +32,24 @@ no-break spaces, as it did with accents. For a genus and an epithet that is one 
 A species that an earlier build kept lacks that leaf. To exit 3 there, as a polygon without its margin does, would have ended the commonest search of each boat
 that upgrades at sea. It searches as before, and says so. The next sync fetches the leaf.
 
-**Still open:** an invisible character may stand anywhere. To cover it takes a range after every prefix of the name, so a leaf for each point at which another name
-branches off, in every search. To clean the name as it is written would change what `put` gives back, and mend no stored record.
+**An invisible character** may stand anywhere, and was left open at first. One rule now covers both, and the mixtures of spaces are gone: a name that looks like the
+one sought first differs from it by an odd character, so the search selects the keys in which one follows any start of the name. That is one more leaf for each point at
+which another name branches off. To clean the name as it is written would change what `put` gives back, and mend no stored record. To file it under its clean form would change roots.
+
+A new boat's first search among the 74,597 published records, with segments of 2^10 entries, before compression:
+
+| Name | Matches | Leaves before | After | kB before | After |
+|---|---|---|---|---|---|
+| Mola tecta | 0 | 1 | 5 | 43 | 131 |
+| Abra alba | 29 | 3 | 5 | 104 | 152 |
+| Lanice conchilega | 34 | 2 | 5 | 110 | 159 |
+| Spiophanes bombyx | 217 | 7 | 10 | 221 | 284 |
+| Diomedea exulans | 6,375 | 199 | 202 | 1,800 | 1,900 |
+
+A species that an earlier build kept now always lacks some of those leaves, so at sea each search of it spends two seconds asking for them, and warns, until the first sync.
+At first that also met a species within a kept genus, and left out its odd names, which were aboard (`TestSpecies_ofAKeptGenusIsSearchedWholeAtSea`).
+
+The leaves come in the same walk. The cost grows with the logarithm of the number of names, and not with the matches. `TestSpecies_findsANameWithOddCharactersAnywhere`
 
 ## Ids that were made without a date
 Only another member's import is doubled. The member's own is refused at sea by its ledger, which three files of a real folder 10 confirmed.

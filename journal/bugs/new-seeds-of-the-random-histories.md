@@ -40,9 +40,11 @@ The seed failed only in some runs, probably as random writers decide which commi
 A copy's parent is joined from the originals that stand for its past. `Join` goes by numbers, so a base with one branch dropped the tip of the other.
 The copy conflicted with what it had corrected, or named a commit without that one's past, and could not be merged. The dropped tips are now checked by hash.
 
+**Reading such a copy's root** was wrong at first: a view went by numbers, and skipped the tip on the other branch. It now merges the version's sealed commits into
+its base. That had been thought impossible under the lock of writes, but only sealing takes that, and the journal's commits can stay on top. The head's log tells
+which writers have forked, so no other read asks anyone. `TestARescuedCopyOnAForkIsReverted`
+
 ## Left open
-- **A version whose tip is on another branch than its base.** The merge rule is right about it, but a view goes by numbers, and skips the tip.
-  It would need a merge, and views are opened under the lock that a merge takes. So `revert` of such a copy misjudges the record as edited since.
 - **A revert's removal is not pinned** (editcheck's 6312, also before). A value that another member's revert brings back outlasts the next import,
   in a conflict. A null has the row's origin and no pin, and goes with the row. Pinning it changes what reverts write, and the model with them.
 

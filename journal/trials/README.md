@@ -22,3 +22,6 @@ apply one with `git apply` to the commit named.
 [Fewer documents for a station that holds several calls](../rows-on-real-machines.md#what-was-tried) gained 0.2 s in the model. [Its patch](sending-in-documents.patch) is on `75043fde`.
 [Custody in the simulator](../custody-as-a-machine.md#in-the-simulator) waits for two tests that depend on their seeds.
 [Doubting only a share's own twin](../full-size-stall.md#what-was-changed) made a lost site twice as dear. [Its patch](own-twin.patch) is kept.
+[A boat's collector, paced after each collection](../a-boats-memory.md#options), and [huge pages for an answer](../query-cpu.md#again-after-the-herd-of-3750), lost to simpler ways. Their patches, [one](paced-collector.patch) and [the other](huge-pages.patch), are on `e38d891b`.
+[Overlapping a burst's stages](../overlapping-stages.md) gained 2 to 7 s of 70 in the model. [Its patch](overlapping-stages.patch) is on `312688d4`.
+[Stopping Pebble's poll for compactions](../one-beat.md#tried-or-thought-of-and-left) spares an idle peer a third of its sleeps, by a constructor that is meant for tests. [Its patch](no-compaction-poll.patch) is on `312688d4`.

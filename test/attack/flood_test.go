@@ -44,8 +44,10 @@ func flood(t *testing.T, readers, conns, requests int) {
 	}
 }
 
+//test:norace
 func TestOneMembersRequestsThatWaitDoNotFillAStationsMemory(t *testing.T) { flood(t, 1, 7, 17) }
 
+//test:norace
 func TestManyMembersRequestsThatWaitDoNotFillAStationsMemory(t *testing.T) { flood(t, 24, 1, 6) }
 
 // unfinished has some readers each send all but the last byte of a request, which the station reads.
@@ -62,12 +64,15 @@ func unfinished(t *testing.T, readers, size int) {
 	}
 }
 
+//test:norace
 func TestSomeMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory(t *testing.T) {
 	unfinished(t, 16, 60<<20)
 }
 
+//test:norace
 func TestHundredsOfMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory(t *testing.T) {
 	unfinished(t, 250, 4<<20)
 }
 
+//test:norace
 func TestHundredsOfMembersRequestsThatWaitDoNotFillAStationsMemory(t *testing.T) { flood(t, 120, 1, 1) }

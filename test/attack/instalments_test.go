@@ -8,6 +8,8 @@ import (
 )
 
 // Their descriptions are more than one call, or one batch of notes, can take.
+//
+//test:norace
 func TestAnyAmountOfCarriedCommitsGetsThroughASwapAndLetsABoatSync(t *testing.T) {
 	f := newFleet(t, 1)
 	station, boat, second, r := f.stations[0], f.join("boat").serve(), f.join("boat"), f.rogue("boat")

@@ -22,6 +22,7 @@ func veryManyTips() []history.Tip {
 	return tips
 }
 
+//test:norace
 func TestACommitWithVeryManyTipsLeavesEveryInboxReadable(t *testing.T) {
 	f := newFleet(t, 3)
 	at, r, late := f.stations[0], f.rogue("boat").attend(), f.rogue("boat").attend()
@@ -58,6 +59,7 @@ func TestACommitWithVeryManyTipsLeavesEveryInboxReadable(t *testing.T) {
 	}
 }
 
+//test:norace
 func TestASwappedCommitWithVeryManyTipsLeavesTheShelfReadable(t *testing.T) {
 	f := newFleet(t, 1)
 	boat, r := f.join("boat").serve(), f.rogue("boat")

@@ -1,4 +1,5 @@
 // Package docs checks that what the Markdown files name exists: links, anchors, tests, paths and functions.
+// It also holds the packages to the layers that the design gives.
 package docs
 
 import (

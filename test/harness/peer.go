@@ -171,7 +171,7 @@ func (p *TestPeer) MustCollect() (result tidewater.CollectResult) {
 
 // KeptChunks collects, and returns how many chunks stayed.
 func (p *TestPeer) KeptChunks() int64 {
-	stats, err := CoreOf(p.Peer).CollectWithin(Patient, p.Core().Limits())
+	stats, err := CoreOf(p.Peer).Upkeep.CollectWithin(Patient, p.Core().Upkeep.Limits())
 	if errors.Is(err, tidewater.ErrUnreachable) {
 		return 1 << 62
 	}

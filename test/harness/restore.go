@@ -10,8 +10,8 @@ import (
 
 	"tidewater"
 	"tidewater/internal/db/head"
+	"tidewater/internal/db/stamp"
 	"tidewater/internal/net/member"
-	"tidewater/internal/store/stamp"
 )
 
 // LoseStore leaves a stopped station with its identity and its roster.

@@ -77,6 +77,8 @@ func TestInstall(t *testing.T) {
 		if !strings.HasPrefix(string(service), "[Unit]\n") || !strings.Contains(string(service), "ExecStart=/usr/bin/tidewater serve") {
 			t.Errorf("the service is:\n%s", service)
 		}
+		needs(t, "lintian")
+		run(t, dir, "lintian", "--fail-on", "error", "tidewater_1.2.0+3+gabc_amd64.deb")
 	})
 }
 

@@ -53,7 +53,7 @@ func (h *haul) load(lengths []string, atSea bool) ImportResult {
 	}
 	if atSea {
 		ctx = offline
-		Must(h.boat.Core().CollectWithin(Patient, noCache))
+		Must(h.boat.Core().Upkeep.CollectWithin(Patient, noCache))
 	}
 	result := Must(h.boat.Import(ctx, strings.NewReader(text), ImportOptions{}))
 	h.story = append(h.story, fmt.Sprintf("import %v, at sea %v: %+v", lengths, atSea, result))

@@ -107,12 +107,10 @@ func TestAnImportThatWasRescuedTwiceIsNotWrittenAgain(t *testing.T) {
 	}
 }
 
-func TestKnownBugARescuedCopyOnAForkCannotBeReverted(t *testing.T) {
+func TestARescuedCopyOnAForkIsReverted(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `it lists \[y\] of q`, func(t *testing.T) {
-		mustPlay(t, "b put s:x=1 +sea; b backup; b put r:y=8 +sea; b sync; c sync; b restore +fork; b put q:x=1,y=1 +sea; "+
-			"c rescue b; p: c patch q:x=2; b sync; b rescue c; b revert p; b sees q x=1,y=1")
-	})
+	mustPlay(t, "b put s:x=1 +sea; b backup; b put r:y=8 +sea; b sync; c sync; b restore +fork; b put q:x=1,y=1 +sea; "+
+		"c rescue b; p: c patch q:x=2; b sync; b rescue c; b revert p; b sees q x=1,y=1")
 }
 
 func TestKnownBugARevertEndsTheConflictOfAnOldImportWithAnUndonePut(t *testing.T) {

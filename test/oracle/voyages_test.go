@@ -12,7 +12,7 @@ import (
 	. "tidewater"
 	"tidewater/internal/db/head"
 	"tidewater/internal/model/history"
-	"tidewater/internal/peer"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/store/chunk"
 	model "tidewater/test/editmodel"
 	. "tidewater/test/harness"
@@ -102,10 +102,10 @@ func (w *world) forget(f *folder, _ step) {
 	if f != w.shore {
 		Must(f.Release(Patient, nil))
 	}
-	Must(f.Core().CollectWithin(Patient, noCache))
+	Must(f.Core().Upkeep.CollectWithin(Patient, noCache))
 }
 
-var noCache = peer.Limits{CacheBytes: 1, Retention: DefaultRetention}
+var noCache = upkeep.Limits{CacheBytes: 1, Retention: DefaultRetention}
 
 // collect has everybody sync, and then give up all earlier roots.
 func (w *world) collect(*folder, step) {
@@ -115,7 +115,7 @@ func (w *world) collect(*folder, step) {
 	w.collected = true
 	for _, f := range slices.Concat(w.folders, w.folders) { // the first time only dates the trees
 		time.Sleep(2 * Brief)
-		Must(f.Core().CollectWithin(Patient, peer.Limits{CacheBytes: 1, Retention: Brief}))
+		Must(f.Core().Upkeep.CollectWithin(Patient, upkeep.Limits{CacheBytes: 1, Retention: Brief}))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/test/knownbug"
 )
 
 var congested = flag.Int("congested", 120, "how many stations the test of congestion has")
@@ -119,7 +120,9 @@ func drain(t *testing.T, c config, setUp func(*world)) drained {
 	return d
 }
 
-// The dice alone move one run's time by a tenth, so the times of several are added up.
+func isDearer(benching, without drained) bool { return benching.took > without.took*11/10 }
+
+// The dice alone move one run's time by a tenth, so the times of several are also added up.
 func TestCongestion_redoingDoesNotFeedItself(t *testing.T) {
 	t.Parallel()
 	var benching, without atomic.Int64
@@ -138,8 +141,24 @@ func TestCongestion_redoingDoesNotFeedItself(t *testing.T) {
 			if t.Logf("%v; with no benching, %v", d, calm); d.benched > *congested/20 || d.redone > d.shares/50 || d.partners > 0 {
 				t.Error("that is too many")
 			}
+			if seed < 2 && isDearer(d, calm) {
+				missLimit(t, "that is too long")
+			}
 		})
 	}
+}
+
+// About one seed in ten shows this, and any change to the machines moves those. See journal/changed-tests.md.
+func TestKnownBugBenchingCanCostACongestedFleetOverATenth(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "that is too long", func(t *testing.T) {
+		for seed := range uint64(40) {
+			calm := drain(t, config{seed: seed, stations: *congested, noPulses: true}, func(*world) {})
+			if d := drain(t, config{seed: seed, stations: *congested}, func(*world) {}); isDearer(d, calm) {
+				t.Fatalf("seed %d took %v, and %v with no benching: that is too long", seed, d.took, calm.took)
+			}
+		}
+	})
 }
 
 // A successor knows nothing yet of how long the fleet's spells last, and is at its busiest.

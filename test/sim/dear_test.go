@@ -39,6 +39,7 @@ var (
 		"TestSlowStation_costs/250/site/sequencer",
 		"TestSlowStation_costs/250/owner/processor",
 		"TestShares_followSpeed",
+		"TestCongestion_redoingDoesNotFeedItself/0", // see TestKnownBugBenchingCanCostACongestedFleetOverATenth
 	}
 )
 

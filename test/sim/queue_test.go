@@ -211,3 +211,26 @@ func TestLongQueue_behindARelayDeposesNoSequencer(t *testing.T) {
 		})
 	}
 }
+
+// A sequencer finds its own deposal too early, as it heard late of the last one. The others keep their streams to it.
+func TestDeposal_reachesASequencerThatTheOthersHaveLeft(t *testing.T) {
+	for _, stations := range []int{4, 9} {
+		w := loaded(1, stations, 100)
+		play(t, w, func() {
+			heal := w.split(w.fleet[:1], w.fleet, true)
+			w.run(30 * time.Second)
+			for _, st := range w.fleet[1:] {
+				accuse(st, w.fleet[2])
+			}
+			w.run(19 * time.Second)
+			heal()
+			w.run(8 * time.Second)
+			for _, st := range w.fleet {
+				accuse(st, w.fleet[2])
+			}
+			if w.run(15 * time.Second); !w.hasOneSequencer() {
+				w.violate("of %d, stations %v lead", stations, w.leaders())
+			}
+		})
+	}
+}

@@ -5,8 +5,6 @@ package main
 
 import (
 	"tidewater/tools/bench/aged"
-	"tidewater/tools/bench/busy"
-	"tidewater/tools/bench/corebench"
 	"tidewater/tools/bench/portcall"
 	"tidewater/tools/bench/scale"
 	"tidewater/tools/bench/sidebyside"
@@ -18,11 +16,6 @@ func main() {
 		{Name: "portcall", Does: "port calls over emulated links, with every answer checked", Run: portcall.Run},
 		{Name: "scale", Does: "one scenario for a fleet of many machines", Run: scale.Menu.Run},
 		{Name: "sidebyside", Does: "Tidewater against Dolt or Hyperbee2, on the same data and cores", Run: sidebyside.Run},
-		{Name: "corebench", Does: "an import, merges and one-record commits on one peer", Run: corebench.Run},
-		{Name: "loaddisk", Does: "the stations' disks while one member imports everything", Run: loadDisk},
-		{Name: "steadyload", Does: "whether the stations' disks level off under a steady load", Run: steadyLoad},
-		{Name: "busy", Does: "disks, changes of the roster and floods, while large calls never rest", Run: busy.Run},
-		{Name: "upkeepcost", Does: "what peers spend on looking after themselves", Run: upkeepCost},
 		{Name: "aged", Does: "what a long history and many segments cost, against a young fleet", Run: aged.Run},
 	}}.Main()
 }

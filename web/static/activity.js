@@ -51,30 +51,35 @@ export class Activity {
   #log() {
     return panel('Changes', async () => {
       const { first: answer, pages } = await commitPages();
-      const tags = Object.entries({ ...this.status.tags, ...this.status.shared_tags });
-      const mayWrite = this.status.role !== 'reader';
-      const size = c => count(c.edits, 'edit') + (c.parts ? `, part ${c.part} of ${c.parts}` : '');
-      const undoable = c => mayWrite && (c.parts ? c.part === c.parts : c.edits);
-      const row = c => [
-        when(c.time),
-        author(c),
-        size(c),
-        c.message?.split('\n')[0] ?? '',
-        el('span', { className: 'id' }, c.root?.slice(0, 10) ?? ''),
-        undoable(c) ? action('Undo', () => this.#revert(c)) : '',
-      ];
+      const tags = api.snapshots();
       return [
         unseen(answer),
         age(answer),
-        ...(await pagedTable(['When', 'By', 'Size', 'Message', 'Commit', ''], pages, row)),
+        ...(await this.listCommits(pages)),
         el(
           'p',
           {},
-          tags.length ? `Named snapshots: ${tags.map(([name]) => name).join(', ')}. ` : '',
-          mayWrite ? action('Name this snapshot', () => this.#tag()) : '',
+          tags.length ? `Named snapshots: ${tags.join(', ')}. ` : '',
+          this.#mayWrite ? action('Name this snapshot', () => this.#tag()) : '',
         ),
       ];
     });
+  }
+
+  get #mayWrite() { return this.status.role !== 'reader'; }
+
+  /** Resolves to a table of some pages of commits, each of which can be undone. */
+  listCommits(pages) {
+    const size = c => count(c.edits, 'edit') + (c.parts ? `, part ${c.part} of ${c.parts}` : '');
+    const undoable = c => this.#mayWrite && (c.parts ? c.part === c.parts : c.edits);
+    return pagedTable(['When', 'By', 'Size', 'Message', 'Commit', ''], pages, c => [
+      when(c.time),
+      author(c),
+      size(c),
+      c.message?.split('\n')[0] ?? '',
+      el('span', { className: 'id' }, c.root?.slice(0, 10) ?? ''),
+      undoable(c) ? action('Undo', () => this.#revert(c)) : '',
+    ]);
   }
 
   async #revert(commit) {

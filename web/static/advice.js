@@ -1,11 +1,23 @@
 // Searches that the page proposes: one to open on, and others in place of one that found nothing.
 import * as api from './api.js';
+import { ask, bytes, count } from './dom.js';
 import { isAllTaxa } from './filter.js';
 
 const unasked = 20_000; // records, some 2 MB, that may be read without the user asking
+export const askAbove = 100_000; // records, some 10 MB, that a report or a download may read unasked
 const timeout = '2s'; // for advice, which the user can do without
 const day = 86_400_000;
 export const without = (filter, ...names) => Object.fromEntries(Object.entries(filter).filter(([name]) => !names.includes(name)));
+
+/** Asks before the whole of a search is read, if that would download much. */
+export async function affordable(filter, signal) {
+  // Only a search that isn't aboard needs a station to be measured. If that fails, the search itself will say so.
+  const size = await api.get('measure', filter, signal).catch(error => {
+    if (error.code !== 'unreachable') throw error;
+  });
+  return !(size?.records > askAbove) || size.aboard ||
+    ask(`This reads up to ${count(size.records, 'record')}, and may download ${bytes(size.bytes)}.`, 'Go on');
+}
 
 /** Returns the search to open on: what is sure to be aboard, or else everything if that is little, or else the newest records. */
 export async function opening(kept, signal) {
@@ -52,8 +64,8 @@ export async function* alternatives(filter, knownNames, signal) {
     try {
       const size = await api.get('measure', { ...other, timeout }, signal);
       if (size.records > (size.aboard ? 50 : 1) * unasked) continue;
-      const { count } = await api.get('map', { ...other, cell: 360, timeout }, signal);
-      if (count) yield [text, other, count];
+      const found = await api.get('map', { ...other, cell: 360, timeout }, signal);
+      if (found.count) yield [text, other, found.count];
     } catch (error) {
       if (error.code !== 'unreachable' && error.code !== 'bad_input') throw error; // as a group, a misspelt name may be ambiguous
     }

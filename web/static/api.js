@@ -127,12 +127,22 @@ export async function status() {
   return link;
 }
 
-/** Counts what has become of a search's records between two roots. */
-export const changesOf = ({ from, to, ...search }, earlier, later) =>
-  get('diff', { ...search, from: earlier, to: later, date_from: from, date_to: to, stat: true, partial: true });
+export const atlasID = () => atlas;
 
-export const post = (path, body = {}) =>
-  call(path, {}, { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: stringify(body) });
+export const hasToken = () => Boolean(localStorage.getItem('token'));
+
+/** The names that roots have. */
+export const snapshots = () => Object.keys({ ...link.tags, ...link.shared_tags });
+
+/** The parameters of the difference in a search's records between two roots. */
+export const between = ({ from, to, ...search }, earlier, later) =>
+  ({ ...search, from: earlier, to: later, date_from: from, date_to: to, partial: true });
+
+/** Counts that difference. */
+export const changesOf = (...what) => get('diff', { ...between(...what), stat: true });
+
+export const post = (path, body = {}, { signal, timeout } = {}) =>
+  call(path, { timeout }, { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: stringify(body), signal });
 
 /**
  * Calls write({ ask: true }), and write({}) if the peer says that it would replace much of others' work and the user agrees.

@@ -16,6 +16,8 @@ function edges(text) {
   return [west, upTo(90, s), east, upTo(90, n)];
 }
 
+export const isBox = (text = '') => text.split(',').length === 4 && text.split(',').every(edge => edge.trim() && Number.isFinite(Number(edge)));
+
 export function parseBox(text) {
   const [w, s, e, n] = edges(text);
   return [w, s, e < w ? e + 360 : e, n];
@@ -58,6 +60,7 @@ export function within(area, view) {
 }
 
 export function describeBox(text) {
+  if (!isBox(text)) return 'a box that can\'t be read';
   const [w, s, e, n] = edges(text);
   const angle = (x, [above, below]) => `${Math.abs(x)}°${x < 0 ? below : above}`;
   return `${angle(s, 'NS')} to ${angle(n, 'NS')}, ${angle(w, 'EW')} to ${angle(e, 'EW')}`;

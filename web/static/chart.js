@@ -1,6 +1,7 @@
 // The map: records as points or density, the search's area, and the kept areas.
 // It is in plain degrees (plate carrée), which shows the poles and keeps cells square.
-import { formatBox, near, nearest, parseBox, withAntimeridian, wrap } from './box.js';
+import { boxRound, outlineOf } from './area.js';
+import { formatBox, near, nearest, withAntimeridian, wrap } from './box.js';
 import { coastLayer } from './coast.js';
 import { $, el } from './dom.js';
 import { drawPoints } from './points.js';
@@ -42,7 +43,7 @@ export class Chart {
     this.map.fitBounds(corners(box), { padding: [16, 16], maxZoom: 9, animate: false });
   }
 
-  /** Replaces some of what is drawn: records (an answer of /api/map), area, kept, selected. */
+  /** Replaces some of what is drawn: records (an answer of /api/map), area (a filter), kept (filters), selected. */
   show(shapes) {
     Object.assign(this.#shapes, shapes);
     this.#redraw();
@@ -101,12 +102,20 @@ export class Chart {
   #redraw() {
     const { records, area, kept, selected } = this.#shapes;
     const around = this.drawnAround = this.map.getCenter().lng;
-    const box = (text, style) => L.rectangle(corners(near(parseBox(text), around)), { interactive: false, ...style }).addTo(this.layer);
+    const outline = (filter, style) => {
+      const rings = outlineOf(filter).map(ring => {
+        const box = boxRound([ring]);
+        const shift = near(box, around)[0] - box[0];
+        return ring.map(([lon, lat]) => [lat, lon + shift]);
+      });
+      if (rings.length) L.polygon(rings, { interactive: false, ...style }).addTo(this.layer);
+      return rings.length;
+    };
     this.layer.clearLayers();
-    kept.forEach(text => box(text, { color: '#1d8a5a', weight: 1.5, fillOpacity: 0.09 }));
+    kept.forEach(filter => outline(filter, { color: '#1d8a5a', weight: 1.5, fillOpacity: 0.09 }));
     this.#drawCells(records?.cells ?? [], Number(records?.cell), around);
     drawPoints(records?.points ?? [], this.map, this.layer, id => this.onPick || this.onRecord(id));
-    if (area) box(area, { color: '#0b6e8a', weight: 2, dashArray: '6 4', fill: false });
+    $('#map').dataset.rings = outline(area ?? {}, { color: '#0b6e8a', weight: 2, dashArray: '6 4', fill: false });
     if (selected) {
       L.circleMarker([selected[1], nearest(selected[0], around)], { radius: 10, color: '#0f2f3f', weight: 3, fill: false, interactive: false }).addTo(this.layer);
     }

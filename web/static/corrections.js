@@ -54,7 +54,7 @@ export class Corrections {
     const { root, records, changed, conflicted, sample } = await api.post(path, { ...body, dry_run: true });
     const flaws = sample?.[0]?.after ? await newFlaws(sample[0].before, sample[0].after) : [];
     if (request !== this.#previewed) return; // the form has changed meanwhile
-    request.push(path, { ...body, parent: root, message: how === 'delete' ? 'Delete a search' : `Correct ${name}` }, changed);
+    request.push(path, { ...body, parent: root, at_least: changed, message: how === 'delete' ? 'Delete a search' : `Correct ${name}` }, changed);
     $('#correction').replaceChildren(
       el('h3', {}, `${count(records, 'record')} found, of which this changes ${changed.toLocaleString('en')}.`),
       field.includes(name) ? '' : el('p', { className: 'advice' }, `“${field.trim()}” is taken for the field ${name}. To mean it as it is spelled, put it in quotes.`),
@@ -74,18 +74,19 @@ export class Corrections {
     return since.changed + since.removed > 0;
   }
 
-  async #send(path, body, changed) {
-    if (await this.#isOutdated(path, body, changed)) {
+  #send(path, body, changed) {
+    const startAgain = why => {
       this.#forget();
       this.onCorrected();
-      throw new Error('The records have changed since the preview, so nothing was written. Preview again to see what is left.');
-    }
-    return api.askingFirst('Delete anyway', options => api.post(path, { ...body, ...options })).catch(error => {
-      if (error.code) throw error;
-      this.#forget();
-      this.onCorrected();
-      throw new Error(`${error.message} The change may have been saved. Preview again to see what is left.`);
-    });
+      throw new Error(`${why} Preview again to see what is left.`);
+    };
+    return api.askingFirst('Delete anyway', options => oneTabAtATime(async () => {
+      if (await this.#isOutdated(path, body, changed)) startAgain('The records have changed since the preview, so nothing was written.');
+      return api.post(path, { ...body, ...options }).catch(error => {
+        if (error.code) throw error;
+        startAgain(`${error.message} The change may have been saved.`);
+      });
+    }));
   }
 
   async #write() {
@@ -96,10 +97,13 @@ export class Corrections {
     $('#corrector').close();
     const [n, verb] = path === 'delete' ? [done.changed - (done.conflicted ?? 0), 'deleted'] : [done.changed, 'changed'];
     const what = `${count(n, 'record')} ${verb}. “Changes” can undo it.`;
-    notify([what, ...leftInConflict(path, done.conflicted)].join(' ') + breached(done));
+    notify([what, ...leftInConflict(path, done.conflicted)].join(' ') + breached(done), Boolean(done.breaches?.count));
     this.onCorrected();
   }
 }
+
+/** So that of two tabs with one correction, the second sees the first's. A browser has locks only for localhost and HTTPS. */
+const oneTabAtATime = work => navigator.locks ? navigator.locks.request('correction', work) : work();
 
 /** Reads a value as the kind that a record of the search has in that field. */
 const typed = (name, text, record) =>

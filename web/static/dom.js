@@ -1,5 +1,6 @@
 // Small helpers for the page. Records come from other people, so their text
 // only ever enters the page as text nodes.
+import { restoreFocus } from './focus.js';
 
 export const $ = selector => document.querySelector(selector);
 
@@ -18,7 +19,7 @@ export function bytes(n) {
 
 export const when = time => `${new Date(time).toISOString().slice(0, 19).replace('T', '\xa0')}\xa0UTC`;
 
-/** Shows a message at the foot of the page, over any dialog. Bad news stays until it is clicked or replaced. */
+/** Shows a message at the foot of the page, over any dialog. Bad news stays until it is clicked or replaced, or a later search works. */
 export function notify(text, bad = false) {
   const notice = showNotice(text, bad);
   if (!bad) setTimeout(notice.onclick, 6000);
@@ -76,6 +77,7 @@ export const busy = (button, work, report = error => notify(error.message, true)
     report(error);
   } finally {
     button.disabled = false;
+    restoreFocus();
   }
 };
 
@@ -117,15 +119,17 @@ let lastQuestion = Promise.resolve(); // There is one dialog, so each waits for 
 /** Asks a question. Resolves to false if it is declined, and otherwise to true or what was typed in the input of that name. */
 export const ask = (...question) => lastQuestion = lastQuestion.then(() => askNow(...question));
 
-function askNow(text, verb, { input: label, secret = false, decline = 'Cancel' } = {}) {
+function askNow(text, verb, { input: label, secret = false, decline = 'Cancel', choices = [], value = '' } = {}) {
   const dialog = $('#question');
-  const input = Object.assign($('#question input'), { hidden: !label, ariaLabel: label, type: secret ? 'password' : 'text', value: '' });
+  const input = Object.assign($('#question input'), { hidden: !label, ariaLabel: label, type: secret ? 'password' : 'text', value });
+  $('#question datalist').replaceChildren(...options(choices));
   $('#question p').textContent = text;
   $('#question .primary').textContent = verb;
-  $('#question [value=""]').textContent = decline;
+  $('#question button[value=""]').textContent = decline;
   dialog.returnValue = '';
   dialog.showModal();
-  if (!label) $('#question [value=""]').focus(); // so that a second Enter doesn't agree unread
+  input.select();
+  if (!label) $('#question button[value=""]').focus(); // so that a second Enter doesn't agree unread
   return new Promise(resolve => dialog.addEventListener('close',
     () => resolve(dialog.returnValue === 'yes' && (!label || input.value.trim())), { once: true }));
 }
@@ -137,18 +141,28 @@ export const describeStale = stale => !stale ? '' : stale.restored ? 'restored f
 export const explainStale = stale => `This computer was ${describeStale(stale)}: ${stale.restored
   ? 'if the atlas has no other station, run “tidewater repair --accept-loss”.' : '“Sync now” brings what is newer.'}`;
 
+export const options = values => values.map(value => el('option', { value }));
+
 export const link = (text, onclick) => el('button', { type: 'button', className: 'link', onclick }, text);
 
-export const tableRow = cells => el('tr', {}, ...cells.map(cell => el('td', {}, cell)));
+/** Each cell knows its heading, for a screen that is too narrow for columns. */
+export function tableRow(headings, cells) {
+  const row = el('tr', {}, ...cells.map(cell => el('td', {}, cell)));
+  [...row.cells].forEach((cell, i) => headings[i] && cell.textContent && (cell.dataset.heading = headings[i]));
+  return row;
+}
 
 export const table = (headings, rows) => el('table', { className: 'plain', hidden: !rows.length },
   el('thead', {}, el('tr', {}, ...headings.map(text => el('th', {}, text)))),
-  el('tbody', {}, ...rows.map(tableRow)));
+  el('tbody', {}, ...rows.map(cells => tableRow(headings, cells))));
 
 /** A button of the panel, which shows its failure there. */
 export function action(text, work) {
   const button = el('button', {}, text);
-  button.onclick = busy(button, work, complainIn('#panel .error'));
+  button.onclick = busy(button, () => {
+    $('#panel .error').textContent = ''; // which was of an earlier try
+    return work();
+  }, complainIn('#panel .error'));
   return button;
 }
 
@@ -172,6 +186,7 @@ export async function panel(title, content) {
   } catch (error) {
     body.replaceChildren(el('p', { className: 'error' }, error.message));
   }
+  restoreFocus(body.querySelector('input, button'), $('#panel button'));
 }
 
 export function save(name, blob) {

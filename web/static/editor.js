@@ -6,6 +6,7 @@ import { $, ask, busy, complainIn, count, notify } from './dom.js';
 import { differences, Draft } from './draft.js';
 import { plain, stringify } from './exact.js';
 import { addedPrefix, coordinates, labelOf } from './fields.js';
+import { restoreFocus } from './focus.js';
 import { closeHistory, drawHistory } from './history.js';
 import { RecordForm } from './recordform.js';
 import { Stored } from './stored.js';
@@ -13,10 +14,25 @@ import { describeChange, describeConflicts, overtaken, replaced, shortcomings } 
 
 const complain = complainIn('#editor-error');
 
+const aboardWithin = 300; // ms, in which a record that needs no station has mostly come
+
+/** With no station, the peer can't say that an id has no record, and waits. That its row was deleted here is known at once. */
+async function recordOf(id, timeout) {
+  const record = api.get('record', { id, timeout });
+  const late = new Promise(resolve => setTimeout(resolve, aboardWithin, true));
+  if (await Promise.race([late, record.then(() => false, error => error.code === 'unreachable')])) {
+    const deleted = api.get('pending', { id_from: id, id_to: `${id}\0`, limit: 1 })
+      .then(({ pending: [edit] }) => edit?.unchecked && !edit.doc, () => false);
+    if (await Promise.race([deleted, record.then(() => false, () => deleted)])) throw Object.assign(new Error('It was deleted.'), { code: 'not_found' });
+  }
+  return record;
+}
+
 async function read(id, timeout) {
-  const { doc, root, conflicted, conflicts_unknown: unknown } = await api.get('record', { id, timeout });
+  const { doc, root, conflicted, conflicts_unknown: unknown } = await recordOf(id, timeout);
   const { conflicts = [], unseen } = conflicted ? await api.get('conflicts', { id, root, partial: true }) : {};
-  return { doc, root, conflicts, unlisted: unknown ? 'spared' : unseen && 'replaced' };
+  const drawnAtRandom = id.startsWith(addedPrefix); // so no other record has it
+  return { doc, root, conflicts, unlisted: unknown && !drawnAtRandom ? 'spared' : unseen && 'replaced' };
 }
 
 export class Editor {
@@ -48,6 +64,11 @@ export class Editor {
     $('#history').ontoggle = () =>
       $('#history').open &&
       drawHistory(this.#draft.id).then(() => $('#history').scrollIntoView({ block: 'nearest' }), complain);
+    addEventListener('keydown', async event => {
+      if (event.key !== 'Escape' || event.repeat || event.isComposing || !this.#draft || this.#writing || $('dialog[open]')) return;
+      event.preventDefault(); // or it would also close the question
+      if (await this.#mayLeave()) this.#close();
+    });
     addEventListener('beforeunload', event => this.#atRisk() && event.preventDefault());
   }
 
@@ -225,6 +246,7 @@ export class Editor {
     if (turn !== this.#turn || this.#draft.deleted || this.#resume(this.#draft.id)) return;
     this.#editing = true;
     this.#draw();
+    restoreFocus($('#editor-fields input'));
   }
 
   #show(draft, editing) {
@@ -241,6 +263,7 @@ export class Editor {
     this.#draw();
     if (opens && $('#editor').getBoundingClientRect().top < 0) $('#editor').scrollIntoView(); // as on a phone
     $('#editor-body').scrollTop = 0;
+    if (opens) $('#editor h2').focus({ preventScroll: true });
   }
 
   #draw() {
@@ -262,6 +285,7 @@ export class Editor {
     closeHistory();
     this.chart.pickWith(undefined);
     this.chart.show({ selected: undefined });
+    restoreFocus();
   }
 
   async #write(work) {
@@ -318,7 +342,7 @@ export class Editor {
 
   /** Closes the form. If an earlier try got no answer, that takes a reading which shows what became of it. */
   #nothingToSend(draft) {
-    if (draft !== this.#sent) return this.#close();
+    if (draft !== this.#sent) return draft.deleted ? this.#saved(draft, 'The record had been deleted already.') : this.#close();
     if (this.#doubt) throw new Error(this.#doubt);
     this.#saved(draft, draft.deleted ? 'The record has been deleted.' : 'Saved.');
   }

@@ -1,17 +1,21 @@
 // The search form. Its state is a filter as the API spells it, so that a kept
 // filter from the command line, with parts that the form lacks, still loads.
+import { areaOf, describePolygon } from './area.js';
 import { describeBox } from './box.js';
-import { $, el } from './dom.js';
+import { $, el, options } from './dom.js';
+import { restoreFocus } from './focus.js';
 
 const lists = ['species', 'taxon', 'dataset', 'where'];
 const texts = ['event', 'min_depth', 'max_depth'];
-const formParts = [...lists, ...texts, 'bbox', 'from', 'to', 'absences'];
+const formParts = [...lists, ...texts, 'bbox', 'wkt', 'from', 'to', 'absences'];
 const missing = '_missing=';
 const describeCondition = text => text.startsWith(missing) ? `lacks ${text.slice(missing.length)}` : text;
 const maxNames = 5000;
 const otherParts = filter => Object.keys(filter).filter(name => !formParts.includes(name));
-const partsInWords = new Map([['wkt', 'inside a polygon'], ['stated_only', 'only records that name the group'], ['aboard', 'only what is aboard']]);
+const partsInWords = new Map([['stated_only', 'only records that name the group'], ['aboard', 'only what is aboard']]);
 const describePart = (name, value) => partsInWords.get(name) ?? `${name.replace('_', ' ')} ${value}`;
+
+const describeArea = ({ bbox, wkt }) => [bbox && describeBox(bbox), wkt && describePolygon(wkt)].filter(Boolean).join(' · ');
 
 function describeDepths({ min_depth: least, max_depth: most }) {
   if (least && most) return `at a depth of ${least === most ? least : `${least} to ${most}`} m`;
@@ -20,7 +24,7 @@ function describeDepths({ min_depth: least, max_depth: most }) {
 
 export function describeFilter(f) {
   if (isAllTaxa(f)) return 'The whole classification';
-  const parts = [f.species?.join(' or '), f.taxon?.join(' or '), f.bbox && describeBox(f.bbox), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
+  const parts = [f.species?.join(' or '), f.taxon?.join(' or '), describeArea(f), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
     describeDepths(f), f.dataset && `data set ${f.dataset.join(' or ')}`, f.event && `event ${f.event}`, ...f.where?.map(describeCondition) ?? [],
     ...otherParts(f).map(name => describePart(name, f[name]))];
   return parts.filter(Boolean).join(' · ') || 'Everything';
@@ -54,7 +58,9 @@ export class FilterForm {
     $('#absences').onchange = () => this.#change({});
     this.suggest(JSON.parse(localStorage.getItem('names')) ?? []);
     $('#search').addEventListener('input', () => this.onFirstTyping(), { once: true });
-    $('#clear-area').onclick = () => this.#change({ bbox: '' });
+    $('#clear-area').onclick = () => this.#change({ bbox: '', wkt: '' });
+    $('#area-text').oninput = ({ target }) => Object.assign(this.#filter, { bbox: '', wkt: '' }, areaOf(target.value));
+    $('#search-aboard').onclick = () => this.#change({ aboard: true });
     $('#draw').onclick = () => this.#draw();
     for (const name of ['from', 'to']) $(`#${name}`).oninput = ({ target }) => { this.#filter[name] = target.value; };
     // A date that is half typed causes no input event.
@@ -89,10 +95,18 @@ export class FilterForm {
   /** Points out a date that is half typed or doesn't exist, which would otherwise read as no date. */
   check() { return $('#search').reportValidity(); }
 
-  search(filter, options) {
+  search(filter, how) {
     this.show(filter);
-    this.onSearch(this.filter, options);
+    this.onSearch(this.filter, how);
   }
+
+  /** Searches for what the page has chosen. If the user has begun to type meanwhile, the form keeps that. */
+  propose(filter, how) {
+    if (this.blank) this.search(filter, how);
+    else this.onSearch({ absences: 'exclude', ...filter }, how);
+  }
+
+  get blank() { return this.says({ absences: 'exclude' }); }
 
   show(filter) {
     this.#filter = { ...filter };
@@ -106,12 +120,12 @@ export class FilterForm {
   suggest(names) {
     this.names = [...new Set([...names, ...this.names])].slice(0, maxNames);
     localStorage.setItem('names', JSON.stringify(this.names));
-    const offer = (id, values) => $(id).replaceChildren(...[...new Set(values)].sort().map(value => el('option', { value })));
+    const offer = (id, values) => $(id).replaceChildren(...options([...new Set(values)].sort()));
     offer('#known-species', this.names);
     offer('#known-groups', this.names.map(name => name.split(' ')[0]));
   }
 
-  #change(parts) { if (this.check()) this.search({ ...this.filter, ...parts }); }
+  #change(parts) { if (this.check()) this.search({ ...this.filter, ...parts }, { asked: true }); }
 
   async #draw() {
     if (this.#drawing) return this.#drawing.abort();
@@ -120,14 +134,15 @@ export class FilterForm {
     const bbox = await this.chart.drawArea(this.#drawing.signal);
     $('#draw').ariaPressed = 'false';
     this.#drawing = undefined;
-    if (bbox) this.#change({ bbox });
+    if (bbox) this.#change({ bbox, wkt: '' });
   }
 
   #render() {
     const f = this.filter;
     const chip = (text, without) => el('button', { type: 'button', title: 'Remove', onclick: () => this.#change(without) }, text, ' ×');
-    $('#area').value = f.bbox ? describeBox(f.bbox) : 'Anywhere';
-    $('#clear-area').hidden = !f.bbox;
+    $('#area-text').value = f.wkt ?? f.bbox ?? '';
+    $('#area').value = describeArea(f) || 'Anywhere';
+    $('#clear-area').hidden = !f.bbox && !f.wkt;
     $('#chips').replaceChildren(
       ...['species', 'taxon'].flatMap(part => (f[part] ?? []).map(name =>
         chip(el('i', {}, part === 'taxon' ? `all ${name}` : name), { [part]: f[part].filter(other => other !== name) }))),
@@ -135,7 +150,8 @@ export class FilterForm {
     $('#conditions').replaceChildren(...['dataset', 'where'].flatMap(part => (f[part] ?? []).map(text =>
       chip(part === 'dataset' ? `data set ${text}` : describeCondition(text), { [part]: f[part].filter(other => other !== text) }))));
     for (const name of ['from', 'to']) $(`#${name}`).value = f[name] ? `${f[name]}-01-01`.slice(0, 10) : ''; // "2020" is 2020-01-01
-    this.chart.show({ area: f.bbox });
+    this.chart.show({ area: f });
+    restoreFocus(); // from a chip that is gone
     this.onEdit();
   }
 }

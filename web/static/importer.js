@@ -162,7 +162,7 @@ export class Importer {
         : notify(`The import of ${name} did not finish: ${error.message}`, true);
     if (!result) return;
     if (stillShown()) $('#importer').close();
-    notify(`Imported ${describe(result)} “Changes” can undo it.`);
+    notify(`Imported ${describe(result)} “Changes” can undo it.`, Boolean(result.breaches?.count));
     this.onImported();
   }
 
@@ -194,8 +194,8 @@ export class Importer {
 const withoutFlags = text => text.replace(/ \([-`][^)]*\)|, unless --.*/g, '');
 
 function describe(r) {
-  const compared = !r.unchecked || r.new || r.changed || r.unchanged;
-  const parts = compared ? [`${r.new} new`, `${r.changed} changed`, `${r.unchanged} unchanged`] : [];
+  // Beside rows that are not compared, "0 changed" would say more than is known.
+  const parts = ['new', 'changed', 'unchanged'].filter(fate => r[fate] || !r.unchecked).map(fate => `${r[fate]} ${fate}`);
   if (r.contested)
     parts.push(`${r.contested} that you have edited or others have written to, where differences become conflicts`);
   if (r.unchecked) parts.push(`${r.unchecked} can't be compared with the atlas until a station is in reach`);
@@ -207,6 +207,6 @@ function describe(r) {
   const doubt = r.taken_as_corrected
     ? ` The file is taken for a correction: it replaces ${count(r.taken_as_corrected, 'record')} that you imported` +
       ' with the same ids. If it is another table, it needs a prefix for its ids.'
-    : '';
+    : r.unchecked && r.replaced ? ` It replaces ${count(r.replaced.count, 'record')} that you imported.` : '';
   return `${count(r.records, 'record')}: ${parts.join(', ')}.${doubt}${(r.unjudged ?? []).map(({ message }) => ` ${message}`).join('')}${breached(r)}`;
 }

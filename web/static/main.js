@@ -39,19 +39,22 @@ form.onSearch = (filter, options) => {
   if (address !== location.hash) history[location.hash && !options?.followed ? 'pushState' : 'replaceState'](null, '', address);
   results.search(filter, options);
 };
-form.onReset = async () => {
+form.onReset = () => {
+  form.show({});
+  chooseSearch();
+};
+async function chooseSearch() {
   choosing.abort();
   const { signal } = choosing = new AbortController();
-  form.show({});
   try {
     const { filter, note } = await opening(activity.status.kept ?? [], signal);
-    form.search(filter, { note });
+    form.propose(filter, { note });
   } catch (error) {
     if (signal.aborted) return;
     if (location.hash) history.pushState(null, '', location.pathname);
     results.forget(error.message === notAboard ? 'No area is kept aboard, and no station is in reach. You can still add and import records.' : error.message);
   }
-};
+}
 form.onFirstTyping = async () => {
   try {
     for await (const found of names(activity.status.kept ?? [])) form.suggest(found);
@@ -68,9 +71,10 @@ addEventListener('popstate', () => {
 
 results.onRecord = chart.onRecord = activity.onRecord = review.onRecord = undo.onRecord = id => editor.open(id);
 activity.onUndo = review.onUndo = importer.onUndo = target => undo.revert(target);
-peer.onShowKept = filter => form.search(filter);
+review.listCommits = pages => activity.listCommits(pages);
+peer.onShowKept = filter => form.search(filter, { asked: true });
 const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = undo.onUndone = importer.onImported = () => {
-  if (!results.refresh()) form.onReset();
+  if (!results.refresh()) chooseSearch();
   peer.poll();
 };
 corrections.onCorrected = handOver.onTaken = refresh;
@@ -80,7 +84,7 @@ peer.nextSearch = () => results.dueNext();
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
 peer.onSilent = () => stations.showSilence();
-peer.onBack = () => results.filter ? results.retry() : form.says({ absences: 'exclude' }) && form.onReset();
+peer.onBack = () => results.filter ? results.retry() : form.blank && chooseSearch();
 
 let atlas, head, online, missed;
 peer.onStatus = status => {
@@ -90,7 +94,10 @@ peer.onStatus = status => {
   conflicts.mayWrite = status.role !== 'reader';
   stations.show(status);
   handOver.show(status);
-  if (!head && !results.filter) followAddress();
+  if (!head && !results.filter) {
+    if (filterInAddress()) form.propose(filterInAddress(), { followed: true });
+    else chooseSearch();
+  }
   // A link, or a peer that answers again, may make known what was not.
   if (status.root !== head || status.online !== online || unanswered !== missed) {
     conflicts.refresh();

@@ -1,8 +1,8 @@
 // Why a search may have found nothing, and what to try in its place.
 import { alternatives, without } from './advice.js';
-import { count, el, link } from './dom.js';
+import { listDataSets } from './datasets.js';
+import { count, el, link, notify } from './dom.js';
 import { depth, depthFields, fieldCalled } from './fields.js';
-import { summary } from './reports.js';
 
 /** Yields paragraphs about an empty answer. Their links search with `form`. */
 export async function* explainNothing({ filter, root, overview: { doubts = [] }, signal }, form) {
@@ -16,8 +16,9 @@ export async function* explainNothing({ filter, root, overview: { doubts = [] },
   }
   if (filter.dataset) {
     yield el('p', { className: 'advice' }, 'A data set is found by the exact datasetName, datasetID or datasetKey in its records. ',
-      'The title in its credit, and the start of its ids, may differ from those, and some records have none. ',
-      link('List the data sets', () => summary({ ...without(filter, 'dataset'), root }, { by: 'datasetName,datasetID,datasetKey' })));
+      'Its title may differ from those, and some records have none. To find one by its title: ',
+      link('List the data sets', () => listDataSets(without(filter, 'dataset'), root, other => form.search(other, { asked: true }))
+        .catch(error => notify(error.message, true))));
   }
   for await (const [text, other, n] of alternatives(filter, form.names, signal)) {
     yield el('p', {}, link(text, () => form.search(other)), `: ${count(n, 'record')}`);

@@ -9,7 +9,7 @@ export async function pagedTable(headings, nextPage, cellsOf) {
   const rows = table(headings, first.items.map(cellsOf));
   const button = action('Show more', async () => {
     const { items, more } = await nextPage();
-    rows.tBodies[0].append(...items.map(item => tableRow(cellsOf(item))));
+    rows.tBodies[0].append(...items.map(item => tableRow(headings, cellsOf(item))));
     footer.hidden = !more;
   });
   const footer = el('p', { hidden: !first.more }, button);
@@ -23,13 +23,13 @@ export function pagesOf(list, size) {
 }
 
 /** Resolves to the first answer of an endpoint that takes skip, and to its pages. params must name a root. */
-export async function windows(path, params) {
+export async function windows(path, params, list = path) {
   const first = await api.get(path, params);
   let skip = 0;
   const pages = async () => {
     const answer = skip ? await api.get(path, { ...params, skip }) : first;
-    skip += answer[path].length;
-    return { items: answer[path], more: skip < answer.count };
+    skip += answer[list].length;
+    return { items: answer[list], more: skip < answer.count };
   };
   return { first, pages };
 }

@@ -1,6 +1,6 @@
 // The peer's state: its link, pending edits, sync, and what it keeps.
 import * as api from './api.js';
-import { $, ask, busy, bytes, complainIn, count, el, explainStale, notify, panel, retract, saying } from './dom.js';
+import { $, action, ask, busy, bytes, count, el, explainStale, notify, panel, retract, saying } from './dom.js';
 import { describeFilter } from './filter.js';
 import { giveUpAfter } from './heartbeat.js';
 import { describeFleet } from './stations.js';
@@ -18,6 +18,7 @@ export class Peer {
   nextSearch = async () => {}; // gives the filter that a plain sync should fetch
   onShowKept = () => {};
   #activity; // what this page has the peer doing
+  #stop = new AbortController(); // of all that
   #timer;
   #asked = 0; // readings of the status, which may be answered out of order
   #answered = 0;
@@ -40,7 +41,12 @@ export class Peer {
     syncs($('#quick-sync'), () => this.#syncNow({ quick: true }));
     syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
     syncs($('#hand-over'), () => this.#handOver());
-    $('#sync-cost').onclick = () => panel('The cost of a sync', () => this.#offerLimit());
+    $('#progress button').onclick = () => {
+      this.#stop.abort();
+      this.#stop = new AbortController();
+      notify('Stopped. Your edits are safe on this computer, and the next try goes on from there.');
+    };
+    $('#sync-cost').onclick = () => this.#showCost();
     $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope), reporting(error => error.message));
   }
 
@@ -87,8 +93,8 @@ export class Peer {
     const carried = status.carried ? `, ${count(status.carried, 'commit')} carried` : '';
     const aside = status.set_aside ? `, ${count(status.set_aside, 'commit')} of revoked members set aside` : '';
     state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried + aside);
-    $('#sync-cost').hidden = status.role === 'station';
-    $('#hand-over').hidden = $('#quick-sync').hidden = !status.pending && !carried;
+    $('#sync-cost').hidden = $('#search-aboard').hidden = status.role === 'station';
+    $('#hand-over').hidden = $('#quick-sync').hidden = $('#quick-note').hidden = !status.pending && !carried;
     this.#renderProgress(status.online ? status.syncing : undefined, status.online);
     this.#renderKept(status.kept);
   }
@@ -97,6 +103,7 @@ export class Peer {
     const amount = n => unit === 'bytes' ? bytes(n) : n.toLocaleString('en');
     const detail = done ? `, ${amount(done)}${total ? ` of ${amount(total)}` : ''}${unit === 'bytes' ? '' : ` ${unit}`}` : '';
     $('#progress').hidden = !stage && !this.#activity;
+    $('#progress button').hidden = !this.#activity;
     $('#progress span').textContent = stage ? `Syncing: ${stage}${detail}` : online ? this.#activity ?? '' : 'Looking for a station…';
     if (total) $('#progress progress').value = done / total;
     else $('#progress progress').removeAttribute('value');
@@ -105,7 +112,7 @@ export class Peer {
   #renderKept(kept) {
     if (this.#kept === JSON.stringify(kept)) return;
     this.#kept = JSON.stringify(kept);
-    this.chart.show({ kept: kept.map(filter => filter.bbox).filter(Boolean) });
+    this.chart.show({ kept });
     $('#kept').replaceChildren(...kept.length ? kept.map(filter => {
       const release = el('button', {}, 'Release');
       release.onclick = busy(release, () => this.#release(filter));
@@ -113,11 +120,11 @@ export class Peer {
     }) : [el('li', {}, 'Nothing yet. Keep an area before you leave port.')]);
   }
 
-  async #doing(activity, work) {
+  async #doing(activity, path, body) {
     this.#activity = activity;
     this.poll();
     try {
-      return await work();
+      return await api.post(path, body, { signal: this.#stop.signal });
     } finally {
       this.#activity = undefined;
       await this.poll();
@@ -125,15 +132,15 @@ export class Peer {
   }
 
   async #sync(options) {
-    const result = await this.#doing('Syncing…', () => api.post('sync', options));
-    const warnings = [...result.lost ?? [], ...(result.late_tags ?? []).map(name => `the tag ${name} came too late, as the stations had collected its root, or lost it in a restore`)];
+    const result = await this.#doing('Syncing…', 'sync', options);
+    const warnings = warningsOf(result);
     notify([result.edits ? `Synced: ${count(result.edits, 'edit')} handed over.` : 'Synced.',
       result.conflicts ? `${count(result.conflicts, 'record')} now in conflict.` : '',
       !result.settled ? 'They are safe ashore, and show as pending until the next sync, which tells of any conflicts.'
         : result.conflicts === null ? 'Whether your edits met conflicts could not be read; the next sync tells.' : '',
       result.fresh || !result.settled ? '' : 'Some stations were out of reach or restored, so the newest records may be missing.',
       result.prefetch_error ? `The search could not be fetched whole: ${inPageTerms(result.prefetch_error)}.` : '',
-      ...warnings.map(text => `Warning: ${text}.`)].join(' '), warnings.length > 0 || Boolean(result.prefetch_error));
+      describeTraffic(result), ...warnings].join(' '), warnings.length > 0 || Boolean(result.prefetch_error));
   }
 
   async #syncNow(options) {
@@ -147,29 +154,37 @@ export class Peer {
     this.onSynced(true);
   }
 
-  /** Says what a sync would carry, and offers one that stops at a limit. It fetches no search. */
-  async #offerLimit() {
-    const { edits, up_bytes: up, down_bytes: down } = await api.post('sync', { dry_run: true });
+  /**
+   * Says what a sync would carry, and offers one that stops at a limit. It fetches no search.
+   * A peer that was last at sea dials no station unless there is a timeout.
+   */
+  async #offerLimit(timeout) {
+    const { edits, up_bytes: up, down_bytes: down } = await api.post('sync', { dry_run: true }, { timeout });
+    const estimate = el('p', {}, `A sync would send ${count(edits, 'edit')}, in about ${bytes(up)}. `,
+      down === undefined ? 'What it would fetch is not known until a station answers.' : `It would fetch about ${bytes(down)}.`);
     const limit = el('input', { type: 'number', min: 1, step: 1, required: true, value: Math.ceil(1.25 * (up + (down ?? 0)) / 1000) });
-    const sync = el('button', {}, 'Sync within this limit');
-    const complain = complainIn('#panel .error');
-    sync.onclick = busy(sync, async () => {
+    const syncs = (text, options) => action(text, async () => {
       if (!limit.reportValidity()) return;
-      await this.#sync({ max_bytes: 1000 * limit.valueAsNumber });
+      await this.#sync({ ...options, max_bytes: 1000 * limit.valueAsNumber }).catch(error => {
+        if (!error.description?.includes('at its limit')) throw error.code === 'unreachable' ? new Error(notSynced) : error;
+        estimate.hidden = true; // some of that has gone, and a new one would cost bytes too
+        throw new Error('The sync has stopped at the limit. The next goes on from there.');
+      });
       $('#panel').close();
       this.onSynced(false);
-    }, error => complain(error.description?.includes('at its limit') ? new Error('The sync has stopped at the limit. The next goes on from there.') : error));
-    return [
-      el('p', {}, `A sync would send ${count(edits, 'edit')}, in about ${bytes(up)}. `,
-        down === undefined ? 'What it would fetch is not known, as no station is in reach.' : `It would fetch about ${bytes(down)}.`),
-      el('label', { className: 'field' }, el('span', { className: 'label' }, 'Stop after so many kB'), limit),
-      el('p', {}, sync),
-    ];
+    });
+    return [estimate, el('label', { className: 'field' }, el('span', { className: 'label' }, 'Stop after so many kB'), limit),
+      el('p', { className: 'buttons' }, syncs('Sync within this limit'), edits ? syncs('Quick sync within it', { quick: true }) : '',
+        action(down === undefined ? 'Look for a station' : 'Estimate again', () => this.#showCost('30s')))];
   }
 
+  #showCost(timeout) { return panel('The cost of a sync', () => this.#offerLimit(timeout)); }
+
   async #handOver() {
-    const { edits } = await this.#doing('Handing over…', () => api.post('sync', { no_wait: true }));
-    notify(`${count(edits, 'edit')} handed over and safe ashore. The page shows pending edits until the next sync.`);
+    const result = await this.#doing('Handing over…', 'sync', { no_wait: true });
+    const warnings = warningsOf(result);
+    notify([`${count(result.edits, 'edit')} handed over and safe ashore. The page shows pending edits until the next sync.`,
+      describeTraffic(result), ...warnings].join(' '), warnings.length > 0);
   }
 
   async #keep(filter) {
@@ -179,7 +194,7 @@ export class Peer {
     const age = size.stale ? ` ${explainStale(size.stale)}` : '';
     const taxa = size.taxa_bytes ? ` The classification is downloaded too: up to ${bytes(size.taxa_bytes)}.` : '';
     if (!await ask(`${describeFilter(filter)}: up to ${count(size.records, 'record')}, ${cost}.${taxa}${age}`, 'Keep')) return;
-    const { records } = await this.#doing('Downloading for offline use…', () => api.post('keep', filter));
+    const { records } = await this.#doing('Downloading for offline use…', 'keep', filter);
     notify(`${count(records, 'record')} kept for offline use.`);
   }
 
@@ -188,6 +203,19 @@ export class Peer {
     await api.post('release', filter);
     await this.poll();
   }
+}
+
+const describeTraffic = ({ sent_bytes: up, received_bytes: down }) => up ? `The link carried ${bytes(up)} up and ${bytes(down)} down.` : '';
+
+/** What a sync warns of. Most of it is told only once. */
+function warningsOf({ lost = [], late_tags: tags = [], import_again: imports = [], revoked_commits: revoked = [] }) {
+  const brief = roots => roots.slice(0, 10).map(root => root.slice(0, 10)).join(', ') + (roots.length > 10 ? '…' : '');
+  return [...lost,
+    ...tags.map(name => `the tag ${name} came too late, as the stations had collected its root, or lost it in a restore`),
+    imports.length && `${count(imports.length, 'import')} may have left out rows, not knowing of another copy of this folder. ` +
+      `Find ${brief(imports)} under “Changes”, and import each file again`,
+    revoked.length && `${count(revoked.length, 'commit')} of revoked members went ashore, as others build on them. “Changes” can undo ${brief(revoked)}`,
+  ].filter(Boolean).map(text => `Warning: ${text}.`);
 }
 
 function describeFailure({ code, message }) {

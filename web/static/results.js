@@ -1,20 +1,28 @@
 // One search's answer, on the map and in the table. Every request after the
 // first names that one's root, so the count, the map, each page and a download
 // are all of one snapshot.
+import { affordable, askAbove } from './advice.js';
 import * as api from './api.js';
-import { parseBox, partInView } from './box.js';
-import { $, ask, busy, bytes, count, describeStale, el, link, notify, onEnter } from './dom.js';
+import { boxRound, outlineOf } from './area.js';
+import { partInView } from './box.js';
+import { $, busy, count, describeStale, el, link, notify, onEnter } from './dom.js';
 import { download } from './download.js';
 import { plain } from './exact.js';
 import { depthFields } from './fields.js';
+import { openByKeys, restoreFocus } from './focus.js';
 import { explainNothing } from './nothing.js';
 import { reports } from './reports.js';
 import { inPageTerms, needsStatedOnly, onlyAboard, statedOnly } from './wording.js';
 
 const pageSize = 100;
-const askAbove = 100_000; // records, some 10 MB, that a search may read unasked
 const slowAfter = 5000; // ms
 const fields = `occurrenceID,scientificName,eventDate,decimalLatitude,decimalLongitude,${depthFields},individualCount`;
+
+/** On a phone the answer is far below the form. This shows the foot of the map, the count and the first rows. */
+function revealAnswer() {
+  const { top, bottom } = $('#summary').getBoundingClientRect();
+  if (top < 0 || bottom > innerHeight) $('#summary').scrollIntoView({ block: 'center' });
+}
 
 export class Results {
   onRecord = () => {};
@@ -34,14 +42,18 @@ export class Results {
     $('#correct').onclick = () => this.onCorrect(this.#shown.filter);
     $('#download').onchange = busy($('#download'), () => this.#download());
     $('#reports').onchange = () => this.#report().catch(error => error.name === 'AbortError' || notify(error.message, true));
+    [$('#download'), $('#reports')].forEach(openByKeys);
     for (const heading of document.querySelectorAll('[data-sort]')) {
       const button = heading.appendChild(el('button', {}, ...heading.childNodes));
       button.onclick = busy(button, () => this.#sortBy(heading));
     }
   }
 
-  /** Searches, which fetches only a map and a page of rows. `note` says why, if the page chose the search. */
-  async search(filter, { again = false, note } = {}) {
+  /**
+   * Searches, which fetches only a map and a page of rows. `note` says why, if the page chose the search.
+   * One that the user has `asked` for brings its answer into view, and takes away the notice that was there before.
+   */
+  async search(filter, { again = false, asked = false, note } = {}) {
     this.stop();
     const { signal } = this.#run = new AbortController();
     this.filter = filter;
@@ -50,24 +62,27 @@ export class Results {
     $('#more-rows').hidden = true;
     const slow = setTimeout(() => this.online && !signal.aborted && this.#say('Still searching: the link or the stations are slow…'), slowAfter);
     try {
-      if (!again && filter.bbox) this.chart.fit(parseBox(filter.bbox));
+      const [area, notice] = [boxRound(outlineOf(filter)), $('#notice')]; // a later one is another element
+      if (!again && area) this.chart.fit(area);
       const overview = await api.get('map', { ...filter, cell: this.chart.view.cell }, signal);
       const shown = { filter, root: overview.root, overview, signal, note };
       if (this.#sort && !again && !await this.#affordable(shown)) this.#setSort(undefined);
       await this.#addPage(shown);
-      this.#present(shown, !again && !filter.bbox);
+      this.#present(shown, !again && !area);
+      if (asked) notice.hidden = true;
+      if (asked) revealAnswer();
       if (!overview.count) this.#explain(shown).catch(() => {}); // the answer stands without advice
     } catch (error) {
       if (signal.aborted) return;
       this.#clear(error.message === api.notAboard
-        ? 'Part of this search is not aboard, and no station is in reach. Search within a kept area, or open your pending edits in the top bar.' : error.message);
+        ? 'Part of this search is not aboard, and no station is in reach. A search within a kept area is whole.' : error.message);
       $('#summary').className = error.code === 'unreachable' ? 'advice' : 'error';
       if (needsStatedOnly(error)) {
         $('#advice').replaceChildren(el('p', {}, link(statedOnly, () => this.form.search({ ...filter, stated_only: true }))));
       } else if (error.code === 'unreachable' && !this.online && !filter.aboard) {
-        $('#advice').replaceChildren(el('p', {}, link(onlyAboard, () => this.form.search({ ...filter, aboard: true }))));
+        $('#summary').append(' ', link(onlyAboard, () => this.form.search({ ...filter, aboard: true }, { asked: true })));
       }
-      if (!again) $('#summary').scrollIntoView({ block: 'nearest' });
+      if (!again) revealAnswer();
     } finally {
       clearTimeout(slow);
     }
@@ -102,16 +117,7 @@ export class Results {
     $('#refresh').hidden = !this.#shown || this.#shown.root === root;
   }
 
-  /** Asks before the whole of the search that is shown is read, if that would download much. */
-  async #affordable({ filter, signal } = this.#shown) {
-    if (!this.online) return true;
-    // Only a search that isn't aboard needs a station to be measured. If that fails, the search itself will say so.
-    const size = await api.get('measure', filter, signal).catch(error => {
-      if (error.code !== 'unreachable') throw error;
-    });
-    return !(size?.records > askAbove) || size.aboard ||
-      ask(`This reads up to ${count(size.records, 'record')}, and may download ${bytes(size.bytes)}.`, 'Go on');
-  }
+  async #affordable({ filter, signal } = this.#shown) { return !this.online || affordable(filter, signal); }
 
   async #explain(shown) {
     for await (const paragraph of explainNothing(shown, this.form)) {
@@ -217,7 +223,9 @@ export class Results {
     if (sort !== this.#sort) return this.#addPage(Object.assign(shown, { next: undefined }));
     if (after && after !== shown.next) return; // the list has begun again meanwhile
     if (!after) $('#scroller').scrollTop = 0;
+    const focused = $('#rows :focus')?.dataset.id;
     $('#rows')[after ? 'append' : 'replaceChildren'](...page.records.map(record => this.#row(record)));
+    if (focused) restoreFocus([...$('#rows').children].find(row => row.dataset.id === focused), $('#rows').firstChild);
     Object.assign(shown, { next: page.next, listed: { sort, next: page.next } });
     $('#more-rows').hidden = !page.next;
   }
@@ -230,6 +238,7 @@ export class Results {
       ...[r.scientificName, r.eventDate].map(value => el('td', {}, plain(value))),
       ...[r.decimalLatitude, r.decimalLongitude, depths, r.individualCount].map(value => el('td', { className: 'number' }, plain(value))),
       el('td', { title: r.occurrenceID }, r.occurrenceID));
+    row.dataset.id = r.occurrenceID;
     onEnter(row, open);
     return row;
   }
@@ -237,7 +246,9 @@ export class Results {
   async #report() {
     const [kind, { filter, root }] = [$('#reports').value, this.#shown];
     $('#reports').value = '';
-    if (!['flaws', 'credits'].includes(kind) || await this.#affordable()) reports[kind]({ ...filter, root }, id => this.onRecord(id));
+    if (!['flaws', 'credits'].includes(kind) || await this.#affordable()) {
+      reports[kind]({ ...filter, root }, id => this.onRecord(id), other => this.form.search(other, { asked: true }));
+    }
   }
 
   async #download() {

@@ -3,15 +3,23 @@ import * as api from './api.js';
 import { action, count, el, panel } from './dom.js';
 import { labelOf } from './fields.js';
 
+const example = `# For example:
+required: [scientificName, eventDate]
+ranges: {minimumDepthInMeters: [0, 11000]}
+values: {sex: [male, female]}`;
+
 export const showRules = () => panel('Rules', async () => {
   const { serial, text } = await api.get('rules');
   const describe = serial => serial ? `The rules in force have serial ${serial}.` : 'This atlas has no rules.';
   const outcome = el('p', { role: 'status' }, describe(serial));
-  const input = el('textarea', { value: text, rows: 14, spellcheck: false, autocapitalize: 'off' });
-  const commit = async () => { outcome.textContent = describe((await api.post('rules', { text: input.value })).serial); };
+  const input = el('textarea', { value: text ?? '', placeholder: example, readOnly: !api.hasToken(), rows: 10, spellcheck: false, autocapitalize: 'off' });
+  const commit = async () => {
+    const saved = await api.post('rules', { text: input.value });
+    outcome.textContent = `Saved. ${describe(saved.serial)}`;
+  };
   return [outcome, el('label', { className: 'field' }, el('span', { className: 'label' }, 'The rules, as YAML'), input),
     el('p', {}, 'A record that breaks them is saved with a warning, and “Flaws” lists it. Only the holder of the atlas key can change them.'),
-    action('Commit these rules', commit)];
+    el('p', {}, api.hasToken() ? action('Commit these rules', commit) : 'To do so, use “tidewater rules FILE”, or serve this page with --api-token-file.')];
 });
 
 /** What a write has saved against the rules, as sentences that each start with a space. */

@@ -21,18 +21,20 @@ export class Undo {
   /** Takes a root, or an author and the root since which. */
   async revert(target) {
     const what = typeof target === 'string' ? { root: target, anyway: true } : target;
+    const { root: before } = await api.get('status');
     const result = await api
       .askingFirst('Undo anyway', options => api.post('revert', { ...what, ...options }))
       .catch(error => what.root ? this.#refused(what.root, error) : Promise.reject(error));
     if (!result) return;
     this.onUndone();
-    const row = ({ id, fields }) => [
-      link(id, () => this.onRecord(id)),
-      (fields ?? []).map(name => reasons.get(name) ?? name).join(', '),
+    const row = left => [
+      link(left.id, () => this.onRecord(left.id)),
+      (left.fields ?? []).slice(isCorrectedRow(left) ? 1 : 0).map(name => reasons.get(name) ?? name).join(', '),
     ];
     const whole = !result.left_alone_count || undoneBefore(result.left_alone);
     await panel(whole ? 'Undone' : result.edits ? 'Partly undone' : 'Not undone', async () => [
       ...describe(result).map(text => el('p', {}, text)),
+      unshown(before, result),
       ...(await pagedTable(['Record', 'Left alone'], pagesOf(result.left_alone ?? [], 200), row)),
     ]);
   }
@@ -46,9 +48,26 @@ export class Undo {
   }
 }
 
+/** A paragraph that comes to tell of the records in which an undoing shows no difference. */
+function unshown(before, { root, edits }) {
+  const paragraph = el('p', { className: 'advice', role: 'status' });
+  const tell = ({ added, removed, changed, unseen }) => {
+    const n = edits - added - removed - changed;
+    if (n <= 0 || unseen) return;
+    paragraph.textContent = `In ${count(n, 'record')} that makes no difference to what is shown, as another commit wrote those values, and it stands. “Changes” can undo that one too.`;
+  };
+  if (edits) api.changesOf({}, before, root).then(tell, () => {}); // the account is right without it
+  return paragraph;
+}
+
 const undoneBefore = listed => listed?.every(({ fields }) => fields?.includes('_undone'));
 
-function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: waiting = 0, unjudged = [], breaches }) {
+/** A row that was added at sea and corrected since has those fields after its reason. */
+const isCorrectedRow = ({ fields }) => fields?.[0] === '_out_of_reach' && fields.length > 1 && fields[1] !== '_undone';
+
+function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: unreached = 0, unjudged = [], breaches }) {
+  const corrected = listed?.filter(isCorrectedRow).length ?? 0;
+  const waiting = unreached - corrected;
   const written = left > waiting && !undoneBefore(listed);
   return [
     edits
@@ -57,6 +76,7 @@ function describe({ edits, left_alone: listed, left_alone_count: left, out_of_re
         ? 'No record was changed.'
         : 'Nothing was left to undo.',
     written && `In ${count(left - waiting, 'record')}, what was written since was left alone.`,
+    corrected && 'If the stations turn out to have records with the same ids, the same Undo may do more in port.',
     waiting &&
       `${count(waiting, 'record')} can't be undone at sea. Press the same Undo again when a station is in reach.`,
     left > (listed?.length ?? 0) && `The first ${count(listed.length, 'record')} are listed.`,

@@ -1,4 +1,5 @@
 // Searching by data set, by event and by a classification, and counting what is found.
+import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { laptop, picture, press, shows } from './fleet.js';
 import { put, shore, skip } from './scenes.js';
@@ -46,6 +47,18 @@ test('groups of records', { skip }, async t => {
     await press(page, 'Show counts');
     await shows(page, '#panel', /several units[^]*Sum of weight[^]*3\s*0\.3\s*2/);
     await picture(page, 'sums');
+  });
+
+  await t.test("have each field's figures together, and a name for the group with no key", async () => {
+    const page = await open(station.url, laptop);
+    await shows(page, '#summary', /^3 records/);
+    await page.selectOption('#reports', 'summary');
+    for (const [name, text] of Object.entries({ by: 'measurementUnit:length', sum: 'measurement:length', max: 'weight' })) await page.fill(`#panel [name=${name}]`, text);
+    await press(page, 'Show counts');
+    await shows(page, '#panel tbody tr', /^cm14cm10\.11$/);
+    await shows(page, '#panel tbody tr', /^none given1/);
+    assert.deepEqual(await page.locator('#panel th').allTextContents(), ['measurementUnit:length', 'records',
+      'Sum of measured length', 'Unit of measured length', 'Numbers in measured length', 'Greatest weight', 'Numbers in weight']);
   });
 
   await t.test('are found by a field that they lack', async () => {

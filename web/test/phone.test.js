@@ -29,5 +29,19 @@ test('a phone', { skip }, async t => {
       await press(page, 'Save');
       await shows(page, '#rows', String(width));
     });
+
+    await t.test(`of ${width} by ${height} shows an answer, and each row's action, with no scrolling`, async () => {
+      const page = await open(station.url, { viewport: { width, height }, hasTouch: true, isMobile: true });
+      await shows(page, '#summary', /^30 records/);
+      await page.fill('#area-text', '0,50,0.5,60');
+      await press(page, 'Search');
+      await inView(page, '#summary', '2 records');
+      await press(page, 'Changes');
+      await inView(page, '#panel td button', 'Undo');
+      await press(page, 'Close');
+      await press(page, 'Review');
+      await press(page, 'All that is unpublished');
+      await inView(page, '#panel td button', 'Undo all');
+    });
   }
 });

@@ -6,8 +6,8 @@
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
 //	2027-01-10  folder 11    Roots have seals, and edits name their rows. What earlier builds left unclear is marked.
-//	2027-01-10  protocol 13  Questions have sums, measurements and missing fields. Groups are sent as tables.
-//	2027-01-10  shore 13     The same. Heartbeats tell of deposals and of the partner's work, and orders of gaps.
+//	2027-01-10  protocol 14  A species selects its names with odd characters. The roster has the atlas's first version.
+//	2027-01-10  shore 14     The same, as stations pass on rosters and selections too.
 //	2027-01-10  socket 14    Summaries have sums. Commits can be listed and undone by member.
 package version
 
@@ -20,12 +20,12 @@ const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
 	Folder = 11
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 13
+	Protocol = 14
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
-	// ones would give wrong answers: those before protocol 13 would take a measurement for a field that no record has.
-	OldestProtocol = 13
+	// ones would give wrong answers: those before protocol 14 would select other leaves for a species.
+	OldestProtocol = 14
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 13
+	Shore = 14
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
 	Socket = 14
 )

@@ -181,12 +181,6 @@ const manyRecords = 10
 // ErrUnconfirmed matches the refusal of such a commit.
 var ErrUnconfirmed = errors.New("nothing was written")
 
-type askKey struct{}
-
-// AskFirst returns a context under which a commit or an import fails with ErrUnconfirmed
-// if it would delete or replace many records that other members have written to.
-func AskFirst(ctx context.Context) context.Context { return context.WithValue(ctx, askKey{}, true) }
-
 // An UnconfirmedError is such a refusal.
 type UnconfirmedError struct {
 	Reason error
@@ -198,9 +192,10 @@ func (u UnconfirmedError) Error() string { return u.Reason.Error() }
 
 func (u UnconfirmedError) Unwrap() []error { return []error{u.Reason, ErrUnconfirmed} }
 
-// Confirm does what AskFirst says, for at most n edits, of different records. Those out of reach aren't counted.
+// Confirm fails with ErrUnconfirmed if edits would delete or replace many records that other members have written to.
+// They are at most n, of different records. Those out of reach aren't counted.
 func (db *DB) Confirm(ctx context.Context, parent history.Version, edits head.Edits, n int64) error {
-	if ctx.Value(askKey{}) == nil || n < manyRecords {
+	if n < manyRecords {
 		return nil
 	}
 	ctx = op.Within(ctx, LookupTimeout)

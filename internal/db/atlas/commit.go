@@ -74,6 +74,9 @@ func (db *DB) newLines(message string) (*Lines, error) {
 	return &Lines{folder: editFolder{db: db, in: newInput(db.cfg.Space)}, message: message, release: func() {}}, nil
 }
 
+// AskFirst has a commit of the lines fail as [DB.Confirm] does.
+func (l *Lines) AskFirst() { l.folder.ask = true }
+
 // Len returns how many edits there are, before those of one record are folded.
 func (l *Lines) Len() int64 { return l.folder.in.byID.Rows() }
 
@@ -138,7 +141,7 @@ func (l *Lines) prepare(ctx context.Context, parent *history.Version) error {
 			return err
 		}
 	}
-	if l.collected || parent == nil && (reads || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
+	if l.collected || parent == nil && (reads || f.mustConfirm()) {
 		if err := db.cfg.AwaitHead(ctx); err != nil {
 			return err
 		}
@@ -222,7 +225,7 @@ func (f *editFolder) try(ctx context.Context, parent history.Version, reads bool
 			return err
 		}
 	}
-	if err := f.foldOn(ctx, parent); err != nil {
+	if err := f.foldOn(ctx, parent); err != nil || !f.ask {
 		return err
 	}
 	return f.db.Confirm(ctx, parent, f.in.each, f.in.edits)
@@ -234,7 +237,8 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version, beforeM
 		if err := db.Roots.CheckBase(ctx, h); err != nil {
 			return err
 		}
-		maximal, err := history.MaximalRoots(ctx, db.reader, append(slices.Clip(db.Head().Bases), h))
+		bases := db.Head().Bases
+		maximal, err := history.MaximalRoots(ctx, db.reader, append(slices.Clip(bases), h))
 		i := slices.IndexFunc(maximal, func(r history.Root) bool { return r.Hash == h })
 		if i >= 0 {
 			// It is to be one of the head's bases.
@@ -243,6 +247,9 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version, beforeM
 					err = db.Keeper.Advance(ctx, maximal[i])
 				}
 			}
+		}
+		if errors.Is(err, keep.ErrDiverged) && !slices.Equal(bases, db.Head().Bases) { // a sync has moved the head meanwhile
+			return db.prepareParent(ctx, parent, beforeMoving)
 		}
 		if errors.Is(err, core.ErrForked) {
 			return op.Unreachable("%w", err) // as errApart is

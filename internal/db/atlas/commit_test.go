@@ -155,6 +155,7 @@ func TestEveryCommitOfALongRunCanBeRead(t *testing.T) {
 	}
 }
 
+//test:race
 func TestWritersReadersAndSettlingAtOnce(t *testing.T) {
 	p := NewSea(t, 3).Add()
 	const writers, each = 3, 40

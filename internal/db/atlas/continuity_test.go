@@ -32,6 +32,7 @@ func TestAWriterGoesOnAcrossRestartsButNotReboots(t *testing.T) {
 	}
 }
 
+//test:race
 func TestCopiedAndRestoredFoldersNeverReuseADot(t *testing.T) {
 	for seed := range uint64(1 + Sample(100)) {
 		rng, sea := rand.New(rand.NewPCG(seed, 0)), NewSea(t, 3)

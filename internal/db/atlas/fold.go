@@ -35,6 +35,8 @@ type editFolder struct {
 	later bool
 	// inBulk says that the edits were worked out from what the records show, and nobody has looked at their conflicts.
 	inBulk bool
+	// ask is set by [Lines.AskFirst].
+	ask bool
 	// lineages is nil if the edits were committed before, and so are complete.
 	lineages *Lineages
 

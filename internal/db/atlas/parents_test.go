@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
@@ -191,4 +192,33 @@ func TestPatchesOfLargeRecordsAreReadInBoundedMemory(t *testing.T) {
 	if imported := Must(importer.New(p.DB).Import(ctx, Lines(rows...), importer.Options{Replace: true})); seen != records || imported.Changed != records {
 		t.Errorf("of %d records, %d differ and an import changed %d", records, seen, imported.Changed)
 	}
+}
+
+// Just after a split has healed, a boat that syncs by itself may take one side's root while a command commits on the other's.
+func TestACommitOnOneSideOfASplitWhileTheHeadMovesToTheOther(t *testing.T) {
+	sea := NewSea(t, 2)
+	west, east, boat := sea.Add(), sea.Add(), sea.Add()
+	west.CommitLines(Put("west", ""))
+	east.CommitLines(Put("east", ""))
+	synced, parent := west.Settle(), history.Settled(east.Settle().Hash)
+
+	moving := make(chan struct{})
+	boat.Cfg.BeforeHeadMoves = func(_ context.Context, head history.Version) error {
+		if head.Equal(history.Settled(synced.Hash)) {
+			close(moving)
+			time.Sleep(300 * time.Millisecond) // the commit looks at the old head meanwhile
+		}
+		return nil
+	}
+	boat.Restart()
+	boat.Online(func() {
+		moved := make(chan error)
+		go func() { moved <- boat.Keeper.Advance(ctx, synced) }()
+		<-moving
+		_, err := boat.Commit(ctx, Lines(Put("haul", "")), &parent, "")
+		Check(t, errors.Join(err, <-moved))
+		if all := boat.All(boat.Head()); len(all) != 3 {
+			t.Errorf("the head has %v", all)
+		}
+	})
 }

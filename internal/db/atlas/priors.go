@@ -25,7 +25,7 @@ func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unl
 			return h.Head, err
 		})
 	}
-	if !f.folded && ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords {
+	if !f.folded && f.mustConfirm() {
 		if err := fetch(ctx); err != nil {
 			return nil, err
 		}
@@ -45,6 +45,9 @@ func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unl
 	f.in.byID.Close()
 	return db.Commits.WriteMu.Unlock, err
 }
+
+// mustConfirm reports whether the commit asks first, and has so many lines that it may be refused.
+func (f *editFolder) mustConfirm() bool { return f.ask && f.in.byID.Rows() >= manyRecords }
 
 // A sealer returns the head, all of whose commits are on the shelf.
 type sealer func() (history.Version, error)

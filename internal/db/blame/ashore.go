@@ -148,7 +148,7 @@ func Check(ctx context.Context, db *atlas.DB, q Question, a Answer) error {
 
 // settledChanges returns a station's answer as changes, which have no Parent and no Run.
 func (ask Shore) settledChanges(ctx context.Context, db *atlas.DB, q Question) (changes []Change, whole bool, err error) {
-	if db.Config().Ashore || core.IsOffline(ctx) {
+	if db.Config().Ashore {
 		return nil, false, ErrNoAnswer
 	}
 	a, err := ask(ctx, q)

@@ -31,7 +31,7 @@ func EachEdit(ctx context.Context, db *atlas.DB, stretches []history.Stretch,
 	}
 	var mu sync.Mutex
 	read := func(ctx context.Context, p *history.Part) error {
-		_, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
+		_, err := db.SkimRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
 			if !slices.ContainsFunc(byWriter[d.Writer], func(s history.Stretch) bool { return s.From <= d.Seq && d.Seq <= s.To }) {
 				return nil
 			}

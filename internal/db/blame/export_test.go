@@ -9,7 +9,11 @@ import (
 
 const LongTrail = longTrail
 
-var HistoryWithin, Trace, Search, SearchWithin = historyWithin, trace, search, searchWithin
+var HistoryWithin, Search, SearchWithin = historyWithin, search, searchWithin
+
+func Trace(ctx context.Context, db *atlas.DB, version history.Version, id string) ([]Change, bool, error) {
+	return trail{db: db, id: id}.trace(ctx, version)
+}
 
 // LastEdits searches for the last edits of some records, a run at a time.
 func LastEdits(ctx context.Context, db *atlas.DB, parts []history.Part, ids map[string]bool) (map[string][]Change, error) {

@@ -34,12 +34,19 @@ func History(ctx context.Context, db *atlas.DB, version history.Version, id stri
 	return historyWithin(op.Begin(ctx), db, version, id, db.Roots.MostSearched.Load())
 }
 
+// HistoryAboard is History from what is aboard, with ErrPartial if that may not be all. It asks no other peer.
+func HistoryAboard(ctx context.Context, db *atlas.DB, version history.Version, id string) ([]Change, error) {
+	changes, whole, err := trail{db: db, id: id, aboard: true}.trace(core.Offline(op.Begin(ctx)), version)
+	if err == nil && !whole {
+		err = core.ErrPartial
+	}
+	return changes, err
+}
+
 func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,
 	mostEdits uint64) (changes []Change, whole bool, err error) {
-	if changes, whole, err = trace(ctx, db, version, id); whole || err != nil {
+	if changes, whole, err = (trail{db: db, id: id}).trace(ctx, version); whole || err != nil {
 		return changes, whole, err
-	} else if core.IsOffline(ctx) {
-		return changes, false, core.ErrPartial
 	}
 	if all, whole, err := searchWithin(ctx, db, version, id, mostEdits); whole || err != nil {
 		return all, whole, err
@@ -148,7 +155,7 @@ func search(ctx context.Context, db *atlas.DB, parts []history.Part, id []byte) 
 
 // changesIn reads a part, and returns the edits that are wanted.
 func changesIn(ctx context.Context, db *atlas.DB, p history.Part, wanted func(record.Edit) bool) (changes []Change, err error) {
-	commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
+	commits, err := db.SkimRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
 		if p.From <= d.Seq && d.Seq <= p.To && e.Op != record.Seen && wanted(e) {
 			changes = append(changes, Change{core.Logged{Dot: d}, e.Clone()})
 		}
@@ -181,11 +188,21 @@ func orderChanges(ctx context.Context, db *atlas.DB, changes []Change) (ordered 
 	return ordered, nil
 }
 
+// A trail leads back through the edits of one record.
+type trail struct {
+	db     *atlas.DB
+	id     string
+	aboard bool // what is not aboard is left out, where it would fail the read
+}
+
+func (t trail) leavesOut(err error) bool { return t.aboard && errors.Is(err, op.ErrUnreachable) }
+
 // trace follows a record back through its states.
 // A state names the commits whose values it holds, and their parents' states
 // name those before; so the trail ends early at a parent that was collected.
 // Nor is it whole if it has a rescued copy: an original that settles after its copy was replaced shows in no state.
-func trace(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
+func (t trail) trace(ctx context.Context, version history.Version) (changes []Change, whole bool, err error) {
+	db, id := t.db, t.id
 	whole = true
 	silent := false // a parent was waited for in vain
 	seen, listed := map[dotOn]bool{}, map[chunk.Hash]bool{}
@@ -201,7 +218,7 @@ func trace(ctx context.Context, db *atlas.DB, version history.Version, id string
 		}
 		stops := slices.Clone(todo[:min(len(todo), atOnce)])
 		todo = todo[len(stops):]
-		err := eachAtOnce(ctx, stops, atOnce, func(ctx context.Context, s *stop) error { return visit(ctx, db, s, id, parents, askFirst) })
+		err := eachAtOnce(ctx, stops, atOnce, func(ctx context.Context, s *stop) error { return t.visit(ctx, s, parents, askFirst) })
 		if err != nil {
 			return nil, false, err
 		}
@@ -228,7 +245,7 @@ func trace(ctx context.Context, db *atlas.DB, version history.Version, id string
 			}
 		}
 		err = eachAtOnce(ctx, leads, atOnce, func(ctx context.Context, l *lead) error {
-			err := follow(ctx, db, l, id)
+			err := t.follow(ctx, l)
 			if err == nil && !l.missed && !silent { // else edits that are here already would give each other parent a whole timeout
 				op.Reached(ctx, l.on, 1)
 			}
@@ -280,7 +297,8 @@ type stop struct {
 	silent  bool // nobody has answered for it
 }
 
-func visit(ctx context.Context, db *atlas.DB, s *stop, id string, parent, askFirst bool) (err error) {
+func (t trail) visit(ctx context.Context, s *stop, parent, askFirst bool) (err error) {
+	db, id := t.db, t.id
 	if parent {
 		bases := s.version.Bases
 		if s.version, err = db.Roots.Trusted(ctx, s.version); errors.Is(err, op.ErrUnreachable) {
@@ -291,8 +309,8 @@ func visit(ctx context.Context, db *atlas.DB, s *stop, id string, parent, askFir
 		}
 		s.silent = !slices.Equal(s.version.Bases, bases) // it has a stand-in, as no station has vouched for it
 	}
-	s.state, err = getUnlessCollected(ctx, db, s.version, id, parent, askFirst)
-	if s.missed = parent && (errors.Is(err, core.ErrCollected) || errors.Is(err, core.ErrPastMissing) || core.NotAboard(ctx, err)); s.missed {
+	s.state, err = t.getUnlessCollected(ctx, s.version, parent, askFirst)
+	if s.missed = parent && (errors.Is(err, core.ErrCollected) || errors.Is(err, core.ErrPastMissing) || t.leavesOut(err)); s.missed {
 		return nil
 	} else if err != nil {
 		return err
@@ -311,12 +329,12 @@ type lead struct {
 	missed  bool // its commit is not aboard
 }
 
-func follow(ctx context.Context, db *atlas.DB, l *lead, id string) (err error) {
-	l.change, err = changeOf(ctx, db, l.on, []byte(id))
+func (t trail) follow(ctx context.Context, l *lead) (err error) {
+	l.change, err = changeOf(ctx, t.db, l.on, []byte(t.id))
 	if errors.Is(err, errOtherBranch) && !l.forked {
-		l.change, err = changeOnBranch(ctx, db, l.version, l.on.dot, []byte(id))
+		l.change, err = changeOnBranch(ctx, t.db, l.version, l.on.dot, []byte(t.id))
 	}
-	if l.missed = core.NotAboard(ctx, err); l.missed {
+	if l.missed = t.leavesOut(err); l.missed {
 		return nil
 	}
 	return err
@@ -325,8 +343,8 @@ func follow(ctx context.Context, db *atlas.DB, l *lead, id string) (err error) {
 // getUnlessCollected is get for a root that may well have been collected ashore, which it finds out without
 // first waiting for the whole timeout. A root that the caller can do without counts as collected if any station
 // has collected it, as the others may then hold only parts. Once there has been one, it asks before it reads.
-func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Version, id string, dispensable,
-	askFirst bool) (record.State, error) {
+func (t trail) getUnlessCollected(ctx context.Context, version history.Version, dispensable, askFirst bool) (record.State, error) {
+	db := t.db
 	if askFirst && db.Roots.PartlyCollected(ctx, version) {
 		return record.State{}, core.ErrCollected
 	}
@@ -334,7 +352,7 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 	aside := op.WithTimeout(ctx, askAfterWaiting)
 	if dispensable {
 		timeout := op.Timeout(ctx)
-		state, err := get(op.Within(ctx, core.AskTimeout), db, version, id)
+		state, err := t.get(op.Within(ctx, core.AskTimeout), version)
 		if !errors.Is(err, op.ErrUnreachable) {
 			return state, err
 		} else if db.Roots.PartlyCollected(ctx, version) { // on a long link that takes more than an aside
@@ -344,12 +362,12 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 			return state, err
 		}
 	}
-	state, err := get(ctx, db, version, id)
+	state, err := t.get(ctx, version)
 	if dispensable && errors.Is(err, op.ErrUnreachable) && db.Roots.PartlyCollected(aside, version) {
 		noteCollected(ctx, db, version)
 		return state, core.ErrCollected
 	}
-	if dispensable || core.IsOffline(ctx) {
+	if dispensable || t.aboard {
 		return state, err
 	}
 	return state, db.Roots.Explain(aside, err, version)
@@ -369,13 +387,13 @@ const askAfterWaiting = 750 * time.Millisecond
 
 // get returns a record's state. What a record shows has no trace of a pending import that was withdrawn, but reading
 // that brings its settled state aboard, and with it all that the whole state needs.
-func get(ctx context.Context, db *atlas.DB, version history.Version, id string) (record.State, error) {
-	snapshot, err := db.Views.Snapshot(ctx, version, view.SnapshotOptions{AsAboard: core.IsOffline(ctx)})
+func (t trail) get(ctx context.Context, version history.Version) (record.State, error) {
+	snapshot, err := t.db.Views.Snapshot(ctx, version, view.SnapshotOptions{AsAboard: t.aboard})
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
-	keys := prolly.Keys{index.DocKey(nil, []byte(id))}
+	keys := prolly.Keys{index.DocKey(nil, []byte(t.id))}
 	shown, err := snapshot.States(ctx, keys)
 	if err != nil {
 		return nil, err

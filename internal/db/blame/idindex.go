@@ -390,7 +390,7 @@ const (
 
 func (u *indexUpdate) addRun(ctx context.Context, run history.Info, rows *extsort.Writer) error {
 	stripes, edits := u.unread(run), 0
-	_, err := u.db.ReadRun(ctx, run, func(d record.Dot, e record.Edit) error {
+	_, err := u.db.SkimRun(ctx, run, func(d record.Dot, e record.Edit) error {
 		if edits++; edits%stintEdits == 0 {
 			if u.moved(); u.busy() {
 				_ = op.Sleep(ctx, stintRest) // the read notices an end

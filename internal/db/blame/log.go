@@ -7,12 +7,15 @@ package blame
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/core"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -23,24 +26,30 @@ func newestFirst(a, b core.Logged) int { return cmp.Or(b.Dot.Compare(a.Dot), b.H
 // Log returns the latest commits of a version, newest
 // first: all of them, if limit is 0.
 func Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) ([]core.Logged, error) {
-	if limit > 0 && limit <= maxLimit && !core.IsOffline(ctx) {
-		frontier, tips, err := newFrontier(ctx, db, version, limit)
+	if limit <= 0 || limit > maxLimit {
+		parts, err := Parts(ctx, db, version)
 		if err != nil {
 			return nil, err
 		}
-		parts, err := describe(ctx, db, lastCommits(tips, uint64(limit)))
-		if err != nil {
-			return nil, err
-		}
-		return newLister(db, limit, frontier).list(ctx, parts)
+		return newLister(db, limit, nil).list(ctx, parts)
 	}
-	describeAll := Parts
-	if core.IsOffline(ctx) {
-		describeAll = partsAboard
+	frontier, tips, err := newFrontier(ctx, db, version, limit)
+	if err != nil {
+		return nil, err
 	}
-	parts, err := describeAll(ctx, db, version)
+	parts, err := describe(ctx, db, lastCommits(tips, uint64(limit)))
+	if err != nil {
+		return nil, err
+	}
+	return newLister(db, limit, frontier).list(ctx, parts)
+}
+
+// LogAboard is Log of the commits that are aboard, with ErrPartial if there are others. It asks no other peer.
+func LogAboard(ctx context.Context, db *atlas.DB, version history.Version, limit int) ([]core.Logged, error) {
+	ctx = core.Offline(ctx)
+	parts, err := partsAboard(ctx, db, version)
 	var partial error
-	if core.NotAboard(ctx, err) {
+	if errors.Is(err, op.ErrUnreachable) {
 		partial = core.ErrPartial
 	} else if err != nil {
 		return nil, err
@@ -68,7 +77,7 @@ func newLister(db *atlas.DB, limit int, f *frontier) *lister {
 func (l *lister) list(ctx context.Context, parts []history.Part) (log []core.Logged, err error) {
 	entries := l.unread(parts)
 	if l.frontier.whole {
-		if err := fetchLogged(ctx, l.db, l.runs, l.limit); err != nil {
+		if err := fetchLogged(ctx, l.db, l.db.Reader(), l.runs, l.limit); err != nil {
 			return nil, err
 		}
 	}
@@ -133,7 +142,7 @@ const logFetches = 64
 
 // fetchLogged fetches the runs that a log of so many commits is sure to read.
 // One after another, each would cost two round trips.
-func fetchLogged(ctx context.Context, db *atlas.DB, runs []history.Info, limit int) error {
+func fetchLogged(ctx context.Context, db *atlas.DB, reader fetch.Reader, runs []history.Info, limit int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(logFetches)
 	commits := 0
@@ -143,7 +152,7 @@ func fetchLogged(ctx context.Context, db *atlas.DB, runs []history.Info, limit i
 		}
 		commits += int(info.Last - info.First + 1)
 		group.Go(func() error {
-			src := db.Reader().Source(info.Key())
+			src := reader.Source(info.Key())
 			chunks, err := db.RunChunks(ctx, src, info)
 			for _, h := range chunks {
 				if err == nil && !db.Store().Has(h) {

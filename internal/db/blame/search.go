@@ -9,7 +9,6 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -82,12 +81,12 @@ func fetchedTogether(parts []history.Part) (n int) {
 // skimmedAtOnce is how many runs are read at a time if they can't be fetched ahead. Each has several blocks in memory.
 const skimmedAtOnce = 4
 
-// skimEach fetches the parts, and has f read them.
+// skimEach fetches the parts, and has f read them with SkimRun.
 func skimEach(ctx context.Context, db *atlas.DB, parts []history.Part, f func(context.Context, *history.Part) error) error {
-	ctx, atOnce := fetch.ForSkimming(ctx), 1
-	if db.Reader().SparesDisk(ctx) {
+	reader, atOnce := db.Reader().Skimming(), 1
+	if reader.SparesDisk() {
 		atOnce = skimmedAtOnce
-	} else if err := fetchLogged(ctx, db, history.RunsOf(parts), 0); err != nil {
+	} else if err := fetchLogged(ctx, db, reader, history.RunsOf(parts), 0); err != nil {
 		return err
 	}
 	return eachAtOnce(ctx, parts, atOnce, f)

@@ -3,10 +3,12 @@ package blame
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
@@ -18,20 +20,26 @@ import (
 type Selection struct {
 	Since history.Version          // which lacks them; the zero version lacks all
 	By    func(member.Member) bool // accepts their authors; nil for anyone
+	// Aboard is as in LogAboard.
+	Aboard bool
 }
 
 // Log is the function of that name for the selected commits. It compares two logs, and reads no run of another author.
 func (s Selection) Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) ([]core.Logged, error) {
+	if s.Aboard {
+		ctx = core.Offline(ctx)
+	}
+	fails := func(err error) bool { return err != nil && !(s.Aboard && errors.Is(err, op.ErrUnreachable)) }
 	want, forked, err := s.stretches(ctx, db, version)
 	if err != nil {
 		return nil, err
 	}
 	want, missed := s.ofAuthors(ctx, db, want)
-	if missed != nil && !core.NotAboard(ctx, missed) {
+	if fails(missed) {
 		return nil, missed
 	}
 	parts, err := describe(ctx, db, want)
-	if err != nil && !core.NotAboard(ctx, err) {
+	if fails(err) {
 		return nil, err
 	} else if err != nil || missed != nil {
 		missed = core.ErrPartial

@@ -26,6 +26,7 @@ type Options struct {
 	Parent  string // the root to read and commit on; empty for the head
 	Message string
 	DryRun  bool
+	Ask     bool // fail as [atlas.DB.Confirm] does
 }
 
 // A Result describes a correction.
@@ -93,6 +94,9 @@ func run(ctx context.Context, db *atlas.DB, o Options, plan func(context.Context
 		return Result{}, err
 	}
 	defer lines.Close()
+	if o.Ask {
+		lines.AskFirst()
+	}
 	written, err := lines.Commit(ctx, root.Hash.String())
 	c.result.Root = written.Root
 	return c.result, err

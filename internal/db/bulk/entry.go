@@ -21,6 +21,7 @@ type entry struct {
 
 	held      map[string][]record.Value // see values
 	shortList string                    // the measurements in its cell, if the record has others too
+	wholeList string                    // those and the others
 }
 
 func (s *sheet) newEntry(key []byte, sorted [][]byte, was, now record.State) (e *entry, err error) {

@@ -17,7 +17,7 @@ import (
 
 var measurementsName = record.NameOf(combine.Field)
 
-const otherMeasurements = "the file lacks some of its rows, which only an export or a patch removes"
+const otherMeasurements = "the file lacks some of its rows, which only an export or a patch removes; those that it has are written"
 
 // completeMeasurements puts in a row the whole list that its measurements make of the record's.
 func (s *sheet) completeMeasurements(e *entry) {
@@ -40,7 +40,7 @@ func (s *sheet) completeMeasurements(e *entry) {
 				delete(e.Texts, combine.Field)
 			}
 			if unnamed > 0 && s.roots == nil && !e.SomeRows {
-				e.shortList = given
+				e.shortList, e.wholeList = given, list
 			}
 		}
 		fields = record.AppendField(fields, it.Name, value)
@@ -82,7 +82,7 @@ func (e *entry) straysIn(list string) string {
 
 func (s *sheet) noteLackedRows(e *entry) {
 	if e.shortList != "" {
-		s.unwritten.add(e.id, combine.Field, otherMeasurements, e.shortList, valueIn(e.now, combine.Field))
+		s.unwritten.add(e.id, combine.Field, otherMeasurements, e.shortList, e.wholeList)
 	}
 }
 

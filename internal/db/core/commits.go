@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 
+	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
@@ -48,8 +49,19 @@ func LoggedOf(h chunk.Hash, run *history.Run, hashes []chunk.Hash) []Logged {
 // ReadRun returns the commits of a run, and passes each of its edits to f, unless that is nil.
 // What f saw is only known to be what the author signed if the error is nil.
 func (db *Core) ReadRun(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) ([]Logged, error) {
+	return readRun(ctx, db.merger, info, f)
+}
+
+// SkimRun is ReadRun for one of any number of runs. See [fetch.Reader.Skimming].
+func (db *Core) SkimRun(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) ([]Logged, error) {
+	skimming := db.merger
+	skimming.Reader = skimming.Reader.Skimming()
+	return readRun(ctx, skimming, info, f)
+}
+
+func readRun(ctx context.Context, m settle.Merger, info history.Info, f func(record.Dot, record.Edit) error) ([]Logged, error) {
 	seen := map[uint64]uint64{}
-	run, hashes, err := db.merger.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
+	run, hashes, err := m.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
 		if e.Op == record.Seen {
 			seen[d.Seq]++
 		}

@@ -65,10 +65,15 @@ func (l Library) Hashes(ctx context.Context, run history.Info) ([]chunk.Hash, er
 
 // Gather returns the commits up to tips, of any branches, that base lacks. It
 // fetches and shelves any run that this peer doesn't hold.
-func (db *Core) Gather(ctx context.Context, base history.Root, tips []history.Tip) (parts []history.Part, err error) {
+func (db *Core) Gather(ctx context.Context, base history.Root, tips []history.Tip) ([]history.Part, error) {
 	if err := db.journal.SealInTurn(ctx); err != nil {
 		return nil, err
 	}
+	return db.gatherSealed(ctx, base, tips)
+}
+
+// gatherSealed is Gather for tips that are not in the journal. It may be used under WriteMu.
+func (db *Core) gatherSealed(ctx context.Context, base history.Root, tips []history.Tip) (parts []history.Part, err error) {
 	if tips, err = db.ancestry.Lacks(ctx, base, tips); err != nil {
 		return nil, err
 	}
@@ -126,6 +131,11 @@ func (db *Core) PlanTips(ctx context.Context, base history.Root, tips []history.
 	if err != nil {
 		return history.Plan{}, err
 	}
+	return db.planAll(ctx, base, offered)
+}
+
+// planAll fails unless every part can be applied.
+func (db *Core) planAll(ctx context.Context, base history.Root, offered []history.Part) (history.Plan, error) {
 	plan, _, err := db.ancestry.Plan(ctx, base, offered)
 	if err != nil {
 		return plan, err

@@ -21,7 +21,7 @@ var errNotAboard = op.Unreachable("it is not aboard")
 type offlineKey struct{}
 
 // Offline returns a context under which no other peer is asked for anything.
-// Log and History then return what is aboard, with ErrPartial if there is more.
+// Like a deadline, it binds all that runs beneath it. A read that is to answer in part has an option for that.
 func Offline(ctx context.Context) context.Context { return context.WithValue(ctx, offlineKey{}, true) }
 
 // IsOffline reports whether ctx comes from Offline.

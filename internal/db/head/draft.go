@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
 )
 
 const (
@@ -23,6 +24,24 @@ const (
 
 // Edits passes f some edits in order, each valid during the call. It may be called several times, and concurrently.
 type Edits func(f func(record.Edit) error) error
+
+// EditsIn returns the edits that are a set's values, from the key first up to end. Either may be nil.
+func EditsIn(set *extsort.Set, first, end []byte) Edits {
+	return func(f func(record.Edit) error) error {
+		it := set.Read(first, end)
+		defer it.Close()
+		for it.Next() {
+			e, err := record.DecodeEdit(it.Value())
+			if err == nil {
+				err = f(e)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return it.Err()
+	}
+}
 
 // A Draft is the stored edits of a run that has no writer or parent yet. A collection takes it unless
 // it is made and appended during one [core.Core.Work].

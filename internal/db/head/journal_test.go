@@ -32,6 +32,7 @@ func TestAClaimNeverWaitsForAPausedProcess(t *testing.T) {
 	}
 }
 
+//test:race
 func TestOnlyOneFolderClaimsANote(t *testing.T) {
 	dir := t.TempDir()
 	for n := range byte(100) {

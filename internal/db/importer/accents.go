@@ -47,7 +47,8 @@ func (p *plan) haveOnlyLooseRecords(ctx context.Context, rows []row) (bool, erro
 		keys = append(keys, r.key, r.loose)
 	}
 	keys = slices.CompactFunc(settle.SortKeys(keys), bytes.Equal)
-	states, _, err := p.records.states(ctx, keys)
+	states, reached, err := p.records.states(ctx, keys)
+	p.looseUnread = p.looseUnread || slices.Contains(reached, false)
 	isLive := func(key []byte) bool {
 		i, _ := slices.BinarySearchFunc(keys, key, bytes.Compare)
 		return states[i].Live()

@@ -45,6 +45,8 @@ type Options struct {
 	Replace  bool   // write puts, over anything that differs
 	Corrects bool   // the rows are corrections of whatever table or data set had their ids
 	DryRun   bool
+	Founded  int  // the folder version with which the atlas was created, or 0 if that is not known
+	Ask      bool // fail as [atlas.DB.Confirm] does
 	// Newest, unless it is nil, returns the stations' root. It is asked before a row is left out.
 	Newest func(context.Context) (chunk.Hash, error)
 }
@@ -96,7 +98,10 @@ func (im *Importer) Import(ctx context.Context, records io.Reader, o Options) (R
 	if in.Rows().Close(); o.DryRun {
 		return p.result, nil
 	}
-	if err = im.db.Confirm(ctx, head, p.eachEdit, p.edits); err == nil {
+	if o.Ask {
+		err = im.db.Confirm(ctx, head, p.eachEdit, p.edits)
+	}
+	if err == nil {
 		p.result.Root, err = im.commit(ctx, p)
 	}
 	return p.result, err

@@ -68,13 +68,19 @@ func (p *plan) checkOldIDs(ctx context.Context, rows []*row) error {
 				"They would be there twice, so nothing was imported; revert that import, or delete the records of the rows that have "+
 				"a date of their own, and import again", index.ID(keys[i]))
 		}
-		if !reached[i] {
+		if !reached[i] && p.mayHaveOldIDs() {
 			r.unchecked = true
 			p.oldIDsUnread.Store(true)
 		}
 	}
 	return nil
 }
+
+// sameIDsSince is the first folder version that makes all ids as this one does.
+const sameIDsSince = 11
+
+// mayHaveOldIDs reports whether a build that made other ids can have written to the atlas.
+func (o Options) mayHaveOldIDs() bool { return o.Founded < sameIDsSince }
 
 // checkOldIDsRead refuses the first import of a file whose rows may be under old ids that are out of reach.
 func (p *plan) checkOldIDsRead() error {

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/head"
 	"tidewater/internal/db/view"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -42,7 +43,7 @@ type plan struct {
 	oldHash      uint32      // of the table, as the old log has it
 	probe        []byte      // a buffer of leftOver's
 
-	othersAreLoose, tookLooseIDs bool // see accents.go
+	othersAreLoose, looseUnread, tookLooseIDs bool // see accents.go
 
 	entries  *extsort.Set // id → its entry in the ledger
 	removals *extsort.Set // id → the edit that removes a surplus copy
@@ -133,18 +134,7 @@ func (p *plan) eachEdit(f func(record.Edit) error) error {
 			return err
 		}
 	}
-	it := p.removals.Read(nil, nil)
-	defer it.Close()
-	for it.Next() {
-		e, err := record.DecodeEdit(it.Value())
-		if err == nil {
-			err = f(e)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return it.Err()
+	return head.EditsIn(p.removals, nil, nil)(f)
 }
 
 // eachBatch passes on the rows, each with its id and that id's history.

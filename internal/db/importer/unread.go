@@ -16,7 +16,8 @@ import (
 // Those ids don't tell one day's rows from another's, so no row keeps one. See journal/files-with-two-readings.md.
 
 // checkUnreadIDs refuses new rows that those builds would have written to a record which has such a heading as a field.
-// It counts those for which it can't tell.
+// It counts those for which it can't tell, and likewise those that may be under a loose id. To refuse them would stop each
+// new log with such a heading or an accent in its name, at sea, for good.
 func (p *plan) checkUnreadIDs(ctx context.Context, rows []*row) error {
 	var keys prolly.Keys
 	for _, r := range rows {
@@ -36,7 +37,7 @@ func (p *plan) checkUnreadIDs(ctx context.Context, rows []*row) error {
 			}
 		}
 	}
-	if err != nil {
+	if err != nil || !p.mayHaveOldIDs() {
 		return err
 	}
 	isOutOfReach := func(key []byte) bool {
@@ -46,7 +47,8 @@ func (p *plan) checkUnreadIDs(ctx context.Context, rows []*row) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, r := range rows {
-		if slices.ContainsFunc(r.unread, isOutOfReach) {
+		mayBeLoose := r.loose != nil && p.looseUnread && !r.moved && !r.live && !r.past.stands()
+		if mayBeLoose || slices.ContainsFunc(r.unread, isOutOfReach) {
 			p.result.MayDouble.Add(1, string(r.id()))
 		}
 	}

@@ -46,12 +46,12 @@ func (each changes) inBatches(f func([]change) error) error {
 	return f(batch)
 }
 
-// matches are the source's records that pass a filter, as if they were new.
-func (r *run) matches(ctx context.Context, q view.Query) changes {
+// matches are a version's records that pass a filter, as if they were new.
+func (r *run) matches(ctx context.Context, version history.Version, q view.Query) changes {
 	q.UnderRows = true
 	return func(f func(change) error) error {
-		_, err := r.db.Views.Query(ctx, r.Source.Version, q, func(key []byte, s record.State) (err error) {
-			if s, err = r.db.Views.Uncut(ctx, r.Source.Version, index.ID(key), s); err != nil {
+		_, err := r.db.Views.Query(ctx, version, q, func(key []byte, s record.State) (err error) {
+			if s, err = r.db.Views.Uncut(ctx, version, index.ID(key), s); err != nil {
 				return err
 			}
 			return f(change{id: index.ID(key), after: s})

@@ -83,6 +83,21 @@ func TestDifferenceEqualsWhole(t *testing.T) {
 	}
 }
 
+// A haul's records are those that pending commits leave in it, also if those commits were published before.
+func TestMatesUnderPendingCommits(t *testing.T) {
+	s := newScene(t, "generalize: [{taxon: Dipturus, degrees: 0.5}]")
+	inHaul, apart := at("Gadus", "1", 1.1, ""), at("Gadus", "2", 2.2, "")
+	s.commit(put("stays", inHaul), put("leaves", inHaul), put("deleted", inHaul), put("comes", apart))
+	must(s.source.Sync(s.Context(), tidewater.SyncOptions{}))
+	s.commit(put("leaves", apart), put("comes", inHaul), `{"op":"delete","id":"deleted"}`)
+	s.publish()
+	s.commit(put("skate", at("Dipturus", "1", 1.1, "")))
+	if r := s.publish(); r.Records != 4 || r.Generalized != 3 || len(s.records(s.public)) != 4 {
+		t.Errorf("%+v", r)
+	}
+	s.wantExact("leaves")
+}
+
 func randomEdit(random *rand.Rand, live map[string]bool) string {
 	id := fmt.Sprint("r", random.IntN(40))
 	if live[id] = !live[id] || random.IntN(4) > 0; !live[id] {

@@ -60,7 +60,7 @@ type Result struct {
 	Added   int64 `json:"added"`
 	Changed int64 `json:"changed"`
 	Removed int64 `json:"removed"`
-	// Read counts the source's records that were judged: all, or only those of the difference and of its events.
+	// Read counts the source's records that were judged: all, or only those of the difference, of its events and of pending commits.
 	Read int64 `json:"read"`
 	// Breaches are those of the records that go.
 	Breaches *rules.Breaches `json:"breaches,omitempty"`

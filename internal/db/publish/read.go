@@ -20,7 +20,7 @@ import (
 // readWhole assumes nothing of the public atlas.
 func (r *run) readWhole(ctx context.Context) error {
 	r.whole, r.members.afresh = true, true
-	all := r.matches(ctx, view.Query{Range: index.Documents})
+	all := r.matches(ctx, r.Source.Version, view.Query{Range: index.Documents})
 	err := r.occasions.startAfresh()
 	if err == nil {
 		err = r.policy.datasets.learn(ctx, r.db, func([]byte) {}, history.Settled(r.db.Empty().Hash), r.Source.Version, r.Newest.Version)
@@ -104,8 +104,9 @@ func (r *run) readDifference(ctx context.Context) error {
 	changed, mates := r.db.Config().Space.NewSet(), r.db.Config().Space.NewSet()
 	defer changed.Close()
 	defer mates.Close()
-	later := r.db.Config().Space.NewSet()
+	later, pending := r.db.Config().Space.NewSet(), r.db.Config().Space.NewSet()
 	defer later.Close()
+	defer pending.Close()
 	if spill(changed, r.between(ctx, earlier, r.Source.Version)) != nil || spill(later, r.later(ctx, earlier, newest, true)) != nil {
 		return errWhole // as when some of an earlier root has been collected
 	}
@@ -114,7 +115,7 @@ func (r *run) readDifference(ctx context.Context) error {
 	}
 	touched := concat(spilled(changed), unchanged(spilled(mates), changed))
 	guarding := concat(touched, spilled(later), r.later(ctx, r.Source.Version, r.Newest.Version, false))
-	if err := r.protect(ctx, guarding, func() error { return r.findMates(ctx, mates) }); errors.Is(err, op.ErrBadInput) {
+	if err := r.protect(ctx, guarding, func() error { return r.findMates(ctx, mates, pending) }); errors.Is(err, op.ErrBadInput) {
 		return errWhole // other records may say where the new names lie
 	} else if err != nil {
 		return err
@@ -153,17 +154,32 @@ func (r *run) findMembers(ctx context.Context, earlier history.Version, records 
 }
 
 // findMates adds to a set the records of the occasions whose cells have changed.
-func (r *run) findMates(ctx context.Context, mates *extsort.Set) error {
+//
+// Each search of a pending root would apply all its pending edits again. So only its settled part is searched, and the
+// records that those edits change are all taken for mates. The first call that searches puts them in pending.
+func (r *run) findMates(ctx context.Context, mates, pending *extsort.Set) error {
 	filters := r.occasions.changedFilters()
 	if len(filters) > mostSearches || r.occasions.err != nil {
 		return errWhole
+	} else if len(filters) == 0 {
+		return nil
 	}
-	for _, f := range filters {
-		if err := spill(mates, r.matches(ctx, view.Query{Filter: f})); err != nil {
+	settled := history.Version{Bases: r.Source.Version.Bases}
+	if pending.Rows() == 0 {
+		if err := spill(pending, r.between(ctx, settled, r.Source.Version)); err != nil {
+			return err
+		} else if err = spill(mates, spilled(pending)); err != nil {
 			return err
 		}
 	}
-	return nil
+	found := r.db.Config().Space.NewSet()
+	defer found.Close()
+	for _, f := range filters {
+		if err := spill(found, r.matches(ctx, settled, view.Query{Filter: f})); err != nil {
+			return err
+		}
+	}
+	return spill(mates, unchanged(spilled(found), pending))
 }
 
 // mostSearches take about as long as to read a few million records.

@@ -22,6 +22,7 @@ type Options struct {
 	// this one only stands in for those that no peer knows.
 	Parent  string
 	Message string
+	Ask     bool // fail as [atlas.DB.Confirm] does
 	// Newest returns the stations' newest root. It is nil for a peer whose head follows that by itself.
 	Newest func(context.Context) (chunk.Hash, error)
 	// Revoked, unless it is nil, returns the members whom this peer knows to be revoked. It asks the stations first.
@@ -62,6 +63,9 @@ func Commit(ctx context.Context, db *atlas.DB, edits io.Reader, o Options) (Resu
 		return Result{}, err
 	}
 	defer lines.Close()
+	if o.Ask {
+		lines.AskFirst()
+	}
 	if len(s.indexes) > 0 {
 		defer db.Work()()
 		return c.commitSides(ctx, lines, &s)
@@ -133,7 +137,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	if err == nil {
 		err = f.check(ctx, c.db, head, o.LostSettled, o.Waiting)
 	}
-	if err == nil {
+	if err == nil && c.options.Ask {
 		err = c.db.Confirm(ctx, head, f.lastEdits, f.byID.Rows())
 	}
 	if err != nil {

@@ -554,7 +554,7 @@ func TestRescue_AsksBeforeItDeletesManyRecords(t *testing.T) {
 	for _, line := range deletes {
 		boat.CommitLines(line)
 	}
-	_, err := rescue.Commit(atlas.AskFirst(ctx), other.DB, strings.NewReader(fileOf(boat)), rescue.Options{})
+	_, err := rescue.Commit(ctx, other.DB, strings.NewReader(fileOf(boat)), rescue.Options{Ask: true})
 	if !errors.Is(err, atlas.ErrUnconfirmed) || !other.Head().IsSettled() {
 		t.Errorf("the rescue gives %v", err)
 	}

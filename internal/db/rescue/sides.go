@@ -194,7 +194,7 @@ func (c *committer) commitSides(ctx context.Context, plain *atlas.Lines, s *side
 		}
 	}
 	folded, err := plain.Fold(ctx, on, collected)
-	if err == nil {
+	if err == nil && c.options.Ask {
 		err = c.db.Confirm(ctx, c.db.Head(), folded, plain.Len())
 	}
 	w := sideWriter{script: recovery.NewScript(c.db.Config().Space), time: c.db.Config().Now().UnixMilli()}

@@ -25,6 +25,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/splits"
+	"tidewater/internal/model/unjudged"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
@@ -51,6 +52,8 @@ type Result struct {
 	Left       []Left
 	LeftCount  int64
 	OutOfReach int64 // of those
+	// OldRows were undone without their records in reach, and are of imports from before rows only hid.
+	OldRows unjudged.Count
 	// Regained has the events to which it may have brought records back, with no parents yet.
 	Regained splits.Census
 }
@@ -61,7 +64,8 @@ type Left struct {
 	Fields []string
 }
 
-// OutOfReachField is listed in place of the fields of a record that can only be reverted in port.
+// OutOfReachField is listed in place of the fields of a record that can only be reverted in port. Of a row that
+// was added at sea, the fields that have been written since follow it.
 const OutOfReachField = "_out_of_reach"
 
 // UndoneField follows OutOfReachField if a pending revert has taken the row back, so that nothing waits for port.
@@ -173,7 +177,7 @@ func (r *reverter) undoAll(ctx context.Context) error {
 func (r *reverter) record(id []byte, verdicts []verdict) error {
 	var left []string
 	for _, v := range verdicts {
-		if slices.Equal(v.left, waitsForPort.left) {
+		if v.waits() {
 			if record.IsTaxon(id) { // the entries of two editions make no classification
 				return errAtSea
 			}
@@ -182,6 +186,9 @@ func (r *reverter) record(id []byte, verdicts []verdict) error {
 		if v.left != nil {
 			fresh := slices.DeleteFunc(slices.Clone(v.left), func(field string) bool { return slices.Contains(left, field) })
 			left = append(append([]string{}, left...), fresh...)
+		}
+		if v.mayTouchBase && v.changesRecord() {
+			r.result.OldRows.Add(1, string(id))
 		}
 		r.result.Regained.Ask(v.regained)
 		for _, d := range v.credits {
@@ -225,7 +232,7 @@ func (r *reverter) commit(ctx context.Context) (Result, error) {
 	}
 	c := head.Command{
 		Parent: r.head, Header: history.Header{Kind: history.Revert, Target: last.Origin()}, Messages: credits.Messages,
-		Edits: r.editsFrom(nil, nil), DraftOptions: head.DraftOptions{InParts: true, Count: r.edits.Rows()},
+		Edits: head.EditsIn(r.edits, nil, nil), DraftOptions: head.DraftOptions{InParts: true, Count: r.edits.Rows()},
 	}
 	if core.IsOffline(ctx) {
 		c.Also = r.checkStillReadable
@@ -252,22 +259,5 @@ func (r *reverter) sortedSteps() []step {
 
 // editsOf returns a step's edits, in order of id.
 func (r *reverter) editsOf(s step) head.Edits {
-	return r.editsFrom(s.prefix(), step{s.stage, s.turn + 1}.prefix())
-}
-
-func (r *reverter) editsFrom(first, end []byte) head.Edits {
-	return func(f func(record.Edit) error) error {
-		it := r.edits.Read(first, end)
-		defer it.Close()
-		for it.Next() {
-			e, err := record.DecodeEdit(it.Value())
-			if err == nil {
-				err = f(e)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return it.Err()
-	}
+	return head.EditsIn(r.edits, s.prefix(), step{s.stage, s.turn + 1}.prefix())
 }

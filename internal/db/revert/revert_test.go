@@ -375,11 +375,33 @@ func TestRevertAtSeaWithdrawsNoRowThatIsEditedMeanwhile(t *testing.T) {
 		}
 	})
 	r := Must(revert.Run(ctx, boat.DB, Must(boat.Roots.Resolve(ctx, root.String())), revert.Options{}))
-	if _, edits := commitOf(boat, r.Root); fmt.Sprint(edits, r.Left) != "[withdraw b] [{a [_out_of_reach]}]" {
+	if _, edits := commitOf(boat, r.Root); fmt.Sprint(edits, r.Left) != "[withdraw b] [{a [_out_of_reach x]}]" {
 		t.Errorf("it writes %v, and lists %v", edits, r.Left)
 	}
 	if state := Must(boat.Views.Get(ctx, boat.Head(), "a")); !state.Live() {
 		t.Error("the patched record is gone")
+	}
+}
+
+func TestRevertAtSeaCountsTheRowsOfEarlierBuilds(t *testing.T) {
+	t.Parallel()
+	s := NewSea(t, 4)
+	station, boat := s.Add(), s.Add()
+	station.CommitLines(Put("ashore", ""))
+	Check(t, boat.Keeper.Advance(t.Context(), station.Settle()))
+	boat.Offline.Store(true)
+	ctx := core.Offline(t.Context())
+	// Only a copy of such a commit can still be written.
+	asOfOld := history.Header{Kind: history.Import, Exact: true, Original: record.Dot{Writer: record.Writer{1}, Seq: 1, Time: 5}}
+	for want, commits := range map[string][]core.Logged{
+		"{1 [old]}": Must(boat.Write(ctx, head.Command{Parent: boat.Head(), Writer: head.ImportWriter, Header: asOfOld, Time: 5,
+			Edits: rows(Doc("old", `"x":1`))})),
+		"{0 []}": imports(boat, Doc("new", `"x":1`)),
+	} {
+		r := Must(revert.Run(ctx, boat.DB, Must(boat.Roots.Resolve(ctx, last(commits).String())), revert.Options{Anyway: true}))
+		if r.Records != 1 || fmt.Sprint(r.OldRows) != want {
+			t.Errorf("it undoes %d rows, and counts %v, not %s", r.Records, r.OldRows, want)
+		}
 	}
 }
 

@@ -143,7 +143,11 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 // newestOf returns the commit of a settled root that has seen all its others, if a station made it. The only station of
 // an atlas settles each import at once, so its head, or a tag of that, may well be meant for the import.
 func newestOf(ctx context.Context, db *atlas.DB, root history.Named) (history.Tip, error) {
-	newest, err := blame.Log(ctx, db, root.Version, 1)
+	log := blame.Log
+	if core.IsOffline(ctx) {
+		log = blame.LogAboard
+	}
+	newest, err := log(ctx, db, root.Version, 1)
 	if errors.Is(err, core.ErrPartial) {
 		return history.Tip{}, errAtSea
 	}

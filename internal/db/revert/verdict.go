@@ -3,6 +3,7 @@ package revert
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,7 @@ type verdict struct {
 	left          []string    // nil unless the record is listed
 	credits       []record.Dot
 	deletesOthers bool
+	mayTouchBase  bool           // see Result.OldRows
 	regained      []splits.Place // where the record was, and now is not
 	step          step
 }
@@ -28,6 +30,13 @@ type verdict struct {
 type step struct{ stage, turn int }
 
 var waitsForPort = verdict{left: []string{OutOfReachField}}
+
+func (v verdict) waits() bool {
+	return slices.Contains(v.left, OutOfReachField) && !slices.Contains(v.left, UndoneField)
+}
+
+// isReason tells the reasons that are listed from a record's own fields.
+func isReason(listed string) bool { return strings.HasPrefix(listed, "_") }
 
 func (v verdict) changesRecord() bool { return v.edit.Op != 0 && v.edit.Op != record.Seen }
 
@@ -66,6 +75,7 @@ func (r *reverter) decideAll(ctx context.Context, keys prolly.Keys, edits []edit
 			var room cellRoom
 			for i := first; i < min(first+decidedAtOnce, len(keys)) && err == nil; i++ {
 				verdicts[i], err = r.decide(ctx, keys[i], edits[i], readings[i], &room)
+				verdicts[i].mayTouchBase = !readings[i].whole && edits[i].op == record.Import && !r.target.commits[edits[i].part].Hides
 			}
 			return err
 		})
@@ -96,8 +106,13 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading,
 		return verdict{edit: record.NewWithdraw(id, r.target.origin(e))}, nil
 	case read.isRow(e, r.target.own):
 		read.stored = read.rows
-		if v, err := r.decideByStates(ctx, key, e, read, room); err != nil || v.changesRecord() && v.left == nil {
+		v, err := r.decideByStates(ctx, key, e, read, room)
+		if err != nil || v.changesRecord() && v.left == nil {
 			return v, err
+		}
+		// It still waits: if the shore has a record under that id, some of the row's other fields can be undone there.
+		if v.edit.Op == 0 {
+			return verdict{left: slices.Concat(waitsForPort.left, slices.DeleteFunc(slices.Clone(v.left), isReason))}, nil
 		}
 	}
 	return waitsForPort, nil

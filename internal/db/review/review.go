@@ -31,10 +31,20 @@ type HandIn struct {
 	Breaches                rules.Breaches // in those records, as they are at the later root
 }
 
-// HandIns lists those of the commits that to has and since lacks, the latest first. The rules may be nil.
-// If only the log of since is left, it must be told so, and goes by what each record says of its own past.
-func HandIns(ctx context.Context, db *atlas.DB, since, to history.Version, collected bool, r *rules.Rules) ([]HandIn, error) {
-	commits, err := blame.Selection{Since: since}.Log(ctx, db, to, 0)
+// A Query asks for the commits that To has and Since lacks.
+type Query struct {
+	Since, To history.Version
+	Rules     *rules.Rules // may be nil
+	Collected bool         // only the log of Since is left, so each record is asked about its own past
+	Aboard    bool         // ask no other peer, and fail with ErrPartial if that is not enough
+}
+
+// HandIns lists those commits by member, the latest first.
+func HandIns(ctx context.Context, db *atlas.DB, q Query) ([]HandIn, error) {
+	if q.Aboard {
+		ctx = core.Offline(ctx)
+	}
+	commits, err := blame.Selection{Since: q.Since, Aboard: q.Aboard}.Log(ctx, db, q.To, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -63,15 +73,16 @@ func HandIns(ctx context.Context, db *atlas.DB, since, to history.Version, colle
 		for editors = editors[:0]; more && bytes.Compare(it.Key(), key) <= 0; more = it.Next() {
 			if i := binary.BigEndian.Uint32(it.Value()); bytes.Equal(it.Key(), key) && !slices.Contains(editors, i) {
 				editors = append(editors, i)
-				all[i].add(id, was, now, r)
+				all[i].add(id, was, now, q.Rules)
 			}
 		}
 		return it.Err()
 	}
-	if collected {
-		return all, eachByItsPast(ctx, db, since, to, edited, count)
+	if q.Collected {
+		return all, eachByItsPast(ctx, db, q.Since, q.To, edited, count)
 	}
-	return all, db.Views.Diff(ctx, view.DiffQuery{From: since, To: to}, func(d view.Difference) error { return count(d.ID, d.Before.Live(), d.After) })
+	diff := view.DiffQuery{From: q.Since, To: q.To, Aboard: q.Aboard}
+	return all, db.Views.Diff(ctx, diff, func(d view.Difference) error { return count(d.ID, d.Before.Live(), d.After) })
 }
 
 // eachByItsPast passes f some records as they are at to, and whether they still have a value that since held.

@@ -28,6 +28,8 @@ type DiffQuery struct {
 	Unjudged map[string]unjudged.Note
 	// Unshown adds the records that differ only in their conflicts, in their commits, or in how a value is written.
 	Unshown bool
+	// Aboard asks no other peer. It gives the differences that are aboard, and ErrPartial if there may be others.
+	Aboard bool
 }
 
 func (q DiffQuery) note(notes []unjudged.Note) {
@@ -68,9 +70,11 @@ func seekField(it *record.FieldIter, name record.Name) record.Text {
 }
 
 // Diff calls f for each difference, in order of id. It is valid during the call.
-// Under an Offline context it gives those that are aboard, and ErrPartial if there may be others.
 func (db *Reader) Diff(ctx context.Context, q DiffQuery, f func(Difference) error) error {
-	views, release, err := openViews(ctx, db, q.From, q.To)
+	if q.Aboard {
+		ctx = core.Offline(ctx)
+	}
+	views, release, err := openViews(ctx, db, q.Aboard, q.From, q.To)
 	if err != nil {
 		return err
 	}
@@ -80,7 +84,7 @@ func (db *Reader) Diff(ctx context.Context, q DiffQuery, f func(Difference) erro
 	}
 	suspects := db.cfg.Space.NewSet()
 	defer suspects.Close()
-	if core.IsOffline(ctx) {
+	if q.Aboard {
 		return db.heldDiff(ctx, q, views, suspects, f)
 	}
 	limit := int64(math.MaxInt64)
@@ -100,7 +104,7 @@ func (db *Reader) Diff(ctx context.Context, q DiffQuery, f func(Difference) erro
 }
 
 // openViews returns a piecemeal view of each version, and a function that closes them.
-func openViews(ctx context.Context, db *Reader, versions ...history.Version) (views []*View, release func(), err error) {
+func openViews(ctx context.Context, db *Reader, asAboard bool, versions ...history.Version) (views []*View, release func(), err error) {
 	release = func() {
 		for _, v := range views {
 			v.Close()
@@ -112,7 +116,7 @@ func openViews(ctx context.Context, db *Reader, versions ...history.Version) (vi
 			release()
 			return nil, nil, err
 		}
-		v.Piecemeal, v.asAboard, v.within, views = true, core.IsOffline(ctx), allButTaxa, append(views, v)
+		v.Piecemeal, v.asAboard, v.within, views = true, asAboard, allButTaxa, append(views, v)
 	}
 	return views, release, nil
 }

@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"slices"
 
-	"tidewater/internal/db/core"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -59,18 +58,18 @@ func (db *Reader) onlyMatching(ctx context.Context, q DiffQuery, views []*View, 
 }
 
 func (db *Reader) checkDiffSearch(ctx context.Context, version history.Version, q DiffQuery, among Scan) error {
-	notes, err := db.CheckSearch(ctx, SearchCheck{Version: version, Filter: q.Filter, Among: among, AtSea: func() bool { return core.IsOffline(ctx) }})
+	notes, err := db.CheckSearch(ctx, SearchCheck{Version: version, Filter: q.Filter, Among: among, AtSea: func() bool { return q.Aboard }})
 	q.note(notes)
 	return err
 }
 
 func (q DiffQuery) filtered() bool { return !reflect.ValueOf(q.Filter).IsZero() }
 
-// scanOf returns a scan of some documents. Under an Offline context it leaves out those that are not aboard.
+// scanOf returns a scan of some documents. In a view of what is aboard, it leaves out those that are not aboard.
 func (v *View) scanOf(ctx context.Context, documents *extsort.Set) Scan {
 	return func(see func([]byte, record.State) bool) error {
 		return EachKeys(documents, func(keys prolly.Keys) error {
-			if !core.IsOffline(ctx) {
+			if !v.asAboard {
 				return v.Visit(ctx, keys, func(i int, s record.State) { see(index.ID(keys[i]), s) })
 			}
 			states, _, err := v.HeldStates(ctx, keys)

@@ -53,7 +53,7 @@ func (db *Reader) fetchMargin(ctx context.Context, version history.Version, f in
 	return err
 }
 
-// namesInReach leaves out the names of a search's species with no-break spaces, if only those are out of reach. An
+// namesInReach leaves out the names of a search's species with odd characters, if only those are out of reach. An
 // earlier build kept a species without them.
 func (db *Reader) namesInReach(ctx context.Context, version history.Version, f index.Filter) (_ index.Filter, fewer bool) {
 	bare, hasMargin := f.WithoutMargin()
@@ -63,10 +63,22 @@ func (db *Reader) namesInReach(ctx context.Context, version history.Version, f i
 	base, err := db.Base(core.Offline(ctx), version)
 	all := []index.Selection{{Range: index.Species, Filter: f}}
 	if err != nil || db.HoldsAll(ctx, base, all) || !db.HoldsAll(ctx, base, []index.Selection{{Range: index.Species, Filter: bare}}) ||
+		db.holdsOtherwise(ctx, base, f) ||
 		!errors.Is(db.FetchPieces(op.Within(ctx, core.AskTimeout), base, all, false), op.ErrUnreachable) {
 		return f, false
 	}
 	return bare, true
+}
+
+// holdsOtherwise reports whether a filter's matches are aboard in another range, or among those of a wider search.
+func (db *Reader) holdsOtherwise(ctx context.Context, base history.Root, f index.Filter) bool {
+	m, err := index.Compile(f)
+	if err != nil {
+		return false
+	}
+	ranges, _ := db.Candidates(f, m) // or the worthwhile ones are tried
+	held, _, _ := db.SmallestHeld(ctx, base, m, ranges)
+	return held != 0 || db.recalledRange(ctx, base, f) != 0
 }
 
 // AsKeptWhole takes the margin off a plain box that is kept without one, as its search doesn't read that.

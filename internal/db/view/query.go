@@ -50,7 +50,7 @@ func (r Reading) Unjudged() []unjudged.Note {
 	notes := r.AtEdge.Notes("datum", "record", "just outside the area may lie in it, being on a datum whose shift is not known; "+
 		"widen the area by a kilometre to find them")
 	if r.fewerNames {
-		notes = append(notes, unjudged.Note{Kind: "spaces", Message: "Any records that have this name with a no-break space are not aboard. Sync in port."})
+		notes = append(notes, unjudged.Note{Kind: "spaces", Message: "Any records that have this name with an odd space or an invisible character are not aboard. Sync in port."})
 	}
 	return notes
 }

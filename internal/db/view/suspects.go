@@ -21,6 +21,8 @@ type Suspects struct {
 	// Keys has the records' keys in the range of conflicts, in order. If they are too many, Span has them all instead.
 	Keys prolly.Keys  `cbor:",omitempty"`
 	Span *prolly.Span `cbor:",omitempty"`
+	// Parts are commits whose records a later sync must add, if the one that has handed them over makes no report.
+	Parts []history.Part `cbor:",omitempty"`
 	// Incomplete says that a note of other such records could not be read.
 	Incomplete bool `cbor:",omitempty"`
 }

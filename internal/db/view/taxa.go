@@ -111,7 +111,7 @@ func (db *Reader) SameTaxa(ctx context.Context, a, b history.Version) bool {
 	if a.Equal(b) {
 		return true
 	}
-	views, release, err := openViews(ctx, db, a, b)
+	views, release, err := openViews(ctx, db, core.IsOffline(ctx), a, b)
 	if err != nil {
 		return false
 	}

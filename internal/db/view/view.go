@@ -60,8 +60,8 @@ func (db *Reader) Open(ctx context.Context, version history.Version) (_ *View, e
 			v.Close()
 		}
 	}()
-	_, open := db.commits.State()
-	if v.Base, err = db.Base(ctx, version); err != nil {
+	s, open := db.commits.State()
+	if v.Base, err = db.BaseWithBranches(ctx, version, s.Head, open); err != nil {
 		return nil, err
 	}
 	if v.parts, err = db.Parts(ctx, v.Base, version.Tips, open); err != nil {

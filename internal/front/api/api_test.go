@@ -135,7 +135,7 @@ func TestAVoyage(t *testing.T) {
 	boat.do(415, "POST", "/api/commit", "{}", "Content-Type", fileType)
 	want(t, boat.post("/api/release", `{"bbox":"0,49,0.1,51"}`), "released", "1")
 	want(t, boat.get(collectionPath+"/items/new%2F1"), "id", `"new/1"`, "geometry", "null")
-	for _, path := range []string{"/api/openapi.json", "/ogc", "/ogc/api", "/ogc/conformance", "/ogc/collections",
+	for _, path := range []string{"/api/openapi.json", "/ogc", "/ogc/api", "/ogc/api.html", "/ogc/conformance", "/ogc/collections",
 		collectionPath, collectionPath + "/schema", collectionPath + "/items",
 		unplacedPath, unplacedPath + "/schema", unplacedPath + "/items", unplacedPath + "/items/new%2F1"} {
 		boat.get(path)

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,7 +14,6 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/scratch"
 	"tidewater/internal/model/record"
 )
 
@@ -93,9 +92,21 @@ func (r *reply) linesWith(request *http.Request, name string, more map[string]an
 	if err != nil {
 		return err
 	}
-	var held scratch.Spool
-	defer held.Close()
-	if err := write(&held); takesPart(request, err) {
+	fmt.Fprintf(r, `{%q:[`, name) // a spool's failure sticks
+	var count int64
+	var separator []byte
+	lines := &lineWriter{each: func(line []byte) (err error) {
+		if omit != nil && omit(line) {
+			return nil
+		}
+		if count++; wanted.has(count - 1) {
+			_, _ = r.Write(separator)
+			_, err = r.Write(line)
+			separator = comma
+		}
+		return err
+	}}
+	if err := write(lines); takesPart(request, err) {
 		more["unseen"] = err.Error()
 	} else if err != nil {
 		return err
@@ -105,29 +116,29 @@ func (r *reply) linesWith(request *http.Request, name string, more map[string]an
 		text, _ := json.Marshal(more[name]) // they are texts, and this peer's own times
 		notes = fmt.Appendf(notes, ",%q:%s", name, text)
 	}
-	all, err := held.Reader()
-	if err != nil {
-		return err
-	}
 	r.header.Set("Content-Type", "application/json")
-	fmt.Fprintf(r, `{%q:[`, name) // a spool's failure sticks
-	lines := bufio.NewReader(all)
-	for count, separator := int64(0), ""; ; {
-		line, err := lines.ReadBytes('\n')
-		if err == io.EOF {
-			_, err = fmt.Fprintf(r, "],\"count\":%d%s}\n", count, notes)
-			return err
-		} else if err != nil {
-			return err
-		} else if omit != nil && omit(line) {
-			continue
+	_, err = fmt.Fprintf(r, "],\"count\":%d%s}\n", count, notes)
+	return err
+}
+
+var comma = []byte(",")
+
+// A lineWriter passes on each whole line, with its newline. The line is valid during the call.
+type lineWriter struct {
+	each  func(line []byte) error
+	begun []byte
+}
+
+func (w *lineWriter) Write(p []byte) (int, error) {
+	for piece := range bytes.Lines(p) {
+		if w.begun = append(w.begun, piece...); piece[len(piece)-1] != '\n' {
+			break
+		} else if err := w.each(w.begun); err != nil {
+			return 0, err
 		}
-		if wanted.has(count) {
-			fmt.Fprintf(r, "%s%s", separator, line)
-			separator = ","
-		}
-		count++
+		w.begun = w.begun[:0]
 	}
+	return len(p), nil
 }
 
 func (s *server) history(out *reply, r *http.Request) error {

@@ -2,7 +2,9 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -14,19 +16,46 @@ import (
 // The endpoints in this file correct many records at once, and show what has changed.
 
 func (s *server) update(out *reply, r *http.Request) error {
-	var u tidewater.Update
-	if err := readCorrection(r, &u); err != nil {
+	var body struct {
+		tidewater.Update
+		AtLeast int64 `json:"at_least"`
+	}
+	if err := readCorrection(r, &body); err != nil {
 		return err
 	}
-	return out.result(s.db.Update(r.Context(), u))
+	return out.result(s.unlessOutdated(body.Selection, body.AtLeast, func(of tidewater.Selection) (tidewater.CorrectionResult, error) {
+		body.Selection = of
+		return s.db.Update(r.Context(), body.Update)
+	}))
 }
 
 func (s *server) delete(out *reply, r *http.Request) error {
-	var selection tidewater.Selection
-	if err := readCorrection(r, &selection); err != nil {
+	var body struct {
+		tidewater.Selection
+		AtLeast int64 `json:"at_least"`
+	}
+	if err := readCorrection(r, &body); err != nil {
 		return err
 	}
-	return out.result(s.db.Delete(r.Context(), selection))
+	return out.result(s.unlessOutdated(body.Selection, body.AtLeast, func(of tidewater.Selection) (tidewater.CorrectionResult, error) {
+		return s.db.Delete(r.Context(), of)
+	}))
+}
+
+var errOutdated = errors.New("the records have changed since the preview, so nothing was written; preview again to see what is left")
+
+// unlessOutdated makes a correction if it would still change so many records at the head. Those that say so take turns,
+// so of two that are alike, the second sees the first's commit.
+func (s *server) unlessOutdated(of tidewater.Selection, atLeast int64,
+	correct func(tidewater.Selection) (tidewater.CorrectionResult, error)) (tidewater.CorrectionResult, error) {
+	if atLeast > 0 && !of.DryRun {
+		s.correcting.Lock()
+		defer s.correcting.Unlock()
+		if now, err := correct(tidewater.Selection{Filter: of.Filter, DryRun: true}); err != nil || now.Changed < atLeast {
+			return tidewater.CorrectionResult{}, cmp.Or(err, errOutdated)
+		}
+	}
+	return correct(of)
 }
 
 // readCorrection is readBody, but refuses a filter with an empty part, which would select more than was meant.

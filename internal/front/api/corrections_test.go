@@ -1,7 +1,10 @@
 package api
 
 import (
+	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"tidewater"
@@ -21,6 +24,27 @@ func TestCorrections(t *testing.T) {
 	want(t, s.post("/api/delete", `{"filter":{"id_from":"r0009"}}`), "records", "1")
 	want(t, s.get(diff+"&stat=true"), "removed", "1", "changed", "4", "fields", `{"sex":4}`)
 	want(t, s.get(diff+"&date_from=2020-05-04"), "changes.#.id", `["r0003","r0009"]`)
+}
+
+func TestCorrectionsThatAreSentAtOnceMakeOneCommit(t *testing.T) {
+	s := newSite(t, newStation(t, 10), Options{})
+	for _, c := range []struct{ path, members string }{{"update", `"set":{"sex":"male"},`}, {"delete", ""}} {
+		body := `{` + c.members + `"filter":{"id_to":"r0004"},"at_least":4,"parent":` + s.get("/api/status").Get("root").Raw + `}`
+		statuses := make([]int, 4)
+		var sent sync.WaitGroup
+		for i := range statuses {
+			sent.Go(func() {
+				if answer, err := http.Post(s.URL+"/api/"+c.path, "application/json", strings.NewReader(body)); err == nil {
+					statuses[i] = answer.StatusCode
+					answer.Body.Close()
+				}
+			})
+		}
+		sent.Wait()
+		if slices.Sort(statuses); !slices.Equal(statuses, []int{200, 409, 409, 409}) {
+			t.Errorf("%s is answered with %v", c.path, statuses)
+		}
+	}
 }
 
 func TestASlipInABodyChangesNothing(t *testing.T) {

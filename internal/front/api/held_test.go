@@ -52,3 +52,48 @@ func TestRangesAfterAHeadAreOfOneAnswer(t *testing.T) {
 	}
 	s.do(http.StatusOK, "GET", path, "", "Range", "bytes=0-9")
 }
+
+// wholeQueries counts those that have no limit.
+type wholeQueries struct{ countedQueries }
+
+func (c *wholeQueries) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
+	if q.Limit == 1 {
+		return c.DB.Query(ctx, q, w)
+	}
+	return c.countedQueries.Query(ctx, q, w)
+}
+
+// DuckDB sends seventeen for one statement, if it reads through fsspec.
+func TestHeadsShareAnAnswerWhileItIsCurrent(t *testing.T) {
+	t.Parallel()
+	db := &wholeQueries{countedQueries{DB: newStation(t, 30)}}
+	s := newSite(t, db, Options{})
+	head := func(params, records string, queries int64) {
+		t.Helper()
+		before := db.n.Load()
+		_, r := s.do(http.StatusOK, "HEAD", "/api/query?format=csv"+params, "")
+		if got, n := r.Header.Get("Tidewater-Records"), db.n.Load()-before; got != records || int64(n) != queries {
+			t.Errorf("%q has %s records after %d queries, want %s after %d", params, got, n, records, queries)
+		}
+	}
+	tag := func() {
+		_, err := db.Tag(t.Context(), "paper", "")
+		must(t, err)
+	}
+	tag()
+	for _, params := range []string{"", "&root=paper"} {
+		head(params, "30", 1)
+		head(params, "30", 0)
+	}
+	s.post("/api/commit", `{"edits":[{"op":"delete","id":"r0029"}]}`)
+	head("", "29", 1)
+	head("&root=paper", "30", 0)
+	must(t, db.Untag(t.Context(), "paper"))
+	s.do(http.StatusBadRequest, "HEAD", "/api/query?format=csv&root=paper", "")
+	tag()
+	head("&root=paper", "29", 1)
+	for _, params := range []string{"&aboard=true", "&partial=true"} {
+		head(params, "29", 1)
+		head(params, "29", 1)
+	}
+}

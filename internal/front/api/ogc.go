@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"path"
@@ -14,8 +15,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"go.yaml.in/yaml/v3"
 
 	"tidewater"
 	"tidewater/internal/base/op"
@@ -115,26 +114,11 @@ func (s *server) landing(out *reply, r *http.Request) error {
 		"links": []link{
 			linkTo(r, "/ogc", "self", "application/json"),
 			linkTo(r, "/ogc/api", "service-desc", openAPIType),
+			linkTo(r, "/ogc/api.html", "service-doc", htmlType),
 			linkTo(r, "/ogc/conformance", "conformance", "application/json"),
 			linkTo(r, "/ogc/collections", "data", "application/json"),
 		},
 	})
-}
-
-// ogcAPI describes only the standard's paths, and from the landing page on, which is how GDAL looks for a layer's filters.
-func (s *server) ogcAPI(out *reply, r *http.Request) error {
-	var doc map[string]any
-	if err := yaml.Unmarshal(openAPIDocument, &doc); err != nil {
-		return err
-	}
-	paths := map[string]any{}
-	for name, operations := range doc["paths"].(map[string]any) {
-		if rest, ok := strings.CutPrefix(name, "/ogc"); ok {
-			paths[cmp.Or(rest, "/")] = operations
-		}
-	}
-	doc["paths"], doc["servers"] = paths, []any{map[string]string{"url": address(r, "/ogc")}}
-	return out.jsonAs(openAPIType, doc)
 }
 
 func (s *server) conformance(out *reply, _ *http.Request) error {
@@ -187,11 +171,15 @@ func featureQuery(r *http.Request, c collection) (tidewater.Query, error) {
 		p.Set("root", root)
 		p.Set("after", after)
 	}
+	if limit := strings.TrimPrefix(p.Get("limit"), "+"); strings.TrimLeft(limit, "0123456789") == "" {
+		if n, _ := strconv.ParseUint(limit, 10, 64); n > maxPage { // which is no error, however large
+			p.Set("limit", strconv.Itoa(maxPage))
+		}
+	}
 	q, err := queryOf(p, defaultPage)
 	if err != nil {
 		return q, err
 	}
-	q.Limit = min(q.Limit, maxPage)
 	if p.Has("datetime") {
 		from, to, err := parseDatetime(p.Get("datetime"))
 		if err != nil {
@@ -199,7 +187,7 @@ func featureQuery(r *http.Request, c collection) (tidewater.Query, error) {
 		}
 		q.Where = append(q.Where, index.During(from, to))
 	}
-	if q.BBox = standardBox(q.BBox); c == unplaced {
+	if q.BBox, err = standardBox(q.BBox); err == nil && c == unplaced {
 		_, err = index.Compile(index.Filter{BBox: q.BBox})
 		q.BBox = ""
 	}
@@ -210,17 +198,29 @@ func featureQuery(r *http.Request, c collection) (tidewater.Query, error) {
 // standardBox drops a box's heights, and respells its edges as the doubles that
 // a GIS means by them. GDAL sends 0.1 as 0.100000000000000006, which our exact
 // comparison would put east of a record at 0.1.
-func standardBox(text string) string {
-	box := strings.Split(text, ",")
-	if len(box) == 6 {
-		box = []string{box[0], box[1], box[3], box[4]}
+func standardBox(text string) (string, error) {
+	if text == "" {
+		return "", nil
 	}
-	for i, edge := range box {
-		if f, err := strconv.ParseFloat(edge, 64); err == nil {
-			box[i] = strconv.FormatFloat(f, 'f', -1, 64)
+	var box []float64
+	for part := range strings.SplitSeq(text, ",") {
+		n, err := strconv.ParseFloat(strings.TrimSpace(part), 64)
+		if err != nil || math.IsNaN(n) || math.IsInf(n, 0) || strings.ContainsAny(part, "xX_") {
+			return "", op.BadInput("bbox has %q, which is no number", part)
 		}
+		box = append(box, n)
 	}
-	return strings.Join(box, ",")
+	if len(box) == 6 && box[2] <= box[5] {
+		box = []float64{box[0], box[1], box[3], box[4]}
+	}
+	if len(box) != 4 || math.Abs(box[1]) > 90 || math.Abs(box[3]) > 90 {
+		return "", op.BadInput("bbox must be west,south,east,north or west,south,bottom,east,north,top, with latitudes from -90 to 90; not %q", text)
+	}
+	edges := make([]string, len(box))
+	for i, n := range box {
+		edges[i] = strconv.FormatFloat(n, 'f', -1, 64)
+	}
+	return strings.Join(edges, ","), nil
 }
 
 // parseDatetime turns the standard's instant or closed interval into our

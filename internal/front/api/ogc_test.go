@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"encoding/csv"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,6 +74,7 @@ func TestStandardParameters(t *testing.T) {
 		"datetime=../2020-05-04":                             "4",
 		"datetime=2020-05-27/9999-12-31":                     "2",
 		"bbox=0,49,-100,0.05,51,100":                         "6",
+		"bbox=-180,-90,180,90":                               "28",
 		"bbox=0.26,49,-170,51":                               "2",
 		"scientificName=Molva+molva":                         "14",
 		"scientificName=Molva+molva&species=Gadus+morhua":    "0",
@@ -78,8 +82,10 @@ func TestStandardParameters(t *testing.T) {
 		want(t, s.get(collectionPath+"/items?"+params), "numberMatched", n)
 	}
 	for _, params := range []string{"datetime=May", "datetime=", "limit=x", "unknown=1",
-		"bbox=", "bbox=0,0,9,9&bbox=1,1,2,2", "datetime=2020-05-04/2020-05-02"} {
+		"bbox=", "bbox=0,0,9,9&bbox=1,1,2,2", "datetime=2020-05-04/2020-05-02", "limit=99999999999999999999x", "limit=-99999999999999999999",
+		"bbox=2,54,x,4,56,y", "bbox=2,54,9,4,56,1", "bbox=2,54,0,4,56,NaN", "bbox=0,-100,5,100", "bbox=0,0,0,5,91,0", "bbox=0x1p0,0,5,5"} {
 		s.do(400, "GET", collectionPath+"/items?"+params, "")
+		s.do(400, "GET", unplacedPath+"/items?"+params, "")
 	}
 	s.do(404, "GET", collectionPath+"/items/nobody", "")
 }
@@ -106,6 +112,54 @@ func TestFeaturesWithoutAPlaceOrDate(t *testing.T) {
 	want(t, s.get("/ogc/collections"), "collections.#.id", `["occurrences","unplaced"]`)
 	if link := s.get(collectionPath + "/items/unplaced").Get(`links.#(rel=="collection").href`).Str; !strings.HasSuffix(link, unplacedPath) {
 		t.Errorf("a record without a place is said to be in %s", link)
+	}
+}
+
+func TestTheLandingPageLinksToAManual(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newStation(t, 0), Options{})
+	link := s.get("/ogc").Get(`links.#(rel=="service-doc")`)
+	want(t, link, "type", `"text/html"`)
+	response, err := http.Get(link.Get("href").Str)
+	must(t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	must(t, err)
+	for _, text := range []string{"<h2>GET /collections/occurrences/items</h2>", "<code>limit</code>", "<code>bbox</code></dt><dd>West"} {
+		if !strings.Contains(string(page), text) || !strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+			t.Errorf("no %q in the %s:\n%s", text, response.Header.Get("Content-Type"), page)
+		}
+	}
+}
+
+// It asks no site, as the validator of those has only 64 bits.
+func TestALimitOfAnySizeIsTheMaximum(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []string{"10001", "99999999999999999999"} {
+		q, err := featureQuery(httptest.NewRequest("GET", collectionPath+"/items?limit="+limit, nil), placed)
+		if err != nil || q.Limit != maxPage {
+			t.Errorf("%s gives %d, %v", limit, q.Limit, err)
+		}
+	}
+}
+
+func FuzzStandardBox(f *testing.F) {
+	corpus.Add(f, "0.100000000000000006,-90,-5,1e2,90,5")
+	f.Fuzz(func(t *testing.T, text string) {
+		if box, err := standardBox(text); err == nil {
+			if again, err := standardBox(box); err != nil || again != box || text != "" && strings.Count(box, ",") != 3 {
+				t.Errorf("%q became %q, and then %q, %v", text, box, again, err)
+			}
+		}
+	})
+}
+
+func TestGDALClampsAWideBox(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(Handler(newStation(t, 3), Options{}))
+	defer server.Close()
+	if got := features(t, "OAPIF:"+server.URL+"/ogc", "occurrences", "-spat", "-100", "-120", "100", "120"); len(got) != 3 {
+		t.Errorf("it gave %v", got)
 	}
 }
 

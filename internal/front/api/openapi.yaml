@@ -656,7 +656,7 @@ paths:
                   out_of_reach: {type: integer, description: "How many of those records were left because no station is in reach. The same request in port undoes them."}
                   left_alone:
                     type: array
-                    description: The records with fields that have been written since, and were not touched. One that is out of reach has only the field _out_of_reach, and then _undone if it was undone before. One whose values and conflicts are too large to bring back also has _crowded.
+                    description: The records with fields that have been written since, and were not touched. One that is out of reach has the field _out_of_reach first. Then comes _undone if it was undone before, or, in a row that was added at sea, the fields that were written since. One whose values and conflicts are too large to bring back also has _crowded.
                     items: {type: object, required: [id, fields], properties: {id: {type: string}, fields: {type: array, items: {type: string}}}}
         default: *error
   /api/tag:
@@ -716,6 +716,7 @@ paths:
                   message: {type: string}
                   dry_run: {type: boolean, description: "Count, give a sample, and write nothing."}
                   ask: {type: boolean, description: As for a commit.}
+                  at_least: {type: integer, description: "Write nothing, and answer 409, unless it would change so many records at the head. A dry run ignores it."}
                 set: {type: object}
                 unset: {type: array, items: {type: string}}
       responses:
@@ -860,6 +861,14 @@ paths:
       responses:
         "200": {description: The document., content: {"application/vnd.oai.openapi+json;version=3.0": {}}}
         default: *error
+  /ogc/api.html:
+    parameters: *ogc
+    get:
+      operationId: getManual
+      summary: The same, for people to read.
+      responses:
+        "200": {description: The page., content: {text/html: {}}}
+        default: *error
   /ogc/conformance:
     parameters: *ogc
     get:
@@ -995,7 +1004,7 @@ components:
             additionalProperties: false
             required: [code, description]
             properties:
-              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, forgotten, other_atlas, too_large, failed, unreachable]}
+              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, outdated, forgotten, other_atlas, too_large, failed, unreachable]}
               description: *string
               parent: {type: string, description: "With confirm, the root whose records were counted. Give it with the write that the user agrees to."}
               suggested_map: {type: object, description: Columns of a refused file that look like standard terms., additionalProperties: *string}

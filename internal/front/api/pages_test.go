@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/front/export"
+	"tidewater/test/harness"
 )
 
 // stationOf returns a station with n records, whose ids are r%04d.
@@ -85,6 +87,14 @@ func TestPagesOfFlaws_HaveOneOrder(t *testing.T) {
 	}
 }
 
+func heapInUse() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // the second empties the pools
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
 // A heapGauge discards an answer, and notes how much memory is in use when its first bytes come.
 type heapGauge struct {
 	http.ResponseWriter
@@ -93,11 +103,7 @@ type heapGauge struct {
 
 func (g *heapGauge) Write(p []byte) (int, error) {
 	if g.written == 0 {
-		var m runtime.MemStats
-		runtime.GC()
-		runtime.GC() // the second empties the pools
-		runtime.ReadMemStats(&m)
-		g.heap = int64(m.HeapAlloc)
+		g.heap = heapInUse()
 	}
 	g.written += int64(len(p))
 	runtime.KeepAlive(p)
@@ -107,9 +113,13 @@ func (g *heapGauge) Write(p []byte) (int, error) {
 // It is not parallel, as it measures the whole process.
 func TestSortedPage_HoldsNoWholeRecords(t *testing.T) {
 	const records, each = 500, 80_000
-	handler := Handler(stationOf(t, records, func(i int) string {
+	empty := heapInUse()
+	station := stationOf(t, records, func(i int) string {
 		return fmt.Sprintf(`"n":%d,"sequence":%q`, i, strings.Repeat("A", each))
-	}), Options{})
+	})
+	handler := Handler(station, Options{})
+	// It holds them for a second. If that ended between two measurements, their difference would be the whole page.
+	harness.Eventually(t, "the station let go of the import's edits", func() bool { return heapInUse()-empty < records*each/4 })
 	heapOf := func(params string) int64 {
 		g := &heapGauge{ResponseWriter: httptest.NewRecorder()}
 		if handler.ServeHTTP(g, httptest.NewRequest("GET", "http://localhost/api/query?limit=500"+params, nil)); g.written < records*each {
@@ -121,6 +131,18 @@ func TestSortedPage_HoldsNoWholeRecords(t *testing.T) {
 	if more := heapOf("&sort=n") - min(plain, heapOf("")); more > records*each/4 {
 		t.Errorf("sorting a page of %d MB holds %d MB more", records*each/1_000_000, more/1_000_000)
 	}
+
+	// The rows are garbage by the time that the first bytes come, so they are weighed apart.
+	answer, err := export.Ask(t.Context(), station, tidewater.Query{}, export.NDJSON)
+	must(t, err)
+	defer answer.Close()
+	before := heapInUse()
+	rows, err := order{field: "n"}.first(records, answer, nil)
+	must(t, err)
+	if more := heapInUse() - before; len(rows) != records || more > records*each/4 {
+		t.Errorf("%d rows of a page hold %d MB", len(rows), more/1_000_000)
+	}
+	runtime.KeepAlive(rows)
 }
 
 func TestASplitEventIsToldOf(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"tidewater"
@@ -85,6 +86,8 @@ type server struct {
 	views   views
 	tickets tickets
 	held    heldAnswers
+
+	correcting sync.Mutex // see unlessOutdated
 }
 
 // A route is one operation of openapi.yaml.
@@ -146,6 +149,7 @@ func (s *server) routes() []route {
 		{"GET /ogc", ogc(), s.landing},
 		{"GET /ogc/{$}", ogc(), s.landing},
 		{"GET /ogc/api", ogc(), s.ogcAPI},
+		{"GET /ogc/api.html", ogc(), s.ogcManual},
 		{"GET /ogc/conformance", ogc(), s.conformance},
 		{"GET /ogc/collections", ogc(), s.collections},
 	}
@@ -184,7 +188,7 @@ func (r *reply) result(v any, err error) error {
 
 func (s *server) handle(rt route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.held.serveRange(w, r) {
+		if s.serveHeld(w, r, rt.params) {
 			return
 		}
 		out := &reply{header: http.Header{}}
@@ -255,6 +259,8 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		writeError(w, http.StatusConflict, map[string]any{"code": "confirm", "description": err.Error(), "parent": refusal.Parent})
 	case errors.Is(err, tidewater.ErrUnconfirmed):
 		refuse(w, http.StatusConflict, "confirm", err.Error())
+	case errors.Is(err, errOutdated):
+		refuse(w, http.StatusConflict, "outdated", err.Error())
 	case errors.Is(err, errNeedsToken):
 		refuse(w, http.StatusForbidden, "forbidden", err.Error())
 	case errors.Is(err, tidewater.ErrBadInput):

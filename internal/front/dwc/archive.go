@@ -190,9 +190,12 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	}
 	link := cmp.Or(t.ID, t.CoreID, &terms.MetaField{})
 	var r row
+	names := t.names()
 	err = eachRow(split, width, t.HeaderLines > 0, nil, sum, func(cells []string, at rawtable.Place) error {
 		if uncounted--; uncounted >= 0 && t.areHeadings(cells) {
 			return nil
+		} else if t.namesOwnColumns(cells, names, check.cells == 0) {
+			return check.strayHeadings(t, cells, at, sum)
 		}
 		check.row(len(cells), at)
 		r.next(at, h)
@@ -247,6 +250,21 @@ func (t archiveTable) areHeadings(cells []string) bool {
 	}
 	return false
 }
+
+// namesOwnColumns reports whether several cells are the names of their columns, as no record's are.
+// The first row is worth a closer look, for "dwc:eventDate" or "Event date".
+func (t archiveTable) namesOwnColumns(cells, names []string, isFirst bool) bool {
+	named := 0
+	for i, name := range names {
+		cell := terms.MetaField{Index: t.Fields[i].Index}.Of(cells)
+		if strings.EqualFold(cell, name) || isFirst && strings.EqualFold(wordsJoined.Replace(terms.LocalName(cell)), name) {
+			named++
+		}
+	}
+	return named > 1
+}
+
+var wordsJoined = strings.NewReplacer(" ", "", "_", "")
 
 func (t archiveTable) dialect() rawtable.Dialect {
 	d := rawtable.Dialect{Delimiter: strings.ReplaceAll(cmp.Or(t.Delimiter, ","), `\t`, "\t"), Quote: `"`, Comment: t.comment}

@@ -52,6 +52,18 @@ func (c *columnCheck) headings(t archiveTable, headings []string, at rawtable.Pl
 	return nil
 }
 
+// strayHeadings takes headings that ignoreHeaderLines doesn't cover. Any rows above them may be titles or records.
+func (c *columnCheck) strayHeadings(t archiveTable, headings []string, at rawtable.Place, sum *Summary) error {
+	if c.cells > 0 {
+		return op.BadInput("%v: these are headings, after other rows; remove this %s, and any titles above it", at, at.Unit)
+	}
+	sum.noteAt(notData, at, "", "")
+	if t.descriptor != terms.MetaFile {
+		return nil
+	}
+	return c.headings(t, headings, at)
+}
+
 func startAlike(heading, term string) bool {
 	const enough = 4
 	term = letters(term)

@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"slices"
 	"testing"
 
 	"tidewater"
@@ -22,5 +23,15 @@ func TestYearsAgreeWithFilters(t *testing.T) {
 		if err != nil || len(list.Names) != 1 || list.Names[0] != c.want {
 			t.Errorf("%+v lists %+v, %v", c.filter, list.Names, err)
 		}
+	}
+}
+
+func TestChecklistHasOneLineForNamesThatLookAlike(t *testing.T) {
+	p := newPeer(t, `{"occurrenceID":"a","scientificName":"Mola mola"}`, `{"occurrenceID":"b","scientificName":"Mola tecta"}`,
+		`{"occurrenceID":"c","scientificName":"Mola\u00a0mola","occurrenceStatus":"absent"}`)
+	list, err := export.AskChecklist(t.Context(), p, tidewater.Filter{}, "", false)
+	want := []export.NameCount{{Name: "Mola mola", Records: 2, Absences: 1}, {Name: "Mola tecta", Records: 1}}
+	if err != nil || !slices.Equal(list.Names, want) {
+		t.Errorf("it lists %+v, %v", list.Names, err)
 	}
 }

@@ -190,7 +190,7 @@ func problemOf(o object.Object, f object.Field) (kind, problem string) {
 		return "depth", depthProblem(o, f.Name)
 	case "scientificName":
 		name := object.Plain(f.Value)
-		return unless(spelling.Name(name) == name, "name", "has odd spaces or loose accents, so a search for the plain name misses it")
+		return unless(spelling.Name(name) == name, "name", "has odd spaces or loose accents, so a search for the plain name may miss it")
 	case "individualCount":
 		return unless(within(0, math.MaxFloat64, true), "count", "is not a whole number of 0 or more")
 	}

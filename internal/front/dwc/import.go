@@ -43,6 +43,8 @@ type Options struct {
 	sheet  bool // and the first with the headings
 	sample bool
 	update bool // the rows are parts of records that exist
+
+	watch *ioWatch // of all the import's files, or nil for one each
 }
 
 // changesRecords says whether NDJSON has to be rewritten.
@@ -76,9 +78,8 @@ type Result struct {
 
 // Import adds the records of a file to db: all of them, or none if it fails.
 func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (res Result, err error) {
-	failure := new(ioWatch)
-	ctx = context.WithValue(ctx, ioWatchKey{}, failure)
-	defer func() { err = failure.or(err) }()
+	o.watch = new(ioWatch)
+	defer func() { err = o.watch.or(err) }()
 	o.update = how.Update
 	src, err := open(ctx, path, &o)
 	if err != nil {
@@ -157,7 +158,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	src, err := openSource(ctx, path, o.Name, o.Format, o.Stdin)
+	src, err := openSource(ctx, path, o.Name, o.Format, o.Stdin, o.watch)
 	if err != nil {
 		return nil, err
 	}
@@ -241,7 +242,7 @@ func addTables(ctx context.Context, data *dataset, src *source, o Options, renam
 		if given.path == "" {
 			continue
 		}
-		s, err := openSource(ctx, given.path, "", "", o.Stdin)
+		s, err := openSource(ctx, given.path, "", "", o.Stdin, o.watch)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package dwc
 
 import (
-	"context"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -10,16 +9,6 @@ import (
 
 // An ioWatch holds an I/O error on an import's files. Parsers take one for damage, or pass over it when they only peek.
 type ioWatch struct{ first atomic.Pointer[error] }
-
-type ioWatchKey struct{}
-
-// ioWatchOf returns the ioWatch of the import that ctx belongs to, or a new one.
-func ioWatchOf(ctx context.Context) *ioWatch {
-	if m, ok := ctx.Value(ioWatchKey{}).(*ioWatch); ok {
-		return m
-	}
-	return new(ioWatch)
-}
 
 // or returns the I/O error in place of a failure, if there has been one.
 func (m *ioWatch) or(err error) error {

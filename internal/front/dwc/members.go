@@ -105,7 +105,7 @@ func (s *source) checkBeside(files fs.FS, meta string, rename *renamer) error {
 }
 
 func (s *source) openMember(files fs.FS, name string) (*source, error) {
-	m := &source{ctx: s.ctx, name: s.name + ": " + name, sheet: s.sheet, depth: s.depth + 1, quota: s.quota}
+	m := &source{ctx: s.ctx, name: s.name + ": " + name, sheet: s.sheet, depth: s.depth + 1, quota: s.quota, watch: s.watch}
 	m.raw = func() (io.ReadCloser, error) { return files.Open(name) }
 	in, err := m.raw()
 	if err != nil {

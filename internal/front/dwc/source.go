@@ -44,6 +44,7 @@ type source struct {
 	named  bool     // name is a path
 	depth  int      // how many zips it is inside
 	quota  *quota   // shared with those
+	watch  *ioWatch
 
 	datasetName string // that the user has given
 
@@ -56,12 +57,12 @@ type source struct {
 
 // openSource opens a file, an unpacked archive, or stdin for "-". An empty
 // format is guessed. A name, if given, is that of the file that stdin holds.
-func openSource(ctx context.Context, path, name, format string, stdin io.Reader) (*source, error) {
+func openSource(ctx context.Context, path, name, format string, stdin io.Reader, watch *ioWatch) (*source, error) {
 	if strings.EqualFold(filepath.Base(path), terms.MetaFile) || filepath.Base(path) == packageFile { // stands for its folder
 		path = filepath.Dir(path)
 	}
-	s := &source{ctx: ctx, name: path, named: path != "-", quota: new(quota)}
-	in := &meter{Reader: stdin, ctx: ctx, watch: ioWatchOf(ctx), progress: op.Progress{Stage: "reading", Unit: "bytes"}}
+	s := &source{ctx: ctx, name: path, named: path != "-", quota: new(quota), watch: cmp.Or(watch, new(ioWatch))}
+	in := &meter{Reader: stdin, ctx: ctx, watch: s.watch, progress: op.Progress{Stage: "reading", Unit: "bytes"}}
 	if s.quota.input = &in.progress; path == "-" {
 		s.name, path = cmp.Or(name, "stdin"), cmp.Or(name, path)
 	} else {
@@ -241,7 +242,7 @@ func (s *source) seekable() (*io.SectionReader, error) {
 		if err != nil {
 			return nil, err
 		}
-		return io.NewSectionReader(watchedFile{s.file, ioWatchOf(s.ctx)}, 0, info.Size()), nil
+		return io.NewSectionReader(watchedFile{s.file, s.watch}, 0, info.Size()), nil
 	}
 	held := new(scratch.Spool)
 	s.close = append(s.close, held.Close)

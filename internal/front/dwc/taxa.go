@@ -27,9 +27,8 @@ var taxonTerms = []string{"taxonID", "parentNameUsageID", "acceptedNameUsageID",
 // Stdin and Name.
 func ImportTaxa(ctx context.Context, db tidewater.DB, path string, how tidewater.TaxaOptions, o Options) (res tidewater.TaxaResult, err error) {
 	failure := new(ioWatch)
-	ctx = context.WithValue(ctx, ioWatchKey{}, failure)
 	defer func() { err = failure.or(err) }()
-	src, err := openSource(ctx, path, o.Name, "", o.Stdin)
+	src, err := openSource(ctx, path, o.Name, "", o.Stdin, failure)
 	if err != nil {
 		return res, err
 	}

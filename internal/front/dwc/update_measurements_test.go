@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"cmp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -58,6 +59,13 @@ func TestUpdateOfMeasurements(t *testing.T) {
 		d := newDesk(t, `{"occurrenceID":"f","measurements":[`+measured(length)+`]}`)
 		r := d.update("a.ndjson", `{"occurrenceID":"f","measurements":[`+measured(rings)+`]}`)
 		if d.want(terms.MeasurementsField, measured("["+length+","+rings+"]")); !strings.Contains(r.Summary.String(), "lacks some of its rows") {
+			t.Error(r.Summary)
+		}
+	})
+	t.Run("the_report_has_the_new_list", func(t *testing.T) {
+		d := newDesk(t, `{"occurrenceID":"f","measurements":[{"measurementType":"a"}]}`)
+		r := d.update("a.ndjson", `{"occurrenceID":"f","measurements":[{"measurementType":"b"}]}`)
+		if want := strconv.Quote(`[{"measurementType":"a"},{"measurementType":"b"}]`); !strings.Contains(r.Summary.String(), want) {
 			t.Error(r.Summary)
 		}
 	})

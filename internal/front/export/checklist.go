@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/model/spelling"
 	"tidewater/internal/model/tally"
 )
 
@@ -26,7 +28,7 @@ type NameCount struct {
 	Absences int64  `json:"absences,omitempty"` // those of the records that say that it was not found
 }
 
-// AskChecklist lists names as they are spelled, so that each one works as a filter by species.
+// AskChecklist lists names in their normal form, so that each line counts what a filter by that species finds.
 func AskChecklist(ctx context.Context, db tidewater.DB, f tidewater.Filter, root string, byYear bool) (c Checklist, err error) {
 	by := []string{"scientificName", tally.Absent}
 	if byYear {
@@ -36,24 +38,32 @@ func AskChecklist(ctx context.Context, db tidewater.DB, f tidewater.Filter, root
 	if c.QueryResult, err = db.Summary(ctx, tidewater.SummaryQuery{Filter: f, Root: root, By: by}, &groups); err != nil {
 		return Checklist{}, err
 	}
-	for group := range strings.Lines(groups.String()) {
-		c.add(gjson.Parse(group))
+	var lines []NameCount
+	for text := range strings.Lines(groups.String()) {
+		group := gjson.Parse(text)
+		name := group.Get("scientificName")
+		line := NameCount{Name: spelling.Normal(name.Str), Year: int(group.Get("year").Int()), Records: group.Get("records").Int()}
+		if group.Get(tally.Absent).Bool() {
+			line.Absences = line.Records
+		}
+		if name.Type == gjson.String {
+			lines = append(lines, line)
+		} else {
+			c.Unnamed += line.Records
+		}
+	}
+	slices.SortFunc(lines, compareLines)
+	for _, line := range lines {
+		if n := len(c.Names) - 1; n >= 0 && compareLines(c.Names[n], line) == 0 {
+			c.Names[n].Records += line.Records
+			c.Names[n].Absences += line.Absences
+		} else {
+			c.Names = append(c.Names, line)
+		}
 	}
 	return c, nil
 }
 
-// add takes the next group of a summary.
-func (c *Checklist) add(group gjson.Result) {
-	name, year, records := group.Get("scientificName"), int(group.Get("year").Int()), group.Get("records").Int()
-	if name.Type != gjson.String {
-		c.Unnamed += records
-		return
-	}
-	if n := len(c.Names); n == 0 || c.Names[n-1].Name != name.Str || c.Names[n-1].Year != year {
-		c.Names = append(c.Names, NameCount{Name: name.Str, Year: year})
-	}
-	line := &c.Names[len(c.Names)-1]
-	if line.Records += records; group.Get(tally.Absent).Bool() {
-		line.Absences += records
-	}
+func compareLines(a, b NameCount) int {
+	return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Year, b.Year))
 }

@@ -22,20 +22,17 @@ func ForReading(ctx context.Context) context.Context {
 	return context.WithValue(ctx, readingKey{}, true)
 }
 
-type skimmingKey struct{}
-
-// ForSkimming marks a read of any length, which no collection can make room for. A Source's Get then
-// keeps nothing once the disk has less than skimmingRoom left, so that what follows the read can still write.
-func ForSkimming(ctx context.Context) context.Context {
-	return context.WithValue(ctx, skimmingKey{}, true)
+// Skimming returns a reader for a read of any length, which no collection can make room for. Its sources keep
+// nothing once the disk has less than skimmingRoom left, so that what follows the read can still write.
+func (r Reader) Skimming() Reader {
+	r.skims = true
+	return r
 }
 
 const skimmingRoom = 1 << 30
 
-// SparesDisk reports whether what is fetched under ctx would not be kept.
-func (r Reader) SparesDisk(ctx context.Context) bool {
-	return ctx.Value(skimmingKey{}) != nil && r.Store.Free() < skimmingRoom
-}
+// SparesDisk reports whether what r fetches now would not be kept.
+func (r Reader) SparesDisk() bool { return r.skims && r.Store.Free() < skimmingRoom }
 
 type boatsWordKey struct{}
 

@@ -80,6 +80,7 @@ type Extent struct {
 type Reader struct {
 	Store  *chunk.Store
 	Remote Remote
+	skims  bool
 }
 
 // Alone reports that whatever the store lacks can't be had.
@@ -115,7 +116,7 @@ func (s source) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chunk, er
 		}
 		w := Chunks(s.key, missing.Hashes...)
 		w.Hint = s.hint
-		if w.Unkept = s.SparesDisk(ctx); w.Unkept {
+		if w.Unkept = s.SparesDisk(); w.Unkept {
 			return s.getBorrowing(ctx, hashes, w)
 		} else if err := s.fetchIfRoom(ctx, w, nil); MayCarryOn(ctx, err) {
 			return s.getBorrowing(ctx, hashes, w)
@@ -149,9 +150,6 @@ func (r Reader) Ensure(ctx context.Context, w Want) error {
 // Having fetches chunks under many keys in one request, and returns the reader to read them with. If some are out of
 // reach it says why, and that reader asks for none of them again. After any other failure, such as a full disk, it does.
 func (r Reader) Having(ctx context.Context, chunks []prolly.Subtree) (Reader, error) {
-	if r.SparesDisk(ctx) {
-		return r, nil
-	}
 	if err := r.Ensure(ctx, Want{From: chunks, Depth: Single}); errors.Is(err, op.ErrUnreachable) {
 		return Reader{Store: r.Store}, err
 	}

@@ -17,9 +17,6 @@ type Bucket uint16
 // Buckets is how many there are. With 200,000 roots, each has about 50.
 const Buckets = 1 << 12
 
-// BucketOf returns the bucket of a name.
-func BucketOf(h chunk.Hash) Bucket { return Bucket(binary.BigEndian.Uint16(h[:]) >> 4) }
-
 func (b Bucket) digits() string { return fmt.Sprintf("%03x", uint16(b)) }
 
 // IsShoreRoot reports whether n is a settled root that no version of this peer's stands for.

@@ -152,14 +152,10 @@ func compileScope(f Filter) (*Matcher, error) {
 	return m, cmp.Or(m.compileArea(f), m.compileTime(f))
 }
 
-func (m *Matcher) compileSpecies(names []string, unbroken bool) {
-	m.species = make(map[string]bool, len(names))
+func (m *Matcher) compileSpecies(names []string, oddly bool) {
+	m.species, m.scope.oddly = make(map[string]bool, len(names)), oddly
 	for _, name := range names {
-		forms := spelling.Forms(name) // keys have a name's bytes
-		for i := len(forms) - 1; unbroken && i >= 0; i-- {
-			forms = append(forms, spelling.Unbroken(forms[i])...)
-		}
-		for _, form := range forms {
+		for _, form := range spelling.Forms(name) { // keys have a name's bytes
 			m.species[form] = true
 			m.scope.names = append(m.scope.names, appendName(nil, []byte(form)))
 		}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 	"tidewater/internal/store/prolly"
 )
 
@@ -55,7 +56,11 @@ func (m *Matcher) matchSpecies(name record.Text) bool {
 		return true
 	}
 	var scratch textBuffer
-	return name.Quoted && m.species[string(name.Unescaped(scratch[:]))]
+	if !name.Quoted {
+		return false
+	}
+	text := name.Unescaped(scratch[:])
+	return m.species[string(text)] || m.scope.oddly && m.species[string(spelling.WithoutOdd(text))]
 }
 
 func (m *Matcher) matchTime(date record.Text) bool {

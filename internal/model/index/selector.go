@@ -3,7 +3,9 @@ package index
 import (
 	"bytes"
 	"slices"
+	"unicode/utf8"
 
+	"tidewater/internal/model/spelling"
 	"tidewater/internal/store/prolly"
 )
 
@@ -11,6 +13,7 @@ import (
 // missing included.
 type scope struct {
 	names        [][]byte // as appendName leaves them; sorted and distinct
+	oddly        bool     // those may have spelling.OddCharacters anywhere
 	region       region
 	window       *window
 	idFrom, idTo []byte
@@ -64,7 +67,7 @@ func (s *selector) Overlaps(lo, hi []byte) bool {
 	case s.scope.names == nil:
 		return s.overlapsAnyName(lo, hi)
 	}
-	return s.overlapsNames(lo, hi)
+	return s.overlapsNames(lo, hi) || s.scope.oddly && s.overlapsOddNames(lo, hi)
 }
 
 func afterPrefix(key []byte, prefix byte) []byte {
@@ -88,6 +91,44 @@ func (s *selector) overlapsNames(lo, hi []byte) bool {
 	}
 	found, below := s.underName(s.scope.names[i], nil, hi)
 	return found && below
+}
+
+// overlapsOddNames selects all keys in which an odd character follows any start of a name. What the names on either
+// side of lo don't start with lies before lo, or beyond a name that is selected anyway.
+func (s *selector) overlapsOddNames(lo, hi []byte) bool {
+	var scratch [maxName + utf8.UTFMax]byte
+	i, _ := slices.BinarySearchFunc(s.scope.names, lo, bytes.Compare)
+	for _, name := range s.scope.names[max(i-1, 0):min(i+1, len(s.scope.names))] {
+		for n := range min(len(name), maxName) {
+			stem := func(odd string) []byte {
+				return append(append(scratch[:0], name[:n]...), odd...)[:min(n+len(odd), maxName)]
+			}
+			next, _ := slices.BinarySearchFunc(spelling.OddCharacters, lo, func(odd string, lo []byte) int {
+				start := stem(odd)
+				return bytes.Compare(start, lo[:min(len(start), len(lo))])
+			})
+			for _, odd := range spelling.OddCharacters[next:] {
+				if start := stem(odd); hi != nil && bytes.Compare(start, hi) >= 0 {
+					break
+				} else if s.overlapsStem(start, lo, hi) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// overlapsStem is overlapsAnyName for the names that start with a stem.
+func (s *selector) overlapsStem(stem, lo, hi []byte) bool {
+	if bytes.Compare(lo, stem) < 0 {
+		lo = stem
+	}
+	if !bytes.HasPrefix(hi, stem) {
+		hi = bytes.Clone(stem)
+		hi[len(hi)-1]++
+	}
+	return s.overlapsAnyName(lo, hi)
 }
 
 func (s *selector) overlapsAnyName(lo, hi []byte) bool {

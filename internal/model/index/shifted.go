@@ -26,7 +26,7 @@ func (f Filter) BoxOnWGS84() Filter {
 	return f
 }
 
-// noMargin is the condition that has an area select only its own keys, and a species none with a no-break space, as
+// noMargin is the condition that has an area select only its own keys, and a species none with an odd character, as
 // earlier builds kept them.
 const noMargin = "_margin=none"
 

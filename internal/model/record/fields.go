@@ -181,7 +181,7 @@ func (it *FieldIter) Next() bool {
 // lookup finds a field in a sorted list.
 func lookup(list []byte, want Name) Text {
 	for {
-		name, value, rest := CutField(list)
+		name, value, rest := CutField(skipShort(list, want[0]))
 		if name == nil || name[0] > want[0] {
 			return Text{}
 		}
@@ -190,6 +190,15 @@ func lookup(list []byte, want Name) Text {
 		}
 		list = rest
 	}
+}
+
+// skipShort passes over the first fields of a list, as long as they are short ones of terms before a code.
+func skipShort(list []byte, code byte) []byte {
+	at, limit := 0, min(int(code), len(terms))
+	for at+1 < len(list) && int(list[at]) < limit && list[at+1] < 0x80 {
+		at += 2 + int(list[at+1]>>1)
+	}
+	return list[min(at, len(list)):]
 }
 
 // appendIf appends those fields of a list that keep accepts.

@@ -160,7 +160,11 @@ func (c *check) problemOf(value string) string {
 		if len(c.values) > listed {
 			return "is not one of the values that the rules allow"
 		}
-		return fmt.Sprintf("is not one of %q, as the rules ask", c.values)
+		quoted := make([]string, len(c.values))
+		for i, allowed := range c.values {
+			quoted[i] = strconv.Quote(allowed)
+		}
+		return "is not one of " + strings.Join(quoted, ", ") + ", as the rules ask"
 	} else if !c.ranged {
 		return ""
 	}

@@ -1,6 +1,7 @@
 package spelling
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"unicode"
@@ -26,28 +27,35 @@ func NormalBytes(text []byte) []byte {
 	return []byte(Normal(string(text)))
 }
 
-// maxMixedForms are those of a text with four accents, or four spaces. Each costs a lookup, and no name needs more.
+// maxMixedForms are those of a text with four accents. Each costs a lookup, and no name needs more.
 const maxMixedForms = 16
 
 // Forms lists the ways in which programs write a text, for looking it up where it is filed by its bytes: as it is,
 // and normal with any of its letters' accents loose.
 func Forms(text string) []string {
-	forms := append(mixtures(Normal(text), norm.NFD.String), text)
+	forms := append(mixtures(Normal(text)), text)
 	slices.Sort(forms)
 	return slices.Compact(forms)
 }
 
-// Unbroken lists a text with any of its spaces as no-break ones, as in a name that is pasted from a page.
-func Unbroken(text string) []string {
-	return mixtures(text, func(s string) string { return strings.ReplaceAll(s, " ", "\u00a0") })
+// OddCharacters are the invisible ones but zero, and the spaces that Normal makes plain, in order.
+var OddCharacters = strings.Split("\u00a0\u00ad\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200a"+
+	"\u200b\u200e\u200f\u202f\u205f\u2060\ufeff", "")
+
+// WithoutOdd respells only the OddCharacters of a text as Normal does.
+func WithoutOdd(text []byte) []byte {
+	if isASCII(text) || !utf8.Valid(text) || slices.Contains(text, 0) {
+		return text
+	}
+	return bytes.Map(plain, text)
 }
 
-// mixtures lists a text with any of its first characters respelt, and with all.
-func mixtures(text string, respell func(string) string) []string {
+// mixtures lists a text with any of its first accents loose, and with all.
+func mixtures(text string) []string {
 	forms := []string{""}
 	for _, r := range text {
 		letter, starts := string(r), len(forms)
-		if other := respell(letter); other != letter && starts < maxMixedForms {
+		if other := norm.NFD.String(letter); other != letter && starts < maxMixedForms {
 			for _, start := range forms {
 				forms = append(forms, start+other)
 			}
@@ -56,7 +64,7 @@ func mixtures(text string, respell func(string) string) []string {
 			forms[i] += letter
 		}
 	}
-	return append(forms, text, respell(text))
+	return append(forms, text, norm.NFD.String(text))
 }
 
 func isASCII[T string | []byte](text T) bool {

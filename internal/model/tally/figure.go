@@ -43,7 +43,34 @@ func (f *Figure) join(numbers int64, sum, least, greatest *apd.Decimal, unit, ot
 		f.Unit = unit
 	}
 	f.Numbers, f.OtherUnit = f.Numbers+numbers, max(f.OtherUnit, otherUnit)
-	_, _ = exactly.Add(&f.sum, &f.sum, sum) // fails only far beyond maxPlaces
+	if x, y, exponent, ok := aligned(&f.sum, sum); ok {
+		f.sum.SetFinite(x+y, exponent)
+	} else {
+		_, _ = exactly.Add(&f.sum, &f.sum, sum) // fails only far beyond maxPlaces
+	}
+}
+
+// aligned returns two numbers as multiples of the lesser of their powers of ten, if their sum then fits a word, as most do.
+func aligned(a, b *apd.Decimal) (x, y int64, exponent int32, ok bool) {
+	exponent = min(a.Exponent, b.Exponent)
+	x, fits := scaled(a, exponent)
+	y, ok = scaled(b, exponent)
+	return x, y, exponent, fits && ok
+}
+
+func scaled(n *apd.Decimal, exponent int32) (int64, bool) {
+	const most = 1e17 // ten times that still fits
+	if !n.Coeff.IsInt64() {
+		return 0, false
+	}
+	x := n.Coeff.Int64()
+	for places := n.Exponent - exponent; places > 0 && x < most; places-- {
+		x *= 10
+	}
+	if n.Negative {
+		return -x, x < most
+	}
+	return x, x < most
 }
 
 // compare is Cmp, which counts both numbers' digits, with a short cut: doubles tell most numbers apart.

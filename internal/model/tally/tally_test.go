@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/model/record"
@@ -128,6 +129,22 @@ func TestSumsAreOrderless(t *testing.T) {
 		}
 		if got := merged.Sums(0); !reflect.DeepEqual(got, want) {
 			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
+		}
+	}
+}
+
+// Sums are made in a word while they fit one.
+func TestSumsAroundAWord(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		var f Figure
+		var want apd.Decimal
+		for range 6 {
+			n := apd.New(dice.Int64()>>dice.IntN(64)*int64(1-2*dice.IntN(2)), dice.Int32N(12)-6)
+			f.add(n, "")
+			if _, err := exactly.Add(&want, &want, n); err != nil || f.sum.CmpTotal(&want) != 0 {
+				t.Fatalf("after adding %v: got %v, want %v (%v)", n, &f.sum, &want, err)
+			}
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
@@ -42,20 +41,23 @@ func (b Boat) suspects(r *Report) *view.Suspects {
 	if r.suspects == nil {
 		noted, _, err := history.ReadMeta[view.Suspects](b.X.Store, suspectsKey)
 		noted.Incomplete = noted.Incomplete || err != nil
-		r.suspects = &noted
+		r.suspects, r.unlisted = &noted, append(r.unlisted, noted.Parts...)
 	}
 	return r.suspects
 }
 
-// noteSuspects adds the records of a report's commits to those that are still to be looked at.
+// noteSuspects adds the records of a report's commits to those that are still to be looked at. The stations' list
+// holds for this root only, so the commits are noted too, in case the sync ends before its report.
 func (b Boat) noteSuspects(ctx context.Context, r *Report) {
-	if len(r.parts) == 0 || r.Listed && len(r.Suspects) == 0 {
+	if len(r.parts) == 0 || r.Listed && len(r.Suspects) == 0 && !b.Reports {
 		return
 	}
-	if r.Listed {
-		b.suspects(r).Add(r.parts, r.Suspects)
-	} else if !b.suspects(r).AddRange(r.parts, r.Edited.Least, r.Edited.Greatest) {
-		b.DB.Views.Suspect(fetch.ForReading(ctx), b.suspects(r), r.parts)
+	if s := b.suspects(r); r.Listed {
+		if s.Add(r.parts, r.Suspects); b.Reports {
+			s.Parts = append(s.Parts, r.parts...)
+		}
+	} else if !s.AddRange(r.parts, r.Edited.Least, r.Edited.Greatest) {
+		b.DB.Views.Suspect(fetch.ForReading(ctx), s, r.parts)
 	}
 	b.saveSuspects(new(chunk.Batch), r)
 }
@@ -84,7 +86,6 @@ func (b Boat) Conflicts(ctx context.Context, r *Report, at chunk.Hash) (count in
 		count, ids, err = b.count(ctx, r, at)
 	}
 	if err != nil {
-		b.Unreported(ctx, r)
 		return 0, nil, fmt.Errorf("the conflicts of root %s could not be read: %w", at.Short(), err)
 	}
 	return count, ids, nil
@@ -118,6 +119,9 @@ func (b Boat) gatherSuspects(ctx context.Context, r *Report, at chunk.Hash) erro
 	suspects := b.suspects(r)
 	if len(r.unlisted) > 0 {
 		b.DB.Views.Suspect(ctx, suspects, r.unlisted)
+		if suspects.Parts = nil; r.Listed {
+			suspects.Parts = r.parts
+		}
 		b.saveSuspects(new(chunk.Batch), r)
 	}
 	if suspects.Incomplete {
@@ -130,17 +134,9 @@ func (b Boat) gatherSuspects(ctx context.Context, r *Report, at chunk.Hash) erro
 
 // Reported says that a user is being told of the conflicts that Conflicts has counted.
 func (b Boat) Reported(r *Report) {
-	if !b.suspects(r).Empty() {
+	if s := b.suspects(r); !s.Empty() || len(s.Parts) > 0 {
 		var batch chunk.Batch
 		batch.Delete(suspectsKey)
 		_ = b.X.Store.Apply(&batch) // or they are told again
-	}
-}
-
-// Unreported leaves the conflicts to the next sync. The stations' list won't hold for its root, so that looks at every edited record.
-func (b Boat) Unreported(ctx context.Context, r *Report) {
-	if r.Listed && len(r.parts) > 0 {
-		b.DB.Views.Suspect(core.Offline(context.WithoutCancel(ctx)), b.suspects(r), r.parts)
-		b.saveSuspects(new(chunk.Batch), r)
 	}
 }

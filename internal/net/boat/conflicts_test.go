@@ -62,6 +62,7 @@ func (d *brimmingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // syncAndCount does what a sync that a user has asked for does.
 func syncAndCount(ctx context.Context, b Boat, station member.ID) ([]string, error) {
+	b.Reports = true
 	r := got(b.Sync(ctx, station, true))
 	_, ids, err := b.Conflicts(ctx, &r, r.Root.Hash)
 	if err == nil {

@@ -41,6 +41,8 @@ type Boat struct {
 	// Casual calls and swaps are those that no person has asked for. A manual boat refuses such a swap.
 	// If such a call brings no commits, it doesn't ask for a fresh root, and so spares the sequencer.
 	Casual bool
+	// Reports says that a call's conflicts are to be counted, and told to a user.
+	Reports bool
 	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
 	NoWait bool
 	// Quick ends a call once its commits are handed over, and moves the head's base to the station's newest root.

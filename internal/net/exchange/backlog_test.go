@@ -31,7 +31,7 @@ func TestBacklog(t *testing.T) {
 					return serve(ctx, s)
 				}
 			}
-			station.Node.Handle(walkMethod, behind(station.serveWalk))
+			station.Node.Handle(walkMethod, behind(station.server.serveWalk))
 			if echoIsBehind {
 				station.Node.Handle(echoMethod, behind(func(context.Context, *link.Stream) error { return nil }))
 			}

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
@@ -56,6 +57,23 @@ func (h *Health) Ailing(id member.ID) bool { return h.Down(id) || h.Benched(id) 
 
 // Choked reports whether a station has that handicap.
 func (h *Health) Choked(id member.ID) bool { return h.handicap(id) >= Choked }
+
+// NoneLost reports whether no peer is Down or Choked. It costs nothing for those that are well.
+func (h *Health) NoneLost() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, at := range h.failed {
+		if time.Since(at) < suspicion {
+			return false
+		}
+	}
+	for _, handicap := range h.benched {
+		if handicap >= Choked {
+			return false
+		}
+	}
+	return true
+}
 
 // OutOfReach reports whether a station has that handicap, or is down.
 func (h *Health) OutOfReach(id member.ID) bool { return h.Down(id) || h.handicap(id) >= OutOfReach }

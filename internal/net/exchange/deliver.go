@@ -48,7 +48,7 @@ type deliverRequest struct {
 	Choosy  bool             `cbor:"6,keyasint,omitempty"` // it is likely to find a station that is not busy
 }
 
-func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
+func (x *server) serveDeliver(ctx context.Context, s *link.Stream) error {
 	var req deliverRequest
 	if err := s.Recv(&req); err != nil {
 		return err
@@ -106,13 +106,13 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 }
 
 // misleadsBoats reports whether a boat, which knows only a segment's custodians, might ask one that lacks it, or is slow or down.
-func (x *Exchange) misleadsBoats(segment prolly.Subtree) bool {
+func (x *server) misleadsBoats(segment prolly.Subtree) bool {
 	return x.Builders.uncopied(segment.Anchor) || slices.ContainsFunc(x.Rosters.Roster().Custodians(segment.Anchor), x.Health.doubtful)
 }
 
 // A delivery sends one query's segments in order.
 type delivery struct {
-	x            *Exchange
+	x            *server
 	stream       *link.Stream
 	selection    index.Selection
 	sel          prolly.Selector

@@ -22,8 +22,8 @@ func (j *job) fromHarbour(ctx context.Context, station link.Target, todo []proll
 	if j.want.Depth != fetch.Leaves || j.want.Select.Range == 0 || !disjoint(todo) {
 		return j.fromStation(ctx, station, todo)
 	}
-	defer j.x.harbour.remember(j.sel)
-	if j.x.Sharers() == 0 || j.x.Node.Limited() {
+	defer j.x.Harbour.remember(j.sel)
+	if j.x.Harbour.Sharers() == 0 || j.x.Node.Limited() {
 		return j.ashore(ctx, station, todo)
 	}
 	j.requests.locked(func() { j.requests.waited, j.requests.ahead = map[member.ID]time.Duration{}, map[member.ID]bool{} })
@@ -75,7 +75,7 @@ func (j *job) ashore(ctx context.Context, station link.Target, todo []prolly.Sub
 		j.got(c)
 	}, func(part *job) { left = part.fromStation(ctx, station, todo) })
 	if n := size.Load(); n >= measuredBytes {
-		j.x.harbour.shoreRate.Store(int64(float64(n) / time.Since(began).Seconds()))
+		j.x.Harbour.shoreRate.Store(int64(float64(n) / time.Since(began).Seconds()))
 	}
 	return left
 }
@@ -146,7 +146,7 @@ func (t *trip) errand(ctx context.Context, todo []prolly.Subtree, done func()) {
 	t.errands.Go(func() {
 		left, overtaken := t.ashoreUntilOvertaken(ctx, todo, but)
 		if len(left) == 0 && t.want.Depth == fetch.Leaves {
-			t.x.harbour.remember(t.sel)
+			t.x.Harbour.remember(t.sel)
 		}
 		if done(); overtaken && len(left) > 0 {
 			left = t.paced.bring(ctx, t.station, left, but)
@@ -211,7 +211,7 @@ func (t *trip) followAll(outer context.Context, shares map[link.Target][]prolly.
 		}
 		// A reader that has its last node ends the fetch, so only the store shows whether the race was won.
 		if won := len(left) == 0 || len(t.missing(context.WithoutCancel(ctx), left)) == 0; won && !f.endsWhole() {
-			t.x.harbour.noteSlow(slow)
+			t.x.Harbour.noteSlow(slow)
 		}
 		cancel()
 		<-f.ended

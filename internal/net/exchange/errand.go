@@ -97,7 +97,7 @@ type errand struct {
 }
 
 // currentErrands returns copies.
-func (h *harbour) currentErrands() (errands []errand) {
+func (h *Harbour) currentErrands() (errands []errand) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, e := range h.errands {
@@ -107,7 +107,7 @@ func (h *harbour) currentErrands() (errands []errand) {
 }
 
 // giveWay has the errands that are not decided leave what they can to a rival, and returns the others.
-func (h *harbour) giveWay(rival member.ID, theirs scope) (decided []errand) {
+func (h *Harbour) giveWay(rival member.ID, theirs scope) (decided []errand) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, e := range h.errands {
@@ -124,41 +124,40 @@ func (h *harbour) giveWay(rival member.ID, theirs scope) (decided []errand) {
 const rememberedQueries = 64
 
 // remember notes that the store has some version of what sel selects.
-func (h *harbour) remember(sel prolly.Selector) {
+func (h *Harbour) remember(sel prolly.Selector) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.fetched = append(slices.Clone(h.fetched[max(len(h.fetched)-rememberedQueries+1, 0):]), sel)
 }
 
-func (h *harbour) locked(f func()) {
+func (h *Harbour) locked(f func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	f()
 }
 
 func (j *job) question(from []prolly.Subtree) question {
-	return question{j.x.harbour.ownPort(), from, j.want.Select, j.want.Depth}
+	return question{j.x.Harbour.ownPort(), from, j.want.Select, j.want.Depth}
 }
 
-func (x *Exchange) admitQuestion(from member.ID, q question) (scope, error) {
+func (h *Harbour) admitQuestion(from member.ID, q question) (scope, error) {
 	sel, err := q.Select.Selector()
 	if err != nil {
 		return scope{}, err
 	} else if len(q.From) > mostOffered || !disjoint(q.From) || q.Depth > fetch.Top {
 		return scope{}, op.BadInput("a question has too many subtrees, some that overlap, or an unknown depth")
 	}
-	return scope{q.From, sel, q.Depth}, x.admitNeighbour(from, q.Port)
+	return scope{q.From, sel, q.Depth}, h.admitNeighbour(from, q.Port)
 }
 
 // serveOffers looks at the errands first, as one that ends meanwhile leaves its nodes in the store.
-func (x *Exchange) serveOffers(ctx context.Context, from member.Member, req question) ([]offer, error) {
-	theirs, err := x.admitQuestion(from.ID, req)
+func (h *Harbour) serveOffers(ctx context.Context, from member.Member, req question) ([]offer, error) {
+	theirs, err := h.admitQuestion(from.ID, req)
 	if err != nil {
 		return nil, err
 	}
-	h := &x.harbour
 	var errands []errand
-	if from.ID.Compare(x.Self.ID()) < 0 {
+	if from.ID.Compare(h.self) < 0 {
 		errands = h.giveWay(from.ID, theirs)
 	} else {
 		errands = h.currentErrands()
@@ -171,13 +170,13 @@ func (x *Exchange) serveOffers(ctx context.Context, from member.Member, req ques
 			switch {
 			case !e.decided:
 				offers[i] |= e.offer(s, offerWanted)
-			case e.awaits(ctx, x.Store, s):
+			case e.awaits(ctx, h.store, s):
 				offers[i] |= offerComing
 			default:
 				offers[i] |= e.offer(s, offerAkin)
 			}
 		}
-		if x.Store.Has(s.Hash) {
+		if h.store.Has(s.Hash) {
 			offers[i] |= offerHeld
 		} else if slices.ContainsFunc(fetched, func(sel prolly.Selector) bool { return sel == nil || sel.Overlaps(s.Span.Lo, s.Span.Hi) }) {
 			offers[i] |= offerAkin
@@ -196,7 +195,7 @@ type division struct {
 
 // divide agrees with all neighbours but some on who brings todo.
 func (j *job) divide(ctx context.Context, todo []prolly.Subtree, but []member.ID) division {
-	h := &j.x.harbour
+	h := j.x.Harbour
 	e := &errand{scope: scope{todo, j.sel, j.want.Depth}, rivals: map[member.ID]scope{}}
 	d := division{shares: map[link.Target][]prolly.Subtree{}, done: func() {
 		h.locked(func() { h.errands = slices.DeleteFunc(h.errands, func(other *errand) bool { return other == e }) })
@@ -252,7 +251,7 @@ func (j *job) ask(ctx context.Context, boats []link.Target, from []prolly.Subtre
 // askOffers waits offersTimeout for each boat, over all the questions of a fetch. Time in which others are awaited too is free.
 // One that fails is dropped until it answers a greeting, so that a boat which has sailed holds up only one fetch.
 func (j *job) askOffers(outer context.Context, boats []link.Target, todo []prolly.Subtree) map[member.ID][]offer {
-	h, r := &j.x.harbour, j.requests
+	h, r := j.x.Harbour, j.requests
 	ctx, cancel := context.WithTimeout(outer, h.offersLimit)
 	defer cancel()
 	r.locked(func() {
@@ -263,7 +262,7 @@ func (j *job) askOffers(outer context.Context, boats []link.Target, todo []proll
 		if waiting--; offers == nil && outer.Err() == nil {
 			r.locked(func() { r.waited[boat.ID] = h.offersLimit })
 			h.drop(boat.ID, 0)
-			j.x.Node.Go(func(ctx context.Context) { j.x.Greet(ctx, boat) })
+			j.x.Node.Go(func(ctx context.Context) { j.x.Harbour.Greet(ctx, boat) })
 		} else if waiting == 0 {
 			r.locked(func() { r.waited[boat.ID] += time.Since(answered) })
 		}
@@ -284,11 +283,11 @@ func (j *job) awaitOvertaking(ctx context.Context, todo []prolly.Subtree, but []
 			return false
 		}
 		asking, cancel := context.WithTimeout(ctx, lookAround)
-		j.ask(asking, j.x.harbour.neighbours(but), []prolly.Subtree{todo[0], todo[len(todo)-1]}, func(boat link.Target, o []offer) {
+		j.ask(asking, j.x.Harbour.neighbours(but), []prolly.Subtree{todo[0], todo[len(todo)-1]}, func(boat link.Target, o []offer) {
 			r.locked(func() {
 				if o != nil && o[0] >= offerHeld && o[1] >= offerComing && !r.ahead[boat.ID] {
 					overtaken, r.ahead[boat.ID], r.waited[boat.ID] = true, true, 0
-					j.x.harbour.locked(func() { delete(j.x.harbour.slow, boat.ID) })
+					j.x.Harbour.locked(func() { delete(j.x.Harbour.slow, boat.ID) })
 					cancel()
 				}
 			})

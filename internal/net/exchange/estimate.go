@@ -184,7 +184,7 @@ func (x *Exchange) countAshore(ctx context.Context, subtrees []prolly.Subtree, s
 	return total
 }
 
-func (x *Exchange) serveCount(ctx context.Context, _ member.Member, req walkRequest) (uint64, error) {
+func (x *server) serveCount(ctx context.Context, _ member.Member, req walkRequest) (uint64, error) {
 	sel, err := req.Select.Selector()
 	if err != nil {
 		return 0, err

@@ -39,6 +39,7 @@ type Exchange struct {
 	Store   *chunk.Store
 	Seals   *seal.Keeper
 	Health  *Health
+	Harbour *Harbour
 	Log     *slog.Logger
 	// Partial has the starts of what has arrived only in part. It may be nil.
 	Partial *partial.Store
@@ -58,17 +59,13 @@ type Exchange struct {
 	arrivals     atomic.Int64              // of nodes and their parts, for all fetches
 	salvaged     atomic.Pointer[time.Time] // when a search of the fleet last brought all that it was for
 
-	callTurns, upkeepTurns turns // of stations' bulk walks
-
+	server    *server
 	library   Library
 	parcels   parcelCache
 	packers   packers
-	traffic   traffic
 	estimates shared[[]fetch.Extent]
-	gathers   shared[struct{}]
 	slowBoats slowBoats
 	denials   denials
-	harbour   harbour
 
 	locateLimit time.Duration                 // askAllTimeout, but for tests
 	rtt         func(member.ID) time.Duration // Node.RTT, but for tests
@@ -82,38 +79,16 @@ type Exchange struct {
 
 // New returns an exchange that can ask, but answers nothing until Serve.
 func New(self *member.Identity, rosters *member.RosterStore, node *link.Node, store *chunk.Store, log *slog.Logger) *Exchange {
-	return &Exchange{Self: self, Rosters: rosters, Node: node, Store: store, Health: newHealth(), Log: log, packers: newPackers(),
+	x := &Exchange{Self: self, Rosters: rosters, Node: node, Store: store, Health: newHealth(), Log: log, packers: newPackers(),
 		Seals:       &seal.Keeper{Self: self, Rosters: rosters, Store: store},
+		Harbour:     &Harbour{self: self.ID(), node: node, store: store},
 		locateLimit: askAllTimeout, rtt: node.RTT, slowBoats: slowBoats{open: map[link.Target][]chunk.Hash{}}}
+	x.server = &server{Exchange: x}
+	return x
 }
 
 // Slack is how much longer than usual a station of this fleet waits for another. See [member.Slack].
 func (x *Exchange) Slack() time.Duration { return member.Slack(len(x.Rosters.Roster().Stations())) }
-
-// Serve starts answering other members.
-func (x *Exchange) Serve(library Library) {
-	x.library = library
-	x.Node.Handle(walkMethod, x.serveWalk)
-	x.Node.Handle(bulkWalkMethod, x.serveBulkWalk)
-	if x.isStation() {
-		x.Node.Handle(deliverMethod, x.serveDeliver)
-		x.Node.Handle(parcelMethod, x.serveParcel)
-		link.HandleCall(x.Node, sealsMethod, x.serveSeals)
-		link.HandleCall(x.Node, vouchMethod, x.serveVouch)
-	}
-	x.Node.Handle(recipesMethod, x.serveRecipes)
-	link.HandleCall(x.Node, weighRecipesMethod, x.serveWeighRecipes)
-	x.Node.Handle(pagesMethod, x.servePages)
-	link.HandleCall(x.Node, echoMethod, serveEcho)
-	link.HandleCall(x.Node, seekMethod, x.serveSeek)
-	link.HandleCall(x.Node, countMethod, x.serveCount)
-	link.HandleCall(x.Node, weighMethod, x.serveWeigh)
-	link.HandleCall(x.Node, estimateMethod, x.serveEstimate)
-	link.HandleCall(x.Node, runsMethod, x.serveRuns)
-	link.HandleCall(x.Node, locateMethod, x.serveLocate)
-	link.HandleCall(x.Node, rosterMethod, x.serveRoster)
-	link.HandleCall(x.Node, RosterNewsMethod, x.serveRosterNews)
-}
 
 func (x *Exchange) isStation() bool { return x.Self.Role() == member.Station }
 

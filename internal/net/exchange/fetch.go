@@ -493,7 +493,7 @@ func (j *job) seek(ctx context.Context, todo []prolly.Subtree) (holders []member
 
 // serveSeek reports whether this peer holds any of what is asked for. A station
 // first brings ashore what its boats have of it.
-func (x *Exchange) serveSeek(ctx context.Context, _ member.Member, req walkRequest) (bool, error) {
+func (x *server) serveSeek(ctx context.Context, _ member.Member, req walkRequest) (bool, error) {
 	w, err := req.want()
 	if err != nil {
 		return false, err

@@ -19,20 +19,20 @@ import (
 
 var followMethod = link.Method{Name: "follow.boat", Least: member.Reader, MaxConcurrent: 8, MaxBytes: offersMethod.MaxBytes}
 
-func (x *Exchange) serveFollow(ctx context.Context, s *link.Stream) error {
+func (h *Harbour) serveFollow(ctx context.Context, s *link.Stream) error {
 	var req question
 	if err := s.Recv(&req); err != nil {
 		return err
 	}
-	theirs, err := x.admitQuestion(s.Peer().ID, req)
+	theirs, err := h.admitQuestion(s.Peer().ID, req)
 	if err != nil {
 		return err
 	}
 	_, err = traverse(theirs.from, theirs.sel, theirs.depth, func(sub prolly.Subtree) (chunk.Chunk, bool, error) {
-		if err := x.awaitErrands(ctx, sub, s.Flush); err != nil {
+		if err := h.awaitErrands(ctx, sub, s.Flush); err != nil {
 			return chunk.Chunk{}, false, err
 		}
-		body, c, err := storedForm(x.Store, sub)
+		body, c, err := storedForm(h.store, sub)
 		if err = lacking(err); err != nil {
 			return c, false, err
 		}
@@ -45,9 +45,9 @@ func (x *Exchange) serveFollow(ctx context.Context, s *link.Stream) error {
 const followPoll = 10 * time.Millisecond
 
 // awaitErrands returns once the store has a node, or no errand will bring it. It calls idle before it waits.
-func (x *Exchange) awaitErrands(ctx context.Context, s prolly.Subtree, idle func() error) error {
-	awaits := func(e errand) bool { return e.awaits(ctx, x.Store, s) }
-	for !x.Store.Has(s.Hash) && slices.ContainsFunc(x.harbour.currentErrands(), awaits) {
+func (h *Harbour) awaitErrands(ctx context.Context, s prolly.Subtree, idle func() error) error {
+	awaits := func(e errand) bool { return e.awaits(ctx, h.store, s) }
+	for !h.store.Has(s.Hash) && slices.ContainsFunc(h.currentErrands(), awaits) {
 		if err := cmp.Or(idle(), op.Sleep(ctx, followPoll)); err != nil {
 			return err
 		}
@@ -90,10 +90,10 @@ func (j *job) takeFrom(ctx context.Context, boat link.Target, from []prolly.Subt
 		j.failed(ctx, boat, err)
 	case err == nil, ctx.Err() != nil:
 	case errors.Is(err, op.ErrUnreachable):
-		j.x.harbour.drop(boat.ID, 0)
+		j.x.Harbour.drop(boat.ID, 0)
 	default:
 		j.x.Log.Warn("passing over a neighbour", "peer", boat, "error", err)
-		j.x.harbour.drop(boat.ID, shunTime)
+		j.x.Harbour.drop(boat.ID, shunTime)
 	}
 	return left
 }

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
@@ -34,8 +35,12 @@ const (
 	shunTime = time.Minute
 )
 
-// A harbour is what a boat knows of the others that share. The zero value shares nothing.
-type harbour struct {
+// A Harbour is what a boat knows of the others that share, and answers them. It shares nothing until Share.
+type Harbour struct {
+	self  member.ID
+	node  *link.Node
+	store *chunk.Store
+
 	shoreRate atomic.Int64 // bytes of nodes a second, in the last large fetch from a station
 	// offersTimeout and mostBehind, but for tests
 	offersLimit, behindLimit time.Duration
@@ -51,24 +56,23 @@ type harbour struct {
 }
 
 // Share has a boat that serves at a port answer its neighbours, and use those that it meets.
-func (x *Exchange) Share(port int) {
-	h := &x.harbour
+func (h *Harbour) Share(port int) {
 	h.mu.Lock()
 	h.port, h.boats, h.shunned = port, map[member.ID]string{}, map[member.ID]time.Time{}
 	h.slow = map[member.ID]time.Time{}
 	h.offersLimit, h.behindLimit = offersTimeout, mostBehind
 	h.mu.Unlock()
-	link.HandleCall(x.Node, offersMethod, x.serveOffers)
-	x.Node.Handle(followMethod, x.serveFollow)
+	link.HandleCall(h.node, offersMethod, h.serveOffers)
+	h.node.Handle(followMethod, h.serveFollow)
 }
 
-// WatchHarbour looks for neighbours until ctx ends, so that no fetch has to.
-func (x *Exchange) WatchHarbour(ctx context.Context) {
+// Watch looks for neighbours until ctx ends, so that no fetch has to.
+func (h *Harbour) Watch(ctx context.Context) {
 	var networks string
 	for searched := time.Now(); ; {
-		if now := link.Networks(); now != networks || x.harbour.searchIsDue(searched) {
+		if now := link.Networks(); now != networks || h.searchIsDue(searched) {
 			networks, searched = now, time.Now()
-			x.Greet(ctx, x.Node.Neighbours(ctx)...)
+			h.Greet(ctx, h.node.Neighbours(ctx)...)
 		}
 		if op.Sleep(ctx, networkWatch) != nil {
 			return
@@ -76,7 +80,7 @@ func (x *Exchange) WatchHarbour(ctx context.Context) {
 	}
 }
 
-func (h *harbour) searchIsDue(last time.Time) (due bool) {
+func (h *Harbour) searchIsDue(last time.Time) (due bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if due = time.Since(last) > searchInterval || h.lost && time.Since(last) > searchSoon; due {
@@ -86,22 +90,22 @@ func (h *harbour) searchIsDue(last time.Time) (due bool) {
 }
 
 // Greet makes neighbours of those boats that share and are on this one's networks. They then know of this one too.
-func (x *Exchange) Greet(ctx context.Context, boats ...link.Target) {
+func (h *Harbour) Greet(ctx context.Context, boats ...link.Target) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	var wg sync.WaitGroup
 	for _, boat := range boats {
 		wg.Go(func() {
-			_, err := link.Call[question, []offer](ctx, x.Node, boat, offersMethod, question{Port: x.harbour.ownPort()})
-			if err == nil && x.Node.LocalIP(boat.ID) != nil {
-				x.harbour.meet(boat)
+			_, err := link.Call[question, []offer](ctx, h.node, boat, offersMethod, question{Port: h.ownPort()})
+			if err == nil && h.node.LocalIP(boat.ID) != nil {
+				h.meet(boat)
 			}
 		})
 	}
 	wg.Wait()
 }
 
-func (h *harbour) ownPort() uint16 {
+func (h *Harbour) ownPort() uint16 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return uint16(h.port)
@@ -110,16 +114,16 @@ func (h *harbour) ownPort() uint16 {
 var errNotLocal = op.Unreachable("this boat shares only over its local network, and not while its bytes are limited")
 
 // admitNeighbour meets a caller that serves at a port, or refuses one whose answer might cross a metered link.
-func (x *Exchange) admitNeighbour(id member.ID, port uint16) error {
-	ip := x.Node.LocalIP(id)
+func (h *Harbour) admitNeighbour(id member.ID, port uint16) error {
+	ip := h.node.LocalIP(id)
 	if ip == nil {
 		return errNotLocal
 	}
-	x.harbour.meet(link.Target{ID: id, Addr: net.JoinHostPort(ip.String(), strconv.Itoa(int(port)))})
+	h.meet(link.Target{ID: id, Addr: net.JoinHostPort(ip.String(), strconv.Itoa(int(port)))})
 	return nil
 }
 
-func (h *harbour) meet(boat link.Target) {
+func (h *Harbour) meet(boat link.Target) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if time.Now().Before(h.shunned[boat.ID]) {
@@ -130,7 +134,7 @@ func (h *harbour) meet(boat link.Target) {
 }
 
 // drop forgets a neighbour until it is met again, and that for some time at least.
-func (h *harbour) drop(id member.ID, atLeast time.Duration) {
+func (h *Harbour) drop(id member.ID, atLeast time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.boats, id)
@@ -139,7 +143,7 @@ func (h *harbour) drop(id member.ID, atLeast time.Duration) {
 	}
 }
 
-func (h *harbour) noteSlow(ids []member.ID) {
+func (h *Harbour) noteSlow(ids []member.ID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, id := range ids {
@@ -148,7 +152,7 @@ func (h *harbour) noteSlow(ids []member.ID) {
 }
 
 // sources is neighbours, less those that have lately lost a race.
-func (h *harbour) sources(but []member.ID) []link.Target {
+func (h *Harbour) sources(but []member.ID) []link.Target {
 	boats := h.neighbours(but)
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -157,7 +161,7 @@ func (h *harbour) sources(but []member.ID) []link.Target {
 }
 
 // neighbours lists all but some, by their ids.
-func (h *harbour) neighbours(but []member.ID) (boats []link.Target) {
+func (h *Harbour) neighbours(but []member.ID) (boats []link.Target) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for id, addr := range h.boats {
@@ -170,4 +174,4 @@ func (h *harbour) neighbours(but []member.ID) (boats []link.Target) {
 }
 
 // Sharers is how many neighbours this boat shares with.
-func (x *Exchange) Sharers() int { return len(x.harbour.neighbours(nil)) }
+func (h *Harbour) Sharers() int { return len(h.neighbours(nil)) }

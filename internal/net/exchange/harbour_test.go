@@ -37,9 +37,9 @@ func newQuay(t *testing.T, boats int) *quay {
 	for range boats {
 		boat, l := q.boatAt(q.stations[0]), must(net.Listen("tcp", "127.0.0.1:0"))
 		go boat.Node.Serve(l)
-		boat.Share(l.Addr().(*net.TCPAddr).Port)
-		boat.harbour.offersLimit, boat.harbour.behindLimit = time.Hour, time.Hour
-		eventually(t, "the boats met", func() bool { boat.Greet(patient, q.at...); return boat.Sharers() == len(q.at) })
+		boat.Harbour.Share(l.Addr().(*net.TCPAddr).Port)
+		boat.Harbour.offersLimit, boat.Harbour.behindLimit = time.Hour, time.Hour
+		eventually(t, "the boats met", func() bool { boat.Harbour.Greet(patient, q.at...); return boat.Harbour.Sharers() == len(q.at) })
 		q.boats, q.at = append(q.boats, boat), append(q.at, link.Target{ID: boat.Self.ID(), Addr: l.Addr().String()})
 	}
 	return q
@@ -173,7 +173,7 @@ func TestHarbour_APeerThatDoesNotShareIsNoNeighbour(t *testing.T) {
 	q := newQuay(t, 1)
 	old, l := q.join(member.Boat), must(net.Listen("tcp", "127.0.0.1:0"))
 	go old.Node.Serve(l)
-	if q.boats[0].Greet(patient, link.Target{ID: old.Self.ID(), Addr: l.Addr().String()}); q.boats[0].Sharers() != 0 {
+	if q.boats[0].Harbour.Greet(patient, link.Target{ID: old.Self.ID(), Addr: l.Addr().String()}); q.boats[0].Harbour.Sharers() != 0 {
 		t.Error("it counts as one")
 	}
 }
@@ -246,11 +246,11 @@ func TestHarbour_ASlowOrSilentNeighbourLosesTheRace(t *testing.T) {
 				return err
 			})
 			for _, boat := range q.boats {
-				boat.harbour.behindLimit = mostBehind
+				boat.Harbour.behindLimit = mostBehind
 			}
 			q.queryAtOnce(q.boats[1:])
 			for _, boat := range q.boats[1:] {
-				if boat.harbour.meet(q.at[0]); slices.Contains(boat.harbour.sources(nil), q.at[0]) {
+				if boat.Harbour.meet(q.at[0]); slices.Contains(boat.Harbour.sources(nil), q.at[0]) {
 					t.Errorf("it is still a source, after %d late nodes", nodes.Load())
 				}
 			}
@@ -263,13 +263,13 @@ func TestHarbour_ABoatThatIsOvertakenFollows(t *testing.T) {
 	q := newQuay(t, 2)
 	q.query(q.boats[0])
 	late := q.boats[1]
-	late.harbour.meet(link.Target{ID: member.ID{1}, Addr: q.at[0].Addr}) // so that it is not alone
-	late.harbour.drop(q.at[0].ID, 0)
+	late.Harbour.meet(link.Target{ID: member.ID{1}, Addr: q.at[0].Addr}) // so that it is not alone
+	late.Harbour.drop(q.at[0].ID, 0)
 	if err := late.reader().Ensure(patient, fetch.Want{From: history.Tree(q.top), Select: documents, Depth: fetch.Top}); err != nil {
 		t.Fatal(err)
 	}
 	q.stations[0].Node.Handle(deliverMethod, func(ctx context.Context, _ *link.Stream) error {
-		late.Greet(ctx, q.at[0])
+		late.Harbour.Greet(ctx, q.at[0])
 		<-ctx.Done()
 		return nil
 	})
@@ -288,9 +288,9 @@ func TestHarbour_OneThatDoesNotAnswerIsAskedOnce(t *testing.T) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
-	q.boats[1].harbour.offersLimit = offersTimeout
-	if q.query(q.boats[1]); asked.Load() > 1 || q.boats[1].Sharers() != 0 {
-		t.Errorf("it was asked %d times, and %d neighbours are left", asked.Load(), q.boats[1].Sharers())
+	q.boats[1].Harbour.offersLimit = offersTimeout
+	if q.query(q.boats[1]); asked.Load() > 1 || q.boats[1].Harbour.Sharers() != 0 {
+		t.Errorf("it was asked %d times, and %d neighbours are left", asked.Load(), q.boats[1].Harbour.Sharers())
 	}
 }
 
@@ -310,7 +310,7 @@ func TestPace(t *testing.T) {
 		want  time.Duration
 	}{{0, mostBehind}, {0.5, 2 * mostBehind}, {1.1, time.Minute + mostBehind}, {100, time.Minute + mostBehind}} {
 		synctest.Test(t, func(t *testing.T) {
-			x := &Exchange{harbour: harbour{behindLimit: mostBehind}}
+			x := &Exchange{Harbour: &Harbour{behindLimit: mostBehind}}
 			p, began := x.newPace(0), time.Now()
 			var wg sync.WaitGroup
 			defer wg.Wait()

@@ -24,7 +24,7 @@ func TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout(t *testing.T) {
 		var requests atomic.Int32
 		station.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
 			requests.Add(1)
-			return station.serveWalk(ctx, s)
+			return station.server.serveWalk(ctx, s)
 		})
 		want := fetch.Want{From: []prolly.Subtree{{Hash: chunk.Hash{1, lost}}, {Hash: sh.top}}, Depth: fetch.Single}
 		boat := sh.boatAt(station)

@@ -130,7 +130,7 @@ func describedBy(station bool, runs []history.Info) []history.Info {
 	return runs
 }
 
-func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsRequest) ([]history.Info, error) {
+func (x *server) serveRuns(ctx context.Context, _ member.Member, req runsRequest) ([]history.Info, error) {
 	held, err := x.heldRuns(ctx, req.Want)
 	if err != nil || req.Reach == itself || !x.isStation() {
 		return held, err
@@ -402,7 +402,7 @@ func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool 
 	return ayes >= needed
 }
 
-func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
+func (x *server) serveLocate(ctx context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
 	found, err := x.known(ctx, req.Prefix)
 	if h, notWhole := chunk.ParseHash(req.Prefix); len(found) == 0 && notWhole == nil && !x.isStation() && history.HasTop(ctx, x.Store, h) {
 		return []history.Named{history.OnlyCached(h)}, err // it can't say what the root stands for, but may have the last copy in its cache
@@ -540,7 +540,7 @@ func (x *Exchange) ShareRoster(ctx context.Context, with link.Target) error {
 	return err
 }
 
-func (x *Exchange) serveRoster(_ context.Context, from member.Member, theirs []byte) ([]byte, error) {
+func (x *server) serveRoster(_ context.Context, from member.Member, theirs []byte) ([]byte, error) {
 	_, err := x.Rosters.MergeFrom(from.ID, theirs)
 	return x.Rosters.Roster().Encode(), err
 }

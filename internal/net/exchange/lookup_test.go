@@ -115,7 +115,7 @@ func TestCustodiansThatStallOnceAreNeitherDownNorACauseToSearch(t *testing.T) {
 			if !asked.Swap(true) {
 				<-ctx.Done()
 			}
-			return sh.station(id).serveWalk(ctx, s)
+			return sh.station(id).server.serveWalk(ctx, s)
 		})
 	}
 	if err := asker.Fetch(patient, fetch.Want{From: sh.segments, Select: documents}, nil); err != nil {

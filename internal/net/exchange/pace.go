@@ -32,11 +32,11 @@ type pace struct {
 
 // newPace returns half the rate of this boat's own link, as a neighbour behind the same link brings no more than the whole.
 func (x *Exchange) newPace(rtt time.Duration) *pace {
-	rate := float64(x.harbour.shoreRate.Load()) / 2
+	rate := float64(x.Harbour.shoreRate.Load()) / 2
 	if rate == 0 {
 		rate = leastRate * usualRTT.Seconds() / max(rtt, usualRTT).Seconds()
 	}
-	most := x.harbour.behindLimit
+	most := x.Harbour.behindLimit
 	return &pace{rate: rate, enough: most, most: most, rtt: rtt, caughtUp: make(chan struct{}, 1), due: time.Now().Add(most)}
 }
 

@@ -3,6 +3,7 @@ package exchange
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/nodebatch"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -173,6 +175,57 @@ func TestABusyCustodianIsNotTakenForAStalledOne(t *testing.T) {
 	}
 }
 
+// Queries select different parts of a new segment, whose hinted builder has no core free. Without a twin, they come back to that.
+func TestHalfOfTheParcelsThatWaitForABuilderGoToItsTwin(t *testing.T) {
+	for _, twin := range []bool{true, false} {
+		t.Run(fmt.Sprint("twin=", twin), func(t *testing.T) {
+			const parcels = 40
+			sh := newShore(t, member.SmallFleet+1, 1, 4*tinyParcel, 1)
+			old, custodians := sh.segments[0], sh.rosters.Roster().Custodians(sh.segments[0].Anchor)
+			asker, builders := sh.strangers()[0], []*Exchange{sh.station(custodians[0])}
+			if twin {
+				builders = append(builders, sh.station(custodians[len(custodians)-1]))
+			}
+			var segment prolly.Subtree
+			for _, x := range builders {
+				change := prolly.Changes([]prolly.Change{{Key: old.Anchor, Value: []byte("new")}})
+				segment = must(prolly.BuildSegment(patient, x.Store, x.Store, old.Span, []prolly.Subtree{old}, change))
+			}
+			asker.Builders.Note([]Built{NewBuilt(custodians[0], [][]byte{old.Anchor})})
+			occupy(builders[0].packers.stored)
+			occupy(builders[0].packers.express)
+			free := occupy(builders[0].packers.columns)
+
+			odd, done := 0, make(chan error, parcels)
+			for i := range parcels {
+				req := parcelRequest{Label: label{segment, index.Selection{Spans: prolly.Spans{{Lo: fmt.Appendf(nil, "d%07d", i), Hi: old.Span.Hi}}}}}
+				odd += int(req.Label.key()[1] % 2)
+				p := asker.parcels.open(req.Label.key(), false, func(ctx context.Context, p *parcel) error {
+					err := asker.fetchParcel(ctx, req, p)
+					done <- err
+					return err
+				})
+				defer p.release()
+			}
+			for i := range parcels {
+				if twin && i == odd {
+					free()
+				} else if !twin && i == 0 {
+					time.AfterFunc(3*heartbeatInterval, free)
+				}
+				select {
+				case err := <-done:
+					if err != nil {
+						t.Errorf("parcel %d failed: %v", i, err)
+					}
+				case <-time.After(heartbeatTimeout / 2):
+					t.Fatalf("only %d parcels came, where %d need not wait for the builder", i, odd)
+				}
+			}
+		})
+	}
+}
+
 func TestWithNoCoreFreeParcelsGoAsStored(t *testing.T) {
 	sh := newShore(t, 4, manySegments, 4*tinyParcel, 1000)
 	for _, x := range sh.stations {
@@ -208,7 +261,7 @@ func TestABusyStationRefersNewQueriesAndPassesOnRepeatedOnes(t *testing.T) {
 	const entries, valueBytes = 50, 400
 	sh := newShore(t, 5, 2*manySegments, entries, valueBytes)
 	station := sh.stations[0]
-	station.traffic.novel = mostRelayed
+	station.server.traffic.novel = mostRelayed
 	sh.stations[1].Node.Close() // a custodian that the boat can't reach
 	fetchedAshore := func() int64 {
 		before := station.Node.Requests()
@@ -224,7 +277,7 @@ func TestABusyStationRefersNewQueriesAndPassesOnRepeatedOnes(t *testing.T) {
 func TestAReferralTellsABoatOfASegmentsHome(t *testing.T) {
 	sh := newShore(t, 5, 2*manySegments, 50, 400)
 	station, boat := sh.stations[0], sh.boatAt(sh.stations[0])
-	station.traffic.novel = mostRelayed
+	station.server.traffic.novel = mostRelayed
 	boat.Rosters = must(member.OpenRosterStore(t.TempDir(), sh.founder.Atlas()))
 	must(boat.Rosters.Merge(sh.rosters.Roster()))
 	split := member.Split{Anchor: sh.segments[2].Anchor, Parent: sh.segments[1].Anchor}
@@ -238,16 +291,16 @@ func TestAReferralTellsABoatOfASegmentsHome(t *testing.T) {
 func TestACrowdedStationSendsBoatsOnUnlessAllAre(t *testing.T) {
 	sh := newShore(t, 2, manySegments, 50, 400)
 	crowded, other := sh.stations[0], sh.stations[1]
-	crowded.traffic.all = mostDeliveries
+	crowded.server.traffic.all = mostDeliveries
 	if sh.query(sh.boatAt(crowded)); sent(crowded) > sent(other)/4 {
 		t.Errorf("the crowded station sent %d bytes, and the other %d", sent(crowded), sent(other))
 	}
 	eventually(t, "the other station was idle", func() bool {
-		other.traffic.mu.Lock()
-		defer other.traffic.mu.Unlock()
-		idle := other.traffic.all == 0
+		other.server.traffic.mu.Lock()
+		defer other.server.traffic.mu.Unlock()
+		idle := other.server.traffic.all == 0
 		if idle {
-			other.traffic.all = mostDeliveries
+			other.server.traffic.all = mostDeliveries
 		}
 		return idle
 	})
@@ -262,7 +315,7 @@ func TestHerd(t *testing.T) {
 		var ahead []member.ID
 		served := map[member.ID]int{}
 		for _, x := range sh.stations {
-			if r := x.refer(ahead); r.To != nil {
+			if r := x.server.refer(ahead); r.To != nil {
 				served[*r.To]++
 			}
 			ahead = append(ahead, x.Self.ID())
@@ -273,11 +326,28 @@ func TestHerd(t *testing.T) {
 	})
 	t.Run("boats_try_three_busy_stations", func(t *testing.T) {
 		for _, x := range sh.stations {
-			x.traffic.all = fewDeliveries
+			x.server.traffic.all = fewDeliveries
 		}
 		sh.query(sh.boatAt(sh.stations[1]))
 		if asked := sh.served(sh.stations, deliverMethod); asked != 3 || sh.plainWalks() > 0 {
 			t.Errorf("the boat asked %d times, and there were %d plain walks", asked, sh.plainWalks())
+		}
+	})
+	t.Run("a_boat_stays_at_a_station_of_its_own", func(t *testing.T) {
+		for _, x := range sh.stations {
+			x.server.traffic.all = mostDeliveries
+		}
+		boat := sh.join(member.Boat)
+		self := boat.Self.ID()
+		var popular []*Exchange
+		for _, id := range sh.rosters.Roster().Rank(self[:])[10:20] {
+			must(boat.Node.Connect(patient, link.Target{ID: id}))
+			popular = append(popular, sh.station(id))
+		}
+		all, before := sh.served(sh.stations, deliverMethod), sh.served(popular, deliverMethod)
+		sh.query(boat)
+		if all, there := sh.served(sh.stations, deliverMethod)-all, sh.served(popular, deliverMethod)-before; all != mostMoves+1 || there != mostMoves {
+			t.Errorf("the boat asked %d times, and %d of them where it was connected", all, there)
 		}
 	})
 }
@@ -299,7 +369,7 @@ func TestBoatsThatWantTheSameLeavesShareOneGather(t *testing.T) {
 	const boats = 3
 	packer.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
 		_ = op.Sleep(ctx, custodianStall/2) // while the other boats' requests arrive
-		return packer.serveWalk(ctx, s)
+		return packer.server.serveWalk(ctx, s)
 	})
 	var asking []*Exchange
 	for range boats {
@@ -365,7 +435,7 @@ func FuzzParcel(f *testing.F) {
 func TestACustodianThatTheSequencerMissesIsAskedLast(t *testing.T) {
 	sh := newShore(t, 5, 2*manySegments, 50, 400)
 	station, absent := sh.strangers()[0], sh.packer()
-	station.traffic.novel = mostRelayed // so that it would refer the boat
+	station.server.traffic.novel = mostRelayed // so that it would refer the boat
 	station.Health.SetAbsent([]member.ID{absent.Self.ID()})
 	if sh.query(sh.boatAt(station)); sh.served([]*Exchange{absent}, parcelMethod) > 0 || sh.plainWalks() > 0 {
 		t.Errorf("it was asked %d times, and there were %d plain walks", sh.served([]*Exchange{absent}, parcelMethod), sh.plainWalks())

@@ -2,6 +2,8 @@ package exchange
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
@@ -51,17 +53,19 @@ const HeavyBytes = 512 << 10
 const VentureBytes = 24 << 10
 
 // Alternatives lists the first few stations to which one may send a boat on. Those of its own site come first, as they
-// answer soonest and are as near to the boat.
+// answer soonest and are as near to the boat. Each boat draws its own order. The roster's would not do: it goes on by age,
+// and so favours those of a site that joined just after many of others.
 func Alternatives(roster *member.Roster, boat, station member.ID, most int, unfit func(member.ID) bool) []member.ID {
 	here, _ := roster.Station(station)
+	lot := func(e member.Entry) member.KeyHash { return member.HashKey(slices.Concat(boat[:], e.ID[:])) }
 	var near, far []member.ID
-	for _, id := range roster.Rank(boat[:]) {
-		switch entry, _ := roster.Station(id); {
-		case id == station || unfit(id):
+	for _, entry := range slices.SortedFunc(slices.Values(roster.Stations()), func(a, b member.Entry) int { return cmp.Compare(lot(a), lot(b)) }) {
+		switch {
+		case entry.ID == station || unfit(entry.ID):
 		case entry.Site == here.Site:
-			near = append(near, id)
+			near = append(near, entry.ID)
 		default:
-			far = append(far, id)
+			far = append(far, entry.ID)
 		}
 	}
 	return append(near, far...)[:min(len(near)+len(far), most)]

@@ -29,7 +29,7 @@ func TestAQueueCostsABusyHolderOneRequestForEachAsker(t *testing.T) {
 			case <-ctx.Done():
 				cutOff.Add(1)
 			}
-			return holder.serveWalk(ctx, s)
+			return holder.server.serveWalk(ctx, s)
 		})
 	}
 	want := fetch.Want{From: sh.segments, Select: documents}

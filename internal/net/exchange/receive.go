@@ -123,13 +123,29 @@ func (r *reception) deliverAnywhere(ctx context.Context, to link.Target, from []
 			return to, err
 		}
 		crowded = append(crowded, to.ID)
+		avoid := func(id member.ID) bool { return slices.Contains(crowded, id) || r.x.Health.Down(id) }
+		if len(crowded) == mostMoves {
+			avoid = r.x.allButOwn(avoid)
+		}
 		briefly, cancel := context.WithTimeout(ctx, dialTimeout)
-		other, err := r.x.Node.Nearest(briefly, func(id member.ID) bool { return slices.Contains(crowded, id) || r.x.Health.Down(id) })
+		other, err := r.x.Node.Nearest(briefly, avoid)
 		if cancel(); err == nil {
 			to = link.Target{ID: other}
 		}
 		req.Stay = err != nil || len(crowded) == mostMoves
 	}
+}
+
+// allButOwn avoids all stations but the first of this boat's own order that is not avoided already. The last station can't
+// turn a boat away, so it must not be chosen for being connected or quick to answer, as it then is for many others.
+func (x *Exchange) allButOwn(avoid func(member.ID) bool) func(member.ID) bool {
+	self := x.Self.ID()
+	for own := range x.Rosters.Roster().Order(self[:]) {
+		if !avoid(own) {
+			return func(id member.ID) bool { return id != own }
+		}
+	}
+	return avoid
 }
 
 // deliver makes one request of a station, and follows its referrals.

@@ -80,7 +80,7 @@ func part(order recipe.Order, numbers []uint64) recipe.Order {
 }
 
 // serveRecipes answers a boat with the recipes that can be had. It says nothing of the others.
-func (x *Exchange) serveRecipes(ctx context.Context, s *link.Stream) error {
+func (x *server) serveRecipes(ctx context.Context, s *link.Stream) error {
 	order, err := receiveOrder(s)
 	if err != nil {
 		return err
@@ -91,7 +91,7 @@ func (x *Exchange) serveRecipes(ctx context.Context, s *link.Stream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	out := newBatchSender(ctx, s, nil, false)
-	r := &relay{x: x, order: order, done: make([]bool, len(order.Segments))}
+	r := &relay{x: x.Exchange, order: order, done: make([]bool, len(order.Segments))}
 	r.send = func(page numberedPage) {
 		for _, piece := range page.pieces() {
 			if err := out.send(piece); err != nil {
@@ -201,7 +201,7 @@ func (x *Exchange) pagesFrom(ctx context.Context, station member.ID, order recip
 	}
 }
 
-func (x *Exchange) servePages(ctx context.Context, s *link.Stream) error {
+func (x *server) servePages(ctx context.Context, s *link.Stream) error {
 	order, err := receiveOrder(s)
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func (x *Exchange) ShareRosterNews(ctx context.Context, with link.Target) error 
 }
 
 // serveRosterNews also takes the call of a station that is not proved yet, as its news may prove it. It tells that one none.
-func (x *Exchange) serveRosterNews(_ context.Context, from member.Member, theirs rosterNews) (rosterNews, error) {
+func (x *server) serveRosterNews(_ context.Context, from member.Member, theirs rosterNews) (rosterNews, error) {
 	news, err := x.takeRosterNews(from.ID, theirs)
 	if !x.Rosters.IsProved(from) {
 		if news = nil; len(theirs.News) > 0 {

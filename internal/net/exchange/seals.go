@@ -18,7 +18,7 @@ var sealsMethod = link.Method{Name: "seals", MaxBytes: 64 * sealsAtOnce}
 // sealsAtOnce take a third of a megabyte, and a fifth of a second to sign and check.
 const sealsAtOnce = 1024
 
-func (x *Exchange) serveSeals(_ context.Context, _ member.Member, roots []chunk.Hash) (seals []seal.Seal, _ error) {
+func (x *server) serveSeals(_ context.Context, _ member.Member, roots []chunk.Hash) (seals []seal.Seal, _ error) {
 	for _, root := range roots {
 		if s := x.Seals.Of(root); !s.IsZero() {
 			seals = append(seals, s)

@@ -27,7 +27,7 @@ func answerLate(x *Exchange) {
 		case 1:
 			select {
 			case <-again:
-				return x.serveWalk(ctx, s)
+				return x.server.serveWalk(ctx, s)
 			case <-ctx.Done():
 			}
 		case 2:
@@ -127,7 +127,7 @@ func TestANodeThatASlowRequestAndItsSuccessorBothBringIsPassedOnOnce(t *testing.
 		case <-turn:
 		case <-request.Done():
 		}
-		return holder.serveWalk(request, s)
+		return holder.server.serveWalk(request, s)
 	})
 	_ = asker.Fetch(ctx, fetch.Want{From: history.Tree(top), Select: documents}, func(c chunk.Chunk) {
 		if c.Hash == top && came.Add(1) == 1 {

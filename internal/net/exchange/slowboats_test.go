@@ -29,11 +29,11 @@ func besideASlowBoat(t *testing.T) (asker *Exchange, run history.Info, only prol
 	asker.library, host.library, boat.library = noRuns{}, noRuns{}, oneRun{roots{{Hash: chunk.Hash{1}}}, run}
 	change := prolly.Change{Key: []byte("d1"), Value: []byte("aboard")}
 	only = must(prolly.BuildSegment(patient, boat.Store, boat.Store, prolly.Span{Lo: []byte("d"), Hi: []byte("e")}, nil, prolly.Changes([]prolly.Change{change})))
-	answerSlowly(boat, locateMethod, boat.serveLocate)
-	answerSlowly(boat, runsMethod, boat.serveRuns)
-	answerSlowly(boat, seekMethod, boat.serveSeek)
+	answerSlowly(boat, locateMethod, boat.server.serveLocate)
+	answerSlowly(boat, runsMethod, boat.server.serveRuns)
+	answerSlowly(boat, seekMethod, boat.server.serveSeek)
 	boat.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
-		return errors.Join(op.Sleep(ctx, 3*time.Second), boat.serveWalk(ctx, s))
+		return errors.Join(op.Sleep(ctx, 3*time.Second), boat.server.serveWalk(ctx, s))
 	})
 	go boat.Node.Attend(t.Context(), host.Self.ID())
 	eventually(t, "the boat attended", func() bool { return len(host.Node.Attending()) == 1 })
@@ -118,7 +118,7 @@ func TestABestEffortReadOutlastsAStationThatOnlyRanOutOfTime(t *testing.T) {
 		if !walked.Swap(true) {
 			return late
 		}
-		return station.serveWalk(ctx, s)
+		return station.server.serveWalk(ctx, s)
 	})
 	link.HandleCall(station.Node, estimateMethod, func(ctx context.Context, from member.Member, req estimateRequest) ([]fetch.Extent, error) {
 		if !counted.Swap(true) {

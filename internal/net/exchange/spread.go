@@ -50,7 +50,7 @@ type referral struct {
 	Steps uint8      `cbor:"2,keyasint,omitempty"` // from the packer to that station
 }
 
-func (x *Exchange) serveParcel(ctx context.Context, s *link.Stream) error {
+func (x *server) serveParcel(ctx context.Context, s *link.Stream) error {
 	var req parcelRequest
 	if err := s.Recv(&req); err != nil {
 		return err
@@ -87,7 +87,7 @@ func (x *Exchange) serveParcel(ctx context.Context, s *link.Stream) error {
 }
 
 // refer picks the relay for a station that asked after the given members.
-func (x *Exchange) refer(ahead []member.ID) (r referral) {
+func (x *server) refer(ahead []member.ID) (r referral) {
 	roster := x.Rosters.Roster()
 	ahead = slices.DeleteFunc(slices.Clone(ahead), func(id member.ID) bool {
 		_, station := roster.Station(id)
@@ -120,10 +120,23 @@ func (x *Exchange) packersOf(l label) []member.ID {
 	})
 }
 
+// mayLeave reports whether a parcel is to leave its first packer's queue, if it has to wait there. Hints seldom name the builder
+// on the partner's side, which has a new segment too. So half of those that wait go and look for it among the custodians.
+func (x *Exchange) mayLeave(req parcelRequest, packers []member.ID) bool {
+	return !req.Small && len(packers) > 1 && req.Label.key()[1]%2 == 1 && len(x.Rosters.Roster().Stations()) > member.SmallFleet &&
+		slices.Contains(x.Builders.Of(req.Label.Segment.Anchor), packers[0])
+}
+
+var errQueued = op.Unreachable("it has other parcels to pack first")
+
 // fetchParcel fills p from other stations. Once it has a piece from one, no other can go on from there.
 func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, p *parcel) error {
 	err := op.Unreachable("no custodian is in reach")
-	begun := false
+	begun, packers := false, x.packersOf(req.Label)
+	leaves := x.mayLeave(req, packers)
+	if leaves {
+		packers = append(packers, packers[0])
+	}
 	ask := func(id member.ID, req parcelRequest, steps uint8) (r referral) {
 		stall := parcelStall + time.Duration(min(steps, maxSteps))*stallPerStep
 		r, err = x.askParcel(ctx, id, req, stall, p.heartbeat, func(in *watch) error {
@@ -132,6 +145,8 @@ func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, p *parcel
 				switch {
 				case err != nil:
 					return err
+				case piece[0] == pieceHeartbeat && leaves && !begun && !req.Referred:
+					return errQueued
 				case piece[0] == pieceHeartbeat:
 					in.heardHeartbeat()
 					p.heartbeat()
@@ -152,8 +167,9 @@ func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, p *parcel
 		return r
 	}
 	over := func() bool { return err == nil || begun || errors.Is(err, errTooLarge) || ctx.Err() != nil }
-	for i, id := range x.packersOf(req.Label) {
+	for i, id := range packers {
 		if i > 0 {
+			leaves = false
 			p.heartbeat()
 		}
 		if r := ask(id, req, 0); r.To != nil {

@@ -66,7 +66,7 @@ func busyHolders(t *testing.T, walks int) (sh *shore, asker *Exchange, others ma
 	asker, others = sh.strangers()[0], map[*Exchange][]*turn{}
 	for _, x := range sh.stations {
 		if x != asker {
-			others[x] = x.callTurns.fill(walks)
+			others[x] = x.server.callTurns.fill(walks)
 		}
 	}
 	return sh, asker, others
@@ -78,7 +78,7 @@ func TestBulkWalk_waitsAndIsWithdrawn(t *testing.T) {
 		return func() bool {
 			n := 0
 			for x := range others {
-				n += min(x.callTurns.waiters(), 1)
+				n += min(x.server.callTurns.waiters(), 1)
 			}
 			return n == want
 		}
@@ -87,7 +87,7 @@ func TestBulkWalk_waitsAndIsWithdrawn(t *testing.T) {
 	go func() { done <- asker.reader().Ensure(patient, fetch.Want{From: sh.segments}) }()
 	eventually(t, "it waited at every holder", waiting(len(others)))
 	for x, walks := range others {
-		x.callTurns.leave(walks[0])
+		x.server.callTurns.leave(walks[0])
 		break
 	}
 	if err := <-done; err != nil {
@@ -98,7 +98,7 @@ func TestBulkWalk_waitsAndIsWithdrawn(t *testing.T) {
 
 func TestBulkWalk_refusedIsOnlyLate(t *testing.T) {
 	sh, asker, _ := busyHolders(t, walkPlaces+mostWaitingWalks)
-	if _, err := sh.packer().callTurns.take(context.Background(), asker.Self.ID()); !errors.Is(err, errSwamped) {
+	if _, err := sh.packer().server.callTurns.take(context.Background(), asker.Self.ID()); !errors.Is(err, errSwamped) {
 		t.Errorf("one walk too many got: %v", err)
 	}
 	if err := asker.Glancing().Ensure(patient, fetch.Want{From: sh.segments}); !errors.Is(err, ErrLate) {

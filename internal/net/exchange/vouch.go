@@ -149,7 +149,7 @@ func (x *Exchange) askVouchers(ctx context.Context, claims []runClaim, tally *ru
 	wg.Wait()
 }
 
-func (x *Exchange) serveVouch(ctx context.Context, _ member.Member, req vouchRequest) ([]runWord, error) {
+func (x *server) serveVouch(ctx context.Context, _ member.Member, req vouchRequest) ([]runWord, error) {
 	if len(req.Claims) > vouchedAtOnce {
 		return nil, op.BadInput("a station vouches for %d runs at once; ask for fewer", vouchedAtOnce)
 	}

@@ -362,7 +362,7 @@ func wrongChunk(want chunk.Hash) error {
 	return fmt.Errorf("it sent something else in place of chunk %s", want.Short())
 }
 
-func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
+func (x *server) serveWalk(ctx context.Context, s *link.Stream) error {
 	var req walkRequest
 	if err := s.Recv(&req); err != nil {
 		return err
@@ -371,7 +371,7 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 }
 
 // serveBulkWalk has stations' walks take turns. Upkeep has its own, as it gives way to calls while it holds a place.
-func (x *Exchange) serveBulkWalk(ctx context.Context, s *link.Stream) error {
+func (x *server) serveBulkWalk(ctx context.Context, s *link.Stream) error {
 	var req walkRequest
 	if err := s.Recv(&req); err != nil {
 		return err
@@ -390,7 +390,7 @@ func (x *Exchange) serveBulkWalk(ctx context.Context, s *link.Stream) error {
 	return x.answerWalk(ctx, s, req)
 }
 
-func (x *Exchange) answerWalk(ctx context.Context, s *link.Stream, req walkRequest) error {
+func (x *server) answerWalk(ctx context.Context, s *link.Stream, req walkRequest) error {
 	if !req.Upkeep {
 		x.awaitedWalks.Add(1)
 		defer x.awaitedWalks.Add(-1)
@@ -428,7 +428,7 @@ func (x *Exchange) answerWalk(ctx context.Context, s *link.Stream, req walkReque
 func (x *Exchange) ServesAwaitedWalk() bool { return x.awaitedWalks.Load() > 0 }
 
 // servePiece sends through out, unless that is nil. lacks says why chunks that were to be gathered are marked as lacking.
-func (x *Exchange) servePiece(ctx context.Context, s *link.Stream, out *batchSender, req walkRequest) (lacks, err error) {
+func (x *server) servePiece(ctx context.Context, s *link.Stream, out *batchSender, req walkRequest) (lacks, err error) {
 	w, err := req.want()
 	if err != nil {
 		return nil, err
@@ -466,7 +466,7 @@ func (x *Exchange) servePiece(ctx context.Context, s *link.Stream, out *batchSen
 const longestHeldBack = custodianStall / 6
 
 // sendStored sends what this peer holds of w, as self-contained frames.
-func (x *Exchange) sendStored(ctx context.Context, s *link.Stream, w fetch.Want) error {
+func (x *server) sendStored(ctx context.Context, s *link.Stream, w fetch.Want) error {
 	out, send := bundleSender{to: s}, func(body []byte) error { return sendFrame(s, body) }
 	if x.bundles(s) {
 		send = out.send
@@ -508,7 +508,7 @@ func lacking(err error) error {
 }
 
 // sendHeld walks w through send, which sends a chunk or the mark that it is lacking.
-func (x *Exchange) sendHeld(ctx context.Context, w fetch.Want, send func(chunk.Hash) (chunk.Chunk, bool, error)) error {
+func (x *server) sendHeld(ctx context.Context, w fetch.Want, send func(chunk.Hash) (chunk.Chunk, bool, error)) error {
 	sel, err := w.Select.Selector()
 	if err != nil {
 		return err

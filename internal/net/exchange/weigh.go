@@ -92,7 +92,7 @@ func (x *Exchange) weighAt(ctx context.Context, id member.ID, share []prolly.Sub
 	return w.Held, slices.DeleteFunc(share, func(segment prolly.Subtree) bool { return !isLacked[segment.Hash] })
 }
 
-func (x *Exchange) serveWeigh(ctx context.Context, _ member.Member, req walkRequest) (w weighing, err error) {
+func (x *server) serveWeigh(ctx context.Context, _ member.Member, req walkRequest) (w weighing, err error) {
 	sel, err := req.Select.Selector()
 	if err != nil {
 		return w, err

@@ -38,7 +38,7 @@ func (x *Exchange) WeighRecipes(ctx context.Context, order recipe.Order) (bytes 
 	return bytes * int64(all) / int64(max(len(sample), 1)), err
 }
 
-func (x *Exchange) serveWeighRecipes(ctx context.Context, _ member.Member, order recipe.Order) (int64, error) {
+func (x *server) serveWeighRecipes(ctx context.Context, _ member.Member, order recipe.Order) (int64, error) {
 	if err := checkOrder(order); err != nil {
 		return 0, err
 	} else if !x.isStation() || len(order.Segments) > mostRehearsed {
@@ -56,7 +56,7 @@ func (x *Exchange) serveWeighRecipes(ctx context.Context, _ member.Member, order
 }
 
 // rehearse returns the bytes in which an order's recipes would reach a boat, and the order of those that can't be had.
-func (x *Exchange) rehearse(ctx context.Context, order recipe.Order) (bytes int64, left recipe.Order) {
+func (x *server) rehearse(ctx context.Context, order recipe.Order) (bytes int64, left recipe.Order) {
 	var encoder nodebatch.Encoder
 	var batch [][]byte
 	size := 0
@@ -65,7 +65,7 @@ func (x *Exchange) rehearse(ctx context.Context, order recipe.Order) (bytes int6
 			bytes, batch, size = bytes+int64(len(encoder.Encode(batch))), nil, 0
 		}
 	}
-	r := &relay{x: x, order: order, done: make([]bool, len(order.Segments))}
+	r := &relay{x: x.Exchange, order: order, done: make([]bool, len(order.Segments))}
 	r.send = func(page numberedPage) {
 		for _, piece := range page.pieces() {
 			if batch, size = append(batch, piece), size+len(piece); size >= maxBatchBytes {

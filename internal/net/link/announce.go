@@ -21,7 +21,7 @@ import (
 // Announce tells the local networks by mDNS that this node serves at an address. It returns at once, and goes on answering
 // until ctx ends or the node closes, on whatever networks come up. Its error says that it answers on none for now.
 func (n *Node) Announce(ctx context.Context, at *net.TCPAddr) error {
-	a := announcer{n, at, map[string]*net.UDPConn{}}
+	a := announcer{beacon{n.self}, at, map[string]*net.UDPConn{}}
 	err := a.moveTo(localNetworks())
 	started := n.spawn(func() {
 		defer a.moveTo(nil)
@@ -45,7 +45,7 @@ func (n *Node) Announce(ctx context.Context, at *net.TCPAddr) error {
 
 // An announcer has a socket for each network that it answers on.
 type announcer struct {
-	node    *Node
+	beacon
 	at      *net.TCPAddr
 	servers map[string]*net.UDPConn // by interface and address
 }
@@ -59,7 +59,7 @@ func (a *announcer) moveTo(lans []lan) error {
 		if server := left[key]; server != nil {
 			a.servers[key] = server
 			delete(left, key)
-		} else if server, err := a.node.announceOn(l, a.at); err == nil {
+		} else if server, err := a.announceOn(l, a.at); err == nil {
 			a.servers[key] = server
 		} else {
 			failure = err
@@ -74,17 +74,17 @@ func (a *announcer) moveTo(lans []lan) error {
 	return nil
 }
 
-func (n *Node) announceOn(l lan, at *net.TCPAddr) (*net.UDPConn, error) {
+func (b beacon) announceOn(l lan, at *net.TCPAddr) (*net.UDPConn, error) {
 	socket, err := net.ListenMulticastUDP("udp4", &l.Interface, lanGroup)
 	if err == nil {
-		go n.answerQueries(socket, at)
+		go b.answerQueries(socket, at)
 	}
 	return socket, err
 }
 
 // answerQueries ends when its socket is closed. A query's source may be forged, so only one answer a second may be larger
 // than its query. That is enough for other programs that browse the network. Members pad their queries.
-func (n *Node) answerQueries(socket *net.UDPConn, at *net.TCPAddr) {
+func (b beacon) answerQueries(socket *net.UDPConn, at *net.TCPAddr) {
 	var lastLarger time.Time
 	var source *ipv4.ControlMessage
 	if own := onlyAddress(at); own != nil {
@@ -97,7 +97,7 @@ func (n *Node) answerQueries(socket *net.UDPConn, at *net.TCPAddr) {
 		} else if err != nil {
 			continue
 		}
-		answer := n.answerTo(packet[:size], from, at)
+		answer := b.answerTo(packet[:size], from, at)
 		if len(answer) > size {
 			if time.Since(lastLarger) < time.Second || !isOnLink(from.IP) {
 				continue
@@ -127,12 +127,12 @@ func isOnLink(ip net.IP) bool {
 }
 
 // answerTo returns the answer to a packet's first question about this node, or nil.
-func (n *Node) answerTo(packet []byte, from *net.UDPAddr, at *net.TCPAddr) []byte {
+func (b beacon) answerTo(packet []byte, from *net.UDPAddr, at *net.TCPAddr) []byte {
 	var query dns.Msg
 	if query.Unpack(packet) != nil || query.Response {
 		return nil
 	}
-	name := n.self.ID().String()
+	name := b.self.ID().String()
 	i := slices.IndexFunc(query.Question, func(q dns.Question) bool {
 		return strings.HasPrefix(q.Name, lanService) || strings.HasPrefix(q.Name, name)
 	})
@@ -149,7 +149,7 @@ func (n *Node) answerTo(packet []byte, from *net.UDPAddr, at *net.TCPAddr) []byt
 	if own == nil {
 		own = route.LocalAddr().(*net.UDPAddr).IP
 	}
-	service, err := mdns.NewMDNSService(name, lanService, "", name+".local.", port, []net.IP{own}, n.announcement(lanAddr(own, port)))
+	service, err := mdns.NewMDNSService(name, lanService, "", name+".local.", port, []net.IP{own}, b.announcement(lanAddr(own, port)))
 	if err != nil {
 		return nil
 	}
@@ -167,20 +167,20 @@ func announced(addr string) []byte { return []byte("announce\x00" + addr) }
 
 // announcement returns the TXT strings by which this member says that it is at addr: its atlas, and its credential and
 // signature. Those take two strings, as one may have 255 bytes.
-func (n *Node) announcement(addr string) []string {
-	proof := base64.RawStdEncoding.EncodeToString(slices.Concat(n.self.Credential(), n.self.Sign(announced(addr))))
-	return []string{n.lanAtlas(), "a=" + proof[:len(proof)/2], "b=" + proof[len(proof)/2:]}
+func (b beacon) announcement(addr string) []string {
+	proof := base64.RawStdEncoding.EncodeToString(slices.Concat(b.self.Credential(), b.self.Sign(announced(addr))))
+	return []string{b.lanAtlas(), "a=" + proof[:len(proof)/2], "b=" + proof[len(proof)/2:]}
 }
 
 // signerOf returns the member that has signed an announcement of addr.
-func (n *Node) signerOf(text []string, addr string) (m member.Member, ok bool) {
-	if len(text) < 3 || text[0] != n.lanAtlas() {
+func (b beacon) signerOf(text []string, addr string) (m member.Member, ok bool) {
+	if len(text) < 3 || text[0] != b.lanAtlas() {
 		return m, false
 	}
 	proof, err := base64.RawStdEncoding.DecodeString(strings.TrimPrefix(text[1], "a=") + strings.TrimPrefix(text[2], "b="))
 	if err != nil || len(proof) < member.CredentialSize {
 		return m, false
 	}
-	m, err = member.Verify(n.self.Atlas(), proof[:member.CredentialSize])
+	m, err = member.Verify(b.self.Atlas(), proof[:member.CredentialSize])
 	return m, err == nil && m.ID.Verify(announced(addr), proof[member.CredentialSize:])
 }

@@ -3,7 +3,9 @@ package link
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 
 	"tidewater/internal/net/member"
 )
@@ -22,7 +24,7 @@ type deliveryMark struct{ written, arrived, received int64 }
 // Where the system doesn't say what has arrived, nothing is ever late.
 func (n *Node) LookAtDelivery() Delivery {
 	d := Delivery{Late: map[member.ID]int64{}}
-	for _, c := range n.connsWhere(hasMoved) {
+	for _, c := range n.moving.list() {
 		l := c.line
 		was, now := l.looked, deliveryMark{written: l.sent.Load(), received: l.received.Load()}
 		if now.arrived = now.written; was.arrived < now.written {
@@ -38,10 +40,51 @@ func (n *Node) LookAtDelivery() Delivery {
 	return d
 }
 
-// hasMoved reports whether there is anything new to say of a socket. Most of a large fleet's are idle.
-func hasMoved(c *conn) bool {
-	l := c.line
-	return l.tcp != nil && (l.looked.arrived < l.sent.Load() || l.looked.received < l.received.Load())
+// movingConns are those on a socket of which there may be something new to say. Most of a large fleet's are idle, and cost a look nothing.
+type movingConns struct {
+	mu  sync.Mutex
+	set map[*conn]bool
+}
+
+func (m *movingConns) add(c *conn) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.set == nil {
+		m.set = map[*conn]bool{}
+	}
+	if c.line.tcp != nil && c.ctx.Err() == nil {
+		m.set[c] = true
+	}
+}
+
+// remove is for a connection that has ended.
+func (m *movingConns) remove(c *conn) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.set, c)
+}
+
+// list returns those that have moved since the last look, or have bytes on their way. The others rest until they next move.
+func (m *movingConns) list() []*conn {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for c := range m.set {
+		l := c.line
+		l.resting.Store(c) // first, or bytes that come meanwhile would be missed
+		if l.looked.arrived < l.sent.Load() || l.looked.received < l.received.Load() {
+			l.resting.Store(nil)
+		} else {
+			delete(m.set, c)
+		}
+	}
+	return slices.Collect(maps.Keys(m.set))
+}
+
+// moved is called once some bytes have been counted.
+func (l *meteredConn) moved() {
+	if c := l.resting.Load(); c != nil && l.resting.CompareAndSwap(c, nil) {
+		c.node.moving.add(c)
+	}
 }
 
 // LookAtLoss returns how many bytes have been sent to a member since the last such call, and how many of those were sent again.

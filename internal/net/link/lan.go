@@ -33,8 +33,11 @@ const (
 
 var lanGroup = &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353}
 
+// A beacon is a member's end of mDNS: it asks who is there, and answers for itself.
+type beacon struct{ self *member.Identity }
+
 // lanAtlas is the TXT record by which the members of an atlas know each other.
-func (n *Node) lanAtlas() string { return "atlas=" + n.self.Atlas().String() }
+func (b beacon) lanAtlas() string { return "atlas=" + b.self.Atlas().String() }
 
 // A lan is an interface and one of its IPv4 addresses. Each is addressed by name, as a
 // network at sea may have no default route.
@@ -79,7 +82,7 @@ func (n *Node) neighbours(ctx context.Context, lans []lan, group *net.UDPAddr) [
 	answers := make(chan []Target, len(lans))
 	for _, l := range lans {
 		go func() {
-			claims, err := n.ask(l, group)
+			claims, err := beacon{n.self}.ask(l, group)
 			if err != nil {
 				n.log.Debug("could not look for neighbours", "interface", l.Name, "error", err)
 			}
@@ -138,7 +141,7 @@ func (n *Node) answering(ctx context.Context, claims []Target) []Target {
 
 // ask makes a one-shot query (RFC 6762, section 5.1), repeated in case it is
 // lost. The mdns package's own client fails where there is no default route.
-func (n *Node) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
+func (b beacon) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
 	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: l.IP})
 	if err != nil {
 		return nil, err
@@ -162,7 +165,7 @@ func (n *Node) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
 			if err != nil {
 				break
 			}
-			if m, addr, ok := n.readAnswer(packet[:size], from.IP); ok {
+			if m, addr, ok := b.readAnswer(packet[:size], from.IP); ok {
 				found.add(m.Invite, Target{m.ID, addr})
 			}
 		}
@@ -184,7 +187,7 @@ func lanQuery(padTo int, answered ...Target) ([]byte, error) {
 }
 
 // readAnswer takes only an announcement that is signed for the packet's source, as that address has a route.
-func (n *Node) readAnswer(packet []byte, from net.IP) (m member.Member, addr string, ok bool) {
+func (b beacon) readAnswer(packet []byte, from net.IP) (m member.Member, addr string, ok bool) {
 	var answer dns.Msg
 	if answer.Unpack(packet) != nil {
 		return m, "", false
@@ -198,6 +201,6 @@ func (n *Node) readAnswer(packet []byte, from net.IP) (m member.Member, addr str
 			text = r.Txt
 		}
 	}
-	m, ok = n.signerOf(text, addr)
-	return m, addr, ok && addr != "" && m.ID != n.self.ID()
+	m, ok = b.signerOf(text, addr)
+	return m, addr, ok && addr != "" && m.ID != b.self.ID()
 }

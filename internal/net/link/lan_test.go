@@ -51,7 +51,7 @@ func TestAStrangersAnnouncementsHideNoNeighbour(t *testing.T) {
 	announce := func(from *net.UDPConn, to *net.UDPAddr, text []string, addr string) {
 		from.WriteToUDP(announcementOf(text, addr), to)
 	}
-	genuine, outsider := boat.announcement(want.Addr), newFleet(t).node(member.Boat).announcement(silent.Addr().String())
+	genuine, outsider := beacon{boat.self}.announcement(want.Addr), beacon{newFleet(t).node(member.Boat).self}.announcement(silent.Addr().String())
 	outsider[0] = genuine[0]
 	go func() {
 		for {
@@ -92,7 +92,7 @@ func TestAnnounce_AnswersASearchOnce(t *testing.T) {
 	for _, others := range []int{0, 20, 100} {
 		again := must(lanQuery(lanPadding, append([]Target{at(found)}, claimsOf(others)...)...))
 		answer := func(n *Node) int {
-			return len(n.answerTo(again, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}, &net.TCPAddr{Port: 7400}))
+			return len(beacon{n.self}.answerTo(again, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}, &net.TCPAddr{Port: 7400}))
 		}
 		if answer(found) > 0 || answer(missed) == 0 || answer(missed) > len(again) || len(again) > 1400 {
 			t.Errorf("a query of %d bytes gets %d from one that it lists, and %d from another", len(again), answer(found), answer(missed))
@@ -110,7 +110,7 @@ func TestAnnounce_NamesTheAddressThatIsListenedOn(t *testing.T) {
 	go boat.Serve(l)
 	socket := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer socket.Close()
-	go boat.answerQueries(socket, l.Addr().(*net.TCPAddr))
+	go beacon{boat.self}.answerQueries(socket, l.Addr().(*net.TCPAddr))
 	eventually(t, "the boat was found at its second address", func() bool {
 		found := asker.neighbours(t.Context(), findLANs(net.FlagLoopback), socket.LocalAddr().(*net.UDPAddr))
 		return len(found) == 1 && found[0] == Target{boat.self.ID(), l.Addr().String()}
@@ -129,7 +129,7 @@ func TestAnnounce_AmplifiesNoFlood(t *testing.T) {
 	asker, boat := f.node(member.Boat), f.node(member.Boat)
 	socket := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer socket.Close()
-	go boat.answerQueries(socket, &net.TCPAddr{Port: 7400})
+	go beacon{boat.self}.answerQueries(socket, &net.TCPAddr{Port: 7400})
 	victim := must(net.DialUDP("udp4", nil, socket.LocalAddr().(*net.UDPAddr)))
 	defer victim.Close()
 	short, padded, packet := must(lanQuery(0)), must(lanQuery(lanPadding)), make([]byte, lanPacket)
@@ -143,7 +143,7 @@ func TestAnnounce_AmplifiesNoFlood(t *testing.T) {
 		if packet[0] == short[0] {
 			larger, size = larger+1, must(victim.Read(packet))
 		}
-		if m, addr, ok := asker.readAnswer(packet[:size], net.IPv4(127, 0, 0, 1)); !ok || m.ID != boat.self.ID() || size > len(padded) {
+		if m, addr, ok := (beacon{asker.self}).readAnswer(packet[:size], net.IPv4(127, 0, 0, 1)); !ok || m.ID != boat.self.ID() || size > len(padded) {
 			t.Fatalf("a query of %d bytes gets %d, which name %s at %s", len(padded), size, m.ID, addr)
 		}
 	}
@@ -154,7 +154,7 @@ func TestAnnounce_AmplifiesNoFlood(t *testing.T) {
 
 func FuzzReadAnswer(f *testing.F) {
 	fleet, at := newFleet(f), "192.0.2.1:7400"
-	n, other := &Node{self: fleet.founder}, &Node{self: must(member.Redeem(must(fleet.founder.Invite(member.Boat))))}
+	n, other := beacon{fleet.founder}, beacon{must(member.Redeem(must(fleet.founder.Invite(member.Boat))))}
 	seed := announcementOf(other.announcement(at), at)
 	if m, addr, ok := n.readAnswer(seed, net.IPv4(192, 0, 2, 1)); !ok || m != other.self.Member() || addr != at {
 		f.Fatalf("read %v at %s", m, addr)

@@ -58,13 +58,13 @@ type handler struct {
 	run func(ctx context.Context, s *Stream) error
 
 	calls, failures, running, nanos atomic.Int64
-	ended                           atomic.Int64 // when the last request did, in Unix nanoseconds
+	family                          *family
 }
 
 // Handle serves a method, in place of any earlier handler. ctx ends when the
 // caller goes away or the node closes. The stream ends when h returns.
 func (n *Node) Handle(m Method, h func(ctx context.Context, s *Stream) error) {
-	n.handlers.Store(m.Name, &handler{Method: m.withDefaults(), run: h})
+	n.handlers.Store(m.Name, &handler{Method: m.withDefaults(), run: h, family: n.familyOf(m)})
 }
 
 // HandleCall serves a method of one request and one response.

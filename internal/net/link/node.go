@@ -70,6 +70,8 @@ type Node struct {
 	allowances   allowances
 	backlogs     backlogs
 	transit      transit
+	moving       movingConns
+	born         time.Time
 	farAnswer    atomic.Pointer[time.Time] // when a distant station's machine last took a connection
 	refused      atomic.Bool               // by the last station that answered
 	gate         atomic.Pointer[Gate]
@@ -78,6 +80,7 @@ type Node struct {
 	revocation   atomic.Pointer[[]byte] // of this member
 	onRevocation atomic.Pointer[func([]byte)]
 	handlers     sync.Map   // method name to *handler
+	families     sync.Map   // the first word of a method name → *family
 	callers      sync.Map   // member.ID → *requests
 	gateways     sync.Map   // member.ID → string
 	looping      sync.Mutex // held while connecting to itself
@@ -103,7 +106,7 @@ func New(id *member.Identity, rosters *member.RosterStore, log *slog.Logger) *No
 		log = slog.New(slog.DiscardHandler)
 	}
 	n := &Node{
-		self: id, rosters: rosters, log: log,
+		self: id, rosters: rosters, log: log, born: time.Now(),
 		version:    version.Current(),
 		codec:      newCodec(),
 		tuner:      tuner{log: log},

@@ -37,6 +37,7 @@ func (n *Node) register(c *conn) error {
 	var oldest *conn
 	if err == nil && c.ctx.Err() == nil {
 		n.conns[c.peer.ID] = append(n.conns[c.peer.ID], c)
+		n.moving.add(c)
 		if all := n.conns[c.peer.ID]; len(all) > maxConns {
 			oldest = stalest(all)
 		}
@@ -67,6 +68,7 @@ func (n *Node) finish(c *conn, cause error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	c.end(cause)
+	n.moving.remove(c)
 	id := c.peer.ID
 	if n.conns[id] = without(n.conns[id], c); len(n.conns[id]) == 0 {
 		delete(n.conns, id)

@@ -29,6 +29,7 @@ type meteredConn struct {
 	traffic
 	unsent   int // the limit that pace last set
 	looked   deliveryMark
+	resting  atomic.Pointer[conn]                // its own, while that is not among the movingConns
 	lossSeen struct{ sent, resent atomic.Int64 } // as of the last LookAtLoss
 	born     time.Time
 	heard    atomic.Int64 // when bytes last came, as a time.Duration since born
@@ -64,7 +65,7 @@ func (l *meteredConn) hear(n int) bool {
 		return false
 	}
 	l.received.Add(int64(n))
-	if l.total != nil {
+	if l.moved(); l.total != nil {
 		l.total.received.Add(int64(n))
 	}
 	if l.shakingHands && l.onHeard != nil {
@@ -91,7 +92,7 @@ func (l *meteredConn) write(p []byte) (int, error) {
 	l.spareAcks()
 	n, err := l.meter.pass(l.Conn, p)
 	l.sent.Add(int64(n))
-	if l.total != nil {
+	if l.moved(); l.total != nil {
 		l.total.sent.Add(int64(n))
 	}
 	if above := l.above.Load(); above != nil {

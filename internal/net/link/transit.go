@@ -50,6 +50,13 @@ func (t *transit) set(e *callee, bytes int) {
 	}
 }
 
+// InTransit returns the memory of the large messages of boats and readers that are half sent or half received.
+func (n *Node) InTransit() int {
+	n.transit.mu.Lock()
+	defer n.transit.mu.Unlock()
+	return n.transit.total
+}
+
 func (e *callee) inTransit(bytes int) {
 	if e.peer.Role != member.Station {
 		e.conn.node.transit.set(e, bytes)

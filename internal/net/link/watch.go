@@ -38,6 +38,7 @@ type watch struct {
 	bulk            int   // of those streams
 	timer           *time.Timer
 	ticking         bool
+	due             time.Time // the next tick, before it is put on the beat
 	asked           time.Time // an answer is owed since then,
 	mark            int64     // as long as the bytes received are still this many
 	pinged          bool      // since then
@@ -147,11 +148,23 @@ func (w *watch) start() {
 	}
 	w.ticking, w.silent, w.mute = true, 0, 0
 	w.received, w.sent = w.conn.line.received.Load(), w.conn.line.sent.Load()
-	if w.timer == nil {
+	if w.due = time.Now().Add(tick); w.timer == nil {
 		w.timer = time.AfterFunc(tick, w.wake)
 	} else {
 		w.timer.Reset(tick)
 	}
+}
+
+// untilTick returns the wait for the next tick. Two stations' streams stand for hours, so their ticks are on the beat.
+// Each makes up for how early the last was, but not for how late.
+func (w *watch) untilTick() time.Duration {
+	if w.timeout != shoreTimeout {
+		return tick
+	}
+	now := time.Now()
+	wait := tick + max(w.due.Sub(now), 0)
+	w.due = now.Add(wait)
+	return w.conn.node.OnBeat(wait)
 }
 
 func (w *watch) wake() {
@@ -181,7 +194,7 @@ func (w *watch) check() bool {
 	if due(max(pingTicks, int(pingLags*c.lag()/tick))) && (due(slackPingTicks) || w.slack() == 0) {
 		w.ping()
 	}
-	w.timer.Reset(tick)
+	w.timer.Reset(w.untilTick())
 	return true
 }
 
@@ -216,10 +229,11 @@ func (w *watch) count() {
 	w.silent, w.mute = w.silent+1, w.mute+1
 	if received != w.received {
 		w.silent = 0
-	} else if l != nil {
+	} else if l != nil && w.silent > 1 { // one such tick lies between any two pulses
 		// HTTP/2 may not be reading, because it is waiting to write.
-		if arrived := bytesArrived(l.tcp); arrived != w.arrived {
-			w.arrived, w.silent = arrived, 1
+		before := w.arrived
+		if w.arrived = bytesArrived(l.tcp); w.arrived != before && w.silent > 2 {
+			w.silent = 1
 		}
 	}
 	if sent != w.sent {

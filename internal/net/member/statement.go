@@ -25,6 +25,7 @@ const (
 	kindBar     kind = 5 // a revoked member's credential, which names its invite; unsigned, and so taken only from stations
 	kindCopies  kind = 6 // the setting for the number of copies, version; signed by the atlas key
 	kindWarrant kind = 7 // credential, version, the marks of the stations that it vouches for; signed by the station
+	kindFounded kind = 8 // the folder version with which the atlas was created; signed by the atlas key
 )
 
 const maxName = 255 // of an address or a site
@@ -46,7 +47,7 @@ type statement struct {
 	credential []byte // nil in those signed by the atlas key
 	member     Member // what the credential claims
 
-	version uint64 // of an entry, a warrant or a setting
+	version uint64 // of an entry, a warrant or a setting, or the founder's folder
 	copies  int    // the setting
 	marks   []Mark // of a warrant
 
@@ -93,6 +94,8 @@ func parseStatement(raw []byte) (*statement, error) {
 		if s.copies, s.version = int(r.Byte()), r.Uvarint(); !isCopiesSetting(s.copies) {
 			r.Fail()
 		}
+	case kindFounded:
+		s.version = uint64(r.Byte())
 	default:
 		r.Fail()
 	}

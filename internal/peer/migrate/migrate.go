@@ -19,10 +19,10 @@ import (
 	"tidewater/internal/db/head"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/stamp"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/stamp"
 )
 
 // Claim marks a folder of an earlier version with this build's, unless it is too old to be read. The caller has the

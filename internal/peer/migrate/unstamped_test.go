@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"tidewater/internal/db/stamp"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/stamp"
 )
 
 func TestMarkUnstamped(t *testing.T) {

@@ -279,7 +279,7 @@ func (r *Relay) Loop(ctx context.Context) {
 		if source, ok := r.source(); ok {
 			peers.NoteFailure(ctx, r.x, source, r.followOne(ctx, source))
 		}
-		if op.Sleep(ctx, peers.HeartbeatInterval/4) != nil {
+		if op.Sleep(ctx, r.x.Node.OnBeat(peers.HeartbeatInterval/4)) != nil {
 			return
 		}
 	}
@@ -293,7 +293,7 @@ func (r *Relay) followOne(loop context.Context, source member.ID) error {
 	defer cancel()
 	running.Go(func() {
 		defer cancel()
-		for right := source; right == source && op.Sleep(ctx, peers.HeartbeatInterval) == nil; {
+		for right := source; right == source && op.Sleep(ctx, r.x.Node.OnBeat(peers.HeartbeatInterval)) == nil; {
 			if id, ok := r.source(); ok {
 				right = id
 			} else {

@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"errors"
+	"time"
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -61,7 +62,9 @@ func (j *job) sort(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 	if err != nil {
 		return nil, err
 	}
-	j.free = append(j.free, lot.Rows.Close)
+	if j.free = append(j.free, lot.Rows.Close); order.Large {
+		j.log.Info("sorted runs after the cut", "epoch", order.Epoch, "rows", lot.Rows.Rows(), "lead", order.Lead, "took", time.Since(j.began).Round(time.Millisecond))
+	}
 	withdraw, err := j.HoldLot(ctx, order.Runs, lot)
 	if err != nil {
 		return nil, err

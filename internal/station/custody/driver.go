@@ -101,7 +101,7 @@ func (d *driver) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		heads, roster := d.host.HeadsChanged(), d.x.Rosters.Changed()
 		s := share.Situation{Slack: d.x.Slack(), Large: d.inLargeFleet(), Serving: d.repair == nil && d.host.ServingCalls()}
-		if ask(d, (*share.Machine).Copying) {
+		if !d.x.Health.NoneLost() && ask(d, (*share.Machine).Copying) {
 			s.Lost = slices.DeleteFunc(peers.Others(d.x), func(id member.ID) bool { return !d.isLost(id) })
 		}
 		d.mu.Lock()
@@ -124,7 +124,7 @@ func (d *driver) run(ctx context.Context) {
 		case <-d.woken:
 		case <-heads:
 		case <-roster:
-		case <-time.After(tick):
+		case <-time.After(d.x.Node.OnBeat(tick)):
 		case <-ctx.Done():
 		}
 	}

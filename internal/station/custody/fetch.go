@@ -207,7 +207,15 @@ func (j *job) survey(ctx context.Context) {
 			sh.Lost += lost[seg.Hash]
 		}
 	}
+	// To be denied takes time too, and there may be thousands of roots. If nobody has kept the repair waiting, that was work.
+	late := func(sh share.Share) bool { return errors.Is(sh.Err, exchange.ErrLate) }
+	if !slices.ContainsFunc(j.Shares, late) && !ask(j.driver, (*share.Machine).Hopeless) {
+		op.Reached(ctx, surveyed(j.Shares[0].Root.Hash), 1)
+	}
 }
+
+// surveyed names, on the caller's clock, the survey that began with a root.
+type surveyed chunk.Hash
 
 func (j *job) search(ctx context.Context) {
 	j.getEach(true, func(sh *share.Share, segments []prolly.Subtree) error {

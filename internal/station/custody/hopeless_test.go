@@ -38,6 +38,7 @@ type headsHost struct {
 
 func (h headsHost) Heads() []history.Root { return h.heads }
 func (headsHost) ServingCalls() bool      { return false }
+func (headsHost) CaughtUp() bool          { return false }
 
 // withLostHead returns an only station that has neither the trees of its head nor those of its checkpoint.
 func withLostHead(t *testing.T) (_ *Custodian, head history.Root) {
@@ -92,5 +93,32 @@ func TestAReplayThatBringsNothingHasFailed(t *testing.T) {
 	lacking := share.Share{Root: head, Segments: []prolly.Subtree{{Hash: chunk.Hash{4}, Anchor: []byte{1}}}, Lost: 1}
 	if err := (&job{driver: cu.driver, findings: new(findings)}).replayFromRecent(t.Context(), lacking); err != errMadeNothing {
 		t.Errorf("it ends with %v", err)
+	}
+}
+
+func TestTheFirstReplayOfARepairLeavesTimeToRebuild(t *testing.T) {
+	cu, head := withLostHead(t)
+	deadline := new(time.Time)
+	cu.host = headsHost{deadlineOfReplay{at: deadline}, []history.Root{head}}
+	j := &job{driver: &driver{Custodian: cu, repair: &attempts{timeout: 2 * time.Hour}}, findings: new(findings)}
+	if err := j.replayFromRecent(t.Context(), share.Share{Root: head, Lost: 1}); err != nil || deadline.IsZero() || time.Until(*deadline) > time.Hour {
+		t.Errorf("the replay had until %v: %v", *deadline, err)
+	}
+}
+
+// Each fetch that is denied puts a round trip on the clock, and a repair has one for every few roots before it makes the first.
+func TestToFindWhatARootHasLostIsProgress(t *testing.T) {
+	cu, head := withLostHead(t)
+	ctx, d := op.Begin(op.WithTimeout(t.Context(), time.Hour)), cu.newDriver(share.Config{Once: true})
+	for _, c := range []struct {
+		name string
+		err  error
+		lost time.Duration
+	}{{"a holder has not answered", exchange.ErrLate, time.Minute}, {"all have", op.ErrUnreachable, 0}, {"all have again", op.ErrUnreachable, time.Minute}} {
+		lacking := share.Share{Root: head, Segments: []prolly.Subtree{{Hash: chunk.Hash{4}, Anchor: []byte{1}}}, Err: c.err}
+		(&job{driver: d, Task: share.Task{Shares: []share.Share{lacking}}}).survey(op.Charge(ctx, time.Minute))
+		if lost := op.Read(ctx).Lost; lost != c.lost {
+			t.Errorf("%s: the clock shows %v", c.name, lost)
+		}
 	}
 }

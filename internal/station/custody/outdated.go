@@ -122,7 +122,7 @@ func (o *outdated) toAskAfter(interval time.Duration) []chunk.Hash {
 // Unless all is set, it sees only to those whose time has come.
 func (st *stocktaker) giveUpOutdated(ctx context.Context, all bool) {
 	o := &st.inventory.outdated
-	if o.isEmpty() || !st.host.CaughtUp() || slices.ContainsFunc(peers.Others(st.x), st.x.Health.Down) {
+	if o.isEmpty() || !st.host.CaughtUp() || !st.x.Health.NoneLost() && slices.ContainsFunc(peers.Others(st.x), st.x.Health.Down) {
 		return
 	}
 	ctx = op.Within(ctx, peers.FetchTimeout(st.x))

@@ -208,7 +208,7 @@ func (rg *registry) Compare(id member.ID, theirs Records) bool {
 // It also tells those of its roots that were down when the others were told.
 func (st *stocktaker) RecordsLoop(ctx context.Context) {
 	var seenTo Records
-	for pause := peers.HeartbeatInterval / 2; op.Sleep(ctx, pause) == nil; {
+	for pause := peers.HeartbeatInterval / 2; op.Sleep(ctx, st.x.Node.OnBeat(pause)) == nil; {
 		if now := st.registry.Records(); now != seenTo {
 			if _, err := st.registry.keepSharedAliases(ctx); err == nil {
 				seenTo = now

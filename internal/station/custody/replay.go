@@ -77,7 +77,13 @@ func (j *job) replayFromRecent(ctx context.Context, sh share.Share) error {
 	case j.hasLostPartOf(ctx, base):
 		return errNoBase
 	}
-	err := j.replayInTime(ctx, base, sh.Root)
+	replaying := ctx
+	if a := j.repair; a != nil && a.timeout > 0 { // the request stands during the search that follows
+		var cancel context.CancelFunc
+		replaying, cancel = context.WithTimeout(ctx, a.spare(ctx, a.timeout))
+		defer cancel()
+	}
+	err := j.replayInTime(replaying, base, sh.Root)
 	if err == nil && (sh.TopLost && j.TopLost(ctx, base, sh.Root) || !sh.TopLost && len(j.Locate(ctx, sh.Segments)) >= sh.Lost) {
 		return errMadeNothing
 	}
@@ -170,8 +176,13 @@ func (d *driver) leavingTimeToRebuild(ctx context.Context) context.Context {
 	if d.repair == nil || d.repair.timeout == 0 {
 		return ctx
 	}
-	command, limit := op.WithTimeout(ctx, d.repair.timeout), peers.FetchTimeout(d.x)
-	return op.WithTimeout(ctx, max(op.Spare(command, limit), op.Share(command, limit)))
+	return op.WithTimeout(ctx, d.repair.spare(ctx, peers.FetchTimeout(d.x)))
+}
+
+// spare returns how much of limit a step may wait that a rebuild will follow if it fails.
+func (a *attempts) spare(ctx context.Context, limit time.Duration) time.Duration {
+	command := op.WithTimeout(ctx, a.timeout)
+	return max(op.Spare(command, limit), op.Share(command, limit))
 }
 
 // remade names, on the caller's clock, a root that has been replayed or rebuilt.

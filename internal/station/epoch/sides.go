@@ -161,6 +161,11 @@ func (a Account) Stations(stage ...Stage) (ids []member.ID) {
 	return slices.Compact(ids)
 }
 
+// SameAs reports whether two sides were given the same rows, and made the same of them.
+func (a Account) SameAs(other Account) bool {
+	return a.Root == other.Root && a.Took == other.Took && len(a.Against(other))+len(other.Against(a)) == 0
+}
+
 // Against returns the stations that can have caused the first difference from another account, likeliest first.
 // If there is none, then it lies with a lead.
 func (a Account) Against(other Account) []member.ID {

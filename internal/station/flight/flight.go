@@ -36,6 +36,8 @@ type flight struct {
 	framesMu sync.Mutex
 	frames   []written // for its log and top tree
 	began    time.Time
+	planned  time.Time
+	sorted   time.Time // the runs
 	divided  time.Time // the indexes
 	replays  []any     // what to log if it is a replay, once the sequencer goes ahead with its plan
 }
@@ -132,7 +134,7 @@ func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
 	if a.Tip != nil {
 		planned.Holds = f.ancestry.Summaries.Of(a.Tip.Hash).Holds
 	}
-	planned.Flight, planned.Err = a.Flight, textOf(err)
+	planned.Flight, planned.Err, f.planned = a.Flight, textOf(err), time.Now()
 	return planned
 }
 
@@ -359,7 +361,7 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	defer f.scheduler.Hurry()()
 	if a.Stage == epoch.Indexes {
 		f.divided = time.Now()
-	} else if f.replays != nil {
+	} else if f.sorted = time.Now(); f.replays != nil {
 		f.metrics.replays.Inc()
 		f.log.Warn("replaying commits, as no station in reach has some segments", f.replays...)
 	}
@@ -515,8 +517,9 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	if a.Built.Len() >= manyTasks {
 		f.tops.turn()
 	}
+	planning, sorting := f.planned.Sub(f.began).Round(time.Millisecond), f.sorted.Sub(f.planned).Round(time.Millisecond)
 	if f.partners {
-		f.log.Info("made the root as partner", "root", e.Root.Hash.Short(), "took", time.Since(f.began).Round(time.Millisecond))
+		f.log.Info("made the root as partner", "root", e.Root.Hash.Short(), "took", time.Since(f.began).Round(time.Millisecond), "planning", planning, "sorting", sorting)
 		return e
 	}
 	var edits uint64
@@ -526,6 +529,6 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	documents, indexes := f.divided.Sub(f.began), time.Since(f.divided)
 	f.metrics.round(edits, documents, indexes)
 	f.log.Info("settled", "root", e.Root.Hash.Short(), "runs", len(a.Check.Plan.Parts), "edits", edits, "segments", a.Check.Documents.Len()+a.Check.Indexes.Len(),
-		"documents", documents.Round(time.Millisecond), "indexes", indexes.Round(time.Millisecond))
+		"documents", documents.Round(time.Millisecond), "indexes", indexes.Round(time.Millisecond), "planning", planning, "sorting", sorting)
 	return e
 }

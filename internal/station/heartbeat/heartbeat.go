@@ -194,7 +194,7 @@ func (m *Monitor) Loop(ctx context.Context) {
 				})
 			}
 		}
-		if op.Sleep(ctx, peers.HeartbeatInterval/10) != nil || !task.Await(ctx, peers.HeartbeatInterval, rosterChanged, nil) {
+		if op.Sleep(ctx, m.x.Node.OnBeat(peers.HeartbeatInterval/10)) != nil || !task.Await(ctx, m.x.Node.OnBeat(peers.HeartbeatInterval), rosterChanged, nil) {
 			return
 		}
 	}

@@ -43,7 +43,7 @@ const (
 	// toldEach makes the tree three deep at 250 stations.
 	toldEach = 8
 	// pullDelay is how often a station looks whether it is behind. It leaves time for entries that are on their way.
-	pullDelay = 250 * time.Millisecond
+	pullDelay = 3 * link.Beat
 	// callTimeout bounds a request, and longestWait how long custody waits for a pull.
 	callTimeout = 20 * time.Second
 	longestWait = 10 * time.Second
@@ -163,7 +163,7 @@ func (k *Keeper) lags(theirs member.HomesSum) bool {
 
 // PullLoop fetches the entries that other stations turn out to have, until ctx ends.
 func (k *Keeper) PullLoop(ctx context.Context) {
-	for source := k.source.Load(); op.Sleep(ctx, pullDelay) == nil; source = k.source.Load() {
+	for source := k.source.Load(); op.Sleep(ctx, k.x.Node.OnBeat(pullDelay)) == nil; source = k.source.Load() {
 		if source == nil {
 			continue
 		}

@@ -66,7 +66,7 @@ func (ib *Inbox) IsCopied() bool {
 func (ib *Inbox) CopyLoop(ctx context.Context) {
 	var before map[chunk.Hash]time.Time // when each run was first found
 	for last := time.Now(); op.Sleep(ctx, inboxAge) == nil; {
-		if (ib.tasks.Busy() || peers.Serving(ib.x, "relay", "rows")) && time.Since(last) < StuckTimeout {
+		if (ib.tasks.Busy() || ib.x.Node.Serving("relay", "rows")) && time.Since(last) < StuckTimeout {
 			continue
 		}
 		last = time.Now()

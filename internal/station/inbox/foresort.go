@@ -22,12 +22,21 @@ import (
 // pickSorter returns the first station on the other side that should have a key's runs, if there is any.
 func (ib *Inbox) pickSorter(key []byte) member.ID {
 	sides := ib.host.Sides()
-	for _, id := range ib.standIns(key) {
+	for _, id := range unspared(ib.standIns(key), ib.roster().Witnesses(), len(ib.roster().Stations())) {
 		if sides.Apart(id, ib.self) && !ib.x.Health.Ailing(id) {
 			return id
 		}
 	}
 	return member.ID{}
+}
+
+// unspared leaves out the witnesses of a large fleet, which build nothing either. The sequencer is one of them, and its
+// whole side would wait while it sorts on a full core. See journal/after-the-full-size.md.
+func unspared(ids, witnesses []member.ID, stations int) []member.ID {
+	if stations < member.LargeFleet {
+		return ids
+	}
+	return slices.DeleteFunc(ids, func(id member.ID) bool { return slices.Contains(witnesses, id) })
 }
 
 // A foresort checks and sorts the chunks of a relay, which are each run's own and then its blocks. One that is nil ignores them.

@@ -243,7 +243,7 @@ func (ib *Inbox) Unsettled(ctx context.Context) (runs []history.Info, err error)
 // Loop has the runs settled that nobody else sees to, until ctx ends.
 func (ib *Inbox) Loop(ctx context.Context) {
 	deliveries, longShots := make(chan struct{}, maxDeliveries), make(chan struct{}, maxLongShots)
-	for task.Await(ctx, inboxInterval, nil, nil) {
+	for task.Await(ctx, ib.x.Node.OnBeat(inboxInterval), nil, nil) {
 		runs, err := ib.Unsettled(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)))
 		if err != nil {
 			ib.log.Warn("can't read the inbox", "error", err)

@@ -193,6 +193,11 @@ func (e *election) Elect(now epoch.Time, own Candidate) {
 	if best.by != nil && best.by.says.Sequencer == best.sequencer.id && (best.by == best.sequencer || best.sequencer.failed) {
 		leader, sequencer = best.by.id, best.sequencer.id
 	}
+	// A sequencer that has not heeded its deposal counts this station as a follower while their stream lasts, and so asks nobody.
+	if left := e.peers[e.leader]; leader != e.leader && e.Deposed(e.leader) && left != nil && left != self {
+		e.out.Do(epoch.HangUp{To: left.id})
+		e.close(left)
+	}
 	if leader != e.leader || sequencer != e.sequencer {
 		e.leader, e.sequencer = leader, sequencer
 		e.session++

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -107,17 +106,6 @@ func AskEachFor[Req, Resp any](ctx context.Context, x *exchange.Exchange, to []m
 	}
 	wg.Wait()
 	return answers
-}
-
-// Serving reports whether a request is under way of one of these methods, or of their variants.
-func Serving(x *exchange.Exchange, methods ...string) bool { return ServedWithin(x, 0, methods...) }
-
-// ServedWithin is Serving, but also counts the requests that have ended in the last d.
-func ServedWithin(x *exchange.Exchange, d time.Duration, methods ...string) bool {
-	return slices.ContainsFunc(x.Node.Usage(), func(u link.Usage) bool {
-		family, _, _ := strings.Cut(u.Method, ".")
-		return slices.Contains(methods, family) && (u.Running > 0 || time.Since(u.Ended).Abs() < d)
-	})
 }
 
 // Succession lists the stations in the order in which they take over as sequencer. A retired one comes last in its own list.

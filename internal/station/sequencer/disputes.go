@@ -13,12 +13,30 @@ import (
 // them their rows. The same epoch is then made again on new sides, without some of those stations, so that others do their work.
 // The root that is sealed in the end shows which account was wrong, and so which station.
 //
-// The same is done if one side's sums don't agree.
+// The same is done if one side's sums don't agree. But an edit of what a wrong base has lost spoils the sums wherever it is made.
+// So nobody is in doubt until the other side has had its say, and nobody at all if that has built the same and failed likewise.
 //
 // An account is a lead's word, and a lead may spoil the root itself. So both leads are suspects too, and are the last to be left out.
 
 // mostDisputes bounds how often one epoch is made again.
 const mostDisputes = 8
+
+// askOtherSide takes the flight at place i of a lane, whose sums have failed here. It reports whether it changed the lanes.
+func (s *Sequencer) askOtherSide(l *lane, i int) bool {
+	f := l.flights[i]
+	if f.rootedAt == 0 {
+		f.rootedAt, f.took = s.now, s.now-f.assignedAt
+	}
+	switch {
+	case f.after != nil || !s.hasSides() || f.half == nil && f.refusal == nil && !s.isOverdue(f):
+		return false
+	case f.refusal != nil && f.account != nil && f.account.SameAs(f.assembler.Account()):
+		s.fail(l, i, *f.failed()) // the sides stay, and so does the work of the other lane, which may be to replace that base
+	default:
+		s.dispute(l, i)
+	}
+	return true
+}
 
 // dispute takes the flight at place i of a lane, whose sums have failed here, or of which the partner has given an account.
 func (s *Sequencer) dispute(l *lane, i int) {
@@ -33,7 +51,7 @@ func (s *Sequencer) dispute(l *lane, i int) {
 		s.leaveOut(nil, 0) // a lead is always a suspect, so an earlier doubt of it proves nothing
 	}
 	if len(able) > 2 {
-		s.narrow(among(suspects, able), (len(able)-1)/2)
+		s.narrow(among(suspects, able), (len(able)-1)/2, f.half != nil)
 	}
 	s.reviewSides(true)
 }
@@ -78,8 +96,8 @@ func among(ids, others []member.ID) (both []member.ID) {
 }
 
 // narrow leaves out up to so many of those that have been suspects each time. This station is the last. If it has
-// been left out already, then the fault lies in its leading, so it gives that up.
-func (s *Sequencer) narrow(suspects []member.ID, most int) {
+// been left out already, and the other side has made a root, then the fault lies in its leading, so it gives that up.
+func (s *Sequencer) narrow(suspects []member.ID, most int, theyMadeOne bool) {
 	self := []member.ID{s.self}
 	if again := among(suspects, s.suspects); len(again) > 0 {
 		suspects = again
@@ -90,7 +108,7 @@ func (s *Sequencer) narrow(suspects []member.ID, most int) {
 		s.leaveOut(append(others, among(suspects, self)...), min(len(others), most))
 	case !s.isLeftOut(s.self):
 		s.leaveOut(suspects, len(suspects))
-	case len(suspects) > 0:
+	case len(suspects) > 0 && theyMadeOne:
 		s.seatStation(s.station(s.self), epoch.Outvoted)
 		s.showBench()
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/seal"
@@ -58,6 +60,7 @@ import (
 //	sides              has the fleet work on two sides from now on. Until then, all are on the sequencer's
 //	signed E1          has the partner sign that epoch's root, or a "wrong" one, of which "by=e" has built a segment
 //	refuses E1         has the partner fail at it, and "toils E1" say that it moves
+//	spoils E1          builds that epoch, but its sums fail. "spoiled E1" has the partner say so of its side, where "by=e" may have built otherwise
 //	full d             says that d can't write
 //	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost", or its "lost top".
 //	                   The root "-" is the empty one. A "slow" one is being planned until "no-commits" fails it
@@ -94,6 +97,7 @@ type world struct {
 	blamed    member.ID // by the next account
 	sorted    string    // the commits that stations were ordered to sort
 	twoShares bool
+	spoils    bool // the next sums
 	slow      bool // the next comparison
 	compare   epoch.Compared
 	moves     map[string]bool // since they were last shown
@@ -143,7 +147,10 @@ func (w *world) Do(c scenario.Command) bool {
 	case "sides":
 		w.assigned = map[string]*epoch.Assignment{}
 		s.SetRoster(w.Now, twoSided{fleet})
-	case "signed", "refuses", "toils":
+	case "spoils":
+		w.spoils = true
+		w.Do(scenario.Command{"build", c[1]})
+	case "signed", "refuses", "toils", "spoiled":
 		s.Got(w.Now, w.partner, epoch.Up{Outcome: w.outcome(c)})
 	case "full":
 		for _, id := range scenario.IDs(c[1]) {
@@ -242,9 +249,18 @@ func (w *world) outcome(c scenario.Command) *epoch.Outcome {
 		}
 	case "refuses":
 		o.Failure = &epoch.Failure{Why: "its disk is broken"}
+	case "spoiled":
+		w.blamed = append(scenario.IDs(c.Value("by")), member.ID{})[0]
+		o.Failure, o.Account = &epoch.Failure{Kind: epoch.Wrong, Why: wrongSums}, w.account()
+		for _, stage := range []epoch.Stage{epoch.Documents, epoch.Indexes} { // the empty segments that all jobs make here
+			made := [2]uint64{xxh3.Hash(fmt.Appendf(nil, "de%d", stage)), xxh3.Hash(make([]byte, len(chunk.Hash{})+1))}
+			o.Account.Works = append(o.Account.Works, epoch.Work{Station: w.partner, Stage: stage, Made: [][2]uint64{made}})
+		}
 	}
 	return o
 }
+
+const wrongSums = "the sums do not agree"
 
 // account differs from the sequencer's at most in one segment more.
 func (w *world) account() *epoch.Account {
@@ -382,7 +398,10 @@ func (w *world) carryOut() {
 			if a.Check == nil {
 				root = scenario.Partial(root)
 			}
-			if e := (epoch.Assembled{Flight: a.Flight, Root: root}); w.ending != "" {
+			if e := (epoch.Assembled{Flight: a.Flight, Root: root}); w.spoils && a.Check != nil {
+				w.spoils = false
+				w.sequencer.Assembled(w.Now, epoch.Assembled{Flight: a.Flight, Err: wrongSums, Wrong: true})
+			} else if w.ending != "" {
 				w.endings[w.ending], w.ending = e, ""
 			} else {
 				w.sequencer.Assembled(w.Now, e)

@@ -42,7 +42,7 @@ type sealing struct {
 type try struct {
 	sides      epoch.Sides
 	assignment *epoch.Assignment // once it is planned
-	rootedAt   epoch.Time        // when this side had its root
+	rootedAt   epoch.Time        // when this side had its root, or its sums failed
 	took       time.Duration     // from the assignment until then
 	answer
 }

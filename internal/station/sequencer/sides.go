@@ -27,13 +27,14 @@ const settleTime = 10 * time.Second
 
 type siding struct {
 	epoch.Appointment
-	drawn     bool         // Sides counts
-	alone     bool         // and was drawn for an only station
-	workers   []member.ID  // as they were when the sides were last judged
-	judgedBy  epoch.Name   // and the roster
-	sameAt    epoch.Time   // when they last were those
-	next      *epoch.Sides // that wait for the seals
-	vacancy   string       // why there can't be two sides
+	drawn    bool         // Sides counts
+	alone    bool         // and was drawn for an only station
+	workers  []member.ID  // as they were when the sides were last judged
+	judgedBy epoch.Name   // and the roster
+	sameAt   epoch.Time   // when they last were those
+	next     *epoch.Sides // that wait for the seals
+	mending
+	vacancy   string // why there can't be two sides
 	vacantAt  epoch.Time
 	muster    epoch.Muster // as the partner was told
 	musterFor uint64       // that appointment
@@ -123,7 +124,7 @@ func (s *Sequencer) hasSides() bool { return s.drawn && (s.alone || !s.Partner.I
 
 // reviewSides is called at each tick, and whenever a station is found at fault. With afresh, no unsealed work is kept.
 func (s *Sequencer) reviewSides(afresh bool) {
-	if s.isOnly() {
+	if s.mended = nil; s.isOnly() {
 		if s.vacancy = ""; !s.alone {
 			s.setSides(s.oneSide())
 		}
@@ -146,7 +147,7 @@ func (s *Sequencer) reviewSides(afresh bool) {
 	} else if best := s.pickPartner(); best != s.Partner {
 		s.appoint(best)
 	}
-	if len(s.unsealed()) > 0 {
+	if s.mended = s.mend(); len(s.unsealed()) > 0 {
 		s.sendMuster(false)
 	}
 }
@@ -161,10 +162,15 @@ func (s *Sequencer) isTimeToJudge(workers []member.ID) bool {
 	switch {
 	case s.next != nil && !s.isBetter(*s.next, workers):
 		return true
-	case s.Size() > member.SmallFleet && slices.ContainsFunc(s.allFlights(), func(f *flight) bool { return f.large }):
+	case s.Size() > member.SmallFleet && s.hasLargeFlights():
 		return s.lossOn(workers, waited+toCome) > maxLag
 	}
 	return len(s.calls) == 0 || waited+s.lossOn(workers, toCome) > settleTime+member.Slack(s.Size())
+}
+
+// hasLargeFlights reports whether some large epoch is in flight, or not yet copied.
+func (s *Sequencer) hasLargeFlights() bool {
+	return slices.ContainsFunc(s.allFlights(), func(f *flight) bool { return f.large })
 }
 
 // isBetter reports whether some sides are worth a change from the present ones.
@@ -194,7 +200,7 @@ func (s *Sequencer) lossOn(workers []member.ID, work time.Duration) time.Duratio
 // inheritSides takes up the last sequencer's, and judges them no sooner than it would have after the loss of any other
 // station. New sides would hold up the calls that wait, whose runs have been sorted for these.
 func (s *Sequencer) inheritSides(sides epoch.Sides) {
-	s.Sides, s.drawn = sides, true
+	s.Sides, s.drawn, s.mending = sides, true, mending{asDrawn: sides}
 	s.workers, s.judgedBy, s.sameAt = s.succession, s.rosterName, s.now
 }
 
@@ -265,14 +271,19 @@ func (s *Sequencer) newNumber() uint64 {
 
 // changeSides takes up better sides once all that is in flight is sealed. A rebase goes first, as only these sides know the builders of its base.
 func (s *Sequencer) changeSides() {
-	if s.next != nil && s.vacancy == "" && len(s.unsealed())+len(s.large.flights)+len(s.script) == 0 {
+	switch asDrawn := s.asDrawn; {
+	case s.next == nil && s.mended == nil, s.vacancy != "", len(s.unsealed())+len(s.large.flights)+len(s.script) > 0:
+	case s.next != nil:
 		s.setSides(*s.next)
+	default:
+		s.setSides(*s.mended)
+		s.asDrawn = asDrawn
 	}
 }
 
 // awaitsSides reports whether a lane must not cut an epoch. Small calls go on for as long as a large epoch holds up the change.
 func (s *Sequencer) awaitsSides(l *lane) bool {
-	return !s.hasSides() || s.next != nil && len(s.script) == 0 && (l.large || len(s.large.flights) == 0)
+	return !s.hasSides() || (s.next != nil || s.mended != nil) && len(s.script) == 0 && (l.large || len(s.large.flights) == 0)
 }
 
 // setSides begins again each lane's first epoch that is not sealed, and gives up those that build on it.
@@ -286,7 +297,7 @@ func (s *Sequencer) setSides(sides epoch.Sides) {
 			s.rewind(l.flights[i])
 		}
 	}
-	s.Sides, s.drawn, s.alone, s.next = sides, true, s.isOnly(), nil
+	s.Sides, s.drawn, s.alone, s.next, s.mending = sides, true, s.isOnly(), nil, mending{asDrawn: sides}
 	s.appoint(s.pickPartner())
 	for _, f := range again {
 		s.askForPlan(f)

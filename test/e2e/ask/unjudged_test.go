@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,9 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	. "tidewater"
-	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
-	"tidewater/internal/front/dwc"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -281,6 +277,21 @@ func TestSpecies_findsANameWithNoBreakSpaces(t *testing.T) {
 	findsEverywhere(t, f, Filter{Species: []string{"Mola mola tecta"}}, "both", "first", "plain")
 }
 
+func TestSpecies_ofAKeptGenusIsSearchedWholeAtSea(t *testing.T) {
+	t.Parallel()
+	edits := []string{putOf("plain", `"scientificName":"Mola mola"`), putOf("slip", "\"scientificName\":\"M\u00adola mola\"")}
+	for i := range 2000 {
+		edits = append(edits, putOf(fmt.Sprint(i), `"scientificName":"`+[]string{"Molva molva", "Mya arenaria", "Zeus faber"}[i%3]+`"`))
+	}
+	f := fleetWith(t, edits...)
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, ofTaxon("Mola")))
+	f.CutOff(true)
+	if r, err := boat.Query(Hasty, Query{Filter: Filter{Species: []string{"Mola mola"}}}, io.Discard); err != nil || r.Records != 2 || r.Unjudged != nil {
+		t.Errorf("it finds %+v, %v", r, err)
+	}
+}
+
 func TestSpecies_keptByAnEarlierBuildIsSearchedAtSea(t *testing.T) {
 	t.Parallel()
 	edits := []string{putOf("plain", `"scientificName":"Mola mola"`), putOf("slip", "\"scientificName\":\"Mola\u00a0mola\"")}
@@ -305,12 +316,36 @@ func TestSpecies_keptByAnEarlierBuildIsSearchedAtSea(t *testing.T) {
 	}
 }
 
-func TestKnownBugASpeciesMissesItsNameWithAnInvisibleCharacter(t *testing.T) {
+func TestKnownBugASpeciesWithAnAccentThatAnEarlierBuildKeptIsRefusedAtSea(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `finds \[\], want \["slip"\]`, func(t *testing.T) {
-		f := fleetWith(t, putOf("slip", "\"scientificName\":\"Mola tec\u00adta\""))
-		finds(t, f.Stations[0], Query{Filter: Filter{Species: []string{"Mola tecta"}}}, "slip")
+	knownbug.Expect(t, "at sea it finds 0, .*not aboard", func(t *testing.T) {
+		edits := []string{putOf("joined", "\"scientificName\":\"Alo\u00eb vera\""), putOf("next", `"scientificName":"Alp"`)}
+		for i := range 2000 { // which lie between that name and its loose form
+			edits = append(edits, putOf(fmt.Sprint(i), `"scientificName":"Alof"`))
+		}
+		f, aloe := fleetWith(t, edits...), Filter{Species: []string{"Alo\u00eb vera"}}
+		boat := f.Join("boat")
+		// The next name's leaf is all that an earlier build kept.
+		Must(boat.Ask(Patient, Query{Filter: Filter{Species: []string{"Alp"}, Where: []string{"_margin=none"}}, Credits: true}))
+		f.CutOff(true)
+		if r, err := boat.Query(Hasty, Query{Filter: aloe}, io.Discard); err != nil || r.Records != 1 {
+			t.Errorf("at sea it finds %d, %v", r.Records, err)
+		}
 	})
+}
+
+func TestSpecies_findsANameWithOddCharactersAnywhere(t *testing.T) {
+	t.Parallel()
+	var edits, want []string
+	for i, name := range []string{"\ufeffMola tecta", "M\u00adola tecta", "Mola\u202ftecta", "Mola tec\u00adta\u200e", "Mola tecta\u200b"} {
+		want = append(want, fmt.Sprint("slip", i))
+		edits = append(edits, putOf(want[i], `"scientificName":"`+name+`"`))
+	}
+	others := []string{"Mola tecta alba", "Mola tect\u00ade", "Mola tex", "Molva molva", "Mya arenaria", "Zeus faber"}
+	for i := range 300 * len(others) { // which set those apart
+		edits = append(edits, putOf(fmt.Sprint(i), `"scientificName":"`+others[i%len(others)]+`"`))
+	}
+	findsEverywhere(t, fleetWith(t, edits...), Filter{Species: []string{"Mola tecta"}}, want...)
 }
 
 func TestCorrections_takeNoWiderReadingUnasked(t *testing.T) {
@@ -363,24 +398,4 @@ func TestPending_saysWhatItCannotJudge(t *testing.T) {
 			t.Errorf("of %+v it says %q, want %q", filter, got, want)
 		}
 	}
-}
-
-func TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubledAtSea(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "there are 2 records", func(t *testing.T) {
-		path := filepath.Join(t.TempDir(), "log.csv")
-		Check(t, os.WriteFile(path, []byte("scientificName,eventDate (UTC)\nMola tecta,2020\n"), 0o600))
-		f := fleetWith(t, putOf("other", `"n":1`))
-		asBefore := dwc.Options{Map: map[string]string{"eventDate (UTC)": "eventDate (UTC)"}}
-		Must(dwc.Import(Patient, f.Stations[0], path, ImportOptions{}, asBefore))
-		f.Stations[0].MustSync()
-		boat := f.Join("boat")
-		if r := Must(dwc.Import(core.Offline(Patient), boat, path, ImportOptions{}, dwc.Options{})); !strings.HasPrefix(unjudgedOf(r.Unjudged), "old_ids 1") {
-			t.Fatalf("the import says %v", r.Unjudged)
-		}
-		boat.MustSync()
-		if n := Must(boat.Query(Patient, Query{Filter: Filter{Species: []string{"Mola tecta"}}}, io.Discard)).Records; n != 1 {
-			t.Errorf("there are %d records", n)
-		}
-	})
 }

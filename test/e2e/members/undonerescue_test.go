@@ -155,6 +155,9 @@ func TestRescue_ThatDoesNotTellOfCarriedCommitsIsUndoneOnlyAnyway(t *testing.T) 
 			t.Parallel()
 			root, station, current := rescue(t)
 			want := station.All("")
+			if len(want) != 2 || !slices.Contains(want, current.All("")[0]) {
+				t.Fatalf("the rescue has brought %q, and the current member has %q", want, current.All(""))
+			}
 			if _, err := station.Revert(Patient, RevertOptions{Root: root}); !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "--anyway") {
 				t.Fatalf("the revert gives %v", err)
 			}

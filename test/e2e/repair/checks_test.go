@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/net/link"
-	"tidewater/internal/peer"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
@@ -41,7 +41,7 @@ func TestARestartAuditsTheShareOnlyAfterDamage(t *testing.T) {
 	f.Load(10_000)
 	f.AwaitAllCopies()
 	s := f.Stations[1]
-	s.Core().Note(peer.ScrubKey, peer.ScrubPlace{Began: time.Now()}) // or the scrub would read it all
+	s.Core().Note(upkeep.ScrubKey, upkeep.ScrubPlace{Began: time.Now()}) // or the scrub would read it all
 	restart := func() (read int64) {
 		s.Reopen(s.Options())
 		f.AwaitAllCopies()

@@ -11,7 +11,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/net/exchange"
-	"tidewater/internal/peer"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
@@ -26,7 +26,7 @@ func TestUnsampledCopy(t *testing.T) {
 			f := NewFleet(t, 4, 4)
 			f.Load(10)
 			for _, s := range f.Stations {
-				s.Core().Note(peer.ScrubKey, peer.ScrubPlace{Began: time.Now()}) // or the scrub would find it
+				s.Core().Note(upkeep.ScrubKey, upkeep.ScrubPlace{Began: time.Now()}) // or the scrub would find it
 			}
 			f.Reopen(tidewater.Options{CacheBytes: 1})
 			f.AwaitAllCopies()

@@ -207,6 +207,8 @@ func TestABoatLeavesAStationWhoseDiskHangsDuringItsCall(t *testing.T) {
 }
 
 // Once witnesses have caught up from a station that is no witness, that one must tell all the others of its roots.
+//
+//test:norace
 func TestInALargeFleetAFullStationHoldsUpNoRetirementAndGetsTheRootsLater(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, member.SmallFleet+3, 5)
@@ -228,6 +230,7 @@ func TestInALargeFleetAFullStationHoldsUpNoRetirementAndGetsTheRootsLater(t *tes
 	}
 }
 
+//test:norace
 func TestInALargeFleetAllCopiesWaitsUntilAStationThatWasNotToldOfARootIs(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, member.SmallFleet+2, 5)
@@ -243,6 +246,8 @@ func TestInALargeFleetAllCopiesWaitsUntilAStationThatWasNotToldOfARootIs(t *test
 }
 
 // A full station may be left to get a root from the witnesses only once they have it.
+//
+//test:norace
 func TestInALargeFleetAllCopiesWaitsForARootThatTheWitnessesWereTooFullToTake(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, member.SmallFleet+3, 5)

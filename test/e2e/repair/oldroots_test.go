@@ -47,6 +47,7 @@ func holdsLog(s *TestPeer, root history.Root) bool {
 	return local.Store.Has(root.Hash) && local.Ensure(Patient, fetch.Want{From: history.Tree(root.Log)}) == nil
 }
 
+//test:large
 func TestCollectedRoots(t *testing.T) {
 	t.Parallel()
 	t.Run("cost_nothing_again", func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	. "tidewater/test/harness"
 )
 
+//test:large
 func TestRepairPass(t *testing.T) {
 	t.Parallel()
 	t.Run("fetches_small_segments_in_few_requests", func(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
-	"tidewater/internal/peer"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
@@ -24,7 +24,7 @@ import (
 func unscrubbedFleet(t *testing.T, stations int) (*Fleet, history.Info) {
 	f := NewFleet(t, stations, 5)
 	for _, s := range f.Stations {
-		s.Core().Note(peer.ScrubKey, peer.ScrubPlace{Began: time.Now()})
+		s.Core().Note(upkeep.ScrubKey, upkeep.ScrubPlace{Began: time.Now()})
 		s.Reopen(s.Options())
 	}
 	boat := f.Join("boat")
@@ -202,6 +202,7 @@ func TestCollect_KeepsTheOnlySoundCopyOfARun(t *testing.T) {
 
 func TestAllCopies_RestsOnNewAnswers(t *testing.T) { restsOnNewAnswers(t, 3) }
 
+//test:norace
 func TestAllCopies_RestsOnNewAnswersInALargeFleet(t *testing.T) {
 	restsOnNewAnswers(t, member.SmallFleet+1)
 }
@@ -225,6 +226,23 @@ func restsOnNewAnswers(t *testing.T, stations int) {
 	if st := Must(asked.Status(Patient)); st.AllCopies || len(st.Waiting) == 0 {
 		t.Errorf("with a silent station, all_copies is %t, and it waits for %q", st.AllCopies, st.Waiting)
 	}
+}
+
+func TestMetrics_CallNoRoll(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 5)
+	f.AwaitAllCopies()
+	asked, other := f.Stations[0], f.Stations[1]
+	before := other.Served("roll")
+	Eventually(t, "the metric said that all had their copies", func() bool { return asked.Metric(t, "tidewater_all_copies") == 1 })
+	if rolls := other.Served("roll") - before; rolls != 0 {
+		t.Errorf("reading the metrics made %d roll calls", rolls)
+	}
+	if Must(asked.OwnStatus(Patient)).AllCopies {
+		t.Error("all_copies is true in a status that asked nobody")
+	}
+	Stop(other)
+	Eventually(t, "the metric said that a station had stopped", func() bool { return asked.Metric(t, "tidewater_all_copies") == 0 })
 }
 
 func TestAllCopies_AskersShareARollCall(t *testing.T) {

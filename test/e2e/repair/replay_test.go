@@ -178,6 +178,7 @@ func TestSegmentsThatAreLostWithTheSequencerAreReplayed(t *testing.T) {
 	}
 }
 
+//test:large
 func TestALargeEpochThatIsLostWithItsSequencerIsNotReplayedInFull(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 5, 6)
@@ -223,6 +224,8 @@ func TestSegmentsOfARecomputedRootAreReplayedFromTheFirstCommit(t *testing.T) {
 }
 
 // No station remembers an epoch, or who built what.
+//
+//test:large
 func TestSegmentsAreReplayedAfterAllStationsStopAndTheirBuildersAreWiped(t *testing.T) {
 	f, builders, roots, want := uncopiedFleet(t, 1)
 	stopAtOnce(f, f.Stations...)
@@ -412,6 +415,8 @@ func TestAFleetRebuildsWhatAReplayCannotMake(t *testing.T) {
 
 // A segment that splits off to another group is built where the old one was. If the builders' names are forgotten
 // before it is copied, a search for its nodes would involve every station and boat, for each few segments.
+//
+//test:large
 func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 12, 6)
@@ -455,6 +460,8 @@ func TestASegmentThatManyRootsShareIsReplayedFromBeforeTheOldest(t *testing.T) {
 }
 
 // With so many segments, the roots also share the node of the top tree that lists it.
+//
+//test:large
 func TestASegmentUnderANodeThatManyRootsShareIsReplayedFromBeforeTheOldest(t *testing.T) {
 	t.Parallel()
 	loseASharedSegment(t, 2)

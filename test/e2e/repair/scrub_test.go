@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
-	"tidewater/internal/peer"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
@@ -66,7 +66,7 @@ func TestAWrongCopyIsFoundAndMendedUnread(t *testing.T) {
 	f := NewFleet(t, 2, 4)
 	f.Load(50)
 	builder, receiver := f.Stations[0], f.Stations[1]
-	receiver.Core().Note(peer.ScrubKey, peer.ScrubPlace{Began: time.Now()}) // or the scrub would find it
+	receiver.Core().Note(upkeep.ScrubKey, upkeep.ScrubPlace{Began: time.Now()}) // or the scrub would find it
 	receiver.Reopen(receiver.Options())
 	f.AwaitAllCopies()
 
@@ -94,7 +94,7 @@ func TestAWrongChunkThatNobodyAskedForIsFoundUnread(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 2, 4)
 	source, receiver := f.Stations[0], f.Stations[1]
-	receiver.Core().Note(peer.ScrubKey, peer.ScrubPlace{Began: time.Now()}) // or the scrub would find it
+	receiver.Core().Note(upkeep.ScrubKey, upkeep.ScrubPlace{Began: time.Now()}) // or the scrub would find it
 	receiver.Reopen(receiver.Options())
 	f.AwaitAllCopies()
 	wanted := prolly.Subtree{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}

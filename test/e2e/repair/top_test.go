@@ -52,6 +52,7 @@ func fleetWithLargeCommit(t *testing.T, stations int) (*Fleet, *TestPeer) {
 	return f, boat
 }
 
+//test:large
 func TestTopNodes(t *testing.T) {
 	t.Parallel()
 	t.Run("follow_the_vote", func(t *testing.T) {

@@ -215,6 +215,8 @@ func TestATagOfARootThatARestoreHasLostIsLateAndNotShared(t *testing.T) {
 }
 
 // It runs by itself: beside the other large fleets, the process would have too many open files.
+//
+//test:norace
 func TestInALargeFleetAnOldClaimHearsThatNoStationKnowsItsRoot(t *testing.T) {
 	f := NewFleet(t, member.SmallFleet+2, 5)
 	boat, at := f.Join("boat"), f.Stations[0].Core().Self.ID()

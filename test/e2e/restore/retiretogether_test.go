@@ -8,6 +8,7 @@ import (
 	. "tidewater/test/harness"
 )
 
+//test:large
 func TestWitnessesThatRetireTogetherLeaveSyncsFresh(t *testing.T) {
 	t.Parallel()
 	f, s := Witnesses(t, 9)

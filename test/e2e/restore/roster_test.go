@@ -153,7 +153,7 @@ func TestARosterOnWhichAllHaveRetiredKeepsTheNewestStation(t *testing.T) {
 	Stop(s...)
 	for _, p := range s {
 		p.OpenAtRest()
-		Check(t, p.Core().AmendRoster(func(r *member.Roster) (*member.Roster, error) {
+		Check(t, p.Core().Rosters.Amend(func(r *member.Roster) (*member.Roster, error) {
 			return r.WithRetired(p.Core().Self, p.Core().Self.ID())
 		}))
 		Stop(p)

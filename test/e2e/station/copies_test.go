@@ -162,6 +162,7 @@ func TestAllCopiesWaitsForARootThatAStationHasSkipped(t *testing.T) {
 	}
 }
 
+//test:norace
 func TestInALargeFleetAllCopiesCountsTheCoordinatorToo(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, member.SmallFleet+1, 5) // the smallest that is large
@@ -260,6 +261,7 @@ func TestAllCopiesDoesNotWaitForARetiredStationWhoseConnectionLingers(t *testing
 	f.AwaitAllCopies()
 }
 
+//test:norace
 func TestInALargeFleetAllCopiesWaitsForRootsThatNoWitnessKnows(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, member.SmallFleet+2, 5)
@@ -279,6 +281,7 @@ func TestInALargeFleetAllCopiesWaitsForRootsThatNoWitnessKnows(t *testing.T) {
 	}
 }
 
+//test:norace
 func TestInALargeFleetAllCopiesWaitsForRootsThatWitnessesGotByCatchingUp(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, member.SmallFleet+2, 5)

@@ -31,6 +31,8 @@ var (
 var stationKinds = []string{"the boat's station", "the sequencer", "the feeder", "the partner", "an owner", "another custodian", "a witness", "a bystander"}
 
 // The trees are wholly real. Their segments have four entries on average, so there are about as many as records.
+//
+//test:norace
 func TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments(t *testing.T) {
 	t.Parallel()
 	f, fewSegments := NewFleet(t, 9, 2), *manySegments*48/730

@@ -207,6 +207,8 @@ func TestAStationDropsTheRunsThatItPassedOnWithoutWaitingForTheirGrace(t *testin
 }
 
 // Asked for under its writer's key, each large run would be searched for on every station and boat.
+//
+//test:large
 func TestTheCreditOfALargeRunIsReadFromItsOwnCustodians(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 12, 10)
@@ -231,6 +233,8 @@ func TestTheCreditOfALargeRunIsReadFromItsOwnCustodians(t *testing.T) {
 }
 
 // A boat starts a new writer after each reboot. The station that took them all at once has since restarted.
+//
+//test:large
 func TestAChainOfManyWritersSettlesFromAnInbox(t *testing.T) {
 	t.Parallel()
 	const writers = 48

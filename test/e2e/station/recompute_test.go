@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	. "tidewater"
@@ -26,6 +27,11 @@ func TestRecomputingMovesTheFleetOffAWrongRoot(t *testing.T) {
 	}
 	if _, err := stuck.Sync(Patient, SyncOptions{Recompute: true}); !errors.Is(err, ErrBadInput) {
 		t.Errorf("a boat's request gave %v", err)
+	}
+	for _, s := range f.Stations {
+		if waiting := strings.Join(Must(s.Status(Patient)).Waiting, "\n"); strings.Contains(waiting, "check its memory") {
+			t.Errorf("a station is blamed for the wrong root: %s", waiting)
+		}
 	}
 
 	away := f.Stations[0]

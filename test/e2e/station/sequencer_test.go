@@ -289,6 +289,8 @@ func loseRows(p *TestPeer) *atomic.Int32 {
 }
 
 // The station that takes a call serves its edits. Any other serves only what its documents imply for the indexes.
+//
+//test:large
 func TestNoRootIsPublishedWithRowsMissing(t *testing.T) {
 	for name, faulty := range map[string]int{"edits": 1, "derived rows": 2} {
 		t.Run(name, func(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	. "tidewater"
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/link"
-	"tidewater/internal/peer"
+	"tidewater/internal/peer/upkeep"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
@@ -115,7 +115,7 @@ func TestVerifyAshoreFailsOverAndChecksCopies(t *testing.T) {
 	other := f.Stations[1+slices.IndexFunc(f.Stations[1:], func(s *TestPeer) bool {
 		return slices.Contains(leader.Core().Rosters.Roster().Custodians(documents)[1:], s.Core().Self.ID())
 	})]
-	other.Core().Note(peer.ScrubKey, peer.ScrubPlace{Began: time.Now()}) // or the scrub could find the damage first
+	other.Core().Note(upkeep.ScrubKey, upkeep.ScrubPlace{Began: time.Now()}) // or the scrub could find the damage first
 	other.Reopen(other.Options())
 	leader.MustCommit(`{"op":"put","doc":{"occurrenceID":"bare"}}`, `{"op":"put","doc":{"occurrenceID":"plain"}}`)
 	leader.MustSync()

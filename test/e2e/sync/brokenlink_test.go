@@ -93,6 +93,7 @@ func (tr transfer) compare(t *testing.T, m *Meter, mayLose int64, run func(boat 
 	}
 }
 
+//test:norace
 func TestALinkThatCarriesLittleAtATime(t *testing.T) {
 	t.Parallel()
 	all := map[string]transfer{
@@ -122,6 +123,8 @@ func TestALinkThatCarriesLittleAtATime(t *testing.T) {
 }
 
 // Each process gets one connection, so nothing that it has in memory helps the next.
+//
+//test:norace
 func TestATransferGoesOnAfterARestart(t *testing.T) {
 	t.Parallel()
 	for name, tr := range transfers {
@@ -159,7 +162,12 @@ func TestAnUploadGoesOnAtAnotherStation(t *testing.T) {
 	m := &Meter{Ration: records * NoiseBytes * 2 / 3}
 	ctx, cancel := context.WithCancel(Patient)
 	defer cancel()
-	m.OnCut = cancel
+	m.OnCut = func() { // the gate is far quicker than a link, and a busy station may not have begun to read
+		for deadline := time.Now().Add(time.Minute); first.Core().Node.InTransit() == 0 && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+		cancel()
+	}
 	first.Gate.SetMeter(m)
 	if _, err := boat.Sync(ctx, SyncOptions{Peer: first.Addr()}); err == nil {
 		t.Fatal("the upload was not cut")

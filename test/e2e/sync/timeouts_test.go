@@ -161,8 +161,8 @@ func TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout(t *testing.T) {
 		spent = op.Charge(spent, time.Hour)
 	}
 	Eventually(t, "the tag was claimed", func() bool {
-		boat.Core().RenewClaim(spent, 0)
-		_, differ, _ := boat.Core().Unclaimed()
+		boat.Core().Tags.RenewClaim(spent, 0)
+		_, differ, _ := boat.Core().Tags.Unclaimed()
 		return !differ
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/model/history"
+	"tidewater/internal/peer/roster"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
@@ -145,8 +146,8 @@ func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T)
 	for _, s := range f.Stations[1:] {
 		s.Gate = &Gate{Listener: testnet.Listen()}
 		Check(t, s.Gate.Close())
-		Check(t, s.Core().Enlist(s.Addr(), ""))
-		Check(t, s.Core().SpreadRoster(Patient))
+		Check(t, roster.Enlist(s.Core().Self, s.Core().Rosters, s.Addr(), ""))
+		Check(t, roster.Spread(Patient, s.Core().Exchange))
 	}
 	if _, err := founder.Collect(Hasty); err == nil {
 		t.Fatal("a station collected without hearing from the witnesses")
@@ -472,6 +473,7 @@ func TestASegmentThatIsDamagedAfterItsRootGotATimeIsMendedAndKept(t *testing.T) 
 	}
 }
 
+//test:large
 func TestAHistoryThatEndsAtCollectedRootsIsAPart(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 10)

@@ -66,7 +66,11 @@ func TestAnEmptyDiskCountsNeitherForACollectionNorForAClaim(t *testing.T) {
 	boat.MustSync()
 	Stop(c)
 	Must(boat.Tag(Patient, "paper", f.Loaded))
-	isClaimed := func() bool { boat.Core().ClaimTags(Patient); _, differ, _ := boat.Core().Unclaimed(); return !differ }
+	isClaimed := func() bool {
+		boat.Core().Tags.Claim(Patient)
+		_, differ, _ := boat.Core().Tags.Unclaimed()
+		return !differ
+	}
 	Eventually(t, "the claim was accepted", isClaimed)
 
 	Stop(a)

@@ -513,14 +513,14 @@ func TestATagDoesNotWaitOutAClaimThatUpkeepIsMaking(t *testing.T) {
 	boat := f.Join("boat")
 	f.CutOff(true)
 	Eventually(t, "the boat was at sea", func() bool { return !boat.Core().Online() })
-	boat.Core().Upkeep.Claiming.Lock()
-	release := time.AfterFunc(time.Minute, boat.Core().Upkeep.Claiming.Unlock)
+	boat.Core().Tags.Claiming.Lock()
+	release := time.AfterFunc(time.Minute, boat.Core().Tags.Claiming.Unlock)
 	Must(boat.Tag(op.WithTimeout(Patient, 100*time.Millisecond), "paper", ""))
 	if !release.Stop() {
 		t.Fatal("it waited for the other claim to end")
 	}
-	boat.Core().Upkeep.Claiming.Unlock()
-	if _, differ, due := boat.Core().Unclaimed(); !differ || !due {
+	boat.Core().Tags.Claiming.Unlock()
+	if _, differ, due := boat.Core().Tags.Unclaimed(); !differ || !due {
 		t.Error("the tag would not be claimed later")
 	}
 }

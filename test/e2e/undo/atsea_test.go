@@ -59,7 +59,7 @@ func (v trip) adds(doc string) string {
 func (v trip) undoes(ctx context.Context, root string, edits int64, left string) string {
 	v.t.Helper()
 	r := Must(v.Revert(ctx, RevertOptions{Root: root}))
-	if r.Edits != edits || fmt.Sprint(r.LeftAlone) != left || r.OutOfReach != int64(strings.Count(left, "[_out_of_reach]")) {
+	if r.Edits != edits || fmt.Sprint(r.LeftAlone) != left || r.OutOfReach != int64(strings.Count(left, "_out_of_reach")-strings.Count(left, "_undone")) {
 		v.t.Errorf("the revert reports %+v, want %d edits and %s", r, edits, left)
 	}
 	return r.Root
@@ -191,13 +191,22 @@ func TestRevertAtSea(t *testing.T) {
 		v := sail(t, nil)
 		root := v.imports(westerly("new1", 1), westerly("new2", 1))
 		v.MustCommit(`{"op":"patch","id":"new1","set":{"x":2}}`)
-		v.undoes(none, root, 1, "[{new1 [_out_of_reach]}]")
+		v.undoes(none, root, 1, "[{new1 [_out_of_reach x]}]")
 		if _, err := v.Revert(none, RevertOptions{Root: root}); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("a second revert, which has only that row left, gives %v", err)
 		}
 		v.has(westerly("new1", 2))
 		v.returns(westerly("new1", 2))
 		v.undoes(Patient, root, 0, "[{new1 [x]}]")
+	})
+	t.Run("edited_row_that_hid_the_shores_is_undone_further_in_port", func(t *testing.T) {
+		v := sail(t, nil)
+		root := v.imports(westerly(IDOf(219), 1), westerly("new", 1))
+		v.MustCommit(Patch(219, `"x":2`))
+		v.undoes(none, root, 1, "[{"+IDOf(219)+" [_out_of_reach x]}]")
+		v.fleet.CutOff(false)
+		v.MustSync()
+		v.undoes(Patient, root, 1, "[{"+IDOf(219)+" [x]}]")
 	})
 	t.Run("corrected_row_waits_for_port", func(t *testing.T) {
 		far := func(x int) string { return fmt.Sprintf(`{"occurrenceID":"far","x":%d}`, x) }

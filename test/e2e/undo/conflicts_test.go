@@ -16,7 +16,7 @@ import (
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/peer"
+	"tidewater/internal/peer/shown"
 	. "tidewater/test/harness"
 )
 
@@ -66,7 +66,7 @@ func TestACrowdedRecordIsSettledListedAndResolved(t *testing.T) {
 func crowdList(d desk, empty string) {
 	for side := range 2 {
 		var fields []string
-		for i := range peer.MaxShown {
+		for i := range shown.MaxConflicts {
 			fields = append(fields, fmt.Sprintf(`"f%d":%d`, i, side))
 		}
 		d.on(empty, PutA(strings.Join(fields, ",")))
@@ -83,7 +83,7 @@ func TestAfterManyOtherUsersListsTheEndOfALongOneIsStillGuarded(t *testing.T) {
 	d.on(empty, putXOfB(1))
 	Check(t, d.Conflicts(first, "", io.Discard))
 	d.on(empty, putXOfB(2))
-	for user := range peer.MaxUsers {
+	for user := range shown.MaxUsers {
 		Check(t, d.Conflicts(op.WithUser(Patient, fmt.Sprint(user)), "", io.Discard))
 	}
 	r := Resolution{ID: "b", Field: "x", Value: json.RawMessage("1")}
@@ -190,6 +190,7 @@ func TestResolvingToADeleteTakesNoEditThatWasNotListed(t *testing.T) {
 	Must(d.Resolve(Patient, Resolution{ID: "a", Field: "_deleted", Value: json.RawMessage("true")}))
 }
 
+//test:large
 func TestResolvingReplacesOnlyWhatWasListedOfACrowdedRecord(t *testing.T) {
 	d := newDesk(t)
 	base := d.on("", PutA(`"x":0`))
@@ -207,7 +208,7 @@ func TestResolvingReplacesOnlyWhatALongListHad(t *testing.T) {
 	empty := Must(d.Status(Patient)).Root
 	for side := range 2 {
 		var fields []string
-		for i := range peer.MaxShown {
+		for i := range shown.MaxConflicts {
 			fields = append(fields, fmt.Sprintf(`"f%d":%d`, i, side))
 		}
 		d.on(empty, PutA(strings.Join(fields, ",")), fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"b","x":%d,"y":%[1]d}}`, side))
@@ -267,7 +268,7 @@ func TestManyOtherUsersListsShowNothingToTheFirst(t *testing.T) {
 	d.on(base, SetA(`"x":2`))
 	Check(t, d.Conflicts(first, "", io.Discard))
 	d.on(base, SetA(`"x":3`))
-	for user := range peer.MaxUsers + 2 {
+	for user := range shown.MaxUsers + 2 {
 		Check(t, d.Conflicts(op.WithUser(Patient, fmt.Sprint(user)), "", io.Discard))
 	}
 	if _, err := d.Resolve(first, resolution); !errors.Is(err, ErrBadInput) {

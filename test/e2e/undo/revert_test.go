@@ -122,6 +122,7 @@ func TestUndoingKeepsEveryCredit(t *testing.T) {
 	}
 }
 
+//test:large
 func TestUndoingLeavesWhatOthersWroteToACrowdedRecord(t *testing.T) {
 	d := newDesk(t)
 	empty := Must(d.Status(Patient)).Root

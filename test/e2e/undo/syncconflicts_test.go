@@ -17,6 +17,7 @@ import (
 	. "tidewater/test/harness"
 )
 
+//test:large
 func TestASyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
@@ -170,6 +171,7 @@ func TestASyncAfterAFailedCountHasTheConflictsOfTheMeantime(t *testing.T) {
 	}
 }
 
+//test:large
 func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
@@ -302,5 +304,30 @@ func TestASyncThatEndsEarlyLeavesAllItsRecordsToTheNext(t *testing.T) {
 	other.MustSync()
 	if r := boat.MustSync(); !slices.Equal(r.ConflictIDs, []string{IDOf(1)}) {
 		t.Errorf("the next sync names %q", r.ConflictIDs)
+	}
+}
+
+// The boat makes all of a sync but its report.
+func TestASyncThatIsKilledLeavesAllItsRecordsToTheNext(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(10)
+	boat, other := f.Join("boat"), f.Join("boat")
+	for count, p := range []*TestPeer{boat, other} {
+		p.MustSync()
+		p.MustCommit(Patch(1, fmt.Sprint(`"count":`, count)))
+	}
+	caller := boat.Core().Boat
+	caller.Reports = true
+	report := Must(caller.Sync(Patient, member.ID{}, false))
+	if count, _, err := caller.Conflicts(Patient, &report, report.Root.Hash); count != 0 || err != nil || !report.Listed {
+		t.Fatalf("the first sync counts %d, from a list: %v, %v", count, report.Listed, err)
+	}
+	boat.Restart()
+	other.MustSync()
+	for _, want := range [][]string{{IDOf(1)}, nil} {
+		if r := boat.MustSync(); !slices.Equal(r.ConflictIDs, want) {
+			t.Errorf("a later sync names %q, and not %q", r.ConflictIDs, want)
+		}
 	}
 }

@@ -25,6 +25,12 @@ var presets = []preset{
 		"station-rtt=0 page-cache=3000 upkeep=true timeout=30m"},
 	// Twenty boats behind one link.
 	{"moored", "moored=20 stations=3 records=1000000 earlier=0 results=100000 down=20 up=5 rtt=50ms loss=0.1 station-rtt=20ms"},
+	// Small corrections without a rest, to see whether the stations' disks level off.
+	{"steady", "stations=4 segment-bits=12 records=200000 earlier=0 edits=500 corrections=100 results=500 rtt=10ms station-rtt=0 " +
+		"sustain=2m every=1s lead=5s slice=10s retention=10s"},
+	// Small segments give a small atlas the top tree of a large one.
+	{"upkeep", "stations=30 procs=2 segment-bits=3 records=100000 earlier=200 boats=1 edits=1000 results=1000 station-rtt=0 " +
+		"upkeep=true verify=true"},
 	// These two are for --fault.
 	{"faults-6", "stations=6 sites=3 procs=1 records=480000 earlier=0 boats=6 edits=80000 results=80000 small=8"},
 	{"faults-26", "case=faults-6 stations=26 records=1500000 boats=10"},

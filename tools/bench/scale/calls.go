@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
 	"slices"
 	"sync"
 	"time"
@@ -95,17 +94,8 @@ func (c *catalogue) voyagesOf(waves []wave) (voyages []voyage) {
 func (m *machine) rest(ctx context.Context, s step) {
 	ctx, cancel := context.WithTimeout(ctx, 2*grace)
 	defer cancel()
-	m.noteIfBusy(m.awaitCopies)(ctx, s)
-}
-
-// noteIfBusy makes a wait that runs out a mark in the record, where it would have been a failure.
-func (m *machine) noteIfBusy(wait func(context.Context, step) error) func(context.Context, step) error {
-	return func(ctx context.Context, s step) error {
-		if err := wait(ctx, s); err != nil && m.Station {
-			log.Printf("%s: %v", s.name, err)
-			m.post(markTopic, fmt.Sprint(s.name, " ", m.Index), mark{At: time.Now(), Text: "a station had not finished its copies"})
-		}
-		return nil
+	if m.awaitCopies(ctx, s) != nil {
+		m.post(markTopic, fmt.Sprint(s.name, " ", m.Index), mark{At: time.Now(), Text: "a station had not finished its copies"})
 	}
 }
 

@@ -34,7 +34,7 @@ func (m *machine) end(ctx context.Context) {
 	m.between(ctx, "last-copies", false, m.Limit, m.withMost(m.ChoreLimit/3, func(ctx context.Context, s step) error {
 		ctx, cancel := context.WithDeadline(ctx, m.budgetFor("down").Add(-m.VerifyLimit))
 		defer cancel()
-		return m.noteIfBusy(m.awaitCopies)(ctx, s)
+		return m.awaitCopies(ctx, s)
 	}))
 	m.between(ctx, "verify", false, m.VerifyLimit, func(ctx context.Context, _ step) (err error) {
 		var stations []int // that are alive

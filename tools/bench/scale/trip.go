@@ -265,6 +265,6 @@ func (m *machine) tallyAll(ctx context.Context, name string, trips []*trip, awai
 		}
 		quiet, cancel := context.WithDeadline(ctx, m.budgetFor("end"))
 		defer cancel()
-		return errors.Join(err, m.noteIfBusy(m.awaitQuiet)(quiet, s))
+		return errors.Join(err, m.awaitQuiet(quiet, s))
 	})
 }

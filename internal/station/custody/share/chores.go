@@ -180,6 +180,14 @@ func (m *Machine) beginRound() {
 	}
 }
 
+// redoFailedChores begins another round if a chore has failed. While a head is lost, they have little of a repair's time.
+func (m *Machine) redoFailedChores() {
+	if slices.ContainsFunc(m.chore[:], func(c chore) bool { return c.problem != nil }) {
+		m.Doubt(Doubt{})
+		m.roundAt = m.now
+	}
+}
+
 func (m *Machine) doChores() {
 	m.startChore(Task{Step: Audit})
 	if m.chore[Audit].isNext() || m.doubted != nil && m.doubted.Except == nil || m.headsComeFirst() {

@@ -96,11 +96,24 @@ func (m *Machine) wake() {
 		replay.release() // the request stands, so no work is lost
 	}
 	for _, r := range m.roots {
-		if r.step == resting && (m.now >= r.restUntil || r.remake != 0 && r.listedAt != m.remade) {
+		if r.step == resting && (m.now >= r.restUntil || r.young && r.remake != 0 && m.madeSince(r)) {
 			r.step, r.peeking = List, m.now < r.restUntil
 		} else if r.step == Replay && stands {
 			m.moveTo(r, Search)
 		}
+	}
+	// An older root looks only when its turn has come. If all did after each, the work would grow with their square.
+	if r := m.nextToRemake(); r != nil && m.madeSince(r) {
+		r.peek()
+	}
+}
+
+// madeSince reports whether some root has been made again since another was listed. They may have lacked the same.
+func (m *Machine) madeSince(r *root) bool { return r.listedAt != m.remade }
+
+func (r *root) peek() {
+	if r.step == resting {
+		r.step, r.peeking = List, true
 	}
 }
 
@@ -184,11 +197,15 @@ func (m *Machine) climb(young bool) {
 		slices.SortStableFunc(roots, func(a, b *root) int { return cmp.Compare(a.failures, b.failures) })
 		return roots
 	}
-	for _, step := range [...]Step{Fetch, Survey, Search} {
+	begin := func(step Step) {
 		if m.mayStart(step, young) {
 			m.startRung(step, young, waiting(step))
 		}
 	}
+	begin(Fetch)
+	begin(Survey)
+	// A search in vain takes a timeout, for however many roots. It comes last, so a repair has only one for all its backlog.
+	defer begin(Search)
 	if roots := waiting(Replay); len(roots) > 0 && m.mayStart(Replay, false) {
 		m.startRung(Replay, false, roots[:1])
 		m.Moved(m.now, m.tasks)
@@ -285,17 +302,23 @@ func (m *Machine) replayEnded(r *root, err error) {
 
 func (m *Machine) remaking() *task { return cmp.Or(*m.lane(Remake, false), *m.lane(Rebuild, false)) }
 
-// remake sees to one root at a time. The oldest is first, since the next can then start from that. But a head doesn't wait
-// for a series of failures.
 func (m *Machine) remake() {
+	if r := m.nextToRemake(); r != nil && !m.madeSince(r) {
+		m.start(Task{Step: r.remake, Shares: []Share{r.Share}, Missing: m.now - r.missedAt}, []*root{r})
+	}
+}
+
+// nextToRemake returns the root whose turn has come, if any. The oldest is first, since the next can then start from that.
+// But a head doesn't wait for a series of failures.
+func (m *Machine) nextToRemake() *root {
 	heads := m.remakesHeads()
 	due := m.where(func(r *root) bool {
-		return r.remake != 0 && r.listedAt == m.remade && r.lacks() && !r.fetching() && (r.young || !heads)
+		return r.remake != 0 && (r.step == resting || !m.madeSince(r)) && r.lacks() && !r.fetching() && (r.young || !heads)
 	})
 	if len(due) == 0 || m.remaking() != nil || !m.mayStart(Remake, false) {
-		return
+		return nil
 	} else if m.doubted != nil || m.chore[Retained].isNext() {
-		return // a root that is not open may lack the same
+		return nil // a root that is not open may lack the same
 	}
 	rank := func(r *root) int {
 		if r.remake == Rebuild && r.unmade == errReplayFailed {
@@ -311,8 +334,9 @@ func (m *Machine) remake() {
 		return undecided && other.Age.Compare(r.Age) <= 0 && (!other.young || other.opened <= r.opened)
 	}
 	if heads || m.backlog.len() == 0 && !slices.ContainsFunc(m.roots, mayBeBase) {
-		m.start(Task{Step: r.remake, Shares: []Share{r.Share}, Missing: m.now - r.missedAt}, []*root{r})
+		return r
 	}
+	return nil
 }
 
 var errReplayFailed = errors.New("replaying its commits failed")
@@ -324,10 +348,11 @@ func (m *Machine) remakeEnded(t *task, err error) {
 		m.remade, m.remakeFailed = m.remade+1, false
 		if r.replayed = t.Step == Remake; r.replayed {
 			r.remake = Rebuild // if it should still lack anything
-			break
+		} else {
+			r.remake, r.remakes = 0, r.remakes+1
 		}
-		if r.remake, r.remakes = 0, r.remakes+1; r.step == resting {
-			r.step, r.peeking = List, true
+		if r.peek(); m.Once && r.young {
+			m.redoFailedChores()
 		}
 	case t.Step == Remake && !errors.Is(err, ErrTooSoon):
 		r.remake, r.unmade = Rebuild, errReplayFailed

@@ -61,6 +61,7 @@ type world struct {
 	held     map[string]bool
 	fails    map[string]error
 	underWay []share.Task
+	begun    []share.Task
 }
 
 func (w *world) root(digits string) *root {
@@ -183,7 +184,7 @@ func (w *world) Tick() {
 func (w *world) show(action share.Action) {
 	switch a := action.(type) {
 	case share.Task:
-		w.underWay = append(w.underWay, a)
+		w.underWay, w.begun = append(w.underWay, a), append(w.begun, a)
 		w.say("%v%s", a.Step, w.describe(a))
 	case share.Cancel:
 		w.endAll(func(t share.Task) bool {

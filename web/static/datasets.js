@@ -1,0 +1,50 @@
+// The data sets of a search, each with a search that finds it. A title is in no record, but in the credit of an import.
+// So the records are grouped by the fields that say whose they are, and each group's credits are read.
+import { affordable } from './advice.js';
+import * as api from './api.js';
+import { $, el, link, panel } from './dom.js';
+import { plain } from './exact.js';
+import { describeFilter } from './filter.js';
+import { pagedTable, pagesOf } from './pages.js';
+
+const naming = ['datasetName', 'datasetID', 'datasetKey', 'collectionCode', 'institutionCode'];
+
+/** Returns the conditions that tell a group from all others: on its first name, and on as few more fields as that takes. */
+function conditionsFor(group, groups) {
+  const has = name => group[name] !== null;
+  const fields = [];
+  let alike = groups;
+  for (const name of [...naming.filter(has), ...naming.filter(name => !has(name))]) {
+    const fewer = alike.filter(other => plain(other[name]) === plain(group[name]));
+    if (fewer.length < alike.length || has(name) && !fields.length) fields.push(name);
+    alike = fewer;
+  }
+  return fields.map(name => has(name) ? `${name}="${plain(group[name])}"` : `_missing=${name}`);
+}
+
+export async function listDataSets(search, root, onSearch) {
+  if (!await affordable(search)) return;
+  await panel('Data sets', async () => {
+    const { groups } = await api.get('summary', { ...search, root, by: naming.join(',') });
+    const row = async group => {
+      const conditions = conditionsFor(group, groups);
+      const filter = { ...search, where: [...search.where ?? [], ...conditions] };
+      const { datasets } = await api.get('credits', { ...filter, root, partial: true });
+      const show = () => {
+        $('#panel').close();
+        onSearch(filter);
+      };
+      return [datasets.map(d => d.title ?? 'No title').join(' · ') || 'No title', link(describeFilter({ where: conditions }), show), group.records.toLocaleString('en')];
+    };
+    const nextGroups = pagesOf(groups.toSorted((a, b) => b.records - a.records), 20);
+    let page; // that is to come, even after a failure
+    const nextRows = async () => {
+      const { items, more } = page ??= await nextGroups();
+      const rows = await Promise.all(items.map(row));
+      page = undefined;
+      return { items: rows, more };
+    };
+    return [el('p', {}, groups.length ? 'Choose one to search for its records.' : 'The rest of this search finds no record either.'),
+      ...await pagedTable(['Title', 'Search', 'Records'], nextRows, cells => cells)];
+  });
+}
