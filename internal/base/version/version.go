@@ -5,10 +5,10 @@
 // Each current version has a line here, with the day on which it was raised and what a reader must know of it.
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
-//	2027-01-10  folder 11    Roots have seals, and edits name their rows. What earlier builds left unclear is marked.
+//	2027-01-10  folder 12    See CHANGELOG.md.
 //	2027-01-10  protocol 14  A species selects its names with odd characters. The roster has the atlas's first version.
 //	2027-01-10  shore 14     The same, as stations pass on rosters and selections too.
-//	2027-01-10  socket 14    Summaries have sums. Commits can be listed and undone by member.
+//	2027-01-10  socket 15    See CHANGELOG.md.
 package version
 
 import (
@@ -18,7 +18,7 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 11
+	Folder = 12
 	// Protocol is the version of the calls that boats and readers make and answer.
 	Protocol = 14
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
@@ -27,7 +27,7 @@ const (
 	// Shore is the version of the calls between stations, who must all have the same.
 	Shore = 14
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 14
+	Socket = 15
 )
 
 // build is set by the linker; see the Makefile.

@@ -65,17 +65,18 @@ func MarkUnstamped(store *chunk.Store) error {
 
 // A step rewrites one kind of thing that earlier builds stored. It does nothing to a store that has none of those.
 type step struct {
-	what string
-	run  func(context.Context, *atlas.DB) error
+	folder int // a store that has been brought up to this version needs it no more
+	what   string
+	run    func(context.Context, *atlas.DB) error
 }
 
 // steps are in the order in which they run.
 var steps = []step{
-	{"unsettled commits", recovery.Migrate},
-	{"findings", dropShortFindings},
-	{"unused metadata", dropUnusedKeys},
-	{"log of imports", importer.Migrate},
-	{"attestations", inheritAttestations},
+	{11, "unsettled commits", recovery.Migrate},
+	{11, "findings", dropShortFindings},
+	{11, "unused metadata", dropUnusedKeys},
+	{11, "log of imports", importer.Migrate},
+	{11, "attestations", inheritAttestations},
 }
 
 // Run rewrites what earlier builds stored, unless that has been done. Only the use of spares comes before it.
@@ -84,13 +85,17 @@ var steps = []step{
 // made durable yet is saved before any later one.
 func Run(ctx context.Context, db *atlas.DB) error {
 	store := db.Store()
-	if done, _, _ := history.ReadMeta[int](store, doneKey); done == version.Folder {
+	done, _, _ := history.ReadMeta[int](store, doneKey)
+	if done == version.Folder {
 		return nil
 	}
 	if !db.Config().Ashore {
 		ctx = core.Briefly(ctx) // a boat must open at sea, however damaged
 	}
 	for _, s := range steps {
+		if done >= s.folder {
+			continue
+		}
 		if err := s.run(ctx, db); err != nil {
 			return fmt.Errorf("upgrade the folder's %s: %w; nothing is lost, and the next command tries again", s.what, err)
 		}
