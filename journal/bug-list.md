@@ -1,7 +1,7 @@
 # The list of bugs
 
 Every bug that was known at `d98252e2`, or has been found since. "Found by" names the part that was tested, or the bug's id in the last table. A state links to the bug's account.
-The test of an open bug is expected to fail. [The known issues](../docs/known-issues.md) say what a user can do meanwhile.
+The test of an open bug is expected to fail. [The known issues](../README.md#known-issues) say what a user can do meanwhile.
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|

@@ -734,7 +734,7 @@ All stations had been killed, and one was down again, so the others were still c
 
 M and N have small reproductions, which fail at aba71e0 too.
 
-After these runs K got [a fix](bugs/halving-counts-as-progress.md), which no recording has tried, and M [advice that works](bugs/import-refused-for-a-deleted-record.md). L, N and O are [known issues](../docs/known-issues.md).
+After these runs K got [a fix](bugs/halving-counts-as-progress.md), which no recording has tried, and M [advice that works](bugs/import-refused-for-a-deleted-record.md). L, N and O are [known issues](../README.md#known-issues).
 
 ## The formats, and a station that builds wrongly
 

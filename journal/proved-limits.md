@@ -2,7 +2,7 @@
 
 These look like bugs, and are not going to be fixed. The manual tells of the common ones where a user would meet them; this page
 gathers the proofs and the reasons. The tests that it names show a limit, and are expected to fail, like those of
-[the open bugs](../docs/known-issues.md).
+[the open bugs](../README.md#known-issues).
 
 ## Proved limits
 In each, two situations look the same to the peer that must decide, and need different answers. The links give the

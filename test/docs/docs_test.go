@@ -115,7 +115,7 @@ var knownBug = regexp.MustCompile(`^TestKnownBug\w+$`)
 
 // A test that is expected to fail shows an open bug or a proved limit.
 func TestKnownIssues(t *testing.T) {
-	const bugs, limits = "docs/known-issues.md", "journal/proved-limits.md"
+	const bugs, limits = "README.md", "journal/proved-limits.md"
 	r := readRepository(t)
 	entries := map[string]int{}
 	for _, list := range []string{bugs, limits} {

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// Each such test has an entry in docs/known-issues.md or, if it shows a proved limit, in journal/proved-limits.md.
+// Each such test has an entry in the README's known issues or, if it shows a proved limit, in journal/proved-limits.md.
 package knownbug
 
 import (
@@ -55,7 +55,7 @@ func Expect(t *testing.T, reason string, test func(*testing.T)) {
 func judge(status int, output string, reason *regexp.Regexp) error {
 	switch {
 	case status == 0:
-		return errors.New("this test is expected to fail, and did not. If the bug is gone, remove the mark and its entry in docs/known-issues.md")
+		return errors.New("this test is expected to fail, and did not. If the bug is gone, remove the mark and its entry in the README's known issues")
 	case status != 1 || strings.Contains(output, "WARNING: DATA RACE"):
 		return errors.New("this test is expected to fail, but it crashed or raced")
 	case !reason.MatchString(output):
