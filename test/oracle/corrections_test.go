@@ -99,10 +99,10 @@ func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit, d
 			}
 			may, must = w.corrects(made, id, field, origin, holder)
 			atSea := w.context(f, s) == offline
-			if origin.Member == f.Member {
-				return may || atSea && f.lost.Has(origin), must // it seems to be another's
+			if origin.Member == f.Member && atSea && f.lost.Has(origin) {
+				return true, must // it seems to be another's
 			}
-			outOfReach := atSea || w.collected && (origin.Old || origin.Edits[id].Op == model.Put)
+			outOfReach := atSea || w.collected
 			return may || outOfReach && slices.Contains(doubted, id), must
 		}))
 	}
@@ -112,17 +112,17 @@ func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit, d
 }
 
 // corrects says whether a sheet with no root may leave a value in conflict, and whether it must. It must leave another
-// member's patch or changed row, and must replace its own member's values and those of a record's only row.
+// member's patch and any value that has changed, and must replace one whose field no other commit can have written.
 func (w *world) corrects(sheet *model.Commit, id, field string, origin, holder *model.Commit) (may, must bool) {
-	if origin.Member == sheet.Member {
-		return holder.Member != sheet.Member, false
-	}
-	isOtherRow := func(c *model.Commit) bool {
-		return c != origin && (c.Edits[id].Op == model.Put || c.Edits[id].Op == model.Import)
+	mayHaveWritten := func(c *model.Commit) bool {
+		e := c.Edits[id]
+		_, names := e.Row[field]
+		return c != origin && (e.Op == model.Put || e.Op == model.Import) && origin.Edits[id].Op != model.Patch || c != origin && names
 	}
 	was, e := w.Root(origin.Past)[id].View().Shown, origin.Edits[id]
-	must = e.Op == model.Patch || was != nil && was[field] != e.Row[field]
-	return must || holder != origin && holder.Member != sheet.Member || slices.ContainsFunc(w.Commits(w.Originals(sheet.Past)), isOtherRow), must
+	_, had := was[field]
+	must = e.Op == model.Patch && origin.Member != sheet.Member || had && was[field] != e.Row[field]
+	return must || holder != origin || slices.ContainsFunc(w.Commits(w.Originals(sheet.Past)), mayHaveWritten), must
 }
 
 // spared returns a scope's spared values as the model has them.

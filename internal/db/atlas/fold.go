@@ -237,7 +237,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 			edits[i].Edit, edits[i].size, edits[i].amended = e, e.Size(), true
 		}
 		if priors[i].bad = bad; bad == nil && e.Op == record.Patch {
-			priors[i].bad = cmp.Or(CheckGrowth(state, e), e.TooLarge())
+			priors[i].bad = cmp.Or(CheckGrowth(state, e), e.TooLarge(), index.CheckOwnFields(state, e))
 		}
 	})
 	err = cmp.Or(err, failed)

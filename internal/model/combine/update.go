@@ -54,7 +54,7 @@ func writeByID(old, given []gjson.Result, written []string) (others []gjson.Resu
 		places[keyOf(row)] = append(places[keyOf(row)], i)
 	}
 	for _, row := range given {
-		if key := keyOf(row); key[0] != "" && len(places[key]) > 0 && !isAnother(old[places[key][0]], row) {
+		if key := keyOf(row); key[0] != "" && len(places[key]) > 0 {
 			at := places[key][0]
 			written[at], places[key] = withMembers(old[at], row), places[key][1:]
 		} else {
@@ -64,7 +64,55 @@ func writeByID(old, given []gjson.Result, written []string) (others []gjson.Resu
 	return others
 }
 
-// isAnother reports whether two rows differ in both type and value, as when each of two tables numbers its rows from 1.
+// ReusedID returns a short id under which some rows differ from a list's in both type and value, as when each of two
+// tables numbers its rows from 1, or else "".
+func ReusedID(list, rows string) string {
+	const uuidDigits = 32
+	old, _ := objectsOf(list)
+	given, _ := objectsOf(rows)
+	isShared, byID := sharedIDs(old, given), map[string]gjson.Result{}
+	for _, row := range old {
+		byID[idOf(row)] = row
+	}
+	for _, row := range given {
+		if id := idOf(row); id != "" && len(id) < uuidDigits && !isShared[id] && isAnother(byID[id], row) {
+			return id
+		}
+	}
+	return ""
+}
+
+// DiffersWhereChanged reports whether an earlier list has other rows than a list, under an id or a type whose rows the
+// next list changes. To have none there is no difference.
+func DiffersWhereChanged(earlier, list, next string) bool {
+	was, is, will := rowsByName(earlier), rowsByName(list), rowsByName(next)
+	if was == nil || is == nil || will == nil {
+		return earlier != list
+	}
+	for name, rows := range was {
+		if rows != is[name] && is[name] != will[name] {
+			return true
+		}
+	}
+	return false
+}
+
+// rowsByName joins the rows with each id, and of each type. It returns nil for a value that is no list of rows.
+func rowsByName(list string) map[[2]string]string {
+	rows, areRows := objectsOf(cmp.Or(list, "[]"))
+	if !areRows {
+		return nil
+	}
+	named := map[[2]string]string{}
+	for _, row := range rows {
+		named[[2]string{"", typesOf(row)[0]}] += row.Raw
+		if id := idOf(row); id != "" {
+			named[[2]string{id}] += row.Raw
+		}
+	}
+	return named
+}
+
 func isAnother(old, row gjson.Result) bool {
 	differs := func(name string) bool {
 		was, now := old.Get(name), row.Get(name)

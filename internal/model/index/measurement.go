@@ -47,6 +47,23 @@ func ParseField(name string) (f Field, err error) {
 	return f, nil
 }
 
+// CheckOwnFields refuses a patch that names a measurement as a query does. That would write a field beside it, unless the
+// record has such a field already.
+func CheckOwnFields(s record.State, patch record.Edit) error {
+	for it := record.Iterate(patch.Plain()); it.Next(); {
+		if len(it.Name) <= len(MeasurementPrefix) {
+			continue
+		}
+		name := it.Name.String()
+		if (strings.HasPrefix(name, MeasurementPrefix) || strings.HasPrefix(name, UnitPrefix)) &&
+			!slices.ContainsFunc(s.Values(), func(c record.Conflict) bool { return c.Field == name }) {
+			return op.BadInput("%q is no field of record %q, but stands for one of its measurements, so nothing was changed; "+
+				"correct that with import --update --measurements FILE, or set the whole list in the field measurements", name, patch.ID)
+		}
+	}
+	return nil
+}
+
 // IsMeasured reports whether the field is one of a record's measurements.
 func (f *Field) IsMeasured() bool { return f.kind != "" }
 
