@@ -32,7 +32,7 @@ type ImportOptions struct {
 	// commit of the values that differ, as DB.Update does. A line whose first member is "_root" is compared with that
 	// root, so that only what was changed since its export is written. The rest go only with Update.
 	Update bool   `json:"update,omitempty"`
-	Parent string `json:"parent,omitempty"` // as in Selection
+	Parent string `json:"parent,omitempty"` // as in Selection; the lines are then taken to have seen its values
 	// Untyped says that the values were a table's cells, so that "5" stands for the number where the record has one.
 	Untyped bool `json:"untyped,omitempty"`
 	// Edited and Untouched settle the columns whose cells a program or a person may have changed, as a refusal names them.
@@ -53,6 +53,7 @@ type FileName struct {
 	// Title is the archive's own title. It counts for less than that name, as two data sets may share one.
 	Title string `json:"title,omitempty"`
 	// File is the file's name, without its version and extension. Under another name, less passes for a correction.
+	// An update replaces what an earlier one of the same export has written only if both have this name.
 	File string `json:"file,omitempty"`
 	// IDPrefix starts all of its ids, and so tells it from other tables of that name.
 	IDPrefix string `json:"id_prefix,omitempty"`
@@ -90,7 +91,7 @@ type ImportResult struct {
 	NotMended int64 `json:"not_mended,omitempty"`
 	// Preview comes with the dry run of an update.
 	Preview *CorrectionResult `json:"preview,omitempty"`
-	// Unjudged counts the records in which an update with no root may have replaced another member's correction.
+	// Unjudged counts the records in which an update with no root has kept both values, as their past was out of reach.
 	Unjudged []Unjudged `json:"unjudged,omitempty"`
 	// Unwritten comes with an update that has left such cells.
 	Unwritten *Unwritten `json:"unwritten,omitempty"`
@@ -210,13 +211,16 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 	options := bulk.Options{Parent: o.Parent, Message: o.Message, DryRun: o.DryRun}
 	stale := p.stale(o.Parent)
 	done, err := bulk.UpdateRows(ctx, p.core.DB, rows, bulk.SheetOptions{
-		Options: options, Untyped: o.Untyped, Edited: o.Edited, Untouched: o.Untouched,
+		Options: options, File: o.NamedAfter.File, Corrects: o.Corrects, Untyped: o.Untyped, Edited: o.Edited, Untouched: o.Untouched,
 		OfflineIfAtSea: func(ctx context.Context) context.Context { return p.core.OfflineIfAtSea(ctx, "") },
 	})
 	if errors.Is(err, bulk.ErrExportUnread) { // which says more than Explain would
 		return ImportResult{}, err
 	}
 	r, err := p.corrected(ctx, options, stale, done.Result, err)
+	if done.Root.IsZero() {
+		r.Root = ""
+	}
 	result := ImportResult{Root: r.Root, Records: r.Records, Unjudged: r.Unjudged, Breaches: r.Breaches}
 	result.ImportCounts = &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed, Contested: done.Contested}
 	for _, u := range done.Unwritten {

@@ -75,8 +75,8 @@ docs/files.md has the details.`,
 	// The gain was not measured. See journal/bugs/a-table-replaces-another.md.
 	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of what you imported under its ids, however it differs")
 	// Off, as it adds no record. Turn it on to correct some columns from a sheet. See journal/corrections-in-bulk.md.
-	flags.BoolVar(&f.how.Update, "update", false, "set only the file's columns, in records that exist; an empty cell changes nothing")
-	flags.Var((*text)(&f.how.Parent), "root", "with --update, compare with and commit on `PARENT`, in place of the root that an export names")
+	flags.BoolVar(&f.how.Update, "update", false, "set only the file's columns, in records that exist")
+	flags.Var((*text)(&f.how.Parent), "root", "with --update, say that the file was made from `PARENT`: compare with it, and commit on it")
 	// Both off, as a wrong one loses digits or an edit. Give one when a refusal asks for it. See journal/sheets-three-ways.md.
 	flags.StringArrayVar(&f.edited, "edited", nil, "with --update, write the cells of these `COLUMNS` that look like a program's work, such as rounded ones")
 	flags.StringArrayVar(&f.untouched, "untouched", nil, "with --update, keep the records' values for such cells of these `COLUMNS`")
@@ -156,7 +156,10 @@ func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) strin
 	if text += "."; r.Unchecked > 0 && !how.Replace {
 		text += "\nWhere another member has written something else, it becomes a conflict: see `tidewater conflicts` after the next sync."
 	}
-	if r.Contested > 0 {
+	if r.Contested > 0 && how.Update {
+		text += fmt.Sprintf("\nThe file may not have seen the latest values in %s of the changed. The differences become conflicts: see `tidewater conflicts`. "+
+			"If it has, revert this, and give the root that it was made from as --root.", humanize.Comma(r.Contested))
+	} else if r.Contested > 0 {
 		text += fmt.Sprintf("\nOther members have written to %s of the changed, or you have edited them. The differences become conflicts: see `tidewater conflicts`.", humanize.Comma(r.Contested))
 	}
 	if r.Unchanged > 0 && !how.Replace && !how.Update {

@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -19,15 +22,19 @@ import (
 	"tidewater/internal/store/extsort"
 )
 
-// importsPrefix, and an export's root, is the package's one key in the store's metadata. It holds the commits that this
-// folder has made of sheets of that export, oldest first. Without it they count as anybody's later edits, which stay.
+// importsPrefix starts the package's one key in the store's metadata. It holds the commits that this folder has made of one
+// file of one export, oldest first. Without it they count as anybody's later edits, which stay, as another copy's do.
 const importsPrefix = "sheet-imports/"
 
-// maxNoted is how many of those commits are remembered for each export.
+func importsKey(export, file string) string {
+	return fmt.Sprintf("%s%s/%x", importsPrefix, export, xxh3.HashString128(file).Bytes())
+}
+
+// maxNoted is how many of those commits are remembered for each file.
 const maxNoted = 200
 
 // noteImport remembers a sheet's commit. That is saved already, so a failure here is not the command's.
-func noteImport(ctx context.Context, db *atlas.DB, exports []string, parent history.Version, root chunk.Hash) {
+func noteImport(ctx context.Context, db *atlas.DB, exports []string, file string, parent history.Version, root chunk.Hash) {
 	named, err := db.Roots.Resolve(core.Offline(context.WithoutCancel(ctx)), root.String())
 	at := slices.IndexFunc(named.Version.Tips, func(t history.Tip) bool { return t.Seq > parent.Seq(t.Writer) })
 	if err != nil || at < 0 {
@@ -36,9 +43,9 @@ func noteImport(ctx context.Context, db *atlas.DB, exports []string, parent hist
 	tip := named.Version.Tips[at]
 	var b chunk.Batch
 	for _, export := range exports {
-		noted, _, _ := history.ReadMeta[[]history.Stretch](db.Store(), importsPrefix+export)
+		noted, _, _ := history.ReadMeta[[]history.Stretch](db.Store(), importsKey(export, file))
 		noted = append(noted[max(len(noted)+1-maxNoted, 0):], history.Stretch{Writer: tip.Writer, From: tip.Seq, To: tip.Seq})
-		b.Set(importsPrefix+export, history.Marshal(noted))
+		b.Set(importsKey(export, file), history.Marshal(noted))
 	}
 	if db.Store().Apply(&b) == nil {
 		_ = db.Store().Sync()
@@ -57,10 +64,10 @@ type ownEdit struct {
 	fields []byte
 }
 
-func (x *earlierImports) load(ctx context.Context, db *atlas.DB, exports []chunk.Hash) error {
+func (x *earlierImports) load(ctx context.Context, db *atlas.DB, exports []chunk.Hash, file string) error {
 	var commits []history.Stretch
 	for _, export := range exports {
-		noted, _, err := history.ReadMeta[[]history.Stretch](db.Store(), importsPrefix+export.String())
+		noted, _, err := history.ReadMeta[[]history.Stretch](db.Store(), importsKey(export.String(), file))
 		if err != nil {
 			return err
 		}

@@ -36,8 +36,7 @@ func (s *sheet) newEntry(key []byte, sorted [][]byte, was, now record.State) (e 
 	if s.geometry != nil && e.Point == nil {
 		e.takePointFrom(s.geometry)
 	}
-	s.completeMeasurements(e)
-	return e, err
+	return e, cmp.Or(err, s.completeMeasurements(e))
 }
 
 // hasMoved reports whether anybody may have written to the record since its export.
@@ -105,7 +104,7 @@ func (s *sheet) observe(e *entry) bool {
 			s.table.Dispute(field)
 		}
 	})
-	return differs || e.hasMoved()
+	return differs || e.hasMoved() || len(s.clearedIn(e)) > 0
 }
 
 // decide writes what somebody has changed in an entry's row.
@@ -160,6 +159,7 @@ func (s *sheet) changesIn(e *entry, records int64) (changes map[string]string, u
 			untouched = append(untouched, field)
 		}
 	})
+	s.decideCleared(e, changes)
 	return changes, untouched, err
 }
 
@@ -180,6 +180,8 @@ func (s *sheet) write(c *correction, e *entry, patch record.Edit) (err error) {
 	scope, contested := e.scopeOf(patch.Fields)
 	if s.roots == nil {
 		patch = patch.WithWholePosition(e.now)
+	}
+	if s.hasNoRoot() {
 		if scope, contested, err = s.corrections.scopeOf(e, s.sides.parent.snapshot, patch.Fields); err != nil {
 			return err
 		}

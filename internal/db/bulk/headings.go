@@ -26,7 +26,10 @@ func (s *sheet) addHeadings(r row) error {
 			s.headings[name] = cmp.Or(r.Headings[name], name)
 		}
 	}
-	if len(s.headings) > maxNames {
+	for _, name := range r.Blank {
+		s.blank[name] = true
+	}
+	if max(len(s.headings), len(s.blank)) > maxNames {
 		return fmt.Errorf("the rows have more than %d different fields; import them in parts", maxNames)
 	}
 	return nil
@@ -61,6 +64,7 @@ func (s *sheet) findFields(ctx context.Context) error {
 			return err
 		}
 	}
+	s.findClearable()
 	return s.readOptions()
 }
 
@@ -191,7 +195,7 @@ func (s *sheet) readOptions() error {
 		switch {
 		case s.isExact():
 			return op.BadInput("--edited and --untouched are for tables; every value of JSON that differs is written")
-		case !columns[name] && !(columns[geometryColumn] && record.OtherCoordinate(name) != ""):
+		case !columns[name] && !s.clearable[name] && !(columns[geometryColumn] && record.OtherCoordinate(name) != ""):
 			return op.BadInput("--edited or --untouched names %q, and the file has no values in such a column", name)
 		}
 	}

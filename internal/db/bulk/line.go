@@ -25,6 +25,8 @@ type Cells struct {
 	Headings map[string]string   `json:"headings,omitempty"` // that the names were made of
 	Numbers  []string            `json:"numbers,omitempty"`  // see resave.Cell
 	Point    []float64           `json:"point,omitempty"`    // the longitude and latitude of its geometry, in WGS 84
+	// Blank names columns that the row has no value in. Each need be named in only one row of a sheet.
+	Blank []string `json:"blank,omitempty"`
 	// SomeRows says that its measurements are all from another table, which need not have every one of the record's.
 	SomeRows bool `json:"some_rows,omitempty"`
 }

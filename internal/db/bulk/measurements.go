@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/combine"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -17,13 +18,13 @@ import (
 
 var measurementsName = record.NameOf(combine.Field)
 
-const otherMeasurements = "the file lacks some of its rows, which only an export or a patch removes; those that it has are written"
+const lackedMeasurements = "the file lacks some of its rows, which only an export or a patch removes; those that it has are written"
 
 // completeMeasurements puts in a row the whole list that its measurements make of the record's.
-func (s *sheet) completeMeasurements(e *entry) {
+func (s *sheet) completeMeasurements(e *entry) error {
 	isWhole := s.roots != nil && !e.SomeRows
 	if isWhole && !s.table.Joined || !record.Names(e.fields, measurementsName) {
-		return
+		return nil
 	}
 	old := e.shownMeasurements()
 	if isWhole {
@@ -34,6 +35,11 @@ func (s *sheet) completeMeasurements(e *entry) {
 		value := it.Value
 		if slices.Equal(it.Name, measurementsName) {
 			given := resave.Plain(string(value.AppendJSON(nil)))
+			if !isWhole && !s.Corrects {
+				if err := CheckMeasurementIDs(string(e.id), old, given); err != nil {
+					return err
+				}
+			}
 			list, unnamed := combine.Update(old, e.asImported(given))
 			if list != given {
 				value = record.TextOfJSON([]byte(list))
@@ -46,6 +52,17 @@ func (s *sheet) completeMeasurements(e *entry) {
 		fields = record.AppendField(fields, it.Name, value)
 	}
 	e.fields = fields
+	return nil
+}
+
+// CheckMeasurementIDs refuses rows that would replace a record's measurements, and may well be other ones with their ids.
+func CheckMeasurementIDs(id, list, rows string) error {
+	if reused := combine.ReusedID(list, rows); reused != "" {
+		return op.BadInput("measurement %q of record %q would get another type and another value, so this may be another table "+
+			"that numbers its rows alike, and nothing was changed; if they are different measurements, give them other ids, or "+
+			"leave those out with --map measurementID=; if this corrects them, give --corrects", reused, id)
+	}
+	return nil
 }
 
 // asImported returns a table's rows as an import has them. If the record's row names no event, all were joined by its id,
@@ -82,11 +99,17 @@ func (e *entry) straysIn(list string) string {
 
 func (s *sheet) noteLackedRows(e *entry) {
 	if e.shortList != "" {
-		s.unwritten.add(e.id, combine.Field, otherMeasurements, e.shortList, e.wholeList)
+		s.unwritten.add(e.id, combine.Field, lackedMeasurements, e.shortList, e.wholeList)
 	}
 }
 
-// onlyAdds reports whether a value is the record's list with more rows from a table, which undoes nobody's correction.
-func (e *entry) onlyAdds(field string, value record.Text) bool {
-	return field == combine.Field && e.SomeRows && combine.Extends(string(value.AppendJSON(nil)), valueIn(e.now, field))
+// onlyAdds reports whether a list is the record's with more rows from a table.
+func (e *entry) onlyAdds(list record.Text) bool {
+	return e.SomeRows && combine.Extends(string(list.AppendJSON(nil)), valueIn(e.now, combine.Field))
+}
+
+// otherMeasurements returns a test of whether an earlier list has other rows than the record's, among those that a list changes.
+func (e *entry) otherMeasurements(list record.Text) func(record.Text) bool {
+	now, next := valueIn(e.now, combine.Field), string(list.AppendJSON(nil))
+	return func(was record.Text) bool { return combine.DiffersWhereChanged(string(was.AppendJSON(nil)), now, next) }
 }

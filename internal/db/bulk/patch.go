@@ -5,11 +5,15 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/view"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
 
 // patch writes those of some fields that a live record shows otherwise.
 func (c *correction) patch(id []byte, state record.State, fields []byte) error {
+	if err := index.CheckOwnFields(state, record.Edit{Op: record.Patch, ID: id, Fields: fields}); err != nil {
+		return err
+	}
 	if c.scratch = appendDiffering(c.scratch[:0], fields, state); len(c.scratch) == 0 {
 		return nil
 	}
@@ -19,7 +23,7 @@ func (c *correction) patch(id []byte, state record.State, fields []byte) error {
 // write commits a patch, and counts it unless the record shows all its values already.
 func (c *correction) write(e record.Edit, state record.State) error {
 	e = e.WithWholePosition(state)
-	err := cmp.Or(e.Validate(), atlas.CheckGrowth(state, e))
+	err := cmp.Or(e.Validate(), atlas.CheckGrowth(state, e), index.CheckOwnFields(state, e))
 	if err == nil && appendDiffering(nil, e.Plain(), state) != nil {
 		_, err = c.count(e.Within(record.Scope{}), state, &contradiction{fields: e.Plain()})
 	}

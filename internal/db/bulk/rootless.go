@@ -1,69 +1,54 @@
 package bulk
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
-	"tidewater/internal/db/blame"
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
-	"tidewater/internal/model/history"
+	"tidewater/internal/model/combine"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/unjudged"
-	"tidewater/internal/store/prolly"
+	"tidewater/internal/store/extsort"
 )
 
-// A sheet that names no root may be older than any correction, so a cell that differs from one may be an edit or stale.
-// Both are kept, as a conflict. No sheet is older than its records' first values, so it replaces those, and its own
-// member's. Where it can't be told whether a value is a first one, both are kept too. See
-// journal/sheets-keep-both-readings.md.
+// A sheet that names no root may be of any age, so a cell that differs from its record may be an edit or stale. It can be
+// stale only if the record has had another value, so it replaces just those that have never changed. Otherwise both are
+// kept, as a conflict, and so they are where the record's past is out of reach. See journal/what-a-file-has-seen.md.
 
-// corrections finds the values that other members have corrected. It must be closed.
+// corrections finds the values that such a sheet may not have seen. It must be closed.
 type corrections struct {
 	db      *atlas.DB
 	ctx     context.Context
 	reach   func() context.Context // offline at sea, and once a lookup has failed, so that only one waits
 	authors *atlas.Authors
-	runs    map[record.Writer][]history.Info
-	missed  map[record.Dot]error // the commits whose run, or its parent, could not be found
+	past    pastReader
 
 	unjudged unjudged.Count // the records in which it could not tell a correction from a first value
 	lastKey  string         // of those
-
-	opened record.Dot // the first commit of the run whose parent is open. Neighbours mostly share it
-	parent *view.Snapshot
-
-	replacing map[record.Dot]map[uint64]bool // by commit, the digests of the ids that it wrote, but for by a plain import
 }
 
-func newCorrections(ctx context.Context, db *atlas.DB, offlineIfAtSea func(context.Context) context.Context) *corrections {
+// newCorrections takes the keys of the sheet's records.
+func newCorrections(ctx context.Context, db *atlas.DB, keys *extsort.Set, offlineIfAtSea func(context.Context) context.Context) *corrections {
 	probing := ctx
 	if op.Timeout(ctx) > 0 { // a probe would take all of it
 		probing = op.Within(ctx, atlas.LookupTimeout)
 	}
 	reach := sync.OnceValue(func() context.Context { return op.Within(offlineIfAtSea(probing), atlas.LookupTimeout) })
-	return &corrections{db: db, ctx: ctx, reach: reach, authors: atlas.NewAuthors(db), runs: map[record.Writer][]history.Info{},
-		missed: map[record.Dot]error{}, replacing: map[record.Dot]map[uint64]bool{}}
+	return &corrections{db: db, ctx: ctx, reach: reach, authors: atlas.NewAuthors(db), past: newPastReader(db, keys)}
 }
 
-func (c *corrections) close() {
-	if c.parent != nil {
-		c.parent.Close()
-		c.parent = nil
-	}
-}
+func (c *corrections) close() { c.past.close() }
 
 func (c *corrections) notes() []unjudged.Note {
-	return c.unjudged.Notes("first_values", "record", "kept another member's values in a conflict, as nothing in reach shows "+
-		"whether they are corrections; resolve them, or revert this and edit an export")
+	return c.unjudged.Notes("first_values", "record", "kept their values in a conflict, as nothing in reach shows "+
+		"whether those are corrections; resolve them, or revert this and give --root, or edit an export")
 }
 
 // scopeOf returns the scope in which a patch spares them, and reports whether any differs from the patch's value.
@@ -81,10 +66,7 @@ func (c *corrections) scopeOf(e *entry, head *view.Snapshot, fields []byte) (_ r
 	origins := map[string][]record.Dot{}
 	for it := record.Iterate(fields); it.Next(); {
 		field := it.Name.String()
-		if e.onlyAdds(field, it.Value) {
-			continue
-		}
-		found, err := c.of(e.key, shares, it.Name, e.now.Lookup(it.Name))
+		found, err := c.of(shares, e.questionOf(it.Name, it.Value))
 		if err != nil {
 			return record.Scope{}, false, err
 		}
@@ -100,28 +82,45 @@ func (c *corrections) scopeOf(e *entry, head *view.Snapshot, fields []byte) (_ r
 	return record.Scope{}.Sparing(spared...), contested, nil
 }
 
-// of returns the origins of other members' corrections of a field. One may have removed it, or left it out.
-func (c *corrections) of(key []byte, shares []record.Share, name record.Name, value record.Text) (origins []record.Dot, err error) {
+// A question is whether a record has had another value than the one that a cell would replace.
+type question struct {
+	key     []byte
+	name    record.Name
+	isOther func(record.Text) bool // than that; it is never asked of a null
+	adds    bool                   // the cell only has more measurements
+	asked   map[record.Dot]bool
+}
+
+func (e *entry) questionOf(name record.Name, cell record.Text) *question {
+	now := e.now.Lookup(name)
+	q := &question{key: e.key, name: name, asked: map[record.Dot]bool{}, isOther: func(was record.Text) bool { return !was.Equal(now) }}
+	if name.String() == combine.Field {
+		q.isOther, q.adds = e.otherMeasurements(cell), e.onlyAdds(cell)
+	}
+	return q
+}
+
+func (q *question) isAnsweredBy(fields []byte) bool {
+	for it := record.Iterate(fields); it.Next(); {
+		if bytes.Equal(it.Name, q.name) {
+			return !it.Value.IsNull() && q.isOther(it.Value)
+		}
+	}
+	return false
+}
+
+// of returns the origins of a field's corrections. One may have removed it, or left it out.
+func (c *corrections) of(shares []record.Share, q *question) (origins []record.Dot, err error) {
 	rows := rowsAmong(shares)
 	for _, s := range shares {
-		if !record.Names(s.Fields, name) && (!s.Omits || record.Names(s.Answered, name)) {
+		if !record.Names(s.Fields, q.name) && (!s.Omits || record.Names(s.Answered, q.name)) {
 			continue
 		}
-		corrects := s.Part != 0 && !c.isOwn(s.Dot) // a revert has brought it back
-		switch {
-		case corrects || c.isOwn(s.Origin):
-		case !slices.Contains(rows, s.Origin):
-			corrects = true
-		default:
-			var known bool
-			if corrects, known, err = c.rowCorrects(key, s.Origin, name, value); err != nil {
+		// Another member's edit is spared even if it is the first value, as the sheet may have been filled in before it.
+		corrects := !q.adds && (s.Part != 0 && !c.isOwn(s.Dot) || !slices.Contains(rows, s.Origin) && !c.isOwn(s.Origin))
+		if clear(q.asked); !corrects {
+			if corrects, err = c.followsAnother(q, s, shares); err != nil {
 				return nil, err
-			} else if !known && (len(rows) > 1 || slices.ContainsFunc(shares, isHidden) || c.mayHaveReplaced(key, s.Dot)) {
-				corrects = true
-			}
-			if corrects && !known && c.lastKey != string(key) {
-				c.lastKey = string(key)
-				c.unjudged.Add(1, string(index.ID(key)))
 			}
 		}
 		if corrects {
@@ -129,6 +128,56 @@ func (c *corrections) of(key []byte, shares []record.Share, name record.Name, va
 		}
 	}
 	return origins, nil
+}
+
+// followsAnother reports whether the record had another value at any time before one of its shares was written, or may
+// have. A write leaves no trace of what it replaced, so that is read from the record's past.
+func (c *corrections) followsAnother(q *question, s record.Share, among []record.Share) (bool, error) {
+	if q.asked[s.Dot] {
+		return false, nil
+	}
+	q.asked[s.Dot] = true
+	earlier, edits, err := c.past.before(c.reach(), q.key, s.Dot)
+	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, core.ErrCollected) {
+		return c.mayFollowAnother(q, s, among, err), nil
+	} else if err != nil || earlier.Crowded() || slices.ContainsFunc(edits, q.isAnsweredBy) {
+		return true, err
+	} else if len(earlier) == 0 {
+		return false, nil
+	}
+	shares, err := earlier.Shares()
+	if err != nil || slices.ContainsFunc(shares, func(s record.Share) bool { return q.isAnsweredBy(s.Fields) }) {
+		return true, err
+	}
+	for _, s := range shares {
+		if isPatch(s) && s.Stamp == 0 && s.Part == 0 && !record.Names(s.Fields, q.name) {
+			continue
+		} else if follows, err := c.followsAnother(q, s, shares); follows || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// mayFollowAnother is followsAnother for a share whose past can't be read. Only a record's one row, of an import that
+// has replaced nothing, is sure to be its first. Commits are kept when their parents have been collected.
+func (c *corrections) mayFollowAnother(q *question, s record.Share, among []record.Share, why error) bool {
+	if errors.Is(why, op.ErrUnreachable) {
+		c.giveUp()
+	}
+	if len(rowsAmong(among)) == 1 && !slices.ContainsFunc(among, isHidden) {
+		replaced, err := c.past.mayHaveReplaced(c.reach(), q.key, s.Dot)
+		if err != nil {
+			c.giveUp()
+		} else if !replaced {
+			return false
+		}
+	}
+	if c.lastKey != string(q.key) {
+		c.lastKey = string(q.key)
+		c.unjudged.Add(1, string(index.ID(q.key)))
+	}
+	return true
 }
 
 // rowsAmong returns the origins of a record's whole writes. An old commit has no stamp, so then any may be one,
@@ -159,89 +208,5 @@ func (c *corrections) isOwn(d record.Dot) bool {
 	return c.db.Commits.HasWrittenAs(d.Writer) || c.authors.IsOwn(c.reach(), d)
 }
 
-// rowCorrects reports whether a whole write has changed a field, or has repeated a correction of it. It leaves no trace
-// of what it replaced, so that is read at its parent.
-func (c *corrections) rowCorrects(key []byte, row record.Dot, name record.Name, value record.Text) (corrects, known bool, err error) {
-	earlier, err := c.before(key, row)
-	switch {
-	case errors.Is(err, op.ErrUnreachable):
-		c.giveUp()
-		return false, false, nil
-	case errors.Is(err, core.ErrCollected):
-		return false, false, nil
-	case err != nil || !earlier.Live():
-		return false, true, err
-	case !earlier.Lookup(name).Equal(value):
-		return true, true, nil
-	}
-	shares, _ := earlier.ActiveShares() // a crowded record has none to give
-	origins, err := c.of(key, shares, name, value)
-	return origins != nil, true, err
-}
-
-// mayHaveReplaced reports whether a commit's whole write of a record may have removed anything. An import that lists no
-// writer only hides, and commits are kept when their parents have been collected.
-func (c *corrections) mayHaveReplaced(key []byte, d record.Dot) bool {
-	ids, read := c.replacing[d]
-	if !read {
-		ids = map[uint64]bool{}
-		commit := []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}}
-		err := blame.EachEdit(c.reach(), c.db, commit, func(run history.Info, _ record.Dot, e record.Edit) error {
-			if _, listed := record.CutReplaced(e.Fields); e.Op != record.Import || listed != nil || run.IsOld() {
-				ids[xxh3.Hash(e.ID)] = true
-			}
-			return nil
-		})
-		if err != nil {
-			ids = nil
-			c.giveUp()
-		}
-		c.replacing[d] = ids
-	}
-	return ids == nil || ids[xxh3.Hash(index.ID(key))]
-}
-
 // giveUp has later lookups ask no peer.
 func (c *corrections) giveUp() { c.reach = func() context.Context { return core.Offline(c.ctx) } }
-
-// before returns a record as it was before the run that has a commit. A run leaves its writer whole, so no other member
-// has seen a state in between.
-func (c *corrections) before(key []byte, d record.Dot) (record.State, error) {
-	if c.missed[d] != nil {
-		return nil, c.missed[d]
-	}
-	run, err := c.runOf(d)
-	if err != nil {
-		c.missed[d] = err
-		return nil, err
-	}
-	if first := (record.Dot{Writer: run.Writer, Seq: run.First}); c.parent == nil || c.opened != first {
-		c.close()
-		if c.parent, err = c.db.Views.Snapshot(c.reach(), run.Parent, view.SnapshotOptions{}); err != nil {
-			c.missed[d] = err
-			return nil, err
-		}
-		c.opened = first
-	}
-	states, err := c.parent.States(c.reach(), prolly.Keys{key})
-	if err = c.db.Roots.Explain(c.reach(), err, run.Parent); errors.Is(err, core.ErrCollected) {
-		c.missed[d] = err
-	}
-	if err != nil {
-		return nil, err
-	}
-	return slices.Clone(states[0]), nil
-}
-
-func (c *corrections) runOf(d record.Dot) (history.Info, error) {
-	has := func(run history.Info) bool { return run.First <= d.Seq && d.Seq <= run.Last }
-	if at := slices.IndexFunc(c.runs[d.Writer], has); at >= 0 {
-		return c.runs[d.Writer][at], nil
-	}
-	runs, err := c.db.Commits.FindRuns(c.reach(), []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
-	if err != nil || !slices.ContainsFunc(runs, has) {
-		return history.Info{}, cmp.Or(err, op.ErrUnreachable)
-	}
-	c.runs[d.Writer] = append(c.runs[d.Writer], runs...)
-	return runs[slices.IndexFunc(runs, has)], nil
-}

@@ -12,21 +12,25 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/resave"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 )
 
 // SheetOptions say how to take a sheet's rows.
 type SheetOptions struct {
 	Options
-	Untyped bool // the rows come from a table's cells
+	File     string // its path or name, by which it is known when it comes again; "" if it has none
+	Corrects bool   // a measurement with a known id is that one, however it differs
+	Untyped  bool   // the rows come from a table's cells
 	// Edited and Untouched name the columns whose doubtful cells were changed on purpose, and those whose were not.
 	// Each is a line of CSV.
 	Edited, Untouched string
-	// OfflineIfAtSea is asked once, and only if another member's records are written to, so that nothing waits at sea.
+	// OfflineIfAtSea is asked once, and only if a record's past is read, so that nothing waits at sea.
 	OfflineIfAtSea func(context.Context) context.Context
 }
 
-// A SheetResult describes the correction that a sheet has made. The Root of a dry run is its export's, if it has one.
+// A SheetResult describes the correction that a sheet has made. The Root of a dry run is the parent that has the same
+// result: its export's, if it has one. It is zero if there is none, as to name a parent says that the sheet has seen it.
 type SheetResult struct {
 	Result
 	Contested int64 // changed records in which a changed cell has met a later edit
@@ -39,16 +43,18 @@ type sheet struct {
 	db *atlas.DB
 	in atlas.Input
 
-	mu        sync.Mutex        // guards the next four while the lines are parsed
+	mu        sync.Mutex        // guards the next five while the lines are parsed
 	roots     []string          // that the rows name
 	headings  map[string]string // by the rows' name for each column; empty if all rows are exact JSON
+	blank     map[string]bool   // the columns of an export that may have no values
 	hasPoints bool
 	table     resave.Table
 
 	fields      map[string]string // the records' name for each column, where it is another; "" if it is no field
 	geometry    []string          // the columns in which a GIS has saved an export's points, if any: one of WKT, or X and Y
 	points      struct{ moved, stayed int }
-	rowNumbers  []string // the columns in which a program has numbered an export's rows
+	clearable   map[string]bool // the fields that an export has columns for
+	rowNumbers  []string        // the columns in which a program has numbered an export's rows
 	sides       sides
 	earlier     earlierImports
 	corrections *corrections
@@ -61,10 +67,10 @@ type sheet struct {
 
 // UpdateRows writes what somebody has changed in each NDJSON row to the record with its id. It compares three ways: a
 // cell with the value that was exported, and that with the head's. An untouched cell writes nothing, and a changed one
-// replaces only what the sheet has shown. Rows that name no root are compared with the head, and replace no other
-// member's correction.
+// replaces only what the sheet has shown. Rows that name no root are compared with the head, and replace no
+// correction, unless Parent says what they have seen.
 func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, o SheetOptions) (SheetResult, error) {
-	s := &sheet{SheetOptions: o, db: db, in: db.NewInput(), headings: map[string]string{}}
+	s := &sheet{SheetOptions: o, db: db, in: db.NewInput(), headings: map[string]string{}, blank: map[string]bool{}}
 	defer s.in.Close()
 	if err := s.in.Read(ctx, rows, s.parse); err != nil {
 		return SheetResult{}, err
@@ -82,17 +88,22 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, o SheetOption
 	}
 	if roots := s.sides.roots(); len(roots) > 0 && o.DryRun {
 		done.Root = roots[0]
-	} else if s.roots != nil && s.wrote && !o.DryRun {
-		noteImport(ctx, db, s.roots, s.sides.parent.version, done.Root)
+	} else if o.DryRun && s.hasNoRoot() && s.contested > 0 {
+		done.Root = chunk.Hash{}
+	} else if s.roots != nil && s.wrote && !o.DryRun && o.File != "" {
+		noteImport(ctx, db, s.roots, o.File, s.sides.parent.version, done.Root)
 	}
 	done.Unjudged = s.corrections.notes()
 	return SheetResult{done, s.contested, s.unwritten.list()}, nil
 }
 
+// hasNoRoot reports whether nothing says which values the sheet has seen.
+func (s *sheet) hasNoRoot() bool { return s.roots == nil && s.Parent == "" }
+
 // afresh returns the same rows, with nothing compared yet.
 func (s *sheet) afresh(o SheetOptions) *sheet {
 	return &sheet{
-		SheetOptions: o, db: s.db, in: s.in, roots: s.roots, headings: s.headings, hasPoints: s.hasPoints,
+		SheetOptions: o, db: s.db, in: s.in, roots: s.roots, headings: s.headings, blank: s.blank, hasPoints: s.hasPoints,
 		table: resave.Table{Hints: s.table.Hints, Export: s.table.Export},
 	}
 }
@@ -131,13 +142,13 @@ func (s *sheet) isExact() bool {
 func (s *sheet) plan(ctx context.Context, c *correction) error {
 	defer s.sides.close()
 	defer s.earlier.close()
-	s.corrections = newCorrections(ctx, s.db, s.OfflineIfAtSea)
+	s.corrections = newCorrections(ctx, s.db, s.in.Rows(), s.OfflineIfAtSea)
 	defer s.corrections.close()
 	if err := s.openSides(ctx, c); err != nil {
 		return err
 	} else if err := s.findFields(ctx); err != nil {
 		return err
-	} else if err := s.earlier.load(ctx, s.db, s.sides.roots()); err != nil {
+	} else if err := s.earlier.load(ctx, s.db, s.sides.roots(), s.File); err != nil {
 		return err
 	}
 	moves := s.db.Config().Space.NewSet()

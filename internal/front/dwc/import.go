@@ -39,10 +39,11 @@ type Options struct {
 
 	Spelling
 
-	marked bool // lines start with tidewater.RepeatPrefix and its like
-	sheet  bool // and the first with the headings
-	sample bool
-	update bool // the rows are parts of records that exist
+	marked   bool // lines start with tidewater.RepeatPrefix and its like
+	sheet    bool // and the first with the headings
+	sample   bool
+	update   bool // the rows are parts of records that exist
+	corrects bool // as in tidewater.ImportOptions
 
 	watch *ioWatch // of all the import's files, or nil for one each
 }
@@ -80,7 +81,7 @@ type Result struct {
 func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (res Result, err error) {
 	o.watch = new(ioWatch)
 	defer func() { err = o.watch.or(err) }()
-	o.update = how.Update
+	o.update, o.corrects = how.Update, how.Corrects
 	src, err := open(ctx, path, &o)
 	if err != nil {
 		return res, err
@@ -96,6 +97,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	how.Message, how.NamedAfter = src.credit.Message(how.Message), src.namedAfter(path, o)
 	if o.update {
 		o.NoMadeDates, sum.parts, sum.Credit = true, true, o.Credit // an export's credits are its records' already
+		how.NamedAfter.File = sheetName(path, o)
 		how.Message, how.Untyped = o.Credit.Message(message), src.format != formatNDJSON && src.format != formatJSON
 	}
 	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun && !o.update {
@@ -201,7 +203,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 			options: o, metadata: data.name, fileName: fileName, scratch: memory, sum: sum, formerly: rename.formerly,
 			seen: map[[16]byte]uint32{}, found: map[string]bool{}, scopes: &scopes{named: rename.named},
 		},
-		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore, checker: startChecker(sum),
+		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore, checker: startChecker(sum), blank: map[string]bool{},
 	}
 	defer out.checker.finish(sum)
 	if o.sheet {

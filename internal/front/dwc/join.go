@@ -100,11 +100,12 @@ const (
 // lookups in its other tables, which are loaded into scratch first.
 type join struct {
 	dataset
-	scratch scratch.Keyspace
-	sum     *Summary
-	oldest  bool // rows are to have their oldest form too
-	update  bool // the rows are to update records
-	whole   bool // the occurrences have all their fields, as an export's do, and inherit none
+	scratch  scratch.Keyspace
+	sum      *Summary
+	oldest   bool // rows are to have their oldest form too
+	update   bool // the rows are to update records
+	corrects bool // as in Options
+	whole    bool // the occurrences have all their fields, as an export's do, and inherit none
 
 	outliner *outliner
 	// parentsApart says, of parents that are mere digits and of the others, that they are another series than the events.
@@ -131,7 +132,7 @@ func newJoin(d dataset, o Options, memory *scratch.Map, sum *Summary) *join {
 	oldest := o.marked && o.namesADate() && d.events != nil
 	return &join{
 		dataset: d.respelt(o.Spelling, o.update), scratch: scratch.Keyspace{Map: memory, Prefix: ""}, sum: sum, oldest: oldest,
-		update: o.update, whole: o.update && d.exported, differs: slices.ContainsFunc(d.extensions, extension.hasRecords),
+		update: o.update, corrects: o.corrects, whole: o.update && d.exported, differs: slices.ContainsFunc(d.extensions, extension.hasRecords),
 		literal: &join{dataset: d, scratch: scratch.Keyspace{Map: memory, Prefix: literalKey}, sum: new(Summary), oldest: oldest},
 	}
 }
@@ -160,7 +161,9 @@ func (j *join) run(emit, orphan func(row) error) error {
 		}
 		if j.whole {
 			r.higherEvents = ""
-			j.noteEventValues(&r)
+			if err := j.checkEventValues(&r); err != nil {
+				return err
+			}
 		}
 		return emit(r)
 	})
@@ -362,7 +365,9 @@ func (j *join) complete(r *row, owner, link string) error {
 			items = terms.WithoutOthers(items, r.fields.Text(terms.LabelsField))
 		}
 		if items != "" && j.update && !j.exported && x.field == terms.MeasurementsField {
-			r.updateMeasurements("[" + strings.TrimSuffix(items, ",") + "]")
+			if err := r.updateMeasurements("["+strings.TrimSuffix(items, ",")+"]", j.corrects); err != nil {
+				return err
+			}
 		} else if items != "" {
 			r.fields = extend(r.fields, x.field, strings.TrimSuffix(items, ","))
 		}

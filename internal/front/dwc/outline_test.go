@@ -226,12 +226,12 @@ func TestOutline_GivesWayToCorrections(t *testing.T) {
 	}
 }
 
-func TestOutline_AnEditOfAParentIsListed(t *testing.T) {
+func TestOutline_AnEditOfAnEventIsRefused(t *testing.T) {
 	d := desk{newPeer(t), t}
 	importInto(t, d.Peer, archiveOf(t, "cruise", cruiseTables...), tidewater.ImportOptions{})
 	d.patch("a", `"country":"Sweden"`)
 	_, z, _ := archived(t, d.Peer, export.Publication{})
-	for country, listed := range map[string]int64{"Norway": 0, "Denmark": 3} {
+	for _, country := range []string{"Norway", "Denmark"} {
 		files := map[string]string{}
 		names, _ := fs.Glob(z, "*")
 		for _, name := range names {
@@ -239,7 +239,9 @@ func TestOutline_AnEditOfAParentIsListed(t *testing.T) {
 			files[name] = string(text)
 		}
 		files["event.txt"] = strings.Replace(files["event.txt"], "Norway", country, 1)
-		if r := d.update("a.zip", zipped(t, files)); r.Changed != 0 || noted(r.Summary, "event_differs") != listed {
+		if r, err := d.try("a.zip", zipped(t, files), tidewater.ImportOptions{}, Options{}); country == "Denmark" {
+			wantRefusal(t, err, `its event has "Denmark" in event.txt`)
+		} else if must(t, err); r.Changed != 0 || noted(r.Summary, "event_differs") != 0 {
 			t.Errorf("with %s, %d records change, and the notes are %v", country, r.Changed, r.Summary.Notes)
 		}
 	}

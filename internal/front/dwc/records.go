@@ -33,6 +33,7 @@ type recordWriter struct {
 	verbatim bool            // the rows are records already: only a date is added unasked
 	keyed    bool            // a row's link is its publisher's key for it
 	headings map[string]bool // the fields that a sheet has columns for; nil for other formats
+	blank    map[string]bool // see startUpdate
 	line     []byte
 	checker  *checker
 	written  int64
@@ -151,7 +152,7 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 	if rw.ids.options.marked {
 		rw.mark(r, is, oldestID)
 	} else if rw.ids.options.update {
-		rw.line = r.startUpdate(rw.line)
+		rw.line = r.startUpdate(rw.line, rw.blank)
 	}
 	start := len(rw.line)
 	fields := r.fields.Set(terms.IDField, object.Quoted(object.ToUTF8(id)))

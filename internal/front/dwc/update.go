@@ -1,7 +1,10 @@
 package dwc
 
 import (
+	"cmp"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -72,12 +75,26 @@ func put[V any](m *map[string]V, key string, value V) {
 	(*m)[key] = value
 }
 
-// startUpdate starts the line of a row that is to update a record.
-func (r *row) startUpdate(line []byte) []byte {
+// startUpdate starts the line of a row that is to update a record. told has the blank columns that lines have named.
+func (r *row) startUpdate(line []byte, told map[string]bool) []byte {
+	noteBlank := func(name string) {
+		if r.root != "" && name != "" && !told[name] {
+			told[name], r.written.Blank = true, append(r.written.Blank, name)
+		}
+	}
+	if r.written.Blank = nil; r.header != nil && len(told) == 0 {
+		for _, c := range r.header.cols {
+			noteBlank(c.name)
+		}
+	}
 	if r.header != nil || r.feature || r.root != "" { // any other JSON is exact
 		r.written.Feature, r.written.JSON, r.written.Joined = r.feature, r.header == nil, r.link != ""
 		r.fields = slices.DeleteFunc(r.fields, func(f object.Field) bool {
-			return len(f.Value) <= len(`"<NA>"`) && resave.IsBlank(object.Plain(f.Value))
+			isBlank := len(f.Value) <= len(`"<NA>"`) && resave.IsBlank(object.Plain(f.Value))
+			if isBlank {
+				noteBlank(f.Name)
+			}
+			return isBlank
 		})
 	}
 	if lon, ok := r.point.Number("decimalLongitude"); ok {
@@ -91,11 +108,15 @@ func (r *row) startUpdate(line []byte) []byte {
 
 // updateMeasurements writes the rows of a table to the list in a row's own cell. With no such cell, only the database
 // has the list.
-func (r *row) updateMeasurements(rows string) {
+func (r *row) updateMeasurements(rows string, corrects bool) error {
 	cell := object.Plain(r.fields.Get(terms.MeasurementsField))
+	if err := bulk.CheckMeasurementIDs(r.fields.Text(terms.IDField), cell, rows); err != nil && !corrects {
+		return err
+	}
 	list, _ := combine.Update(cell, rows)
 	r.fields, r.written.SomeRows = r.fields.Set(terms.MeasurementsField, list), !strings.HasPrefix(cell, "[")
 	delete(r.written.Texts, terms.MeasurementsField)
+	return nil
 }
 
 // withoutOpen returns the fields of an update's row that are read already, and so can be checked for flaws.
@@ -123,4 +144,14 @@ func (s *Summary) noteUnwritten(left *tidewater.Unwritten) {
 		}
 		n.Examples = append(n.Examples, example)
 	}
+}
+
+// sheetName returns what tells a sheet from other copies of its export, or "" for a pipe.
+func sheetName(path string, o Options) string {
+	if info, err := os.Stat(path); o.Name != "" || path == "-" || err != nil || info.Mode()&os.ModeNamedPipe != 0 {
+		return object.ToUTF8(o.Name)
+	}
+	real, _ := filepath.EvalSymlinks(path)
+	abs, _ := filepath.Abs(cmp.Or(real, path))
+	return object.ToUTF8(abs)
 }

@@ -393,7 +393,11 @@ func TestMovedPoint(t *testing.T) {
 	})
 	t.Run("beside_an_emptied_property", func(t *testing.T) {
 		d, layer := start(t)
-		d.update("a.geojson", layer, from, to, `"male"`, `""`)
+		layer = strings.NewReplacer(from, to, `"male"`, `""`).Replace(layer)
+		_, err := d.try("a.geojson", layer, tidewater.ImportOptions{}, Options{})
+		wantRefusal(t, err, "has been cleared")
+		_, err = d.try("a.geojson", layer, tidewater.ImportOptions{Untouched: "sex"}, Options{})
+		must(t, err)
 		d.want("sex", `"male"|`)
 	})
 	t.Run("in_a_file_with_no_root", func(t *testing.T) {

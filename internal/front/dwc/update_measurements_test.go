@@ -32,7 +32,7 @@ func TestUpdateOfMeasurements(t *testing.T) {
 		"nothing_new":        {"TYPE,VALUE\nf,length,67.0", all},
 		"with_its_event":     {"EVENT,TYPE,VALUE\nf,h1,ring,5", length + `,{"TYPE":"ring","VALUE":5},` + catch},
 		"a_mended_type":      {"ID,TYPE,VALUE\nf,m1,width,67", strings.Replace(all, "length", "width", 1)},
-		"another_table's_id": {"ID,TYPE,VALUE\nf,m1,age,4", all + `,{"ID":"m1","TYPE":"age","VALUE":4}`},
+		"another_table's_id": {"ID,TYPE,VALUE\nf,m1,age,4", strings.NewReplacer("length", "age", "67", "4").Replace(all)},
 		"a_shared_id": {"ID,TYPE,VALUE\nf,m1,age,4\nf,m1,length,68",
 			strings.Replace(all, "67", "68", 1) + `,{"ID":"m1","TYPE":"age","VALUE":4}`},
 		"a_repeated_id":   {"ID,TYPE,VALUE\nf,m2,age,4\nf,m2,age,5", all + `,{"ID":"m2","TYPE":"age","VALUE":4},{"ID":"m2","TYPE":"age","VALUE":5}`},
@@ -46,8 +46,14 @@ func TestUpdateOfMeasurements(t *testing.T) {
 					"ids.csv": "occurrenceID\nf\n", "ids.ndjson": `{"occurrenceID":"f"}`, "rooted.csv": "occurrenceID,_root\nf," + root,
 				}[file], sheet)
 				table := Options{Measurements: writeFile(t, "m.csv", "occurrenceID,"+measured(c.table)+"\n")}
-				for range 2 {
+				how := tidewater.ImportOptions{Corrects: name == "another_table's_id"}
+				if how.Corrects {
 					_, err := d.try(file, content, tidewater.ImportOptions{}, table)
+					wantRefusal(t, err, "--corrects")
+					d.want(terms.MeasurementsField, "["+measured(all)+"]")
+				}
+				for range 2 {
+					_, err := d.try(file, content, how, table)
 					must(t, err)
 					d.want(terms.MeasurementsField, "["+measured(c.want)+"]")
 					d.wantConflicts("")
@@ -55,6 +61,14 @@ func TestUpdateOfMeasurements(t *testing.T) {
 			})
 		}
 	}
+	t.Run("by_a_UUID_however_it_differs", func(t *testing.T) {
+		const id = "urn:uuid:7f3c2a90-5b1e-4c57-9d0a-2f6e8b1c4d77"
+		d := newDesk(t, `{"occurrenceID":"f",`+measured(`"measurements":[{"ID":"`+id+`","TYPE":"length","VALUE":500}]}`))
+		table := Options{Measurements: writeFile(t, "m.csv", "occurrenceID,"+measured("ID,TYPE,VALUE\nf,"+id+",total length,50\n"))}
+		_, err := d.try("ids.csv", "occurrenceID\nf\n", tidewater.ImportOptions{}, table)
+		must(t, err)
+		d.want(terms.MeasurementsField, measured(`[{"ID":"`+id+`","TYPE":"total length","VALUE":50}]`))
+	})
 	t.Run("in_a_cell", func(t *testing.T) {
 		d := newDesk(t, `{"occurrenceID":"f","measurements":[`+measured(length)+`]}`)
 		r := d.update("a.ndjson", `{"occurrenceID":"f","measurements":[`+measured(rings)+`]}`)
@@ -81,4 +95,20 @@ func TestUpdateOfMeasurements(t *testing.T) {
 		d.update("a.csv", strings.Replace(d.sheetOf(terms.MeasurementsField, measured("["+rings+"]"), true), "r0", "f", 1))
 		d.want(terms.MeasurementsField, measured("["+rings+"]"))
 	})
+}
+
+func TestAPatchOfAMeasurementByItsTypeIsRefused(t *testing.T) {
+	list := measured(`[{"TYPE":"length","VALUE":20}]`)
+	d := newDesk(t, `{"occurrenceID":"f","measurements":`+list+`}`, `{"occurrenceID":"g","measurement:length":1}`)
+	for _, set := range []string{`"measurement:length":25`, `"measurement:length":null`, `"measurementUnit:length":"cm"`} {
+		_, err := d.Commit(t.Context(), strings.NewReader(`{"op":"patch","id":"f","set":{`+set+`}}`), tidewater.CommitOptions{})
+		wantRefusal(t, err, "--measurements")
+	}
+	_, err := d.Update(t.Context(), tidewater.Update{Selection: tidewater.Selection{Filter: tidewater.Filter{IDTo: "g"}}, Unset: []string{"measurement:length"}})
+	wantRefusal(t, err, "--measurements")
+	_, err = d.try("a.csv", "occurrenceID,measurement:length\nf,25\n", tidewater.ImportOptions{}, Options{})
+	wantRefusal(t, err, "--measurements")
+	d.patch("g", `"measurement:length":null`) // which is a field of its own
+	d.want("measurement:length", "|")
+	d.want(terms.MeasurementsField, list+"|")
 }

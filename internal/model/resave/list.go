@@ -97,6 +97,9 @@ func IsBlank(text string) bool {
 	return slices.Contains([]string{"", "null", "NULL", "Null", `\N`, "NaN", "nan", "NaT", "<NA>"}, spelling.Trim(text))
 }
 
+// ReadsAsEmpty reports whether a value, as JSON, comes back from a table's cell as none.
+func ReadsAsEmpty(value string) bool { return isDropped(gjson.Parse(value)) }
+
 // isDropped reports whether a table's reader takes a value for none.
 func isDropped(value gjson.Result) bool { return IsBlank(Plain(value.Raw)) || value.Str == "NA" }
 

@@ -34,7 +34,7 @@ func TestRootlessSheet(t *testing.T) {
 	}{
 		"first_values":    {commits(), false, stale, ""},
 		"a_patch":         {commits(SetA(`"n":2`)), false, stale, "n"},
-		"its_own_patch":   {commits(SetA(`"n":2`)), true, stale, ""},
+		"its_own_patch":   {commits(SetA(`"n":2`)), true, stale, "n"},
 		"another_field":   {commits(SetA(`"m":2`)), false, stale, ""},
 		"a_removal":       {commits(SetA(`"n":null`)), false, stale, "n"},
 		"a_put":           {commits(put(`"n":1`, `"n":2`)), false, stale, "n"},

@@ -19,9 +19,10 @@ func TestSheet(t *testing.T) {
 		f.Load(400)
 		return f, f.Join("boat")
 	}
+	named := FileName{File: "sheet"}
 	update := func(ctx context.Context, p *TestPeer, root string, count int) (ImportResult, error) {
 		row := fmt.Sprintf(`{"_root":%q,"occurrenceID":%q,"count":%d}`, root, IDOf(0), count)
-		return p.Import(ctx, strings.NewReader(row), ImportOptions{Update: true})
+		return p.Import(ctx, strings.NewReader(row), ImportOptions{Update: true, NamedAfter: named})
 	}
 	wantWayOn := func(t *testing.T, err, class error) {
 		t.Helper()
@@ -63,12 +64,12 @@ func TestSheet(t *testing.T) {
 		_, err := update(Patient, boat, ahead, 109)
 		wantWayOn(t, err, ErrBadInput)
 		row := fmt.Sprintf(`{"_root":%q,"occurrenceID":%q,"count":109}`, ahead, IDOf(0))
-		done := Must(boat.Import(Patient, strings.NewReader(row), ImportOptions{Update: true, Parent: ahead}))
+		done := Must(boat.Import(Patient, strings.NewReader(row), ImportOptions{Update: true, Parent: ahead, NamedAfter: named}))
 		if boat.MustSync(); done.Changed != 1 || conflictCount(boat) != 0 {
 			t.Fatalf("it did %+v, with %d conflicts", done.ImportCounts, conflictCount(boat))
 		}
 		boat.MustCommit(Patch(0, `"count":110`))
-		if again := Must(boat.Import(Patient, strings.NewReader(row), ImportOptions{Update: true})); again.Changed != 0 {
+		if again := Must(boat.Import(Patient, strings.NewReader(row), ImportOptions{Update: true, NamedAfter: named})); again.Changed != 0 {
 			t.Fatalf("after a correction the same sheet did %+v", again.ImportCounts)
 		}
 	})

@@ -76,7 +76,8 @@ func TestUpdateReplacesOnlyTheValueThatIsShown(t *testing.T) {
 				d.undo(done.Root)
 				hasConflicts(t, d.Peer, "x=2|"+scene.unshown)
 			}
-			Must(d.Import(Patient, strings.NewReader(DocA(`"x":8`)), ImportOptions{Update: true}))
+			u.DryRun = true
+			Must(d.Import(Patient, strings.NewReader(DocA(`"x":8`)), ImportOptions{Update: true, Parent: Must(d.Update(Patient, u)).Root}))
 			hasConflicts(t, d.Peer, "x=8|"+scene.unshown)
 		})
 	}
