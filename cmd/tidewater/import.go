@@ -92,7 +92,7 @@ docs/files.md has the details.`,
 	// These three are explained at dwc.Spelling.
 	addChoiceFlag(cmd, &f.Decimal, "decimal", "the decimal mark, if a number such as 1.200 leaves it in doubt", "point", "comma")
 	flags.StringVar(&f.DateFormat, "date-format", "", "the `PATTERN` of dates that are in doubt, such as DD/MM/YYYY or MM/DD/20YY; or excel, or none")
-	addChoiceFlag(cmd, &f.Positions, "positions", "whether a coordinate such as 0030.2 is degrees, or a GPS's ddmm.m", "degrees", "gps")
+	addChoiceFlag(cmd, &f.Positions, "positions", "whether a coordinate such as 0030.2 is degrees, or a GPS's ddmm.m; with degrees, -9 is a coordinate too", "degrees", "gps")
 	flags.StringVar(&f.IDPrefix, "id-prefix", "", "put this `TEXT` before every id")
 	flags.StringVar(&f.Dataset, "dataset", "", "the `NAME` that scopes ids made for rows without one (default: from the metadata or the file's name)")
 	flags.StringSliceVar(&f.IDColumns, "id-columns", nil, "make those ids from these `FIELDS`, separated by commas")

@@ -194,8 +194,13 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	err = eachRow(split, width, t.HeaderLines > 0, nil, sum, func(cells []string, at rawtable.Place) error {
 		if uncounted--; uncounted >= 0 && t.areHeadings(cells) {
 			return nil
-		} else if t.namesOwnColumns(cells, names, check.cells == 0) {
+		}
+		switch named, others := t.countOwnNames(cells, names, h.cols, check.cells == 0); {
+		case named > 1 && named >= others:
 			return check.strayHeadings(t, cells, at, sum)
+		case named > 1 && check.cells == 0 && t.HeaderLines == 0:
+			return op.BadInput("%v: this may be a record or the headings, as some of its cells are the names of their columns; "+
+				"start the file with one line of headings, and set ignoreHeaderLines to 1", at)
 		}
 		check.row(len(cells), at)
 		r.next(at, h)
@@ -251,17 +256,21 @@ func (t archiveTable) areHeadings(cells []string) bool {
 	return false
 }
 
-// namesOwnColumns reports whether several cells are the names of their columns, as no record's are.
+// countOwnNames counts the cells that are the names of their columns, and the others that are filled. It counts none in
+// what is surely a record: a row of an export, or one with a number or a date where those belong.
 // The first row is worth a closer look, for "dwc:eventDate" or "Event date".
-func (t archiveTable) namesOwnColumns(cells, names []string, isFirst bool) bool {
-	named := 0
+func (t archiveTable) countOwnNames(cells, names []string, cols []column, isFirst bool) (named, others int) {
 	for i, name := range names {
-		cell := terms.MetaField{Index: t.Fields[i].Index}.Of(cells)
-		if strings.EqualFold(cell, name) || isFirst && strings.EqualFold(wordsJoined.Replace(terms.LocalName(cell)), name) {
+		switch cell := (terms.MetaField{Index: t.Fields[i].Index}).Of(cells); {
+		case t.exported || cols[i].isTyped() && startsAsValue(cell):
+			return 0, 0
+		case strings.EqualFold(cell, name) || isFirst && strings.EqualFold(wordsJoined.Replace(terms.LocalName(cell)), name):
 			named++
+		case cell != "":
+			others++
 		}
 	}
-	return named > 1
+	return named, others
 }
 
 var wordsJoined = strings.NewReplacer(" ", "", "_", "")

@@ -115,6 +115,9 @@ func hasColumn(cols []column, names ...string) bool {
 // add appends the literal reading of a cell to the row as this column's field, unless it is empty. That reading is
 // frozen (literal.go). With decimalComma, "1,5" is a number.
 func (c column) add(r *row, text string, decimalComma bool, sum *Summary) error {
+	if r.header != nil && r.header.guarded {
+		text = terms.Unguarded(text)
+	}
 	if c.updates && c.name != "" && text != "" {
 		r.texts = append(r.texts, writtenCell{c, text})
 	}

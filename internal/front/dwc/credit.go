@@ -28,14 +28,10 @@ func (s *source) exportedCredit() (tidewater.Credit, error) {
 	var found *tidewater.Credits
 	switch s.format {
 	case formatNDJSON:
-		path := s.name
-		if !s.named {
+		if !s.named || !isFile(s.name+CreditsSuffix) {
 			break
 		}
-		if info, err := os.Stat(path + CreditsSuffix); err != nil || !info.Mode().IsRegular() {
-			break
-		}
-		text, err := os.ReadFile(path + CreditsSuffix)
+		text, err := os.ReadFile(s.name + CreditsSuffix)
 		if err != nil {
 			return tidewater.Credit{}, op.BadInput("%w", err)
 		}
@@ -49,6 +45,11 @@ func (s *source) exportedCredit() (tidewater.Credit, error) {
 		return tidewater.Credit{}, nil
 	}
 	return found.Joined(), nil
+}
+
+func isFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // lookAhead lets f read the start of the source, which is then read again.
@@ -67,7 +68,7 @@ func creditsOfCSV(r *bufio.Reader) *tidewater.Credits {
 		return nil
 	}
 	if cells, _, _ := split.Next(); column < len(cells) {
-		return credit.FromLines(strings.Split(object.ToUTF8(cells[column]), terms.CreditsSeparator))
+		return credit.FromLines(strings.Split(object.ToUTF8(terms.Unguarded(cells[column])), terms.CreditsSeparator))
 	}
 	return nil
 }

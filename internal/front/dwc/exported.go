@@ -65,18 +65,19 @@ func findOwnFields(cols []column) (own ownFields) {
 // takeRoot finds the root that a table's row names, and has the export's own columns left out of it.
 func (own ownFields) takeRoot(r *row, update bool) error {
 	r.root = r.header.root
-	first := asRoot(r.fields.Text(terms.RootColumn))
+	first, respelt := asRoot(r.fields.Text(terms.RootColumn)), false
 	for _, name := range own.roots {
 		if root := asRoot(r.fields.Text(name)); root != "" {
 			if first = cmp.Or(first, root); update && root != first {
 				return op.BadInput("%v: the row names two roots, as when exports are joined, so it is unclear which of its cells are untouched; "+
 					"import the columns of each export with its own _root, or make the changes in one export", r.at)
 			}
+			respelt = true
 			r.root, r.header.exported, r.amended = root, true, append(r.amended, object.Field{Name: name, Value: ""})
 		}
 	}
 	for _, name := range own.credits {
-		if r.header.exported && own.roots != nil && r.fields.Has(name) {
+		if respelt && r.fields.Has(name) {
 			r.amended = append(r.amended, object.Field{Name: name, Value: ""})
 		}
 	}

@@ -114,7 +114,11 @@ func readHeader(headings line, above []line, rename *renamer, check tableCheck, 
 	if metadata != nil {
 		headings.cells = slices.Concat(headings.cells, metadata.scalars)
 	}
-	cols, err := rename.columns(headings.at.File, headings.cells, sum)
+	names := make([]string, len(headings.cells))
+	for i, cell := range headings.cells {
+		names[i] = terms.Unguarded(cell)
+	}
+	cols, err := rename.columns(headings.at.File, names, sum)
 	if err == nil {
 		err = rename.nameTerms(headings.at.File, cols, sum)
 	}
@@ -134,6 +138,8 @@ func readHeader(headings line, above []line, rename *renamer, check tableCheck, 
 		}
 	}
 	h := &header{cols: cols, exported: hasRootColumn(cols) || rename.root != "", root: rename.root, nccsv: metadata}
+	// Without a column of ids, those are made of the cells as they are written. An archive's tables are not guarded.
+	h.guarded = (hasRootColumn(cols) || hasColumn(cols, terms.IDField)) && rename.root == ""
 	if metadata != nil {
 		err = metadata.describe(h)
 	}

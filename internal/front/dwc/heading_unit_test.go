@@ -90,8 +90,7 @@ func TestMissingCodes(t *testing.T) {
 		"in_a_later_count":  {"-9|-9", "-9|1", fmt.Sprintf(none, "-9")},
 		"in_another_column": {"-1|-1", "1|-1", fmt.Sprintf(none, "-1")},
 		"typeset":           {"−9|−9.0", "−9|1", `"verbatimLatitude":"−9","verbatimLongitude":"−9.0"`},
-		"only_one":          {"55.5|-99", "1|-99", `"decimalLatitude":55.5,"verbatimLongitude":"-99"`},
-		"no_code":           {"-9|-9", "1|1", fmt.Sprintf(placed, "-9", "-9")},
+		"only_one":          {"55.5|-99", "-99|1", `"decimalLatitude":55.5,"verbatimLongitude":"-99"`},
 		"real_longitude":    {"55.5|-9", "1|-9\nc|55|3|1|-2.5", fmt.Sprintf(placed, "55.5", "-9")},
 		"its_own_letters":   {"9S|9W", "-9|1", fmt.Sprintf(placed, "-9", "-9")},
 	} {
@@ -99,6 +98,24 @@ func TestMissingCodes(t *testing.T) {
 			for file, content := range tablesOf(t, strings.Fields(head+" a|"+c[0]+"|| b|55|3|"+c[1])...) {
 				got, _ := converted(t, writeFile(t, file, content), Options{})
 				wantRecords(t, got[:1], `{"occurrenceID":"a",`+c[2]+`}`)
+			}
+		})
+	}
+	const row = `{"occurrenceID":"a","decimalLatitude":-9,"decimalLongitude":-9}`
+	for name, c := range map[string][2]string{
+		"shown_by_nothing":  {"a.csv", head + "\na|-9|-9||\n"},
+		"beside_a_low_warp": {"a.csv", head + "\na|70.5|-9||\nb|70|3|1|-9\n"},
+		"among_its_like":    {"a.csv", head + "\na|70.5|-9||\nb|70|-8.5|-9|\n"},
+		"in_JSON":           {"a.json", "[" + row + "]"},
+		"in_NDJSON":         {"a.ndjson", row},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path, d := writeFile(t, c[0], strings.ReplaceAll(c[1], "|", ",")), desk{newPeer(t), t}
+			_, err := Import(t.Context(), d, path, tidewater.ImportOptions{}, Options{})
+			wantRefusal(t, err, "--positions degrees")
+			_, err = Import(t.Context(), d, path, tidewater.ImportOptions{}, Options{Spelling: Spelling{Positions: degreesAlone}})
+			if must(t, err); !strings.HasPrefix(d.values("decimalLongitude"), "-9") {
+				t.Errorf("the longitudes are %s", d.values("decimalLongitude"))
 			}
 		})
 	}

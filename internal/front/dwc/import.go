@@ -42,6 +42,7 @@ type Options struct {
 	marked   bool // lines start with tidewater.RepeatPrefix and its like
 	sheet    bool // and the first with the headings
 	sample   bool
+	backup   bool // the file is NDJSON that an export has written, or is restored as that is
 	update   bool // the rows are parts of records that exist
 	corrects bool // as in tidewater.ImportOptions
 
@@ -164,6 +165,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	if err != nil {
 		return nil, err
 	}
+	o.backup = src.format == formatNDJSON && (o.NoMadeDates || src.named && isFile(src.name+CreditsSuffix))
 	src.sheet, src.datasetName = o.Sheet, o.Dataset
 	rename := newRenamer(o.Map)
 	if rename.updates = o.update; o.update {

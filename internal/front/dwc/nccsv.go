@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
+	_ "time/tzdata" // so that a file reads alike on a machine without the zones
 
 	"github.com/tidwall/gjson"
 
@@ -29,11 +31,14 @@ type nccsv struct {
 	variables map[string]*variable
 	// scalars are the variables that have one value for all rows. Their columns follow those of the table.
 	scalars []string
+	zone    *time.Location // of the eventDates that name none, or nil for UTC
 }
 
 type variable struct {
 	dataType, units, calendar string
+	zone, positive            string
 	scalar                    string
+	negated                   bool // its numbers count the other way than its term
 	missing                   []string
 	packing                   *line // by which the numbers would have to be scaled or shifted
 }
@@ -62,6 +67,10 @@ func readNCCSV(above []line) *nccsv {
 			}
 		case "units":
 			v.units = value
+		case "time_zone":
+			v.zone = value
+		case "positive":
+			v.positive = strings.ToLower(value)
 		case "calendar":
 			v.calendar = value
 		case "_FillValue", "missing_value":
@@ -91,8 +100,15 @@ func withoutSuffix(text string) string {
 func (n *nccsv) describe(h *header) error {
 	for i := range h.cols {
 		c := &h.cols[i]
-		switch v := n.variables[c.heading]; {
-		case v == nil || c.name == "":
+		v := n.variables[c.heading]
+		if v == nil || c.name == "" {
+			continue
+		} else if err := n.heedZone(c, v); err != nil {
+			return err
+		}
+		isHeight := strings.HasSuffix(c.name, "ElevationInMeters") || strings.HasSuffix(c.name, "AboveSurfaceInMeters")
+		v.negated = v.positive == "up" && strings.HasSuffix(c.name, "DepthInMeters") || v.positive == "down" && isHeight
+		switch {
 		case v.packing != nil:
 			return op.BadInput("%v: the numbers of %q are packed by %s; save them unpacked, or leave the column out with --map %q",
 				v.packing.at, object.Clip(c.heading, 80), v.packing.cell(1), c.heading+"=")
@@ -102,6 +118,35 @@ func (n *nccsv) describe(h *header) error {
 			}
 		case v.units != "":
 			c.units = strings.TrimSpace("[" + v.units + "] " + v.calendar) // in brackets, an unknown word is a unit too
+		}
+	}
+	return nil
+}
+
+// heedZone takes the zone of a column of dates. As in ERDDAP, only times that are texts may have another than UTC.
+func (n *nccsv) heedZone(c *column, v *variable) (err error) {
+	if c.name != "eventDate" || slices.Contains([]string{"", "z", "zulu", "utc", "gmt"}, strings.ToLower(v.zone)) {
+		return nil
+	}
+	if n.zone, err = time.LoadLocation(v.zone); err != nil || v.zone == "Local" || countsTime(v.units) {
+		return op.BadInput("the times of %q have the time_zone %q, which can't be applied; save them in UTC, or as texts that end "+
+			"in their offsets, and remove that attribute", object.Clip(c.heading, 80), object.Clip(v.zone, 80))
+	}
+	return nil
+}
+
+// readZone ends a time of day that names no zone with the offset of the table's.
+func (s *respeller) readZone(r *row) error {
+	if r.header.nccsv == nil || r.header.nccsv.zone == nil {
+		return nil
+	}
+	at := slices.IndexFunc(r.fields, func(f object.Field) bool { return f.Name == "eventDate" })
+	text := r.fields.Text("eventDate")
+	for _, layout := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04", "2006-01-02 15:04:05", "2006-01-02 15:04"} {
+		if t, err := time.ParseInLocation(layout, text, r.header.nccsv.zone); err == nil {
+			zoned := strings.Replace(text, " ", "T", 1) + t.Format("Z07:00")
+			s.sum.noteRead(respeltDate, r.at, "eventDate", text, zoned)
+			r.change(at, object.Quoted(zoned))
 		}
 	}
 	return nil
@@ -119,7 +164,9 @@ func (n *nccsv) restate(r *row, cells []string) error {
 			if i >= r.header.width() {
 				text = v.scalar
 			}
-			text = v.decode(strings.TrimSpace(text))
+			if text = v.decode(strings.TrimSpace(text)); v.negated {
+				text = negated(text)
+			}
 		}
 		if err := c.add(meant, text, r.header.delimiter == ";", unheeded); err != nil {
 			return err
@@ -127,6 +174,16 @@ func (n *nccsv) restate(r *row, cells []string) error {
 	}
 	r.shown, r.texts = meant, meant.texts
 	return nil
+}
+
+// negated turns the sign of a number, and leaves any other text.
+func negated(text string) string {
+	if n, err := strconv.ParseFloat(text, 64); err != nil {
+		return text
+	} else if n > 0 {
+		return "-" + strings.TrimPrefix(text, "+")
+	}
+	return strings.TrimPrefix(text, "-")
 }
 
 // decode returns what a cell stands for, or "" if that is no value.

@@ -23,6 +23,11 @@ func TestNCCSV(t *testing.T) {
 			"eventDate", "1.615716E9", `"eventDate":"2021-03-14T10:00:00Z"`},
 		"iso":     {"eventDate|*DATA_TYPE*|String\neventDate|units|yyyy-MM-dd'T'HH:mm:ssZ", "eventDate", "2021-03-04T10:00:00Z", `"eventDate":"2021-03-04T10:00:00Z"`},
 		"pattern": {"eventDate|*DATA_TYPE*|String\neventDate|units|M/d/yyyy", "eventDate", "3/4/2021", `"eventDate":"2021-03-04"`},
+		"zone":    {"eventDate|*DATA_TYPE*|String\neventDate|time_zone|Zulu", "eventDate", "2020-12-31T20:00:00", `"eventDate":"2020-12-31T20:00:00"`},
+		"another_zone": {"eventDate|*DATA_TYPE*|String\neventDate|time_zone|America/Los_Angeles", "eventDate", "2020-12-31T20:00:00",
+			`"eventDate":"2020-12-31T20:00:00-08:00"`},
+		"upwards": {"minimumDepthInMeters|positive|up\nmaximumDepthInMeters|positive|down", "minimumDepthInMeters|maximumDepthInMeters", "-30|40",
+			`"minimumDepthInMeters":30,"maximumDepthInMeters":40`},
 		"scalars": {"scientificName|*SCALAR*|Gadus morhua\nminimumDepthInMeters|*SCALAR*|10.0f\nminimumDepthInMeters|units|fathoms", "sex", "male",
 			`"sex":"male","scientificName":"Gadus morhua","minimumDepthInMeters":18.288`},
 		"missing": {"individualCount|*DATA_TYPE*|byte\nindividualCount|_FillValue|127b\nsst|*DATA_TYPE*|float\nsst|missing_value|-9f|99f\npH|*DATA_TYPE*|double",
@@ -38,11 +43,13 @@ func TestNCCSV(t *testing.T) {
 		})
 	}
 	for want, rows := range map[string][]string{
-		"packed by scale_factor":  nccsvOf("depth|scale_factor|0.1f", "occurrenceID|depth", "a|55"),
-		"leaves its unit unclear": nccsvOf("depth|units|dbar", "occurrenceID|depth", "a|55"),
-		"can't be read as days":   nccsvOf("eventDate|units|days since 2015-01-01\neventDate|calendar|360_day", "occurrenceID|eventDate", "a|55"),
-		"comes after *END_DATA*":  append(nccsvOf("year|units|1", "occurrenceID|year", "a|2020"), "b|2021"),
-		"no line *END_METADATA*":  {"*GLOBAL*|Conventions|NCCSV-1.2", "occurrenceID|year", "a|2020"},
+		"packed by scale_factor":      nccsvOf("depth|scale_factor|0.1f", "occurrenceID|depth", "a|55"),
+		"leaves its unit unclear":     nccsvOf("depth|units|dbar", "occurrenceID|depth", "a|55"),
+		"can't be read as days":       nccsvOf("eventDate|units|days since 2015-01-01\neventDate|calendar|360_day", "occurrenceID|eventDate", "a|55"),
+		"comes after *END_DATA*":      append(nccsvOf("year|units|1", "occurrenceID|year", "a|2020"), "b|2021"),
+		"without the line *END_DATA*": nccsvOf("year|units|1", "occurrenceID|year", "a|2020")[:5],
+		`the time_zone "Ship"`:        nccsvOf("eventDate|time_zone|Ship", "occurrenceID|eventDate", "a|2020-12-31T20:00:00"),
+		"no line *END_METADATA*":      {"*GLOBAL*|Conventions|NCCSV-1.2", "occurrenceID|year", "a|2020"},
 	} {
 		for file, content := range tablesOf(t, rows...) {
 			refused(t, file, content, Options{}, want)

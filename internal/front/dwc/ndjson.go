@@ -24,14 +24,15 @@ const surveyed = 10_000
 // A passThrough hands NDJSON on byte for byte, except that it gives a date to a
 // record that has only a year, month and day. It summarises the start.
 type passThrough struct {
-	in     *bufio.Reader
-	at     rawtable.Place
-	how    Options
-	sum    *Summary
-	line   []byte // what is left of the current one
-	long   []byte // holds a line that the reader's buffer can't
-	err    error
-	fields object.Object
+	in      *bufio.Reader
+	at      rawtable.Place
+	how     Options
+	sum     *Summary
+	line    []byte // what is left of the current one
+	long    []byte // holds a line that the reader's buffer can't
+	err     error
+	refusal error // of the current line
+	fields  object.Object
 }
 
 func newPassThrough(in io.Reader, file string, o Options, sum *Summary) *passThrough {
@@ -42,6 +43,9 @@ func (p *passThrough) Read(b []byte) (n int, _ error) {
 	for n < len(b) && (len(p.line) > 0 || p.err == nil) {
 		if len(p.line) == 0 {
 			p.next()
+		}
+		if p.refusal != nil {
+			return 0, p.refusal
 		}
 		copied := copy(b[n:], p.line)
 		n, p.line = n+copied, p.line[copied:]
@@ -74,6 +78,10 @@ func (p *passThrough) next() {
 			p.line = append(p.fields.Set("eventDate", object.Quoted(date)).AppendJSON(nil), '\n')
 			p.sum.noteAt(madeDate, p.at, "eventDate", date)
 		}
+	}
+	if !p.how.backup && bytes.Count(p.line, []byte("-9")) > 1 {
+		position := gjson.GetManyBytes(p.line, "decimalLatitude", "decimalLongitude")
+		p.refusal = p.how.checkPlaced(p.at, position[0].String(), position[1].String())
 	}
 	if p.sum.Checked < surveyed && len(bytes.TrimSpace(p.line)) > 0 {
 		p.fields = object.Parse(p.fields, string(p.line))

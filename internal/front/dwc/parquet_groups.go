@@ -61,15 +61,20 @@ func (t parquetTable) isMapped(group, member *parquet.Column) bool {
 
 // groupWithTerms returns the groups that have ids or names, if the table needs them, and the one whose terms count.
 func (t parquetTable) groupWithTerms(top []*parquet.Column) (main *parquet.Column, holders []*parquet.Column, err error) {
-	passes := func(cols []*parquet.Column) bool {
+	named := func(cols []*parquet.Column) []column {
 		headings := make([]string, len(cols))
 		for i, c := range cols {
 			headings[i] = c.Name()
 		}
-		named, _ := t.rename.plainColumns(headings)
-		return t.check(rawtable.Place{}, named) == nil
+		plain, _ := t.rename.plainColumns(headings)
+		return plain
 	}
-	if passes(top) {
+	passes := func(cols []*parquet.Column) bool { return t.check(rawtable.Place{}, named(cols)) == nil }
+	// A key that is mapped to the id, as OBIS's _id may be, doesn't show that the terms are beside it.
+	hasOnlyKey := !slices.ContainsFunc(named(top), func(c column) bool {
+		return identifies(c) && (c.name != terms.IDField || t.rename.mapping[c.heading] == "")
+	})
+	if passes(top) && !hasOnlyKey {
 		return nil, nil, nil
 	}
 	var names []string

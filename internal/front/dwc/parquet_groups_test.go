@@ -40,6 +40,11 @@ func TestParquetWithItsTermsInGroups(t *testing.T) {
 	}})
 	wantRecords(t, got[1:2], `{"source_id":"2","occurrenceID":"b","scientificName":"Syndosmya alba","acceptedNameUsage":"Abra alba"}`)
 
+	got, _ = converted(t, path, Options{Map: map[string]string{"_id": "occurrenceID"}})
+	if ids, names := columnOf(got, "occurrenceID"), columnOf(got, "scientificName"); ids != `"1" "2" "3"` || names != `"Abra alba" "Abra alba" "Abra"` {
+		t.Errorf("by its key, the records are %s", got)
+	}
+
 	type pair struct {
 		Host     groupOfTerms[float64] `parquet:"host"`
 		Parasite groupOfTerms[float64] `parquet:"parasite"`

@@ -46,6 +46,11 @@ func (rw *recordWriter) occurrence(r row) error {
 	if err := r.checkPoint(rw.sum); err != nil {
 		return err
 	}
+	if o := rw.ids.options; r.header == nil && r.root == "" && !o.backup { // JSON, whose values are never changed
+		if err := o.checkPlaced(r.at, r.fields.Text("decimalLatitude"), r.fields.Text("decimalLongitude")); err != nil {
+			return err
+		}
+	}
 	if r.literal != nil {
 		rw.addDate(r.literal)
 	}

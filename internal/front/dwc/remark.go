@@ -26,16 +26,22 @@ type remarks struct {
 	doubt      error
 	statistics statistics
 
-	isNCCSV, ended bool // all after its end mark is no data
+	last           rawtable.Place // of the headings, or of a later row
+	isNCCSV, ended bool           // all after its end mark is no data
 }
 
 // newRemarks starts after the line of the headings.
-func newRemarks(h *header, sum *Summary, headings int64) *remarks {
-	return &remarks{cols: h.cols[:h.width()], sum: sum, end: headings, isNCCSV: h.nccsv != nil}
+func newRemarks(h *header, sum *Summary, headings rawtable.Place) *remarks {
+	return &remarks{cols: h.cols[:h.width()], sum: sum, end: headings.N, last: headings, isNCCSV: h.nccsv != nil}
 }
 
 // refusal is the verdict on a table that has ended.
-func (r *remarks) refusal() error { return cmp.Or(r.doubt, r.statistics.refusal()) }
+func (r *remarks) refusal() error {
+	if r.isNCCSV && !r.ended {
+		return op.BadInput("%v: the file ends without the line %s; was it cut short? If not, add that line", r.last, nccsvEndData)
+	}
+	return cmp.Or(r.doubt, r.statistics.refusal())
+}
 
 var (
 	totalWord = object.LazyRegexp(`(?i)^((grand |sum |sub-?)?totals?( \pL+)?|` +
@@ -58,7 +64,7 @@ const countUnits, noUnits = `#|n|no\.?|count|number|ind(ividuals|\.)?`, `-+|unit
 // skip reports whether a row that ends at a line is a remark, and notes it if so.
 func (r *remarks) skip(cells []string, at rawtable.Place, end int64) bool {
 	apart := at.N > r.end+1
-	r.end = end
+	r.end, r.last = end, at
 	switch {
 	case r.ended:
 		if r.doubt == nil && looksLikeRecord(cells, r.cols) {
@@ -84,13 +90,17 @@ func (r *remarks) skip(cells []string, at rawtable.Place, end int64) bool {
 	return true
 }
 
-// withoutTypes drops the marks by which EcoTaxa's tables tell text from floats. By themselves they may be tonnes and
-// feet, but not if a column of ids or names has one.
+// typeMark matches what programs write under a heading to give its column's type.
+var typeMark = object.LazyRegexp(`(?i)^[\[(<](t|f|text|str(ing)?|ch(a?r|aracter)|float\d*|double|dbl|real|decimal|num(ber|eric)?|` +
+	`int(eger|\d*)|long|bool(ean)?|lgl|logical|factor|fct|date(time)?|dttm|time(stamp)?)[\])>]$`)
+
+// withoutTypes drops such marks. EcoTaxa's [t] and [f] may by themselves be tonnes and feet, but not if a column of ids or
+// names has one.
 func (r *remarks) withoutTypes(cells []string) []string {
 	rest, areTypes := slices.Clone(cells), false
 	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
-		if mark := strings.TrimSpace(cells[i]); mark == "[t]" || mark == "[f]" {
-			rest[i], areTypes = "", areTypes || identifies(c)
+		if mark := strings.TrimSpace(cells[i]); typeMark().MatchString(mark) {
+			rest[i], areTypes = "", areTypes || identifies(c) || len(mark) > len("[t]")
 		}
 	}
 	if areTypes {

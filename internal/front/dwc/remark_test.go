@@ -154,3 +154,10 @@ func TestDescriptions(t *testing.T) {
 		}
 	}
 }
+
+func TestALineOfTypesGivesNoUnits(t *testing.T) {
+	for _, types := range []string{"[text]|[float]", "[chr]|[dbl]", "|(double)"} {
+		wantInEachTable(t, []string{"occurrenceID|maximumDepthInMeters", types, "a|120"}, `{"occurrenceID":"a","maximumDepthInMeters":120}`)
+	}
+	refused(t, "a.csv", "occurrenceID,maximumDepthInMeters\n[text],[dbar]\na,120\n", Options{}, "leaves its unit unclear")
+}

@@ -55,21 +55,22 @@ type respelt struct {
 // A respeller is one reading of a respelt table.
 type respeller struct {
 	respelt
-	sum       *Summary
-	columns   map[string]*habit
-	marks     spelling.Mark       // that the table's numbers and coordinates show
-	series    map[series]cellForm // nil until one is needed
-	bareCount bool                // some individualCount has only digits
-	surveyed  bool                // the habits are those of the whole table
-	header    *header             // of the last row
-	own       ownFields
-	scales    []scale
-	clocks    []clock
-	united    []column      // whose headings have the unit of a quantity
-	codes     *missingCodes // nil until one is needed
-	positions positions
-	dates     dateReader
-	rows      int64
+	sum        *Summary
+	columns    map[string]*habit
+	marks      spelling.Mark       // that the table's numbers and coordinates show
+	series     map[series]cellForm // nil until one is needed
+	bareCount  bool                // some individualCount has only digits
+	surveyed   bool                // the habits are those of the whole table
+	header     *header             // of the last row
+	own        ownFields
+	scales     []scale
+	clocks     []clock
+	united     []column              // whose headings have the unit of a quantity
+	codes      *missingCodes         // nil until one is needed
+	ownNumbers map[string]ownNumbers // likewise
+	positions  positions
+	dates      dateReader
+	rows       int64
 }
 
 // A habit is what a column's cells show of how it is written.
@@ -174,6 +175,7 @@ func (s *respeller) respell(r *row) error {
 	}
 	for _, step := range [...]func(*respeller, *row) error{
 		(*respeller).dropMissing, (*respeller).readPosition, (*respeller).rescale, (*respeller).readClocks,
+		(*respeller).readZone, (*respeller).readOwnNumbers,
 	} {
 		if err := step(s, r); err != nil {
 			return err

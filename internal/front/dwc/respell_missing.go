@@ -6,7 +6,9 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
 	"tidewater/internal/front/terms"
 	"tidewater/internal/model/spelling"
 )
@@ -14,11 +16,10 @@ import (
 // Some tables write a number such as -9 for whatever is missing. That is in range for a coordinate, so only the rest of
 // the table tells it from one.
 
-// missingCodes finds the numbers that a table shows to be such codes: those under a term that is never negative, and
-// the only negative number of a column.
+// missingCodes finds the numbers that a table shows to be such codes.
 type missingCodes struct {
-	shown map[float64]bool
-	only  map[string]float64 // by column; 0 if it has several, or one that is no code
+	sure map[float64]bool   // they stand under a term that is never negative
+	only map[string]float64 // by column, its only negative number; 0 if it has several, or one that is no code
 }
 
 // negative spells a cell plainly if it is a negative number, and else returns "".
@@ -63,12 +64,12 @@ func codesIn(cells [2]coordinate) (both [2]float64) {
 func (m *missingCodes) observe(r row) error {
 	for _, f := range r.fields {
 		text := object.Plain(f.Value)
-		if group, role := object.GroupOf(f.Name); negative(text) == "" || group == object.PlaceGroup && role != object.Qualifies {
+		if negative(text) == "" {
 			continue
 		}
 		n, _ := asCode(text)
 		if terms.KindOf(f.Name) == terms.Whole {
-			m.shown[n] = true
+			m.sure[n] = true
 		}
 		if only, seen := m.only[f.Name]; seen && only != n {
 			n = 0
@@ -78,7 +79,17 @@ func (m *missingCodes) observe(r row) error {
 	return nil
 }
 
-// isMissing reports whether a number that may be a code is one. The first has the whole table read.
+// isHinted reports whether a number is the only negative one of a column that is no part of the place.
+func (m *missingCodes) isHinted(n float64) bool {
+	for name, only := range m.only {
+		if group, role := object.GroupOf(name); only == n && (group != object.PlaceGroup || role == object.Qualifies) {
+			return true
+		}
+	}
+	return false
+}
+
+// isMissing reports whether the table shows that a number may be its code. The first has the whole table read.
 func (s *respeller) isMissing(n float64) (_ bool, err error) {
 	if n == 0 || s.header.exported || s.update {
 		return false, nil
@@ -86,18 +97,46 @@ func (s *respeller) isMissing(n float64) (_ bool, err error) {
 	if s.codes == nil {
 		s.codes = &missingCodes{map[float64]bool{}, map[string]float64{}}
 		err = s.literal.each(new(Summary), s.codes.observe)
-		for _, n := range s.codes.only {
-			s.codes.shown[n] = true
-		}
 	}
-	return s.codes.shown[n], err
+	return s.codes.sure[n] || s.codes.isHinted(n), err
+}
+
+// isMissingCoordinate takes more proof for one beside a real coordinate, which may well be real too.
+func (s *respeller) isMissingCoordinate(r *row, c cell, n float64, inBoth bool) (bool, error) {
+	shown, err := s.isMissing(n)
+	if err != nil || !shown || inBoth || s.codes.sure[n] && s.codes.only[r.fields[c.field].Name] == n {
+		return shown, err
+	}
+	return false, refuseCode(r.quote(c))
+}
+
+func refuseCode(q *quote) error {
+	return op.BadInput("%v may be a coordinate, or the code for a missing one; take such codes out of the file, and give "+
+		"--positions degrees if those that are left are coordinates", q)
+}
+
+// checkPlaced refuses a position that is a code such as -9 in both coordinates, where nothing has shown it to be one.
+func (s Spelling) checkPlaced(at rawtable.Place, latitude, longitude string) error {
+	lat, nines := asCode(latitude)
+	if lon, _ := asCode(longitude); nines && lat == lon && lat >= -90 && s.Positions != degreesAlone {
+		return refuseCode(&quote{at, "decimalLatitude and decimalLongitude", latitude})
+	}
+	return nil
 }
 
 // dropMissing takes such coordinates out of a row. As one may be real after all, it stays as the verbatim one.
 func (s *respeller) dropMissing(r *row) error {
 	both := r.coordinates()
-	for i, code := range codesIn(both) {
-		if missing, err := s.isMissing(code); err != nil {
+	codes := codesIn(both)
+	for i, code := range codes {
+		if code == 0 || s.header.exported || s.update || s.Positions == degreesAlone {
+			continue
+		}
+		missing, err := s.isMissingCoordinate(r, both[i].cell, code, codes[0] == codes[1])
+		if err == nil && !missing {
+			err = s.checkPlaced(r.at, both[0].text, both[1].text)
+		}
+		if err != nil {
 			return err
 		} else if !missing {
 			continue

@@ -128,8 +128,12 @@ func (s *respeller) decimalMark(r *row, c cell) (spelling.Mark, error) {
 	switch {
 	case s.Decimal != "":
 		return decimalMarks[s.Decimal], nil
-	case valid && r.header.mayBeAsWritten(), c.kind.IsQuantity() && valid && r.header.delimiter == ",":
+	case valid && r.header.mayBeAsWritten():
 		return spelling.Point, nil
+	case c.kind.IsQuantity() && valid && r.header.delimiter == ",": // whose commas may be those of lists
+		if err := s.survey(func() bool { return s.marks&spelling.Point != 0 }); err != nil || s.marks&spelling.Point != 0 {
+			return spelling.Point, err
+		}
 	case valid && r.header.delimiter == "," && s.marks == spelling.Point && c.kind != terms.Whole: // too common to read ahead for
 		h.relied = cmp.Or(h.relied, r.quote(c))
 		return spelling.Point, nil
@@ -148,10 +152,6 @@ func (s *respeller) decimalMark(r *row, c cell) (spelling.Mark, error) {
 	case s.marks == spelling.Comma:
 		return spelling.Comma, nil
 	case s.marks == spelling.Point && (valid && c.kind != terms.Whole || !semicolons):
-		return spelling.Point, nil
-	case s.marks != 0 || semicolons: // which are the sign of a decimal comma
-		return 0, nil
-	case valid && c.kind != terms.Whole, !valid && c.kind == terms.Whole && r.header.delimiter == ",":
 		return spelling.Point, nil
 	}
 	return 0, nil

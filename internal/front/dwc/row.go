@@ -77,6 +77,7 @@ type header struct {
 	dates     spelling.DateFormat
 	workbook  bool
 	exported  bool   // by Tidewater, so that its cells hold what records held, unless a program has respelt them
+	guarded   bool   // its cells may be as terms.Guarded has them
 	typed     bool   // its values are just what records held, and no cells to read
 	root      string // that the file names for all its rows
 	nccsv     *nccsv // or nil

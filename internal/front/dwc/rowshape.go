@@ -17,7 +17,7 @@ import (
 // If the width isn't exact, the first row may raise it.
 // h is nil unless its columns are in the order of the cells; only then are remarks passed over.
 func eachRow(split *rawtable.Splitter, width int, exact bool, h *header, sum *Summary, f func([]string, rawtable.Place) error) error {
-	remarks := newRemarks(cmp.Or(h, new(header)), sum, split.At.N)
+	remarks := newRemarks(cmp.Or(h, new(header)), sum, split.At)
 	extra := surplus{cols: remarks.cols}
 	var short shortage
 	var opened rawtable.Place // the row before, if a cell of it opens a quote that its line doesn't close

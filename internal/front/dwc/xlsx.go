@@ -57,7 +57,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 	h.workbook = true
 	var first, last int64 // of the rows that make records
 	var r row
-	remarks, before := newRemarks(h, sum, headings.at.N), len(above)+1
+	remarks, before := newRemarks(h, sum, headings.at), len(above)+1
 	err = t.eachLine(book, func(raw sheetRow, l line, forID map[int]string) error {
 		if raw.Merged != "" {
 			return t.checkMerged(raw.Merged, h.cols, first, last)

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/front/scratch"
 	"tidewater/internal/front/terms"
 	"tidewater/internal/model/datum"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/spelling"
 )
 
@@ -107,6 +108,13 @@ func Ask(ctx context.Context, db tidewater.DB, q tidewater.Query, format Format)
 	a := &Answer{format: format, query: q}
 	if len(q.Fields) > 0 && len(format.needs()) > 0 && !slices.Contains(q.Fields, datum.Field) {
 		q.Fields = append(slices.Clip(q.Fields), datum.Field) // it gets a column only if some record has it
+	}
+	if format == Archive && (slices.Contains(q.Fields, "eventID") || slices.Contains(q.Fields, terms.MeasurementsField)) {
+		for _, name := range []string{"eventID", "parentEventID", index.HigherEventsField} { // which say whose each measurement is
+			if !slices.Contains(q.Fields, name) {
+				q.Fields = append(slices.Clip(q.Fields), name)
+			}
+		}
 	}
 	var err error
 	if a.QueryResult, err = db.Query(ctx, q, &a.lines); err != nil {

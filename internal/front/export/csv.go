@@ -24,7 +24,11 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 	if withRoot {
 		columns = append(columns, terms.RootColumn)
 	}
-	if err := csv.NewWriter(w).WriteAll([][]string{columns}); err != nil {
+	headings := make([]string, len(columns))
+	for i, name := range columns {
+		headings[i] = terms.Guarded(name)
+	}
+	if err := csv.NewWriter(w).WriteAll([][]string{headings}); err != nil {
 		return err
 	}
 	root, date := object.Quoted(a.Root), slices.Index(columns, "eventDate")
@@ -37,6 +41,7 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 					row[len(row)-2], first = object.Quoted(credits), false
 				}
 			}
+			guardTexts(row)
 			if len(row) == 1 && object.Plain(row[0]) == "" { // readers skip a blank line
 				text = append(text, `""`...)
 			}
@@ -48,6 +53,15 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 		}
 		return text
 	}, writingTo(w))
+}
+
+// guardTexts keeps those of some JSON values that are texts from being run as formulas.
+func guardTexts(values []string) {
+	for i, value := range values {
+		if len(value) > len(`""`) && value[0] == '"' && strings.IndexByte(`=+-@' \`, value[1]) >= 0 {
+			values[i] = object.Quoted(terms.Guarded(object.Plain(value)))
+		}
+	}
 }
 
 // appendCSVRow appends the line that encoding/csv would write for the plain texts of some valid JSON values.
