@@ -530,6 +530,9 @@ func (w *world) deliver(m epoch.SendDown) {
 		hello.Backup = nil
 		keep(func(name epoch.Name) bool { return slices.Contains(*m.Live, name) })
 	case m.Release != nil:
+		if w.sides.Apart(m.To, fleet.Succession()[0]) {
+			w.Say("free the other side's station %s of %s", m.To, w.labels[*m.Release])
+		}
 		keep(func(name epoch.Name) bool { return name != *m.Release })
 		hello.Uncopied = slices.DeleteFunc(hello.Uncopied, func(u epoch.Uncopied) bool { return u.Name == *m.Release })
 	case m.Uncopied != nil:

@@ -98,7 +98,7 @@ func (s *Sequencer) assign(f *flight, again bool) {
 func (s *Sequencer) rewind(f *flight) {
 	ended := *f
 	f.number, f.name, f.assembler, f.failure, f.taken, f.try = 0, epoch.Name{}, nil, nil, nil, try{}
-	f.worked, f.lacking, f.stalled = 0, 0, false
+	f.worked, f.lacking, f.stalled, f.orphaned = 0, 0, false, nil
 	s.end(&ended)
 }
 

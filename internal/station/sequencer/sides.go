@@ -288,6 +288,7 @@ func (s *Sequencer) awaitsSides(l *lane) bool {
 
 // setSides begins again each lane's first epoch that is not sealed, and gives up those that build on it.
 func (s *Sequencer) setSides(sides epoch.Sides) {
+	s.adoptJobs()
 	var again []*flight
 	for _, l := range []*lane{&s.large, &s.small} {
 		if i := slices.IndexFunc(l.flights, (*flight).isUnsealed); i >= 0 {
@@ -342,6 +343,7 @@ func (s *Sequencer) appoint(partner member.ID) {
 	if !s.Partner.IsZero() && partner != s.Partner && len(s.unsealed()) > 0 {
 		s.out.Do(epoch.Overdue{Text: "the other side gets a new lead", Awaited: "station " + s.Partner.String()})
 	}
+	s.adoptJobs()
 	s.Partner, s.Number = partner, s.newNumber()
 	for _, st := range s.listed() {
 		if st.attached && !s.alone {
@@ -350,6 +352,16 @@ func (s *Sequencer) appoint(partner member.ID) {
 	}
 	for _, f := range s.unsealed() {
 		s.assign(f, true)
+	}
+}
+
+// adoptJobs comes before a new appointment, at which the partner forgets who has its jobs. Those hold back collections,
+// so the sequencer releases them itself when their epochs end.
+func (s *Sequencer) adoptJobs() {
+	for _, f := range s.allFlights() {
+		if f.assembler != nil && f.assignment != nil {
+			f.orphaned = slices.DeleteFunc(slices.Clone(s.succession), func(id member.ID) bool { return !f.sides.Apart(id, s.self) })
+		}
 	}
 }
 
