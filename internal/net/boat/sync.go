@@ -412,6 +412,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 	hello.Roster, hello.Stations = roster.Digest(), roster.Listed()
 	hello.Leaves = c.NoWait && stream.Lag() > 0
 	hello.LacksSeal = !c.X.HasCurrentSeal(hello.Bases[0])
+	c.noteSent()
 	up := newUpload(c.DB, stream, c.parts)
 	repeated, resumed := c.uploaded.Load(), station == c.cutAt && !c.handedOver
 	uploading.Go(func() {
@@ -473,7 +474,6 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 		if n.Held != nil {
 			if !c.begun {
 				c.wasAshore = setOf(n.Held.Settled)
-				c.noteSent()
 			}
 			if !c.begun && len(c.parts) > 0 { // on a long link, the dial may have left no time for the upload's first step
 				wait.Linger(time.Since(c.began))

@@ -118,8 +118,8 @@ func uploadBytes(ctx context.Context, store *chunk.Store, parts []history.Part) 
 	return total
 }
 
-// sentOwner has a mark, under its first run, for an upload that a station has begun to take and that has not been seen to
-// settle. So a later process knows to ask what has arrived before it sends.
+// sentOwner has a mark, under its first run, for an upload that has begun and has not been seen to settle. So a later
+// process knows to ask what has arrived before it sends. The mark comes first, as the station's word may never arrive.
 const sentOwner = "sent"
 
 func (c *call) sentKey() partial.Key { return partial.Key{Owner: sentOwner, Chunk: c.parts[0].Hash} }

@@ -32,6 +32,7 @@ type Upload struct {
 	bulk   bool
 	*Progress
 
+	isRefused   func() bool // by a check, while Take runs
 	replication *replication
 	securing    atomic.Bool
 	holders     map[string][]member.ID // by the runs' keys
@@ -67,8 +68,11 @@ func (ib *Inbox) NewUpload(stream *link.Stream, lot *settle.Lot, progress *Progr
 }
 
 // Take reads the pieces of the listed runs, and checks those that aren't settled.
-func (u *Upload) Take(ctx context.Context, listed []exchange.Listed, settled []chunk.Hash) error {
-	g, ctx := errgroup.WithContext(ctx)
+//
+// A check that fails ends the reading. A link that breaks does not: the station may be behind it, and keeps all that has arrived.
+func (u *Upload) Take(call context.Context, listed []exchange.Listed, settled []chunk.Hash) error {
+	g, ctx := errgroup.WithContext(call)
+	u.isRefused = func() bool { return ctx.Err() != nil && call.Err() == nil }
 	g.SetLimit(op.Workers())
 	isSettled := map[chunk.Hash]bool{}
 	for _, h := range settled {
@@ -88,7 +92,7 @@ const stepBytes = 1 << 10
 
 // piece returns the next chunk of the upload, which must have hash h, and stores it.
 func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skipped bool, err error) {
-	if ctx.Err() != nil {
+	if u.isRefused() {
 		return c, false, context.Cause(ctx)
 	}
 	var p exchange.Piece

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -150,6 +151,51 @@ func TestATransferGoesOnAfterARestart(t *testing.T) {
 			})
 		})
 	}
+}
+
+// On loopback a station is far behind its link when that breaks.
+func TestAStationKeepsAllThatArrivedBeforeTheLinkBroke(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 10)
+	boat, station := f.Join("boat"), f.Stations[0]
+	const runs = 300
+	for i := range runs {
+		boat.MustCommit(Puts(10*i, 10*i+10)...)
+		_, _, err := boat.Core().DB.Commits.Outgoing(Patient) // which seals a run
+		Check(t, err)
+	}
+	stats := station.Core().Store.Stats
+	before := stats()
+	ctx, cancel := context.WithCancel(Patient)
+	m := &Meter{Ration: 8 * ration, ThenShut: true, OnCut: func() {
+		for deadline := time.Now().Add(time.Minute); stats().ChunksWritten == before.ChunksWritten && time.Now().Before(deadline); {
+			runtime.Gosched()
+		}
+	}}
+	station.Gate.SetMeter(m)
+	var syncing sync.WaitGroup
+	syncing.Go(func() { _, _ = boat.Sync(ctx, SyncOptions{}) })
+	defer syncing.Wait()
+	defer cancel()
+	Eventually(t, "the station had stored what had arrived", func() bool {
+		return m.In.Load() >= m.Ration && stats().BytesWritten-before.BytesWritten >= m.Ration*2/3
+	})
+}
+
+func TestAnUploadIsMarkedAsBegunThoughTheStationIsNeverHeard(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 10)
+	boat, station := f.Join("boat"), f.Stations[0]
+	boat.MustSync()
+	boat.MustCommit(Puts(0, 1000)...)
+	station.Gate.Paused.Lock()
+	defer station.Gate.Paused.Unlock()
+	ctx, cancel := context.WithCancel(Patient)
+	var syncing sync.WaitGroup
+	syncing.Go(func() { _, _ = boat.Sync(ctx, SyncOptions{}) })
+	defer syncing.Wait()
+	defer cancel()
+	Eventually(t, "the boat had marked its upload", func() bool { return len(boat.Core().Exchange.Partial.Of("sent")) == 1 })
 }
 
 func TestAnUploadGoesOnAtAnotherStation(t *testing.T) {
