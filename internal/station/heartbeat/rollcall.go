@@ -86,13 +86,19 @@ func (r *rollCalls) overdue() []string {
 
 // joinRollCall returns a roll call that has yet to begin, and how long it is worth waiting for.
 func (m *Monitor) joinRollCall() (*rollCall, time.Duration) {
-	r, gap := &m.rolls, time.Duration(len(m.roster().Stations()))*rollGap
+	return m.rolls.join(len(m.roster().Stations()), func(call *rollCall) {
+		m.tasks.Spawn(func(ctx context.Context) { m.runRollCall(ctx, call) })
+	})
+}
+
+func (r *rollCalls) join(stations int, start func(*rollCall)) (*rollCall, time.Duration) {
+	gap := time.Duration(stations) * rollGap
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.next == nil {
-		call := &rollCall{begins: time.Now().Add(max(gap-time.Since(r.began), 0)), ended: make(chan struct{})}
-		r.next = call
-		m.tasks.Spawn(func(ctx context.Context) { m.runRollCall(ctx, call) })
+		now := time.Now()
+		r.next = &rollCall{begins: now.Add(max(gap-now.Sub(r.began), 0)), ended: make(chan struct{})}
+		start(r.next)
 	}
 	return r.next, time.Until(r.next.begins) + gap + r.took + rollWait // the sequencer has a gap of its own
 }

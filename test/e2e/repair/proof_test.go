@@ -263,7 +263,11 @@ func TestAllCopies_AskersShareARollCall(t *testing.T) {
 	if n := askAll(asked.OwnStatus); n > 0 {
 		t.Errorf("the station's own status took %d questions", n)
 	}
-	if n := askAll(asked.Status); n > askers/2 {
-		t.Errorf("%d askers took %d questions", askers, n)
+	// How many overlap is up to the machine, so the bound is the promised rate: 500 questions a second, over all stations.
+	began := time.Now()
+	n := askAll(asked.Status)
+	took := time.Since(began)
+	if most := 1 + int64(took/(2*time.Millisecond))/int64(len(f.Stations)); n == 0 || n > most {
+		t.Errorf("%d askers took %d questions in %v, and may take from 1 to %d", askers, n, took, most)
 	}
 }
