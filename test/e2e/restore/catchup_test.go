@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -12,7 +13,9 @@ import (
 	"tidewater/internal/peer"
 
 	. "tidewater"
+	"tidewater/internal/merge/audit"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
@@ -271,15 +274,32 @@ func TestAnOldHeadThatIsWholeStays(t *testing.T) {
 	back.Shows(f.Loaded, want)
 }
 
-// oldHeadComesBackInTime has a station return while the others still retain its head. It returns what makes them collect that root.
-func oldHeadComesBackInTime(t *testing.T) (f *Fleet, back *TestPeer, collect func()) {
+// withOnlyAShare returns a station, and a segment of the loaded documents that it lacks.
+func withOnlyAShare(t *testing.T, f *Fleet) (*TestPeer, chunk.Hash) {
+	root := Must(history.LoadRoot(Patient, f.Stations[0].Core().Store, Must(chunk.ParseHash(f.Loaded))))
+	for _, segment := range Must(audit.Segments(Patient, f.Stations[0].Core().DB.Reader(), root)) {
+		for _, s := range slices.Backward(f.Stations) {
+			if bytes.HasPrefix(segment.Anchor, index.DocKey(nil, nil)) && !s.Core().Store.Has(segment.Hash) {
+				return s, segment.Hash
+			}
+		}
+	}
+	t.Fatal("every station has all of the documents")
+	return nil, chunk.Hash{}
+}
+
+// oldHeadComesBackInTime has a station return while the others still retain its head, of which it has only a share. It returns
+// what makes them collect that root, and reports whether some of its documents are then on no station.
+func oldHeadComesBackInTime(t *testing.T) (f *Fleet, back *TestPeer, others []*TestPeer, collect func() (gone bool)) {
 	f = NewFleet(t, 5, 4)
 	f.Load(200)
 	f.AwaitAllCopies()
-	back, others, h := f.Stations[4], f.Stations[:4], Must(chunk.ParseHash(f.Loaded))
+	back, lacked := withOnlyAShare(t, f)
+	others = slices.DeleteFunc(slices.Clone(f.Stations), func(s *TestPeer) bool { return s == back })
+	h := Must(chunk.ParseHash(f.Loaded))
 	Stop(back)
-	f.Stations[0].Rewrite(200, 1)
-	f.Stations[0].Rewrite(200, 2)
+	others[0].Rewrite(200, 1)
+	others[0].Rewrite(200, 2)
 	for _, s := range others { // an hour passes
 		Eventually(t, "the station had moved on", func() bool { return s.MustSync().Root != f.Loaded })
 		var b chunk.Batch
@@ -289,7 +309,7 @@ func oldHeadComesBackInTime(t *testing.T) (f *Fleet, back *TestPeer, collect fun
 	Start(back)
 	f.AwaitAllCopies()
 	Eventually(t, "the station had moved on", func() bool { return back.MustSync().Root != f.Loaded })
-	return f, back, func() {
+	return f, back, others, func() bool {
 		for _, s := range others {
 			named, _, err := history.Names{Store: s.Core().Store}.Get(h)
 			Must(s.Core().DB.GiveUp(Must(named, err)))
@@ -298,12 +318,13 @@ func oldHeadComesBackInTime(t *testing.T) (f *Fleet, back *TestPeer, collect fun
 			_, err := s.Core().WorkingStation().Custody().Collect(Patient, Brief, 0)
 			Check(t, err)
 		}
+		return !slices.ContainsFunc(f.Stations, func(s *TestPeer) bool { return s.Core().Store.Has(lacked) })
 	}
 }
 
 func TestAnOldHeadIsGivenUpWhenTheOthersCollectItLater(t *testing.T) {
 	t.Parallel()
-	f, back, collect := oldHeadComesBackInTime(t)
+	f, back, _, collect := oldHeadComesBackInTime(t)
 	if back.MustCollect(); back.HasGivenUp(f.Loaded) {
 		t.Fatal("the station gave up a root that the others retain")
 	}
@@ -312,11 +333,10 @@ func TestAnOldHeadIsGivenUpWhenTheOthersCollectItLater(t *testing.T) {
 
 func TestAnOldHeadOfWhichOnlyAShareIsLeftIsCalledCollectedBeforeItIsGivenUp(t *testing.T) {
 	t.Parallel()
-	f, back, collect := oldHeadComesBackInTime(t)
+	f, back, others, collect := oldHeadComesBackInTime(t)
 	defer back.Core().DB.Hold(Must(chunk.ParseHash(f.Loaded)))()
-	Eventually(t, "the others had given the root up", func() bool {
-		collect()
-		return !slices.ContainsFunc(f.Stations[:4], func(s *TestPeer) bool { return !s.HasGivenUp(f.Loaded) })
+	Eventually(t, "the others had given the root up, and collected it", func() bool {
+		return collect() && !slices.ContainsFunc(others, func(s *TestPeer) bool { return !s.HasGivenUp(f.Loaded) })
 	})
 	for _, p := range []*TestPeer{back, f.Join("boat")} {
 		if _, err := p.Ask(WithTimeout(Patient, 5*time.Second), Query{Root: f.Loaded}); !errors.Is(err, ErrCollected) {
@@ -327,10 +347,10 @@ func TestAnOldHeadOfWhichOnlyAShareIsLeftIsCalledCollectedBeforeItIsGivenUp(t *t
 
 func TestAnOldHeadThatWasInUseIsLookedIntoAgain(t *testing.T) {
 	t.Parallel()
-	f, back, collect := oldHeadComesBackInTime(t)
+	f, back, others, collect := oldHeadComesBackInTime(t)
 	release := back.Core().DB.Hold(Must(chunk.ParseHash(f.Loaded)))
-	Eventually(t, "another had given the root up", func() bool { collect(); return f.Stations[0].HasGivenUp(f.Loaded) })
-	Check(t, back.Core().WorkingStation().Custody().Pull(Patient, f.Stations[0].Core().Self.ID()))
+	Eventually(t, "another had given the root up", func() bool { collect(); return others[0].HasGivenUp(f.Loaded) })
+	Check(t, back.Core().WorkingStation().Custody().Pull(Patient, others[0].Core().Self.ID()))
 	if f.AwaitAllCopies(); back.HasGivenUp(f.Loaded) {
 		t.Fatal("the station gave up a root that is in use")
 	}
