@@ -53,11 +53,11 @@ func (db *Reader) fetchMargin(ctx context.Context, version history.Version, f in
 	return err
 }
 
-// namesInReach leaves out the names of a search's species with odd characters, if only those are out of reach. An
-// earlier build kept a species without them.
+// namesInReach leaves out the names of a search's species with odd characters, if only those are out of reach, and an
+// earlier build has kept the species without them. This build keeps them all, so no other search goes without.
 func (db *Reader) namesInReach(ctx context.Context, version history.Version, f index.Filter) (_ index.Filter, fewer bool) {
 	bare, hasMargin := f.WithoutMargin()
-	if len(f.Species) == 0 || hasMargin || db.cfg.Ashore {
+	if len(f.Species) == 0 || hasMargin || db.cfg.Ashore || !slices.Equal(version.Bases, db.Head().Bases) || !db.keepsSpecies(f.Species) {
 		return f, false
 	}
 	base, err := db.Base(core.Offline(ctx), version)
@@ -68,6 +68,15 @@ func (db *Reader) namesInReach(ctx context.Context, version history.Version, f i
 		return f, false
 	}
 	return bare, true
+}
+
+func (db *Reader) keepsSpecies(names []string) bool {
+	kept, _ := db.Kept() // or the names are fetched
+	return !slices.ContainsFunc(names, func(name string) bool {
+		return !slices.ContainsFunc(kept, func(k index.Selection) bool {
+			return k.Range == index.Species && slices.Contains(k.Filter.Species, name)
+		})
+	})
 }
 
 // holdsOtherwise reports whether a filter's matches are aboard in another range, or among those of a wider search.

@@ -77,6 +77,7 @@ var steps = []step{
 	{11, "unused metadata", dropUnusedKeys},
 	{11, "log of imports", importer.Migrate},
 	{11, "attestations", inheritAttestations},
+	{12, "findings of species", dropFindingsOfSpecies},
 }
 
 // Run rewrites what earlier builds stored, unless that has been done. Only the use of spares comes before it.

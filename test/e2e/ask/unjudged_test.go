@@ -8,11 +8,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
 	. "tidewater"
 	"tidewater/internal/db/view"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -302,7 +306,13 @@ func TestSpecies_keptByAnEarlierBuildIsSearchedAtSea(t *testing.T) {
 	boat := f.Join("boat")
 	Must(boat.Ask(Patient, Query{Filter: Filter{Species: mola.Species, Where: []string{"_margin=none"}}, Credits: true}))
 	f.CutOff(true)
-	Must(boat.Keep(Hasty, mola))
+	if r, err := boat.Query(WithTimeout(Patient, 3*time.Second), Query{Filter: mola}, io.Discard); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("a species that is not kept gives %+v, %v", r, err)
+	}
+	var b chunk.Batch // as an earlier build did
+	kept := index.Selection{Range: index.Species, Filter: index.Filter{Species: mola.Species}}
+	b.Set(view.KeepPrefix+"earlier", history.Marshal(kept))
+	Check(t, boat.Core().Store.Apply(&b))
 	for _, count := range []bool{false, true} {
 		if r, err := boat.Query(Hasty, Query{Filter: mola, Count: count}, io.Discard); err != nil || r.Records != 1 || unjudgedOf(r.Unjudged) != "spaces 0 []" {
 			t.Errorf("at sea it finds %+v, %v", r, err)
