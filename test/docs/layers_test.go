@@ -1,8 +1,10 @@
 package docs
 
 import (
+	"bytes"
 	"go/parser"
 	"go/token"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -47,5 +49,23 @@ func TestLayers(t *testing.T) {
 	}
 	if checked == 0 {
 		t.Error("no import was checked")
+	}
+}
+
+// A stack overflow ends the process, and gjson.Valid recurses as deep as its input nests.
+func TestOnlyOnePlaceValidatesWithGJSON(t *testing.T) {
+	var callers []string
+	for name := range readRepository(t).paths {
+		if layerOf(path.Dir(name)) < 0 && !strings.HasPrefix(name, "cmd/") || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			continue
+		}
+		if source, err := os.ReadFile(path.Join(top, name)); err != nil {
+			t.Fatal(err)
+		} else if bytes.Contains(source, []byte("gjson.Valid")) {
+			callers = append(callers, name)
+		}
+	}
+	if !slices.Equal(callers, []string{"internal/model/record/depth.go"}) {
+		t.Errorf("gjson.Valid is in %v; call record.ValidJSON", callers)
 	}
 }

@@ -125,7 +125,7 @@ func (s *fieldSet) isNamedIn(field record.Name, value record.Text) bool {
 		return false
 	}
 	text := string(value.Unescaped(nil))
-	if gjson.Valid(text) && gjson.Parse(text).Type == gjson.JSON {
+	if record.ValidJSON(text) && gjson.Parse(text).Type == gjson.JSON {
 		return false
 	}
 	text = fold(text)
@@ -144,7 +144,7 @@ func mayBeNested(text []byte) bool { return bytes.IndexByte(text, '{') >= 0 }
 
 // stripJSON returns a value as it is written, unless it has something to take out.
 func (s *fieldSet) stripJSON(value gjson.Result) string {
-	if value.Type == gjson.String && strings.Contains(value.Str, "{") && gjson.Valid(value.Str) {
+	if value.Type == gjson.String && strings.Contains(value.Str, "{") && record.ValidJSON(value.Str) {
 		inner := gjson.Parse(value.Str)
 		if kept := s.stripJSON(inner); kept != inner.Raw {
 			return string(record.AppendString(nil, []byte(kept)))

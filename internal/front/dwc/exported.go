@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/front/rawtable"
 	"tidewater/internal/front/terms"
 	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
 	"tidewater/internal/store/chunk"
 )
@@ -137,7 +138,7 @@ func (r *row) restoreLists() {
 			continue
 		}
 		known := ofObjects && terms.TypeOfList(f.Name, nil) != nil || f.Name == index.HigherEventsField
-		if text := object.Plain(f.Value); (known || r.header.exported) && gjson.Valid(text) {
+		if text := object.Plain(f.Value); (known || r.header.exported) && record.ValidJSON(text) {
 			r.amended = append(r.amended, object.Field{Name: f.Name, Value: object.Compact(text)})
 		}
 	}
@@ -149,7 +150,7 @@ func (r *row) restoreLongLists() {
 		return
 	}
 	for _, f := range r.fields {
-		if text := object.Plain(f.Value); text != f.Value && f.Name != terms.IDField && gjson.Valid(text) && gjson.Parse(text).Type == gjson.JSON {
+		if text := object.Plain(f.Value); text != f.Value && f.Name != terms.IDField && record.ValidJSON(text) && gjson.Parse(text).Type == gjson.JSON {
 			r.amended = append(r.amended, object.Field{Name: f.Name, Value: object.Compact(text)})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/front/rawtable"
 	"tidewater/internal/front/scratch"
+	"tidewater/internal/model/record"
 )
 
 // cutItems passes f the first items of the list that d has just entered, for as long as nothing is odd about them.
@@ -48,11 +49,11 @@ func decoderInList(rest io.Reader, wrapped, first bool) *json.Decoder {
 
 // cutObjects passes f the small, valid objects that start a piece of a list, and returns how many bytes they take.
 func cutObjects(text string, first bool, f func(string) error) (used int, err error) {
-	const space, maxBytes = " \t\r\n", 20_000 // too few to pass a Decoder's limit on depth
+	const space, maxBytes = " \t\r\n", 20_000
 	gjson.Parse("[" + strings.TrimLeft(text, space+",")).ForEach(func(_, item gjson.Result) bool {
 		rest, comma := strings.CutPrefix(strings.TrimLeft(text[used:], space), ",")
 		rest, isNext := strings.CutPrefix(strings.TrimLeft(rest, space), item.Raw)
-		if comma == first || !isNext || !item.IsObject() || len(item.Raw) > maxBytes || !gjson.Valid(item.Raw) {
+		if comma == first || !isNext || !item.IsObject() || len(item.Raw) > maxBytes || !record.ValidJSON(item.Raw) {
 			return false
 		}
 		used, first, err = len(text)-len(rest), false, f(item.Raw)

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/terms"
+	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
 )
 
@@ -168,7 +169,7 @@ func (v *variable) isSame(a, b string) bool {
 func unescaped(text string) string {
 	if !strings.Contains(text, `\`) {
 		return text
-	} else if quoted := `"` + strings.ReplaceAll(text, `"`, `\"`) + `"`; gjson.Valid(quoted) {
+	} else if quoted := `"` + strings.ReplaceAll(text, `"`, `\"`) + `"`; record.ValidJSON(quoted) {
 		return gjson.Parse(quoted).Str
 	}
 	return text

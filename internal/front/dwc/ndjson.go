@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"unicode/utf8"
@@ -14,6 +15,7 @@ import (
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/rawtable"
 	"tidewater/internal/front/terms"
+	"tidewater/internal/model/record"
 )
 
 // surveyed is how many records of plain NDJSON the summary covers. The rest
@@ -68,7 +70,7 @@ func (p *passThrough) next() {
 		return
 	}
 	p.at.N++
-	if bytes.Contains(p.line, []byte(`"year"`)) && gjson.GetBytes(p.line, "eventDate").Type == gjson.Null && gjson.ValidBytes(p.line) {
+	if bytes.Contains(p.line, []byte(`"year"`)) && gjson.GetBytes(p.line, "eventDate").Type == gjson.Null && record.ValidJSONBytes(p.line) {
 		p.fields = object.Parse(p.fields, string(p.line))
 		if date := p.how.madeDate(p.fields, formatNDJSON, terms.WholeNumber); date != "" {
 			p.line = append(p.fields.Set("eventDate", object.Quoted(date)).AppendJSON(nil), '\n')
@@ -121,7 +123,10 @@ func (t ndjsonTable) each(_ *Summary, f func(row) error) error {
 }
 
 func (t ndjsonTable) parse(r *row, line string) error {
-	if line[0] != '{' || !gjson.Valid(line) || !utf8.ValidString(line) {
+	if line[0] != '{' || !record.ValidJSON(line) || !utf8.ValidString(line) {
+		if err := record.CheckDepth(line); err != nil {
+			return fmt.Errorf("%v: %w", r.at, err)
+		}
 		return op.BadInput("%v: not a JSON object in UTF-8; NDJSON has one whole record on each line", r.at)
 	}
 	all := object.Parse(r.fields, line)

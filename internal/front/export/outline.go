@@ -7,11 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/scratch"
 	"tidewater/internal/front/terms"
+	"tidewater/internal/model/record"
 )
 
 // A catalogue says which tables an archive may have, and what their columns' addresses are. It goes by the outlines of
@@ -190,7 +189,7 @@ type eventOnTrial struct{ row, unmet object.Object }
 // add keeps the first row that it meets of each event, and none if another data set has another.
 func (e *outlinedEvents) add(o terms.Outline) {
 	for _, event := range o.Events {
-		if !gjson.Valid(event.Row) || !gjson.Valid(event.Basis) {
+		if !record.ValidJSON(event.Row) || !record.ValidJSON(event.Basis) {
 			continue
 		}
 		key, row := outlinedKey+object.Quoted(strings.TrimSpace(event.ID)), event.Row+"\x00"

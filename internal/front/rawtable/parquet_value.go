@@ -13,9 +13,9 @@ import (
 	"github.com/google/uuid"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
-	"github.com/tidwall/gjson"
 
 	"tidewater/internal/front/object"
+	"tidewater/internal/model/record"
 )
 
 // An Assembler rebuilds nested values from a row's columns, by their
@@ -159,7 +159,7 @@ func logicalScalar(v parquet.Value, logical format.LogicalTypeValue) string {
 			return object.Quoted(id.String())
 		}
 	case *format.JsonType:
-		if text := string(v.ByteArray()); gjson.Valid(text) && utf8.ValidString(text) {
+		if text := string(v.ByteArray()); record.ValidJSON(text) && utf8.ValidString(text) {
 			return object.Compact(text)
 		}
 	}

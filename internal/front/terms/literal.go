@@ -4,9 +4,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/tidwall/gjson"
-
 	"tidewater/internal/front/object"
+	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
 )
 
@@ -45,7 +44,7 @@ func (k Kind) Typed(text string, decimalComma bool) (value string) {
 			value = n
 		}
 	case Structure:
-		if text[0] == '[' && gjson.Valid(text) {
+		if text[0] == '[' && record.ValidJSON(text) {
 			value = object.Compact(text)
 		}
 	}

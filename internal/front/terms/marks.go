@@ -6,16 +6,15 @@ import (
 	"io"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
 	"tidewater"
 	"tidewater/internal/front/object"
+	"tidewater/internal/model/record"
 )
 
 // PassesForOther reports whether a value is a string that spells a number or a boolean.
 func PassesForOther(value string) bool {
 	return value[0] == '"' && strings.IndexByte("-0123456789tf", value[1]) >= 0 && value[len(value)-2] != ' ' &&
-		gjson.Valid(value[1:len(value)-1])
+		record.ValidJSON(value[1:len(value)-1])
 }
 
 const (

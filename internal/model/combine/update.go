@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
 )
 
@@ -150,7 +151,7 @@ func Extends(list, old string) bool {
 }
 
 func objectsOf(list string) (rows []gjson.Result, ok bool) {
-	if !strings.HasPrefix(list, "[") || !gjson.Valid(list) {
+	if !strings.HasPrefix(list, "[") || !record.ValidJSON(list) {
 		return nil, false
 	}
 	for _, row := range gjson.Parse(list).ForEach {

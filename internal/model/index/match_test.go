@@ -87,6 +87,7 @@ func TestFilterMeaning(t *testing.T) {
 		{Filter{From: "9999-12-31T23:59:59"}, []string{on("9999-12-31T23:00-12:00")}, []string{on("soon")}},
 		{Filter{From: "2020", To: "2020"}, nil, []string{on("2020")}},
 		{Filter{IDFrom: "a", IDTo: "a\x00"}, []string{``}, nil},
+		{Filter{Where: []string{"measurement:length=1"}}, []string{measuredBeside(100)}, []string{measuredBeside(1000)}},
 		{Filter{IDTo: "a"}, nil, []string{``}},
 		{Filter{WKT: "POLYGON ((0 0, 10 0, 0 10, 0 0),\n (1 1, 2 1, 1 2, 1 1))"},
 			[]string{at("0", "0"), at("5", "5"), at("3", `"3"`)}, []string{``, at("6", "6"), at("1.1", "1.1"), at("-1e-30", "1")}},
@@ -251,4 +252,9 @@ func FuzzCompile(f *testing.F) {
 			}
 		}
 	})
+}
+
+// measuredBeside returns a list of measurements in a text, which also nests so deep.
+func measuredBeside(depth int) string {
+	return `"measurements":"[{\"measurementType\":\"length\",\"measurementValue\":1},` + strings.Repeat("[", depth) + strings.Repeat("]", depth) + `]"`
 }

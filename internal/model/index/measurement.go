@@ -110,7 +110,7 @@ func (f *Field) Each(s record.State, see func(Reading)) {
 			m[i] = value
 		} else {
 			list = textOf(value) // a table's cell brings the list back as a string
-			if value.Quoted && !gjson.ValidBytes(list) {
+			if value.Quoted && !record.ValidJSONBytes(list) {
 				list = nil
 			}
 		}

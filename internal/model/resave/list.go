@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
 )
 
@@ -23,7 +24,7 @@ const maxDepth = 4
 
 func isStructure(value string) bool { return value != "" && (value[0] == '[' || value[0] == '{') }
 
-func isJSON(text string) bool { return isStructure(text) && gjson.Valid(text) }
+func isJSON(text string) bool { return isStructure(text) && record.ValidJSON(text) }
 
 // eachLeaf passes f a cell, or the values in it, and returns the whole with what f has changed, or "" if nothing is.
 // If the cell's lists are joined from other tables, their order says nothing.
@@ -46,7 +47,7 @@ func (w walker) walk(column string, c Cell, was string) string {
 	switch {
 	case c.text() == Plain(was), old[0] == '[' && strings.HasPrefix(text, "(") && text == asGDALList(old):
 		return ""
-	case !strings.HasPrefix(text, old[:1]) || !gjson.Valid(text) || isText(was) && (isText(c.Value) || !gjson.Valid(old)):
+	case !strings.HasPrefix(text, old[:1]) || !record.ValidJSON(text) || isText(was) && (isText(c.Value) || !record.ValidJSON(old)):
 		return w.leaf(column, c, was)
 	}
 	merge := w.object
@@ -83,7 +84,7 @@ func readGDALList(text, like string) string {
 	for i, item := range items {
 		if truth, isBit := bitOf(item); isBit && first.IsBool() {
 			items[i] = strconv.FormatBool(truth)
-		} else if first.Type != gjson.Number || !isNumber(item) || !gjson.Valid(item) {
+		} else if first.Type != gjson.Number || !isNumber(item) || !record.ValidJSON(item) {
 			items[i] = quoted(item)
 		}
 	}

@@ -91,8 +91,8 @@ func Read(ctx context.Context, r io.Reader) (*Table, error) {
 }
 
 func (t *Table) add(line string) error {
-	if line[0] != '{' || !gjson.Valid(line) || !utf8.ValidString(line) {
-		return errors.New("it is no JSON object in UTF-8")
+	if line[0] != '{' || !record.ValidJSON(line) || !utf8.ValidString(line) {
+		return cmp.Or(record.CheckDepth(line), errors.New("it is no JSON object in UTF-8"))
 	}
 	text := func(term string) string { return strings.TrimSpace(gjson.Get(line, term).String()) }
 	rank, _, _ := strings.Cut(strings.ToLower(text("taxonRank")), " ") // WoRMS has "Phylum (Division)"
