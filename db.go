@@ -144,7 +144,7 @@ type DB interface {
 	// Members lists everyone who has joined. If too few witnesses answer, it returns those that this peer knows of, and ErrPartial.
 	Members(ctx context.Context) ([]MemberInfo, error)
 	// Revoke shuts a member, given by its id or name, out of the atlas. It returns ErrUnreachable
-	// if two or more stations have yet to hear of that, which they will when they are back.
+	// if two or more stations have yet to hear of that, which they will when they are back, or if the id could not be checked.
 	Revoke(ctx context.Context, peer string) error
 	// Retire takes a station off the roster: this one, once it has handed its
 	// data on, if peer is empty; otherwise one that is lost.

@@ -17,7 +17,7 @@ It changes no existing root, and needs the folder that holds the atlas key.
 It exits 3 if two or more stations can't be told, as those could still take commits.
 The revocation is saved all the same, and reaches them when they are back.
 A name may have changed hands, so it is looked up at the witnesses. Without them, give the id.
-An id is not checked, as a member may be unknown here. See in members that it was the right one.
+An id that no member has is refused. If too few witnesses answer to tell, it is revoked, with exit 3.
 To rescue edits that it has not handed over, see pending --edits.`,
 		Example: "  tidewater revoke Shearwater\n  tidewater revoke 5c1e09a7d2b34f68",
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),

@@ -65,9 +65,9 @@ NAME=VALUE pairs; with port 0 it picks a free port. Logs go to stderr.`,
 	flags.BoolVar(&f.noSharing, "no-sharing", false, "don't share what this boat fetches with the boats on its network")
 	flags.Var(&f.cacheSize, "cache-size", "disk for data that is neither kept nor in custody, such as 2GB")
 	addRetentionFlag(cmd, &f.retention)
-	// Off, as it asks for no token, and gives out profiles. Turn it on, on a private address, to monitor or profile a peer. The gain was
+	// Off, as it asks for no token. Turn it on, on a private address, to monitor or profile a peer. The gain was
 	// not measured, and there is no journal entry.
-	flags.Var(&f.metrics, "metrics", "serve Prometheus /metrics and /debug/pprof/ here, to anyone who can connect")
+	flags.Var(&f.metrics, "metrics", "serve Prometheus /metrics here to anyone, and /debug/pprof/ to this account on loopback")
 	addChoiceFlag(cmd, &f.logLevel, "log-level", "the least that is logged", "debug", "info", "warn", "error")
 	addChoiceFlag(cmd, &f.logFormat, "log-format", "how log lines are written", "text", "json")
 	cmd.MarkFlagRequired("listen")

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -33,6 +34,40 @@ func TestMetricsAndProfiles(t *testing.T) {
 	}
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestProfilesAreOnlyForTheOperator(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		change func(*http.Request)
+		want   int
+	}{
+		"this account":       {func(*http.Request) {}, http.StatusOK},
+		"another machine":    {func(r *http.Request) { r.RemoteAddr = "192.0.2.7:4000" }, http.StatusForbidden},
+		"nobody's socket":    {func(r *http.Request) { r.RemoteAddr = "127.0.0.1:1" }, http.StatusForbidden},
+		"another site's DNS": {func(r *http.Request) { r.Host = "example.org:9400" }, http.StatusForbidden},
+		"another site":       {func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") }, http.StatusForbidden},
+	} {
+		peer, err := tidewater.Open(newFolder(t, t.TempDir()).dir, tidewater.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			c.change(r)
+			metricsHandler(peer).ServeHTTP(w, r)
+		}))
+		for _, path := range []string{"heap", "symbol", "trace?seconds=0.01"} {
+			response, err := http.Get(server.URL + "/debug/pprof/" + path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if response.Body.Close(); response.StatusCode != c.want {
+				t.Errorf("%s gets %d for %s, want %d", name, response.StatusCode, path, c.want)
+			}
+		}
+		server.Close()
+		peer.Close()
 	}
 }
 

@@ -4,23 +4,45 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/net/directory"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer/roster"
 )
 
 // Revoke bars a member, given by its id, name or token, and tells the stations.
+// An id that can't be looked up is revoked all the same, as it may be a thief's, but that is no success.
 func (p *Peer) Revoke(ctx context.Context, peer string) error {
 	ctx = op.Begin(ctx)
+	var unchecked error
 	id, err := member.ParseID(peer)
 	if err != nil {
 		id, err = p.inviteOf(ctx, peer)
+	} else if found, lookErr := p.hasMember(ctx, id); !found && lookErr == nil {
+		err = op.BadInput("nothing is changed: no member has the id %s; members lists them, and one that has never joined is revoked by its name or token", id)
+	} else if !found {
+		unchecked = op.Unreachable("%s is revoked, but no member is known to have that id, and too few witnesses answer to tell; check it, or repeat this when they are back", id)
 	}
 	if err != nil {
 		return err
 	}
-	return roster.Revoke(ctx, p.Exchange, p.Directory, id)
+	return cmp.Or(roster.Revoke(ctx, p.Exchange, p.Directory, id), unchecked)
+}
+
+// hasMember reports whether id is a member's, or its invite key. It fails if the list of members may be short.
+func (p *Peer) hasMember(ctx context.Context, id member.ID) (bool, error) {
+	isIt := func(c directory.Call) bool {
+		return c.Member.ID.String() == id.String() || c.Member.Invite.String() == id.String()
+	}
+	if known, _ := p.Directory.Known(); slices.ContainsFunc(known, isIt) {
+		return true, nil
+	}
+	ctx, cancel := op.Limit(ctx, op.AtMost(ctx, op.FirstContactTimeout)/2) // the rest is for telling the stations
+	defer cancel()
+	calls, err := p.Members(ctx)
+	return slices.ContainsFunc(calls, isIt), err
 }
 
 // Retire takes a station off the roster: this one, if peer is empty. It may be called again, to go on waiting.

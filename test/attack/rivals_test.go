@@ -14,8 +14,10 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/peer/roster"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/harness"
 	"tidewater/test/testnet"
 )
 
@@ -60,7 +62,8 @@ func TestARevokedKeyThatShowsItselfHasItsUnusedTokenBarred(t *testing.T) {
 	founder := f.stations[0]
 	token := must(founder.Invite(patient, "boat"))
 	outcast, onlooker := f.unjoined(token), f.rogue("reader")
-	check(t, founder.Revoke(patient, outcast.Self.ID().String()))
+	core := harness.CoreOf(founder.Peer) // as revoke does if it can't look the id up
+	check(t, roster.Revoke(patient, core.Exchange, core.Directory, outcast.Self.ID()))
 	if outcast.ShareRoster(patient, founder.target()) == nil {
 		t.Fatal("a revoked member is served")
 	}

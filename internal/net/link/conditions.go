@@ -28,13 +28,13 @@ const (
 type conditions struct {
 	mu    sync.Mutex
 	path  string // may be empty
-	build []byte // this node's versions
+	shows []byte // what this node's certificate has: its versions and its credential
 	dirty bool
 	learnt
 }
 
 type learnt struct {
-	Build    []byte    // under which the sessions began; they would go on showing it
+	Build    []byte    // what the certificate had when the sessions began; they would go on showing it (RFC 8446, 2.2)
 	Sessions []session // newest last
 	Lag      time.Duration
 
@@ -52,7 +52,7 @@ func (n *Node) Remember(path string) {
 	var saved learnt
 	data, _ := os.ReadFile(path)
 	body := data[:max(len(data)-crc32.Size, 0)]
-	if bytes.Equal(withSum(body), data) && cbor.Unmarshal(body, &saved) == nil && bytes.Equal(saved.Build, c.build) {
+	if bytes.Equal(withSum(body), data) && cbor.Unmarshal(body, &saved) == nil && bytes.Equal(saved.Build, c.shows) {
 		c.learnt, c.Lag = saved, min(max(saved.Lag, 0), mostLag)
 	}
 	c.path = path
@@ -89,7 +89,7 @@ func (c *conditions) save() {
 	if !c.dirty || c.path == "" {
 		return
 	}
-	c.dirty, c.Build = false, c.build
+	c.dirty, c.Build = false, c.shows
 	data, _ := cbor.Marshal(c.learnt) // it has only plain fields
 	_ = os.Mkdir(filepath.Dir(c.path), 0o700)
 	_ = os.WriteFile(c.path, withSum(data), 0o600)

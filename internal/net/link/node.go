@@ -120,7 +120,7 @@ func New(id *member.Identity, rosters *member.RosterStore, log *slog.Logger) *No
 		aliases:    make(map[member.ID][]string),
 		versions:   make(map[member.ID]version.Info),
 	}
-	n.conditions.build = encodeVersion(n.version)
+	n.conditions.shows = append(encodeVersion(n.version), id.Credential()...)
 	n.certificate = sync.OnceValues(func() (tls.Certificate, error) { return newCertificate(id.TLSKey(), id.Credential(), n.version) })
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.forStations, n.forOthers = n.newServer(stationConnWindow), n.newServer(otherConnWindow)

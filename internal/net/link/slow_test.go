@@ -105,6 +105,20 @@ func TestAResumedSession(t *testing.T) {
 			t.Errorf("the call gave %v", err)
 		}
 	})
+	t.Run("is not that of an earlier member of the folder", func(t *testing.T) {
+		f, station, restart := start(t)
+		earlier := restart()
+		path := earlier.conditions.path
+		earlier.Close()
+		later := f.node(member.Boat)
+		later.Remember(path)
+		check(t, callEcho(t.Context(), later, at(station)))
+		station.mu.Lock()
+		defer station.mu.Unlock()
+		if len(station.conns[later.self.ID()]) == 0 {
+			t.Error("the station takes the caller for another member")
+		}
+	})
 	t.Run("is with no revoked station", func(t *testing.T) {
 		f, station, restart := start(t)
 		addr := must(station.addresses(at(station)))[0]

@@ -153,7 +153,7 @@ func (in *Intake) Unmet(now epoch.Time, e epoch.Unmet) {
 // bring says whether the call is offered with its runs. Only the sequencer that has settled them can do without.
 func (c *call) bring(runs bool) {
 	if c.offer = c.whole; !runs {
-		c.offer = epoch.Offer{Station: c.whole.Station, Call: c.whole.Call, Casual: c.whole.Casual}
+		c.offer = epoch.Offer{Station: c.whole.Station, Call: c.whole.Call, Nonce: c.whole.Nonce, Casual: c.whole.Casual}
 	}
 	c.bytes = sizeOf(c.offer)
 }

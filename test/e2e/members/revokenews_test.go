@@ -49,3 +49,18 @@ func TestRevoke_RefusesTheLastStation(t *testing.T) {
 	f.Join("station").MustServe(ServeOptions{}).MustSync() // of which the office has yet to hear
 	Check(t, office.Revoke(Patient, self.ID.String()))
 }
+
+func TestRevoke_OfAnIDThatNobodyHas(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 3)
+	id := f.Join("boat").Core().Self.ID()
+	id[0]++
+	before := s[0].Core().Rosters.Roster().Digest()
+	if err := s[0].Revoke(Patient, id.String()); !errors.Is(err, ErrBadInput) || s[0].Core().Rosters.Roster().Digest() != before {
+		t.Fatalf("with all stations up: %v", err)
+	}
+	Stop(s[1], s[2])
+	if err := s[0].Revoke(Hasty, id.String()); !errors.Is(err, ErrUnreachable) || !s[0].Core().Rosters.Roster().Revoked(member.Member{ID: id}) {
+		t.Fatalf("with most witnesses down: %v", err)
+	}
+}
