@@ -83,7 +83,7 @@ type ImportResult struct {
 	// ImportCounts has all but the unchecked records. It is never nil.
 	*ImportCounts
 	Unchecked int64 `json:"unchecked,omitempty"` // written although what was there could not be reached
-	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
+	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies, and of mended ones
 	// NotRemoved counts such records that were out of reach. The next import of the file with a station in reach removes them.
 	NotRemoved int64 `json:"not_removed,omitempty"`
 	// NotMended counts the unchanged rows that keep an earlier build's reading, as their records have been edited or are
@@ -95,8 +95,8 @@ type ImportResult struct {
 	Unjudged []Unjudged `json:"unjudged,omitempty"`
 	// Unwritten comes with an update that has left such cells.
 	Unwritten *Unwritten `json:"unwritten,omitempty"`
-	// Dropped has the lines that are in no record, as a later line has their id.
-	Dropped *RowList `json:"dropped,omitempty"`
+	// Numbered has the ids that several lines share. The later ones have become "a#2", "a#3" and so on.
+	Numbered *RowList `json:"numbered,omitempty"`
 	// Replaced has the rows that take the place of other ones which this member has imported.
 	Replaced *RowList `json:"replaced,omitempty"`
 	// TakenAsCorrected counts those, unless an option asked for it. If the input is another table, revert it, and give
@@ -111,6 +111,8 @@ type ImportResult struct {
 type RowList struct {
 	Count int64    `json:"count"`
 	IDs   []string `json:"ids"` // the first 500
+	// AtMost says that some were out of reach, and are counted although they may have been deleted.
+	AtMost bool `json:"at_most,omitempty"`
 }
 
 // Unwritten lists the cells of an update that differ from their records, and were not taken for changes.
@@ -159,7 +161,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	}
 	result := ImportResult{
 		Root: w.Root.String(), Records: w.Lines, Unchecked: w.Unchecked, Removed: w.Removed, NotRemoved: w.NotRemoved,
-		NotMended: w.NotMended, Dropped: listed(w.Dropped), Replaced: listed(w.Replaced), Gone: listed(w.Gone),
+		NotMended: w.NotMended, Numbered: listed(w.Numbered), Replaced: listed(w.Replaced), Gone: listed(w.Gone),
 		ImportCounts: &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested},
 		Unjudged: w.MayDouble.Notes("old_ids", "row", "will be there twice if another member imported this file with folder version 10 "+
 			"or earlier, which made other ids; if so, revert this import"),

@@ -94,7 +94,7 @@ docs/files.md has the details.`,
 	flags.StringVar(&f.DateFormat, "date-format", "", "the `PATTERN` of dates that are in doubt, such as DD/MM/YYYY or MM/DD/20YY; or excel, or none")
 	addChoiceFlag(cmd, &f.Positions, "positions", "whether a coordinate such as 0030.2 is degrees, or a GPS's ddmm.m; with degrees, -9 is a coordinate too", "degrees", "gps")
 	flags.StringVar(&f.IDPrefix, "id-prefix", "", "put this `TEXT` before every id")
-	flags.StringVar(&f.Dataset, "dataset", "", "the `NAME` that scopes ids made for rows without one (default: from the metadata or the file's name)")
+	flags.StringVar(&f.Dataset, "dataset", "", "the data set's `NAME`, by which filters find its records; it starts the ids made for rows without one")
 	flags.StringSliceVar(&f.IDColumns, "id-columns", nil, "make those ids from these `FIELDS`, separated by commas")
 	flags.StringVar(&f.Sheet, "sheet", "", "read the workbook's sheet of this `NAME`; needed if any but the first has records")
 	flags.StringVar(&f.Credit.Title, "title", "", "the data set's `TITLE`, for exports to credit (default: from an archive's metadata)")
@@ -174,7 +174,7 @@ func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) strin
 			"--corrects writes them, and any edits become conflicts.", count(r.NotMended, "record"))
 	}
 	if r.Removed > 0 {
-		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before, which deletes %s.", count(r.Removed, "record"))
+		text += fmt.Sprintf("\nThe file has mended some rows, or has fewer copies of them than before, which deletes %s.", count(r.Removed, "record"))
 	}
 	if r.NotRemoved > 0 {
 		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before. Importing it again with a station in reach deletes %s, unless edited; --replace would do so now.", count(r.NotRemoved, "record"))

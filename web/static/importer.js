@@ -202,7 +202,7 @@ function describe(r) {
   if (r.removed) parts.push(`and ${r.removed} deleted, as the file has fewer copies of them`);
   if (r.not_mended) parts.push(`${r.not_mended} that are edited or out of reach stay as an earlier version read them`);
   if (r.not_removed) parts.push(`and ${r.not_removed} spare copies stay until the file is imported again in port`);
-  if (r.dropped) parts.push(`${count(r.dropped.count, 'line')} left out for a later one with the same id`);
+  if (r.numbered) parts.push(`${count(r.numbered.count, 'line')} numbered, as an earlier one has the same id`);
   if (r.gone) parts.push(`${count(r.gone.count, 'record')} gone from the file but kept, such as “${r.gone.ids[0]}”`);
   const doubt = r.taken_as_corrected
     ? ` The file is taken for a correction: it replaces ${count(r.taken_as_corrected, 'record')} that you imported` +

@@ -172,7 +172,7 @@ type label struct {
 }
 
 // readingNow is the folder version of the last build that changed how files are read.
-const readingNow = 11
+const readingNow = 12
 
 func (p *plan) label() label {
 	l := label{Table: p.Table, Numbered: p.numbered, Lineage: true, Reading: readingNow}

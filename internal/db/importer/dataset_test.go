@@ -56,9 +56,8 @@ func TestDatasets(t *testing.T) {
 	}
 	a, b := func(n string) string { return `"datasetID":"a","n":` + n }, func(n string) string { return `"datasetID":"b","n":` + n }
 	stories["in_one_input"] = func(h *harbour) {
-		for _, o := range []options{plain, replace, named("both")} {
-			h.refuses(h.a, o, op.ErrBadInput, "lines 1 and 2", Doc("h", a("1")), Doc("h", b("1")))
-		}
+		h.bring(h.a, plain, Doc("h", a("1")), Doc("h", b("1")))
+		h.shows([]string{Doc("h", a("1")), Doc("h#2", b("1"))})
 	}
 	stories["as_like_rows"] = func(h *harbour) {
 		h.bring(h.a, plain, like(a("1"))...)

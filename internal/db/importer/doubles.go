@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
@@ -164,12 +167,14 @@ func (p *plan) findSampled(ctx context.Context, s Scope, samples []*sample) erro
 	for _, of := range samples {
 		for _, r := range of.rows {
 			if of.related || r.seen[aspectDate] != 0 || r.sketch.mayHave(column(dateField)) { // without a date, two tables may have it
-				byDigest[r.digest] = append(byDigest[r.digest], r)
+				for _, digest := range append(r.sketch.digestsWithout(index.ID(r.key), of.name), r.digest) {
+					byDigest[digest] = append(byDigest[digest], r)
+				}
 			}
 		}
 	}
 	_, err := p.eachNewRow(ctx, s, func(r *row) {
-		for _, digest := range append(r.earlierDigests(), r.print.digest()) {
+		for _, digest := range slices.Concat(r.earlierDigests(), r.print.sketch().digestsWithout(r.id(), s.Name), []uint64{r.print.digest()}) {
 			for _, was := range byDigest[digest] {
 				was.found = true
 			}
@@ -182,6 +187,24 @@ func (p *plan) findSampled(ctx context.Context, s Scope, samples []*sample) erro
 		err = p.judge(ctx, s, samples[i])
 	}
 	return err
+}
+
+// digestsWithout returns hashes of a row's cells, but for one in which --dataset has written a name.
+func (s sketch) digestsWithout(id []byte, dataset string) (digests []uint64) {
+	name := cell(valueHash(nil, []byte(dataset)))
+	for _, cells := range s.readings(id) {
+		var kept []byte
+		if !isHashed(id) { // so a cell may be known only as the end of the id
+			kept = append(kept, id[bytes.LastIndexByte(id, ':')+1:]...)
+		}
+		for _, c := range cells {
+			if !slices.ContainsFunc(datasetFieldNames[:], func(field record.Name) bool { return c == cell(columnOf(field))<<16|name }) {
+				kept = binary.BigEndian.AppendUint32(kept, uint32(c))
+			}
+		}
+		digests = append(digests, xxh3.Hash(kept))
+	}
+	return digests
 }
 
 // hasOtherColumns reports whether the input's fields are not those of a sample's import, as far as they are known.

@@ -17,15 +17,17 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// A row that is gone from its file may have been mended, and so have got another id, or the file may be only a part of
-// its table. So its record stays, and the result names it. See journal/files-with-two-readings.md.
+// A row that is gone from its file may have been mended (mended.go), or the file may be only a part of its table.
+// Then its record stays, and the result names it. See journal/files-with-two-readings.md.
 
 // A rollCall notes which of the ledger's ids the input has, and which earlier imports were of its table.
 type rollCall struct {
-	present *extsort.Set
-	writer  *extsort.Writer
-	imports map[int]bool  // by their numbers in the ledger
-	counts  map[int]int64 // of each note's ids that are present
+	present     *extsort.Set
+	writer      *extsort.Writer
+	fresh       *extsort.Set // id → the line and the sketch of a row that may be a mended one
+	freshWriter *extsort.Writer
+	imports     map[int]bool  // by their numbers in the ledger
+	counts      map[int]int64 // of each note's ids that are present
 }
 
 // An extent says which ids have an import's entries, so that few imports need a scan.
@@ -46,9 +48,12 @@ func (e *extent) add(id []byte) {
 
 // notePresent takes a row that has its final id.
 func (p *plan) notePresent(ctx context.Context, r *row) error {
-	if !r.past.exists {
-		return nil
+	if !r.past.stands() {
+		if err := p.noteFresh(r); err != nil || !r.past.exists {
+			return err
+		}
 	}
+	p.mended.sharesRows = p.mended.sharesRows || r.past.stands()
 	for _, e := range r.past.last {
 		if !p.roll.imports[e.number] && (r.isLastOf(&r.past) || p.Table.isNamedAs(e.label.Table)) {
 			p.roll.imports[e.number] = true
@@ -120,6 +125,7 @@ func (p *plan) findGone(ctx context.Context) error {
 	present := p.roll.present.Read(nil, nil)
 	defer present.Close()
 	more := present.Next()
+	defer p.mended.close()
 	var gone prolly.Keys
 	visit := func(id, entries []byte) error {
 		for more && bytes.Compare(present.Key(), id) < 0 {
@@ -128,6 +134,8 @@ func (p *plan) findGone(ctx context.Context) error {
 		if more && bytes.Equal(present.Key(), id) {
 			return nil
 		} else if is, err := p.wasInThisTable(ctx, id, entries); err != nil || !is {
+			return err
+		} else if removed, err := p.checkMended(ctx, id); err != nil || removed {
 			return err
 		}
 		if gone = append(gone, index.DocKey(nil, id)); len(gone) < maxListed {
@@ -162,16 +170,17 @@ func (p *plan) wasInThisTable(ctx context.Context, id, entries []byte) (bool, er
 	return false, nil
 }
 
-// listGone leaves out the records that are known to be deleted. Once the list is full it only counts, and fetches none.
+// listGone leaves out the records that are known to be deleted. Once the list is full it fetches none.
 func (p *plan) listGone(ctx context.Context, keys prolly.Keys) error {
+	read := p.records.states
 	if len(p.result.Gone.IDs) == maxListed {
-		p.result.Gone.Count += int64(len(keys))
-		return nil
+		read = p.records.heldStates
 	}
-	states, reached, err := p.records.states(op.Within(ctx, newestTimeout), keys)
+	states, reached, err := read(op.Within(ctx, newestTimeout), keys)
 	for i, state := range states {
 		if state.Live() || !reached[i] {
 			p.result.Gone.add(index.ID(keys[i]))
+			p.result.Gone.AtMost = p.result.Gone.AtMost || !reached[i]
 		}
 	}
 	return err

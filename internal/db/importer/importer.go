@@ -59,11 +59,11 @@ type Result struct {
 	New, Changed, Unchanged int64
 	Unchecked               int64 // written without reaching the record
 	Contested               int64 // changed, and the record has values that no import of this member wrote
-	Removed                 int64 // copies that the input no longer has
+	Removed                 int64 // copies that the input no longer has, and rows that it has mended
 	NotRemoved              int64 // those that were out of reach
 	NotMended               int64 // unchanged rows that keep an earlier build's reading
 
-	Dropped  RowList // lines whose id a later line has
+	Numbered RowList // lines whose id an earlier line has, and that came without a number
 	Replaced RowList // written over other rows that this member imported
 	Gone     RowList // in an earlier import of this table, and not in the input
 

@@ -70,7 +70,7 @@ func TestImport(t *testing.T) {
 			Must(h.now(h.a, plain, rows(`"n":1,"x":1`, `"n":1`, `"n":1`)...)) // no restart comes before the edits
 			h.edit(Patch("h1", `"x":2,"y":2`), Remove("h2"), Put("h4", `"n":3,"z":1`))
 			file := rows(`"n":3,"x":1`, `"n":3`, `"n":3`, `"n":3`)
-			if w := h.bring(h.a, plain, file...); !h.atSea && w.Contested != 3 {
+			if w := h.bring(h.a, corrects, file...); !h.atSea && w.Contested != 3 {
 				h.Errorf("it reports %+v", w)
 			}
 			h.shows(file, "h1.x 2 1", "h1.y 2 null", "h2._deleted true false", "h4.z 1 null")
@@ -79,9 +79,9 @@ func TestImport(t *testing.T) {
 			file := func(n string) []string { return rows(`"n":`+n+`,"x":1`, `"n":`+n+`,"x":1`, `"n":`+n+`,"x":1`) }
 			h.bring(h.a, plain, file("1")...)
 			h.correct(Put("h1", `"n":4`), Patch("h2", `"n":4`), Put("h3", ""))
-			h.bring(h.a, plain, file("2")...)
-			Must(h.now(h.a, plain, file("3")...))
-			h.bring(h.a, plain, file("4")...)
+			h.bring(h.a, corrects, file("2")...)
+			Must(h.now(h.a, corrects, file("3")...))
+			h.bring(h.a, corrects, file("4")...)
 			h.shows(file("4"), "h1.x null 1", "h3.n null 4", "h3.x null 1")
 			h.edit(Patch("h1", `"x":1`))
 			h.bring(h.a, replace, file("5")[2])
@@ -96,11 +96,13 @@ func TestImport(t *testing.T) {
 			h.leavesOut(one(`"n":1`)...)
 			h.shows(one(`"n":1`))
 		},
-		"takes_the_last_line_of_an_id": func(h *harbour) {
-			if w := h.bring(h.a, plain, Doc("h", `"n":1`), Doc("h", `"n":2`)); w.Lines != 2 || w.Edits != 1 {
+		"numbers_the_lines_of_one_id": func(h *harbour) {
+			first, second, own := Doc("h", `"n":1`), Doc("h", `"n":2`), Doc("h#2", `"n":3`)
+			if w := h.bring(h.a, plain, first, second, own); w.Lines != 3 || w.Edits != 3 || w.Numbered.Count != 1 {
 				h.Errorf("it reports %+v", w)
 			}
-			h.shows(one(`"n":2`))
+			h.shows([]string{first, own, Doc("h#3", `"n":2`)})
+			h.leavesOut(own, second, first)
 		},
 	})
 }

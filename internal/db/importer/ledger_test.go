@@ -37,8 +37,8 @@ func TestRestoredFolder(t *testing.T) {
 		"with_one_writer_throughout": func(h *harbour) {
 			h.a.Cfg.NoteDir = h.TempDir()
 			h.bring(h.a, plain, first...)
-			h.afterABackup(func() { h.bring(h.a, plain, second...) })
-			h.bring(h.a, plain, first...)
+			h.afterABackup(func() { h.bring(h.a, corrects, second...) })
+			h.bring(h.a, corrects, first...)
 			h.shows(first)
 		},
 		"from_before_its_first_import": func(h *harbour) {
@@ -56,7 +56,7 @@ func TestRestoredFolder(t *testing.T) {
 		"from_before_a_revert": func(h *harbour) {
 			h.bring(h.a, plain, first[:3]...)
 			h.correct(Remove("h1"), Patch("h2", `"y":9`))
-			h.afterABackup(func() { h.undo(h.bring(h.a, plain, second[:3]...).Root) })
+			h.afterABackup(func() { h.undo(h.bring(h.a, corrects, second[:3]...).Root) })
 			h.correct(Put("h3", `"n":1`))
 			h.leavesOut(first[:3]...)
 			h.shows([]string{Doc("h2", `"n":1,"y":9`), Doc("h3", `"n":1`)})
@@ -64,7 +64,7 @@ func TestRestoredFolder(t *testing.T) {
 		"from_before_two_reverts": func(h *harbour) {
 			root := h.bring(h.a, plain, first...).Root
 			h.afterABackup(func() {
-				h.undo(h.bring(h.a, plain, second...).Root)
+				h.undo(h.bring(h.a, corrects, second...).Root)
 				h.undo(root)
 			})
 			h.bring(h.a, plain, first...)
@@ -72,18 +72,18 @@ func TestRestoredFolder(t *testing.T) {
 		},
 		"from_before_the_revert_of_an_earlier_import": func(h *harbour) {
 			root := h.bring(h.a, plain, first...).Root
-			h.bring(h.a, plain, second...)
-			h.bring(h.a, plain, first...)
+			h.bring(h.a, corrects, second...)
+			h.bring(h.a, corrects, first...)
 			h.afterABackup(func() { h.undo(root) })
-			h.bring(h.a, plain, second...)
+			h.bring(h.a, corrects, second...)
 			h.shows(second)
 		},
 		"undoes_the_other_copys_revert": func(h *harbour) {
 			h.bring(h.a, plain, first...)
-			last := h.bring(h.a, plain, second...).Root
+			last := h.bring(h.a, corrects, second...).Root
 			h.afterABackup(func() { last = h.undo(h.undo(last)) })
 			h.undo(last)
-			h.bring(h.a, plain, second...)
+			h.bring(h.a, corrects, second...)
 			h.shows(second)
 		},
 		"that_imported_before_it_called": func(h *harbour) {

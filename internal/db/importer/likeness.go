@@ -7,8 +7,8 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// A plain correction is the same log with some rows mended, or under its own name with one thing mended throughout. Any
-// other file that replaces values may well be another table with the same ids.
+// A plain correction is the same log with some rows mended. Any other file that replaces values may well be another table
+// with the same ids.
 // To fill in what was empty replaces nothing. journal/tables-that-share-ids.md has the reasons.
 
 // A likeness compares all the fields of some rows with those that were last imported under their ids.
@@ -134,4 +134,32 @@ func (l *likeness) replacedAmong(names []record.Name) []record.Name {
 		fate := l.columns[columnOf(name)]
 		return fate == nil || fate.lost == 0
 	})
+}
+
+// columnChanges counts, among rows whose ids another table may have, those that replace each column's value. A logger
+// that writes each day's table over the last changes only one.
+type columnChanges struct {
+	rows int64
+	lost map[column]int64
+	id   []byte // the least that replaces anything
+}
+
+// add takes a row that has changed. One whose id is made of its species and occasion is the same observation, unless
+// that occasion is only a haul's number.
+func (c *columnChanges) add(r *row, was earlierRow) {
+	if c.rows++; c.lost == nil {
+		c.lost = map[column]int64{}
+	}
+	hashed := isHashed(r.id())
+	r.print.sketch().compare(was.sketch, func(cell) {}, func(lost cell) {
+		if topic := topicOf[lost.column()]; topic != topicPaperwork && (!hashed || topic&(topicPlace|topicDate) != 0) {
+			c.lost[lost.column()]++
+			keepLeast(&c.id, r.id())
+		}
+	})
+}
+
+func (c *columnChanges) differsThroughout(name record.Name) bool {
+	lost := c.lost[columnOf(name)]
+	return lost >= leastRows && 2*lost > c.rows
 }

@@ -46,14 +46,16 @@ func TestSecondTable(t *testing.T) {
 		"placed_by_its_name":  {seals(id, "locality", "a"), seals(id, "locality", "a", "#0", "#7"), "other", `"individualCount"`},
 		"only_its_counts":     {seals(id), seals(id, "#0", "#7"), "other", `"individualCount"`},
 		"a_column_is_alike":   {seals(id), seals(id, nextDay...), "other", `"eventDate"`},
+		"counts_mended":       {seals(id), seals(id, "#0", "#7"), "log", `"individualCount"`},
+		"date_mended":         {seals(id), seals(id, nextDay...), "log", `"eventDate"`},
+		"date_of_like_rows":   {seals(id, alike...), seals(id, append(nextDay, alike...)...), "Log - corrected (2)", `"eventDate"`},
+		"of_one_data_set":     {seals(id, survey...), seals(id, append(survey, "#0", "#7")...), "log", `"individualCount" in most of the 6`},
 
-		"counts_mended":          {seals(id), seals(id, "#0", "#7"), "log", ""},
-		"date_mended":            {seals(id), seals(id, nextDay...), "log", ""},
-		"date_of_like_rows":      {seals(id, alike...), seals(id, append(nextDay, alike...)...), "Log - corrected (2)", ""},
+		"half_the_counts_mended": {seals(id), append(seals(id)[3:], seals(id, "#0", "#7")[:3]...), "log", ""},
 		"two_rows_mended_wholly": {seals(id), append(seals(id)[2:], seals(id, elsewhere...)[:2]...), "other", ""},
 		"only_the_mended_row":    {seals(id), seals(id, "boat", "drone", "#0", "#7")[:1], "log", ""},
-		"columns_filled_in":      {seals(id), seals(id, "#0", `#7,"sex":"f","a":1,"b":2`), "log", ""},
-		"two_columns_of_a_track": {seals(id, "Oban", "Oban #a"), seals(id, "Oban", "Oban #a", "boat", "drone", "#0", "#7"), "log", ""},
+		"columns_filled_in":      {seals(id), seals(id, "#0", `#0,"sex":"f","a":1,"b":2`), "log", ""},
+		"two_columns_of_a_track": {seals(id, "Oban", "Oban #a"), seals(id, "Oban", "Oban #a", "boat", "drone", "#0", "#7"), "log", `"gear"`},
 		"unique_ids":             {seals(unique), seals(unique, elsewhere...), "other", ""},
 	} {
 		stories[name] = func(h *harbour) {

@@ -5,11 +5,41 @@ import (
 	"slices"
 	"strconv"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/extsort"
 )
 
 // Like rows are those that come to one id, such as the measured cod of one haul. A file's reader numbers them in the
 // order of their lines, and an import gives each the id that it had before.
+
+// number makes a repeat of a row whose id an earlier line has. It takes the next number that no line has in its id.
+func (p *plan) number(r *row, last int) (n int, _ error) {
+	p.mu.Lock()
+	p.result.Numbered.add(r.id())
+	p.mu.Unlock()
+	for n = last + 1; ; n++ {
+		key := strconv.AppendInt(append(slices.Clip(r.key), '#'), int64(n), 10)
+		if taken, err := has(p.in.Rows(), key); err != nil {
+			return n, err
+		} else if len(index.ID(key)) > record.MaxID {
+			return n, op.BadInput("line %d has the id of an earlier line, and that is too long to be numbered; give it another", r.line)
+		} else if !taken {
+			r.key, r.repeat, r.moved = key, true, true
+			return n, nil
+		}
+	}
+}
+
+func has(set *extsort.Set, key []byte) (bool, error) {
+	if !set.MayHave(key) {
+		return false, nil
+	}
+	it := set.Read(key, append(slices.Clip(key), 0))
+	defer it.Close()
+	return it.Next(), it.Err()
+}
 
 // withEarlierIDs shares out the ids of the like rows that were sorted under one key, and adds their surplus copies.
 func (p *plan) withEarlierIDs(ctx context.Context, key []byte, group []row) ([]row, error) {

@@ -12,8 +12,8 @@ import (
 )
 
 // Tables that name no data set may share ids too. Then only the observations tell: a correction changes a thing here
-// and there, or one thing everywhere, while another table differs in two or more of what, where and when, or in one
-// with no pattern (mapping.go). journal/tables-that-share-ids.md has the trials.
+// and there, while another table differs in two or more of what, where and when.
+// journal/tables-that-share-ids.md has the trials.
 
 // The aspects of an observation. Their order is stored in fingerprints.
 const (
@@ -47,7 +47,21 @@ func stem(id []byte) []byte {
 // isLong reports whether an id is meant to be unique in the world. Tables share such ids only if a template counts them.
 func isLong(id []byte) bool {
 	id = stem(id)
-	return len(id) >= longIDSize || bytes.HasPrefix(id, []byte("urn:")) || bytes.Contains(id, []byte("://"))
+	return len(id) >= longIDSize || isAddress(id)
+}
+
+func isAddress(id []byte) bool {
+	return bytes.HasPrefix(id, []byte("urn:")) || bytes.Contains(id, []byte("://"))
+}
+
+// isHashed reports whether an id ends as those do that are made of a row's species and occasion.
+func isHashed(id []byte) bool {
+	const digits = 16
+	if at := bytes.LastIndexByte(id, '#'); at > 0 && isNumber(id[at+1:]) {
+		id = id[:at]
+	}
+	scope := bytes.TrimRight(id, "0123456789abcdef")
+	return len(id)-len(scope) == digits && bytes.HasSuffix(scope, []byte(":"))
 }
 
 // counts reports whether an id ends in a serial number, or in one and words that are set apart from it, as "a-12-fish"
@@ -190,7 +204,7 @@ func (s spread) isNearlyAll(rows int64) bool { return 5*rows >= 4*s.all() }
 type comparison struct {
 	spread
 	likeness likeness
-	mappings [aspectRest]mapping // of name, position and date, where the ids count
+	serial   columnChanges
 	// Of the rows that differ in more than one:
 	aspects int  // how many differ in all
 	short   bool // one has an id that is not long
@@ -219,27 +233,4 @@ func (c *comparison) showsOtherTable() bool {
 		return c.isMostlySeveral()
 	}
 	return c.more > c.none+c.one && c.aspects >= fewestAspects
-}
-
-// manyRows is how many it takes for the lack of a pattern to mean something. A few are retyped in any way.
-const manyRows = 20
-
-// scrambled returns an aspect that differs with no pattern, in many rows and nearly all, or else -1.
-func (c *comparison) scrambled() int {
-	for i := range c.mappings {
-		if m := &c.mappings[i]; m.rows >= manyRows && c.isNearlyAll(m.rows) && !m.hasPattern() {
-			return i
-		}
-	}
-	return -1
-}
-
-// addValues notes what has become of a row's name, position and date.
-func (c *comparison) addValues(was, is observation) {
-	d := is.differsFrom(was)
-	for i := range c.mappings {
-		if d&(1<<i) != 0 {
-			c.mappings[i].add(pair{was[i], is[i]})
-		}
-	}
 }

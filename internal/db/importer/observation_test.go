@@ -83,10 +83,10 @@ func TestTablesThatShareIDs(t *testing.T) {
 		"urns_that_count": {first: templated("urn:a:%012d:fish", cod, cod, cod), differsIn: "position and date",
 			second: templated("urn:a:%012d:fish", times(3, sighting("Cod", 61, 2))...)},
 		"other_names": {first: varied("%d", species, drawn(1, 40, 12)), second: varied("%d", species, drawn(2, 40, 12)),
-			differsIn: "differ in name from"},
+			differsIn: `"scientificName" in most`},
 		"other_sites": {first: varied(longID, site, drawn(1, 3000, 200)), second: varied(longID, site, drawn(2, 3000, 200)),
-			differsIn: "differ in position from"},
-		"other_days": {first: varied("a%d", day, slices.Sorted(slices.Values(drawn(1, 60, 10)))), differsIn: "60 records differ in date",
+			differsIn: `"decimalLatitude" in most`},
+		"other_days": {first: varied("a%d", day, slices.Sorted(slices.Values(drawn(1, 60, 10)))), differsIn: `"eventDate" in most of the 60`,
 			second: varied("a%d", func(v int) string { return day(v + 10) }, slices.Sorted(slices.Values(drawn(2, 60, 10))))},
 
 		"long_ids_of_a_tiny_file": {first: templated(longID, cod, cod), second: templated(longID, times(2, sighting("Cod", 61, 2))...),
@@ -95,16 +95,16 @@ func TestTablesThatShareIDs(t *testing.T) {
 		"long_ids_with_signs_and_names": {first: templated(longID, times(8, cod)...),
 			second: templated(longID, append(times(5, sighting("Cod", -60, 1)), krill, krill, krill)...)},
 		"uuids": {first: templated(uuid[:35]+"%d", cod, cod, cod), second: templated(uuid[:35]+"%d", krill, krill, krill)},
-		"every_name_renamed": {first: varied("%d", species, drawn(1, 40, 12)),
+		"every_name_renamed": {differsIn: "in most", first: varied("%d", species, drawn(1, 40, 12)),
 			second: varied("%d", func(v int) string { return species(v + 1) }, drawn(1, 40, 12))},
-		"every_site_rounded": {first: varied("%d", site, drawn(1, 60, 30)),
+		"every_site_rounded": {differsIn: "in most", first: varied("%d", site, drawn(1, 60, 30)),
 			second: varied("%d", func(v int) string { return site(100 + v/5) }, drawn(1, 60, 30))},
-		"every_day_filled_in":   {first: counted(1, times(40, day(20))...), second: varied("%d", day, drawn(1, 40, 10))},
-		"every_fix_taken_again": {first: varied("%d", site, drawn(1, 3000, 1e6)), second: varied("%d", site, drawn(2, 3000, 1e6))},
-		"column_sorted_alone": {first: varied("%d", species, slices.Sorted(slices.Values(drawn(1, 60, 12)))),
+		"every_day_filled_in":   {differsIn: "in most", first: counted(1, times(40, day(20))...), second: varied("%d", day, drawn(1, 40, 10))},
+		"every_fix_taken_again": {differsIn: "in most", first: varied("%d", site, drawn(1, 3000, 1e6)), second: varied("%d", site, drawn(2, 3000, 1e6))},
+		"column_sorted_alone": {differsIn: "in most", first: varied("%d", species, slices.Sorted(slices.Values(drawn(1, 60, 12)))),
 			second: varied("%d", species, drawn(1, 60, 12))},
-		"column_a_row_too_low": {first: varied("%d", species, drawn(1, 60, 12)), second: varied("%d", species, drawn(1, 61, 12)[1:])},
-		"few_names_retyped":    {first: varied("%d", species, drawn(1, 15, 6)), second: varied("%d", species, drawn(2, 15, 6))},
+		"column_a_row_too_low": {differsIn: "in most", first: varied("%d", species, drawn(1, 60, 12)), second: varied("%d", species, drawn(1, 61, 12)[1:])},
+		"few_names_retyped":    {differsIn: "in most", first: varied("%d", species, drawn(1, 15, 6)), second: varied("%d", species, drawn(2, 15, 6))},
 		"half_the_names_retyped": {first: varied("%d", species, drawn(1, 80, 12)),
 			second: varied("%d", species, append(drawn(1, 40, 12), drawn(2, 40, 12)...))},
 
@@ -157,8 +157,8 @@ func TestTablesThatShareIDs(t *testing.T) {
 		h.refuses(h.a, plain, op.ErrBadInput, "--corrects", counted(1, krill)...)
 	}
 	stories["joined_end_to_end"] = func(h *harbour) {
-		h.refuses(h.a, plain, op.ErrBadInput, "line 3", append(counted(1, cod, cod), counted(1, krill, krill)...)...)
-		h.bring(h.a, plain, Doc("1", cod), Doc("1", sighting("Ling", 60, 1)))
+		h.bring(h.a, plain, Doc("h1", `"n":1`), Doc("h2", `"n":2`), Doc("h1", `"n":3`), Doc("h2", `"n":4`))
+		h.shows([]string{Doc("h1", `"n":1`), Doc("h1#2", `"n":3`), Doc("h2", `"n":2`), Doc("h2#2", `"n":4`)})
 	}
 	inBothPlaces(t, stories)
 }

@@ -30,38 +30,38 @@ func (p *plan) compare(r *row) {
 	if p.madeIDs = p.madeIDs || r.marks&markMade != 0; unchanged {
 		c.count(0)
 		c.likeness.count(0)
+		c.serial.rows++
 		return
 	}
 	p.compareAspects(c, r)
-	p.compareFields(&c.likeness, r)
+	p.compareFields(c, r)
 }
 
 func (p *plan) compareAspects(c *comparison, r *row) {
 	var d difference
-	var earlier observation
 	is, found := provenance{r.print.names(), p.Table}, false
 	for was := range r.lastRows() {
 		if found = true; !is.sharesIdentifier(was.provenance) {
-			d, earlier = d|r.print.observation().differsFrom(was.observation), was.observation
+			d |= r.print.observation().differsFrom(was.observation)
 		}
 	}
-	if !found {
-		return
-	}
-	if c.add(r, d); d != 0 && counts(r.id()) {
-		c.addValues(earlier, r.print.observation())
+	if found {
+		c.add(r, d)
 	}
 }
 
 // compareFields passes over a row that is sure to be the same record. One data set may have several files that each
 // number their rows from 1, so its identifier alone doesn't show that.
-func (p *plan) compareFields(l *likeness, r *row) {
+func (p *plan) compareFields(c *comparison, r *row) {
 	is := provenance{r.print.names(), p.Table}
 	for was := range r.lastRows() {
 		renamed := is.File != 0 && was.File != 0 && is.File != was.File
 		named := is.sharesName(was.provenance) || !renamed && is.sharesIdentifier(was.provenance)
 		if !isUnique(r.id()) && (!named || p.hasOtherCode(r, was)) {
-			l.add(r, was, renamed)
+			c.likeness.add(r, was, renamed)
+		}
+		if !isUnique(r.id()) && !(named && isAddress(r.id())) {
+			c.serial.add(r, was)
 		}
 	}
 }
@@ -79,16 +79,11 @@ func (p *plan) hasOtherCode(r *row, was earlierRow) (differs bool) {
 
 // checkComparisons refuses an input that seems to be another table than one whose ids it has.
 func (p *plan) checkComparisons() error {
-	if c := &p.withinInput; c.showsOtherTable() {
-		return op.BadInput("line %d has the id %q of an earlier line, and differs from it in %v, so nothing was imported; "+
-			"if these are different tables, import each by itself with an --id-prefix of its own; "+
-			"if the later lines correct the earlier, give --corrects", c.line, c.id, c.difference)
-	}
 	apart := "--id-prefix"
 	if p.madeIDs {
 		apart = "--dataset a new name, or --id-prefix"
 	}
-	for _, sign := range []func() string{p.otherAspects, p.otherFields} {
+	for _, sign := range []func() string{p.otherAspects, p.otherFields, p.otherColumn} {
 		if why := sign(); why != "" {
 			return op.BadInput("%s, so this may be another data set, and nothing was imported; "+
 				"if they are different records, give %s; if this corrects them, give --corrects", why, apart)
@@ -105,12 +100,9 @@ func (p *plan) checkComparisons() error {
 // otherAspects says what the names, positions and dates show of another table, or returns "".
 func (p *plan) otherAspects() string {
 	var first *comparison
-	var scrambled [aspectRest]int64
 	for _, c := range p.comparisons {
 		if c.showsOtherTable() && (first == nil || c.line < first.line) {
 			first = c
-		} else if aspect := c.scrambled(); aspect >= 0 {
-			scrambled[aspect] += c.mappings[aspect].rows
 		}
 	}
 	if first != nil {
@@ -119,12 +111,6 @@ func (p *plan) otherAspects() string {
 			others = fmt.Sprintf(" (%d records differ as much)", first.more)
 		}
 		return fmt.Sprintf("record %q differs in %v from the one that you imported under that id%s", first.id, first.difference, others)
-	}
-	for aspect, rows := range scrambled {
-		if rows > 0 {
-			return fmt.Sprintf("%d records differ in %s from those that you imported under their ids, "+
-				"and the new values don't follow from the old", rows, aspectWords[aspect])
-		}
 	}
 	return ""
 }
@@ -137,6 +123,19 @@ func (p *plan) otherFields() string {
 			names := l.replacedAmong(slices.Concat(p.columns.filled.list(), p.columns.lost.list()))
 			return fmt.Sprintf("this file would replace %s in %d of the %d records that you imported under its ids, such as %q",
 				listNames(names), l.one+l.more, l.all(), l.id)
+		}
+	}
+	return ""
+}
+
+// otherColumn says which columns differ throughout, or returns "".
+func (p *plan) otherColumn() string {
+	byID := func(a, b *comparison) int { return bytes.Compare(a.serial.id, b.serial.id) }
+	for _, c := range slices.SortedFunc(maps.Values(p.comparisons), byID) {
+		names := slices.Concat(p.columns.filled.list(), p.columns.lost.list())
+		if names = slices.DeleteFunc(names, func(name record.Name) bool { return !c.serial.differsThroughout(name) }); len(names) > 0 {
+			return fmt.Sprintf("this file would replace %s in most of the %d records that you imported under its ids, such as %q",
+				listNames(names), c.serial.rows, c.serial.id)
 		}
 	}
 	return ""

@@ -61,8 +61,8 @@ type plan struct {
 
 	comparisons map[record.Dot]*comparison // by the command that first imported the ids
 	columns     columns
-	madeIDs     bool       // are among those compared
-	withinInput comparison // of lines with one id
+	madeIDs     bool // are among those compared
+	mended      mendedRows
 }
 
 // makePlan amends the input to the edits to commit on head, and gathers their entries for the ledger.
@@ -92,9 +92,10 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	p.entries, p.removals, p.replaced = space.NewSet(), space.NewSet(), space.NewSet()
 	p.amender = in.Amend(db)
 	p.newEntries, p.newRemovals, p.newReplaced = p.entries.NewWriter(), p.removals.NewWriter(), p.replaced.NewWriter()
-	p.roll = rollCall{present: space.NewSet(), imports: map[int]bool{}, counts: map[int]int64{}}
+	p.roll = rollCall{present: space.NewSet(), fresh: space.NewSet(), imports: map[int]bool{}, counts: map[int]int64{}}
 	defer p.roll.present.Close()
-	p.roll.writer = p.roll.present.NewWriter()
+	defer p.roll.fresh.Close()
+	p.roll.writer, p.roll.freshWriter = p.roll.present.NewWriter(), p.roll.fresh.NewWriter()
 
 	checks, checkCtx := errgroup.WithContext(ctx)
 	checks.SetLimit(min(op.Workers(), batchesAtOnce))
@@ -103,18 +104,18 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 			return view.InPieces(rows, func(rows []row) error { return p.check(checkCtx, rows) })
 		})
 	})
-	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
-	err = cmp.Or(err, p.roll.writer.Close(), p.columns.check(), p.checkComparisons(), p.columns.checkKnown(), p.checkOldIDsRead())
+	if err = cmp.Or(checks.Wait(), err, p.roll.writer.Close(), p.roll.freshWriter.Close()); err == nil {
+		err = p.findGone(ctx)
+	}
+	err = cmp.Or(err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
+	err = cmp.Or(err, p.columns.check(), p.checkComparisons(), p.columns.checkKnown(), p.checkOldIDsRead())
 	for i := 0; i < len(p.scopes) && err == nil && p.renaming.from == nil && !p.tookLooseIDs; i++ {
 		err = p.checkDoubles(ctx, p.scopes[i])
 	}
 	if err == nil && p.replaced.Rows() > 0 {
 		err = p.checkRemovedFields()
 	}
-	if err == nil {
-		err = p.findGone(ctx)
-	}
-	if err != nil {
+	if err = cmp.Or(err, p.mended.verdict()); err != nil {
 		p.close()
 		return nil, err
 	}
@@ -171,10 +172,11 @@ func (p *plan) eachBatch(ctx context.Context, check func([]row)) error {
 	return it.Err()
 }
 
-// readGroup appends the like rows that were sorted under one key. Of lines with one id, the last counts.
+// readGroup appends the like rows that were sorted under one key. Lines with one id are numbered here, unless
+// their reader has done so.
 func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values [][]byte) (_ []row, err error) {
 	slices.SortFunc(values, bytes.Compare)
-	first := -1
+	plain, number := false, 1
 	under, renamed := key, false
 	for i, value := range values {
 		r := readRow(key, value)
@@ -189,42 +191,21 @@ func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values []
 		if r.moved = renamed; renamed {
 			r.key = slices.Concat(under, r.key[len(key):])
 		}
+		if !r.repeat && plain {
+			if number, err = p.number(&r, number); err != nil {
+				return nil, err
+			}
+		}
+		plain = plain || !r.repeat
 		if r.past, err = p.reader.history(ctx, r.id()); err != nil {
 			return nil, err
 		}
 		if err := p.readOldID(ctx, &r); err != nil {
 			return nil, err
 		}
-		switch {
-		case r.repeat:
-			group = append(group, r)
-		case first < 0:
-			first, group = len(group), append(group, r)
-		default:
-			if err := p.supersede(&group[first], r); err != nil {
-				return nil, err
-			}
-		}
+		group = append(group, r)
 	}
 	return p.withEarlierIDs(ctx, under, group)
-}
-
-// supersede puts a later line in the place of one with the same id, unless they are of different data sets.
-func (p *plan) supersede(earlier *row, later row) error {
-	if why := (provenance{names: later.print.names()}).differsFrom(provenance{names: earlier.print.names()}); why != "" {
-		return op.BadInput("lines %d and %d have the id %q, and are of different data sets (%s), so nothing was imported; "+
-			"import each data set by itself with an --id-prefix of its own, or remove the line that is wrong",
-			earlier.line, later.line, later.id(), why)
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.Replace && !p.Corrects && isNumber(later.id()) { // as in tables that were joined end to end
-		p.withinInput.add(&later, later.print.observation().differsFrom(earlier.print.observation()))
-	}
-	p.result.Dropped.add(later.id())
-	line := earlier.line
-	*earlier = later
-	return p.amender.Drop(line)
 }
 
 // check looks up the records of the rows that need it, and decides each row.

@@ -82,13 +82,22 @@ func (rs *records) within(ctx context.Context) context.Context {
 }
 
 // states looks up records, and says which it could reach. Once peers have failed it, it makes do with what is aboard.
-func (rs *records) states(ctx context.Context, keys prolly.Keys) (states []record.State, reached []bool, err error) {
+func (rs *records) states(ctx context.Context, keys prolly.Keys) ([]record.State, []bool, error) {
+	return rs.read(ctx, keys, true)
+}
+
+// heldStates looks up the records that are aboard.
+func (rs *records) heldStates(ctx context.Context, keys prolly.Keys) ([]record.State, []bool, error) {
+	return rs.read(ctx, keys, false)
+}
+
+func (rs *records) read(ctx context.Context, keys prolly.Keys, fetches bool) (states []record.State, reached []bool, err error) {
 	reached = slices.Repeat([]bool{true}, len(keys))
 	if len(keys) == 0 || rs.head.Equal(history.Settled(rs.db.Empty().Hash)) {
 		return make([]record.State, len(keys)), reached, nil
 	}
 	s, err := rs.snapshot()
-	if err == nil && !rs.blind.Load() {
+	if err == nil && fetches && !rs.blind.Load() {
 		if states, err = s.States(ctx, keys); !errors.Is(err, op.ErrUnreachable) {
 			return states, reached, err
 		}

@@ -7,8 +7,9 @@ const maxListed = 500
 
 // A RowList counts the rows that met one fate, and has the least of their ids, in order.
 type RowList struct {
-	Count int64
-	IDs   []string
+	Count  int64
+	IDs    []string
+	AtMost bool // some of those were out of reach, and may not have met it
 }
 
 func (l *RowList) add(id []byte) {

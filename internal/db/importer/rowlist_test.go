@@ -24,22 +24,15 @@ func TestImport_ListsTheRowsThatItReplaces(t *testing.T) {
 		as     options
 		want   []string
 	}{
-		"every_date":    {later, plain, []string{"1", "2", "3"}},
 		"one_date":      {counted(1, day(0), day(1), day(0)), plain, []string{"2"}},
 		"another_field": {counted(1, day(0)+`,"n":1`), plain, []string{"1"}},
 		"told_so":       {later, corrects, []string{"1", "2", "3"}},
-		"one_data_set":  {later, named("a"), []string{"1", "2", "3"}},
 		"same_rows":     {first, replace, nil},
 	} {
 		stories[name] = func(h *harbour) {
 			h.bring(h.a, c.as, first...)
 			h.lists(h.bring(h.a, c.as, c.second...).Replaced, c.want...)
 		}
-	}
-	stories["like_table"] = func(h *harbour) {
-		h.bring(h.a, file("log"), seals("h-#")...)
-		w := h.bring(h.a, file("log"), seals("h-#", "08-10", "08-11", ":10", ":11")...)
-		h.lists(w.Replaced, "h-1", "h-2", "h-3", "h-4", "h-5", "h-6")
 	}
 	inBothPlaces(t, stories)
 }

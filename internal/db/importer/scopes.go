@@ -23,6 +23,8 @@ type Scope struct {
 	Others []string `json:"others,omitempty"`
 	// Package says that Name is an archive's own, and may end in its revision.
 	Package bool `json:"package,omitempty"`
+	// Columns says that the user has named the fields that the ids are made of.
+	Columns bool `json:"columns,omitempty"`
 	// Unread are the fields that earlier builds made of headings which end in a unit.
 	Unread []string `json:"unread,omitempty"`
 	// Advice, unless it is empty, is why a first import is refused: an option that it should have would change its ids.

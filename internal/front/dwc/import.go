@@ -129,7 +129,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 		return Result{}, sum.withAdvice(err)
 	}
 	sum.noteUnwritten(res.Unwritten)
-	sum.noteRows(replacedID, res.Dropped)
+	sum.noteRows(repeatedID, res.Numbered)
 	sum.noteRows(replacedRow, res.Replaced)
 	sum.noteRows(goneRow, res.Gone)
 	res.Summary = *sum

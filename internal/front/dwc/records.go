@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
 	"slices"
 	"strconv"
@@ -16,6 +15,7 @@ import (
 	"tidewater/internal/front/terms"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // The limits of a record, checked here so that the error can name the row.
@@ -91,7 +91,7 @@ func (rw *recordWriter) addDate(r *row) string {
 }
 
 // record writes a row of NDJSON. As in a plain import, it must bring its own id
-// unless the options say how to make one, and a later use of an id wins.
+// unless the options say how to make one.
 func (rw *recordWriter) record(r row) error {
 	if !r.fields.Has(terms.IDField) && rw.ids.options.makesIDs() {
 		return rw.identified(r, "")
@@ -100,10 +100,11 @@ func (rw *recordWriter) record(r row) error {
 	if id == "" || id == r.fields.Get(terms.IDField) && !rw.ids.options.changesRecords() {
 		return op.BadInput("%v: occurrenceID must be a string that isn't empty; --dataset NAME makes ids for records without", r.at)
 	}
-	if rw.ids.unique(id) != id {
-		rw.sum.noteAt(replacedID, r.at, terms.IDField, id)
+	is, err := rw.ids.identify(r, "")
+	if err != nil {
+		return err
 	}
-	return errors.Join(rw.ids.scratch.Err, rw.write(r, identity{id: rw.ids.options.IDPrefix + id}, ""))
+	return rw.write(r, is, "")
 }
 
 // event writes an event as a record of its own.
@@ -154,8 +155,11 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 	if r.higherEvents != "" && r.fields.Has(index.HigherEventsField) {
 		r.higherEvents = "" // the row's own stands
 	}
-	if rw.ids.options.marked {
-		rw.mark(r, is, oldestID)
+	named, err := rw.datasetField(r)
+	if err != nil {
+		return err
+	} else if rw.ids.options.marked {
+		rw.mark(r, is, oldestID, named)
 	} else if rw.ids.options.update {
 		rw.line = r.startUpdate(rw.line, rw.blank)
 	}
@@ -163,6 +167,9 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 	fields := r.fields.Set(terms.IDField, object.Quoted(object.ToUTF8(id)))
 	if r.higherEvents != "" {
 		fields = fields.Set(index.HigherEventsField, r.higherEvents)
+	}
+	if named != "" {
+		fields = fields.Set(named, object.Quoted(datasetName(rw.ids.options.Dataset)))
 	}
 	rw.line = fields.AppendJSON(rw.line)
 	if size := len(rw.line) - start; size > maxRecord && !restorable(fields, id) {
@@ -187,14 +194,33 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 		rw.line = slices.Delete(rw.line, start, start+1)
 	}
 	rw.line = append(rw.line, '\n')
-	_, err := rw.w.Write(rw.line)
+	_, err = rw.w.Write(rw.line)
 	return err
 }
 
+func datasetName(given string) string { return spelling.Name(object.ToUTF8(given)) }
+
+// datasetField returns the field in which a row is to get the name of --dataset, so that a filter finds it by that. It
+// returns "" if the row needs none.
+func (rw *recordWriter) datasetField(r row) (string, error) {
+	name := datasetName(rw.ids.options.Dataset)
+	fields := []string{"datasetName", "datasetID", "datasetKey"}
+	if name == "" || !rw.ids.options.marked || slices.ContainsFunc(fields, func(field string) bool { return r.fields.Text(field) == name }) {
+		return "", nil
+	} else if free := slices.IndexFunc(fields, func(field string) bool { return r.fields.Text(field) == "" }); free >= 0 {
+		return fields[free], nil
+	}
+	return "", op.BadInput("%v: datasetName, datasetID and datasetKey all differ from --dataset, so no filter would find the record by "+
+		"that name; give one of those as --dataset, or make room with --map datasetName=originalDatasetName", r.at)
+}
+
 // mark starts a line with what the database needs to know a row that it has imported before.
-func (rw *recordWriter) mark(r row, is identity, oldestID string) {
+func (rw *recordWriter) mark(r row, is identity, oldestID, named string) {
 	prefix := func(text string) { rw.line = append(rw.line, text[min(1, len(rw.line)):]...) }
 	was := func(fields object.Object) {
+		if named != "" && !fields.Has(terms.IDField) { // which no build up to folder version 11 wrote
+			fields = slices.Clone(fields).Set(named, "null")
+		}
 		prefix(tidewater.WasPrefix)
 		rw.line = append(fields.AppendJSON(rw.line), ',')
 	}
@@ -250,6 +276,9 @@ func (rw *recordWriter) mark(r row, is identity, oldestID string) {
 		for _, fields := range rw.ids.withUnitsInNames(&r) {
 			was(fields)
 		}
+	}
+	if named != "" {
+		was(nil)
 	}
 	if oldestID != "" {
 		was(object.Object{{Name: terms.IDField, Value: object.Quoted(object.ToUTF8(oldestID))}})

@@ -28,7 +28,7 @@ func (d *identifier) noteScope(name string, o object.Object, keyed bool) {
 	if d.scopes == nil || len(d.scopes.told) == importer.MaxScopes || slices.Contains(d.scopes.told, name) {
 		return
 	}
-	s := &importer.Scope{Prefix: d.options.IDPrefix, Name: object.ToUTF8(name), Package: d.options.Dataset == "" && name == norm.NFC.String(d.metadata)}
+	s := &importer.Scope{Columns: len(d.options.IDColumns) > 0, Prefix: d.options.IDPrefix, Name: object.ToUTF8(name), Package: d.options.Dataset == "" && name == norm.NFC.String(d.metadata)}
 	s.Unread = slices.Sorted(maps.Values(d.formerly))
 	for _, other := range []string{d.metadata, o.Text("datasetID"), o.Text("datasetName"), d.fileName} {
 		if other = norm.NFC.String(other); other != "" && other != name && !slices.Contains(s.Others, other) {

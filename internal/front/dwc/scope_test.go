@@ -38,9 +38,10 @@ func TestRowsUnderNewIDs(t *testing.T) {
 		"id_columns":      {mapped, attempt{"log.csv", log, Options{Map: used, IDColumns: []string{"tag"}}}, "twice"},
 		"dataset_added":   {mapped, named, `--dataset "log"`},
 		"dataset_dropped": {named, mapped, `--dataset "skua"`},
+		"dataset_changed": {named, attempt{"log.csv", log, Options{Map: used, Dataset: "tern"}}, `--dataset "skua"`},
 		"both_added":      {kept, named, `--dataset "log"`},
 		"file_renamed":    {mapped, attempt{"log (2).csv", log, mapped.Options}, `--dataset "log"`},
-		"next_day":        {mapped, attempt{"log.csv", strings.ReplaceAll(log, "14/", "15/"), mapped.Options}, ""},
+		"next_day":        {mapped, attempt{"log.csv", strings.NewReplacer("14/", "15/", "x", "y").Replace(log), mapped.Options}, ""},
 		"other_rows":      {kept, attempt{"log.csv", strings.ReplaceAll(log, "x", "y"), mapped.Options}, ""},
 		"id_prefix":       {mapped, attempt{"log.csv", log, Options{Map: used, IDPrefix: "b-"}}, ""},
 	} {

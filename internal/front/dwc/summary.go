@@ -73,7 +73,6 @@ const (
 	noAcceptedName
 	eventsElsewhere
 	repeatedID
-	replacedID
 	madeID
 	hashedID
 	madeDate
@@ -122,7 +121,6 @@ func (o oddity) describe() (kind, meaning string) {
 		noAcceptedName:    {"no_name", "No scientificName, and no one accepted identification, so no search by name finds them"},
 		eventsElsewhere:   {"events_elsewhere", "Occurrences with an eventID but no place or date; if the events are in another file, add --events FILE"},
 		repeatedID:        {"repeated_id", "Ids that an earlier row has too, numbered so that both are kept"},
-		replacedID:        {"replaced_id", "Ids that an earlier line has too; the later record replaces it"},
 		madeID:            {"made_id", "No occurrenceID, so one was made from the data set's name (--dataset) and the row's key"},
 		hashedID: {"hashed_id", "No occurrenceID, so one was made from the data set's name (--dataset), the species and the event. " +
 			"Correcting those makes a new record, unless --id-columns names a steadier key"},
@@ -150,7 +148,7 @@ const (
 
 // count counts one oddity, and returns its note if that wants an example.
 func (s *Summary) count(o oddity) *Note {
-	if o == leftOpen || s.parts && (o == noPlace || o == noDate || o == eventsElsewhere || o == replacedID) {
+	if o == leftOpen || s.parts && (o == noPlace || o == noDate || o == eventsElsewhere) {
 		return nil
 	}
 	i, found := slices.BinarySearchFunc(s.Notes, o, func(n Note, o oddity) int { return cmp.Compare(n.oddity, o) })

@@ -1,0 +1,129 @@
+package dwc
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"tidewater"
+)
+
+func (d desk) bring(content string, how tidewater.ImportOptions, o Options) (Result, error) {
+	o.Name, o.Stdin = "log.csv", strings.NewReader(content)
+	return Import(d.t.Context(), d, "-", how, o)
+}
+
+func (d desk) mustBring(content string, o Options) Result {
+	d.t.Helper()
+	r, err := d.bring(content, tidewater.ImportOptions{}, o)
+	must(d.t, err)
+	return r
+}
+
+func (d desk) wantCount(f tidewater.Filter, want int64) {
+	d.t.Helper()
+	r, err := d.Query(d.t.Context(), tidewater.Query{Filter: f, Count: true}, io.Discard)
+	if must(d.t, err); r.Records != want {
+		d.t.Errorf("%+v has %d records, want %d", f, r.Records, want)
+	}
+}
+
+const (
+	logHeadings = "scientificName,eventDate,decimalLatitude,decimalLongitude,individualCount\n"
+	logOfThree  = logHeadings + "Gadus morrhua,2020-05-05,55.25,3.5,44\nSolea solea,2020-05-06,55.5,3.5,1\nAbra alba,2020-05-06,56,3,2\n"
+)
+
+func TestImport_OfAMendedRowWithoutAnID(t *testing.T) {
+	for name, c := range map[string]struct {
+		mends []string
+		how   Options
+	}{
+		"name":           {mends: []string{"morrhua", "morhua"}},
+		"name_and_count": {mends: []string{"morrhua", "morhua", ",44", ",45"}},
+		"date":           {mends: []string{"05-05", "05-04"}},
+		"place":          {mends: []string{"55.25,3.5", "55.35,-3.5"}},
+		"every_date":     {mends: []string{"2020-", "2021-"}},
+		"an_id_column":   {[]string{"morrhua", "morhua"}, Options{IDColumns: []string{"scientificName"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, mended := newDesk(t), strings.NewReplacer(c.mends...).Replace(logOfThree)
+			d.mustBring(logOfThree, c.how)
+			before := d.values("occurrenceID")
+			_, err := d.bring(mended, tidewater.ImportOptions{}, c.how)
+			wantRefusal(t, err, "give --corrects")
+			d.want("occurrenceID", before)
+			r, err := d.bring(mended, tidewater.ImportOptions{Corrects: true}, c.how)
+			if must(t, err); r.Removed != r.New || r.Gone != nil {
+				t.Errorf("it counts %+v and %+v", r.ImportCounts, r.ImportResult)
+			}
+			d.wantCount(tidewater.Filter{}, 3)
+			if r := d.mustBring(mended, c.how); r.Unchanged != 3 {
+				t.Errorf("the same file again counts %+v", r.ImportCounts)
+			}
+		})
+	}
+	t.Run("whose_id_ends_in_its_count", func(t *testing.T) {
+		d := newDesk(t)
+		var log strings.Builder
+		for n := range 100 {
+			fmt.Fprintf(&log, "Gadus,2020-05-05,55.%02d5,3,%d\n", n, n%10)
+		}
+		d.mustBring(logHeadings+log.String(), Options{})
+		_, err := d.bring(logHeadings+strings.ReplaceAll(log.String(), "2020", "2021"), tidewater.ImportOptions{Corrects: true}, Options{})
+		must(t, err)
+		d.wantCount(tidewater.Filter{}, 100)
+	})
+	t.Run("that_was_edited", func(t *testing.T) {
+		d := newDesk(t)
+		d.mustBring(logOfThree, Options{})
+		_, err := d.Update(t.Context(), tidewater.Update{Selection: tidewater.Selection{Filter: tidewater.Filter{To: "2020-05-06"}}, Unset: []string{count}})
+		must(t, err)
+		_, err = d.bring(strings.Replace(logOfThree, "rr", "r", 1), tidewater.ImportOptions{Corrects: true}, Options{})
+		wantRefusal(t, err, "has been edited since")
+	})
+	t.Run("is_not_the_next_days", func(t *testing.T) {
+		d := newDesk(t)
+		d.mustBring(logOfThree, Options{})
+		d.mustBring(strings.NewReplacer("-05-", "-06-", ",44", ",12", ",1\n", ",7\n").Replace(logOfThree), Options{})
+		d.wantCount(tidewater.Filter{}, 6)
+	})
+}
+
+func TestImport_GivesRecordsTheNameOfItsDataset(t *testing.T) {
+	named, skua := Options{Dataset: "Skua 2026"}, tidewater.Filter{Dataset: []string{"Skua 2026"}}
+	for name, table := range map[string]string{
+		"made_ids":     "scientificName\nGadus\n",
+		"own_ids":      "occurrenceID\na\n",
+		"another_name": "occurrenceID,datasetName\na,Trawls\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.mustBring(table, named)
+			if d.wantCount(skua, 1); d.mustBring(table, named).Unchanged != 1 {
+				t.Error("the same file changes its record")
+			}
+		})
+	}
+	t.Run("with_no_field_free", func(t *testing.T) {
+		_, err := newDesk(t).bring("occurrenceID,datasetName,datasetID,datasetKey\na,b,c,d\n", tidewater.ImportOptions{}, named)
+		wantRefusal(t, err, "no filter would find")
+	})
+}
+
+func TestImport_CountsOnlyLiveRecordsAsGone(t *testing.T) {
+	d := newDesk(t)
+	table := func(rows int) string {
+		text := "occurrenceID\n"
+		for i := range rows {
+			text += fmt.Sprintf("r%04d\n", i)
+		}
+		return text
+	}
+	d.mustBring(table(1600), Options{})
+	_, err := d.Delete(t.Context(), tidewater.Selection{Filter: tidewater.Filter{IDFrom: "r0601"}})
+	must(t, err)
+	if gone := d.mustBring(table(1), Options{}).Gone; gone.Count != 600 || gone.AtMost {
+		t.Errorf("%d are gone, or at most that: %v", gone.Count, gone.AtMost)
+	}
+}

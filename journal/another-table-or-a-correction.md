@@ -1,0 +1,37 @@
+# Another table, or a correction
+
+## The problem
+Two files can have the same bytes, and be [a correction for one user and a new table for another](tables-that-share-ids.md#what-remains).
+The import chose the correction where ids matched, and the new table where made ids didn't. One guess lost a table, and
+the other counted rows twice. A list in the summary helped no script.
+
+## A column that differs throughout
+A file is refused if it replaces one column's value in three rows or more, and in over half of those that it shares
+with an earlier import. UUIDs and hashes are exempt, and so are URNs and URLs of a data set that names itself.
+
+| Option | Verdict |
+|---|---|
+| Conflicts | Two days' counts are no two readings of one count, and thousands would need resolving |
+| Only in four fifths of the rows | Counts of two days often agree, in their zeros |
+| Exempt a file with the same `--dataset` | A logger is run with the same options each day |
+| **Refuse, and name `--corrects` and `--id-prefix`** | Chosen. It replaces the search for a pattern in the new values, which is deleted |
+
+A next day's table that differs in half its rows or fewer, or has only two, still passes for a few mended cells.
+
+## A mended row with a made id
+A row that is gone and one that is new are a pair if they differ in one of species, place, date and event
+(`internal/db/importer/mended.go`). For a date, all other cells must agree, as each day has the same species at the
+same sites. A file that shares no row with the last is refused only if most of its rows pair in all other cells.
+
+| Option | Verdict |
+|---|---|
+| Give the new row the old id | Every later import would have to find the pair again |
+| Refuse whenever one row goes and another comes | A log of the last seven days could never be imported |
+| **Refuse a pair; `--corrects` deletes the old record** | Chosen |
+
+**A wrong guess:** that two rows' sketches can be compared as they are. A value that ends its id has the hash 0, and one
+count in sixteen is the last digit of a hashed id by chance.
+
+A row in which two of the four are mended at once is still a new record, with the old one named as `gone`. A daily log
+of fixed sites with no ids and no counts is refused, until each day's file has its own name. The thresholds are
+judgements, and were not fitted to data.

@@ -1,0 +1,13 @@
+# The name given to `import --dataset` found nothing as a filter
+
+**Found by** the testing of the manual's work.
+
+**How it showed.** `export --dataset NAME` saved no records just after `import --dataset NAME`.
+
+**Cause.** The name was only in ids and in the commit, and the filter reads fields.
+
+**Fix.** Each row gets it in the first free one of `datasetName`, `datasetID` and `datasetKey`, or the file is refused.
+So it also travels in every export, and an embargo holds after a restore. Records of earlier imports get it when their
+file is imported again, unless they have been edited. A filter that read commits could not use an index, or work at sea.
+
+**Test.** `TestImport_GivesRecordsTheNameOfItsDataset`.
