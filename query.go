@@ -80,6 +80,9 @@ type Query struct {
 	// Outlines adds to the Credits what it takes to give an archive the shape that it came in. It is off, as only the
 	// export of an archive reads that. See journal/archives-to-publish.md.
 	Outlines bool `json:"outlines,omitempty"`
+	// Origins, with Credits, says which records have which. After the records, each line [COUNT,N] gives the next COUNT of
+	// them the result's Nth origin. It is off, as only a backup needs that. See journal/a-backup-of-the-records.md.
+	Origins bool `json:"origins,omitempty"`
 	// Splits also lists the split events that the records are under, which takes two more counts. So it is off. Turn it on to
 	// look for flaws. The cost was not measured. See journal/splits-are-found-by-reading.md.
 	Splits bool `json:"splits,omitempty"`
@@ -91,6 +94,9 @@ type Credit = credit.Credit
 // Credits lists the data sets of an answer's records.
 type Credits = credit.Credits
 
+// An Origin is the credit of some records, and the names of the data sets that they were imported under.
+type Origin = credit.Origin
+
 // QueryResult describes a complete answer.
 type QueryResult struct {
 	Root    string `json:"root"`
@@ -101,6 +107,7 @@ type QueryResult struct {
 	Total   *int64   `json:"total,omitempty"`
 	Plan    Plan     `json:"plan"`
 	Credits *Credits `json:"credits,omitempty"` // if the query asked for them
+	Origins []Origin `json:"origins,omitempty"` // likewise
 	Stale   *Stale   `json:"stale,omitempty"`
 	// OtherDatums counts the records whose geodeticDatum is not known to agree with WGS 84, if the query has an area or
 	// asked for Credits. BBox is compared with their coordinates as they are, which may be hundreds of metres off.
@@ -199,6 +206,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	var out, last []byte
 	tally, rights, datums := credit.Tally{}, credit.Rights{}, datum.Counter{}
 	placesMatter := q.Credits || q.hasArea()
+	var origins credit.Origins
 	var writers atlas.Sample
 	writersMatter := !p.core.IsStation() && p.core.Directory.HasNames()
 	visit := func(key []byte, state record.State) (err error) {
@@ -212,6 +220,9 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		if q.Credits {
 			tally.Add(state)
 			rights.Add(state)
+		}
+		if q.Credits && q.Origins {
+			origins.Add(state)
 		}
 		if writersMatter {
 			writers.Add(state)
@@ -262,6 +273,9 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		finder.Outlines = q.Outlines
 		if result.Credits, err = finder.Find(ctx, tally); err == nil {
 			result.Credits.AddRights(rights)
+		}
+		if err == nil && q.Origins {
+			result.Origins, err = p.writeOrigins(ctx, finder, &origins, w)
 		}
 	}
 	if err == nil && q.Splits {

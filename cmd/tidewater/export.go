@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -83,6 +85,7 @@ func (a *app) export(path, formatName string, q tidewater.Query, p export.Public
 		a.partUnlessCredited(result.Credits)
 		return a.describeAnswer(result, false)
 	}
+	q.Origins = format == export.NDJSON
 	answer, err := a.answer(q, format)
 	if err != nil {
 		return err
@@ -105,32 +108,50 @@ func (a *app) export(path, formatName string, q tidewater.Query, p export.Public
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format, "credits": answer.Credits}, "%s", answer.Root)
 }
 
-// saveExport writes an answer's file, and for NDJSON its credits: beside both names, if path is a link.
+// saveExport writes an answer's file, and for NDJSON its credits and origins: beside both names, if path is a link.
 func saveExport(path string, answer *export.Answer, format export.Format, layout export.Layout) error {
-	target, lines := followLinks(path), answer.Credits.Lines()
-	var credits []string
-	if format == export.NDJSON && isFile(target) {
-		credits = slices.Compact([]string{target + dwc.CreditsSuffix, path + dwc.CreditsSuffix})
+	target := followLinks(path)
+	beside := map[string]func(io.Writer) error{} // nil for a file that is not to be there
+	for _, name := range []string{target, path} {
+		if format == export.NDJSON && isFile(target) {
+			beside[name+dwc.CreditsSuffix], beside[name+dwc.OriginsSuffix] = creditsWriter(answer), originsWriter(answer)
+		}
 	}
-	defer tidyIfStopped(append([]string{target}, credits...))()
+	names := slices.Sorted(maps.Keys(beside))
+	defer tidyIfStopped(append([]string{target}, names...))()
 	err := replaceFile(target, func(f *os.File) error {
 		err := answer.Write(f, layout) // if that fails, an earlier export keeps its own credits
-		for _, name := range credits {
-			if err == nil && len(lines) > 0 {
-				err = replaceFile(name, func(f *os.File) error {
-					_, err := fmt.Fprintln(f, strings.Join(lines, "\n"))
-					return err
-				})
+		for _, name := range names {
+			if err == nil && beside[name] != nil {
+				err = replaceFile(name, func(f *os.File) error { return beside[name](f) })
 			}
 		}
 		return err
 	})
-	for _, name := range credits { // an import would take those of an earlier export for these records'
-		if info, missing := os.Stat(name); err == nil && len(lines) == 0 && missing == nil && info.Mode().IsRegular() {
+	for _, name := range names { // an import would take those of an earlier export for these records'
+		if info, missing := os.Stat(name); err == nil && beside[name] == nil && missing == nil && info.Mode().IsRegular() {
 			err = cmp.Or(os.Remove(name), atomicfile.SyncFolderOf(vfs.Default, name))
 		}
 	}
 	return err
+}
+
+func creditsWriter(answer *export.Answer) func(io.Writer) error {
+	lines := answer.Credits.Lines()
+	if len(lines) == 0 {
+		return nil
+	}
+	return func(w io.Writer) error {
+		_, err := fmt.Fprintln(w, strings.Join(lines, "\n"))
+		return err
+	}
+}
+
+func originsWriter(answer *export.Answer) func(io.Writer) error {
+	if !answer.HasOrigins() {
+		return nil
+	}
+	return answer.WriteOrigins
 }
 
 // beginning keeps a partial file from being made between the tidying and the end of the process.

@@ -68,9 +68,13 @@ func (p *plan) checkOldIDs(ctx context.Context, rows []*row) error {
 				"They would be there twice, so nothing was imported; revert that import, or delete the records of the rows that have "+
 				"a date of their own, and import again", index.ID(keys[i]))
 		}
-		if !reached[i] && p.mayHaveOldIDs() {
+		if !reached[i] && p.Founded < sameIDsSince {
 			r.unchecked = true
 			p.oldIDsUnread.Store(true)
+		} else if !reached[i] { // only an older atlas's export can have brought such ids
+			p.mu.Lock()
+			p.result.MayDouble.Add(1, string(r.id()))
+			p.mu.Unlock()
 		}
 	}
 	return nil
@@ -78,9 +82,6 @@ func (p *plan) checkOldIDs(ctx context.Context, rows []*row) error {
 
 // sameIDsSince is the first folder version that makes all ids as this one does.
 const sameIDsSince = 11
-
-// mayHaveOldIDs reports whether a build that made other ids can have written to the atlas.
-func (o Options) mayHaveOldIDs() bool { return o.Founded < sameIDsSince }
 
 // checkOldIDsRead refuses the first import of a file whose rows may be under old ids that are out of reach.
 func (p *plan) checkOldIDsRead() error {

@@ -37,7 +37,7 @@ func (p *plan) checkUnreadIDs(ctx context.Context, rows []*row) error {
 			}
 		}
 	}
-	if err != nil || !p.mayHaveOldIDs() {
+	if err != nil {
 		return err
 	}
 	isOutOfReach := func(key []byte) bool {

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -192,6 +193,11 @@ func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
 	name.Dataset, name.IDPrefix = o.Dataset, object.ToUTF8(o.IDPrefix)
 	if in.format == formatArchive && !in.data.exported { // an export's package id names a root, and its title may join several
 		name.Dataset, name.Title = cmp.Or(o.Dataset, in.data.name), in.data.credit.Title
+	}
+	if o.origin != nil { // a header has room for two names
+		names := append(slices.Clone(o.origin.Names), "", "")
+		name.Dataset, name.Title = cmp.Or(o.Dataset, names[0]), names[1]
+		return name
 	}
 	name.File, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	if t, ok := in.data.occurrences.(workbookTable); ok {

@@ -46,7 +46,8 @@ type Options struct {
 	update   bool // the rows are parts of records that exist
 	corrects bool // as in tidewater.ImportOptions
 
-	watch *ioWatch // of all the import's files, or nil for one each
+	origin *tidewater.Origin // of all the records, if they are a backup's
+	watch  *ioWatch          // of all the import's files, or nil for one each
 }
 
 // changesRecords says whether NDJSON has to be rewritten.
@@ -79,7 +80,14 @@ type Result struct {
 }
 
 // Import adds the records of a file to db: all of them, or none if it fails.
-func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (res Result, err error) {
+func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (Result, error) {
+	if !how.Update && o.Name == "" && path != "-" && isFile(path+OriginsSuffix) {
+		return importBackup(ctx, db, path, how, o)
+	}
+	return importFile(ctx, db, path, how, o)
+}
+
+func importFile(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (res Result, err error) {
 	o.watch = new(ioWatch)
 	defer func() { err = o.watch.or(err) }()
 	o.update, o.corrects = how.Update, how.Corrects
@@ -92,7 +100,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	finish := func() error { return nil }
 	sum := &Summary{Format: src.format, Credit: src.credit}
 	message := how.Message
-	if (src.data.events != nil || o.Events != "") && !src.data.occurrenceCore {
+	if (src.data.events != nil || o.Events != "") && !src.data.occurrenceCore || o.origin != nil && o.origin.Events {
 		how.Message = credit.MarkEvents(message)
 	}
 	how.Message, how.NamedAfter = src.credit.Message(how.Message), src.namedAfter(path, o)
@@ -165,7 +173,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.backup = src.format == formatNDJSON && (o.NoMadeDates || src.named && isFile(src.name+CreditsSuffix))
+	o.backup = src.format == formatNDJSON && (o.NoMadeDates || o.origin != nil || src.named && isFile(src.name+CreditsSuffix))
 	src.sheet, src.datasetName = o.Sheet, o.Dataset
 	rename := newRenamer(o.Map)
 	if rename.updates = o.update; o.update {
@@ -181,6 +189,9 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, src.Close())
+	}
+	if o.origin != nil {
+		data.credit = o.origin.Credit
 	}
 	return &input{src, data, rename, tidewater.Credit{
 		Title: cmp.Or(o.Credit.Title, data.credit.Title), Licence: cmp.Or(o.Credit.Licence, data.credit.Licence),

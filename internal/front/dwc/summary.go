@@ -55,6 +55,8 @@ const (
 	noDate
 	goneRow
 	replacedRow
+	restoredApart
+	partialOrigins
 	unwritten
 	eventDiffers
 	pointElsewhere
@@ -99,6 +101,8 @@ func (o oddity) describe() (kind, meaning string) {
 		noDate:  {"no_date", "No usable date, so no search by time finds them"},
 		goneRow: {"gone", "Records of your earlier imports of this table that the file lacks, left as they are. " +
 			"Delete any whose row is now there under another id"},
+		restoredApart:     {"restored_apart", "Data sets that were each imported by a commit of their own, which is reverted by itself"},
+		partialOrigins:    {"partial_origins", "The export was made at sea, and lacks names that its records were imported under; check your embargoes"},
 		replacedRow:       {"replaced", "Records of your earlier imports that the file's rows replace"},
 		unwritten:         {"unwritten", "Cells that differ from their records, and were not written (--edited COLUMNS writes those that were taken for a program's work)"},
 		eventDiffers:      {"event_differs", "Values in an export's table of events that its occurrences don't have, not written; correct the occurrences"},

@@ -91,6 +91,7 @@ type Answer struct {
 	format Format
 	query  tidewater.Query
 	lines  scratch.Spool
+	spans  scratch.Spool // see tidewater.Query.Origins
 }
 
 // Ask runs a query whose answer is to be written in a format.
@@ -117,7 +118,7 @@ func Ask(ctx context.Context, db tidewater.DB, q tidewater.Query, format Format)
 		}
 	}
 	var err error
-	if a.QueryResult, err = db.Query(ctx, q, &a.lines); err != nil {
+	if a.QueryResult, err = db.Query(ctx, q, a.receiver()); err != nil {
 		a.Close()
 		return nil, err
 	}
@@ -136,7 +137,7 @@ func (f Format) needs() []string {
 }
 
 // Close frees the answer.
-func (a *Answer) Close() error { return a.lines.Close() }
+func (a *Answer) Close() error { return cmp.Or(a.lines.Close(), a.spans.Close()) }
 
 // Layout adjusts the formats that have a choice.
 type Layout struct {

@@ -49,7 +49,7 @@ func TestImportAtSea_countsRowsThatMayBeUnderOldIDs(t *testing.T) {
 			again := counted(dwc.Import(atSea, old, path, ImportOptions{}, dwc.Options{}))
 			inPort := counted(dwc.Import(Patient, inAnOldAtlas{f.Join("boat")}, path, ImportOptions{}, dwc.Options{}))
 			inANewAtlas := counted(dwc.Import(atSea, f.Join("boat"), path, ImportOptions{}, dwc.Options{}))
-			if first != 1 || again+inPort+inANewAtlas != 0 {
+			if first != 1 || again+inPort != 0 || inANewAtlas != 1 { // which may have been made from an old one's export
 				t.Errorf("it counts %d rows, then %d, in port %d, and in a new atlas %d", first, again, inPort, inANewAtlas)
 			}
 		})
