@@ -87,7 +87,7 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
 				return a.report(result, func(w io.Writer) { describeDrySync(w, result) })
 			}
 			for _, root := range result.ImportAgain {
-				a.note("The import %s did not know what another copy of this folder had imported, so it may have left out rows; import its file again.", root)
+				a.note("The import %s did not know what another copy of this folder had imported, so it may have left out rows; see conflicts for those that are now written, or import its file again.", root)
 			}
 			if result.ConflictsError != "" {
 				a.note("The sync is done, but whether your edits met conflicts is not known; run conflicts, or sync again: %s", printable(result.ConflictsError))

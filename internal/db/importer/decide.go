@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -110,7 +111,7 @@ func (p *plan) decide(r *row) error {
 		return p.amender.Drop(r.line)
 	case p.leavesOut(r):
 		if p.result.Unchanged++; !p.relabels(r) {
-			return p.amender.Drop(r.line)
+			return cmp.Or(p.noteLeftOut(r), p.amender.Drop(r.line))
 		}
 		// The digest may be that of an older build's reading, which the record then still has.
 		r.print = append(binary.BigEndian.AppendUint64(nil, r.past.digest), r.print[digestSize:]...)
@@ -150,6 +151,9 @@ func (p *plan) count(r *row) {
 
 func (p *plan) write(r *row) error {
 	o, writers := record.Import, r.past.writers
+	if p.beside {
+		writers = nil
+	}
 	if p.Replace && !(r.same && r.agreed) { // a put of what shows would only take its credit away
 		o, writers = record.Put, nil
 	}

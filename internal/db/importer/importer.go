@@ -49,6 +49,8 @@ type Options struct {
 	Ask      bool // fail as [atlas.DB.Confirm] does
 	// Newest, unless it is nil, returns the stations' root. It is asked before a row is left out.
 	Newest func(context.Context) (chunk.Hash, error)
+
+	beside bool // the rows replace nothing, not even this member's earlier ones
 }
 
 // A Result describes an import. Each id of its input is in one of the first four counts.
@@ -169,6 +171,9 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 			}
 			if errors.Is(err, errDamaged) {
 				indexed, err = false, nil
+			}
+			if err == nil {
+				place.LeftOut, err = im.withLeftOut(ctx, place.LeftOut, p.leftOut)
 			}
 			return err
 		},

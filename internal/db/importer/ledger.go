@@ -152,7 +152,8 @@ func (l *ledger) empty(keepOld bool) error {
 func Trees(store *chunk.Store) ([]chunk.Hash, error) {
 	state, _, err := history.ReadMeta[ledgerState](store, ledgerKey)
 	old, _, oldErr := history.ReadMeta[oldLog](store, oldLogKey)
-	return []chunk.Hash{state.Tree, old.Tree}, cmp.Or(history.SkipUnreadable(err), history.SkipUnreadable(oldErr))
+	place, _, _ := history.ReadMeta[placeNote](store, placeKey)
+	return []chunk.Hash{state.Tree, old.Tree, place.LeftOut}, cmp.Or(history.SkipUnreadable(err), history.SkipUnreadable(oldErr))
 }
 
 // appendEntry appends an entry, or a row for treeWith if n is an index.

@@ -47,17 +47,18 @@ type plan struct {
 
 	entries  *extsort.Set // id → its entry in the ledger
 	removals *extsort.Set // id → the edit that removes a surplus copy
+	leftOut  *extsort.Set // id → the digest of a row that is left out with no station to ask
 	// replaced maps a line to its id and its record's fields, where those are what an old put left of an old import.
 	replaced *extsort.Set
 
-	mu                                   sync.Mutex // guards what follows
-	amender                              atlas.Amender
-	newEntries, newRemovals, newReplaced *extsort.Writer
-	entry                                []byte // a buffer
-	result                               Result
-	extent                               extent // of the new entries
-	edits                                int64
-	numbered                             bool // one of them is of a repeat
+	mu                                               sync.Mutex // guards what follows
+	amender                                          atlas.Amender
+	newEntries, newRemovals, newReplaced, newLeftOut *extsort.Writer
+	entry                                            []byte // a buffer
+	result                                           Result
+	extent                                           extent // of the new entries
+	edits                                            int64
+	numbered                                         bool // one of them is of a repeat
 
 	comparisons map[record.Dot]*comparison // by the command that first imported the ids
 	columns     columns
@@ -90,7 +91,8 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	}
 	p.currency = im.currencyOf(ctx, p)
 	p.entries, p.removals, p.replaced = space.NewSet(), space.NewSet(), space.NewSet()
-	p.amender = in.Amend(db)
+	p.leftOut = space.NewSet()
+	p.amender, p.newLeftOut = in.Amend(db), p.leftOut.NewWriter()
 	p.newEntries, p.newRemovals, p.newReplaced = p.entries.NewWriter(), p.removals.NewWriter(), p.replaced.NewWriter()
 	p.roll = rollCall{present: space.NewSet(), fresh: space.NewSet(), imports: map[int]bool{}, counts: map[int]int64{}}
 	defer p.roll.present.Close()
@@ -107,7 +109,7 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	if err = cmp.Or(checks.Wait(), err, p.roll.writer.Close(), p.roll.freshWriter.Close()); err == nil {
 		err = p.findGone(ctx)
 	}
-	err = cmp.Or(err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
+	err = cmp.Or(err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close(), p.newLeftOut.Close())
 	err = cmp.Or(err, p.columns.check(), p.checkComparisons(), p.columns.checkKnown(), p.checkOldIDsRead())
 	for i := 0; i < len(p.scopes) && err == nil && p.renaming.from == nil && !p.tookLooseIDs; i++ {
 		err = p.checkDoubles(ctx, p.scopes[i])
@@ -126,6 +128,7 @@ func (p *plan) close() {
 	p.entries.Close()
 	p.removals.Close()
 	p.replaced.Close()
+	p.leftOut.Close()
 }
 
 // eachEdit is the plan's head.Edits.

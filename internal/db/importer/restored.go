@@ -28,6 +28,8 @@ type placeNote struct {
 	Notes int    `cbor:",omitempty"`
 	// Unasked is the first import, since a user's last sync, that left rows out with no station to ask.
 	Unasked noteRef `cbor:",omitempty"`
+	// LeftOut is a plain tree from the id of each row that has been left out so to its digest.
+	LeftOut chunk.Hash `cbor:",omitzero"`
 }
 
 // A noteRef names a note of the ledger. The zero one names none.
@@ -43,7 +45,7 @@ func (im *Importer) readPlace(l *ledger) placeNote {
 	if !found || im.db.Config().Ashore { // a station catches up before it imports
 		return placeNote{Place: here}
 	} else if note.Place != here || later != "" && later != note.Later || note.Copied && note.Epoch != l.Epoch {
-		return placeNote{Place: here, Later: later, Copied: true, Epoch: l.Epoch, Notes: l.count(), Unasked: note.Unasked}
+		return placeNote{Place: here, Later: later, Copied: true, Epoch: l.Epoch, Notes: l.count(), Unasked: note.Unasked, LeftOut: note.LeftOut}
 	}
 	return note
 }
@@ -58,7 +60,7 @@ func NoteRestored(store *chunk.Store) {
 // NoteSettled comes after a port call that has settled. The head then has all of its member's imports that the shore has.
 func (im *Importer) NoteSettled() {
 	im.amendPlace(func(note *placeNote) {
-		*note = placeNote{Place: im.db.Config().Place, Later: im.db.Commits.LaterImport(), Unasked: note.Unasked}
+		*note = placeNote{Place: im.db.Config().Place, Later: im.db.Commits.LaterImport(), Unasked: note.Unasked, LeftOut: note.LeftOut}
 	})
 }
 
@@ -73,7 +75,8 @@ func (im *Importer) amendPlace(amend func(*placeNote)) {
 }
 
 // TakeMisjudged comes after a user's sync has settled. It returns, once, the roots of the imports that left rows out at
-// sea, and did not know of an import or a revert that this member had made in another copy of its folder.
+// sea, and did not know of an import or a revert that this member had made in another copy of its folder. It first
+// writes the rows that they should not have left out.
 func (im *Importer) TakeMisjudged(ctx context.Context) (roots []string, err error) {
 	note, _, _ := history.ReadMeta[placeNote](im.store, placeKey)
 	if note.Unasked.After == 0 {
@@ -90,9 +93,16 @@ func (im *Importer) TakeMisjudged(ctx context.Context) (roots []string, err erro
 	if l.Epoch != note.Unasked.Epoch { // the notes have been numbered anew
 		first = 0
 	}
-	roots, err = l.at(history.NewPast(ctx, im.db.Reader(), head), nil).overtaken(first)
+	reader := l.at(history.NewPast(ctx, im.db.Reader(), head), nil)
+	if roots, err = reader.overtaken(first); err == nil && roots != nil && l.Epoch == note.Unasked.Epoch {
+		err = im.writeLeftOut(ctx, reader, note.LeftOut, first)
+	}
 	if err == nil {
-		im.amendPlace(func(note *placeNote) { note.Unasked = noteRef{} })
+		im.amendPlace(func(now *placeNote) {
+			if now.LeftOut == note.LeftOut { // or else an import has added to it meanwhile
+				now.Unasked, now.LeftOut = noteRef{}, chunk.Hash{}
+			}
+		})
 	}
 	return roots, err
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidwall/gjson"
+
 	. "tidewater"
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/head"
@@ -67,7 +69,11 @@ func importInAnImage(t *testing.T, reboots bool) {
 		if again := boat.MustSync().ImportAgain; !slices.Equal(again, []string{w.Root}) {
 			t.Fatalf("the sync names %s, want %s", again, w.Root)
 		}
-		Must(boat.Import(Patient, strings.NewReader(DocA(`"n":1`)), ImportOptions{}))
+		var conflicts strings.Builder
+		Check(t, boat.Conflicts(Patient, "", &conflicts))
+		if values := gjson.Get(conflicts.String(), "values.#.value").Raw; values != "[1,2]" {
+			t.Errorf("the row that was left out should stand beside the other copy's, and the conflicts are %q", &conflicts)
+		}
 	}
 	if again := boat.MustSync().ImportAgain; again != nil {
 		t.Errorf("the next sync names %s too", again)
