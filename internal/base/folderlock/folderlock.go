@@ -50,8 +50,8 @@ func Take(disk vfs.FS, dir, name string) (*Lock, error) {
 
 // Check fails unless the folder's name still leads to the folder that is locked. Another may have its own user.
 func (l *Lock) Check() error {
-	named, err := IsNamed(l.disk, l.folder, l.dir)
-	if err == nil && !named {
+	named, err := Named(l.disk, l.folder, l.dir)
+	if err == nil && named == nil {
 		return fmt.Errorf("%w: %s; put it back, or stop this process", ErrMoved, l.dir)
 	}
 	return err
@@ -68,14 +68,17 @@ func (l *Lock) Close() (err error) {
 	return err
 }
 
-// IsNamed reports whether path leads to the open file f or, if that is nil, to any.
-func IsNamed(disk vfs.FS, f vfs.File, path string) (bool, error) {
+// Named describes the file at path, if that is the open file f or f is nil. Otherwise it returns nil.
+func Named(disk vfs.FS, f vfs.File, path string) (fs.FileInfo, error) {
 	named, err := disk.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return nil, nil
 	} else if err != nil || f == nil {
-		return err == nil, err
+		return named, err
 	}
 	open, err := f.Stat()
-	return err == nil && sameFile(named, open), err
+	if err != nil || !sameFile(named, open) {
+		return nil, err
+	}
+	return named, nil
 }

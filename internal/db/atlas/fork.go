@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/head"
 	"tidewater/internal/db/roots"
 	"tidewater/internal/db/view"
@@ -24,13 +25,19 @@ type fork struct {
 	db    *DB
 	tips  []history.Tip
 	runs  []history.Info
-	roots []chunk.Hash    // its settled heads
+	heads []history.Version
 	left  map[string]bool // its tags and kept queries that this copy lacks
+}
+
+// CheckFiles puts back the store's files that another program has deleted or changed, and makes strays of the latter.
+func (db *DB) CheckFiles() error {
+	return errors.Join(db.store.CheckFiles(), db.Commits.CheckJournal())
 }
 
 // TakeInStrays takes on the commits of the store's strays, and then puts those away. If some commits can't be had, it
 // takes on the rest, leaves the files, and fails with their names.
 func (db *DB) TakeInStrays(ctx context.Context) error {
+	_ = db.CheckFiles() // what it can't displace just now, it can't write over either
 	strays, err := db.store.Strays(head.JournalName)
 	if err != nil {
 		return fmt.Errorf("look whether %s has files of another copy of this folder: %w", db.store.Dir(), err)
@@ -102,7 +109,7 @@ func (f *fork) readHead(note []byte) error {
 	}
 	var s head.State
 	err := history.Unmarshal(note, &s)
-	f.tips, f.roots = slices.Concat(f.tips, s.Head.Tips, s.Carried, s.Aside), append(f.roots, s.Head.Bases...)
+	f.tips, f.heads = slices.Concat(f.tips, s.Head.Tips, s.Carried, s.Aside), append(f.heads, s.Head)
 	return err
 }
 
@@ -117,7 +124,7 @@ func (f *fork) readJournal(entries [][]byte) error {
 		if err != nil {
 			return err
 		}
-		f.runs, f.tips = append(f.runs, run), append(f.tips, open.Version().Tips...)
+		f.runs, f.tips, f.heads = append(f.runs, run), append(f.tips, open.Version().Tips...), append(f.heads, open.Version())
 	}
 	if len(rest) > 0 {
 		return errors.New("it is damaged")
@@ -128,6 +135,7 @@ func (f *fork) readJournal(entries [][]byte) error {
 // takeOn adopts the commits that the head's base lacks, but for those that follow one which is nowhere.
 func (f *fork) takeOn(ctx context.Context) error {
 	db := f.db
+	f.advance(ctx)
 	base, err := db.Base(ctx, history.Version{Bases: db.Head().Bases})
 	if err != nil {
 		return err
@@ -141,7 +149,47 @@ func (f *fork) takeOn(ctx context.Context) error {
 			runs, tips = append(runs, history.RunsOf(parts)...), append(tips, tip)
 		}
 	}
-	return cmp.Or(db.adopt(ctx, history.Distinct(runs), tips...), missed)
+	return cmp.Or(db.adopt(ctx, history.Distinct(runs), tips...), f.joinHeads(ctx), missed)
+}
+
+// roots returns the bases of the other copy's heads.
+func (f *fork) roots() []chunk.Hash { return history.Union(f.heads...).Bases }
+
+// advance moves a boat to the other copy's base, if that is later and the store has all that is kept of it.
+func (f *fork) advance(ctx context.Context) {
+	if f.db.cfg.Ashore { // its head follows the shore
+		return
+	}
+	for _, h := range f.roots() {
+		if root, err := history.LoadRoot(ctx, f.db.store, h); err == nil {
+			_ = f.db.Keeper.Advance(core.Offline(ctx), root) // or else joinHeads does without
+		}
+	}
+}
+
+// joinHeads adds to a boat's head what the other copy's had, even if not all can then be read at sea. This machine may
+// be the one that wrote it, and a read must rather fail than leave that out. Another branch of a writer stays carried.
+func (f *fork) joinHeads(ctx context.Context) error {
+	if f.db.cfg.Ashore {
+		return nil
+	}
+	ctx, unlock, err := f.db.LockOut(core.Offline(ctx))
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return f.db.Commits.UpdateLocked(ctx, func(ctx context.Context, tx *head.Tx) error {
+		for _, v := range f.heads {
+			_ = tx.Join(ctx, v) // which leaves the head as it is, unless it is proved to hold both
+		}
+		for _, h := range tx.Next.Head.Bases {
+			if _, listed, _ := f.db.Names.Get(h); !listed {
+				f.db.Names.AddRoot(tx.Batch, h)
+			}
+		}
+		tx.Next.Carried = f.db.Commits.Outermost(tx.Next.Head, tx.Next.Carried)
+		return nil
+	})
 }
 
 // unlistedRunsOf returns a station's runs that base has and only a stray lists, as when the journal is the other copy's.
@@ -175,7 +223,7 @@ func (f *fork) addSettled(ctx context.Context, base history.Root) error {
 	if !f.db.cfg.Ashore {
 		return nil
 	}
-	for _, h := range f.roots {
+	for _, h := range f.roots() {
 		root, err := history.LoadRoot(ctx, f.db.reader, h)
 		if err != nil {
 			return err

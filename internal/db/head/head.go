@@ -67,6 +67,9 @@ func (db *Commits) Close() error {
 	return db.journal.Close()
 }
 
+// CheckJournal writes the journal again if another program has deleted or changed it.
+func (db *Commits) CheckJournal() error { return db.journal.CheckFiles() }
+
 // RoomForNote refuses a new tag or kept query on a full disk. Notes may use the reserve, and handing commits over needs some of it.
 func (db *Commits) RoomForNote() error { return db.journal.Room(0) }
 

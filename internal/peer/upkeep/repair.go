@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
 
-// filesInterval is how often a serving peer looks whether its packs are still in the folder,
+// filesInterval is how often a serving peer looks whether its files are still in the folder,
 // and a station renews its stamp.
 const filesInterval = 5 * time.Second
 
@@ -18,11 +19,16 @@ const filesInterval = 5 * time.Second
 func (u *Upkeep) repairLoop() {
 	var seen chunk.Stats
 	var tried, looked time.Time
+	displaced := u.store.Displaced()
 	lacking := true // it may have stopped between finding damage and repairing it
 	for op.Sleep(u.ctx, u.cfg.OnBeat(Interval)) == nil {
 		if time.Since(looked) >= filesInterval {
 			looked = time.Now()
-			u.trouble("looking for the store's files", u.store.CheckFiles())
+			u.trouble("looking for the store's files", u.db.CheckFiles())
+			if n := u.store.Displaced(); n > displaced { // after a failure, the next sync tries again
+				displaced = n
+				u.trouble("taking in another copy's files", u.db.TakeInStrays(core.Offline(u.ctx)))
+			}
 			u.cfg.Stamp()
 		}
 		now, s := u.store.Stats(), u.host.WorkingStation()

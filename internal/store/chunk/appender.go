@@ -156,6 +156,10 @@ func (a *appender) flush() (err error) {
 	if len(a.buf) == 0 {
 		return nil
 	}
+	if info, err := a.file.Stat(); err == nil && !a.pack.mayBe(info.Size(), a.pack.size.Load()) {
+		return writeError(a.pack.path, errDeleted)
+	}
+	a.pack.reach.Store(max(a.pack.reach.Load(), a.end().offset))
 	if n, err := appendAt(a.file, a.buf, a.pack.size.Load()); err != nil {
 		// What did fit must not come back after a restart. Even a full disk lets it be overwritten.
 		if n > 0 {
@@ -234,7 +238,7 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 	}
 	a.durable, a.synced, a.holes, a.unerased = added, size, 0, nil
 	a.unindexed.Store(false)
-	a.receipt.confirm(a.pack.id, ordinal)
+	a.receipt.confirm(position{a.pack.id, size, ordinal})
 	if !a.torn {
 		a.buffer(newMark(size, a.ordinal))
 		_ = a.flush() // nothing waits for the mark; it stays in the buffer if this fails

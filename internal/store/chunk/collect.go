@@ -239,7 +239,7 @@ func (c *collection) drop(ctx context.Context) error {
 		defer func() { saves = s.index.saves.Load() }()
 		var doomed []row
 		for _, r := range rows {
-			if !c.marks.needs(r.key) || s.packs.get(r.pack) == nil {
+			if !c.marks.needs(r.key) || !s.packs.has(r.location) {
 				doomed = append(doomed, r)
 			} else {
 				c.count(r.entry)
@@ -271,7 +271,7 @@ func (c *collection) dropUnlessRenewed(r row, saves uint64) error {
 	if err != nil {
 		return err
 	}
-	if s.packs.get(e.pack) != nil && (c.isYoung(k, e.putAt) || s.pinned[k] || c.marks.needs(k)) {
+	if s.packs.has(e.location) && (c.isYoung(k, e.putAt) || s.pinned[k] || c.marks.needs(k)) {
 		c.marks.need(k)
 		c.count(e)
 		return nil

@@ -3,6 +3,7 @@ package chunk
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"slices"
@@ -59,6 +60,10 @@ func (s *Store) hasChunksIn(ctx context.Context, p *pack) (bool, error) {
 func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(key, location) bool, pause func()) (moved int64, err error) {
 	names, holes, oldest := map[string]bool{}, false, p == s.packs.all()[0] && sc.offset == 0
 	lastMoved := false // the record before this one
+	last, confirmed := uint64(0), uint64(0)
+	if sc.offset == 0 {
+		confirmed = s.confirmedIn(p)
+	}
 	beforeMoving := sync.OnceValue(func() error { return s.forgetSpared(p) })
 	for err == nil && sc.next() {
 		if sc.rec == nil && !sc.torn {
@@ -72,6 +77,7 @@ func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(
 		case sc.rec == nil && !sc.takeRepaired():
 			holes = true
 		case sc.kind() == kindMeta:
+			last, _ = binary.Uvarint(sc.payload())
 			err = addNames(names, sc.payload())
 		case sc.kind() == kindGap && afterMoved: // a spare must stay apart from what it stands in for
 			err = s.EndSector()
@@ -81,8 +87,8 @@ func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(
 			moved, lastMoved = moved+n, n > 0
 		}
 	}
-	if err = cmp.Or(err, sc.err); err == nil && holes {
-		err = s.addLiveNames(names) // the index may have the last copy of what a hole held
+	if err = cmp.Or(err, sc.err); err == nil && (holes || last < confirmed) {
+		err = s.addLiveNames(names) // the index may have the last copy of what a hole or a lost end held
 	}
 	if err != nil {
 		return 0, err

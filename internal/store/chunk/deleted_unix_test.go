@@ -90,7 +90,7 @@ func TestDeletedPack_isWrittenBackUnderARead(t *testing.T) {
 	})), t.TempDir(), roomy)
 	check(t, saveMeta(s, "head", "saved"))
 	meanwhile = func() { check(t, errors.Join(os.Remove(s.out.pack.path), s.CheckFiles())) }
-	if weak, err := lacksCopies(s.out.pack); weak || err != nil || meanwhile != nil {
+	if weak, err := s.lacksCopies(s.out.pack); weak || err != nil || meanwhile != nil {
 		t.Errorf("the pack lacks copies: %v, with the error %v", weak, err)
 	}
 }

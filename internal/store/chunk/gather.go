@@ -69,7 +69,7 @@ func (s *Store) locate(rows []row, hashes []Hash, bytes int) (_ []row, n int, er
 	}
 	for err = s.index.getAll(found); err == nil && n < len(found) && bytes > 0; n++ {
 		chain := found[n:]
-		if r := found[n]; r.damaged || s.packs.get(r.pack) == nil {
+		if r := found[n]; r.damaged || !s.packs.has(r.location) {
 			chain, err = s.chain(scratch[:0], r.key)
 		}
 		if err == nil {

@@ -2,9 +2,9 @@ package chunk
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -22,12 +22,13 @@ type Journal struct {
 	path, mirrorPath string
 
 	mu         sync.Mutex
-	file       vfs.File // nil until the file is known to hold exactly the entries
-	mirror     vfs.File // likewise
-	size       int64    // of the part of the file that counts
-	failed     bool     // the file may hold an entry whose Append failed
-	stray      bool     // that was the last Append, and it could not be erased
-	count      uint64
+	entries    [][]byte
+	file       vfs.File     // nil until the file is known to hold exactly the entries
+	mirror     vfs.File     // likewise
+	left       [2]fileState // of those two, after this journal last wrote to them
+	size       int64        // of the part of the file that counts
+	failed     []byte       // an entry that the file may hold, although its Append failed
+	stray      bool         // that was the last Append, and it could not be erased
 	generation generation
 	rooted     bool // the folders above are known to be durable
 	closed     bool
@@ -47,11 +48,11 @@ func (s *Store) Journal(name string) (*Journal, [][]byte, error) {
 	if lost := countLost(entries); lost > 0 {
 		s.reportLoss(j.path, lost)
 	}
-	j.count, j.generation = uint64(len(entries)), g
+	j.entries, j.generation = slices.Clone(entries), g
 	// The last entry may never have been synced, and a copy may have decayed.
 	// On a full disk this can wait for the next Append.
 	if size > 0 {
-		if err := j.replace(entries); err != nil && !errors.Is(err, ErrDiskFull) {
+		if err := j.replace(); err != nil && !errors.Is(err, ErrDiskFull) {
 			return nil, nil, err
 		}
 	}
@@ -90,7 +91,7 @@ func (j *Journal) read() (entries [][]byte, g generation, size int, err error) {
 		}
 	}
 	// Past the last entry there may be a torn Append, but not if the mirror reaches that far too.
-	if countLost(entries) == 0 && !j.failed && len(g.encode(entries)) < len(data) &&
+	if countLost(entries) == 0 && len(g.encode(entries)) < len(data) &&
 		(!whole || len(mirrorsOwn.encode(entries)) < len(mirror)) {
 		entries = append(entries, nil)
 	}
@@ -110,11 +111,11 @@ func (j *Journal) Append(entry []byte) error {
 		return err
 	}
 	if j.generation == 0 {
-		if err := j.replace(nil); err != nil {
+		if err := j.replace(); err != nil {
 			return err
 		}
 	}
-	b := j.generation.appendEntry(nil, j.size, j.count+1, entry)
+	b := j.generation.appendEntry(nil, j.size, uint64(len(j.entries)+1), entry)
 	n, err := appendAt(j.file, b, j.size)
 	if err == nil {
 		err = j.file.SyncData()
@@ -128,12 +129,12 @@ func (j *Journal) Append(entry []byte) error {
 			j.stray = eraseErr != nil || j.file.SyncData() != nil
 		}
 		j.closeFile()
-		j.failed = true
+		j.failed = append([]byte{}, entry...)
 		return writeError(j.path, err)
 	}
 	_, _ = j.mirror.WriteAt(b, j.size) // the entry is durable without it
 	j.store.out.written.Add(2 * int64(len(b)))
-	j.size, j.count = j.size+int64(len(b)), j.count+1
+	j.size, j.entries, j.left = j.size+int64(len(b)), append(j.entries, append([]byte{}, entry...)), j.states()
 	return nil
 }
 
@@ -161,42 +162,57 @@ func (j *Journal) HoldRoom() {
 func (j *Journal) MayComeBack() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.failed && j.stray
+	return j.failed != nil && j.stray
 }
 
-// ready opens the file for appending, leaving behind whatever a failed write put there.
+// ready opens the files for appending, leaving behind whatever a failed write or another program put there.
 func (j *Journal) ready() error {
 	if j.closed {
 		return ErrClosed
-	} else if j.file != nil {
-		if deleted, err := j.writeBack(); !deleted || err != nil {
-			return err
-		}
+	} else if j.file != nil && j.isAsLeft() {
+		return nil
 	}
-	entries, _, _, err := j.read()
-	if err != nil {
-		return err
-	}
-	if n := uint64(len(entries)); n < j.count {
-		entries = append(entries, make([][]byte, j.count-n)...)
-	}
-	if lost := countLost(entries[:j.count]); lost > 0 {
-		j.store.reportLoss(j.path, lost)
-	}
-	return j.replace(entries[:j.count])
+	return j.replace()
 }
 
-// writeBack reports whether either open file has lost its name. If that is the journal's, it gives the name its bytes again.
-func (j *Journal) writeBack() (deleted bool, err error) {
+// CheckFiles writes the journal again if another program has deleted or changed its files.
+func (j *Journal) CheckFiles() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.file == nil {
+		return nil
+	}
+	return j.ready()
+}
+
+// A fileState changes when a file is written to.
+type fileState struct{ size, modified int64 }
+
+func (j *Journal) states() (states [2]fileState) {
+	for i, f := range []vfs.File{j.file, j.mirror} {
+		if info, err := f.Stat(); err == nil {
+			states[i] = fileState{info.Size(), info.ModTime().UnixNano()}
+		}
+	}
+	return states
+}
+
+// isAsLeft reports whether both open files have their names, and have been written to by nobody else.
+func (j *Journal) isAsLeft() bool {
 	disk := j.store.disk
-	if err := checkName(disk, j.file, j.path); err != errDeleted {
-		return checkName(disk, j.mirror, j.mirrorPath) == errDeleted, err
+	return checkName(disk, j.file, j.path) == nil && checkName(disk, j.mirror, j.mirrorPath) == nil && j.states() == j.left
+}
+
+// displaceIfForeign gives a file another name if it has an entry that this journal has never had. data is its content.
+func (j *Journal) displaceIfForeign(path string, data []byte) error {
+	entries, _ := generationOf(data, nil).decode(data)
+	for i, entry := range entries {
+		isOwn := i < len(j.entries) && bytes.Equal(entry, j.entries[i]) || i == len(j.entries) && bytes.Equal(entry, j.failed)
+		if entry != nil && !isOwn {
+			return j.store.displace(path)
+		}
 	}
-	b := make([]byte, j.size)
-	if err := cmp.Or(j.store.lock.Check(), readFull(j.file, b, 0)); err != nil {
-		return true, err
-	}
-	return true, replaceFile(disk, j.path, b)
+	return nil
 }
 
 // Reset removes all entries, durably.
@@ -209,12 +225,21 @@ func (j *Journal) Reset() error {
 	return j.write(0, nil) // an empty file takes no room
 }
 
-// replace swaps the file, atomically, for one that holds exactly these entries, and can take more.
-func (j *Journal) replace(entries [][]byte) error {
-	if j.generation == 0 || j.failed {
-		return j.write(newGeneration(), entries)
+// replace swaps the file, atomically, for one that holds exactly the entries, and can take more.
+func (j *Journal) replace() error {
+	if j.generation == 0 || j.failed != nil {
+		return j.write(newGeneration(), j.entries)
 	}
-	return j.write(j.generation, entries)
+	return j.write(j.generation, j.entries)
+}
+
+// mayWriteOver comes before b takes a file's place. It reports whether the file has just those bytes.
+func (j *Journal) mayWriteOver(path string, b []byte) (same bool, err error) {
+	old, whole, err := readWhatIsThere(j.store.disk, path)
+	if err != nil || bytes.Equal(old, b) {
+		return err == nil && whole, writeError(path, err)
+	}
+	return false, j.displaceIfForeign(path, old)
 }
 
 func (j *Journal) write(g generation, entries [][]byte) error {
@@ -224,7 +249,9 @@ func (j *Journal) write(g generation, entries [][]byte) error {
 	disk, b := j.store.disk, g.encode(entries)
 	j.closeFile()
 	// The mirror goes first, as it must never hold an entry from before a Reset that the journal has seen.
-	if old, whole, err := readWhatIsThere(disk, j.mirrorPath); err != nil || !whole || !bytes.Equal(old, b) || IsLinked(j.mirrorPath) {
+	if same, err := j.mayWriteOver(j.mirrorPath, b); err != nil {
+		return err
+	} else if !same || IsLinked(j.mirrorPath) {
 		if err := replaceFile(disk, j.mirrorPath, b); err != nil {
 			return err
 		}
@@ -232,11 +259,14 @@ func (j *Journal) write(g generation, entries [][]byte) error {
 			return writeError(j.mirrorPath, err)
 		}
 	}
+	if _, err := j.mayWriteOver(j.path, b); err != nil {
+		return err
+	}
 	if err := replaceFile(disk, j.path, b); err != nil {
 		return err
 	}
 	j.store.out.written.Add(int64(len(b)))
-	j.size, j.count, j.generation = int64(len(b)), uint64(len(entries)), g
+	j.size, j.entries, j.generation = int64(len(b)), entries, g
 	mirror, err := disk.OpenReadWrite(j.mirrorPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return writeError(j.mirrorPath, err)
@@ -245,10 +275,11 @@ func (j *Journal) write(g generation, entries [][]byte) error {
 	if err := syncNames(disk, j.store.dir, !j.rooted); err != nil {
 		return writeError(j.path, err)
 	}
-	j.rooted, j.failed = true, false
+	j.rooted, j.failed = true, nil
 	file, err := disk.OpenReadWrite(j.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		j.file = file
+		j.left = j.states()
 	}
 	return writeError(j.path, err)
 }
@@ -266,7 +297,7 @@ func (j *Journal) closeFile() {
 func (j *Journal) Close() error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.failed || j.file != nil {
+	if j.failed != nil || j.file != nil {
 		_ = j.ready() // if it can be helped, a failed entry must not come back, nor a deleted file stay away
 	}
 	j.closed = true

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -27,7 +28,7 @@ const (
 	sectorSize = 4096
 )
 
-// checkReceipt reports the packs that are gone, and lists those that are there. It returns those for replaceNotesOf.
+// checkReceipt reports the packs that are gone or cut short, and lists those that are there. It returns those for replaceNotesOf.
 func (s *Store) checkReceipt() (gone []uint32) {
 	rc := s.out.receipt
 	if newest := s.packs.newest.Load(); rc.ceiling > 0 && newest > rc.ceiling {
@@ -37,18 +38,32 @@ func (s *Store) checkReceipt() (gone []uint32) {
 		rc.floor = 0
 	}
 	for _, id := range slices.Sorted(maps.Keys(rc.ordinals)) {
-		if s.packs.get(id) != nil {
+		p := s.packs.get(id)
+		if p != nil && uint64(p.reach.Load()) >= rc.sizes[id] {
 			continue
 		}
-		if s.reportGone(id); id < s.savedIn.Load() {
+		switch indexed := id < s.savedIn.Load(); {
+		case p != nil && !indexed: // the replay has reported any notes that it had
+			s.reportDamage(p.path, p.reach.Load())
+			delete(rc.sizes, id)
+		case indexed:
+			s.reportGone(id)
 			gone = append(gone, id)
-		} else {
-			delete(rc.ordinals, id) // the index has none of its notes either
+		default:
+			s.reportGone(id)
+			rc.forget(id) // the index has none of its notes either
 		}
 	}
 	for _, p := range s.packs.all() {
-		if _, listed := rc.ordinals[p.id]; !listed && p.id < s.packs.newest.Load() { // the newest may not be durable
+		if p.id == s.packs.newest.Load() { // which may not be durable
+			continue
+		}
+		p.cutOff.Store(&span{p.reach.Load(), math.MaxInt64}) // the index may know of more than the receipt
+		if _, listed := rc.ordinals[p.id]; !listed {
 			rc.ordinals[p.id] = 0
+		}
+		if _, listed := rc.sizes[p.id]; !listed {
+			rc.sizes[p.id] = uint64(p.size.Load())
 		}
 	}
 	if s.metaLost.Load() > 0 && len(s.losses.unsaved) == 0 {
@@ -67,10 +82,14 @@ func (s *Store) reportMixture() {
 }
 
 func (s *Store) reportGone(pack uint32) {
-	s.reportLoss(fmt.Sprintf("pack number %d, which is gone", pack), max(s.out.receipt.ordinals[pack], 1))
+	how := "gone"
+	if s.packs.get(pack) != nil {
+		how = "cut short"
+	}
+	s.reportLoss(fmt.Sprintf("pack number %d, which is %s", pack, how), max(s.out.receipt.ordinals[pack], 1))
 }
 
-// replaceNotesOf writes again the metadata that only the index has, now that some packs are gone. Until that
+// replaceNotesOf writes again the metadata that only the index has, now that some packs are gone or cut. Until that
 // has worked the receipt lists them, so that the next opening tries again. The caller holds no lock.
 func (s *Store) replaceNotesOf(gone []uint32) {
 	if len(gone) == 0 {
@@ -85,12 +104,23 @@ func (s *Store) replaceNotesOf(gone []uint32) {
 	}
 	for _, id := range gone {
 		if err == nil {
-			err = s.exclusive(func() error { return s.out.receipt.unlist(id) })
+			err = s.exclusive(func() error { return s.writeOff(id) })
 		}
 	}
 	if err != nil {
 		s.log.Warn("the notes of a lost pack could not be written again, so don't delete the index yet", "err", err)
 	}
+}
+
+// writeOff has the receipt expect no more of a pack than is left of it. It runs alone.
+func (s *Store) writeOff(id uint32) error {
+	rc := s.out.receipt
+	if p := s.packs.get(id); p == nil {
+		rc.forget(id)
+	} else if p != s.out.pack {
+		rc.ordinals[id], rc.sizes[id] = 0, uint64(p.size.Load())
+	}
+	return rc.save()
 }
 
 // readWhatIsThere reads a small file, which may be absent. It has zeros for any sector that can't be read.

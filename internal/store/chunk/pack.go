@@ -19,7 +19,9 @@ type pack struct {
 	path     string
 	disk     vfs.FS
 	size     atomic.Int64 // bytes handed to the file system
+	reach    atomic.Int64 // the longest that this store has found or made the file
 
+	cutOff atomic.Pointer[span]   // what the file has lost of its end, even if it has grown again
 	unread atomic.Pointer[[]span] // see hidden
 
 	cache fileCache
@@ -98,6 +100,7 @@ func openPackSet(disk vfs.FS, dir string) (*packSet, error) {
 			return nil, err
 		}
 		p.size.Store(info.Size())
+		p.reach.Store(info.Size())
 		if _, noted := slices.BinarySearch(names, name+hiddenSuffix); noted {
 			p.loadHidden()
 		}
@@ -120,6 +123,16 @@ func (sh *packSet) describe(id, salt uint32) *pack {
 
 // get returns nil if there is no such pack.
 func (sh *packSet) get(id uint32) *pack { return (*sh.packs.Load())[id] }
+
+// has reports whether a record's place is in one of the packs.
+func (sh *packSet) has(at location) bool {
+	p := sh.get(at.pack)
+	if p == nil {
+		return false
+	}
+	cut := p.cutOff.Load()
+	return cut == nil || int64(at.end()) <= cut.from || int64(at.offset) >= cut.to
+}
 
 // all returns the packs, oldest first.
 func (sh *packSet) all() []*pack {

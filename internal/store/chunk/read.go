@@ -88,7 +88,7 @@ func placesOf(rows []row) string {
 func (s *Store) follow(rows []row, k key, evenDamaged bool) ([]row, error) {
 	for {
 		e, err := s.index.get(k)
-		switch absent := s.packs.get(e.pack) == nil; {
+		switch absent := !s.packs.has(e.location); {
 		case err != nil:
 			return nil, err
 		case absent && len(rows) == 0:

@@ -175,7 +175,7 @@ func (a *ReadAhead) follow(s *Store, rows []row, owners []int) error {
 		open := 0
 		for i, r := range rows {
 			chain := &a.chains[owners[i]]
-			if *chain = append(*chain, r); r.damaged || s.packs.get(r.pack) == nil || len(*chain) > maxChain {
+			if *chain = append(*chain, r); r.damaged || !s.packs.has(r.location) || len(*chain) > maxChain {
 				*chain = (*chain)[:0]
 			} else if r.isDelta() {
 				rows[open], owners[open] = row{key: r.base}, owners[i]

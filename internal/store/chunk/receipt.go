@@ -15,8 +15,8 @@ import (
 // A receipt's bounds are written as the ordinals of two packs that can't exist.
 const ceilingID, floorID = 0, math.MaxUint32
 
-// A receipt lists the packs, and the last batch of each that an fsync has covered. It has a file
-// of its own, as a pack can't tell that it was deleted, or that its lost end was no torn write.
+// A receipt lists the packs, and the last batch and the bytes of each that an fsync has covered. It has a file
+// of its own, as a pack can't tell that it was deleted or cut short, or that its lost end was no torn write.
 //
 // It is written after those fsyncs, and has none of its own: an old receipt is still true.
 type receipt struct {
@@ -24,6 +24,7 @@ type receipt struct {
 	path     string
 	file     vfs.File
 	ordinals map[uint32]uint64 // by pack
+	sizes    map[uint32]uint64 // likewise, in a second record, which folders before 12 lack
 	// A copy of one folder over another leaves packs of both. None above the ceiling has been made, unless that is 0.
 	// Those below the floor have been removed, and the deletions of their notes forgotten. Both are durable first.
 	ceiling, floor uint32
@@ -34,21 +35,40 @@ func loadReceipt(disk vfs.FS, dir string) *receipt {
 }
 
 func readReceipt(disk vfs.FS, path string) *receipt {
-	rc := &receipt{disk: disk, path: path, ordinals: map[uint32]uint64{}}
-	data, _, _ := readWhatIsThere(disk, rc.path) // without it, the packs speak for themselves
-	if len(data) < headerSize {
-		return rc
-	}
-	if n := recordSize(data, 0, 0); n > 0 && n <= len(data) && intact(data[:n], 0, 0) {
-		for r := wire.NewReader(data[headerSize:n]); r.Len() > 0 && r.Err() == nil; {
-			id := uint32(r.Uvarint())
-			rc.ordinals[id] = r.Uvarint()
-		}
-	}
+	data, _, _ := readWhatIsThere(disk, path) // without it, the packs speak for themselves
+	ordinals, n := decodeNumbers(data, 0)
+	sizes, _ := decodeNumbers(data[n:], int64(n))
+	rc := &receipt{disk: disk, path: path, ordinals: ordinals, sizes: sizes}
 	rc.ceiling, rc.floor = uint32(rc.ordinals[ceilingID]), uint32(rc.ordinals[floorID])
 	delete(rc.ordinals, ceilingID)
 	delete(rc.ordinals, floorID)
 	return rc
+}
+
+// decodeNumbers returns the numbers by pack in the record that data starts with, and its size. That is 0 if it is damaged.
+func decodeNumbers(data []byte, offset int64) (rows map[uint32]uint64, size int) {
+	if rows = map[uint32]uint64{}; len(data) < headerSize {
+		return rows, 0
+	}
+	if size = recordSize(data, 0, offset); size <= 0 || size > len(data) || !intact(data[:size], 0, offset) {
+		return rows, 0
+	}
+	for r := wire.NewReader(data[headerSize:size]); r.Len() > 0 && r.Err() == nil; {
+		id := uint32(r.Uvarint())
+		rows[id] = r.Uvarint()
+	}
+	return rows, size
+}
+
+func appendNumbers(dst []byte, rows map[uint32]uint64) []byte {
+	var payload []byte
+	for _, id := range slices.Sorted(maps.Keys(rows)) {
+		payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(id)), rows[id])
+	}
+	start := len(dst)
+	dst = appendRecord(dst, kindSynced, payload)
+	seal(dst[start:], 0, int64(start))
+	return dst
 }
 
 func (rc *receipt) write() (err error) {
@@ -63,29 +83,27 @@ func (rc *receipt) write() (err error) {
 			return err
 		}
 	}
-	var payload []byte
 	rows := map[uint32]uint64{ceilingID: uint64(rc.ceiling), floorID: uint64(rc.floor)}
 	maps.Copy(rows, rc.ordinals)
-	for _, id := range slices.Sorted(maps.Keys(rows)) {
-		payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(id)), rows[id])
-	}
-	rec := appendRecord(nil, kindSynced, payload)
-	seal(rec, 0, 0)
-	_, err = rc.file.WriteAt(rec, 0)
+	_, err = rc.file.WriteAt(appendNumbers(appendNumbers(nil, rows), rc.sizes), 0)
 	return err
 }
 
-func (rc *receipt) confirm(pack uint32, ordinal uint64) {
-	if old, listed := rc.ordinals[pack]; !listed || old != ordinal {
-		rc.ordinals[pack] = ordinal
-		_ = rc.write() // the next one makes up for it
-	}
+// confirm notes that a pack is durable up to a position.
+func (rc *receipt) confirm(at position) {
+	rc.ordinals[at.pack], rc.sizes[at.pack] = at.ordinal, uint64(at.offset)
+	_ = rc.write() // the next one makes up for it
 }
 
-// unlist must have succeeded before a pack is removed.
+// unlist must have succeeded before a pack is removed or cut.
 func (rc *receipt) unlist(pack uint32) error {
-	delete(rc.ordinals, pack)
+	rc.forget(pack)
 	return rc.save()
+}
+
+func (rc *receipt) forget(pack uint32) {
+	delete(rc.ordinals, pack)
+	delete(rc.sizes, pack)
 }
 
 // announce must have succeeded before a pack is made.
@@ -114,9 +132,13 @@ func (rc *receipt) close() {
 	}
 }
 
-// restore writes the receipt again if its file has lost its name.
+// restore writes the receipt again if another program has deleted or changed its file.
 func (rc *receipt) restore() {
-	if len(rc.ordinals) > 0 && checkName(rc.disk, rc.file, rc.path) == errDeleted {
+	if len(rc.ordinals) == 0 {
+		return
+	}
+	found := readReceipt(rc.disk, rc.path)
+	if checkName(rc.disk, rc.file, rc.path) == errDeleted || found.ceiling != rc.ceiling || !maps.Equal(found.sizes, rc.sizes) {
 		rc.close()
 		rc.file = nil
 		_ = rc.write() // the next one makes up for it

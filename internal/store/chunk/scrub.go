@@ -127,7 +127,7 @@ func (s *Store) scrubMeta(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		weak, err := lacksCopies(p)
+		weak, err := s.lacksCopies(p)
 		if err == nil && weak {
 			s.log.Warn("a copy of some metadata is damaged; writing it again", "file", p.path)
 			_, err = s.rewritePack(ctx, p, nil, func() {})
@@ -166,8 +166,9 @@ func (s *Store) restateDeletions(ctx context.Context) error {
 }
 
 // lacksCopies reports whether p has fewer than two intact copies of any batch.
-func lacksCopies(p *pack) (bool, error) {
+func (s *Store) lacksCopies(p *pack) (bool, error) {
 	var copies uint64
+	confirmed := s.confirmedIn(p)
 	sv := p.survey(0)
 	for sv.next() && !sv.torn {
 		if sv.rec != nil && sv.kind() == kindMeta {
@@ -178,7 +179,18 @@ func lacksCopies(p *pack) (bool, error) {
 			}
 		}
 	}
-	return false, sv.err
+	return copies < 2*confirmed && sv.err == nil, sv.err
+}
+
+// confirmedIn returns how many batches the receipt says that a pack has. A pack's own marks go with its end.
+func (s *Store) confirmedIn(p *pack) (batches uint64) {
+	_ = s.shared(func() error { // it fails only once the store is closed
+		s.out.mu.Lock()
+		defer s.out.mu.Unlock()
+		batches = s.out.receipt.ordinals[p.id]
+		return nil
+	})
+	return batches
 }
 
 // CheckCodecs fails if a frame is as it was written, but in a codec that this build doesn't have. It writes nothing.

@@ -116,7 +116,7 @@ func (s *Store) cut(p *pack, at position, truncate func(string, int64) error) er
 	}
 	if err = cmp.Or(err, f.SyncData()); err == nil {
 		p.size.Add(int64(len(mark)))
-		s.out.receipt.confirm(p.id, at.ordinal)
+		s.out.receipt.confirm(at)
 	}
 	return writeError(p.path, err)
 }

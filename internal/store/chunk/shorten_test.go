@@ -159,7 +159,7 @@ func TestDamageToAShortenedPackDoesNotPassForATornWrite(t *testing.T) {
 	if meta := allMeta(t, s); len(meta) != len(kept) || len(s.Lost()) > 0 {
 		t.Errorf("the notes are %q, and the losses %q", meta, s.Lost())
 	}
-	if weak, err := lacksCopies(s.packs.get(1)); weak || err != nil {
+	if weak, err := s.lacksCopies(s.packs.get(1)); weak || err != nil {
 		t.Errorf("a batch lacks a copy: %v", err)
 	}
 }

@@ -77,7 +77,7 @@ type Store struct {
 	savedAt  int64         // and its offset
 	mustSave atomic.Bool   // the index knows something that a replay would not find
 
-	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors, ioErrors, revivals atomic.Int64
+	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors, ioErrors, revivals, displaced atomic.Int64
 
 	outages atomic.Int64 // read errors while no other place could be read either, and lookups that failed
 

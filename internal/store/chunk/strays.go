@@ -20,6 +20,22 @@ import (
 // takenInDir is where strays go once their commits are the store's own.
 const takenInDir = "taken-in"
 
+// displacedInfix and a time follow the name of a file that the store has itself made a stray.
+const displacedInfix = ".displaced-"
+
+// displace makes a stray of a file that another program has put under one of the store's names.
+func (s *Store) displace(path string) error {
+	if err := s.disk.Rename(path, fmt.Sprint(path, displacedInfix, s.now())); err != nil {
+		return writeError(path, err)
+	}
+	s.displaced.Add(1)
+	s.log.Warn("another program, such as a synced drive, has changed a file that was in use; its commits will be taken in", "file", path)
+	return writeError(path, syncDir(s.disk, s.dir))
+}
+
+// Displaced counts the strays that the store has made since it was opened.
+func (s *Store) Displaced() int64 { return s.displaced.Load() }
+
 // A Stray is a file of a store's, under a name that this store doesn't read.
 type Stray struct {
 	Name string
@@ -180,14 +196,26 @@ func applyBatch(notes map[string][]byte, body []byte) error {
 // Dir returns the store's folder.
 func (s *Store) Dir() string { return s.dir }
 
-// PutAway moves strays to a new folder inside the store's, which nothing reads.
+// PutAway moves strays to a new folder inside the store's, which nothing reads. Of those that were displaced from one
+// name it keeps only the last, as two machines that both serve a synced folder displace each other's files for ever.
 func (s *Store) PutAway(strays []Stray) error {
-	dir := s.disk.PathJoin(s.dir, takenInDir, fmt.Sprint(s.now()))
-	err := s.disk.MkdirAll(dir, 0o700)
+	batch := fmt.Sprint(s.now())
 	for _, stray := range strays {
-		if err == nil && !stray.own {
-			err = s.disk.Rename(s.disk.PathJoin(s.dir, stray.Name), s.disk.PathJoin(dir, stray.Name))
+		if stray.own {
+			continue
+		}
+		dir := s.disk.PathJoin(s.dir, takenInDir, batch)
+		name, _, displaced := strings.Cut(stray.Name, displacedInfix)
+		if displaced {
+			dir = s.disk.PathJoin(s.dir, takenInDir, "displaced")
+		}
+		err := s.disk.MkdirAll(dir, 0o700)
+		if err == nil { // if a power cut brings it back, it is read again
+			err = s.disk.Rename(s.disk.PathJoin(s.dir, stray.Name), s.disk.PathJoin(dir, name))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // another call may have been quicker
+			return writeError(dir, err)
 		}
 	}
-	return writeError(dir, err) // if a power cut brings them back, they are read again
+	return nil
 }
