@@ -119,6 +119,10 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 	if err != nil {
 		return p.core.ExplainIfOffline(ctx, err)
 	}
+	var listed shown.Conflicts
+	if !q.Unshown {
+		w = p.core.Shown.Noting(w, op.User(ctx), &listed, named.Hash, q.Shared)
+	}
 	out := bufio.NewWriterSize(w, peer.OutputBytes)
 	encoder := newEncoder(out)
 	found := false // the one record that was asked for
@@ -127,7 +131,6 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 	if withRoot {
 		root = named.Hash.String()
 	}
-	var listed shown.Conflicts
 	write := func(key []byte, state record.State) error {
 		id := string(index.ID(key))
 		if q.ID != "" && id != q.ID || record.IsTaxon(index.ID(key)) {
@@ -178,9 +181,6 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 	}
 	if err != nil && !errors.Is(err, ErrPartial) {
 		return p.core.Explain(ctx, err, named.Version)
-	}
-	if !q.Unshown {
-		p.core.Shown.Note(op.User(ctx), listed, named.Hash, q.Shared)
 	}
 	return cmp.Or(out.Flush(), peer.Unseen(err, "only the conflicts of records aboard are listed"))
 }

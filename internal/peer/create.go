@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/base/atomicfile"
 	"tidewater/internal/base/folderlock"
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/version"
@@ -19,39 +21,49 @@ import (
 	"tidewater/internal/net/member"
 )
 
-// Init creates an atlas in dir, with this peer as its first station and the
-// holder of its key. One key in 2^segmentBits starts a segment, for the life of
-// the atlas.
-func Init(dir string, segmentBits int, o Options) (*Peer, error) {
-	self, err := createAlone(dir, segmentBits)
-	if err != nil {
-		return nil, err
-	}
-	p, err := open(dir, self, o, true)
-	if err != nil {
-		return nil, err
-	}
-	p.marker.Level(p.Store)
-	p.marker.Found(self.ID())
-	bySize := func(r *member.Roster) (*member.Roster, error) {
-		return r.WithCopies(p.Self, member.CopiesBySize, time.Time{})
-	}
-	startChain := func(r *member.Roster) (*member.Roster, error) {
-		return r.WithWarrant(p.Self, time.Now(), self.Member())
-	}
-	found := func(r *member.Roster) (*member.Roster, error) { return r.WithFounding(p.Self, version.Folder) }
-	if err := errors.Join(p.Rosters.Amend(bySize), p.Rosters.Amend(found), p.Rosters.Amend(startChain)); err != nil {
-		return nil, errors.Join(err, p.Close())
-	}
-	return p, nil
+// foundingFile is in a folder from before Init makes its key until the atlas is complete. Nothing has used it till then.
+const foundingFile = "identity.founding"
+
+func isFounding(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, foundingFile))
+	return err == nil
 }
 
-// createAlone saves a new atlas's key and first identity in an unused folder. Its lock keeps two commands from replacing each other's.
-func createAlone(dir string, segmentBits int) (*member.Identity, error) {
-	unused := func() error { return checkUnused(dir, "atlas.key", "roster", "roster.copy", "store", "scratch") }
-	if err := unused(); err != nil {
+// Init creates an atlas in dir, with this peer as its first station and the
+// holder of its key. One key in 2^segmentBits starts a segment, for the life of
+// the atlas. If it is cut short, it can be repeated.
+func Init(dir string, segmentBits int, o Options) (*Peer, error) {
+	if _, err := checkInit(dir, segmentBits); err != nil {
 		return nil, err
 	}
+	unlock, err := lockForInit(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	self, err := checkInit(dir, segmentBits)
+	if err == nil && self == nil {
+		self, err = create(dir, segmentBits)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return openFounding(dir, self, o)
+}
+
+// checkInit refuses a folder that is in use. It returns the identity that an unfinished Init has left there, if any.
+func checkInit(dir string, segmentBits int) (*member.Identity, error) {
+	used := []string{"roster", "roster.copy", "store", "scratch"}
+	if !isFounding(dir) {
+		return nil, checkUnused(dir, append([]string{"atlas.key"}, used...)...)
+	} else if self, err := member.Load(dir); err == nil && self.SegmentBits() == segmentBits {
+		return self, nil
+	}
+	return nil, checkUnused(dir, used...)
+}
+
+// lockForInit keeps two commands from replacing each other's keys.
+func lockForInit(dir string) (unlock func(), err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -65,12 +77,47 @@ func createAlone(dir string, segmentBits int) (*member.Identity, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	defer os.Remove(path) // one that is left over stops nobody
-	defer lock.Close()
-	if err := unused(); err != nil {
+	return func() {
+		_ = lock.Close()
+		_ = os.Remove(path) // one that is left over stops nobody
+	}, nil
+}
+
+// create saves a new atlas's key and first identity.
+func create(dir string, segmentBits int) (*member.Identity, error) {
+	path := filepath.Join(dir, foundingFile)
+	if err := cmp.Or(os.WriteFile(path, nil, 0o600), atomicfile.SyncFolderOf(vfs.Default, path)); err != nil {
+		return nil, err
+	}
+	if err := os.Remove(filepath.Join(dir, "atlas.key")); err != nil && !errors.Is(err, fs.ErrNotExist) { // an unfinished Init's
 		return nil, err
 	}
 	return member.Create(dir, segmentBits)
+}
+
+// openFounding opens a folder whose Init has yet to end, and ends it. Each step may be repeated.
+func openFounding(dir string, self *member.Identity, o Options) (*Peer, error) {
+	p, err := open(dir, self, o, true)
+	if err != nil || !isFounding(dir) { // another command may have been quicker
+		return p, err
+	}
+	p.marker.Level(p.Store)
+	p.marker.Found(self.ID())
+	bySize := func(r *member.Roster) (*member.Roster, error) {
+		return r.WithCopies(p.Self, member.CopiesBySize, time.Time{})
+	}
+	startChain := func(r *member.Roster) (*member.Roster, error) {
+		return r.WithWarrant(p.Self, time.Now(), self.Member())
+	}
+	found := func(r *member.Roster) (*member.Roster, error) { return r.WithFounding(p.Self, version.Folder) }
+	err = errors.Join(p.Store.Sync(), p.Rosters.Amend(bySize), p.Rosters.Amend(found), p.Rosters.Amend(startChain))
+	if path := filepath.Join(dir, foundingFile); err == nil {
+		err = cmp.Or(os.Remove(path), atomicfile.SyncFolderOf(vfs.Default, path))
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
 }
 
 // ClearUnfinishedInit removes what an Init has left that was killed before it had an identity, if dir has nothing else.
@@ -104,16 +151,19 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 	if err != nil {
 		return nil, err
 	}
-	if _, err := member.Load(dir); !errors.Is(err, fs.ErrNotExist) {
+	self, resumed := self.Resume(dir)
+	if saved, err := member.Load(dir); err == nil && saved.ID() == self.ID() { // it was cut short at its very end
+		member.EndJoining(dir)
+		return Open(dir, o)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, op.BadInput("%s already belongs to an atlas: use another folder", dir)
 	}
 	// A join that was cut short has left a store, with which this one goes on.
-	if _, err := os.Stat(filepath.Join(dir, "store", "LOCK")); err != nil {
+	if _, err := os.Stat(filepath.Join(dir, "store", "LOCK")); err != nil && !isEmptyFolder(filepath.Join(dir, "store")) {
 		if err := checkUnused(dir, "store", "scratch"); err != nil {
 			return nil, err
 		}
 	}
-	self, resumed := self.Resume(dir)
 	undo := Undoer(dir)
 	p, err := open(dir, self, o, true)
 	if err != nil {
@@ -141,6 +191,11 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 		return nil, errors.Join(err, p.Close(), undo())
 	}
 	return p, nil
+}
+
+func isEmptyFolder(dir string) bool {
+	files, err := os.ReadDir(dir)
+	return err == nil && len(files) == 0
 }
 
 // checkUnused refuses a folder in which a new peer would take over someone else's files.

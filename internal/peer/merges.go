@@ -29,6 +29,9 @@ func (p *Peer) NoteMerge(ctx context.Context, root chunk.Hash) error {
 	}
 	if alias, ok := history.AliasOf(ctx, p.Store, named); ok && len(history.Marshal(alias)) <= exchange.MaxAliasBytes {
 		p.Note(untoldMergePrefix+root.String(), alias)
+		if err := p.Store.Sync(); err != nil { // nothing makes that note again
+			return err
+		}
 	}
 	if p.Online() || p.WorkingStation() != nil { // a station that is cut off still saves its own claim
 		ctx, cancel := op.Last(ctx)

@@ -43,6 +43,8 @@ func Open(dir string, o Options) (*Peer, error) {
 	self, err := loadIdentity(dir)
 	if err != nil {
 		return nil, err
+	} else if isFounding(dir) {
+		return openFounding(dir, self, o)
 	}
 	return open(dir, self, o, false)
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/db/stamp"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -23,15 +25,27 @@ type place struct {
 	Born  int64
 }
 
+// placeOf goes by the directory's path where there are neither lasting inodes nor times of birth, as stamp.PlaceOf does.
+func placeOf(dir string) (place, error) {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return place{}, err
+	}
+	p := place{Born: stamp.BirthTime(dir)}
+	if stamp.KeepsInodes(dir) {
+		p.Inode = stamp.Inode(info)
+	} else if p.Born == 0 {
+		p.Inode = xxh3.HashString(dir)
+	}
+	return p, nil
+}
+
 // checkPlace finds out whether the store has been restored. behind says that the restart marker has shown it.
 // It reports whether the store was last open in another directory.
 func (m *RestartMarker) checkPlace(store *chunk.Store, folder string, behind bool) (copied bool, err error) {
-	dir := filepath.Join(folder, "store")
-	info, err := os.Stat(dir)
-	if err != nil {
+	if m.place, err = placeOf(filepath.Join(folder, "store")); err != nil {
 		return false, err
 	}
-	m.place = place{stamp.Inode(info), stamp.BirthTime(dir)}
 	noted, found, err := history.ReadMeta[place](store, placeKey)
 	now, found := m.place, found || err != nil // one that can't be read is the zero place
 	if behind || found && (noted != m.place || m.Overwritten) && !m.saved || !found && isBlank(store) {

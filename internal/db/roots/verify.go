@@ -49,7 +49,7 @@ func (db *Registry) Verify(ctx context.Context, version history.Version, checks 
 
 // isFinding tells an error that shows something to be wrong from one that only kept a check from being made.
 func (db *Registry) isFinding(err error) bool {
-	return err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, chunk.ErrDiskFull) && !errors.Is(err, chunk.ErrClosed) &&
+	return err != nil && !errors.Is(err, context.Canceled) && !chunk.IsFault(err) &&
 		!errors.Is(err, core.ErrCollected) && (!errors.Is(err, op.ErrUnreachable) || db.reader.Alone())
 }
 

@@ -267,7 +267,8 @@ func (r *Roster) Anchors() (marks []Mark) {
 
 // MergeAnchored takes a newcomer's first roster. anchors are the stations that its token names, from which the rest must follow.
 func (b *RosterStore) MergeAnchored(sender ID, encoded []byte, anchors []Mark) error {
-	news, err := b.Roster().newsIn(encoded, func(*Roster, *statement) bool { return false })
+	blank := NewRoster(b.Roster().atlas) // a join that was cut short may have saved these very statements
+	news, err := blank.newsIn(encoded, func(*Roster, *statement) bool { return false })
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"io"
 	"slices"
 	"sync"
 
@@ -152,7 +153,8 @@ func (s *Conflicts) Add(id, field string, v record.Value) {
 }
 
 // Note puts the conflicts of a root at the start of a user's note. If the list was shared, those that are
-// there keep their values until they are resolved. A full disk is no reason to fail a read, so it reports nothing.
+// there keep their values until they are resolved. It comes before they are shown, and is durable.
+// A full disk is no reason to fail a read, so it reports nothing.
 func (n *Notes) Note(user string, latest Conflicts, root chunk.Hash, shared bool) {
 	if len(latest) == 0 {
 		return
@@ -194,8 +196,27 @@ func (n *Notes) Note(user string, latest Conflicts, root chunk.Hash, shared bool
 		return
 	}
 	b.Set(noteOf(shownKey, user), history.Marshal(all))
-	_ = n.db.Store().Apply(&b)
+	if store := n.db.Store(); store.Save(&b) != nil {
+		_ = store.Apply(&b) // it counts while this process runs, and is saved with the next write
+	}
 }
+
+// Noting returns a writer for a list, which notes the conflicts that are listed so far before it lets any bytes through.
+// The reader may act on the start of a list whose end never comes.
+func (n *Notes) Noting(w io.Writer, user string, listed *Conflicts, root chunk.Hash, shared bool) io.Writer {
+	conflicts, values := 0, 0 // as last noted: how many there were, and how many values the last of them had
+	return writerFunc(func(b []byte) (int, error) {
+		if all := *listed; len(all) > 0 && (len(all) != conflicts || len(all[len(all)-1].Values) != values) {
+			n.Note(user, all, root, shared)
+			conflicts, values = len(all), len(all[len(all)-1].Values)
+		}
+		return w.Write(b)
+	})
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
 
 // Last returns the values that were listed of a conflict to the user who asks. One who has not listed
 // it may have read any other's list, and so has seen only the values that all those had. They are none if that can't be told.

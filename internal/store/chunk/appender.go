@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 // writeSize is how much the appender gathers for one write.
 const writeSize = 256 << 10
+
+var errBroken = errors.New("the disk lost recent writes")
 
 // A position is a boundary between records.
 type position struct {
@@ -258,7 +261,7 @@ func (a *appender) rewrite() error {
 		}
 	}
 	if holes > a.holes {
-		a.broken = fmt.Errorf("the disk lost recent writes to %s, none of them confirmed as saved; check the disk and restart", a.pack.path)
+		a.broken = fmt.Errorf("%w to %s, none of them confirmed as saved; check the disk and restart", errBroken, a.pack.path)
 		return a.broken
 	}
 	return sc.err

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,6 +43,15 @@ func IsNoSpace(err error) bool {
 		return true
 	}
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsFault reports whether an error comes of this machine's disk, files or limits. It then says nothing of the data
+// that was being read or written, nor of the peer that sent it.
+func IsFault(err error) bool {
+	_, ofFile := errors.AsType[*fs.PathError](err)
+	_, ofSystem := errors.AsType[syscall.Errno](err)
+	own := []error{ErrDiskFull, ErrClosed, errIndex, errOutage, errDeleted, errBroken, folderlock.ErrMoved}
+	return ofFile || ofSystem || slices.ContainsFunc(own, func(e error) bool { return errors.Is(err, e) })
 }
 
 // IsLinked reports whether a file on the real disk has another name. That may be a backup's, so it must not be changed in place.

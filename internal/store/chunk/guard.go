@@ -1,8 +1,10 @@
 package chunk
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"strings"
@@ -120,6 +122,15 @@ func (g *guard) OpenDir(name string) (vfs.File, error) {
 		return nil, err
 	}
 	return guardedFile{File: f, guard: g}, nil
+}
+
+// Link implements vfs.FS. Pebble copies a file that it can't link, but not after EPERM, which is what FAT answers.
+func (g *guard) Link(from, to string) error {
+	err := g.FS.Link(from, to)
+	if errors.Is(err, fs.ErrPermission) {
+		return errors.ErrUnsupported
+	}
+	return err
 }
 
 // Rename implements vfs.FS.

@@ -49,7 +49,7 @@ func (s *Store) Strays(journals ...string) (strays []Stray, err error) {
 	names, err := s.disk.List(s.dir)
 	slices.Sort(names)
 	for _, name := range names {
-		if isOwnName(name, journals) {
+		if isOwnName(name, journals) || isDeleted(name) {
 			continue
 		}
 		first, readErr := s.firstRecord(name)
@@ -80,6 +80,11 @@ func (s *Store) overtaken(strays []Stray) (packs []Stray) {
 		}
 	}
 	return packs
+}
+
+// isDeleted knows the names that FUSE and NFS give to a file that is deleted, until they have seen it closed.
+func isDeleted(name string) bool {
+	return strings.HasPrefix(name, ".fuse_hidden") || strings.HasPrefix(name, ".nfs")
 }
 
 func isOwnName(name string, journals []string) bool {
