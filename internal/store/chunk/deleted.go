@@ -132,7 +132,11 @@ func (s *Store) acceptCut(p *pack, size int64) error {
 		p.reach.Store(size)
 		return nil
 	}
-	s.out.suspect = true
+	if p.size.Load()-s.out.synced >= 2*headerSize { // more than the mark follows the last fsync
+		s.out.suspect = true
+	} else {
+		s.out.synced = p.size.Load()
+	}
 	f, err := s.disk.OpenReadWrite(p.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

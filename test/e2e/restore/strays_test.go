@@ -204,3 +204,59 @@ func TestSyncedDrive(t *testing.T) {
 		}
 	})
 }
+
+func TestSyncedDrive_KeepsBothHeadsAtSea(t *testing.T) {
+	for name, keeps := range map[string]func(string) bool{
+		"the_earlier_stays": always,
+		"the_later_stays":   func(string) bool { return false },
+		"packs_stay":        func(name string) bool { return strings.HasSuffix(name, ".pack") },
+		"journals_stay":     func(name string) bool { return strings.HasSuffix(name, ".journal") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			f.Load(300)
+			boat := f.Join("boat")
+			Must(boat.Keep(Patient, Filter{IDFrom: "r"}))
+			earlier := func() { Must(boat.Import(Patient, Sightings(300, 302), ImportOptions{})); boat.MustCommit(Put(302)) }
+			later := func() { boat.MustCommit(Put(303)); boat.MustSync(); boat.MustCommit(Put(304)); f.CutOff(true) }
+			useOnTwoMachines(boat, earlier, later, keeps, conflicted)
+			if got, err := boat.Ask(Patient, Query{Filter: Filter{IDFrom: "r"}}); len(got) != 305 || err != nil {
+				t.Errorf("the kept query has %d records, with the error %v", len(got), err)
+			}
+		})
+	}
+}
+
+func TestSyncedDrive_BringsFilesToAnOpenFolder(t *testing.T) {
+	for work, save := range map[string]func(*TestPeer){
+		"put":    func(p *TestPeer) { p.MustCommit(Put(2)) },
+		"import": func(p *TestPeer) { Must(p.Import(Patient, Sightings(2, 3), ImportOptions{})) },
+	} {
+		for name, next := range map[string]func(*TestPeer){
+			"sync":    func(*TestPeer) {},
+			"put":     func(p *TestPeer) { p.MustCommit(Put(1)) },
+			"restart": func(p *TestPeer) { p.Reopen(p.Options()) },
+		} {
+			t.Run(work+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				f := NewFleet(t, 1, 4)
+				boat := f.Join("boat")
+				boat.MustCommit(Put(1))
+				other := copyWhileOpen(boat)
+				save(other)
+				Stop(other)
+				for _, file := range Must(os.ReadDir(filepath.Join(other.Dir, "store"))) {
+					from, to := filepath.Join(other.Dir, "store", file.Name()), filepath.Join(boat.Dir, "store", file.Name())
+					if ours, _ := os.ReadFile(to); !file.IsDir() && !bytes.Equal(ours, Must(os.ReadFile(from))) {
+						Check(t, os.Rename(from, to))
+					}
+				}
+				next(boat)
+				if boat.MustSync(); !f.Stations[0].Has(IDOf(1)) || !f.Stations[0].Has(IDOf(2)) {
+					t.Errorf("the station has %q", f.Stations[0].All(""))
+				}
+			})
+		}
+	}
+}
