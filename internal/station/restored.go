@@ -26,13 +26,13 @@ type place struct {
 }
 
 // placeOf goes by the directory's path where there are neither lasting inodes nor times of birth, as stamp.PlaceOf does.
-func placeOf(dir string) (place, error) {
+func placeOf(dir string, keepsInodes bool) (place, error) {
 	info, err := os.Stat(dir)
 	if err != nil {
 		return place{}, err
 	}
 	p := place{Born: stamp.BirthTime(dir)}
-	if stamp.KeepsInodes(dir) {
+	if keepsInodes {
 		p.Inode = stamp.Inode(info)
 	} else if p.Born == 0 {
 		p.Inode = xxh3.HashString(dir)
@@ -43,7 +43,8 @@ func placeOf(dir string) (place, error) {
 // checkPlace finds out whether the store has been restored. behind says that the restart marker has shown it.
 // It reports whether the store was last open in another directory.
 func (m *RestartMarker) checkPlace(store *chunk.Store, folder string, behind bool) (copied bool, err error) {
-	if m.place, err = placeOf(filepath.Join(folder, "store")); err != nil {
+	dir := filepath.Join(folder, "store")
+	if m.place, err = placeOf(dir, stamp.KeepsInodes(dir)); err != nil {
 		return false, err
 	}
 	noted, found, err := history.ReadMeta[place](store, placeKey)

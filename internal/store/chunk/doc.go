@@ -27,7 +27,8 @@
 //
 //	receipt  one record of kind 4 with salt 0, written over the last: a pack number and an ordinal for each pack.
 //	         Number 0 has the highest pack that has been made, and 2³² − 1 the lowest that has not been removed.
-//	         A pack outside those comes of copying one folder over another.
+//	         A pack outside those comes of copying one folder over another. A second such record has each pack's
+//	         number and flushed size.
 //	damaged  the keys of the chunks that a scrub has found damaged, until they are replaced
 //	audited  when a station last began to look up all its nodes. It goes as soon as anything is found lost
 //	spared   a pack's number, a time, and the places that had failed by then. A boat's collections spare all up
@@ -50,6 +51,7 @@
 // reopened.
 //
 // If a pack or journal is deleted while it is open, it is written back, and nothing is confirmed until that has worked.
+// What another program has put in its place becomes a stray first. A pack that is cut short counts as lost from there.
 // If the folder itself is deleted, moved or replaced, all writes fail.
 //
 // On a full disk, chunks are refused with [ErrDiskFull] while a reserve is still free. Metadata, journals, the index and
