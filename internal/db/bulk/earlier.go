@@ -26,8 +26,9 @@ import (
 // file of one export, oldest first. Without it they count as anybody's later edits, which stay, as another copy's do.
 const importsPrefix = "sheet-imports/"
 
-func importsKey(export, file string) string {
-	return fmt.Sprintf("%s%s/%x", importsPrefix, export, xxh3.HashString128(file).Bytes())
+// copyOf names one file of an export.
+func copyOf(export, file string) string {
+	return export + fmt.Sprintf("/%x", xxh3.HashString128(file).Bytes())
 }
 
 // maxNoted is how many of those commits are remembered for each file.
@@ -43,9 +44,9 @@ func noteImport(ctx context.Context, db *atlas.DB, exports []string, file string
 	tip := named.Version.Tips[at]
 	var b chunk.Batch
 	for _, export := range exports {
-		noted, _, _ := history.ReadMeta[[]history.Stretch](db.Store(), importsKey(export, file))
+		noted, _, _ := history.ReadMeta[[]history.Stretch](db.Store(), importsPrefix+copyOf(export, file))
 		noted = append(noted[max(len(noted)+1-maxNoted, 0):], history.Stretch{Writer: tip.Writer, From: tip.Seq, To: tip.Seq})
-		b.Set(importsKey(export, file), history.Marshal(noted))
+		b.Set(importsPrefix+copyOf(export, file), history.Marshal(noted))
 	}
 	if db.Store().Apply(&b) == nil {
 		_ = db.Store().Sync()
@@ -67,7 +68,7 @@ type ownEdit struct {
 func (x *earlierImports) load(ctx context.Context, db *atlas.DB, exports []chunk.Hash, file string) error {
 	var commits []history.Stretch
 	for _, export := range exports {
-		noted, _, err := history.ReadMeta[[]history.Stretch](db.Store(), importsKey(export.String(), file))
+		noted, _, err := history.ReadMeta[[]history.Stretch](db.Store(), importsPrefix+copyOf(export.String(), file))
 		if err != nil {
 			return err
 		}
