@@ -111,7 +111,6 @@ These are the rarer cases, and the finer points of those in the manual.
 - **Importing again after you have undone another member's rescued copy of your import lists conflicts.** Resolve them, or give `--replace`.
 - **An archive has occurrences as its core if a record has no event, or two data sets share one.** An event's measurement is then
   repeated for each record, with its `eventID`. Export each data set by itself.
-- **Edits in an archive's table of events are listed by `import --update`, and not written.**
 
 ### Revoking
 - **Commits that are set aside stay so until all their edits have settled.** If you adopt only some, `status` goes on

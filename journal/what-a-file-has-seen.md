@@ -20,6 +20,11 @@ deletions and undone rows. A list of measurements is judged by the ids and types
 **A wrong guess:** that the parent of a run is enough, as a run leaves its writer whole. Its own member has seen the
 states in between, so the run's earlier edits of the record are read too.
 
+**Another:** that the past of the values which a record holds is the record's past. Random histories
+(`TestUpdate_WithNoRootUndoesNothingInRandomHistories`) failed in 4 of 1,200, where an import had been taken back and had
+uncovered the values under it. So the walk also starts from each revert. In one of 3,000, two reverts left nothing to be
+in conflict with, and there the sheet is refused.
+
 The page gives a dry run's root back as the parent, which would now say that the sheet has seen the head. So a dry run
 that would make conflicts names no root.
 

@@ -66,7 +66,7 @@ func (c *corrections) scopeOf(e *entry, head *view.Snapshot, fields []byte) (_ r
 	origins := map[string][]record.Dot{}
 	for it := record.Iterate(fields); it.Next(); {
 		field := it.Name.String()
-		found, err := c.of(shares, e.questionOf(it.Name, it.Value))
+		found, err := c.of(shares, undoingsIn(e.now), e.questionOf(it.Name, it.Value))
 		if err != nil {
 			return record.Scope{}, false, err
 		}
@@ -110,14 +110,19 @@ func (q *question) isAnsweredBy(fields []byte) bool {
 }
 
 // of returns the origins of a field's corrections. One may have removed it, or left it out.
-func (c *corrections) of(shares []record.Share, q *question) (origins []record.Dot, err error) {
-	rows := rowsAmong(shares)
+func (c *corrections) of(shares, undoings []record.Share, q *question) (origins []record.Dot, err error) {
+	rows, undone := rowsAmong(shares), false
+	for i := 0; i < len(undoings) && !undone; i++ {
+		if undone, err = c.followsAnother(q, undoings[i], undoings); err != nil {
+			return nil, err
+		}
+	}
 	for _, s := range shares {
 		if !record.Names(s.Fields, q.name) && (!s.Omits || record.Names(s.Answered, q.name)) {
 			continue
 		}
 		// Another member's edit is spared even if it is the first value, as the sheet may have been filled in before it.
-		corrects := !q.adds && (s.Part != 0 && !c.isOwn(s.Dot) || !slices.Contains(rows, s.Origin) && !c.isOwn(s.Origin))
+		corrects := undone || !q.adds && (s.Part != 0 && !c.isOwn(s.Dot) || !slices.Contains(rows, s.Origin) && !c.isOwn(s.Origin))
 		if clear(q.asked); !corrects {
 			if corrects, err = c.followsAnother(q, s, shares); err != nil {
 				return nil, err
@@ -126,6 +131,10 @@ func (c *corrections) of(shares []record.Share, q *question) (origins []record.D
 		if corrects {
 			origins = append(origins, s.Origin)
 		}
+	}
+	if undone && origins == nil { // so there is nothing to be in conflict with
+		return nil, op.BadInput("record %q may have lost its %s by a revert, and the file may be older than that, so nothing was changed; "+
+			"give the root that it was made from as --root", index.ID(q.key), q.name)
 	}
 	return origins, nil
 }
@@ -178,6 +187,13 @@ func (c *corrections) mayFollowAnother(q *question, s record.Share, among []reco
 		c.unjudged.Add(1, string(index.ID(q.key)))
 	}
 	return true
+}
+
+// undoingsIn returns what reverts have written to a record. One that takes a row back uncovers the values under it, whose
+// own past doesn't show that row.
+func undoingsIn(state record.State) []record.Share {
+	shares, _ := state.Shares() // a crowded record has none to give
+	return slices.DeleteFunc(shares, func(s record.Share) bool { return s.Part == 0 && s.Mark != record.MarkWithdrawn })
 }
 
 // rowsAmong returns the origins of a record's whole writes. An old commit has no stamp, so then any may be one,

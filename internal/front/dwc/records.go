@@ -15,7 +15,6 @@ import (
 	"tidewater/internal/front/terms"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/model/spelling"
 )
 
 // The limits of a record, checked here so that the error can name the row.
@@ -169,7 +168,7 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 		fields = fields.Set(index.HigherEventsField, r.higherEvents)
 	}
 	if named != "" {
-		fields = fields.Set(named, object.Quoted(datasetName(rw.ids.options.Dataset)))
+		fields = fields.Set(named, object.Quoted(object.ToUTF8(rw.ids.options.Dataset)))
 	}
 	rw.line = fields.AppendJSON(rw.line)
 	if size := len(rw.line) - start; size > maxRecord && !restorable(fields, id) {
@@ -198,12 +197,10 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 	return err
 }
 
-func datasetName(given string) string { return spelling.Name(object.ToUTF8(given)) }
-
 // datasetField returns the field in which a row is to get the name of --dataset, so that a filter finds it by that. It
 // returns "" if the row needs none.
 func (rw *recordWriter) datasetField(r row) (string, error) {
-	name := datasetName(rw.ids.options.Dataset)
+	name := object.ToUTF8(rw.ids.options.Dataset)
 	fields := []string{"datasetName", "datasetID", "datasetKey"}
 	if name == "" || !rw.ids.options.marked || slices.ContainsFunc(fields, func(field string) bool { return r.fields.Text(field) == name }) {
 		return "", nil

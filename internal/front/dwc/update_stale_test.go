@@ -1,8 +1,14 @@
 package dwc
 
 import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tidwall/gjson"
 
 	"tidewater"
 	"tidewater/internal/front/export"
@@ -35,6 +41,7 @@ func TestUpdate_WithNoRootReplacesOnlyWhatNeverChanged(t *testing.T) {
 		"a_removal":            {func(d desk) { put(d, row("7")); d.patch("a", `"n":null`) }, "n"},
 		"a_put_after_a_delete": {func(d desk) { put(d, row("7")); d.commit(`{"op":"delete","id":"a"}`); put(d, row("1")) }, "n"},
 		"a_corrected_import":   {func(d desk) { bring(d, "7"); bring(d, "1") }, "n"},
+		"an_import_taken_back": {func(d desk) { put(d, row("1")); revert(d, bring(d, "7")) }, "n"},
 		"an_import_after_undo": {func(d desk) { revert(d, bring(d, "7")); bring(d, "1") }, "n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -91,4 +98,54 @@ func TestUpdate_TellsCopiesOfAnExportApart(t *testing.T) {
 		d.want(count, "40")
 		d.wantConflicts(conflicts)
 	}
+}
+
+func TestUpdate_WithNoRootUndoesNothingInRandomHistories(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			d, random := newDesk(t, `{"occurrenceID":"b"}`), rand.New(rand.NewPCG(seed, 0))
+			var steps, roots, shown []string
+			for range 6 {
+				step, root := d.randomStep(random, roots)
+				if root != "" {
+					steps, roots = append(steps, step), append(roots, root)
+				}
+				value, _, _ := strings.Cut(d.values("n"), "|")
+				shown = append(shown, value)
+			}
+			now := shown[len(shown)-1]
+			at := slices.IndexFunc(shown, func(old string) bool { return old != "" && old != now })
+			if at < 0 || !strings.Contains(d.values(terms.IDField), `"a"`) {
+				return
+			}
+			if _, err := d.try("a.ndjson", `{"occurrenceID":"a","n":`+shown[at]+`}`, tidewater.ImportOptions{}, Options{}); err != nil {
+				wantRefusal(t, err, "--root")
+				return
+			}
+			var conflicts strings.Builder
+			must(t, d.Conflicts(t.Context(), "", &conflicts))
+			sides := gjson.Get(conflicts.String(), `..#(field=="n").values.#.value`).Array()
+			if !slices.ContainsFunc(sides, func(side gjson.Result) bool { return side.Raw == cmp.Or(now, "null") }) {
+				t.Errorf("after %q, a sheet with the old %s replaces %q, and the conflicts are %q", steps, shown[at], now, &conflicts)
+			}
+		})
+	}
+}
+
+// randomStep writes to the record a. It returns no root if that was refused.
+func (d desk) randomStep(random *rand.Rand, roots []string) (step, root string) {
+	value := []string{"1", "2", "3", "null"}[random.IntN(4)]
+	doc := fmt.Sprintf(`{"occurrenceID":"a","m":%d,"n":%s}`, random.IntN(2), value)
+	edits := []string{`{"op":"put","doc":` + doc + `}`, `{"op":"patch","id":"a","set":{"n":` + value + `}}`, `{"op":"delete","id":"a"}`}
+	switch n := random.IntN(len(edits) + 4); {
+	case n < len(edits):
+		r, _ := d.Commit(d.t.Context(), strings.NewReader(edits[n]), tidewater.CommitOptions{})
+		return edits[n], r.Root
+	case n < len(edits)+2 || roots == nil:
+		r, _ := d.Import(d.t.Context(), strings.NewReader(doc), tidewater.ImportOptions{Corrects: true, Replace: random.IntN(4) == 0})
+		return "import " + doc, r.Root
+	}
+	n := max(len(roots)-1-random.IntN(2), 0)
+	r, _ := d.Revert(d.t.Context(), tidewater.RevertOptions{Root: roots[n]})
+	return fmt.Sprint("revert ", n), r.Root
 }

@@ -46,6 +46,9 @@ func (s *spanSplitter) Write(p []byte) (int, error) {
 
 // HasOrigins reports whether the records have anything for WriteOrigins to write.
 func (a *Answer) HasOrigins() bool {
+	if len(a.query.Fields) > 0 && !slices.Contains(a.query.Fields, terms.IDField) {
+		return false
+	}
 	return slices.ContainsFunc(a.Origins, func(o tidewater.Origin) bool { return o.Credit != tidewater.Credit{} || o.Events || o.Names != nil })
 }
 
@@ -71,7 +74,7 @@ func (a *Answer) WriteOrigins(w io.Writer) error {
 			}
 		}
 		span[0]--
-		_, err := fmt.Fprintf(out, "[%d,%s]\n", span[1], cmp.Or(gjson.Get(record, terms.IDField).Raw, `""`))
+		_, err := fmt.Fprintf(out, "[%d,%s]\n", span[1], gjson.Get(record, terms.IDField).Raw)
 		return err
 	})
 	return cmp.Or(err, out.Flush())
