@@ -25,3 +25,6 @@ apply one with `git apply` to the commit named.
 [A boat's collector, paced after each collection](../a-boats-memory.md#options), and [huge pages for an answer](../query-cpu.md#again-after-the-herd-of-3750), lost to simpler ways. Their patches, [one](paced-collector.patch) and [the other](huge-pages.patch), are on `e38d891b`.
 [Overlapping a burst's stages](../overlapping-stages.md) gained 2 to 7 s of 70 in the model. [Its patch](overlapping-stages.patch) is on `312688d4`.
 [Stopping Pebble's poll for compactions](../one-beat.md#tried-or-thought-of-and-left) spares an idle peer a third of its sleeps, by a constructor that is meant for tests. [Its patch](no-compaction-poll.patch) is on `312688d4`.
+
+## After `30dd7ed6`
+[A typed area, a button that stops a sync, and a list of the records that have changed](../page-areas-and-focus.md) work, but are features, and this round only fixes bugs. [Their patch](page-features.patch) has their tests too.

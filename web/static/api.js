@@ -135,7 +135,7 @@ export const hasToken = () => Boolean(localStorage.getItem('token'));
 export const snapshots = () => Object.keys({ ...link.tags, ...link.shared_tags });
 
 /** The parameters of the difference in a search's records between two roots. */
-export const between = ({ from, to, ...search }, earlier, later) =>
+const between = ({ from, to, ...search }, earlier, later) =>
   ({ ...search, from: earlier, to: later, date_from: from, date_to: to, partial: true });
 
 /** Counts that difference. */

@@ -1,14 +1,8 @@
-// The area of a search as it is typed: a box or a polygon. The peer says what is wrong with one. This reads only what it can draw.
+// The area of a search as its address has it: a box or a polygon. The peer says what is wrong with one. This reads only what it can draw.
 import { describeBox, isBox, parseBox } from './box.js';
 
 const number = String.raw`[-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:e[-+]?\d+)?`;
 const corner = new RegExp(String.raw`^(${number})\s+(${number})(?:\s+${number}){0,2}$`, 'i');
-
-/** The part of a filter that a typed area is. */
-export function areaOf(typed) {
-  const text = typed.trim();
-  return /^[a-z]/i.test(text) ? { wkt: text } : { bbox: text.split(',').map(edge => edge.trim()).join(',') };
-}
 
 /** The rings of a polygon or a multipolygon, holes included, as lists of [longitude, latitude]. There are none if it can't be read. */
 export function ringsOf(wkt) {

@@ -1,6 +1,6 @@
 // The search form. Its state is a filter as the API spells it, so that a kept
 // filter from the command line, with parts that the form lacks, still loads.
-import { areaOf, describePolygon } from './area.js';
+import { describePolygon } from './area.js';
 import { describeBox } from './box.js';
 import { $, el, options } from './dom.js';
 import { restoreFocus } from './focus.js';
@@ -59,7 +59,6 @@ export class FilterForm {
     this.suggest(JSON.parse(localStorage.getItem('names')) ?? []);
     $('#search').addEventListener('input', () => this.onFirstTyping(), { once: true });
     $('#clear-area').onclick = () => this.#change({ bbox: '', wkt: '' });
-    $('#area-text').oninput = ({ target }) => Object.assign(this.#filter, { bbox: '', wkt: '' }, areaOf(target.value));
     $('#search-aboard').onclick = () => this.#change({ aboard: true });
     $('#draw').onclick = () => this.#draw();
     for (const name of ['from', 'to']) $(`#${name}`).oninput = ({ target }) => { this.#filter[name] = target.value; };
@@ -140,7 +139,6 @@ export class FilterForm {
   #render() {
     const f = this.filter;
     const chip = (text, without) => el('button', { type: 'button', title: 'Remove', onclick: () => this.#change(without) }, text, ' ×');
-    $('#area-text').value = f.wkt ?? f.bbox ?? '';
     $('#area').value = describeArea(f) || 'Anywhere';
     $('#clear-area').hidden = !f.bbox && !f.wkt;
     $('#chips').replaceChildren(

@@ -18,7 +18,6 @@ export class Peer {
   nextSearch = async () => {}; // gives the filter that a plain sync should fetch
   onShowKept = () => {};
   #activity; // what this page has the peer doing
-  #stop = new AbortController(); // of all that
   #timer;
   #asked = 0; // readings of the status, which may be answered out of order
   #answered = 0;
@@ -41,11 +40,6 @@ export class Peer {
     syncs($('#quick-sync'), () => this.#syncNow({ quick: true }));
     syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
     syncs($('#hand-over'), () => this.#handOver());
-    $('#progress button').onclick = () => {
-      this.#stop.abort();
-      this.#stop = new AbortController();
-      notify('Stopped. Your edits are safe on this computer, and the next try goes on from there.');
-    };
     $('#sync-cost').onclick = () => this.#showCost();
     $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope), reporting(error => error.message));
   }
@@ -103,7 +97,6 @@ export class Peer {
     const amount = n => unit === 'bytes' ? bytes(n) : n.toLocaleString('en');
     const detail = done ? `, ${amount(done)}${total ? ` of ${amount(total)}` : ''}${unit === 'bytes' ? '' : ` ${unit}`}` : '';
     $('#progress').hidden = !stage && !this.#activity;
-    $('#progress button').hidden = !this.#activity;
     $('#progress span').textContent = stage ? `Syncing: ${stage}${detail}` : online ? this.#activity ?? '' : 'Looking for a station…';
     if (total) $('#progress progress').value = done / total;
     else $('#progress progress').removeAttribute('value');
@@ -124,7 +117,7 @@ export class Peer {
     this.#activity = activity;
     this.poll();
     try {
-      return await api.post(path, body, { signal: this.#stop.signal });
+      return await api.post(path, body);
     } finally {
       this.#activity = undefined;
       await this.poll();

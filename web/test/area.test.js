@@ -1,9 +1,9 @@
-// The area of a search, as it is typed.
+// The area of a search, as its address has it.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { areaOf, boxRound, describePolygon, outlineOf, ringsOf } from '../static/area.js';
+import { boxRound, describePolygon, outlineOf, ringsOf } from '../static/area.js';
 import { describeBox } from '../static/box.js';
-import { laptop, picture, press, shows } from './fleet.js';
+import { laptop, press, shows } from './fleet.js';
 import { put, shore, skip, survey } from './scenes.js';
 
 function seeded(state) {
@@ -19,7 +19,7 @@ test('a polygon is read however it is spelled', () => {
     const list = (items, spell) => `(${gap()}${items.map(spell).join(`${gap()},${gap()}`)}${gap()})`;
     const polygon = rings => list(rings, ring => list(ring, corner => corner.map(x => pick([`${x}`, x.toExponential(), x.toFixed(3)])).join(` ${gap()}`)));
     const text = polygons.length > 1 ? `${pick(['MULTIPOLYGON', 'MultiPolygon'])}${gap()}${list(polygons, polygon)}` : `polygon${gap()}${polygon(polygons[0])}`;
-    assert.deepEqual(outlineOf(areaOf(` ${text} `)), polygons.flat(), text);
+    assert.deepEqual(outlineOf({ wkt: text }), polygons.flat(), text);
   }
 });
 
@@ -32,7 +32,7 @@ test('no text is drawn or described with what is no number', () => {
       const at = below(text.length + 1);
       text = text.slice(0, at) + pick(bits) + text.slice(at + below(3));
     }
-    const area = areaOf(text);
+    const area = /^[a-z]/i.test(text) ? { wkt: text } : { bbox: text };
     assert.ok(boxRound(outlineOf(area))?.every(Number.isFinite) ?? true, text);
     assert.doesNotMatch(area.wkt ? describePolygon(area.wkt) : describeBox(area.bbox), /NaN|undefined|Infinity/, text);
   }
@@ -44,43 +44,21 @@ test('an area', { skip }, async t => {
   station.commit(...survey(200), put('fiji', { decimalLongitude: -179, decimalLatitude: -17 }));
   await station.serve();
   const triangle = 'POLYGON((-0.05 49.95,2.05 49.95,-0.05 50.05,-0.05 49.95))';
-  const typed = async (page, text) => {
-    await page.getByLabel('Area', { exact: true }).fill(text);
-    await page.keyboard.press('Enter');
-  };
-
-  await t.test('is typed as a box or a polygon, each in the place of the other', async () => {
-    const page = await open(station.url, laptop);
-    await shows(page, '#summary', /^201 records/);
-    await typed(page, '0, 50, 0.45, 51');
-    await shows(page, '#summary', /^10 records/);
-    await shows(page, '#area', '50°N to 51°N');
-    await typed(page, triangle);
-    await shows(page, '#summary', /^11 records/);
-    assert.deepEqual([...new URLSearchParams(new URL(page.url()).hash.slice(1)).keys()].sort(), ['absences', 'wkt']);
-    await typed(page, 'POLYGON((177 -20,183 -20,183 -15,177 -20))');
-    await shows(page, '#summary', /^1 record/);
-    await picture(page, 'polygon');
-    await press(page, 'Clear');
-    await shows(page, '#summary', /^201 records/);
-    assert.equal(await page.inputValue('#area-text'), '');
-  });
 
   await t.test('that is a polygon in the address is drawn and named', async () => {
     const page = await open(`${station.url}#${new URLSearchParams({ wkt: triangle })}`, laptop);
     await shows(page, '#summary', /^11 records/);
     await shows(page, '#area', 'inside a polygon within 49.95°N to 50.05°N');
     assert.equal(await page.getAttribute('#map', 'data-rings'), '1');
-    assert.equal(await page.inputValue('#area-text'), triangle);
   });
 
   for (const address of ['bbox=2,54,6', 'bbox=a,b,c,d', 'wkt=POLYGON((1 2,<i>x))']) {
-    await t.test(`such as ${address} gets a message, and can be mended`, async () => {
+    await t.test(`such as ${address} gets a message, and can be cleared`, async () => {
       const page = await open(`${station.url}#${address}`, laptop);
       await shows(page, '#summary.error', /bbox|polygon|wkt/i);
       await shows(page, '#area', "can't be read");
-      await typed(page, '0,50,0.45,51');
-      await shows(page, '#summary', /^10 records/);
+      await press(page, 'Clear');
+      await shows(page, '#summary', /^201 records/);
     });
   }
 });

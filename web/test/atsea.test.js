@@ -135,16 +135,8 @@ await shows(page, '#preview h3', /\. It replaces 2 records that you imported/);
     await page.locator('#notice').waitFor({ state: 'hidden' });
   });
 
-  await t.test('stops a sync that finds no station, and syncs later', async () => {
+  await t.test('syncs once a station is back', async () => {
     const page = await opened('Abra alba');
-    await press(page, 'Sync now');
-    await shows(page, '#progress', 'Looking for a station');
-    await picture(page, 'stop');
-    const ended = page.waitForEvent('requestfailed', request => request.url().includes('api/sync'));
-    await press(page, 'Stop');
-    await ended;
-    await shows(page, '#notice', 'Your edits are safe');
-    await page.locator('#progress').waitFor({ state: 'hidden' });
     await station.serve();
     await press(page, 'Sync now');
     await shows(page, '#pending', 'Nothing pending');

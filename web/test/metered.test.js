@@ -31,7 +31,7 @@ test('a haul, on a phone', { skip }, async t => {
   });
 
   await t.test('is found by its event, corrected and downloaded', async () => {
-    await page.fill('#area-text', '');
+    await press(page, 'Clear');
     await page.fill('#event', 'H7');
     await press(page, 'Search');
     await inView(page, '#summary button', 'Show only the records that are aboard');

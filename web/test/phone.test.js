@@ -33,7 +33,8 @@ test('a phone', { skip }, async t => {
     await t.test(`of ${width} by ${height} shows an answer, and each row's action, with no scrolling`, async () => {
       const page = await open(station.url, { viewport: { width, height }, hasTouch: true, isMobile: true });
       await shows(page, '#summary', /^30 records/);
-      await page.fill('#area-text', '0,50,0.5,60');
+      await page.evaluate(() => { location.hash = 'bbox=0,50,0.5,60'; });
+      await shows(page, '#area', '50°N to 60°N');
       await press(page, 'Search');
       await inView(page, '#summary', '2 records');
       await press(page, 'Changes');
