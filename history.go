@@ -415,7 +415,7 @@ const ChangesInterval = time.Second
 
 // Changes implements DB.
 func (p *Peer) Changes(ctx context.Context, q ChangesQuery, w io.Writer) (ChangesResult, error) {
-	ctx = op.Begin(ctx)
+	ctx = fetch.ForReading(op.Begin(ctx))
 	if _, err := index.Compile(index.Filter(q.Filter)); err != nil {
 		return ChangesResult{}, err
 	} else if q.Since == "" {

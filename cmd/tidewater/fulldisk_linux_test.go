@@ -18,8 +18,6 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
-
-	"tidewater/test/knownbug"
 )
 
 // smallDisk mounts a tmpfs that only this goroutine and its child processes see.
@@ -253,29 +251,26 @@ func TestWithNoByteFree_ABoatListsHandsOverAndFreesItself(t *testing.T) {
 	boat.must("", "verify")
 }
 
-// See journal/bugs/no-byte-free-stops-members.md.
-func TestKnownBugAStationWithNoByteFreeTakesNoChangedRoster(t *testing.T) {
+func TestWithNoByteFree_AStationTakesAChangedRoster(t *testing.T) {
 	t.Parallel()
-	disk := smallDisk(t) // which may skip the test
-	knownbug.Expect(t, "members exits 3", func(t *testing.T) {
-		first, full := newFolder(t, t.TempDir()), folder{t, filepath.Join(disk, "station")}
-		addr := first.serve().ready[1]
-		var last *server
-		for _, f := range []folder{full, {t, t.TempDir()}} {
-			f.must("", "join", first.must("", "invite", "--role", "station"), "--peer", addr)
-			last = f.serve()
-			f.must("", "members", "--timeout", "1m")
-		}
-		last.kill()
-		first.must("", "members", "--timeout", "1m")
-		filler, _ := os.Create(filepath.Join(disk, "filler"))
-		defer filler.Close()
-		io.Copy(filler, rand.NewChaCha8([32]byte{}))
-		first.run("", "revoke", "0123456789abcdef", "--timeout", "1s") // that is saved here in any case
-		if _, stderr, status := first.run("", "members", "--timeout", "3s"); status != exitDone {
-			t.Errorf("members exits %d: %s", status, stderr)
-		}
-	})
+	disk := smallDisk(t)
+	first, full := newFolder(t, t.TempDir()), folder{t, filepath.Join(disk, "station")}
+	addr := first.serve().ready[1]
+	var last *server
+	for _, f := range []folder{full, {t, t.TempDir()}} {
+		f.must("", "join", first.must("", "invite", "--role", "station"), "--peer", addr)
+		last = f.serve()
+		f.must("", "members", "--timeout", "1m")
+	}
+	last.kill()
+	first.must("", "members", "--timeout", "1m")
+	filler, _ := os.Create(filepath.Join(disk, "filler"))
+	defer filler.Close()
+	io.Copy(filler, rand.NewChaCha8([32]byte{}))
+	first.run("", "revoke", "0123456789abcdef", "--timeout", "1s") // that is saved here in any case
+	if _, stderr, status := first.run("", "members", "--timeout", "3s"); status != exitDone {
+		t.Errorf("members exits %d: %s", status, stderr)
+	}
 }
 
 func TestBallast_ThatABackupSharesIsMadeAnew(t *testing.T) {
@@ -323,21 +318,19 @@ func TestADiskWithNoInodeFreeIsNoBadInput(t *testing.T) {
 	}
 }
 
-func TestKnownBugASmallStoreCannotCollectOnAFullDisk(t *testing.T) {
+func TestWithNoByteFree_ASmallStoreCollects(t *testing.T) {
 	t.Parallel()
-	disk := smallDisk(t) // which may skip the test
-	knownbug.Expect(t, "it exits 1", func(t *testing.T) {
-		station, boat := newFolder(t, t.TempDir()), folder{t, filepath.Join(disk, "boat")}
-		addr := station.serve().ready[1]
-		boat.must("", "join", station.must("", "invite", "--role", "boat"), "--peer", addr)
-		boat.serve("--sync", "manual")
-		boat.must(records("a", 100, 100), "import", "-")
-		boat.must("", "sync", "--timeout", "1m")
-		filler, _ := os.Create(filepath.Join(disk, "filler"))
-		defer filler.Close()
-		io.Copy(filler, rand.NewChaCha8([32]byte{}))
-		if _, stderr, status := boat.run("", "gc"); status != exitDone {
-			t.Errorf("it exits %d: %s", status, stderr)
-		}
-	})
+	disk := smallDisk(t)
+	station, boat := newFolder(t, t.TempDir()), folder{t, filepath.Join(disk, "boat")}
+	addr := station.serve().ready[1]
+	boat.must("", "join", station.must("", "invite", "--role", "boat"), "--peer", addr)
+	boat.serve("--sync", "manual")
+	boat.must(records("a", 100, 100), "import", "-")
+	boat.must("", "sync", "--timeout", "1m")
+	filler, _ := os.Create(filepath.Join(disk, "filler"))
+	defer filler.Close()
+	io.Copy(filler, rand.NewChaCha8([32]byte{}))
+	if _, stderr, status := boat.run("", "gc"); status != exitDone {
+		t.Errorf("it exits %d: %s", status, stderr)
+	}
 }

@@ -88,6 +88,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if !p.IsStation() {
 		p.Rosters.MayLag()
 	} else {
+		p.Rosters.OnFullDisk(p.Store.MakeRoom)
 		if err := p.marker.Open(dir, self.ID(), p.Store, changes, p.Rosters); err != nil {
 			return nil, err
 		}

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer/roster"
+	"tidewater/internal/store/chunk"
 )
 
 // ServeOptions has the fields of tidewater.ServeOptions, which explains them.
@@ -42,7 +43,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		if o.Advertise == "" {
 			o.Advertise, later = p.ownAddr(l.Addr())
 		}
-		if err := roster.Enlist(p.Self, p.Rosters, o.Advertise, o.Site); err != nil {
+		if err := roster.Enlist(p.Self, p.Rosters, o.Advertise, o.Site); err != nil && !chunk.IsNoSpace(err) { // see stayListed
 			return err
 		}
 		if err := p.startStation(); err != nil {
@@ -136,13 +137,15 @@ func reachableHost(preferred string) string {
 func (p *Peer) stayListed(o ServeOptions, addr <-chan string) {
 	for {
 		changed := p.Rosters.Changed()
+		again := 24 * time.Hour
 		if err := roster.Enlist(p.Self, p.Rosters, o.Advertise, o.Site); err != nil {
 			p.Log.Warn("can't list this station on the roster", "error", err)
+			again = time.Minute // its disk may have room by then
 		}
 		select {
 		case <-changed:
 		case o.Advertise = <-addr:
-		case <-time.After(24 * time.Hour):
+		case <-time.After(again):
 			p.Rosters.RenewSpare()
 		case <-p.Ctx.Done():
 			return

@@ -6,14 +6,11 @@ import (
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
-	"tidewater/test/knownbug"
 )
 
 func TestAFullDiskReadsTwoRootsAsOne(t *testing.T) { readTwoRootsAsOne(t, 700<<10) }
 
-func TestKnownBugADiskWithNoByteFreeCannotReadTwoRootsAsOne(t *testing.T) {
-	knownbug.Expect(t, "the query gives .*the disk is full", func(t *testing.T) { readTwoRootsAsOne(t, 0) })
-}
+func TestADiskWithNoByteFreeReadsTwoRootsAsOne(t *testing.T) { readTwoRootsAsOne(t, 0) }
 
 func readTwoRootsAsOne(t *testing.T, free int64) {
 	disk := newMeteredDisk()

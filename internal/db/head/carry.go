@@ -49,7 +49,7 @@ func LogPart(s prolly.Subtree) uint64 { return binary.BigEndian.Uint64(s.Hash[:]
 
 // Outgoing returns this peer's holdings, sealed, and the runs that make them up.
 func (db *Commits) Outgoing(ctx context.Context) (Holdings, []history.Part, error) {
-	h, err := db.sealToSend(ctx)
+	h, err := db.sealToRead(ctx)
 	if err != nil {
 		return h, nil, err
 	}

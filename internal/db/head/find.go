@@ -29,7 +29,7 @@ func (db *Commits) heldRuns(want []history.Stretch) ([]history.Info, error) {
 	for _, stretches := range history.JoinByWriter(want) {
 		last := stretches[len(stretches)-1]
 		if _, open := db.State(); open != nil && open.Info.Writer == last.Writer && open.Info.First <= last.To {
-			if _, err := db.sealToSend(context.Background()); err != nil {
+			if _, err := db.sealToRead(context.Background()); err != nil {
 				return nil, err
 			}
 		}

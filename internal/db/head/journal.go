@@ -248,17 +248,18 @@ func (db *Commits) withCommit(ctx context.Context, parent history.Version, nonce
 }
 
 // Seal turns the journal's commits into a run, so that other peers can have them.
-func (db *Commits) Seal() error { return db.SealInTurn(context.Background()) }
+func (db *Commits) Seal() error {
+	_, err := db.SealedHoldings(context.Background())
+	return err
+}
 
+// SealInTurn is Seal for a caller that only reads the run. It needs no room on the disk.
 func (db *Commits) SealInTurn(ctx context.Context) error {
 	if _, open := db.State(); open == nil {
 		return nil
 	}
-	if _, err := db.WriteMu.Take(ctx); err != nil {
-		return err
-	}
-	defer db.WriteMu.Unlock()
-	return db.SealLocked()
+	_, err := db.sealToRead(ctx)
+	return err
 }
 
 // SealLocked leaves the journal empty, even of an entry whose write had failed.
@@ -282,10 +283,10 @@ func (db *Commits) SealLocked() error {
 	return db.journal.Reset()
 }
 
-// sealToSend is sealedHoldings for commits that are to leave. A boat with no room to seal them shelves them in memory.
+// sealToRead is SealedHoldings for commits that are only read or sent. With no room to seal them, it shelves them in memory.
 // They then stay in the journal, as when a process ends in the middle of a sealing.
-func (db *Commits) sealToSend(ctx context.Context) (Holdings, error) {
-	if h, err := db.SealedHoldings(ctx); !errors.Is(err, chunk.ErrDiskFull) || db.cfg.Ashore {
+func (db *Commits) sealToRead(ctx context.Context) (Holdings, error) {
+	if h, err := db.SealedHoldings(ctx); !errors.Is(err, chunk.ErrDiskFull) {
 		return h, err
 	}
 	if _, err := db.WriteMu.Take(ctx); err != nil {

@@ -165,6 +165,9 @@ func (b Boat) NewestWith(ctx context.Context, first member.ID, bases ...chunk.Ha
 	if err == nil {
 		_, err = c.settled(ctx, report)
 	}
+	if errors.Is(err, chunk.ErrDiskFull) { // a read can borrow the root's chunk
+		err = nil
+	}
 	return report.Root.Hash, err
 }
 

@@ -44,7 +44,7 @@ func (d *Directory) noteUnchecked(entries []Entry) error {
 	if _, again, _ := d.x.Store.Meta(recheckKey); again {
 		b.Set(recheckKey, history.Marshal(0))
 	}
-	return d.x.Store.Apply(&b)
+	return d.x.Store.ApplyToRead(&b)
 }
 
 func (d *Directory) noteRecheck(asked int64) {

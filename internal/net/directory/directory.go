@@ -215,13 +215,10 @@ func (d *Directory) save(news []Entry, replaces func(e, held Entry) bool) error 
 			}
 		}
 	}
-	if err := d.x.Store.Apply(&b); err != nil {
+	if err := d.persist(&b); err != nil {
 		return err
 	}
-	if err := d.x.Store.Sync(); err != nil {
-		return err
-	}
-	maps.Copy(d.entries, saved) // only now, as whoever sees an entry here takes it to be on disk
+	maps.Copy(d.entries, saved) // only now, as whoever sees an entry at a station takes it to be on disk
 	d.digest, d.prints = 0, nil
 	return nil
 }

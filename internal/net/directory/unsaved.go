@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // A list of members only reads, so a full disk must not stop it. Names that can't be saved are held in memory, only to be shown.
@@ -48,4 +49,23 @@ func (d *Directory) readNames(ctx context.Context, with member.ID) (caughtUp boo
 		return false, err
 	}
 	return caughtUp, d.x.ShareRosterNews(ctx, link.Target{ID: with})
+}
+
+// persist makes entries durable. Nobody relies on those of a boat or reader, so on a full disk they wait in memory.
+func (d *Directory) persist(b *chunk.Batch) error {
+	store := d.x.Store
+	if d.x.Self.Role() == member.Station {
+		store.MakeRoom()
+		if err := store.Apply(b); err != nil {
+			return err
+		}
+		return store.Sync()
+	}
+	if err := store.ApplyToRead(b); err != nil {
+		return err
+	}
+	if err := store.Sync(); !errors.Is(err, chunk.ErrDiskFull) {
+		return err
+	}
+	return nil
 }

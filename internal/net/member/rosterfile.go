@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"slices"
+
+	"tidewater/internal/store/chunk"
 )
 
 // A boat at sea can't fetch its roster again, nor can an only station. So the file has a copy beside it, which is read
@@ -27,6 +29,10 @@ func (b *RosterStore) read() ([]byte, error) {
 func (b *RosterStore) write(r *Roster) error {
 	data := slices.Concat(r.atlas[:], r.Encode())
 	err := writeFile(b.path, data)
+	if chunk.IsNoSpace(err) && b.makeRoom != nil {
+		b.makeRoom()
+		err = writeFile(b.path, data)
+	}
 	if err == nil {
 		b.writeCopy(data)
 	}

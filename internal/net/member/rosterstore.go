@@ -25,6 +25,7 @@ type RosterStore struct {
 	spare    *spare        // likewise, but for what it awaits
 	unsaved  bool          // likewise: the roster is newer than its file
 	mayLag   bool
+	makeRoom func()
 	page     atomic.Pointer[page]
 	notOnly  ID // a station that is known not to be the only one that there has been
 	own      atomic.Pointer[ownStation]
@@ -104,6 +105,9 @@ func (b *RosterStore) Merge(o *Roster) (changed bool, err error) {
 // MayLag lets what others tell this peer be visible before it is durable, while the disk is full. A boat could not
 // otherwise hand its commits over once the roster has changed. Nobody relies on its copy. Call it before the book is shared.
 func (b *RosterStore) MayLag() { b.mayLag = true }
+
+// OnFullDisk has makeRoom called if the roster can't be saved for want of it. Call it before the book is shared.
+func (b *RosterStore) OnFullDisk(makeRoom func()) { b.makeRoom = makeRoom }
 
 // Amend adds this peer's own statements, which never lag. No other change comes between.
 func (b *RosterStore) Amend(state func(*Roster) (*Roster, error)) error {

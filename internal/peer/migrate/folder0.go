@@ -1,20 +1,56 @@
 package migrate
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
+	"os"
+	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/atomicfile"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 )
 
-// fromFolder0 returns the changes that bring a store to folder version 1. Builds before folder 0 left no mark either, so
-// it first sees that this store is not theirs.
-func fromFolder0(store *chunk.Store) (*chunk.Batch, error) {
-	b := new(chunk.Batch)
-	return b, errors.Join(store.CheckCodecs(), atlas.CheckNotes(store), giveTagsIDs(store, b))
+// checkFolder0 sees that a store is not of the builds before folder 0, which left no mark either.
+func checkFolder0(store *chunk.Store) error {
+	return errors.Join(store.CheckCodecs(), atlas.CheckNotes(store), giveTagsIDs(store, new(chunk.Batch)))
+}
+
+// stillFolder0 is an empty file, and so needs no free block. It says that the store may be of version 0, though the identity is marked.
+const stillFolder0 = "identity.was-0"
+
+// leaveFolder0 brings a store of version 0 to version 1. Only the identity tells that version, so this comes before the
+// mark. Builds of folder 0 can read the result. On a full disk it is only in memory, and each opening repeats it.
+func leaveFolder0(dir string, store *chunk.Store, unmarked bool) error {
+	path := filepath.Join(dir, stillFolder0)
+	if _, err := os.Lstat(path); err != nil && !unmarked {
+		return nil
+	}
+	var b chunk.Batch
+	if _, done, err := store.Meta(doneKey); err != nil {
+		return err
+	} else if unmarked || !done {
+		importer.NoteFolder0(&b)
+		if err := giveTagsIDs(store, &b); err != nil {
+			return err
+		}
+	}
+	if err := store.ApplyToRead(&b); err != nil {
+		return err
+	}
+	if err := store.Sync(); !errors.Is(err, chunk.ErrDiskFull) {
+		if err == nil {
+			_ = os.Remove(path) // if it is there at all
+		}
+		return err
+	}
+	return cmp.Or(os.WriteFile(path, nil, 0o600), atomicfile.SyncFolderOf(vfs.Default, path))
 }
 
 // giveTagsIDs rewrites the tags and claims from before tags had ids, which a folder

@@ -13,28 +13,26 @@ import (
 
 	"tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
-// checkOpensOnAFullDisk opens an earlier build's boat on a disk that takes no more for its packs.
-func checkOpensOnAFullDisk(t *testing.T, folder string) {
-	archive, dir := Must(zip.OpenReader("../../base/version/testdata/"+folder+".zip")), t.TempDir()
-	defer archive.Close()
-	Check(t, os.CopyFS(dir, Must(fs.Sub(archive, "boat"))))
-	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
-		if o.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(o.Path, ".pack") {
-			return syscall.ENOSPC
+func TestClaim_onAFullDisk(t *testing.T) {
+	for folder, isOf0 := range map[string]bool{"folder-0": true, "folder-1": false} {
+		archive, dir := Must(zip.OpenReader("../../base/version/testdata/"+folder+".zip")), t.TempDir()
+		defer archive.Close()
+		Check(t, os.CopyFS(dir, Must(fs.Sub(archive, "boat"))))
+		full := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
+			if o.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(o.Path, ".pack") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		for i, disk := range []vfs.FS{full, full, nil, nil} {
+			boat, err := tidewater.Open(dir, OnDisk(tidewater.Options{}, disk))
+			Check(t, err)
+			if _, noted, err := CoreOf(boat).Store.Meta("ledger/folder-0"); noted != isOf0 || err != nil {
+				t.Errorf("at opening %d, %s counts as one of version 0: %v, with the error %v", i, folder, noted, err)
+			}
+			boat.Close()
 		}
-		return nil
-	}))
-	boat, err := tidewater.Open(dir, OnDisk(tidewater.Options{}, disk))
-	Check(t, err)
-	boat.Close()
-}
-
-func TestClaim_onAFullDisk(t *testing.T) { checkOpensOnAFullDisk(t, "folder-1") }
-
-// See journal/bugs/folder-0-does-not-open-on-a-full-disk.md.
-func TestKnownBugAFolderOfVersion0DoesNotOpenOnAFullDisk(t *testing.T) {
-	knownbug.Expect(t, "from version 0: the disk is full", func(t *testing.T) { checkOpensOnAFullDisk(t, "folder-0") })
+	}
 }

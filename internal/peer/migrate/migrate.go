@@ -31,18 +31,23 @@ func Claim(dir string, store *chunk.Store, log *slog.Logger) error {
 	self, err := member.Load(dir) // again, as another build may have had the folder before the lock was taken
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // it is joining
-	} else if err != nil || self.FolderVersion() == version.Folder {
+	} else if err != nil {
 		return err
 	}
-	from, b := self.FolderVersion(), new(chunk.Batch)
-	if from == 0 { // only the identity tells that, so this step comes before the mark. Builds of folder 0 can read its result
-		if b, err = fromFolder0(store); err != nil {
+	from := self.FolderVersion()
+	if from == 0 {
+		if err := checkFolder0(store); err != nil {
 			return fmt.Errorf("%s is of a version that this build can't upgrade (%w): "+
 				"go on using the tidewater that wrote it; nothing was changed", dir, err)
 		}
-		importer.NoteFolder0(b)
 	}
-	if err = errors.Join(store.Apply(b), store.Sync(), head.DropHeadCopy(store)); err == nil {
+	if err = leaveFolder0(dir, store, from == 0); err == nil && from == version.Folder {
+		return nil
+	}
+	if err == nil {
+		err = head.DropHeadCopy(store)
+	}
+	if err == nil {
 		err = self.MarkFolder(dir)
 	}
 	if err != nil {

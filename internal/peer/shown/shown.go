@@ -197,7 +197,7 @@ func (n *Notes) Note(user string, latest Conflicts, root chunk.Hash, shared bool
 	}
 	b.Set(noteOf(shownKey, user), history.Marshal(all))
 	if store := n.db.Store(); store.Save(&b) != nil {
-		_ = store.Apply(&b) // it counts while this process runs, and is saved with the next write
+		_ = store.ApplyToRead(&b) // it counts while this process runs, and is saved with the next write
 	}
 }
 

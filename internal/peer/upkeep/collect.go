@@ -88,6 +88,7 @@ func (u *Upkeep) collectAndNote(ctx context.Context) (CollectResult, error) {
 }
 
 func (u *Upkeep) CollectWithin(ctx context.Context, l Limits) (stats chunk.CollectStats, err error) {
+	defer u.store.UseBallast()()
 	if u.host.IsStation() {
 		err = u.host.WithStation(func(s *station.Station) (err error) {
 			stats, err = s.Custody().Collect(ctx, l.Retention, l.CacheBytes)

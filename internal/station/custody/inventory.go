@@ -174,6 +174,7 @@ func (st *stocktaker) takeInventory(ctx context.Context, from []member.ID, reten
 	reports := map[member.ID]inventoryReport{st.self: own}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
+	var full error // this station's own disk has refused what another told it
 	for _, id := range from {
 		wg.Go(func() {
 			report, err := st.askInventory(ctx, id, inventoryRequest{Records: slices.Contains(keepers, id), Retention: retention})
@@ -183,12 +184,15 @@ func (st *stocktaker) takeInventory(ctx context.Context, from []member.ID, reten
 				reports[id] = report
 			} else if ctx.Err() == nil {
 				st.log.Debug("no inventory report", "peer", id, "error", err)
+				if errors.Is(err, chunk.ErrDiskFull) {
+					full = err
+				}
 			}
 		})
 	}
 	wg.Wait()
 	if !peers.IsMajority(st.x, func(id member.ID) bool { _, ok := reports[id]; return ok }) {
-		return inventory{}, op.Unreachable("most witnesses don't answer, so it is not known which roots are retained")
+		return inventory{}, cmp.Or(full, op.Unreachable("most witnesses don't answer, so it is not known which roots are retained"))
 	}
 	inv := inventory{everyone: len(reports) > len(from), unnamed: map[history.Root]member.ID{}}
 	// With the records of every station there is nothing left to catch up on, if one that has caught up vouches for the roster.

@@ -63,10 +63,9 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 	}
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
+	defer s.UseBallast()()
 	s.gate.RLock()
-	if c.rebuilds = s.rebuilds; !s.closed {
-		s.dropBallast(1)
-	}
+	c.rebuilds = s.rebuilds
 	s.gate.RUnlock()
 	s.setPinned(map[key]bool{})
 	defer s.setPinned(nil)

@@ -66,6 +66,7 @@ func (s *Store) CheckFiles() error {
 				return fmt.Errorf("%s: %w", p.path, err)
 			}
 		}
+		s.keepBallast()
 		s.out.mu.Lock()
 		defer s.out.mu.Unlock()
 		s.out.receipt.restore()

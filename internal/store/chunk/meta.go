@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -66,13 +67,21 @@ func (s *Store) Apply(b *Batch) error {
 	})
 }
 
+// ApplyToRead is Apply for a few notes that a read can't do without. On a full disk they wait in memory, however much else does.
+func (s *Store) ApplyToRead(b *Batch) error {
+	if err := s.Apply(b); !errors.Is(err, ErrDiskFull) {
+		return err
+	}
+	return s.InMemory(func() error { return s.Apply(b) })
+}
+
 // Save is Apply and Sync, but takes b's changes back if they can't be made durable. It also outlives a lost sector.
 // A crash just then may still keep them, all or none. Two Saves of one key must not overlap.
 func (s *Store) Save(b *Batch) error {
 	var applied []change
 	var at position
 	err := s.shared(func() error {
-		s.dropBallast(ballastParts)
+		s.makeRoom(0)
 		if err := s.checkpointIfDue(); err != nil {
 			return err
 		}

@@ -88,7 +88,7 @@ func (s *Store) checkpointIfDue() error {
 	due := func() bool {
 		return s.index.backlog() >= s.limits.backlog || s.packs.newest.Load() > s.savedIn.Load()+maxPacksBehind
 	}
-	if !due() {
+	if !due() || s.out.deferring.Load() > 0 {
 		return nil
 	}
 	if !s.saving.TryLock() {

@@ -163,6 +163,8 @@ func (s *Store) Close() error {
 	}
 	if err != nil {
 		s.renewDoubt()
+	} else if s.out.written.Load() > 0 { // as by a read, which never syncs
+		s.keepBallast()
 	}
 	end := s.out.end()
 	if err == nil && (s.mustSave.Load() || end.pack > max(s.savedIn.Load(), 1) || end.offset-s.savedAt > s.limits.replay) {

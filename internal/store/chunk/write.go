@@ -93,20 +93,25 @@ func (s *Store) InMemory(f func() error) error {
 }
 
 // WithSomeReserve runs f, for a read that can't do without writing a few chunks. If the disk is full it runs f again,
-// and meanwhile lends a small part of the reserve.
+// and meanwhile lends a small part of the reserve. With next to none left the chunks wait in memory, but no more of
+// them than the ballast will have room for.
 func (s *Store) WithSomeReserve(f func() error) error {
 	const most, leastLeft = 4 << 20, 512 << 10
-	if err := f(); !errors.Is(err, ErrDiskFull) || s.Free() < leastLeft {
+	if err := f(); !errors.Is(err, ErrDiskFull) {
 		return err
 	}
 	lend := func(bytes int64) {
 		s.out.mu.Lock()
 		defer s.out.mu.Unlock()
-		s.out.headroom = int(bytes)
+		s.out.headroom = max(int(bytes)-max(len(s.out.buf)-writeSize, 0), 0)
 	}
-	lend(min(s.Free()/4, most))
 	defer lend(0)
-	return f()
+	if free := s.Free(); free >= leastLeft {
+		lend(min(free/4, most))
+		return f()
+	}
+	lend(s.fullBallast() / 4)
+	return s.InMemory(f)
 }
 
 // EndSector sees that what is put next shares no sector with what was put before.
