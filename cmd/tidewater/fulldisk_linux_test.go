@@ -262,13 +262,14 @@ func TestWithNoByteFree_AStationTakesAChangedRoster(t *testing.T) {
 		last = f.serve()
 		f.must("", "members", "--timeout", "1m")
 	}
+	token := first.must("", "invite", "--role", "boat")
 	last.kill()
 	first.must("", "members", "--timeout", "1m")
 	filler, _ := os.Create(filepath.Join(disk, "filler"))
 	defer filler.Close()
 	io.Copy(filler, rand.NewChaCha8([32]byte{}))
-	first.run("", "revoke", "0123456789abcdef", "--timeout", "1s") // that is saved here in any case
-	if _, stderr, status := first.run("", "members", "--timeout", "3s"); status != exitDone {
+	first.must("", "revoke", token, "--timeout", "1m")
+	if _, stderr, status := first.run("", "members", "--timeout", "1m"); status != exitDone {
 		t.Errorf("members exits %d: %s", status, stderr)
 	}
 }
@@ -332,5 +333,60 @@ func TestWithNoByteFree_ASmallStoreCollects(t *testing.T) {
 	io.Copy(filler, rand.NewChaCha8([32]byte{}))
 	if _, stderr, status := boat.run("", "gc"); status != exitDone {
 		t.Errorf("it exits %d: %s", status, stderr)
+	}
+}
+
+// fillUp takes every byte of a disk.
+func fillUp(disk string) {
+	filler, _ := os.OpenFile(filepath.Join(disk, "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	defer filler.Close()
+	io.Copy(filler, rand.NewChaCha8([32]byte{}))
+}
+
+func TestWithNoByteFree_AStationStartsThoughItsRosterMustChange(t *testing.T) {
+	t.Parallel()
+	for _, ballast := range []string{"with_ballast", "without"} {
+		t.Run(ballast, func(t *testing.T) {
+			t.Parallel()
+			disk := smallDisk(t)
+			station := newFolder(t, filepath.Join(disk, "station"))
+			station.must(records("a", 10, 10), "import", "-")
+			if ballast == "without" {
+				os.Remove(filepath.Join(station.dir, "store", "ballast"))
+			}
+			fillUp(disk)
+			station.serve("--site", "north")
+			if got := station.must("", "query", "--count"); got != "10" {
+				t.Errorf("it has %s records", got)
+			}
+		})
+	}
+}
+
+func TestWithNoByteFree_AStationCollectsWhileRecordsWait(t *testing.T) {
+	t.Parallel()
+	for _, stations := range []int{1, 3} {
+		t.Run(fmt.Sprint(stations), func(t *testing.T) {
+			t.Parallel()
+			disk := smallDisk(t)
+			full, boat := newFolder(t, filepath.Join(disk, "station")), folder{t, t.TempDir()}
+			addr := full.serve().ready[1]
+			for range stations - 1 {
+				other := folder{t, t.TempDir()}
+				other.must("", "join", full.must("", "invite", "--role", "station"), "--peer", addr)
+				other.serve()
+				other.must("", "members", "--timeout", "1m")
+			}
+			boat.must("", "join", full.must("", "invite", "--role", "boat"), "--peer", addr)
+			boat.must(records("a", 300, 1000), "import", "-")
+			boat.must("", "sync", "--timeout", "1m")
+			full.must("", "gc", "--timeout", "1m")
+			for round := range 2 { // the first collection must leave a ballast for the second
+				fillUp(disk)
+				boat.must(puts(records(fmt.Sprint("b", round), 50, 1000)), "commit", "-")
+				boat.run("", "sync", "--timeout", "1s") // which an only station refuses
+				full.must("", "gc", "--timeout", "1m")
+			}
+		})
 	}
 }

@@ -7,7 +7,8 @@ Folders of versions 1 and 7 open there.
 
 **Cause.** Only the identity tells that a folder is of version 0. So `Claim` must make that step durable before it marks the identity.
 
-**Still open,** and no fix was built. To excuse the lack of space, as `Run` does, would mark a folder whose step may never be saved, and no later opening would repeat it.
-To go on unmarked would let an earlier build meet what the later steps write.
+**Fix.** If the step can't be saved, an empty file, which needs no block, says so before the identity is marked. Each opening repeats the step
+in memory until it is durable. Merely to excuse the lack of space would mark a folder whose step is never saved, and to go on
+unmarked would let an earlier build meet what the later steps write.
 
-**Test.** `TestKnownBugAFolderOfVersion0DoesNotOpenOnAFullDisk`.
+**Test.** `TestClaim_onAFullDisk`.

@@ -10,5 +10,7 @@ Covers K117. **Found by** a reading of the known issues.
 
 **Cost.** Other writes of that moment can use the same loan.
 
-**What is left.** A larger merge still exits 1, as does any with under 512 KiB free (`TestKnownBugADiskWithNoByteFreeCannotReadTwoRootsAsOne`). To lend more would take the room that small commits at sea rely on.
+**What is left.** With under 512 KiB free, the chunks now wait in memory, up to a quarter of the ballast (`TestADiskWithNoByteFreeReadsTwoRootsAsOne`).
+A larger merge still exits 1 (`TestKnownBugADiskWithNoByteFreeCannotMergeTwoLargeRoots`). To lend more would take the room that small commits at sea rely on,
+or [leave more waiting than a collection can write](../no-free-byte.md).
 With no room on any disk, an answer can't be both held until it is whole and kept within the limit on memory. `--stream` needs none.

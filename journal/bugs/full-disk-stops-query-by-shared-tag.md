@@ -6,6 +6,8 @@
 
 **Cause.** Only `members` makes do with names that are held in memory.
 
-**Why it is open.** No fix was tried.
+**Fix.** A boat or reader goes by entries that still wait in memory, as nobody relies on its copy. A station, whose copy counts, takes a part of its ballast.
 
-**Test.** None: the one that was tried didn't show it every time
+**Cost.** A boat that restarts while it is still full has to ask for the tag again.
+
+**Test.** `TestFullDisk_FailsNoRead`.

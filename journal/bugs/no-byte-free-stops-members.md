@@ -10,5 +10,5 @@ Covers K95 and K96. **Found by** the attempts to break [an earlier fix](members-
 
 **Tests.** `TestMembers_withNoByteFree`, `TestMembers_withAFullWitnessAndOneThatIsDown`, `TestWithNoByteFree_ABoatListsHandsOverAndFreesItself`.
 
-**What is left.** A station must still save a roster before it goes by it, as others rely on that. So one with no byte free doesn't count once the roster has changed.
-`TestKnownBugAStationWithNoByteFreeTakesNoChangedRoster` shows that, and needs root.
+**A station's roster.** A station must save a roster before it goes by it, as others rely on that. It now takes a part of its ballast
+for that: `TestWithNoByteFree_AStationTakesAChangedRoster`. If the disk is filled again and again, that ends once half of the ballast is used.

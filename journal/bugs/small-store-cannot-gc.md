@@ -6,6 +6,6 @@
 
 **Cause.** So small a store keeps no ballast, and a collection must write.
 
-**Why it is open.** No fix was tried. There is little to free.
+**Fix.** Every store has a ballast of at least 512 KiB. See [the rule for full disks](../no-free-byte.md).
 
-**Test.** `TestKnownBugASmallStoreCannotCollectOnAFullDisk`
+**Test.** `TestWithNoByteFree_ASmallStoreCollects`, which was expected to fail.

@@ -61,6 +61,9 @@ func writeFolders(t *testing.T, binary, archive string) {
 // archiveFolders saves the folders in dir, with what was said of them.
 func archiveFolders(t *testing.T, dir string, r any, archive string) {
 	check(t, os.WriteFile(filepath.Join(dir, "recorded.json"), must(json.Marshal(r)), 0o600))
+	for _, ballast := range must(filepath.Glob(filepath.Join(dir, "*", "store", "ballast"))) { // as a backup may
+		check(t, os.Remove(ballast))
+	}
 	file := must(os.Create(archive))
 	w := zip.NewWriter(file)
 	check(t, errors.Join(w.AddFS(os.DirFS(dir)), w.Close(), file.Close()))
