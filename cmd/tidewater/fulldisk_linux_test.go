@@ -231,7 +231,7 @@ func TestWithNoByteFree_ABoatListsHandsOverAndFreesItself(t *testing.T) {
 	boat.must("", "keep", "--id-from", "a")
 	boat.must(puts(records("b", 1, 10)), "commit", "-")
 	station.must("", "name", "Tern", "Skua")
-	station.must("", "revoke", "0123456789abcdef") // so that the roster changes too
+	station.must("", "revoke", station.must("", "invite", "--role", "boat")) // so that the roster changes too
 	onFullDisk := func(command string) string {
 		filler, _ := os.OpenFile(filepath.Join(disk, "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		defer filler.Close()
