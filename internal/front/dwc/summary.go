@@ -55,6 +55,8 @@ const (
 	noDate
 	goneRow
 	replacedRow
+	restoredApart
+	partialOrigins
 	unwritten
 	eventDiffers
 	pointElsewhere
@@ -73,7 +75,6 @@ const (
 	noAcceptedName
 	eventsElsewhere
 	repeatedID
-	replacedID
 	madeID
 	hashedID
 	madeDate
@@ -100,6 +101,8 @@ func (o oddity) describe() (kind, meaning string) {
 		noDate:  {"no_date", "No usable date, so no search by time finds them"},
 		goneRow: {"gone", "Records of your earlier imports of this table that the file lacks, left as they are. " +
 			"Delete any whose row is now there under another id"},
+		restoredApart:     {"restored_apart", "Data sets that were each imported by a commit of their own, which is reverted by itself"},
+		partialOrigins:    {"partial_origins", "The export was made at sea, and lacks names that its records were imported under; check your embargoes"},
 		replacedRow:       {"replaced", "Records of your earlier imports that the file's rows replace"},
 		unwritten:         {"unwritten", "Cells that differ from their records, and were not written (--edited COLUMNS writes those that were taken for a program's work)"},
 		eventDiffers:      {"event_differs", "Values in an export's table of events that its occurrences don't have, not written; correct the occurrences"},
@@ -122,7 +125,6 @@ func (o oddity) describe() (kind, meaning string) {
 		noAcceptedName:    {"no_name", "No scientificName, and no one accepted identification, so no search by name finds them"},
 		eventsElsewhere:   {"events_elsewhere", "Occurrences with an eventID but no place or date; if the events are in another file, add --events FILE"},
 		repeatedID:        {"repeated_id", "Ids that an earlier row has too, numbered so that both are kept"},
-		replacedID:        {"replaced_id", "Ids that an earlier line has too; the later record replaces it"},
 		madeID:            {"made_id", "No occurrenceID, so one was made from the data set's name (--dataset) and the row's key"},
 		hashedID: {"hashed_id", "No occurrenceID, so one was made from the data set's name (--dataset), the species and the event. " +
 			"Correcting those makes a new record, unless --id-columns names a steadier key"},
@@ -150,7 +152,7 @@ const (
 
 // count counts one oddity, and returns its note if that wants an example.
 func (s *Summary) count(o oddity) *Note {
-	if o == leftOpen || s.parts && (o == noPlace || o == noDate || o == eventsElsewhere || o == replacedID) {
+	if o == leftOpen || s.parts && (o == noPlace || o == noDate || o == eventsElsewhere) {
 		return nil
 	}
 	i, found := slices.BinarySearchFunc(s.Notes, o, func(n Note, o oddity) int { return cmp.Compare(n.oddity, o) })
