@@ -134,7 +134,9 @@ type DB interface {
 	Rules(ctx context.Context) (RuleSet, error)
 	// Publications lists the public atlases that this peer has published to, the latest first. See [Peer.Publish].
 	Publications(ctx context.Context) ([]Publication, error)
-	// TakePublication is the public atlas's end of [Peer.Publish], which alone calls it. It returns the head after that.
+	// ShowPublication and TakePublication are the public atlas's ends of [Peer.Publish], which alone calls them.
+	ShowPublication(ctx context.Context, o ShowOptions, w io.Writer) error
+	// TakePublication returns the head after that.
 	TakePublication(ctx context.Context, frames io.Reader, o TakeOptions) (root string, err error)
 
 	// Invite makes a token for one new "station", "boat" or "reader".

@@ -1,20 +1,20 @@
 package tidewater
 
 import (
-	"bufio"
+	"cmp"
 	"context"
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/publish"
 	"tidewater/internal/db/rulebook"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/rules"
-	"tidewater/internal/store/chunk"
 )
 
 // This file sets the rules, and publishes the records that meet them.
@@ -50,10 +50,10 @@ func ruleSetOf(e rulebook.Entry) RuleSet {
 // SetRules implements DB.
 func (p *Peer) SetRules(ctx context.Context, yaml string) (RuleSet, error) {
 	ctx = op.Begin(ctx)
-	if _, err := rules.Parse([]byte(yaml)); err != nil {
+	if err := rules.CheckTyping([]byte(yaml)); err != nil {
 		return RuleSet{}, err
 	}
-	newest, err := p.newest(ctx)
+	newest, _, err := p.core.Fresh(ctx) // or rules that it has missed could prevail over these
 	if err != nil {
 		return RuleSet{}, err
 	}
@@ -64,7 +64,7 @@ func (p *Peer) SetRules(ctx context.Context, yaml string) (RuleSet, error) {
 	return ruleSetOf(entry), p.settleIfAlone(ctx, entry.Root.String())
 }
 
-// newest returns the newest version that the stations know, for a command that must not go by old rules.
+// newest returns the newest version that the stations in reach know.
 func (p *Peer) newest(ctx context.Context) (history.Version, error) {
 	if err := p.core.AwaitHead(ctx); err != nil || p.core.IsStation() {
 		return p.core.DB.Head(), err
@@ -88,13 +88,18 @@ type PublishOptions struct {
 	DryRun bool   `json:"dry_run,omitempty"` // return the counts or the refusal, and write nothing
 	// Anyway lets records go that break a rule. It never lets out what the rules withhold or generalize.
 	Anyway bool `json:"anyway,omitempty"`
+	// Accept has the names that a refusal has given to records which become exact, or are pointed out.
+	Accept []string `json:"accept,omitempty"`
 }
 
-// PublishResult describes a publication. Show the user Exposed, Released, Idle and Unplaced, as each may mean a leak.
+// PublishResult describes a publication. Show the user Exposed, as a history can't be erased, and Held.
 type PublishResult = publish.Result
 
 // TakeOptions are what [Peer.Publish] passes to DB.TakePublication.
 type TakeOptions = publish.TakeOptions
+
+// ShowOptions are what it passes to DB.ShowPublication.
+type ShowOptions = publish.ShowOptions
 
 // A Publication is the last one that a peer has made to a public atlas.
 type Publication struct {
@@ -104,43 +109,51 @@ type Publication struct {
 	Time   time.Time `json:"time"`
 }
 
-// publicationMessage is all that a public commit says, besides a credit. It has the source's atlas and the rules' serial.
-const publicationMessage = "Published from atlas %s under rules of serial %d"
-
 // Publish makes another atlas show what this one does, under the rules, by one commit of what differs. That atlas is
 // never given what the rules hide. public must be one of its stations, and it must be new or have come from this
 // atlas. For a dry run, nil stands for a new one.
+//
+// Both atlases must have a fresh root, or it fails with ErrUnreachable. Whatever may be a leak is refused with ErrBadInput.
+// Even then, what the rules withhold is withdrawn.
 func (p *Peer) Publish(ctx context.Context, public DB, o PublishOptions) (PublishResult, error) {
 	ctx = fetch.ForTrees(op.Begin(ctx))
 	p.publishing.Lock()
 	defer p.publishing.Unlock()
-	newest, err := p.newest(ctx)
+	fresh, clock, err := p.core.Fresh(ctx)
 	if err != nil {
 		return PublishResult{}, fmt.Errorf("find the newest rules: %w", err)
 	}
-	q := publish.Request{DryRun: o.DryRun, Anyway: o.Anyway}
+	defer p.core.DB.Hold(fresh.Bases...)()
 	source, release, err := p.core.DB.Roots.ResolveToRead(ctx, o.Root)
 	defer release()
 	if err != nil {
 		return PublishResult{}, p.core.Explain(ctx, err)
 	}
-	if q.Source = source; o.Root == "" && p.core.IsStation() {
-		q.Newest = source
-	} else if q.Newest, err = p.core.DB.Roots.Name(ctx, newest); err != nil {
+	head, release := p.core.DB.HoldHead()
+	defer release()
+	q := publish.Request{Atlas: p.Atlas(), Source: source, IsChosen: o.Root != "", Clock: clock, Accept: o.Accept, DryRun: o.DryRun, Anyway: o.Anyway}
+	isLevel, err := history.NewPast(ctx, p.core.DB.Reader(), head).HasVersion(fresh)
+	if err != nil {
 		return PublishResult{}, err
 	}
-	defer p.core.DB.Hold(q.Newest.Version.Bases...)()
-	entry, inForce, err := p.core.Rules.InForce(ctx, source.Version, newest)
+	if q.Newest = []history.Version{head, fresh}; isLevel && p.core.IsStation() {
+		q.Newest = q.Newest[:1]
+	} else if isLevel { // a boat's pending row may lie over a record that is not aboard
+		q.Newest = []history.Version{fresh, head}
+	}
+	entry, inForce, err := p.core.Rules.InForce(ctx, source.Version, fresh)
 	if err != nil {
 		return PublishResult{}, err
 	}
 	q.Edition, q.Rules = entry.Edition, inForce
-	q.Message = fmt.Sprintf(publicationMessage, p.core.Self.Atlas(), q.Edition.Serial)
 	if q.To, err = p.describePublic(ctx, public, o.DryRun); err != nil {
 		return PublishResult{}, err
 	}
+	if last := q.To.Last.Source; !q.IsChosen && last != "" && last != source.Hash.String() {
+		q.IsBehind = !p.follows(ctx, source.Version, last, isLevel)
+	}
 	result, err := publish.Run(ctx, p.core.DB, q)
-	if err == nil && !o.DryRun { // so that the next publication, and a review, can still read that root
+	if result.Behind = !q.IsChosen && !isLevel; err == nil && !o.DryRun { // so that the next publication, and a review, can still read that root
 		if _, err := p.Tag(op.Afresh(ctx), "published-"+q.To.Atlas, result.Source); err != nil {
 			p.core.Log.Warn("the root is published, but could not be tagged", "error", err)
 		}
@@ -148,11 +161,20 @@ func (p *Peer) Publish(ctx context.Context, public DB, o PublishOptions) (Publis
 	return result, p.core.Explain(ctx, err, source.Version)
 }
 
-// describePublic refuses an atlas whose own records a publication would delete.
+// follows reports whether a head is known to hold an earlier root. One that is level with the stations holds all that they have collected.
+func (p *Peer) follows(ctx context.Context, head history.Version, root string, isLevel bool) bool {
+	earlier, err := p.core.DB.Roots.Resolve(ctx, root)
+	holds := false
+	if err == nil {
+		holds, err = history.NewPast(ctx, p.core.DB.Reader(), head).HasVersion(earlier.Version)
+		err = p.core.DB.Roots.Explain(ctx, err, earlier.Version)
+	}
+	return holds || isLevel && errors.Is(err, core.ErrCollected)
+}
+
+// describePublic brings an atlas to a fresh root. It refuses one whose own records a publication would delete.
 func (p *Peer) describePublic(ctx context.Context, public DB, dryRun bool) (to publish.Public, err error) {
 	if public == nil && dryRun {
-		to.Serial = func(context.Context) (uint64, error) { return 0, nil }
-		to.Each = func(context.Context, func(_, _ []byte) error) error { return nil }
 		return to, nil
 	} else if public == nil {
 		return to, op.BadInput("name the atlas to publish to")
@@ -164,67 +186,49 @@ func (p *Peer) describePublic(ctx context.Context, public DB, dryRun bool) (to p
 	switch {
 	case err != nil:
 		return to, err
-	case status.Atlas == p.core.Self.Atlas().String():
+	case status.Atlas == p.Atlas():
 		return to, op.BadInput("that is a member of this atlas, and every member can read everything; publish to a new folder")
 	case status.Role != "station":
 		return to, op.BadInput("that is a %s of its atlas; publish to one of its stations", status.Role)
 	}
-	if to.Atlas, to.Root = status.Atlas, status.Root; !status.Settled && !dryRun {
-		synced, err := public.Sync(ctx, SyncOptions{})
-		if to.Root = synced.Root; err != nil {
-			return to, fmt.Errorf("settle the public atlas: %w", err)
-		}
+	synced, err := public.Sync(ctx, SyncOptions{})
+	if err != nil {
+		return to, fmt.Errorf("settle the public atlas: %w", err)
+	} else if !synced.Fresh {
+		return to, op.Unreachable("too few of the public atlas's stations are in reach to say what it shows, so nothing was published")
 	}
-	to.Serial = func(ctx context.Context) (uint64, error) { return p.lastSerial(ctx, public, to.Root) }
-	to.Each = func(ctx context.Context, f func(id, fields []byte) error) error {
-		return eachPacked(ctx, public, to.Root, f)
+	to = publish.Public{Atlas: status.Atlas, Root: synced.Root, Show: public.ShowPublication, Take: public.TakePublication}
+	last, known := publish.LastStamp(p.core.Store, to.Atlas, to.Root)
+	if !known {
+		last, err = p.lastStamp(ctx, public, to.Root)
 	}
-	to.Take = public.TakePublication
-	return to, nil
+	to.Last = last
+	return to, err
 }
 
-// lastSerial reads that of the rules from the public atlas's log, so that it binds every peer that publishes there.
-func (p *Peer) lastSerial(ctx context.Context, public DB, root string) (highest uint64, _ error) {
+// lastStamp reads the public atlas's log, so that what it says binds every peer that publishes there.
+func (p *Peer) lastStamp(ctx context.Context, public DB, root string) (last publish.Stamp, _ error) {
 	for _, limit := range []int{1, 100, 0} {
 		log, err := public.Log(ctx, root, limit)
 		if err != nil || len(log) == 0 {
-			return 0, err
+			return last, err
 		}
-		found := false
 		for _, c := range log {
-			var atlas string
-			var serial uint64
-			if _, err := fmt.Sscanf(c.Message, publicationMessage, &atlas, &serial); err == nil && atlas == p.core.Self.Atlas().String() {
-				highest, found = max(highest, serial), true
+			if s, ok := publish.ParseStamp(c.Message); ok && s.Atlas == p.Atlas() && (last.Atlas == "" || s.Serial > last.Serial) {
+				last = s
 			}
 		}
-		if found {
-			return highest, nil
+		if last.Atlas != "" {
+			return last, nil
 		}
 	}
-	return 0, op.BadInput("that atlas has commits, and none is a publication of this one, so its records would be lost; publish to a new folder")
+	return last, op.BadInput("that atlas has commits, and none is a publication of this one, so its records would be lost; publish to a new folder")
 }
 
-// eachPacked passes f the id and the fields of each record of a root.
-func eachPacked(ctx context.Context, db DB, root string, f func(id, fields []byte) error) error {
-	packed, w := io.Pipe()
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		_, err := db.Query(ctx, Query{Root: root, Scan: true, Packed: true}, w)
-		w.CloseWithError(err)
-	}()
-	defer func() { packed.Close(); <-ended }()
-	in := bufio.NewScanner(packed)
-	in.Buffer(make([]byte, 256<<10), chunk.MaxSize)
-	in.Split(splitPacked)
-	for in.Scan() {
-		fieldsAt := packedHeader + binary.BigEndian.Uint32(in.Bytes())
-		if err := f(in.Bytes()[packedHeader:fieldsAt], in.Bytes()[fieldsAt:]); err != nil {
-			return err
-		}
-	}
-	return in.Err()
+// ShowPublication implements DB.
+func (p *Peer) ShowPublication(ctx context.Context, o ShowOptions, w io.Writer) error {
+	ctx = fetch.ForTrees(op.Begin(ctx))
+	return p.core.Explain(ctx, publish.Show(ctx, p.core.DB, o, w))
 }
 
 // TakePublication implements DB.
@@ -232,15 +236,23 @@ func (p *Peer) TakePublication(ctx context.Context, frames io.Reader, o TakeOpti
 	ctx = op.Begin(ctx)
 	if !p.core.IsStation() {
 		return "", op.BadInput("only a station takes a publication")
-	} else if err := publish.Take(fetch.ForTrees(ctx), p.core.DB, frames, o); err != nil {
+	}
+	taken, err := publish.Take(fetch.ForTrees(ctx), p.core.DB, frames, o)
+	if err != nil {
 		return "", err
 	}
 	if err := p.core.Settle(ctx); err != nil { // to pass that on would say that nothing was published
 		p.core.Log.Warn("the publication is saved, but not settled yet; run sync on the public atlas", "error", err)
 		p.core.NoteWrite()
 	}
-	head, err := p.core.DB.Roots.Resolve(op.Afresh(ctx), "")
-	return head.Hash.String(), err
+	ctx = op.Afresh(ctx)
+	head, err := p.core.DB.Roots.Resolve(ctx, "")
+	if err != nil {
+		return "", err
+	} else if alone, err := history.NewPast(ctx, p.core.DB.Reader(), taken).HasVersion(head.Version); !alone {
+		return "", cmp.Or(err, op.Unreachable("the publication is saved, but the public atlas has changed at another station meanwhile; publish again"))
+	}
+	return head.Hash.String(), nil
 }
 
 // Publications implements DB.

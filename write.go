@@ -68,7 +68,7 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 	}
 	var w rescue.Result
 	var err error
-	bases := p.core.DB.Head().Bases
+	before := p.core.DB.Head()
 	switch {
 	case o.Add && o.Parent != "":
 		err = op.BadInput("a record is added on the head, so give no parent")
@@ -83,11 +83,15 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 	} else if err != nil {
 		return CommitResult{}, err
 	}
-	if (o.Parent != "" || w.Replayed) && !slices.Equal(bases, p.core.DB.Head().Bases) {
+	if (o.Parent != "" || w.Replayed) && !slices.Equal(before.Bases, p.core.DB.Head().Bases) {
 		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to the commit's root
 	}
 	result := CommitResult{Root: w.Root.String(), Edits: w.Edits, Skipped: w.Skipped, UndoneBy: w.Undone.By, UndoneUnknown: w.Undone.Unknown}
-	result.Breaches = p.core.Rules.BreachesOf(ctx, result.Root)
+	if w.Replayed {
+		result.Breaches = p.core.Rules.BreachesSince(ctx, before, result.Root)
+	} else {
+		result.Breaches = p.core.Rules.BreachesOf(ctx, result.Root)
+	}
 	p.core.NoteWrite()
 	return result, nil
 }

@@ -25,10 +25,12 @@ that atlas. Outside readers join only it, and it is never given a secret.
 
 Withheld data sets and fields stay out. All records of a protected record's event
 are moved to the middle of a cell, keep only a few fields, and get other ids.
-Credits, licences and the classification go along. The rules are the highest,
-even with --root. If a record that would go breaks one, nothing is published.
+Credits, licences and the classification go along. The rules are the newest,
+even with --root, so both atlases need their stations in reach.
 
-A history can't be erased, so run --dry-run first, and read its warnings.
+A history can't be erased. So it refuses if a rule matches nothing, if a record
+breaks one, if generalized records would become exact, or if the commit would
+point a protected place out. Even then it withdraws what the rules withhold.
 docs/publishing.md says what a public atlas can still give away.`,
 		Example: "  tidewater publish --to ../public --dry-run\n  tidewater publish --to ../public",
 		Args:    cobra.NoArgs,
@@ -39,7 +41,7 @@ docs/publishing.md says what a public atlas can still give away.`,
 			if err != nil {
 				return err
 			}
-			a.warnOfPublication(r, o.DryRun)
+			a.warnOfPublication(r)
 			counts := fmt.Sprintf("%s, of which %s generalized, and %s withheld: %s added, %s changed, %s removed", count(r.Records, "record"),
 				humanize.Comma(r.Generalized), humanize.Comma(r.Withheld), humanize.Comma(r.Added), humanize.Comma(r.Changed), humanize.Comma(r.Removed))
 			if o.DryRun {
@@ -56,34 +58,34 @@ docs/publishing.md says what a public atlas can still give away.`,
 	cmd.MarkFlagRequired("to")
 	cmd.MarkFlagDirname("to")
 	addRootFlag(cmd, &o.Root)
-	flags.BoolVar(&o.DryRun, "dry-run", false, "give the counts and the warnings, and change nothing")
+	flags.BoolVar(&o.DryRun, "dry-run", false, "give the counts or the refusal, and change nothing")
+	flags.StringArrayVar(&o.Accept, "accept", nil, "go ahead with the records that a refusal has called `NAME`")
 	// Off, as a breach is mostly a mistake, and a public history keeps it. Turn it on for records that can't be mended. See journal/publishing.md.
 	flags.BoolVar(&o.Anyway, "anyway", false, "let records go that break a rule; what is withheld or generalized stays so")
 	return cmd
 }
 
-func (a *app) warnOfPublication(r tidewater.PublishResult, dryRun bool) {
+func (a *app) warnOfPublication(r tidewater.PublishResult) {
 	if r.Serial == 0 {
 		a.note("tidewater: warning: this atlas has no rules, so nothing is withheld or generalized")
 	}
-	if len(r.Idle) > 0 {
-		a.note("tidewater: warning: no record matches these rules, so check their spelling: %s", strings.Join(r.Idle, ", "))
+	if r.Behind {
+		a.note("This peer's head lacks some of what the stations have. Run `tidewater sync` to publish what is newer.")
+	}
+	if len(r.Held) > 0 {
+		a.note("tidewater: warning: still withheld, as only this machine's clock says that the embargo has ended: %s. "+
+			"If its date is right, remove that from the rules.", strings.Join(r.Held, "; "))
 	}
 	if r.Unplaced {
-		a.note("tidewater: warning: the classification lacks some records' names, so they go as they are, though they may lie in a " +
+		a.note("tidewater: warning: the classification lacks some records' names, so they are generalized, as they may lie in a " +
 			"protected taxon; `tidewater query --taxon NAME --count` tells of them")
 	}
 	if r.Breaches != nil {
 		a.note("tidewater: warning: records go against the rules, in %s; `tidewater flaws` lists them", count(r.Breaches.Count, "value"))
 	}
-	if r.Released > 0 {
-		a.note("tidewater: warning: %s no longer generalized, and the public history can link them to their earlier form. If a protected "+
-			"record was deleted or renamed in error, that gives its place away.", either(r.Released == 1, "1 record is", humanize.Comma(r.Released)+" records are"))
-	}
 	if r.Exposed > 0 {
-		a.note("tidewater: warning: the public history has what is now protected, in at least %s, and can't be erased. %s "+
+		a.note("tidewater: warning: the public history has what is now protected, in %s, and can't be erased. "+
 			"To start that atlas afresh, stop serving it, move its folder away, publish again to an empty one, and invite its readers anew. "+
-			"What they have fetched stays with them.", count(r.Exposed, "record"),
-			either(dryRun, "This commit would point those out.", "This commit points those out."))
+			"What they have fetched stays with them.", count(r.Exposed, "record"))
 	}
 }

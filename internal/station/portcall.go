@@ -132,6 +132,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		result.Seal = s.x.Seals.Of(result.Root.Hash)
 	}
 	result.Stale = !result.Fresh && s.IsStale()
+	if c.hello.WantsClock {
+		result.Clock = s.db.Config().Now().Unix()
+	}
 	if roster := s.roster(); roster.Digest() != c.hello.Roster {
 		result.Roster = roster.Encode()
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -18,6 +19,9 @@ import (
 type change struct {
 	id            []byte
 	before, after record.State
+	// sides are after, and for each commit that has a value in conflict with it, the record with that commit's values.
+	// Only withSides sets them.
+	sides []record.State
 }
 
 // changes passes f some, each valid during the call.
@@ -34,7 +38,14 @@ func (each changes) inBatches(f func([]change) error) error {
 		return slices.Clip(arena[len(arena)-len(b):])
 	}
 	err := each(func(c change) (err error) {
-		if batch = append(batch, change{hold(c.id), hold(c.before), hold(c.after)}); len(batch) == batchRecords || len(arena) >= batchBytes {
+		held := change{id: hold(c.id), before: hold(c.before), after: hold(c.after)}
+		for i, side := range c.sides {
+			if i == 0 {
+				side = held.after
+			}
+			held.sides = append(held.sides, side) // the others are not used again
+		}
+		if batch = append(batch, held); len(batch) == batchRecords || len(arena) >= batchBytes {
 			err = f(batch)
 			batch, arena = batch[:0], arena[:0]
 		}
@@ -46,12 +57,12 @@ func (each changes) inBatches(f func([]change) error) error {
 	return f(batch)
 }
 
-// matches are a version's records that pass a filter, as if they were new.
-func (r *run) matches(ctx context.Context, version history.Version, q view.Query) changes {
-	q.UnderRows = true
+// recordsOf are all of a version's, as if they were new.
+func recordsOf(ctx context.Context, db *atlas.DB, version history.Version) changes {
 	return func(f func(change) error) error {
-		_, err := r.db.Views.Query(ctx, version, q, func(key []byte, s record.State) (err error) {
-			if s, err = r.db.Views.Uncut(ctx, version, index.ID(key), s); err != nil {
+		q := view.Query{Range: index.Documents, UnderRows: true}
+		_, err := db.Views.Query(ctx, version, q, func(key []byte, s record.State) (err error) {
+			if s, err = db.Views.Uncut(ctx, version, index.ID(key), s); err != nil {
 				return err
 			}
 			return f(change{id: index.ID(key), after: s})
@@ -60,26 +71,36 @@ func (r *run) matches(ctx context.Context, version history.Version, q view.Query
 	}
 }
 
-// between are the records that differ in two versions, be it only in their conflicts or their credits.
+// between are the records that differ in two versions, be it only in their conflicts or their credits. They come with their sides.
 func (r *run) between(ctx context.Context, from, to history.Version) changes {
-	return func(f func(change) error) error {
+	return r.withSides(ctx, to, func(f func(change) error) error {
 		if from.Equal(to) {
 			return nil
 		}
 		q := view.DiffQuery{From: from, To: to, Unshown: true}
-		return r.db.Views.Diff(ctx, q, func(d view.Difference) error { return f(change{d.ID, d.Before, d.After}) })
-	}
+		return r.db.Views.Diff(ctx, q, func(d view.Difference) error { return f(change{id: d.ID, before: d.Before, after: d.After}) })
+	})
 }
 
-// later are the records that a newer version than a source has changed, as they are there. They protect, and aren't
-// published. If gone is set they are given as removed, and otherwise as new.
-func (r *run) later(ctx context.Context, source, newest history.Version, gone bool) changes {
+func (r *run) withSides(ctx context.Context, version history.Version, each changes) changes {
 	return func(f func(change) error) error {
-		return r.between(ctx, source, newest)(func(c change) error {
-			if gone {
-				return f(change{id: c.id, before: c.after})
+		return each(func(c change) error {
+			if !c.after.Live() {
+				return f(c)
+			} else if c.sides = []record.State{c.after}; !c.after.HasConflict() {
+				return f(c)
 			}
-			return f(change{id: c.id, after: c.after})
+			patches := map[record.Dot]record.Edit{}
+			err := r.db.Views.EachUnshown(ctx, version, c.id, c.after, func(name record.Name, v record.Value) {
+				patches[v.Dot] = patches[v.Dot].With(name, record.TextOfJSON(v.JSON))
+			})
+			for _, patch := range patches {
+				c.sides = append(c.sides, c.after.Showing(patch.Fields))
+			}
+			if err != nil {
+				return err
+			}
+			return f(c)
 		})
 	}
 }
@@ -98,45 +119,29 @@ func spill(set *extsort.Set, each changes) error {
 	w := set.NewWriter()
 	var value []byte
 	err := each(func(c change) error {
-		value = append(wire.AppendBytes(value[:0], c.before), c.after...)
+		value = wire.AppendBytes(value[:0], c.before)
+		for _, side := range c.sides {
+			value = wire.AppendBytes(value, side)
+		}
 		return w.Add(c.id, value)
 	})
 	return cmp.Or(err, w.Close())
 }
 
-// spilled has one change for each id in a set, in order.
+// spilled are the changes in a set, in order of id.
 func spilled(set *extsort.Set) changes {
 	return func(f func(change) error) (err error) {
 		it := set.Read(nil, nil)
 		defer it.Close()
-		var last []byte
 		for err == nil && it.Next() {
-			if !bytes.Equal(it.Key(), last) {
-				last = append(last[:0], it.Key()...)
-				in := wire.NewReader(it.Value())
-				before := in.Bytes()
-				err = f(change{last, before, in.Take(in.Len())})
+			in := wire.NewReader(it.Value())
+			c := change{id: it.Key(), before: in.Bytes()}
+			for in.Len() > 0 {
+				c.sides = append(c.sides, bytes.Clone(in.Bytes()))
+				c.after = c.sides[0]
 			}
+			err = f(c)
 		}
-		return cmp.Or(err, it.Err())
-	}
-}
-
-// unchanged has those of some records, in order, that are not in a set of changes. They were as they are.
-func unchanged(records changes, changed *extsort.Set) changes {
-	return func(f func(change) error) error {
-		it := changed.Read(nil, nil)
-		defer it.Close()
-		more := it.Next()
-		err := records(func(c change) error {
-			for more && bytes.Compare(it.Key(), c.id) < 0 {
-				more = it.Next()
-			}
-			if more && bytes.Equal(it.Key(), c.id) {
-				return nil
-			}
-			return f(change{c.id, c.after, c.after})
-		})
 		return cmp.Or(err, it.Err())
 	}
 }

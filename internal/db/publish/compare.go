@@ -16,9 +16,9 @@ import (
 // A row says what is under one public id. Of several, the one of the lowest kind counts.
 type row struct {
 	kind     kind
-	stripped bool   // a rule for its own data set has withheld fields of it
-	group    uint64 // names its commit's message; 0 if that is not known
-	cell     microdegrees
+	sets     ruleSet // of the source's record
+	group    uint64  // stands for its credit
+	realID   []byte
 	breaches []byte // a rules.Breaches, if it has any
 	fields   []byte
 }
@@ -26,25 +26,41 @@ type row struct {
 type kind byte
 
 const (
-	absent     kind = iota
-	shown           // a record
-	hidden          // none, as the rules hide one that could be there
-	released        // none, as the one that may be there has become exact
-	recredited      // beside a shown one, whose credit is out of date
+	absent       kind = iota
+	shown             // a record
+	withheld          // none, as the rules keep out one that could be there
+	gone              // none, and any that is there is of the row's data sets
+	deletedSince      // beside any other: a version that is newer than the source has deleted the record
 )
 
-func (r row) append(dst []byte) []byte {
-	stripped := byte(0)
-	if r.stripped {
-		stripped = 1
-	}
-	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, byte(r.kind), stripped), r.group), uint64(r.cell))
-	return append(wire.AppendBytes(dst, r.breaches), r.fields...)
+// rows are kept by public id.
+type rows struct {
+	*extsort.Set
+	w      *extsort.Writer
+	buffer []byte
+}
+
+func newRows(space *extsort.Space) *rows {
+	set := space.NewSet()
+	return &rows{Set: set, w: set.NewWriter()}
+}
+
+// add leaves a failure to the writer's Close.
+func (s *rows) add(id []byte, r row) {
+	b := binary.AppendUvarint(binary.AppendUvarint(append(s.buffer[:0], byte(r.kind)), uint64(r.sets)), r.group)
+	s.buffer = append(wire.AppendBytes(wire.AppendBytes(b, r.realID), r.breaches), r.fields...)
+	_ = s.w.Add(id, s.buffer)
+}
+
+// addBoth adds a row under each id that a record may have in public.
+func (s *rows) addBoth(h *hasher, id []byte, r row) {
+	s.add(id, r)
+	s.add(h.recordID(id), r)
 }
 
 func readRow(b []byte) row {
 	in := wire.NewReader(b)
-	r := row{kind: kind(in.Byte()), stripped: in.Byte() == 1, group: in.Uvarint(), cell: microdegrees(in.Uvarint()), breaches: in.Bytes()}
+	r := row{kind: kind(in.Byte()), sets: ruleSet(in.Uvarint()), group: in.Uvarint(), realID: in.Bytes(), breaches: in.Bytes()}
 	r.fields = in.Take(in.Len())
 	return r
 }
@@ -57,72 +73,90 @@ func (r *run) breachesOf(c change) []byte {
 	return history.Marshal(found)
 }
 
-// A cursor reads the rows of a set by id.
+// A cursor reads rows by id.
 type cursor struct {
 	it    *extsort.Iter
+	sets  *ruleSets
 	more  bool
 	first []byte
 }
 
-func newCursor(set *extsort.Set) *cursor {
-	it := set.Read(nil, nil)
-	return &cursor{it: it, more: it.Next()}
+func newCursor(s *rows, sets *ruleSets) *cursor {
+	it := s.Read(nil, nil)
+	return &cursor{it: it, sets: sets, more: it.Next()}
 }
 
 // take returns the row of an id, which is valid until the next call.
-func (c *cursor) take(id []byte) (r row, isRecredited bool) {
+func (c *cursor) take(id []byte) (r row, isDeletedSince bool) {
+	var sets ruleSet
 	for ; c.more && bytes.Equal(c.it.Key(), id); c.more = c.it.Next() {
-		if kind(c.it.Value()[0]) == recredited {
-			isRecredited = true
-		} else if r.kind == absent || kind(c.it.Value()[0]) < r.kind {
+		next := readRow(c.it.Value())
+		if sets = c.sets.union(sets, next.sets); next.kind == deletedSince {
+			isDeletedSince = true
+		} else if r.kind == absent || next.kind < r.kind {
 			c.first = append(c.first[:0], c.it.Value()...)
 			r = readRow(c.first)
 		}
 	}
-	return r, isRecredited
+	r.sets = sets
+	return r, isDeletedSince
 }
 
-// compare adds to edits what turns was into want, by group and then by public id. So their order tells nothing of the real ids.
-func (r *run) compare(ctx context.Context, edits *extsort.Set) error {
-	wasRows, wantRows, w := newCursor(r.was), newCursor(r.want), edits.NewWriter()
+// An editWriter adds edits to a set by group and then by public id. So their order tells nothing of the real ids.
+type editWriter struct {
+	*extsort.Writer
+	plain uint64 // the group of deletes
+}
+
+// add deletes a record that has no fields to put. It leaves a failure to Close.
+func (w editWriter) add(id []byte, r row) {
+	value := append([]byte{byte(record.Put)}, r.fields...)
+	if r.kind != shown {
+		r.group, value = w.plain, []byte{byte(record.Delete)}
+	}
+	_ = w.Add(append(binary.BigEndian.AppendUint64(nil, r.group), id...), value)
+}
+
+// compare adds to edits what turns was into want. To withdrawals it adds only what takes out all that is withheld.
+func (r *run) compare(ctx context.Context, edits, withdrawals *extsort.Set) error {
+	if err := cmp.Or(r.was.w.Close(), r.want.w.Close()); err != nil {
+		return err
+	}
+	wasRows, wantRows := newCursor(r.was, r.occasions.sets), newCursor(r.want, r.occasions.sets)
 	defer wasRows.it.Close()
 	defer wantRows.it.Close()
-	var id, key []byte
-	newRules := !r.sameRules()
+	all, least := editWriter{edits.NewWriter(), r.origins.plain}, editWriter{withdrawals.NewWriter(), r.origins.plain}
+	var id []byte
 	for (wasRows.more || wantRows.more) && ctx.Err() == nil {
 		if !wantRows.more || wasRows.more && bytes.Compare(wasRows.it.Key(), wantRows.it.Key()) < 0 {
 			id = append(id[:0], wasRows.it.Key()...)
 		} else {
 			id = append(id[:0], wantRows.it.Key()...)
 		}
-		was, isRecredited := wasRows.take(id)
-		want, _ := wantRows.take(id)
-		differs := r.count(was, want, isRecredited)
-		if differs || newRules {
+		was, _ := wasRows.take(id)
+		want, isDeletedSince := wantRows.take(id)
+		differs := r.count(was, want)
+		if differs || r.Edition.Serial > r.To.Last.Serial {
 			r.addBreaches(want)
 		}
 		if !differs {
 			continue
 		}
+		if all.add(id, want); want.kind == shown && r.traces.releases(id, want.fields) {
+			r.released.add(want.realID)
+		}
+		if want.kind == shown && was.kind != shown && isDeletedSince {
+			r.revived.add(want.realID)
+		}
 		if was.kind == shown {
-			r.noteLoss(id, was, want)
+			r.withdraw(least, id, was, want)
 		}
-		value := []byte{byte(record.Put)}
-		if want.kind != shown {
-			want.group, want.fields, value[0] = r.origins.plain, nil, byte(record.Delete)
-		}
-		key = append(binary.BigEndian.AppendUint64(key[:0], want.group), id...)
-		_ = w.Add(key, append(value, want.fields...)) // a writer's failure sticks
 	}
-	if r.occasions.wereFormerlyExact() {
-		r.result.Exposed = max(r.result.Exposed, 1)
-	}
-	r.result.Exposed = max(r.result.Exposed, r.last.Untold)
-	return cmp.Or(context.Cause(ctx), wasRows.it.Err(), wantRows.it.Err(), w.Close())
+	return cmp.Or(context.Cause(ctx), wasRows.it.Err(), wantRows.it.Err(), all.Close(), least.Close())
 }
 
 // count reports whether the public record must be written.
-func (r *run) count(was, want row, isRecredited bool) bool {
+func (r *run) count(was, want row) bool {
 	switch {
 	case was.kind != shown && want.kind != shown:
 		return false
@@ -130,7 +164,7 @@ func (r *run) count(was, want row, isRecredited bool) bool {
 		r.result.Added++
 	case want.kind != shown:
 		r.result.Removed++
-	case isRecredited || was.group != 0 && was.group != want.group || !bytes.Equal(was.fields, want.fields):
+	case was.group != want.group || !bytes.Equal(was.fields, want.fields):
 		r.result.Changed++
 	default:
 		return false
@@ -150,23 +184,33 @@ func (r *run) addBreaches(want row) {
 	r.result.Breaches.Count += found.Count - int64(len(found.First))
 }
 
-// noteLoss asks of a public record that is replaced or removed what its history will give away.
-func (r *run) noteLoss(id []byte, was, want row) {
-	old := stateOf(was.fields)
-	exposed := want.kind == hidden || r.policy.wouldStrip(old, want.stripped)
-	if was.cell > 0 {
-		exposed = exposed || want.cell > was.cell
-	} else {
-		cell, _ := r.occasions.cellOf(old, byAll)
-		exposed = exposed || cell.now > 0 || want.kind == absent && r.policy.hides(id, old)
-		r.occasions.noteFormer(old, stateOf(want.fields))
-	}
-	if exposed {
-		r.result.Exposed++
-	} else if want.kind == released {
-		r.result.Released++
-	}
-}
+// generalRemarks are a generalized record's own, so they restate nothing.
+var generalRemarks = record.AppendField(record.AppendField(nil, withheldField, quoted("-")), remarkField, quoted("-"))
 
-// stateOf returns a live state with no history.
-func stateOf(fields []byte) record.State { return append(record.State{0}, fields...) }
+// withdraw takes out of a public record what the rules withhold, and changes nothing else. It counts what the history keeps.
+func (r *run) withdraw(w editWriter, id []byte, was, want row) {
+	old, cell := was.fields, cellOfPublic(id, was.fields)
+	if cell > 0 {
+		old = record.Without(old, generalRemarks)
+	}
+	sets := want.sets
+	if want.kind == absent {
+		sets, _ = r.policy.datasets.ofRecord(id, stateOf(old))
+	}
+	kept, telling := r.policy.fieldsOf(sets).strip(id, stateOf(old))
+	switch _, isCredited := r.origins.credits[was.group]; {
+	case want.kind == withheld || r.policy.datasets.hide(sets) || telling && !bytes.HasPrefix(id, []byte(hashedPrefix)):
+		was.kind = absent
+	case bytes.Equal(kept, old):
+		if cell > 0 && want.kind == shown && cellOfPublic(id, want.fields) > cell {
+			r.result.Exposed++
+		}
+		return
+	case !isCredited: // its credit is out of date, and is not known here
+		was.kind = absent
+	default:
+		was.fields = record.Patched(record.Without(was.fields, old), kept)
+	}
+	r.result.Exposed++
+	w.add(id, was)
+}

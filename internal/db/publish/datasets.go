@@ -2,36 +2,77 @@ package publish
 
 import (
 	"bytes"
-	"cmp"
-	"context"
-	"fmt"
+	"regexp"
 	"slices"
-	"sync"
+	"strings"
 
+	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/credit"
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/rules"
 )
 
-// A datasetRule withholds a data set's records or, if it has fields, only those.
-type datasetRule struct {
-	name, folded string
-	fields       *fieldSet
-	matched      bool
+// A ruleSet stands for some of the withholdings that name a data set. 0 is none.
+type ruleSet int32
+
+// ruleSets numbers those that are met, which are few.
+type ruleSets struct {
+	members [][]int // of each set, in order
+	unions  map[[2]ruleSet]ruleSet
 }
 
-// datasets finds the rules of a record's data sets. A correction must not let a record out by leaving out what put it
-// in one. So commits are read too, each once, and members has a hash of each id that one of them has put in a rule's.
+func newRuleSets() *ruleSets { return &ruleSets{[][]int{nil}, map[[2]ruleSet]ruleSet{}} }
+
+func (s *ruleSets) of(members []int) ruleSet {
+	at := slices.IndexFunc(s.members, func(known []int) bool { return slices.Equal(known, members) })
+	if at < 0 {
+		at, s.members = len(s.members), append(s.members, members)
+	}
+	return ruleSet(at)
+}
+
+func (s *ruleSets) union(a, b ruleSet) ruleSet {
+	if a == 0 || b == 0 || a == b {
+		return max(a, b)
+	}
+	both, known := s.unions[[2]ruleSet{a, b}]
+	if !known {
+		both = s.of(slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.members[a], s.members[b])))))
+		s.unions[[2]ruleSet{a, b}] = both
+	}
+	return both
+}
+
+// datasets is the one answer to which withheld data sets a record has been in: those that any commit has named for its
+// id, by a field or by an import, and those that its id starts with. So no correction lets a record out.
 type datasets struct {
-	rules   []*datasetRule
-	byName  map[string][]*datasetRule // by any text that has been met
-	members *hashSet
+	*ruleSets
+	rules   []rules.Withholding
+	byFold  map[string]ruleSet
+	byText  map[string]ruleSet // some that have been met
+	records map[key]ruleSet    // by the id's key
+	named   map[commitID]bool  // the imports that gave their data set a name
+	matched ruleSet
+}
+
+type commitID struct {
+	writer record.Writer
+	seq    uint64
+}
+
+func newDatasets(list []rules.Withholding) *datasets {
+	d := &datasets{
+		ruleSets: newRuleSets(), rules: list, byFold: map[string]ruleSet{}, byText: map[string]ruleSet{},
+		records: map[key]ruleSet{}, named: map[commitID]bool{},
+	}
+	for i, rule := range list {
+		d.byFold[fold(rule.Dataset)] = d.union(d.byFold[fold(rule.Dataset)], d.of([]int{i}))
+	}
+	return d
 }
 
 var datasetFields = []record.Name{record.NameOf("datasetID"), record.NameOf("datasetKey"), record.NameOf("datasetName")}
@@ -39,123 +80,94 @@ var datasetFields = []record.Name{record.NameOf("datasetID"), record.NameOf("dat
 // mostRemembered bounds a map of texts that records bring.
 const mostRemembered = 1 << 16
 
-func (d *datasets) named(text []byte) []*datasetRule {
-	matching, known := d.byName[string(text)]
-	if !known {
-		folded := fold(string(text))
-		matching = slices.DeleteFunc(slices.Clone(d.rules), func(rule *datasetRule) bool { return rule.folded != folded })
-		if len(d.byName) < mostRemembered {
-			d.byName[string(text)] = matching
+// cutShort is the end of a name that was too long for a commit's header or its credit.
+var cutShort = regexp.MustCompile(`…([0-9a-f]{8})?$`)
+
+// namedBy returns the rules of the data sets that a text names, alone or in a list.
+func (d *datasets) namedBy(text string) ruleSet {
+	set, known := d.byText[text]
+	if known || text == "" {
+		return set
+	}
+	names := append(strings.FieldsFunc(text, func(r rune) bool { return r == '|' || r == ';' }), text)
+	if text[0] == '[' {
+		gjson.Parse(text).ForEach(func(_, item gjson.Result) bool { names = append(names, item.String()); return true })
+	}
+	for _, name := range names {
+		set = d.union(set, d.byFold[fold(name)])
+	}
+	if start := cutShort.ReplaceAllString(text, ""); start != text && start != "" {
+		for name, rules := range d.byFold {
+			if strings.HasPrefix(name, fold(start)) {
+				set = d.union(set, rules)
+			}
 		}
 	}
-	return matching
+	if len(d.byText) < mostRemembered {
+		d.byText[text] = set
+	}
+	return set
 }
 
-// member is the hash of an id that some field has put in a rule's data set or, if that is nil, an import's header or credit.
-func (rule *datasetRule) member(id []byte, by record.Name) uint64 {
-	return xxh3.HashSeed(id, xxh3.HashStringSeed(rule.folded, xxh3.Hash(by)))
+func memberKey(id []byte) key { return keyOf(aMember, xxh3.Hash(id), 0) }
+
+// ofCommit returns the rules of the data sets that a commit gives to all its records.
+func (d *datasets) ofCommit(id commitID, c history.Commit) (set ruleSet) {
+	if c.Kind == history.Revert { // whose credit is for people
+		return 0
+	}
+	own, _ := credit.Parse(c.Message)
+	names := importer.DatasetNames(c.Table)
+	if names[0]+names[1]+own.Title != "" {
+		d.named[id] = true
+	}
+	for _, name := range append(names, own.Title) {
+		set = d.union(set, d.namedBy(name))
+	}
+	return set
 }
 
-// rulesFor returns those of the data sets that a record names on any side of a conflict, that its id starts with, as a made
-// id does, that an import has put it in, and that a field of it named which is now gone. isMember is a test of members.
-func (d *datasets) rulesFor(id []byte, s record.State, isMember func(uint64) bool) (found []*datasetRule) {
+// learn notes an edit of a commit with the given data sets. It reports whether that has put the record in a further one.
+func (d *datasets) learn(e record.Edit, set ruleSet) bool {
+	for it := record.Iterate(e.Simplified().Fields); e.Op != record.Seen && it.Next(); {
+		if slices.ContainsFunc(datasetFields, func(field record.Name) bool { return bytes.Equal(field, it.Name) }) {
+			set = d.union(set, d.namedBy(string(it.Value.Unescaped(nil))))
+		}
+	}
+	if set = d.union(set, d.ofID(e.ID)); set == 0 {
+		return false
+	}
+	at := memberKey(e.ID)
+	was := d.records[at]
+	d.records[at], d.matched = d.union(was, set), d.union(d.matched, set)
+	return d.records[at] != was
+}
+
+func (d *datasets) ofID(id []byte) (set ruleSet) {
+	for i, b := range id {
+		if b == ':' {
+			set = d.union(set, d.namedBy(string(id[:i])))
+		}
+	}
+	return set
+}
+
+// ofRecord returns the rules of a record's own data sets, and whether it has any with a name. Its fields are read too, as
+// it may be a public one.
+func (d *datasets) ofRecord(id []byte, s record.State) (set ruleSet, named bool) {
 	if len(d.rules) == 0 {
-		return nil
+		return 0, true
 	}
-	past := append(make([]record.Name, 0, 4), nil)
-	for i, side := range sidesOf(s) {
-		for _, field := range datasetFields {
-			if name := side.Lookup(field).Unescaped(nil); len(name) > 0 {
-				found = append(found, d.named(name)...)
-			} else if i == 0 {
-				past = append(past, field)
-			}
-		}
+	set = d.records[memberKey(id)]
+	for _, field := range datasetFields {
+		name := textOf(s, field)
+		set, named = d.union(set, d.namedBy(name)), named || strings.TrimSpace(name) != ""
 	}
-	if scope, _, made := bytes.Cut(id, []byte(":")); made {
-		found = append(found, d.named(scope)...)
-	}
-	for _, rule := range d.rules {
-		if slices.ContainsFunc(past, func(by record.Name) bool { return isMember(rule.member(id, by)) }) {
-			found = append(found, rule)
-		}
-	}
-	for _, rule := range found {
-		rule.matched = true
-	}
-	return found
+	s.Dots(func(dot record.Dot) { named = named || d.named[commitID{dot.Writer, dot.Seq}] })
+	return set, named
 }
 
-const runsAtOnce = 8
-
-// learn reads the commits of some versions, but for those of an earlier one. It passes joined the id of each new member.
-func (d *datasets) learn(ctx context.Context, db *atlas.DB, joined func(id []byte), earlier history.Version, versions ...history.Version) error {
-	if len(d.rules) == 0 {
-		return nil
-	}
-	ctx = fetch.AsBestEffort(ctx, nil) // commits are never collected
-	past := history.NewPast(ctx, db.Reader(), earlier)
-	var want []history.Stretch
-	for _, v := range slices.CompactFunc(versions, history.Version.Equal) {
-		tips, err := db.Commits.LogTips(ctx, v)
-		if err != nil {
-			return err
-		}
-		for _, tip := range tips {
-			if seen := past.Seq(tip.Writer); seen < tip.Seq && !history.WritesTaxa(tip.Writer) {
-				want = append(want, history.StretchTo(seen, tip))
-			}
-		}
-	}
-	runs, err := db.Commits.FindRuns(ctx, want)
-	if err = cmp.Or(past.Err(), err); err != nil {
-		return fmt.Errorf("find the records' data sets: %w", err)
-	}
-	var mu sync.Mutex
-	add := func(id []byte, by record.Name, name []byte) {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, rule := range d.named(name) {
-			if hash := rule.member(id, by); !d.members.had(hash) {
-				d.members.add(hash)
-				joined(id)
-			}
-		}
-	}
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(runsAtOnce)
-	for _, info := range runs {
-		g.Go(func() error { return d.readRun(ctx, db, info, add) })
-	}
-	return g.Wait()
-}
-
-// readRun passes add each name of a data set that a run gives an id, by a field or else by the commit.
-func (d *datasets) readRun(ctx context.Context, db *atlas.DB, info history.Info, add func(id []byte, by record.Name, name []byte)) error {
-	run, err := db.LoadRun(ctx, info)
-	if err != nil {
-		return err
-	}
-	names := make([][][]byte, len(run.Commits))
-	for i, c := range run.Commits {
-		own, _ := credit.Parse(c.Message)
-		for _, name := range append(importer.DatasetNames(c.Table), own.Title) {
-			isRuled := slices.ContainsFunc(d.rules, func(rule *datasetRule) bool { return rule.folded == fold(name) })
-			if isRuled && c.Kind != history.Revert { // whose credit is for people
-				names[i] = append(names[i], []byte(name))
-			}
-		}
-	}
-	_, err = db.ReadRun(ctx, info, func(dot record.Dot, e record.Edit) error {
-		for _, name := range names[dot.Seq-run.First] {
-			add(e.ID, nil, name)
-		}
-		for it := record.Iterate(e.Simplified().Fields); e.Op != record.Seen && it.Next(); {
-			if slices.ContainsFunc(datasetFields, func(field record.Name) bool { return bytes.Equal(field, it.Name) }) {
-				add(e.ID, it.Name, it.Value.Unescaped(nil))
-			}
-		}
-		return nil
-	})
-	return err
+// hide reports whether one of some rules keeps whole records out.
+func (d *datasets) hide(set ruleSet) bool {
+	return slices.ContainsFunc(d.members[set], func(i int) bool { return len(d.rules[i].Fields) == 0 })
 }

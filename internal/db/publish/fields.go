@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -18,44 +19,70 @@ type fieldRule struct {
 	matched bool
 }
 
-// A fieldSet takes fields out of records, at any depth, and under any spelling of their names.
+// A fieldSet takes fields out of records, at any depth, and under any spelling of their names. Any other field could
+// restate one of those, so it lets out only the terms that can't, and what the rules name as public.
 type fieldSet struct {
+	all          *rules.Rules
+	hasher       *hasher
 	rules        map[string][]*fieldRule // by folded name
 	measurements map[string][]*fieldRule // by folded type
-	byName       map[string][]*fieldRule // by any name that has been met
-	// ofMadeIDs says that a made id would give one of the fields back: it is a hash of those, which are few to try.
-	ofMadeIDs bool
+	subjects     subjects
+	bySubject    map[subjects][]*fieldRule
+	public       map[string]bool // by name, and by folded type after the prefix of measurements
+	byList       bool            // a rule withholds a field
+	byName       map[string]verdict
 }
 
-func newFieldSet() *fieldSet {
-	return &fieldSet{rules: map[string][]*fieldRule{}, measurements: map[string][]*fieldRule{}, byName: map[string][]*fieldRule{}}
+// A verdict is what a set makes of a field's name.
+type verdict struct {
+	term
+	withheld, public bool
+}
+
+// linkFields name other records. One of those may be hidden, and its id may name its site.
+var linkFields = []string{"associatedOccurrences", "associatedOrganisms", "resourceRelationship", "relatedResourceID"}
+
+func newFieldSet(all *rules.Rules, h *hasher, withheld []*fieldRule, withoutLinks bool) *fieldSet {
+	s := &fieldSet{
+		all: all, hasher: h, byList: len(withheld) > 0, rules: map[string][]*fieldRule{}, measurements: map[string][]*fieldRule{},
+		bySubject: map[subjects][]*fieldRule{}, public: map[string]bool{}, byName: map[string]verdict{},
+	}
+	for _, name := range all.Public {
+		if kind, measured := strings.CutPrefix(name, rules.MeasurementPrefix); measured {
+			name = rules.MeasurementPrefix + fold(kind)
+		}
+		s.public[name] = true
+	}
+	for _, rule := range withheld {
+		s.add(rule)
+	}
+	for i := 0; withoutLinks && i < len(linkFields); i++ {
+		s.rules[foldField(linkFields[i])] = []*fieldRule{{}}
+	}
+	return s
 }
 
 // twinNumber is what an import adds to the second column of one name.
 var twinNumber = regexp.MustCompile(`_\d+$`)
 
-// foldField drops a name's prefix or address too.
+// foldField drops a name's prefix, group or address too.
 func foldField(name string) string {
-	return fold(twinNumber.ReplaceAllString(name[strings.LastIndexAny(name, ":/#")+1:], ""))
+	if folded := fold(twinNumber.ReplaceAllString(name[strings.LastIndexAny(strings.TrimRight(name, ".:/#"), ".:/#")+1:], "")); folded != "" {
+		return folded
+	}
+	return name
 }
 
-// positionFields each give a position, so one takes the others with it.
-var positionFields = []string{"decimallatitude", "decimallongitude", "latitude", "longitude", "lat", "lon", "coordinates", "footprintwkt"}
-
 func (s *fieldSet) add(rule *fieldRule) {
-	if kind, measured := strings.CutPrefix(rule.name, rules.MeasurementPrefix); measured {
-		s.measurements[fold(kind)] = append(s.measurements[fold(kind)], rule)
-		return
+	kind, measured := strings.CutPrefix(rule.name, rules.MeasurementPrefix)
+	s.measurements[fold(kind)] = append(s.measurements[fold(kind)], rule)
+	name := foldField(kind)
+	if is := terms[name].is; is != 0 {
+		s.subjects, s.bySubject[is] = s.subjects|is, append(s.bySubject[is], rule)
 	}
-	names := []string{foldField(rule.name)}
-	s.measurements[fold(rule.name)] = append(s.measurements[fold(rule.name)], rule)
-	if slices.Contains(positionFields[:2], names[0]) {
-		names = positionFields
-	}
-	for _, name := range names {
-		s.ofMadeIDs = s.ofMadeIDs || slices.Contains([]string{"decimallatitude", "eventdate", "eventid", "scientificname"}, name)
-		for _, spelt := range []string{name, name + "id", "verbatim" + name} {
-			s.rules[spelt] = append(s.rules[spelt], rule)
+	for _, spelt := range []string{name, name + "id", "verbatim" + name} {
+		if s.rules[spelt] = append(s.rules[spelt], rule); measured {
+			break
 		}
 	}
 }
@@ -67,87 +94,231 @@ func matchAll(rules []*fieldRule) bool {
 	return len(rules) > 0
 }
 
-func (s *fieldSet) has(name string) bool {
-	found, known := s.byName[name]
-	if !known {
-		if found = s.rules[foldField(name)]; len(s.byName) < mostRemembered {
-			s.byName[strings.Clone(name)] = found
-		}
+func (s *fieldSet) judge(name string) verdict {
+	v, known := s.byName[name]
+	if known {
+		return v
 	}
-	return matchAll(found)
+	v = verdict{withheld: matchAll(s.rules[foldField(name)]), public: s.public[name]}
+	if record.IsTerm(name) || slices.Contains([]string{"datasetKey", "higherEventIDs", "licence", "rights"}, name) {
+		v.term = terms[strings.ToLower(name)]
+		matchAll(s.bySubject[v.is]) // a rule for both depths is right, though the records have only one
+	}
+	if len(s.byName) < mostRemembered {
+		s.byName[strings.Clone(name)] = v
+	}
+	return v
 }
 
-// madeID matches the end of one.
+// madeID matches the end of one. It is a hash of a record's name, date, position and event, which are few to try.
 var madeID = regexp.MustCompile(`:[0-9a-f]{16}(#\d+)*$`)
 
-var typeField = record.NameOf("measurementType")
+const ofMadeIDs = ofPosition | ofTime | ofSpecies | ofEvent
 
-// isLooseMeasurement reports whether a record's own fields are those of a measurement that is withheld.
-func (s *fieldSet) isLooseMeasurement(list []byte) bool {
-	for it := record.Iterate(list); it.Next() && it.Name.Compare(typeField) <= 0; {
-		if bytes.Equal(it.Name, typeField) {
-			return matchAll(s.measurements[fold(string(it.Value.Unescaped(nil)))])
-		}
-	}
-	return false
+// A stripping is a set's work on one record.
+type stripping struct {
+	*fieldSet
+	secrets []string // the withheld values, folded
 }
 
-// leastTelling is the shortest value that an id isn't taken to have by chance.
-const leastTelling = 3
-
-// strip returns a list without the set's fields, and without unset ones. telling says that the id would give one of them away.
-func (s *fieldSet) strip(id, list []byte) (kept []byte, telling bool) {
-	kept, telling = make([]byte, 0, len(list)), s.ofMadeIDs && madeID.Match(id)
-	loose := len(s.measurements) > 0 && s.isLooseMeasurement(list)
+// strip returns a record's fields without the set's, and without unset ones. telling says that the id would give one away.
+func (s *fieldSet) strip(id []byte, state record.State) (kept []byte, telling bool) {
+	_, list := state.Cut()
+	kept = make([]byte, 0, len(list))
+	t, loose := stripping{fieldSet: s}, true
+	if s.byList {
+		t.findSecrets(state)
+		loose = t.keepsMeasurement(func(name string) string { return textOf(state, record.NameOf(name)) })
+	}
 	for it := record.Iterate(list); it.Next(); {
-		switch value := it.Value; {
-		case value.IsNull():
-		case len(s.measurements) == 0:
-			kept = record.AppendField(kept, it.Name, value)
-		case loose && !bytes.Equal(it.Name, rules.MeasurementsField) && strings.HasPrefix(it.Name.String(), "measurement"):
-		case s.has(it.Name.String()):
-			telling = telling || len(value.Bytes) >= leastTelling && bytes.Contains(id, value.Unescaped(nil))
-		case s.isNamedIn(it.Name, value):
-		case mayBeNested(value.Bytes):
-			kept = record.AppendField(kept, it.Name, record.TextOfJSON([]byte(s.stripJSON(gjson.ParseBytes(value.AppendJSON(nil))))))
-		default:
+		value := it.Value
+		if len(s.rules) > 0 && !value.IsNull() {
+			name := it.Name.String()
+			if value = t.field(name, value); !loose && name != "measurements" && strings.HasPrefix(name, "measurement") {
+				continue
+			}
+		}
+		if !value.IsNull() {
 			kept = record.AppendField(kept, it.Name, value)
 		}
 	}
-	return kept, telling
+	return kept, s.subjects&ofMadeIDs != 0 && madeID.Match(id) || t.tells(string(id), true)
 }
 
-var propertiesField = record.NameOf("dynamicProperties")
+// A value of fewer than leastTelling letters is in an id by chance. So is a word of a person's name of that many.
+const leastTelling, leadingDigits, mostSecrets = 3, 4, 256
 
-// isNamedIn reports whether a text has properties in some other form than JSON, such as "a=1; b=2", and names one of the set.
-func (s *fieldSet) isNamedIn(field record.Name, value record.Text) bool {
-	if !value.Quoted || !bytes.Equal(field, propertiesField) && !bytes.ContainsAny(value.Bytes, "={") {
-		return false
+func (t *stripping) addSecret(text string) {
+	if text = fold(text); len(text) >= leastTelling && len(t.secrets) < mostSecrets && !slices.Contains(t.secrets, text) {
+		t.secrets = append(t.secrets, text)
 	}
-	text := string(value.Unescaped(nil))
-	if gjson.Valid(text) && gjson.Parse(text).Type == gjson.JSON {
-		return false
-	}
-	text = fold(text)
-	for _, byName := range []map[string][]*fieldRule{s.rules, s.measurements} {
-		for name, rules := range byName {
-			if strings.Contains(text, name) {
-				return matchAll(rules)
+}
+
+// findSecrets notes the withheld values, also in the forms that an id or a label may have them in.
+func (t *stripping) findSecrets(s record.State) {
+	_, list := s.Cut()
+	for it := record.Iterate(list); it.Next(); {
+		v := t.judge(it.Name.String())
+		if !v.withheld {
+			continue
+		}
+		text := string(it.Value.Unescaped(nil))
+		for part := range strings.SplitSeq(text, "|") {
+			t.addSecret(part)
+		}
+		if digits := fold(text); v.is == ofPosition && len(digits) > leadingDigits {
+			t.addSecret(digits[:leadingDigits])
+		}
+		for _, word := range wordsOf(text) {
+			if v.is&(ofPerson|ofSpecies) != 0 && len(word) > leastTelling {
+				t.addSecret(word)
 			}
 		}
 	}
-	return false
+	if t.subjects&ofDay != 0 {
+		for _, day := range daysOf(s) {
+			for _, layout := range []string{"0102", "0201", "2Jan", "Jan2", "Jan02", "200612"} {
+				t.addSecret(time.Unix(day*daySeconds, 0).UTC().Format(layout))
+			}
+		}
+	}
 }
 
-// mayBeNested is true of a list or an object, and of a string that has one, as a table's cell or dynamicProperties may.
-func mayBeNested(text []byte) bool { return bytes.IndexByte(text, '{') >= 0 }
+// tells reports whether a text is a withheld value or, if within is set, has one.
+func (t *stripping) tells(text string, within bool) bool {
+	if len(t.secrets) == 0 {
+		return false
+	}
+	text = fold(text)
+	return slices.ContainsFunc(t.secrets, func(secret string) bool { return text == secret || within && strings.Contains(text, secret) })
+}
+
+func quoted(text string) record.Text {
+	return record.TextOfJSON(record.AppendString(nil, []byte(text)))
+}
+
+// field returns what is let out of a field of a record or of one of its measurements, or null.
+func (t *stripping) field(name string, value record.Text) record.Text {
+	v := t.judge(name)
+	switch {
+	case v.withheld:
+		return record.Text{}
+	case !t.byList:
+		return t.nested(value)
+	}
+	text := string(value.Unescaped(nil))
+	switch {
+	case v.public && name != "measurements":
+		if t.tells(text, false) {
+			return record.Text{}
+		} else if value = t.nested(value); !t.tells(string(value.Unescaped(nil)), true) {
+			return value
+		}
+	case name == "eventDate" && t.subjects&ofTime == ofClock && daysAsWritten(value) != "":
+		return quoted(daysAsWritten(value))
+	case v.form == unlisted || v.tells&t.subjects != 0:
+	case name == "measurements":
+		return t.measurementRows(text)
+	case v.form == eventID && t.tells(text, true):
+		return t.hasher.events(value)
+	case strings.Contains(text, "{") || t.tells(text, v.form == label || v.tells&(ofLineage|ofSpecies) == 0 && v.form != choice && !isFigures(text)):
+	case v.form != choice || isChoice(text) || t.all.Allows(name, text):
+		return value
+	}
+	return record.Text{}
+}
+
+func isFigures(text string) bool { return strings.Trim(text, "0123456789.,:/+- eETZW") == "" }
+
+// keepsMeasurement reports whether one may go out: its type is public, or its value is plain and can't be what is withheld.
+func (t *stripping) keepsMeasurement(field func(name string) string) bool {
+	kind, id, value := fold(field("measurementType")), fold(field("measurementTypeID")), field("measurementValue")
+	if matchAll(t.measurements[kind]) || matchAll(t.measurements[id]) || t.tells(value, !number.MatchString(value)) {
+		return false
+	} else if t.public[rules.MeasurementPrefix+kind] || t.public[rules.MeasurementPrefix+id] {
+		return true
+	}
+	for withheld := range t.measurements {
+		if strings.Contains(kind, withheld) {
+			return false
+		}
+	}
+	return t.public["measurements"] || t.subjects&inNumbers == 0 && (number.MatchString(value) || isChoice(value))
+}
+
+// measurementRows returns those of a list that may go out, with those of their fields that may.
+func (t *stripping) measurementRows(list string) record.Text {
+	if !isShallow(list) || !gjson.Valid(list) {
+		return record.Text{}
+	}
+	var rows []string
+	for _, row := range gjson.Parse(list).Array() {
+		if !row.IsObject() || !t.keepsMeasurement(func(name string) string { return row.Get(name).String() }) {
+			continue
+		}
+		var members []string
+		row.ForEach(func(name, member gjson.Result) bool {
+			if member.Type == gjson.JSON {
+				t.judge(name.Str)
+			} else if kept := t.field(name.Str, record.TextOfJSON([]byte(member.Raw))); !kept.IsNull() {
+				members = append(members, name.Raw+":"+string(kept.AppendJSON(nil)))
+			}
+			return true
+		})
+		rows = append(rows, "{"+strings.Join(members, ",")+"}")
+	}
+	if rows == nil {
+		return record.Text{}
+	}
+	return record.Text{Bytes: []byte("[" + strings.Join(rows, ",") + "]")}
+}
+
+// isShallow reports whether a text's brackets nest no deeper than a value's may, be they in a string or not.
+func isShallow(text string) bool {
+	depth, inString := 0, false
+	for i := 0; i < len(text) && depth <= record.MaxDepth; i++ {
+		switch b := text[i]; {
+		case b == '\\':
+			i++
+		case b == '"':
+			inString = !inString
+		case b == '[' || b == '{':
+			depth++
+		case (b == ']' || b == '}') && !inString:
+			depth = max(depth-1, 0)
+		}
+	}
+	return depth <= record.MaxDepth
+}
+
+// nested returns a value without the withheld fields that it has within it. One that names them in some other form than
+// JSON, such as "a=1; b=2", goes whole.
+func (t *stripping) nested(value record.Text) record.Text {
+	if !bytes.ContainsAny(value.Bytes, "={") {
+		return value
+	}
+	text := string(value.Unescaped(nil))
+	if !value.Quoted || isShallow(text) && gjson.Valid(text) && gjson.Parse(text).Type == gjson.JSON {
+		return record.TextOfJSON([]byte(t.stripJSON(gjson.ParseBytes(value.AppendJSON(nil)))))
+	}
+	text = fold(text)
+	for name, rules := range t.rules {
+		if strings.Contains(text, name) && matchAll(rules) {
+			return record.Text{}
+		}
+	}
+	return value
+}
 
 // stripJSON returns a value as it is written, unless it has something to take out.
 func (s *fieldSet) stripJSON(value gjson.Result) string {
-	if value.Type == gjson.String && strings.Contains(value.Str, "{") && gjson.Valid(value.Str) {
-		inner := gjson.Parse(value.Str)
-		if kept := s.stripJSON(inner); kept != inner.Raw {
-			return string(record.AppendString(nil, []byte(kept)))
+	if value.Type == gjson.String && strings.Contains(value.Str, "{") {
+		if !isShallow(value.Str) {
+			return `""`
+		} else if inner := gjson.Parse(value.Str); gjson.Valid(value.Str) {
+			if kept := s.stripJSON(inner); kept != inner.Raw {
+				return string(record.AppendString(nil, []byte(kept)))
+			}
 		}
 	}
 	if value.Type != gjson.JSON {
@@ -156,7 +327,7 @@ func (s *fieldSet) stripJSON(value gjson.Result) string {
 	var parts []string
 	changed := false
 	value.ForEach(func(name, member gjson.Result) bool {
-		if name.Type == gjson.String && s.has(name.Str) || member.IsObject() && s.isMeasurement(member) {
+		if name.Type == gjson.String && s.restates(name.Str) || member.IsObject() && s.isMeasurement(member) {
 			changed = true
 			return true
 		}
@@ -175,7 +346,23 @@ func (s *fieldSet) stripJSON(value gjson.Result) string {
 	return "[" + strings.Join(parts, ",") + "]"
 }
 
+// restates reports whether a member of an extension's row is withheld, or is of the subject of a field that is.
+func (s *fieldSet) restates(name string) bool {
+	return s.judge(name).withheld || s.subjects != 0 && terms[foldField(name)].is&s.subjects != 0
+}
+
 func (s *fieldSet) isMeasurement(row gjson.Result) bool {
 	kind := row.Get("measurementType")
 	return kind.Exists() && matchAll(s.measurements[fold(kind.String())])
+}
+
+// match notes the rules whose fields lie within values that go whole.
+func (s *fieldSet) match(state record.State) {
+	_, list := state.Cut()
+	t := stripping{fieldSet: s}
+	for it := record.Iterate(list); it.Next(); {
+		s.judge(it.Name.String())
+		t.nested(it.Value)
+	}
+	t.keepsMeasurement(func(name string) string { return textOf(state, record.NameOf(name)) })
 }

@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"hash"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
+
+	"github.com/tidwall/gjson"
 
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/datum"
@@ -48,35 +48,57 @@ func (h *hasher) sum(kind byte, id []byte) []byte {
 func (h *hasher) recordID(id []byte) []byte { return h.sum('r', id) }
 func (h *hasher) eventID(id string) string  { return string(h.sum('e', []byte(spelling.Normal(id)))) }
 
-// keptFields are all that a generalized record keeps as they are. None has prose, a place, a depth, a time or a person,
-// and none is a key into another collection, which may have the position.
-var keptFields = func() map[string]bool {
-	kept := map[string]bool{}
-	for field := range strings.FieldsSeq(`scientificName scientificNameID scientificNameAuthorship taxonRank
-		kingdom phylum class order family genus specificEpithet infraspecificEpithet
-		basisOfRecord occurrenceStatus individualCount organismQuantity organismQuantityType sex lifeStage year month day
-		datasetID datasetKey datasetName institutionCode license licence rights rightsHolder accessRights`) {
-		kept[string(record.NameOf(field))] = true
+// events hashes the id of an event, or each of a list.
+func (h *hasher) events(value record.Text) record.Text {
+	text := string(value.Unescaped(nil))
+	if value.Quoted || text[0] != '[' {
+		return quoted(h.eventID(text))
 	}
+	var ids []string
+	for _, id := range gjson.Parse(text).Array() {
+		ids = append(ids, `"`+h.eventID(id.String())+`"`)
+	}
+	return record.Text{Bytes: []byte("[" + strings.Join(ids, ",") + "]")}
+}
+
+// keptFields are all that a generalized record keeps, each with the test of a value that is no free text. None has a place,
+// a depth, a time or a person, and none is a key into another collection, which may have the position.
+var keptFields = func() map[string]func(string) bool {
+	kept := map[string]func(string) bool{}
+	add := func(fields string, isPlain func(string) bool) {
+		for field := range strings.FieldsSeq(fields) {
+			kept[field] = isPlain
+		}
+	}
+	add("kingdom phylum class order family genus specificEpithet infraspecificEpithet institutionCode", oneName.MatchString)
+	add("taxonRank basisOfRecord occurrenceStatus organismQuantityType sex lifeStage license licence rights accessRights", isChoice)
+	add("individualCount year month day", whole.MatchString)
+	add("organismQuantity", func(text string) bool { return number.MatchString(text) || isChoice(text) })
+	add("scientificNameID datasetID datasetKey", identifier.MatchString)
+	add("scientificName scientificNameAuthorship datasetName rightsHolder", func(string) bool { return false })
 	return kept
 }()
 
 const (
 	cellRemark     = "The position is the middle of a cell of %v degrees, and the date has no time of day."
+	earlierRemark  = " The position may have been generalized before, too."
 	withheldRemark = "To protect a taxon, the exact position, the depth, measurements, media, remarks and most other fields are withheld, " +
 		"and the ids of the record and its events are replaced."
 )
 
-var remarkField, uncertaintyField = record.NameOf("dataGeneralizations"), record.NameOf("coordinateUncertaintyInMeters")
+var (
+	remarkField, withheldField       = record.NameOf("dataGeneralizations"), record.NameOf("informationWithheld")
+	uncertaintyField, precisionField = record.NameOf("coordinateUncertaintyInMeters"), record.NameOf("coordinatePrecision")
+)
 
 // cellOfPublic returns the cell of a public record, or 0 if it is exact.
-func cellOfPublic(id, fields []byte) microdegrees {
+func cellOfPublic(id, fields []byte) int32 {
 	if !bytes.HasPrefix(id, []byte(hashedPrefix)) {
 		return 0
 	}
 	var degrees float64
 	_, _ = fmt.Sscanf(string(stateOf(fields).Lookup(remarkField).Bytes), cellRemark, &degrees)
-	return microdegrees(math.Round(degrees * 1e6))
+	return int32(math.Round(degrees * 1e6))
 }
 
 type field struct {
@@ -84,42 +106,67 @@ type field struct {
 	value record.Text
 }
 
-// generalize returns the fields that a record has in public if it is of a protected occasion.
-func generalize(s record.State, cell microdegrees, h *hasher) (list []byte) {
+// A generalization makes the public form of a record that is of a protected occasion.
+type generalization struct {
+	*policy
+	isKnownName func(key string) bool
+	cell        microdegrees
+	exact       record.State // with the fields that are withheld
+}
+
+// kept returns what stays of one field. Free text stays only if the rules list the value, or name the field as public.
+func (g generalization) kept(name string, value record.Text) record.Text {
+	isPlain, text := keptFields[name], string(value.Unescaped(nil))
+	_, _, _, date := g.exact.Indexed()
+	when := string(date.Bytes) + textOf(g.exact, dayFields[0])
+	switch {
+	case isPlain == nil || !value.Quoted && bytes.ContainsAny(value.Bytes, "[{"):
+	case isPlain(text) || g.rules.Allows(name, text) || slices.Contains(g.rules.Public, name):
+		return value
+	case name == "scientificNameAuthorship" && isAuthorship(text, when):
+		return value
+	case name == "scientificName":
+		if plain := plainName(text, when, g.isKnownName); plain != "" {
+			return quoted(plain)
+		}
+	}
+	return record.Text{}
+}
+
+// of returns the fields that are left of those that are not withheld.
+func (g generalization) of(s record.State) (list []byte) {
 	var fields []field
-	set := func(name record.Name, value string, quoted bool) {
-		fields = append(fields, field{name, record.Text{Bytes: []byte(value), Quoted: quoted}})
+	set := func(name string, value record.Text) {
+		if len(value.Bytes) > 0 {
+			fields = append(fields, field{record.NameOf(name), value})
+		}
 	}
 	_, all := s.Cut()
 	for it := record.Iterate(all); it.Next(); {
-		if keptFields[string(it.Name)] && (it.Value.Quoted || !bytes.ContainsAny(it.Value.Bytes, "[{")) {
-			fields = append(fields, field{it.Name, it.Value})
+		if name := it.Name.String(); view.IsEventField(it.Name) && !index.IsBlank(it.Value) {
+			set(name, g.hasher.events(g.exact.Lookup(it.Name)))
+		} else if name == "eventDate" {
+			set(name, quoted(daysAsWritten(it.Value)))
+		} else {
+			set(name, g.kept(name, it.Value))
 		}
 	}
-	var higher []string
-	for rank, id := range index.EventsOf(s) {
-		if id != "" && rank < 2 {
-			set(record.NameOf(view.EventFields[rank]), h.eventID(id), true)
-		} else if id != "" {
-			higher = append(higher, `"`+h.eventID(id)+`"`)
-		}
-	}
-	if higher != nil {
-		set(view.HigherName, "["+strings.Join(higher, ",")+"]", false)
-	}
-	if date := dateOf(s); date != "" {
-		set(record.NameOf("eventDate"), date, true)
-	}
+	remark := fmt.Sprintf(cellRemark, g.cell)
 	if lon, lat, placed := index.Microdegrees(s); placed {
-		west, east := edges(microdegrees(lon), cell, maxLongitude)
-		south, north := edges(microdegrees(lat), cell, maxLatitude)
-		set(record.NameOf(record.LongitudeField), ((west + east) / 2).String(), false)
-		set(record.NameOf(record.LatitudeField), ((south + north) / 2).String(), false)
-		set(record.NameOf(datum.Field), "EPSG:4326", true)
-		set(uncertaintyField, strconv.FormatFloat(radius(east-west, south, north)+ownUncertainty(s), 'f', 0, 64), false)
+		west, east := edges(microdegrees(lon), g.cell, maxLongitude)
+		south, north := edges(microdegrees(lat), g.cell, maxLatitude)
+		set(record.LongitudeField, record.Text{Bytes: []byte(((west + east) / 2).String())})
+		set(record.LatitudeField, record.Text{Bytes: []byte(((south + north) / 2).String())})
+		set(datum.Field, quoted("EPSG:4326"))
+		if own, known := ownUncertainty(g.exact); known && s.Lookup(uncertaintyField).Equal(g.exact.Lookup(uncertaintyField)) {
+			set(uncertaintyField.String(), record.Text{Bytes: strconv.AppendFloat(nil, radius(east-west, south, north)+own, 'f', 0, 64)})
+		}
+		if !index.IsBlank(g.exact.Lookup(remarkField)) {
+			remark += earlierRemark
+		}
 	}
-	set(remarkField, fmt.Sprintf(cellRemark, cell), true)
-	set(record.NameOf("informationWithheld"), withheldRemark, true)
+	set(remarkField.String(), quoted(remark))
+	set(withheldField.String(), quoted(withheldRemark))
 	slices.SortFunc(fields, func(a, b field) int { return a.name.Compare(b.name) })
 	for _, f := range fields {
 		list = record.AppendField(list, f.name, f.value)
@@ -143,30 +190,34 @@ func radius(width, south, north microdegrees) float64 {
 	return math.Ceil(math.Hypot(float64(width)*math.Cos(nearest*math.Pi/180), float64(north-south)) / 2e6 * metresPerDegree)
 }
 
-// ownUncertainty is in whole kilometres, as the exact figure could tell which site it is. Another datum adds one.
-func ownUncertainty(s record.State) float64 {
-	metres, _ := strconv.ParseFloat(strings.TrimSpace(string(s.Lookup(uncertaintyField).Bytes)), 64)
-	if !(metres > 0 && metres < 1e8) {
-		metres = 0
+// coarseDecimals is as many as a position has that was rounded, or read off a chart.
+const coarseDecimals = 1
+
+// ownUncertainty is the most that a record's uncertainty, precision, digits and shape allow. It is in whole kilometres, as
+// the exact figure could tell which site it is. Another datum adds one. It is not known if only words tell of it.
+func ownUncertainty(s record.State) (metres float64, known bool) {
+	known = index.IsBlank(s.Lookup(remarkField))
+	for field, unit := range map[*record.Name]float64{&precisionField: metresPerDegree, &uncertaintyField: 1} {
+		if n, err := strconv.ParseFloat(strings.TrimSpace(textOf(s, *field)), 64); err == nil && n >= 0 && n*unit < 1e8 {
+			metres, known = max(metres, n*unit), known || n > 0
+		} else if !index.IsBlank(s.Lookup(*field)) {
+			return 0, false
+		}
 	}
-	if datum.IsOther(string(s.Lookup(record.NameOf(datum.Field)).Unescaped(nil))) {
+	_, lon, lat, _ := s.Indexed()
+	_, lonDecimals, _ := bytes.Cut(lon.Bytes, []byte("."))
+	_, latDecimals, _ := bytes.Cut(lat.Bytes, []byte("."))
+	if decimals := max(len(lonDecimals), len(latDecimals)); decimals <= coarseDecimals {
+		metres = max(metres, math.Pow10(-decimals)*metresPerDegree/math.Sqrt2)
+	}
+	x, y, _ := index.Microdegrees(s)
+	for _, p := range verticesOf(s.Lookup(footprintField).Bytes) {
+		if far := math.Hypot(float64(p.lon-x), float64(p.lat-y)) / 1e6 * metresPerDegree; far < 1e8 {
+			metres = max(metres, far)
+		}
+	}
+	if datum.IsOther(textOf(s, record.NameOf(datum.Field))) {
 		metres += 1000
 	}
-	return math.Ceil(metres/1000) * 1000
-}
-
-var (
-	timeOfDay = regexp.MustCompile(`[T ]\d[^/]*`)
-	onlyDays  = regexp.MustCompile(`^\d{4}(-\d\d(-\d\d)?)?(/\d{4}(-\d\d(-\d\d)?)?)?$`)
-)
-
-// dateOf returns a record's date without a time of day, which a vessel's track would turn into a position.
-func dateOf(s record.State) string {
-	_, _, _, written := s.Indexed()
-	if date := timeOfDay.ReplaceAllString(string(written.Unescaped(nil)), ""); onlyDays.MatchString(date) {
-		return date
-	} else if start, dated := index.Start(s); dated {
-		return start.Format(time.DateOnly)
-	}
-	return ""
+	return math.Ceil(metres/1000) * 1000, known
 }

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"tidewater/internal/model/history"
@@ -10,33 +11,25 @@ import (
 
 // Each of these is followed by the id of a public atlas.
 const (
-	notePrefix      = "published/"         // its Note
-	membersPrefix   = "published-members/" // see datasets
-	spellingsPrefix = "published-events/"  // see occasions, for these three
-	guardsPrefix    = "published-guards/"
-	formerPrefix    = "published-former/"
+	notePrefix     = "published/"          // its Note
+	shortcutPrefix = "published-shortcut/" // which goes with that
 )
 
 // reading is raised by a build that publishes some record otherwise, so that its first run reads them all.
-const reading = 1
+const reading = 2
 
-// A Note is what a peer knows of its last publication to one public atlas.
+// A Note is what a peer knows of its last publication to one public atlas. No publication depends on it.
 type Note struct {
 	Atlas  string `cbor:"-"`
 	Source string `cbor:",omitempty"` // the root that was published
 	Root   string `cbor:",omitempty"` // of the public atlas, after that
-	Serial uint64 `cbor:",omitempty"` // of the rules
 	Time   int64  `cbor:",omitempty"` // Unix milliseconds
+	Stamp  Stamp  `cbor:",omitzero"`  // the last in the public log at that root
 
 	// While these stay the same, a record is published as it was then, unless it or its occasion has changed.
 	Reading   int    `cbor:",omitempty"`
 	Signature []byte `cbor:",omitempty"` // of the rules
-	Holding   []bool `cbor:",omitempty"` // which of their withholdings had yet to end
-	Newest    string `cbor:",omitempty"` // as in Request; only its classification must stay the same
-
-	Totals Totals  `cbor:",omitzero"`
-	Placed placing `cbor:",omitzero"`
-	Untold int64   `cbor:",omitempty"` // the Exposed of a run that has not ended
+	Totals    Totals `cbor:",omitzero"`
 }
 
 // Notes lists a peer's publications, the latest first.
@@ -51,24 +44,23 @@ func Notes(store *chunk.Store) (notes []Note, err error) {
 	return notes, history.SkipUnreadable(err)
 }
 
-// noteBefore saves what the next run could not find out again once the public atlas has changed.
-func (r *run) noteBefore() error {
-	var b chunk.Batch
-	n := r.last
-	n.Untold, n.Placed = r.result.Exposed, r.taxa.placed
-	b.Set(notePrefix+r.To.Atlas, history.Marshal(n))
-	r.occasions.saveFormer(&b)
-	return r.db.Persist(&b)
+// LastStamp returns that of a public atlas at a root, if this peer's note has it. To read a log takes as long as to read its commits.
+func LastStamp(store *chunk.Store, atlas, root string) (Stamp, bool) {
+	n, _, err := history.ReadMeta[Note](store, notePrefix+atlas)
+	return n.Stamp, err == nil && n.Root == root && n.Reading == reading
 }
 
-func (r *run) noteAfter() error {
+func (r *run) note(ctx context.Context, last Stamp) error {
 	var b chunk.Batch
 	b.Set(notePrefix+r.To.Atlas, history.Marshal(Note{
-		Source: r.result.Source, Root: r.result.Root, Serial: r.Edition.Serial, Time: r.db.Config().Now().UnixMilli(),
-		Reading: reading, Signature: r.Edition.Signature, Holding: r.policy.holding, Newest: r.Newest.Hash.String(),
-		Totals: r.result.Totals, Placed: r.taxa.placed,
+		Source: r.result.Source, Root: r.result.Root, Time: r.db.Config().Now().UnixMilli(), Stamp: last,
+		Reading: reading, Signature: r.Edition.Signature, Totals: r.result.Totals,
 	}))
-	r.occasions.save(&b)
-	r.members.save(&b)
+	if r.whole {
+		b.Delete(shortcutPrefix + r.To.Atlas)
+		if s := r.newShortcut(ctx); s != nil {
+			b.Set(shortcutPrefix+r.To.Atlas, history.Marshal(s))
+		}
+	}
 	return r.db.Persist(&b)
 }

@@ -1,252 +1,206 @@
 package publish
 
 import (
-	"encoding/hex"
-	"fmt"
-	"maps"
+	"cmp"
 	"slices"
-	"strings"
-
-	"github.com/zeebo/xxh3"
-
-	"tidewater/internal/model/history"
-	"tidewater/internal/model/index"
-	"tidewater/internal/model/record"
-	"tidewater/internal/model/spelling"
-	"tidewater/internal/store/chunk"
+	"sort"
 )
 
-// A guard counts the records that protect an occasion, by the cell that each asks for.
-type guard map[microdegrees]int64
+// A record gives away the place of a hidden one if they share an occasion. A hidden record has these:
+//
+//   - its event, with all that lies under that;
+//   - the records of the events above its own, but not of the others under those, or one skate would blur a whole cruise;
+//   - its position, within its parent event, as the samples of a station inherit one;
+//   - its place on its day, as a haul may have no id, or several.
+//
+// Every record of its event has the last two as well, as it may have no position of its own. And a record that is at such a
+// place takes its own event with it, whose other records may have that in words. There it ends.
 
-func (g guard) cell() (largest microdegrees) {
-	for cell, records := range g {
-		if records > 0 {
-			largest = max(largest, cell)
-		}
-	}
-	return largest
+// A mark is what the rules ask of a record, or of those of an occasion.
+type mark struct {
+	cell int32   // in microdegrees; 0 stands for exact
+	sets ruleSet // the rules of its data sets
 }
 
-// cells are those of a record at the last publication and now. 0 stands for exact.
-type cells struct{ was, now microdegrees }
+// A link is one that some record states between two events.
+type link struct{ from, to key }
 
-// occasions has the guards of one public atlas. They are notes of this peer, so that a change which leaves them alone needs no search.
+// occasions finds the records that share an occasion with hidden ones. All records are passed to each of addLinks and
+// markEvents, markPlaces and markNeighbours in turn, with a call of spread after the first and the last.
 type occasions struct {
-	store          *chunk.Store
-	guarded, exact string // prefixes of those notes, and of the occasions of former public records
-
-	was, now  map[occasion]guard // the second has only those that have been counted
-	afresh    bool               // was has all, and now starts from nothing
-	former    map[occasion]bool  // to be noted as exact
-	finders   map[occasion]finder
-	searched  map[finder]bool
-	spellings *hashSet // of the ids of all events that have been published from
-	err       error
+	sets     *ruleSets
+	marks    map[key]mark
+	up, down []link // sorted by spread
+	sorted   int    // how many links there were when they were last compacted
+	fresh    []link // events with new marks, each after its kind
 }
 
-// A finder leads to an occasion's records.
-type finder struct {
-	event    string
-	lon, lat int64
+func newOccasions(sets *ruleSets) *occasions { return &occasions{sets: sets, marks: map[key]mark{}} }
+
+func (o *occasions) join(a, b mark) mark {
+	return mark{max(a.cell, b.cell), o.sets.union(a.sets, b.sets)}
 }
 
-func newOccasions(store *chunk.Store, atlas string) *occasions {
-	return &occasions{
-		store: store, guarded: guardsPrefix + atlas + "/", exact: formerPrefix + atlas + "/",
-		spellings: &hashSet{store: store, prefix: spellingsPrefix + atlas + "/"}, searched: map[finder]bool{},
-		was: map[occasion]guard{}, now: map[occasion]guard{}, former: map[occasion]bool{}, finders: map[occasion]finder{},
+// add reports whether a key's mark has grown.
+func (o *occasions) add(at key, m mark) bool {
+	was, known := o.marks[at]
+	if m = o.join(was, m); known && m == was {
+		return false
+	}
+	o.marks[at] = m
+	return true
+}
+
+func (o *occasions) ofEvent(kind byte, event key) mark { return o.marks[keyOf(kind, event, 0)] }
+
+func (o *occasions) markEvent(kind byte, event key, m mark) {
+	if m != (mark{}) && o.add(keyOf(kind, event, 0), m) {
+		o.fresh = append(o.fresh, link{key(kind), event})
 	}
 }
 
-func keyOf(prefix string, at occasion) string {
-	b := at.Bytes()
-	return prefix + hex.EncodeToString(b[:])
+func sortLinks(links []link) []link {
+	slices.SortFunc(links, func(a, b link) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
+	return slices.Compact(links)
 }
 
-// startAfresh is for a run that counts every record.
-func (o *occasions) startAfresh() error {
-	o.afresh, o.spellings.afresh = true, true
-	return o.store.ScanMeta(o.guarded, func(key string, value []byte) error {
-		var at occasion
-		var g guard
-		_, err := fmt.Sscanf(key[len(o.guarded):], "%16x%16x", &at.Hi, &at.Lo)
-		_ = history.Unmarshal(value, &g) // it is replaced anyway
-		o.was[at] = g
-		return err
-	})
+func linksFrom(links []link, event key) []link {
+	links = links[sort.Search(len(links), func(i int) bool { return links[i].from >= event }):]
+	return links[:sort.Search(len(links), func(i int) bool { return links[i].from > event })]
 }
 
-func (o *occasions) last(at occasion) guard {
-	g, known := o.was[at]
-	if !known && !o.afresh {
-		var err error
-		if g, _, err = history.ReadMeta[guard](o.store, keyOf(o.guarded, at)); err != nil {
-			o.err = errWhole
+func (o *occasions) addLinks(events []key) {
+	for i := 1; i < len(events); i++ {
+		o.up = append(o.up, link{events[i-1], events[i]})
+	}
+	if len(o.up) > 2*o.sorted+1<<16 { // most records repeat the links of others
+		o.up = sortLinks(o.up)
+		o.sorted = len(o.up)
+	}
+}
+
+// markEvents marks those of a record that the rules hide for its own sake.
+func (o *occasions) markEvents(events []key, own mark) {
+	for i := 0; i < len(events) && own != (mark{}); i++ {
+		if i > 0 {
+			o.add(keyOf(eventLink, events[i-1], events[i]), mark{})
+		} else {
+			o.markEvent(underEvent, events[0], own)
 		}
-		o.was[at] = g
+		o.markEvent(aboveEvent, events[i], own)
 	}
-	return g
 }
 
-// count adds n guards, unless their cell is 0. A record with a conflict guards the occasions of every side.
-func (o *occasions) count(s record.State, each occasionsFunc, cell microdegrees, n int64) {
-	if cell == 0 {
+// spread carries the new marks of events along all links. What lies under an event above a data set's is among that.
+func (o *occasions) spread() {
+	if o.down == nil && len(o.fresh) > 0 {
+		o.up, o.down = sortLinks(o.up), []link{}
+		for _, l := range o.up {
+			o.down = append(o.down, link{l.to, l.from})
+		}
+		o.down = sortLinks(o.down)
+	}
+	for len(o.fresh) > 0 {
+		last := o.fresh[len(o.fresh)-1]
+		o.fresh = o.fresh[:len(o.fresh)-1]
+		kind, links := byte(last.from), o.down
+		m := o.ofEvent(kind, last.to)
+		if kind == aboveEvent {
+			links = o.up
+			o.markEvent(amongEvent, last.to, mark{sets: m.sets})
+		}
+		for _, l := range linksFrom(links, last.to) {
+			o.markEvent(kind, l.to, m)
+		}
+	}
+}
+
+// markPlaces marks those of a record that is hidden, or is in or under the event of one. One that names its data set
+// claims its event for that.
+func (o *occasions) markPlaces(w whereabouts, own mark, named bool) {
+	var parents []link
+	if len(w.events) > 0 {
+		own, parents = o.join(own, o.ofEvent(underEvent, w.events[0])), linksFrom(o.up, w.events[0])
+		if named && o.ofEvent(amongEvent, w.events[0]).sets != 0 {
+			o.add(keyOf(claimedEvent, w.events[0], 0), mark{})
+		}
+	}
+	if own == (mark{}) {
 		return
 	}
-	for _, side := range sidesOf(s) {
-		each(whereaboutsOf(side), func(at occasion, way finder) {
-			if o.now[at] == nil {
-				if o.now[at] = (guard{}); !o.afresh {
-					maps.Copy(o.now[at], o.last(at))
-					o.finders[at] = way
-				}
-			}
-			if o.now[at][cell] += n; o.now[at][cell] == 0 {
-				delete(o.now[at], cell)
-			}
-		})
+	w.eachPlace(true, func(at key) { o.add(at, own) })
+	for _, parent := range parents {
+		for _, p := range w.points {
+			o.add(keyOf(inParent, p, parent.to), own)
+		}
 	}
 }
 
-// sidesOf returns a record, and for each commit that has a value in conflict, the record with that commit's values.
-func sidesOf(s record.State) []record.State {
-	sides := []record.State{s}
-	if !s.HasConflict() {
-		return sides
+// markNeighbours marks the event of a record that is at a marked place.
+func (o *occasions) markNeighbours(w whereabouts) {
+	if len(w.events) > 0 {
+		if m, under := o.byPlace(w), o.ofEvent(underEvent, w.events[0]); o.join(m, under) != under {
+			o.markEvent(besideEvent, w.events[0], m)
+		}
 	}
-	patches := map[record.Dot]record.Edit{}
-	for _, c := range s.Conflicts() {
-		for _, v := range c.Values {
-			if c.Field != record.DeletedField {
-				patches[v.Dot] = patches[v.Dot].With(record.NameOf(c.Field), record.TextOfJSON(v.JSON))
+}
+
+func (o *occasions) byPlace(w whereabouts) (m mark) {
+	w.eachPlace(false, func(at key) { m = o.join(m, o.marks[at]) })
+	for _, p := range w.points {
+		if most, marked := o.marks[keyOf(hasAny, p, 0)]; marked && len(w.events) > 0 && o.join(m, most) != m {
+			for _, event := range o.ancestry(w.events) {
+				m = o.join(m, o.marks[keyOf(inParent, p, event)])
 			}
 		}
 	}
-	for _, patch := range patches {
-		sides = append(sides, s.Showing(patch.Fields))
-	}
-	return sides
+	return m
 }
 
-// widened returns the larger of some cells and an occasion's.
-func (o *occasions) widened(c cells, at occasion) cells {
-	was := o.last(at)
-	now, counted := o.now[at]
-	if !counted && !o.afresh {
-		now = was
-	}
-	return cells{max(c.was, was.cell()), max(c.now, now.cell())}
-}
+// mostAncestors is more levels than events have. It ends a circle of links.
+const mostAncestors = 64
 
-// cellOf returns the largest cells that some of a record's occasions ask for.
-func (o *occasions) cellOf(s record.State, by kinds) (c cells, ofSome bool) {
-	w := whereabouts{}
-	if by == byEvent {
-		w.events = eventsOf(s)
-	} else {
-		w = whereaboutsOf(s)
-	}
-	w.eachShared(by, func(at occasion) { c, ofSome = o.widened(c, at), true })
-	return c, ofSome
-}
-
-// spellingBits of an event's hash are of how its id is written. The others are of the folded id.
-const spellingBits = 24
-
-func spellingOf(id string) uint64 {
-	return xxh3.HashString(foldEvent(id))<<spellingBits | xxh3.HashString(spelling.Normal(id))>>(64-spellingBits)
-}
-
-// noteSpellings remembers the ids of a record's events.
-func (o *occasions) noteSpellings(s record.State) {
-	for _, id := range eventsOf(s) {
-		o.spellings.add(spellingOf(id))
-	}
-}
-
-// mayHaveRecords reports whether an event had any at an earlier run, which spares a new haul its search. A search finds
-// an id only as it is written, so if one was written otherwise, every record must be read.
-func (o *occasions) mayHaveRecords(id string) (some bool) {
-	own := spellingOf(id)
-	for _, hash := range o.spellings.earlier(own) {
-		if hash>>spellingBits != own>>spellingBits {
-			continue
-		} else if some = true; hash != own || strings.ContainsAny(id, "\U0010FFFE\U0010FFFF") { // which mean something else in a filter
-			o.err = errWhole
-		}
-	}
-	return some
-}
-
-// eventsAtOnce bounds a filter.
-const eventsAtOnce = 10_000
-
-// changedFilters find the records of the occasions whose cells have changed, of those that were counted since the last call.
-func (o *occasions) changedFilters() (filters []index.Filter) {
-	var events []string
-	defer clear(o.finders)
-	for at, f := range o.finders {
-		if o.now[at].cell() == o.was[at].cell() || o.searched[f] {
-			continue
-		}
-		if o.searched[f] = true; f.event != "" {
-			if o.mayHaveRecords(f.event) {
-				events = append(events, f.event)
-			}
-			continue
-		}
-		west, south := microdegrees(f.lon), microdegrees(f.lat)
-		filters = append(filters, index.Filter{BBox: fmt.Sprintf("%v,%v,%v,%v", west, south, min(west+1, maxLongitude), min(south+1, maxLatitude))})
-	}
-	slices.Sort(events)
-	for some := range slices.Chunk(events, eventsAtOnce) {
-		filters = append(filters, index.InAnyEvent(some))
-	}
-	return filters
-}
-
-// noteFormer remembers the occasions that an exact public record has left, as the public history still has it there.
-func (o *occasions) noteFormer(was, now record.State) {
-	var kept []occasion
-	whereaboutsOf(now).eachShared(byAll, func(at occasion) { kept = append(kept, at) })
-	whereaboutsOf(was).eachShared(byAll, func(at occasion) {
-		if !slices.Contains(kept, at) {
-			o.former[at] = true
-		}
-	})
-}
-
-// wereFormerlyExact reports whether one of those has just become protected.
-func (o *occasions) wereFormerlyExact() bool {
-	for at, g := range o.now {
-		if g.cell() > o.was[at].cell() {
-			if _, noted, err := o.store.Meta(keyOf(o.exact, at)); noted || err != nil {
-				return true
+// ancestry returns some events, and those above them.
+func (o *occasions) ancestry(events []key) []key {
+	events = slices.Clone(events)
+	for i := 0; i < min(len(events), mostAncestors); i++ {
+		o.add(keyOf(nearEvent, events[i], 0), mark{}) // a new link from it would count
+		for _, l := range linksFrom(o.up, events[i]) {
+			if len(events) < mostAncestors && !slices.Contains(events, l.to) {
+				events = append(events, l.to)
 			}
 		}
 	}
-	return false
+	return events
 }
 
-func (o *occasions) saveFormer(b *chunk.Batch) {
-	for at := range o.former {
-		b.Set(keyOf(o.exact, at), []byte{1})
+// shared returns what a record's occasions ask of it. Its sets count only if it names no data set itself.
+func (o *occasions) shared(w whereabouts) mark {
+	m, claimed := o.byPlace(w), false
+	for _, event := range w.events {
+		m = o.join(m, o.join(o.ofEvent(underEvent, event), o.ofEvent(besideEvent, event)))
+		_, isClaimed := o.marks[keyOf(claimedEvent, event, 0)]
+		claimed = claimed || isClaimed
 	}
+	if len(w.events) > 0 {
+		if m = o.join(m, o.ofEvent(aboveEvent, w.events[0])); !claimed {
+			m = o.join(m, o.ofEvent(amongEvent, w.events[0]))
+		}
+	}
+	return m
 }
 
-func (o *occasions) save(b *chunk.Batch) {
-	o.spellings.save(b)
-	for at := range o.was {
-		if _, counted := o.now[at]; o.afresh && !counted {
-			b.Delete(keyOf(o.guarded, at))
-		}
+// isApart reports, given a test of the keys that have marks, whether a record gets no mark and changes none.
+func (w whereabouts) isApart(has func(key) bool) bool {
+	touches := false
+	w.eachPlace(false, func(at key) { touches = touches || has(at) })
+	for _, p := range w.points {
+		touches = touches || has(keyOf(hasAny, p, 0))
 	}
-	for at, g := range o.now {
-		if len(g) == 0 {
-			b.Delete(keyOf(o.guarded, at))
-		} else if !maps.Equal(g, o.was[at]) {
-			b.Set(keyOf(o.guarded, at), history.Marshal(g))
-		}
+	for i, event := range w.events {
+		is := func(kind byte) bool { return has(keyOf(kind, event, 0)) }
+		leadsOn := i+1 < len(w.events) && !has(keyOf(eventLink, event, w.events[i+1]))
+		touches = touches || is(underEvent) || is(besideEvent) || is(amongEvent) || is(aboveEvent) && (i == 0 || leadsOn) || is(nearEvent) && leadsOn
 	}
+	return !touches
 }

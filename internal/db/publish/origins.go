@@ -17,28 +17,40 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// origins gives each record a group, which names the message of its public commit. That has the credit of its own commits,
-// and nothing else of theirs. It is looked up once for all the records that have the same commits.
+// origins gives each record a group, which stands for the credit of its commits. A public record has the same, as that is
+// all of theirs that its own commit's message has. It is looked up once for all the records that have the same commits.
 type origins struct {
 	db      *atlas.DB
 	version history.Version
-	message string
 
-	plain    uint64            // the group of records with no credit
-	messages map[uint64]string // by group
-	known    map[string]uint64
-	scratch  []byte
+	plain   uint64            // the group of records with no credit
+	credits map[uint64]origin // by group
+	known   map[string]uint64
+	scratch []byte
 }
 
-func newOrigins(db *atlas.DB, version history.Version, message string) *origins {
-	o := &origins{db: db, version: version, message: message, messages: map[uint64]string{}, known: map[string]uint64{}}
-	o.plain = o.groupOf(message)
+type origin struct {
+	credit.Credit
+	events bool
+}
+
+// message returns that of a public commit with the credit.
+func (o origin) message(text string) string {
+	if o.events {
+		text = credit.MarkEvents(text)
+	}
+	return o.Message(text)
+}
+
+func newOrigins(db *atlas.DB, version history.Version) *origins {
+	o := &origins{db: db, version: version, credits: map[uint64]origin{}, known: map[string]uint64{}}
+	o.plain = o.groupOf(origin{})
 	return o
 }
 
-func (o *origins) groupOf(message string) uint64 {
-	group := xxh3.HashString(message) | 1
-	o.messages[group] = message
+func (o *origins) groupOf(from origin) uint64 {
+	group := xxh3.HashString(from.message("")) | 1
+	o.credits[group] = from
 	return group
 }
 
@@ -96,10 +108,6 @@ func (o *origins) findCredits(ctx context.Context, finder credit.Finder, keys []
 		}
 		return o.findCredits(ctx, finder, keys[len(keys)/2:], states)
 	}
-	message := o.message
-	if found.Events {
-		message = credit.MarkEvents(message)
-	}
-	o.known[keys[0]] = o.groupOf(found.Joined().Message(message))
+	o.known[keys[0]] = o.groupOf(origin{found.Joined(), found.Events})
 	return nil
 }

@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
-	"unicode"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/view"
@@ -20,116 +21,99 @@ import (
 	"tidewater/internal/model/rules"
 	"tidewater/internal/model/spelling"
 	"tidewater/internal/model/taxa"
-	"tidewater/internal/model/unjudged"
-	"tidewater/internal/store/chunk"
 )
 
-// A protection says which records are of protected taxa. Wherever that is in doubt, they are.
+// A protection says which records are of protected taxa.
 type protection struct {
-	views    *view.Reader
-	versions []history.Version // whose classifications count; the newest is last
-	rules    []*protected
-	byWord   map[string][]*protected // by the first word of their names
-	byID     map[string][]*protected // those that give an id in place of a name
-	largest  microdegrees
+	names
+	views   *view.Reader
+	version history.Version // whose classification must be able to place every record
+	rules   []*protected
+	byID    map[string][]*protected // those that give an id in place of a name
+	largest int32
+	learnt  []placedName // all names but the rules' own
 
-	placed   placing
-	cells    map[string]microdegrees // of every name that has been met
-	lineages map[string]record.State // one record for each set of names
-	scratch  []byte
+	cells           map[naming]int32        // of the names that have been met
+	identifications map[string]record.State // one record for each
+	unplaced        map[string]int32        // the cells of those that may lie in a higher taxon
+	scratch         []byte
 }
 
 // A protected is one rule.
 type protected struct {
-	name, key string
-	rest      []string // the words of key after the first
-	cell      microdegrees
-	mentioned bool
+	rules.Generalization
+	Cell    int32
+	index   int
+	key     string
+	matched bool
+
+	hasSpecies, hasLower bool // in some classification
 }
 
-// A placing has the names that a classification has put in a protected taxon. Any member can revert or replace a
-// classification, so they stay protected until the rules have another list of taxa.
-type placing struct {
-	Rules chunk.Hash
-	Names map[string]microdegrees
-	// Higher has the rules' keys that some record has stated as a rank above its genus.
-	Higher map[string]bool
+// A placedName is a name's key, with the index of a rule that protects it.
+type placedName struct {
+	Key  string
+	Rule int
 }
 
-func newProtection(views *view.Reader, list []rules.Generalization, earlier placing, source, newest history.Version) *protection {
+type naming struct {
+	text   string
+	lowest bool
+}
+
+func newProtection(views *view.Reader, r *rules.Rules, version history.Version) *protection {
 	p := &protection{
-		views: views, versions: slices.CompactFunc([]history.Version{source, newest}, history.Version.Equal),
-		byWord: map[string][]*protected{}, byID: map[string][]*protected{},
-		cells: map[string]microdegrees{}, lineages: map[string]record.State{},
-		placed: placing{chunk.Sum(history.Marshal(list)), map[string]microdegrees{}, map[string]bool{}},
+		names: names{byFirst: map[string][]name{}, byEpithet: map[string][]name{}, nearFirst: map[string][]string{}},
+		views: views, version: version, byID: map[string][]*protected{},
+		cells: map[naming]int32{}, identifications: map[string]record.State{}, unplaced: map[string]int32{},
 	}
-	if earlier.Rules == p.placed.Rules {
-		maps.Copy(p.placed.Names, earlier.Names)
-		maps.Copy(p.placed.Higher, earlier.Higher)
+	for _, name := range r.Unprotected {
+		p.except = append(p.except, wordsOf(index.HigherKey(name)))
 	}
-	for _, g := range list {
-		key := strings.TrimSuffix(strings.TrimSuffix(index.HigherKey(g.Taxon), " spp."), " sp.")
-		rule := &protected{name: g.Taxon, key: key, cell: microdegrees(math.Round(g.Degrees * 1e6))}
-		if p.largest = max(p.largest, rule.cell); strings.Contains(g.Taxon, ":") || spelling.Digits(g.Taxon) {
+	for i, g := range r.Generalize {
+		key := strings.TrimSuffix(strings.TrimSuffix(plainLetters(index.HigherKey(g.Taxon)), " spp."), " sp.")
+		rule := &protected{Generalization: g, index: i, key: key, Cell: int32(math.Round(float64(g.Degrees) * 1e6))}
+		if p.largest = max(p.largest, rule.Cell); strings.Contains(g.Taxon, ":") || spelling.Digits(g.Taxon) {
 			rule.key, p.byID[endOfID(g.Taxon)] = g.Taxon+" ", append(p.byID[endOfID(g.Taxon)], rule) // a key that no taxon has
-		} else if words := wordsOf(key); len(words) > 0 {
-			rule.rest, p.byWord[words[0]] = words[1:], append(p.byWord[words[0]], rule)
+		} else {
+			p.add(key, rule)
 		}
 		p.rules = append(p.rules, rule)
 	}
 	return p
 }
 
-func wordsOf(text string) []string {
-	return strings.FieldsFunc(strings.ToLower(spelling.Normal(text)), func(r rune) bool { return !unicode.IsLetter(r) })
+func (rule *protected) isHigherByName() bool { return taxa.RankByName(rule.key) > taxa.Genus }
+
+// place adds a name to those that a rule protects.
+func (p *protection) place(key string, rule *protected) {
+	words := wordsOf(key)
+	if len(words) > 0 && !slices.ContainsFunc(p.byFirst[words[0]], func(n name) bool { return n.rule == rule && slices.Equal(n.words, words) }) {
+		p.learnt = append(p.learnt, placedName{key, rule.index})
+		p.add(key, rule)
+		clear(p.cells)
+		clear(p.nearFirst)
+	}
 }
 
 // endOfID is the same for an LSID, an address and a bare number.
-func endOfID(id string) string { return strings.TrimSpace(id[strings.LastIndexAny(id, ":/=")+1:]) }
+func endOfID(id string) string {
+	id = strings.TrimRight(strings.TrimSpace(id), "/")
+	return strings.TrimSuffix(strings.TrimSpace(id[strings.LastIndexAny(id, ":/=")+1:]), ".0")
+}
 
-func (p *protection) identifiedBy(id string) (cell microdegrees) {
+// identified returns the cell that an id asks for. The name beside it is then protected too.
+func (p *protection) identified(id string, s record.State) (cell int32) {
+	name := strings.TrimSpace(textOf(s, nameField))
+	if name == "" { // a classification has no ids, so it could be of any taxon
+		cell = p.largest
+	}
 	for _, rule := range p.byID[endOfID(id)] {
-		rule.mentioned, cell = true, max(cell, rule.cell)
-	}
-	return cell
-}
-
-var shortened = regexp.MustCompile(`^\s*(\pL)\.\s*(\pL.*)`)
-
-// mayStandFor returns the largest cell of the taxa that a name such as "D. batis" could be of.
-func (p *protection) mayStandFor(name string) (cell microdegrees) {
-	parts := shortened.FindStringSubmatch(strings.ToLower(name))
-	for _, rule := range p.rules {
-		if parts != nil && (strings.HasPrefix(rule.key, parts[1]) && follow(rule.rest, wordsOf(parts[2])) ||
-			len(rule.rest) == 0 && taxa.RankByName(rule.key) > taxa.Genus) {
-			cell = max(cell, rule.cell)
+		if rule.matched, cell = true, max(cell, rule.Cell); name != "" {
+			p.place(index.TaxonKey(name), rule)
 		}
 	}
 	return cell
-}
-
-// mentionGap is how many words may stand between those of a name, as in "Dipturus cf. batis" or "Raja subg. Dipturus batis".
-const mentionGap = 2
-
-// mentionedIn returns the largest cell of the taxa that a text names.
-func (p *protection) mentionedIn(text string) (cell microdegrees) {
-	words := wordsOf(text)
-	for i, word := range words {
-		for _, rule := range p.byWord[word] {
-			if follow(rule.rest, words[i+1:]) {
-				rule.mentioned, cell = true, max(cell, rule.cell)
-			}
-		}
-	}
-	return cell
-}
-
-func follow(sought, words []string) bool {
-	if len(sought) == 0 {
-		return true
-	}
-	at := slices.Index(words[:min(len(words), mentionGap+1)], sought[0])
-	return at >= 0 && follow(sought[1:], words[at+1:])
 }
 
 // A role is what a field's value can say of a record's taxon.
@@ -137,7 +121,7 @@ type role byte
 
 const (
 	silent      role = iota
-	naming           // it is a name
+	ranking          // it is a name
 	identifying      // it is an id
 	prose            // it may mention one, as a remark, an extension or a column of the publisher's own may
 )
@@ -145,12 +129,15 @@ const (
 // termRoles is by the code of each common term.
 var termRoles = func() (roles [256]role) {
 	for kind, fields := range map[role]string{
-		naming: "scientificName genus genericName subgenus subtribe tribe subfamily family superfamily order class phylum kingdom " +
+		ranking: "scientificName genus genericName subgenus subtribe tribe subfamily family superfamily order class phylum kingdom " +
 			"acceptedNameUsage originalNameUsage parentNameUsage verbatimIdentification",
 		identifying: "scientificNameID taxonID acceptedNameUsageID taxonConceptID",
 		prose: "associatedTaxa associatedOrganisms associatedOccurrences associatedMedia previousIdentifications higherClassification " +
 			"identificationQualifier vernacularName verbatimLabel dynamicProperties measurements fieldNotes occurrenceRemarks eventRemarks " +
-			"organismRemarks identificationRemarks taxonRemarks locationRemarks materialEntityRemarks measurementRemarks",
+			"organismRemarks identificationRemarks taxonRemarks locationRemarks materialEntityRemarks measurementRemarks " +
+			"habitat behavior typeStatus organismName organismScope preparations disposition sex lifeStage reproductiveCondition " +
+			"organismQuantity organismQuantityType measurementType measurementValue measurementMethod georeferenceRemarks " +
+			"informationWithheld dataGeneralizations samplingEffort",
 	} {
 		for field := range strings.FieldsSeq(fields) {
 			roles[record.NameOf(field)[0]] = kind
@@ -159,174 +146,170 @@ var termRoles = func() (roles [256]role) {
 	return roles
 }()
 
-var nameField, genusField, epithetField = record.NameOf("scientificName"), record.NameOf("genus"), record.NameOf("specificEpithet")
+var (
+	nameField, genusField, genericField = record.NameOf("scientificName"), record.NameOf("genus"), record.NameOf("genericName")
+	epithetField, lowerEpithetField     = record.NameOf("specificEpithet"), record.NameOf("infraspecificEpithet")
+)
 
-// eachText passes f the values that may name a record's taxon, on every side of its conflicts.
-func (p *protection) eachText(s record.State, f func(role, []byte)) {
-	if !s.Live() {
-		return
+func (p *protection) ofName(text string, lowest bool) int32 {
+	cell, known := p.cells[naming{text, lowest}]
+	if !known {
+		cell = p.named(text, lowest)
+		p.cells[naming{text, lowest}] = cell
 	}
-	for _, side := range sidesOf(s) {
-		_, fields := side.Cut()
-		for it := record.Iterate(fields); it.Next(); {
-			kind := prose
-			if len(it.Name) == 1 {
-				kind = termRoles[it.Name[0]]
-			}
-			if kind != silent && len(it.Value.Bytes) > 0 {
-				f(kind, it.Value.Unescaped(nil))
-			}
-			if bytes.Equal(it.Name, epithetField) {
-				f(naming, slices.Concat(side.Lookup(genusField).Bytes, []byte(" "), it.Value.Bytes))
-			}
-		}
-	}
-}
-
-// cellOf returns the cell that a record asks for, or 0. Its batch must have been learnt.
-func (p *protection) cellOf(s record.State) (cell microdegrees) {
-	p.eachText(s, func(kind role, text []byte) {
-		switch {
-		case kind == naming:
-			cell = max(cell, p.cells[string(text)])
-		case kind == identifying && len(bytes.TrimSpace(s.Lookup(nameField).Bytes)) == 0: // a classification has no ids, so it could be of any taxon
-			cell = p.largest
-		case kind == identifying && len(p.byID) > 0:
-			cell = max(cell, p.identifiedBy(string(text)))
-		case kind == prose:
-			cell = max(cell, p.mentionedIn(string(text)))
-		}
-	})
 	return cell
 }
 
-// learn places the new names of a batch.
-func (p *protection) learn(ctx context.Context, batch []change) error {
-	var names []string
-	add := func(kind role, text []byte) {
-		if kind != naming {
-			return
-		} else if _, known := p.cells[string(text)]; !known {
-			name := string(text)
-			p.cells[name], names = max(p.mentionedIn(name), p.mayStandFor(name), p.placed.Names[name]), append(names, name)
+var jsonEscape = regexp.MustCompile(`\\+(u[0-9a-fA-F]{4}|[a-z])`)
+
+// withoutEscapes reads those of JSON that lies within a value, where "\nDipturus" would be one word.
+func withoutEscapes(text string) string {
+	if !strings.Contains(text, `\`) {
+		return text
+	}
+	return text + " " + jsonEscape.ReplaceAllStringFunc(text, func(escape string) string {
+		if code, err := strconv.ParseUint(strings.TrimLeft(escape, `\u`), 16, 16); err == nil && code > 0xf {
+			return string(rune(code))
 		}
-	}
-	for _, c := range batch {
-		p.eachText(c.before, add)
-		p.eachText(c.after, add)
-		if p.scratch = index.AppendLineage(p.scratch[:0], c.after); c.after.Live() && p.lineages[string(p.scratch)] == nil {
-			p.lineages[string(p.scratch)] = bytes.Clone(c.after)
-		}
-	}
-	keys := map[microdegrees][]string{}
-	for _, rule := range p.rules {
-		keys[rule.cell] = append(keys[rule.cell], rule.key)
-	}
-	slices.Sort(names)
-	for cell, some := range keys {
-		err := p.eachWithin(ctx, names, some, func(name string) {
-			p.cells[name], p.placed.Names[name] = max(p.cells[name], cell), max(p.placed.Names[name], cell)
-		})
-		if err != nil {
-			return fmt.Errorf("read the classification: %w", err)
-		}
-	}
-	return nil
+		return " "
+	})
 }
 
-// eachWithin passes f the names that a classification puts in some taxa, in any of their meanings.
-func (p *protection) eachWithin(ctx context.Context, names, keys []string, f func(name string)) error {
-	var place func(names []string, lookup taxa.Lookup) error
-	place = func(names []string, lookup taxa.Lookup) error {
-		trimmed := make([]string, len(names))
-		for i, name := range names {
-			trimmed[i] = strings.TrimSpace(name)
+// cellOf returns the cell that one side of a record asks for, or 0. Its batch must have been learnt.
+func (p *protection) cellOf(s record.State) (cell int32) {
+	if len(p.rules) == 0 {
+		return 0
+	}
+	_, fields := s.Cut()
+	for it := record.Iterate(fields); it.Next(); {
+		kind := prose
+		if len(it.Name) == 1 {
+			kind = termRoles[it.Name[0]]
 		}
-		within, homonyms, err := taxa.Within(trimmed, keys, lookup)
-		if homonyms && len(names) > 1 { // it doesn't say which they are
-			return errors.Join(place(names[:len(names)/2], lookup), place(names[len(names)/2:], lookup))
+		if kind == silent || len(it.Value.Bytes) == 0 {
+			continue
 		}
-		slices.Sort(within)
-		for i, name := range names {
-			if _, found := slices.BinarySearch(within, trimmed[i]); found || homonyms {
-				f(name)
-			}
+		switch text := string(it.Value.Unescaped(nil)); kind {
+		case ranking:
+			cell = max(cell, p.ofName(text, bytes.Equal(it.Name, nameField)))
+		case identifying:
+			cell = max(cell, p.identified(text, s))
+		case prose:
+			cell = max(cell, p.mentioned(wordsOf(withoutEscapes(text)), proseGap))
+		}
+	}
+	genus, epithet, name := textOf(s, genusField)+" "+textOf(s, genericField), textOf(s, epithetField), textOf(s, nameField)
+	if isLowest := strings.TrimSpace(name) == ""; epithet != "" || isLowest {
+		cell = max(cell, p.ofName(genus+" "+epithet+" "+textOf(s, lowerEpithetField), isLowest))
+	}
+	if len(p.unplaced) > 0 {
+		p.scratch = taxa.AppendIdentification(p.scratch[:0], s)
+		cell = max(cell, p.unplaced[string(p.scratch)])
+	}
+	return cell
+}
+
+func identificationKey(s record.State) key {
+	return keyOf(aLineage, xxh3.Hash(taxa.AppendIdentification(nil, s)), 0)
+}
+
+// learn notes the new identifications of a batch, and protects those that the classification can't place in or outside a
+// higher taxon.
+func (p *protection) learn(ctx context.Context, batch []change) error {
+	var fresh []string
+	for _, c := range batch {
+		if p.scratch = taxa.AppendIdentification(p.scratch[:0], c.after); c.after.Live() && p.identifications[string(p.scratch)] == nil {
+			p.identifications[string(p.scratch)], fresh = withOnly(c.after, lineageFields), append(fresh, string(p.scratch))
+		}
+	}
+	sought := map[int32][]taxa.Sought{}
+	for _, rule := range p.rules {
+		if !strings.Contains(rule.key, " ") && !rule.hasSpecies && (rule.hasLower || rule.isHigherByName()) {
+			sought[rule.Cell] = append(sought[rule.Cell], taxa.Sought{Key: rule.key, Rank: taxa.RankByName(rule.key)})
+		}
+	}
+	if len(fresh) == 0 || len(sought) == 0 {
+		return nil
+	}
+	return p.views.ReadTaxa(ctx, p.version, func(lookup taxa.Lookup) (err error) {
+		for cell, some := range sought {
+			err = errors.Join(err, taxa.EachUnplaced(fresh, some, lookup, func(identification, lowest string) {
+				if !p.isExcepted(wordsOf(lowest)) && !p.isExcepted(wordsOf(textOf(p.identifications[identification], nameField))) {
+					p.unplaced[identification] = max(p.unplaced[identification], cell)
+				}
+			}))
 		}
 		return err
-	}
-	for i := 0; i < len(p.versions) && len(names) > 0; i++ {
-		if err := p.views.ReadTaxa(ctx, p.versions[i], func(lookup taxa.Lookup) error { return place(names, lookup) }); err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
-// check refuses a rule for a higher taxon whenever a search for it would be refused, as it could miss records.
-func (p *protection) check(ctx context.Context) (unplaced bool, _ error) {
-	c := view.SearchCheck{Version: p.versions[len(p.versions)-1], AtSea: func() bool { return false }}
+var lineageFields = record.NewProjection(nameField, genusField, record.NameOf("family"), record.NameOf("order"), record.NameOf("class"),
+	record.NameOf("phylum"), record.NameOf("kingdom"), record.NameOf("taxonRank"))
+
+func withOnly(s record.State, fields *record.Projection) record.State { return fields.Append(nil, s) }
+
+// check says why a rule for a higher taxon could miss records, whenever a search for it would be refused.
+func (p *protection) check(ctx context.Context) (refusal string, _ error) {
+	c := view.SearchCheck{Version: p.version, AtSea: func() bool { return false }}
 	c.Among = func(see func([]byte, record.State) bool) error {
-		for lineage, s := range p.lineages {
-			if see([]byte(lineage), s) {
+		for identification, s := range p.identifications {
+			if see([]byte(identification), s) {
 				break
 			}
 		}
 		return nil
 	}
-	keys, err := p.keysToCheck(ctx, c.Version)
-	if err != nil || len(keys) == 0 || len(p.lineages) == 0 {
-		return false, err
+	keys, err := p.keysToCheck(ctx)
+	if err != nil || len(keys) == 0 || len(p.identifications) == 0 {
+		return "", err
 	}
 	for _, key := range keys {
 		c.Filter.Taxon = append(c.Filter.Taxon, index.Capitalised(key))
 	}
-	notes, err := p.views.CheckSearch(ctx, c)
-	if errors.Is(err, op.ErrBadInput) {
-		reason, _, _ := strings.Cut(err.Error(), ";")
-		err = op.BadInput("a protected taxon can't be told for sure, so nothing was published: %s; "+
-			"import a classification that has those names with `taxa import`, or name its genera in the rules", reason)
+	if _, err = p.views.CheckSearch(ctx, c); !errors.Is(err, op.ErrBadInput) {
+		return "", err
 	}
-	return slices.ContainsFunc(notes, func(n unjudged.Note) bool { return n.Kind == "unplaced" }), err
+	reason, _, _ := strings.Cut(err.Error(), ";")
+	return fmt.Sprintf("a protected taxon can't be told for sure: %s; "+
+		"import a classification that has those names with `taxa import`, or name its genera in the rules", reason), nil
 }
 
 // keysToCheck leaves out the species, and what the classification lacks and nothing shows to be above a genus. To find
 // that out, a search's own check would count every record.
-func (p *protection) keysToCheck(ctx context.Context, at history.Version) (keys []string, _ error) {
+func (p *protection) keysToCheck(ctx context.Context) (keys []string, _ error) {
 	stated := map[string]bool{}
-	for lineage := range p.lineages {
-		for _, name := range index.ParseLineage(lineage) {
+	for _, s := range p.identifications {
+		for _, name := range index.ParseLineage(string(index.AppendLineage(nil, s))) {
 			if name.Field != "scientificName" && name.Field != "genus" {
 				stated[strings.ToLower(name.Name)] = true
 			}
 		}
 	}
 	for _, rule := range p.rules {
-		if stated[rule.key] {
-			p.placed.Higher[rule.key] = true
-		}
 		if !strings.Contains(rule.key, " ") {
 			keys = append(keys, rule.key)
 		}
 	}
 	lacked := slices.Clone(keys)
-	err := p.views.ReadTaxa(ctx, at, func(lookup taxa.Lookup) (err error) { lacked, err = taxa.Lacked(keys, lookup); return err })
+	err := p.views.ReadTaxa(ctx, p.version, func(lookup taxa.Lookup) (err error) { lacked, err = taxa.Lacked(keys, lookup); return err })
 	return slices.DeleteFunc(keys, func(key string) bool {
-		return slices.Contains(lacked, key) && !p.placed.Higher[key] && taxa.RankByName(key) <= taxa.Genus
+		return slices.Contains(lacked, key) && !stated[key] && taxa.RankByName(key) <= taxa.Genus
 	}), err
 }
 
 // idle describes the rules that no record has matched.
-func (p *protection) idle(ctx context.Context) (idle []string, _ error) {
-	placed := slices.Sorted(maps.Keys(p.placed.Names))
+func (p *protection) idle() (idle []string) {
 	for _, rule := range p.rules {
-		if !rule.mentioned {
-			if err := p.eachWithin(ctx, placed, []string{rule.key}, func(string) { rule.mentioned = true }); err != nil {
-				return nil, err
-			}
-		}
-		if !rule.mentioned {
-			idle = append(idle, fmt.Sprintf("taxon %q", rule.name))
+		if !rule.matched && !rule.Unseen {
+			idle = append(idle, fmt.Sprintf("taxon %q", rule.Taxon))
 		}
 	}
-	return idle, nil
+	return idle
+}
+
+// isKnown reports whether a key is that of a name in the rules or in a classification.
+func (p *protection) isKnown(key string) bool {
+	words := wordsOf(key)
+	return p.tree.lists(key) || len(words) > 0 &&
+		slices.ContainsFunc(p.byFirst[words[0]], func(n name) bool { return n.rule.key == plainLetters(key) })
 }

@@ -1,15 +1,18 @@
 // Package publish keeps a second, public atlas, which shows what this one does, under its rules.
 //
-// All that is secret stays on this side. The public atlas is only read, and given finished records by [Take], so none of
-// its commits, chunks or scratch files can hold a secret. journal/publishing.md has the reasons.
+// All that is secret stays on this side. The public atlas is only read by [Show], and given finished records by [Take], so
+// none of its commits, chunks or scratch files can hold a secret. What goes follows from the two atlases alone, and whatever
+// is in doubt is hidden or refused. journal/publishing.md and journal/failing-closed.md have the reasons.
 package publish
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"slices"
+	"strings"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -19,27 +22,30 @@ import (
 	"tidewater/internal/store/extsort"
 )
 
-// A Public is the atlas that is published to, as it was when the publication began.
+// A Public is the atlas that is published to, at a fresh root. The zero value stands for a new one, in a dry run.
 type Public struct {
 	Atlas, Root string
-	// Serial returns that of the rules of its last publication, or refuses an atlas that has had none, and isn't new.
-	Serial func(ctx context.Context) (uint64, error)
-	// Each passes f the id and the fields of each of its records.
-	Each func(ctx context.Context, f func(id, fields []byte) error) error
+	Last        Stamp // of its last publication
+	// Show is [Show] there.
+	Show func(ctx context.Context, o ShowOptions, w io.Writer) error
 	// Take is [Take] there. It returns the root after that.
 	Take func(ctx context.Context, stream io.Reader, o TakeOptions) (root string, err error)
 }
 
 // A Request is one publication.
 type Request struct {
+	Atlas  string // the source's id
 	Source history.Named
-	// Newest may have a later classification than the source, or later protected records. Then both protect.
-	Newest  history.Named
+	// IsChosen says that the user has named the source. If not, IsBehind says that it lacks some of the last one.
+	IsChosen, IsBehind bool
+	// Newest are the other versions whose records and classifications protect. The last is fresh, if the source is not.
+	Newest  []history.Version
 	Edition rulebook.Edition
 	Rules   *rules.Rules // of that edition; nil for none
+	Clock   time.Time    // of another machine; zero if there is none to ask
 	To      Public
-	Message string // of the commit
 
+	Accept         []string // the names that refusals have given
 	DryRun, Anyway bool
 }
 
@@ -60,18 +66,22 @@ type Result struct {
 	Added   int64 `json:"added"`
 	Changed int64 `json:"changed"`
 	Removed int64 `json:"removed"`
-	// Read counts the source's records that were judged: all, or only those of the difference, of its events and of pending commits.
+	// Read counts the source's records that were judged: all, or only those of the difference.
 	Read int64 `json:"read"`
 	// Breaches are those of the records that go.
 	Breaches *rules.Breaches `json:"breaches,omitempty"`
-	// Exposed is above 0 if the public history has what the rules now hide, and counts at least some of those records.
+	// Exposed counts the records of which the public history has what the rules now hide.
 	Exposed int64 `json:"exposed,omitempty"`
-	// Released counts the generalized records that have become exact. The public history can link the two forms.
+	// Released counts the records that become more exact than the public history has them, which must be accepted.
 	Released int64 `json:"released,omitempty"`
-	// Idle names the rules that match no record, and so may be misspelt. It is known only if all records were read.
+	// Idle names the rules that match no record, for which the publication is refused.
 	Idle []string `json:"idle,omitempty"`
-	// Unplaced says that the classification lacks some records' names, which may lie in a protected taxon.
+	// Unplaced says that records are generalized because the classification lacks their names.
 	Unplaced bool `json:"unplaced,omitempty"`
+	// Held names what stays withheld although its embargo has ended by this machine's clock, as no other says so.
+	Held []string `json:"held,omitempty"`
+	// Behind says that the source is a head which lacks some of what the stations have.
+	Behind bool `json:"behind,omitempty"`
 }
 
 // A run is one try at a publication.
@@ -79,101 +89,126 @@ type run struct {
 	Request
 	db     *atlas.DB
 	last   Note
+	stamp  Stamp
 	result Result
 
-	members   *hashSet // see datasets
 	policy    *policy
 	taxa      *protection
 	origins   *origins
 	occasions *occasions
-	// was and want hold rows by public id: as the public atlas has them, and as it is to.
-	was, want *extsort.Set
-	whole     bool // they have every record
+	traces    *traces
+	later     *extsort.Set // see readLater
+	was, want *rows        // as the public atlas has them, and as it is to
+	whole     bool         // they have every record
+
+	// What stands against it.
+	mistyped                      error
+	incomplete                    string
+	released, pointedOut, revived finding
 }
 
 // errWhole ends a try that has read only the difference.
 var errWhole = errors.New("every record must be read")
 
-// Run makes the public atlas show what the source does. With ErrBadInput for breaches it returns a result too.
+// Run makes the public atlas show what the source does. If it refuses with ErrBadInput, it may return a result too, and
+// has changed nothing but to withdraw what the rules withhold.
 func Run(ctx context.Context, db *atlas.DB, q Request) (Result, error) {
-	last, _, err := history.ReadMeta[Note](db.Reader().Store, notePrefix+q.To.Atlas)
-	if err = history.SkipUnreadable(err); err != nil {
-		return Result{}, err
-	}
-	if last.Root == "" || last.Root != q.To.Root { // to read a log takes as long as to read its commits
-		if last.Serial, err = q.To.Serial(ctx); err != nil {
-			return Result{}, err
-		}
-	}
-	if q.Edition.Serial < last.Serial {
+	if q.Edition.Serial < q.To.Last.Serial {
 		return Result{}, op.BadInput("the public atlas was last published under rules of serial %d, and the highest here have serial %d, "+
-			"so nothing was published; if the later ones are lost, commit them again until their serial is as high", last.Serial, q.Edition.Serial)
+			"so nothing was published; if the later ones are lost, commit them again until their serial is as high", q.To.Last.Serial, q.Edition.Serial)
 	}
 	q.Rules = cmp.Or(q.Rules, new(rules.Rules))
-	result, err := newRun(db, q, last).try(ctx, (*run).readDifference)
+	result, err := newRun(db, q).try(ctx, (*run).readDifference)
 	if errors.Is(err, errWhole) {
-		result, err = newRun(db, q, last).try(ctx, (*run).readWhole)
+		result, err = newRun(db, q).try(ctx, (*run).readWhole)
 	}
 	return result, err
 }
 
-func newRun(db *atlas.DB, q Request, last Note) *run {
-	r := &run{Request: q, db: db, last: last, was: db.Config().Space.NewSet(), want: db.Config().Space.NewSet()}
+func newRun(db *atlas.DB, q Request) *run {
+	space, h := db.Config().Space, newHasher(q.Edition.IDKey, q.To.Atlas)
+	r := &run{Request: q, db: db, later: space.NewSet(), was: newRows(space), want: newRows(space)}
+	r.last, _, _ = history.ReadMeta[Note](db.Reader().Store, notePrefix+q.To.Atlas) // without it, all is read
 	r.result = Result{Root: q.To.Root, Source: q.Source.Hash.String(), Serial: q.Edition.Serial}
-	r.members = &hashSet{store: db.Reader().Store, prefix: membersPrefix + q.To.Atlas + "/"}
-	r.policy = newPolicy(q.Rules, db.Config().Now(), newHasher(q.Edition.IDKey, q.To.Atlas), r.members)
-	r.taxa = newProtection(db.Views, q.Rules.Generalize, last.Placed, q.Source.Version, q.Newest.Version)
-	r.origins = newOrigins(db, q.Source.Version, q.Message)
-	r.occasions = newOccasions(db.Reader().Store, q.To.Atlas)
+	r.stamp = Stamp{Atlas: q.Atlas, Serial: q.Edition.Serial, Source: r.result.Source}
+	if q.Clock.IsZero() { // an embargo that had ended when the rules were committed is none
+		q.Clock = time.UnixMilli(q.Edition.Time)
+	}
+	r.stamp.Ended, r.result.Held = endedBy(q.Rules.Withhold, q.To.Last.Ended, db.Config().Now(), q.Clock)
+	if q.Edition.Serial > 0 {
+		r.mistyped = rules.CheckTyping(q.Edition.Text)
+	}
+	r.policy = newPolicy(q.Rules, r.stamp.Ended, h)
+	r.taxa = newProtection(db.Views, q.Rules, r.versions()[len(q.Newest)])
+	r.origins = newOrigins(db, q.Source.Version)
+	r.occasions, r.traces = newOccasions(r.policy.datasets.ruleSets), &traces{hasher: h, byKey: map[key]trace{}}
 	return r
 }
 
+func (r *run) versions() []history.Version {
+	return append([]history.Version{r.Source.Version}, r.Newest...)
+}
+
 func (r *run) try(ctx context.Context, read func(*run, context.Context) error) (Result, error) {
-	edits := r.db.Config().Space.NewSet()
-	defer edits.Close()
-	defer r.was.Close()
-	defer r.want.Close()
+	edits, withdrawals := r.db.Config().Space.NewSet(), r.db.Config().Space.NewSet()
+	for _, set := range []*extsort.Set{edits, withdrawals, r.later, r.was.Set, r.want.Set} {
+		defer set.Close()
+	}
 	err := read(r, ctx)
 	if err == nil {
-		err = r.compare(ctx, edits)
+		err = r.compare(ctx, edits, withdrawals)
 	}
-	if err = cmp.Or(err, r.occasions.err, r.occasions.spellings.err, r.members.err); err != nil {
+	if err != nil {
 		return Result{}, err
 	}
 	r.was.Close()
 	r.want.Close()
-	if b := r.result.Breaches; b != nil && !r.Anyway {
-		return r.result, op.BadInput("records that would go break the rules, in %d of their values, so nothing was published; "+
-			"mend what `flaws` lists, or add --anyway. The first is %v", b.Count, b.First[0])
+	r.result.Exposed += r.pointedOut.count()
+	r.result.Released, r.result.Unplaced = r.released.count(), len(r.taxa.unplaced) > 0
+	if refusals := r.refusals(); len(refusals) > 0 {
+		return r.result, r.refuse(ctx, refusals, withdrawals)
 	} else if r.DryRun {
 		return r.result, nil
 	}
 	return r.result, r.commit(ctx, edits)
 }
 
-// commit may be killed at any point. The note then names another root than the public atlas has, so the next run reads
-// every record, and tells of the same exposure.
-func (r *run) commit(ctx context.Context, edits *extsort.Set) (err error) {
-	if err := r.noteBefore(); err != nil {
-		return err
+// refuse withdraws what the rules withhold, as no refusal may keep that public.
+func (r *run) refuse(ctx context.Context, refusals []string, withdrawals *extsort.Set) error {
+	outcome := "nothing was published"
+	if n := withdrawals.Rows(); n > 0 && !r.DryRun {
+		stamp := r.stamp
+		stamp.Source = r.To.Last.Source
+		if err := r.give(ctx, withdrawals, TakeOptions{Message: stamp.String()}); err != nil {
+			return err
+		}
+		outcome = fmt.Sprintf("what the rules withhold was withdrawn from %d of the public records, though their history keeps it; nothing else was published", n)
 	}
+	return op.BadInput("%s, as %s", outcome, strings.Join(refusals, ". Also, "))
+}
+
+// commit may be killed at any point. The note then names another root than the public atlas has, so the next run reads every record.
+func (r *run) commit(ctx context.Context, edits *extsort.Set) error {
+	last := r.To.Last
+	o := TakeOptions{Message: r.stamp.String(), Classification: r.whole, EvenIfEmpty: r.stamp.Serial > last.Serial || r.stamp.Ended > last.Ended}
 	if r.whole || edits.Rows() > 0 {
-		stream, w := io.Pipe()
-		sent := make(chan struct{})
-		go func() {
-			defer close(sent)
-			w.CloseWithError(r.send(ctx, w, edits))
-		}()
-		o := TakeOptions{Parent: r.To.Root, Message: r.Message, Classification: r.whole, EvenIfEmpty: r.Edition.Serial > r.last.Serial}
-		r.result.Root, err = r.To.Take(ctx, stream, o)
-		stream.Close()
-		if <-sent; err != nil {
+		if err := r.give(ctx, edits, o); err != nil {
 			return err
 		}
 	}
-	_ = r.noteAfter() // it is published, and the note only saves work
+	if r.result.Root != r.To.Root {
+		last = r.stamp
+	}
+	if err := r.note(ctx, last); err != nil {
+		return fmt.Errorf("the root is published, but `review` won't start from it until you publish again: %w", err)
+	}
 	return nil
 }
 
-// sameRules reports whether the last publication was under this one's edition.
-func (r *run) sameRules() bool { return slices.Equal(r.last.Signature, r.Edition.Signature) }
+func (r *run) give(ctx context.Context, edits *extsort.Set, o TakeOptions) error {
+	o.Parent = r.To.Root
+	return piped(func(w io.Writer) error { return r.send(ctx, w, edits, o) }, func(frames io.Reader) (err error) {
+		r.result.Root, err = r.To.Take(ctx, frames, o)
+		return err
+	})
+}

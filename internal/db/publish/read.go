@@ -4,289 +4,231 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"slices"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/core"
-	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/extsort"
-	"tidewater/internal/store/prolly"
 )
 
-// readWhole assumes nothing of the public atlas.
+// readWhole goes by the two atlases alone.
 func (r *run) readWhole(ctx context.Context) error {
-	r.whole, r.members.afresh = true, true
-	all := r.matches(ctx, r.Source.Version, view.Query{Range: index.Documents})
-	err := r.occasions.startAfresh()
+	r.whole = true
+	source := r.withSides(ctx, r.Source.Version, recordsOf(ctx, r.db, r.Source.Version))
+	err := r.readLater(ctx)
 	if err == nil {
-		err = r.policy.datasets.learn(ctx, r.db, func([]byte) {}, history.Settled(r.db.Empty().Hash), r.Source.Version, r.Newest.Version)
-	}
-	if err == nil {
-		err = r.protect(ctx, concat(all, r.later(ctx, r.Source.Version, r.Newest.Version, false)), func() error { return nil })
+		err = r.remember(ctx)
 	}
 	if err == nil {
-		err = r.judge(ctx, all)
+		err = r.markOccasions(ctx, concat(source, spilled(r.later)))
+	}
+	if err == nil && len(r.Rules.Generalize) > 0 {
+		r.incomplete, err = r.taxa.check(ctx)
 	}
 	if err == nil {
-		r.result.Idle, err = r.taxa.idle(ctx)
-		r.result.Idle = append(r.policy.idle(), r.result.Idle...)
+		err = r.readPublic(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	w := r.was.NewWriter()
-	var buffer []byte
-	err = r.To.Each(ctx, func(id, fields []byte) error {
-		buffer = row{kind: shown, cell: cellOfPublic(id, fields), fields: fields}.append(buffer[:0])
-		return w.Add(id, buffer)
-	})
 	if err == nil {
-		err = r.markRecredited(ctx, w)
+		err = r.judge(ctx, source)
 	}
-	return cmp.Or(err, w.Close())
-}
-
-// markRecredited finds the records whose credit is new since the last publication, which the public records don't show.
-// If that root has been collected, one that is otherwise unchanged keeps its old credit.
-func (r *run) markRecredited(ctx context.Context, w *extsort.Writer) error {
-	earlier, release, err := r.resolve(ctx, r.last.Source)
-	defer release()
-	if err != nil {
-		return nil
-	}
-	err = r.between(ctx, earlier, r.Source.Version).inBatches(func(batch []change) error {
-		err := r.origins.learn(ctx, batch)
-		for _, c := range batch {
-			if err == nil && c.before.Live() && c.after.Live() && r.origins.of(c.before) != r.origins.of(c.after) {
-				mark := row{kind: recredited}.append(nil)
-				err = cmp.Or(w.Add(c.id, mark), w.Add(r.policy.hasher.recordID(c.id), mark))
-			}
-		}
-		return err
-	})
-	if errors.Is(r.db.Roots.Explain(ctx, err, earlier), core.ErrCollected) {
-		return nil
-	}
-	return err
-}
-
-// resolve fails with errWhole unless an earlier root can still be read.
-func (r *run) resolve(ctx context.Context, root string) (_ history.Version, release func(), err error) {
-	if root == "" {
-		return history.Version{}, func() {}, errWhole
-	}
-	named, release, err := r.db.Roots.ResolveToRead(ctx, root)
-	if err != nil {
-		err = errWhole
-	}
-	return named.Version, release, err
-}
-
-// readDifference reads what has changed since the last publication, and the occasions whose protection that has changed.
-func (r *run) readDifference(ctx context.Context) error {
-	if n := r.last; n.Root != r.To.Root || n.Reading != reading || !r.sameRules() || !slices.Equal(n.Holding, r.policy.holding) {
-		return errWhole
-	}
-	earlier, release, err := r.resolve(ctx, r.last.Source)
-	defer release()
-	if err != nil {
-		return err
-	}
-	newest, release, err := r.resolve(ctx, r.last.Newest)
-	defer release()
-	if err != nil || !r.db.Views.SameTaxa(ctx, earlier, r.Source.Version) || !r.db.Views.SameTaxa(ctx, newest, r.Newest.Version) {
-		return errWhole
-	}
-	changed, mates := r.db.Config().Space.NewSet(), r.db.Config().Space.NewSet()
-	defer changed.Close()
-	defer mates.Close()
-	later, pending := r.db.Config().Space.NewSet(), r.db.Config().Space.NewSet()
-	defer later.Close()
-	defer pending.Close()
-	if spill(changed, r.between(ctx, earlier, r.Source.Version)) != nil || spill(later, r.later(ctx, earlier, newest, true)) != nil {
-		return errWhole // as when some of an earlier root has been collected
-	}
-	if err := r.findMembers(ctx, earlier, mates); err != nil {
-		return err
-	}
-	touched := concat(spilled(changed), unchanged(spilled(mates), changed))
-	guarding := concat(touched, spilled(later), r.later(ctx, r.Source.Version, r.Newest.Version, false))
-	if err := r.protect(ctx, guarding, func() error { return r.findMates(ctx, mates, pending) }); errors.Is(err, op.ErrBadInput) {
-		return errWhole // other records may say where the new names lie
-	} else if err != nil {
-		return err
-	}
-	r.result.Totals = r.last.Totals
-	return r.judge(ctx, touched)
-}
-
-// findMembers adds to a set the records that new commits have put in a rule's data set. Those need not have changed.
-func (r *run) findMembers(ctx context.Context, earlier history.Version, records *extsort.Set) error {
-	keys := r.db.Config().Space.NewSet()
-	defer keys.Close()
-	w := keys.NewWriter()
-	joined := func(id []byte) { _ = w.Add(index.DocKey(nil, id), nil) } // a writer's failure sticks
-	err := r.policy.datasets.learn(ctx, r.db, joined, earlier, r.Source.Version, r.Newest.Version)
-	if err = cmp.Or(err, w.Close()); err != nil || keys.Rows() == 0 {
-		return err
-	}
-	source, err := r.db.Views.Snapshot(ctx, r.Source.Version, view.SnapshotOptions{UnderRows: true})
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	return spill(records, func(f func(change) error) error {
-		return view.EachKeys(keys, func(some prolly.Keys) error {
-			states, err := source.States(ctx, some)
-			for i := 0; i < len(states) && err == nil; i++ {
-				c := change{id: index.ID(some[i])}
-				if c.after, err = r.db.Views.Uncut(ctx, r.Source.Version, c.id, states[i]); err == nil {
-					err = f(c)
-				}
-			}
-			return err
-		})
-	})
-}
-
-// findMates adds to a set the records of the occasions whose cells have changed.
-//
-// Each search of a pending root would apply all its pending edits again. So only its settled part is searched, and the
-// records that those edits change are all taken for mates. The first call that searches puts them in pending.
-func (r *run) findMates(ctx context.Context, mates, pending *extsort.Set) error {
-	filters := r.occasions.changedFilters()
-	if len(filters) > mostSearches || r.occasions.err != nil {
-		return errWhole
-	} else if len(filters) == 0 {
-		return nil
-	}
-	settled := history.Version{Bases: r.Source.Version.Bases}
-	if pending.Rows() == 0 {
-		if err := spill(pending, r.between(ctx, settled, r.Source.Version)); err != nil {
-			return err
-		} else if err = spill(mates, spilled(pending)); err != nil {
-			return err
-		}
-	}
-	found := r.db.Config().Space.NewSet()
-	defer found.Close()
-	for _, f := range filters {
-		if err := spill(found, r.matches(ctx, settled, view.Query{Filter: f})); err != nil {
-			return err
-		}
-	}
-	return spill(mates, unchanged(spilled(found), pending))
-}
-
-// mostSearches take about as long as to read a few million records.
-const mostSearches = 5000
-
-// protect counts the guards of each occasion, in three steps. After each, more is called, and may add to the changes.
-func (r *run) protect(ctx context.Context, each changes, more func() error) error {
-	if len(r.Rules.Generalize) == 0 {
-		return nil
-	}
-	err := each.inBatches(func(batch []change) error {
-		if err := r.taxa.learn(ctx, batch); err != nil {
-			return err
-		}
-		for _, c := range batch {
-			r.occasions.count(c.before, whereabouts.eachEvent, r.taxa.cellOf(c.before), -1)
-			r.occasions.count(c.after, whereabouts.eachEvent, r.taxa.cellOf(c.after), +1)
-			r.occasions.noteSpellings(c.after)
-		}
-		return nil
-	})
 	if err == nil {
-		r.result.Unplaced, err = r.taxa.check(ctx)
-	}
-	step := func(by kinds, guards occasionsFunc) error {
-		if err := more(); err != nil {
-			return err
-		}
-		return each(func(c change) error {
-			r.occasions.count(c.before, guards, r.cellOf(c.before, by).was, -1)
-			r.occasions.count(c.after, guards, r.cellOf(c.after, by).now, +1)
+		err = spilled(r.later)(func(c change) error {
+			r.policy.match(c.after, r.markOf(c).sets)
 			return nil
 		})
 	}
 	if err == nil {
-		err = step(byEvent, whereabouts.eachPlace)
+		err = r.findPointedOut(ctx)
 	}
-	if err == nil {
-		err = step(byPlace, whereabouts.ownEvent)
+	r.result.Idle = append(r.policy.idle(), r.taxa.idle()...)
+	return err
+}
+
+// readLater notes the records that the newest versions have changed, as they are there. They protect, and aren't published.
+func (r *run) readLater(ctx context.Context) (err error) {
+	for _, newest := range r.Newest {
+		past := history.NewPast(ctx, r.db.Reader(), newest)
+		later := r.between(ctx, r.Source.Version, newest)
+		err = spill(r.later, func(f func(change) error) error {
+			return later(func(c change) error {
+				isDeleted := c.before.Live() && !c.after.Live() && !r.IsChosen
+				c.before.Dots(func(d record.Dot) { isDeleted = isDeleted && past.Has(d) })
+				if isDeleted {
+					r.want.addBoth(r.policy.hasher, c.id, row{kind: deletedSince})
+				}
+				return f(change{id: c.id, after: c.after, sides: c.sides})
+			})
+		})
+		if err = cmp.Or(err, past.Err()); err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// remember reads all commits. A withheld record must leave the public atlas even if the source no longer has it.
+func (r *run) remember(ctx context.Context) error {
+	tree := newTaxonTree(r.db.Config().Space, r.taxa.rules)
+	defer tree.entries.Close()
+	err := r.readHistory(ctx, history.Settled(r.db.Empty().Hash), tree, func(id []byte) error {
+		if set := r.policy.datasets.records[memberKey(id)]; r.To.Last != (Stamp{}) {
+			r.want.addBoth(r.policy.hasher, id, row{kind: r.kindOfHidden(set), sets: set})
+		}
+		return nil
+	})
+	r.taxa.tree = tree
+	return cmp.Or(err, tree.place(r.taxa.place))
+}
+
+func (r *run) kindOfHidden(set ruleSet) kind {
+	if r.policy.datasets.hide(set) {
+		return withheld
+	}
+	return gone
+}
+
+// ownMark returns what the rules ask of a record for its own sake, and whether it names a data set.
+func (r *run) ownMark(c change) (m mark, named bool) {
+	m.sets, named = r.policy.datasets.ofRecord(c.id, c.after)
+	for _, side := range c.sides {
+		m.cell = max(m.cell, r.taxa.cellOf(side))
+	}
+	return m, named
+}
+
+// markOf returns all that the rules ask of a record.
+func (r *run) markOf(c change) mark {
+	own, named := r.ownMark(c)
+	if len(r.occasions.marks) == 0 {
+		return own
+	}
+	for _, side := range c.sides {
+		shared := r.occasions.shared(whereaboutsOf(side))
+		if named {
+			shared.sets = 0
+		}
+		own = r.occasions.join(own, shared)
+	}
+	return own
+}
+
+// markOccasions finds those of the hidden records, in three passes.
+func (r *run) markOccasions(ctx context.Context, each changes) error {
+	o, hidden := r.occasions, false
+	if len(r.Rules.Generalize)+len(r.policy.datasets.rules) == 0 {
+		return nil
+	}
+	pass := func(f func(c change)) error {
+		return each.inBatches(func(batch []change) (err error) {
+			if len(r.Rules.Generalize) > 0 {
+				err = r.taxa.learn(ctx, batch)
+			}
+			for _, c := range batch {
+				f(c)
+			}
+			return cmp.Or(err, context.Cause(ctx))
+		})
+	}
+	for names := -1; names != len(r.taxa.learnt); { // a rule's id may bring a name, which earlier records had alone
+		names = len(r.taxa.learnt)
+		err := pass(func(c change) {
+			own, _ := r.ownMark(c)
+			hidden = hidden || own != mark{}
+			for _, side := range c.sides {
+				events := eventsOf(side)
+				o.addLinks(events)
+				o.markEvents(events, own)
+			}
+		})
+		if err != nil || !hidden {
+			return err
+		}
+	}
+	o.spread()
+	err := pass(func(c change) {
+		own, named := r.ownMark(c)
+		for _, side := range c.sides {
+			o.markPlaces(whereaboutsOf(side), own, named && own.sets == 0)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer o.spread()
+	return each(func(c change) error {
+		for _, side := range c.sides {
+			o.markNeighbours(whereaboutsOf(side))
+		}
+		return nil
+	})
+}
+
+func (r *run) readPublic(ctx context.Context) (err error) {
+	if r.To.Last.Serial > 0 { // or nothing was ever generalized
+		err = r.eachPublic(ctx, true, func(_ uint64, id, fields []byte) error {
+			r.traces.noteFormer(id, fields)
+			return nil
+		})
 	}
 	if err != nil {
 		return err
 	}
-	return more()
+	return r.eachPublic(ctx, false, func(group uint64, id, fields []byte) error {
+		r.traces.noteCurrent(id, fields)
+		r.was.add(id, row{kind: shown, group: group, fields: fields})
+		return nil
+	})
 }
 
-// judge adds the public forms of some changes to was and want.
-func (r *run) judge(ctx context.Context, each changes) error {
-	was, want := r.was.NewWriter(), r.want.NewWriter()
-	var buffer []byte
-	add := func(w *extsort.Writer, id []byte, value row) {
-		buffer = value.append(buffer[:0])
-		_ = w.Add(id, buffer) // a writer's failure sticks
+// findPointedOut reads the public history once more, if the publication has new generalized records.
+func (r *run) findPointedOut(ctx context.Context) error {
+	if !r.traces.haveNew() {
+		return nil
 	}
-	err := each.inBatches(func(batch []change) error {
+	return r.eachPublic(ctx, true, func(_ uint64, id, fields []byte) error {
+		isOfOccasion := func() bool { return r.occasions.shared(whereaboutsOf(stateOf(fields))).cell > 0 }
+		if cellOfPublic(id, fields) == 0 && r.traces.pointAt(id, fields, isOfOccasion) {
+			r.pointedOut.add(id)
+		}
+		return nil
+	})
+}
+
+// judge adds the public forms of some changes to want. Those that they had before go to was, and must be as the rules leave them.
+func (r *run) judge(ctx context.Context, each changes) error {
+	return each.inBatches(func(batch []change) error {
 		if err := r.origins.learn(ctx, batch); err != nil {
 			return err
 		}
 		for _, c := range batch {
 			if c.before.Live() {
-				id, before := r.policy.publicForm(c.id, c.before, r.origins.of(c.before), r.cellOf(c.before, byAll).was, r.members.had)
-				if r.result.Totals.add(before, -1); before.kind == shown {
-					add(was, id, before)
-				}
+				id, fields := r.policy.publicForm(c.id, c.before, mark{}, nil)
+				r.result.Records--
+				r.was.add(id, row{kind: shown, group: r.origins.of(c.before), fields: fields})
 			}
 			if c.after.Live() {
-				r.judgeRecord(c, func(id []byte, value row) { add(want, id, value) })
+				r.judgeRecord(c)
 			}
 		}
 		r.result.Read += int64(len(batch))
 		op.Report(ctx, op.Progress{Stage: "applying the rules", Unit: "records", Done: r.result.Read})
 		return context.Cause(ctx)
 	})
-	return cmp.Or(err, was.Close(), want.Close())
 }
 
-// judgeRecord passes add a record's public form, and a hidden row for any id under which it must no longer be.
-func (r *run) judgeRecord(c change, add func(id []byte, value row)) {
-	cell := r.cellOf(c.after, byAll)
-	id, after := r.policy.publicForm(c.id, c.after, r.origins.of(c.after), cell.now, r.members.has)
-	if r.result.Totals.add(after, +1); after.kind == shown {
-		after.breaches = r.breachesOf(c)
+func (r *run) judgeRecord(c change) {
+	m := r.markOf(c)
+	if r.policy.match(c.after, m.sets); r.policy.datasets.hide(m.sets) {
+		r.result.Withheld++
+		r.want.addBoth(r.policy.hasher, c.id, row{kind: withheld})
+		return
 	}
-	if add(id, after); !bytes.Equal(id, c.id) {
-		add(c.id, row{kind: hidden})
-	} else if cell.was > 0 || c.before.Live() && r.cellOf(c.before, byAll).was > 0 {
-		add(r.policy.hasher.recordID(c.id), row{kind: released})
+	id, fields := r.policy.publicForm(c.id, c.after, m, r.taxa.isKnown)
+	if r.result.Records++; m.cell > 0 {
+		r.result.Generalized++
+		r.traces.noteNext(id, fields)
 	}
-}
-
-// cellOf returns a record's cells by some kinds of occasion. One with no event, or nothing at all, goes by its own taxon.
-func (r *run) cellOf(s record.State, by kinds) cells {
-	if len(r.Rules.Generalize)+len(r.occasions.was) == 0 || !s.Live() {
-		return cells{}
-	}
-	c, ofSome := r.occasions.cellOf(s, by)
-	if !ofSome && by != byPlace {
-		own := r.taxa.cellOf(s)
-		return cells{own, own}
-	}
-	return c
-}
-
-func (t *Totals) add(r row, n int64) {
-	if r.kind != shown {
-		t.Withheld += n
-	} else if t.Records += n; r.cell > 0 {
-		t.Generalized += n
+	r.want.add(id, row{kind: shown, sets: m.sets, group: r.origins.of(c.after), realID: c.id, breaches: r.breachesOf(c), fields: fields})
+	if !bytes.Equal(id, c.id) && m.sets != 0 {
+		r.want.add(c.id, row{kind: gone, sets: m.sets})
 	}
 }

@@ -21,42 +21,69 @@ const (
 	taxonFrame   = 't' // the put of an entry of the classification. These come first, in order
 	messageFrame = 'm' // starts a part of the commit
 	editFrame    = 'e' // a put or a delete in that part, in order
+	shownFrame   = 's' // what Show writes: a group, and the put of a public record
 	endFrame     = 'z'
 )
 
 const maxFrame = 4 * record.MaxShown
 
-// send writes the frames of the edits that compare has made.
-func (r *run) send(ctx context.Context, to io.Writer, edits *extsort.Set) (err error) {
-	w := bufio.NewWriterSize(to, 256<<10)
-	var body []byte
-	frame := func(kind byte) error {
-		w.Write(append(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(body))), kind))
-		_, err := w.Write(body) // a failure sticks
+// A frameWriter's failure sticks.
+type frameWriter struct{ *bufio.Writer }
+
+func newFrameWriter(to io.Writer) frameWriter { return frameWriter{bufio.NewWriterSize(to, 256<<10)} }
+
+func (w frameWriter) frame(kind byte, body []byte) error {
+	w.Write(append(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(body))), kind))
+	_, err := w.Write(body)
+	return err
+}
+
+func (w frameWriter) end() error { return cmp.Or(w.frame(endFrame, nil), w.Flush()) }
+
+// piped passes read what write writes meanwhile. An error of write comes first, unless read had ended.
+func piped(write func(io.Writer) error, read func(io.Reader) error) error {
+	in, out := io.Pipe()
+	written := make(chan error, 1)
+	go func() {
+		err := write(out)
+		written <- err
+		out.CloseWithError(err)
+	}()
+	err := read(in)
+	select {
+	case failed := <-written:
+		return cmp.Or(failed, err)
+	default:
+		in.Close()
+		<-written
 		return err
 	}
-	if r.whole {
+}
+
+// send writes the frames of some edits that compare has made.
+func (r *run) send(ctx context.Context, to io.Writer, edits *extsort.Set, o TakeOptions) (err error) {
+	w := newFrameWriter(to)
+	var body []byte
+	if o.Classification {
 		err = r.db.Views.EachTaxon(ctx, r.Source.Version, func(id []byte, s record.State) error {
-			fields, _ := newFieldSet().strip(nil, s.AppendShown(nil))
+			fields, _ := new(fieldSet).strip(nil, s)
 			body = record.Edit{Op: record.Put, ID: id, Fields: fields}.Append(body[:0])
-			return frame(taxonFrame)
+			return w.frame(taxonFrame, body)
 		})
 	}
 	it := edits.Read(nil, nil)
 	defer it.Close()
 	for last := uint64(0); err == nil && it.Next(); {
 		if group := binary.BigEndian.Uint64(it.Key()); group != last {
-			last, body = group, append(body[:0], r.origins.messages[group]...)
-			_ = frame(messageFrame)
+			last, _ = group, w.frame(messageFrame, []byte(r.origins.credits[group].message(o.Message)))
 		}
 		body = record.Edit{Op: record.Op(it.Value()[0]), ID: it.Key()[8:], Fields: it.Value()[1:]}.Append(body[:0])
-		err = frame(editFrame)
+		err = w.frame(editFrame, body)
 	}
 	if err = cmp.Or(err, it.Err()); err != nil {
 		return err
 	}
-	body = nil
-	return cmp.Or(frame(endFrame), w.Flush())
+	return w.end()
 }
 
 // A frameReader is at one frame.
@@ -120,7 +147,7 @@ type TakeOptions struct {
 	Parent         string // the head that the edits were decided on
 	Message        string // of a part that has no credit
 	Classification bool   // the frames have all of it
-	EvenIfEmpty    bool   // the log must show that the rules are new
+	EvenIfEmpty    bool   // the log must show that the rules are new, or that an embargo has ended
 }
 
 // A part is the edits that share a message.
@@ -130,12 +157,13 @@ type part struct {
 }
 
 // Take is the public atlas's end. It makes one command of the frames, with a part for each credit, whole or not at all.
-func Take(ctx context.Context, db *atlas.DB, stream io.Reader, o TakeOptions) (err error) {
+// It returns the version that shows just the publication.
+func Take(ctx context.Context, db *atlas.DB, stream io.Reader, o TakeOptions) (taken history.Version, err error) {
 	defer db.Work()()
 	parent, release, err := db.Roots.ResolveToRead(ctx, o.Parent)
 	defer release()
 	if err != nil {
-		return err
+		return taken, err
 	}
 	var parts []part
 	draft := func(message string, edits head.Edits) error {
@@ -164,14 +192,17 @@ func Take(ctx context.Context, db *atlas.DB, stream io.Reader, o TakeOptions) (e
 		err = draft(o.Message, func(func(record.Edit) error) error { return nil })
 	}
 	if err != nil || len(parts) == 0 {
-		return err
+		return parent.Version, err
 	}
-	return db.Commits.Update(ctx, func(ctx context.Context, tx *head.Tx) error {
+	err = db.Commits.Update(ctx, func(ctx context.Context, tx *head.Tx) error {
 		if !tx.Next.Head.Equal(parent.Version) {
 			return op.Unreachable("the public atlas has changed meanwhile, so nothing was published; publish again")
 		}
-		return write(ctx, tx, writer, db.Config().Now().UnixMilli(), parts)
+		err := write(ctx, tx, writer, db.Config().Now().UnixMilli(), parts)
+		taken = tx.Next.Head
+		return err
 	}, nil)
+	return taken, err
 }
 
 func write(ctx context.Context, tx *head.Tx, writer head.WriterChoice, now int64, parts []part) error {

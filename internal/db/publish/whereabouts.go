@@ -1,8 +1,8 @@
 package publish
 
 import (
-	"encoding/binary"
-	"fmt"
+	"bytes"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,127 +15,219 @@ import (
 	"tidewater/internal/model/spelling"
 )
 
-// A record gives away the place of a protected one if they share an occasion. A protected record has these:
-//
-//   - its event, with all that lies under that;
-//   - the records of the events above its own, but not of the others under those, or one skate would blur a whole cruise;
-//   - its position, within its parent event, as the samples of a station inherit one;
-//   - its position on its day, as a haul may have no id, or several.
-//
-// Every record of its event has the last two as well, as it may have no position of its own. And a record that is at such a
-// position takes its own event with it, whose other records may have that in words. There it ends.
+// A key is the hash of something that records can share. Two things with one key only hide more.
+type key = uint64
 
-// An occasion is the hash of one of those.
-type occasion = xxh3.Uint128
+// keyOf makes a key of a kind from others.
+func keyOf(kind byte, a, b key) key {
+	var text [17]byte
+	for i := range 8 {
+		text[i], text[8+i] = byte(a>>(8*i)), byte(b>>(8*i))
+	}
+	text[16] = kind
+	return xxh3.Hash(text[:])
+}
 
-// A whereabouts is what a record's occasions are made of.
+// The kinds of key.
+const (
+	underEvent, aboveEvent, besideEvent, nearEvent, amongEvent, claimedEvent, eventLink = 'u', 'o', 'n', 'w', 'k', 'c', 'l'
+	aPoint, aSquare, onDay, inParent, hasAny, hasVague                                  = 'p', 's', 'd', 'e', '+', '?'
+	aMember, aLineage, aPublicID, aCellOnDay                                            = 'm', 't', 'i', 'g'
+)
+
+// A whereabouts is all that says where and when a record was made.
 type whereabouts struct {
-	events   []string // its own, its parent and those above, as far as it has them
-	lon, lat int64
-	placed   bool
-	days     []string // in UTC, as it is written, and in its parts. One is empty if it has none
+	events []key   // its own, its parent and those above, as far as it has them
+	days   []int64 // counted from 1970; none if it has no date, or one of months
+	points []key   // its position, also as it was written down, and the ends of its track
+	vague  []area
 }
 
-func eventsOf(s record.State) []string {
-	return slices.DeleteFunc(index.EventsOf(s), func(id string) bool { return strings.TrimSpace(id) == "" })
+// An area is a square of the map, or the words for a place. It is shared by records of one day, unless both have
+// something better to go by.
+type area struct {
+	key
+	hasBetter bool
 }
 
-// foldEvent leaves of an id what no slip of case or space changes, nor a program that writes 7 as 7.0.
-func foldEvent(id string) string {
-	return strings.TrimSuffix(strings.ToLower(strings.Join(strings.Fields(spelling.Normal(id)), "")), ".0")
+var (
+	footprintField, coordinatesField = record.NameOf("footprintWKT"), record.NameOf("verbatimCoordinates")
+	latitudeAsWritten                = record.NameOf("verbatimLatitude")
+	longitudeAsWritten               = record.NameOf("verbatimLongitude")
+	locationField                    = record.NameOf("locationID")
+	localityFields                   = []record.Name{record.NameOf("locality"), record.NameOf("verbatimLocality")}
+	dayFields                        = []record.Name{record.NameOf("year"), record.NameOf("month"), record.NameOf("day")}
+)
+
+func textOf(s record.State, field record.Name) string { return string(s.Lookup(field).Unescaped(nil)) }
+
+// eventsOf leaves of each id what no slip of case or space changes, nor a program that writes 7 as 7.0.
+func eventsOf(s record.State) (events []key) {
+	for _, id := range index.EventsOf(s) {
+		if id = strings.Join(strings.Fields(spelling.Normal(id)), ""); id != "" {
+			events = append(events, xxh3.HashString(strings.TrimSuffix(strings.ToLower(id), ".0")))
+		}
+	}
+	return events
 }
 
-func whereaboutsOf(s record.State) (w whereabouts) {
-	w.events = eventsOf(s)
-	if w.lon, w.lat, w.placed = index.Microdegrees(s); w.placed {
-		w.days = daysOf(s)
+func whereaboutsOf(s record.State) whereabouts {
+	w := whereabouts{events: eventsOf(s), days: daysOf(s)}
+	if lon, lat, placed := index.Microdegrees(s); placed {
+		w.addPoint(point{lon, lat})
+	}
+	lon, lat := textOf(s, longitudeAsWritten), textOf(s, latitudeAsWritten)
+	if p, ok := readPoint(spelling.Longitude.Read(lon).Degrees, spelling.Latitude.Read(lat).Degrees); ok {
+		w.addPoint(p)
+	}
+	for _, written := range []string{lat + lon, textOf(s, coordinatesField)} {
+		if strings.ContainsAny(written, "123456789") {
+			w.points = append(w.points, xxh3.HashString(fold(written)))
+		}
+	}
+	w.addShape(s.Lookup(footprintField).Bytes)
+	w.addWords(textOf(s, locationField), len(w.points) > 0)
+	for _, field := range localityFields {
+		w.addWords(textOf(s, field), len(w.points)+len(w.events) > 0)
 	}
 	return w
 }
 
-var dayFields = []record.Name{record.NameOf("year"), record.NameOf("month"), record.NameOf("day")}
-
-func daysOf(s record.State) (days []string) {
-	if start, dated := index.Start(s); dated {
-		_, _, _, written := s.Indexed()
-		days = append(days, start.Format(time.DateOnly), string(written.Bytes[:min(len(written.Bytes), len(time.DateOnly))]))
-	}
-	if year := s.Lookup(dayFields[0]); !year.IsNull() {
-		var parts [3]float64
-		for i, field := range dayFields {
-			parts[i], _ = strconv.ParseFloat(strings.TrimSpace(string(s.Lookup(field).Bytes)), 64)
-		}
-		days = append(days, fmt.Sprintf("%04.0f-%02.0f-%02.0f", parts[0], max(parts[1], 1), max(parts[2], 1)))
-	}
-	if days == nil {
-		return []string{""}
-	}
-	return slices.Compact(days)
-}
-
-// The kinds of occasion.
-const underEvent, ofEvent, placeInEvent, placeOnDay, underNeighbour = 'u', 'o', 'e', 'd', 'n'
-
-func (w whereabouts) occasion(kind byte, name string) occasion {
-	key := append(make([]byte, 0, 128), kind)
-	if kind == placeInEvent || kind == placeOnDay {
-		key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, uint64(w.lon)), uint64(w.lat))
-	}
-	return xxh3.Hash128(append(key, name...))
-}
-
-// An occasionsFunc passes f some occasions that a record guards, each with the way to its records.
-type occasionsFunc func(w whereabouts, f func(occasion, finder))
-
-func (w whereabouts) eachEvent(f func(occasion, finder)) {
-	kind := byte(underEvent)
-	for _, id := range w.events {
-		f(w.occasion(kind, foldEvent(id)), finder{event: id})
-		kind = ofEvent
+func (w *whereabouts) addWords(words string, hasBetter bool) {
+	if strings.TrimSpace(words) != "" {
+		w.vague = append(w.vague, area{xxh3.HashString(fold(words)), hasBetter})
 	}
 }
 
-func (w whereabouts) eachPlace(f func(occasion, finder)) {
-	for _, day := range w.days {
-		f(w.occasion(placeOnDay, day), finder{lon: w.lon, lat: w.lat})
+// A point is in microdegrees.
+type point struct{ lon, lat int64 }
+
+func readPoint(lon, lat string) (point, bool) {
+	if lon == "" {
+		return point{}, false
 	}
-	if w.placed && len(w.events) > 1 {
-		f(w.occasion(placeInEvent, foldEvent(w.events[1])), finder{lon: w.lon, lat: w.lat})
-	}
+	x, errX := strconv.ParseFloat(lon, 64)
+	y, errY := strconv.ParseFloat(lat, 64)
+	const slack = 1e-6 // keeps a float that is just under its digits from being rounded down
+	return point{int64(math.Floor(x*1e6 + slack)), int64(math.Floor(y*1e6 + slack))}, errX == nil && errY == nil && math.Abs(x)+math.Abs(y) < 1e12
 }
 
-func (w whereabouts) ownEvent(f func(occasion, finder)) {
-	if len(w.events) > 0 {
-		f(w.occasion(underNeighbour, foldEvent(w.events[0])), finder{event: w.events[0]})
-	}
+// A square is about a kilometre across. A shape's bounds may cover so many as a long tow's do.
+const squareSide, mostSquares = 10_000, 1024
+
+func (p point) square() point {
+	return point{(p.lon + 360e6) / squareSide, (p.lat + 360e6) / squareSide}
 }
 
-// kinds choose among the occasions that a record is of.
-type kinds byte
+func (p point) key(kind byte) key { return keyOf(kind, key(p.lon), key(p.lat)) }
 
-const (
-	byEvent kinds = 1 << iota // it is in or under a protected event
-	byPlace
-	byOthers
-	byAll = byEvent | byPlace | byOthers
-)
+func (w *whereabouts) addPoint(p point) {
+	w.points, w.vague = append(w.points, p.key(aPoint)), append(w.vague, area{p.square().key(aSquare), true})
+}
 
-// eachShared passes f some of the occasions that a record is of.
-func (w whereabouts) eachShared(by kinds, f func(occasion)) {
-	for i, id := range w.events {
-		if id = foldEvent(id); by&byEvent != 0 {
-			f(w.occasion(underEvent, id))
-		}
-		if by&byPlace != 0 && w.placed {
-			f(w.occasion(placeInEvent, id))
-		}
-		if by&byOthers != 0 {
-			if f(w.occasion(underNeighbour, id)); i == 0 {
-				f(w.occasion(ofEvent, id))
+// verticesOf reads those of any well-known text.
+func verticesOf(wkt []byte) (vertices []point) {
+	for part := range bytes.SplitSeq(wkt, []byte(",")) {
+		part = part[bytes.LastIndexByte(part, '(')+1:]
+		if numbers := strings.Fields(strings.ReplaceAll(string(part), ")", " ")); len(numbers) > 1 {
+			if p, ok := readPoint(numbers[0], numbers[1]); ok {
+				vertices = append(vertices, p)
 			}
 		}
 	}
-	for i := 0; by&byPlace != 0 && i < len(w.days); i++ {
-		f(w.occasion(placeOnDay, w.days[i]))
+	return vertices
+}
+
+// addShape adds the squares within a shape's bounds, or those of its vertices if the bounds are too wide. A polygon of that
+// size beside a position is the area of a survey, which says nothing of a haul.
+func (w *whereabouts) addShape(wkt []byte) {
+	vertices := verticesOf(wkt)
+	if len(vertices) < 2 {
+		for _, p := range vertices {
+			w.addPoint(p)
+		}
+		return
+	}
+	low, high := vertices[0].square(), vertices[0].square()
+	for _, p := range vertices {
+		p = p.square()
+		low, high = point{min(low.lon, p.lon), min(low.lat, p.lat)}, point{max(high.lon, p.lon), max(high.lat, p.lat)}
+	}
+	var squares []point
+	if float64(high.lon-low.lon+1)*float64(high.lat-low.lat+1) <= mostSquares {
+		for lon := low.lon; lon <= high.lon; lon++ {
+			for lat := low.lat; lat <= high.lat; lat++ {
+				squares = append(squares, point{lon, lat})
+			}
+		}
+	} else if len(w.points) > 0 && bytes.Contains(bytes.ToUpper(wkt), []byte("POLYGON")) {
+		return
+	} else {
+		for _, p := range vertices {
+			squares = append(squares, p.square())
+		}
+	}
+	w.points = append(w.points, vertices[0].key(aPoint), vertices[len(vertices)-1].key(aPoint))
+	for _, square := range slices.Compact(squares) {
+		w.vague = append(w.vague, area{key: square.key(aSquare)})
+	}
+}
+
+// mostDays is a month, and the day that a zone may add on either side.
+const mostDays, daySeconds = 33, 24 * 60 * 60
+
+// daysOf returns those of a record's date in UTC, as it is written, and in its parts.
+func daysOf(s record.State) (days []int64) {
+	if first, last, dated := index.Days(s); dated && last-first >= mostDays {
+		return nil
+	} else if dated {
+		for day := first; day <= last; day++ {
+			days = append(days, day)
+		}
+		if _, _, _, written := s.Indexed(); len(written.Bytes) > len(time.DateOnly) {
+			if day, err := time.Parse(time.DateOnly, string(written.Bytes[:len(time.DateOnly)])); err == nil {
+				days = append(days, day.Unix()/daySeconds)
+			}
+		}
+	}
+	if !s.Lookup(dayFields[2]).IsNull() {
+		var parts [3]float64
+		for i, field := range dayFields {
+			parts[i], _ = strconv.ParseFloat(strings.TrimSpace(textOf(s, field)), 64)
+		}
+		if min(parts[0], parts[1], parts[2]) >= 1 {
+			days = append(days, time.Date(int(parts[0]), time.Month(parts[1]), int(parts[2]), 0, 0, 0, 0, time.UTC).Unix()/daySeconds)
+		}
+	}
+	slices.Sort(days)
+	return slices.Compact(days)
+}
+
+// eachPlace passes f the keys that a hidden record marks or, unless it is marking, those under which any record looks for
+// marks. Two records meet at a point on one day, at a point if either has no day, and in an area.
+func (w whereabouts) eachPlace(marking bool, f func(key)) {
+	meet := func(at key, isVague bool) {
+		always, ifVague := byte(hasVague), byte(hasAny)
+		if marking {
+			always, ifVague = hasAny, hasVague
+		}
+		if f(keyOf(always, at, 0)); isVague {
+			f(keyOf(ifVague, at, 0))
+		}
+	}
+	days := w.days
+	for _, p := range w.points {
+		meet(p, len(days) == 0)
+		for _, day := range days {
+			f(keyOf(onDay, p, key(day)))
+		}
+	}
+	if len(days) == 0 {
+		days = []int64{math.MinInt64}
+	}
+	for _, a := range w.vague {
+		for _, day := range days {
+			meet(keyOf(onDay, a.key, key(day)), !a.hasBetter)
+		}
 	}
 }

@@ -232,11 +232,31 @@ func (b *Book) Commit(ctx context.Context, text []byte, others ...history.Versio
 // BreachesOf returns those in what the command that returned a root has written, or nil if there are none.
 // The command is saved, so nothing fails it, and no link is waited for long.
 func (b *Book) BreachesOf(ctx context.Context, root string) *rules.Breaches {
+	return b.breaches(ctx, func(ctx context.Context, f func(record.Edit)) error { return b.eachEdit(ctx, root, f) })
+}
+
+// BreachesSince is BreachesOf for a command that has made commits of several writers on an earlier version, as a rescue does.
+func (b *Book) BreachesSince(ctx context.Context, earlier history.Version, root string) *rules.Breaches {
+	return b.breaches(ctx, func(ctx context.Context, f func(record.Edit)) error {
+		named, err := b.db.Roots.Resolve(ctx, root)
+		past := history.NewPast(ctx, b.db.Reader(), earlier)
+		for _, tip := range named.Version.Tips {
+			for err == nil && tip.Seq > past.Seq(tip.Writer) {
+				var c core.Logged
+				c, err = b.db.Commits.ReadCommit(ctx, tip, func(e record.Edit) error { f(e); return nil })
+				tip = c.Parent.Tip(tip.Writer)
+			}
+		}
+		return cmp.Or(err, past.Err())
+	})
+}
+
+func (b *Book) breaches(ctx context.Context, eachEdit func(context.Context, func(record.Edit)) error) *rules.Breaches {
 	ctx = core.Briefly(op.Afresh(ctx))
 	found := rules.Breaches{First: []rules.Breach{}}
 	_, inForce, err := b.InForce(ctx)
 	if inForce.HasChecks() {
-		err = cmp.Or(b.eachEdit(ctx, root, func(e record.Edit) { inForce.CheckEdit(e, found.Add) }), err)
+		err = cmp.Or(eachEdit(ctx, func(e record.Edit) { inForce.CheckEdit(e, found.Add) }), err)
 	}
 	if found.Unchecked = err != nil; found.Count == 0 && err == nil {
 		return nil

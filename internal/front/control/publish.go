@@ -3,10 +3,12 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"tidewater"
 	"tidewater/internal/base/op"
@@ -18,7 +20,17 @@ import (
 
 func publishRoutes(mux *router, db tidewater.DB) {
 	handle(mux, "publish", func(ctx context.Context, a publishArgs) (tidewater.PublishResult, error) {
-		return Publish(ctx, db, a.From, a.Dir, a.Options, tidewater.Options{})
+		if own, _ := identify(a.Nearest); own != a.NearestID {
+			return tidewater.PublishResult{}, op.BadInput("%s is another folder, or none, to the process that serves this peer, %s", a.Nearest, sandboxHint)
+		}
+		result, err := Publish(ctx, db, a.From, a.Dir, a.Options, tidewater.Options{})
+		if errors.Is(err, syscall.EROFS) {
+			err = fmt.Errorf("%w; it is so to the process that serves this peer, %s", err, sandboxHint)
+		}
+		return result, err
+	})
+	handleDownload(mux, "show-publication", func(ctx context.Context, o tidewater.ShowOptions, w io.Writer) (none, error) {
+		return none{}, db.ShowPublication(ctx, o, w)
 	})
 	handleUpload(mux, "take-publication", db.TakePublication)
 	handle(mux, "set-rules", db.SetRules)
@@ -42,9 +54,28 @@ func (c *Client) TakePublication(ctx context.Context, frames io.Reader, o tidewa
 	return exchange[string](ctx, c, "take-publication", o, frames, io.Discard)
 }
 
+func (c *Client) ShowPublication(ctx context.Context, o tidewater.ShowOptions, w io.Writer) error {
+	_, err := exchange[none](ctx, c, "show-publication", o, nil, w)
+	return err
+}
+
 type publishArgs struct {
 	From, Dir string
 	Options   tidewater.PublishOptions
+	// Nearest is Dir, or the last folder on the way to it that exists. A service may have another under that path.
+	Nearest   string
+	NearestID folderID
+}
+
+const sandboxHint = "as in a service's sandbox; publish to a folder that both can write, which for the packaged service is /var/lib/tidewater-public"
+
+func newPublishArgs(from, dir string, o tidewater.PublishOptions) publishArgs {
+	for a := (publishArgs{From: from, Dir: dir, Options: o, Nearest: dir}); ; a.Nearest = filepath.Dir(a.Nearest) {
+		var err error
+		if a.NearestID, err = identify(a.Nearest); err == nil || a.Nearest == filepath.Dir(a.Nearest) {
+			return a
+		}
+	}
 }
 
 // Publish is [tidewater.Peer.Publish] to the atlas in dir, which is created if there is none. db has the folder from.
@@ -55,7 +86,7 @@ func Publish(ctx context.Context, db tidewater.DB, from, dir string, o tidewater
 	if err = errors.Join(errFrom, err); err != nil {
 		return tidewater.PublishResult{}, err
 	} else if client, served := db.(*Client); served {
-		return call[tidewater.PublishResult](ctx, client, "publish", publishArgs{from, dir, o})
+		return call[tidewater.PublishResult](ctx, client, "publish", newPublishArgs(from, dir, o))
 	}
 	source, ok := db.(*tidewater.Peer)
 	if !ok {

@@ -7,8 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
 
@@ -55,18 +54,19 @@ func (b *Breaches) Add(breach Breach) {
 type check struct {
 	field       string
 	name        record.Name
+	measured    index.Field
 	required    bool
 	ranged      bool
 	least, most float64
 	values      []string
 }
 
-func (c *check) setRange(ends []*float64) error {
+func (c *check) setRange(ends []*Decimal) error {
 	if len(ends) == 2 && ends[0] != nil {
-		c.least, c.ranged = *ends[0], true
+		c.least, c.ranged = float64(*ends[0]), true
 	}
 	if len(ends) == 2 && ends[1] != nil {
-		c.most, c.ranged = *ends[1], true
+		c.most, c.ranged = float64(*ends[1]), true
 	}
 	if !c.ranged || !(c.least <= c.most) {
 		return fmt.Errorf("ranges: give the least and the greatest value of %q, such as [0, 100], with null for an open end", c.field)
@@ -138,21 +138,30 @@ func (c *check) valuesIn(values []string, id []byte, lookup func(record.Name) (r
 			values = append(values, value)
 		}
 	}
-	kind, measured := strings.CutPrefix(c.field, MeasurementPrefix)
 	if c.field == record.IDField {
 		return append(values, string(id)), true
-	} else if !measured {
+	} else if !c.measured.IsMeasured() {
 		text, known := lookup(c.name)
 		add(string(text.Unescaped(nil)))
 		return values, known
 	}
-	list, known := lookup(MeasurementsField)
-	for _, row := range gjson.ParseBytes(list.Unescaped(nil)).Array() {
-		if row.Get("measurementType").String() == kind {
-			add(row.Get("measurementValue").String())
+	var some record.Edit // the fields that a filter reads a measurement from
+	for _, name := range append(slices.Clip(measurementFields), c.name) {
+		if text, isKnown := lookup(name); isKnown {
+			some = some.With(name, text)
 		}
 	}
+	_, known = lookup(MeasurementsField)
+	c.measured.Each(append(record.State{0}, some.Fields...), func(r index.Reading) { add(string(r.Value.Unescaped(nil))) })
 	return values, known
+}
+
+var measurementFields = []record.Name{MeasurementsField, record.NameOf("measurementValue"), record.NameOf("measurementType"),
+	record.NameOf("measurementTypeID"), record.NameOf("measurementUnit"), record.NameOf("measurementUnitID")}
+
+// Allows reports whether the rules list a value among those that a field may have.
+func (r *Rules) Allows(field, value string) bool {
+	return slices.ContainsFunc(r.checks, func(c check) bool { return c.field == field && slices.Contains(c.values, value) })
 }
 
 func (c *check) problemOf(value string) string {

@@ -12,6 +12,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -36,6 +37,10 @@ var OBISTerms = []string{
 type Rules struct {
 	Withhold   []Withholding
 	Generalize []Generalization
+	// Public are fields that go out although a withholding or a generalization would take them along.
+	Public []string
+	// Unprotected are names that are of no protected taxon, whatever they look like and a classification has said.
+	Unprotected []string
 
 	checks []check
 }
@@ -45,17 +50,30 @@ type Withholding struct {
 	Dataset string   `yaml:"dataset"`
 	Fields  []string `yaml:"fields"`
 	Until   string   `yaml:"until"` // the first day, in UTC, on which it no longer holds
+	// Unseen says that it is spelt rightly, though no record may match it yet.
+	Unseen bool `yaml:"unseen"`
 }
 
-// HoldsAt reports whether an embargo has yet to end.
-func (w Withholding) HoldsAt(now time.Time) bool {
-	return w.Until == "" || now.UTC().Format(time.DateOnly) < w.Until
-}
+// HoldsOn reports whether an embargo has yet to end on a day, which is written as Until is.
+func (w Withholding) HoldsOn(day string) bool { return w.Until == "" || day < w.Until }
 
 // A Generalization protects a taxon, whose events are published only to a cell of so many degrees.
 type Generalization struct {
 	Taxon   string  `yaml:"taxon"`
-	Degrees float64 `yaml:"degrees"`
+	Degrees Decimal `yaml:"degrees"`
+	Unseen  bool    `yaml:"unseen"` // as in a Withholding
+}
+
+// A Decimal is a number whose leading zeros mean nothing, as in a record. To YAML they would make it octal.
+type Decimal float64
+
+// UnmarshalYAML implements [yaml.Unmarshaler].
+func (d *Decimal) UnmarshalYAML(node *yaml.Node) error {
+	err := node.Decode((*float64)(d))
+	if n, notDecimal := strconv.ParseFloat(strings.ReplaceAll(node.Value, "_", ""), 64); err == nil && notDecimal == nil {
+		*d = Decimal(n)
+	}
+	return err
 }
 
 // A cell of the least size is about 100 m across.
@@ -65,17 +83,21 @@ const leastDegrees, mostDegrees = 0.001, 90
 type file struct {
 	Preset     string                `yaml:"preset"`
 	Required   []string              `yaml:"required"`
-	Ranges     map[string][]*float64 `yaml:"ranges"`
+	Ranges     map[string][]*Decimal `yaml:"ranges"`
 	Values     map[string][]string   `yaml:"values"`
 	Withhold   []*Withholding        `yaml:"withhold"`
 	Generalize []*Generalization     `yaml:"generalize"`
+
+	Public      []string `yaml:"public"`
+	Unprotected []string `yaml:"unprotected"`
 }
 
-// Parse reads YAML. It refuses whatever it doesn't know, as a misspelt rule would let a secret out.
+// Parse reads YAML. It refuses whatever it doesn't know, as a misspelt rule would let a secret out. See CheckTyping too.
 func Parse(text []byte) (*Rules, error) {
 	f, err := decode(text)
 	r := new(Rules)
 	if err == nil {
+		r.Public, r.Unprotected = f.Public, f.Unprotected
 		r.checks, err = f.checks()
 	}
 	if err == nil {
@@ -93,7 +115,8 @@ func Parse(text []byte) (*Rules, error) {
 var (
 	unknownKey = regexp.MustCompile(`field (.*) not found in type rules\.(\w+)`)
 	knownKeys  = map[string]string{
-		"file": "preset, required, ranges, values, withhold or generalize", "Withholding": "dataset, fields or until", "Generalization": "taxon or degrees",
+		"file":        "preset, required, ranges, values, withhold, generalize, public or unprotected",
+		"Withholding": "dataset, fields, until or unseen", "Generalization": "taxon, degrees or unseen",
 	}
 )
 
@@ -205,6 +228,10 @@ func (f *file) checks() ([]check, error) {
 	for _, c := range byField {
 		if err := validateField(c.field); err != nil {
 			return nil, err
+		}
+		var err error
+		if c.measured, err = index.ParseField(c.field); err != nil && strings.HasPrefix(c.field, MeasurementPrefix) {
+			return nil, errors.New("a field's name is empty")
 		}
 		checks = append(checks, *c)
 	}

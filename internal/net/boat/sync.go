@@ -168,6 +168,17 @@ func (b Boat) NewestWith(ctx context.Context, first member.ID, bases ...chunk.Ha
 	return report.Root.Hash, err
 }
 
+// NewestResult is Newest with all that the station says of that root, and with its clock.
+func (b Boat) NewestResult(ctx context.Context, first member.ID) (Report, error) {
+	c := b.newCall(b.DB.Head().Bases, nil, nil, nil)
+	c.hello.WantsClock = true
+	report, err := c.run(ctx, first, false)
+	if err == nil {
+		_, err = c.settled(ctx, report)
+	}
+	return report, err
+}
+
 // newCall returns a call that brings parts, and whose root must hold bases.
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs, began: time.Now()}

@@ -82,6 +82,8 @@ type Hello struct {
 	Nonce seal.Nonce `cbor:",omitzero"`
 	// LacksSeal asks for the root's seal even if that is one of Bases.
 	LacksSeal bool `cbor:",omitempty"`
+	// WantsClock asks for Result.Clock.
+	WantsClock bool `cbor:",omitempty"`
 	// Casual says that, if there are no runs, any recent root will do.
 	Casual bool `cbor:",omitempty"`
 	// Quick asks for the station's head as soon as the runs are handed over, in a Result that is Early.
@@ -170,6 +172,8 @@ type Result struct {
 	Early bool `cbor:",omitempty"`
 	// Stale says that the station isn't following the others, which may be settling without it.
 	Stale bool `cbor:",omitempty"`
+	// Clock is the station's, in Unix seconds, if the call has asked for it.
+	Clock int64 `cbor:",omitempty"`
 	// Suspects is, if Listed, all the records in which the call's commits may have a conflict at the root.
 	Suspects []string  `cbor:",omitempty"`
 	Listed   bool      `cbor:",omitempty"`

@@ -13,9 +13,10 @@ const doneKey = "migrated"
 // unusedPrefixes start the keys that earlier builds wrote, and that nothing reads.
 var unusedPrefixes = []string{
 	"idle/", "untold/", "returned/", // roots that commands returned, and that were not their own commits
-	"sent/",         // the last commits that a boat had sent
-	"inherited",     // the commits that were pending at the upgrade to version 9
-	"station-lists", // stations' signed lists, from before there were warrants
+	"sent/",                                                                             // the last commits that a boat had sent
+	"inherited",                                                                         // the commits that were pending at the upgrade to version 9
+	"station-lists",                                                                     // stations' signed lists, from before there were warrants
+	"published-members/", "published-events/", "published-guards/", "published-former/", // what publish now reads from history
 }
 
 // keysAtOnce keeps a batch of deletions far below the store's limit.

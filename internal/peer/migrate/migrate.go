@@ -74,7 +74,7 @@ type step struct {
 var steps = []step{
 	{11, "unsettled commits", recovery.Migrate},
 	{11, "findings", dropShortFindings},
-	{11, "unused metadata", dropUnusedKeys},
+	{12, "unused metadata", dropUnusedKeys},
 	{11, "log of imports", importer.Migrate},
 	{11, "attestations", inheritAttestations},
 }

@@ -1,0 +1,127 @@
+package publish
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+)
+
+// These tell a plain value from free text, which could say anything.
+
+// vocabulary has the words of the standard's recommended values, and of the usual licences.
+var vocabulary = func() map[string]bool {
+	words := map[string]bool{}
+	for word := range strings.FieldsSeq(`male males female females m f u hermaphrodite mixed unknown undetermined indeterminate unsexed other
+		not determined recorded specified na and or of per yes no true false
+		adult adults subadult sub juvenile juveniles juv immature mature egg eggs case cases capsule embryo larva larvae larval postlarva nauplius
+		nauplii copepodite zoea megalopa veliger medusa polyp pupa nymph fry smolt parr elver neonate hatchling calf pup chick fledgling yearling
+		young zygote spore seed seedling sapling gametophyte sporophyte flowering fruiting spawning spent ripe gravid pregnant berried ovigerous
+		present absent presence absence detected alive dead native introduced vagrant uncertain
+		humanobservation machineobservation preservedspecimen fossilspecimen livingspecimen materialsample materialentity materialcitation
+		human machine observation preserved fossil living specimen material sample entity citation occurrence event taxon
+		physicalobject stillimage movingimage sound text dataset survey haul station cruise transect
+		individual individuals ind count counts number abundance density biomass biovolume weight wet dry percent percentage cover coverage
+		cells colonies colony reads dna sequence g kg mg grams kilograms l ml litre liter metre meter square cubic catch unit effort cpue
+		rare occasional frequent common abundant dominant few many
+		kingdom phylum division class order family tribe genus species variety form forma subphylum subclass infraclass suborder infraorder
+		superclass superorder superfamily subfamily subgenus subspecies accepted unaccepted valid synonym doubtful iczn icn icbn cf aff sp spp
+		cc by nc nd sa zero public domain dedication creative commons creativecommons attribution non commercial noncommercial share alike
+		sharealike derivatives noderivatives international universal licence license licenses licensed under this work is a the open data
+		government ogl odbl odc all rights reserved http https www org publicdomain legalcode deed en v to extent possible law publisher has
+		waived these dedicated them users may copy modify distribute use including for purposes without restriction only profit`) {
+		words[word] = true
+	}
+	return words
+}()
+
+// longNumber has more digits than a stage, a version or a unit does.
+var longNumber = regexp.MustCompile(`\d{3}|\d\d\D+\d|\d\D+\d\d|\d(\D+\d){4}`)
+
+func isChoice(text string) bool {
+	return !longNumber.MatchString(text) && !slices.ContainsFunc(wordsOf(text), func(word string) bool { return !vocabulary[word] })
+}
+
+var (
+	number = regexp.MustCompile(`^\s*[<>~]?-?(\d+|\d*[.,]\d+)([eE][-+]?\d+)?\s*$`)
+	whole  = regexp.MustCompile(`^\s*\d+(\.0*)?\s*$`)
+	// oneName is a word, such as a genus or an institution's code.
+	oneName = regexp.MustCompile(`^\s*[\pL\pM]+(-[\pL\pM]+)?\s*$`)
+	// identifier is a number or a UUID, alone or at the end of an LSID or an address, or else a DOI.
+	identifier = regexp.MustCompile(`^((urn:|https?://)[A-Za-z.:/?=&_-]+)?(\d+|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12})$|` +
+		`^(https?://(dx\.)?doi\.org/|doi:)?10\.\d{4,9}/\S+$`)
+	authorship = regexp.MustCompile(`^\(?(L\.|(\pL[\pL'’.-]*,? ){0,5}\p{Lu}[\pL'’.-]*, ?(1[789]\d\d|20[0-4]\d))\)?$`)
+	// nameStart is a genus, with any subgenus and epithet, and the marks that go between.
+	nameStart = regexp.MustCompile(`^(?:(?:cf|aff)\.? )?[\pL\pM]+\.?(?: \(\p{Lu}\p{Ll}+\))?(?: (?:cf|aff|nr)\.?)?(?: (spp?\.?|[\p{Ll}\pM-]{3,})\??)?(?: |$|[,;:])`)
+	lowerRank = regexp.MustCompile(`^((?:subsp|ssp|var|f)\. )?([\p{Ll}\pM-]{3,})(?: |$)`)
+	// smallWords start a remark where an epithet could stand.
+	smallWords = strings.Fields("off near from the and with under over inside outside beside between around caught found seen taken north south east west")
+)
+
+// isAuthorship is false of a place and the year of the record.
+func isAuthorship(text, date string) bool {
+	found := authorship.FindStringSubmatch(text)
+	return found != nil && (found[3] == "" || !strings.Contains(date, found[3]))
+}
+
+// plainName returns the start of a text that is a scientific name. A third word must be marked as a rank, or be known.
+func plainName(text, date string, isKnown func(key string) bool) string {
+	text = strings.Join(strings.Fields(text), " ")
+	start := nameStart.FindStringSubmatch(text)
+	if start == nil || isKnown(index.TaxonKey(text)) && strings.EqualFold(index.TaxonKey(text), text) {
+		if start == nil && !isKnown(strings.ToLower(text)) {
+			return text[:len(text)-len(strings.TrimLeftFunc(text, unicode.IsLetter))]
+		}
+		return text
+	}
+	name, rest := strings.TrimRight(start[0], " ,;:"), text[len(start[0]):]
+	if genus, sub, found := strings.Cut(name, " ("); found && !isKnown(strings.ToLower(sub[:strings.IndexByte(sub, ')')])) {
+		name = genus + sub[strings.IndexByte(sub, ')')+1:]
+	}
+	if slices.Contains(smallWords, start[1]) {
+		return strings.TrimSuffix(name, " "+start[1])
+	}
+	if lower := lowerRank.FindStringSubmatch(rest); lower != nil && (lower[1] != "" || lower[2] == start[1] || isKnown(index.TaxonKey(name+" "+lower[2]))) {
+		name, rest = name+" "+strings.TrimSpace(lower[0]), rest[len(lower[0]):]
+	}
+	if isAuthorship(rest, date) {
+		return name + " " + rest
+	}
+	return name
+}
+
+var (
+	// dayPart is an ISO 8601 date, or the end of one, before any time or zone.
+	dayPart  = regexp.MustCompile(`^(\d{4}(-?W\d\d(-?\d)?|-?\d{3}\b|-?\d\d(-?\d\d)?)?|W?\d\d(-?\d\d?)?|\d{3}|\d)`)
+	fullDay  = regexp.MustCompile(`^\d{4}-`)
+	someDays = regexp.MustCompile(`^P(\d{1,4}[YMWD])+`)
+)
+
+// daysAsWritten returns a date without a time of day, which a vessel's track would turn into a position. It is empty if the
+// date can't be read.
+func daysAsWritten(date record.Text) string {
+	if !index.IsDate(date) {
+		return ""
+	}
+	first, second, isInterval := strings.Cut(string(date.Unescaped(nil)), "/")
+	cutTime := func(text string) string { return dayPart.FindString(text[:strings.IndexAny(text+"T", "Tt ")]) }
+	start, end := cutTime(first), cutTime(second)
+	hasTime := func(text string) bool { return strings.ContainsAny(text, "Tt ") }
+	switch {
+	case !isInterval:
+		return start
+	case second == "" || second == "..":
+		end = ".."
+	case second[0] == 'P':
+		end = someDays.FindString(second)
+	case !hasTime(second) && !fullDay.MatchString(second) && (hasTime(first) || strings.ContainsAny(second, ":.,")): // only a time
+		end = ""
+	}
+	if end == "" || end == start {
+		return start
+	}
+	return start + "/" + end
+}
