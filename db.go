@@ -130,7 +130,7 @@ type DB interface {
 
 	// SetRules commits the atlas's rules, from YAML, in place of those in force. It needs the atlas key.
 	SetRules(ctx context.Context, yaml string) (RuleSet, error)
-	// Rules returns the rules in force: the highest that this peer has met, whichever root is read. No revert takes them back.
+	// Rules returns the rules in force: the newest that this peer has met, whichever root is read. No revert takes them back.
 	Rules(ctx context.Context) (RuleSet, error)
 	// Publications lists the public atlases that this peer has published to, the latest first. See [Peer.Publish].
 	Publications(ctx context.Context) ([]Publication, error)

@@ -24,6 +24,8 @@ type RuleSet struct {
 	Root   string `json:"root,omitempty"` // of their commit
 	Serial uint64 `json:"serial"`
 	Text   string `json:"text"` // YAML, as it was given
+	// Doubt says why these may not be the rules that are meant. Nothing is published until they are committed again.
+	Doubt string `json:"doubt,omitempty"`
 }
 
 // A Breach is a field of a record that breaks a rule.
@@ -42,9 +44,9 @@ func (s RuleSet) Checker() (*rules.Rules, error) {
 
 func ruleSetOf(e rulebook.Entry) RuleSet {
 	if e.Edition.Serial == 0 {
-		return RuleSet{}
+		return RuleSet{Doubt: e.Doubt}
 	}
-	return RuleSet{Root: e.Root.String(), Serial: e.Edition.Serial, Text: string(e.Edition.Text)}
+	return RuleSet{Root: e.Root.String(), Serial: e.Edition.Serial, Text: string(e.Edition.Text), Doubt: e.Doubt}
 }
 
 // SetRules implements DB.
@@ -145,7 +147,7 @@ func (p *Peer) Publish(ctx context.Context, public DB, o PublishOptions) (Publis
 	if err != nil {
 		return PublishResult{}, err
 	}
-	q.Edition, q.Rules = entry.Edition, inForce
+	q.Edition, q.Rules, q.Doubt, q.IsRestored = entry.Edition, inForce, entry.Doubt, p.core.IsRestoredAlone()
 	if q.To, err = p.describePublic(ctx, public, o.DryRun); err != nil {
 		return PublishResult{}, err
 	}
@@ -194,7 +196,7 @@ func (p *Peer) describePublic(ctx context.Context, public DB, dryRun bool) (to p
 	synced, err := public.Sync(ctx, SyncOptions{})
 	if err != nil {
 		return to, fmt.Errorf("settle the public atlas: %w", err)
-	} else if !synced.Fresh {
+	} else if isAlone := status.Stale != nil && status.Stale.Restored; !synced.Fresh && !isAlone {
 		return to, op.Unreachable("too few of the public atlas's stations are in reach to say what it shows, so nothing was published")
 	}
 	to = publish.Public{Atlas: status.Atlas, Root: synced.Root, Show: public.ShowPublication, Take: public.TakePublication}

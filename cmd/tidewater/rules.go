@@ -49,6 +49,9 @@ func (a *app) printRules() error {
 	if err != nil {
 		return err
 	}
+	if set.Doubt != "" {
+		a.note("tidewater: warning: %s", set.Doubt)
+	}
 	if set.Serial == 0 {
 		a.hint("This atlas has no rules.")
 	} else {

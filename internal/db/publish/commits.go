@@ -87,7 +87,7 @@ func (r *run) readHistory(ctx context.Context, earlier history.Version, tree *ta
 		return func(e record.Edit) error {
 			if record.IsTaxon(e.ID) {
 				return tree.add(e)
-			} else if d.learn(e, set) {
+			} else if d.learn(e, id, set) {
 				return joined(e.ID)
 			}
 			return nil

@@ -56,6 +56,7 @@ type datasets struct {
 	byText  map[string]ruleSet // some that have been met
 	records map[key]ruleSet    // by the id's key
 	named   map[commitID]bool  // the imports that gave their data set a name
+	sorting map[commitID]bool  // those whose fields say which of their records are of a withheld one
 	matched ruleSet
 }
 
@@ -67,7 +68,7 @@ type commitID struct {
 func newDatasets(list []rules.Withholding) *datasets {
 	d := &datasets{
 		ruleSets: newRuleSets(), rules: list, byFold: map[string]ruleSet{}, byText: map[string]ruleSet{},
-		records: map[key]ruleSet{}, named: map[commitID]bool{},
+		records: map[key]ruleSet{}, named: map[commitID]bool{}, sorting: map[commitID]bool{},
 	}
 	for i, rule := range list {
 		d.byFold[fold(rule.Dataset)] = d.union(d.byFold[fold(rule.Dataset)], d.of([]int{i}))
@@ -128,10 +129,12 @@ func (d *datasets) ofCommit(id commitID, c history.Commit) (set ruleSet) {
 }
 
 // learn notes an edit of a commit with the given data sets. It reports whether that has put the record in a further one.
-func (d *datasets) learn(e record.Edit, set ruleSet) bool {
+func (d *datasets) learn(e record.Edit, by commitID, set ruleSet) bool {
 	for it := record.Iterate(e.Simplified().Fields); e.Op != record.Seen && it.Next(); {
 		if slices.ContainsFunc(datasetFields, func(field record.Name) bool { return bytes.Equal(field, it.Name) }) {
-			set = d.union(set, d.namedBy(string(it.Value.Unescaped(nil))))
+			if named := d.namedBy(string(it.Value.Unescaped(nil))); named != 0 {
+				set, d.sorting[by] = d.union(set, named), true
+			}
 		}
 	}
 	if set = d.union(set, d.ofID(e.ID)); set == 0 {
@@ -152,8 +155,8 @@ func (d *datasets) ofID(id []byte) (set ruleSet) {
 	return set
 }
 
-// ofRecord returns the rules of a record's own data sets, and whether it has any with a name. Its fields are read too, as
-// it may be a public one.
+// ofRecord returns the rules of a record's own data sets, and whether it is known which it is of: one has a name, or it
+// came without an event among rows that gave theirs. Its fields are read too, as it may be a public one.
 func (d *datasets) ofRecord(id []byte, s record.State) (set ruleSet, named bool) {
 	if len(d.rules) == 0 {
 		return 0, true
@@ -163,7 +166,10 @@ func (d *datasets) ofRecord(id []byte, s record.State) (set ruleSet, named bool)
 		name := textOf(s, field)
 		set, named = d.union(set, d.namedBy(name)), named || strings.TrimSpace(name) != ""
 	}
-	s.Dots(func(dot record.Dot) { named = named || d.named[commitID{dot.Writer, dot.Seq}] })
+	s.Dots(func(dot record.Dot) {
+		by := commitID{dot.Writer, dot.Seq}
+		named = named || d.named[by] || d.sorting[by] && len(eventsOf(s)) == 0
+	})
 	return set, named
 }
 

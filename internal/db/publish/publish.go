@@ -38,10 +38,13 @@ type Request struct {
 	Source history.Named
 	// IsChosen says that the user has named the source. If not, IsBehind says that it lacks some of the last one.
 	IsChosen, IsBehind bool
+	// IsRestored says that this peer is the only station, and may have had later rules since its backup.
+	IsRestored bool
 	// Newest are the other versions whose records and classifications protect. The last is fresh, if the source is not.
 	Newest  []history.Version
 	Edition rulebook.Edition
 	Rules   *rules.Rules // of that edition; nil for none
+	Doubt   string       // as in rulebook.Entry
 	Clock   time.Time    // of another machine; zero if there is none to ask
 	To      Public
 
@@ -116,6 +119,9 @@ func Run(ctx context.Context, db *atlas.DB, q Request) (Result, error) {
 	if q.Edition.Serial < q.To.Last.Serial {
 		return Result{}, op.BadInput("the public atlas was last published under rules of serial %d, and the highest here have serial %d, "+
 			"so nothing was published; if the later ones are lost, commit them again until their serial is as high", q.To.Last.Serial, q.Edition.Serial)
+	} else if q.IsRestored {
+		return Result{}, op.Unreachable("this folder was copied or restored, so the atlas may have later rules, and nothing was published; " +
+			"if it has no other station, check the rules, and run `tidewater repair --accept-loss`")
 	}
 	q.Rules = cmp.Or(q.Rules, new(rules.Rules))
 	result, err := newRun(db, q).try(ctx, (*run).readDifference)

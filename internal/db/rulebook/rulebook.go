@@ -11,6 +11,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -31,17 +32,12 @@ import (
 // An Edition is the rules as they were committed once. The zero value stands for none.
 type Edition struct {
 	Serial uint64 `cbor:"1,keyasint,omitempty"`
-	// Time, in Unix milliseconds, decides between two that copies of the atlas key have given one serial.
+	// Time, in Unix milliseconds, decides between two of which neither replaces the other.
 	Time int64  `cbor:"2,keyasint,omitempty"`
 	Text []byte `cbor:"3,keyasint,omitempty"`
 	// IDKey makes the ids of generalized records. Each edition takes it from the last, so that those stay the same.
 	IDKey     []byte `cbor:"4,keyasint,omitempty"`
 	Signature []byte `cbor:"5,keyasint,omitempty"`
-}
-
-// Compare puts the edition that prevails last.
-func (e Edition) Compare(o Edition) int {
-	return cmp.Or(cmp.Compare(e.Serial, o.Serial), cmp.Compare(e.Time, o.Time), bytes.Compare(e.Signature, o.Signature))
 }
 
 // An annex is a signature, and then an edition without one. What is signed is that edition, after signedPrefix.
@@ -67,52 +63,76 @@ func readAnnex(atlas member.ID, block []byte) (e Edition, _ error) {
 type Entry struct {
 	Edition Edition
 	Root    chunk.Hash
+	// Annex is the hash of the edition's block. If it is set and the edition is zero, the commit is a copy that lacks that.
+	Annex    chunk.Hash `cbor:",omitzero"`
+	Replaces []string   `cbor:",omitempty"`
+	// Doubt says why these may not be the rules that are meant, and what to do. Nothing is published until then.
+	Doubt string `cbor:"-"`
 }
 
 // notePrefix and a writer hold the Entry of that writer's commit, so that it is aboard at sea. Its edition is zero unless the atlas key signed it.
 const notePrefix = "rules/"
 
-// A Book knows the highest rules that a peer has met. It is safe for concurrent use.
+// A Book knows the rules that a peer has met. It is safe for concurrent use.
 type Book struct {
 	db   *atlas.DB
 	self *member.Identity
 
 	committing sync.Mutex
 
-	mu      sync.Mutex
-	read    map[string]bool // the writers that have notes; nil until those are loaded
-	highest Entry
-	parse   func() (*rules.Rules, error)
+	mu     sync.Mutex
+	read   map[string]Entry // by the writers that have notes; nil until those are loaded
+	text   []byte           // that was last parsed
+	parsed *rules.Rules
 }
 
 // New returns the book of a peer.
-func New(db *atlas.DB, self *member.Identity) *Book {
-	return &Book{db: db, self: self, parse: func() (*rules.Rules, error) { return nil, nil }}
+func New(db *atlas.DB, self *member.Identity) *Book { return &Book{db: db, self: self} }
+
+// InForce returns the rules of the head and of some other versions. If there are no others, a boat also counts all that
+// it has read before. With an error, they are the newest that it could read.
+func (b *Book) InForce(ctx context.Context, others ...history.Version) (Entry, *rules.Rules, error) {
+	entries, err := b.entries(ctx, others)
+	entry := prevailing(entries)
+	if entry.Edition.Serial == 0 {
+		return entry, nil, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.parsed == nil || !bytes.Equal(b.text, entry.Edition.Text) {
+		parsed, unknown := rules.Parse(entry.Edition.Text)
+		if unknown != nil { // they were checked when they were committed
+			return entry, nil, cmp.Or(err, fmt.Errorf("the atlas's rules need a later version of tidewater: %v", unknown))
+		}
+		b.text, b.parsed = entry.Edition.Text, parsed
+	}
+	return entry, b.parsed, err
 }
 
-// InForce returns the highest rules of the head, of some other versions, and of all that the peer has read before.
-// With an error, they are the highest that it could read.
-func (b *Book) InForce(ctx context.Context, others ...history.Version) (Entry, *rules.Rules, error) {
+// entries returns those that count for InForce, in order of their commits' writers.
+func (b *Book) entries(ctx context.Context, others []history.Version) (entries []Entry, _ error) {
 	ctx = fetch.AsBestEffort(ctx, nil) // commits are never collected
 	current, release := b.db.HoldHead()
 	defer release()
 	err := b.load()
+	held := map[string]bool{}
 	for _, v := range append(slices.Clip(others), current) {
 		if err == nil {
-			err = b.learn(ctx, v)
+			err = b.learn(ctx, v, held)
 		}
 	}
+	all := err != nil || len(others) == 0 && b.self.Role() != member.Station
 	if err != nil {
 		err = fmt.Errorf("read the atlas's newest rules: %w", err)
 	}
 	b.mu.Lock()
-	entry, parse := b.highest, b.parse
-	b.mu.Unlock()
-	parsed, unknown := parse()
-	if unknown != nil { // they were checked when they were committed
-		unknown = fmt.Errorf("the atlas's rules need a later version of tidewater: %v", unknown)
+	defer b.mu.Unlock()
+	for _, writer := range slices.Sorted(maps.Keys(b.read)) {
+		if e := b.read[writer]; (all || held[writer]) && (e.Edition.Serial > 0 || e.isLost()) {
+			entries = append(entries, e)
+		}
 	}
-	return entry, parsed, cmp.Or(err, unknown)
+	return entries, err
 }
 
 func (b *Book) load() error {
@@ -121,27 +141,21 @@ func (b *Book) load() error {
 	if b.read != nil {
 		return nil
 	}
-	b.read = map[string]bool{}
+	b.read = map[string]Entry{}
 	return history.SkipUnreadable(history.ScanMeta(b.db.Reader().Store, notePrefix, func(key string, e Entry) error {
-		b.takeLocked(strings.TrimPrefix(key, notePrefix), e)
+		b.read[strings.TrimPrefix(key, notePrefix)] = e
 		return nil
 	}))
 }
 
-func (b *Book) takeLocked(writer string, e Entry) {
-	if b.read[writer] = true; e.Edition.Compare(b.highest.Edition) > 0 {
-		b.highest = e
-		b.parse = sync.OnceValues(func() (*rules.Rules, error) { return rules.Parse(e.Edition.Text) })
-	}
-}
-
-// learn reads the editions of a version that are new to the book.
-func (b *Book) learn(ctx context.Context, v history.Version) error {
+// learn reads the editions of a version that are new to the book, and adds the writers of all to held.
+func (b *Book) learn(ctx context.Context, v history.Version, held map[string]bool) error {
 	writers, err := history.RulesWriters(ctx, b.db.Reader(), v)
 	var want []history.Stretch
 	b.mu.Lock()
 	for _, w := range writers {
-		if !b.read[w.String()] {
+		held[w.String()] = true
+		if _, known := b.read[w.String()]; !known {
 			want = append(want, history.Stretch{Writer: w, From: 1, To: 1})
 		}
 	}
@@ -171,7 +185,7 @@ func (b *Book) note(ctx context.Context, run history.Info) error {
 	if err != nil {
 		return err
 	}
-	entry := Entry{Root: commits[0].Hash}
+	entry := Entry{Root: commits[0].Hash, Annex: commits[0].Outline, Replaces: replacedBy(commits[0].Message)}
 	if annex := commits[0].Outline; slices.Contains(signed.Blocks, annex) {
 		block, err := chunk.GetOne(ctx, b.db.Reader().Source(run.Key()), annex)
 		if err != nil {
@@ -179,6 +193,8 @@ func (b *Book) note(ctx context.Context, run history.Info) error {
 		}
 		if entry.Edition, err = readAnnex(b.self.Atlas(), block.Data); err != nil {
 			return err
+		} else if entry.Edition.Serial == 0 {
+			entry = Entry{Root: entry.Root}
 		}
 	}
 	var batch chunk.Batch
@@ -186,22 +202,26 @@ func (b *Book) note(ctx context.Context, run history.Info) error {
 	_ = b.db.Persist(&batch) // on a full disk it is read again after a restart
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.takeLocked(run.Writer.String(), entry)
+	b.read[run.Writer.String()] = entry
 	return nil
 }
 
-// Commit makes some YAML the rules. They come after those that InForce would return.
+// Commit makes some YAML the rules. They replace all that InForce would choose among.
 func (b *Book) Commit(ctx context.Context, text []byte, others ...history.Version) (Entry, error) {
 	if _, err := rules.Parse(text); err != nil {
 		return Entry{}, err
 	}
 	b.committing.Lock()
 	defer b.committing.Unlock()
-	last, _, err := b.InForce(ctx, others...)
+	earlier, err := b.entries(ctx, others)
 	if err != nil {
 		return Entry{}, err
 	}
-	e := Edition{Serial: last.Edition.Serial + 1, Time: b.db.Config().Now().UnixMilli(), Text: text, IDKey: last.Edition.IDKey}
+	serial, replaces := successorOf(earlier)
+	e := Edition{Serial: serial, Time: b.db.Config().Now().UnixMilli(), Text: text, IDKey: prevailing(earlier).Edition.IDKey}
+	entryOf := func(c core.Logged) Entry {
+		return Entry{Edition: e, Root: c.Hash, Annex: c.Outline, Replaces: replaces}
+	}
 	if e.IDKey == nil {
 		e.IDKey = make([]byte, 32)
 		rand.Read(e.IDKey)
@@ -213,10 +233,10 @@ func (b *Book) Commit(ctx context.Context, text []byte, others ...history.Versio
 	current, release := b.db.HoldHead()
 	defer release()
 	commits, err := b.db.Write(ctx, head.Command{
-		Parent: current, Writer: head.RulesWriter, Message: fmt.Sprintf("Rules, serial %d", e.Serial),
+		Parent: current, Writer: head.RulesWriter, Message: messageOf(serial, replaces),
 		Header: history.Header{Kind: history.Import}, Outline: slices.Concat(e.Signature, body), // only an import can have an annex
 		Also: func(_ context.Context, batch *chunk.Batch, commits []core.Logged) error {
-			batch.Set(notePrefix+commits[0].Dot.Writer.String(), history.Marshal(Entry{e, commits[0].Hash}))
+			batch.Set(notePrefix+commits[0].Dot.Writer.String(), history.Marshal(entryOf(commits[0])))
 			return nil
 		},
 	})
@@ -225,8 +245,8 @@ func (b *Book) Commit(ctx context.Context, text []byte, others ...history.Versio
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.takeLocked(commits[0].Dot.Writer.String(), Entry{e, commits[0].Hash})
-	return Entry{e, commits[0].Hash}, nil
+	b.read[commits[0].Dot.Writer.String()] = entryOf(commits[0])
+	return entryOf(commits[0]), nil
 }
 
 // BreachesOf returns those in what the command that returned a root has written, or nil if there are none.

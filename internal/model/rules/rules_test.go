@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
@@ -93,9 +92,63 @@ func TestBreaches(t *testing.T) {
 }
 
 func TestEmbargoEnds(t *testing.T) {
-	w, end := Withholding{Until: "2029-01-01"}, time.Date(2029, 1, 1, 0, 0, 0, 0, time.UTC)
-	if !w.HoldsAt(end.Add(-time.Second).In(time.FixedZone("", 12*3600))) || w.HoldsAt(end) {
-		t.Error("an embargo must end at the start of its day, in UTC")
+	if w := (Withholding{Until: "2029-01-01"}); !w.HoldsOn("2028-12-31") || w.HoldsOn("2029-01-01") || !w.HoldsOn("") {
+		t.Error("an embargo must end at the start of its day")
+	}
+}
+
+func TestRulesAreReadAsTyped(t *testing.T) {
+	for text, ok := range map[string]bool{
+		"generalize:\n  - taxon: Dipturus, Squatina\n    degrees: 1":                    false,
+		"generalize: [{taxon: Dipturus; Squatina, degrees: 1}]":                         false,
+		"generalize: [{taxon: Dipturus | Squatina, degrees: 1}]":                        false,
+		"generalize: [{taxon: Dipturus & Squatina, degrees: 1}]":                        false,
+		"generalize: [{taxon: Dipturus batis Squatina, degrees: 1}]":                    false,
+		"generalize: [{taxon: 'Dipturus Rafinesque, 1810 Squatina', degrees: 1}]":       false,
+		"generalize: [{taxon: 'urn:lsid:a:1, urn:lsid:a:2', degrees: 1}]":               false,
+		"withhold:\n  - dataset: Cruise #12":                                            false,
+		"withhold: [{fields: [recordedBy, null]}]":                                      false,
+		"values: {sex: [male, NULL]}":                                                   false,
+		"public: [recordBy locality, locallity]":                                        false,
+		"withhold:\n  - dataset: Cruise # 12 is next":                                   true,
+		"ranges: {n: [null, 1]}":                                                        true,
+		"generalize: [{taxon: 'Dipturus batis (Linnaeus, 1758)', degrees: 1}]":          true,
+		"generalize: [{taxon: Limonium binervosum subsp. cantianum, degrees: 1}]":       true,
+		"generalize: [{taxon: 'https://example.org/a?id=1', degrees: 1, unseen: true}]": true,
+	} {
+		if err := CheckTyping([]byte(text)); ok != (err == nil) || !ok && !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+	r, err := Parse([]byte("ranges: {bearing: [045, 0135]}\ngeneralize: [{taxon: Raja, degrees: 010}]"))
+	if err != nil || r.Generalize[0].Degrees != 10 {
+		t.Fatal(r, err)
+	}
+	for value, want := range map[string]int64{"40": 1, "45": 0, "135": 0, "136": 1} {
+		var found Breaches
+		if r.CheckJSON("a", func(string) string { return value }, found.Add); found.Count != want {
+			t.Errorf("%s: %+v", value, found)
+		}
+	}
+}
+
+func TestMeasurementsAreReadAsFiltersReadThem(t *testing.T) {
+	r, err := Parse([]byte("required: ['measurement:length']\nranges: {'measurement:length': [0, 200]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for fields, want := range map[string]int64{
+		`"measurementType":"length","measurementValue":41`:                         0,
+		`"measurementType":"length","measurementValue":4100`:                       1,
+		`"measurementType":"weight","measurementValue":41`:                         1,
+		`"measurements":[{"measurementTypeID":"length","measurementValue":41}]`:    0,
+		`"measurements":[{"measurementType":" length ","measurementValue":"410"}]`: 1,
+	} {
+		e, err := new(record.Parser).Doc([]byte(`{"occurrenceID":"a",` + fields + `}`))
+		var found Breaches
+		if r.CheckEdit(e, found.Add); err != nil || found.Count != want {
+			t.Errorf("%s: %+v, %v", fields, found, err)
+		}
 	}
 }
 
@@ -105,8 +158,8 @@ func FuzzParse(f *testing.F) {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		r, err := Parse(text)
-		if err != nil && !errors.Is(err, op.ErrBadInput) {
+		r, _ := Parse(text)
+		if err := CheckTyping(text); err != nil && !errors.Is(err, op.ErrBadInput) {
 			t.Fatal(err)
 		}
 		r.CheckJSON("a", func(string) string { return `"1"` }, func(b Breach) {
