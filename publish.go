@@ -24,7 +24,7 @@ type RuleSet struct {
 	Root   string `json:"root,omitempty"` // of their commit
 	Serial uint64 `json:"serial"`
 	Text   string `json:"text"` // YAML, as it was given
-	// Doubt says why these may not be the rules that are meant. Nothing is published until they are committed again.
+	// Doubt says why these may not be the rules that are meant, as when two were committed at once, and what to do.
 	Doubt string `json:"doubt,omitempty"`
 }
 
@@ -44,9 +44,9 @@ func (s RuleSet) Checker() (*rules.Rules, error) {
 
 func ruleSetOf(e rulebook.Entry) RuleSet {
 	if e.Edition.Serial == 0 {
-		return RuleSet{Doubt: e.Doubt}
+		return RuleSet{Doubt: e.Doubt()}
 	}
-	return RuleSet{Root: e.Root.String(), Serial: e.Edition.Serial, Text: string(e.Edition.Text), Doubt: e.Doubt}
+	return RuleSet{Root: e.Root.String(), Serial: e.Edition.Serial, Text: string(e.Edition.Text), Doubt: e.Doubt()}
 }
 
 // SetRules implements DB.
@@ -143,11 +143,12 @@ func (p *Peer) Publish(ctx context.Context, public DB, o PublishOptions) (Publis
 	} else if isLevel { // a boat's pending row may lie over a record that is not aboard
 		q.Newest = []history.Version{fresh, head}
 	}
-	entry, inForce, err := p.core.Rules.InForce(ctx, source.Version, fresh)
+	entry, _, err := p.core.Rules.InForce(ctx, source.Version, fresh)
 	if err != nil {
 		return PublishResult{}, err
 	}
-	q.Edition, q.Rules, q.Doubt, q.IsRestored = entry.Edition, inForce, entry.Doubt, p.core.IsRestoredAlone()
+	q.Edition, q.Rules, q.Flaw = entry.Strictest()
+	q.IsRestored = p.core.IsRestoredAlone()
 	if q.To, err = p.describePublic(ctx, public, o.DryRun); err != nil {
 		return PublishResult{}, err
 	}
@@ -155,7 +156,8 @@ func (p *Peer) Publish(ctx context.Context, public DB, o PublishOptions) (Publis
 		q.IsBehind = !p.follows(ctx, source.Version, last, isLevel)
 	}
 	result, err := publish.Run(ctx, p.core.DB, q)
-	if result.Behind = !q.IsChosen && !isLevel; err == nil && !o.DryRun { // so that the next publication, and a review, can still read that root
+	result.Behind, result.Doubt = !q.IsChosen && !isLevel, entry.Doubt()
+	if err == nil && !o.DryRun { // so that the next publication, and a review, can still read that root
 		if _, err := p.Tag(op.Afresh(ctx), "published-"+q.To.Atlas, result.Source); err != nil {
 			p.core.Log.Warn("the root is published, but could not be tagged", "error", err)
 		}

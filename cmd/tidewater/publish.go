@@ -69,6 +69,9 @@ func (a *app) warnOfPublication(r tidewater.PublishResult) {
 	if r.Serial == 0 {
 		a.note("tidewater: warning: this atlas has no rules, so nothing is withheld or generalized")
 	}
+	if r.Doubt != "" {
+		a.note("tidewater: warning: %s", r.Doubt)
+	}
 	if r.Behind {
 		a.note("This peer's head lacks some of what the stations have. Run `tidewater sync` to publish what is newer.")
 	}

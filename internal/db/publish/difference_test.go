@@ -14,21 +14,33 @@ import (
 )
 
 // modelExact is the guide's rule, said again without hashes or counts. It lists the records that go as they are.
-func modelExact(all, newest []gjson.Result) (ids []string) {
+func modelExact(all, newest []gjson.Result, withheld map[string]bool) (ids []string) {
 	events := func(r gjson.Result) []string {
 		return strings.Fields(strings.ToLower(r.Get("eventID").Str + " " + r.Get("parentEventID").Str))
 	}
+	both := slices.Concat(all, newest)
+	parents := map[string][]string{}
+	for _, r := range both {
+		if own := events(r); len(own) > 1 {
+			parents[own[0]] = append(parents[own[0]], own[1])
+		}
+	}
+	line := func(r gjson.Result) []string { // its event, and all above that
+		line := events(r)
+		for i := 0; i < len(line); i++ {
+			line = append(line, slices.DeleteFunc(slices.Clone(parents[line[i]]), func(id string) bool { return slices.Contains(line, id) })...)
+		}
+		return line
+	}
 	isUnder := func(r, other gjson.Result) bool {
-		return r.Raw == other.Raw || len(events(other)) > 0 && slices.Contains(events(r), events(other)[0])
+		return r.Raw == other.Raw || len(events(other)) > 0 && slices.Contains(line(r), events(other)[0])
 	}
-	isAbove := func(r, other gjson.Result) bool {
-		return len(events(r)) > 0 && slices.Contains(events(other), events(r)[0])
-	}
+	isAbove := func(r, other gjson.Result) bool { return len(events(r)) > 0 && isUnder(other, r) }
 	isBeside := func(r, other gjson.Result) bool {
 		return other.Get("decimalLatitude").Exists() && r.Get("decimalLatitude").Raw == other.Get("decimalLatitude").Raw &&
-			(r.Get("eventDate").Str == other.Get("eventDate").Str || len(events(other)) > 1 && slices.Contains(events(r), events(other)[1]))
+			(r.Get("eventDate").Str == other.Get("eventDate").Str || len(events(other)) > 0 &&
+				slices.ContainsFunc(parents[events(other)[0]], func(id string) bool { return slices.Contains(line(r), id) }))
 	}
-	both := slices.Concat(all, newest)
 	related := func(is func(r, other gjson.Result) bool, others []gjson.Result) []gjson.Result {
 		return slices.DeleteFunc(slices.Clone(both), func(r gjson.Result) bool {
 			return !slices.ContainsFunc(others, func(other gjson.Result) bool { return is(r, other) })
@@ -38,7 +50,7 @@ func modelExact(all, newest []gjson.Result) (ids []string) {
 	mates := related(isUnder, protected)
 	hidden := slices.Concat(mates, related(isAbove, protected), related(isUnder, related(isBeside, mates)))
 	for _, r := range all {
-		if r.Get("datasetName").Str != "W" && !slices.ContainsFunc(hidden, func(h gjson.Result) bool { return h.Raw == r.Raw }) {
+		if !withheld[r.Get("occurrenceID").Str] && !slices.ContainsFunc(hidden, func(h gjson.Result) bool { return h.Raw == r.Raw }) {
 			ids = append(ids, r.Get("occurrenceID").Str)
 		}
 	}
@@ -49,23 +61,35 @@ func modelExact(all, newest []gjson.Result) (ids []string) {
 func TestDifferenceEqualsWhole(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := newScene(t, "generalize: [{taxon: Dipturus, degrees: 0.5}, {taxon: Squatina, degrees: 2}]\nwithhold: [{dataset: W}]")
+			s := newScene(t, "generalize: [{taxon: Dipturus, degrees: 0.5, unseen: true}, {taxon: Squatina, degrees: 2, unseen: true}]\n"+
+				"withhold: [{dataset: W, unseen: true}]")
 			random, live := rand.New(rand.NewPCG(seed, 0)), map[string]bool{}
+			withheld := map[string]bool{}
+			commit := func(edits ...string) string {
+				last := map[string]bool{} // a commit keeps only the last edit of an id
+				for _, e := range edits {
+					last[gjson.Get(e, "doc.occurrenceID").Str+gjson.Get(e, "id").Str] = gjson.Get(e, "doc.datasetName").Str == "W"
+				}
+				for id, is := range last {
+					withheld[id] = withheld[id] || is
+				}
+				return s.commit(edits...)
+			}
 			s.publish()
 			for round := range 25 {
 				var edits []string
 				for range 1 + random.IntN(6) {
 					edits = append(edits, randomEdit(random, live))
 				}
-				root, shown := s.commit(edits...), s.records(s.source)
+				root, shown := commit(edits...), s.records(s.source)
 				if random.IntN(3) == 0 { // the head goes on while that root is reviewed
-					s.commit(randomEdit(random, live), randomEdit(random, live))
+					commit(randomEdit(random, live), randomEdit(random, live))
 				}
 				if random.IntN(2) == 0 {
 					must(s.source.Sync(s.Context(), tidewater.SyncOptions{}))
 				}
-				r := must(s.try(tidewater.PublishOptions{Root: root}))
-				s.wantExact(modelExact(shown, s.records(s.source))...)
+				r := must(s.try(s.accepting(tidewater.PublishOptions{Root: root})))
+				s.wantExact(modelExact(shown, s.records(s.source), withheld)...)
 				if round%6 == 0 {
 					fresh := s.newAtlas(tidewater.Options{})
 					whole := must(s.source.Publish(s.Context(), fresh, tidewater.PublishOptions{Root: root}))
@@ -74,7 +98,7 @@ func TestDifferenceEqualsWhole(t *testing.T) {
 					}
 				}
 			}
-			s.publish()
+			must(s.try(s.accepting(tidewater.PublishOptions{})))
 			s.commit(put("apart", `"n":1`))
 			if r := s.publish(); r.Read != 1 {
 				t.Errorf("for one new record it read %d", r.Read)
@@ -85,14 +109,14 @@ func TestDifferenceEqualsWhole(t *testing.T) {
 
 // A haul's records are those that pending commits leave in it, also if those commits were published before.
 func TestMatesUnderPendingCommits(t *testing.T) {
-	s := newScene(t, "generalize: [{taxon: Dipturus, degrees: 0.5}]")
+	s := newScene(t, skates)
 	inHaul, apart := at("Gadus", "1", 1.1, ""), at("Gadus", "2", 2.2, "")
 	s.commit(put("stays", inHaul), put("leaves", inHaul), put("deleted", inHaul), put("comes", apart))
 	must(s.source.Sync(s.Context(), tidewater.SyncOptions{}))
 	s.commit(put("leaves", apart), put("comes", inHaul), `{"op":"delete","id":"deleted"}`)
 	s.publish()
 	s.commit(put("skate", at("Dipturus", "1", 1.1, "")))
-	if r := s.publish(); r.Records != 4 || r.Generalized != 3 || len(s.records(s.public)) != 4 {
+	if r := must(s.try(s.accepting(tidewater.PublishOptions{}))); r.Records != 4 || r.Generalized != 3 || len(s.records(s.public)) != 4 {
 		t.Errorf("%+v", r)
 	}
 	s.wantExact("leaves")

@@ -6,7 +6,6 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,8 +42,8 @@ type Request struct {
 	// Newest are the other versions whose records and classifications protect. The last is fresh, if the source is not.
 	Newest  []history.Version
 	Edition rulebook.Edition
-	Rules   *rules.Rules // of that edition; nil for none
-	Doubt   string       // as in rulebook.Entry
+	Rules   *rules.Rules // of that edition
+	Flaw    error        // of those rules, for which nothing may be published
 	Clock   time.Time    // of another machine; zero if there is none to ask
 	To      Public
 
@@ -83,6 +82,8 @@ type Result struct {
 	Unplaced bool `json:"unplaced,omitempty"`
 	// Held names what stays withheld although its embargo has ended by this machine's clock, as no other says so.
 	Held []string `json:"held,omitempty"`
+	// Doubt says that the rules have a rival, so that what either hides is hidden.
+	Doubt string `json:"doubt,omitempty"`
 	// Behind says that the source is a head which lacks some of what the stations have.
 	Behind bool `json:"behind,omitempty"`
 }
@@ -105,7 +106,6 @@ type run struct {
 	whole     bool         // they have every record
 
 	// What stands against it.
-	mistyped                      error
 	incomplete                    string
 	released, pointedOut, revived finding
 }
@@ -123,7 +123,6 @@ func Run(ctx context.Context, db *atlas.DB, q Request) (Result, error) {
 		return Result{}, op.Unreachable("this folder was copied or restored, so the atlas may have later rules, and nothing was published; " +
 			"if it has no other station, check the rules, and run `tidewater repair --accept-loss`")
 	}
-	q.Rules = cmp.Or(q.Rules, new(rules.Rules))
 	result, err := newRun(db, q).try(ctx, (*run).readDifference)
 	if errors.Is(err, errWhole) {
 		result, err = newRun(db, q).try(ctx, (*run).readWhole)
@@ -141,9 +140,6 @@ func newRun(db *atlas.DB, q Request) *run {
 		q.Clock = time.UnixMilli(q.Edition.Time)
 	}
 	r.stamp.Ended, r.result.Held = endedBy(q.Rules.Withhold, q.To.Last.Ended, db.Config().Now(), q.Clock)
-	if q.Edition.Serial > 0 {
-		r.mistyped = rules.CheckTyping(q.Edition.Text)
-	}
 	r.policy = newPolicy(q.Rules, r.stamp.Ended, h)
 	r.taxa = newProtection(db.Views, q.Rules, r.versions()[len(q.Newest)])
 	r.origins = newOrigins(db, q.Source.Version)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -103,6 +104,29 @@ func (s *scene) try(o tidewater.PublishOptions) (tidewater.PublishResult, error)
 	return s.source.Publish(s.Context(), s.public, o)
 }
 
+var toAccept = regexp.MustCompile(`--accept (\w+-\w+)`)
+
+// accepting returns some options with all that a dry run asks to have accepted.
+func (s *scene) accepting(o tidewater.PublishOptions) tidewater.PublishOptions {
+	_, err := s.try(tidewater.PublishOptions{Root: o.Root, DryRun: true})
+	for _, name := range toAccept.FindAllStringSubmatch(fmt.Sprint(err), -1) {
+		o.Accept = append(o.Accept, name[1])
+	}
+	return o
+}
+
+// refused checks that a publication is refused for a reason, whatever else is accepted, and changes nothing.
+func (s *scene) refused(why string) {
+	s.Helper()
+	before := must(s.public.Status(s.Context())).Root
+	for _, dry := range []bool{true, false} {
+		_, err := s.try(tidewater.PublishOptions{DryRun: dry, Anyway: true, Accept: []string{"exact", "pointed-00000000"}})
+		if !errors.Is(err, tidewater.ErrBadInput) || !strings.Contains(err.Error(), why) || must(s.public.Status(s.Context())).Root != before {
+			s.Fatalf("got %v, want %q and no change", err, why)
+		}
+	}
+}
+
 // publish checks the totals against what the public atlas shows.
 func (s *scene) publish() tidewater.PublishResult {
 	s.Helper()
@@ -150,11 +174,11 @@ func (s *scene) neverGiven(secrets ...string) {
 	}
 }
 
-const skates = "generalize: [{taxon: Dipturus, degrees: 0.5}]\n"
+const skates = "generalize: [{taxon: Dipturus, degrees: 0.5, unseen: true}]\n"
 
 func TestNoSecretIsGiven(t *testing.T) {
 	s := newScene(t, "generalize: [{taxon: Dipturus, degrees: 0.5}, {taxon: 'urn:lsid:marinespecies.org:taxname:105928', degrees: 1}]\n"+
-		"withhold: [{dataset: Skua 2026}, {fields: [recordedBy, 'measurement:bycatch']}, {dataset: Tern, fields: [decimalLatitude]}]")
+		"public: [dynamicProperties, n]\nwithhold: [{dataset: Skua 2026}, {fields: [recordedBy, 'measurement:bycatch']}, {dataset: Tern, fields: [decimalLatitude]}]")
 	const place = `"decimalLatitude":56.71234,"decimalLongitude":-5.98765,"eventDate":"2026-05-04T13:47:11Z"`
 	s.commit(
 		put("SECRET-skate", `"scientificName":"Dipturus batis","eventID":"SECRET-haul","parentEventID":"station","higherEventIDs":["cruise"],`+place+
@@ -272,55 +296,73 @@ func TestCorrectionsStayInTheirDataset(t *testing.T) {
 			s.commit(put("row", `"n":"SECRET"`), put("named", `"n":"SECRET"`), put("moved", `"datasetName":"Tern"`))
 			reviewed := s.commit(put("relabelled", `"n":1`))
 			s.publish()
-			s.wantExact("moved", "relabelled")
+			s.wantExact("relabelled")
 			s.commit(`{"op":"patch","id":"relabelled","set":{"datasetID":"Skua"}}`)
 			must(s.try(tidewater.PublishOptions{Root: reviewed}))
-			s.wantExact("moved")
+			s.wantExact()
 			s.publish()
-			s.wantExact("moved")
+			s.wantExact()
 			s.neverGiven("SECRET")
 		})
 	}
 }
 
 func TestEmbargoEnds(t *testing.T) {
-	s := newScene(t, "withhold: [{dataset: Skua, until: 2029-01-01}, {dataset: Sku}]")
+	const embargo = "withhold: [{dataset: Skua, until: 2029-01-01}]"
+	s := newScene(t, embargo)
 	s.commit(put("a", `"datasetName":"Skua"`))
-	if r := s.publish(); r.Withheld != 1 || !slices.Equal(r.Idle, []string{`dataset "Sku"`}) {
-		t.Errorf("%+v", r)
+	s.now = time.Date(2029, 1, 1, 11, 59, 59, 0, time.FixedZone("", 12*3600))
+	if s.rules(embargo); s.publish().Withheld != 1 {
+		t.Error("it has ended before its day in UTC")
 	}
-	s.now = s.now.AddDate(2, 0, 0)
+	s.now = s.now.Add(time.Second)
+	if r := s.publish(); r.Withheld != 1 || !slices.Equal(r.Held, []string{"Skua"}) {
+		t.Errorf("by one clock: %+v", r)
+	}
+	s.rules(embargo)
+	s.publish()
+	s.now = s.now.AddDate(-1, 0, 0)
 	s.publish()
 	s.wantExact("a")
 }
 
-func TestExposureIsTold(t *testing.T) {
+func TestExposureIsRefusedOrTold(t *testing.T) {
 	skate := put("skate", at("Dipturus", "1", 1.1, ""))
+	const deleteCod, deleteSkate = `{"op":"delete","id":"cod"}`, `{"op":"delete","id":"skate"}`
+	withSkate := func(s *scene) { s.commit(skate) }
 	for name, c := range map[string]struct {
 		first, then       func(*scene)
+		refusal           string
 		exposed, released int64
 	}{
 		"an edit":            {then: func(s *scene) { s.commit(put("cod", at("Molva", "9", 9, ""))) }},
-		"a new haul":         {then: func(s *scene) { s.commit(put("skate", at("Dipturus", "2", 2, ""))) }},
-		"a record in a haul": {then: func(s *scene) { s.commit(skate) }, exposed: 1},
-		"a new name":         {then: func(s *scene) { s.commit(put("cod", at("Dipturus", "1", 1, ""))) }, exposed: 1},
-		"a replacement":      {then: func(s *scene) { s.commit(skate, `{"op":"delete","id":"cod"}`) }, exposed: 1},
-		"an emptied haul":    {then: func(s *scene) { s.commit(`{"op":"delete","id":"cod"}`); s.publish(); s.commit(skate) }, exposed: 1},
-		"a new taxon":        {then: func(s *scene) { s.rules("generalize: [{taxon: Gadus, degrees: 1}]") }, exposed: 1},
+		"a new haul":         {then: func(s *scene) { s.commit(put("skate", at("Dipturus", "2", 1.2, ""))) }},
+		"a record in a haul": {then: withSkate, exposed: 1, refusal: "point"},
+		"a new name":         {then: func(s *scene) { s.commit(put("cod", at("Dipturus", "1", 1, ""))) }, exposed: 1, refusal: "point"},
+		"a replacement":      {then: func(s *scene) { s.commit(skate, deleteCod) }, exposed: 1, refusal: "point"},
+		"an emptied haul":    {then: func(s *scene) { s.commit(deleteCod); s.publish(); s.commit(skate) }, exposed: 1, refusal: "point"},
+		"an emptied place": {exposed: 1, refusal: "point",
+			then: func(s *scene) { s.commit(deleteCod); s.publish(); s.commit(put("skate", at("Dipturus", "", 1, ""))) }},
+		"a new taxon":        {then: func(s *scene) { s.rules("generalize: [{taxon: Gadus, degrees: 1}]") }, exposed: 1, refusal: "point"},
 		"a new data set":     {then: func(s *scene) { s.rules("withhold: [{dataset: D}]") }, exposed: 1},
 		"a new field":        {then: func(s *scene) { s.rules("withhold: [{fields: [sex]}]") }, exposed: 1},
 		"a data set's field": {then: func(s *scene) { s.rules("withhold: [{dataset: D, fields: [sex]}]") }, exposed: 1},
-		"a larger cell": {first: func(s *scene) { s.commit(skate) }, exposed: 2,
-			then: func(s *scene) { s.rules("generalize: [{taxon: Dipturus, degrees: 2}]") }},
-		"a deleted skate": {first: func(s *scene) { s.commit(skate) }, then: func(s *scene) { s.commit(`{"op":"delete","id":"skate"}`) }, released: 1},
-		"a lost answer": {exposed: 1, then: func(s *scene) {
-			s.commit(skate)
-			s.public.lose = true
-			_, err := s.try(tidewater.PublishOptions{})
-			if s.public.lose = false; !errors.Is(err, errCut) {
-				s.Fatal(err)
-			}
-		}},
+		"a larger cell":      {first: withSkate, exposed: 2, then: func(s *scene) { s.rules("generalize: [{taxon: Dipturus, degrees: 2}]") }},
+		"a smaller cell": {first: withSkate, released: 2, refusal: "exact",
+			then: func(s *scene) { s.rules("generalize: [{taxon: Dipturus, degrees: 0.1}]") }},
+		"a deleted skate": {first: withSkate, then: func(s *scene) { s.commit(deleteSkate) }, released: 1, refusal: "exact"},
+		"a renamed skate under hashed ids": {released: 1, refusal: "exact",
+			first: func(s *scene) {
+				s.rules(skates + "withhold: [{fields: [eventID]}]")
+				s.commit(put("a:0123456789abcdef", at("Dipturus", "7", 7.7, "")))
+			},
+			then: func(s *scene) { s.commit(put("a:0123456789abcdef", at("Raja", "7", 7.7, ""))) }},
+		"a haul that comes back under other ids": {first: withSkate, released: 1, refusal: "exact",
+			then: func(s *scene) {
+				s.commit(deleteCod, deleteSkate)
+				s.publish()
+				s.commit(put("ling", at("Molva", "", 1.1, "")))
+			}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, skates)
@@ -328,17 +370,54 @@ func TestExposureIsTold(t *testing.T) {
 				c.first(s)
 			}
 			s.publish()
-			c.then(s)
-			for _, r := range []tidewater.PublishResult{must(s.try(tidewater.PublishOptions{DryRun: true})), s.publish()} {
-				if r.Exposed != c.exposed || r.Released != c.released {
-					t.Errorf("%+v", r)
+			if c.then(s); c.refusal != "" {
+				s.refused("--accept " + c.refusal)
+			}
+			o := s.accepting(tidewater.PublishOptions{DryRun: true})
+			for _, o.DryRun = range []bool{true, false} {
+				if r := must(s.try(o)); r.Exposed != c.exposed || r.Released != c.released || (c.refusal != "") != (len(o.Accept) == 1) {
+					t.Errorf("%+v, with %q", r, o.Accept)
 				}
 			}
 			if r := s.publish(); r.Exposed+r.Released+r.Added+r.Changed+r.Removed+r.Read != 0 {
 				t.Errorf("again: %+v", r)
 			}
+			s.commit(put("more", at("Molva", "1", 1, ""))) // what is accepted once stays so
+			s.publish()
 		})
 	}
+}
+
+func TestIdleRulesAreRefused(t *testing.T) {
+	s := newScene(t, "{}")
+	s.commit(put("a", at("Gadus", "1", 1, `,"datasetName":"Skua 2026","recordedBy":"me"`)))
+	s.publish()
+	for _, rule := range []string{"generalize: [{taxon: Dipturis, degrees: 1%s}]", "withhold: [{dataset: Skua 2062%s}]", "withhold: [{fields: [recordBy]%s}]"} {
+		s.commit(put("a", at("Gadus", "1", 1, "")))
+		s.publish()
+		s.rules(fmt.Sprintf(rule, ""))
+		s.refused("no record matches")
+		s.rules(fmt.Sprintf(rule, ", unseen: true"))
+		s.publish()
+	}
+}
+
+func TestARefusalWithdrawsWhatIsWithheld(t *testing.T) {
+	s := newScene(t, skates)
+	s.commit(put("skate", at("Dipturus", "1", 1.234, "")), put("cod", at("Gadus", "1", 1.234, `,"sex":"male"`)),
+		put("held", `"datasetName":"D"`), put("deleted", at("Dipturus", "2", 2, `,"datasetName":"D"`)), put("open", `"sex":"male","year":2026`))
+	s.publish()
+	s.commit(`{"op":"delete","id":"skate"}`, `{"op":"delete","id":"deleted"}`, put("new", `"year":2027`), put("open", `"sex":"male","year":2025`))
+	s.rules(skates + "withhold: [{dataset: D}, {fields: [sex]}, {dataset: misspelt}]")
+	if _, err := s.try(tidewater.PublishOptions{}); !errors.Is(err, tidewater.ErrBadInput) || !strings.Contains(err.Error(), "withdrawn from 4") {
+		t.Fatal(err)
+	}
+	s.wantExact("open")
+	if all := fmt.Sprint(s.records(s.public)); strings.Contains(all, "male") || !strings.Contains(all, `"year":2026`) || strings.Count(all, "middle of a cell") != 2 {
+		t.Errorf("it shows %s", all)
+	}
+	s.refused("no record matches")
+	s.neverGiven("1.234")
 }
 
 func TestCreditsGoAlong(t *testing.T) {
@@ -393,7 +472,7 @@ func TestWholeOrNotAtAll(t *testing.T) {
 }
 
 func TestRefusals(t *testing.T) {
-	s := newScene(t, "required: [sex]\nwithhold: [{dataset: D}, {fields: [sex]}]")
+	s := newScene(t, "required: [sex]\nwithhold: [{dataset: D}, {fields: [sex]}]\npublic: [n]")
 	refused := func(public tidewater.DB, why string) {
 		t.Helper()
 		before := must(public.Status(s.Context())).Root

@@ -66,8 +66,8 @@ type Entry struct {
 	// Annex is the hash of the edition's block. If it is set and the edition is zero, the commit is a copy that lacks that.
 	Annex    chunk.Hash `cbor:",omitzero"`
 	Replaces []string   `cbor:",omitempty"`
-	// Doubt says why these may not be the rules that are meant, and what to do. Nothing is published until then.
-	Doubt string `cbor:"-"`
+	// Rivals are, for the entry in force, the others that nothing has replaced.
+	Rivals []Entry `cbor:"-"`
 }
 
 // notePrefix and a writer hold the Entry of that writer's commit, so that it is aboard at sea. Its edition is zero unless the atlas key signed it.

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"tidewater/internal/model/rules"
 )
 
 // A serial doesn't tell whether an edition's author had seen another, as after a restore. So its commit's message lists
@@ -63,7 +66,7 @@ func replacedBy(message string) []string {
 	return nil
 }
 
-// prevailing returns the latest of the entries that none replaces. If those differ, it says so in Doubt.
+// prevailing returns the latest of the entries that none replaces. Those that differ from it are its rivals.
 func prevailing(entries []Entry) (latest Entry) {
 	standing := slices.DeleteFunc(slices.Clone(entries), func(o Entry) bool {
 		return slices.ContainsFunc(entries, func(e Entry) bool { return e.replaces(o) })
@@ -75,12 +78,44 @@ func prevailing(entries []Entry) (latest Entry) {
 		}
 	}
 	for _, e := range standing {
-		if e.isLost() {
-			latest.Doubt = fmt.Sprintf("the rules of commit %s have lost their text; commit the right ones again", e.Root.Short())
-		} else if !bytes.Equal(e.Edition.Text, latest.Edition.Text) {
-			latest.Doubt = fmt.Sprintf("the rules of commit %s were made without knowing of those of commit %s; check them, and commit the right ones again",
-				latest.Root.Short(), e.Root.Short())
+		if !bytes.Equal(e.Edition.Text, latest.Edition.Text) || e.isLost() {
+			latest.Rivals = append(latest.Rivals, e)
 		}
 	}
 	return latest
+}
+
+// Doubt says why an entry may not have the rules that are meant, and what to do. It is empty if there are no rivals.
+func (e Entry) Doubt() string {
+	if at := slices.IndexFunc(e.Rivals, Entry.isLost); at >= 0 {
+		return fmt.Sprintf("the rules of commit %s have lost their text; commit the right ones again", e.Rivals[at].Root.Short())
+	} else if len(e.Rivals) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the rules of commits %s and %s were made without knowing of each other, so publish hides what either does; "+
+		"commit the right ones again", e.Root.Short(), e.Rivals[0].Root.Short())
+}
+
+// Strictest returns rules that hide all that an entry or one of its rivals does, in an edition that stands for them all.
+// flaw says why nothing may be published under them.
+func (e Entry) Strictest() (all Edition, strictest *rules.Rules, flaw error) {
+	all, strictest = e.Edition, new(rules.Rules)
+	for i, other := range append([]Entry{e}, e.Rivals...) {
+		if other.isLost() {
+			flaw = errors.New(e.Doubt())
+		}
+		if other.Edition.Serial == 0 {
+			continue
+		} else if err := rules.CheckTyping(other.Edition.Text); err != nil && flaw == nil {
+			flaw = fmt.Errorf("%v, and commit the rules again", err)
+		}
+		parsed, err := rules.Parse(other.Edition.Text)
+		if err == nil && i == 0 {
+			strictest = parsed
+		} else if err == nil {
+			strictest = strictest.AlsoHiding(parsed)
+			all.Serial, all.Signature = max(all.Serial, other.Edition.Serial), slices.Concat(all.Signature, other.Edition.Signature)
+		}
+	}
+	return all, strictest, flaw
 }

@@ -45,6 +45,17 @@ type Rules struct {
 	checks []check
 }
 
+// AlsoHiding returns rules with r's checks, which let out only what both do.
+func (r *Rules) AlsoHiding(o *Rules) *Rules {
+	inBoth := func(a, b []string) []string {
+		return slices.DeleteFunc(slices.Clone(a), func(name string) bool { return !slices.Contains(b, name) })
+	}
+	return &Rules{
+		Withhold: slices.Concat(r.Withhold, o.Withhold), Generalize: slices.Concat(r.Generalize, o.Generalize),
+		Public: inBoth(r.Public, o.Public), Unprotected: inBoth(r.Unprotected, o.Unprotected), checks: r.checks,
+	}
+}
+
 // A Withholding keeps a data set out of a publication, or some fields, or those fields of that data set.
 type Withholding struct {
 	Dataset string   `yaml:"dataset"`
