@@ -248,7 +248,7 @@ func (t *stripping) keepsMeasurement(field func(name string) string) bool {
 
 // measurementRows returns those of a list that may go out, with those of their fields that may.
 func (t *stripping) measurementRows(list string) record.Text {
-	if !isShallow(list) || !gjson.Valid(list) {
+	if !record.ValidJSON(list) {
 		return record.Text{}
 	}
 	var rows []string
@@ -273,24 +273,6 @@ func (t *stripping) measurementRows(list string) record.Text {
 	return record.Text{Bytes: []byte("[" + strings.Join(rows, ",") + "]")}
 }
 
-// isShallow reports whether a text's brackets nest no deeper than a value's may, be they in a string or not.
-func isShallow(text string) bool {
-	depth, inString := 0, false
-	for i := 0; i < len(text) && depth <= record.MaxDepth; i++ {
-		switch b := text[i]; {
-		case b == '\\':
-			i++
-		case b == '"':
-			inString = !inString
-		case b == '[' || b == '{':
-			depth++
-		case (b == ']' || b == '}') && !inString:
-			depth = max(depth-1, 0)
-		}
-	}
-	return depth <= record.MaxDepth
-}
-
 // nested returns a value without the withheld fields that it has within it. One that names them in some other form than
 // JSON, such as "a=1; b=2", goes whole.
 func (t *stripping) nested(value record.Text) record.Text {
@@ -298,27 +280,32 @@ func (t *stripping) nested(value record.Text) record.Text {
 		return value
 	}
 	text := string(value.Unescaped(nil))
-	if !value.Quoted || isShallow(text) && gjson.Valid(text) && gjson.Parse(text).Type == gjson.JSON {
+	if !value.Quoted || record.ValidJSON(text) && gjson.Parse(text).Type == gjson.JSON {
 		return record.TextOfJSON([]byte(t.stripJSON(gjson.ParseBytes(value.AppendJSON(nil)))))
 	}
-	text = fold(text)
-	for name, rules := range t.rules {
-		if strings.Contains(text, name) && matchAll(rules) {
-			return record.Text{}
-		}
+	if t.isNamedIn(text) {
+		return record.Text{}
 	}
 	return value
 }
 
+func (s *fieldSet) isNamedIn(text string) (found bool) {
+	text = fold(withoutEscapes(text))
+	for name, rules := range s.rules {
+		found = strings.Contains(text, name) && matchAll(rules) || found
+	}
+	return found
+}
+
 // stripJSON returns a value as it is written, unless it has something to take out.
 func (s *fieldSet) stripJSON(value gjson.Result) string {
-	if value.Type == gjson.String && strings.Contains(value.Str, "{") {
-		if !isShallow(value.Str) {
-			return `""`
-		} else if inner := gjson.Parse(value.Str); gjson.Valid(value.Str) {
-			if kept := s.stripJSON(inner); kept != inner.Raw {
-				return string(record.AppendString(nil, []byte(kept)))
+	if value.Type == gjson.String && strings.ContainsAny(value.Str, "={") {
+		if inner := gjson.Parse(value.Str); !record.ValidJSON(value.Str) {
+			if s.isNamedIn(value.Str) {
+				return `""`
 			}
+		} else if kept := s.stripJSON(inner); kept != inner.Raw {
+			return string(record.AppendString(nil, []byte(kept)))
 		}
 	}
 	if value.Type != gjson.JSON {
