@@ -126,8 +126,10 @@ func (p *plan) decide(r *row) error {
 }
 
 // relabels reports whether an unchanged row is to be noted as this table's, so that it needs Corrects, or its record, only once.
+// It is if its data set has a new name, as an embargo goes by the commits under that.
 func (p *plan) relabels(r *row) bool {
-	return r.past.mayBeBehind || p.Corrects && (r.marks&markMade != 0 && !p.isOfSameTable(&r.past) || p.otherDataset(r) != "")
+	renamed := p.Table.Dataset != "" && slices.ContainsFunc(r.past.last, func(e entry) bool { return e.label.Dataset != p.Table.Dataset })
+	return r.past.mayBeBehind || renamed || p.Corrects && (r.marks&markMade != 0 && !p.isOfSameTable(&r.past) || p.otherDataset(r) != "")
 }
 
 func (p *plan) count(r *row) {
