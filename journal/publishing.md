@@ -1,5 +1,7 @@
 # Publishing without the secrets
 
+Its notes, warnings and lists of what to keep back were later replaced: see [failing closed](failing-closed.md).
+
 ## The problem
 A protected species could not be hidden. After a blur with `update`, a reader's `history` gave the position, and so did the rest of
 the haul. An id that an import makes is a hash of a name, a date and a position, which are few enough to try.

@@ -17,7 +17,8 @@ None of these was timed: the second point decided it.
 
 The last was built. The commit's writer has a day of its own, as those of classifications and recomputes have, so the log
 lists the candidates without a fetch. Any member can draw such a writer. So each annex is read once, and counts only if the
-atlas key has signed it. The highest serial that a peer has ever met is in force there, whichever root is read.
+atlas key has signed it. The highest serial that a peer had ever met was in force there, whichever root was read.
+[That was wrong after a restore](bugs/older-rules-come-back-after-a-restore.md).
 
 Only an import's header can name an annex. To allow one on an edit would change what a station accepts, so `log` shows
 rules as an import of no rows.

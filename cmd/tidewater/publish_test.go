@@ -111,7 +111,7 @@ func TestKilledPublication(t *testing.T) {
 func TestPublishingWhileStationsFail(t *testing.T) {
 	t.Parallel()
 	founder, public := newFolder(t, t.TempDir()), folder{t, t.TempDir()}
-	founder.must("withhold: [{dataset: secret}]\ngeneralize: [{taxon: Dipturus, degrees: 1}]", "rules", "-")
+	founder.must("withhold: [{dataset: secret}]\ngeneralize: [{taxon: Dipturus, degrees: 1, unseen: true}]", "rules", "-")
 	founder.must(records("open", 3000, 20), "import", "-", "--licence", "CC0")
 	founder.must(records("embargoed", 500, 20), "import", "-", "--dataset", "secret")
 	addr := founder.serve().ready[1]

@@ -27,6 +27,9 @@ func rulesCommand(a *app) *cobra.Command {
     - {fields: [recordedBy]}
   generalize:
     - {taxon: Dipturus, degrees: 0.5}
+    - {taxon: Squatina, degrees: 1, unseen: true}    no record need match it yet
+  public: [habitat, "measurement:length"]      go out though a field is withheld
+  unprotected: [Dipterus]                      is of no protected taxon
 
 A write that breaks a rule is saved, and says so. Flaws lists all the breaches.
 Withhold and generalize apply only to publish: every member can read everything.

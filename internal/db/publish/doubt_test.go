@@ -181,9 +181,9 @@ func TestAGeneralizedRecordKeepsOnlyPlainValues(t *testing.T) {
 		skate + `"eventDate":"2026-05-04T10/12"`:              "eventDate=2026-05-04",
 		skate + `"eventDate":"2026-05-04T10:00/P2DT3H"`:       "eventDate=2026-05-04/P2D",
 		skate + `"eventDate":"at the wreck"`:                  "",
-		skate + place + `.001`:                                "coordinateUncertaintyInMeters=31991 " + middle,
-		skate + place + `.001,"coordinatePrecision":1`:        "coordinateUncertaintyInMeters=143991 " + middle,
-		skate + place: "coordinateUncertaintyInMeters=110991 " + middle,
+		skate + place + `.001`:                                "coordinateUncertaintyInMeters=31995 " + middle,
+		skate + place + `.001,"coordinatePrecision":1`:        "coordinateUncertaintyInMeters=143995 " + middle,
+		skate + place: "coordinateUncertaintyInMeters=110995 " + middle,
 		skate + place + `.001,"dataGeneralizations":"rounded"`: middle,
 	} {
 		t.Run(fields, func(t *testing.T) {

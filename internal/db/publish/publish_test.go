@@ -334,6 +334,7 @@ func TestExposureIsRefusedOrTold(t *testing.T) {
 		first, then       func(*scene)
 		refusal           string
 		exposed, released int64
+		withoutEvent      bool
 	}{
 		"an edit":            {then: func(s *scene) { s.commit(put("cod", at("Molva", "9", 9, ""))) }},
 		"a new haul":         {then: func(s *scene) { s.commit(put("skate", at("Dipturus", "2", 1.2, ""))) }},
@@ -341,7 +342,7 @@ func TestExposureIsRefusedOrTold(t *testing.T) {
 		"a new name":         {then: func(s *scene) { s.commit(put("cod", at("Dipturus", "1", 1, ""))) }, exposed: 1, refusal: "point"},
 		"a replacement":      {then: func(s *scene) { s.commit(skate, deleteCod) }, exposed: 1, refusal: "point"},
 		"an emptied haul":    {then: func(s *scene) { s.commit(deleteCod); s.publish(); s.commit(skate) }, exposed: 1, refusal: "point"},
-		"an emptied place": {exposed: 1, refusal: "point",
+		"an emptied place": {exposed: 1, withoutEvent: true, refusal: "point",
 			then: func(s *scene) { s.commit(deleteCod); s.publish(); s.commit(put("skate", at("Dipturus", "", 1, ""))) }},
 		"a new taxon":        {then: func(s *scene) { s.rules("generalize: [{taxon: Gadus, degrees: 1}]") }, exposed: 1, refusal: "point"},
 		"a new data set":     {then: func(s *scene) { s.rules("withhold: [{dataset: D}]") }, exposed: 1},
@@ -357,7 +358,7 @@ func TestExposureIsRefusedOrTold(t *testing.T) {
 				s.commit(put("a:0123456789abcdef", at("Dipturus", "7", 7.7, "")))
 			},
 			then: func(s *scene) { s.commit(put("a:0123456789abcdef", at("Raja", "7", 7.7, ""))) }},
-		"a haul that comes back under other ids": {first: withSkate, released: 1, refusal: "exact",
+		"a haul that comes back under other ids": {first: withSkate, withoutEvent: true, released: 1, refusal: "exact",
 			then: func(s *scene) {
 				s.commit(deleteCod, deleteSkate)
 				s.publish()
@@ -382,7 +383,11 @@ func TestExposureIsRefusedOrTold(t *testing.T) {
 			if r := s.publish(); r.Exposed+r.Released+r.Added+r.Changed+r.Removed+r.Read != 0 {
 				t.Errorf("again: %+v", r)
 			}
-			s.commit(put("more", at("Molva", "1", 1, ""))) // what is accepted once stays so
+			event := "1"
+			if c.withoutEvent {
+				event = ""
+			}
+			s.commit(put("more", at("Molva", event, 1, ""))) // what is accepted once stays so
 			s.publish()
 		})
 	}
@@ -525,4 +530,24 @@ func FuzzTake(f *testing.F) {
 			t.Fatal(err, status.Root)
 		}
 	})
+}
+
+// Its notes once had a key for each occasion, in one batch that was too large to save.
+func TestALargePublicationIsNotedAndWithdrawn(t *testing.T) {
+	const sightings = 240_000
+	s := newScene(t, skates)
+	var lines bytes.Buffer
+	for i := range sightings {
+		fmt.Fprintf(&lines, `{"occurrenceID":"r%d","scientificName":"Dipturus","datasetName":"D","eventID":"f%[1]d","parentEventID":"t%d",`+
+			`"decimalLatitude":1.%06[1]d,"decimalLongitude":2,"eventDate":"2026-05-04"}`+"\n", i, i/100)
+	}
+	must(s.source.Import(s.Context(), &lines, tidewater.ImportOptions{}))
+	r := must(s.source.Publish(s.Context(), s.public.Peer, tidewater.PublishOptions{}))
+	if listed := must(s.source.Publications(s.Context())); r.Generalized != sightings || len(listed) != 1 || listed[0].Source != r.Source {
+		t.Errorf("%+v is noted as %+v", r, listed)
+	}
+	s.rules("withhold: [{dataset: D}]")
+	if r := s.publish(); r.Removed != sightings {
+		t.Errorf("%+v", r)
+	}
 }

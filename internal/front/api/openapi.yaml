@@ -251,7 +251,14 @@ paths:
           description: The rules, as YAML, and the root of their commit.
           content:
             application/json:
-              schema: {type: object, required: [serial, text], properties: {root: *hash, serial: {type: integer}, text: {type: string}}}
+              schema:
+                type: object
+                required: [serial, text]
+                properties:
+                  root: *hash
+                  serial: {type: integer}
+                  text: {type: string}
+                  doubt: {type: string, description: "Why these may not be the rules that are meant, as when two were committed at once."}
         default: *error
     post:
       operationId: setRules
