@@ -534,14 +534,17 @@ func FuzzTake(f *testing.F) {
 
 // Its notes once had a key for each occasion, in one batch that was too large to save.
 func TestALargePublicationIsNotedAndWithdrawn(t *testing.T) {
-	const sightings = 240_000
+	const sightings, levels = 1100, 1000
 	s := newScene(t, skates)
-	var lines bytes.Buffer
+	var edits []string
 	for i := range sightings {
-		fmt.Fprintf(&lines, `{"occurrenceID":"r%d","scientificName":"Dipturus","datasetName":"D","eventID":"f%[1]d","parentEventID":"t%d",`+
-			`"decimalLatitude":1.%06[1]d,"decimalLongitude":2,"eventDate":"2026-05-04"}`+"\n", i, i/100)
+		above := make([]string, levels)
+		for level := range above {
+			above[level] = fmt.Sprintf(`"%d"`, i*levels+level)
+		}
+		edits = append(edits, put(fmt.Sprint(i), at("Dipturus", fmt.Sprint("e", i), 1, `,"datasetName":"D","higherEventIDs":[`+strings.Join(above, ",")+"]")))
 	}
-	must(s.source.Import(s.Context(), &lines, tidewater.ImportOptions{}))
+	s.commit(edits...)
 	r := must(s.source.Publish(s.Context(), s.public.Peer, tidewater.PublishOptions{}))
 	if listed := must(s.source.Publications(s.Context())); r.Generalized != sightings || len(listed) != 1 || listed[0].Source != r.Source {
 		t.Errorf("%+v is noted as %+v", r, listed)

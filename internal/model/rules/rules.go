@@ -126,8 +126,8 @@ func Parse(text []byte) (*Rules, error) {
 var (
 	unknownKey = regexp.MustCompile(`field (.*) not found in type rules\.(\w+)`)
 	knownKeys  = map[string]string{
-		"file":        "preset, required, ranges, values, withhold, generalize, public or unprotected",
-		"Withholding": "dataset, fields, until or unseen", "Generalization": "taxon, degrees or unseen",
+		"file":        "preset, required, ranges, values, withhold or generalize, or else public or unprotected",
+		"Withholding": "dataset, fields or until, or else unseen", "Generalization": "taxon or degrees, or else unseen",
 	}
 )
 

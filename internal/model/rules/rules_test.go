@@ -109,7 +109,7 @@ func TestRulesAreReadAsTyped(t *testing.T) {
 		"withhold:\n  - dataset: Cruise #12":                                            false,
 		"withhold: [{fields: [recordedBy, null]}]":                                      false,
 		"values: {sex: [male, NULL]}":                                                   false,
-		"public: [sex lifeStage]":                                        false,
+		"public: [sex lifeStage]":                                                       false,
 		"withhold:\n  - dataset: Cruise # 12 is next":                                   true,
 		"ranges: {n: [null, 1]}":                                                        true,
 		"generalize: [{taxon: 'Dipturus batis (Linnaeus, 1758)', degrees: 1}]":          true,
