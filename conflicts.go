@@ -294,7 +294,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	}
 	p.core.DB.Roots.NoteParent(named)
 	if !slices.Equal(bases, p.core.DB.Head().Bases) {
-		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to that root
+		p.core.NoteKeptCredits(ctx) // the kept areas have moved to that root
 	}
 	p.core.NoteWrite()
 	p.core.Shown.Note(op.User(ctx), shown.Resolved(r.ID, cmp.Or(r.Field, record.LatitudeField)), chunk.Hash{}, false)

@@ -120,6 +120,7 @@ type DB interface {
 	// Keep fetches a filter's data and holds it for offline use.
 	Keep(ctx context.Context, f Filter) (KeepResult, error)
 	// Release stops keeping a filter, or all of them if f is nil. It returns how many.
+	// With no station in reach nil is refused, as nothing could be fetched again: release each of Status.Kept.
 	Release(ctx context.Context, f *Filter) (int, error)
 	// Sync hands over pending commits, and moves to the newest root.
 	Sync(ctx context.Context, o SyncOptions) (SyncResult, error)

@@ -120,7 +120,7 @@ type ServeOptions struct {
 	Advertise  string // HOST:PORT at which others reach a station; by default, where it listens
 	Site       string // stations in one site are taken to fail together
 	ManualSync bool   // exchange commits only on Sync
-	NoSharing  bool   // a boat in reach of a station neither takes from the boats on its network, nor offers them anything
+	NoSharing  bool   // a boat asks other boats for nothing but swaps, and offers them nothing, until it next serves without this
 }
 
 // Serve answers other members on l, and starts the peer's background work: a

@@ -33,7 +33,7 @@ import (
 type SyncOptions struct {
 	Peer string `json:"peer,omitempty"` // HOST:PORT of a station or a boat
 	// Filter names the query that comes next. Its data is fetched during the sync, and is cached, not kept.
-	// The sync succeeds even if that fails; see SyncResult.PrefetchError.
+	// The sync fails with ErrUnreachable if that can't be fetched, or is more than the cache holds. Its commits settle all the same.
 	Filter *Filter `json:"filter,omitempty"`
 	// NoWait ends the sync once the commits are handed over. The head stays where it is, and pending.
 	// With no commits to hand over, it changes nothing.
@@ -74,9 +74,7 @@ type SyncResult struct {
 	ConflictsError string   `json:"conflicts_error,omitempty"`
 	LateTags       []string `json:"late_tags,omitempty"` // whose roots the stations had collected before they heard of them
 	Lost           []string `json:"lost,omitempty"`      // what this peer's disk has lost for good, as Status says it
-	// PrefetchError says why the data of SyncOptions.Filter is not all aboard. The query will fetch the rest.
-	PrefetchError string `json:"prefetch_error,omitempty"`
-	SetAside      int64  `json:"set_aside,omitempty"` // as in Status
+	SetAside       int64    `json:"set_aside,omitempty"` // as in Status
 	// RevokedCommits has the roots of revoked members' commits that this peer has brought ashore since a sync last named
 	// any, because a current member's commit builds on them. Each can be reverted. It has the first thousand.
 	RevokedCommits []string `json:"revoked_commits,omitempty"`
@@ -226,6 +224,10 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 // Release implements DB.
 func (p *Peer) Release(ctx context.Context, f *Filter) (int, error) {
 	ctx = op.Begin(ctx)
+	if kept, _ := p.core.DB.Views.Kept(); f == nil && len(kept) > 0 && core.IsOffline(p.core.OfflineIfAtSea(op.Within(ctx, peer.ProbeTimeout), "")) {
+		return 0, op.BadInput("no station is in reach, so what is released could not be fetched again, and nothing was; " +
+			"give the filters of one query, which status lists, or use release --all")
+	}
 	return p.core.DB.Keeper.Release(ctx, (*index.Filter)(f))
 }
 

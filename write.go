@@ -84,7 +84,7 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 		return CommitResult{}, err
 	}
 	if (o.Parent != "" || w.Replayed) && !slices.Equal(bases, p.core.DB.Head().Bases) {
-		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to the commit's root
+		p.core.NoteKeptCredits(ctx) // the kept areas have moved to the commit's root
 	}
 	result := CommitResult{Root: w.Root.String(), Edits: w.Edits, Skipped: w.Skipped, UndoneBy: w.Undone.By, UndoneUnknown: w.Undone.Unknown}
 	result.Breaches = p.core.Rules.BreachesOf(ctx, result.Root)

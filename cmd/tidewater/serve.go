@@ -62,7 +62,7 @@ NAME=VALUE pairs; with port 0 it picks a free port. Logs go to stderr.`,
 	addChoiceFlag(cmd, &f.sync, "sync", "with manual, a boat exchanges commits and moves its head only on sync", "auto", "manual")
 	// Off, as boats behind one link then each bring down the same records. Turn it on if the local network itself is paid for by the
 	// byte, or if other members must not learn what this boat asks for (journal/harbour.md).
-	flags.BoolVar(&f.noSharing, "no-sharing", false, "don't share what this boat fetches with the boats on its network")
+	flags.BoolVar(&f.noSharing, "no-sharing", false, "don't share downloads with other boats, or show them this one's searches")
 	flags.Var(&f.cacheSize, "cache-size", "disk for data that is neither kept nor in custody, such as 2GB")
 	addRetentionFlag(cmd, &f.retention)
 	// Off, as it asks for no token. Turn it on, on a private address, to monitor or profile a peer. The gain was

@@ -27,6 +27,8 @@ func syncCommand(a *app) *cobra.Command {
 		Long: `Sync hands over pending commits, waits until they are settled, moves to the
 newest root and refreshes what is kept. With a boat as --peer, it swaps commits
 with that boat. If it could hand over but not settle, it says so and exits 3.
+So it does if it could not tell the stations of this peer's tags, or fetch the
+shared tags, the rules or the credits of what is kept.
 A sync that was cut short goes on from where it was when it is run again.
 
 A revoked member's commits are set aside, and not handed over: see pending --edits.
@@ -34,7 +36,7 @@ If a current member's commit builds on them they settle too, and sync names them
 
 With filters, sync also fetches that query's data while it uploads and waits, so
 that the query then needs next to nothing. The data is cached, not kept. If it
-can't be fetched, sync says so and still exits 0.
+can't be fetched, or is more than the cache holds, sync exits 3.
 
 With --no-wait, sync exits 0 as soon as the commits are safe ashore, where they
 settle without this peer. The head stays pending until the next sync. With
@@ -91,9 +93,6 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
 			}
 			if result.ConflictsError != "" {
 				a.note("The sync is done, but whether your edits met conflicts is not known; run conflicts, or sync again: %s", printable(result.ConflictsError))
-			}
-			if result.PrefetchError != "" {
-				a.note("The sync is done, but the query's data is not all aboard, so the query will need a link: %s", printable(result.PrefetchError))
 			}
 			return a.report(result, func(w io.Writer) { describeSync(w, result) })
 		},

@@ -175,7 +175,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 	if err == nil {
 		p.marker.Level(p.Store)
 		p.noteVersions()
-		p.refreshDirectory(ctx, false)()
+		p.refreshDirectory(ctx)
 		p.noteRules(ctx)
 		p.noteSynced(time.Now())
 		err = p.Store.Sync()

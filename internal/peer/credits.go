@@ -1,8 +1,8 @@
 package peer
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -18,8 +18,8 @@ import (
 // creditTimeout is how long an answer at sea waits for its credits before it says that they are incomplete.
 const creditTimeout = 3 * time.Second
 
-// keptCreditsTimeout is how long a sync waits for the credits of what is kept. It outlasts a silent station.
-const keptCreditsTimeout = 10 * time.Second
+// briefTry is how long a step that a command can do without waits to get anywhere. It outlasts a silent station.
+const briefTry = 10 * time.Second
 
 // BriefAtSea shortens the wait for credits of a command that can do without them, unless it was given a timeout.
 func (p *Peer) BriefAtSea(ctx context.Context) context.Context {
@@ -39,37 +39,44 @@ func (p *Peer) CreditFinder(ctx context.Context, v history.Version) (context.Con
 // creditedKey holds the keep.KeptMark of the records whose credits are all aboard.
 const creditedKey = "credited"
 
-// NoteKeptCredits does for the head what Keep does. It reads only what is aboard and has changed since it last had all
+// NoteKeptCredits is fetchKeptCredits for a write that has moved the head's base, and is saved whatever comes of that.
+func (p *Peer) NoteKeptCredits(ctx context.Context) {
+	if err := p.fetchKeptCredits(op.Within(p.BriefAtSea(ctx), briefTry)); err != nil && ctx.Err() == nil {
+		p.Log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
+	}
+}
+
+// fetchKeptCredits does for the head what Keep does. It reads only what is aboard and has changed since it last had all
 // the credits, and fetches only those that are new. It leaves their authors for atlas.Authors.Learn.
-func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
+func (p *Peer) fetchKeptCredits(ctx context.Context) error {
 	kept, _ := p.DB.Views.Kept()
 	if len(kept) == 0 || p.IsStation() {
-		return
+		return nil
 	}
 	head, release, err := p.DB.Roots.ResolveToRead(ctx, "")
 	defer release()
 	if err != nil {
-		return
+		return err
 	}
 	if !head.Version.IsSettled() {
-		_ = p.DB.Views.PlacePendingNames(op.Within(ctx, keptCreditsTimeout)) // or a search by taxon says at sea that it needs them
+		_ = p.DB.Views.PlacePendingNames(ctx) // or a search by taxon says at sea that it needs them
 	}
 	tally := credit.Tally{}
 	since, _, _ := history.ReadMeta[keep.KeptMark](p.Store, creditedKey)
 	var lacking error
 	if !since.IsOf(kept) { // as after an upgrade, when the root may have stayed the same
-		lacking = p.DB.Keeper.CompleteKept(op.Within(ctx, keptCreditsTimeout))
+		lacking = p.DB.Keeper.CompleteKept(ctx)
 	}
 	mark, unread := p.DB.Keeper.EachKeptSince(ctx, since, head.Version, tally.Add)
-	ctx, finder := p.CreditFinder(op.Within(p.BriefAtSea(ctx), keptCreditsTimeout), head.Version)
+	ctx, finder := p.CreditFinder(ctx, head.Version)
+	finder.Piecemeal = p.Node.Limited() || p.Node.Lag() > 0
 	var b chunk.Batch
 	p.wantAuthors(&b, tally)
-	if err := errors.Join(lacking, unread, finder.Note(ctx, tally)); err == nil && mark != since {
+	if err = cmp.Or(lacking, unread, finder.Note(ctx, tally)); err == nil && mark != since {
 		b.Set(creditedKey, history.Marshal(mark))
-	} else if err != nil && !automatic && ctx.Err() == nil {
-		p.Log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
 	}
 	_ = p.Store.Apply(&b) // without the mark, the records are read again
+	return err
 }
 
 func (p *Peer) wantAuthors(b *chunk.Batch, tally credit.Tally) {

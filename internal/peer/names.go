@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station"
+	"tidewater/internal/store/chunk"
 )
 
 func (p *Peer) Members(ctx context.Context) ([]directory.Call, error) {
@@ -116,57 +117,115 @@ func (p *Peer) awaitNames(ctx context.Context) error {
 // directoryInterval is how often an automatic sync also asks for new names and shared tags.
 const directoryInterval = 5 * time.Minute
 
-// refreshDirectory fetches names, shared tags and the lists of members and stations beside a call at a station, to have them at sea. After a call that
-// succeeded, finish also finds out whose the writers of kept and cached records are. That takes two round trips, so it is
-// done only if members have names, and a serving peer doesn't wait for it.
-func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish func()) {
-	p.Rosters.Flush()
-	done := make(chan struct{})
+// A refresh fetches names, shared tags and the lists of members and stations beside a call at a station, to have them at sea.
+type refresh struct {
+	*Peer
+	due     bool
+	started bool
+	entries chan error    // has the outcome for the names and tags
+	done    chan struct{} // closed once the lists are in too
+	stop    context.CancelFunc
+}
+
+func (p *Peer) newRefresh(automatic bool) *refresh {
 	last := p.Syncer.refreshed.Load()
 	due := p.WorkingStation() == nil && (!automatic || last == nil || time.Since(*last) > directoryInterval)
-	p.Background.Go(func() {
-		defer close(done)
+	return &refresh{Peer: p, due: due, entries: make(chan error, 1), done: make(chan struct{})}
+}
+
+func (r *refresh) start(ctx context.Context) {
+	r.Rosters.Flush()
+	if r.started = true; !r.due {
+		return
+	}
+	limit := op.FirstContactTimeout + slowCallLags*r.Node.Lag()
+	pulling, stop := context.WithCancel(ctx)
+	r.stop = stop
+	r.Background.Go(func() {
+		defer close(r.done)
 		var wg sync.WaitGroup
 		defer wg.Wait()
 		beside := func(refresh func(context.Context) error) {
 			wg.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, op.FirstContactTimeout+slowCallLags*p.Node.Lag())
+				ctx, cancel := context.WithTimeout(ctx, limit)
 				defer cancel()
-				_ = refresh(ctx) // the next call tries again
+				_ = refresh(ctx) // the next call goes on with it
 			})
 		}
-		if due && !p.IsStation() {
-			beside(p.Exchange.RefreshHolders)
-			beside(p.Boat.RenewProof)
+		if !r.IsStation() {
+			beside(r.Exchange.RefreshHolders)
+			beside(r.Boat.RenewProof)
 		}
-		if due && p.Directory.Refresh(ctx, op.FirstContactTimeout+slowCallLags*p.Node.Lag()) == nil {
-			p.Syncer.refreshed.Store(new(time.Now()))
-		}
+		// On a clock of its own, as it says nothing of how the call gets on.
+		r.entries <- r.pullDirectory(op.Afresh(pulling))
 	})
-	return func() {
-		select {
-		case <-done:
-		case <-time.After(ProbeTimeout): // it may have gone to a station that has since failed
-		}
-		switch {
-		case p.IsStation() || !p.Directory.HasNames():
-		case p.IsServing():
-			p.Background.Go(func() { p.learnAuthors(p.Ctx) })
-		default:
-			p.learnAuthors(ctx)
+}
+
+// pullDirectory exchanges the names and shared tags with a station. A full disk keeps those that it has.
+func (p *Peer) pullDirectory(ctx context.Context) error {
+	err := p.Exchange.Insist(ctx, "fetch the directory", p.Directory.Pull)
+	if err == nil {
+		p.Syncer.refreshed.Store(new(time.Now()))
+	} else if chunk.IsNoSpace(err) {
+		return nil
+	}
+	return err
+}
+
+// refreshDirectory makes one brief try of a refresh, for a command that can leave it to the next sync.
+func (p *Peer) refreshDirectory(ctx context.Context) {
+	s := shoreLeave{Peer: p, directory: p.newRefresh(false)}
+	_, _ = s.finishDirectory(ctx), s.finishAuthors(ctx)
+}
+
+// finishDirectory waits for the refresh. If that is owed and has failed, as it may while the call has the link, it tries again.
+func (s shoreLeave) finishDirectory(ctx context.Context) (err error) {
+	r := s.directory
+	if !r.started {
+		r.start(ctx)
+	}
+	if !r.due {
+		return nil
+	}
+	defer r.stop()
+	lists := time.After(ProbeTimeout) // they may have gone to a station that has since failed
+	if s.owed {
+		failedBefore := len(r.entries) > 0
+		if err = <-r.entries; err != nil && failedBefore {
+			err = s.pullDirectory(ctx)
 		}
 	}
+	select {
+	case <-r.done:
+	case <-lists:
+	}
+	return err
+}
+
+// finishAuthors finds out whose the writers of kept and cached records are. That takes two round trips, so it is done only
+// if members have names. A peer that syncs by itself doesn't wait for it, unless its bytes are limited.
+func (s shoreLeave) finishAuthors(ctx context.Context) error {
+	switch {
+	case s.IsStation() || !s.Directory.HasNames():
+	case s.Syncer.Periodic.Load() && !s.Node.Limited():
+		s.Background.Go(func() { s.learnAuthors(s.Ctx) })
+	default:
+		s.learnAuthors(ctx)
+	}
+	return context.Cause(ctx)
 }
 
 func (p *Peer) learnAuthors(ctx context.Context) {
-	atlas.NewAuthors(p.DB).Learn(ctx)
+	authors := atlas.NewAuthors(p.DB)
+	authors.Piecemeal, authors.Slack = p.Node.Limited() || p.Node.Lag() > 0, slowCallLags*p.Node.Lag()
+	authors.Learn(ctx)
 	p.Directory.FetchWanted(ctx)
 }
 
 // NoteAuthors has a boat or reader find out who wrote some records that it has cached, to show that at sea.
-// One that serves starts at once. For any other that would delay the command, so it is left to the next sync.
+// One that syncs by itself starts at once. Any other fetches nothing unasked, so it is left to the next sync.
 func (p *Peer) NoteAuthors(s atlas.Sample) {
-	if !p.IsStation() && p.Directory.HasNames() && atlas.NewAuthors(p.DB).WantSample(s) && p.IsServing() && p.Online() {
+	if !p.IsStation() && p.Directory.HasNames() && atlas.NewAuthors(p.DB).WantSample(s) && p.Syncer.Periodic.Load() && p.Online() {
 		p.Background.Go(func() { p.learnAuthors(p.Ctx) })
 	}
 }

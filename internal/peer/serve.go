@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer/roster"
 )
@@ -52,6 +53,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		p.Background.Go(func() { p.Directory.Follow(p.Ctx) })
 		p.Background.Go(p.indexLoop)
 	} else {
+		p.setPrivate(o.NoSharing)
 		if tcp, ok := l.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
 			if err := p.Node.Announce(p.Ctx, tcp); err != nil {
 				p.Log.Warn("other boats can't find this one by themselves yet", "error", err)
@@ -72,6 +74,21 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		p.Background.Go(p.swapAtSea)
 	}
 	return nil
+}
+
+// privateKey notes whether this peer last served with NoSharing. That holds for its commands while it doesn't serve, too.
+const privateKey = "private"
+
+func (p *Peer) setPrivate(private bool) {
+	if p.Exchange.Private.Swap(private) != private {
+		p.Note(privateKey, private)
+		_ = p.Store.Sync() // it holds while the peer serves in any case
+	}
+}
+
+func (p *Peer) recallPrivate() {
+	private, _, err := history.ReadMeta[bool](p.Store, privateKey)
+	p.Exchange.Private.Store(private || err != nil)
 }
 
 // ownAddr returns the address to list a station at that was given none. On a machine that has none yet, as

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,6 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
-	"tidewater/internal/peer/tags"
 	"tidewater/internal/station"
 	"tidewater/internal/store/chunk"
 )
@@ -54,7 +54,6 @@ type SyncResult struct {
 	ConflictsError string
 	LateTags       []string
 	Lost           []string
-	PrefetchError  string
 	SetAside       int64
 	RevokedCommits []string
 	ImportAgain    []string
@@ -165,7 +164,10 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	ctx, unlimit := p.limitBytes(ctx, o.MaxBytes)
 	var reported bool // a limit that is reached after that must not take the conflicts away
 	defer func() {
-		if limited := unlimit(err); limited != nil && !reported {
+		limited := unlimit(err)
+		if left, ok := errors.AsType[*unfinished](err); ok && limited != err {
+			left.cause = limited
+		} else if limited != nil && !reported {
 			result, err = SyncResult{}, limited
 		}
 	}()
@@ -180,7 +182,6 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		defer func() { _ = p.Store.Sync() }() // for the notes of what was sent, which only a repair needs
 	}
 	sent, received := p.Node.Carried()
-	written := p.Store.Stats().BytesWritten
 	caller, with := p.Boat, link.Target{Addr: o.Peer}
 	caller.Casual, caller.NoWait, caller.Quick = automatic, o.NoWait, o.Quick
 	caller.Limited, caller.Unpadded, caller.Reports = o.MaxBytes > 0, !p.wantsPadding(), !automatic && !o.unread
@@ -194,12 +195,12 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		err = s.AwaitIntact(ctx)
 	}
 	var calls boat.Report
-	var awaitDirectory func()
+	leave := shoreLeave{Peer: p, automatic: automatic, owed: caller.Reports && p.WorkingStation() == nil}
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
-		if awaitDirectory = func() { p.refreshDirectory(ctx, automatic)() }; !caller.Limited { // or the commits go first
-			awaitDirectory = p.refreshDirectory(ctx, automatic)
+		if leave.directory = p.newRefresh(automatic); !caller.Limited { // or the commits go first
+			leave.directory.start(ctx)
 		}
 		err = recovery.AroundCall(ctx, p.DB, func() (chunk.Hash, error) { return p.Boat.Newest(ctx, peer.ID) },
 			func() (err error) { result, err = p.checkedPortCall(ctx, caller, peer.ID, &calls); return err })
@@ -239,27 +240,32 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		root, result.Settled = head.Hash, holdings.Head.IsSettled()
 	}
 	result.Root, result.SetAside = root.String(), backlog.Aside
+	left := &unfinished{done: describeCall(result)}
+	if peer.Role == member.Station {
+		p.fulfil(ctx, left, leave.telling()...)
+	}
 	// Every settled root that a user gets is counted here, however the sync came by it.
 	counts := result.Settled && result.ConflictsError == "" && caller.Reports
 	if counts {
 		countConflicts(ctx, caller, &result, &calls, root)
 	}
 	if peer.Role == member.Station {
-		p.NoteKeptCredits(ctx, automatic)
-		p.noteRules(ctx)
-		awaitDirectory()
-		p.afterCall(ctx, automatic)
+		if !calls.Left { // or the boat has only moments, and its head is where it was
+			p.fulfil(ctx, left, leave.fetching()...)
+		}
+		p.noteVersions()
 		if caller.Reports {
 			result.RevokedCommits = p.brought()
 		}
 		result.LateTags = p.Tags.Late()
 	}
 	if next != nil {
-		if err := caller.Prefetcher.Finish(ctx); err != nil {
-			result.PrefetchError = err.Error()
-		} else if !p.IsStation() && max(p.Store.Stats().BytesWritten-written, p.receivedSince(received)) > p.Upkeep.Limits().CacheAfterCollection() {
-			result.PrefetchError = "more has come than the cache holds, so it won't all stay; keep the filter, or serve with a larger --cache-size"
-		}
+		p.fulfil(ctx, left, duty{"fetch its filters' data", func(ctx context.Context) error {
+			return cmp.Or(caller.Prefetcher.Finish(ctx), p.checkStaysCached(ctx, next))
+		}})
+	}
+	if left.cause != nil {
+		return SyncResult{}, left
 	}
 	nowSent, nowReceived := p.Node.Carried()
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
@@ -279,9 +285,27 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	return result, nil
 }
 
-func (p *Peer) receivedSince(before int64) int64 {
-	_, received := p.Node.Carried()
-	return received - before
+// describeCall says what a sync has achieved before its other duties.
+func describeCall(r SyncResult) string {
+	switch {
+	case r.HandedOver && r.Settled:
+		return "any commits are settled, and the head is at root " + r.Root
+	case r.HandedOver:
+		return "the commits are handed over"
+	}
+	return "the commits are swapped"
+}
+
+// checkStaysCached fails if the next collection would drop some of what a sync has fetched for its filters.
+func (p *Peer) checkStaysCached(ctx context.Context, fetched *keep.Prefetch) error {
+	if p.IsStation() {
+		return nil
+	}
+	size, err := fetched.Size(ctx)
+	if err == nil && size > p.Upkeep.Limits().CacheAfterCollection() {
+		return op.Unreachable("that is more than the cache holds, so it won't stay; keep the filter, or serve with a larger --cache-size")
+	}
+	return err
 }
 
 // countConflicts gives the result of a sync the conflicts at its settled root, or the reason that they are not known.
@@ -293,17 +317,6 @@ func countConflicts(ctx context.Context, caller boat.Boat, result *SyncResult, c
 	if result.Conflicts, result.ConflictIDs, err = caller.Conflicts(ctx, calls, root); err != nil {
 		result.ConflictsError = err.Error()
 	}
-}
-
-// afterCall does what else is due while a station is in reach.
-func (p *Peer) afterCall(ctx context.Context, automatic bool) {
-	if automatic {
-		p.Tags.RenewClaim(ctx, tags.AutomaticRenewal)
-	} else {
-		p.Tags.RenewClaim(ctx, 0)
-	}
-	p.tellAliases(ctx, automatic)
-	p.noteVersions()
 }
 
 // NewestRoot returns the root that a sync would get, and changes nothing. At sea it fails at once.

@@ -18,7 +18,7 @@ That first try goes by the stations' count, which is as of the epoch that settle
 even if it is in the root that this one returns: `TestKnownBugASyncMissesAConflictThatIsMadeBeforeItEnds`. `conflicts` lists it.
 
 Having the boat count in every sync was tried, and passes that test. But each sync with commits then needs one more read from the shore, and fails without it,
-which `TestAFailedPrefetchDoesNotFailTheSync` forbids. The sequencer would have to tell each call of the conflicts in all epochs up to the root that it answers with.
+which `TestASyncWhoseFiltersDataDoesNotComeFailsAndStillSettles` forbids. The sequencer would have to tell each call of the conflicts in all epochs up to the root that it answers with.
 
 ## Since then
 This is closed. A sync reads its conflicts from its root, and leaves those that it can't read to the next: see [conflicts-of-a-sync.md](../conflicts-of-a-sync.md).

@@ -100,7 +100,7 @@ func (w *world) keep(f *folder, s step) {
 
 func (w *world) forget(f *folder, _ step) {
 	if f != w.shore {
-		Must(f.Release(Patient, nil))
+		Must(f.Core().DB.Keeper.Release(Patient, nil))
 	}
 	Must(f.Core().Upkeep.CollectWithin(Patient, noCache))
 }

@@ -4,7 +4,7 @@ import { $, action, ask, busy, bytes, count, el, explainStale, notify, panel, re
 import { describeFilter } from './filter.js';
 import { giveUpAfter } from './heartbeat.js';
 import { describeFleet } from './stations.js';
-import { inPageTerms, needsStatedOnly } from './wording.js';
+import { needsStatedOnly } from './wording.js';
 
 const lateAfter = 8000; // ms for a status, which may itself wait some seconds for a silent station
 const waiting = 'Tidewater is not answering. The page is waiting for it.'; // of no failure, so it goes with its cause
@@ -139,8 +139,7 @@ export class Peer {
       !result.settled ? 'They are safe ashore, and show as pending until the next sync, which tells of any conflicts.'
         : result.conflicts === null ? 'Whether your edits met conflicts could not be read; the next sync tells.' : '',
       result.fresh || !result.settled ? '' : 'Some stations were out of reach or restored, so the newest records may be missing.',
-      result.prefetch_error ? `The search could not be fetched whole: ${inPageTerms(result.prefetch_error)}.` : '',
-      describeTraffic(result), ...warnings].join(' '), warnings.length > 0 || Boolean(result.prefetch_error));
+      describeTraffic(result), ...warnings].join(' '), warnings.length > 0);
   }
 
   async #syncNow(options) {

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/head"
@@ -28,6 +30,11 @@ const LookupTimeout = 3 * time.Second
 // Authors says which member each writer is, for the length of one operation. A root doesn't
 // tell, but every run of the writer does. It is safe for concurrent use.
 type Authors struct {
+	// Piecemeal has Learn look up a few at a time, so that a link which is cut keeps most of what it has carried.
+	Piecemeal bool
+	// Slack is how much longer than LookupTimeout the link may take over a lookup.
+	Slack time.Duration
+
 	db    *DB
 	known sync.Map    // record.Writer → func() member.Member
 	blind atomic.Bool // a lookup has waited in vain, so no other will wait
@@ -44,7 +51,7 @@ func (a *Authors) Of(ctx context.Context, d record.Dot) member.Member {
 			if a.blind.Load() {
 				ctx = core.Offline(ctx)
 			}
-			credential, err := a.credential(op.Within(ctx, LookupTimeout), d)
+			credential, err := a.credential(op.Within(ctx, LookupTimeout+a.Slack), d)
 			if err != nil {
 				a.blind.Store(true)
 			}
@@ -88,6 +95,9 @@ func (a *Authors) IsOwn(ctx context.Context, d record.Dot) bool {
 
 // learnedAtOnce bounds what Learn adds to a port call.
 const learnedAtOnce = 64
+
+// learnedInAPiece take a few kB.
+const learnedInAPiece = 4
 
 func (a *Authors) isNoted(w record.Writer) bool {
 	_, noted, _ := a.db.store.Meta(authorPrefix + w.String())
@@ -160,11 +170,14 @@ func (a *Authors) Learn(ctx context.Context) (more bool) {
 		return nil
 	})
 	_ = a.db.store.Apply(&met)
-	var wg sync.WaitGroup
-	for w, seq := range unknown {
-		wg.Go(func() { a.Of(ctx, record.Dot{Writer: w, Seq: seq}) })
+	var g errgroup.Group
+	if a.Piecemeal {
+		g.SetLimit(learnedInAPiece)
 	}
-	wg.Wait()
+	for w, seq := range unknown {
+		g.Go(func() error { a.Of(ctx, record.Dot{Writer: w, Seq: seq}); return nil })
+	}
+	_ = g.Wait() // none fails
 	for w := range unknown {
 		if !a.isNoted(w) {
 			return false

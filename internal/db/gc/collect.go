@@ -71,14 +71,22 @@ func collect(ctx context.Context, db *atlas.DB, p Policy) (chunk.CollectStats, e
 		missed = new(unseen)
 		mayBeUnseen = func(c chunk.Chunk) bool { return missed.mayHave(ctx, db, c) }
 	}
+	// The boat has sailed with its last sync's data, so that has the first claim on the cache, however old its nodes.
+	fetched, size, err := db.Keeper.LastFetched(ctx)
+	if err != nil || size > p.CacheBytes || db.Config().Ashore {
+		fetched, size = nil, 0
+	}
 	return db.Store().Sweep(ctx, chunk.Sweep{
-		Since: busySince.Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock, Pause: p.Pause,
+		Since: busySince.Add(-p.Grace), CacheBytes: p.CacheBytes - size, Dropped: unlock, Pause: p.Pause,
 		Unexpired: p.Unexpired, Spent: spent, SpentSince: busySince, Tight: p.Tight,
 		Wary: !db.Config().Ashore, MayBeUnseen: mayBeUnseen, // a station can fetch it again
 		Mark: func(keep, cache func(chunk.Hash) bool) error {
 			before := db.Store().ReadErrors()
 			if err := mark(op.WithTimeout(ctx, core.SeaTimeout), db, Marker{db.Store(), keep, cache, missed}, p); err != nil {
 				return err
+			}
+			for h := range fetched {
+				keep(h)
 			}
 			return awaitDisk(db, db.Store().ReadErrors() != before)
 		},

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // The latest fewFetched selections are listed in any case, and the others for as long as some of their leaves are cached.
@@ -48,4 +49,52 @@ func (db *Keeper) mayHoldSome(ctx context.Context, base history.Root, s index.Se
 	}
 	_, leaves, err := fetch.HeldSpans(ctx, db.store, history.Tree(base.Top), sel)
 	return leaves > 0 || err != nil
+}
+
+// Size returns how many bytes of the store the query's data takes at the head, or 0 if a kept area has it.
+func (p *Prefetch) Size(ctx context.Context) (int64, error) {
+	if p.selection.Range == 0 {
+		return 0, nil
+	}
+	base, err := history.LoadRoot(ctx, p.db.store, p.db.Head().Bases[0])
+	if err != nil {
+		return 0, err
+	}
+	_, size, err := p.db.heldNodes(ctx, base, p.selection)
+	return size, err
+}
+
+// LastFetched returns the nodes of the head that the last sync with filters has fetched for them, and their size in the store.
+func (db *Keeper) LastFetched(ctx context.Context) (nodes map[chunk.Hash]bool, size int64, err error) {
+	fetched := db.views.Fetched()
+	if len(fetched) == 0 {
+		return nil, 0, nil
+	}
+	base, err := history.LoadRoot(ctx, db.store, db.Head().Bases[0])
+	if err != nil {
+		return nil, 0, err
+	}
+	return db.heldNodes(ctx, base, fetched[0])
+}
+
+// heldNodes returns those that the store holds of what a query needs of a root, and their size.
+func (db *Keeper) heldNodes(ctx context.Context, root history.Root, s index.Selection) (nodes map[chunk.Hash]bool, size int64, err error) {
+	nodes = map[chunk.Hash]bool{}
+	enter := func(s prolly.Subtree) bool {
+		bytes, held := db.store.Size(s.Hash)
+		if held && !nodes[s.Hash] {
+			nodes[s.Hash], size = true, size+int64(bytes)
+		}
+		return held && s.Kind != prolly.Leaf
+	}
+	for _, piece := range db.views.KeptPieces(root, []index.Selection{s}) {
+		sel, err := piece.Selector()
+		if err == nil {
+			err = prolly.Walk(ctx, db.store, history.Tree(root.Top), sel, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+	}
+	return nodes, size, nil
 }

@@ -69,7 +69,7 @@ func TestAVoyage(t *testing.T) {
 	for _, bad := range []string{`{"bbox":"north"}`, `{"bbox":""}`, `{"box":"0,0,1,1"}`, `"0,0,1,1"`} {
 		boat.do(400, "POST", "/api/sync", `{"filter":`+bad+`}`)
 	}
-	want(t, boat.post("/api/sync", `{"filter":{"bbox":"0,49,1,51"},"no_wait":true}`), "handed_over", "true", "settled", "true", "prefetch_error", "")
+	want(t, boat.post("/api/sync", `{"filter":{"bbox":"0,49,1,51"},"no_wait":true}`), "handed_over", "true", "settled", "true")
 
 	want(t, boat.get("/api/conflicts"), "count", "1", "conflicts.0.id", `"r0001"`, "conflicts.0.values.#", "2")
 	want(t, boat.get("/api/conflicts?id=r0001"), "conflicts.0.before", "1", "conflicts.0.values.#(yours==true).value", "9007199254740993")

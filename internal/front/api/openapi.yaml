@@ -1135,7 +1135,6 @@ components:
         conflicts_error: {type: string, description: Why the conflicts could not be counted. The next sync counts them.}
         late_tags: *strings
         lost: *strings
-        prefetch_error: {type: string, description: Why the filter's data is not all aboard. The sync succeeded all the same.}
     Status:
       type: object
       required: [peer, role, root, settled, pending, pending_edits, kept, online, peers]

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -91,11 +93,15 @@ type Finder struct {
 	Past *history.Past
 	// Outlines are wanted too.
 	Outlines bool
+	// Piecemeal asks for a few commits at a time, so that a link which is cut keeps most of what it has carried.
+	Piecemeal bool
 }
 
 const (
 	notePrefix = "credit/"
 	runsAtOnce = 32
+	// commitsInAPiece have runs whose list and chunks take under 10 kB.
+	commitsInAPiece = 12
 )
 
 // A note says what credit the commits of one run have.
@@ -189,7 +195,6 @@ func (f Finder) find(ctx context.Context, tally Tally) (finding, error) {
 				}
 			}
 		}
-		var want []history.Stretch
 		for w := range t {
 			if w == (record.Writer{}) {
 				continue
@@ -198,18 +203,9 @@ func (f Finder) find(ctx context.Context, tally Tally) (finding, error) {
 			if history.SkipUnreadable(err) != nil { // what is not noted is looked up again
 				return found, err
 			}
-			if seqs := slices.Sorted(maps.Keys(t[w])); len(seqs) > 0 {
-				want = append(want, history.Stretch{Writer: w, From: seqs[0], To: seqs[len(seqs)-1]})
-			}
 		}
-		if len(want) > 0 {
-			var notes chunk.Batch
-			err := f.learn(ctx, t, want, &notes, take)
-			// The notes are only a cache, and a full disk is no reason to fail an export.
-			found.unsaved = cmp.Or(found.unsaved, f.Reader.Store.Apply(&notes), f.Reader.Store.Sync())
-			if err != nil && !errors.Is(err, op.ErrUnreachable) {
-				return found, fmt.Errorf("look up the credits: %w", err)
-			}
+		if err := f.learnAll(ctx, t, &found, take); err != nil && !errors.Is(err, op.ErrUnreachable) {
+			return found, fmt.Errorf("look up the credits: %w", err)
 		}
 		for w, left := range t {
 			for seq := range left {
@@ -222,6 +218,50 @@ func (f Finder) find(ctx context.Context, tally Tally) (finding, error) {
 		t = next
 	}
 	return found, nil
+}
+
+// learnAll is learn for all the commits of t, of which take removes those that it is passed. It saves the notes as it goes.
+func (f Finder) learnAll(ctx context.Context, t counts, found *finding, take func(record.Writer, note)) error {
+	most := math.MaxInt
+	if f.Piecemeal {
+		most = commitsInAPiece
+	}
+	for want := range t.stretches(most) {
+		var notes chunk.Batch
+		err := f.learn(ctx, t, want, &notes, take)
+		// The notes are only a cache, and a full disk is no reason to fail an export.
+		found.unsaved = cmp.Or(found.unsaved, f.Reader.Store.Apply(&notes), f.Reader.Store.Sync())
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stretches yields lists that each span at most so many of the commits. It leaves out those that are removed meanwhile.
+func (t counts) stretches(most int) iter.Seq[[]history.Stretch] {
+	return func(yield func([]history.Stretch) bool) {
+		var want []history.Stretch
+		spanned := 0
+		for w, seqs := range t {
+			for _, seq := range slices.Sorted(maps.Keys(seqs)) {
+				if _, left := seqs[seq]; !left || w == (record.Writer{}) {
+					continue
+				} else if len(want) == 0 || want[len(want)-1].Writer != w {
+					want = append(want, history.Stretch{Writer: w, From: seq})
+				}
+				if want[len(want)-1].To, spanned = seq, spanned+1; spanned < most {
+					continue
+				} else if !yield(want) {
+					return
+				}
+				want, spanned = nil, 0
+			}
+		}
+		if len(want) > 0 {
+			yield(want)
+		}
+	}
 }
 
 // learn notes in b the credits of as many of the stretches' runs as can be reached, and passes each to take.

@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// prefetchTimeout is how long a prefetch may get nowhere. It is short, as the
-	// sync waits for it, and the query can fetch whatever is left.
+	// prefetchTimeout is how long a prefetch may get nowhere beside the call. Finish fetches whatever is left.
 	prefetchTimeout = 10 * time.Second
 	// roomForTheCall is the free space below which a prefetch waits until the head
 	// has moved. On a disk that it had filled, the call could not store its result.
@@ -98,7 +97,7 @@ func (p *Prefetcher) Finish(ctx context.Context) error {
 	op.Report(ctx, op.Progress{Stage: "fetching the query's data"})
 	p.offer(history.Root{})
 	<-p.done
-	return p.data.FetchHead(briefly(ctx))
+	return p.data.FetchHead(op.WithProgress(ctx, func(op.Progress) {}))
 }
 
 // beside runs a step that shares the link with the prefetch, which may be nil. On a slow link its answers can wait behind

@@ -135,7 +135,7 @@ func (d *Directory) FetchWanted(ctx context.Context) {
 	d.unfetched = false
 	d.mu.Unlock()
 	if due {
-		_ = d.Refresh(ctx, op.AtMost(ctx, stationTimeout))
+		_ = d.Refresh(ctx, op.AtMost(ctx, stationTimeout+2*reachLags*d.x.Node.Lag()))
 	}
 }
 

@@ -58,7 +58,7 @@ const ClaimTimeout = 4 * time.Second
 
 // Claim asks the stations to retain roots. With local, it asks through this peer's own station.
 func (x *Exchange) Claim(ctx context.Context, claim Claim, local bool) (answer ClaimAnswer, err error) {
-	ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, ClaimTimeout))
+	ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, ClaimTimeout+answerLags*x.Node.Lag()))
 	defer cancel()
 	to := x.Self.ID()
 	if !local {

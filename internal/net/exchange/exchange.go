@@ -55,6 +55,9 @@ type Exchange struct {
 	// Pacer is nil likewise. It returns a function that one walk of upkeep calls for each node, and that gives way to calls.
 	Pacer atomic.Pointer[func(context.Context) (pause func())]
 
+	// Private is set if no other boat is to learn what this one looks for. Even a request for a node tells where that lies.
+	Private atomic.Bool
+
 	awaitedWalks atomic.Int64              // see ServesAwaitedWalk
 	arrivals     atomic.Int64              // of nodes and their parts, for all fetches
 	salvaged     atomic.Pointer[time.Time] // when a search of the fleet last brought all that it was for
@@ -246,7 +249,7 @@ func (x *Exchange) noteAdrift(since time.Time) {
 }
 
 // viaStation runs a boat's request on the nearest station. While there is none,
-// or if that fails, it runs it on the boats nearby. ask reports whether it is done.
+// or if that fails, it runs it on the boats nearby, unless this one is Private. ask reports whether it is done.
 func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, station bool) (bool, error)) (bool, error) {
 	type found struct {
 		id  member.ID
@@ -260,7 +263,7 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 		nearest <- found{id, err}
 	}()
 	askBoats := func(boats []link.Target) bool {
-		return slices.ContainsFunc(boats, func(boat link.Target) bool {
+		return !x.Private.Load() && slices.ContainsFunc(boats, func(boat link.Target) bool {
 			done, err := ask(boat, false)
 			return done && err == nil
 		})

@@ -60,11 +60,6 @@ func New(host Host, db *atlas.DB, x *exchange.Exchange, d *directory.Directory) 
 	return &Tags{host: host, db: db, exchange: x, directory: d}
 }
 
-type claimed struct {
-	IDs  []string
-	Time time.Time
-}
-
 // Tag names a root on this peer, and claims it ashore. To repeat a late tag makes its root again, if a restore has lost it.
 func (t *Tags) Tag(ctx context.Context, name, root string) (string, error) {
 	ctx = op.Begin(ctx)
@@ -287,39 +282,6 @@ func (t *Tags) lockClaiming(ctx context.Context) (err error) {
 		err = op.Sleep(ctx, 10*time.Millisecond)
 	}
 	return err
-}
-
-// RenewClaim is Claim, also for tags that have not changed if they were last claimed so long ago.
-func (t *Tags) RenewClaim(ctx context.Context, interval time.Duration) {
-	if t.lockClaiming(ctx) != nil {
-		return
-	}
-	defer t.Claiming.Unlock()
-	// A root that is not claimed is collected, so what earlier steps have lost doesn't count.
-	ctx = op.Afresh(ctx)
-	_ = t.db.Roots.AdoptTags() // until that works, they are claimed under the ids that they came with
-	for range 2 {              // a tag that a copy has withdrawn, or whose root is made again, gets a new id, to be claimed at once
-		claim, _, due := t.unclaimedFor(interval)
-		interval = renewInterval
-		local := t.host.WorkingStation() != nil
-		if !due || t.host.IsOnlyStation() && !local {
-			return
-		}
-		claim.AddAliases(t.db.Roots.TagAliases(ctx))
-		answer, err := t.exchange.Claim(ctx, claim, local)
-		if err == nil {
-			err = t.db.Roots.Withdrawn(append(claim.Withdrawn, answer.Withdrawn...))
-		}
-		if err != nil {
-			t.exchange.Log.Debug("the stations don't know of the tags yet", "error", err)
-			return
-		}
-		t.host.Note(lateKey, append(answer.Late, t.remake(ctx, t.lostAshore(answer))...))
-		t.host.Note(claimedKey, claimed{IDs: slices.Sorted(maps.Keys(claim.Tags)), Time: time.Now()})
-		if len(claim.Tags) <= mostRedrawn && t.db.Commits.RoomForNote() == nil {
-			_ = t.db.Roots.RedrawTags() // they stay claimed under their old ids
-		}
-	}
 }
 
 // lostAshore returns the roots of a claim that the shore once settled, and that every station has since denied knowing.

@@ -210,9 +210,7 @@ func TestRandomKeptFilters(t *testing.T) {
 	for i, filter := range filters {
 		keepers[i].MustSync()
 		dropCache(keepers[i])
-		if res := Must(prefetchers[i].Sync(Patient, SyncOptions{Filter: &filter})); res.PrefetchError != "" {
-			t.Error(res.PrefetchError)
-		}
+		Must(prefetchers[i].Sync(Patient, SyncOptions{Filter: &filter}))
 	}
 	f.CutOff(true)
 	for i, filter := range filters {

@@ -278,7 +278,7 @@ func TestOfflineWorkSurvivesRestarts(t *testing.T) {
 		}
 	}
 
-	Must(boat.Release(Hasty, nil))
+	Must(boat.Release(Hasty, &Must(boat.Status(Hasty)).Kept[0]))
 	boat.Restart()
 	f.CutOff(false)
 	result := boat.MustSync()

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	. "tidewater"
 	"tidewater/internal/net/link"
@@ -72,7 +74,7 @@ func TestASyncFetchesTheNextQueryDuringItsUploadAndThenOnlyTheChanges(t *testing
 			other.MustCommit(edits...)
 			downloaded := awaitDownload(boat, eastBytes)
 			result := syncHolding(boat, SyncOptions{Filter: &filter}, func() { downloaded(); other.MustSync() })
-			if !result.Settled || !result.Fresh || !result.HandedOver || result.PrefetchError != "" || result.ReceivedBytes > coldBytes*3/2 {
+			if !result.Settled || !result.Fresh || !result.HandedOver || result.ReceivedBytes > coldBytes*3/2 {
 				t.Errorf("%+v, where a cold query takes %d bytes", result, coldBytes)
 			}
 			answersOffline(f, boat, filter, result.Root)
@@ -153,13 +155,13 @@ func TestAPrefetchOutlivesACutLink(t *testing.T) {
 	boat := f.Join("boat")
 	sprung := f.Stations[0].Gate.Arm(Trap{Bytes: eastBytes / 2, Receiver: boat})
 	result := syncHolding(boat, SyncOptions{Filter: &East}, func() { Eventually(t, "the link was cut", sprung) })
-	if !result.Settled || result.PrefetchError != "" {
+	if !result.Settled {
 		t.Errorf("%+v", result)
 	}
 	answersOffline(f, boat, East, result.Root)
 }
 
-func TestAFailedPrefetchDoesNotFailTheSync(t *testing.T) {
+func TestASyncWhoseFiltersDataDoesNotComeFailsAndStillSettles(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 8)
 	f.Load(1000)
@@ -171,9 +173,12 @@ func TestAFailedPrefetchDoesNotFailTheSync(t *testing.T) {
 		})
 	}
 	boat.MustCommit(Put(2017))
-	result := Must(boat.Sync(Patient, SyncOptions{Filter: &East}))
-	if !result.Settled || !result.Fresh || result.PrefetchError == "" || result.ConflictsError != "" || !station.Has(IDOf(2017)) {
-		t.Errorf("%+v", result)
+	_, err := boat.Sync(WithTimeout(Patient, 10*time.Second), SyncOptions{Filter: &East})
+	if !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "filters' data") {
+		t.Errorf("the sync ended with: %v", err)
+	}
+	if status := Must(boat.Status(Patient)); !status.Settled || !station.Has(IDOf(2017)) {
+		t.Errorf("%+v", status)
 	}
 	if got, err := boat.Ask(Hasty, Query{Filter: East}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("a query of what never came gave %d records and %v", len(got), err)
@@ -230,9 +235,9 @@ func TestASyncSaysThatItsQuerysDataWillNotStayInTheCache(t *testing.T) {
 	for cache, fits := range map[int64]bool{eastBytes / 2: false, 20 * eastBytes: true} {
 		boat := f.Join("boat")
 		boat.Reopen(Options{CacheBytes: cache})
-		result := Must(boat.Sync(Patient, SyncOptions{Filter: &East}))
-		if boat.MustCollect(); fits != (result.PrefetchError == "") {
-			t.Errorf("with a cache of %d bytes, the sync says %q", cache, result.PrefetchError)
+		result, err := boat.Sync(Patient, SyncOptions{Filter: &East})
+		if boat.MustCollect(); fits && err != nil || !fits && !errors.Is(err, ErrUnreachable) {
+			t.Errorf("with a cache of %d bytes, the sync ends with: %v", cache, err)
 		} else if fits {
 			answersOffline(f, boat, East, result.Root)
 		}

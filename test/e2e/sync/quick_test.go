@@ -22,7 +22,7 @@ func TestQuick_SailsWithItsOwnEditsOverTheNewestRoot(t *testing.T) {
 
 	r := Must(boat.Sync(Patient, SyncOptions{Peer: station.Addr(), Quick: true, Filter: &East}))
 	status := Must(boat.Status(Patient))
-	if !r.HandedOver || r.Settled || r.Fresh || r.Edits != 401 || r.PrefetchError != "" || r.Root != status.Root || status.Pending != 1 {
+	if !r.HandedOver || r.Settled || r.Fresh || r.Edits != 401 || r.Root != status.Root || status.Pending != 1 {
 		t.Fatalf("%+v, with %d pending at %s", r, status.Pending, status.Root)
 	}
 	if bases := boat.Core().DB.Head().Bases; len(bases) != 1 || bases[0].String() != newest {
