@@ -49,6 +49,8 @@ type Options struct {
 	Ask      bool // fail as [atlas.DB.Confirm] does
 	// Newest, unless it is nil, returns the stations' root. It is asked before a row is left out.
 	Newest func(context.Context) (chunk.Hash, error)
+
+	beside bool // the rows replace nothing, not even this member's earlier ones
 }
 
 // A Result describes an import. Each id of its input is in one of the first four counts.
@@ -59,11 +61,11 @@ type Result struct {
 	New, Changed, Unchanged int64
 	Unchecked               int64 // written without reaching the record
 	Contested               int64 // changed, and the record has values that no import of this member wrote
-	Removed                 int64 // copies that the input no longer has
+	Removed                 int64 // copies that the input no longer has, and rows that it has mended
 	NotRemoved              int64 // those that were out of reach
 	NotMended               int64 // unchanged rows that keep an earlier build's reading
 
-	Dropped  RowList // lines whose id a later line has
+	Numbered RowList // lines whose id an earlier line has, and that came without a number
 	Replaced RowList // written over other rows that this member imported
 	Gone     RowList // in an earlier import of this table, and not in the input
 
@@ -169,6 +171,9 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 			}
 			if errors.Is(err, errDamaged) {
 				indexed, err = false, nil
+			}
+			if err == nil {
+				place.LeftOut, err = im.withLeftOut(ctx, place.LeftOut, p.leftOut)
 			}
 			return err
 		},
