@@ -18,8 +18,6 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
-
-	"tidewater/test/knownbug"
 )
 
 // smallDisk mounts a tmpfs that only this goroutine and its child processes see.
@@ -233,7 +231,7 @@ func TestWithNoByteFree_ABoatListsHandsOverAndFreesItself(t *testing.T) {
 	boat.must("", "keep", "--id-from", "a")
 	boat.must(puts(records("b", 1, 10)), "commit", "-")
 	station.must("", "name", "Tern", "Skua")
-	station.must("", "revoke", "0123456789abcdef") // so that the roster changes too
+	station.must("", "revoke", station.must("", "invite", "--role", "boat")) // so that the roster changes too
 	onFullDisk := func(command string) string {
 		filler, _ := os.OpenFile(filepath.Join(disk, "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		defer filler.Close()
@@ -253,29 +251,27 @@ func TestWithNoByteFree_ABoatListsHandsOverAndFreesItself(t *testing.T) {
 	boat.must("", "verify")
 }
 
-// See journal/bugs/no-byte-free-stops-members.md.
-func TestKnownBugAStationWithNoByteFreeTakesNoChangedRoster(t *testing.T) {
+func TestWithNoByteFree_AStationTakesAChangedRoster(t *testing.T) {
 	t.Parallel()
-	disk := smallDisk(t) // which may skip the test
-	knownbug.Expect(t, "members exits 3", func(t *testing.T) {
-		first, full := newFolder(t, t.TempDir()), folder{t, filepath.Join(disk, "station")}
-		addr := first.serve().ready[1]
-		var last *server
-		for _, f := range []folder{full, {t, t.TempDir()}} {
-			f.must("", "join", first.must("", "invite", "--role", "station"), "--peer", addr)
-			last = f.serve()
-			f.must("", "members", "--timeout", "1m")
-		}
-		last.kill()
-		first.must("", "members", "--timeout", "1m")
-		filler, _ := os.Create(filepath.Join(disk, "filler"))
-		defer filler.Close()
-		io.Copy(filler, rand.NewChaCha8([32]byte{}))
-		first.run("", "revoke", "0123456789abcdef", "--timeout", "1s") // that is saved here in any case
-		if _, stderr, status := first.run("", "members", "--timeout", "3s"); status != exitDone {
-			t.Errorf("members exits %d: %s", status, stderr)
-		}
-	})
+	disk := smallDisk(t)
+	first, full := newFolder(t, t.TempDir()), folder{t, filepath.Join(disk, "station")}
+	addr := first.serve().ready[1]
+	var last *server
+	for _, f := range []folder{full, {t, t.TempDir()}} {
+		f.must("", "join", first.must("", "invite", "--role", "station"), "--peer", addr)
+		last = f.serve()
+		f.must("", "members", "--timeout", "1m")
+	}
+	token := first.must("", "invite", "--role", "boat")
+	last.kill()
+	first.must("", "members", "--timeout", "1m")
+	filler, _ := os.Create(filepath.Join(disk, "filler"))
+	defer filler.Close()
+	io.Copy(filler, rand.NewChaCha8([32]byte{}))
+	first.must("", "revoke", token, "--timeout", "1m")
+	if _, stderr, status := first.run("", "members", "--timeout", "1m"); status != exitDone {
+		t.Errorf("members exits %d: %s", status, stderr)
+	}
 }
 
 func TestBallast_ThatABackupSharesIsMadeAnew(t *testing.T) {
@@ -323,21 +319,74 @@ func TestADiskWithNoInodeFreeIsNoBadInput(t *testing.T) {
 	}
 }
 
-func TestKnownBugASmallStoreCannotCollectOnAFullDisk(t *testing.T) {
+func TestWithNoByteFree_ASmallStoreCollects(t *testing.T) {
 	t.Parallel()
-	disk := smallDisk(t) // which may skip the test
-	knownbug.Expect(t, "it exits 1", func(t *testing.T) {
-		station, boat := newFolder(t, t.TempDir()), folder{t, filepath.Join(disk, "boat")}
-		addr := station.serve().ready[1]
-		boat.must("", "join", station.must("", "invite", "--role", "boat"), "--peer", addr)
-		boat.serve("--sync", "manual")
-		boat.must(records("a", 100, 100), "import", "-")
-		boat.must("", "sync", "--timeout", "1m")
-		filler, _ := os.Create(filepath.Join(disk, "filler"))
-		defer filler.Close()
-		io.Copy(filler, rand.NewChaCha8([32]byte{}))
-		if _, stderr, status := boat.run("", "gc"); status != exitDone {
-			t.Errorf("it exits %d: %s", status, stderr)
-		}
-	})
+	disk := smallDisk(t)
+	station, boat := newFolder(t, t.TempDir()), folder{t, filepath.Join(disk, "boat")}
+	addr := station.serve().ready[1]
+	boat.must("", "join", station.must("", "invite", "--role", "boat"), "--peer", addr)
+	boat.serve("--sync", "manual")
+	boat.must(records("a", 100, 100), "import", "-")
+	boat.must("", "sync", "--timeout", "1m")
+	filler, _ := os.Create(filepath.Join(disk, "filler"))
+	defer filler.Close()
+	io.Copy(filler, rand.NewChaCha8([32]byte{}))
+	if _, stderr, status := boat.run("", "gc"); status != exitDone {
+		t.Errorf("it exits %d: %s", status, stderr)
+	}
+}
+
+// fillUp takes every byte of a disk.
+func fillUp(disk string) {
+	filler, _ := os.OpenFile(filepath.Join(disk, "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	defer filler.Close()
+	io.Copy(filler, rand.NewChaCha8([32]byte{}))
+}
+
+func TestWithNoByteFree_AStationStartsThoughItsRosterMustChange(t *testing.T) {
+	t.Parallel()
+	for _, ballast := range []string{"with_ballast", "without"} {
+		t.Run(ballast, func(t *testing.T) {
+			t.Parallel()
+			disk := smallDisk(t)
+			station := newFolder(t, filepath.Join(disk, "station"))
+			station.must(records("a", 10, 10), "import", "-")
+			if ballast == "without" {
+				os.Remove(filepath.Join(station.dir, "store", "ballast"))
+			}
+			fillUp(disk)
+			station.serve("--site", "north")
+			if got := station.must("", "query", "--count"); got != "10" {
+				t.Errorf("it has %s records", got)
+			}
+		})
+	}
+}
+
+func TestWithNoByteFree_AStationCollectsWhileRecordsWait(t *testing.T) {
+	t.Parallel()
+	for _, stations := range []int{1, 3} {
+		t.Run(fmt.Sprint(stations), func(t *testing.T) {
+			t.Parallel()
+			disk := smallDisk(t)
+			full, boat := newFolder(t, filepath.Join(disk, "station")), folder{t, t.TempDir()}
+			addr := full.serve().ready[1]
+			for range stations - 1 {
+				other := folder{t, t.TempDir()}
+				other.must("", "join", full.must("", "invite", "--role", "station"), "--peer", addr)
+				other.serve()
+				other.must("", "members", "--timeout", "1m")
+			}
+			boat.must("", "join", full.must("", "invite", "--role", "boat"), "--peer", addr)
+			boat.must(records("a", 300, 1000), "import", "-")
+			boat.must("", "sync", "--timeout", "1m")
+			full.must("", "gc", "--timeout", "1m")
+			for round := range 2 { // the first collection must leave a ballast for the second
+				fillUp(disk)
+				boat.must(puts(records(fmt.Sprint("b", round), 50, 1000)), "commit", "-")
+				boat.run("", "sync", "--timeout", "1s") // which an only station refuses
+				full.must("", "gc", "--timeout", "1m")
+			}
+		})
+	}
 }

@@ -88,6 +88,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if !p.IsStation() {
 		p.Rosters.MayLag()
 	} else {
+		p.Rosters.OnFullDisk(p.Store.MakeRoom)
 		if err := p.marker.Open(dir, self.ID(), p.Store, changes, p.Rosters); err != nil {
 			return nil, err
 		}
@@ -107,6 +108,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	p.Node.Remember(filepath.Join(dir, linkCache, "conditions"))
 	p.recallRevocation()
 	p.Exchange = exchange.New(self, p.Rosters, p.Node, p.Store, o.Log)
+	p.recallPrivate()
 	p.Exchange.Partial = partial.Open(filepath.Join(dir, linkCache, "partial"))
 	if p.Directory = directory.New(p.Exchange); p.IsStation() {
 		p.Directory.SetRestored(p.IsRestoredAlone) // an only station shares a tag without being opened as one
