@@ -31,7 +31,7 @@ func TestUpdateRows_shrunk_records(t *testing.T) {
 		for n := range rows {
 			sheet = append(sheet, fmt.Sprintf(`{"_root":%q,"occurrenceID":%q,"label":%q}`, exported, id(n), label(n)))
 		}
-		_, err := UpdateRows(t.Context(), p.DB, Lines(sheet...), SheetOptions{Untyped: true})
+		_, err := UpdateRows(t.Context(), p.DB, Lines(sheet...), SheetOptions{File: "sheet.csv", Untyped: true})
 		return err
 	}
 
