@@ -153,6 +153,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if !p.core.IsStation() {
 		options.Newest = p.core.NewestRoot
 	}
+	ctx = p.core.WithReach(ctx)
 	w, err := p.core.Importer.Import(ctx, records, options)
 	if err != nil {
 		return ImportResult{}, err
@@ -164,7 +165,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		Unjudged: w.MayDouble.Notes("old_ids", "row", "will be there twice if another member imported this file with folder version 10 "+
 			"or earlier, which made other ids; if so, revert this import"),
 	}
-	if !o.Replace && !o.Corrects {
+	if result.Unjudged = append(result.Unjudged, noteUnasked(ctx)...); !o.Replace && !o.Corrects {
 		result.TakenAsCorrected = w.Replaced.Count
 	}
 	if o.DryRun {

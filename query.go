@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -156,9 +155,9 @@ const cheapCount = 250_000
 
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
-	ctx = p.forSearch(op.Begin(ctx), q.Filter)
-	result, err := reread(ctx, p, w, func(ctx context.Context, w io.Writer) (QueryResult, error) { return p.query(ctx, q, w) }, q.Root)
-	return result, offerAboard(err, q.Filter)
+	return searching(ctx, p, q.Filter, w, func(ctx context.Context, w io.Writer) (QueryResult, error) {
+		return reread(ctx, p, w, func(ctx context.Context, w io.Writer) (QueryResult, error) { return p.query(ctx, q, w) }, q.Root)
+	})
 }
 
 func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
@@ -188,7 +187,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	if err == nil && q.Credits {
 		var rows unjudged.Count
-		rows, err = p.core.DB.Views.FetchUnderRows(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
+		rows, err = p.core.DB.Views.FetchUnderRows(ctx, searchOf(root.Version, q.Filter))
 		notes = append(notes, rows.Notes("credits", "pending row", "may have been imported by another member too, so the credits may be "+
 			"incomplete; ask again with a station in reach if that is so")...)
 	}
@@ -265,7 +264,10 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 	}
 	if err == nil && q.Splits {
-		result.Splits, err = p.core.DB.Views.SplitsAmong(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
+		var more []Unjudged
+		if result.Splits, more, err = p.core.DB.Views.SplitsAmong(ctx, searchOf(root.Version, q.Filter)); q.Event == "" {
+			notes = append(notes, more...)
+		}
 	}
 	p.core.NoteAuthors(writers)
 	result.OtherDatums = datums.Others
@@ -319,12 +321,10 @@ func (p *Peer) getWithConflicts(ctx context.Context, version history.Version, id
 	case whole:
 		return state, true, nil
 	}
-	if op.Timeout(ctx) > 0 {
-		ctx = op.Within(ctx, atlas.LookupTimeout)
-	}
-	ctx = op.Within(p.core.OfflineIfAtSea(ctx, ""), atlas.LookupTimeout)
-	if fetched, whole, err := p.core.DB.Views.GetWhole(ctx, version, id); err == nil {
-		return fetched, whole, nil
+	if ctx = p.core.WithReach(ctx); !core.AtSea(ctx) {
+		if fetched, whole, err := p.core.DB.Views.GetWhole(op.Within(ctx, atlas.LookupTimeout), version, id); err == nil {
+			return fetched, whole, nil
+		}
 	}
 	return state, false, nil
 }
@@ -446,19 +446,12 @@ func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filte
 	if err := index.CheckSlips(index.Filter(f)); err != nil {
 		return nil, err
 	}
-	notes, err := p.core.DB.Views.CheckSearch(ctx, p.searchCheck(ctx, version, f, among))
+	notes, err := p.core.DB.Views.CheckSearch(ctx, view.SearchCheck{Version: version, Filter: index.Filter(f), Among: among})
 	return notes, p.core.Explain(ctx, err, version)
 }
 
-func (p *Peer) searchCheck(ctx context.Context, version history.Version, f Filter, among view.Scan) view.SearchCheck {
-	atSea := sync.OnceValue(func() bool {
-		probing := ctx
-		if op.Timeout(ctx) > 0 {
-			probing = op.Within(ctx, atlas.LookupTimeout)
-		}
-		return core.IsOffline(p.core.OfflineIfAtSea(probing, ""))
-	})
-	return view.SearchCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea}
+func searchOf(version history.Version, f Filter) view.SearchCheck {
+	return view.SearchCheck{Version: version, Filter: index.Filter(f)}
 }
 
 // checkFilterAt is checkFilter for a root by its name.
@@ -487,20 +480,42 @@ func (p *Peer) noteUnclassified(ctx context.Context, version history.Version, f 
 // AllTaxa returns the filter with which Keep holds the whole classification.
 func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }
 
-// forSearch returns the context in which to search by a filter. A crew at sea looks up its hauls and its data set all
-// day, and only the shore knows who else has records of those. So, unless it has a timeout, such a search waits for a
-// station no longer than Log does.
-func (p *Peer) forSearch(ctx context.Context, f Filter) context.Context {
-	switch {
-	case p.core.IsStation():
-	case f.Aboard:
-		return core.Offline(ctx)
-	case (f.Event != "" || len(f.Dataset) > 0) && op.Timeout(ctx) == 0 && !p.core.Online():
+// searching runs a search by a filter either wholly at sea, or wholly with the stations.
+func searching[T any](ctx context.Context, p *Peer, f Filter, w io.Writer, search func(context.Context, io.Writer) (T, error)) (result T, err error) {
+	switch ctx = op.Begin(ctx); {
+	case f.Aboard && !p.core.IsStation():
+		return search(core.Offline(ctx), w)
+	case p.isHasty(ctx, f):
+		ctx = p.core.WithReach(ctx)
 		if cost, err := p.core.DB.Keeper.Measure(core.Offline(ctx), index.Filter(f)); err != nil || !cost.Held {
-			return p.core.OfflineIfAtSea(ctx, "")
+			core.AtSea(ctx)
 		}
+		result, err = search(ctx, w)
+	default:
+		result, err = atSeaOrInPort(ctx, p, w, search)
 	}
-	return ctx
+	return result, offerAboard(err, f)
+}
+
+// atSeaOrInPort starts a search again if it has found itself at sea, and lacks a part of its answer. It then waits for a
+// station, and does without no check.
+func atSeaOrInPort[T any](ctx context.Context, p *Peer, w io.Writer, search func(context.Context, io.Writer) (T, error)) (T, error) {
+	first, out := p.core.WithReach(ctx), &noticedWriter{Writer: w}
+	result, atSea := search(first, out)
+	if !core.FoundAtSea(first) || !errors.Is(atSea, ErrUnreachable) || out.used {
+		return result, atSea
+	}
+	result, err := search(ctx, w)
+	if errors.Is(err, ErrUnreachable) && !p.core.Online() {
+		return result, atSea
+	}
+	return result, err
+}
+
+// isHasty reports whether a search waits for a station no longer than Log does. A crew at sea looks up its hauls and its
+// data set all day, and only the shore knows who else has records of those.
+func (p *Peer) isHasty(ctx context.Context, f Filter) bool {
+	return (f.Event != "" || len(f.Dataset) > 0) && op.Timeout(ctx) == 0 && !p.core.IsStation() && !p.core.Online()
 }
 
 // offerAboard adds the way on to the failure of a search at sea.

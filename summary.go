@@ -66,9 +66,9 @@ type counter func(tally.Spec) (*tally.Tally, error)
 
 // counting gives work the counter of a query's filter at its root.
 func (p *Peer) counting(ctx context.Context, q Query, work func(counter) error) (QueryResult, error) {
-	ctx = p.forSearch(op.Begin(ctx), q.Filter)
-	result, err := reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (QueryResult, error) { return p.countOnce(ctx, q, work) }, q.Root)
-	return result, offerAboard(err, q.Filter)
+	return searching(ctx, p, q.Filter, nil, func(ctx context.Context, _ io.Writer) (QueryResult, error) {
+		return reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (QueryResult, error) { return p.countOnce(ctx, q, work) }, q.Root)
+	})
 }
 
 func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error) (QueryResult, error) {

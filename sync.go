@@ -203,6 +203,10 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	} else if err := p.core.AwaitHead(ctx); err != nil {
 		return KeepResult{}, err
 	}
+	return atSeaOrInPort(ctx, p, nil, func(ctx context.Context, _ io.Writer) (KeepResult, error) { return p.keep(ctx, f) })
+}
+
+func (p *Peer) keep(ctx context.Context, f Filter) (KeepResult, error) {
 	notes, err := p.checkFilter(ctx, p.core.DB.Head(), f, nil)
 	if err != nil {
 		return KeepResult{}, err
@@ -288,7 +292,7 @@ func (p *Peer) PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error
 	if len(f.Taxon) == 0 && f.WKT+f.BBox+f.Event == "" {
 		return nil, nil
 	}
-	ctx = fetch.ForReading(op.Begin(ctx))
+	ctx = fetch.ForReading(p.core.WithReach(ctx))
 	m, notes, err := p.compilePending(ctx, f)
 	if err != nil {
 		return nil, p.core.Explain(ctx, err)
@@ -328,7 +332,7 @@ func testsValues(f Filter) bool {
 
 // Pending implements DB.
 func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
-	ctx = fetch.ForReading(op.Begin(ctx))
+	ctx = fetch.ForReading(p.core.WithReach(ctx))
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return fmt.Errorf("%w; pending --edits needs no station", err)
 	}
@@ -375,7 +379,7 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 
 // PendingEdits implements DB.
 func (p *Peer) PendingEdits(ctx context.Context, f Filter, w io.Writer) error {
-	ctx = fetch.ForReading(op.Begin(ctx))
+	ctx = fetch.ForReading(p.core.WithReach(ctx))
 	match, err := p.pendingMatcher(ctx, f)
 	if err == nil {
 		err = rescue.WriteOn(ctx, p.core.DB, p.core.JudgeBase(ctx), rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo, Match: match}, w)

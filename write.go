@@ -54,6 +54,8 @@ type CommitResult struct {
 	UndoneUnknown bool `json:"undone_unknown,omitempty"`
 	// Breaches is set if the edits break the atlas's rules. They are saved all the same.
 	Breaches *Breaches `json:"breaches,omitempty"`
+	// Unjudged says so if Ask could not count the records that are not aboard, as no station is in reach.
+	Unjudged []Unjudged `json:"unjudged,omitempty"`
 }
 
 // An UnconfirmedError is an ErrUnconfirmed. If it has a Parent, give that with the write that was agreed to, which then
@@ -62,7 +64,7 @@ type UnconfirmedError = atlas.UnconfirmedError
 
 // Commit implements DB.
 func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (CommitResult, error) {
-	ctx = op.Begin(ctx)
+	ctx = p.core.WithReach(ctx)
 	if o.Parent == "" { // a put reads nothing, but it conflicts with what the head lacks
 		p.core.EndIdling(ctx)
 	}
@@ -87,9 +89,18 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to the commit's root
 	}
 	result := CommitResult{Root: w.Root.String(), Edits: w.Edits, Skipped: w.Skipped, UndoneBy: w.Undone.By, UndoneUnknown: w.Undone.Unknown}
-	result.Breaches = p.core.Rules.BreachesOf(ctx, result.Root)
+	result.Breaches, result.Unjudged = p.core.Rules.BreachesOf(ctx, result.Root), noteUnasked(ctx)
 	p.core.NoteWrite()
 	return result, nil
+}
+
+// noteUnasked is for a write whose only check that may need a station is the one that Ask turns on.
+func noteUnasked(ctx context.Context) []Unjudged {
+	if !core.FoundAtSea(ctx) {
+		return nil
+	}
+	return []Unjudged{{Kind: "unchecked", Message: "No station is in reach, so any records of other members that are not aboard " +
+		"were deleted or replaced without asking. If that was not meant, revert this."}}
 }
 
 func (p *Peer) rescueOptions(o CommitOptions) rescue.Options {
@@ -245,16 +256,16 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 			"leave it nil if it is to be no condition", name)
 	}
 	options := bulk.Options{Parent: s.Parent, Message: s.Message, DryRun: s.DryRun, Ask: s.Ask}
-	ctx = p.forSearch(op.Begin(ctx), s.Filter)
-	notes, err := p.checkFilterAt(ctx, s.Parent, s.Filter)
-	if err != nil {
-		return CorrectionResult{}, err
-	}
-	stale := p.stale(options.Parent)
-	done, err := run(ctx, index.Filter(s.Filter), options)
-	done.Unjudged = append(notes, done.Unjudged...)
-	result, err := p.corrected(ctx, options, stale, done, err)
-	return result, offerAboard(err, s.Filter)
+	return searching(ctx, p, s.Filter, nil, func(ctx context.Context, _ io.Writer) (CorrectionResult, error) {
+		notes, err := p.checkFilterAt(ctx, s.Parent, s.Filter)
+		if err != nil {
+			return CorrectionResult{}, err
+		}
+		stale := p.stale(options.Parent)
+		done, err := run(ctx, index.Filter(s.Filter), options)
+		done.Unjudged = append(notes, done.Unjudged...)
+		return p.corrected(ctx, options, stale, done, err)
+	})
 }
 
 // emptyList names a list of a filter that has come out empty. To take that for no condition would select more than was meant.
@@ -394,8 +405,9 @@ func (p *Peer) reverted(ctx context.Context, done revert.Result) RevertResult {
 		result.LeftAlone = append(result.LeftAlone, LeftAlone(left))
 	}
 	if named, err := p.core.DB.Roots.Resolve(ctx, result.Root); err == nil { // it is saved, so nothing may fail it now
-		check := p.searchCheck(ctx, named.Version, Filter{}, nil)
-		result.Unjudged = splits.Notes(p.core.DB.Views.SplitsOf(fetch.ForTrees(ctx), check, done.Regained))
+		counting := op.Within(fetch.ForTrees(p.core.WithReach(ctx)), atlas.LookupTimeout)
+		_, _ = p.core.DB.Views.CompleteCensus(counting, searchOf(named.Version, Filter{}), done.Regained) // a search counts again
+		result.Unjudged = splits.Notes(done.Regained.Splits())
 	}
 	result.Unjudged = append(result.Unjudged, done.OldRows.Notes("old_rows", "row", "of an earlier version's import may have lain over "+
 		"other records, which are out of reach and may change too; after the next sync, `tidewater history ID` shows any")...)

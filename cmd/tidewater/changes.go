@@ -19,11 +19,13 @@ func changesCommand(a *app) *cobra.Command {
 		Use:   "changes [--since ROOT] [FILTERS] [--follow]",
 		Short: "Print what has changed ashore since a root, as a feed that can be resumed",
 		Long: `Changes prints lines as diff does, from ROOT up to the newest settled root, and then
-{"root"}. Give that to the next call. With no --since it starts with every record.
+{"root"}. Give that to the next call. With no --since it gives every record, for a copy
+that is empty.
 
 Whoever applies the lines, and saves each root only after those before it, has a copy
 that misses nothing. A record comes once for each root, however often it was edited.
-With filters, one that has ceased to match comes too, so test its "after".
+It comes even if its edits were undone, and with filters even if it has ceased to
+match, so go by its "after".
 
 It asks a station for the newest root. It hands nothing over, and leaves the head where
 it is. With --follow it goes on as roots come, and waits while no station answers.
@@ -55,6 +57,9 @@ func (a *app) printChanges(q tidewater.ChangesQuery, printed string) (root strin
 		}
 		return err
 	})
+	if result.Root != printed {
+		a.noteStale(result.Stale)
+	}
 	a.noteUnjudged(result.Unjudged)
 	return result.Root, err
 }
@@ -66,7 +71,7 @@ func (a *app) followChanges(q tidewater.ChangesQuery) error {
 		switch {
 		case err == nil:
 			q.Since, printed, warned = root, root, false
-		case !errors.Is(err, tidewater.ErrUnreachable) || a.timeout > 0:
+		case !errors.Is(err, tidewater.ErrUnreachable) && !errors.Is(err, tidewater.ErrBusy) || a.timeout > 0:
 			return err
 		case !warned:
 			a.note("tidewater: warning: waiting to go on: %v", err)

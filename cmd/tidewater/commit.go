@@ -71,6 +71,7 @@ func (a *app) commit(edits func(context.Context) io.Reader, options tidewater.Co
 	} else if result.UndoneUnknown {
 		a.note("Later commits are out of reach, so some of the file's may have been reverted. To find out, commit it again later.")
 	}
+	a.noteUnjudged(result.Unjudged)
 	a.warnOfBreaches(result.Breaches)
 	return a.reportSaved(result, result.Root)
 }

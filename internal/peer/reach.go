@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,10 @@ import (
 
 // ProbeTimeout is how long a read without a timeout waits for a station's first sign of life before it answers from what is aboard.
 const ProbeTimeout = 2 * time.Second
+
+// proxyTimeout takes its place once a connection has been taken. Through a proxy, at 2.4 kbit/s and with round trips of
+// 1.5 s, the first bytes of a handshake's answer take five seconds.
+const proxyTimeout = 6 * time.Second
 
 // MaxAside is what an operation with a timeout may spend, on top of that, on a question that it can do without.
 const MaxAside = 800 * time.Millisecond
@@ -47,20 +52,44 @@ func (p *Peer) OfflineIfAtSea(ctx context.Context, root string) context.Context 
 	return directory.Reached(ctx, station)
 }
 
-// probe returns a station that answers. Without a timeout it soon gives up on silence, but not on a link that is only slow.
+// WithReach begins a command that does without its checks if no station answers. See core.AtSea.
+func (p *Peer) WithReach(ctx context.Context) context.Context {
+	if ctx = op.Begin(ctx); p.IsStation() {
+		return ctx
+	}
+	return core.WithReach(ctx, func() bool {
+		if op.Timeout(ctx) == 0 && p.adrift.Load() && !p.Online() {
+			return false
+		}
+		began := time.Now()
+		_, err := p.probeBriefly(ctx)
+		op.Charge(ctx, time.Since(began)) // a sign of life is no progress
+		return err == nil
+	})
+}
+
+// probe returns a station that answers.
 func (p *Peer) probe(ctx context.Context) (member.ID, error) {
 	if timeout := op.Timeout(ctx); timeout > 0 {
 		return p.Directory.Reach(ctx, timeout)
 	}
+	return p.probeBriefly(ctx)
+}
+
+// probeBriefly soon gives up on silence, but not on a link that is only slow.
+func (p *Peer) probeBriefly(ctx context.Context) (member.ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began := time.Now()
-	defer time.AfterFunc(ProbeTimeout+p.Node.Lag(), func() {
+	began, lag := time.Now(), p.Node.Lag()
+	go func() {
+		if op.Sleep(ctx, ProbeTimeout+lag) == nil && p.Node.IsGreetingShore() {
+			_ = op.Sleep(ctx, proxyTimeout-ProbeTimeout) // if it ends, so has the probe
+		}
 		if !p.Node.ShoreHeardSince(began) {
 			cancel()
 		}
-	}).Stop()
-	return p.Directory.Reach(ctx, op.FirstContactTimeout)
+	}()
+	return p.Directory.Reach(ctx, cmp.Or(op.Timeout(ctx), op.FirstContactTimeout))
 }
 
 func (p *Peer) ExplainIfOffline(ctx context.Context, err error) error {

@@ -193,12 +193,11 @@ func (u UnconfirmedError) Error() string { return u.Reason.Error() }
 func (u UnconfirmedError) Unwrap() []error { return []error{u.Reason, ErrUnconfirmed} }
 
 // Confirm fails with ErrUnconfirmed if edits would delete or replace many records that other members have written to.
-// They are at most n, of different records. Those out of reach aren't counted.
+// They are at most n, of different records. At sea, those that are not aboard aren't counted: see core.AtSea.
 func (db *DB) Confirm(ctx context.Context, parent history.Version, edits head.Edits, n int64) error {
 	if n < manyRecords {
 		return nil
 	}
-	ctx = op.Within(ctx, LookupTimeout)
 	v, err := db.Views.Open(ctx, parent)
 	if err != nil {
 		return err
@@ -214,10 +213,11 @@ func (db *DB) Confirm(ctx context.Context, parent history.Version, edits head.Ed
 		for i, e := range batch {
 			keys[i] = index.DocKey(nil, e.ID)
 		}
-		states, err := v.States(ctx, keys)
-		if errors.Is(err, op.ErrUnreachable) {
-			ctx = core.Offline(ctx)
+		states, err := v.States(core.Offline(ctx), keys)
+		if errors.Is(err, op.ErrUnreachable) && core.AtSea(ctx) {
 			states, _, err = v.HeldStates(ctx, keys)
+		} else if err != nil {
+			states, err = v.States(ctx, keys)
 		}
 		for i, state := range states {
 			others := false

@@ -24,8 +24,8 @@ type offlineKey struct{}
 // Like a deadline, it binds all that runs beneath it. A read that is to answer in part has an option for that.
 func Offline(ctx context.Context) context.Context { return context.WithValue(ctx, offlineKey{}, true) }
 
-// IsOffline reports whether ctx comes from Offline.
-func IsOffline(ctx context.Context) bool { return ctx.Value(offlineKey{}) != nil }
+// IsOffline reports whether ctx comes from Offline, or its command has found itself at sea.
+func IsOffline(ctx context.Context) bool { return ctx.Value(offlineKey{}) != nil || FoundAtSea(ctx) }
 
 // NotAboard reports whether an offline read failed only for what the store lacks.
 func NotAboard(ctx context.Context, err error) bool {

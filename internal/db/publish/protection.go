@@ -264,7 +264,7 @@ func (p *protection) eachWithin(ctx context.Context, names, keys []string, f fun
 
 // check refuses a rule for a higher taxon whenever a search for it would be refused, as it could miss records.
 func (p *protection) check(ctx context.Context) (unplaced bool, _ error) {
-	c := view.SearchCheck{Version: p.versions[len(p.versions)-1], AtSea: func() bool { return false }}
+	c := view.SearchCheck{Version: p.versions[len(p.versions)-1]}
 	c.Among = func(see func([]byte, record.State) bool) error {
 		for lineage, s := range p.lineages {
 			if see([]byte(lineage), s) {

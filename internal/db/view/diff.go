@@ -30,6 +30,8 @@ type DiffQuery struct {
 	Unshown bool
 	// Aboard asks no other peer. It gives the differences that are aboard, and ErrPartial if there may be others.
 	Aboard bool
+	// Interim, unless it is nil, adds the records that may have shown otherwise, or matched, between the two versions.
+	Interim Interim
 }
 
 func (q DiffQuery) note(notes []unjudged.Note) {
@@ -45,6 +47,7 @@ type Difference struct {
 	ID            []byte
 	Before, After record.State
 	Unseen        string // "before" or "after", if that side is not aboard
+	unsure        bool   // see Reader.unsure
 }
 
 // Fields yields the names of those whose values differ, other than in how they are written.
@@ -84,7 +87,9 @@ func (db *Reader) Diff(ctx context.Context, q DiffQuery, f func(Difference) erro
 	}
 	suspects := db.cfg.Space.NewSet()
 	defer suspects.Close()
-	if q.Aboard {
+	if q.Aboard && q.Interim != nil {
+		return core.ErrPartial
+	} else if q.Aboard {
 		return db.heldDiff(ctx, q, views, suspects, f)
 	}
 	limit := int64(math.MaxInt64)
@@ -97,10 +102,31 @@ func (db *Reader) Diff(ctx context.Context, q DiffQuery, f func(Difference) erro
 	if err == nil {
 		f, err = db.onlyMatching(ctx, q, views, suspects, f)
 	}
+	unsure := db.cfg.Space.NewSet()
+	defer unsure.Close()
+	if err == nil && q.Interim != nil {
+		if err = db.unsure(ctx, q, views, unsure); err == nil {
+			err = addKeys(suspects, unsure)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	return EachKeys(suspects, func(keys prolly.Keys) error { return q.compare(ctx, views, keys, f) })
+	it := unsure.Read(nil, nil)
+	defer it.Close()
+	isUnsure := hasInOrder(it)
+	err = EachKeys(suspects, func(keys prolly.Keys) error { return q.compare(ctx, views, keys, isUnsure, f) })
+	return cmp.Or(err, it.Err())
+}
+
+func addKeys(to, from *extsort.Set) error {
+	it, w := from.Read(nil, nil), to.NewWriter()
+	defer it.Close()
+	var err error
+	for err == nil && it.Next() {
+		err = w.Add(it.Key(), nil)
+	}
+	return cmp.Or(err, it.Err(), w.Close())
 }
 
 // openViews returns a piecemeal view of each version, and a function that closes them.
@@ -142,7 +168,7 @@ func (db *Reader) suspects(ctx context.Context, views []*View, limit int64, out 
 	return errors.Join(views[0].addEdited(w), views[1].addEdited(w), w.Close())
 }
 
-func (q DiffQuery) compare(ctx context.Context, views []*View, keys prolly.Keys, f func(Difference) error) error {
+func (q DiffQuery) compare(ctx context.Context, views []*View, keys prolly.Keys, isUnsure func([]byte) bool, f func(Difference) error) error {
 	var states [2][]record.State
 	var sides errgroup.Group
 	for side, v := range views {
@@ -152,11 +178,11 @@ func (q DiffQuery) compare(ctx context.Context, views []*View, keys prolly.Keys,
 		return err
 	}
 	for i, key := range keys {
-		d := Difference{ID: index.ID(key), Before: states[0][i], After: states[1][i]}
+		d := Difference{ID: index.ID(key), Before: states[0][i], After: states[1][i], unsure: isUnsure(key)}
 		if err := q.uncut(ctx, views[0].db, &d); err != nil {
 			return err
 		}
-		if q.Unshown && !bytes.Equal(d.Before, d.After) || !showSame(d.Before, d.After) {
+		if d.unsure || q.Unshown && !bytes.Equal(d.Before, d.After) || !showSame(d.Before, d.After) {
 			if err := f(d); err != nil {
 				return err
 			}

@@ -47,7 +47,7 @@ func (db *Reader) onlyMatching(ctx context.Context, q DiffQuery, views []*View, 
 	var edge Reading
 	wideBefore, wideAfter := before.WithEdge(), after.WithEdge()
 	return func(d Difference) error {
-		if before.Match(d.ID, d.Before) || after.Match(d.ID, d.After) {
+		if d.unsure || before.Match(d.ID, d.Before) || after.Match(d.ID, d.After) {
 			return f(d)
 		} else if wideBefore.Match(d.ID, d.Before) || wideAfter.Match(d.ID, d.After) {
 			edge.AtEdge.Add(1, string(d.ID))
@@ -58,7 +58,7 @@ func (db *Reader) onlyMatching(ctx context.Context, q DiffQuery, views []*View, 
 }
 
 func (db *Reader) checkDiffSearch(ctx context.Context, version history.Version, q DiffQuery, among Scan) error {
-	notes, err := db.CheckSearch(ctx, SearchCheck{Version: version, Filter: q.Filter, Among: among, AtSea: func() bool { return q.Aboard }})
+	notes, err := db.CheckSearch(ctx, SearchCheck{Version: version, Filter: q.Filter, Among: among})
 	q.note(notes)
 	return err
 }

@@ -53,7 +53,7 @@ func (db *Reader) fetchMargin(ctx context.Context, version history.Version, f in
 	return err
 }
 
-// namesInReach leaves out the names of a search's species with odd characters, if only those are out of reach, and an
+// namesInReach leaves out the names of a search's species with odd characters, if only those are lacking at sea, and an
 // earlier build has kept the species without them. This build keeps them all, so no other search goes without.
 func (db *Reader) namesInReach(ctx context.Context, version history.Version, f index.Filter) (_ index.Filter, fewer bool) {
 	bare, hasMargin := f.WithoutMargin()
@@ -63,8 +63,7 @@ func (db *Reader) namesInReach(ctx context.Context, version history.Version, f i
 	base, err := db.Base(core.Offline(ctx), version)
 	all := []index.Selection{{Range: index.Species, Filter: f}}
 	if err != nil || db.HoldsAll(ctx, base, all) || !db.HoldsAll(ctx, base, []index.Selection{{Range: index.Species, Filter: bare}}) ||
-		db.holdsOtherwise(ctx, base, f) ||
-		!errors.Is(db.FetchPieces(op.Within(ctx, core.AskTimeout), base, all, false), op.ErrUnreachable) {
+		db.holdsOtherwise(ctx, base, f) || !core.AtSea(ctx) {
 		return f, false
 	}
 	return bare, true

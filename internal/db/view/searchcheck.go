@@ -9,11 +9,9 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/core"
-	"tidewater/internal/db/roots"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/model/splits"
 	"tidewater/internal/model/tally"
 	"tidewater/internal/model/taxa"
 	"tidewater/internal/model/unjudged"
@@ -23,33 +21,43 @@ import (
 type SearchCheck struct {
 	Version history.Version
 	Filter  index.Filter
-	Among   Scan        // the records that the search is of, if those are not all of the version's
-	AtSea   func() bool // reports whether no station answers; it is called only if that matters
+	Among   Scan // the records that the search is of, if those are not all of the version's
 }
 
 type searchCheck struct {
 	SearchCheck
 	db       *Reader
+	skipped  *bool                // is set if a check of the taxa could not be made
 	firstTry bool                 // it reads only what is aboard, and is made again if that fails
 	sought   map[string]taxa.Rank // the check adds the filter's taxa that are listed and may be above a genus
 }
 
 const orStatedOnly = "or ask for only the records that name it with --stated-only (over HTTP, stated_only=true)"
 
+var uncheckedNote = unjudged.Note{Kind: "unchecked", Message: "What it takes to check this taxon is not aboard, so records that " +
+	"don't name it may be left out. Ask again with a station in reach."}
+
 // CheckSearch refuses a search that may find only a part of them, or else says what it will not be able to judge.
+// It does without what is not aboard only if the command is at sea: see core.AtSea.
 func (db *Reader) CheckSearch(ctx context.Context, c SearchCheck) ([]unjudged.Note, error) {
 	if len(c.Filter.Taxon) == 0 && c.Filter.StatedOnly {
 		return nil, op.BadInput("--stated-only says how --taxon matches; give a taxon too, or leave it out")
 	}
-	check := searchCheck{SearchCheck: c, db: db, sought: map[string]taxa.Rank{}}
+	check := searchCheck{SearchCheck: c, db: db, skipped: new(bool), sought: map[string]taxa.Rank{}}
 	if len(c.Filter.Taxon) > 0 && !c.Filter.StatedOnly {
 		if err := check.checkTaxa(ctx); err != nil {
 			return nil, err
 		}
 	}
-	notes := append(check.countUnplaced(ctx), splits.Notes(check.splitsBelow(ctx))...)
+	split, err := check.splitsBelow(ctx)
+	if err != nil {
+		return nil, err
+	}
+	notes := append(check.countUnplaced(ctx), split...)
 	if c.Filter.Aboard {
 		notes = append(notes, aboardNote)
+	} else if *check.skipped {
+		notes = append(notes, uncheckedNote)
 	}
 	return notes, nil
 }
@@ -72,7 +80,7 @@ func (c searchCheck) countUnplaced(ctx context.Context) []unjudged.Note {
 	notes := []unjudged.Note{{Kind: kind, Message: "Any records whose names the classification lacks may lie in this taxon too. " +
 		"They are out of reach, and were not counted."}}
 	c.Filter.Taxon = nil
-	_ = c.ifInReach(ctx, func(ctx context.Context) error { // the search needs none of this
+	_, _ = c.unlessAtSea(ctx, func(ctx context.Context) error { // or the note says that there is no count
 		t, err := c.tally(ctx, c.Filter, spec)
 		if err == nil && t.Len() > 0 {
 			err = c.db.ReadTaxa(ctx, c.Version, t.Place)
@@ -86,23 +94,24 @@ func (c searchCheck) countUnplaced(ctx context.Context) []unjudged.Note {
 	return notes
 }
 
-// ifInReach runs a check that looks for a sign of missed records. What is not aboard, and can't soon be had, gives none.
-func (c searchCheck) ifInReach(ctx context.Context, check func(context.Context) error) (err error) {
+func (c searchCheck) atSea(ctx context.Context) bool { return !c.firstTry && core.AtSea(ctx) }
+
+// unlessAtSea runs a check that looks for a sign of missed records, and reports whether it could be made. In port that
+// is so unless the stations have collected the root, and then they answer no search of it either.
+func (c searchCheck) unlessAtSea(ctx context.Context, check func(context.Context) error) (made bool, err error) {
 	if c.firstTry || c.db.cfg.Ashore {
 		err = check(ctx)
 	} else if err = check(core.Offline(ctx)); err != nil && !errors.Is(err, op.ErrBadInput) {
-		if c.AtSea() {
-			return nil
-		}
-		err = check(roots.Briefly(ctx))
-		if errors.Is(err, op.ErrUnreachable) || errors.Is(c.db.roots.Explain(ctx, err, c.Version), core.ErrCollected) {
-			return nil
+		if core.AtSea(ctx) {
+			return false, nil
+		} else if err = check(ctx); err != nil && errors.Is(c.db.roots.Explain(ctx, err, c.Version), core.ErrCollected) {
+			return false, nil
 		}
 	}
 	if errors.Is(err, tally.ErrTooManyGroups) {
-		return nil
+		return false, nil
 	}
-	return err
+	return err == nil, err
 }
 
 // tally counts a filter's matches among the records that the search is of.

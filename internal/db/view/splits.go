@@ -10,57 +10,69 @@ import (
 	"tidewater/internal/model/spelling"
 	"tidewater/internal/model/splits"
 	"tidewater/internal/model/tally"
+	"tidewater/internal/model/unjudged"
 )
 
-// SplitsAmong returns the splits of all the events that a search's matches are under.
-func (db *Reader) SplitsAmong(ctx context.Context, c SearchCheck) ([]splits.Split, error) {
+var uncountedSplits = unjudged.Note{Kind: "split_event", Message: "Other records of these events are out of reach, and may " +
+	"put them under other parents. Ask again with a station in reach."}
+
+// SplitsAmong returns the splits of all the events that a search's matches are under, and a note if there may be more.
+func (db *Reader) SplitsAmong(ctx context.Context, c SearchCheck) ([]splits.Split, []unjudged.Note, error) {
 	census := splits.Census{}
 	if err := db.eachLineage(ctx, c, c.Filter, census.Add); err != nil {
-		return nil, err
+		return nil, nil, err
 	} else if reflect.ValueOf(c.Filter).IsZero() {
-		return census.Splits(), nil
+		return census.Splits(), nil, nil
 	}
-	return db.SplitsOf(ctx, c, census), nil
+	whole, err := db.CompleteCensus(ctx, c, census)
+	if !whole {
+		return census.Splits(), []unjudged.Note{uncountedSplits}, err
+	}
+	return census.Splits(), nil, err
 }
 
-// splitsBelow returns those of a search's event and of the ones under it, which are what it may find only a part of.
-// It returns none if the matches can't soon be counted, as the search needs none of this.
-func (c searchCheck) splitsBelow(ctx context.Context) []splits.Split {
+// splitsBelow tells of those of a search's event and of the ones under it, which are what it may find only a part of.
+func (c searchCheck) splitsBelow(ctx context.Context) ([]unjudged.Note, error) {
 	if c.Filter.Event == "" || c.Among != nil {
-		return nil
+		return nil, nil
 	}
 	census, event := splits.Census{}, spelling.Normal(c.Filter.Event)
-	_ = c.ifInReach(ctx, func(ctx context.Context) error {
+	whole, err := c.unlessAtSea(ctx, func(ctx context.Context) error {
 		return c.db.eachLineage(ctx, c.SearchCheck, c.Filter, func(places []splits.Place) {
 			census.Add(places[:slices.IndexFunc(places, func(p splits.Place) bool { return p.ID == event })+1])
 		})
 	})
-	return c.db.SplitsOf(ctx, c.SearchCheck, census)
+	if whole {
+		whole, err = c.db.CompleteCensus(ctx, c.SearchCheck, census)
+	}
+	notes := splits.Notes(census.Splits())
+	if !whole && !c.Filter.Aboard && len(notes) == 0 {
+		notes = append(notes, uncountedSplits)
+	}
+	return notes, err
 }
 
-// SplitsOf completes a census with the other records of its events, and returns its splits. If those can't soon be
-// counted, it makes do with the ones aboard. It doesn't use c's filter.
-func (db *Reader) SplitsOf(ctx context.Context, c SearchCheck, census splits.Census) []splits.Split {
+// CompleteCensus adds the other records of a census's events. At sea it makes do with the ones aboard, and reports
+// whether those are all. It doesn't use c's filter.
+func (db *Reader) CompleteCensus(ctx context.Context, c SearchCheck, census splits.Census) (whole bool, err error) {
 	if len(census) == 0 {
-		return nil
+		return true, nil
 	}
-	counted := false
-	_ = searchCheck{SearchCheck: c, db: db}.ifInReach(ctx, func(ctx context.Context) error {
+	whole, err = searchCheck{SearchCheck: c, db: db}.unlessAtSea(ctx, func(ctx context.Context) error {
 		for _, f := range EventsOfDatasets(census.Events()).Filters() {
 			if err := db.eachLineage(ctx, c, f, census.Complete); err != nil {
 				return err
 			}
 		}
-		counted = true
 		return nil
 	})
-	if !counted {
-		_ = db.EachAboard(ctx, c.Version, func(_ []byte, s record.State) error {
+	if !whole {
+		_ = db.EachAboard(ctx, c.Version, func(_ []byte, s record.State) error { // the caller says that there may be more
 			census.Complete(PlacesOf(s))
 			return nil
 		})
 	}
-	return census.Splits()
+	return whole, err
 }
 
 // PlacesOf returns none for a record that is not there.

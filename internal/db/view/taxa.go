@@ -76,20 +76,26 @@ func (v *View) classify(ctx context.Context, m *index.Matcher, scan Scan) (*inde
 var ErrUnclassified = errors.New("the classification could not be read")
 
 // LacksTaxa reports whether a version has no classification, or one that the store shows to lack one of a filter's taxa.
-// A search for that finds only the records that name it, which is no news if it asks for just those. It fetches nothing.
+// A search for that finds only the records that name it, which is no news if it asks for just those.
+// It fetches nothing, as CheckSearch has done that.
 func (db *Reader) LacksTaxa(ctx context.Context, version history.Version, f index.Filter) bool {
 	if len(f.Taxon) == 0 || f.StatedOnly {
 		return false
 	}
-	lacked := make([]string, len(f.Taxon))
-	for i, name := range f.Taxon {
-		lacked[i] = index.TaxonKey(name)
-	}
+	lacked := taxonKeys(f)
 	err := db.ReadTaxa(core.Offline(ctx), version, func(lookup taxa.Lookup) (err error) {
 		lacked, err = taxa.Lacked(lacked, lookup)
 		return err
 	})
 	return err == nil && len(lacked) > 0
+}
+
+func taxonKeys(f index.Filter) []string {
+	keys := make([]string, len(f.Taxon))
+	for i, name := range f.Taxon {
+		keys[i] = index.TaxonKey(name)
+	}
+	return keys
 }
 
 // ReadTaxa calls read if a version has a classification.

@@ -25,9 +25,10 @@ var ErrUnchecked = errors.New("the records that don't name the taxon could not b
 func (c searchCheck) checkTaxa(ctx context.Context) error {
 	if isKept, mayBeKept := c.db.keepsTaxa(c.Filter); mayBeKept {
 		aboard := c
-		aboard.AtSea, aboard.firstTry = func() bool { return true }, true
+		aboard.firstTry = true
 		err := aboard.run(core.Offline(ctx))
-		if err == nil || (isKept || !errors.Is(err, op.ErrBadInput)) && c.AtSea() {
+		if err == nil || (isKept || !errors.Is(err, op.ErrBadInput)) && core.AtSea(ctx) {
+			*c.skipped = err != nil
 			return nil
 		}
 	}
@@ -54,9 +55,6 @@ func (c searchCheck) run(ctx context.Context) error {
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == 0 {
-		return nil
-	}
 	var higher []string
 	unlisted, ends := keys, make([]taxa.Rank, len(keys))
 	err := c.withClassification(ctx, func(lookup taxa.Lookup) (err error) {
@@ -66,6 +64,9 @@ func (c searchCheck) run(ctx context.Context) error {
 		}
 		if err == nil {
 			higher, err = taxa.MayHaveStrays(keys, lookup)
+		}
+		if err == nil { // so that LacksTaxa finds them aboard
+			_, err = taxa.Lacked(taxonKeys(c.Filter), lookup)
 		}
 		return err
 	})
@@ -85,7 +86,9 @@ func (c searchCheck) run(ctx context.Context) error {
 	if err != nil || len(higher) == 0 {
 		return err
 	}
-	return c.ifInReach(ctx, func(ctx context.Context) error { return c.checkStrays(ctx, higher) })
+	made, err := c.unlessAtSea(ctx, func(ctx context.Context) error { return c.checkStrays(ctx, higher) })
+	*c.skipped = !made
+	return unchecked(err)
 }
 
 // checkStrays checks some taxa that the classification lists, by the names under them that it lacks.
@@ -174,7 +177,7 @@ func (c searchCheck) kinOf(ctx context.Context, open []taxa.Placing) ([]taxa.Pla
 // withClassification calls read if there is one. At sea it is no failure that read lacks some of it.
 func (c searchCheck) withClassification(ctx context.Context, read func(taxa.Lookup) error) error {
 	err := c.db.ReadTaxa(core.Offline(ctx), c.Version, read)
-	if err == nil || c.AtSea() {
+	if err == nil || c.atSea(ctx) {
 		return nil
 	}
 	return c.db.ReadTaxa(ctx, c.Version, read)
@@ -219,7 +222,7 @@ func (c searchCheck) learn(ctx context.Context, key string) (*taxa.Unlisted, err
 		return u, err
 	}
 	everywhere := index.Filter{Taxon: []string{key}, StatedOnly: true}
-	if (c.Among != nil || !everywhere.Within(c.Filter, false)) && !c.AtSea() {
+	if (c.Among != nil || !everywhere.Within(c.Filter, false)) && !c.atSea(ctx) {
 		members, err = c.db.placings(ctx, c.Version, everywhere, taxa.UnknownRank)
 		u.Learn(members)
 	}

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"errors"
 
 	"tidewater/internal/db/core"
 	"tidewater/internal/model/index"
@@ -37,7 +38,7 @@ func (v *View) eachRowAlone(ctx context.Context, filter index.Filter, f func(key
 	})
 }
 
-// FetchUnderRows brings aboard what lies under the pending rows that a search matches, unless that is out of reach.
+// FetchUnderRows brings aboard what lies under the pending rows that a search matches, unless the command is at sea.
 // It counts the rows that are left.
 func (db *Reader) FetchUnderRows(ctx context.Context, c SearchCheck) (left unjudged.Count, err error) {
 	if c.Version.IsSettled() {
@@ -48,13 +49,12 @@ func (db *Reader) FetchUnderRows(ctx context.Context, c SearchCheck) (left unjud
 		return left, err
 	}
 	defer v.Close()
-	inReach := true
 	err = v.eachRowAlone(ctx, c.Filter, func(keys prolly.Keys, rows []record.State) error {
-		if inReach = inReach && !c.AtSea(); inReach {
-			if _, err := v.priorPlaces(ctx, keys); err == nil {
-				return nil
+		if !core.AtSea(ctx) {
+			_, err := v.priorPlaces(ctx, keys)
+			if err == nil || !errors.Is(db.roots.Explain(ctx, err, c.Version), core.ErrCollected) {
+				return err
 			}
-			inReach = false
 		}
 		c.Among = func(see func([]byte, record.State) bool) error {
 			for i := 0; i < len(keys) && !see(index.ID(keys[i]), rows[i]); i++ {

@@ -31,6 +31,10 @@ func (s *server) changes(out *reply, r *http.Request) (err error) {
 	return out.linesWith(r, "changes", more, nil, func(w io.Writer) error {
 		result, err := s.db.Changes(r.Context(), q, w)
 		more["root"] = result.Root
+		out.readAt(result.Root, result.Stale)
+		if withStale(more, result.Stale); len(result.Unjudged) > 0 {
+			more["unjudged"] = result.Unjudged
+		}
 		out.tellUnjudged(result.Unjudged)
 		return err
 	})

@@ -299,12 +299,21 @@ func (f *flight) connect(ctx context.Context, sockets chan<- connected, failures
 func (f *flight) handshake(c connected, results chan<- shaken) {
 	n, l := f.node, c.socket
 	_, station := n.rosters.Roster().Station(f.to.ID)
-	if station && c.rtt >= farRTT {
-		n.farAnswer.Store(new(time.Now()))
+	heard := func() {
+		if station {
+			n.farAnswer.Store(new(time.Now()))
+		}
+	}
+	if c.rtt >= farRTT {
+		heard()
+	}
+	if station {
+		n.shoreGreetings.Add(1)
+		defer n.shoreGreetings.Add(-1)
 	}
 	s := shaken{socket: l, rtt: c.rtt}
 	if n.self.Role() != member.Station {
-		defer f.pace(&s)()
+		defer f.pace(&s, heard)()
 	}
 	if f.ctx.Err() != nil {
 		l.abort()

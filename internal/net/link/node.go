@@ -66,24 +66,25 @@ type Node struct {
 	// Stations are trusted with more of this node's memory than other callers.
 	forStations, forOthers *server
 
-	admission    admission
-	allowances   allowances
-	backlogs     backlogs
-	transit      transit
-	moving       movingConns
-	born         time.Time
-	farAnswer    atomic.Pointer[time.Time] // when a distant station's machine last took a connection
-	refused      atomic.Bool               // by the last station that answered
-	gate         atomic.Pointer[Gate]
-	proof        atomic.Pointer[string]
-	onRefusal    atomic.Pointer[func(member.Member, []byte)]
-	revocation   atomic.Pointer[[]byte] // of this member
-	onRevocation atomic.Pointer[func([]byte)]
-	handlers     sync.Map   // method name to *handler
-	families     sync.Map   // the first word of a method name → *family
-	callers      sync.Map   // member.ID → *requests
-	gateways     sync.Map   // member.ID → string
-	looping      sync.Mutex // held while connecting to itself
+	admission      admission
+	allowances     allowances
+	backlogs       backlogs
+	transit        transit
+	moving         movingConns
+	born           time.Time
+	farAnswer      atomic.Pointer[time.Time] // when a distant station's machine last took a connection, or sent a part of a slow handshake
+	shoreGreetings atomic.Int64              // handshakes with stations that are under way
+	refused        atomic.Bool               // by the last station that answered
+	gate           atomic.Pointer[Gate]
+	proof          atomic.Pointer[string]
+	onRefusal      atomic.Pointer[func(member.Member, []byte)]
+	revocation     atomic.Pointer[[]byte] // of this member
+	onRevocation   atomic.Pointer[func([]byte)]
+	handlers       sync.Map   // method name to *handler
+	families       sync.Map   // the first word of a method name → *family
+	callers        sync.Map   // member.ID → *requests
+	gateways       sync.Map   // member.ID → string
+	looping        sync.Mutex // held while connecting to itself
 
 	mu       sync.Mutex
 	conns    map[member.ID][]*conn // every live connection, oldest first
@@ -271,6 +272,10 @@ func (n *Node) ShoreHeardSince(then time.Time) bool {
 	}
 	return slices.ContainsFunc(n.rosters.Roster().Stations(), func(s member.Entry) bool { return n.HeardSince(s.ID, then) })
 }
+
+// IsGreetingShore reports whether something has taken a connection to a station, and the handshake is under way. If that
+// is silent, it is a station which is stopped, or the proxy of a slow link, and only time tells which.
+func (n *Node) IsGreetingShore() bool { return n.shoreGreetings.Load() > 0 }
 
 // RTT is the least round trip measured while making the live connections to
 // or from id, or 0 if there are none.

@@ -140,7 +140,7 @@ func (f *flight) givesWay() bool {
 }
 
 // pace measures the lag of a handshake that is about to begin, and holds it back while another has a slow link.
-func (f *flight) pace(s *shaken) (end func()) {
+func (f *flight) pace(s *shaken, heard func()) (end func()) {
 	n, dials, l := f.node, &f.node.slowDials, s.socket
 	note := func(trip time.Duration) {
 		if s.lag = lagOf(s.rtt, trip); s.lag > 0 {
@@ -161,7 +161,9 @@ func (f *flight) pace(s *shaken) (end func()) {
 	began, trip := time.Now(), time.Duration(0)
 	l.onHeard = func() {
 		trip = cmp.Or(trip, time.Since(began))
-		note(trip)
+		if note(trip); s.lag > 0 {
+			heard()
+		}
 	}
 	return func() { // by then the dials that are no longer needed have ended
 		time.AfterFunc(rejoinTime, func() { dials.turn.CompareAndSwap(f, nil) })

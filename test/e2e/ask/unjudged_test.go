@@ -148,7 +148,7 @@ func TestCredits_underPendingRows(t *testing.T) {
 	boat.MustSync()
 	f.CutOff(true)
 	Must(boat.Import(Hasty, Sightings(7, 8), ImportOptions{}))
-	left := Must(boat.Core().DB.Views.FetchUnderRows(Hasty, view.SearchCheck{Version: boat.Core().DB.Head(), AtSea: func() bool { return true }}))
+	left := Must(boat.Core().DB.Views.FetchUnderRows(boat.Core().WithReach(Hasty), view.SearchCheck{Version: boat.Core().DB.Head()}))
 	if left.N != 1 {
 		t.Errorf("at sea %+v are left", left)
 	}
