@@ -24,6 +24,7 @@ type RuleSet struct {
 	Root   string `json:"root,omitempty"` // of their commit
 	Serial uint64 `json:"serial"`
 	Text   string `json:"text"` // YAML, as it was given
+	Stale  *Stale `json:"stale,omitempty"`
 }
 
 // A Breach is a field of a record that breaks a rule.
@@ -75,11 +76,18 @@ func (p *Peer) newest(ctx context.Context) (history.Version, error) {
 
 // Rules implements DB.
 func (p *Peer) Rules(ctx context.Context) (RuleSet, error) {
-	entry, _, err := p.core.Rules.InForce(op.Begin(ctx))
+	ctx = op.Begin(ctx)
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return RuleSet{}, err
+	}
+	stale := p.stale("")
+	entry, _, err := p.core.Rules.InForce(ctx)
 	if err != nil {
 		return RuleSet{}, err
 	}
-	return ruleSetOf(entry), nil
+	set := ruleSetOf(entry)
+	set.Stale = stale
+	return set, nil
 }
 
 // PublishOptions are the optional parts of a publication.

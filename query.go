@@ -183,7 +183,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	defer release()
 	var notes []Unjudged
 	if err == nil && q.After == "" { // or the first page has been checked
-		notes, err = p.checkFilter(ctx, root.Version, q.Filter, nil)
+		notes, err = p.checkSearch(ctx, view.SearchCheck{Version: root.Version, Filter: query.Filter, AllowSplits: q.Splits})
 	}
 	if err == nil && q.Credits {
 		var rows unjudged.Count
@@ -415,7 +415,7 @@ func (p *Peer) stale(root string) *Stale {
 		return &Stale{}
 	}
 	synced := p.core.LastSynced()
-	if p.core.Syncer.Periodic.Load() && time.Since(synced) < 2*peer.RefreshInterval {
+	if age := time.Since(synced); p.core.Syncer.Periodic.Load() && age.Abs() < 2*peer.RefreshInterval { // a clock may have been set back
 		return nil
 	}
 	return &Stale{Synced: synced}
@@ -443,11 +443,18 @@ func planOf(r view.Reading) Plan {
 // checkFilter refuses a search that looks like a slip, or may miss records of its taxa, or else says what it can't judge.
 // It is of all records unless among passes some.
 func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among view.Scan) ([]Unjudged, error) {
-	if err := index.CheckSlips(index.Filter(f)); err != nil {
+	return p.checkSearch(ctx, view.SearchCheck{Version: version, Filter: index.Filter(f), Among: among})
+}
+
+func (p *Peer) checkSearch(ctx context.Context, c view.SearchCheck) ([]Unjudged, error) {
+	if err := index.CheckSlips(c.Filter); err != nil {
 		return nil, err
 	}
-	notes, err := p.core.DB.Views.CheckSearch(ctx, view.SearchCheck{Version: version, Filter: index.Filter(f), Among: among})
-	return notes, p.core.Explain(ctx, err, version)
+	notes, err := p.core.DB.Views.CheckSearch(ctx, c)
+	if errors.Is(err, view.ErrSplit) {
+		return nil, err
+	}
+	return notes, p.core.Explain(ctx, err, c.Version)
 }
 
 func searchOf(version history.Version, f Filter) view.SearchCheck {
@@ -502,7 +509,7 @@ func searching[T any](ctx context.Context, p *Peer, f Filter, w io.Writer, searc
 func atSeaOrInPort[T any](ctx context.Context, p *Peer, w io.Writer, search func(context.Context, io.Writer) (T, error)) (T, error) {
 	first, out := p.core.WithReach(ctx), &noticedWriter{Writer: w}
 	result, atSea := search(first, out)
-	if !core.FoundAtSea(first) || !errors.Is(atSea, ErrUnreachable) || out.used {
+	if !core.FoundAtSea(first) || !errors.Is(atSea, ErrUnreachable) || errors.Is(atSea, view.ErrSplit) || out.used {
 		return result, atSea
 	}
 	result, err := search(ctx, w)

@@ -191,8 +191,13 @@ func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 		counted, err := p.Query(ctx, Query{Filter: f, Count: true}, io.Discard)
 		return Size{Records: counted.Records, Aboard: true, Stale: stale}, err
 	}
-	c, err := p.core.DB.Keeper.Measure(ctx, index.Filter(f))
-	return Size{Records: int64(c.Entries), Bytes: int64(c.Bytes), TaxaBytes: int64(c.TaxaBytes), Aboard: c.Held, Stale: stale}, err
+	asked, pending, err := p.core.DB.Views.PendingShare(ctx, p.core.DB.Head(), index.Filter(f))
+	if err != nil {
+		return Size{}, p.core.ExplainAtHead(ctx, err)
+	}
+	c, err := p.core.DB.Keeper.Measure(ctx, asked)
+	size := Size{Records: int64(c.Entries) + pending, Bytes: int64(c.Bytes), TaxaBytes: int64(c.TaxaBytes), Aboard: c.Held, Stale: stale}
+	return size, p.core.ExplainAtHead(ctx, err)
 }
 
 // Keep implements DB.
@@ -365,7 +370,9 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 		for _, e := range r.Edits {
 			line.Edits = append(line.Edits, e)
 		}
-		if line.Unchecked = r.Unchecked; r.State.Live() {
+		if ctx.Err() != nil { // which the lookups above take for being out of reach
+			return context.Cause(ctx)
+		} else if line.Unchecked = r.Unchecked; r.State.Live() {
 			line.Doc = r.State.AppendJSON(nil, r.ID)
 		}
 		return encoder.Encode(line)

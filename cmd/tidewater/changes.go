@@ -71,11 +71,16 @@ func (a *app) followChanges(q tidewater.ChangesQuery) error {
 		switch {
 		case err == nil:
 			q.Since, printed, warned = root, root, false
-		case !errors.Is(err, tidewater.ErrUnreachable) && !errors.Is(err, tidewater.ErrBusy) || a.timeout > 0:
+		case !mayPass(err) || a.timeout > 0:
 			return err
 		case !warned:
 			a.note("tidewater: warning: waiting to go on: %v", err)
 			warned = true
 		}
 	}
+}
+
+// mayPass reports whether a feed has failed for want of a station, or of its folder.
+func mayPass(err error) bool {
+	return errors.Is(err, tidewater.ErrUnreachable) || errors.Is(err, tidewater.ErrBusy)
 }

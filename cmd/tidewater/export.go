@@ -95,11 +95,8 @@ func (a *app) export(path, formatName string, q tidewater.Query, p export.Public
 		return err
 	}
 	a.explainNothing(q.Filter, answer.Records)
-	a.noteStale(answer.Stale)
-	a.noteDatums(answer.QueryResult)
+	a.noteAnswer(answer.QueryResult)
 	a.noteOBIS(answer)
-	a.noteUnclassified(answer.Unclassified)
-	a.noteUnjudged(answer.Unjudged)
 	a.noteCredits(answer.Credits)
 	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format, "credits": answer.Credits}, "%s", answer.Root)

@@ -115,15 +115,20 @@ func (a *app) printRecords(f queryFlags) (result tidewater.QueryResult, err erro
 	return a.print(f.Query, format, export.Layout{Width: max(width, 0)})
 }
 
+// noteAnswer gives all the warnings of an answer to a search.
+func (a *app) noteAnswer(r tidewater.QueryResult) {
+	a.noteStale(r.Stale)
+	a.noteDatums(r)
+	a.noteUnclassified(r.Unclassified)
+	a.noteUnjudged(r.Unjudged)
+}
+
 // describeAnswer names the root on stderr, and with explain the plan.
 func (a *app) describeAnswer(r tidewater.QueryResult, explain bool) error {
 	if explain && a.json {
 		return encodeJSON(a.stderr, r)
 	}
-	a.noteStale(r.Stale)
-	a.noteDatums(r)
-	a.noteUnclassified(r.Unclassified)
-	a.noteUnjudged(r.Unjudged)
+	a.noteAnswer(r)
 	a.note("root %s", r.Root)
 	if explain {
 		p := r.Plan

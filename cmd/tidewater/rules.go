@@ -49,7 +49,7 @@ func (a *app) printRules() error {
 	if err != nil {
 		return err
 	}
-	if set.Serial == 0 {
+	if a.noteStale(set.Stale); set.Serial == 0 {
 		a.hint("This atlas has no rules.")
 	} else {
 		a.hint("Rules of serial %d, committed as %s.", set.Serial, short(set.Root))

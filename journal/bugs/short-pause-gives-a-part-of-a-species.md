@@ -9,6 +9,8 @@ and `update` left out the records whose name had a no-break space, and exited 0.
 
 **Fix.** It applies only to a kept species at the head. This build keeps all the names, so any other search waits, or exits 3.
 
+Its own limit has since given way to [one decision for each command](../one-decision-on-the-link.md).
+
 **Tried and undone.** Deleting it. Then every species that an earlier build kept exits 3 after an upgrade at sea, which
 `TestEditsOfFolder7` rightly refuses.
 

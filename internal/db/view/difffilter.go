@@ -58,7 +58,7 @@ func (db *Reader) onlyMatching(ctx context.Context, q DiffQuery, views []*View, 
 }
 
 func (db *Reader) checkDiffSearch(ctx context.Context, version history.Version, q DiffQuery, among Scan) error {
-	notes, err := db.CheckSearch(ctx, SearchCheck{Version: version, Filter: q.Filter, Among: among})
+	notes, err := db.CheckSearch(ctx, SearchCheck{Version: version, Filter: q.Filter, Among: among, AllowSplits: true})
 	q.note(notes)
 	return err
 }

@@ -28,8 +28,9 @@ type search struct {
 	mayAsk  bool          // the caller has named no range
 	// asked is the filter as the shore is given it. That is wider than the query's, and exact is false, if only this
 	// peer can decide the taxa: some are doubtful, or it has pending edits of the classification.
-	asked index.Filter
-	exact bool
+	asked   index.Filter
+	exact   bool
+	ownTaxa bool // it is the latter
 
 	fewerNames bool // see Reader.namesInReach
 }
@@ -66,6 +67,9 @@ func (db *Reader) search(ctx context.Context, version history.Version, q Query) 
 		s.Range, err = db.PlanQuery(ctx, s.Base, s.asked, s.matcher)
 		ctx = op.Charge(ctx, op.Share(ctx, time.Since(began))) // no more of that was spent on silent custodians
 	}
+	if err == nil {
+		err = s.refuseIfTooWide(ctx)
+	}
 	if err != nil {
 		s.Close()
 		return ctx, nil, err
@@ -81,9 +85,52 @@ func (s *search) chooseAsked() error {
 	}
 	pending, err := s.hasPendingTaxa()
 	if pending {
-		s.asked.Taxon, s.exact = nil, false
+		s.asked.Taxon, s.exact, s.ownTaxa = nil, false, true
 	}
 	return err
+}
+
+// refuseIfTooWide keeps a boat from downloading many records only to classify them itself.
+func (s *search) refuseIfTooWide(ctx context.Context) error {
+	if !s.ownTaxa || !s.mayAsk || s.db.cfg.Ashore || core.IsOffline(ctx) || s.asked.Selective() {
+		return nil
+	}
+	if s.db.HoldsAll(ctx, s.Base, []index.Selection{{Range: s.Range, Filter: s.asked}}) {
+		return nil
+	} else if _, entries, err := s.db.Smallest(ctx, s.Base, s.asked, []index.Range{s.Range}); err != nil || entries <= SmallScope {
+		return err
+	}
+	return op.BadInput("the stations don't have this peer's classification yet, so a search by taxon would download the records of " +
+		"all taxa; run sync, and search again")
+}
+
+// PendingShare says what a version's pending edits add to the cost of a search. It returns the filter by which the base is
+// read, and a bound on the pending records that match.
+func (db *Reader) PendingShare(ctx context.Context, version history.Version, f index.Filter) (asked index.Filter, records int64, err error) {
+	anyTaxon := f
+	anyTaxon.Taxon, anyTaxon.StatedOnly = nil, false
+	m, err := index.Compile(anyTaxon)
+	if err != nil || version.IsSettled() {
+		return f, 0, err
+	}
+	v, err := db.Open(ctx, version)
+	if err != nil {
+		return f, 0, err
+	}
+	defer v.Close()
+	if pending, err := v.hasPendingTaxa(); err != nil {
+		return f, 0, err
+	} else if pending && !f.StatedOnly {
+		f = anyTaxon
+	}
+	v.within, v.sought = allButTaxa, mayMatch(anyTaxon)
+	err = v.Overlay(ctx, nil, func(key []byte, state record.State) error {
+		if m.MayMatch(index.ID(key), state) {
+			records++
+		}
+		return nil
+	})
+	return f, records, err
 }
 
 func (v *View) hasPendingTaxa() (bool, error) {

@@ -22,6 +22,8 @@ type SearchCheck struct {
 	Version history.Version
 	Filter  index.Filter
 	Among   Scan // the records that the search is of, if those are not all of the version's
+	// AllowSplits is for a search that is to show or mend the records of a split event, and passes none off as all of it.
+	AllowSplits bool
 }
 
 type searchCheck struct {

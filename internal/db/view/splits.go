@@ -2,9 +2,14 @@ package view
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
@@ -31,19 +36,32 @@ func (db *Reader) SplitsAmong(ctx context.Context, c SearchCheck) ([]splits.Spli
 	return census.Splits(), nil, err
 }
 
-// splitsBelow tells of those of a search's event and of the ones under it, which are what it may find only a part of.
+// splitsBelow tells of those of a search's event and of the ones under it. It refuses a search that would find only a
+// part of one, unless the caller has asked for no more than notes.
 func (c searchCheck) splitsBelow(ctx context.Context) ([]unjudged.Note, error) {
 	if c.Filter.Event == "" || c.Among != nil {
 		return nil, nil
 	}
 	census, event := splits.Census{}, spelling.Normal(c.Filter.Event)
+	depth := func(places []splits.Place) int {
+		return slices.IndexFunc(places, func(p splits.Place) bool { return p.ID == event })
+	}
 	whole, err := c.unlessAtSea(ctx, func(ctx context.Context) error {
-		return c.db.eachLineage(ctx, c.SearchCheck, c.Filter, func(places []splits.Place) {
-			census.Add(places[:slices.IndexFunc(places, func(p splits.Place) bool { return p.ID == event })+1])
-		})
+		return c.db.eachLineage(ctx, c.SearchCheck, c.Filter, func(places []splits.Place) { census.Add(places[:depth(places)+1]) })
 	})
+	inPart := splits.Census{} // the events of which the search finds some records, and not others
 	if whole {
-		whole, err = c.db.CompleteCensus(ctx, c.SearchCheck, census)
+		whole, err = c.db.eachOfEvents(ctx, c.SearchCheck, census, func(places []splits.Place) {
+			census.Complete(places)
+			for i := 0; i < len(places) && depth(places) < 0; i++ {
+				if parents := census[places[i].Event]; parents != nil {
+					inPart[places[i].Event] = parents
+				}
+			}
+		})
+	}
+	if err == nil && !c.AllowSplits && !c.Filter.Aboard {
+		err = c.refuseParts(ctx, inPart)
 	}
 	notes := splits.Notes(census.Splits())
 	if !whole && !c.Filter.Aboard && len(notes) == 0 {
@@ -52,15 +70,75 @@ func (c searchCheck) splitsBelow(ctx context.Context) ([]unjudged.Note, error) {
 	return notes, err
 }
 
+// ErrSplit matches the refusal of a search that would find a part of an event.
+var ErrSplit = op.Unreachable("this search would find only a part of an event")
+
+// refuseParts passes only namesakes: events that one commit has put under all their parents, as where each station has a haul 1.
+func (c searchCheck) refuseParts(ctx context.Context, inPart splits.Census) error {
+	maps.DeleteFunc(inPart, func(_ splits.Event, parents map[string]bool) bool { return len(parents) < 2 })
+	written := map[record.Dot]splits.Census{}
+	see := func(_ []byte, s record.State) error {
+		for _, p := range PlacesOf(s) {
+			if inPart[p.Event] == nil {
+				continue
+			}
+			by := writerOf(s, p.ParentField)
+			if written[by] == nil {
+				written[by] = splits.Census{}
+			}
+			if written[by].Add([]splits.Place{p}); len(written[by][p.Event]) >= len(inPart[p.Event]) {
+				delete(inPart, p.Event)
+			}
+		}
+		if len(inPart) == 0 {
+			return Stop
+		}
+		return nil
+	}
+	for _, f := range EventsOfDatasets(inPart.Events()).Filters() {
+		_, err := c.db.Query(ctx, c.Version, Query{Filter: f}, see)
+		if core.NotAboard(ctx, err) {
+			err = c.db.EachAboard(ctx, c.Version, see)
+		}
+		if err != nil && !errors.Is(err, Stop) {
+			return err
+		}
+	}
+	if len(inPart) == 0 {
+		return nil
+	}
+	first := inPart.Splits()[0]
+	return fmt.Errorf("%w: the records of %.100q are split between the parents %.100q; `tidewater flaws` lists them. Give them one "+
+		"parent, search for that event itself, or take the part with --where parentEventID=ID in place of --event",
+		ErrSplit, first.ID, first.Parents[:min(len(first.Parents), maxQuoted)])
+}
+
+// writerOf returns the commit that gave a record the value that it shows in a field or, if it has none, its event.
+func writerOf(s record.State, field string) (by record.Dot) {
+	for _, c := range s.Values() {
+		if n := len(c.Values); n > 0 && c.Field == field {
+			return c.Values[n-1].Origin
+		} else if n > 0 && c.Field == EventFields[0] {
+			by = c.Values[n-1].Origin
+		}
+	}
+	return by
+}
+
 // CompleteCensus adds the other records of a census's events. At sea it makes do with the ones aboard, and reports
 // whether those are all. It doesn't use c's filter.
 func (db *Reader) CompleteCensus(ctx context.Context, c SearchCheck, census splits.Census) (whole bool, err error) {
+	return db.eachOfEvents(ctx, c, census, census.Complete)
+}
+
+// eachOfEvents passes see the places of those records, and maybe of others.
+func (db *Reader) eachOfEvents(ctx context.Context, c SearchCheck, census splits.Census, see func([]splits.Place)) (whole bool, err error) {
 	if len(census) == 0 {
 		return true, nil
 	}
 	whole, err = searchCheck{SearchCheck: c, db: db}.unlessAtSea(ctx, func(ctx context.Context) error {
 		for _, f := range EventsOfDatasets(census.Events()).Filters() {
-			if err := db.eachLineage(ctx, c, f, census.Complete); err != nil {
+			if err := db.eachLineage(ctx, c, f, see); err != nil {
 				return err
 			}
 		}
@@ -68,7 +146,7 @@ func (db *Reader) CompleteCensus(ctx context.Context, c SearchCheck, census spli
 	})
 	if !whole {
 		_ = db.EachAboard(ctx, c.Version, func(_ []byte, s record.State) error { // the caller says that there may be more
-			census.Complete(PlacesOf(s))
+			see(PlacesOf(s))
 			return nil
 		})
 	}

@@ -87,14 +87,15 @@ func (s *server) diff(out *reply, r *http.Request) (err error) {
 	if q.Stat, err = boolOf(p, "stat"); err != nil {
 		return err
 	} else if !q.Stat {
-		return out.lines(r, "changes", stale, nil, func(w io.Writer) error {
+		more := withStale(map[string]any{}, stale)
+		return out.linesWith(r, "changes", more, nil, func(w io.Writer) error {
 			stat, err := s.db.DiffWith(r.Context(), q, w)
-			out.tellUnjudged(stat.Unjudged)
+			out.addUnjudged(more, stat.Unjudged)
 			return err
 		})
 	}
 	stat, err := s.db.DiffWith(r.Context(), q, io.Discard)
-	out.tellUnjudged(stat.Unjudged)
 	answer := map[string]any{"added": stat.Added, "removed": stat.Removed, "changed": stat.Changed, "fields": stat.Fields}
+	out.addUnjudged(answer, stat.Unjudged)
 	return out.perhapsPartial(r, withStale(answer, stale), err)
 }

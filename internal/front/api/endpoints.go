@@ -77,9 +77,8 @@ func (s *server) query(out *reply, r *http.Request) error {
 	if a.Credits != nil && a.Credits.Incomplete && r.URL.Query().Get("partial") != "true" {
 		return part("Some commits are out of reach, so a data set's credit may be missing.")
 	}
-	out.describePage(a.QueryResult)
-	if name == "json" {
-		return writeRecords(out, a)
+	if head := out.describePage(a.QueryResult); name == "json" {
+		return writeRecords(out, head, a)
 	}
 	out.header.Set("Content-Type", mediaType(format))
 	out.header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="tidewater-%.12s%s"`, a.Root, format.Extension()))
@@ -90,31 +89,17 @@ func (s *server) query(out *reply, r *http.Request) error {
 	return err
 }
 
-// describePage sets the headers of a page of records.
-func (r *reply) describePage(page tidewater.QueryResult) {
-	r.readAt(page.Root, page.Stale)
+// describePage sets the headers of a page of records, and returns its members but for those.
+func (r *reply) describePage(page tidewater.QueryResult) any {
 	r.header.Set("Tidewater-Records", strconv.FormatInt(page.Records, 10))
 	if page.Next != "" {
 		r.header.Set("Tidewater-Next", page.Next)
 	}
-	if page.OtherDatums > 0 {
-		r.header.Set("Tidewater-Other-Datums", strconv.FormatInt(page.OtherDatums, 10))
-	}
-	r.tellDoubts(page)
-}
-
-func (r *reply) tellDoubts(page tidewater.QueryResult) {
-	if page.Unclassified {
-		r.header.Set("Tidewater-Unclassified", "true")
-	}
-	r.tellUnjudged(page.Unjudged)
-}
-
-// tellUnjudged sets the header, for answers whose bodies have no place for that.
-func (r *reply) tellUnjudged(notes []tidewater.Unjudged) {
-	for _, n := range notes {
-		r.header.Add("Tidewater-Unjudged", fmt.Sprintf("%s=%d", n.Kind, n.Count))
-	}
+	return struct {
+		about
+		Count int64  `json:"count"`
+		Next  string `json:"next,omitempty"`
+	}{r.describe(page), page.Records, page.Next}
 }
 
 func publicationOf(p url.Values) export.Publication {
@@ -131,20 +116,8 @@ func mediaType(f export.Format) string {
 	}[f]
 }
 
-// pageHead returns the members of a page of records, but for those.
-func pageHead(page tidewater.QueryResult) any {
-	return struct {
-		Root         string               `json:"root"`
-		Count        int64                `json:"count"`
-		Next         string               `json:"next,omitempty"`
-		Stale        *tidewater.Stale     `json:"stale,omitempty"`
-		Unclassified bool                 `json:"unclassified,omitempty"`
-		Unjudged     []tidewater.Unjudged `json:"unjudged,omitempty"`
-	}{page.Root, page.Records, page.Next, page.Stale, page.Unclassified, page.Unjudged}
-}
-
-func writeRecords(out *reply, a *export.Answer) error {
-	return out.object("application/json", pageHead(a.QueryResult), "records", func() error {
+func writeRecords(out *reply, head any, a *export.Answer) error {
+	return out.object("application/json", head, "records", func() error {
 		_, err := io.WriteString(out, "[")
 		separator := "\n"
 		err = cmp.Or(err, a.Each(func(record string) error {
@@ -178,17 +151,11 @@ func (s *server) checklist(out *reply, r *http.Request) error {
 		return err
 	}
 	c, err := export.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"), byYear)
-	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
-	if c.Stale != nil {
-		answer["stale"] = c.Stale
-	}
-	if len(c.Unjudged) > 0 {
-		answer["unjudged"] = c.Unjudged
-	}
-	if c.Unclassified {
-		answer["unclassified"] = true
-	}
-	return out.result(answer, err)
+	return out.result(struct {
+		about
+		Checklist []export.NameCount `json:"checklist"`
+		Unnamed   int64              `json:"unnamed"`
+	}{out.describe(c.QueryResult), list(c.Names), c.Unnamed}, err)
 }
 
 func idOf(r *http.Request) (id, root string, err error) {

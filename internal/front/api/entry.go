@@ -94,11 +94,11 @@ func (s *server) flaws(out *reply, r *http.Request) error {
 	})
 	trim()
 	flaws = flaws[min(wanted.skip, int64(len(flaws))):]
-	answer := map[string]any{"root": res.Root, "flaws": flaws, "count": count}
-	if len(res.Unjudged) > 0 {
-		answer["unjudged"] = res.Unjudged
-	}
-	return out.result(withStale(answer, res.Stale), err)
+	return out.result(struct {
+		about
+		Flaws []dwc.Flaw `json:"flaws"`
+		Count int64      `json:"count"`
+	}{out.describe(res), flaws, count}, err)
 }
 
 func (s *server) credits(out *reply, r *http.Request) error {
@@ -109,7 +109,6 @@ func (s *server) credits(out *reply, r *http.Request) error {
 	}
 	return out.result(struct {
 		*tidewater.Credits
-		Stale    *tidewater.Stale     `json:"stale,omitempty"`
-		Unjudged []tidewater.Unjudged `json:"unjudged,omitempty"`
-	}{res.Credits, res.Stale, res.Unjudged}, err)
+		about
+	}{res.Credits, out.describe(res)}, err)
 }

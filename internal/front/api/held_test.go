@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -47,10 +48,50 @@ func TestRangesAfterAHeadAreOfOneAnswer(t *testing.T) {
 			t.Errorf("a later %s has the headers %v", method, later.Header)
 		}
 	}
-	for i := range maxHeld {
+	for i := range 2 * alwaysHeld {
 		s.do(http.StatusOK, "HEAD", fmt.Sprint(path, "&limit=", i+1), "")
 	}
+	s.do(http.StatusPartialContent, "GET", path+"&limit=1", "", "Range", "bytes=-4")
+	for i := range maxHeld {
+		s.do(http.StatusOK, "HEAD", fmt.Sprint("/api/query?id_to=a", i), "")
+	}
 	s.do(http.StatusOK, "GET", path, "", "Range", "bytes=0-9")
+}
+
+func TestRanges_areOfTheAnswerThatTheirAskerBeganWith(t *testing.T) {
+	t.Parallel()
+	db := newStation(t, 30)
+	h := Handler(db, Options{})
+	// ask returns the status and the number of records. Each program has a connection of its own.
+	ask := func(program int, method, path string, headers ...string) string {
+		r, w := httptest.NewRequest(method, "http://localhost/api/query?format="+path, nil), httptest.NewRecorder()
+		r.RemoteAddr = fmt.Sprint("127.0.0.1:", 1000+program)
+		for i := 0; i < len(headers); i += 2 {
+			r.Header.Set(headers[i], headers[i+1])
+		}
+		h.ServeHTTP(w, r)
+		return fmt.Sprint(w.Code, " ", w.Header().Get("Tidewater-Records"))
+	}
+	ask(1, "HEAD", "csv")
+	ask(1, "HEAD", "table")
+	ask(1, "GET", "ndjson")
+	_, err := db.Commit(t.Context(), strings.NewReader(`{"op":"delete","id":"r0029"}`), tidewater.CommitOptions{})
+	must(t, err)
+	for _, c := range []struct{ what, got, want string }{
+		{"another thread of the only reader", ask(2, "GET", "csv", "Range", "bytes=9-"), "206 30"},
+		{"a second reader", ask(3, "HEAD", "csv"), "200 29"},
+		{"its range", ask(3, "GET", "csv", "Range", "bytes=9-"), "206 29"},
+		{"the first reader's", ask(1, "GET", "csv", "Range", "bytes=9-"), "206 30"},
+		{"one through a proxy", ask(1, "GET", "csv", "Range", "bytes=9-", "X-Forwarded-For", "::1"), "409 "},
+		{"one of either reader", ask(4, "GET", "csv", "Range", "bytes=9-"), "409 "},
+		{"one of an unknown answer", ask(5, "GET", "csv", "Range", "bytes=9-", "If-Range", `"1"`), "200 29"},
+		{"a first range", ask(6, "GET", "table", "Range", "bytes=0-"), "200 29"},
+		{"a resumed download", ask(7, "GET", "ndjson", "Range", "bytes=9-"), "409 "},
+	} {
+		if c.got != c.want {
+			t.Errorf("%s gets %q, want %q", c.what, c.got, c.want)
+		}
+	}
 }
 
 // wholeQueries counts those that have no limit.

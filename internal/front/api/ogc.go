@@ -275,18 +275,16 @@ func (s *server) items(out *reply, r *http.Request) error {
 		return err
 	}
 	v, err := s.views.get(r.URL.Query().Get("view"))
-	if q.Total = q.After == ""; q.Total { // later pages name their root
-		if q.Root = cmp.Or(v.root, q.Root); err != nil {
-			return err
-		}
+	if err != nil { // on a later page too, whose values must fit the same schema
+		return err
+	} else if q.Total = q.After == ""; q.Total { // later pages name their root
+		q.Root = cmp.Or(v.root, q.Root)
 	}
 	names := wantedNames(r.URL.RawQuery)
 	if names != nil && v.root != "" && !v.ofOneName {
 		if names, err = s.spellingsIn(r.Context(), r.URL.Query().Get("view"), v, q.Filter, names); err != nil {
 			return err
 		}
-	} else if names != nil && err != nil { // its first page may have had other spellings
-		return err
 	}
 	q.Filter = withNames(q.Filter, names)
 	if id, ok := r.Context().Value(wantedID{}).(string); ok {
@@ -313,8 +311,8 @@ func (s *server) items(out *reply, r *http.Request) error {
 		Matched  *int64 `json:"numberMatched,omitempty"`
 		Returned int64  `json:"numberReturned"`
 	}{"FeatureCollection", a.Root, a.Total, a.Records}
-	out.readAt(a.Root, cmp.Or(a.Stale, v.stale))
-	out.tellDoubts(a.QueryResult)
+	a.Stale = cmp.Or(a.Stale, v.stale)
+	out.describe(a.QueryResult)
 	// The links come last: GDAL takes a page for empty unless it sees GeoJSON in the first few kilobytes.
 	return out.object(geoJSONType, head, "features", func() error {
 		err := a.WriteFeatures(out, v.layer)

@@ -89,7 +89,7 @@ paths:
             text/plain: {}
             application/vnd.apache.parquet: {}
             application/zip: {}
-        "206": {description: "A range of the answer that was made for the last HEAD of this address, with its ETag."}
+        "206": {description: "A range of the answer that was made for your HEAD of this address, with its ETag."}
         default: *error
   /api/map:
     get:
@@ -141,6 +141,7 @@ paths:
                 properties:
                   root: *hash
                   stale: *stale
+                  other_datums: &otherDatums {type: integer, description: "Of a search by area, how many records name another datum than WGS 84."}
                   unclassified: &unclassified {type: boolean, description: "A taxon is in no classification, so it finds only the records that name it."}
                   unjudged: &unjudged
                     type: array
@@ -183,6 +184,7 @@ paths:
                 properties:
                   root: *hash
                   stale: *stale
+                  other_datums: *otherDatums
                   unclassified: *unclassified
                   unjudged: *unjudged
                   count: {type: integer, description: Matching records.}
@@ -218,9 +220,12 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [datasets]
+                required: [root, datasets]
                 properties:
+                  root: *hash
                   stale: *stale
+                  other_datums: *otherDatums
+                  unclassified: *unclassified
                   unjudged: *unjudged
                   incomplete: {type: boolean, description: "Some commits were out of reach, so a data set may be missing."}
                   datasets:
@@ -239,7 +244,7 @@ paths:
           description: The flaws, and how many there are, listed or not.
           content:
             application/json:
-              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, stale: *stale, unjudged: *unjudged, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
+              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, stale: *stale, other_datums: *otherDatums, unclassified: *unclassified, unjudged: *unjudged, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
         default: *error
   /api/rules:
     get:
@@ -251,7 +256,7 @@ paths:
           description: The rules, as YAML, and the root of their commit.
           content:
             application/json:
-              schema: {type: object, required: [serial, text], properties: {root: *hash, serial: {type: integer}, text: {type: string}}}
+              schema: {type: object, required: [serial, text], properties: {root: *hash, stale: *stale, serial: {type: integer}, text: {type: string}}}
         default: *error
     post:
       operationId: setRules
@@ -473,6 +478,7 @@ paths:
                   count: *count
                   unseen: *unseen
                   stale: *stale
+                  unjudged: *unjudged
                   changes:
                     type: array
                     items:
@@ -488,7 +494,7 @@ paths:
   /api/changes:
     get:
       operationId: changes
-      summary: The records that differ between a root and the newest settled one, and match every filter given at either.
+      summary: The records in which a copy of a root may differ from the newest settled one, even if it has taken some changes since.
       parameters: [*timeout, *species, *taxon, *stated_only, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *missing, *absences, *aboard,
         {name: since, in: query, description: "The root of the last answer. Without it, every record is new.", schema: {type: string}},
         {name: wait, in: query, description: "How long to wait for a newer root, such as 30s, and at most 55s.", schema: {type: string}}]
@@ -503,6 +509,8 @@ paths:
                 required: [changes, count, root]
                 properties:
                   root: *hash
+                  stale: *stale
+                  unjudged: *unjudged
                   count: *count
                   changes: {type: array, items: {type: object, required: [id, before, after]}}
         default: *error
@@ -600,7 +608,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [root, edits]
-                properties: {root: *hash, edits: {type: integer},
+                properties: {root: *hash, edits: {type: integer}, unjudged: *unjudged,
                   breaches: {$ref: "#/components/schemas/Breaches"},
                   skipped: {type: integer, description: The commits of a rescue that this peer had already.},
                   undone_by: {type: array, items: *hash, description: "The reverts that keep some of those undone, the newest first."},
@@ -1040,7 +1048,7 @@ components:
       type: object
       additionalProperties: false
       required: [root, count, records]
-      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, unclassified: *unclassified, unjudged: *unjudged, records: {type: array, items: *record}}
+      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, other_datums: *otherDatums, unclassified: *unclassified, unjudged: *unjudged, records: {type: array, items: *record}}
     Edit:
       type: object
       description: put takes doc. patch takes id, and set or unset. delete takes id.

@@ -151,6 +151,7 @@ func TestASplitEventIsToldOf(t *testing.T) {
 	deleted := s.post("/api/delete", `{"filter":{"id_to":"r0001"}}`).Get("root").Str
 	s.post("/api/update", `{"filter":{"event":"H1"},"set":{"parentEventID":"S2"}}`)
 	want(t, s.post("/api/revert", `{"root":"`+deleted+`"}`), "unjudged.0.[kind,names]", `["split_event",["H1"]]`)
-	want(t, s.get("/api/query?event=S2"), "count", "1", "unjudged.0.names", `["H1"]`)
+	s.do(http.StatusServiceUnavailable, "GET", "/api/query?event=S2", "")
+	want(t, s.get("/api/query?event=H1"), "count", "2", "unjudged.0.names", `["H1"]`)
 	want(t, s.get("/api/flaws"), "flaws.#.kind", `["event","event"]`, "flaws.#.value", `["S1","S2"]`)
 }

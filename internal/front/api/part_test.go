@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"tidewater"
@@ -36,7 +37,7 @@ func (shortDB) History(_ context.Context, id, _ string) (tidewater.History, erro
 func (shortDB) Query(context.Context, tidewater.Query, io.Writer) (tidewater.QueryResult, error) {
 	credits := &tidewater.Credits{Incomplete: true}
 	credits.Datasets = list(credits.Datasets)
-	return tidewater.QueryResult{Credits: credits}, nil
+	return tidewater.QueryResult{Root: strings.Repeat("0", 64), Credits: credits}, nil
 }
 
 func TestAPartOfAnAnswerIs503UnlessItIsAskedFor(t *testing.T) {

@@ -32,10 +32,7 @@ func (s *server) changes(out *reply, r *http.Request) (err error) {
 		result, err := s.db.Changes(r.Context(), q, w)
 		more["root"] = result.Root
 		out.readAt(result.Root, result.Stale)
-		if withStale(more, result.Stale); len(result.Unjudged) > 0 {
-			more["unjudged"] = result.Unjudged
-		}
-		out.tellUnjudged(result.Unjudged)
+		out.addUnjudged(withStale(more, result.Stale), result.Unjudged)
 		return err
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -85,7 +86,7 @@ type server struct {
 	Options
 	views   views
 	tickets tickets
-	held    heldAnswers
+	given   givenAnswers
 
 	correcting sync.Mutex // see unlessOutdated
 }
@@ -200,24 +201,26 @@ func (s *server) handle(rt route) http.Handler {
 		if err == nil {
 			body, err = out.Reader()
 		}
-		if err == nil && r.Method == http.MethodHead && r.URL.Path == "/api/query" {
-			if err = s.held.hold(w, r, out, body); err == nil {
-				return
+		if err == nil && r.URL.Path == "/api/query" {
+			err = s.serveAnswer(w, r, out, body)
+		} else {
+			if err == nil {
+				s.send(w, r, out, body)
 			}
+			out.Close()
 		}
-		defer out.Close()
 		if err != nil {
 			s.fail(w, r, err)
-			return
-		}
-		for name, values := range out.header {
-			w.Header()[name] = values
-		}
-		w.Header().Set("Content-Length", strconv.FormatInt(body.Size(), 10))
-		if _, err := io.Copy(w, body); err != nil {
-			s.Log.Debug("an HTTP answer was cut short", "path", r.URL.Path, "error", err)
 		}
 	})
+}
+
+func (s *server) send(w http.ResponseWriter, r *http.Request, out *reply, body *io.SectionReader) {
+	maps.Copy(w.Header(), out.header)
+	w.Header().Set("Content-Length", strconv.FormatInt(body.Size(), 10))
+	if _, err := io.Copy(w, body); err != nil {
+		s.Log.Debug("an HTTP answer was cut short", "path", r.URL.Path, "error", err)
+	}
 }
 
 // checkParams refuses unknown parameters, as a misspelt filter would otherwise
@@ -259,7 +262,7 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		writeError(w, http.StatusConflict, map[string]any{"code": "confirm", "description": err.Error(), "parent": refusal.Parent})
 	case errors.Is(err, tidewater.ErrUnconfirmed):
 		refuse(w, http.StatusConflict, "confirm", err.Error())
-	case errors.Is(err, errOutdated):
+	case errors.Is(err, errOutdated), errors.Is(err, errOtherAnswer):
 		refuse(w, http.StatusConflict, "outdated", err.Error())
 	case errors.Is(err, errNeedsToken):
 		refuse(w, http.StatusForbidden, "forbidden", err.Error())

@@ -147,8 +147,7 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 		page.Next = base64.RawURLEncoding.EncodeToString([]byte(rows[limit-1].id))
 	}
 	page.Records = int64(len(rows))
-	out.describePage(page)
-	return out.object("application/json", pageHead(page), "records", func() error { return writeRows(out, a, rows, hidesID) })
+	return out.object("application/json", out.describePage(page), "records", func() error { return writeRows(out, a, rows, hidesID) })
 }
 
 // writeRows writes the rows' records as an array, holding one at a time.

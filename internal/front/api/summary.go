@@ -25,13 +25,10 @@ func (s *server) summary(out *reply, r *http.Request) error {
 		groups = append(groups, line)
 	}
 	return out.result(struct {
-		Root         string               `json:"root"`
-		Stale        *tidewater.Stale     `json:"stale,omitempty"`
-		Count        int64                `json:"count"`
-		Groups       []json.RawMessage    `json:"groups"`
-		Unclassified bool                 `json:"unclassified,omitempty"`
-		Unjudged     []tidewater.Unjudged `json:"unjudged,omitempty"`
-	}{res.Root, res.Stale, res.Records, groups, res.Unclassified, res.Unjudged}, err)
+		about
+		Count  int64             `json:"count"`
+		Groups []json.RawMessage `json:"groups"`
+	}{out.describe(res), res.Records, groups}, err)
 }
 
 func (s *server) importTaxa(out *reply, r *http.Request) error {

@@ -152,7 +152,7 @@ func TestAFeatureByItsIDIsOneOfTheLayer(t *testing.T) {
 
 func TestAForgottenViewHasNoFirstPage(t *testing.T) {
 	t.Parallel()
-	station := newStation(t, 1)
+	station := newStation(t, 3)
 	s := newSite(t, station, Options{})
 	schema, items := linksOf(s)
 	s.get(schema)
@@ -160,6 +160,8 @@ func TestAForgottenViewHasNoFirstPage(t *testing.T) {
 	restarted := newSite(t, station, Options{})
 	linksOf(restarted)
 	restarted.do(400, "GET", items, "")
+	next := s.get(items + "&limit=1").Get(`links.#(rel=="next").href`).Str
+	restarted.do(400, "GET", next[strings.Index(next, collectionPath):], "")
 
 	var v views
 	first := v.newName()

@@ -46,15 +46,15 @@ func EditFlaws(edit string) []Flaw {
 
 // EachFlaw calls f with every flaw of the records that match a filter.
 func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, root string, f func(Flaw) error) (tidewater.QueryResult, error) {
-	inForce, err := RulesOf(ctx, db)
-	if err != nil {
-		return tidewater.QueryResult{}, err
-	}
 	a, err := export.Ask(ctx, db, tidewater.Query{Filter: filter, Root: root, Splits: true}, export.NDJSON)
 	if err != nil {
 		return tidewater.QueryResult{}, err
 	}
 	defer a.Close()
+	inForce, err := RulesOf(ctx, db) // only now, so that they are no older than the records
+	if err != nil {
+		return tidewater.QueryResult{}, err
+	}
 	var in inspector
 	parents := map[splits.Event][]string{}
 	for _, s := range a.Splits {

@@ -32,6 +32,9 @@ type Call struct {
 	Unheard bool `cbor:",omitempty"`
 }
 
+// isAhead reports whether a call was noted by a wrong clock, or is read by one. Such a note gives way to any news of its member.
+func (c Call) isAhead() bool { return c.Time > time.Now().Add(time.Minute).Unix() }
+
 type membersQuestion struct {
 	Gather bool          // from the other stations too
 	Joined bool          // add those who have joined but are not known to have called
@@ -71,7 +74,16 @@ func (d *Directory) Known(more ...Call) ([]Call, error) {
 	for _, s := range slices.Concat(roster.Stations(), roster.Former()) {
 		more = append(more, Call{Member: member.Member{ID: s.ID, Role: member.Station, Invite: s.Invite}})
 	}
-	err := history.ScanMeta(d.x.Store, callPrefix, func(_ string, c Call) error { more = append(more, c); return nil })
+	told := map[member.ID]bool{}
+	for _, c := range more {
+		told[c.Member.ID] = told[c.Member.ID] || c.Time > 0
+	}
+	err := history.ScanMeta(d.x.Store, callPrefix, func(_ string, c Call) error {
+		if !c.isAhead() || !told[c.Member.ID] {
+			more = append(more, c)
+		}
+		return nil
+	})
 	latest := map[member.ID]Call{}
 	for _, c := range more {
 		latest[c.Member.ID] = Call{c.Member, max(c.Time, latest[c.Member.ID].Time), c.Unheard || latest[c.Member.ID].Unheard}

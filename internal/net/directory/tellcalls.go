@@ -85,7 +85,7 @@ func (d *Directory) serveCalled(_ context.Context, _ member.Member, calls []Call
 	defer d.untold.mu.Unlock()
 	noteCalls(d.x.Store, slices.DeleteFunc(calls, func(c Call) bool {
 		known, _, _ := history.ReadMeta[Call](d.x.Store, callPrefix+c.Member.ID.Hex())
-		return known.Time >= c.Time
+		return known.Time >= c.Time && !known.isAhead()
 	})...)
 	return true, nil
 }

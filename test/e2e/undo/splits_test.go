@@ -3,6 +3,7 @@ package undo_test
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -215,16 +216,24 @@ func TestASplitHaulIsFoundWhenItIsRead(t *testing.T) {
 				p.MustSync()
 			}
 			for _, p := range []*TestPeer{boat, station} {
-				for event, want := range map[string]string{"s1": "h1", "s3": "h1", "h1": "h1", "c1": "h1", "h2": "", "s7": ""} {
+				for _, event := range []string{"s1", "s3"} {
+					for _, count := range []bool{true, false} {
+						_, err := p.Query(Patient, Query{Filter: Filter{Event: event}, Count: count}, io.Discard)
+						isPartOf(t, "h1", err)
+					}
+					if r := Must(p.Query(Patient, Query{Filter: Filter{Event: event}, Splits: true}, io.Discard)); splitIn(r.Unjudged) != "h1" {
+						t.Errorf("the flaws of %s say %v", event, r.Unjudged)
+					}
+				}
+				for event, want := range map[string]string{"h1": "h1", "c1": "h1", "h2": "", "s7": ""} {
 					for _, count := range []bool{true, false} {
 						if r := Must(p.Query(Patient, Query{Filter: Filter{Event: event}, Count: count}, io.Discard)); splitIn(r.Unjudged) != want {
 							t.Errorf("a search for %s says %v", event, r.Unjudged)
 						}
 					}
 				}
-				if r := Must(p.Delete(Patient, Selection{Filter: Filter{Event: "s3"}, DryRun: true})); splitIn(r.Unjudged) != "h1" {
-					t.Errorf("a delete says %v", r.Unjudged)
-				}
+				_, err := p.Delete(Patient, Selection{Filter: Filter{Event: "s3"}})
+				isPartOf(t, "h1", err)
 				for _, filter := range []Filter{{}, {IDFrom: "b", IDTo: "c"}} {
 					if r := Must(p.Query(Patient, Query{Filter: filter, Splits: true}, io.Discard)); fmt.Sprint(r.Splits) != "[{{survey h1} [s1 s3]}]" {
 						t.Errorf("the splits of %v are %v", filter, r.Splits)
@@ -250,8 +259,25 @@ func TestRevert_OfAMoveAtSeaIsToldOfTheSplitInPort(t *testing.T) {
 	if r := Must(boat.Revert(aboard, RevertOptions{Root: move})); r.Edits != 1 || r.LeftAloneCount != 0 {
 		t.Fatalf("at sea the revert gives %v", r)
 	}
-	if r := Must(boat.Query(Patient, Query{Filter: Filter{Event: "s1"}}, io.Discard)); splitIn(r.Unjudged) != "h1" {
-		t.Errorf("in port a search says %v", r.Unjudged)
+	_, err := boat.Query(Patient, Query{Filter: Filter{Event: "s1"}}, io.Discard)
+	isPartOf(t, "h1", err)
+}
+
+func isPartOf(t *testing.T, event string, err error) {
+	t.Helper()
+	if !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), fmt.Sprintf("the records of %q are split", event)) {
+		t.Errorf("a search that would find a part of %s ends with %v", event, err)
+	}
+}
+
+func TestNamesakesOfOneCommitAreSearchedApart(t *testing.T) {
+	f, station := withTwoStations(t)
+	station.MustCommit(putIn("e", "h1", "s1", `"c1"`))
+	station.MustSync()
+	for _, p := range []*TestPeer{station, f.Join("boat")} {
+		if r := Must(p.Query(Patient, Query{Filter: Filter{Event: "s1"}}, io.Discard)); r.Records != 4 || splitIn(r.Unjudged) != "h1" {
+			t.Errorf("the search finds %d records, and says %v", r.Records, r.Unjudged)
+		}
 	}
 }
 
