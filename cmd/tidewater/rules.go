@@ -27,6 +27,9 @@ func rulesCommand(a *app) *cobra.Command {
     - {fields: [recordedBy]}
   generalize:
     - {taxon: Dipturus, degrees: 0.5}
+    - {taxon: Squatina, degrees: 1, unseen: true}    no record need match it yet
+  public: [habitat, "measurement:length"]      go out though a field is withheld
+  unprotected: [Dipterus]                      is of no protected taxon
 
 A write that breaks a rule is saved, and says so. Flaws lists all the breaches.
 Withhold and generalize apply only to publish: every member can read everything.
@@ -49,7 +52,11 @@ func (a *app) printRules() error {
 	if err != nil {
 		return err
 	}
-	if a.noteStale(set.Stale); set.Serial == 0 {
+	a.noteStale(set.Stale)
+	if set.Doubt != "" {
+		a.note("tidewater: warning: %s", set.Doubt)
+	}
+	if set.Serial == 0 {
 		a.hint("This atlas has no rules.")
 	} else {
 		a.hint("Rules of serial %d, committed as %s.", set.Serial, short(set.Root))

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/front/scratch"
 	"tidewater/internal/front/terms"
 	"tidewater/internal/model/datum"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/spelling"
 )
 
@@ -90,6 +91,7 @@ type Answer struct {
 	format Format
 	query  tidewater.Query
 	lines  scratch.Spool
+	spans  scratch.Spool // see tidewater.Query.Origins
 }
 
 // Ask runs a query whose answer is to be written in a format.
@@ -108,8 +110,15 @@ func Ask(ctx context.Context, db tidewater.DB, q tidewater.Query, format Format)
 	if len(q.Fields) > 0 && len(format.needs()) > 0 && !slices.Contains(q.Fields, datum.Field) {
 		q.Fields = append(slices.Clip(q.Fields), datum.Field) // it gets a column only if some record has it
 	}
+	if format == Archive && (slices.Contains(q.Fields, "eventID") || slices.Contains(q.Fields, terms.MeasurementsField)) {
+		for _, name := range []string{"eventID", "parentEventID", index.HigherEventsField} { // which say whose each measurement is
+			if !slices.Contains(q.Fields, name) {
+				q.Fields = append(slices.Clip(q.Fields), name)
+			}
+		}
+	}
 	var err error
-	if a.QueryResult, err = db.Query(ctx, q, &a.lines); err != nil {
+	if a.QueryResult, err = db.Query(ctx, q, a.receiver()); err != nil {
 		a.Close()
 		return nil, err
 	}
@@ -128,7 +137,7 @@ func (f Format) needs() []string {
 }
 
 // Close frees the answer.
-func (a *Answer) Close() error { return a.lines.Close() }
+func (a *Answer) Close() error { return cmp.Or(a.lines.Close(), a.spans.Close()) }
 
 // Layout adjusts the formats that have a choice.
 type Layout struct {
