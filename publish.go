@@ -67,15 +67,6 @@ func (p *Peer) SetRules(ctx context.Context, yaml string) (RuleSet, error) {
 	return ruleSetOf(entry), p.settleIfAlone(ctx, entry.Root.String())
 }
 
-// newest returns the newest version that the stations in reach know.
-func (p *Peer) newest(ctx context.Context) (history.Version, error) {
-	if err := p.core.AwaitHead(ctx); err != nil || p.core.IsStation() {
-		return p.core.DB.Head(), err
-	}
-	root, err := p.core.NewestRoot(ctx)
-	return history.Settled(root), err
-}
-
 // Rules implements DB.
 func (p *Peer) Rules(ctx context.Context) (RuleSet, error) {
 	ctx = op.Begin(ctx)

@@ -7,11 +7,17 @@ exit 0.
 
 **Cause.** Each record has its own copy of its events, and a split was only told of.
 
-**Fix.** Such a search, correction or `keep` exits 3, and says how to mend the haul. To give the whole was the other
-choice, but many surveys have a haul 1 at each station, and `delete --event` would then take them all. Those are told
-from a split by one commit having written all the parents, and keep the warning. That takes reading the events' records,
-so a search among namesakes may download their data set, and namesakes of different commits are refused. `flaws`, `diff`
-and `changes` only warn.
+**Fix.** Such a search, correction or `keep` exits 3, and says how to mend the haul. `flaws`, `diff` and `changes` only
+warn. To give the whole was the other choice, but many surveys have a haul 1 at each station, and `delete --event` would
+then take them all. So a split is refused if a record shows the move: its parent is from another commit than its event.
+To see that, the search reads the records of the events that it finds in part, unless they have over three parents.
+
+**Tried and undone.** To refuse unless one commit had written all the parents. That refuses a survey whose cruises were
+imported one by one, and it downloaded all 15,000 records of haul 1 for one cruise, which
+`TestAKeptEventLeavesOthersThatShareItsHaulsAshore` rightly refuses.
+
+**What is left.** A haul that was moved by writing its records anew has the same rows as two namesakes, so it keeps the
+warning. So does one with over three parents.
 
 **Test.** `TestASplitHaulIsFoundWhenItIsRead`, `TestRevert_OfAMoveAtSeaIsToldOfTheSplitInPort` and
-`TestASplitEventIsToldOf`, which used to ask only for the warning. `TestNamesakesOfOneCommitAreSearchedApart`.
+`TestASplitEventIsToldOf`, which used to ask only for the warning. `TestNamesakesAreSearchedApart`.

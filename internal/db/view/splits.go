@@ -73,56 +73,43 @@ func (c searchCheck) splitsBelow(ctx context.Context) ([]unjudged.Note, error) {
 // ErrSplit matches the refusal of a search that would find a part of an event.
 var ErrSplit = op.Unreachable("this search would find only a part of an event")
 
-// refuseParts passes only namesakes: events that one commit has put under all their parents, as where each station has a haul 1.
+// mostParents is how many a split leaves an event. One with more is a name in common use, whose records may be a whole survey.
+const mostParents = 3
+
+// refuseParts fails if one of some events has been moved. The others may as well be namesakes, as where each station has a haul 1.
 func (c searchCheck) refuseParts(ctx context.Context, inPart splits.Census) error {
-	maps.DeleteFunc(inPart, func(_ splits.Event, parents map[string]bool) bool { return len(parents) < 2 })
-	written := map[record.Dot]splits.Census{}
+	maps.DeleteFunc(inPart, func(_ splits.Event, parents map[string]bool) bool { return len(parents) < 2 || len(parents) > mostParents })
 	see := func(_ []byte, s record.State) error {
 		for _, p := range PlacesOf(s) {
-			if inPart[p.Event] == nil {
-				continue
+			if parents := inPart[p.Event]; parents != nil && isWrittenApart(s, p.ParentField) {
+				return fmt.Errorf("%w: the records of %.100q are split between the parents %.100q; `tidewater flaws` lists them. Give them "+
+					"one parent, search for that event itself, or take the part with --where parentEventID=ID in place of --event",
+					ErrSplit, p.ID, slices.Sorted(maps.Keys(parents)))
 			}
-			by := writerOf(s, p.ParentField)
-			if written[by] == nil {
-				written[by] = splits.Census{}
-			}
-			if written[by].Add([]splits.Place{p}); len(written[by][p.Event]) >= len(inPart[p.Event]) {
-				delete(inPart, p.Event)
-			}
-		}
-		if len(inPart) == 0 {
-			return Stop
 		}
 		return nil
 	}
 	for _, f := range EventsOfDatasets(inPart.Events()).Filters() {
 		_, err := c.db.Query(ctx, c.Version, Query{Filter: f}, see)
-		if core.NotAboard(ctx, err) {
+		if core.NotAboard(ctx, err) && !errors.Is(err, ErrSplit) {
 			err = c.db.EachAboard(ctx, c.Version, see)
 		}
-		if err != nil && !errors.Is(err, Stop) {
+		if err != nil {
 			return err
 		}
 	}
-	if len(inPart) == 0 {
-		return nil
-	}
-	first := inPart.Splits()[0]
-	return fmt.Errorf("%w: the records of %.100q are split between the parents %.100q; `tidewater flaws` lists them. Give them one "+
-		"parent, search for that event itself, or take the part with --where parentEventID=ID in place of --event",
-		ErrSplit, first.ID, first.Parents[:min(len(first.Parents), maxQuoted)])
+	return nil
 }
 
-// writerOf returns the commit that gave a record the value that it shows in a field or, if it has none, its event.
-func writerOf(s record.State, field string) (by record.Dot) {
+// isWrittenApart reports whether a record has a field from another commit than its eventID.
+func isWrittenApart(s record.State, field string) bool {
+	origins := map[record.Dot]bool{}
 	for _, c := range s.Values() {
-		if n := len(c.Values); n > 0 && c.Field == field {
-			return c.Values[n-1].Origin
-		} else if n > 0 && c.Field == EventFields[0] {
-			by = c.Values[n-1].Origin
+		if n := len(c.Values); n > 0 && (c.Field == field || c.Field == EventFields[0]) {
+			origins[c.Values[n-1].Origin] = true
 		}
 	}
-	return by
+	return len(origins) > 1
 }
 
 // CompleteCensus adds the other records of a census's events. At sea it makes do with the ones aboard, and reports

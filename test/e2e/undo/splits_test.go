@@ -270,7 +270,7 @@ func isPartOf(t *testing.T, event string, err error) {
 	}
 }
 
-func TestNamesakesOfOneCommitAreSearchedApart(t *testing.T) {
+func TestNamesakesAreSearchedApart(t *testing.T) {
 	f, station := withTwoStations(t)
 	station.MustCommit(putIn("e", "h1", "s1", `"c1"`))
 	station.MustSync()
