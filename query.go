@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -163,9 +162,9 @@ const cheapCount = 250_000
 
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
-	ctx = p.forSearch(op.Begin(ctx), q.Filter)
-	result, err := reread(ctx, p, w, func(ctx context.Context, w io.Writer) (QueryResult, error) { return p.query(ctx, q, w) }, q.Root)
-	return result, offerAboard(err, q.Filter)
+	return searching(ctx, p, q.Filter, w, func(ctx context.Context, w io.Writer) (QueryResult, error) {
+		return reread(ctx, p, w, func(ctx context.Context, w io.Writer) (QueryResult, error) { return p.query(ctx, q, w) }, q.Root)
+	})
 }
 
 func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
@@ -191,11 +190,11 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	defer release()
 	var notes []Unjudged
 	if err == nil && q.After == "" { // or the first page has been checked
-		notes, err = p.checkFilter(ctx, root.Version, q.Filter, nil)
+		notes, err = p.checkSearch(ctx, view.SearchCheck{Version: root.Version, Filter: query.Filter, AllowSplits: q.Splits})
 	}
 	if err == nil && q.Credits {
 		var rows unjudged.Count
-		rows, err = p.core.DB.Views.FetchUnderRows(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
+		rows, err = p.core.DB.Views.FetchUnderRows(ctx, searchOf(root.Version, q.Filter))
 		notes = append(notes, rows.Notes("credits", "pending row", "may have been imported by another member too, so the credits may be "+
 			"incomplete; ask again with a station in reach if that is so")...)
 	}
@@ -279,7 +278,10 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 	}
 	if err == nil && q.Splits {
-		result.Splits, err = p.core.DB.Views.SplitsAmong(ctx, p.searchCheck(ctx, root.Version, q.Filter, nil))
+		var more []Unjudged
+		if result.Splits, more, err = p.core.DB.Views.SplitsAmong(ctx, searchOf(root.Version, q.Filter)); q.Event == "" {
+			notes = append(notes, more...)
+		}
 	}
 	p.core.NoteAuthors(writers)
 	result.OtherDatums = datums.Others
@@ -333,12 +335,10 @@ func (p *Peer) getWithConflicts(ctx context.Context, version history.Version, id
 	case whole:
 		return state, true, nil
 	}
-	if op.Timeout(ctx) > 0 {
-		ctx = op.Within(ctx, atlas.LookupTimeout)
-	}
-	ctx = op.Within(p.core.OfflineIfAtSea(ctx, ""), atlas.LookupTimeout)
-	if fetched, whole, err := p.core.DB.Views.GetWhole(ctx, version, id); err == nil {
-		return fetched, whole, nil
+	if ctx = p.core.WithReach(ctx); !core.AtSea(ctx) {
+		if fetched, whole, err := p.core.DB.Views.GetWhole(op.Within(ctx, atlas.LookupTimeout), version, id); err == nil {
+			return fetched, whole, nil
+		}
 	}
 	return state, false, nil
 }
@@ -429,7 +429,7 @@ func (p *Peer) stale(root string) *Stale {
 		return &Stale{}
 	}
 	synced := p.core.LastSynced()
-	if p.core.Syncer.Periodic.Load() && time.Since(synced) < 2*peer.RefreshInterval {
+	if age := time.Since(synced); p.core.Syncer.Periodic.Load() && age.Abs() < 2*peer.RefreshInterval { // a clock may have been set back
 		return nil
 	}
 	return &Stale{Synced: synced}
@@ -457,22 +457,22 @@ func planOf(r view.Reading) Plan {
 // checkFilter refuses a search that looks like a slip, or may miss records of its taxa, or else says what it can't judge.
 // It is of all records unless among passes some.
 func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among view.Scan) ([]Unjudged, error) {
-	if err := index.CheckSlips(index.Filter(f)); err != nil {
-		return nil, err
-	}
-	notes, err := p.core.DB.Views.CheckSearch(ctx, p.searchCheck(ctx, version, f, among))
-	return notes, p.core.Explain(ctx, err, version)
+	return p.checkSearch(ctx, view.SearchCheck{Version: version, Filter: index.Filter(f), Among: among})
 }
 
-func (p *Peer) searchCheck(ctx context.Context, version history.Version, f Filter, among view.Scan) view.SearchCheck {
-	atSea := sync.OnceValue(func() bool {
-		probing := ctx
-		if op.Timeout(ctx) > 0 {
-			probing = op.Within(ctx, atlas.LookupTimeout)
-		}
-		return core.IsOffline(p.core.OfflineIfAtSea(probing, ""))
-	})
-	return view.SearchCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea}
+func (p *Peer) checkSearch(ctx context.Context, c view.SearchCheck) ([]Unjudged, error) {
+	if err := index.CheckSlips(c.Filter); err != nil {
+		return nil, err
+	}
+	notes, err := p.core.DB.Views.CheckSearch(ctx, c)
+	if errors.Is(err, view.ErrSplit) {
+		return nil, err
+	}
+	return notes, p.core.Explain(ctx, err, c.Version)
+}
+
+func searchOf(version history.Version, f Filter) view.SearchCheck {
+	return view.SearchCheck{Version: version, Filter: index.Filter(f)}
 }
 
 // checkFilterAt is checkFilter for a root by its name.
@@ -501,20 +501,42 @@ func (p *Peer) noteUnclassified(ctx context.Context, version history.Version, f 
 // AllTaxa returns the filter with which Keep holds the whole classification.
 func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }
 
-// forSearch returns the context in which to search by a filter. A crew at sea looks up its hauls and its data set all
-// day, and only the shore knows who else has records of those. So, unless it has a timeout, such a search waits for a
-// station no longer than Log does.
-func (p *Peer) forSearch(ctx context.Context, f Filter) context.Context {
-	switch {
-	case p.core.IsStation():
-	case f.Aboard:
-		return core.Offline(ctx)
-	case (f.Event != "" || len(f.Dataset) > 0) && op.Timeout(ctx) == 0 && !p.core.Online():
+// searching runs a search by a filter either wholly at sea, or wholly with the stations.
+func searching[T any](ctx context.Context, p *Peer, f Filter, w io.Writer, search func(context.Context, io.Writer) (T, error)) (result T, err error) {
+	switch ctx = op.Begin(ctx); {
+	case f.Aboard && !p.core.IsStation():
+		return search(core.Offline(ctx), w)
+	case p.isHasty(ctx, f):
+		ctx = p.core.WithReach(ctx)
 		if cost, err := p.core.DB.Keeper.Measure(core.Offline(ctx), index.Filter(f)); err != nil || !cost.Held {
-			return p.core.OfflineIfAtSea(ctx, "")
+			core.AtSea(ctx)
 		}
+		result, err = search(ctx, w)
+	default:
+		result, err = atSeaOrInPort(ctx, p, w, search)
 	}
-	return ctx
+	return result, offerAboard(err, f)
+}
+
+// atSeaOrInPort starts a search again if it has found itself at sea, and lacks a part of its answer. It then waits for a
+// station, and does without no check.
+func atSeaOrInPort[T any](ctx context.Context, p *Peer, w io.Writer, search func(context.Context, io.Writer) (T, error)) (T, error) {
+	first, out := p.core.WithReach(ctx), &noticedWriter{Writer: w}
+	result, atSea := search(first, out)
+	if !core.FoundAtSea(first) || !errors.Is(atSea, ErrUnreachable) || errors.Is(atSea, view.ErrSplit) || out.used {
+		return result, atSea
+	}
+	result, err := search(ctx, w)
+	if errors.Is(err, ErrUnreachable) && !p.core.Online() {
+		return result, atSea
+	}
+	return result, err
+}
+
+// isHasty reports whether a search waits for a station no longer than Log does. A crew at sea looks up its hauls and its
+// data set all day, and only the shore knows who else has records of those.
+func (p *Peer) isHasty(ctx context.Context, f Filter) bool {
+	return (f.Event != "" || len(f.Dataset) > 0) && op.Timeout(ctx) == 0 && !p.core.IsStation() && !p.core.Online()
 }
 
 // offerAboard adds the way on to the failure of a search at sea.

@@ -52,6 +52,7 @@ func (a *app) printRules() error {
 	if err != nil {
 		return err
 	}
+	a.noteStale(set.Stale)
 	if set.Doubt != "" {
 		a.note("tidewater: warning: %s", set.Doubt)
 	}

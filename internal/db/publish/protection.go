@@ -250,7 +250,7 @@ func withOnly(s record.State, fields *record.Projection) record.State { return f
 
 // check says why a rule for a higher taxon could miss records, whenever a search for it would be refused.
 func (p *protection) check(ctx context.Context) (refusal string, _ error) {
-	c := view.SearchCheck{Version: p.version, AtSea: func() bool { return false }}
+	c := view.SearchCheck{Version: p.version}
 	c.Among = func(see func([]byte, record.State) bool) error {
 		for identification, s := range p.identifications {
 			if see([]byte(identification), s) {
