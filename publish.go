@@ -148,15 +148,15 @@ func (p *Peer) Publish(ctx context.Context, public DB, o PublishOptions) (Publis
 		return PublishResult{}, err
 	}
 	q.Edition, q.Rules, q.Flaw = entry.Strictest()
-	q.IsRestored = p.core.IsRestoredAlone()
+	q.IsRestored, q.IsStale = p.core.IsRestoredAlone(), !q.IsChosen && !isLevel && p.core.WorkingStation() == nil
 	if q.To, err = p.describePublic(ctx, public, o.DryRun); err != nil {
 		return PublishResult{}, err
 	}
-	if last := q.To.Last.Source; !q.IsChosen && last != "" && last != source.Hash.String() {
+	if last := q.To.Last.Source; last != "" && last != source.Hash.String() {
 		q.IsBehind = !p.follows(ctx, source.Version, last, isLevel)
 	}
 	result, err := publish.Run(ctx, p.core.DB, q)
-	result.Behind, result.Doubt = !q.IsChosen && !isLevel, entry.Doubt()
+	result.Doubt = entry.Doubt()
 	if err == nil && !o.DryRun { // so that the next publication, and a review, can still read that root
 		if _, err := p.Tag(op.Afresh(ctx), "published-"+q.To.Atlas, result.Source); err != nil {
 			p.core.Log.Warn("the root is published, but could not be tagged", "error", err)

@@ -84,6 +84,8 @@ const mostRemembered = 1 << 16
 // cutShort is the end of a name that was too long for a commit's header or its credit.
 var cutShort = regexp.MustCompile(`…([0-9a-f]{8})?$`)
 
+const shortestCut = 100 // bytes
+
 // namedBy returns the rules of the data sets that a text names, alone or in a list.
 func (d *datasets) namedBy(text string) ruleSet {
 	set, known := d.byText[text]
@@ -97,9 +99,10 @@ func (d *datasets) namedBy(text string) ruleSet {
 	for _, name := range names {
 		set = d.union(set, d.byFold[fold(name)])
 	}
-	if start := cutShort.ReplaceAllString(text, ""); start != text && start != "" {
+	if len(text) > shortestCut && cutShort.MatchString(text) {
+		start := fold(cutShort.ReplaceAllString(text, ""))
 		for name, rules := range d.byFold {
-			if strings.HasPrefix(name, fold(start)) {
+			if strings.HasPrefix(name, start) {
 				set = d.union(set, rules)
 			}
 		}

@@ -41,7 +41,7 @@ func TestWhatMayBeTheTaxonIsProtected(t *testing.T) {
 	s := newScene(t, "generalize: [{taxon: 'Dipturus batis (Linnaeus, 1758)', degrees: 1}, {taxon: Isoetes, degrees: 1}, {taxon: '105928', degrees: 1},"+
 		" {taxon: Limonium binervosum subsp. cantianum, degrees: 1}]\nunprotected: [Isoetis]")
 	s.taxa("1,Rajidae,,", "2,Dipturus,1,", "3,Dipturus batis,2,", "4,Raja batis,,3", "5,Raja,1,", "6,Dipterus valenciennesi,,", "7,Isoetas,,")
-	s.exactOf(append(named("Raja clavata", "Dipturus oxyrinchus", "Dipterus valenciennesi", "Isoetas", "Isoetis alba", "Rajidae", "Gadus morhua",
+	s.exactOf(append(named("Raja clavata", "Dipturus oxyrinchus", "Dipterus valenciennesi", "Isoetas", "Isoetis alba", "Abra alba Isoeter, 1900", "Rajidae", "Gadus morhua",
 		"Limonium binervosum subsp. saxonicum", "R. clavata"),
 		`"scientificName":"Dipturus oxyrinchus","genus":"Dipturus"`, `"scientificName":"Gadus","locality":"Raja batis bank"`),
 		append(named("Dipturus batis", "Dipturus battis", "Dipterus batis", "Ditpurus baits", "Dipturus sp.", "Dipturus", "Dipturus Rafinesque, 1810",
@@ -94,14 +94,15 @@ func TestWhatSharesThePlaceIsGeneralized(t *testing.T) {
 		return fmt.Sprintf(`"decimalLongitude":%v,"decimalLatitude":%v`, lon, lat)
 	}
 	newScene(t, skates).exactOf([]string{
-		in("other transect", "dive"), day + at(1.9, 1.9), `"eventDate":"2026-05-06",` + at(1.12, 1.12), day + at(2.0001, 2),
+		in("other transect", "dive"), day + at(1.9, 1.9), `"eventDate":"2026-05-06",` + at(1.12, 1.12), day + at(2.02, 2),
+		day + in("a", "b") + "," + at(3.0001, 3),
 		day + `"locality":"the reef",` + at(8, 8), day + `"footprintWKT":"POLYGON((0 0,9 0,9 9,0 0))",` + at(7, 7),
 	}, []string{
 		in("dive", ""), in("transect", "dive"), in("quadrat", "transect"), skate + in("core", "quadrat"), in("slice", "core"), in("vial", "slice"), in("drop", "vial"),
 		skate + day + `"footprintWKT":"LINESTRING (1.1 1.1, 1.14 1.14)"`, day + `"footprintWKT":"LINESTRING(1.14 1.14,1.1 1.1)"`, day + at(1.12, 1.12),
 		skate + day + `"locality":"the reef",` + at(2, 2), day + `"footprintWKT":"LINESTRING Z (1.99 1.99 5, 2.01 2.01 5)"`, day + `"footprintWKT":"POINT(2 2)"`,
 		at(2, 2), `"eventDate":"2026-05-03/05",` + at(2, 2), `"eventDate":"2026",` + at(2, 2), day + `"verbatimLatitude":"2°00'N","verbatimLongitude":"2°00'E"`,
-		day + `"locality":"The Reef"`,
+		day + `"locality":"The Reef"`, day + at(2.0001, 2), skate + day + in("c", "b") + "," + at(3, 3),
 	})
 }
 
@@ -155,6 +156,10 @@ func TestFieldsAreLetOutByAList(t *testing.T) {
 		"person": {"recordedBy", "public: [gear, skipper]", "a", `"recordedBy":"Ann Smith","identifiedBy":"AS","locality":"Smith's reef","own":"x","gear":"trawl",` +
 			`"skipper":"A. Smith","measurements":[{"measurementType":"length","measurementValue":4,"measurementRemarks":"AS"},{"measurementType":"observer","measurementValue":"AS"}]`,
 			`gear=trawl measurements=[{"measurementType":"length","measurementValue":4}] occurrenceID=a`},
+		"words in a figure": {"recordedBy", "", "a", `"recordedBy":"Ann Gray","scientificName":"Raja alba Gray, 1851","individualCount":"3, says Ann",` +
+			`"minimumDepthInMeters":"40 m","license":"Ask us first"`, "license=Ask us first minimumDepthInMeters=40 m occurrenceID=a scientificName=Raja alba"},
+		"a term that is named as public": {"verbatimIdentification", "public: [scientificName]", "a",
+			`"verbatimIdentification":"Abra alba?","scientificName":"Abra alba","genus":"Abra"`, "occurrenceID=a scientificName=Abra alba"},
 		"too deep to read": {"recordedBy", "public: [own]", "a",
 			fmt.Sprintf(`"recordedBy":"me","own":"%s{\"recordedBy\":\"you\"}%s"`, strings.Repeat("[", 300_000), strings.Repeat("]", 300_000)), "occurrenceID=a"},
 	} {

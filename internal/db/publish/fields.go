@@ -208,27 +208,26 @@ func (t *stripping) field(name string, value record.Text) record.Text {
 	}
 	text := string(value.Unescaped(nil))
 	switch {
-	case v.public && name != "measurements":
-		if t.tells(text, false) {
-			return record.Text{}
-		} else if value = t.nested(value); !t.tells(string(value.Unescaped(nil)), true) {
+	case name == "measurements" && (v.public || v.tells&t.subjects == 0):
+		return t.measurementRows(text)
+	case v.public:
+		if value = t.nested(value); v.tells&t.subjects != 0 || !t.tells(string(value.Unescaped(nil)), true) {
 			return value
 		}
 	case name == "eventDate" && t.subjects&ofTime == ofClock && daysAsWritten(value) != "":
 		return quoted(daysAsWritten(value))
-	case v.form == unlisted || v.tells&t.subjects != 0:
-	case name == "measurements":
-		return t.measurementRows(text)
-	case v.form == eventID && t.tells(text, true):
+	case v.tells&t.subjects != 0 || strings.Contains(text, "{"):
+	case v.form == eventID && t.tells(text, true) && !strings.Contains(text, hashedPrefix):
 		return t.hasher.events(value)
-	case strings.Contains(text, "{") || t.tells(text, v.form == label || v.tells&(ofLineage|ofSpecies) == 0 && v.form != choice && !isFigures(text)):
-	case v.form != choice || isChoice(text) || t.all.Allows(name, text):
+	case name == "scientificName" && t.tells(text, true) && !t.tells(text, false): // as its author may have recorded it too
+		return quoted(plainName(text, nil, nil))
+	case v.form == eventID, v.form == label && !t.tells(text, true),
+		v.form == figure && isFigure(text) && !t.tells(text, false),
+		v.form == choice && (isChoice(text) || t.all.Allows(name, text)) && !t.tells(text, false):
 		return value
 	}
 	return record.Text{}
 }
-
-func isFigures(text string) bool { return strings.Trim(text, "0123456789.,:/+- eETZW") == "" }
 
 // keepsMeasurement reports whether one may go out: its type is public, or its value is plain and can't be what is withheld.
 func (t *stripping) keepsMeasurement(field func(name string) string) bool {
@@ -276,7 +275,7 @@ func (t *stripping) measurementRows(list string) record.Text {
 // nested returns a value without the withheld fields that it has within it. One that names them in some other form than
 // JSON, such as "a=1; b=2", goes whole.
 func (t *stripping) nested(value record.Text) record.Text {
-	if !bytes.ContainsAny(value.Bytes, "={") {
+	if !bytes.ContainsAny(value.Bytes, "={") && !(t.byList && bytes.ContainsRune(value.Bytes, ':')) {
 		return value
 	}
 	text := string(value.Unescaped(nil))

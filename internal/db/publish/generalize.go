@@ -126,7 +126,7 @@ func (g generalization) kept(name string, value record.Text) record.Text {
 	case name == "scientificNameAuthorship" && isAuthorship(text, when):
 		return value
 	case name == "scientificName":
-		if plain := plainName(text, when, g.isKnownName); plain != "" {
+		if plain := plainName(text, g.isKnownName, func(rest string) bool { return isAuthorship(rest, when) }); plain != "" {
 			return quoted(plain)
 		}
 	}

@@ -122,6 +122,9 @@ func (n *names) named(text string, lowest bool) (cell int32) {
 	}
 	isReal := len(sure) > 0 && n.tree.lists(strings.Join(sure[:min(len(sure), 2)], " "))
 	for i, word := range words[:min(len(words), authorsGap)] {
+		if i > 0 && !slices.Contains(read, word) && !slices.Contains(doubts, words[i-1]) {
+			continue // an author
+		}
 		for _, first := range n.near(word) {
 			for _, known := range n.byFirst[first] {
 				isSlip := !isReal && (len(known.words) > 1 || len(first) > shortestInProse && !n.tree.lists(word)) &&

@@ -19,7 +19,7 @@ var vocabulary = func() map[string]bool {
 		not determined recorded specified na and or of per yes no true false
 		adult adults subadult sub juvenile juveniles juv immature mature egg eggs case cases capsule embryo larva larvae larval postlarva nauplius
 		nauplii copepodite zoea megalopa veliger medusa polyp pupa nymph fry smolt parr elver neonate hatchling calf pup chick fledgling yearling
-		young zygote spore seed seedling sapling gametophyte sporophyte flowering fruiting spawning spent ripe gravid pregnant berried ovigerous
+		stage instar c i ii iii iv vi ci cii ciii civ cv cvi young zygote spore seed seedling sapling gametophyte sporophyte flowering fruiting spawning spent ripe gravid pregnant berried ovigerous
 		present absent presence absence detected alive dead native introduced vagrant uncertain
 		humanobservation machineobservation preservedspecimen fossilspecimen livingspecimen materialsample materialentity materialcitation
 		human machine observation preserved fossil living specimen material sample entity citation occurrence event taxon
@@ -45,6 +45,13 @@ func isChoice(text string) bool {
 	return !longNumber.MatchString(text) && !slices.ContainsFunc(wordsOf(text), func(word string) bool { return !vocabulary[word] })
 }
 
+var shapeWords = strings.Fields("t z w p d h s e zm point linestring polygon multipoint multilinestring multipolygon geometrycollection empty")
+
+// isFigure reports whether a text has no words but a unit's, and those of ISO 8601 and of well-known text.
+func isFigure(text string) bool {
+	return !slices.ContainsFunc(wordsOf(text), func(word string) bool { return !vocabulary[word] && !slices.Contains(shapeWords, word) })
+}
+
 var (
 	number = regexp.MustCompile(`^\s*[<>~]?-?(\d+|\d*[.,]\d+)([eE][-+]?\d+)?\s*$`)
 	whole  = regexp.MustCompile(`^\s*\d+(\.0*)?\s*$`)
@@ -67,27 +74,31 @@ func isAuthorship(text, date string) bool {
 	return found != nil && (found[3] == "" || !strings.Contains(date, found[3]))
 }
 
-// plainName returns the start of a text that is a scientific name. A third word must be marked as a rank, or be known.
-func plainName(text, date string, isKnown func(key string) bool) string {
+// plainName returns the start of a text that is a scientific name. A subgenus must be known, and a third word too, unless
+// it is marked as a rank. Either test may be nil, which is false of everything.
+func plainName(text string, isKnown, isAuthorship func(string) bool) string {
+	holds := func(test func(string) bool, of string) bool { return test != nil && test(of) }
 	text = strings.Join(strings.Fields(text), " ")
 	start := nameStart.FindStringSubmatch(text)
-	if start == nil || isKnown(index.TaxonKey(text)) && strings.EqualFold(index.TaxonKey(text), text) {
-		if start == nil && !isKnown(strings.ToLower(text)) {
-			return text[:len(text)-len(strings.TrimLeftFunc(text, unicode.IsLetter))]
-		}
+	if holds(isKnown, strings.ToLower(text)) {
 		return text
+	} else if start == nil {
+		return text[:len(text)-len(strings.TrimLeftFunc(text, unicode.IsLetter))]
 	}
 	name, rest := strings.TrimRight(start[0], " ,;:"), text[len(start[0]):]
-	if genus, sub, found := strings.Cut(name, " ("); found && !isKnown(strings.ToLower(sub[:strings.IndexByte(sub, ')')])) {
-		name = genus + sub[strings.IndexByte(sub, ')')+1:]
+	if genus, more, found := strings.Cut(name, " ("); found {
+		if subgenus, epithet, _ := strings.Cut(more, ")"); subgenus != genus && !holds(isKnown, strings.ToLower(subgenus)) {
+			name = genus + epithet
+		}
 	}
 	if slices.Contains(smallWords, start[1]) {
 		return strings.TrimSuffix(name, " "+start[1])
 	}
-	if lower := lowerRank.FindStringSubmatch(rest); lower != nil && (lower[1] != "" || lower[2] == start[1] || isKnown(index.TaxonKey(name+" "+lower[2]))) {
+	lower := lowerRank.FindStringSubmatch(rest)
+	if lower != nil && (lower[1] != "" || lower[2] == start[1] || holds(isKnown, index.TaxonKey(name+" "+lower[2]))) {
 		name, rest = name+" "+strings.TrimSpace(lower[0]), rest[len(lower[0]):]
 	}
-	if isAuthorship(rest, date) {
+	if holds(isAuthorship, rest) {
 		return name + " " + rest
 	}
 	return name

@@ -35,8 +35,9 @@ type Public struct {
 type Request struct {
 	Atlas  string // the source's id
 	Source history.Named
-	// IsChosen says that the user has named the source. If not, IsBehind says that it lacks some of the last one.
-	IsChosen, IsBehind bool
+	// IsChosen says that the user has named the source, IsBehind that it lacks some of the last one, and IsStale that it is
+	// the head of a peer that doesn't follow the stations, and lacks some of what they have.
+	IsChosen, IsBehind, IsStale bool
 	// IsRestored says that this peer is the only station, and may have had later rules since its backup.
 	IsRestored bool
 	// Newest are the other versions whose records and classifications protect. The last is fresh, if the source is not.
@@ -134,7 +135,7 @@ func newRun(db *atlas.DB, q Request) *run {
 	space, h := db.Config().Space, newHasher(q.Edition.IDKey, q.To.Atlas)
 	r := &run{Request: q, db: db, later: space.NewSet(), was: newRows(space), want: newRows(space)}
 	r.last, _, _ = history.ReadMeta[Note](db.Reader().Store, notePrefix+q.To.Atlas) // without it, all is read
-	r.result = Result{Root: q.To.Root, Source: q.Source.Hash.String(), Serial: q.Edition.Serial}
+	r.result = Result{Root: q.To.Root, Source: q.Source.Hash.String(), Serial: q.Edition.Serial, Behind: q.IsStale}
 	r.stamp = Stamp{Atlas: q.Atlas, Serial: q.Edition.Serial, Source: r.result.Source}
 	if q.Clock.IsZero() { // an embargo that had ended when the rules were committed is none
 		q.Clock = time.UnixMilli(q.Edition.Time)
@@ -192,8 +193,8 @@ func (r *run) refuse(ctx context.Context, refusals []string, withdrawals *extsor
 // commit may be killed at any point. The note then names another root than the public atlas has, so the next run reads every record.
 func (r *run) commit(ctx context.Context, edits *extsort.Set) error {
 	last := r.To.Last
-	o := TakeOptions{Message: r.stamp.String(), Classification: r.whole, EvenIfEmpty: r.stamp.Serial > last.Serial || r.stamp.Ended > last.Ended}
-	if r.whole || edits.Rows() > 0 {
+	o := TakeOptions{Message: r.stamp.String(), Classification: r.whole, EvenIfEmpty: r.stamp.Serial > last.Serial || r.stamp.Ended > last.Ended || r.IsBehind}
+	if r.whole || edits.Rows() > 0 || o.EvenIfEmpty {
 		if err := r.give(ctx, edits, o); err != nil {
 			return err
 		}

@@ -50,7 +50,7 @@ func (r *run) readLater(ctx context.Context) (err error) {
 		later := r.between(ctx, r.Source.Version, newest)
 		err = spill(r.later, func(f func(change) error) error {
 			return later(func(c change) error {
-				isDeleted := c.before.Live() && !c.after.Live() && !r.IsChosen
+				isDeleted := c.before.Live() && !c.after.Live() && r.IsStale
 				c.before.Dots(func(d record.Dot) { isDeleted = isDeleted && past.Has(d) })
 				if isDeleted {
 					r.want.addBoth(r.policy.hasher, c.id, row{kind: deletedSince})

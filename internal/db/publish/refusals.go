@@ -55,7 +55,7 @@ func (r *run) refusals() (all []string) {
 	}
 	isRefused := func(f *finding, kind string) bool { return f.count() > 0 && !slices.Contains(r.Accept, f.name(kind)) }
 	add(r.Flaw != nil, "%v", r.Flaw)
-	add(r.IsBehind, "this peer's head lacks some of what was last published there; run sync, on that publisher too, or choose a root with --root")
+	add(r.IsBehind && !r.IsChosen, "this peer's head lacks some of what was last published there; run sync, on that publisher too, or choose a root with --root")
 	add(r.revived.count() > 0 && !r.IsBehind, "records would go that have been deleted since this peer's last sync (%v); "+
 		"run sync, or choose a root with --root", &r.revived)
 	add(r.incomplete != "", "%s", r.incomplete)

@@ -147,7 +147,7 @@ type TakeOptions struct {
 	Parent         string // the head that the edits were decided on
 	Message        string // of a part that has no credit
 	Classification bool   // the frames have all of it
-	EvenIfEmpty    bool   // the log must show that the rules are new, or that an embargo has ended
+	EvenIfEmpty    bool   // the log must show that the rules are new, that an embargo has ended, or that the source has gone back
 }
 
 // A part is the edits that share a message.

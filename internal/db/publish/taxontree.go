@@ -45,6 +45,9 @@ func (t *taxonTree) add(e record.Edit) (err error) {
 			for name = plainLetters(name); name != ""; name = name[:max(strings.LastIndexByte(name, ' '), 0)] {
 				for _, rule := range t.rules[name] {
 					t.tops[rule] = append(t.tops[rule], at)
+					if name == node.Key && strings.Contains(up.Key, " ") && !strings.HasPrefix(name, up.Key) { // a synonym in one of its meanings
+						t.tops[rule] = append(t.tops[rule], nodeKey(up))
+					}
 					rule.hasSpecies = rule.hasSpecies || strings.HasPrefix(node.Key, name+" ")
 				}
 			}

@@ -121,8 +121,9 @@ func (p point) square() point {
 
 func (p point) key(kind byte) key { return keyOf(kind, key(p.lon), key(p.lat)) }
 
+// addPoint allows that, without an event to tell hauls apart, a position may be another's rounded.
 func (w *whereabouts) addPoint(p point) {
-	w.points, w.vague = append(w.points, p.key(aPoint)), append(w.vague, area{p.square().key(aSquare), true})
+	w.points, w.vague = append(w.points, p.key(aPoint)), append(w.vague, area{p.square().key(aSquare), len(w.events) > 0})
 }
 
 // verticesOf reads those of any well-known text.

@@ -23,7 +23,6 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/record"
 	"tidewater/internal/model/rules"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -247,68 +246,4 @@ func (b *Book) Commit(ctx context.Context, text []byte, others ...history.Versio
 	defer b.mu.Unlock()
 	b.read[commits[0].Dot.Writer.String()] = entryOf(commits[0])
 	return entryOf(commits[0]), nil
-}
-
-// BreachesOf returns those in what the command that returned a root has written, or nil if there are none.
-// The command is saved, so nothing fails it, and no link is waited for long.
-func (b *Book) BreachesOf(ctx context.Context, root string) *rules.Breaches {
-	return b.breaches(ctx, func(ctx context.Context, f func(record.Edit)) error { return b.eachEdit(ctx, root, f) })
-}
-
-// BreachesSince is BreachesOf for a command that has made commits of several writers on an earlier version, as a rescue does.
-func (b *Book) BreachesSince(ctx context.Context, earlier history.Version, root string) *rules.Breaches {
-	return b.breaches(ctx, func(ctx context.Context, f func(record.Edit)) error {
-		named, err := b.db.Roots.Resolve(ctx, root)
-		past := history.NewPast(ctx, b.db.Reader(), earlier)
-		for _, tip := range named.Version.Tips {
-			for err == nil && tip.Seq > past.Seq(tip.Writer) {
-				var c core.Logged
-				c, err = b.db.Commits.ReadCommit(ctx, tip, func(e record.Edit) error { f(e); return nil })
-				tip = c.Parent.Tip(tip.Writer)
-			}
-		}
-		return cmp.Or(err, past.Err())
-	})
-}
-
-func (b *Book) breaches(ctx context.Context, eachEdit func(context.Context, func(record.Edit)) error) *rules.Breaches {
-	ctx = core.Briefly(op.Afresh(ctx))
-	found := rules.Breaches{First: []rules.Breach{}}
-	_, inForce, err := b.InForce(ctx)
-	if inForce.HasChecks() {
-		err = cmp.Or(eachEdit(ctx, func(e record.Edit) { inForce.CheckEdit(e, found.Add) }), err)
-	}
-	if found.Unchecked = err != nil; found.Count == 0 && err == nil {
-		return nil
-	}
-	return &found
-}
-
-func (b *Book) eachEdit(ctx context.Context, root string, f func(record.Edit)) error {
-	if _, open := b.db.Commits.State(); open != nil { // ReadCommit would seal the journal, and so slow a feed of small commits
-		hash, _ := chunk.ParseHash(root)
-		if at := slices.Index(open.Hashes, hash); at >= 0 {
-			seq := open.Run.First + uint64(at)
-			i, _ := slices.BinarySearchFunc(open.Dots, seq, func(d record.Dot, seq uint64) int { return cmp.Compare(d.Seq, seq) })
-			for ; i < len(open.Dots) && open.Dots[i].Seq == seq; i++ {
-				f(open.Edits[i])
-			}
-			return nil
-		}
-	}
-	named, err := b.db.Roots.Resolve(ctx, root)
-	if err != nil {
-		return err
-	}
-	tip, isCommit := named.Tip()
-	if !isCommit {
-		return op.Unreachable("root %s is no commit", named.Hash.Short())
-	}
-	for {
-		c, err := b.db.Commits.ReadCommit(ctx, tip, func(e record.Edit) error { f(e); return nil })
-		if err != nil || c.Before == 0 {
-			return err
-		}
-		tip = c.Parent.Tip(tip.Writer)
-	}
 }

@@ -2,6 +2,7 @@ package rulebook_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater"
@@ -42,6 +43,31 @@ func TestOnlySignedRulesCount(t *testing.T) {
 		}
 		if got, _, err := rulebook.New(core.DB, core.Self).InForce(ctx); err != nil || got.Root != second.Root {
 			t.Fatalf("serial %d is in force, of root %s: %v", got.Edition.Serial, got.Root, err)
+		}
+	}
+}
+
+func TestAPatchOfHalfAMeasurementIsChecked(t *testing.T) {
+	p, err := tidewater.Init(t.TempDir(), 0, tidewater.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	if _, err := p.SetRules(t.Context(), "ranges: {'measurement:length': [0, 200]}"); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		edit     string
+		breaches bool
+	}{
+		{`{"op":"put","doc":{"occurrenceID":"a","measurementType":"weight","measurementValue":4100}}`, false},
+		{`{"op":"patch","id":"a","set":{"measurementType":"length"}}`, true},
+		{`{"op":"patch","id":"a","set":{"measurementValue":41}}`, false},
+		{`{"op":"patch","id":"a","set":{"measurementValue":410}}`, true},
+	} {
+		r, err := p.Commit(t.Context(), strings.NewReader(c.edit), tidewater.CommitOptions{})
+		if err != nil || (r.Breaches != nil) != c.breaches || c.breaches && r.Breaches.Count != 1 {
+			t.Errorf("%s: %+v, %v", c.edit, r.Breaches, err)
 		}
 	}
 }

@@ -102,6 +102,15 @@ func (r *Rules) CheckEdit(e record.Edit, f func(Breach)) {
 	}, f)
 }
 
+// NeedsRecord reports whether CheckEdit can't judge a patch, as that has only the value or the type of a record's own measurement.
+func (r *Rules) NeedsRecord(e record.Edit) bool {
+	if e = e.Simplified(); e.Op != record.Patch || !slices.ContainsFunc(r.checks, func(c check) bool { return c.measured.IsMeasured() }) {
+		return false
+	}
+	has := func(field string) bool { return record.Names(e.Fields, record.NameOf(field)) }
+	return has("measurementValue") != (has("measurementType") || has("measurementTypeID"))
+}
+
 // CheckJSON is CheckRecord for a record whose fields get returns as JSON, or as "" if it lacks them.
 func (r *Rules) CheckJSON(id string, get func(field string) string, f func(Breach)) {
 	if r.HasChecks() {

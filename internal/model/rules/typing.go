@@ -58,9 +58,11 @@ func checkNode(node *yaml.Node, inRanges bool) error {
 
 var (
 	// listMark parts names, as a comma doesn't before a year. Nothing but a bracket follows a year.
-	listMark = regexp.MustCompile(`[;|/+\n]|,\s*[^\s\d]|\d{4}\)?\s+\pL`)
-	// citation shows that the words after a name are its authors.
-	citation = regexp.MustCompile(`\d{4}|[.(]`)
+	listMark = regexp.MustCompile(`[;|/+\n]|,\s*[^\s\d]|\d{4}\)?\s+\pL|\(\p{Lu}\p{Ll}+ \p{Ll}{4,}\)`)
+	// mayBeLeftOut shows that the words which the reader leaves out are authors, a subgenus or a mark of rank.
+	mayBeLeftOut = regexp.MustCompile(`\d{4}|\.|^\pL+ \(\pL+\) \p{Ll}+$| forma `)
+	// joined are two authors only if a year follows.
+	joined = regexp.MustCompile(`(&| and | or )\D*$`)
 )
 
 // checkOneTaxon refuses a text in which the reader of names would take a second one for an author.
@@ -69,7 +71,7 @@ func checkOneTaxon(name string) error {
 		return nil // an id
 	}
 	read, words := strings.Fields(index.HigherKey(name)), strings.Fields(name)
-	if len(read) == 0 || listMark.MatchString(name) || len(words) > len(read) && !citation.MatchString(name) && !strings.Contains(name, " forma ") {
+	if len(read) == 0 || listMark.MatchString(name) || joined.MatchString(name) || len(words) > len(read) && !mayBeLeftOut.MatchString(name) {
 		return fmt.Errorf("%q may be several taxa, or none; give each an item of its own, without its authors", name)
 	}
 	return nil
