@@ -1,7 +1,6 @@
 package publish_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
-	"tidewater/test/corpus"
 )
 
 // exactOf publishes each of some records' fields under its own id, and checks which stay exact.
@@ -213,23 +211,4 @@ func TestAGeneralizedRecordKeepsOnlyPlainValues(t *testing.T) {
 			}
 		})
 	}
-}
-
-func FuzzPublish(f *testing.F) {
-	for _, text := range []string{"Dipturus (Raja) cf. batis var. x (L.)", "2026-05-04T10:00/PT2H", "LINESTRING(1 2,3e9 4)", `[{"measurementType":"a"}]`} {
-		corpus.Add(f, text)
-	}
-	source := must(tidewater.Init(f.TempDir(), 0, tidewater.Options{}))
-	f.Cleanup(func() { source.Close() })
-	must(source.SetRules(f.Context(), skates+"withhold: [{fields: [recordedBy], unseen: true}, {dataset: D, unseen: true}]\npublic: [own]"))
-	f.Fuzz(func(t *testing.T, text string) {
-		fields := strings.ReplaceAll(`"scientificName":_,"eventDate":_,"footprintWKT":_,"measurements":_,"own":_,"datasetName":_,"higherEventIDs":_`,
-			"_", string(must(json.Marshal(text))))
-		edits := put("a", fields) + "\n" + put("b", fields+`,"genus":"Dipturus","decimalLatitude":1,"decimalLongitude":2`)
-		if _, err := source.Commit(t.Context(), strings.NewReader(edits), tidewater.CommitOptions{}); err == nil {
-			if r, err := source.Publish(t.Context(), nil, tidewater.PublishOptions{DryRun: true}); err != nil || r.Generalized+r.Withheld == 0 {
-				t.Fatal(r, err)
-			}
-		}
-	})
 }

@@ -19,7 +19,7 @@ import (
 	. "tidewater/test/harness"
 )
 
-var seeds = flag.Int("seeds", 3, "how many random histories to search for secrets")
+var seeds = flag.Int("seeds", 6, "how many random histories to search for secrets")
 
 // A world is a random history with secrets planted in it. It knows those as plain texts, and none of publish's code.
 type world struct {
@@ -57,7 +57,7 @@ func (h *haul) texts() []string {
 // fields are those of one of its records. Each haul has a cell and a day of its own.
 func (h *haul) fields(level int) string {
 	lat, lon := fmt.Sprintf("%d.%d917", h.number%70, h.number), h.number%170
-	fields := fmt.Sprintf(`"individualCount":%d,"eventDate":"%d-05-04T10:15Z","locality":"Site%dQ",`, h.number, 1000+h.number, h.number)
+	fields := fmt.Sprintf(`"individualCount":%d,"eventDate":"%d-05-04T10:15Z","locality":"Site%[1]dQ%[3]d",`, h.number, 1000+h.number, level)
 	switch h.kind {
 	case 0:
 		return fields + fmt.Sprintf(`"eventID":"haul%dQ","decimalLatitude":%s%d,"decimalLongitude":%d`, h.number, lat, level, lon)
@@ -120,11 +120,11 @@ func (w *world) skateOf(h *haul) string {
 		`"scientificName":"Raja cf. batis"`, `"scientificName":"Gadus","eventRemarks":"and a Raja batis"`, `"genus":"Diptürus"`)
 	w.serial++
 	h.skate, h.isSettled = fmt.Sprint("s", w.serial), false
-	return put(h.skate, fmt.Sprintf(`%s,"sex":"male, at Site%dQ",%s`, name, h.number, h.fields(w.IntN(3))))
+	return put(h.skate, fmt.Sprintf(`%s,"sex":"male, at Site%dQ",%s`, name, h.number, h.fields(3)))
 }
 
 func (w *world) addHaul() {
-	h := &haul{number: 101 + len(w.hauls), by: pick(w, w.publishers...), kind: w.IntN(4), embargoed: w.IntN(5) == 0}
+	h := &haul{number: 101 + len(w.hauls), by: pick(w, w.publishers...), kind: w.IntN(4), embargoed: w.IntN(4) == 0}
 	w.hauls, h.dataset = append(w.hauls, h), fmt.Sprintf("Set%dQ", h.number)
 	if h.embargoed {
 		h.dataset, w.secrets = pick(w, "Skua", "skua ", "Tern | Skua"), append(w.secrets, h.texts()...)
@@ -155,9 +155,13 @@ func (w *world) editHaul(h *haul) {
 		h.by.MustCommit(put(id, `"datasetName":"Reworded",`+h.fields(0)))
 	case h.embargoed:
 		h.by.MustCommit(put(fmt.Sprint("typed", h.number), `"scientificName":"Solea",`+h.fields(1)))
+		w.publish()
 	case choice == 1 && h.skate == "" && h.by == w.publishers[0]:
 		w.setRules(fmt.Sprintf("  - {dataset: %s, unseen: true}\n", h.dataset))
 		h.embargoed, w.withdrawn = true, append(w.withdrawn, h.texts()...)
+		Must(h.by.SetRules(Patient, skates+"withhold:\n  - {dataset: misspelt}\n"+w.rules))
+		w.publish() // which is refused
+		w.setRules("")
 	default:
 		h.by.MustCommit(put(id, fmt.Sprintf(`"scientificName":"Molva","datasetName":%q,%s`, h.dataset, h.fields(0))))
 	}
