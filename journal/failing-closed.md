@@ -26,7 +26,8 @@ and `unprotected` takes one out.
 | **Keep the keys that any rule has touched, and read all if a change touches one** | A new or changed protected haul costs a whole reading, which took 0.14 to 1.8 s of CPU among 2 million records before |
 
 The shortcut never hides or releases anything. If it is wrong by being too large, it only costs time. A whole reading was not timed again. It
-has the same four passes as before, and one or two more over the public commits.
+has the same four passes as before, and one or two more over the public commits. With 500,000 protected sightings, each its own event, the
+process peaked at 591 MiB, where it had at 954. Those have too many keys for a shortcut, so each of their publications reads all.
 
 ## Accepting
 A flag for each rule would not do for a list of 5,000 species, and would have to be remembered somewhere. So that is said in the rules.
@@ -54,3 +55,7 @@ after a protected one are other places. The manual lists those.
 `TestNoPlantedSecretIsPublished` plants texts in random histories of two publishers, with cut publications, lost answers and restored public
 folders. It looks for them in every byte that the public atlas is given, and in every root of its log. It also compares each publication
 with a first one. `-seeds` runs more.
+
+Six faults were put into the code, one at a time: no refusal of either kind, no withdrawal beside a refusal, a shortcut that is always taken,
+no shapes, and no embargo by occasion. The first version of the test missed three. Its hauls had one `locality`, which tied them without their
+track, and it seldom published just after a withholding. It now finds all six.
