@@ -27,6 +27,9 @@ func (f Folder) PlanUndo(id string, target *Commit) Undoing {
 	return u
 }
 
+// TellsLedgerOf reports whether a revert of a target writes a Seen for each record that has nothing to undo.
+func (f Folder) TellsLedgerOf(target *Commit) bool { return !target.Old && target.inLedgerOf(f.Member) }
+
 // PlanUndoOfRow is PlanUndo for a pending row whose record is not aboard. It reads and writes only the row.
 func (f Folder) PlanUndoOfRow(id string, target *Commit) Edit {
 	row := func(s Set) Record { return f.Without(s, f.Settled, id) }

@@ -323,9 +323,14 @@ func (w *world) revert(f *folder, s step) {
 		if atSea && !whole[id] && u.Edit.Op != model.Seen {
 			u.Edit = f.PlanUndoOfRow(id, target)
 		}
+		if u.Edit.Op == "" && listed[id] == nil && f.TellsLedgerOf(target) {
+			u.Edit.Op = model.Seen
+		}
 		switch allowed[id] = []model.Edit{u.Edit}; {
+		case slices.Equal(listed[id], []string{outOfReach}):
+			w.Fatalf("it undoes only a part, and leaves %s", id)
 		case atSea && slices.Contains(listed[id], outOfReach):
-			w.met["revert leaves a record for port"]++
+			w.met["revert leaves an edited row for port"]++
 			allowed[id] = nil
 		case listed[id] != nil && w.isCrowded(id, target.Past, target.Version(), f.Head):
 			w.met["revert leaves a crowded record"]++

@@ -24,8 +24,9 @@ type Command struct {
 	Messages func(w record.Writer, first uint64) []string
 	Message  string
 	Edits    Edits // nil for none
-	// Steps, unless it is nil, divides those edits of a revert among its parts. A record may then have one in each.
-	Steps []Step
+	// Inner, unless it is nil, appends those edits as commands of their own, on the given parent, and returns the version
+	// with them. This command is then a bracket around them: its commits are empty, and only the last has seen them.
+	Inner func(tx *Tx, parent history.Version) (history.Version, error)
 	DraftOptions
 	// Beside and Also, unless they are nil, add to the batch that saves the commits. They run under the write lock:
 	// Beside while the edits are still being encoded, with the dot of the first commit, and Also last of all.
@@ -33,27 +34,12 @@ type Command struct {
 	Also   func(ctx context.Context, b *chunk.Batch, commits []core.Logged) error
 }
 
-// A Step is edits that undo one command, after those of the steps before.
-type Step struct {
-	Target record.Dot // for its commits' headers
-	Edits  Edits
-}
-
 // DraftCommand is Draft for a command's edits.
-func (db *Commits) DraftCommand(ctx context.Context, c Command) (all []Draft, err error) {
-	if c.Steps == nil {
-		return db.Draft(ctx, c.Edits, c.DraftOptions)
+func (db *Commits) DraftCommand(ctx context.Context, c Command) ([]Draft, error) {
+	if c.Inner != nil {
+		return []Draft{emptyDraft(), emptyDraft()}, nil
 	}
-	for _, step := range c.Steps {
-		drafts, err := db.Draft(ctx, step.Edits, c.DraftOptions)
-		if err != nil {
-			return nil, err
-		}
-		for _, d := range drafts {
-			d.Commits[0].Target, all = step.Target, append(all, d)
-		}
-	}
-	return all, nil
+	return db.Draft(ctx, c.Edits, c.DraftOptions)
 }
 
 // Write appends a command's commits. Each draft is a run of its own.
@@ -85,14 +71,18 @@ func (tx *Tx) Write(ctx context.Context, c Command, drafted func() ([]Draft, err
 	}
 	for i, d := range drafts {
 		commit := &d.Commits[0]
-		target := cmp.Or(commit.Target, c.Header.Target)
 		commit.Header, commit.Time, commit.Message = c.Header, first.Time, messages[min(i, len(messages)-1)]
-		commit.Target, commit.Before, commit.After = target, uint32(i), uint32(len(drafts)-1-i)
+		commit.Before, commit.After = uint32(i), uint32(len(drafts)-1-i)
 		if err := tx.db.MayWrite(commit.Message); err != nil {
 			return nil, err
 		}
 		if len(c.Outline) > 0 {
 			d.blocks = append(slices.Clip(d.blocks), &c.Header.Outline)
+		}
+		if c.Inner != nil && commit.After == 0 {
+			if c.Parent, err = c.Inner(tx, c.Parent.With(chain.Last())); err != nil {
+				return nil, err
+			}
 		}
 		written, err := chain.Append(c.Parent, d)
 		if err != nil {

@@ -13,6 +13,7 @@ type Earlier struct {
 	Tip      history.Tip  // of the commit itself, or of a copy
 	Bases    []chunk.Hash // of its parent
 	OnlyCopy bool         // the head lacks the script's own commit
+	Alone    bool         // it is a whole command, and has a header that says so
 	Changes  bool         // it has an edit that is no record.Seen
 }
 
@@ -25,6 +26,7 @@ func (r *Replay) Earlier() (map[record.Dot]Earlier, error) {
 		if slices.ContainsFunc(held, func(s standIn) bool { return s.tip == c.Tip }) {
 			e = Earlier{Tip: c.Tip, Bases: c.Parent.Bases}
 		}
+		e.Alone = c.Kind != history.Old && c.Before == 0
 		found[c.Origin()] = e
 	}
 	if len(found) == 0 {

@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 )
 
 // A replay skips the commits that the head has, even if they have been reverted: another copy would lose whatever its
@@ -33,7 +34,8 @@ func (c *committer) findUndone(ctx context.Context, replay *recovery.Replay, hea
 	if !c.isFile {
 		return u, nil
 	}
-	t := undoTracker{db: c.db, later: map[record.Dot]core.Logged{}, effects: map[record.Dot]effects{}}
+	t := undoTracker{db: c.db, later: map[record.Dot]core.Logged{}, effects: map[record.Dot]effects{},
+		brackets: map[record.Dot]chunk.Hash{}}
 	if t.held, err = replay.Earlier(); len(t.held) == 0 || err != nil {
 		return u, err
 	}
@@ -63,6 +65,8 @@ type undoTracker struct {
 	held    map[record.Dot]recovery.Earlier
 	later   map[record.Dot]core.Logged // the last commits of reverts and rescues, but for the file's own
 	effects map[record.Dot]effects     // of those reverts
+	// brackets has, for each of the reverts that one command made of many, the root of that command.
+	brackets map[record.Dot]chunk.Hash
 
 	reverted map[record.Dot]bool
 	undone   map[record.Dot]bool
@@ -90,8 +94,8 @@ func (t *undoTracker) undoers(ctx context.Context, at history.Version) (roots []
 				keeps, t.undone[origin] = true, true
 			}
 		}
-		if keeps {
-			roots = append(roots, c.Hash.String())
+		if root := cmp.Or(t.brackets[c.Origin()], c.Hash).String(); keeps && !slices.Contains(roots, root) {
+			roots = append(roots, root)
 		}
 	}
 	return roots, nil
@@ -107,6 +111,9 @@ func (t *undoTracker) readLater(ctx context.Context, at history.Version) (revert
 		endsRescue := c.Kind == history.Edit && c.Before == 1 && c.Edits == 0
 		return endsRescue || c.Kind == history.Revert && (c.Edits > 0 || c.Before > 0)
 	})
+	if err == nil {
+		commits, err = t.openBrackets(ctx, commits)
+	}
 	for _, c := range commits {
 		_, inFile := t.held[c.Origin()]
 		if _, met := t.later[c.Origin()]; !met && !inFile {
@@ -118,6 +125,45 @@ func (t *undoTracker) readLater(ctx context.Context, at history.Version) (revert
 	return reverts, err
 }
 
+// openBrackets puts in place of each revert of many commands the last commits of its own reverts.
+func (t *undoTracker) openBrackets(ctx context.Context, commits []core.Logged) (opened []core.Logged, _ error) {
+	for _, c := range commits {
+		if c.Kind != history.Revert || c.Edits > 0 {
+			opened = append(opened, c)
+			continue
+		}
+		all, err := revert.Undoes(ctx, t.db, c.Tip())
+		if err != nil {
+			return nil, err
+		}
+		inner := slices.DeleteFunc(all, func(o core.Logged) bool { return o.After > 0 || o.Dot.Writer == c.Dot.Writer })
+		for _, o := range inner {
+			t.brackets[o.Origin()] = c.Hash
+		}
+		if opened = append(opened, inner...); len(inner) == 0 {
+			opened = append(opened, c)
+		}
+	}
+	return opened, nil
+}
+
+// undoneBy returns the origins of the commits that a revert undoes, if they may lead to the file's.
+func (t *undoTracker) undoneBy(ctx context.Context, c core.Logged) (origins []record.Dot, _ error) {
+	held, later := t.held[c.Target], t.later[c.Target]
+	if held.Alone || later.Kind == history.Revert && later.Before == 0 {
+		return []record.Dot{c.Target}, nil
+	}
+	target := cmp.Or(held.Tip, later.Tip())
+	if target.Seq == 0 {
+		return nil, nil
+	}
+	commits, err := revert.Undoes(ctx, t.db, target)
+	for _, undone := range commits {
+		origins = append(origins, undone.Origin())
+	}
+	return origins, err
+}
+
 // effectsOf follows a revert to the file's commits, by way of any rescues and reverts that it undoes.
 func (t *undoTracker) effectsOf(ctx context.Context, c core.Logged) (effects, error) {
 	did, known := t.effects[c.Origin()]
@@ -126,13 +172,9 @@ func (t *undoTracker) effectsOf(ctx context.Context, c core.Logged) (effects, er
 	}
 	did = effects{}
 	t.effects[c.Origin()] = did // at once, as a member could close a chain of reverts into a ring
-	target := cmp.Or(t.held[c.Target].Tip, t.later[c.Target].Tip())
-	if target.Seq == 0 {
-		return did, nil
-	}
-	commits, err := revert.Undoes(ctx, t.db, target)
-	for i := 0; i < len(commits) && err == nil; i++ {
-		origin := commits[i].Origin()
+	origins, err := t.undoneBy(ctx, c)
+	for i := 0; i < len(origins) && err == nil; i++ {
+		origin := origins[i]
 		if t.reverted[origin] = true; t.held[origin].Changes {
 			did[origin] = true
 		} else if earlier := t.later[origin]; earlier.Kind == history.Revert {

@@ -42,6 +42,8 @@ type reading struct {
 	withdrawn bool
 	// rows has, if it is out of reach, what its pending edits alone make of it. See atlas.Snapshot.Rows.
 	rows [roots]record.State
+	// overlaid is set if an earlier turn has changed it, so that it is now as no root has it.
+	overlaid bool
 }
 
 var (
@@ -54,8 +56,8 @@ type reader struct {
 	db     *atlas.DB
 	target *target
 	head   history.Version
-	probe  func(context.Context) context.Context // nil once it has been called
-	probed context.Context                       // what it returned
+	atHead *view.Snapshot // unless it is nil, that is open already
+	*prober
 
 	snapshots [roots]*view.Snapshot // at sea, before and after may be nil
 	inTurn    bool                  // reading them side by side has failed
@@ -69,25 +71,29 @@ func (r *reader) close() {
 	}
 }
 
+// A prober finds out whether the peer is at sea, once that must be known.
+type prober struct {
+	probe  func(context.Context) context.Context // nil once it has been called
+	probed context.Context                       // what it returned
+}
+
 // context returns what the revert is to go on under.
-func (r *reader) context(ctx context.Context) context.Context { return cmp.Or(r.probed, ctx) }
+func (r *prober) context(ctx context.Context) context.Context { return cmp.Or(r.probed, ctx) }
 
 // afterProbe is context, once it is known whether the peer is at sea.
-func (r *reader) afterProbe(ctx context.Context) context.Context {
+func (r *prober) afterProbe(ctx context.Context) context.Context {
 	if r.probe != nil {
 		r.probed, r.probe = r.probe(ctx), nil
 	}
 	return r.context(ctx)
 }
 
-// read returns a reading for each key. It skips the rows that an import has only seen.
+// read returns a reading for each key.
 func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]reading, error) {
 	readings := make([]reading, len(keys))
-	var places []int
-	for i, e := range edits {
-		if e.op != record.Seen {
-			places = append(places, i)
-		}
+	places := make([]int, len(keys))
+	for i := range places {
+		places[i] = i
 	}
 	if len(places) == 0 {
 		return readings, nil
@@ -110,15 +116,14 @@ func (r *reader) open(ctx context.Context) (err error) {
 			r.snapshots[root], err = r.db.Views.Snapshot(ctx, v, wholeStates)
 		}
 	}
+	if r.atHead != nil && r.snapshots[now] == nil {
+		r.snapshots[now] = r.atHead.With(wholeStates)
+	}
 	if open(now, r.head); err != nil || r.snapshots[after] != nil {
 		return err
 	}
 	first, second, err := r.target.versions(ctx, r.db)
-	if len(r.target.carried) == 0 {
-		open(before, first)
-	} else if open(before, second); err == nil { // what stays of a rescue counts as coming before it
-		r.snapshots[before].Omit(r.target.undoneWriters())
-	}
+	open(before, first)
 	open(after, second)
 	return err
 }
@@ -296,11 +301,11 @@ func (t *target) mayWithdraw(e edit, shown record.State) bool {
 // keepReadable leaves for port the records that the boat could not read once they were undone. That is so of a row
 // whose import is settled, or hides an earlier patch of a record that is no longer aboard.
 func (r *reader) keepReadable(ctx context.Context, verdicts []verdict) error {
-	var edits []record.Edit
+	var edits []view.NextEdit
 	var places []int
 	for i, v := range verdicts {
 		if v.changesRecord() {
-			edits, places = append(edits, v.edit), append(places, i)
+			edits, places = append(edits, view.NextEdit{Edit: v.edit}), append(places, i)
 		}
 	}
 	if len(edits) == 0 {
@@ -318,7 +323,8 @@ func (r *reader) keepReadable(ctx context.Context, verdicts []verdict) error {
 // errOvertaken has a revert start again, on the new head.
 var errOvertaken = errors.New("a record was edited or collected during its revert")
 
-// checkStillReadable runs under the write lock, as an edit or a collection may have come since keepReadable.
+// checkStillReadable runs under the write lock, as an edit or a collection may have come since keepReadable. The edits of
+// many turns are checked only here, as a record is readable or not after all of them.
 func (r *reverter) checkStillReadable(ctx context.Context, _ *chunk.Batch, _ []core.Logged) error {
 	if r.result.Records == 0 {
 		return nil
@@ -328,34 +334,13 @@ func (r *reverter) checkStillReadable(ctx context.Context, _ *chunk.Batch, _ []c
 		return err
 	}
 	defer head.Close()
-	var batch []record.Edit
-	var size int
-	check := func() error {
-		readable, err := head.ReadableAfter(ctx, batch)
-		if batch, size = nil, 0; err == nil && slices.Contains(readable, false) {
+	return r.out.eachByID(func(edits []view.NextEdit) error {
+		readable, err := head.ReadableAfter(ctx, edits)
+		if err != nil || !slices.Contains(readable, false) {
+			return err
+		} else if r.plan.isOneCommand() {
 			return errOvertaken
 		}
-		return err
-	}
-	add := func(e record.Edit) error {
-		if e.Op != record.Seen {
-			batch, size = append(batch, e.Clone()), size+e.Size()
-		}
-		if size < checkedBytes {
-			return nil
-		}
-		return check()
-	}
-	for _, s := range r.sortedSteps() {
-		if err = r.editsOf(s)(add); err == nil {
-			err = check()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return errAtSea
+	})
 }
-
-// checkedBytes bounds the edits that checkStillReadable holds.
-const checkedBytes = 1 << 20

@@ -65,7 +65,7 @@ type occupants struct {
 }
 
 // findOccupants notes those of each such place of some records.
-func (r *reverter) findOccupants(ctx context.Context, readings []reading) error {
+func (r *turn) findOccupants(ctx context.Context, batch []item) error {
 	found, events := map[place]*occupants{}, map[string][]string{}
 	ask := func(p place, ok bool) {
 		if ok && r.places[p] == nil {
@@ -73,24 +73,27 @@ func (r *reverter) findOccupants(ctx context.Context, readings []reading) error 
 			r.places[p] = found[p]
 		}
 	}
-	for _, read := range readings {
-		ask(read.laterPlace())
-		ask(read.earlierPlace())
+	for i := range batch {
+		ask(batch[i].read.laterPlace())
+		ask(batch[i].read.earlierPlace())
+	}
+	if len(found) == 0 {
+		return nil
 	}
 	target := history.NewPast(ctx, r.db.Reader(), r.target.last().Version())
-	err := r.db.EachInEvents(ctx, r.head, events, func(key []byte, state record.State) error {
-		key = index.DocKey(nil, index.ID(key))
-		it := r.target.edits.Read(key, append(slices.Clip(key), 0))
-		defer it.Close()
+	err := r.eachInEvents(ctx, events, func(key []byte, state record.State) error {
+		if !slices.ContainsFunc(placesOf(state), func(p place) bool { return found[p] != nil }) {
+			return nil
+		}
 		shares, _ := state.ActiveShares() // a crowded record has none to give
-		edited := it.Next()
+		edited, err := r.plan.hasEdited(r.target, key)
 		later := slices.ContainsFunc(shares, func(s record.Share) bool { return record.Names(s.Fields, eventField) && !target.Has(s.Origin) })
 		for _, p := range placesOf(state) {
 			if o := found[p]; o != nil {
 				o.unedited, o.earlier = o.unedited || !edited, o.earlier || !later
 			}
 		}
-		return cmp.Or(it.Err(), target.Err())
+		return cmp.Or(err, target.Err())
 	})
 	if !core.NotAboard(ctx, err) {
 		return err
@@ -101,8 +104,25 @@ func (r *reverter) findOccupants(ctx context.Context, readings []reading) error 
 	return nil
 }
 
+// eachInEvents passes f the records of some events, as the turns so far will leave them. It may pass others too.
+func (r *turn) eachInEvents(ctx context.Context, events map[string][]string, f func(key []byte, state record.State) error) error {
+	err := r.db.EachInEvents(ctx, r.head, events, func(key []byte, state record.State) error {
+		key = index.DocKey(nil, index.ID(key))
+		if m, err := r.overlay.get(key); m != nil || err != nil {
+			return err
+		}
+		return f(key, state)
+	})
+	return cmp.Or(err, r.overlay.each(func(key []byte, state record.State) error {
+		if !state.Live() {
+			return nil
+		}
+		return f(key, state)
+	}))
+}
+
 // amongEvents returns a record's undoing as its events' other records have it. known is false if those are out of reach.
-func (r *reverter) amongEvents(u undoing, read reading) (_ undoing, known bool) {
+func (r *turn) amongEvents(u undoing, read reading) (_ undoing, known bool) {
 	if p, ok := read.laterPlace(); ok {
 		if *r.places[p] == (occupants{}) {
 			u.after = u.withRename()

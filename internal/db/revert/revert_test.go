@@ -213,7 +213,7 @@ func TestRevertWritesWhatTheLedgerNeeds(t *testing.T) {
 		marked bool
 		edits  string
 	}{
-		{"own_import_again", p, imported, true, "[seen b]"},
+		{"own_import_again", p, imported, true, "[seen a seen b]"},
 		{"own_revert_of_that", p, undone, true, "[restore a seen b]"},
 		{"own_edit", p, edit, false, "[restore c]"},
 		{"own_old_commit", p, old, true, "[restore d]"},
@@ -417,8 +417,9 @@ func TestRevertAtSeaLeavesTheHeadReadable(t *testing.T) {
 	root := last(imports(boat, Doc("a", `"x":3`), Doc("b", "")))
 	boat.Restart()
 	Must(gc.Collect(t.Context(), boat.DB, gc.Policy{Grace: -time.Hour}))
-	if r := undo(boat, root); fmt.Sprint(r.Records, r.Left) != "1 [{a [_out_of_reach]}]" {
-		t.Errorf("it reports %+v", r)
+	head := boat.Head()
+	if r, err := try(boat, root, revert.Options{}); !errors.Is(err, op.ErrUnreachable) || !boat.Head().Equal(head) {
+		t.Errorf("it reports %+v: %v", r, err)
 	}
 	if state, err := boat.Views.Get(core.Offline(t.Context()), boat.Head(), "a"); err != nil || !state.Live() {
 		t.Errorf("the record can't be read: %v", err)

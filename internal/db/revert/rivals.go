@@ -27,6 +27,7 @@ type rivals struct {
 	db      *atlas.DB
 	head    history.Version
 	authors *atlas.Authors
+	out     *output  // whose commits will have seen the whole head
 	pasts   sync.Map // record.Dot → func() (*history.Past, error)
 	apart   sync.Map // a rival and an earlier dot → func() (bool, error)
 }
@@ -84,7 +85,7 @@ type recordSight struct {
 }
 
 func (s *recordSight) saw(rival, earlier record.Dot) bool {
-	if rival.Writer == unwritten {
+	if s.out.isOwn(rival.Writer) {
 		return true
 	} else if !s.sawItsNumber(rival, earlier) {
 		return false

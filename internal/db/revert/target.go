@@ -11,30 +11,32 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/core"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
-	"tidewater/internal/store/extsort"
-	"tidewater/internal/store/prolly"
 )
 
-// A target is the command to undo. It must be closed.
+// A target is a command to undo.
 type target struct {
-	commits []core.Logged // newest first; only a large command or a rescue has several
-	edits   *extsort.Set  // key of a document → an edit
+	commits []core.Logged // newest first; only a large command has several
+	edits   int64         // of those
 	own     bool          // this member made it
 	// originMarked is set for a copy whose original's writer has this member's mark.
 	originMarked bool
-	whole        bool // it writes a whole record, as an import does
-	// rescue is set for one. carried has those of its copies that stay, which are not among commits.
-	rescue  bool
-	carried []history.Tip
-	parent  history.Version // of the first commit, as it is to be read
-	// These are nil for one command: see spans.go. tips are those of the one span that is being read.
-	spans, commands division
-	stages          []stage
-	tips            []history.Tip
+	whole        bool            // its last commit writes a whole record, as an import does. Only readCommand knows that
+	parent       history.Version // of the first commit, as it is to be read
+	turn, span   int             // its places in a plan
+}
+
+func newTarget(db *atlas.DB, turn int, commits []core.Logged) *target {
+	self, last := db.Config().Signer.PublicKey(), commits[0]
+	t := &target{commits: commits, turn: turn, own: last.Author == self, parent: commits[len(commits)-1].Parent}
+	t.originMarked = last.IsCopy() && core.HasMark(last.Origin().Writer, self)
+	for _, c := range commits {
+		t.edits += int64(c.Edits)
+	}
+	return t
 }
 
 // An edit is what a target did to one record.
@@ -43,9 +45,6 @@ type edit struct {
 	part int // its place in target.commits
 	// removesNothing is set for an import that lists no writer, if the target has no other edit of that record.
 	removesNothing bool
-	// besideCarried is set if a rescue's copy that stays has edited the record too. Only editsOf knows that.
-	besideCarried bool
-	repeated      bool // it stands for several
 }
 
 func (e edit) append(dst []byte) []byte {
@@ -61,7 +60,6 @@ func decodeEdit(b []byte) edit {
 	return edit{op: record.Op(b[0]), removesNothing: b[1] == 1, part: int(part)}
 }
 
-func (t *target) close()                   { t.edits.Close() }
 func (t *target) last() core.Logged        { return t.commits[0] }
 func (t *target) first() core.Logged       { return t.commits[len(t.commits)-1] }
 func (t *target) origin(e edit) record.Dot { return t.commits[e.part].Origin() }
@@ -81,63 +79,50 @@ func (t *target) mayBeAnothers() bool {
 	return !t.own || slices.ContainsFunc(t.commits, func(c core.Logged) bool { return c.IsCopy() && !c.Marked && c.Kind != history.Edit })
 }
 
+// name returns the origin of the command's last commit, by which a revert's header names it.
+func (t *target) name() record.Dot {
+	d := t.last().Origin()
+	d.Seq += uint64(t.last().After)
+	return d
+}
+
+// ruleOf returns what the merge rule knows of a commit.
+func ruleOf(c core.Logged) record.Commit {
+	return record.Commit{Dot: c.Dot, Original: c.Origin(), Old: c.Kind == history.Old, Exact: c.Exact, Stays: c.Stays, Hides: c.Hides}
+}
+
 // readTarget reads the command that a root stands for, or says why it stands for none.
-func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bool) (_ *target, err error) {
+func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bool, add editSink) (_ *target, err error) {
 	tip, isCommit := root.Tip()
 	if !isCommit {
 		if tip, err = newestOf(ctx, db, root); err != nil {
 			return nil, err
 		}
 	}
-	t := &target{edits: db.Config().Space.NewSet()}
-	w := t.edits.NewWriter()
-	err = cmp.Or(t.readCommits(ctx, db, tip, w.Add, func() error { return t.checkMeant(ctx, db, root, anyway) }), w.Close())
-	if err == nil && t.rescue {
-		err = t.checkOutsideLedger(db.Config().Signer.PublicKey())
-	}
-	if err == nil && t.rescue && !anyway {
-		err = t.checkWhoseCopies()
-	}
-	if err != nil {
-		t.close()
-		return nil, err
-	}
-	return t, nil
+	return readCommand(ctx, db, tip, add, func(t *target) error { return t.checkMeant(ctx, db, root, anyway) })
 }
 
-// editAdder returns what passes on the row of an edit of one of the commits.
-func (t *target) editAdder(row func(key, value []byte) error) func(part int, e record.Edit) error {
-	var key, value []byte
-	return func(part int, e record.Edit) error {
-		_, listed := record.CutReplaced(e.Fields)
-		t.whole = t.whole || e.Op.Whole()
-		key = index.DocKey(key[:0], e.ID)
-		value = edit{op: e.Op, part: part, removesNothing: e.Op == record.Import && len(listed) == 0}.append(value[:0])
-		return row(key, value)
-	}
-}
-
-// readCommits reads a command from its last commit back, and passes on a row for each edit. check is called once that one is read.
-func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip, row func(key, value []byte) error, check func() error) error {
-	add := t.editAdder(row)
-	for found := true; found; {
-		c, err := db.Commits.ReadCommit(ctx, tip, func(e record.Edit) error { return add(len(t.commits), e) })
-		if t.commits = append(t.commits, c); err == nil && len(t.commits) == 1 {
-			self := db.Config().Signer.PublicKey()
-			t.own, t.originMarked = c.Author == self, c.IsCopy() && core.HasMark(c.Origin().Writer, self)
-			err = check()
+// readCommand reads a command from its last commit back. check is called once that one is read.
+func readCommand(ctx context.Context, db *atlas.DB, tip history.Tip, add editSink, check func(*target) error) (*target, error) {
+	var commits []core.Logged
+	for found, whole := true, false; found; {
+		c, err := db.Commits.ReadCommit(ctx, tip, func(e record.Edit) error {
+			whole = whole || e.Op.Whole()
+			return add(0, len(commits), e)
+		})
+		if commits = append(commits, c); err == nil && len(commits) == 1 {
+			last := newTarget(db, 0, commits)
+			last.whole = whole
+			err = check(last)
 		}
 		if err == nil {
 			tip, found, err = previousPart(ctx, db, c)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if t.isRescue() {
-		return t.readRescued(ctx, db, add)
-	}
-	return nil
+	return newTarget(db, 0, commits), nil
 }
 
 // newestOf returns the commit of a settled root that has seen all its others, if a station made it. The only station of
@@ -185,50 +170,43 @@ func (t *target) checkMeant(ctx context.Context, db *atlas.DB, root history.Name
 	return nil
 }
 
-func (t *target) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Version) error {
+func (p *plan) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Version) error {
 	past := history.NewPast(ctx, db.Reader(), head)
-	if past.Has(t.last().Dot) {
+	if past.Has(p.named.Dot) {
 		return nil
 	}
 	return cmp.Or(past.Err(), op.BadInput("this peer's head doesn't hold commit %s, so nothing was undone; "+
-		"sync first or, if a repair has given it a new root, find that with log", t.last().Hash.Short()))
+		"sync first or, if a repair has given it a new root, find that with log", p.named.Hash.Short()))
 }
 
 // versions returns the roots before and after the target.
 func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after history.Version, err error) {
 	before, err = db.Roots.Trusted(ctx, t.parent)
-	if t.tips != nil {
-		return before, before.With(t.tips...), err
-	}
 	tips := make([]history.Tip, len(t.commits))
 	for i, c := range t.commits {
 		tips[i] = c.Tip()
 	}
-	return before, before.With(append(tips, t.carried...)...), err
+	return before, before.With(tips...), err
 }
 
-// editsOf returns the first edit of each of some consecutive records. One that was too large for an edit has several.
-func (t *target) editsOf(keys prolly.Keys) ([]edit, error) {
-	it := t.edits.Read(keys[0], append(slices.Clip(keys[len(keys)-1]), 0))
-	defer it.Close()
-	edits := make([]edit, 0, len(keys))
-	for it.Next() {
-		e, n := decodeEdit(it.Value()), len(edits)
-		if n == 0 || string(keys[n-1]) != string(it.Key()) {
-			edits = append(edits, e)
-			continue
-		}
-		edits[n-1] = t.firstOf(edits[n-1], e)
+// standIn has the target's parent read from its commits, if that was collected before a commit on it came ashore.
+func (t *target) standIn(ctx context.Context, db *atlas.DB) bool {
+	ctx = fetch.AsBestEffort(ctx, nil)
+	named, err := db.Roots.Resolve(ctx, t.last().Hash.String())
+	if err != nil && !errors.Is(err, core.ErrCollected) {
+		return false
 	}
-	return edits, it.Err()
+	base, ok := db.Roots.BaseFromCommits(ctx, named)
+	if ok {
+		t.parent = base.With(t.parent.Tips...)
+	}
+	return ok
 }
 
-// firstOf returns the edit that stands for two of one record.
-func (t *target) firstOf(a, b edit) edit {
-	beside := a.besideCarried || t.rescue && (a.op == record.Seen || b.op == record.Seen)
-	if b.part > a.part {
-		a = b
+// rebase has a rescued copy read on the head on which it was made, which is retained for longer than the lost boat's root.
+func (t *target) rebase(head history.Version) bool {
+	if len(head.Bases) > 0 {
+		t.parent = head.With(t.first().Parent.Tips...)
 	}
-	a.removesNothing, a.besideCarried, a.repeated = false, beside, true
-	return a
+	return len(head.Bases) > 0
 }

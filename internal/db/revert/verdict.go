@@ -9,10 +9,10 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/core"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/splits"
-	"tidewater/internal/store/prolly"
 )
 
 // A verdict is what is to be written and reported of one record.
@@ -23,11 +23,8 @@ type verdict struct {
 	deletesOthers bool
 	mayTouchBase  bool           // see Result.OldRows
 	regained      []splits.Place // where the record was, and now is not
-	step          step
+	revives       bool
 }
-
-// A step is edits that are committed together, after those of the steps before. One command takes one.
-type step struct{ stage, turn int }
 
 var waitsForPort = verdict{left: []string{OutOfReachField}}
 
@@ -46,60 +43,51 @@ const (
 	decidedAtOnce = 256
 )
 
-// decideBatch returns the verdicts on each of some consecutive records.
-func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys) ([][]verdict, error) {
-	if r.target.spans != nil {
-		return r.decideSpans(ctx, keys)
-	}
-	edits, err := r.target.editsOf(keys)
-	if err != nil {
+// decideAll returns the verdict on each of some consecutive records.
+func (r *turn) decideAll(ctx context.Context, batch []item) ([]verdict, error) {
+	if err := r.findOccupants(ctx, batch); err != nil {
 		return nil, err
 	}
-	readings, err := r.reader.read(ctx, keys, edits)
-	if err != nil {
-		return nil, err
-	}
-	verdicts, err := r.decideAll(r.reader.context(ctx), keys, edits, readings)
-	return slices.Collect(slices.Chunk(verdicts, 1)), err
-}
-
-func (r *reverter) decideAll(ctx context.Context, keys prolly.Keys, edits []edit, readings []reading) ([]verdict, error) {
-	if err := r.findOccupants(ctx, readings); err != nil {
-		return nil, err
-	}
-	verdicts := make([]verdict, len(keys))
+	verdicts := make([]verdict, len(batch))
 	var g errgroup.Group
 	g.SetLimit(min(op.Workers(), maxDeciders))
-	for first := 0; first < len(keys); first += decidedAtOnce {
+	for first := 0; first < len(batch); first += decidedAtOnce {
 		g.Go(func() (err error) {
 			var room cellRoom
-			for i := first; i < min(first+decidedAtOnce, len(keys)) && err == nil; i++ {
-				verdicts[i], err = r.decide(ctx, keys[i], edits[i], readings[i], &room)
-				verdicts[i].mayTouchBase = !readings[i].whole && edits[i].op == record.Import && !r.target.commits[edits[i].part].Hides
+			for i := first; i < min(first+decidedAtOnce, len(batch)) && err == nil; i++ {
+				it := &batch[i]
+				if verdicts[i], err = r.decide(ctx, it.key, it.edit, it.read, &room); r.freesRow(it.edit, verdicts[i]) {
+					verdicts[i].edit = record.NewSeen(index.ID(it.key), nil)
+				}
+				verdicts[i].mayTouchBase = !it.read.whole && it.edit.op == record.Import && !r.target.commits[it.edit.part].Hides
 			}
 			return err
 		})
 	}
 	err := g.Wait()
-	if err == nil && core.IsOffline(ctx) {
+	if err == nil && core.IsOffline(ctx) && r.plan.isOneCommand() {
 		err = r.reader.keepReadable(ctx, verdicts)
 	}
 	return verdicts, err
 }
 
-func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
+// freesRow reports whether a record that has nothing to undo is to get an edit even so. From that the member's ledger
+// learns that the command is undone, so that the row counts when it comes again.
+func (r *turn) freesRow(e edit, v verdict) bool {
+	return r.target.inLedger() && v.edit.Op == 0 && v.left == nil && (e.op == record.Seen || r.target.last().Kind != history.Old)
+}
+
+func (r *turn) decide(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
 	id := index.ID(key)
 	switch {
-	case e.op == record.Seen && r.target.rescue:
-		return verdict{left: []string{CarriedField}}, nil
-	case e.op == record.Seen && r.target.stageOf(e.part).inLedger:
-		return verdict{edit: record.NewSeen(id, nil)}, nil // so that the row counts when it comes again
+	case e.op == record.Seen:
+		return verdict{}, nil
+	case read.overlaid && slices.ContainsFunc(read.stored[:], record.State.Crowded): // only a root has a crowd's shares
+		return verdict{left: []string{CrowdedField}}, nil
 	case read.withdrawn && read.stored[now].Live(): // a later commit has brought the record back
 		return verdict{left: []string{record.DeletedField}}, nil
 	case read.withdrawn: // nothing is left to undo, but the shore may have a record under that id
 		return verdict{left: []string{OutOfReachField, UndoneField}}, nil
-	case e.op == record.Seen:
-		return verdict{}, nil
 	case read.whole:
 		return r.decideByStates(ctx, key, e, read, room)
 	case r.target.mayWithdraw(e, read.stored[now]):
@@ -118,13 +106,10 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading,
 	return waitsForPort, nil
 }
 
-func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
+func (r *turn) decideByStates(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
 	u, err := r.reader.states(ctx, key, read, room)
 	if err != nil {
 		return verdict{}, err
-	}
-	if e.besideCarried && u.leavesOnlyPatches() {
-		return verdict{left: []string{CarriedField, RescuedField}}, nil
 	}
 	switch recopied, err := r.recopies.isIn(ctx, key, u); {
 	case core.NotAboard(ctx, err):
@@ -145,7 +130,7 @@ func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read 
 }
 
 // restore decides on a record that is in reach. Unless that is whole, the edit acts only on the sources that were read.
-func (r *reverter) restore(ctx context.Context, id []byte, u undoing, whole bool) (v verdict) {
+func (r *turn) restore(ctx context.Context, id []byte, u undoing, whole bool) (v verdict) {
 	o := u.undo()
 	if o.listed {
 		v.left = o.left.strings()
@@ -166,15 +151,16 @@ func (r *reverter) restore(ctx context.Context, id []byte, u undoing, whole bool
 		return verdict{left: []string{record.DeletedField}}
 	}
 	v.credits, v.regained = u.restoredDots(o.restore), u.lostPlaces()
+	v.revives = u.before.live() && !u.now.live()
 	v.deletesOthers = r.options.Ask && whole && o.deletes && r.isOthers(ctx, u.now.stored)
 	return v
 }
 
-func (r *reverter) isOthers(ctx context.Context, s record.State) (is bool) {
+func (r *turn) isOthers(ctx context.Context, s record.State) (is bool) {
 	s.Dots(func(d record.Dot) {
 		if d.Writer == r.target.last().Dot.Writer {
 			is = is || !r.target.own
-		} else if d.Writer != unwritten {
+		} else if !r.out.isOwn(d.Writer) {
 			is = is || !r.authors.IsOwn(ctx, d)
 		}
 	})

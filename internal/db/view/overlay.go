@@ -136,17 +136,32 @@ const nextPart = -1
 
 var nextCommit = record.Commit{Dot: record.Dot{Seq: 1}, Exact: true}
 
-// ReadableAfter reports, for each restore or withdraw, whether the store alone could still answer for its record if
-// it were committed on this version. Every query reads all pending edits, so at sea one that is not would stop them all.
-// The edits must ascend by id.
-func (s *Snapshot) ReadableAfter(ctx context.Context, edits []record.Edit) ([]bool, error) {
+// A NextEdit is a restore or a withdraw that is yet to be committed. Its dot may be zero, unless a later one names it.
+type NextEdit struct {
+	record.Edit
+	Dot record.Dot
+}
+
+// ReadableAfter reports, for each record of some edits, whether the store alone could still answer for it if they were
+// committed on this version. Every query reads all pending edits, so at sea one that is not would stop them all.
+// The edits must ascend by id, and then be in order.
+func (s *Snapshot) ReadableAfter(ctx context.Context, edits []NextEdit) ([]bool, error) {
 	if len(edits) == 0 {
 		return nil, nil
 	}
-	v, keys, readable := s.With(SnapshotOptions{}).view, make(prolly.Keys, len(edits)), make([]bool, len(edits))
+	var keys prolly.Keys
+	var next [][]settle.Step
 	for i, e := range edits {
-		keys[i] = index.DocKey(nil, e.ID)
+		if i == 0 || !bytes.Equal(e.ID, edits[i-1].ID) {
+			keys, next = append(keys, index.DocKey(nil, e.ID)), append(next, nil)
+		}
+		step := settle.Step{Part: nextPart, Commit: nextCommit, Edit: e.Edit}
+		if e.Dot.Seq > 0 {
+			step.Dot = e.Dot
+		}
+		next[len(keys)-1] = append(next[len(keys)-1], step)
 	}
+	v, readable := s.With(SnapshotOptions{}).view, make([]bool, len(keys))
 	place := func(key []byte) int { i, _ := slices.BinarySearchFunc(keys, key, bytes.Compare); return i }
 	err := v.EachEdited(keys, func(batch []Edited) error {
 		for _, e := range batch {
@@ -155,7 +170,7 @@ func (s *Snapshot) ReadableAfter(ctx context.Context, edits []record.Edit) ([]bo
 				return err
 			}
 			var c Coverage
-			v.cover(&c, append(steps, settle.Step{Part: nextPart, Commit: nextCommit, Edit: edits[place(e.key)]}), true)
+			v.cover(&c, append(steps, next[place(e.key)]...), true)
 			readable[place(e.key)] = !c.edited || c.put || c.imported || e.put
 		}
 		return nil

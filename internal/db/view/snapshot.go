@@ -41,14 +41,6 @@ func (s *Snapshot) With(o SnapshotOptions) *Snapshot {
 	return o.apply(&v)
 }
 
-// Omit has the records read as if some writers' commits above the base had no edits. Others may build on those, so no
-// version need ever have had such records. Call it before any read.
-func (s *Snapshot) Omit(writers map[record.Writer]bool) {
-	if s.view.batch != nil {
-		s.view.batch = s.view.batch.Without(writers)
-	}
-}
-
 func (o SnapshotOptions) apply(v *View) *Snapshot {
 	v.asAboard, v.UnderRows = o.AsAboard, o.UnderRows
 	if v.conflicts, v.Piecemeal, v.Tombstones = o.Conflicts, true, nil; o.Tombstones {

@@ -54,16 +54,6 @@ func NewBatch(ctx context.Context, src chunk.Source, base history.Root, plan his
 	return b
 }
 
-// Without returns a batch that ignores the rows of some writers too.
-func (b *Batch) Without(writers map[record.Writer]bool) *Batch {
-	rest := *b
-	rest.byRun = map[RunTag][]int{}
-	for tag, parts := range b.byRun {
-		rest.byRun[tag] = slices.DeleteFunc(slices.Clone(parts), func(i int) bool { return writers[b.parts[i].Writer] })
-	}
-	return &rest
-}
-
 // Err implements Rule.
 func (b *Batch) Err() error { return b.sight.Err() }
 

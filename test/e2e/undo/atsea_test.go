@@ -217,11 +217,26 @@ func TestRevertAtSea(t *testing.T) {
 			t.Errorf("a revert that can undo nothing gives %v", err)
 		}
 		mixed := v.imports(far(3), westerly("new", 1))
-		v.undoes(none, mixed, 1, "[{far [_out_of_reach]}]")
-		v.has()
+		if _, err := v.Revert(none, RevertOptions{Root: mixed}); !errors.Is(err, ErrUnreachable) || Must(v.Status(Hasty)).Root != mixed {
+			t.Errorf("a revert that can undo only a part gives %v", err)
+		}
+		v.has(westerly("new", 1))
 		v.fleet.CutOff(false)
-		v.undoes(Patient, mixed, 1, "[]")
+		v.undoes(Patient, mixed, 2, "[]")
 		v.undoes(Patient, alone, 1, "[]")
+		v.returns()
+	})
+	t.Run("whole_voyage", func(t *testing.T) {
+		v := sail(t, nil)
+		author, _ := v.Member()
+		since := Must(v.Status(Hasty)).Root
+		v.imports(westerly("new1", 1), westerly("new2", 1), westerly(IDOf(219), 1))
+		v.MustCommit(`{"op":"patch","id":"new1","set":{"x":2}}`, Patch(1, `"x":1`), Patch(219, `"x":2`))
+		v.MustCommit(`{"op":"patch","id":"new1","set":{"x":3}}`, `{"op":"delete","id":"new2"}`, Patch(1, `"x":2`))
+		if r := Must(v.Revert(none, RevertOptions{Author: author, Since: since})); r.Edits != 4 || r.LeftAloneCount != 0 {
+			t.Errorf("the revert reports %+v", r)
+		}
+		v.has()
 		v.returns()
 	})
 	t.Run("kept_record", func(t *testing.T) {
