@@ -308,7 +308,8 @@ type RevertResult struct {
 	Commits        int         `json:"commits,omitempty"` // that were undone, if they were given by their author
 	LeftAlone      []LeftAlone `json:"left_alone"`
 	LeftAloneCount int64       `json:"left_alone_count"`
-	// OutOfReach is how many of those were left because no station is in reach. The same revert in port undoes them.
+	// OutOfReach is how many of those are rows that were added at sea and edited since. If the shore has records with their
+	// ids, the same revert in port undoes more of them.
 	OutOfReach int64 `json:"out_of_reach,omitempty"`
 	// Ended is always 0, as a revert brings back the conflicts that a commit had ended.
 	Ended int `json:"ended,omitempty"`
@@ -320,7 +321,7 @@ type RevertResult struct {
 // LeftAlone is the fields of a record that were not reverted, as they or the whole record have been written since.
 type LeftAlone struct {
 	ID string `json:"id"`
-	// Fields has "_deleted" if the record has been deleted or brought back, and only "_out_of_reach" if it is that.
+	// Fields has "_deleted" if the record has been deleted or brought back, and starts with "_out_of_reach" if it is that.
 	// "_undone" follows the latter if the row was taken back before. OutOfReach doesn't count such a record.
 	// It has "_crowded" if the record's values and conflicts are too large to bring back.
 	// It has "_carried" if the target is a rescue that has a current member's edit of the record, and then "_rescued"

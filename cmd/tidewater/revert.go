@@ -31,8 +31,8 @@ A revert that exits 0 has made a commit, even if there is nothing to undo. Rever
 Its message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)".
 
 At sea it undoes the records that are aboard, and new rows that you have imported or
-added since the last sync, with their patches and deletes. It lists any others: give the
-same command again in port. If it can undo none of them, it makes no commit and exits 3.
+added since the last sync, with their patches and deletes. If the commit has any other,
+it undoes nothing and exits 3: give the same command in port.
 
 A large import is several commits, and only the last can be given. The root that a sync
 printed is no command's, and is refused. A commit that an older version made needs
@@ -41,9 +41,9 @@ such a version's rescue of several writers, as it may have current members' comm
 
 After you revert an import of your own, importing the file again adds its rows.
 
-With --author and --since it undoes all the commits that log lists with those, as if
-each were reverted in turn, the newest first. That is one command, which is saved
-whole or not at all. At sea it makes no commit unless it can reach every record.`,
+With --author and --since it reverts each of the commits that log lists with those in
+turn, the newest first. So it does with a rescue's. That is one command, which is saved
+whole or not at all. log lists each revert, and then the root that redoes them all.`,
 		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"
   tidewater revert --author Skua --since published`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(1)),
@@ -69,9 +69,7 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 		return err
 	}
 	for _, left := range r.LeftAlone {
-		if slices.Equal(left.Fields, []string{revert.OutOfReachField}) {
-			a.hint("Left alone, as out of reach: %s", printable(left.ID))
-		} else if slices.Contains(left.Fields, revert.UndoneField) {
+		if slices.Contains(left.Fields, revert.UndoneField) {
 			a.hint("Undone before, and any other record with its id is out of reach: %s", printable(left.ID))
 		} else if slices.Index(left.Fields, revert.OutOfReachField) == 0 {
 			a.hint("Left alone, as written since, and any other record with its id is out of reach: %s: %s", printable(left.ID),
@@ -79,7 +77,7 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 		} else if slices.Contains(left.Fields, revert.CrowdedField) {
 			a.hint("Left alone, as its values and conflicts are too large to bring back; history shows them: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.RescuedField) {
-			a.hint("Left alone, with the rescued member's edits too, as a current member has patched its row: %s", printable(left.ID))
+			a.hint("Left alone, with the rescued member's edits too, as a current member has edited it: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.CarriedField) {
 			a.hint("Left alone, as the rescue carried a current member's edit of it; history shows the commits: %s", printable(left.ID))
 		} else {
@@ -89,7 +87,7 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 	none := either(r.LeftAloneCount == 0, "There was nothing to undo.", "Nothing was undone.")
 	a.hint("%s", either(r.Edits == 0, none, "Reverted "+count(r.Edits, "record")+either(r.Commits > 0, " of "+count(int64(r.Commits), "commit"), "")+"."))
 	if r.OutOfReach > 0 {
-		a.hint("No station is in reach. To undo the other %s, revert %s again in port.", count(r.OutOfReach, "record"), printable(o.Root))
+		a.hint("No station is in reach. If the shore has other records with the ids of the %s written since, revert %s again in port.", count(r.OutOfReach, "row"), printable(o.Root))
 	}
 	a.noteUnjudged(r.Unjudged)
 	a.warnOfBreaches(r.Breaches)

@@ -222,6 +222,8 @@ func (r Record) kept(undoers []*Commit) (rows Record) {
 		}
 		if v.field == stamp {
 			v.rows = with(v.rows, undoers...)
+		} else if v.names(v.origin) && r.disputes(v) {
+			v.rows = nil
 		}
 		rows = append(rows, v)
 	}

@@ -79,7 +79,15 @@ func (s states) markRewritten(e Edit) {
 		for _, row := range where(redone, func(row cell) bool { return v.field == stamp && !v.undone && row.origin == v.origin }) {
 			v.rows = with(with(v.rows, s.whole[2].undoers()...), row.rows...)
 		}
+		if v.names(v.origin) && s.whole[0].held().disputes(*v) {
+			v.rows = nil
+		}
 	})
+}
+
+// disputes reports whether an edit of a value's row has its field.
+func (r Record) disputes(v cell) bool {
+	return isField(v.field) && r.cellsOf(v.field).any(func(o cell) bool { return o.origin != v.origin && o.names(v.origin) })
 }
 
 // holdsRow reports whether a live mark names a row that counts now.

@@ -106,6 +106,9 @@ type states struct {
 // no trace of a field that it removes. If no value that the target left remains, there may have been such a put.
 func (s states) writtenSince() []string {
 	since := disagreeing(s.after, s.now)
+	if !exists(s.after) && !exists(s.now) && disagreeing(s.whole[1].deletes(), s.whole[2].deletes()) == nil {
+		since = where(since, func(field string) bool { return field != Mark })
+	}
 	for _, v := range where(s.whole[2].held(), cell.isRemoval) { // by a revert, from the row that the target has replaced
 		isRow := func(o cell) bool { return o.origin == v.origin }
 		if s.whole[0].held().any(isRow) && !s.whole[1].held().any(isRow) && s.before.cellsOf(v.field) != nil && s.after.cellsOf(v.field) == nil {
@@ -122,6 +125,15 @@ func (s states) writtenSince() []string {
 	}
 	removed := func(field string) bool { return isField(field) && len(s.after.cellsOf(field)) == 0 }
 	return distinct(since, where(disagreeing(s.before, s.after), removed))
+}
+
+func (r Record) isUndone(origin *Commit) bool {
+	return r.any(func(v cell) bool { return v.undone && v.origin == origin })
+}
+
+// deletes returns the marks that have not only taken a row back.
+func (r Record) deletes() Record {
+	return where(r.held().cellsOf(Mark), func(v cell) bool { return !r.isUndone(v.origin) })
 }
 
 func exists(r Record) bool { return r.any(cell.isLiveMark) }
@@ -220,7 +232,10 @@ func (r Record) unhidden() Record {
 // isDoubled reports whether the target is a revert, and a concurrent one has restored a field too.
 func (s states) isDoubled(field string) bool {
 	live, stamped := s.whole[2].live(), s.whole[2].survey().stamped
-	restored := Record(where(s.whole[2].held().cellsOf(field), func(v cell) bool { return v.restored && (live && !stamped || !v.undone) }))
+	restored := Record(where(s.whole[2].held().cellsOf(field), func(v cell) bool {
+		undidAnother := !live && field == Mark && s.whole[2].isUndone(v.origin) && !s.before.cellsOf(stamp).hasOrigin(v.origin)
+		return v.restored && (live && !stamped || !v.undone) && !undidAnother
+	}))
 	return restored.any(func(v cell) bool { return v.by.Original == s.origin }) && restored.any(func(v cell) bool {
 		return v.by.Original != s.origin && !s.whole[1].any(func(o cell) bool { return o.by.Original == v.by.Original })
 	})

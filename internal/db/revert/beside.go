@@ -221,9 +221,12 @@ func (u undoing) doubled(changed names) names {
 	var own, others []record.Name
 	known := map[record.Dot]bool{}
 	u.after.stored.Sources(func(s record.Source) { known[s.Kin().Commit] = true })
+	undone := u.now.undone()
 	for _, s := range u.now.shares {
 		if by := s.Kin().Commit; s.Undone && u.now.stamps.HasStandingRow() {
 			continue // it is left over from before its row was redone
+		} else if !u.now.live() && !hasValues(s) && undone[s.Origin] && !u.before.hasRow(s.Origin) {
+			continue // it took back another row
 		} else if s.Part > 0 && by == u.origin {
 			own = append(own, heldBy(s)...)
 		} else if s.Part > 0 && !known[by] {

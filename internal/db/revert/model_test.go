@@ -95,7 +95,7 @@ func TestEveryHistoryIsAsInTheModel(t *testing.T) {
 			}
 			m.commits, wrongAt = m.commits[:n], rowmodel.MaxDepth
 			e := m.edit(h)
-			m.commits = append(m.commits, played{record.Commit{Dot: origin(n), Exact: true, Hides: true}, e, uint64(h[n].Past), &person{}})
+			m.add(played{record.Commit{Dot: origin(n), Exact: true, Hides: true}, e, uint64(h[n].Past), &person{}})
 			state := m.at(1<<len(h) - 1)
 			if got, want := viewOf(state), model.Visible(); got != want || e.Validate() != nil || state.Validate() != nil {
 				if wrongAt = n; differing.Add(1) <= 3 {

@@ -158,10 +158,10 @@ type draftedRun struct {
 // runCommits keeps the messages of a run within the size of a block.
 const runCommits = head.BlockBytes / history.MaxMessage
 
-// draft stores the parts. Small commands share a run, unless they are for the ledger.
+// draft stores the parts. One writer's small commands share a run, as each run takes a signature and a file.
 func (o *output) draft(ctx context.Context) (runs []draftedRun, _ error) {
-	isSmall := func(p part) bool { return p.of == 1 && !p.target.inLedger() }
 	for first, end := 0, 1; first < len(o.parts); first, end = end, end+1 {
+		isSmall := func(p part) bool { return p.of == 1 && p.dot.Writer == o.parts[first].dot.Writer }
 		for size := o.parts[first].bytes; end < min(len(o.parts), first+runCommits) && isSmall(o.parts[first]); end++ {
 			if size += o.parts[end].bytes; size > head.BlockBytes || !isSmall(o.parts[end]) {
 				break

@@ -23,7 +23,7 @@ import (
 // hides whatever the shore has under its id. If the import removed nothing it can be withdrawn, and then whatever it hid
 // shows again. An edit of such a row has touched nothing else, so it is undone within that row.
 
-// errAtSea is the error of a revert that could undo nothing, as what it needs is not aboard.
+// errAtSea is the error of a revert that undoes nothing, as some of what it needs is not aboard.
 var errAtSea = op.Unreachable("it is not aboard")
 
 // The roots at which a record is read.

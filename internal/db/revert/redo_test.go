@@ -1,6 +1,10 @@
 package revert
 
-import "testing"
+import (
+	"testing"
+
+	"tidewater/internal/model/record"
+)
 
 func TestRedo_BringsTheValuesBack(t *testing.T) {
 	for name, story := range map[string]func(a, b *person){
@@ -59,5 +63,32 @@ func TestUndo_OfAPutBesideRevertsOfWhatItReplaced(t *testing.T) {
 		if a.revert(third); a.sees() != want {
 			t.Errorf("after %d reverts, the record is %s, and not %s", reverts, a.sees(), want)
 		}
+	}
+}
+
+// update patches x, and leaves alone the value that a commit wrote.
+func (p *person) update(x string, spared int) int {
+	scope := record.Scope{}.Sparing(record.Spare{Origin: p.commits[spared].Origin(), Name: record.NameOf("x")})
+	return p.commit(p.head, must(editOf(record.Patch, "x="+x).Within(scope).Naming(p.at(p.head), nil)))
+}
+
+func TestRedo_KeepsAValueThatAnEditHadLeftInConflict(t *testing.T) {
+	a, b := newWorld(t)
+	first, _ := a.imports("x=30"), b.imports("x=60")
+	swap(a, b)
+	a.update("70", first)
+	if a.revert(a.revert(first)); a.sees() != "x=70|30,70" {
+		t.Errorf("after the redo the record is %s", a.sees())
+	}
+
+	a, b = newWorld(t)
+	first = a.imports("x=30")
+	swap(a, b)
+	a.revert(first)
+	b.update("70", first)
+	swap(a, b)
+	kept, _ := a.at(a.head).Keeping([]byte("r"))
+	if a.commit(a.head, kept); a.sees() != "x=70|30,70" {
+		t.Errorf("once it is kept the record is %s", a.sees())
 	}
 }

@@ -46,7 +46,7 @@ type Result struct {
 	// Left has the records in which some of the command stays, in order of id.
 	Left       []Left
 	LeftCount  int64
-	OutOfReach int64 // of those
+	OutOfReach int64 // of those; see OutOfReachField
 	// OldRows were undone without their records in reach, and are of imports from before rows only hid.
 	OldRows unjudged.Count
 	// Regained has the events to which it may have brought records back, with no parents yet.

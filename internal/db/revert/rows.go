@@ -83,6 +83,7 @@ func (u undoing) markRewritten(r *record.Restoration) {
 			r.Shares[i].Rows = r.Shares[i].Rows.With(u.now.stored.Undoers()...).With(earlier.List()...)
 		}
 	}
+	r.Shares = record.KeepingDisputed(r.Shares, u.before.shares)
 }
 
 // spareIdle takes out of the scope what counts for nothing now, and drops the marks that would only repeat some of that.

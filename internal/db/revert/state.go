@@ -224,6 +224,13 @@ func (s state) undone() map[record.Dot]bool {
 	return origins
 }
 
+// deletes returns a deleted record's marks, but for those that took rows back. Those tell only how often, and in which
+// order, rows have come and gone.
+func (s state) deletes() []cell {
+	undone := s.undone()
+	return slices.DeleteFunc(slices.Clone(s.cellsOf(markField)), func(c cell) bool { return undone[c.origin] })
+}
+
 // blank reports whether the record was never written, or only by commits that were undone.
 func (s state) blank() bool { return !s.live() && s.hasOnlyMarks() }
 

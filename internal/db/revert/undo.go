@@ -132,6 +132,9 @@ func (u undoing) writtenSince() names {
 		return nil // they were read as one
 	}
 	since := unite(disagreeing(u.after, u.now), u.removedApart())
+	if !u.after.live() && !u.now.live() && slices.EqualFunc(u.after.deletes(), u.now.deletes(), func(a, b cell) bool { return same(&a, &b) }) {
+		since = since.where(func(name record.Name) bool { return !isMark(name) })
+	}
 	if len(since) == 0 || len(u.now.cellsOf(stampField)) > 0 || len(u.now.cellsOf(crowdField)) > 0 {
 		return since
 	}

@@ -3,6 +3,7 @@ package revert
 import (
 	"fmt"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -23,6 +24,7 @@ func must[T any](v T, err error) T {
 type world struct {
 	t       *testing.T
 	commits []played
+	states  []map[uint64]record.State // for each commit, those of the roots in which it is the last
 }
 
 type played struct {
@@ -48,13 +50,23 @@ func newWorld(t *testing.T) (a, b *person) {
 	return &person{world: w, id: 1}, &person{world: w, id: 2}
 }
 
-func (w *world) at(root uint64) (s record.State) {
-	for n, c := range w.commits {
-		if root>>n&1 == 1 && c.edit.Op != 0 {
+func (w *world) at(root uint64) record.State {
+	n := bits.Len64(root) - 1
+	if n < 0 {
+		return nil
+	}
+	s, known := w.states[n][root]
+	if c := w.commits[n]; !known {
+		if s = w.at(root &^ (1 << n)); c.edit.Op != 0 {
 			s = must(record.Apply(nil, s, c.edit, c.Commit, func(d record.Dot) bool { return c.parent>>(d.Time-1)&1 == 1 }))
 		}
+		w.states[n][root] = s
 	}
 	return s
+}
+
+func (w *world) add(c played) {
+	w.commits, w.states = append(w.commits, c), append(w.states[:len(w.commits)], map[uint64]record.State{})
 }
 
 func (w *world) saw(rival, earlier record.Dot) bool {
@@ -91,7 +103,7 @@ func (p *person) commit(parent uint64, e record.Edit) int {
 	}
 	dot := record.Dot{Time: int64(n + 1), Writer: p.writer(e.Op == record.Import), Seq: uint64(n + 1)}
 	exact := !p.old && !p.inexact
-	p.commits = append(p.commits, played{record.Commit{Dot: dot, Old: p.old, Exact: exact, Hides: exact && !p.unnamed}, e, parent, p})
+	p.add(played{record.Commit{Dot: dot, Old: p.old, Exact: exact, Hides: exact && !p.unnamed}, e, parent, p})
 	p.head |= 1 << n
 	return n
 }
@@ -247,6 +259,17 @@ func TestUndo(t *testing.T) {
 			a.revert(a.patch("y=1"))
 			a.revert(n)
 		}, "x=1", "y"},
+		"redo_of_a_row_after_two_were_undone": {func(a, _ *person) {
+			undone := a.revert(a.imports("x=1"))
+			second := a.revert(a.imports("x=2"))
+			a.revert(a.revert(undone))
+			a.revert(second)
+		}, "x=2", ""},
+		"redo_of_a_row_after_another_came_and_went": {func(a, _ *person) {
+			undone := a.revert(a.put("x=1"))
+			a.revert(a.imports("x=2"))
+			a.revert(undone)
+		}, "x=1", ""},
 		"creation_beside_an_edit_keeps_the_whole_record": {func(a, b *person) {
 			n := a.imports("x=1 y=1")
 			swap(a, b)

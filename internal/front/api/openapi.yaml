@@ -653,7 +653,7 @@ paths:
                   commits: {type: integer, description: "How many were undone, if they were given by their author."}
                   left_alone_count: *count
                   unjudged: *unjudged
-                  out_of_reach: {type: integer, description: "How many of those records were left because no station is in reach. The same request in port undoes them."}
+                  out_of_reach: {type: integer, description: "How many of those are rows that were added at sea and edited since. If the shore has records with their ids, the same request in port undoes more of them."}
                   left_alone:
                     type: array
                     description: The records with fields that have been written since, and were not touched. One that is out of reach has the field _out_of_reach first. Then comes _undone if it was undone before, or, in a row that was added at sea, the fields that were written since. One whose values and conflicts are too large to bring back also has _crowded.

@@ -58,7 +58,27 @@ func (s State) Kept(undoers []RowName) (rows []Share) {
 		}
 		rows = append(rows, share)
 	}
-	return rows
+	return KeepingDisputed(rows, shares)
+}
+
+// KeepingDisputed returns some shares that are to be written again, given those that counted beside them. A value that an
+// edit of its row had left in conflict must not yield to that edit now, so it gets a share of its own.
+func KeepingDisputed(again, beside []Share) []Share {
+	for i, s := range again {
+		var edited []byte
+		for _, edit := range beside {
+			if s.Rows.Has(s.Origin) && edit.Stamp == 0 && edit.Origin != s.Origin && edit.Rows.Has(s.Origin) {
+				edited = overlay(edited, appendNulls(nil, edit.Fields))
+			}
+		}
+		if disputed := appendNamed(nil, s.Fields, edited, true); len(disputed) > 0 {
+			again[i].Fields = Without(s.Fields, edited)
+			s.Source, s.Fields = s.Unmark().Unstamp(), disputed
+			s.Rows = Rows{}
+			again = append(again, s)
+		}
+	}
+	return again
 }
 
 // WithoutUndoingsOfOthers returns a state that was read without its base, less the marks by which reverts have undone

@@ -52,7 +52,7 @@ func TestHandIn_IsUndoneAndRedoneWhole(t *testing.T) {
 				t.Parallel()
 				f := NewFleet(t, 1, 4)
 				skua, by := hand{f.Join("boat")}, hand{f.Stations[0]}
-				skua.MustCommit(PutA(`"x":1`))
+				skua.MustCommit(PutA(`"x":1`), Put(1))
 				since := skua.MustSync().Root
 				before := skua.All("")
 				story(skua)
