@@ -120,6 +120,7 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 		return p.core.ExplainIfOffline(ctx, err)
 	}
 	var listed shown.Conflicts
+	past := history.NewPast(ctx, p.core.DB.Reader(), named.Version)
 	if !q.Unshown {
 		w = p.core.Shown.Noting(w, op.User(ctx), &listed, named.Hash, q.Shared)
 	}
@@ -147,7 +148,7 @@ func (p *Peer) writeConflicts(ctx context.Context, q ConflictQuery, withRoot boo
 				listed.Add(id, c.Field, v)
 			}
 			c.Values = slices.CompactFunc(c.Values, areCopies)
-			conflict := newConflict(id, c, author)
+			conflict := newConflict(id, withFirstWriters(c, past), author)
 			conflict.Root = root
 			if q.Before--; q.Before >= 0 {
 				conflict.Before = blame.ValueBefore(ctx, p.core.DB, id, c)
@@ -212,6 +213,7 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 	}
 	var current, end string // the field whose line is open, and what closes that
 	var last record.Value
+	past := history.NewPast(ctx, p.core.DB.Reader(), version)
 	err := p.core.DB.Views.EachConflict(ctx, version, c.ID, func(field string, v record.Value) error {
 		listed.Add(c.ID, field, v)
 		separator := ","
@@ -224,6 +226,7 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 			return nil
 		}
 		last = record.Value{JSON: append(last.JSON[:0], v.JSON...), Origin: v.Origin}
+		v.Dot = firstWriter(field, v, past)
 		return write(separator, newConflictValue(v, author), "")
 	})
 	if err == nil {
@@ -234,6 +237,24 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 
 func newConflictValue(v record.Value, author func(record.Dot) Author) ConflictValue {
 	return ConflictValue{Value: v.JSON, Writer: v.Dot.Writer.String(), Time: dotTime(v.Dot), Author: author(v.Dot)}
+}
+
+// firstWriter returns the commit that is named for a value: its origin, unless the root has only a copy of that. A revert's
+// own marks and removals have the origin of the row that it edited, and so those are named for the revert.
+func firstWriter(field string, v record.Value, past *history.Past) record.Dot {
+	isRemoval := v.Displaced && string(v.JSON) == "null"
+	if v.Origin == v.Dot || field == record.DeletedField || isRemoval || !past.Has(v.Origin) {
+		return v.Dot
+	}
+	return v.Origin
+}
+
+func withFirstWriters(c record.Conflict, past *history.Past) record.Conflict {
+	c.Values = slices.Clone(c.Values)
+	for i, v := range c.Values {
+		c.Values[i].Dot = firstWriter(c.Field, v, past)
+	}
+	return c
 }
 
 // areCopies reports whether two values are one write, which a rescue, a repair or a revert has committed again.

@@ -58,7 +58,7 @@ type WriterTip struct {
 type Change struct {
 	CommitInfo
 	Edit json.RawMessage `json:"edit"`
-	// Withdrawn marks a delete that only takes back the row of its member's import. Any record that the row hid shows again.
+	// Withdrawn marks an edit that only takes back one row or one commit's values. Whatever else the record has may show instead.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
@@ -142,9 +142,14 @@ func (p *Peer) history(ctx context.Context, id, root string) (History, error) {
 	}
 	p.core.FetchNames(ctx)
 	changes, authors := make([]Change, len(found)), atlas.NewAuthors(p.core.DB)
+	reading := ctx
 	for i, c := range found {
-		changes[i] = Change{CommitInfo: p.commitInfo(c.Logged), Edit: c.Edit.Simplified().AppendJSON(nil)}
-		if changes[i].Withdrawn = c.Edit.Op == record.Withdraw; c.Hash.IsZero() {
+		edit, sure := c.Shown(reading, p.core.DB)
+		if !sure { // the older roots are not worth a wait each
+			reading = core.Offline(ctx)
+		}
+		changes[i] = Change{CommitInfo: p.commitInfo(c.Logged), Edit: edit.AppendJSON(nil)}
+		if changes[i].Withdrawn = !sure || c.Edit.Op == record.Withdraw || c.Edit.Op == record.Delete && c.Edit.Scope().Undoes; c.Hash.IsZero() {
 			changes[i].Root, changes[i].Author = "", p.authorOf(ctx, authors, c.Dot)
 		}
 	}

@@ -25,7 +25,7 @@ touch, offline too, and wherever the record lies:
 doc is the record as it now stands. A deleted one has none, and matches no filter
 but --id-from and --id-to. At sea, a row that was deleted without its record has
 "unchecked": true, as another member's edit may keep that alive. Filters list it
-if the row would then match.
+if the row would then match. So has a patch of one that is not aboard, if it is only carried.
 
 With --edits it prints the unsettled commits, each as a header line and then its edits.
 That rescues the work of a revoked boat: another member gives the file to commit, which

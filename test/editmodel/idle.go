@@ -165,13 +165,18 @@ func (r Record) rowsShown() (rows []*Commit) {
 	return rows
 }
 
-// RowsOf returns the rows that a patch names. It leaves out any that would yield a value which it is to leave alone.
-func (r Record) RowsOf(e Edit) []*Commit {
-	return where(r.rowsShown(), func(row *Commit) bool {
+// RowsOf returns the rows that a patch names. One that would yield a value which it is to leave alone gets another name, or none.
+func (r Record) RowsOf(e Edit) (rows []*Commit) {
+	for _, row := range r.rowsShown() {
 		spares := e.Spared[row] != nil || e.Scope != nil && !slices.Contains(e.Scope, row)
 		stamps := Record(where(r.active().cellsOf(stamp), func(s cell) bool { return s.origin == row }))
-		return !spares || stamps == nil || stamps.any(func(s cell) bool { return !s.yields() })
-	})
+		if !spares || stamps == nil || stamps.any(func(s cell) bool { return !s.yields() }) {
+			rows = with(rows, row)
+		} else if others := where(stamps[len(stamps)-1].rows, func(name *Commit) bool { return !r.cellsOf(stamp).hasOrigin(name) }); others != nil {
+			rows = with(rows, others[0])
+		}
+	}
+	return rows
 }
 
 // with returns a new list of names.

@@ -28,7 +28,7 @@ export async function drawHistory(id) {
 }
 
 function describeEdit({ root, withdrawn, edit: { op, set = {}, unset = [] } }) {
-  if (withdrawn) return 'Took back their own row';
+  if (withdrawn) return op === 'delete' ? 'Took back a row' : 'Took back an edit';
   if (!root && Object.keys(set).length > 3) return `Wrote ${Object.keys(set).length} of its fields`;
   if (op !== 'patch') return op === 'put' ? 'Wrote the whole record' : 'Deleted it';
   const describe = ([name, value]) => (isMeasurements(value) ? `Changed ${name}` : `Set ${name} to ${plain(value)}`);

@@ -65,20 +65,17 @@ const undoneBefore = listed => listed?.every(({ fields }) => fields?.includes('_
 /** A row that was added at sea and corrected since has those fields after its reason. */
 const isCorrectedRow = ({ fields }) => fields?.[0] === '_out_of_reach' && fields.length > 1 && fields[1] !== '_undone';
 
-function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: unreached = 0, unjudged = [], breaches }) {
+function describe({ edits, left_alone: listed, left_alone_count: left, unjudged = [], breaches }) {
   const corrected = listed?.filter(isCorrectedRow).length ?? 0;
-  const waiting = unreached - corrected;
-  const written = left > waiting && !undoneBefore(listed);
+  const written = left > 0 && !undoneBefore(listed);
   return [
     edits
       ? `That is undone by a new commit, which changes ${count(edits, 'record')}.`
       : left
         ? 'No record was changed.'
         : 'Nothing was left to undo.',
-    written && `In ${count(left - waiting, 'record')}, what was written since was left alone.`,
+    written && `In ${count(left, 'record')}, what was written since was left alone.`,
     corrected && 'If the stations turn out to have records with the same ids, the same Undo may do more in port.',
-    waiting &&
-      `${count(waiting, 'record')} can't be undone at sea. Press the same Undo again when a station is in reach.`,
     left > (listed?.length ?? 0) && `The first ${count(listed.length, 'record')} are listed.`,
     breached({ breaches }).trim(),
     ...unjudged.map(({ message }) => inPageTerms(message)),

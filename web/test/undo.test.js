@@ -101,15 +101,13 @@ test('at sea', { skip }, async t => {
     assert.deepEqual(JSON.parse(skua.run(['query', '--bbox=2,54,6,57', '--where', 'occurrenceID=r1556'])), put('r1556').doc);
   });
 
-  await part('an undo says which records wait for a station', async page => {
+  await part('an undo waits whole for a station', async page => {
     skua.run(
       ['commit', '-', '-m', 'two puts'],
       [put('r0', { n: 1 }), put('r1555', { n: 1 })].map(edit => JSON.stringify(edit)).join('\n'),
     );
     await undo(page, 'two puts');
-    await shows(page, '#panel', "1 record can't be undone at sea");
-    await shows(page, '#panel tr', /r1555\s*Not aboard/);
-    await picture(page, 'partly-undone');
+    await shows(page, '#panel .error', 'nothing was undone');
   });
 
   await part('the refusal of an undo far down the list is in view', async page => {

@@ -14,7 +14,6 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/prolly"
 )
 
 // maxTraced bounds the commits that are read to find the value before one conflict.
@@ -140,17 +139,18 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 	if err != nil || len(before) == 0 {
 		return []record.Value{{JSON: []byte("null")}}, err
 	}
-	// An import that leaves values standing was not made from them. To tell takes the commit's edits, so only lists,
-	// which may be combined, pay for it.
-	if !slices.ContainsFunc(before, func(v record.Value) bool { return v.JSON[0] == '[' }) {
-		return before, nil
-	}
 	tip, err := t.tip(ctx, run, d.Seq)
 	if err != nil {
 		return nil, err
 	}
 	after, err := t.values(ctx, parent.With(tip))
-	if err == nil && slices.ContainsFunc(after, func(v record.Value) bool { return v.Displaced }) {
+	// An import or a stale sheet leaves values standing, and was not made from those.
+	isList := slices.ContainsFunc(before, func(v record.Value) bool { return v.JSON[0] == '[' })
+	hides := isList && slices.ContainsFunc(after, func(v record.Value) bool { return v.Displaced })
+	before = slices.DeleteFunc(before, func(was record.Value) bool {
+		return slices.ContainsFunc(after, func(is record.Value) bool { return is.Dot == was.Dot && is.Origin == was.Origin })
+	})
+	if err == nil && (hides || len(before) == 0) {
 		err = errNoAncestor
 	}
 	return before, err
@@ -158,16 +158,7 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 
 // state returns the record's state, with what pending imports displace.
 func (t *fieldTracer) state(ctx context.Context, version history.Version) (record.State, error) {
-	snapshot, err := t.db.Views.Snapshot(ctx, version, view.SnapshotOptions{Conflicts: true})
-	if err != nil {
-		return nil, err
-	}
-	defer snapshot.Close()
-	states, err := snapshot.States(ctx, prolly.Keys{t.key})
-	if err != nil {
-		return nil, err
-	}
-	return states[0], nil
+	return stateAt(ctx, t.db, version, t.key, view.SnapshotOptions{Conflicts: true})
 }
 
 func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]record.Value, error) {

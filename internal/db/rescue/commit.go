@@ -108,7 +108,8 @@ func (c *committer) resolve(ctx context.Context, ref string) (parent history.Ver
 }
 
 func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, error) {
-	f, err := readFile(ctx, in, c.db.Config().Space, func(own []history.Tip) ([]history.Tip, error) { return c.settledAlready(ctx, own) })
+	defer c.db.Work()()
+	f, err := readFile(ctx, c.db, in, func(own []history.Tip) ([]history.Tip, error) { return c.settledAlready(ctx, own) })
 	if err != nil {
 		return Result{}, err
 	}
@@ -119,7 +120,6 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	if err := c.db.Config().AwaitHead(ctx); err != nil {
 		return Result{}, err
 	}
-	defer c.db.Work()()
 	if err := c.resolveNewest(ctx, f); err != nil {
 		return Result{}, err
 	}

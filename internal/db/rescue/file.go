@@ -76,6 +76,8 @@ type header struct {
 	Marked  bool     `json:"marked,omitempty"`
 	Bases   []string `json:"bases"`
 	Tips    []string `json:"tips,omitempty"`
+	// Annex is the content of the block that the header names: an import's outline, or the rules.
+	Annex []byte `json:"annex,omitempty"`
 }
 
 func headerOf(o recovery.Original) header {

@@ -38,6 +38,7 @@ type file struct {
 	changed  bool         // its edits are not those that were printed
 	byID     *extsort.Set // an id and its commit's index → the line's number, and the edit
 
+	db     *atlas.DB
 	in     *lineReader
 	ashore func([]history.Tip) ([]history.Tip, error)
 	held   history.Version // what that has said of begin.Own
@@ -57,8 +58,9 @@ func (f *file) close() {
 }
 
 // readFile reads all of a file. The result must be closed. ashore returns those of some commits that have settled.
-func readFile(ctx context.Context, in *lineReader, space *extsort.Space, ashore func([]history.Tip) ([]history.Tip, error)) (*file, error) {
-	f := &file{script: recovery.NewScript(space), byID: space.NewSet(), in: in, ashore: ashore, named: map[chunk.Hash]bool{}}
+func readFile(ctx context.Context, db *atlas.DB, in *lineReader, ashore func([]history.Tip) ([]history.Tip, error)) (*file, error) {
+	space := db.Config().Space
+	f := &file{db: db, script: recovery.NewScript(space), byID: space.NewSet(), in: in, ashore: ashore, named: map[chunk.Hash]bool{}}
 	f.sorter = f.byID.NewWriter()
 	if err := cmp.Or(f.read(ctx), f.sorter.Close(), f.script.Seal()); err != nil {
 		f.close()
@@ -211,7 +213,7 @@ func (f *file) takeHeader(line []byte) error {
 		}
 	}
 	f.script.Add(o)
-	return nil
+	return storeAnnex(f.db, o, h.Annex)
 }
 
 func (f *file) takeEdit(e record.Edit) error {

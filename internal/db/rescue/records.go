@@ -14,8 +14,10 @@ import (
 	"tidewater/internal/db/view"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 // A Record is one that unsettled commits touch.
@@ -45,8 +47,9 @@ func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
 	}
 	defer outside.close()
 	pass := func(r view.PendingRecord) error { return f(recordOf(r)) }
+	passOutside := func(r view.PendingRecord) error { return pass(outside.withState(ctx, db, r)) }
 	err = db.Views.EachPending(ctx, func(r view.PendingRecord) error {
-		if err := outside.eachBefore(r.ID, pass); err != nil {
+		if err := outside.eachBefore(r.ID, passOutside); err != nil {
 			return err
 		}
 		if outside.more && bytes.Equal(outside.id(), r.ID) {
@@ -63,7 +66,7 @@ func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(outside.eachBefore(nil, pass), doubt)
+	return cmp.Or(outside.eachBefore(nil, passOutside), doubt)
 }
 
 // maybeSettled returns this member's carried commits that the base holds, or has the numbers of. In the second case it
@@ -86,6 +89,9 @@ func recordOf(p view.PendingRecord) Record {
 	r := Record{ID: p.ID, State: p.State, Unchecked: p.Unchecked, IfAlive: p.IfAlive, Op: record.Delete, Edits: linesOf(p)}
 	if n := len(p.Edits); n > 0 {
 		r.Last, r.Op = p.Edits[n-1].Dot, p.Edits[n-1].Simplified().Op
+		if p.Edits[n-1].Undoes() && p.State.Live() { // it took back only one commit's values
+			r.Op = record.Patch
+		}
 	} else if p.State.Dots(func(d record.Dot) { r.Last = d }); p.State.Live() {
 		r.Op = record.Put
 	}
@@ -142,6 +148,7 @@ type outside struct {
 	dots  []record.Dot
 	// serial is set for orphans, whose edits can only be made again on whatever the stations have.
 	serial bool
+	head   *view.Snapshot // nil until it is needed
 }
 
 const placeBytes = 1 + 8
@@ -188,7 +195,33 @@ func readOutside(ctx context.Context, db *atlas.DB, h head.Holdings) (*outside, 
 
 func (o *outside) close() {
 	o.it.Close()
-	o.edits.Close()
+	if o.edits.Close(); o.head != nil {
+		o.head.Close()
+	}
+}
+
+// withState gives a record that has only such edits the state that they leave. It is unchecked if that is not aboard.
+func (o *outside) withState(ctx context.Context, db *atlas.DB, r view.PendingRecord) view.PendingRecord {
+	if ctx = core.Offline(ctx); o.head == nil {
+		o.head, _ = db.Views.Snapshot(ctx, db.Head(), view.SnapshotOptions{Tombstones: true})
+	}
+	known := false
+	if o.head != nil {
+		states, err := o.head.States(ctx, prolly.Keys{index.DocKey(nil, r.ID)})
+		if known = err == nil; known {
+			r.State = states[0]
+		}
+	}
+	for _, e := range r.Edits {
+		if !o.serial || !known { // the head has the edits of orphans
+			r.State, _ = record.Apply(nil, r.State, e.Edit, record.Commit{Dot: e.Dot, Exact: true}, func(record.Dot) bool { return true })
+		}
+	}
+	isWhole := func(e view.PendingEdit) bool { return e.Op.Whole() || e.Op == record.Delete }
+	if !known && !slices.ContainsFunc(r.Edits, isWhole) {
+		r.State, r.Unchecked = nil, true
+	}
+	return r
 }
 
 func (o *outside) id() []byte { return o.it.Key()[:len(o.it.Key())-placeBytes] }

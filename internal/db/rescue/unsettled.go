@@ -21,9 +21,29 @@ func outsideHead(ctx context.Context, db *atlas.DB, h head.Holdings, lacks []his
 		return recovery.IsAnothers(ctx, db, run) && (use == forList || db.Config().Ashore || db.IsRevoked(ctx, run))
 	}
 	for _, t := range recovery.OwnCarried(ctx, db, h) {
-		lacks = append(slices.Clip(lacks), history.StretchTo(0, t))
+		var from uint64
+		if use == forList { // a rescuer's head may be older than this one
+			from = settledBefore(ctx, db, h.Head, t)
+		}
+		lacks = append(slices.Clip(lacks), history.StretchTo(from, t))
 	}
 	return partsOf(db, lacks, unwanted)
+}
+
+// settledBefore returns how many of the commits before a carried one a version's bases are known to hold.
+func settledBefore(ctx context.Context, db *atlas.DB, v history.Version, t history.Tip) (n uint64) {
+	runs, _ := db.Commits.RunsOf(t.Writer, 1)
+	parts, _ := history.Cover(runs, 0, t)
+	for _, h := range v.Bases {
+		var last history.Tip
+		if base, err := history.LoadRoot(ctx, db.Store(), h); err == nil {
+			last, _ = base.Tip(ctx, db.Store(), t.Writer)
+		}
+		if slices.ContainsFunc(parts, func(p history.Part) bool { return p.From <= last.Seq+1 && last.Seq < p.To && p.Agrees(last) }) {
+			n = max(n, last.Seq)
+		}
+	}
+	return n
 }
 
 // partsOf returns what is aboard of some stretches.

@@ -75,6 +75,7 @@ func write(ctx context.Context, db *atlas.DB, keep recovery.EditFilter, use purp
 		return err
 	}
 	p := printer{out: bufio.NewWriter(w), script: script, first: first, filtered: keep != nil}
+	p.annexOf = func(o recovery.Original) []byte { return annexOf(ctx, db, o) }
 	own, _ := parseTips(first.Own)
 	p.settled = p.settled.With(own...)
 	return p.print()
@@ -143,6 +144,7 @@ type printer struct {
 	first    begin
 	filtered bool
 	settled  history.Version // has first.Own
+	annexOf  func(recovery.Original) []byte
 
 	next     int // the first commit that has been neither printed nor passed over
 	begun    bool
@@ -182,7 +184,7 @@ func (p *printer) headersUpTo(n int) {
 			p.object(p.first)
 		}
 		h := headerOf(o)
-		h.Settled = o.Tip.Seq <= p.settled.Seq(o.Tip.Writer)
+		h.Settled, h.Annex = o.Tip.Seq <= p.settled.Seq(o.Tip.Writer), p.annexOf(o)
 		p.object(h)
 	}
 }

@@ -92,3 +92,15 @@ func TestRedo_KeepsAValueThatAnEditHadLeftInConflict(t *testing.T) {
 		t.Errorf("once it is kept the record is %s", a.sees())
 	}
 }
+
+func TestUndo_BesideASheetsEditOfARedoneRowShowsThatRow(t *testing.T) {
+	a, b := newWorld(t)
+	row := a.imports("x=1 y=1")
+	redo := a.revert(a.revert(row))
+	swap(a, b)
+	b.update("2", row)
+	a.revert(a.revert(a.revert(redo)))
+	if swap(a, b); a.sees() != "_deleted=|false,true x=2|1,2 y=1" {
+		t.Errorf("the record is %s", a.sees())
+	}
+}

@@ -1065,7 +1065,7 @@ components:
          message: *string, edits: *integer, kind: {type: string, enum: [edit, import, revert], description: A commit of a version before protocol 7 has none.},
          part: {type: integer, description: "From 1 to parts, if the command took several commits. Revert takes the last."}, parts: *integer,
          copy: {type: boolean, description: A repair or a rescue made it again. It has its original's time.}, edit: {$ref: "#/components/schemas/Edit"},
-         withdrawn: {type: boolean, description: "The edit is given as a delete, but only takes back the row of its member's import. Any record that the row hid shows again."}}
+         withdrawn: {type: boolean, description: "The edit only takes back one row, or one commit's values. Whatever else the record has may show instead."}}
     PendingRecord:
       type: object
       additionalProperties: false

@@ -20,6 +20,9 @@ func NewRulesNonce() Nonce {
 	return n
 }
 
+// WritesRules reports whether a writer is such a one.
+func WritesRules(w record.Writer) bool { return binary.BigEndian.Uint16(w[:]) == rulesDay }
+
 // RulesWriters lists the writers of a version that may have committed rules. Any member can draw such a writer.
 func RulesWriters(ctx context.Context, src chunk.Source, v Version) (writers []record.Writer, err error) {
 	day := prolly.Span{Lo: binary.BigEndian.AppendUint16(nil, rulesDay), Hi: binary.BigEndian.AppendUint16(nil, rulesDay+1)}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -97,28 +98,28 @@ func (s *Source) Undoer() RowName {
 
 // rowsOf returns the names of the rows that a record shows, the last first. Its oldest values stand in for the row of a
 // record that shows none. each passes on its shares, in either order.
-func rowsOf(st *Stamps, each func(func(Share) error) error, wanted func(*Source) bool) (rows Rows, err error) {
-	var origins []Dot
+func rowsOf(st *Stamps, each func(func(Share) error) error, nameOf func(row *Source) RowName) (rows Rows, err error) {
+	names := map[Dot]RowName{}
 	var oldest Dot
-	showsRow := false
 	err = each(func(s Share) error {
 		switch {
 		case st.Idle(&s.Source) || st.Displaces(s.Source):
 		case s.Stamp != 0:
-			if showsRow = true; wanted(&s.Source) {
-				origins = append(origins, s.Origin)
+			if name, own := nameOf(&s.Source), RowNameOf(s.Origin); names[s.Origin] != own {
+				names[s.Origin] = name
 			}
 		case len(s.Fields) > 0 && (oldest == Dot{} || s.Origin.Compare(oldest) < 0):
 			oldest = s.Origin
 		}
 		return nil
 	})
-	if !showsRow && oldest != (Dot{}) {
-		origins = append(origins, oldest)
+	if len(names) == 0 && oldest != (Dot{}) {
+		names[oldest] = RowNameOf(oldest)
 	}
-	slices.SortFunc(origins, func(a, b Dot) int { return b.Compare(a) })
-	for _, origin := range origins {
-		rows = rows.With(RowNameOf(origin))
+	for _, origin := range slices.Backward(slices.SortedFunc(maps.Keys(names), Dot.Compare)) {
+		if names[origin] != 0 {
+			rows = rows.With(names[origin])
+		}
 	}
 	return rows, err
 }
@@ -129,7 +130,7 @@ func (s State) Rows() Rows {
 		return Rows{RowNameOf(row)}
 	}
 	shares, _ := s.Shares()
-	rows, _ := rowsOf(StampsOf(shares), eachOf(shares), func(*Source) bool { return true })
+	rows, _ := rowsOf(StampsOf(shares), eachOf(shares), func(row *Source) RowName { return RowNameOf(row.Origin) })
 	return rows
 }
 
@@ -145,7 +146,7 @@ func (s State) onlyRow() (row Dot, ok bool) {
 }
 
 // Naming returns a patch with the names of its rows, on a record with the given state. each passes on the shares of a crowded one.
-// It leaves out a row that would yield a value which the patch is to leave alone.
+// A row would yield even a value that the patch is to leave alone, so that gets another name which it answers for, if it has one.
 func (e Edit) Naming(s State, each func(func(Share) error) error) (Edit, error) {
 	scope := e.Scope()
 	if row, ok := s.onlyRow(); ok {
@@ -159,11 +160,22 @@ func (e Edit) Naming(s State, each func(func(Share) error) error) (Edit, error) 
 	if err != nil {
 		return e, err
 	}
-	scope.Rows, err = rowsOf(st, each, func(row *Source) bool {
+	scope.Rows, err = rowsOf(st, each, func(row *Source) RowName {
 		spares := slices.ContainsFunc(scope.Spared, func(s Spare) bool { return s.Origin == row.Origin })
-		return !row.Yields() || scope.Has(row.Origin) && !spares
+		if !row.Yields() || scope.Has(row.Origin) && !spares {
+			return RowNameOf(row.Origin)
+		}
+		return st.otherNameOf(row)
 	})
 	return e.Within(scope), err
+}
+
+// otherNameOf returns a name that a row answers for, and that is no row's own, or else 0.
+func (d *idleness) otherNameOf(row *Source) RowName {
+	if i := slices.IndexFunc(row.Rows.List(), func(name RowName) bool { return !d.present[name] }); i >= 0 {
+		return row.Rows[i]
+	}
+	return 0
 }
 
 func eachOf(shares []Share) func(func(Share) error) error {
