@@ -8,6 +8,6 @@
 values.
 
 **Fix.** A side was made only from the values that its commit replaced. If there are none, the ancestor is unknown, and `--combine` is
-refused. That costs one more lookup for each commit that is traced.
+refused.
 
 **Test.** `TestConflicts_CombineNoSheetWithValuesThatItHadNotSeen`.

@@ -42,7 +42,7 @@ func (s states) keepRows(e Edit) Edit {
 		e.Rows = s.rowsLeft(e)
 	}
 	if next := s.next(e); exists(s.before) && !exists(s.after) && exists(s.now) && !next.held().cellsOf(Mark).any(func(v cell) bool { return v.value != Live }) {
-		e.besides = next.kept(s.whole[2].undoers()) // an edit had kept them alive
+		e.besides = append(e.besides, next.kept(s.whole[2].undoers())...) // an edit had kept them alive
 	}
 	s.markRewritten(e)
 	e = s.spareIdle(e)

@@ -133,7 +133,9 @@ func (r Record) isUndone(origin *Commit) bool {
 
 // deletes returns the marks that have not only taken a row back.
 func (r Record) deletes() Record {
-	return where(r.held().cellsOf(Mark), func(v cell) bool { return !r.isUndone(v.origin) })
+	return where(r.held().cellsOf(Mark), func(v cell) bool {
+		return !r.isUndone(v.origin) && !r.any(func(o cell) bool { return o.undone && o.by.Original == v.origin })
+	})
 }
 
 func exists(r Record) bool { return r.any(cell.isLiveMark) }
@@ -237,7 +239,7 @@ func (s states) isDoubled(field string) bool {
 		return v.restored && (live && !stamped || !v.undone) && !undidAnother
 	}))
 	return restored.any(func(v cell) bool { return v.by.Original == s.origin }) && restored.any(func(v cell) bool {
-		return v.by.Original != s.origin && !s.whole[1].any(func(o cell) bool { return o.by.Original == v.by.Original })
+		return v.by.Original != s.origin && (live || !v.by.Past.Has(s.origin)) && !s.whole[1].any(func(o cell) bool { return o.by.Original == v.by.Original })
 	})
 }
 
@@ -311,7 +313,17 @@ func again(v cell, pin bool, left []string) cell {
 func (s states) restoring(fields, since []string) Edit {
 	e, isNamed := newRestore(fields...), func(v cell) bool { return slices.Contains(fields, v.field) }
 	for _, v := range where(s.before, func(v cell) bool { return v.field == Mark || isNamed(v) }) {
-		e.restore(again(v, s.pin, since))
+		contests := func(field string) bool { return Record(where(s.now.cellsOf(field), cell.isRemoval)).hasOrigin(v.origin) }
+		e.restore(again(v, s.pin, where(since, func(field string) bool { return !contests(field) })))
+	}
+	isRowless := func(v cell) bool {
+		return v.field != Mark && !s.before.cellsOf(stamp).any(func(row cell) bool { return row.origin == v.origin || v.names(row.origin) })
+	}
+	for _, field := range where(fields, isField) { // what a concurrent revert puts behind the target is to count
+		stayed := s.after.cellsOf(field).any(func(v cell) bool { return isValue(v) && s.before.has(v) })
+		if stayed && s.added(field).hasOrigin(s.origin) && exists(s.before) && s.whole[0].survey().stamped && !s.whole[0].held().any(isRowless) {
+			e.besides = append(e.besides, cell{field: field, origin: s.origin, flagged: true, undone: true})
+		}
 	}
 	e.restore(s.removals(fields)...)
 	for _, row := range e.restored[stamp] { // another member may have undone it while the target had replaced it

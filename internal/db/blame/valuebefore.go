@@ -2,6 +2,7 @@ package blame
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,7 +29,7 @@ func ValueBefore(ctx context.Context, db *atlas.DB, id string, c record.Conflict
 		return nil
 	}
 	ctx = forTracing(ctx)
-	t := fieldTracer{db: db, key: index.DocKey(nil, []byte(id)), field: c.Field}
+	t := fieldTracer{db: db, key: index.DocKey(nil, []byte(id)), field: c.Field, standing: c.Values}
 	sides := sidesOf(c)
 	pasts := make([]*history.Past, len(sides))
 	for i, d := range sides {
@@ -97,6 +98,8 @@ type fieldTracer struct {
 	key    []byte
 	field  string
 	traced int
+	// standing has the conflict's own values, which no commit has replaced.
+	standing []record.Value
 }
 
 // parent returns the parent of a dot's commit, and the run that has that commit.
@@ -139,21 +142,25 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 	if err != nil || len(before) == 0 {
 		return []record.Value{{JSON: []byte("null")}}, err
 	}
-	tip, err := t.tip(ctx, run, d.Seq)
-	if err != nil {
-		return nil, err
+	// An import or a stale sheet leaves values standing, and was not made from those. To find all of them takes the commit's
+	// edits, so only lists, which may be combined, pay for it.
+	standing := t.standing
+	if slices.ContainsFunc(before, func(v record.Value) bool { return v.JSON[0] == '[' }) {
+		tip, err := t.tip(ctx, run, d.Seq)
+		if err == nil {
+			standing, err = t.values(ctx, parent.With(tip))
+		}
+		if err != nil || slices.ContainsFunc(standing, func(v record.Value) bool { return v.Displaced }) {
+			return nil, cmp.Or(err, errNoAncestor)
+		}
 	}
-	after, err := t.values(ctx, parent.With(tip))
-	// An import or a stale sheet leaves values standing, and was not made from those.
-	isList := slices.ContainsFunc(before, func(v record.Value) bool { return v.JSON[0] == '[' })
-	hides := isList && slices.ContainsFunc(after, func(v record.Value) bool { return v.Displaced })
 	before = slices.DeleteFunc(before, func(was record.Value) bool {
-		return slices.ContainsFunc(after, func(is record.Value) bool { return is.Dot == was.Dot && is.Origin == was.Origin })
+		return slices.ContainsFunc(standing, func(is record.Value) bool { return is.Dot == was.Dot && is.Origin == was.Origin })
 	})
-	if err == nil && (hides || len(before) == 0) {
-		err = errNoAncestor
+	if len(before) == 0 {
+		return nil, errNoAncestor
 	}
-	return before, err
+	return before, nil
 }
 
 // state returns the record's state, with what pending imports displace.

@@ -125,6 +125,27 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 	return r
 }
 
+// trace returns undone nulls for the fields in which the target's values stand beside another commit's. Someone may be taking
+// that commit back meanwhile, and what it had replaced then waits behind the target, until that is seen to be undone.
+func (u undoing) trace(changed names) []record.Share {
+	isTargets := func(c cell) bool { return c.origin == u.origin }
+	fields := changed.where(func(name record.Name) bool {
+		stayed := func(c cell) bool { return !c.removal && u.before.has(c) }
+		return isField(name) && slices.ContainsFunc(u.added(name), isTargets) && slices.ContainsFunc(u.after.cellsOf(name), stayed)
+	})
+	namesRow := func(s record.Share) bool {
+		return slices.ContainsFunc(u.before.cellsOf(stampField), func(row cell) bool { return s.Rows.Has(row.origin) })
+	}
+	isRowless := func(s record.Share) bool { return hasValues(s) && !u.before.hasRow(s.Origin) && !namesRow(s) }
+	// The nulls are idle only while a row stands, so no value must be able to outlast the rows.
+	if len(fields) == 0 || !u.before.live() || !u.before.stamps.HasStandingRow() || slices.ContainsFunc(u.before.shares, isRowless) {
+		return nil
+	}
+	nulls := removal(u.origin, fields)
+	nulls.Undone = true
+	return []record.Share{nulls}
+}
+
 // waiting returns the values of some fields that earlier reverts have put behind the target's, for this one to bring back.
 func (u undoing) waiting(fields names, target record.Scope) (shares []record.Share) {
 	for _, s := range u.now.sparesOf(func(c cell) bool { return fields.has(c.field) && !u.before.has(c) }) {
@@ -229,7 +250,7 @@ func (u undoing) doubled(changed names) names {
 			continue // it took back another row
 		} else if s.Part > 0 && by == u.origin {
 			own = append(own, heldBy(s)...)
-		} else if s.Part > 0 && !known[by] {
+		} else if s.Part > 0 && !known[by] && (u.now.live() || !u.sight.saw(s.Dot, u.origin)) {
 			others = append(others, heldBy(s)...)
 		}
 	}

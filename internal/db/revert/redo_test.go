@@ -104,3 +104,18 @@ func TestUndo_BesideASheetsEditOfARedoneRowShowsThatRow(t *testing.T) {
 		t.Errorf("the record is %s", a.sees())
 	}
 }
+
+func TestUndo_OfTwoSidesApartKeepsWhatBothReplaced(t *testing.T) {
+	a, b := newWorld(t)
+	a.imports("x=12")
+	swap(a, b)
+	patch := b.patch("x=999")
+	swap(a, b)
+	corrected := a.imports("x=12")
+	swap(a, b)
+	a.revert(patch)
+	b.revert(corrected)
+	if swap(a, b); a.sees() != "x=999|12,999" {
+		t.Errorf("the record is %s", a.sees())
+	}
+}

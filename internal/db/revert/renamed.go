@@ -65,12 +65,12 @@ type occupants struct {
 }
 
 // findOccupants notes those of each such place of some records.
-func (r *turn) findOccupants(ctx context.Context, batch []item) error {
+func (t *turn) findOccupants(ctx context.Context, batch []item) error {
 	found, events := map[place]*occupants{}, map[string][]string{}
 	ask := func(p place, ok bool) {
-		if ok && r.places[p] == nil {
+		if ok && t.places[p] == nil {
 			found[p], events[p.dataset] = new(occupants), append(events[p.dataset], p.event)
-			r.places[p] = found[p]
+			t.places[p] = found[p]
 		}
 	}
 	for i := range batch {
@@ -80,13 +80,13 @@ func (r *turn) findOccupants(ctx context.Context, batch []item) error {
 	if len(found) == 0 {
 		return nil
 	}
-	target := history.NewPast(ctx, r.db.Reader(), r.target.last().Version())
-	err := r.eachInEvents(ctx, events, func(key []byte, state record.State) error {
+	target := history.NewPast(ctx, t.db.Reader(), t.target.last().Version())
+	err := t.eachInEvents(ctx, events, func(key []byte, state record.State) error {
 		if !slices.ContainsFunc(placesOf(state), func(p place) bool { return found[p] != nil }) {
 			return nil
 		}
 		shares, _ := state.ActiveShares() // a crowded record has none to give
-		edited, err := r.plan.hasEdited(r.target, key)
+		edited, err := t.plan.hasEdited(t.target, key)
 		later := slices.ContainsFunc(shares, func(s record.Share) bool { return record.Names(s.Fields, eventField) && !target.Has(s.Origin) })
 		for _, p := range placesOf(state) {
 			if o := found[p]; o != nil {
@@ -105,15 +105,15 @@ func (r *turn) findOccupants(ctx context.Context, batch []item) error {
 }
 
 // eachInEvents passes f the records of some events, as the turns so far will leave them. It may pass others too.
-func (r *turn) eachInEvents(ctx context.Context, events map[string][]string, f func(key []byte, state record.State) error) error {
-	err := r.db.EachInEvents(ctx, r.head, events, func(key []byte, state record.State) error {
+func (t *turn) eachInEvents(ctx context.Context, events map[string][]string, f func(key []byte, state record.State) error) error {
+	err := t.db.EachInEvents(ctx, t.head, events, func(key []byte, state record.State) error {
 		key = index.DocKey(nil, index.ID(key))
-		if m, err := r.overlay.get(key); m != nil || err != nil {
+		if m, err := t.overlay.get(key); m != nil || err != nil {
 			return err
 		}
 		return f(key, state)
 	})
-	return cmp.Or(err, r.overlay.each(func(key []byte, state record.State) error {
+	return cmp.Or(err, t.overlay.each(func(key []byte, state record.State) error {
 		if !state.Live() {
 			return nil
 		}
@@ -122,16 +122,16 @@ func (r *turn) eachInEvents(ctx context.Context, events map[string][]string, f f
 }
 
 // amongEvents returns a record's undoing as its events' other records have it. known is false if those are out of reach.
-func (r *turn) amongEvents(u undoing, read reading) (_ undoing, known bool) {
+func (t *turn) amongEvents(u undoing, read reading) (_ undoing, known bool) {
 	if p, ok := read.laterPlace(); ok {
-		if *r.places[p] == (occupants{}) {
+		if *t.places[p] == (occupants{}) {
 			u.after = u.withRename()
 		}
-		return u, !r.places[p].unknown
+		return u, !t.places[p].unknown
 	}
 	if p, ok := read.earlierPlace(); ok {
-		u.leftEvent = r.places[p].unedited
-		return u, !r.places[p].unknown
+		u.leftEvent = t.places[p].unedited
+		return u, !t.places[p].unknown
 	}
 	return u, true
 }

@@ -16,7 +16,7 @@ func (u undoing) keepRows(r *record.Restoration) {
 		r.Scope.Rows = u.rowsLeft(r)
 	}
 	if u.before.live() && !u.after.live() && u.now.live() && u.now.hasUndone {
-		r.Besides = u.redoneInPlace(r)
+		r.Besides = append(r.Besides, u.redoneInPlace(r)...)
 	}
 	if !r.Stamps && len(u.now.idle) == 0 && !u.before.hasUndone {
 		return

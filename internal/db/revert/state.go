@@ -228,6 +228,7 @@ func (s state) undone() map[record.Dot]bool {
 // order, rows have come and gone.
 func (s state) deletes() []cell {
 	undone := s.undone()
+	s.stored.Sources(func(o record.Source) { undone[o.Kin().Commit] = undone[o.Kin().Commit] || o.Undone }) // see marksOfPins
 	return slices.DeleteFunc(slices.Clone(s.cellsOf(markField)), func(c cell) bool { return undone[c.origin] })
 }
 

@@ -214,10 +214,10 @@ func (u undoing) marksOfPins() (marks []record.Share) {
 func (u undoing) restoring(fields, since names) *record.Restoration {
 	fields = fields.withWholePosition()
 	r := &record.Restoration{Names: fields.where(isField), Stamps: fields.has(stampField)}
-	answered := since.where(isField).list() // a stamp that comes back has no null for those
+	r.Besides = u.trace(fields)
 	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() || fields.has(c.field) }) {
 		s.Pinned = s.Pinned || u.pin
-		r.Shares = append(r.Shares, record.Share{Source: s.Answer(answered), Fields: s.Fields})
+		r.Shares = append(r.Shares, record.Share{Source: s.Answer(u.answered(s.Origin, since)), Fields: s.Fields})
 	}
 	r.Shares = slices.Concat(r.Shares, u.removals(r.Names), u.undoneSince(r.Shares))
 	r.Shares = append(r.Shares, u.before.sparesOf(func(c cell) bool { return fields.has(c.field) })...)
@@ -226,6 +226,13 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 		r.Shares = append(r.Shares, u.waiting(fields.where(spared.has), record.ScopeOf(u.origin))...)
 	}
 	return r
+}
+
+// answered returns nulls for those of the fields written since which a row that comes back is not to contest: all that it doesn't now.
+func (u undoing) answered(row record.Dot, since names) []byte {
+	return since.where(func(name record.Name) bool {
+		return isField(name) && !slices.ContainsFunc(u.now.cellsOf(name), func(c cell) bool { return c.removal && c.origin == row })
+	}).list()
 }
 
 // undoneSince returns the marks by which others have taken back the rows among some shares, while the target had replaced them.

@@ -44,8 +44,8 @@ const (
 )
 
 // decideAll returns the verdict on each of some consecutive records.
-func (r *turn) decideAll(ctx context.Context, batch []item) ([]verdict, error) {
-	if err := r.findOccupants(ctx, batch); err != nil {
+func (t *turn) decideAll(ctx context.Context, batch []item) ([]verdict, error) {
+	if err := t.findOccupants(ctx, batch); err != nil {
 		return nil, err
 	}
 	verdicts := make([]verdict, len(batch))
@@ -56,28 +56,28 @@ func (r *turn) decideAll(ctx context.Context, batch []item) ([]verdict, error) {
 			var room cellRoom
 			for i := first; i < min(first+decidedAtOnce, len(batch)) && err == nil; i++ {
 				it := &batch[i]
-				if verdicts[i], err = r.decide(ctx, it.key, it.edit, it.read, &room); r.freesRow(it.edit, verdicts[i]) {
+				if verdicts[i], err = t.decide(ctx, it.key, it.edit, it.read, &room); t.freesRow(it.edit, verdicts[i]) {
 					verdicts[i].edit = record.NewSeen(index.ID(it.key), nil)
 				}
-				verdicts[i].mayTouchBase = !it.read.whole && it.edit.op == record.Import && !r.target.commits[it.edit.part].Hides
+				verdicts[i].mayTouchBase = !it.read.whole && it.edit.op == record.Import && !t.target.commits[it.edit.part].Hides
 			}
 			return err
 		})
 	}
 	err := g.Wait()
-	if err == nil && core.IsOffline(ctx) && r.plan.isOneCommand() {
-		err = r.reader.keepReadable(ctx, verdicts)
+	if err == nil && core.IsOffline(ctx) && t.plan.isOneCommand() {
+		err = t.reader.keepReadable(ctx, verdicts)
 	}
 	return verdicts, err
 }
 
 // freesRow reports whether a record that has nothing to undo is to get an edit even so. From that the member's ledger
 // learns that the command is undone, so that the row counts when it comes again.
-func (r *turn) freesRow(e edit, v verdict) bool {
-	return r.target.inLedger() && v.edit.Op == 0 && v.left == nil && (e.op == record.Seen || r.target.last().Kind != history.Old)
+func (t *turn) freesRow(e edit, v verdict) bool {
+	return t.target.inLedger() && v.edit.Op == 0 && v.left == nil && (e.op == record.Seen || t.target.last().Kind != history.Old)
 }
 
-func (r *turn) decide(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
+func (t *turn) decide(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
 	id := index.ID(key)
 	switch {
 	case e.op == record.Seen:
@@ -89,12 +89,12 @@ func (r *turn) decide(ctx context.Context, key []byte, e edit, read reading, roo
 	case read.withdrawn: // nothing is left to undo, but the shore may have a record under that id
 		return verdict{left: []string{OutOfReachField, UndoneField}}, nil
 	case read.whole:
-		return r.decideByStates(ctx, key, e, read, room)
-	case r.target.mayWithdraw(e, read.stored[now]):
-		return verdict{edit: record.NewWithdraw(id, r.target.origin(e))}, nil
-	case read.isRow(e, r.target.own):
+		return t.decideByStates(ctx, key, e, read, room)
+	case t.target.mayWithdraw(e, read.stored[now]):
+		return verdict{edit: record.NewWithdraw(id, t.target.origin(e))}, nil
+	case read.isRow(e, t.target.own):
 		read.stored = read.rows
-		v, err := r.decideByStates(ctx, key, e, read, room)
+		v, err := t.decideByStates(ctx, key, e, read, room)
 		if err != nil || v.changesRecord() && v.left == nil {
 			return v, err
 		}
@@ -106,31 +106,31 @@ func (r *turn) decide(ctx context.Context, key []byte, e edit, read reading, roo
 	return waitsForPort, nil
 }
 
-func (r *turn) decideByStates(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
-	u, err := r.reader.states(ctx, key, read, room)
+func (t *turn) decideByStates(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
+	u, err := t.reader.states(ctx, key, read, room)
 	if err != nil {
 		return verdict{}, err
 	}
-	switch recopied, err := r.recopies.isIn(ctx, key, u); {
+	switch recopied, err := t.recopies.isIn(ctx, key, u); {
 	case core.NotAboard(ctx, err):
 		return waitsForPort, nil
 	case recopied || err != nil:
 		return verdict{left: []string{record.DeletedField}}, err
 	}
-	u, known := r.amongEvents(u, read)
+	u, known := t.amongEvents(u, read)
 	if !known {
 		return waitsForPort, nil
 	}
-	sight := &recordSight{rivals: r.rivals, ctx: ctx}
-	u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
-	if v := r.restore(ctx, index.ID(key), u, read.whole); !core.NotAboard(ctx, sight.err) {
+	sight := &recordSight{rivals: t.rivals, ctx: ctx}
+	u.origin, u.pin, u.sight = t.target.origin(e), t.target.mayBeAnothers(), sight
+	if v := t.restore(ctx, index.ID(key), u, read.whole); !core.NotAboard(ctx, sight.err) {
 		return v, sight.err
 	}
 	return waitsForPort, nil
 }
 
 // restore decides on a record that is in reach. Unless that is whole, the edit acts only on the sources that were read.
-func (r *turn) restore(ctx context.Context, id []byte, u undoing, whole bool) (v verdict) {
+func (t *turn) restore(ctx context.Context, id []byte, u undoing, whole bool) (v verdict) {
 	o := u.undo()
 	if o.listed {
 		v.left = o.left.strings()
@@ -152,16 +152,16 @@ func (r *turn) restore(ctx context.Context, id []byte, u undoing, whole bool) (v
 	}
 	v.credits, v.regained = u.restoredDots(o.restore), u.lostPlaces()
 	v.revives = u.before.live() && !u.now.live()
-	v.deletesOthers = r.options.Ask && whole && o.deletes && r.isOthers(ctx, u.now.stored)
+	v.deletesOthers = t.options.Ask && whole && o.deletes && t.isOthers(ctx, u.now.stored)
 	return v
 }
 
-func (r *turn) isOthers(ctx context.Context, s record.State) (is bool) {
+func (t *turn) isOthers(ctx context.Context, s record.State) (is bool) {
 	s.Dots(func(d record.Dot) {
-		if d.Writer == r.target.last().Dot.Writer {
-			is = is || !r.target.own
-		} else if !r.out.isOwn(d.Writer) {
-			is = is || !r.authors.IsOwn(ctx, d)
+		if d.Writer == t.target.last().Dot.Writer {
+			is = is || !t.target.own
+		} else if !t.out.isOwn(d.Writer) {
+			is = is || !t.authors.IsOwn(ctx, d)
 		}
 	})
 	return is
