@@ -313,7 +313,9 @@ func again(v cell, pin bool, left []string) cell {
 func (s states) restoring(fields, since []string) Edit {
 	e, isNamed := newRestore(fields...), func(v cell) bool { return slices.Contains(fields, v.field) }
 	for _, v := range where(s.before, func(v cell) bool { return v.field == Mark || isNamed(v) }) {
-		contests := func(field string) bool { return Record(where(s.now.cellsOf(field), cell.isRemoval)).hasOrigin(v.origin) }
+		contests := func(field string) bool {
+			return Record(where(s.now.cellsOf(field), cell.isRemoval)).hasOrigin(v.origin)
+		}
 		e.restore(again(v, s.pin, where(since, func(field string) bool { return !contests(field) })))
 	}
 	isRowless := func(v cell) bool {
