@@ -25,6 +25,9 @@ type sighting struct {
 	live   bool
 	// ended tells one deletion from another.
 	ended int
+	// row tells one whole write from another. withdrawn says that the row was undone after its delete, and so stays away.
+	row       int
+	withdrawn bool
 }
 
 // A change is what the command that printed a root did to its records.
@@ -50,7 +53,8 @@ func (s sighting) doc(id string) string {
 func (c *cruise) next() int { c.serial++; return c.serial }
 
 func (c *cruise) fresh() sighting {
-	return sighting{counts: [3]int{c.next(), c.next(), c.next()}, live: true}
+	counts := [3]int{c.next(), c.next(), c.next()}
+	return sighting{counts: counts, live: true, row: counts[0]}
 }
 
 func (c *cruise) liveIDs() []string {
@@ -110,7 +114,7 @@ func (x *exercise) editAny(m *machine, c *cruise) {
 		s := c.sightings[id]
 		switch draw, field := c.dice.IntN(8), c.dice.IntN(len(s.counts)); draw {
 		case 0:
-			s = sighting{ended: c.next()}
+			s = sighting{ended: c.next(), row: s.row}
 			edits = append(edits, fmt.Sprintf(`{"op":"delete","id":%q}`, id))
 		case 1:
 			s = c.fresh()
@@ -142,6 +146,8 @@ func (x *exercise) revertAny(m *machine, c *cruise) {
 func (s sighting) without(before, after sighting) sighting {
 	if s == after {
 		return before
+	} else if before == (sighting{}) && s.ended > 0 && s.row == after.row {
+		s.withdrawn = true
 	}
 	for i := range s.counts {
 		if s.live && before.live && after.live && s.counts[i] == after.counts[i] {
