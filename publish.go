@@ -26,6 +26,7 @@ type RuleSet struct {
 	Text   string `json:"text"` // YAML, as it was given
 	// Doubt says why these may not be the rules that are meant, as when two were committed at once, and what to do.
 	Doubt string `json:"doubt,omitempty"`
+	Stale *Stale `json:"stale,omitempty"`
 }
 
 // A Breach is a field of a record that breaks a rule.
@@ -66,22 +67,20 @@ func (p *Peer) SetRules(ctx context.Context, yaml string) (RuleSet, error) {
 	return ruleSetOf(entry), p.settleIfAlone(ctx, entry.Root.String())
 }
 
-// newest returns the newest version that the stations in reach know.
-func (p *Peer) newest(ctx context.Context) (history.Version, error) {
-	if err := p.core.AwaitHead(ctx); err != nil || p.core.IsStation() {
-		return p.core.DB.Head(), err
-	}
-	root, err := p.core.NewestRoot(ctx)
-	return history.Settled(root), err
-}
-
 // Rules implements DB.
 func (p *Peer) Rules(ctx context.Context) (RuleSet, error) {
-	entry, _, err := p.core.Rules.InForce(op.Begin(ctx))
+	ctx = op.Begin(ctx)
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return RuleSet{}, err
+	}
+	stale := p.stale("")
+	entry, _, err := p.core.Rules.InForce(ctx)
 	if err != nil {
 		return RuleSet{}, err
 	}
-	return ruleSetOf(entry), nil
+	set := ruleSetOf(entry)
+	set.Stale = stale
+	return set, nil
 }
 
 // PublishOptions are the optional parts of a publication.
