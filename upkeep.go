@@ -171,7 +171,13 @@ func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairRe
 		return p.acceptLoss(ctx, o)
 	}
 	op.Report(ctx, op.Progress{Stage: "checking the disk"})
-	if err := p.core.Store.Scrub(ctx, func(chunk.Hash) { result.Damaged++ }); err != nil {
+	var damaged []chunk.Hash
+	note := func(h chunk.Hash) {
+		if result.Damaged++; !p.core.IsStation() { // a station's collections drop what it doesn't need
+			damaged = append(damaged, h)
+		}
+	}
+	if err := p.core.Store.Scrub(ctx, note); err != nil {
 		return result, err
 	}
 	op.Report(ctx, op.Progress{Stage: "fetching what is missing"})
@@ -186,7 +192,9 @@ func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairRe
 	if err == nil {
 		err = p.core.Upkeep.RepairOwn(ctx)
 	}
-	err = cmp.Or(err, strayErr)
+	if err = cmp.Or(err, strayErr); err == nil && len(damaged) > 0 {
+		err = p.core.Store.DropDamaged(damaged) // what is still damaged was only cached
+	}
 	result.Whole = err == nil
 	return result, err
 }

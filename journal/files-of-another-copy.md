@@ -24,7 +24,8 @@ that commit never settled, and `sync` and `repair` exited 0.
 
 The files then move to `store/taken-in`. To leave them would take them in at every opening, and bring back a commit that
 a later repair had replaced. If any commit can't be had, the rest is taken, nothing moves, and `sync` and `repair` fail with the names.
-`sync` hands over all else first. Tags and kept queries are not merged, as one name may mean two roots: those that differ are named in `LOST`.
+`sync` hands over all else first.
+The tags and kept queries that the other copy has made since the packs parted are added. Where one name means two roots, ours stays, and `LOST` has the other root.
 
 **What we had missed.** A drive chooses file by file, so the journal may be one side's and the pack the other's. And
 if one side has begun a new pack, both packs have their own names, and the later one's head wins with no stray pack at all.
@@ -32,9 +33,12 @@ So with any stray, every spare counts too, listed or not. A spare that is not li
 
 **Cost.** Each opening and each sync lists the store's folder. It was not timed.
 
-**Limits.** A stray whose first record is damaged is not recognised, though a journal's mirror then stands in for it.
-A drive that overwrites a file and keeps no copy leaves only the spares. Two packs of one number still stop the opening,
-as a backup over later files looks the same; the error now says to rename one, which makes it a stray.
+**Later.** A stray whose first record is damaged is known by another in its first 256 KiB: a journal's, or one under a salt that is in its name.
+Two packs of one number used to stop the opening, with the advice to rename one. Now the one whose size fits the receipt stays, the other
+and all past the receipt's last number become strays, and the index is made again. `LOST` says so, as a backup over later files looks the same.
+`TestSyncedDrive_OpensThoughBothCopiesHaveCollected` has that.
+
+**Limit.** A drive that overwrites a file and keeps no copy leaves only the spares: see [what is left](disks-what-is-left.md).
 
 **Tests.** `TestSyncedDrive_LosesNoCommit` crosses four kinds of work on each side with three drives. `TestSyncedDrive` has the rest.
 

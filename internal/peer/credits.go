@@ -36,9 +36,6 @@ func (p *Peer) CreditFinder(ctx context.Context, v history.Version) (context.Con
 	return ctx, credit.Finder{Reader: reader, FindRuns: p.DB.Commits.FindRuns, Past: history.NewPast(ctx, reader, v)}
 }
 
-// creditedKey holds the keep.KeptMark of the records whose credits are all aboard.
-const creditedKey = "credited"
-
 // NoteKeptCredits does for the head what Keep does. It reads only what is aboard and has changed since it last had all
 // the credits, and fetches only those that are new. It leaves their authors for atlas.Authors.Learn.
 func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
@@ -55,7 +52,7 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 		_ = p.DB.Views.PlacePendingNames(op.Within(ctx, keptCreditsTimeout)) // or a search by taxon says at sea that it needs them
 	}
 	tally := credit.Tally{}
-	since, _, _ := history.ReadMeta[keep.KeptMark](p.Store, creditedKey)
+	since, _, _ := history.ReadMeta[keep.KeptMark](p.Store, keep.MarkKey)
 	var lacking error
 	if !since.IsOf(kept) { // as after an upgrade, when the root may have stayed the same
 		lacking = p.DB.Keeper.CompleteKept(op.Within(ctx, keptCreditsTimeout))
@@ -65,7 +62,7 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	var b chunk.Batch
 	p.wantAuthors(&b, tally)
 	if err := errors.Join(lacking, unread, finder.Note(ctx, tally)); err == nil && mark != since {
-		b.Set(creditedKey, history.Marshal(mark))
+		b.Set(keep.MarkKey, history.Marshal(mark))
 	} else if err != nil && !automatic && ctx.Err() == nil {
 		p.Log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
 	}

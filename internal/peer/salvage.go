@@ -58,6 +58,9 @@ func SalvageEdits(ctx context.Context, dir string, o Options, w io.Writer) (err 
 		return err
 	}
 	defer db.Close()
+	if lost := db.Commits.Stranded.Lost; lost > 0 {
+		log.Warn("the file lacks some small commits, of which the journal has no intact copy", "at_least", lost)
+	}
 	if err := db.TakeInStrays(ctx); err != nil {
 		log.Warn("the file may lack some of this folder's saved commits", "error", err)
 	}

@@ -8,6 +8,9 @@
 
 **Fix.** `pending --edits` then opens the store alone (`SalvageEdits`), and so it does if the file is gone. The error names that step. A second copy of the file would have healed the folder, but is a second place for a secret key, and the rescue would still be needed without both.
 
-**Limits.** It takes no filter, leaves out commits that are only carried, and fails if the journal has lost an entry from both its files too, as the rest must then be signed again.
+**A damaged journal too.** The commits after a lost entry can't be signed again, so they go straight to the file, and the journal stays as it is
+(`TestLostIdentity_leavesTheRestOfADamagedJournal`). Commits that are only carried are in the file as well (`TestLostIdentity_strandsNoCarriedCommit`).
+
+**Limit.** It takes no filter.
 
 **Tests.** `TestLostIdentity_strandsNoCommit` in `test/e2e/repair`, and the script `damaged.txtar`.

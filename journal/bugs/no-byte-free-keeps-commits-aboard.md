@@ -11,6 +11,7 @@ On a tmpfs with no byte free, eight commits of 80 kB each then reached the stati
 
 To remove the mirror would also have made room, but only until another program took it, and at the price of the commits' second copy.
 
-**Limit.** Nothing can note that the commits have left. If both their copies are then damaged, `repair` gives them up without `--give-up`.
+**That they have left** can't be saved as a note, so `repair` would have given up damaged ones without `--give-up`. An empty file, which needs
+no block, now voids all notes of unsent runs until an opening has room to drop them: `TestUnsent_isNotSaidOfWhatLeftAFullDisk`.
 
 **Test.** `TestOutgoing_withNoByteFree` in `atlas`.

@@ -11,12 +11,13 @@ every entry that can't be read. A repair fetches only what the peer should hold.
 Two controls confirm it. The second count is 0 if the records are kept (`TestRepair_LeavesNoDamageInWhatIsKept`),
 or were read in between (`TestRepair_CountsTheDamagedChunks`).
 
-**Still open.** Four fixes were weighed, and none was built.
+**Fix.** Once a boat is whole, `repair` drops the entries whose bytes are wrong, as a collection might have. One that only a read
+error hides stays. Four fixes were weighed, and that is the third.
 - Count only new marks. A first repair would then report nothing of what a read or the background scrub had found.
 - Leave out what the file `damaged` lists. The background scrub writes that too, so a first repair could still report nothing.
   To note what a repair has reported would change the folder's format.
 - Drop marked entries once the peer is whole. A mark may come from a passing read error, and a sound delta is marked while its base is damaged.
-  Both can be read again later, which matters at sea. This is the likeliest fix, if it spares those.
+  Both can be read again later, which matters at sea. But such a delta is only cached too.
 - Fetch them again. The index has only half of each hash, and a repair at sea should not wait for what it doesn't need.
 
-**Test.** `TestKnownBugRepairCountsCachedDamageAgain`, in `test/e2e/repair`.
+**Test.** `TestRepair_CountsCachedDamageOnce`, in `test/e2e/repair`.

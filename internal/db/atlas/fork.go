@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/head"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/db/roots"
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
@@ -26,7 +27,7 @@ type fork struct {
 	tips  []history.Tip
 	runs  []history.Info
 	heads []history.Version
-	left  map[string]bool // its tags and kept queries that this copy lacks
+	notes map[string][]byte // the tags and kept queries that it has made
 }
 
 // CheckFiles puts back the store's files that another program has deleted or changed, and makes strays of the latter.
@@ -45,7 +46,7 @@ func (db *DB) TakeInStrays(ctx context.Context) error {
 		return nil
 	}
 	defer db.Work()()
-	f := fork{db: db, left: map[string]bool{}}
+	f := fork{db: db, notes: map[string][]byte{}}
 	names := make([]string, len(strays))
 	err = f.readSpares(ctx)
 	for i, stray := range strays {
@@ -53,14 +54,10 @@ func (db *DB) TakeInStrays(ctx context.Context) error {
 			err = cmp.Or(err, f.read(stray))
 		}
 	}
-	if err = cmp.Or(err, ctx.Err(), f.takeOn(ctx)); err != nil {
+	if err = cmp.Or(err, ctx.Err(), f.takeOn(ctx), f.takeNotes()); err != nil {
 		return fmt.Errorf("%s has files of another copy of this folder (%s), and not all of their commits could be taken in: %v; "+
 			"sync on the machine that wrote them, or bring the rest of its files, and only then move these out of the folder",
 			db.store.Dir(), strings.Join(names, ", "), err)
-	}
-	if len(f.left) > 0 {
-		db.store.NoteLoss(fmt.Sprintf("the commits of another copy of this folder were taken in from its files (%s), but not its %s",
-			strings.Join(names, ", "), strings.Join(slices.Sorted(maps.Keys(f.left)), ", or its ")))
 	}
 	return db.store.PutAway(strays)
 }
@@ -86,10 +83,9 @@ func (f *fork) read(stray chunk.Stray) error {
 	for key, value := range c.Notes {
 		if run, ok := history.ListedRun(key, value); ok {
 			f.runs = append(f.runs, run)
-		} else if name, isTag := strings.CutPrefix(key, roots.TagPrefix); isTag && !f.hasNote(key, value) {
-			f.left["tag "+name] = true
-		} else if strings.HasPrefix(key, view.KeepPrefix) && !f.hasNote(key, value) {
-			f.left["kept queries"] = true
+		} else if strings.HasPrefix(key, roots.TagPrefix) && roots.RootOfTag(value) != roots.RootOfTag(c.Shared[key]) ||
+			strings.HasPrefix(key, view.KeepPrefix) && c.Shared[key] == nil {
+			f.notes[key] = value
 		}
 	}
 	if err != nil {
@@ -98,9 +94,22 @@ func (f *fork) read(stray chunk.Stray) error {
 	return nil
 }
 
-func (f *fork) hasNote(key string, value []byte) bool {
-	own, _, _ := f.db.store.Meta(key)
-	return slices.Equal(own, value)
+// takeNotes adds the other copy's tags and kept queries. Where a name has two roots, this copy's stays.
+func (f *fork) takeNotes() error {
+	var b chunk.Batch
+	for _, key := range slices.Sorted(maps.Keys(f.notes)) {
+		own, has, err := f.db.store.Meta(key)
+		if err != nil {
+			return err
+		} else if !has {
+			b.Set(key, f.notes[key])
+		} else if name, isTag := strings.CutPrefix(key, roots.TagPrefix); isTag && roots.RootOfTag(own) != roots.RootOfTag(f.notes[key]) {
+			f.db.store.NoteLoss(fmt.Sprintf("another copy of this folder was taken in, but not its tag %s, which named root %s there",
+				name, roots.RootOfTag(f.notes[key])))
+		}
+	}
+	b.Delete(keep.MarkKey) // so that the next sync sees to all that is kept
+	return f.db.Persist(&b)
 }
 
 func (f *fork) readHead(note []byte) error {

@@ -164,6 +164,28 @@ func TestOutgoing_withNoByteFree(t *testing.T) {
 	}
 }
 
+func TestUnsent_isNotSaidOfWhatLeftAFullDisk(t *testing.T) {
+	disk := newMeteredDisk()
+	_, boat := BoatWithAPatch(t, disk)
+	_, parts, err := boat.Commits.Outgoing(ctx)
+	run := parts[len(parts)-1].Info
+	if Check(t, err); !boat.Commits.IsUnsent(run.Writer, run.First) {
+		t.Fatal("the run counts as sent already")
+	}
+	disk.room.Store(0)
+	Check(t, boat.Commits.EachRunChunk(ctx, run, func(chunk.Chunk) error { return nil }))
+	for _, room := range []int64{0, 16 << 20, 16 << 20} {
+		_ = boat.Store().Close() // which loses the notes that wait
+		disk.room.Store(room)
+		if boat.Restart(); boat.Commits.IsUnsent(run.Writer, run.First) {
+			t.Errorf("after a restart with %d bytes of room, the run counts as unsent", room)
+		}
+	}
+	if boat.Store().HasFlag("sent") {
+		t.Error("later runs will never count as unsent")
+	}
+}
+
 func TestTagsLeaveABoatRoomToHandItsCommitsOver(t *testing.T) {
 	disk := newMeteredDisk()
 	station, boat := BoatWithAPatch(t, disk)

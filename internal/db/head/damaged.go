@@ -22,13 +22,17 @@ type DamagedJournal struct {
 
 // replayDamagedJournal has the entries committed again that follow the open run, of which the first is lost.
 func (db *Commits) replayDamagedJournal(ctx context.Context, entries [][]byte, replay func(context.Context, DamagedJournal) error) error {
-	if replay == nil {
+	if replay == nil && !db.cfg.Salvage {
 		return errors.New("the journal of small commits is damaged")
 	}
 	var j DamagedJournal
+	var author [32]byte
 	parent := db.state.Head
 	if db.open != nil {
-		parent, j.Sound = db.open.Version(), len(db.open.Hashes)
+		parent, j.Sound, author = db.open.Version(), len(db.open.Hashes), db.open.Run.Author
+	}
+	if db.cfg.Signer != nil {
+		author = db.cfg.Signer.PublicKey()
 	}
 	for i, data := range entries {
 		c, edits, err := readStrandedEntry(data)
@@ -42,10 +46,13 @@ func (db *Commits) replayDamagedJournal(ctx context.Context, entries [][]byte, r
 		if c.Dot.Seq == 0 {
 			c.Dot.Seq = uint64(i + 1)
 		}
-		c.Hash, c.Parent, c.Author = chunk.Sum(binary.AppendUvarint(data, c.Dot.Seq)), parent, db.cfg.Signer.PublicKey()
+		c.Hash, c.Parent, c.Author = chunk.Sum(binary.AppendUvarint(data, c.Dot.Seq)), parent, author
 		j.Commits, j.Edits, parent = append(j.Commits, c), append(j.Edits, edits), c.Version()
 	}
-	db.replayingJournal = true
+	if db.replayingJournal = true; db.cfg.Salvage { // they can't be signed, so the journal stays as it is
+		db.Stranded = j
+		return nil
+	}
 	db.ClaimUnsentNotes() // first, as the copies are this folder's own even if the journal is not
 	err := replay(ctx, j)
 	if db.replayingJournal = false; err != nil {

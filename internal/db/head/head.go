@@ -26,6 +26,8 @@ type Commits struct {
 	// commit, and by whatever else changes state or open.
 	WriteMu    op.Lock
 	Continuity *Continuity
+	// Stranded has, in a store that is opened for salvage, the journal's commits that follow a lost one.
+	Stranded DamagedJournal
 
 	cfg        *core.Config
 	store      *chunk.Store

@@ -13,6 +13,9 @@ import (
 // A lost commit can be given up safely only if no other peer has it. So each run that this folder writes has a note,
 // which goes, durably, before the run does. A run without one may be anywhere.
 
+// sentFlag says that runs have left while the disk had no room to drop their notes. None is believed then.
+const sentFlag = "sent"
+
 func unsentKey(w record.Writer, first uint64) string {
 	return fmt.Sprintf("%s%s/%012x", unsentPrefix, w, first)
 }
@@ -26,24 +29,28 @@ func NoteUnsent(b *chunk.Batch, run history.Info) {
 // Another peer can do nothing with that writer's later commits, then.
 func (db *Commits) IsUnsent(w record.Writer, first uint64) bool {
 	_, noted, err := db.store.Meta(unsentKey(w, first))
-	return noted && err == nil && !db.notesAreCopied
+	return noted && err == nil && !db.notesAreCopied && !db.store.HasFlag(sentFlag)
 }
 
 // ClaimUnsentNotes runs as a folder opens. A copy can't know what its original has sent since, even of the journal's
-// commits, so it drops the notes that it came with. If the disk takes no writes, it believes none until it next opens.
+// commits, so it drops the notes that it came with. So does a folder with sentFlag. If the disk takes no writes, it believes none until it next opens.
 func (db *Commits) ClaimUnsentNotes() {
 	place, found, err := history.ReadMeta[string](db.store, unsentPlaceKey)
-	if place == db.cfg.Place && err == nil && !db.cfg.Restored {
+	flagged := db.store.HasFlag(sentFlag)
+	if place == db.cfg.Place && err == nil && !db.cfg.Restored && !flagged {
 		return
 	}
 	db.cfg.Restored = false // the notes from here on are this folder's own
 	var b chunk.Batch
 	b.Set(unsentPlaceKey, history.Marshal(db.cfg.Place))
-	if !found && err == nil { // the folder is new, or older than the notes
+	if !found && err == nil && !flagged { // the folder is new, or older than the notes
 		_ = db.store.Apply(&b)
 		return
 	}
 	db.notesAreCopied = db.SealLocked() != nil || db.ForgetUnsent(&b) != nil || db.store.Save(&b) != nil
+	if flagged && !db.notesAreCopied {
+		db.store.ClearFlag(sentFlag)
+	}
 }
 
 // noteLeaving comes before runs go to another peer. If one of them is unsent, all that can be read count as sent
@@ -66,8 +73,8 @@ func (db *Commits) noteLeaving(ctx context.Context, runs ...history.Info) {
 		}
 		return nil
 	})
-	if history.SkipUnreadable(err) == nil {
-		_ = db.PersistFacts(&b) // a disk that takes no writes must not keep the commits aboard
+	if history.SkipUnreadable(err) != nil || db.PersistFacts(&b) != nil {
+		_ = db.store.SetFlag(sentFlag) // a disk that takes no writes must not keep the commits aboard
 	}
 }
 

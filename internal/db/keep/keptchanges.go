@@ -13,6 +13,9 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
+// MarkKey holds the KeptMark of the records that are known to be all aboard, with their credits.
+const MarkKey = "credited"
+
 // A KeptMark stands for the records that some kept queries hold at a settled root. The zero mark stands for none.
 type KeptMark struct {
 	Queries chunk.Hash // a digest of what they need

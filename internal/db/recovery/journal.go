@@ -14,15 +14,8 @@ import (
 func ReplayJournal(ctx context.Context, db *atlas.DB, j head.DamagedJournal) error {
 	script := NewScript(db.Config().Space)
 	defer script.Close()
-	for i, c := range j.Commits {
-		o := OriginalOf(c)
-		o.Anonymous = c.Dot.Writer == record.Writer{}
-		script.Add(o)
-		for _, e := range j.Edits[i] {
-			if err := script.AddEdit(e); err != nil {
-				return err
-			}
-		}
+	if err := script.AddStranded(j); err != nil {
+		return err
 	}
 	store := db.Config().Store
 	store.NoteLoss(fmt.Sprintf("at least %d of the small commits in the journal are lost (found %s); "+
@@ -41,6 +34,21 @@ func ReplayJournal(ctx context.Context, db *atlas.DB, j head.DamagedJournal) err
 	if ids, count := db.LackedRecords(ctx, db.Head(), nil); count > 0 {
 		store.NoteLoss(fmt.Sprintf("pending commits edit %s (found %s): queries fail out of reach of a station, "+
 			"until each is put again with all its fields", someRecords(ids, count), today(db)))
+	}
+	return nil
+}
+
+// AddStranded appends the commits that follow a journal's lost one.
+func (s *Script) AddStranded(j head.DamagedJournal) error {
+	for i, c := range j.Commits {
+		o := OriginalOf(c)
+		o.Anonymous = c.Dot.Writer == record.Writer{}
+		s.Add(o)
+		for _, e := range j.Edits[i] {
+			if err := s.AddEdit(e); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -116,6 +116,9 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 			return begin{}, err
 		}
 	}
+	if err := script.AddStranded(db.Commits.Stranded); err != nil {
+		return begin{}, err
+	}
 	namesOthers := func(p history.Part) bool {
 		return p.From > p.First || slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return !script.Has(t.Hash) })
 	}

@@ -25,6 +25,13 @@ type tag struct {
 	Place string `cbor:",omitempty"`
 }
 
+// RootOfTag returns the root that a tag's note names, or zero if that can't be read.
+func RootOfTag(note []byte) chunk.Hash {
+	var t tag
+	_ = history.Unmarshal(note, &t)
+	return t.Hash
+}
+
 func (db *Registry) newTag(root history.Named) []byte {
 	return history.Marshal(tag{root, db.newTagID(), db.cfg.Place})
 }

@@ -1,15 +1,9 @@
 package migrate
 
 import (
-	"cmp"
 	"crypto/rand"
 	"errors"
-	"os"
-	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"tidewater/internal/base/atomicfile"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
@@ -22,14 +16,13 @@ func checkFolder0(store *chunk.Store) error {
 	return errors.Join(store.CheckCodecs(), atlas.CheckNotes(store), giveTagsIDs(store, new(chunk.Batch)))
 }
 
-// stillFolder0 is an empty file, and so needs no free block. It says that the store may be of version 0, though the identity is marked.
-const stillFolder0 = "identity.was-0"
+// stillFolder0 is a flag which says that the store may be of version 0, though the identity is marked.
+const stillFolder0 = "folder-0"
 
 // leaveFolder0 brings a store of version 0 to version 1. Only the identity tells that version, so this comes before the
 // mark. Builds of folder 0 can read the result. On a full disk it is only in memory, and each opening repeats it.
-func leaveFolder0(dir string, store *chunk.Store, unmarked bool) error {
-	path := filepath.Join(dir, stillFolder0)
-	if _, err := os.Lstat(path); err != nil && !unmarked {
+func leaveFolder0(store *chunk.Store, unmarked bool) error {
+	if !unmarked && !store.HasFlag(stillFolder0) {
 		return nil
 	}
 	var b chunk.Batch
@@ -44,13 +37,13 @@ func leaveFolder0(dir string, store *chunk.Store, unmarked bool) error {
 	if err := store.ApplyToRead(&b); err != nil {
 		return err
 	}
-	if err := store.Sync(); !errors.Is(err, chunk.ErrDiskFull) {
-		if err == nil {
-			_ = os.Remove(path) // if it is there at all
-		}
-		return err
+	err := store.Sync()
+	if errors.Is(err, chunk.ErrDiskFull) {
+		return store.SetFlag(stillFolder0)
+	} else if err == nil {
+		store.ClearFlag(stillFolder0)
 	}
-	return cmp.Or(os.WriteFile(path, nil, 0o600), atomicfile.SyncFolderOf(vfs.Default, path))
+	return err
 }
 
 // giveTagsIDs rewrites the tags and claims from before tags had ids, which a folder

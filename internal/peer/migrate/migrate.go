@@ -41,7 +41,7 @@ func Claim(dir string, store *chunk.Store, log *slog.Logger) error {
 				"go on using the tidewater that wrote it; nothing was changed", dir, err)
 		}
 	}
-	if err = leaveFolder0(dir, store, from == 0); err == nil && from == version.Folder {
+	if err = leaveFolder0(store, from == 0); err == nil && from == version.Folder {
 		return nil
 	}
 	if err == nil {

@@ -73,8 +73,8 @@ func (s *Store) checkReceipt() (gone []uint32) {
 }
 
 func (s *Store) reportMixture() {
-	const what = "a backup was copied over later files, which have stayed: commits of either time may be lost, and the tags and " +
-		"kept queries may be the later ones; to have the backup as it was, restore it into an empty folder"
+	const what = "a backup was copied over later files, or two copies of the folder were put together: commits of either time may be lost, and the tags and " +
+		"kept queries may be the later ones; to have a backup as it was, restore it into an empty folder"
 	s.VoidAudit()
 	s.metaLost.Add(1)
 	s.NoteLoss(what)

@@ -68,7 +68,7 @@ func (p *pack) close() {
 
 func (p *pack) scan(from, to int64) *scanner { return newScanner(p, p.salt, from, to) }
 
-// A shelf is the set of a store's packs. Readers never wait for it.
+// A packSet is the set of a store's packs. Readers never wait for it.
 type packSet struct {
 	disk vfs.FS
 	dir  string
@@ -91,10 +91,6 @@ func openPackSet(disk vfs.FS, dir string) (*packSet, error) {
 			continue // see Strays
 		}
 		p := sh.describe(id, salt)
-		if other := packs[id]; other != nil {
-			return nil, fmt.Errorf("%s and %s come from different copies of the folder; restore one copy into an empty folder "+
-				"or, to keep the commits of both, add .other to the name of either file", other.path, p.path)
-		}
 		info, err := disk.Stat(p.path)
 		if err != nil {
 			return nil, err

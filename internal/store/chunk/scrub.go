@@ -218,3 +218,32 @@ func (s *Store) CheckCodecs() error {
 	}
 	return nil
 }
+
+// DropDamaged forgets those of some chunks, as Scrub has named them, whose bytes are wrong for good. It is for a caller
+// that is known to need none of them, so that the next scrub reports only new damage. One that a read error hides stays.
+func (s *Store) DropDamaged(hashes []Hash) error {
+	s.maintenance.Lock()
+	defer s.maintenance.Unlock()
+	buf := borrow()
+	defer buf.release()
+	return s.exclusive(func() error {
+		var doomed []key // all are judged before a base goes
+		for _, h := range hashes {
+			before := s.ReadErrors()
+			rows, err := s.follow(nil, keyOf(h), true)
+			if err == nil {
+				_, _, err = s.readChain(buf, rows, nil)
+			}
+			if err == errDamaged && s.ReadErrors() == before {
+				doomed = append(doomed, keyOf(h))
+			} else if err != nil && !isMissing(err) {
+				return err
+			}
+		}
+		for _, k := range doomed {
+			s.index.set(k, entry{})
+			s.mustSave.Store(true)
+		}
+		return nil
+	})
+}

@@ -123,7 +123,10 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	if s.lock, err = lockDir(s.disk, dir); err != nil {
 		return nil, err
 	}
-	if s.packs, err = openPackSet(s.disk, dir); err != nil {
+	if err = s.displaceRivals(); err == nil {
+		s.packs, err = openPackSet(s.disk, dir)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	s.out = &appender{packs: s.packs, packSize: fitPackSize(s.disk, dir, l.packSize), receipt: loadReceipt(s.disk, dir)}

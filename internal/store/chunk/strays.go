@@ -7,15 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode"
 
 	"tidewater/internal/base/wire"
 )
 
 // A synced drive that finds a file changed in two copies of a folder keeps one, and gives the other a name of its own
-// making. Such a stray is known by its first record, whatever it is called. Any other file is left alone.
+// making. Such a stray is known by its first intact record, whatever it is called. Any other file is left alone.
 
 // takenInDir is where strays go once their commits are the store's own.
 const takenInDir = "taken-in"
@@ -39,7 +42,7 @@ func (s *Store) Displaced() int64 { return s.displaced.Load() }
 // A Stray is a file of a store's, under a name that this store doesn't read.
 type Stray struct {
 	Name string
-	kind kind   // of its first record
+	kind kind   // of its first intact record
 	salt uint32 // which only a pack has
 	own  bool   // it has its name after all: see overtaken
 }
@@ -52,9 +55,9 @@ func (s *Store) Strays(journals ...string) (strays []Stray, err error) {
 		if isOwnName(name, journals) || isDeleted(name) {
 			continue
 		}
-		first, readErr := s.firstRecord(name)
-		if err = cmp.Or(err, readErr); first != nil {
-			strays = append(strays, Stray{Name: name, kind: kind(first[0]), salt: saltOf(first)})
+		stray, found, readErr := s.recognize(name)
+		if err = cmp.Or(err, readErr); found {
+			strays = append(strays, stray)
 		}
 	}
 	return append(strays, s.overtaken(strays)...), err
@@ -99,26 +102,57 @@ func isOwnName(name string, journals []string) bool {
 		slices.Contains([]string{"LOCK", "pack", "spare", "head.copy", receiptFile, lossFile, ballastFile, foundName, sparedName, auditedName}, name)
 }
 
-// firstRecord returns the record that a file starts with, under any salt, or nil if there is none.
-func (s *Store) firstRecord(name string) ([]byte, error) {
+// recognize reports whether a file is a stray. If its first record is damaged, it looks for another near the start:
+// a journal's, or that of a pack whose salt is in the name.
+func (s *Store) recognize(name string) (_ Stray, found bool, err error) {
 	path := s.disk.PathJoin(s.dir, name)
 	info, err := s.disk.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && (!info.Mode().IsRegular() || info.Size() <= headerSize) {
-		return nil, nil
+		return Stray{}, false, nil
 	} else if err != nil {
-		return nil, err
+		return Stray{}, false, err
 	}
 	f, err := s.disk.Open(path)
 	if err != nil {
-		return nil, err
+		return Stray{}, false, err
 	}
 	defer f.Close()
+	if first, err := firstRecord(zeroingReader{f}, info.Size()); err != nil {
+		return Stray{}, false, err
+	} else if first != nil {
+		return Stray{Name: name, kind: kind(first[0]), salt: saltOf(first)}, true, nil
+	}
+	const near = 256 << 10
+	for _, salt := range append(saltsIn(name), 0) {
+		sc := newScanner(zeroingReader{f}, salt, 0, min(info.Size(), near))
+		for sc.next() {
+			if sc.rec != nil && (salt != 0 || sc.kind() == kindEntry) {
+				return Stray{Name: name, kind: sc.kind(), salt: salt}, true, nil
+			}
+		}
+		err = cmp.Or(err, sc.err)
+	}
+	return Stray{}, false, err
+}
+
+// saltsIn returns the words of a name that may be a pack's salt.
+func saltsIn(name string) (salts []uint32) {
+	for word := range strings.FieldsFuncSeq(name, func(r rune) bool { return !unicode.Is(unicode.ASCII_Hex_Digit, r) }) {
+		if salt, err := strconv.ParseUint(word, 16, 32); err == nil && len(word) == 8 {
+			salts = append(salts, uint32(salt))
+		}
+	}
+	return salts
+}
+
+// firstRecord returns the record that a file starts with, under any salt, or nil if there is none.
+func firstRecord(f io.ReaderAt, fileSize int64) ([]byte, error) {
 	header := make([]byte, headerSize)
 	if err := readFull(f, header, 0); err != nil {
 		return nil, err
 	}
 	size := int64(recordSize(header, saltOf(header), 0))
-	if kind(header[0]) > kindEntry || size <= headerSize || size > info.Size() {
+	if kind(header[0]) > kindEntry || size <= headerSize || size > fileSize {
 		return nil, nil
 	}
 	rec := make([]byte, size)
@@ -145,6 +179,7 @@ func saltOf(header []byte) uint32 {
 type StrayContents struct {
 	Entries [][]byte          // of a journal; one that is lost is nil
 	Notes   map[string][]byte // the metadata of a pack, as its last batch left it
+	Shared  map[string][]byte // the same, as it was where the pack parts from the store's own
 	Copy    []byte            // the note that a file of KeepCopy has
 	Damaged bool              // some metadata of a pack may be lost
 }
@@ -166,7 +201,8 @@ func (s *Store) ReadStray(stray Stray) (c StrayContents, err error) {
 }
 
 func (s *Store) readStrayPack(data []byte, salt uint32) (c StrayContents, err error) {
-	c.Notes = map[string][]byte{}
+	c.Notes, c.Shared = map[string][]byte{}, map[string][]byte{}
+	shared := s.sharedLength(data, salt)
 	var last uint64
 	sv := &survey{scanner: newScanner(bytes.NewReader(data), salt, 0, int64(len(data)))}
 	for err == nil && sv.next() && !sv.torn {
@@ -182,10 +218,29 @@ func (s *Store) readStrayPack(data []byte, salt uint32) (c StrayContents, err er
 		} else if sv.kind() == kindMeta {
 			ordinal := in.Uvarint()
 			c.Damaged, last = c.Damaged || ordinal > last+1, ordinal
-			err = applyBatch(c.Notes, in.Rest())
+			batch := in.Rest()
+			if err = applyBatch(c.Notes, batch); err == nil && sv.offset+sv.size <= shared {
+				err = applyBatch(c.Shared, batch)
+			}
 		}
 	}
 	return c, cmp.Or(err, sv.err)
+}
+
+// sharedLength returns how many bytes a stray pack starts with that the store's own pack of that salt does too.
+func (s *Store) sharedLength(data []byte, salt uint32) (n int64) {
+	_ = s.shared(func() error { // what can't be read is not known to be shared
+		for _, p := range s.packs.all() {
+			if p.salt == salt && p.id >= s.out.receipt.floor { // no note of one below that counts
+				own := make([]byte, min(int64(len(data)), p.size.Load()))
+				for ok := readFull(p, own, 0) == nil; ok && n < int64(len(own)) && own[n] == data[n]; {
+					n++
+				}
+			}
+		}
+		return nil
+	})
+	return n
 }
 
 func applyBatch(notes map[string][]byte, body []byte) error {

@@ -184,6 +184,52 @@ func TestLostIdentity_strandsNoCommit(t *testing.T) {
 	}
 }
 
+func TestLostIdentity_leavesTheRestOfADamagedJournal(t *testing.T) {
+	for lost := range 2 {
+		f := NewFleet(t, 1, 4)
+		boat := f.Join("boat")
+		for n := range 4 {
+			boat.MustCommit(Put(n))
+		}
+		Stop(boat)
+		losing(boat, "identity")()
+		for _, name := range []string{"commits.journal", "commits.mirror"} {
+			path := filepath.Join(boat.Dir, "store", name)
+			Check(t, os.WriteFile(path, bytes.ReplaceAll(Must(os.ReadFile(path)), []byte(IDOf(lost)), []byte("damaged!")), 0o600))
+		}
+		var file, again bytes.Buffer
+		Check(t, errors.Join(SalvageEdits(Patient, boat.Dir, Options{}, &again), SalvageEdits(Patient, boat.Dir, Options{}, &file)))
+		other := f.Join("boat")
+		Must(other.Commit(Patient, &file, CommitOptions{}))
+		other.MustSync()
+		hasJust(other, 1-lost, 2, 3)
+	}
+}
+
+func TestLostIdentity_strandsNoCarriedCommit(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	carrier, author := f.Join("boat"), f.Join("boat")
+	author.MustCommit(Put(1))
+	author.MustSync()
+	author.MustCommit(Put(2)) // on a root that the carrier lacks
+	carrier.MustCommit(Put(3))
+	f.CutOff(true)
+	var stick, file bytes.Buffer
+	Must(author.SyncToFile(Patient, &stick))
+	Must(carrier.SyncFromFile(Patient, &stick))
+	if len(carrier.Core().DB.Commits.Holdings().Carried) == 0 {
+		t.Fatal("nothing is carried")
+	}
+	Stop(carrier, author)
+	f.CutOff(false)
+	losing(carrier, "identity")()
+	Check(t, SalvageEdits(Patient, carrier.Dir, Options{}, &file))
+	if !strings.Contains(file.String(), IDOf(2)) || !strings.Contains(file.String(), IDOf(3)) {
+		t.Errorf("the file is %s", &file)
+	}
+}
+
 func TestPendingEdits_ofAStationThatCannotCatchUp(t *testing.T) {
 	t.Parallel()
 	_, s := Witnesses(t, 3)

@@ -39,6 +39,17 @@ func boatWithTwoDamagedLeaves(t *testing.T, kept bool) (_ *TestPeer, head string
 	return boat, head, want
 }
 
+func TestRepair_CountsCachedDamageOnce(t *testing.T) {
+	t.Parallel()
+	boat, head, want := boatWithTwoDamagedLeaves(t, false)
+	first := Must(boat.Repair(Patient))
+	boat.Reopen(boat.Options())
+	if again := Must(boat.Repair(Patient)); first.Damaged != 2 || again.Damaged != 0 {
+		t.Errorf("the repairs found %d and %d damaged chunks", first.Damaged, again.Damaged)
+	}
+	boat.Shows(head, want)
+}
+
 func TestRepair_CountsTheDamagedChunks(t *testing.T) {
 	t.Parallel()
 	boat, head, want := boatWithTwoDamagedLeaves(t, false)

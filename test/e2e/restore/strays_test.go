@@ -2,14 +2,17 @@ package restore_test
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	. "tidewater"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -42,7 +45,13 @@ func useOnTwoMachines(p *TestPeer, one, other func(), keeps func(name string) bo
 	ours := read()
 	open(before)
 	other()
-	for path, theirs := range read() {
+	others := read()
+	for path, old := range before {
+		if _, kept := others[path]; !kept && bytes.Equal(ours[path], old) {
+			delete(ours, path)
+		}
+	}
+	for path, theirs := range others {
 		mine, has := ours[path]
 		old, had := before[path]
 		switch dir, name := filepath.Split(path); {
@@ -129,14 +138,45 @@ func TestSyncedDrive(t *testing.T) {
 			t.Errorf("the boat has %q, and warns of %q", boat.All(""), boat.Core().Lost())
 		}
 	})
-	t.Run("names_the_other_sides_tag", func(t *testing.T) {
+	t.Run("takes_the_other_sides_tags_and_kept_queries", func(t *testing.T) {
 		_, boat := newBoat(t)
-		tag := func() { Must(boat.Tag(Patient, "leg-2", boat.MustCommit(Put(2)))) }
-		useOnTwoMachines(boat, func() { boat.MustCommit(Put(1)) }, tag, always, conflicted)
-		if lost := boat.MustSync().Lost; !slices.ContainsFunc(lost, func(l string) bool { return strings.Contains(l, "tag leg-2") }) {
+		Must(boat.Tag(Patient, "removed", ""))
+		var ours, theirs string
+		useOnTwoMachines(boat, func() {
+			ours = Must(boat.Tag(Patient, "both", boat.MustCommit(Put(1))))
+			Check(t, boat.Untag(Patient, "removed"))
+		}, func() {
+			theirs = Must(boat.Tag(Patient, "leg-2", boat.MustCommit(Put(2))))
+			Must(boat.Tag(Patient, "both", theirs))
+			Must(boat.Keep(Patient, Filter{IDFrom: "r"}))
+		}, always, conflicted)
+		if lost := boat.MustSync().Lost; len(lost) != 2 || !strings.Contains(lost[0], "tag both, which named root "+theirs) {
 			t.Errorf("sync warns of %q", lost)
 		}
+		if s := Must(boat.Status(Patient)); !maps.Equal(s.Tags, map[string]string{"both": ours, "leg-2": theirs}) || len(s.Kept) != 1 || len(boat.All("leg-2")) != 1 {
+			t.Errorf("the tags are %v, and %d queries are kept", s.Tags, len(s.Kept))
+		}
 	})
+	for _, file := range []string{".journal", ".pack"} {
+		t.Run("knows_a_stray_whose_first_record_is_damaged/"+file, func(t *testing.T) {
+			_, boat := newBoat(t)
+			boat.MustCommit(Put(1))
+			other := copyWhileOpen(boat)
+			Must(other.Import(Patient, Sightings(2, 3), ImportOptions{}))
+			other.MustCommit(Put(3))
+			Stop(other)
+			path := Must(filepath.Glob(filepath.Join(other.Dir, "store", "*"+file)))[0]
+			data := Must(os.ReadFile(path))
+			clear(data[:8])
+			Check(t, os.WriteFile(filepath.Join(boat.Dir, "store", conflicted(filepath.Base(path))), data, 0o600))
+			_, err := boat.Sync(Patient, SyncOptions{})
+			if file == ".pack" && (err != nil || !boat.Has(IDOf(2))) { // the journal's commit follows one that is in no file
+				t.Errorf("the sync gives %v, and the boat has %q", err, boat.All(""))
+			} else if file == ".journal" && (err == nil || !strings.Contains(err.Error(), "conflicted copy")) {
+				t.Errorf("the sync gives %v", err)
+			}
+		})
+	}
 	t.Run("keeps_what_both_copies_of_an_only_station_have_settled", func(t *testing.T) {
 		f, _ := newBoat(t)
 		s := f.Stations[0]
@@ -255,6 +295,48 @@ func TestSyncedDrive_BringsFilesToAnOpenFolder(t *testing.T) {
 				next(boat)
 				if boat.MustSync(); !f.Stations[0].Has(IDOf(1)) || !f.Stations[0].Has(IDOf(2)) {
 					t.Errorf("the station has %q", f.Stations[0].All(""))
+				}
+			})
+		}
+	}
+}
+
+// rewritePacks has a peer move all that it holds to a new pack.
+func rewritePacks(p *TestPeer, seed int) {
+	junk := chunk.New(Noise(seed, 1<<20))
+	Check(p.T, p.Core().Store.Put(junk, chunk.Chunk{}))
+	sweep := chunk.Sweep{Since: time.Now().Add(-time.Hour), Spent: []chunk.Hash{junk.Hash}, SpentSince: time.Now().Add(time.Hour),
+		Mark: func(_, _ func(chunk.Hash) bool) error { return nil }}
+	if stats := Must(p.Core().Store.Sweep(Patient, sweep)); stats.PacksRewritten == 0 {
+		p.T.Fatalf("the collection gives %+v", stats)
+	}
+}
+
+func TestSyncedDrive_OpensThoughBothCopiesHaveCollected(t *testing.T) {
+	for _, role := range []string{"boat", "only_station"} {
+		for _, times := range [][2]int{{1, 1}, {1, 2}, {2, 1}} {
+			t.Run(fmt.Sprint(role, times), func(t *testing.T) {
+				t.Parallel()
+				f := NewFleet(t, 1, 4)
+				p := f.Stations[0]
+				if f.Load(50); role == "boat" {
+					p = f.Join("boat")
+				}
+				Must(p.Tag(Patient, "before", ""))
+				work := func(n, collections int) func() {
+					return func() {
+						for i := range collections {
+							Must(p.Import(Patient, Sightings(n+i, n+i+1), ImportOptions{}))
+							rewritePacks(p, n+i)
+						}
+						Must(p.Tag(Patient, IDOf(n), p.MustCommit(Put(n+collections))))
+					}
+				}
+				useOnTwoMachines(p, work(50, times[0]), work(60, times[1]), always, conflicted)
+				p.MustSync()
+				records, tags := len(f.Stations[0].All("")), Must(p.Status(Patient)).Tags
+				if records != 52+times[0]+times[1] || len(tags) != 3 || !Must(p.Repair(Patient)).Whole {
+					t.Errorf("the atlas has %d records, and the tags are %v", records, tags)
 				}
 			})
 		}
