@@ -4,7 +4,7 @@ import { $, action, ask, busy, bytes, count, el, explainStale, notify, panel, re
 import { describeFilter } from './filter.js';
 import { giveUpAfter } from './heartbeat.js';
 import { describeFleet } from './stations.js';
-import { inPageTerms, needsStatedOnly } from './wording.js';
+import { needsStatedOnly } from './wording.js';
 
 const lateAfter = 8000; // ms for a status, which may itself wait some seconds for a silent station
 const waiting = 'Tidewater is not answering. The page is waiting for it.'; // of no failure, so it goes with its cause
@@ -18,7 +18,6 @@ export class Peer {
   nextSearch = async () => {}; // gives the filter that a plain sync should fetch
   onShowKept = () => {};
   #activity; // what this page has the peer doing
-  #stop = new AbortController(); // of all that
   #timer;
   #asked = 0; // readings of the status, which may be answered out of order
   #answered = 0;
@@ -41,11 +40,6 @@ export class Peer {
     syncs($('#quick-sync'), () => this.#syncNow({ quick: true }));
     syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
     syncs($('#hand-over'), () => this.#handOver());
-    $('#progress button').onclick = () => {
-      this.#stop.abort();
-      this.#stop = new AbortController();
-      notify('Stopped. Your edits are safe on this computer, and the next try goes on from there.');
-    };
     $('#sync-cost').onclick = () => this.#showCost();
     $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope), reporting(error => error.message));
   }
@@ -103,7 +97,6 @@ export class Peer {
     const amount = n => unit === 'bytes' ? bytes(n) : n.toLocaleString('en');
     const detail = done ? `, ${amount(done)}${total ? ` of ${amount(total)}` : ''}${unit === 'bytes' ? '' : ` ${unit}`}` : '';
     $('#progress').hidden = !stage && !this.#activity;
-    $('#progress button').hidden = !this.#activity;
     $('#progress span').textContent = stage ? `Syncing: ${stage}${detail}` : online ? this.#activity ?? '' : 'Looking for a station…';
     if (total) $('#progress progress').value = done / total;
     else $('#progress progress').removeAttribute('value');
@@ -124,7 +117,7 @@ export class Peer {
     this.#activity = activity;
     this.poll();
     try {
-      return await api.post(path, body, { signal: this.#stop.signal });
+      return await api.post(path, body);
     } finally {
       this.#activity = undefined;
       await this.poll();
@@ -139,8 +132,7 @@ export class Peer {
       !result.settled ? 'They are safe ashore, and show as pending until the next sync, which tells of any conflicts.'
         : result.conflicts === null ? 'Whether your edits met conflicts could not be read; the next sync tells.' : '',
       result.fresh || !result.settled ? '' : 'Some stations were out of reach or restored, so the newest records may be missing.',
-      result.prefetch_error ? `The search could not be fetched whole: ${inPageTerms(result.prefetch_error)}.` : '',
-      describeTraffic(result), ...warnings].join(' '), warnings.length > 0 || Boolean(result.prefetch_error));
+      describeTraffic(result), ...warnings].join(' '), warnings.length > 0);
   }
 
   async #syncNow(options) {

@@ -251,7 +251,14 @@ paths:
           description: The rules, as YAML, and the root of their commit.
           content:
             application/json:
-              schema: {type: object, required: [serial, text], properties: {root: *hash, serial: {type: integer}, text: {type: string}}}
+              schema:
+                type: object
+                required: [serial, text]
+                properties:
+                  root: *hash
+                  serial: {type: integer}
+                  text: {type: string}
+                  doubt: {type: string, description: "Why these may not be the rules that are meant, as when two were committed at once."}
         default: *error
     post:
       operationId: setRules
@@ -1135,7 +1142,6 @@ components:
         conflicts_error: {type: string, description: Why the conflicts could not be counted. The next sync counts them.}
         late_tags: *strings
         lost: *strings
-        prefetch_error: {type: string, description: Why the filter's data is not all aboard. The sync succeeded all the same.}
     Status:
       type: object
       required: [peer, role, root, settled, pending, pending_edits, kept, online, peers]

@@ -313,8 +313,10 @@ func rewritePacks(p *TestPeer, seed int) {
 }
 
 func TestSyncedDrive_OpensThoughBothCopiesHaveCollected(t *testing.T) {
+	ownJournal := func(name string) bool { return strings.HasPrefix(name, "commits.") }
 	for _, role := range []string{"boat", "only_station"} {
-		for _, times := range [][2]int{{1, 1}, {1, 2}, {2, 1}} {
+		for i, times := range [][2]int{{1, 1}, {1, 2}, {2, 1}, {1, 1}, {1, 2}, {2, 1}} {
+			keeps := []func(string) bool{always, ownJournal}[i/3]
 			t.Run(fmt.Sprint(role, times), func(t *testing.T) {
 				t.Parallel()
 				f := NewFleet(t, 1, 4)
@@ -332,7 +334,7 @@ func TestSyncedDrive_OpensThoughBothCopiesHaveCollected(t *testing.T) {
 						Must(p.Tag(Patient, IDOf(n), p.MustCommit(Put(n+collections))))
 					}
 				}
-				useOnTwoMachines(p, work(50, times[0]), work(60, times[1]), always, conflicted)
+				useOnTwoMachines(p, work(50, times[0]), work(60, times[1]), keeps, conflicted)
 				p.MustSync()
 				records, tags := len(f.Stations[0].All("")), Must(p.Status(Patient)).Tags
 				if records != 52+times[0]+times[1] || len(tags) != 3 || !Must(p.Repair(Patient)).Whole {
