@@ -145,12 +145,15 @@ func (f *fork) readJournal(entries [][]byte) error {
 func (f *fork) takeOn(ctx context.Context) error {
 	db := f.db
 	f.advance(ctx)
+	if err := f.listSettled(ctx); err != nil {
+		return err
+	}
 	base, err := db.Base(ctx, history.Version{Bases: db.Head().Bases})
 	if err != nil {
 		return err
 	}
 	missed := f.addSettled(ctx, base)
-	runs := f.unlistedRunsOf(ctx, base)
+	var runs []history.Info
 	var tips []history.Tip
 	for _, tip := range history.DistinctTips(f.tips) {
 		parts, err := f.unsettled(ctx, base, tip)
@@ -201,15 +204,16 @@ func (f *fork) joinHeads(ctx context.Context) error {
 	})
 }
 
-// unlistedRunsOf returns a station's runs that base has and only a stray lists, as when the journal is the other copy's.
-func (f *fork) unlistedRunsOf(ctx context.Context, base history.Root) []history.Info {
+// listSettled lists a station's runs that its head's bases have and only a stray lists, as when the journal is the other
+// copy's. Without them the bases could not be merged.
+func (f *fork) listSettled(ctx context.Context) error {
 	if !f.db.cfg.Ashore {
 		return nil
 	}
-	settled := history.NewPast(ctx, f.db.reader, history.Settled(base.Hash))
-	return slices.DeleteFunc(slices.Clone(f.runs), func(run history.Info) bool {
+	settled := history.NewPast(ctx, f.db.reader, history.Version{Bases: f.db.Head().Bases})
+	return f.db.adopt(ctx, history.Distinct(slices.DeleteFunc(slices.Clone(f.runs), func(run history.Info) bool {
 		return settled.Seq(run.Writer) < run.Last || f.db.RunIndex.Has(run) || !f.db.Commits.HoldsRun(ctx, run)
-	})
+	})))
 }
 
 // unsettled returns the commits up to tip that base lacks.
