@@ -187,7 +187,7 @@ func largestFile(t *testing.T, dir string) (largest string) {
 			return err
 		}
 		info, err := d.Info()
-		if err == nil && info.Mode().IsRegular() && info.Size() > most {
+		if err == nil && info.Mode().IsRegular() && info.Size() > most && d.Name() != "ballast" { // which nothing reads
 			largest, most = path, info.Size()
 		}
 		return err

@@ -157,6 +157,8 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 		return Open(dir, o)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, op.BadInput("%s already belongs to an atlas: use another folder", dir)
+	} else if isFounding(dir) {
+		return nil, op.BadInput("%s has an init that has not finished, and nothing was changed: repeat that, or use another folder", dir)
 	}
 	// A join that was cut short has left a store, with which this one goes on.
 	if _, err := os.Stat(filepath.Join(dir, "store", "LOCK")); err != nil && !isEmptyFolder(filepath.Join(dir, "store")) {

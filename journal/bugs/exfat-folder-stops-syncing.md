@@ -8,6 +8,9 @@
 
 **Fix.** The guard around Pebble turns that error into one after which it copies.
 
+The store's tests, and those of synced drives and kills, were also run on `exfat-fuse`. Only five failed, whose own set-up makes links or deletes
+an open folder.
+
 **Cost.** On such a drive, a checkpoint writes its metadata twice.
 
 **Test.** `TestCheckpoint_needsNoHardLinks`.

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -67,10 +68,11 @@ func (s *Store) CheckFiles() error {
 			}
 		}
 		s.keepBallast()
+		names, err := s.unknownPacks() // without holding up the writers
 		s.out.mu.Lock()
 		defer s.out.mu.Unlock()
 		s.out.receipt.restore()
-		return s.displaceNewPacks()
+		return cmp.Or(err, s.displacePacks(names))
 	})
 }
 
@@ -104,7 +106,8 @@ func (s *Store) writeBackPacks() (gone []uint32, err error) {
 		}
 	}
 	s.out.receipt.restore()
-	return gone, cmp.Or(err, s.displaceNewPacks())
+	names, listErr := s.unknownPacks()
+	return gone, cmp.Or(err, listErr, s.displacePacks(names))
 }
 
 // restorePack undoes what another program has done to a pack's file, and reports whether some of the pack is lost.
@@ -188,15 +191,24 @@ func (p *pack) hasAllOf(path string) bool {
 	return readFull(p, ours, 0) == nil && bytes.Equal(ours, theirs)
 }
 
-// displaceNewPacks makes strays of the packs that another program has added. The next opening would take their notes
-// for later than this store's. The caller holds the gate and out.mu.
-func (s *Store) displaceNewPacks() error {
+// unknownPacks lists the folder's packs that are not the store's, or not yet.
+func (s *Store) unknownPacks() ([]string, error) {
 	names, err := s.disk.List(s.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !s.isUnknownPack(name) }), err
+}
+
+func (s *Store) isUnknownPack(name string) bool {
+	id, salt, ok := parsePackName(name)
+	p := s.packs.get(id)
+	return ok && (p == nil || p.salt != salt)
+}
+
+// displacePacks makes strays of those unknown packs that another program has added. The next opening would take their
+// notes for later than this store's. The caller holds the gate and out.mu.
+func (s *Store) displacePacks(names []string) (err error) {
 	for _, name := range names {
-		if id, salt, ok := parsePackName(name); ok {
-			if p := s.packs.get(id); p == nil || p.salt != salt {
-				err = cmp.Or(err, s.displace(s.disk.PathJoin(s.dir, name)))
-			}
+		if s.isUnknownPack(name) {
+			err = cmp.Or(err, s.displace(s.disk.PathJoin(s.dir, name)))
 		}
 	}
 	return err

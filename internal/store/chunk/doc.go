@@ -33,6 +33,7 @@
 //	audited  when a station last began to look up all its nodes. It goes as soon as anything is found lost
 //	spared   a pack's number, a time, and the places that had failed by then. A boat's collections spare all up
 //	         to those while they can't read a chunk
+//	*.flag   an empty file, which stands in for a note that a full disk has refused
 //	LOCK     is locked, and on Unix so is the folder, so that a second opening by any name gets [ErrLocked]
 //
 // A spare is a run's chunk and then its blocks, as raw records with salt 0, and head.copy is one such record of metadata.

@@ -28,7 +28,9 @@ const displacedInfix = ".displaced-"
 
 // displace makes a stray of a file that another program has put under one of the store's names.
 func (s *Store) displace(path string) error {
-	if err := s.disk.Rename(path, fmt.Sprint(path, displacedInfix, s.now())); err != nil {
+	if err := s.disk.Rename(path, fmt.Sprint(path, displacedInfix, s.now())); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return writeError(path, err)
 	}
 	s.displaced.Add(1)
@@ -230,8 +232,11 @@ func (s *Store) readStrayPack(data []byte, salt uint32) (c StrayContents, err er
 // sharedLength returns how many bytes a stray pack starts with that the store's own pack of that salt does too.
 func (s *Store) sharedLength(data []byte, salt uint32) (n int64) {
 	_ = s.shared(func() error { // what can't be read is not known to be shared
+		s.out.mu.Lock()
+		floor := s.out.receipt.floor
+		s.out.mu.Unlock()
 		for _, p := range s.packs.all() {
-			if p.salt == salt && p.id >= s.out.receipt.floor { // no note of one below that counts
+			if p.salt == salt && p.id >= floor { // no note of one below that counts
 				own := make([]byte, min(int64(len(data)), p.size.Load()))
 				for ok := readFull(p, own, 0) == nil; ok && n < int64(len(own)) && own[n] == data[n]; {
 					n++

@@ -95,6 +95,10 @@ func TestInit_CanBeRepeatedAfterAKill(t *testing.T) {
 	for _, name := range []string{"identity.founding", "atlas.key"} {
 		Check(t, os.WriteFile(filepath.Join(beforeItsIdentity, name), Must(os.ReadFile(filepath.Join(kills[0], name))), 0o600))
 	}
+	station := NewFleet(t, 1, 4).Stations[0]
+	if _, err := Join(Patient, beforeItsIdentity, Must(station.Invite(Patient, "boat")), station.Addr(), Options{}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("a join in an unfinished init gives %v", err)
+	}
 	for i, dir := range append([]string{beforeItsIdentity}, kills...) {
 		p := &TestPeer{T: t, Dir: dir}
 		if i%2 == 0 {
