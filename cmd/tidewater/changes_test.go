@@ -2,8 +2,11 @@ package main
 
 import (
 	"bufio"
+	"fmt"
 	"strings"
 	"testing"
+
+	"tidewater"
 )
 
 // A follower leaves its folder to other commands, and outlasts its station.
@@ -41,4 +44,15 @@ func TestChangesAreFollowed(t *testing.T) {
 	shore.must("", "sync")
 	shore.serve("--listen", station.ready[1])
 	expect(`{"id":"a","before":{"occurrenceID":"a"},"after":null}`, `{"root":`)
+}
+
+// To hold a folder for as long as a command waits for it would take half a minute.
+func TestFollow_outlastsWhatPasses(t *testing.T) {
+	for err, want := range map[error]bool{
+		tidewater.ErrUnreachable: true, tidewater.ErrBusy: true, tidewater.ErrBadInput: false, tidewater.ErrCollected: false,
+	} {
+		if got := mayPass(fmt.Errorf("a batch: %w", err)); got != want {
+			t.Errorf("a feed goes on after %q: %v", err, got)
+		}
+	}
 }
