@@ -186,6 +186,9 @@ func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairRe
 	if err == nil {
 		err = p.core.Upkeep.RepairOwn(ctx)
 	}
+	if err == nil {
+		err = p.core.RepairTagged(ctx, result.Damaged > 0)
+	}
 	err = cmp.Or(err, strayErr)
 	result.Whole = err == nil
 	return result, err

@@ -54,12 +54,15 @@ func (p *Peer) dryRun(ctx context.Context, o SyncOptions, next *keep.Prefetch) (
 			return SyncResult{}, err
 		}
 		_, down := p.Node.Traffic() // the call itself brings the same log
-		if down -= before; o.NoWait && outlook.Commits > 0 {
+		if down -= before; o.NoWait && outlook.Commits > 0 { // its filters' data comes as it is at the head
+			if root, err = p.DB.Base(ctx, holdings.Head); err != nil {
+				return SyncResult{}, err
+			}
 			down = 0
-		} else if data, err := p.DB.Keeper.WeighRefresh(ctx, root, next, !o.Quick); err != nil {
+		}
+		data, err := p.DB.Keeper.WeighRefresh(ctx, root, next, !o.Quick && !o.NoWait)
+		if down += data; err != nil {
 			return SyncResult{}, err
-		} else {
-			down += data
 		}
 		result.UpBytes, result.DownBytes = onTheLink(outlook.Bytes, down)
 	}

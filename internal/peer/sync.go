@@ -184,7 +184,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	sent, received := p.Node.Carried()
 	caller, with := p.Boat, link.Target{Addr: o.Peer}
 	caller.Casual, caller.NoWait, caller.Quick = automatic, o.NoWait, o.Quick
-	caller.Limited, caller.Unpadded, caller.Reports = o.MaxBytes > 0, !p.wantsPadding(), !automatic && !o.unread
+	caller.MaxBytes, caller.Unpadded, caller.Reports = o.MaxBytes, !p.wantsPadding(), !automatic && !o.unread
 	if next != nil {
 		defer p.DB.Work()()
 		caller.Prefetcher = caller.StartPrefetch(ctx, next)
@@ -199,7 +199,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
-		if leave.directory = p.newRefresh(automatic); !caller.Limited { // or the commits go first
+		if leave.directory = p.newRefresh(automatic); o.MaxBytes == 0 { // or the commits go first
 			leave.directory.start(ctx)
 		}
 		err = recovery.AroundCall(ctx, p.DB, func() (chunk.Hash, error) { return p.Boat.Newest(ctx, peer.ID) },
@@ -250,9 +250,8 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		countConflicts(ctx, caller, &result, &calls, root)
 	}
 	if peer.Role == member.Station {
-		if !calls.Left { // or the boat has only moments, and its head is where it was
-			p.fulfil(ctx, left, leave.fetching()...)
-		}
+		leave.owed = leave.owed && !calls.Left // or the boat has only moments, and its head is where it was
+		p.fulfil(ctx, left, leave.fetching()...)
 		p.noteVersions()
 		if caller.Reports {
 			result.RevokedCommits = p.brought()

@@ -86,6 +86,9 @@ func (c *call) sendLog(ctx context.Context, root history.Root) error {
 	}
 	var sendErr error
 	err := history.EachLogPatch(ctx, src, *c.logSent, root, func(patch []byte) error {
+		if c.hello.LogRoom > 0 && int64(c.logBytes+len(patch)) > c.hello.LogRoom {
+			return errors.New("the boat has no room for the patch")
+		}
 		c.logBytes += len(patch)
 		sendErr = c.stream.Send(exchange.Notice{Log: patch})
 		return sendErr

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -30,7 +31,7 @@ func TestLeftBehindByACommitOnADivergedRoot(t *testing.T) {
 
 			// The next call answers for the last commit only.
 			root := station.Settle(boat.Head())
-			Check(t, boat.Keeper.AdvanceOnWord(ctx, root, boat.Head().Bases, boat.Head().Tips))
+			Check(t, boat.Keeper.Move(ctx, keep.Move{Root: root, HeldBases: boat.Head().Bases, Held: boat.Head().Tips}))
 			var suspects view.Suspects
 			boat.Views.SuspectLeftBehind(ctx, new(chunk.Batch), &suspects, root, nil)
 			if count, ids, err := boat.Views.ConflictsAmong(ctx, root.Hash, suspects); err != nil || count != 1 || ids[0] != "a" {

@@ -13,6 +13,7 @@ import (
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/keep"
 	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -84,7 +85,9 @@ func TestABoatThatCannotReadItsHeadComesBack(t *testing.T) {
 	Check(t, later.Keeper.Advance(ctx, root))
 	Check(t, later.Reader().Ensure(ctx, fetch.Want{From: history.Tree(root.Top)}))
 	station.Offline.Store(true)
-	boat.Online(func() { Check(t, boat.Keeper.AdvanceOnWord(ctx, root, boat.Head().Bases, boat.Head().Tips)) })
+	boat.Online(func() {
+		Check(t, boat.Keeper.Move(ctx, keep.Move{Root: root, HeldBases: boat.Head().Bases, Held: boat.Head().Tips}))
+	})
 	Same(t, Must(boat.Ask(boat.Head(), view.Query{Filter: West})), Must(later.Ask(later.Head(), view.Query{Filter: West})))
 }
 

@@ -25,6 +25,15 @@ func (db *DB) TakeRuns(ctx context.Context, runs []history.Info) error {
 // Unpack takes a parcel whose chunks are in the store. Its commits join the
 // head if they can be read over its base; the others are carried. A revoked member's are set aside, whoever sent them.
 func (db *DB) Unpack(ctx context.Context, parcel head.Parcel) error {
+	return db.unpack(ctx, parcel, true)
+}
+
+// UnpackAboard is Unpack for a boat that fetches nothing unasked. It carries what it can't read from what is aboard.
+func (db *DB) UnpackAboard(ctx context.Context, parcel head.Parcel) error {
+	return db.unpack(ctx, parcel, false)
+}
+
+func (db *DB) unpack(ctx context.Context, parcel head.Parcel, mayFetch bool) error {
 	if err := db.TakeRuns(ctx, parcel.Runs); err != nil {
 		return err
 	}
@@ -60,6 +69,9 @@ func (db *DB) Unpack(ctx context.Context, parcel head.Parcel) error {
 	// They are safe aboard from here on, even if there is no time to find out which can be read.
 	if err := db.Commits.TakeOn(ctx, was.Head, was.Head, history.EndsOf(lasts)); err != nil {
 		return err
+	}
+	if !mayFetch {
+		search = core.Offline(search)
 	}
 	if a.admit(search, history.PastFirst(a.withPastAboard(search, lasts))); a.head.Equal(was.Head) {
 		return cmp.Or(context.Cause(ctx), a.unchecked)
@@ -206,6 +218,9 @@ func (db *DB) readableWith(ctx context.Context, head history.Version, lasts []hi
 	}
 	added, err := db.Commits.ProveJoin(ctx, head, theirs, joined)
 	if err != nil || db.Roots.CheckBases(ctx, added, checked) != nil {
+		return head, false
+	}
+	if !db.cfg.Ashore && !core.IsOffline(ctx) && db.Views.CheckPriorsAreCheap(ctx, joined) != nil {
 		return head, false
 	}
 	return joined, db.Views.FetchPriors(ctx, joined) == nil && (!db.Views.EndsKeptSearch(ctx, joined) || db.Views.EndsKeptSearch(ctx, head))

@@ -211,11 +211,30 @@ func (db *Core) WithRemoteRuns(ctx context.Context, want []history.Stretch, held
 	if db.reader.Alone() {
 		return nil, op.Unreachable("commits %d to %d of writer %s are missing, and there is no other peer to get them from", lacking[0].From, lacking[0].To, lacking[0].Writer)
 	}
-	found, err := db.cfg.Network.Runs(ctx, lacking)
+	found, err := db.cfg.Network.Runs(ctx, withoutHeld(lacking, held))
 	if held = history.Distinct(append(held, found...)); len(history.Uncovered(lacking, held)) == 0 {
 		return held, nil // the others may lack only the part that is here
 	}
 	return held, err
+}
+
+// withoutHeld cuts out of some stretches what the held runs have, as no other peer may. One that names its end stays whole.
+func withoutHeld(want []history.Stretch, held []history.Info) (gaps []history.Stretch) {
+	byWriter := history.ByWriter(held)
+	for _, s := range want {
+		for _, r := range byWriter[s.Writer] {
+			if !s.End.IsZero() || r.Last < s.From || r.First > s.To || s.From > s.To {
+				continue
+			} else if r.First > s.From {
+				gaps = append(gaps, history.Stretch{Writer: s.Writer, From: s.From, To: r.First - 1})
+			}
+			s.From = r.Last + 1
+		}
+		if s.From <= s.To {
+			gaps = append(gaps, s)
+		}
+	}
+	return gaps
 }
 
 // Stage counts runs that are in the store, and about to be listed, as shelved until unstage is called.

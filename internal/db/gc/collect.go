@@ -25,6 +25,8 @@ type Policy struct {
 	Unexpired *chunk.Expiries
 	// Unshelved has runs that are safe elsewhere. They get no grace.
 	Unshelved []history.Info
+	// BrokenOff has the runs of uploads that may go on. What has come of them stays, unless the disk is full.
+	BrokenOff []chunk.Hash
 	// Names, if not nil, passes f the names whose roots are to be marked. It answers for the chunks and logs of the rest,
 	// which must be collected.
 	Names func(ctx context.Context, m Marker, f func(history.Named) error) error

@@ -37,6 +37,9 @@ func mark(ctx context.Context, db *atlas.DB, m Marker, p Policy) error {
 	if err := markTrees(ctx, db, m); err != nil {
 		return err
 	}
+	if db.Store().Room() == nil { // after all walks of whole trees, as a made-up run may list any node
+		m.runs(ctx, p.BrokenOff)
+	}
 	return markKept(ctx, db, m)
 }
 
@@ -133,12 +136,13 @@ func markRuns(ctx context.Context, db *atlas.DB, m Marker) error {
 }
 
 // markKept keeps what this peer has promised to read offline: the kept queries,
-// at the head and at the other roots in use, and the records under pending edits.
+// at the head at the other roots in use and at that of an unfinished refresh, and the records under pending edits.
 func markKept(ctx context.Context, db *atlas.DB, m Marker) error {
 	inUse, err := db.Roots.InUse(ctx)
 	if err != nil {
 		return err
 	}
+	inUse = append(inUse, db.Keeper.Unfinished()...)
 	slices.SortFunc(inUse, chunk.Hash.Compare)
 	for _, h := range slices.Compact(inUse) {
 		root, err := m.Root(ctx, h)

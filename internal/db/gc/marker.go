@@ -34,6 +34,21 @@ func (m Marker) Cache(ctx context.Context, trees ...prolly.Subtree) error {
 	return Marker{store: m.store}.walk(ctx, trees, nil, m.cache)
 }
 
+// runs keeps what the store holds of some runs that are not shelved, and may be anything.
+func (m Marker) runs(ctx context.Context, runs []chunk.Hash) {
+	for _, h := range runs {
+		c, _ := chunk.GetOne(ctx, m.store, h) // one that is lacking doesn't decode
+		run, err := history.DecodeRun(c)
+		if err != nil {
+			continue
+		}
+		m.keep(h)
+		for _, block := range run.Blocks {
+			m.keep(block)
+		}
+	}
+}
+
 // Top keeps what the store holds of top trees, and passes f the segments
 // listed in those nodes that weren't marked before.
 func (m Marker) Top(ctx context.Context, trees []prolly.Subtree, f func(segment prolly.Subtree) error) error {

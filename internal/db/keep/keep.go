@@ -118,11 +118,12 @@ var ErrDiverged = errors.New("does not hold this peer's settled root")
 // is kept is fetched first, so a peer never gives up a root that it can read
 // for one that it can't. Commits that root lacks stay pending.
 func (db *Keeper) Advance(ctx context.Context, root history.Root) error {
-	return db.AdvanceOnWord(ctx, root, nil, nil)
+	return db.Move(ctx, Move{Root: root})
 }
 
-// AdvanceOnWord is Advance for a root that a station has said holds some roots and commits, which saves proving that.
-func (db *Keeper) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []chunk.Hash, held []history.Tip) error {
+// Move is Advance on a station's word.
+func (db *Keeper) Move(ctx context.Context, m Move) (err error) {
+	root, heldBases, held := m.Root, m.HeldBases, m.Held
 	if !root.Valid() || root.Bits != db.cfg.Bits {
 		return fmt.Errorf("%s is not a root of this atlas", root.Hash.Short())
 	}
@@ -130,11 +131,15 @@ func (db *Keeper) AdvanceOnWord(ctx context.Context, root history.Root, heldBase
 	if slices.Contains(db.Head().Bases, root.Hash) {
 		return db.cfg.BeforeHeadMoves(ctx, history.Settled(root.Hash)) // without queueing behind a refresh
 	}
-	ctx, err := db.KeepMu.Take(ctx)
-	if err != nil {
+	if ctx, err = db.KeepMu.Take(ctx); err != nil {
 		return err
 	}
 	defer db.KeepMu.Unlock()
+	defer func() {
+		if err != nil && !db.cfg.Ashore && (ctx.Err() != nil || errors.Is(err, op.ErrUnreachable)) {
+			db.noteUnfinished(m)
+		}
+	}()
 	old := db.Head()
 	if slices.Contains(old.Bases, root.Hash) {
 		return nil
@@ -185,6 +190,11 @@ func (db *Keeper) AdvanceOnWord(ctx context.Context, root history.Root, heldBase
 		if err != nil || db.cfg.Ashore {
 			return err
 		}
+		if m.IfCheap {
+			if err := db.views.CheckPriorsAreCheap(ctx, head); err != nil {
+				return err
+			}
+		}
 		return db.views.FetchPriors(ctx, head)
 	})
 }
@@ -217,6 +227,12 @@ func (db *Keeper) moveBase(ctx context.Context, old history.Version, root histor
 	}
 	head.NoteOutgrown(&b, old.Bases...)
 	b.Delete(piecemealKey)
+	b.Delete(unfinishedKey)
+	if !db.cfg.Ashore {
+		if err := db.views.PinUnderTags(ctx, &b); err != nil {
+			return err
+		}
+	}
 	if len(next.Head.Tips) == 0 {
 		b.Delete(head.PinsKey)
 	}

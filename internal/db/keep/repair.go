@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
@@ -32,6 +33,23 @@ func (db *Keeper) RepairKept(ctx context.Context) error {
 		err = db.views.FetchPriors(ctx, head)
 	}
 	return errors.Join(err, keptErr, db.store.Sync())
+}
+
+// RepairKeptAt is RepairKept for the kept queries at other roots.
+func (db *Keeper) RepairKeptAt(ctx context.Context, roots []chunk.Hash) error {
+	ctx, err := db.KeepMu.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.KeepMu.Unlock()
+	kept, err := db.views.Kept()
+	for i := 0; i < len(roots) && len(kept) > 0 && err == nil; i++ {
+		var root history.Root
+		if root, err = history.LoadRoot(ctx, db.reader, roots[i]); err == nil {
+			err = db.holdAllKept(ctx, root, kept)
+		}
+	}
+	return errors.Join(err, db.store.Sync())
 }
 
 // HoldRecords fetches all that a boat needs to read its next head at sea. staged has the runs of that which are not saved yet.

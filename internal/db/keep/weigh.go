@@ -33,7 +33,8 @@ func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Pre
 			wanted = append(wanted, next.selection)
 		}
 	}
-	for _, k := range wanted {
+	for i, k := range wanted {
+		whole := i >= len(kept) && view.IsNarrowed(k) // see Prefetch.fetchRecords
 		lacked := view.NeedsOf(k)
 		if view.IsNarrowed(k) {
 			if lacked, err = db.lackedLeaves(ctx, root, k); err != nil {
@@ -41,7 +42,7 @@ func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Pre
 			}
 		}
 		for _, s := range lacked {
-			weight, err := db.weighChanges(ctx, head, root, s)
+			weight, err := db.weighChanges(ctx, head, root, s, whole)
 			if bytes += weight; err != nil {
 				return 0, err
 			}
@@ -53,9 +54,10 @@ func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Pre
 	return bytes + ownRowBytes*db.countOwnRows(ctx, head, kept), nil
 }
 
-func (db *Keeper) weighChanges(ctx context.Context, head history.Version, root history.Root, s index.Selection) (int64, error) {
+// weighChanges weighs the recipes for a selection or, with whole, the leaves that the store lacks of it.
+func (db *Keeper) weighChanges(ctx context.Context, head history.Version, root history.Root, s index.Selection, whole bool) (int64, error) {
 	order, err := db.orderWithGaps(ctx, head, root, s)
-	if err == nil && len(order.Segments) == 0 { // all is aboard, or nothing to build on
+	if err == nil && (whole || len(order.Segments) == 0) { // all is aboard, or nothing to build on
 		order, err = db.orderFromNothing(ctx, root, s)
 	}
 	if err != nil || len(order.Segments) == 0 {

@@ -159,7 +159,7 @@ func (db *Reader) located(ctx context.Context, base history.Root, keys prolly.Ke
 		return nil, err
 	}
 	kept = append(kept, db.Fetched()...)
-	pins, _, err := history.ReadMeta[[]chunk.Hash](db.store, head.PinsKey)
+	pins, err := db.pinsAt(base)
 	if err != nil {
 		return nil, err
 	}
@@ -388,18 +388,22 @@ func (db *Reader) PutPins(keys prolly.Keys) (chunk.Chunk, error) {
 
 // Pin notes, as part of b, where the records under the head's pending edits lie.
 func (db *Reader) Pin(ctx context.Context, b *chunk.Batch) error {
-	var lists []chunk.Hash
-	err := db.eachHeldPrior(ctx, func(places prolly.Keys) error {
-		c, err := db.PutPins(places)
-		lists = append(lists, c.Hash)
-		return err
-	})
+	lists, err := db.putHeldPriors(ctx)
 	b.Set(head.PinsKey, history.Marshal(lists))
 	return err
 }
 
+func (db *Reader) putHeldPriors(ctx context.Context) (lists []chunk.Hash, err error) {
+	err = db.eachHeldPrior(ctx, func(places prolly.Keys) error {
+		c, err := db.PutPins(places)
+		lists = append(lists, c.Hash)
+		return err
+	})
+	return lists, err
+}
+
 // EachPrior passes f, in batches, the keys of the head's base that its pending edits need, as far as the store holds
-// them. It passes pinned the chunks that list some of those.
+// them, and those of tagged roots' bases. It passes pinned the chunks that list some of those.
 func (db *Reader) EachPrior(ctx context.Context, pinned func(chunk.Hash), f func(history.Root, prolly.Keys) error) error {
 	pins, _, err := history.ReadMeta[[]chunk.Hash](db.store, head.PinsKey)
 	if err != nil {
@@ -409,15 +413,8 @@ func (db *Reader) EachPrior(ctx context.Context, pinned func(chunk.Hash), f func
 	if err != nil {
 		return err
 	}
-	for _, list := range pins {
-		var keys prolly.Keys
-		pinned(list)
-		_ = db.eachPin(ctx, []chunk.Hash{list}, func(key []byte) error { keys = append(keys, key); return nil })
-		if len(keys) > 0 {
-			if err := f(base, settle.SortKeys(keys)); err != nil {
-				return err
-			}
-		}
+	if err := cmp.Or(db.passPins(ctx, base, pins, pinned, f), db.eachTagPin(ctx, pinned, f)); err != nil {
+		return err
 	}
 	return db.eachHeldPrior(ctx, func(keys prolly.Keys) error { return f(base, keys) })
 }

@@ -95,7 +95,7 @@ func (b Boat) Conflicts(ctx context.Context, r *Report, at chunk.Hash) (count in
 func (b Boat) count(ctx context.Context, r *Report, at chunk.Hash) (int64, []string, error) {
 	s := *b.suspects(r)
 	if many := s.Span != nil || len(s.Keys) > settle.MaxConflictIDs; many && r.Root.Hash == at {
-		if b.Limited { // a list might be more than the link may carry
+		if b.MaxBytes > 0 { // a list might be more than the link may carry
 			s = s.Spanned()
 		}
 		q := exchange.ConflictQuery{Root: r.Root, Since: s.Since, Select: s.Selection()}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/db/keep"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/exchange"
@@ -85,7 +86,13 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 	if err := b.setAside(ctx, sum.Refused); err != nil {
 		return sum, err
 	}
-	err = b.Prefetcher.beside(func() error { return b.DB.Keeper.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
+	if b.MaxBytes > 0 {
+		if err := b.DB.Keeper.FinishRefresh(ctx, sum.Root); err != nil {
+			return sum, err
+		}
+	}
+	move := keep.Move{Root: sum.Root, HeldBases: holdings.Head.Bases, Held: held, IfCheap: sum.Early}
+	err = b.Prefetcher.beside(func() error { return b.DB.Keeper.Move(ctx, move) })
 	if err == nil {
 		b.Prefetcher.offer(sum.Root)
 		b.noteLeftBehind(ctx, &sum, sum.Root)

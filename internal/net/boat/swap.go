@@ -60,7 +60,9 @@ func (b Boat) Serve(automatic func() bool) {
 		return b.swap(ctx, stream, new(Given))
 	})
 	b.X.Node.Handle(swapMethod, func(ctx context.Context, stream *link.Stream) error {
-		return b.swap(ctx, stream, new(Given))
+		answering := b
+		answering.unasked = !automatic()
+		return answering.swap(ctx, stream, new(Given))
 	})
 }
 
@@ -214,7 +216,11 @@ func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs head.Holdin
 		op.Report(ctx, p)
 		_ = stream.Send(steps.Add(1)) // the next Send meets any failure again
 	})
-	if err := b.DB.Unpack(unpacking, parcel); err != nil {
+	unpack := b.DB.Unpack
+	if b.unasked {
+		unpack = b.DB.UnpackAboard
+	}
+	if err := unpack(unpacking, parcel); err != nil {
 		return nil, err
 	}
 	return b.DB.Missed(ctx, parcel)

@@ -49,12 +49,14 @@ type Boat struct {
 	Quick bool
 	// Unpadded calls do without the padding that speeds up a later query on the same connection.
 	Unpadded bool
-	// Limited calls may be cut off after some bytes, so they fetch nothing until their commits are handed over.
-	Limited bool
+	// MaxBytes, unless it is 0, is after how many bytes a call is cut off. It then fetches nothing until its commits are handed over.
+	MaxBytes int64
 	// Prefetcher, unless it is nil, is told where to fetch during the call.
 	Prefetcher *Prefetcher
 	// InstalmentBytes, unless it is zero, takes the place of history.InstalmentBytes.
 	InstalmentBytes int
+
+	unasked bool // a manual boat answers another's swap, so it fetches no records
 }
 
 // Report describes a port call.
@@ -129,7 +131,7 @@ var errStaysLost = op.Unreachable("the base stays lost")
 func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report, error) {
 	defer b.DB.Work()()
 	var sum Report
-	resuming = resuming || b.Limited // or all its bytes might go on what the station has
+	resuming = resuming || b.MaxBytes > 0 // or all its bytes might go on what the station has
 	for {
 		before := b.DB.Head()
 		report, err := b.handOver(ctx, first, resuming)
@@ -144,7 +146,8 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 		moved := errors.Is(err, keep.ErrDiverged) && !slices.Equal(before.Bases, b.DB.Head().Bases)
 		grown := errors.Is(err, core.ErrForked) && !before.Equal(b.DB.Head())
 		// Pending commits can't be laid over another branch of their writer. Only their own root holds both.
-		if report.Early && (errors.Is(err, core.ErrForked) || errors.Is(err, keep.ErrDiverged)) {
+		// That root also costs far less than the records under many edits.
+		if report.Early && (errors.Is(err, core.ErrForked) || errors.Is(err, keep.ErrDiverged) || errors.Is(err, view.ErrDearPriors)) {
 			b.Quick, first, resuming = false, report.Station, true
 		} else if !moved && !grown {
 			return report, err
@@ -182,10 +185,15 @@ func (b Boat) NewestResult(ctx context.Context, first member.ID) (Report, error)
 	return report, err
 }
 
+// A patch of the log comes afresh with each call, so it may take only one logShare of a limit. The nodes that the boat
+// fetches in its place are larger, but they stay.
+const logShare = 3
+
 // newCall returns a call that brings parts, and whose root must hold bases.
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs, began: time.Now()}
 	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil, Nonce: seal.NewNonce()}
+	c.hello.LogRoom = (b.MaxBytes + logShare - 1) / logShare
 	if c.hello.Unpadded = b.Unpadded; b.Prefetcher != nil {
 		c.hello.Fetches = b.Prefetcher.foreseen
 	}
@@ -495,7 +503,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, wa
 			c.begun = true
 			up.hear(n.Held)
 		}
-		if n.Head != nil && c.Prefetcher != nil && !c.Limited {
+		if n.Head != nil && c.Prefetcher != nil && c.MaxBytes == 0 {
 			c.prefetch(ctx, *n.Head)
 		}
 		if n.HandedOver && c.NoWait {

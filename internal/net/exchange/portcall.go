@@ -100,6 +100,8 @@ type Hello struct {
 	Heavy bool `cbor:",omitempty"`
 	// Leaves says that the boat won't wait beyond the hand-over, and that its link is too slow to waste what would follow.
 	Leaves bool `cbor:",omitempty"`
+	// LogRoom, unless it is 0, is the most bytes to send as patches of the log.
+	LogRoom int64 `cbor:",omitempty"`
 	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
 	Stations int
 }

@@ -31,6 +31,8 @@ type conditions struct {
 	shows []byte // what this node's certificate has: its versions and its credential
 	dirty bool
 	learnt
+
+	neighbours sync.Map // member.ID → when a connection with that boat on the LAN last broke, in Unix seconds
 }
 
 type learnt struct {
@@ -124,6 +126,12 @@ func (c *conditions) noteMend() { c.change(func() { c.Mended = time.Now().Unix()
 
 // drops reports whether a connection has broken lately under some work. The other end may have died, too.
 func (c *conditions) drops() bool { return lately(c.get().Dropped) }
+
+// dropsWith is drops for the way to one member.
+func (c *conditions) dropsWith(id member.ID) bool {
+	at, broke := c.neighbours.Load(id)
+	return c.drops() || broke && lately(at.(int64))
+}
 
 // keepsDropping reports whether silence from a member is likelier to be an outage than its death. A tether that was
 // mended shows that it was the link that broke.

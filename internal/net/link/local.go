@@ -40,11 +40,19 @@ func isLocal(lans []lan, ip net.IP, rtt time.Duration) bool {
 	return rtt < localRTT && (ip.IsLoopback() || slices.ContainsFunc(lans, func(l lan) bool { return l.Contains(ip) }))
 }
 
-// noteDrop blames the link for a break, unless the other end is a boat on the LAN, which has more likely sailed.
-func (c *conn) noteDrop() {
+// isWithNeighbour reports whether the other end is a boat on the LAN.
+func (c *conn) isWithNeighbour() bool {
 	at, err := netip.ParseAddrPort(c.addr)
 	onLAN := err == nil && slices.ContainsFunc(findLANs(lanFlags), func(l lan) bool { return l.Contains(at.Addr().AsSlice()) })
-	if c.peer.Role == member.Station || !onLAN || c.lag() > 0 {
+	return onLAN && c.peer.Role != member.Station && c.lag() == 0
+}
+
+// noteDrop blames the link for a break. One with a neighbour says nothing of the link to the shore, as that boat has more
+// likely sailed. If it answers again, it was the Wi-Fi between the two.
+func (c *conn) noteDrop() {
+	if c.isWithNeighbour() {
+		c.node.conditions.neighbours.Store(c.peer.ID, time.Now().Unix())
+	} else {
 		c.node.conditions.noteDrop(c.peer.ID)
 	}
 }

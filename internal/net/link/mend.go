@@ -95,7 +95,7 @@ func (n *Node) dialled(s shaken) *conn {
 	if s.lag > 0 || s.peer.Role == member.Station { // a neighbour says nothing of the link to the shore
 		n.conditions.noteLag(s.lag)
 	}
-	if n.self.Role() == member.Station || s.lag == 0 && !n.conditions.drops() {
+	if n.self.Role() == member.Station || s.lag == 0 && !n.conditions.dropsWith(s.peer.ID) {
 		return n.newConn(s.secure, s.socket, s.peer, s.rtt)
 	}
 	t, began := tie{lag: s.lag}, time.Now()
@@ -241,7 +241,11 @@ func (m *mender) redial(needed func() bool) error {
 	}
 	l := newLeg(s.secure, bufio.NewReaderSize(s.secure, 16), s.socket, -1)
 	l.prefix = tie{true, m.name, time.Duration(m.lag.Load()), m.detach()}.encode()
-	l.resumed = c.node.conditions.noteMend
+	l.resumed = func() {
+		if !c.isWithNeighbour() {
+			c.node.conditions.noteMend()
+		}
+	}
 	if err = m.tieOn(l); err != nil {
 		s.socket.Close()
 	}

@@ -23,8 +23,8 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// maxGrace is how long a station keeps what nothing names: the start of an
-// upload that was cut off, or segments built for a sequencer that is silent.
+// maxGrace is how long a station keeps what nothing names, such as
+// segments built for a sequencer that is silent.
 const maxGrace = 10 * time.Minute
 
 // A collector frees the disk.
@@ -129,7 +129,7 @@ func (co *collector) Collect(ctx context.Context, retention time.Duration, cache
 	return gc.Collect(ctx, co.db, gc.Policy{
 		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes, Pause: pause, Unexpired: co.times, Unshelved: r.runs,
 		Tight: retention < maxGrace, // whoever asks for so short a retention is short of disk
-		Names: co.namesToMark,
+		Names: co.namesToMark, BrokenOff: co.x.Partial.Runs(),
 		Trees: func(ctx context.Context, m gc.Marker, retained []history.Root) error {
 			return co.markTrees(ctx, m, slices.AppendSeq(retained, maps.Keys(inv.unnamed)), r)
 		},

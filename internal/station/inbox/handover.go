@@ -70,7 +70,8 @@ func (ib *Inbox) NewUpload(stream *link.Stream, lot *settle.Lot, progress *Progr
 // Take reads the pieces of the listed runs, and checks those that aren't settled.
 //
 // A check that fails ends the reading. A link that breaks does not: the station may be behind it, and keeps all that has arrived.
-func (u *Upload) Take(call context.Context, listed []exchange.Listed, settled []chunk.Hash) error {
+func (u *Upload) Take(call context.Context, listed []exchange.Listed, settled []chunk.Hash) (err error) {
+	defer func() { u.noteIfBroken(listed, err) }()
 	g, ctx := errgroup.WithContext(call)
 	u.isRefused = func() bool { return ctx.Err() != nil && call.Err() == nil }
 	g.SetLimit(op.Workers())
@@ -78,7 +79,6 @@ func (u *Upload) Take(call context.Context, listed []exchange.Listed, settled []
 	for _, h := range settled {
 		isSettled[h] = true
 	}
-	var err error
 	for _, l := range listed {
 		if err = u.takeRun(ctx, g, l, isSettled[l.Hash]); err != nil {
 			break

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -131,5 +132,18 @@ func (c *partialCopies) copyTo(ctx context.Context, station member.ID) {
 		if ended || !task.Await(ctx, time.Hour, changed, nil) {
 			return
 		}
+	}
+}
+
+// noteIfBroken has collections spare what has come of an upload, unless that was whole or was refused.
+func (u *Upload) noteIfBroken(listed []exchange.Listed, err error) {
+	var runs []chunk.Hash
+	for _, l := range listed {
+		if err != nil && !errors.Is(err, op.ErrBadInput) && u.ib.store.Has(l.Hash) {
+			runs = append(runs, l.Hash)
+		}
+	}
+	if len(listed) > 0 {
+		u.ib.x.Partial.NoteRuns(u.stream.Peer().ID.Hex(), runs)
 	}
 }

@@ -1,0 +1,120 @@
+package sync_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+const (
+	// atlasRecords have about 500 leaves.
+	atlasRecords = 16_000
+	atlasBytes   = atlasRecords * NoiseBytes
+)
+
+// sailedEarlier returns a boat with new rows all over the atlas, which has since moved on.
+func sailedEarlier(t *testing.T) (*Fleet, *TestPeer) {
+	f := NewFleet(t, 1, 8)
+	f.Load(atlasRecords)
+	boat := f.Join("boat")
+	Must(boat.Import(Patient, Sightings(atlasRecords, atlasRecords+1000), ImportOptions{}))
+	f.Stations[0].MustCommit(Patch(0, `"sex":"male"`))
+	f.Stations[0].MustSync()
+	boat.MustCollect()
+	return f, boat
+}
+
+func TestQuick_WaitsForItsRootIfThatSavesFetchingTheAtlas(t *testing.T) {
+	t.Parallel()
+	_, boat := sailedEarlier(t)
+	boat.Reopen(Options{CacheBytes: 1})
+	boat.MustCollect()
+	if r := Must(boat.Sync(Patient, SyncOptions{Quick: true})); !r.Settled || r.Edits != 1000 || r.ReceivedBytes > atlasBytes/4 {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestAManualBoatFetchesNothingForAnothersSwap(t *testing.T) {
+	t.Parallel()
+	f, sailed := sailedEarlier(t)
+	manual := f.Join("boat").MustServe(ServeOptions{ManualSync: true})
+	before := manual.Core().Node.ReceivedFrom(f.Stations[0].Core().Self.ID())
+	sailed.SyncWith(manual.Addr())
+	if got := manual.Core().Node.ReceivedFrom(f.Stations[0].Core().Self.ID()) - before; got > atlasBytes/20 {
+		t.Errorf("it has received %d bytes from the shore", got)
+	}
+	if manual.MustSync(); !f.Stations[0].Has(IDOf(atlasRecords)) {
+		t.Error("it has not carried the commit ashore")
+	}
+}
+
+func TestAKeptAreaStaysReadableAtATagMadeAfterASwap(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	f.Load(4000)
+	boat, other := f.Join("boat"), f.Join("boat")
+	Must(boat.Keep(Patient, West))
+	Must(other.Keep(Patient, East))
+	var id string
+	_, err := fmt.Sscanf(Must(other.Ask(Patient, Query{Filter: East}))[0], `{"occurrenceID":%q`, &id)
+	Check(t, err)
+	f.CutOff(true)
+	other.MustCommit(fmt.Sprintf(`{"op":"patch","id":%q,"set":{"sex":"male"}}`, id))
+	boat.SyncWith(other.MustServe(ServeOptions{ManualSync: true}).Addr())
+	Check(t, other.Close())
+	Must(boat.Tag(Hasty, "leg", ""))
+	want := Must(boat.Ask(Hasty, Query{Filter: West, Root: "leg"}))
+	f.CutOff(false)
+	boat.MustSync()
+	boat.Reopen(Options{CacheBytes: 1})
+	boat.MustCollect()
+	f.CutOff(true)
+	if got, err := boat.Ask(Hasty, Query{Filter: West, Root: "leg"}); err != nil || !slices.Equal(got, want) {
+		t.Errorf("at sea there are %d of %d records, and %v", len(got), len(want), err)
+	}
+}
+
+func TestRepairFetchesTheKeptAreasOfTaggedRoots(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	f.Load(1000)
+	boat, station := f.Join("boat"), f.Stations[0]
+	root := Must(boat.Tag(Patient, "before", ""))
+	station.Rewrite(1000, 1)
+	boat.MustSync()
+	Must(boat.Keep(Patient, West)) // so that it lacks the area at the tag, as after damage
+	Must(boat.Repair(Patient))
+	answersOffline(f, boat, West, root)
+}
+
+func TestKeepAfterASwapAsksOnlyForTheCommitsThatAreNotAboard(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	writer := f.Join("boat")
+	writer.MustCommit(Put(1))
+	writer.MustSync()
+	boat := f.Join("boat")
+	writer.MustCommit(Put(2))
+	boat.SyncWith(writer.MustServe(ServeOptions{ManualSync: true}).Addr())
+	Check(t, writer.Close())
+	before := f.Stations[0].Served("runs")
+	Must(boat.Keep(Patient, Filter{}))
+	if asked := f.Stations[0].Served("runs") - before; asked > 2 {
+		t.Errorf("it has asked %d times", asked)
+	}
+}
+
+func TestADryRunWeighsTheFiltersData(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	f.Load(atlasRecords)
+	boat := f.Join("boat")
+	boat.MustCommit(Put(atlasRecords))
+	foretold := *Must(boat.Sync(Patient, SyncOptions{Filter: &East, NoWait: true, DryRun: true})).DownBytes
+	if got := Must(boat.Sync(Patient, SyncOptions{Filter: &East, NoWait: true})).ReceivedBytes; got > 2*foretold {
+		t.Errorf("%d bytes were foretold, and %d came", foretold, got)
+	}
+}
