@@ -40,6 +40,7 @@ type SyncOptions struct {
 	NoWait bool `json:"no_wait,omitempty"`
 	// Quick ends the sync once the commits are handed over too, but lays them over the newest settled root, and refreshes
 	// what is kept. The head stays pending, and the next sync reports its conflicts. It doesn't go with NoWait.
+	// If that would fetch the records under many edits, the sync waits for its root as usual.
 	Quick bool `json:"quick,omitempty"`
 	// DryRun only says what the sync would carry, in SyncResult.UpBytes and DownBytes. It hands nothing over, and leaves the head alone.
 	DryRun bool `json:"dry_run,omitempty"`

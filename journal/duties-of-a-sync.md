@@ -18,7 +18,8 @@ sync, or one inside another command, makes a brief try of each, since nobody rel
   down. Otherwise no boat with a tag could sync while the shore is split.
 - The lists of members and the proof of a join, which go on by pages at each call.
 - Authors beyond 64 a sync.
-- After `--no-wait` has handed over, anything but what the stations must hear.
+- After `--no-wait` has handed over, anything but what the stations must hear. Leaving the rest out altogether was a wrong
+  guess: the names of pending records then had no classification at sea.
 
 **The cost.** A sync now exits 3 where it left something undone before, although its commits have settled. The error says
 that they have. Its conflicts are then reported by the next sync.

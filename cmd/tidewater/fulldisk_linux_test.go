@@ -108,8 +108,11 @@ func TestAPrefetchLeavesRoomForItsSync(t *testing.T) {
 	const reserve = 8 << 20 // below which the store takes no chunks
 	fill(t, filepath.Join(disk, "ballast"), reserve+2<<20)
 	stdout, stderr, status := boat.run("", "sync", "--id-to", "b", "--json")
-	if status != 0 || !strings.Contains(stdout, `"settled":true`) || !strings.Contains(stderr, "not all aboard") {
+	if status != exitFailed || !strings.Contains(stderr, "commits are settled") || !strings.Contains(stderr, "filters' data") {
 		t.Errorf("exit status %d: %s%s", status, stdout, stderr)
+	}
+	if status := boat.must("", "status", "--json"); !gjson.Get(status, "settled").Bool() {
+		t.Errorf("the status is %s", status)
 	}
 }
 

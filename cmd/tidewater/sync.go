@@ -46,7 +46,8 @@ refused with a boat as --peer.
 
 With --quick, sync doesn't wait for the commits to settle either, but it moves to
 the newest settled root, with this peer's commits laid over it, and refreshes what
-is kept. The head is pending, and the next sync reports its conflicts.
+is kept. The head is pending, and the next sync reports its conflicts. If that
+would fetch the records under many edits, it waits as usual, which costs far less.
 
 For a link that is paid by the byte, --dry-run says what the sync would send and
 fetch, and changes nothing. At sea it knows only the first. --max-bytes stops the

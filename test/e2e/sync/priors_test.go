@@ -118,3 +118,24 @@ func TestADryRunWeighsTheFiltersData(t *testing.T) {
 		t.Errorf("%d bytes were foretold, and %d came", foretold, got)
 	}
 }
+
+func TestADryRunWeighsTheLeavesOfASelectiveFilter(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	f.Load(atlasRecords)
+	boat, station := f.Join("boat"), f.Stations[0]
+	var marks []string
+	for n := 0; n < atlasRecords; n += 10 {
+		marks = append(marks, Patch(n, `"sex":"male"`))
+	}
+	station.MustCommit(marks...)
+	station.MustSync()
+	males := Filter{Where: []string{"sex=male"}}
+	Must(boat.Sync(Patient, SyncOptions{Filter: &males}))
+	station.MustCommit(note(atlasRecords, 40, 1)...)
+	station.MustSync()
+	foretold := *Must(boat.Sync(Patient, SyncOptions{Filter: &males, DryRun: true})).DownBytes
+	if got := Must(boat.Sync(Patient, SyncOptions{Filter: &males})).ReceivedBytes; got > 2*foretold {
+		t.Errorf("%d bytes were foretold, and %d came", foretold, got)
+	}
+}
