@@ -8,14 +8,18 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/head"
+	"tidewater/internal/db/view"
+	"tidewater/internal/merge/credit"
+	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
 // Pack sends the chunks of the commits that theirs lacks, the logs of the roots
-// that those build on, and if both peers stand on one base, the prior state of
+// that those build on, and if both peers stand on one base, the prior state and credits of
 // the records that they edit.
 func (db *DB) Pack(ctx context.Context, theirs head.Holdings, send func(chunk.Chunk) error) (head.Parcel, error) {
 	ours, parts, err := db.Commits.Outgoing(ctx)
@@ -63,13 +67,30 @@ func (db *DB) Pack(ctx context.Context, theirs head.Holdings, send func(chunk.Ch
 		return parcel, err
 	}
 	defer v.Close()
+	tally := credit.Tally{}
 	err = v.EachPrior(op.WithTimeout(ctx, core.SeaTimeout), func(places prolly.Keys) error {
+		tallyEdited(core.Offline(ctx), v, places, tally)
 		list, err := db.Views.PutPins(places)
 		parcel.Pins = append(parcel.Pins, list.Hash)
 		return errors.Join(err, once(list), db.Views.WalkHeld(ctx, v.Base, index.Selection{Keys: places}, node))
 	})
+	parcel.Credits = credit.Finder{Reader: db.reader, FindRuns: db.Commits.FindRuns}.Hearsay(core.Offline(ctx), tally)
 	if errors.Is(err, op.ErrUnreachable) {
 		return parcel, nil // the other boat can still carry what it can't read
 	}
 	return parcel, err
+}
+
+// tallyEdited adds the records that lie at some places of a view's base, as its pending edits leave them.
+func tallyEdited(ctx context.Context, v *view.View, places prolly.Keys, tally credit.Tally) {
+	keys := make(prolly.Keys, len(places))
+	for i, place := range places {
+		keys[i] = index.DocKey(nil, index.ID(place))
+	}
+	_ = v.Overlay(ctx, settle.SortKeys(keys), func(_ []byte, state record.State) error { // the commits go without them
+		if state.Live() {
+			tally.Add(state)
+		}
+		return nil
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/head"
+	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -56,6 +57,7 @@ func (db *DB) unpack(ctx context.Context, parcel head.Parcel, mayFetch bool) err
 		return err
 	}
 	b.Set(head.PinsKey, history.Marshal(slices.Compact(slices.SortedFunc(slices.Values(append(pins, parcel.Pins...)), chunk.Hash.Compare))))
+	credit.TakeHearsay(&b, parcel.Credits)
 	if err := db.store.Apply(&b); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tidewater/internal/db/core"
+	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -190,6 +191,8 @@ type Parcel struct {
 	Runs []history.Info
 	Tips []history.Tip
 	Pins []chunk.Hash // lists of where the edited records lie in the sender's base
+	// Credits are those of the records under the edits.
+	Credits []credit.Hearsay `cbor:",omitempty"`
 }
 
 // AlongOurs returns, by writer, those of another peer's tips that may be on one branch with one of ours.

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -48,10 +49,29 @@ func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Pre
 			}
 		}
 	}
-	if !settling {
-		return bytes, nil
+	taxa, err := db.weighTaxa(ctx, root, kept)
+	if bytes += taxa; err != nil || !settling {
+		return bytes, err
 	}
 	return bytes + ownRowBytes*db.countOwnRows(ctx, head, kept), nil
+}
+
+// weighTaxa weighs the segments that the store lacks of a classification that is kept whole.
+func (db *Keeper) weighTaxa(ctx context.Context, root history.Root, kept []index.Selection) (int64, error) {
+	if whole, err := db.views.KeepsAllTaxa(ctx, root, kept); !whole || db.MergedHere(root.Hash) {
+		return 0, err
+	} else if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: view.AllTaxa, Depth: fetch.Top}); err != nil {
+		return 0, err
+	}
+	gaps, err := db.gaps(ctx, history.Tree(root.Top), view.AllTaxa)
+	if err != nil || len(gaps) == 0 {
+		return 0, err
+	}
+	extents, err := db.cfg.Network.Weigh(ctx, root.Top, []index.Selection{{Spans: gaps}})
+	if err != nil {
+		return 0, err
+	}
+	return int64(extents[0].Bytes), nil
 }
 
 // weighChanges weighs the recipes for a selection or, with whole, the leaves that the store lacks of it.

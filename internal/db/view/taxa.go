@@ -166,26 +166,30 @@ const taxaPerRecord = 10
 
 func AreFewTaxa(names, records uint64) bool { return names <= SmallScope+taxaPerRecord*records }
 
-// holdTaxaIfFew makes the store hold the whole classification, if that is small beside some kept queries, or one of them
-// needs it. Only the whole can place any name that a crew may record.
+// holdTaxaIfFew makes the store hold the whole classification, if KeepsAllTaxa.
 func (db *Reader) holdTaxaIfFew(ctx context.Context, root history.Root, kept []index.Selection) (held bool, err error) {
+	all := []index.Selection{AllTaxa}
+	if held, err = db.KeepsAllTaxa(ctx, root, kept); !held || db.HoldsAll(ctx, root, all) {
+		return held, err
+	}
+	return true, db.FetchPieces(ctx, root, all, true)
+}
+
+// KeepsAllTaxa reports whether the classification is small beside some kept queries, or one of them needs it. Only the
+// whole can place any name that a crew may record.
+func (db *Reader) KeepsAllTaxa(ctx context.Context, root history.Root, kept []index.Selection) (bool, error) {
 	if len(kept) == 0 {
 		return false, nil
 	} else if has, err := root.MayHaveTaxa(ctx, db.reader); !has {
 		return false, err
 	}
-	all := []index.Selection{AllTaxa}
 	if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: firstTaxon}); err != nil {
 		return false, err
 	}
 	names, _, errNames := db.AtMost(ctx, root, AllTaxa)
 	records, _, err := db.AtMost(ctx, root, db.KeptPieces(root, kept)...)
-	if err = errors.Join(errNames, err); err != nil || !slices.ContainsFunc(kept, NeedsAllTaxa) && !AreFewTaxa(names, records) {
-		return false, err
-	} else if db.HoldsAll(ctx, root, all) {
-		return true, nil
-	}
-	return true, db.FetchPieces(ctx, root, all, true)
+	err = errors.Join(errNames, err)
+	return err == nil && (slices.ContainsFunc(kept, NeedsAllTaxa) || AreFewTaxa(names, records)), err
 }
 
 // firstTaxon selects the path on which the records end and the classification begins.

@@ -95,6 +95,9 @@ type Finder struct {
 	Outlines bool
 	// Piecemeal asks for a few commits at a time, so that a link which is cut keeps most of what it has carried.
 	Piecemeal bool
+
+	used   func(record.Writer, note) // may be nil
+	noting bool                      // so hearsay won't do
 }
 
 const (
@@ -139,6 +142,7 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 // Note has the credits of the tallied records at hand for later. It fails if
 // some are out of reach or can't be saved, but not for those that an older revert has left unnamed.
 func (f Finder) Note(ctx context.Context, t Tally) error {
+	f.noting = true
 	found, err := f.find(ctx, t)
 	if err == nil && slices.ContainsFunc(found.unknown, func(s source) bool { return s != source{} }) {
 		err = op.Unreachable("some of their data sets' credits are out of reach")
@@ -170,7 +174,11 @@ func (f Finder) find(ctx context.Context, tally Tally) (finding, error) {
 	for followed := map[source]bool{}; len(t) > 0; {
 		next := counts{}
 		take := func(w record.Writer, n note) {
-			for seq := n.First; seq <= n.Last; seq++ {
+			seqs := t.within(w, n)
+			if len(seqs) > 0 && f.used != nil {
+				f.used(w, n)
+			}
+			for _, seq := range seqs {
 				at, records := source{w, seq}, t[w][seq]
 				for origin, restored := range origins[at] {
 					if s, ok := f.creditedFor(n, origin); ok {
@@ -195,17 +203,16 @@ func (f Finder) find(ctx context.Context, tally Tally) (finding, error) {
 				}
 			}
 		}
-		for w := range t {
-			if w == (record.Writer{}) {
-				continue
-			}
-			err := history.ScanMeta(f.Reader.Store, notePrefix+w.String()+"/", func(_ string, n note) error { take(w, n); return nil })
-			if history.SkipUnreadable(err) != nil { // what is not noted is looked up again
-				return found, err
-			}
+		if err := f.recall(notePrefix, t, take); err != nil {
+			return found, err
 		}
 		if err := f.learnAll(ctx, t, &found, take); err != nil && !errors.Is(err, op.ErrUnreachable) {
 			return found, fmt.Errorf("look up the credits: %w", err)
+		}
+		if !f.noting {
+			if err := f.recall(hearsayPrefix, t, take); err != nil {
+				return found, err
+			}
 		}
 		for w, left := range t {
 			for seq := range left {
@@ -286,7 +293,8 @@ func (f Finder) learn(ctx context.Context, t counts, want []history.Stretch, b *
 			}
 			if mu.Lock(); err == nil {
 				take(info.Writer, n)
-				b.Set(fmt.Sprintf("%s%s/%d", notePrefix, info.Writer, n.First), history.Marshal(n))
+				b.Set(noteKey(notePrefix, info.Writer, n), history.Marshal(n))
+				b.Delete(noteKey(hearsayPrefix, info.Writer, n))
 			}
 			mu.Unlock()
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,14 +23,28 @@ func (x *Exchange) newStallTimer(id member.ID, stall time.Duration, f func()) *s
 	t.Timer = time.AfterFunc(math.MaxInt64, func() {
 		if t.stopped.Load() {
 			return
-		} else if excuses() {
+		} else if excuses() && !x.hasDeserted(id) {
 			t.Timer.Reset(stall)
-		} else {
+		} else if !t.stopped.Load() {
 			f()
 		}
 	})
 	t.Reset(stall)
 	return t
+}
+
+// mendTime is how long a connection takes to go on, once its link is back.
+const mendTime = 2 * time.Second
+
+// hasDeserted reports whether a station stays silent while another answers. A link that keeps dropping is then no excuse.
+// A thin one is not burdened with the question.
+func (x *Exchange) hasDeserted(id member.ID) bool {
+	others, asked := slices.DeleteFunc(x.others(), func(other member.ID) bool { return other == id || x.Health.Down(other) }), time.Now()
+	if x.Node.Lag() > 0 || !x.reachesAny(context.Background(), others[:min(len(others), 2)]) {
+		return false
+	}
+	time.Sleep(mendTime)
+	return !x.Node.HeardSince(id, asked)
 }
 
 func (t *stallTimer) Reset(d time.Duration) {

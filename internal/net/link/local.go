@@ -40,10 +40,17 @@ func isLocal(lans []lan, ip net.IP, rtt time.Duration) bool {
 	return rtt < localRTT && (ip.IsLoopback() || slices.ContainsFunc(lans, func(l lan) bool { return l.Contains(ip) }))
 }
 
+func (n *Node) lans() []lan {
+	if n.ownLANs != nil {
+		return n.ownLANs
+	}
+	return findLANs(lanFlags)
+}
+
 // isWithNeighbour reports whether the other end is a boat on the LAN.
 func (c *conn) isWithNeighbour() bool {
 	at, err := netip.ParseAddrPort(c.addr)
-	onLAN := err == nil && slices.ContainsFunc(findLANs(lanFlags), func(l lan) bool { return l.Contains(at.Addr().AsSlice()) })
+	onLAN := err == nil && slices.ContainsFunc(c.node.lans(), func(l lan) bool { return l.Contains(at.Addr().AsSlice()) })
 	return onLAN && c.peer.Role != member.Station && c.lag() == 0
 }
 

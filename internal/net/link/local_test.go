@@ -34,3 +34,20 @@ func TestANeighbourDoesNotChangeTheLag(t *testing.T) {
 		t.Errorf("the lag is now %v", boat.Lag())
 	}
 }
+
+func TestABreakWithANeighbourGivesOnlyThatBoatATether(t *testing.T) {
+	f := newFleet(t)
+	boat, neighbour, other := f.node(member.Boat), f.node(member.Boat), f.node(member.Boat)
+	boat.ownLANs = findLANs(net.FlagLoopback)
+	to := Target{neighbour.self.ID(), serve(neighbour)}
+	must(boat.Connect(t.Context(), to))
+	broken := boat.pooled(to, false)
+	broken.noteDrop()
+	broken.fail(errSilent)
+	if must(boat.Connect(t.Context(), to)); boat.pooled(to, false).mender == nil {
+		t.Error("the next connection has no tether")
+	}
+	if boat.conditions.dropsWith(other.self.ID()) {
+		t.Error("the way to another member is blamed too")
+	}
+}

@@ -43,6 +43,8 @@ func (t Target) String() string {
 
 // A Node is one member's end of all its links. It is safe for concurrent use.
 type Node struct {
+	ownLANs []lan // nil, but for tests
+
 	self    *member.Identity
 	rosters *member.RosterStore
 	log     *slog.Logger

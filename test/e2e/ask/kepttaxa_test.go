@@ -122,3 +122,16 @@ func TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch(t *testing.T) {
 		findsAtSea(t, "with its own taxa", boat, ofTaxon("Mollusca"), "mussel")
 	})
 }
+
+func TestADryRunOfASyncWeighsTheClassification(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	boat, station := f.Join("boat"), f.Stations[0]
+	Must(boat.Keep(Patient, Filter{Taxon: []string{"Mytilus"}}))
+	Must(station.ImportTaxa(Patient, taxaOf(withOtherTaxa(20_000)...), TaxaOptions{}))
+	station.MustSync()
+	foretold := *Must(boat.Sync(Patient, SyncOptions{DryRun: true})).DownBytes
+	if got := boat.MustSync().ReceivedBytes; got > 2*foretold || got < 50_000 {
+		t.Errorf("%d bytes were foretold, and %d came", foretold, got)
+	}
+}

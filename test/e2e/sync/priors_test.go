@@ -2,7 +2,9 @@ package sync_test
 
 import (
 	"fmt"
+	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	. "tidewater"
@@ -137,5 +139,24 @@ func TestADryRunWeighsTheLeavesOfASelectiveFilter(t *testing.T) {
 	foretold := *Must(boat.Sync(Patient, SyncOptions{Filter: &males, DryRun: true})).DownBytes
 	if got := Must(boat.Sync(Patient, SyncOptions{Filter: &males})).ReceivedBytes; got > 2*foretold {
 		t.Errorf("%d bytes were foretold, and %d came", foretold, got)
+	}
+}
+
+func TestASwapBringsTheCreditsOfARecordThatItMovesIntoAKeptArea(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	const skate = `{"occurrenceID":"skate","decimalLatitude":10,"decimalLongitude":10}`
+	Must(f.Stations[0].Import(Patient, strings.NewReader(skate), ImportOptions{Message: Credit{Title: "Skates"}.Message("")}))
+	f.Stations[0].MustSync()
+	boat, other, area := f.Join("boat"), f.Join("boat"), Filter{BBox: "19,19,21,21"}
+	Must(boat.Keep(Patient, area))
+	Must(other.Keep(Patient, Filter{BBox: "9,9,11,11"}))
+	f.CutOff(true)
+	other.MustCommit(`{"op":"patch","id":"skate","set":{"decimalLatitude":20,"decimalLongitude":20}}`)
+	boat.SyncWith(other.MustServe(ServeOptions{ManualSync: true}).Addr())
+	Check(t, other.Close())
+	got := Must(boat.Query(Hasty, Query{Filter: area, Credits: true}, io.Discard)).Credits
+	if got.Incomplete || len(got.Datasets) != 1 || got.Datasets[0].Title != "Skates" {
+		t.Errorf("at sea, the credits are %+v", got)
 	}
 }

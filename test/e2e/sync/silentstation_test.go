@@ -31,3 +31,27 @@ func TestCollectedRoot_keptByABoatOfASilentStation(t *testing.T) {
 		t.Errorf("the read gave %d records, and ended with: %v", len(got), err)
 	}
 }
+
+func TestAQueryLeavesASilentStationAlthoughItsLinkHasDropped(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 8)
+	f.Load(prefetchRecords)
+	f.AwaitCopies()
+	boat := f.Join("boat")
+	boat.MustSync()
+	for _, s := range f.Stations {
+		s.Gate.SetMeter(&Meter{Ration: 40_000})
+	}
+	Must(boat.Ask(Patient, Query{Filter: West}))
+	for _, s := range f.Stations {
+		s.Gate.SetMeter(nil)
+	}
+	boat.MustSync()
+	used := Must(boat.Core().Exchange.Nearest(Patient))
+	gate := f.Stations[slices.IndexFunc(f.Stations, func(s *TestPeer) bool { return s.Core().Self.ID() == used })].Gate
+	gate.Paused.Lock()
+	defer gate.Paused.Unlock()
+	if _, err := boat.Ask(WithTimeout(Patient, 45*time.Second), Query{Filter: East}); err != nil {
+		t.Errorf("the query ended with: %v", err)
+	}
+}

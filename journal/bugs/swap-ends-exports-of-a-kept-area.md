@@ -1,0 +1,14 @@
+# A swap ends exports of a kept area
+
+**Found by** a test of boats and links.
+
+**How it showed.** Another boat's correction moved a record into a kept area, which could then not be exported at sea.
+
+**Cause.** The record came without the credit of its data set.
+
+**Fix.** A swap brings the other boat's notes of those credits, up to 1 MiB. They can't be checked, so they count only
+while the commits are out of reach, and the next sync replaces them. A boat that lies can thus misstate such a credit
+until then. Only carrying the commit would have hidden all its writer's later work. If neither boat has the credit, the
+export still exits 3.
+
+**Test.** `TestASwapBringsTheCreditsOfARecordThatItMovesIntoAKeptArea`.
