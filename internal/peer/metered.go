@@ -53,7 +53,7 @@ func (p *Peer) dryRun(ctx context.Context, o SyncOptions, next *keep.Prefetch) (
 		if err != nil {
 			return SyncResult{}, err
 		}
-		_, down := p.Node.Traffic() // the call itself brings the same log
+		_, down := p.Node.Traffic()                          // the call itself brings the same log
 		if down -= before; o.NoWait && outlook.Commits > 0 { // its filters' data comes as it is at the head
 			if root, err = p.DB.Base(ctx, holdings.Head); err != nil {
 				return SyncResult{}, err

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	. "tidewater"
 	. "tidewater/test/harness"
@@ -68,12 +67,11 @@ func TestLimitedSyncsGetPastTheLogOfManyWriters(t *testing.T) {
 func TestLimitedSyncsFinishAnUploadThoughTheStationCollects(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 8)
-	f.Reopen(Options{Retention: time.Millisecond})
 	boat, station := f.Join("boat"), f.Stations[0]
 	var photos []string
 	for n := range 60 {
 		photos = append(photos, Photo(n, 100_000))
 	}
 	boat.MustCommit(photos...)
-	syncBetween(t, boat, SyncOptions{MaxBytes: 2 << 20, NoWait: true}, 12, func(int) { station.MustCollect() })
+	syncBetween(t, boat, SyncOptions{MaxBytes: 2 << 20, NoWait: true}, 12, func(int) { station.CollectWith(Brief) })
 }
