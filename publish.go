@@ -26,6 +26,7 @@ type RuleSet struct {
 	Text   string `json:"text"` // YAML, as it was given
 	// Doubt says why these may not be the rules that are meant, as when two were committed at once, and what to do.
 	Doubt string `json:"doubt,omitempty"`
+	Stale *Stale `json:"stale,omitempty"`
 }
 
 // A Breach is a field of a record that breaks a rule.
@@ -66,22 +67,20 @@ func (p *Peer) SetRules(ctx context.Context, yaml string) (RuleSet, error) {
 	return ruleSetOf(entry), p.settleIfAlone(ctx, entry.Root.String())
 }
 
-// newest returns the newest version that the stations in reach know.
-func (p *Peer) newest(ctx context.Context) (history.Version, error) {
-	if err := p.core.AwaitHead(ctx); err != nil || p.core.IsStation() {
-		return p.core.DB.Head(), err
-	}
-	root, err := p.core.NewestRoot(ctx)
-	return history.Settled(root), err
-}
-
 // Rules implements DB.
 func (p *Peer) Rules(ctx context.Context) (RuleSet, error) {
-	entry, _, err := p.core.Rules.InForce(op.Begin(ctx))
+	ctx = op.Begin(ctx)
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return RuleSet{}, err
+	}
+	stale := p.stale("")
+	entry, _, err := p.core.Rules.InForce(ctx)
 	if err != nil {
 		return RuleSet{}, err
 	}
-	return ruleSetOf(entry), nil
+	set := ruleSetOf(entry)
+	set.Stale = stale
+	return set, nil
 }
 
 // PublishOptions are the optional parts of a publication.
@@ -148,15 +147,15 @@ func (p *Peer) Publish(ctx context.Context, public DB, o PublishOptions) (Publis
 		return PublishResult{}, err
 	}
 	q.Edition, q.Rules, q.Flaw = entry.Strictest()
-	q.IsRestored = p.core.IsRestoredAlone()
+	q.IsRestored, q.IsStale = p.core.IsRestoredAlone(), !q.IsChosen && !isLevel && p.core.WorkingStation() == nil
 	if q.To, err = p.describePublic(ctx, public, o.DryRun); err != nil {
 		return PublishResult{}, err
 	}
-	if last := q.To.Last.Source; !q.IsChosen && last != "" && last != source.Hash.String() {
+	if last := q.To.Last.Source; last != "" && last != source.Hash.String() {
 		q.IsBehind = !p.follows(ctx, source.Version, last, isLevel)
 	}
 	result, err := publish.Run(ctx, p.core.DB, q)
-	result.Behind, result.Doubt = !q.IsChosen && !isLevel, entry.Doubt()
+	result.Doubt = entry.Doubt()
 	if err == nil && !o.DryRun { // so that the next publication, and a review, can still read that root
 		if _, err := p.Tag(op.Afresh(ctx), "published-"+q.To.Atlas, result.Source); err != nil {
 			p.core.Log.Warn("the root is published, but could not be tagged", "error", err)

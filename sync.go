@@ -190,8 +190,13 @@ func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 		counted, err := p.Query(ctx, Query{Filter: f, Count: true}, io.Discard)
 		return Size{Records: counted.Records, Aboard: true, Stale: stale}, err
 	}
-	c, err := p.core.DB.Keeper.Measure(ctx, index.Filter(f))
-	return Size{Records: int64(c.Entries), Bytes: int64(c.Bytes), TaxaBytes: int64(c.TaxaBytes), Aboard: c.Held, Stale: stale}, err
+	asked, pending, err := p.core.DB.Views.PendingShare(ctx, p.core.DB.Head(), index.Filter(f))
+	if err != nil {
+		return Size{}, p.core.ExplainAtHead(ctx, err)
+	}
+	c, err := p.core.DB.Keeper.Measure(ctx, asked)
+	size := Size{Records: int64(c.Entries) + pending, Bytes: int64(c.Bytes), TaxaBytes: int64(c.TaxaBytes), Aboard: c.Held, Stale: stale}
+	return size, p.core.ExplainAtHead(ctx, err)
 }
 
 // Keep implements DB.
@@ -202,6 +207,10 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	} else if err := p.core.AwaitHead(ctx); err != nil {
 		return KeepResult{}, err
 	}
+	return atSeaOrInPort(ctx, p, nil, func(ctx context.Context, _ io.Writer) (KeepResult, error) { return p.keep(ctx, f) })
+}
+
+func (p *Peer) keep(ctx context.Context, f Filter) (KeepResult, error) {
 	notes, err := p.checkFilter(ctx, p.core.DB.Head(), f, nil)
 	if err != nil {
 		return KeepResult{}, err
@@ -291,7 +300,7 @@ func (p *Peer) PendingUnjudged(ctx context.Context, f Filter) ([]Unjudged, error
 	if len(f.Taxon) == 0 && f.WKT+f.BBox+f.Event == "" {
 		return nil, nil
 	}
-	ctx = fetch.ForReading(op.Begin(ctx))
+	ctx = fetch.ForReading(p.core.WithReach(ctx))
 	m, notes, err := p.compilePending(ctx, f)
 	if err != nil {
 		return nil, p.core.Explain(ctx, err)
@@ -331,7 +340,7 @@ func testsValues(f Filter) bool {
 
 // Pending implements DB.
 func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
-	ctx = fetch.ForReading(op.Begin(ctx))
+	ctx = fetch.ForReading(p.core.WithReach(ctx))
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return fmt.Errorf("%w; pending --edits needs no station", err)
 	}
@@ -364,7 +373,9 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 		for _, e := range r.Edits {
 			line.Edits = append(line.Edits, e)
 		}
-		if line.Unchecked = r.Unchecked; r.State.Live() {
+		if ctx.Err() != nil { // which the lookups above take for being out of reach
+			return context.Cause(ctx)
+		} else if line.Unchecked = r.Unchecked; r.State.Live() {
 			line.Doc = r.State.AppendJSON(nil, r.ID)
 		}
 		return encoder.Encode(line)
@@ -378,7 +389,7 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 
 // PendingEdits implements DB.
 func (p *Peer) PendingEdits(ctx context.Context, f Filter, w io.Writer) error {
-	ctx = fetch.ForReading(op.Begin(ctx))
+	ctx = fetch.ForReading(p.core.WithReach(ctx))
 	match, err := p.pendingMatcher(ctx, f)
 	if err == nil {
 		err = rescue.WriteOn(ctx, p.core.DB, p.core.JudgeBase(ctx), rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo, Match: match}, w)

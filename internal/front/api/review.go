@@ -31,7 +31,8 @@ func (s *server) changes(out *reply, r *http.Request) (err error) {
 	return out.linesWith(r, "changes", more, nil, func(w io.Writer) error {
 		result, err := s.db.Changes(r.Context(), q, w)
 		more["root"] = result.Root
-		out.tellUnjudged(result.Unjudged)
+		out.readAt(result.Root, result.Stale)
+		out.addUnjudged(withStale(more, result.Stale), result.Unjudged)
 		return err
 	})
 }
