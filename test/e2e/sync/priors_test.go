@@ -134,7 +134,7 @@ func TestADryRunWeighsTheLeavesOfASelectiveFilter(t *testing.T) {
 	station.MustSync()
 	males := Filter{Where: []string{"sex=male"}}
 	Must(boat.Sync(Patient, SyncOptions{Filter: &males}))
-	station.MustCommit(note(atlasRecords, 40, 1)...)
+	station.MustCommit(scribbles(atlasRecords, 40, 1)...)
 	station.MustSync()
 	foretold := *Must(boat.Sync(Patient, SyncOptions{Filter: &males, DryRun: true})).DownBytes
 	if got := Must(boat.Sync(Patient, SyncOptions{Filter: &males})).ReceivedBytes; got > 2*foretold {

@@ -9,8 +9,8 @@ import (
 	. "tidewater/test/harness"
 )
 
-// note sets a field of every nth of some records to something that doesn't compress.
-func note(records, nth, seed int) (edits []string) {
+// scribbles set a field of every nth of some records to something that doesn't compress.
+func scribbles(records, nth, seed int) (edits []string) {
 	for n := seed % nth; n < records; n += nth {
 		edits = append(edits, Patch(n, fmt.Sprintf(`"note":"%x"`, Noise(seed*records+n, 40))))
 	}
@@ -38,7 +38,7 @@ func TestLimitedSyncsFinishARefresh(t *testing.T) {
 	for name, between := range map[string]func(boat, station *TestPeer, try int){
 		"though the boat collects": func(boat, _ *TestPeer, _ int) { boat.MustCollect() },
 		"though the atlas moves on": func(_, station *TestPeer, try int) {
-			station.MustCommit(note(records, 150, try)...)
+			station.MustCommit(scribbles(records, 150, try)...)
 			station.MustSync()
 		},
 	} {
@@ -48,7 +48,7 @@ func TestLimitedSyncsFinishARefresh(t *testing.T) {
 			f.Load(records)
 			boat, station := f.Join("boat"), f.Stations[0]
 			Must(boat.Keep(Patient, Filter{}))
-			station.MustCommit(note(records, 1, 0)...)
+			station.MustCommit(scribbles(records, 1, 0)...)
 			station.MustSync()
 			syncBetween(t, boat, SyncOptions{MaxBytes: 100_000}, 15, func(try int) { between(boat, station, try) })
 			answersOffline(f, boat, Filter{}, station.MustSync().Root)
