@@ -192,6 +192,9 @@ func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairRe
 	if err == nil {
 		err = p.core.Upkeep.RepairOwn(ctx)
 	}
+	if err == nil {
+		err = p.core.RepairTagged(ctx, result.Damaged > 0)
+	}
 	if err = cmp.Or(err, strayErr); err == nil && len(damaged) > 0 {
 		err = p.core.Store.DropDamaged(damaged) // what is still damaged was only cached
 	}
