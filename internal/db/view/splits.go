@@ -78,7 +78,9 @@ const mostParents = 3
 
 // refuseParts fails if one of some events has been moved. The others may as well be namesakes, as where each station has a haul 1.
 func (c searchCheck) refuseParts(ctx context.Context, inPart splits.Census) error {
-	maps.DeleteFunc(inPart, func(_ splits.Event, parents map[string]bool) bool { return len(parents) < 2 || len(parents) > mostParents })
+	maps.DeleteFunc(inPart, func(_ splits.Event, parents map[string]bool) bool {
+		return len(parents) < 2 || len(parents) > mostParents
+	})
 	see := func(_ []byte, s record.State) error {
 		for _, p := range PlacesOf(s) {
 			if parents := inPart[p.Event]; parents != nil && isWrittenApart(s, p.ParentField) {
