@@ -32,6 +32,6 @@ same sites. A file that shares no row with the last is refused only if most of i
 **A wrong guess:** that two rows' sketches can be compared as they are. A value that ends its id has the hash 0, and one
 count in sixteen is the last digit of a hashed id by chance.
 
-A row in which two of the four are mended at once is still a new record, with the old one named as `gone`. A daily log
+A row in which two of the four are mended at once, or the date and another cell, is still a new record, with the old one named as `gone`. A daily log
 of fixed sites with no ids and no counts is refused, until each day's file has its own name. The thresholds are
 judgements, and were not fitted to data.

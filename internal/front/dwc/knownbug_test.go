@@ -2,8 +2,11 @@ package dwc
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
+	"tidewater"
+	"tidewater/internal/front/export"
 	"tidewater/test/knownbug"
 )
 
@@ -14,4 +17,46 @@ func expectBugs(t *testing.T, bugs map[string]fileCase) {
 			knownbug.Expect(t, "it gives: .*"+regexp.QuoteMeta(b.wrong), b.check)
 		})
 	}
+}
+
+func TestKnownBugANextDaysTableThatDiffersInFewRowsReplacesTheLast(t *testing.T) {
+	knownbug.Expect(t, "the counts are", func(t *testing.T) {
+		d := newDesk(t)
+		d.mustBring("occurrenceID,individualCount\n1,5\n2,0\n3,0\n", Options{})
+		_, _ = d.bring("occurrenceID,individualCount\n1,7\n2,0\n3,0\n", tidewater.ImportOptions{}, Options{})
+		if counts := d.values(count); !strings.Contains(counts, "5") {
+			t.Errorf("the counts are %s", counts)
+		}
+	})
+}
+
+func TestKnownBugARowThatIsMendedInTwoThingsCountsTwice(t *testing.T) {
+	knownbug.Expect(t, "has 4 records", func(t *testing.T) {
+		d := newDesk(t)
+		d.mustBring(logOfThree, Options{})
+		_, _ = d.bring(strings.Replace(logOfThree, "morrhua,2020", "morhua,2021", 1), tidewater.ImportOptions{}, Options{})
+		d.wantCount(tidewater.Filter{}, 3)
+	})
+}
+
+func TestKnownBugGeoParquetDropsDigits(t *testing.T) {
+	knownbug.Expect(t, "comes back as", func(t *testing.T) {
+		d := newDesk(t, `{"occurrenceID":"a","n":0.12345678901234567891}`)
+		content, _ := d.export(export.GeoParquet)
+		d.wantBack("a.parquet", content)
+	})
+}
+
+func TestKnownBugACSVExportGivesEachRecordEveryCredit(t *testing.T) {
+	knownbug.Expect(t, "the licence is", func(t *testing.T) {
+		d, again := newDesk(t), desk{newPeer(t), t}
+		for id, licence := range map[string]string{"a": "CC0", "b": "CC-BY-NC"} {
+			d.mustBring("occurrenceID\n"+id+"\n", Options{Credit: tidewater.Credit{Licence: licence}})
+		}
+		sheet, _ := d.export(export.CSV)
+		again.mustBring(sheet, Options{})
+		if _, origins := again.backUp(tidewater.Filter{IDTo: "b"}); origins[0].Licence != "CC0" {
+			t.Errorf("the licence is %q", origins[0].Licence)
+		}
+	})
 }
