@@ -16,7 +16,7 @@ func (u undoing) keepRows(r *record.Restoration) {
 		r.Scope.Rows = u.rowsLeft(r)
 	}
 	if u.before.live() && !u.after.live() && u.now.live() && u.now.hasUndone {
-		r.Besides = u.redoneInPlace(r)
+		r.Besides = append(r.Besides, u.redoneInPlace(r)...)
 	}
 	if !r.Stamps && len(u.now.idle) == 0 && !u.before.hasUndone {
 		return
@@ -83,6 +83,7 @@ func (u undoing) markRewritten(r *record.Restoration) {
 			r.Shares[i].Rows = r.Shares[i].Rows.With(u.now.stored.Undoers()...).With(earlier.List()...)
 		}
 	}
+	r.Shares = record.KeepingDisputed(r.Shares, u.before.shares)
 }
 
 // spareIdle takes out of the scope what counts for nothing now, and drops the marks that would only repeat some of that.
