@@ -117,19 +117,21 @@ func TestImportSkipsWhatTheHeadShows(t *testing.T) {
 	p := NewSea(t, 6).Add()
 	docs, want := Sightings(0, 3000)
 	id, _ := Sighting(5)
-	first := Must(importer.New(p.DB).Import(ctx, Lines(append([]string{Doc(id, `"replaced":true`)}, docs...)...), importer.Options{}))
-	if first.Lines != 3001 || first.New != 3000 {
+	first := Must(importer.New(p.DB).Import(ctx, Lines(append(slices.Clip(docs), Doc(id, `"again":true`))...), importer.Options{}))
+	if first.Lines != 3001 || first.New != 3001 || first.Numbered.Count != 1 {
 		t.Errorf("the first import wrote %+v", first)
 	}
+	docs, want[id+"#2"] = append(docs, Doc(id, `"again":true`)), Doc(id+"#2", `"again":true`)
 	for _, state := range []string{"pending", "settled"} {
-		if w := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{})); w.Unchanged != 3000 || p.LastRun(w.Root).Edits != 0 {
+		if w := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{})); w.Unchanged != 3001 || p.LastRun(w.Root).Edits != 0 {
 			t.Errorf("importing %s records again wrote %+v", state, w)
 		}
 		Same(t, p.All(p.Head()), want)
 		p.Settle()
 	}
 	want[id], want["new"] = Doc(id, `"x":1`), Doc("new", "")
-	if w := Must(importer.New(p.DB).Import(ctx, Lines(append(docs, want[id], want["new"])...), importer.Options{})); p.LastRun(w.Root).Edits != 2 {
+	docs[5] = want[id]
+	if w := Must(importer.New(p.DB).Import(ctx, Lines(append(docs, want["new"])...), importer.Options{})); p.LastRun(w.Root).Edits != 2 {
 		t.Errorf("importing two changes wrote %+v", w)
 	}
 	Same(t, p.All(p.Head()), want)
@@ -192,12 +194,13 @@ func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
 		t.Skip("parses 70 MB")
 	}
 	p := NewSea(t, 6).Add()
-	want, docs := map[string]string{}, []string{Doc("0", `"first":true`)}
+	want, docs := map[string]string{}, []string{}
 	for n := range atlas.PartBytes>>20 + 6 {
 		id := fmt.Sprint(n)
 		want[id] = Doc(id, `"x":"`+strings.Repeat("x", 1<<20-100)+`"`)
 		docs = append(docs, want[id])
 	}
+	docs, want["0#2"] = append(docs, Doc("0", `"last":true`)), Doc("0#2", `"last":true`)
 	if _, err := importer.New(p.DB).Import(ctx, Lines(append(docs, "{")...), importer.Options{}); !errors.Is(err, op.ErrBadInput) || !p.Head().IsSettled() {
 		t.Fatalf("a bad last line: %v", err)
 	}
