@@ -178,6 +178,8 @@ func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 	if st.Waiting = append(st.Waiting, p.core.Troubles()...); station == nil {
 		if p.core.IsRestoredAlone() {
 			st.Waiting = append(st.Waiting, peer.RestoredAlone)
+		} else if p.core.IsAloneInDoubt() {
+			st.Waiting = append(st.Waiting, peer.LeftAlone)
 		}
 		return st, nil
 	}

@@ -41,8 +41,8 @@ The station's own commits become pending again. If they can't, it refuses until
 you have saved them with pending --edits, and add --drop-pending.
 A station that is left out gives the later roots back to the others.
 
-No sync is fresh after most witnesses were restored, copied or emptied at once, or
-after some were given up that may alone have had the newest root. Status says so. If
+No sync is fresh, and nobody joins, after most witnesses were restored, copied or emptied
+at once, or half were given up, or one that may alone have had a root. Status says so. If
 no other station can be started, run repair --accept-loss on one witness. That gives
 up what only those had, but for what boats bring again.`,
 		Example: "  tidewater repair\n  tidewater repair --back-to 3f9a0c1b2d4e",

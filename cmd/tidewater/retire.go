@@ -18,7 +18,8 @@ func retireCommand(a *app) *cobra.Command {
 		Long: `Retire takes this station off the roster, and returns once the others have all
 its commits, retained roots, tags and names, and have read their copies; then it
 may be switched off. With PEER, it takes off a station that is lost, and the others
-copy that station's share from each other. It lists what none of them has.`,
+copy that station's share from each other. It lists what none of them has. If half
+of the witnesses or fewer are left, it names repair --accept-loss, which is then needed.`,
 		Example: `  tidewater retire
   tidewater retire 5c1e09a7d2b34f68`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(1)),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -73,6 +74,9 @@ func describeStatus(w io.Writer, s tidewater.Status) {
 	for _, station := range s.Stations {
 		row("Station", "%s", describeStation(station, s))
 	}
+	if len(s.Stations) > 1 {
+		row("Witnesses", "%s", describeWitnesses(s.Stations))
+	}
 	boats := map[string]int64{}
 	for _, v := range s.Boats {
 		boats[v.String()]++
@@ -91,6 +95,21 @@ func describeStatus(w io.Writer, s tidewater.Status) {
 	for _, what := range s.Waiting {
 		row("Waiting", "%s", what)
 	}
+}
+
+// describeWitnesses says what their layout withstands.
+func describeWitnesses(stations []tidewater.StationStatus) string {
+	n, largest, bySite := 0, 0, map[string]int{}
+	for _, s := range stations {
+		if site := cmp.Or(s.Site, "\n"+s.Peer); s.Witness { // one that names no site has its own
+			bySite[site]++
+			n, largest = n+1, max(largest, bySite[site])
+		}
+	}
+	spare := (n - 1) / 2
+	return fmt.Sprintf("%d; syncs stay fresh with %s down%s; %s", n, either(spare == 0, "none", fmt.Sprint("any ", spare)),
+		either(largest <= spare, ", or any site", ""),
+		either(n%2 == 0, "one that lies or is resumed from a snapshot does no harm", "one that lies or is resumed from a snapshot can do harm"))
 }
 
 func describeStation(station tidewater.StationStatus, s tidewater.Status) string {

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/directory"
+	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer/roster"
 )
@@ -28,6 +29,7 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 	if err != nil {
 		return err
 	}
+	p.hearOfRevocations(ctx) // which also brings the newer stations, while the warrant of one that is to be revoked still counts
 	return cmp.Or(roster.Revoke(ctx, p.Exchange, p.Directory, id), unchecked)
 }
 
@@ -103,4 +105,13 @@ func (p *Peer) Invite(role string) (string, error) {
 		return "", err
 	}
 	return p.Self.Invite(r, p.Rosters.Roster().Anchors()...)
+}
+
+// meetSuccessor takes the roster of a station that may have replaced one at its address. If the warrants prove it, the next dial finds it listed.
+func (p *Peer) meetSuccessor(station link.Target) {
+	go func() { // it ends with the node
+		ctx, cancel := op.Limit(p.Ctx, op.FirstContactTimeout)
+		defer cancel()
+		_ = p.Exchange.ShareRoster(ctx, station)
+	}()
 }

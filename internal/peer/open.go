@@ -108,10 +108,13 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	p.Node.Remember(filepath.Join(dir, linkCache, "conditions"))
 	p.recallRevocation()
 	p.Exchange = exchange.New(self, p.Rosters, p.Node, p.Store, o.Log)
+	if !p.IsStation() {
+		p.Node.OnSuccessor(p.meetSuccessor)
+	}
 	p.recallPrivate()
 	p.Exchange.Partial = partial.Open(filepath.Join(dir, linkCache, "partial"))
 	if p.Directory = directory.New(p.Exchange); p.IsStation() {
-		p.Directory.SetRestored(p.IsRestoredAlone) // an only station shares a tag without being opened as one
+		p.Directory.SetDoubt(p.IsAloneInDoubt) // an only station shares a tag without being opened as one
 		p.Directory.Serve(func() ([]member.Member, error) { return custody.Joined(p.Store) })
 	}
 	space := extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes)

@@ -110,6 +110,14 @@ const RestoredAlone = station.RestoredAlone
 // IsRestoredAlone reports whether this peer takes itself for the only station, and may have been one of more since its backup.
 func (p *Peer) IsRestoredAlone() bool { return p.IsOnlyStation() && p.marker.WasRestored(p.Store) }
 
+// LeftAlone says what follows from IsAloneInDoubt, but for IsRestoredAlone.
+const LeftAlone = station.LeftAlone
+
+// IsAloneInDoubt reports whether this peer is the only station, and may lack what the atlas's stations once knew.
+func (p *Peer) IsAloneInDoubt() bool {
+	return p.IsOnlyStation() && p.marker.InDoubt(p.Store, p.Self.ID())
+}
+
 // startStation has this peer work as a station from now on.
 func (p *Peer) startStation() (err error) {
 	p.opening.Lock()

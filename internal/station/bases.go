@@ -57,7 +57,7 @@ func (c *call) watchBases(ctx context.Context, taken, trusted bool) {
 		for i := 0; i < len(bases) && looks%lostAfter == 0; i++ {
 			lacks, remains, lost := s.remainsOf(ctx, bases[i])
 			// Commits that are only on the shelves are as good as lost to such a caller.
-			lost = lost || !trusted && len(lacks) > 0 && s.Custody().NoOtherKnows(ctx, bases[i])
+			lost = lost || !trusted && len(lacks) > 0 && s.Custody().NoOtherKnows(ctx, bases[i], 0)
 			notice.Lost, notice.Lacks = notice.Lost || lost, append(notice.Lacks, lacks...)
 			if !lost || !trusted {
 				continue

@@ -26,7 +26,7 @@ const lossEndedKey = "station/loss-ended"
 // A forgottenRoot is one that a caller has, and its station doesn't.
 type forgottenRoot struct {
 	Root history.Named // with its seal
-	// ByAll says that every station has denied knowing it.
+	// ByAll says that all stations have denied knowing it, or all but one that is away.
 	ByAll bool
 }
 
@@ -49,15 +49,16 @@ func (s *Station) reportIfForgotten(ctx context.Context, root chunk.Hash) {
 	if !s.isUnknownRoot(root) {
 		return
 	}
-	byAll := s.custody.NoOtherKnows(ctx, root) // first, as the call may make the same root again
+	// This comes first, as the call may make the same root again. A caller gets a root only once two stations have it.
+	byAll := s.custody.NoOtherKnows(ctx, root, 1)
 	claims, _ := s.x.Locate(ctx, root.String())
 	if i := slices.IndexFunc(claims, func(c history.Named) bool { return c.Hash == root && c.Hearsay && len(c.Seal) > 0 }); i >= 0 {
 		peers.AskEach[forgottenRoot, bool](ctx, s.x, s.roster().Witnesses(), forgottenMethod, forgottenRoot{claims[i], byAll})
 	}
 }
 
-// serveForgotten has a witness withhold fresh roots if one of a root's own signers has forgotten it. A signer that has
-// not rebooted with the others catches up again.
+// serveForgotten has a witness withhold fresh roots if the stations have forgotten a root. That a signer doesn't know it
+// proves no loss, as it signs before the vote. It then catches up again.
 func (s *Station) serveForgotten(_ context.Context, from member.Member, f forgottenRoot) (bool, error) {
 	sealed, ended := seal.Decode(f.Root.Seal), s.lossEnded()
 	signers := sealed.Terms.Leads[:]
@@ -66,7 +67,7 @@ func (s *Station) serveForgotten(_ context.Context, from member.Member, f forgot
 	}
 	// The call may have made the same root again by now. One whose signers have retired may have gone with those stations.
 	own := slices.Contains(signers, s.self) && (from.ID == s.self || s.isUnknownRoot(f.Root.Hash))
-	denied := own || f.ByAll && slices.ContainsFunc(s.roster().Succession(), func(id member.ID) bool { return slices.Contains(signers, id) })
+	denied := f.ByAll && slices.ContainsFunc(s.roster().Succession(), func(id member.ID) bool { return slices.Contains(signers, id) })
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) (actions []quorum.Action) {
 		if denied {
 			actions = m.AllForgot()

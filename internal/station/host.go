@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/member"
@@ -31,7 +32,7 @@ func (h host) Crunching() bool               { return h.s.crunching() }
 func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
 func (h host) Whole() bool                   { return h.s.custody.Safe() && h.s.restIsCopied() }
-func (h host) Withholds() bool               { return h.s.loss().Any() }
+func (h host) Withholds() bool               { return h.s.inDoubt() }
 func (h host) PeerWithholds()                { h.s.inquire() }
 func (h host) PeerRestarted()                { h.s.inbox.DoubtCopies() }
 func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
@@ -149,4 +150,8 @@ func (h host) TokenHolder(ctx context.Context, r custody.Redemption) (member.ID,
 
 func (h host) CheckTokens(invites []member.ID) {
 	h.s.spawn(func(ctx context.Context) { h.s.checkTokens(ctx, invites) })
+}
+
+func (h host) MayHaveLostRevocations(ctx context.Context) bool {
+	return h.s.marker.restored.Load() && h.s.AwaitIntact(op.WithTimeout(ctx, quorum.VoteWait)) != nil
 }

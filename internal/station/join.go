@@ -191,8 +191,8 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 		if heardOf = heardOf || s.x.ProvesJoin(link.Shown(ctx), r.Member) || s.hasShownProof(r.Member); known {
 			first = ours
 		} else if !heardOf && !s.mostAnswer(answers) {
-			return holder{}, op.Unreachable("this station has not heard of the token of %s, and most witnesses are out of reach or catching up; "+
-				"start them, or retire any that is lost for good", r.Member.ID)
+			return holder{}, op.Unreachable("this station has not heard of the token of %s, and most witnesses are out of reach, catching up "+
+				"or in doubt; status on a station says what to do", r.Member.ID)
 		} else if !heardOf {
 			first = s.redeemAtOne(ctx, timeout, answers, r)
 		}
@@ -330,7 +330,7 @@ func (s *Station) mostName(answers map[member.ID]redeemAnswer) (custody.Redempti
 
 // serveRedeem notes a redemption, unless it has no member's id and so is only a question.
 func (s *Station) serveRedeem(_ context.Context, from member.Member, r custody.Redemption) (a redeemAnswer, err error) {
-	if a.CaughtUp = s.caughtUp(); r.Member.ID.IsZero() {
+	if a.CaughtUp = s.knows(); r.Member.ID.IsZero() {
 		var known bool
 		// Another station counts this answer towards a majority that must outlast a crash.
 		if a.First, known, err = s.custody.Redeemed(r.Member.Invite); known && !from.ID.IsZero() {
@@ -345,7 +345,7 @@ func (s *Station) serveRedeem(_ context.Context, from member.Member, r custody.R
 
 // serveHolders leaves a boat with the list that it has, while this station's may be old.
 func (s *Station) serveHolders(_ context.Context, _ member.Member, known exchange.HolderRequest) (exchange.HolderPage, error) {
-	if !readWitness(s, (*quorum.Witness).Intact) {
+	if !readWitness(s, (*quorum.Witness).Intact) || s.inDoubt() {
 		return exchange.HolderPage{More: true}, nil
 	}
 	return s.custody.Holders(known)

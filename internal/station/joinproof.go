@@ -49,7 +49,7 @@ var reads = []string{"deliver", "estimate", "inquire", "locate", "parcel", "runs
 func (s *Station) readsOnProof(now time.Time, method string, caller member.Member, proof []byte) bool {
 	if caller.Role == member.Station || !slices.Contains(reads, method) || now.Sub(s.opened) < doubtInterval {
 		return false
-	} else if _, asked := s.holders.Load(caller.Invite); asked || !s.caughtUp() || s.tokenTaken(caller) {
+	} else if _, asked := s.holders.Load(caller.Invite); asked || !s.knows() || s.tokenTaken(caller) {
 		return false
 	}
 	if len(proof) > 0 && !s.hasShownProof(caller) {

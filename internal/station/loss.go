@@ -38,7 +38,17 @@ func (m *RestartMarker) WasRestored(store *chunk.Store) bool {
 	return savedPast(store).Restored
 }
 
-// savedPast takes a past that can't be read for one that fears a loss. Any later one of another witness replaces it.
+// InDoubt is Station.inDoubt for an only station that is not at work. If it has had fellows, it has yet to find out what it owes them.
+func (m *RestartMarker) InDoubt(store *chunk.Store, self member.ID) bool {
+	past := savedPast(store)
+	return m.WasRestored(store) || past.Withholds() || slices.ContainsFunc(past.InForce, func(id member.ID) bool { return id != self })
+}
+
+// LeftAlone says why an only station that is not at work is in doubt, if it was not restored.
+const LeftAlone = "this station's fellows may alone have the newest root, tags and members; " +
+	"start any of them and run sync or, if they are lost for good, run repair --accept-loss here"
+
+// savedPast takes a past that can't be read for that of an old disk, which the other witnesses can make up for.
 func savedPast(store *chunk.Store) quorum.Past {
 	past, _, err := history.ReadMeta[quorum.Past](store, pastKey)
 	if err != nil {
@@ -49,6 +59,15 @@ func savedPast(store *chunk.Store) quorum.Past {
 
 func (s *Station) loss() quorum.Loss { return readWitness(s, (*quorum.Witness).Loss) }
 
+// inDoubt reports whether this witness may lack something that most witnesses once knew: a fresh root, a claim, a shared name,
+// a used token or a revocation. All of those are known or in doubt together.
+func (s *Station) inDoubt() bool {
+	return s.loss().Any() || s.isAlone() && s.marker.InDoubt(s.store, s.self)
+}
+
+// knows reports whether this station's word counts towards a majority, on any of them.
+func (s *Station) knows() bool { return s.caughtUp() && !s.inDoubt() }
+
 // inquire has a witness find out why another withholds fresh roots.
 func (s *Station) inquire() {
 	s.stepWitness(func(m *quorum.Witness, _ time.Duration) []quorum.Action { return m.Inquire() })
@@ -56,15 +75,18 @@ func (s *Station) inquire() {
 
 // doubts says why this station calls no root fresh, and what to do.
 func (s *Station) doubts() (lines []string) {
-	const accept = "run repair --accept-loss here"
+	accept := fmt.Sprintf("run repair --accept-loss here, on station %s", s.self)
 	loss := s.loss()
 	if len(loss.Retired) > 0 {
-		lines = append(lines, fmt.Sprintf("no sync is fresh, as witnesses that were retired out of reach may alone have the newest root; "+
+		lines = append(lines, fmt.Sprintf("no sync is fresh, as witnesses that were retired or replaced out of reach may alone have the newest root; "+
 			"start those of %v that can be started or, if they are lost for good, %s", loss.Retired, accept))
 	}
 	if len(loss.Revoked) > 0 {
 		lines = append(lines, fmt.Sprintf("no sync is fresh, as the revoked witnesses %v may alone have had the newest root; "+
 			"have the boats sync, which brings back what they have, and then %s", loss.Revoked, accept))
+	}
+	if loss.Behind {
+		lines = append(lines, "this station was restored, and is catching up; it has no vote until most of the other witnesses are up")
 	}
 	if readWitness(s, (*quorum.Witness).Unchecked) {
 		lines = append(lines, uncheckedHeads)
@@ -78,6 +100,20 @@ func (s *Station) doubts() (lines []string) {
 		lines = append(lines, fmt.Sprintf("the witnesses %v call no sync fresh; status on one of them says what to do", others))
 	}
 	return lines
+}
+
+// serveMissing tells whoever has just retired a station what that has left lacking, and whether a loss must be accepted.
+func (s *Station) serveMissing(ctx context.Context, _ member.Member, _ bool) ([]string, error) {
+	missing := s.custody.Missing(ctx)
+	for began := time.Now(); !s.caughtUp() && time.Since(began) < quorum.VoteWait; {
+		if err := op.Sleep(ctx, checkInterval/10); err != nil {
+			return nil, err
+		}
+	}
+	for _, why := range s.doubts() {
+		missing = append(missing, "perhaps the newest root: "+why)
+	}
+	return missing, nil
 }
 
 // othersThatWithhold lists, for a station without a vote, the witnesses whose last pings said that they withhold.
@@ -125,6 +161,7 @@ func (s *Station) acceptKnownLoss() (found bool, err error) {
 
 // awaitCaughtUp returns once the station has caught up with the present witnesses, and so knows what may be lost.
 func (s *Station) awaitCaughtUp(ctx context.Context) error {
+	s.stepWitness(func(m *quorum.Witness, _ time.Duration) []quorum.Action { return m.Waive() })
 	return exchange.Retry(ctx, "catch up", func(context.Context, func()) (bool, error) {
 		if s.caughtUp() {
 			return true, nil

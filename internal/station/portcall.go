@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/station/quorum"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -36,6 +37,7 @@ type call struct {
 	hello  exchange.Hello
 	inbox.Progress
 	earlier   []*submission // that are having some of its runs settled
+	unsure    error         // why the station may take the commits over, but not use its head
 	laterHead *history.Root // to be named at the hand-over
 
 	logMu     sync.Mutex
@@ -62,8 +64,14 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := c.compareRosters(); err != nil {
 		return err
 	}
+	if len(c.hello.Runs) > 0 && stream.Peer().ID != s.self && s.custody.Retired() {
+		return inbox.ErrRetired
+	}
 	if err := s.admitOnceIntact(ctx, stream.Peer()); err != nil {
-		return err
+		if len(c.hello.Runs) == 0 || s.roster().Admit(stream.Peer()) != nil || !readWitness(s, (*quorum.Witness).MayTakeOver) {
+			return err
+		}
+		c.unsure, c.hello.Quick, c.hello.Movable = err, false, false
 	}
 	s.directory.NoteCall(stream.Peer())
 	defer s.heartbeat.BeginCall()()
@@ -91,7 +99,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	}
 	defer endTurn()
 	first := exchange.Notice{Held: &held}
-	first.Head, c.laterHead = headsToPrefetch(c.hello, len(s.roster().Stations()), &head)
+	if c.unsure == nil {
+		first.Head, c.laterHead = headsToPrefetch(c.hello, len(s.roster().Stations()), &head)
+	}
 	if err := stream.Send(first); err != nil {
 		return err
 	}
@@ -318,6 +328,8 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	}
 	if c.hello.Leaves && taken && listed {
 		return result, errLeft
+	} else if c.unsure != nil && !readWitness(s, s.mayAnswer) {
+		return result, c.unsure
 	} else if !listed {
 		c.background.Go(func() { c.watchBases(ctx, taken, req.trusted) })
 	}

@@ -123,6 +123,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	link.HandleCall(x.Node, exchange.HoldersMethod, s.serveHolders)
 	link.HandleCall(x.Node, warrantMethod, s.serveWarrant)
 	link.HandleCall(x.Node, welcomeMethod, s.serveWelcome)
+	link.HandleCall(x.Node, exchange.MissingMethod, s.serveMissing)
 	link.HandleCall(x.Node, stayMethod, s.serveStay)
 	link.HandleCall(x.Node, bookMethod, s.serveBook)
 	x.ServeConflicts(s.countConflicts, settle.MaxConflictIDs)

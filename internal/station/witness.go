@@ -59,8 +59,10 @@ func (w *witness) init(s *Station) {
 	past := savedPast(s.store)
 	_, behind, err := s.store.Meta(behindKey)
 	w.behind.Store(behind || err != nil)
-	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst, Restored: s.marker.restored.Load}, quorum.Roster{})
-	s.directory.SetRestored(func() bool { return s.loss().Restored || s.isAlone() && s.marker.WasRestored(s.store) })
+	config := quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst, Restored: s.marker.restored.Load}
+	config.Newcomer = past.Term == 0 && s.Head() == s.db.Empty() // a station of an early build has no past either
+	w.machine = quorum.NewWitness(config, quorum.Roster{})
+	s.directory.SetDoubt(s.inDoubt)
 	w.withheld = past.Withholds()
 	w.ballots = map[uint64]chan<- quorum.Ballot{}
 }

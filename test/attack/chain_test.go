@@ -123,6 +123,7 @@ func TestKnownBugAHostileWitnessOfThreeMakesAStationWithOneThatMissedAJoin(t *te
 		founder, misled, hostile := f.stations[0], f.stations[1], f.enlist()
 		token := must(founder.Invite(patient, "station"))
 		holder := hostile.noteToken()
+		f.awaitCaughtUp() // it takes both to replace two witnesses by three
 		check(t, misled.Close())
 		f.joinWith(token)
 		check(t, founder.Close())

@@ -42,9 +42,7 @@ import (
 // enlist puts a rogue station on the roster, where it answers pings, notes tokens, and does nothing else that only stations do.
 func (f *fleet) enlist() *rogue { return f.enlistSince(time.Now()) }
 
-// enlistSince has it say when it joined, which decides its rank.
-func (f *fleet) enlistSince(joined time.Time) *rogue {
-	// A station that has just joined could not catch up without the rogue's help.
+func (f *fleet) awaitCaughtUp() {
 	for _, s := range f.stations {
 		eventually(f.t, "the stations caught up", func() bool {
 			return !slices.ContainsFunc(must(s.Status(patient)).Waiting, func(why string) bool {
@@ -52,6 +50,11 @@ func (f *fleet) enlistSince(joined time.Time) *rogue {
 			})
 		})
 	}
+}
+
+// enlistSince has it say when it joined, which decides its rank.
+func (f *fleet) enlistSince(joined time.Time) *rogue {
+	f.awaitCaughtUp() // a station that has just joined could not do so without the rogue's help
 	r, l := f.rogue("station"), must(net.Listen("tcp", "127.0.0.1:0"))
 	go r.Node.Serve(l)
 	// A station that fails either of these is taken to be down, and is given no work.

@@ -44,5 +44,5 @@ func (b Boat) checkProved(m member.Member) error {
 
 func notProved(station member.ID) error {
 	return fmt.Errorf("%w: the stations that this peer knows have not vouched for station %s, which may have a used token; "+
-		"sync with another station first", link.ErrDenied, station)
+		"sync with another station first, or have those that this peer lists started, upgraded or retired", link.ErrDenied, station)
 }

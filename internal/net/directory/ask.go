@@ -149,7 +149,7 @@ func (d *Directory) poll(ctx context.Context, stations []member.ID, need int, li
 			var caughtUp bool
 			var err error
 			if id == d.x.Self.ID() {
-				caughtUp = d.CaughtUp()
+				caughtUp = d.knows()
 			} else {
 				caughtUp, err = f(ctx, id)
 			}
@@ -169,8 +169,10 @@ func (d *Directory) poll(ctx context.Context, stations []member.ID, need int, li
 	}
 	if need > 0 && !slices.Equal(witnesses, d.x.Rosters.Roster().Witnesses()) {
 		return op.Unreachable("the witnesses have just changed")
+	} else if counted < need && d.inDoubt() {
+		return op.Unreachable("the witnesses may have lost names, shared tags and members; status on a station says what to do")
 	} else if counted < need {
-		return op.Unreachable("only %d of the %d witnesses answer and have caught up", counted, len(witnesses))
+		return op.Unreachable("only %d of the %d witnesses answer, have caught up and are in no doubt", counted, len(witnesses))
 	}
 	return nil
 }

@@ -207,7 +207,7 @@ type callsAnswer struct {
 }
 
 func (d *Directory) serveCalls(_ context.Context, _ member.Member, withJoined bool) (answer callsAnswer, err error) {
-	answer.CaughtUp = d.CaughtUp()
+	answer.CaughtUp = d.knows()
 	if withJoined {
 		members, err := d.joined()
 		if err != nil {

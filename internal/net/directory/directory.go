@@ -95,7 +95,7 @@ type Directory struct {
 
 	joined   func() ([]member.Member, error) // nil unless this peer is a station
 	caughtUp atomic.Pointer[func() bool]     // nil until this peer works as a station
-	restored atomic.Pointer[func() bool]     // nil until this peer is opened as one
+	doubt    atomic.Pointer[func() bool]     // nil until this peer is opened as one
 
 	unsaved  sync.Map   // key → Entry; see holdNames
 	fetching sync.Mutex // held by FetchWanted
@@ -126,13 +126,16 @@ func New(x *exchange.Exchange) *Directory {
 // SetCaughtUp gives a station's directory the function behind CaughtUp, or nil while it is not at work.
 func (d *Directory) SetCaughtUp(f func() bool) { d.caughtUp.Store(&f) }
 
-// SetRestored gives a station's directory a function that reports whether most witnesses were restored, and so may have forgotten tags.
-func (d *Directory) SetRestored(f func() bool) { d.restored.Store(&f) }
+// SetDoubt gives a station's directory a function that reports whether it may lack entries or members that most witnesses once had.
+func (d *Directory) SetDoubt(f func() bool) { d.doubt.Store(&f) }
 
-func (d *Directory) wasRestored() bool {
-	f := d.restored.Load()
+func (d *Directory) inDoubt() bool {
+	f := d.doubt.Load()
 	return f != nil && (*f)()
 }
+
+// knows reports whether this station's word counts towards a majority.
+func (d *Directory) knows() bool { return d.CaughtUp() && !d.inDoubt() }
 
 // CaughtUp reports whether this peer is a station that has all that it ever acknowledged, so that it may
 // count towards a majority. An answer asks it before it reads the entries.

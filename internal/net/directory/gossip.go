@@ -115,8 +115,7 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 		}
 	}
 	witnesses := d.x.Rosters.Roster().Witnesses()
-	// A witness that may have lost a name has no vote on one. The caller may not know of that loss.
-	caughtUp := from.Role == member.Station && d.CaughtUp() && !(slices.ContainsFunc(q.News, Entry.isVote) && d.wasRestored())
+	caughtUp := from.Role == member.Station && d.knows()
 	news, err := d.mergeFrom(from.Role, q.News)
 	refused := slices.ContainsFunc(q.News, func(e Entry) bool { return e.moves(d.get(e.Key)) })
 	if caughtUp && !refused && slices.Equal(witnesses, d.x.Rosters.Roster().Witnesses()) {

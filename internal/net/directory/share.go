@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -145,10 +145,6 @@ func (d *Directory) tagging(ctx context.Context, name, root string, owner member
 	case old.Key == "" && len(slices.DeleteFunc(d.list(tagPrefix), func(t Entry) bool { return t.Owner != owner })) >= maxSharedTags:
 		return old, op.BadInput("a member can share at most %d tags", maxSharedTags)
 	}
-	if d.wasRestored() {
-		return Entry{}, fmt.Errorf("the name %q may have been shared in a time that most witnesses have lost, so it is not given again; "+
-			"status on a station says what to do", name)
-	}
 	e := d.successor(tagPrefix+name, "") // before the vote, so that it undoes no deletion that comes after that
 	agreed, err := d.agree(ctx, name, root, owner)
 	e.Value = agreed.Value
@@ -164,6 +160,9 @@ func (d *Directory) agree(ctx context.Context, name, root string, owner member.I
 		won, err := d.vote(ctx, ballot, ballot)
 		if won {
 			best := d.get(proposalPrefix + name)
+			if d.isCollected(best.Value) { // a tag would have retained it, so that proposal has come to nothing
+				best = Entry{}
+			}
 			proposal := Entry{Key: proposalPrefix + name, Value: cmp.Or(best.Value, root), Version: ballot.Version, Time: ballot.Time}
 			proposal = d.sign(proposal, cmp.Or(best.Owner, owner))
 			if won, err = d.vote(ctx, ballot, proposal); won {
@@ -181,6 +180,12 @@ func (d *Directory) agree(ctx context.Context, name, root string, owner member.I
 		}
 	}
 	return Entry{}, op.Unreachable("other members are sharing the tag %q just now; try again", name)
+}
+
+func (d *Directory) isCollected(root string) bool {
+	hash, _ := chunk.ParseHash(root) // no root has the zero hash
+	named, _, _ := history.Names{Store: d.x.Store}.Get(hash)
+	return named.Collected
 }
 
 // vote has most witnesses save an entry, and reports whether none of them then had a better ballot.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -250,5 +251,19 @@ func TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote(t *testing.T) {
 	must(asker.agree(patient, "cited", first.String(), asker.x.Self.ID()))
 	if wiped.get(proposalPrefix+"cited").Value != first.String() {
 		t.Error("the root counts as agreed, and only one witness of three has the proposal")
+	}
+}
+
+func TestAnInterruptedShareHoldsItsNameOnlyWhileItsRootIsRetained(t *testing.T) {
+	t.Parallel()
+	for _, collected := range []bool{false, true} {
+		d := stationsOf(t, 3)[0]
+		must(d.agree(patient, "cited", first.String(), d.x.Self.ID()))
+		var b chunk.Batch
+		history.Names{Store: d.x.Store}.Set(&b, history.Named{Hash: first, Collected: collected})
+		check(t, d.x.Store.Apply(&b))
+		if err := d.Share(patient, "cited", second); collected && err != nil || !collected && !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("collected is %v, and another root gets %v", collected, err)
+		}
 	}
 }

@@ -322,6 +322,10 @@ func (f *flight) handshake(c connected, results chan<- shaken) {
 	s.secure, s.peer, s.err = n.handshake(f.ctx, l, tls.Client, f.to.ID, n.admit)
 	if other, ok := errors.AsType[otherStation](s.err); ok && station {
 		n.Alias(member.ID(other), f.to.Addr) // if all have traded addresses, the roster leads to none
+	} else if u, ok := errors.AsType[unlisted](s.err); ok && station && u.Role == member.Station && !n.rosters.Roster().Lists(u.ID) {
+		if meet := n.onSuccessor.Load(); meet != nil {
+			(*meet)(Target{u.ID, f.to.Addr})
+		}
 	}
 	if !offer(f.ctx, results, s) || s.err != nil {
 		l.Close()

@@ -58,6 +58,7 @@ type Node struct {
 	meter       meter
 	conditions  conditions
 	tickets     tickets
+	onSuccessor atomic.Pointer[func(Target)]
 	tethers     tetherMemory
 	racing      atomic.Int64 // flights
 	slowDials   slowDials

@@ -104,7 +104,7 @@ func (n *Node) handshake(ctx context.Context, l *meteredConn, side func(net.Conn
 			if _, listed := n.rosters.Roster().Station(p.ID); !want.IsZero() && p.ID != want && listed {
 				return nil // it has yet to prove who it is
 			} else if !want.IsZero() && p.ID != want {
-				return fmt.Errorf("%s answered instead", p.ID)
+				return unlisted{p.Member}
 			}
 			if err := admit(p); err != nil {
 				return err
@@ -130,6 +130,15 @@ func (n *Node) handshake(ctx context.Context, l *meteredConn, side func(net.Conn
 type otherStation member.ID
 
 func (s otherStation) Error() string { return member.ID(s).String() + " answered instead" }
+
+// An unlisted is a member that has answered at the address of another, and is no station of the roster.
+type unlisted struct{ member.Member }
+
+func (u unlisted) Error() string { return u.ID.String() + " answered instead" }
+
+// OnSuccessor has f called if a station's address is answered by another, of which the roster knows nothing.
+// Nothing proves it yet, so f may only ask it for its roster. f must not block.
+func (n *Node) OnSuccessor(f func(Target)) { n.onSuccessor.Store(&f) }
 
 const (
 	// badCertificate refuses this member. In TLS 1.3 it arrives after the dialler's handshake is done.

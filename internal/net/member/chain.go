@@ -15,7 +15,8 @@ import (
 // A used token can certify any key, so a credential doesn't show that a station is the one which its token made.
 // The witnesses do: each keeps a warrant on the roster, which lists the stations that it vouches for. A peer lists a
 // new station once two that it lists already have vouched for it, so each is on a chain back to the founder.
-// A station that has retired still counts, as the chain may pass through it.
+// A station that has retired still counts, as the chain may pass through it. Where a link is void or was never made,
+// the atlas key mends the chain with a warrant of its own, which is enough by itself.
 
 // A Mark stands for a station in a warrant. A thief can choose only its id, and would have to match 80 bits of that.
 type Mark [markedInvite + markedID]byte
@@ -84,6 +85,37 @@ func (r *Roster) WithWarrant(i *Identity, now time.Time, members ...Member) (*Ro
 	return r.state(warrantStatement(i, versionAfter(old, now), marks))
 }
 
+// WithKeyWarrant has the atlas key vouch for the stations that r lists and has not revoked. It returns r itself if that
+// adds nothing. A token keeps its first mark, so that two folders with the key don't take turns to replace it.
+func (r *Roster) WithKeyWarrant(i *Identity, now time.Time) (*Roster, error) {
+	key, err := i.needAtlasKey("vouch for the stations")
+	if err != nil {
+		return nil, err
+	}
+	old := r.statements[slot{kind: kindKeyWarrant}]
+	var marks []Mark
+	if old != nil {
+		marks = slices.Clone(old.marks)
+	}
+	before := len(marks)
+	for _, s := range r.ofKind(kindEntry) {
+		mark := s.member.Mark()
+		sameToken := func(m Mark) bool { return bytes.Equal(m[:markedInvite], mark[:markedInvite]) }
+		if !r.Revoked(s.member) && !slices.ContainsFunc(marks, sameToken) {
+			marks = append(marks, mark)
+		}
+	}
+	if len(marks) == before {
+		return r, nil
+	}
+	return r.state(signStatement(i.atlas, key, kindKeyWarrant, appendMarks(binary.AppendUvarint(nil, versionAfter(old, now)), marks)))
+}
+
+// LacksAWarrant reports whether a station that should keep one has none, as when it has missed an upgrade.
+func (r *Roster) LacksAWarrant() bool {
+	return slices.ContainsFunc(r.active, func(e Entry) bool { return r.KeepsWarrant(e.ID) && !r.has(kindWarrant, e.Invite) })
+}
+
 // Vouches reports whether a station's warrant has m.
 func (r *Roster) Vouches(station ID, m Member) bool {
 	w := r.statements[slot{kindWarrant, r.byID[station].Invite}]
@@ -112,6 +144,7 @@ func (r *Roster) ofKind(k kind) (list []*statement) {
 // A jury is the stations whose warrants count for a peer.
 type jury struct {
 	warrants []*statement
+	byKey    *statement // the atlas key's, or nil
 	// current is the other stations that the peer lists, and that have neither retired nor been revoked.
 	current []ID
 	self    ID
@@ -122,7 +155,7 @@ type jury struct {
 }
 
 func (b *RosterStore) juryOf(r *Roster) jury {
-	j := jury{taken: func(Member) bool { return false }, believed: &b.believed}
+	j := jury{taken: func(Member) bool { return false }, believed: &b.believed, byKey: r.statements[slot{kind: kindKeyWarrant}]}
 	if own := b.own.Load(); own != nil {
 		j.self, j.taken = own.self, own.taken
 	}
@@ -159,10 +192,10 @@ func (j jury) vouchers(m Member) (ids []ID) {
 	return ids
 }
 
-// proves reports whether two stations vouch for m, or this one does, or one does and there is no other to ask.
+// proves reports whether two stations vouch for m, or this one or the atlas key does, or one does and there is no other to ask.
 func (j jury) proves(m Member) bool {
 	ids := j.vouchers(m)
-	if len(ids) > 1 && len(j.current) > 0 || slices.Contains(ids, j.self) {
+	if len(ids) > 1 && len(j.current) > 0 || slices.Contains(ids, j.self) || j.byKey != nil && j.byKey.vouchesFor(m) {
 		return true
 	}
 	_, believed := j.believed.Load(m.Mark())

@@ -62,6 +62,8 @@ func TestChain(t *testing.T) {
 		"one and the newcomer vouch":            {ours: three, theirs: must(warranting(listing(three, e), b).WithWarrant(e, at(0), e.Member())), sender: e},
 		"one vouches for two, and they for all": {ours: three, theirs: warranting(listing(three, d, e), b, d, e), sender: b},
 		"one and a revoked one vouch":           {ours: three, theirs: revoke(warranting(listing(three, e), b, c), c)},
+		"the atlas key vouches":                 {ours: three, theirs: must(revoke(listing(three, e), c).WithKeyWarrant(a, at(0))), want: true},
+		"the atlas key vouched before":          {ours: three, theirs: listing(must(three.WithKeyWarrant(a, at(0))), e), sender: e},
 		"a third stands in for a revoked one":   {ours: three, theirs: revoke(warranting(listing(three, e), a, b, c), c), want: true},
 		"the only station vouches":              {ours: one, theirs: warranting(listing(one, e), a), want: true},
 		"the only one that is left vouches":     {ours: two, theirs: warranting(listing(onlyB, e), b), want: true},

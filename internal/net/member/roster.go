@@ -117,6 +117,12 @@ func (r *Roster) Stations() []Entry { return slices.Clip(r.active) }
 // Former lists the retired stations, which keep nothing new but may still be read.
 func (r *Roster) Former() []Entry { return slices.Clip(r.former) }
 
+// HasLeft reports whether a station has itself said that it has retired. One that was retired out of reach may still be at work.
+func (r *Roster) HasLeft(e Entry) bool {
+	leave := r.statements[slot{kindLeave, e.Invite}]
+	return leave != nil && leave.member.ID == e.ID
+}
+
 // RevokedStations lists the stations that have been revoked, in order of invite key.
 func (r *Roster) RevokedStations() (revoked []Member) {
 	for _, s := range r.statements {

@@ -18,14 +18,15 @@ import (
 type kind byte
 
 const (
-	kindEntry   kind = 1 // credential, redeemed, joined, version, address, site; signed by the station
-	kindLeave   kind = 2 // credential; signed by the station
-	kindRetire  kind = 3 // invite key; signed by the atlas key
-	kindRevoke  kind = 4 // short id of a member or an invite; signed by the atlas key
-	kindBar     kind = 5 // a revoked member's credential, which names its invite; unsigned, and so taken only from stations
-	kindCopies  kind = 6 // the setting for the number of copies, version; signed by the atlas key
-	kindWarrant kind = 7 // credential, version, the marks of the stations that it vouches for; signed by the station
-	kindFounded kind = 8 // the folder version with which the atlas was created; signed by the atlas key
+	kindEntry      kind = 1 // credential, redeemed, joined, version, address, site; signed by the station
+	kindLeave      kind = 2 // credential; signed by the station
+	kindRetire     kind = 3 // invite key; signed by the atlas key
+	kindRevoke     kind = 4 // short id of a member or an invite; signed by the atlas key
+	kindBar        kind = 5 // a revoked member's credential, which names its invite; unsigned, and so taken only from stations
+	kindCopies     kind = 6 // the setting for the number of copies, version; signed by the atlas key
+	kindWarrant    kind = 7 // credential, version, the marks of the stations that it vouches for; signed by the station
+	kindFounded    kind = 8 // the folder version with which the atlas was created; signed by the atlas key
+	kindKeyWarrant kind = 9 // version, the marks of the stations that it vouches for; signed by the atlas key
 )
 
 const maxName = 255 // of an address or a site
@@ -83,6 +84,8 @@ func parseStatement(raw []byte) (*statement, error) {
 		s.readCredential(&r, Station)
 	case kindWarrant:
 		s.readCredential(&r, Station)
+		s.version, s.marks = r.Uvarint(), readMarks(&r)
+	case kindKeyWarrant:
 		s.version, s.marks = r.Uvarint(), readMarks(&r)
 	case kindRetire:
 		r.Fill(s.key[:])

@@ -17,13 +17,21 @@ import (
 )
 
 // Enlist puts this station on the roster. If it keeps a warrant, it vouches for all that it lists.
+// One that has been retired says that it knows.
 func Enlist(self *member.Identity, rosters *member.RosterStore, addr, site string) error {
 	return rosters.Amend(func(r *member.Roster) (*member.Roster, error) {
 		r, err := r.WithStation(self, addr, site, time.Now())
-		if err != nil || !r.KeepsWarrant(self.ID()) {
-			return r, err
+		if err != nil {
+			return nil, err
+		} else if e, _ := r.Station(self.ID()); e.Retired {
+			r, err = r.WithRetired(self, self.ID())
+		} else if r.KeepsWarrant(self.ID()) {
+			r, err = r.WithWarrant(self, time.Now())
 		}
-		return r.WithWarrant(self, time.Now())
+		if err == nil && r.LacksAWarrant() && self.HoldsAtlasKey() { // a peer that knows only that one and one more could list no other
+			return r.WithKeyWarrant(self, time.Now())
+		}
+		return r, err
 	})
 }
 
@@ -34,7 +42,11 @@ func Revoke(ctx context.Context, x *exchange.Exchange, d *directory.Directory, i
 	}
 	known, _ := d.Known() // a note that can't be read must not stand in the way of revoking
 	err := x.Rosters.Amend(func(r *member.Roster) (*member.Roster, error) {
+		stations := len(r.RevokedStations())
 		r, err := r.WithRevoked(x.Self, id)
+		if err == nil && len(r.RevokedStations()) > stations { // its warrant is void, and a peer may have needed that
+			r, err = r.WithKeyWarrant(x.Self, time.Now())
+		}
 		// Stations bar the tokens that they have noted. A member who never joined may be known only from its calls.
 		if i := slices.IndexFunc(known, func(c directory.Call) bool { return c.Member.ID.String() == id.String() }); i >= 0 && err == nil {
 			return r.WithRevoked(x.Self, known[i].Member.Invite)
@@ -44,7 +56,7 @@ func Revoke(ctx context.Context, x *exchange.Exchange, d *directory.Directory, i
 	if err != nil {
 		return err
 	}
-	return tellStations(ctx, x, 1) // any two stations can take its commits between them
+	return tellStations(ctx, x, mayTakeCommits, 1) // any two stations can take its commits between them
 }
 
 // keepAStation refuses to revoke the last station, by its id or its token. Nobody could then sync, and no other could join.
@@ -99,22 +111,28 @@ func SetCopies(ctx context.Context, x *exchange.Exchange, setting int) error {
 
 // Spread tells every station that it can reach of a change, and fails if that is none.
 func Spread(ctx context.Context, x *exchange.Exchange) error {
-	return tellStations(ctx, x, math.MaxInt)
+	return tellStations(ctx, x, (*member.Roster).Stations, math.MaxInt)
 }
 
-// tellStations is Spread, but also fails if it misses more than so many.
-func tellStations(ctx context.Context, x *exchange.Exchange, mayMiss int) error {
-	if x.Rosters.IsOnly(x.Self.ID()) {
-		return nil
-	}
+// mayTakeCommits lists the stations that may take a member's commits without asking the others whether it is revoked.
+func mayTakeCommits(r *member.Roster) []member.Entry {
+	return append(slices.DeleteFunc(slices.Clone(r.Former()), r.HasLeft), r.Stations()...)
+}
+
+// tellStations is Spread for some stations, but also fails if it misses more than so many.
+func tellStations(ctx context.Context, x *exchange.Exchange, which func(*member.Roster) []member.Entry, mayMiss int) error {
 	var told sync.Map
 	untold := func() (ids []member.ID) {
-		for _, s := range x.Rosters.Roster().Stations() {
+		for _, s := range which(x.Rosters.Roster()) {
 			if _, ok := told.Load(s.ID); !ok && s.ID != x.Self.ID() {
 				ids = append(ids, s.ID)
 			}
 		}
 		return ids
+	}
+	alone := x.Rosters.IsOnly(x.Self.ID())
+	if alone && len(untold()) <= mayMiss {
+		return nil
 	}
 	var some atomic.Bool
 	return exchange.Retry(ctx, "tell the stations of the change, which is saved here", func(ctx context.Context, _ func()) (bool, error) {
@@ -128,11 +146,20 @@ func tellStations(ctx context.Context, x *exchange.Exchange, mayMiss int) error 
 			})
 		}
 		wg.Wait()
-		if !some.Load() {
+		if !some.Load() && !alone {
 			return false, op.Unreachable("none answers")
 		} else if missed := untold(); len(missed) > mayMiss {
-			return false, op.Unreachable("it holds at those that answer, and will reach %v when they are back; until then those may still take that member's commits", missed)
+			return false, errUntold(x.Rosters.Roster(), missed)
 		}
 		return true, nil
 	})
+}
+
+func errUntold(r *member.Roster, missed []member.ID) error {
+	const text = "it holds at those that answer, and will reach %v when they are back; until then those may still take that member's commits"
+	retired := slices.DeleteFunc(slices.Clone(missed), func(id member.ID) bool { e, _ := r.Station(id); return !e.Retired })
+	if len(retired) > 0 {
+		return op.Unreachable(text+"; %v were retired out of reach, so revoke those too if they are gone for good", missed, retired)
+	}
+	return op.Unreachable(text, missed)
 }

@@ -70,6 +70,8 @@ type Host interface {
 	// CaughtUp reports whether the station has all that it ever acknowledged, so that it may count towards
 	// a majority. An answer asks it before it reads what it reports. Don't call it with NamesLock held.
 	CaughtUp() bool
+	// Withholds reports whether it is a witness that may lack claims which most witnesses once had. The same holds for the lock.
+	Withholds() bool
 	// NamesLock is held by whoever gives a settled root its name.
 	NamesLock() sync.Locker
 	// HoldTop makes the store hold a root's chunk, log and top tree.
@@ -164,7 +166,6 @@ func (cu *Custodian) Serve() {
 	cu.x.Pacer.Store(new(cu.walkPacer))
 	node := cu.x.Node
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
-	link.HandleCall(node, exchange.MissingMethod, cu.serveMissing)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)
 	link.HandleCall(node, holdsMethod, cu.serveHolds)
 	link.HandleCall(node, smallRunsMethod, cu.serveSmallRuns)

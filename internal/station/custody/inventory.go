@@ -50,6 +50,7 @@ type inventoryRequest struct {
 // A inventoryReport is followed by any pages of aliases, and then by pages of listedRoot.
 type inventoryReport struct {
 	CaughtUp   bool // before it read the rest
+	Withholds  bool `cbor:",omitempty"` // likewise
 	Roster     chunk.Hash
 	Busy       time.Duration // how long its oldest work has been under way, repairs aside
 	Heads      []history.Root
@@ -158,7 +159,7 @@ type inventory struct {
 	unnamed   map[history.Root]member.ID // sequencers' tips that aren't published, and whose they are
 }
 
-var errNotCaughtUp = op.Unreachable("most witnesses are down or still catching up, so it is not known which roots are tagged")
+var errNotCaughtUp = op.Unreachable("most witnesses are down, catching up or in doubt, so it is not known which roots are tagged; status says what to do")
 
 // takeInventory takes in the reports of the given stations and this one. It fails
 // unless most witnesses answer, as then it may have missed a root or a tag. Only a collection gives its retention.
@@ -197,9 +198,12 @@ func (st *stocktaker) takeInventory(ctx context.Context, from []member.ID, reten
 	inv := inventory{everyone: len(reports) > len(from), unnamed: map[history.Root]member.ID{}}
 	// With the records of every station there is nothing left to catch up on, if one that has caught up vouches for the roster.
 	// So a station that doesn't serve can collect in a fleet of two.
-	caughtUp := func(id member.ID) bool { return reports[id].CaughtUp }
+	caughtUp := func(id member.ID) bool { return reports[id].CaughtUp && !reports[id].Withholds }
 	others := peers.Others(st.x)
-	all := !slices.ContainsFunc(others, func(id member.ID) bool { _, ok := reports[id]; return !ok || !slices.Contains(keepers, id) })
+	all := !own.Withholds && !slices.ContainsFunc(others, func(id member.ID) bool {
+		r, ok := reports[id]
+		return !ok || r.Withholds || !slices.Contains(keepers, id)
+	})
 	inv.sure = st.mostWitnesses(caughtUp) || all && (own.CaughtUp || slices.ContainsFunc(others, caughtUp))
 	var busy time.Duration
 	for id, r := range reports {
@@ -402,7 +406,7 @@ func (st *stocktaker) listRoots(roots []listedRoot, from member.ID) error {
 // ownReport reads how long work has been under way before it reads the roots, so
 // that whatever an epoch has built is accounted for by one or the other.
 func (st *stocktaker) ownReport(ctx context.Context) (r inventoryReport, err error) {
-	r.CaughtUp, r.Roster = st.host.CaughtUp(), st.roster().Digest()
+	r.CaughtUp, r.Withholds, r.Roster = st.host.CaughtUp(), st.host.Withholds(), st.roster().Digest()
 	r.Busy = time.Since(st.db.BuildingSince())
 	r.Tips = st.host.Unpublished()
 	r.Heads = st.host.Heads()

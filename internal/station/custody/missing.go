@@ -10,15 +10,14 @@ import (
 	"tidewater/internal/db/blame"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
-	"tidewater/internal/net/member"
 	"tidewater/internal/store/prolly"
 )
 
 // missingTimeout is how long a station searches in vain before it calls something missing.
 const missingTimeout = 2 * time.Second
 
-// serveMissing says what no station in reach has of the head and its commits.
-func (pr *prover) serveMissing(ctx context.Context, _ member.Member, _ bool) (missing []string, _ error) {
+// Missing says what no station in reach has of the head and its commits.
+func (pr *prover) Missing(ctx context.Context) (missing []string) {
 	ctx, head := fetch.ForReading(op.WithTimeout(ctx, missingTimeout)), pr.newest()
 	var commits error
 	var wg sync.WaitGroup
@@ -31,7 +30,7 @@ func (pr *prover) serveMissing(ctx context.Context, _ member.Member, _ bool) (mi
 	if wg.Wait(); commits != nil {
 		missing = append(missing, fmt.Sprintf("commits, which the boats that wrote them bring back if they serve and sync: %v", commits))
 	}
-	return missing, nil
+	return missing
 }
 
 // unmarkedOf returns the segments of some roots that this station doesn't hold whole.

@@ -50,7 +50,7 @@ func (rg *registry) giveUp(roots []history.Named) (int, error) {
 
 // needless returns those of some roots that most other witnesses have collected, and that this station doesn't know to be wanted.
 func (st *stocktaker) needless(ctx context.Context, roots []history.Named) ([]history.Named, error) {
-	if len(roots) == 0 || !st.host.CaughtUp() { // it may have forgotten their tags
+	if len(roots) == 0 || !st.host.CaughtUp() || st.host.Withholds() { // it may have forgotten their tags
 		return nil, nil
 	}
 	wanted, err := st.wanted(ctx)

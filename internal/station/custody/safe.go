@@ -139,11 +139,16 @@ func (st *stocktaker) askAnyKeeps(ctx context.Context, ids []member.ID, req keep
 	return peers.AskEach[keepsRequest, keepsAnswer](ctx, st.x, peers.Up(st.x, ids), keepsMethod, req)
 }
 
-// NoOtherKnows reports whether all the other stations say that they have not heard of a root.
-func (st *stocktaker) NoOtherKnows(ctx context.Context, root chunk.Hash) bool {
+// NoOtherKnows reports whether the other stations say that they have not heard of a root. So many may fail to answer.
+func (st *stocktaker) NoOtherKnows(ctx context.Context, root chunk.Hash, mayMiss int) bool {
 	others := peers.Others(st.x)
 	answers := st.askKeeps(ctx, others, keepsRequest{Roots: []chunk.Hash{root}})
-	return !slices.ContainsFunc(others, func(id member.ID) bool { return len(answers[id].Unknown) == 0 })
+	for _, a := range answers {
+		if len(a.Unknown) == 0 {
+			return false
+		}
+	}
+	return len(answers)+mayMiss >= len(others)
 }
 
 // offerRoots tells every station of the retained roots that most witnesses have not heard of, such as those that this one settled

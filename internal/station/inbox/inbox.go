@@ -97,6 +97,8 @@ type Host interface {
 	Sides() epoch.Sides
 	// Foresee begins a sort that no job has asked for yet.
 	Foresee(steps func() int64) *builder.Foresight
+	// MayHaveLostRevocations reports whether the station's disk is old or empty, and it doesn't catch up in a moment.
+	MayHaveLostRevocations(ctx context.Context) bool
 	// TokenHolder returns the one member that a token has made, which is r's if the token is new.
 	TokenHolder(ctx context.Context, r custody.Redemption) (member.ID, error)
 }
@@ -190,7 +192,11 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 			}
 			sorting.take(c)
 		}
-		if m.Caller != nil && ib.roster().Revoked(*m.Caller) {
+		if m.Caller != nil && ib.custody.Retired() {
+			return ErrRetired
+		} else if m.Caller != nil && ib.host.MayHaveLostRevocations(ctx) {
+			return op.Unreachable("this station has yet to catch up from an old or empty disk")
+		} else if m.Caller != nil && ib.roster().Revoked(*m.Caller) {
 			return op.Unreachable("%s %s is %w", m.Caller.Role, m.Caller.ID, member.ErrRevoked)
 		}
 	}

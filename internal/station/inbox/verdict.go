@@ -14,10 +14,8 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/exchange"
-	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
-	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 )
 
@@ -26,6 +24,9 @@ import (
 
 // maxDescribed bounds the descriptions of one call's runs, which must fit in one message and one batch.
 const maxDescribed = 48 << 20
+
+// ErrRetired refuses commits. The station may be switched off at any moment, and revoke doesn't wait to tell it.
+var ErrRetired = op.Unreachable("this station has retired, and takes no commits over; call at another")
 
 // A Verdict is what becomes of an upload's runs.
 type Verdict struct {
@@ -46,8 +47,8 @@ func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []c
 	if described > maxDescribed {
 		return v, op.BadInput("the call has too many commits")
 	}
-	if err := u.hearOfRevocations(ctx); err != nil {
-		return v, err
+	if len(u.runs) > 0 && u.stream.Peer().ID != u.ib.self && u.ib.custody.Retired() { // it may have retired during the upload
+		return v, ErrRetired
 	}
 	isCarried := map[chunk.Hash]bool{}
 	for _, h := range carried {
@@ -78,38 +79,6 @@ func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []c
 		return v, v.Stranded
 	}
 	return v, nil
-}
-
-// hearOfRevocations has a retired station take the rosters of two others before it takes a boat's runs.
-// revoke may leave out one station that is not retired, and this one would make a pair with that.
-func (u *Upload) hearOfRevocations(ctx context.Context) error {
-	x, caller := u.ib.x, u.stream.Peer()
-	if len(u.runs) == 0 || caller.Role == member.Station || !u.ib.custody.Retired() {
-		return nil
-	}
-	others := x.Health.UpFirst(peers.Others(x))
-	needed := min(2, len(others))
-	ctx, cancel := context.WithTimeout(ctx, peers.PingTimeout+x.Slack())
-	defer cancel()
-	others = others[:min(len(others), member.MaxWitnesses)]
-	results := make(chan error, len(others))
-	for _, id := range others {
-		go func() { results <- x.ShareRosterNews(ctx, link.Target{ID: id}) }()
-	}
-	for range others {
-		if <-results == nil {
-			if needed--; needed == 0 {
-				cancel()
-			}
-		}
-	}
-	if needed > 0 {
-		return op.Unreachable("this station has retired, and too few others are in reach; call at another")
-	}
-	if err := u.ib.roster().Admit(caller); err != nil {
-		return op.Unreachable("%w", err)
-	}
-	return nil
 }
 
 // refuse turns away the runs of those who are no members, unless another member's commit builds on them.

@@ -58,22 +58,26 @@
 // what it voted for. Every witness must also get what was fresh under earlier
 // witnesses, either from one that has done so or by covering those earlier sets.
 // Only answers that name the same present witnesses count, because their senders
-// have stopped voting under any earlier list. Every station keeps those lists on
-// its disk, as its [Past]. One without a vote covers the present witnesses if it may have forgotten.
+// have stopped voting under any earlier list. A set that was in force is replaced only
+// once a strict majority of it has answered so, or its other half could replace it too.
+// Every station keeps those lists on its disk, as its [Past].
+// One without a vote covers the present witnesses if it may have forgotten.
 //
 // A roster may be old too. So a station that needed every station's answer, or caught up from such
 // stations, must also hear any witness that it comes to know of later, unless it saw that one join: see [Standing.Heard].
 //
 // # Losses
 //
-// Hearing all that can be heard doesn't show that nothing is missing. So no ballot counts while there is a [Loss]:
+// Hearing all that can be heard doesn't show that nothing is missing. A witness then catches up, so that work goes on,
+// but has a [Loss], and its word counts for nothing. There are two kinds, and each ends only by the word of those that
+// had the facts, or by [Witness.AcceptLoss].
 //
-//   - So many of a set were retired or revoked unheard that the rest can't cover it.
-//   - The rest didn't cover it, and one was revoked unheard, or was retired unheard while another may have forgotten.
-//   - Most witnesses knew their disks to be old or empty.
+//   - An earlier set's word is owed: half of it or more have left unheard, or too few have kept their disks, or one that
+//     has left may alone have had a root. The present witnesses then don't come into force, and no term begins. Each
+//     hearing asks again. A station that has lost its disk meanwhile has no word to give.
+//   - The station has lost its own disk, and too few witnesses have kept theirs. It stays so until it is covered by witnesses
+//     that have. That is a fact about one station, so no other's past can end it. An operator's word names its [Past.Lapse].
 //
-// A loss is part of the [Past], and each is first noted in a new term. A hearing keeps those that all answers of the
-// latest term have. So one witness that has heard the missing stations, or has been told [Witness.AcceptLoss], clears them all.
 // journal/limits-of-freshness.md has the cases that no rule can find.
 //
 // # The restart marker

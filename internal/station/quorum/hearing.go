@@ -25,6 +25,7 @@ type Recollection struct {
 	Standing  Standing
 	Past      Past
 	Restored  bool `cbor:",omitempty"` // it knows that its disk is old or empty, and has not caught up
+	Newcomer  bool `cbor:",omitempty"` // see [Config.Newcomer]
 }
 
 // A hearing is one attempt to catch up.
@@ -35,6 +36,7 @@ type hearing struct {
 	answers map[member.ID]Recollection // of those whose heads were saved, and this station's own when the hearing began
 	endAt   time.Duration              // Never until the answers are enough
 	unsaved bool                       // some station has answered, but its heads or records were not saved
+	waived  bool                       // see [Witness.Waive]
 	void    bool                       // the witnesses have changed or a life has begun since it began
 }
 
@@ -42,6 +44,7 @@ type hearing struct {
 type verdict struct {
 	enough  bool
 	awaited []member.ID // if not, who has yet to answer
+	inTouch bool        // half of the witnesses have answered, with disks that they don't know to be old
 	askAll  bool        // all of some set have answered and too few remember, so every station must answer
 }
 
@@ -52,7 +55,8 @@ func (w *Witness) Recollect(now time.Duration, known Lives) (Recollection, []Act
 }
 
 func (w *Witness) recollection() Recollection {
-	return Recollection{w.roster.Witnesses, w.standing.clone(), w.past, !w.standing.Intact && w.config.Restored != nil && w.config.Restored()}
+	restored := !w.standing.Intact && w.config.Restored != nil && w.config.Restored()
+	return Recollection{w.roster.Witnesses, w.standing.clone(), w.past, restored, w.config.Newcomer && w.past.Term == 0}
 }
 
 // Recalled ends a call. The answer is zero if none came, and saved says that the heads that came with it are on disk,
@@ -81,6 +85,7 @@ func (w *Witness) beginHearing(now time.Duration) {
 	self := w.config.Self
 	w.hearings++
 	h := &hearing{self: self, roster: w.roster, pending: w.toAsk(), answers: map[member.ID]Recollection{self: w.recollection()}, endAt: Never}
+	h.waived = w.waived
 	w.hearing, w.retryAt, w.inquiring = h, Never, false // unless something changes meanwhile
 	// If it needs nobody's answer, it has all the records that it must.
 	records := !w.standing.Trusts(w.roster) || len(h.leaders()) == 0 && slices.Contains(w.roster.Witnesses, self)
@@ -100,10 +105,14 @@ func (w *Witness) toAsk() []member.ID {
 	}
 	ids := sorted(others, w.roster.Witnesses, w.standing.Served, w.last.awaited)
 	if slices.Contains(w.roster.Witnesses, w.config.Self) {
-		ids = sorted(ids, w.past.InForce, slices.Concat(w.past.Since...), w.Loss().Retired)
+		ids = sorted(ids, w.past.InForce, slices.Concat(w.past.Since...), w.owedAndRetired())
 	}
 	remove(&ids, w.config.Self)
 	return ids
+}
+
+func (w *Witness) owedAndRetired() []member.ID {
+	return slices.DeleteFunc(sorted(w.past.Owed...), func(id member.ID) bool { return !slices.Contains(w.roster.Retired, id) })
 }
 
 func (w *Witness) endHearing(now time.Duration) {
@@ -117,9 +126,8 @@ func (w *Witness) endHearing(now time.Duration) {
 		return
 	}
 	isWitness := slices.Contains(w.roster.Witnesses, h.self)
-	if isWitness || len(h.leaders()) > 0 {
-		w.setPast(h.past())
-	}
+	w.setPast(h.past())
+	w.heard, w.outnumbered, w.waived = h.answers, isWitness && h.mostLost(), false
 	if w.standing.Heard != nil {
 		w.standing.Heard = sorted(w.standing.Heard, w.roster.Witnesses)
 	} else if isWitness && !w.standing.Intact {
@@ -137,6 +145,7 @@ func (w *Witness) endHearing(now time.Duration) {
 // judge says whether the answers are enough. With final, nobody else will answer, and hearing from every station covers any set.
 func (h *hearing) judge(final bool) (v verdict) {
 	witnesses, own, led := h.roster.Witnesses, h.answers[h.self].Standing, len(h.leaders()) > 0
+	v.inTouch = count(witnesses, h.hasKept) >= blocking(len(witnesses))
 	if !slices.Contains(witnesses, h.self) {
 		// It has no vote. If it had one, it goes on telling of that until a witness has caught up.
 		v.enough = own.Trusts(h.roster) && (led || own.Served == nil) || led && h.covered(witnesses)
@@ -148,11 +157,11 @@ func (h *hearing) judge(final bool) (v verdict) {
 		sets = append(sets, witnesses)
 	}
 	if !led {
-		sets = append(sets, h.earlier()...)
+		sets = append(sets, h.earlier(h.inOrder())...)
 	}
 	v.enough = true
 	for _, set := range sets {
-		if h.covered(set) {
+		if h.covered(set) && (slices.Equal(set, witnesses) || h.yields(set) || h.waived) {
 			continue
 		}
 		silent := h.silent(set)
@@ -180,11 +189,23 @@ func (h *hearing) coveredBy(set []member.ID, counts func(Standing) bool) bool {
 	return count(set, func(id member.ID) bool { return h.remembers(id) && counts(h.answers[id].Standing) }) >= h.cover(set)
 }
 
-// cover is how many of a set it takes to cover it. The margin of the present witnesses applies to earlier sets too.
+// cover is how many of a set it takes to cover it. Five that are followed by six have the margin of six, unless that would take one that has left.
 // Otherwise a witness that is resumed from before the change could make a majority with those that have missed it.
 func (h *hearing) cover(set []member.ID) int {
 	n := len(set)
-	return max(min(n-Majority(n)+max(shared(n), shared(len(h.roster.Witnesses))), n), 1)
+	if n == member.MaxWitnesses || n == member.MaxWitnesses-1 && len(h.roster.Witnesses) > n && count(set, h.givenUp) <= 1 {
+		return blocking(n) + 1
+	}
+	return blocking(n)
+}
+
+// yields reports whether so many of an earlier set have answered, and so have stopped voting in it, that the rest can't go on.
+// If it was in force that takes a majority, or the other half could replace it too.
+func (h *hearing) yields(set []member.ID) bool {
+	if h.wasInForce(set) {
+		return count(set, h.heard) >= Majority(len(set))
+	}
+	return count(set, h.heard) >= blocking(len(set))
 }
 
 // accountedFor returns the [Standing.Heard] of a witness that has just got back what it may have forgotten.
@@ -203,18 +224,15 @@ func (h *hearing) accountedFor() []member.ID {
 	return sorted(lists...)
 }
 
-// leaders returns the answers of the witnesses that have caught up with the present set.
-func (h *hearing) leaders() (leaders []Recollection) {
-	own := h.answers[h.self].Past
-	for _, id := range h.roster.Witnesses {
-		answer := h.answers[id]
-		// Witnesses may change and change back. One that missed all that has not caught up with it.
-		missed := len(own.Since) > 0 && answer.Past.Term <= own.Term && slices.Contains(h.roster.Witnesses, h.self)
-		if slices.Equal(answer.Standing.Served, h.roster.Witnesses) && len(answer.Past.Since) == 0 && h.remembers(id) && !missed {
-			leaders = append(leaders, answer)
-		}
-	}
-	return leaders
+// leaders returns the witnesses that have caught up with the present set.
+func (h *hearing) leaders() []member.ID {
+	return slices.DeleteFunc(slices.Clone(h.roster.Witnesses), func(id member.ID) bool { return !h.isLeader(id) })
+}
+
+// isLeader reports whether a witness has caught up with the present set, and has found that in force or knows what it owes.
+func (h *hearing) isLeader(id member.ID) bool {
+	a := h.answers[id]
+	return slices.Equal(a.Standing.Served, h.roster.Witnesses) && h.remembers(id) && (len(a.Past.Owed) > 0 || h.showsInForce(a))
 }
 
 // remembers reports whether a station says that it has forgotten nothing, and nobody knows of a later life.

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"reflect"
 	"slices"
 
 	"tidewater/internal/net/member"
@@ -9,16 +10,21 @@ import (
 // A Past is what a station knows of the sets of witnesses under which roots may have been fresh.
 // Every station keeps it on its disk, whether or not it has a vote. Its slices must not be changed.
 type Past struct {
-	InForce []member.ID   `cbor:",omitempty"` // the last set that it knew a witness to have caught up with
-	Term    uint64        `cbor:",omitempty"` // greater for each set that has come into force, and each time that most were restored
+	InForce []member.ID   `cbor:",omitempty"` // the last set that it knew to have all that was fresh before it
+	Term    uint64        `cbor:",omitempty"` // greater for each set that has come into force
 	Since   [][]member.ID `cbor:",omitempty"` // the sets that its roster has named since then
-	// Owed is the earlier sets of which so many were retired or revoked unheard that those may alone have a fresh root.
-	// So may a single one while too few of its set remember, if it was revoked or another may have forgotten.
-	// It is then a set by itself.
+	// Owed is the earlier sets whose word the present witnesses lack, and without which they don't come into force.
+	// A single station whose word is needed is a set by itself.
 	Owed [][]member.ID `cbor:",omitempty"`
-	// Restored says that most witnesses knew in one hearing that their disks were old or empty.
+	// Blank says that this station has lost its disk while its word was owed, so that it has none to give.
+	Blank bool `cbor:",omitempty"`
+	// Restored says that this station may have lost what it had acknowledged, and that too few had kept theirs to make up for it.
 	Restored bool `cbor:",omitempty"`
-	// Unchecked says that they are several stations, whose disks may be of different times,
+	// Lapse is the life in which it found that out. It tells this loss from any other of the same station.
+	Lapse int64 `cbor:",omitempty"`
+	// Accepted has the lapses that an operator has accepted here.
+	Accepted Lives `cbor:",omitempty"`
+	// Unchecked says that most witnesses were restored, that their disks may be of different times,
 	// and that none has found their heads readable since.
 	Unchecked bool `cbor:",omitempty"`
 }
@@ -37,37 +43,32 @@ func (w *Witness) noteWitnesses() {
 }
 
 func (w *Witness) setPast(p Past) {
-	old := w.past
-	if p.Term != old.Term || p.Restored != old.Restored || p.Unchecked != old.Unchecked || !slices.Equal(p.InForce, old.InForce) ||
-		!slices.EqualFunc(p.Since, old.Since, slices.Equal) || !slices.EqualFunc(p.Owed, old.Owed, slices.Equal) {
+	if !reflect.DeepEqual(p, w.past) {
 		w.past = p
 		w.do(SavePast{p})
 	}
 }
 
-// latest returns the pasts that have the greatest term. There is at least one.
-func (h *hearing) latest() (pasts []Past) {
-	for _, answer := range h.inOrder() {
-		if len(pasts) == 0 || answer.Past.Term > pasts[0].Term {
-			pasts = []Past{answer.Past}
-		} else if answer.Past.Term == pasts[0].Term {
-			pasts = append(pasts, answer.Past)
-		}
+// latest returns the answers whose pasts have the greatest term. There is at least one.
+func (h *hearing) latest() []Recollection {
+	var term uint64
+	for _, answer := range h.answers {
+		term = max(term, answer.Past.Term)
 	}
-	return pasts
+	return slices.DeleteFunc(h.inOrder(), func(a Recollection) bool { return a.Past.Term < term })
 }
 
-// earlier returns the sets of witnesses, other than the present one, that the answers tell of and don't show to be done with.
-func (h *hearing) earlier() (sets [][]member.ID) {
+// earlier returns the sets of witnesses, other than the present one, that some answers tell of and don't show to be done with.
+func (h *hearing) earlier(answers []Recollection) (sets [][]member.ID) {
 	add := func(set []member.ID) {
 		if len(set) > 0 && !slices.Equal(set, h.roster.Witnesses) && !hasSet(sets, set) {
 			sets = append(sets, set)
 		}
 	}
-	for _, past := range h.latest() {
-		add(past.InForce)
+	for _, answer := range h.latest() {
+		add(answer.Past.InForce)
 	}
-	for _, answer := range h.inOrder() {
+	for _, answer := range answers {
 		add(answer.Standing.Served)
 		for _, set := range answer.Past.Since {
 			add(set)
@@ -76,30 +77,56 @@ func (h *hearing) earlier() (sets [][]member.ID) {
 	return sets
 }
 
-// past returns what the station knows after a hearing that has shown the present witnesses to be in force, or made them so.
-func (h *hearing) past() Past {
-	latest := h.latest()
-	past := Past{InForce: h.roster.Witnesses, Term: latest[0].Term}
-	// Whoever is rid of a debt has heard what was owed, and passed it on with this answer, or was told to accept the loss.
-	all := func(is func(Past) bool) bool {
-		return !slices.ContainsFunc(latest, func(p Past) bool { return !is(p) })
+// wasInForce reports whether a set is known to have had the vote, and not to have been replaced.
+func (h *hearing) wasInForce(set []member.ID) bool {
+	return slices.ContainsFunc(h.latest(), func(a Recollection) bool { return slices.Equal(a.Past.InForce, set) })
+}
+
+// showsInForce reports whether an answer shows the present witnesses to be in force.
+// They may change and change back, so it doesn't if one of its term or a later knows of a set in between.
+func (h *hearing) showsInForce(a Recollection) bool {
+	p, own := a.Past, h.answers[h.self].Past
+	if !slices.Equal(p.InForce, h.roster.Witnesses) || len(p.Since)+len(p.Owed) > 0 {
+		return false
 	}
-	owed := slices.DeleteFunc(slices.Clone(latest[0].Owed), func(set []member.ID) bool {
-		return !all(func(p Past) bool { return hasSet(p.Owed, set) })
-	})
-	past.Restored, past.Unchecked = all(func(p Past) bool { return p.Restored }), all(func(p Past) bool { return p.Unchecked })
-	inForce := slices.ContainsFunc(latest, func(p Past) bool { return slices.Equal(p.InForce, past.InForce) && len(p.Since) == 0 })
-	if !inForce && len(h.leaders()) == 0 {
-		past.Term, owed = past.Term+1, append(owed, h.newDebts()...)
-	}
-	if h.mostRestored() && (!past.Restored || h.allRestored()) {
-		// The later term keeps the others' pasts from passing for ones that are rid of this.
-		past.Term, past.Restored, past.Unchecked = latest[0].Term+1, true, len(h.answers) > 1
-	}
-	for _, set := range owed {
-		if count(set, h.givenUp) > len(set)-h.cover(set) && !hasSet(past.Owed, set) {
-			past.Owed = append(past.Owed, set)
+	isOther := func(set []member.ID) bool { return !slices.Equal(set, p.InForce) }
+	unsure := len(own.Since)+len(own.Owed) > 0
+	for _, answer := range h.answers {
+		o := answer.Past
+		if o.Term > p.Term && (unsure || isOther(o.InForce)) ||
+			o.Term == p.Term && unsure && (slices.ContainsFunc(o.Since, isOther) || len(o.Owed) > 0) {
+			return false
 		}
 	}
+	return true
+}
+
+// past returns what the station knows after a hearing that was enough.
+func (h *hearing) past() Past {
+	past, latest := h.answers[h.self].Past, h.latest()
+	isOwn := func(set []member.ID) bool { return slices.Contains(set, h.self) }
+	past.Blank = past.Blank || h.hasLost(h.self) && slices.ContainsFunc(h.debts(), isOwn)
+	switch {
+	case slices.ContainsFunc(latest, h.showsInForce):
+		past = past.inForce(h.roster.Witnesses, latest[0].Past.Term)
+	case !slices.Contains(h.roster.Witnesses, h.self): // it goes on telling of the sets that it knows
+	case len(h.debts()) == 0:
+		past = past.inForce(h.roster.Witnesses, latest[0].Past.Term+1)
+	default:
+		if past.Owed = h.debts(); past.Term < latest[0].Past.Term {
+			past.InForce, past.Term = latest[0].Past.InForce, latest[0].Past.Term
+		}
+	}
+	if past.Restored = h.staysShort(); !past.Restored {
+		past.Lapse = 0
+	} else if past.Lapse == 0 || h.answers[h.self].Restored {
+		past.Lapse = h.answers[h.self].Standing.Lives[h.self]
+	}
+	past.Unchecked = h.unchecked()
 	return past
+}
+
+func (p Past) inForce(witnesses []member.ID, term uint64) Past {
+	p.InForce, p.Term, p.Since, p.Owed, p.Blank = witnesses, term, nil, nil, false
+	return p
 }

@@ -33,6 +33,7 @@ import (
 //	accept a        has a accept the loss of what may be missing
 //	inquire a       tells a that another witness withholds
 //	reorder a fgabc has a put the stations in another order, and so change the witnesses as a new site does
+//	seats 6         gives the next roster up to six witnesses
 //	hold ab cd      delays what a and b send to c and d, until "release ab cd", or "release" for all
 //	repeat          delivers every answer twice from now on
 //	unreadable a    makes these stations' heads, and no others, impossible to fetch after a recall
@@ -179,6 +180,8 @@ func (f *fleet) command(verb, who, arg string) {
 				f.held[names(from, to)] = verb == "hold"
 			}
 		}
+	case "seats":
+		f.seats = int(who[0] - '0')
 	case "repeat":
 		f.repeat = true
 	case "unreadable":

@@ -25,14 +25,8 @@ const (
 // Majority is the least number that is more than half of n.
 func Majority(n int) int { return n/2 + 1 }
 
-// shared is how many witnesses any two majorities of a set of n are relied on to have in common. Where that is two,
-// one witness may have forgotten without knowing it. A set of four or two has the margin too, but none to spare for a reboot.
-func shared(n int) int {
-	if n == member.MaxWitnesses {
-		return 2
-	}
-	return 1
-}
+// blocking is the fewest of n witnesses that include one of every majority.
+func blocking(n int) int { return max(n-Majority(n)+1, 1) }
 
 // A Roster is what one station knows of the fleet. Its slices must not be changed.
 type Roster struct {
@@ -124,6 +118,8 @@ type Config struct {
 	UpFirst func(ids []member.ID) []member.ID
 	// Restored, unless it is nil, reports whether the disk is known to be old or empty, where a missing restart marker only says that it may be.
 	Restored func() bool
+	// Newcomer says that the station has joined an atlas, and has yet to hear of a set of witnesses that was in force.
+	Newcomer bool
 }
 
 // A Witness is one station's part in votes, from one start of that station until it stops.
@@ -143,11 +139,14 @@ type Witness struct {
 	since    time.Duration // when it began to catch up
 	renewAt  time.Duration // when its life's number is next counted up
 
-	hearing   *hearing // nil between hearings
-	hearings  uint64
-	retryAt   time.Duration // when the next hearing may begin
-	last      verdict       // of the last hearing
-	inquiring bool          // another witness withholds, and no hearing has begun since this one was told so
+	hearing     *hearing // nil between hearings
+	hearings    uint64
+	retryAt     time.Duration              // when the next hearing may begin
+	last        verdict                    // of the last hearing
+	heard       map[member.ID]Recollection // the answers of the last hearing that was enough
+	outnumbered bool                       // most witnesses had then lost their disks
+	waived      bool                       // see [Witness.Waive]
+	inquiring   bool                       // another witness withholds, and no hearing has begun since this one was told so
 
 	votes   []heldVote // oldest first
 	actions []Action   // of the present event
@@ -275,9 +274,13 @@ func (w *Witness) MayAnswer() bool {
 	return w.Intact() || w.intact && w.standing.Intact && w.hasAsked && !w.past.Restored && n-len(w.standing.strangers(w.roster.Witnesses)) >= Majority(n)
 }
 
+// MayTakeOver reports whether a station that can't yet use its head may still take commits over. It has no sign that its
+// disk is old, and has just taken the rosters, and so the revocations, of half the witnesses.
+func (w *Witness) MayTakeOver() bool { return w.last.inTouch && !w.recollection().Restored }
+
 // listening reports whether there is cause for another hearing.
 func (w *Witness) listening() bool {
-	return !w.caughtUp || len(w.past.Since) > 0 || w.past.Unchecked || w.withholds() || w.inquiring
+	return !w.caughtUp || len(w.past.Since) > 0 || w.past.Unchecked || w.past.Withholds() || w.withholds() || w.inquiring
 }
 
 // Awaited lists the stations that the last hearing needed and did not hear from.

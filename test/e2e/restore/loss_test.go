@@ -17,6 +17,11 @@ func asksToAcceptALoss(p *TestPeer) bool {
 	return slices.ContainsFunc(Must(p.Status(Patient)).Waiting, func(line string) bool { return strings.Contains(line, "--accept-loss") })
 }
 
+// acceptLoss is the last step of a restore. Nobody joins before it, and nothing is collected.
+func acceptLoss(witness *TestPeer) {
+	Must(witness.RepairWith(Patient, RepairOptions{AcceptLoss: true}))
+}
+
 func syncsNotFresh(p *TestPeer) {
 	p.T.Helper()
 	if result := p.MustSync(); result.Fresh || !result.Settled {

@@ -70,6 +70,7 @@ func TestRestore_aTaggedRootIsMadeAgain(t *testing.T) {
 	if _, err := f.Stations[0].Query(AWhile, Query{Root: lost}, io.Discard); err != nil {
 		t.Fatalf("a tagged root can't be read, though all its commits are ashore: %v", err)
 	}
+	acceptLoss(f.Stations[0])
 	f.Join("reader").Shows(lost, want)
 }
 
@@ -89,6 +90,7 @@ func TestRestore_aRemadeSharedTagOutlivesItsClaim(t *testing.T) {
 			want, untagged := boat.All(lost), boat.MustSync().Root
 			Check(t, endClaim(f, boat))
 			Stop(boat)
+			acceptLoss(f.Stations[0])
 			f.Stations[0].Rewrite(5, 1)
 			f.Stations = append(f.Stations, f.Join("station").MustServe(ServeOptions{}))
 			f.AwaitAllCopies()
@@ -161,6 +163,7 @@ func TestRestore_aTaggedRootWithManyEditsIsMadeAgainByItsTag(t *testing.T) {
 	want := boat.All(lost)
 	Stop(boat)
 	f.AwaitAllCopies()
+	acceptLoss(f.Stations[0])
 	for _, p := range []*TestPeer{f.Join("reader"), f.Stations[0]} {
 		p.Core().DB.Roots.MostSearched.Store(0)
 		p.Shows("paper", want)

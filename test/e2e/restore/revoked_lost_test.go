@@ -76,6 +76,7 @@ func TestRestore_ofBeforeARevocationLosesNoSyncedCommit(t *testing.T) {
 	restoreAll()
 	var file strings.Builder
 	Check(t, boat.PendingEdits(Patient, Filter{}, &file))
+	acceptLoss(f.Stations[0])
 	heir := f.Join("boat")
 	Must(heir.Commit(Patient, strings.NewReader(file.String()), CommitOptions{}))
 	if r := heir.MustSync(); r.Conflicts != 0 {
@@ -124,6 +125,7 @@ func TestRevert_OfARescueAndItsRepetition(t *testing.T) {
 		}
 	}
 	restoreAll()
+	acceptLoss(f.Stations[0])
 	heir := f.Join("boat")
 	var roots []string
 	for _, boat := range []*TestPeer{corrector, writer, corrector} {
@@ -162,6 +164,7 @@ func TestRescue_OnRootsWhoseCommitsHaveComeBackWithoutThem(t *testing.T) {
 	}
 	var file strings.Builder
 	Check(t, boat.PendingEdits(Patient, Filter{}, &file))
+	acceptLoss(f.Stations[0])
 	heir := f.Join("boat")
 	_, err := heir.Commit(WithTimeout(t.Context(), 10*time.Second), strings.NewReader(file.String()), CommitOptions{})
 	Check(t, err)

@@ -235,6 +235,7 @@ func TestARestoredFounderThatHasTakenInAStationStillDoubtsItself(t *testing.T) {
 	s[0].ChangeMachine()
 	restore()
 	Start(s[0])
+	acceptLoss(s[0]) // or nobody could join
 	added := (&Fleet{T: t, Stations: s}).Join("station").MustServe(ServeOptions{ManualSync: true})
 	awaitCaughtUp(added, s[0])
 	Start(s[2])

@@ -151,7 +151,7 @@ func TestSyncedDrive(t *testing.T) {
 			f, _ := newBoat(t)
 			s := f.Stations[0]
 			settle := func(n int) { Must(s.Import(Patient, Sightings(n, n+1), ImportOptions{})) }
-			useOnTwoMachines(s, func() { settle(1) }, func() { settle(2); s.MustCollect() }, keeps, conflicted)
+			useOnTwoMachines(s, func() { settle(1) }, func() { settle(2); acceptLoss(s); s.MustCollect() }, keeps, conflicted)
 			if s.MustSync(); !s.Has(IDOf(1)) || !s.Has(IDOf(2)) {
 				t.Errorf("the station has %q", s.All(""))
 			}
