@@ -63,7 +63,7 @@ var mutants = []mutant{
 	{"a witness may be retired unheard beside rebooted ones", "quorum/loss.go",
 		"remembering < count(set, h.heard) &&", "bug(false, remembering < count(set, h.heard)) &&", "stale answer"},
 	{"one that has yet to catch up lifts the others' doubt", "quorum/loss.go",
-		"h.hasKept(id) && h.isLeader(id)", "bug(h.heard(id) && !h.answers[id].Past.Restored, h.hasKept(id) && h.isLeader(id))", "stale answer"},
+		"return answer.Restored || ", "return bug(id == h.self && answer.Restored, answer.Restored) || ", "stale answer"},
 	{"a revoked witness is not missed", "quorum/loss.go",
 		"!forgetful && !slices.Contains(h.roster.Revoked, id)", "bug(true, !forgetful && !slices.Contains(h.roster.Revoked, id))", "stale answer"},
 	{"three of six are enough to catch up from", "quorum/hearing.go",
@@ -141,10 +141,11 @@ func (m mutant) run(binary string, flags ...string) string {
 var lastCaught = map[string]int{
 	"a replay of an index skips the documents that aren't lost": 176,
 	"a replay of top nodes never ends":                          111,
-	"a witness's objection is ignored":                          281,
-	"a witness votes before it has caught up":                   222,
+	"a witness's objection is ignored":                          75,
+	"a witness votes before it has caught up":                   255,
 	"three of six may be retired unheard":                       82,
-	"six witnesses take over from three of five":                254,
+	"six witnesses take over from three of five":                267,
+	"three of six are enough to catch up from":                  69,
 	"jobs that a hello lists are never released":                87,
 }
 
