@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
 
 // answerLags is how long a small request and its answer may take on a slow link, in its lags.
 const answerLags = 8
 
-// Insist runs ask at the nearest station, and again at any other for as long as it finds something out of reach. It has no
+// Insist runs ask at the nearest station, and again at any other for as long as that fails ashore or on the way. It has no
 // limit but the operation's timeout, which an arriving answer renews. A request shows no progress, so it must be small.
 func (x *Exchange) Insist(ctx context.Context, what string, ask func(context.Context, member.ID) error) error {
 	var began bool
@@ -29,7 +30,9 @@ func (x *Exchange) Insist(ctx context.Context, what string, ask func(context.Con
 		asking, stop := x.untilDeserted(ctx, station, dialTimeout+answerLags*lag)
 		defer stop()
 		defer x.waitBehindBacklog(ctx, station)()
-		if err = ask(asking, station); err == nil || asking.Err() == nil && !errors.Is(err, op.ErrUnreachable) {
+		err = ask(asking, station)
+		_, stationsOwn := errors.AsType[*link.RemoteError](err)
+		if err == nil || asking.Err() == nil && !stationsOwn && !errors.Is(err, op.ErrUnreachable) || x.Node.Revoked() {
 			return true, err
 		} else if !errors.Is(ctx.Err(), context.Canceled) {
 			x.Health.Failed(station)

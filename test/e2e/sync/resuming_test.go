@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	. "tidewater"
 	. "tidewater/test/harness"
@@ -69,9 +70,12 @@ func TestLimitedSyncsFinishAnUploadThoughTheStationCollects(t *testing.T) {
 	f := NewFleet(t, 1, 8)
 	boat, station := f.Join("boat"), f.Stations[0]
 	var photos []string
-	for n := range 60 {
+	for n := range 100 {
 		photos = append(photos, Photo(n, 100_000))
 	}
 	boat.MustCommit(photos...)
-	syncBetween(t, boat, SyncOptions{MaxBytes: 2 << 20, NoWait: true}, 12, func(int) { station.CollectWith(Brief) })
+	syncBetween(t, boat, SyncOptions{MaxBytes: 2 << 20, NoWait: true}, 12, func(int) {
+		time.Sleep(time.Second) // or the call may still be under way ashore, which would spare its chunks anyway
+		station.CollectWith(Brief)
+	})
 }
