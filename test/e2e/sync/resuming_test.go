@@ -7,6 +7,7 @@ import (
 	"time"
 
 	. "tidewater"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -69,13 +70,26 @@ func TestLimitedSyncsFinishAnUploadThoughTheStationCollects(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 8)
 	boat, station := f.Join("boat"), f.Stations[0]
-	var photos []string
-	for n := range 100 {
-		photos = append(photos, Photo(n, 100_000))
+	const records = 150_000 // in several blocks
+	Must(boat.Import(Patient, Sightings(0, records), ImportOptions{}))
+	_, parts, err := boat.Core().DB.Commits.Outgoing(Patient)
+	Check(t, err)
+	held := func() (chunks int) {
+		for _, p := range parts {
+			Check(t, boat.Core().DB.Commits.EachRunChunk(Patient, p.Info, func(c chunk.Chunk) error {
+				if station.Core().Store.Has(c.Hash) {
+					chunks++
+				}
+				return nil
+			}))
+		}
+		return chunks
 	}
-	boat.MustCommit(photos...)
-	syncBetween(t, boat, SyncOptions{MaxBytes: 2 << 20, NoWait: true}, 12, func(int) {
+	syncBetween(t, boat, SyncOptions{MaxBytes: records * NoiseBytes / 4, NoWait: true}, 12, func(int) {
 		time.Sleep(time.Second) // or the call may still be under way ashore, which would spare its chunks anyway
-		station.CollectWith(Brief)
+		before := held()
+		if station.CollectWith(Brief); before == 0 || held() < before {
+			t.Errorf("the station had %d chunks of the upload, and has %d after its collection", before, held())
+		}
 	})
 }
