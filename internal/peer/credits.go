@@ -36,9 +36,6 @@ func (p *Peer) CreditFinder(ctx context.Context, v history.Version) (context.Con
 	return ctx, credit.Finder{Reader: reader, FindRuns: p.DB.Commits.FindRuns, Past: history.NewPast(ctx, reader, v)}
 }
 
-// creditedKey holds the keep.KeptMark of the records whose credits are all aboard.
-const creditedKey = "credited"
-
 // NoteKeptCredits is fetchKeptCredits for a write that has moved the head's base, and is saved whatever comes of that.
 func (p *Peer) NoteKeptCredits(ctx context.Context) {
 	if err := p.fetchKeptCredits(op.Within(p.BriefAtSea(ctx), briefTry)); err != nil && ctx.Err() == nil {
@@ -62,7 +59,7 @@ func (p *Peer) fetchKeptCredits(ctx context.Context) error {
 		_ = p.DB.Views.PlacePendingNames(ctx) // or a search by taxon says at sea that it needs them
 	}
 	tally := credit.Tally{}
-	since, _, _ := history.ReadMeta[keep.KeptMark](p.Store, creditedKey)
+	since, _, _ := history.ReadMeta[keep.KeptMark](p.Store, keep.MarkKey)
 	var lacking error
 	if !since.IsOf(kept) { // as after an upgrade, when the root may have stayed the same
 		lacking = p.DB.Keeper.CompleteKept(ctx)
@@ -73,7 +70,7 @@ func (p *Peer) fetchKeptCredits(ctx context.Context) error {
 	var b chunk.Batch
 	p.wantAuthors(&b, tally)
 	if err = cmp.Or(lacking, unread, finder.Note(ctx, tally)); err == nil && mark != since {
-		b.Set(creditedKey, history.Marshal(mark))
+		b.Set(keep.MarkKey, history.Marshal(mark))
 	}
 	_ = p.Store.Apply(&b) // without the mark, the records are read again
 	return err
