@@ -142,3 +142,19 @@ Under that load, 96 runs of 96 then passed. Our first repair tried a new boat if
 |---|---|---|
 | `TestRetire_ConfirmsNothingMore` | Once, at a load of 200 | `retire` stood still for 60 s. Over 70 later runs passed, and then 216 with stops and 60 that shared one core |
 | `TestCopyFromASlowBuilderIsTakenFromAPartner` | One in eight while its process is stopped now and then | It did not repeat. [One cause](bugs/copy-waits-for-a-slow-builder.md) of such a failure is fixed |
+
+## After `30dd7ed6`
+Four tests failed now and then. Each was rerun after its fix beside other work, at a load of 40 to 125 on 32 cores.
+
+| Test | Cause | Runs since |
+|---|---|---|
+| `TestAnOldHeadOfWhichOnlyAShareIsLeft…` | [Jobs that nobody released](bugs/finished-jobs-hold-back-collection.md), and a wait for the wrong thing | 50 of 50, raced |
+| `TestAllCopies_AskersShareARollCall` | [Its askers need not overlap](bugs/askers-of-a-roll-call-need-not-overlap.md) | 50 of 50, raced |
+| `TestATransferGoesOnAfterARestart/one_block_up` | [A station dropped what had arrived](bugs/a-broken-link-drops-what-has-arrived.md) | 192 of 192, 16 at once on two cores. Before, 79 of 80 |
+| `TestRecomputingMovesTheFleetOffAWrongRoot` | [A wrong base outvoted every sequencer](bugs/a-wrong-base-outvotes-every-sequencer.md) | 50 of 50, raced |
+
+The first repair of the first test moved the station that it stops to the end of the fleet. That was sometimes the founder, whom the harness needs first.
+
+Two seeds of the simulator, outside those of the tests, end in "stuck call". In 481 every job keeps moving, no job that is
+needed is dropped, and roots keep coming, but each stage takes 400 to 900 simulated seconds and the run's time ends during the last call. It passed before the sequencer
+released more jobs, which changes the draws. In 805226 the votes' numbers start again several times at the end. That is not traced.

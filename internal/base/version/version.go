@@ -5,10 +5,10 @@
 // Each current version has a line here, with the day on which it was raised and what a reader must know of it.
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
-//	2027-01-10  folder 12    See CHANGELOG.md.
-//	2027-01-10  protocol 14  A species selects its names with odd characters. The roster has the atlas's first version.
-//	2027-01-10  shore 14     The same, as stations pass on rosters and selections too.
-//	2027-01-10  socket 15    See CHANGELOG.md.
+//	2027-01-10  folder 12    Receipts have the packs' sizes. Witnesses note whose word they lack. The atlas key may vouch.
+//	2027-01-10  protocol 14  A species selects its names with odd characters. The roster has two more kinds of statement.
+//	2027-01-10  shore 14     The same. Witnesses tell each other of their doubts.
+//	2027-01-10  socket 15    A publisher reads the public atlas. Writes say what they could not check.
 package version
 
 import (
