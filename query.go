@@ -188,6 +188,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	root, release, err := p.core.DB.Roots.ResolveToRead(ctx, q.Root)
 	defer release()
+	stale := p.stale(q.Root) // of this head, which the peer may have left by the time that the checks are made
 	var notes []Unjudged
 	if err == nil && q.After == "" { // or the first page has been checked
 		notes, err = p.checkSearch(ctx, view.SearchCheck{Version: root.Version, Filter: query.Filter, AllowSplits: q.Splits})
@@ -201,7 +202,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if err != nil {
 		return QueryResult{}, err
 	}
-	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
+	result := QueryResult{Root: root.Hash.String(), Stale: stale}
 	var out, last []byte
 	tally, rights, datums := credit.Tally{}, credit.Rights{}, datum.Counter{}
 	placesMatter := q.Credits || q.hasArea()

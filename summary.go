@@ -79,6 +79,7 @@ func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error)
 	}
 	root, release, err := p.core.DB.Roots.ResolveToRead(ctx, q.Root)
 	defer release()
+	stale := p.stale(q.Root)
 	var notes []Unjudged
 	if err == nil {
 		notes, err = p.checkFilter(ctx, root.Version, q.Filter, nil)
@@ -86,7 +87,7 @@ func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error)
 	if err != nil {
 		return QueryResult{}, err
 	}
-	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
+	result := QueryResult{Root: root.Hash.String(), Stale: stale}
 	err = work(func(spec tally.Spec) (*tally.Tally, error) {
 		spec.Datums = q.hasArea()
 		t, reading, err := p.core.DB.Views.Tally(ctx, root.Version, query, spec)

@@ -11,12 +11,12 @@ import (
 	"tidewater/internal/station/peers"
 )
 
-// IsStale reports whether the others may be settling without this station: it is revoked, or out of touch with most
+// IsStale reports whether the others may be settling without this station: it is revoked, has been paused, or is out of touch with most
 // witnesses, or has the root of a split's other side yet to merge, or has failed to take in a root since its heads last moved.
 func (s *Station) IsStale() bool {
 	missed := s.heads.missed.Load()
 	return s.x.Node.Revoked() || !peers.IsMajority(s.x, s.isInTouch) || s.heads.stuck.Load() || len(s.heads.list()) > 1 ||
-		missed != nil && slices.Equal(*missed, s.heads.list())
+		s.heartbeat.HasStoodStill() || missed != nil && slices.Equal(*missed, s.heads.list())
 }
 
 // isCutOff reports whether this station hears from no majority of the witnesses. Many segments may then be out of reach.

@@ -26,6 +26,8 @@ const (
 	askingGap = 5 * time.Millisecond
 	// answerGap is about the least time between two messages that the leader gets, however many stations answer.
 	answerGap = 2 * time.Millisecond
+	// lastChance is what a silent station has to answer for its copies, though it has spent the timeout.
+	lastChance = 750 * time.Millisecond
 )
 
 // A verifier is the stations at work on one check. Beside the list of segments, it keeps a few bytes for each copy.
@@ -40,6 +42,7 @@ type verifier struct {
 	segments []prolly.Subtree // of the first pass, which has all
 	readBy   assignment       // in that pass
 	damage   audit.Report
+	silent   map[member.ID]time.Time // since when each station has owed an answer
 }
 
 // An assignment gives stations some segments each, by their places in an order.
@@ -101,7 +104,50 @@ func (c *verifier) readOtherCopies(ctx context.Context) error {
 		p.Done++
 		op.Report(ctx, p)
 	})
+	ctx, stop := c.untilSilenceOutlasts(ctx, others)
+	defer stop()
 	return r.run(ctx, others, func(left assignment) assignment { return left })
+}
+
+// untilSilenceOutlasts gives the stations that fell silent in the first pass one timeout in all. Nobody can stand in for
+// them now, so what the others have read since earns them no more. A long check has too much to lose, and waits anew.
+func (c *verifier) untilSilenceOutlasts(ctx context.Context, needed assignment) (context.Context, func()) {
+	timeout := op.Timeout(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	for id, since := range c.silent {
+		if silence := time.Since(since); needed[id] != nil && silence < 2*timeout {
+			go func() {
+				if op.Sleep(ctx, max(timeout-silence, lastChance)) == nil && c.isSilentSince(id, since) {
+					cancel(op.Unreachable("station %s has not answered in time, so its copies are not checked", id))
+				}
+			}()
+		}
+	}
+	return ctx, func() { cancel(nil) }
+}
+
+func (c *verifier) isSilentSince(id member.ID, since time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.silent[id].Equal(since)
+}
+
+// await notes that a station owes an answer, unless it does already.
+func (c *verifier) await(id member.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.silent == nil {
+		c.silent = map[member.ID]time.Time{}
+	}
+	if c.silent[id].IsZero() {
+		c.silent[id] = time.Now()
+	}
+}
+
+func (c *verifier) heard(id member.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.silent, id)
 }
 
 // run has some segments read by whom assign says, and then again those that failed, until all are done.
@@ -208,7 +254,9 @@ func (r *reading) readShare(ctx context.Context, id member.ID, share []int32, pa
 		answered := make([]bool, len(page))
 		if err == nil {
 			req := r.requestFor(page)
+			r.await(id)
 			err = r.ask(ctx, id, req, func(answer audited) error {
+				r.heard(id)
 				i := answer.Finding.Segment
 				if !answer.Finding.Answers(req.Order) || answered[i] {
 					return errors.New("its answer doesn't fit the order")

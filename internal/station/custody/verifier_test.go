@@ -96,3 +96,32 @@ func TestVerifier_AccountsForEveryPageOfALostStation(t *testing.T) {
 		}
 	})
 }
+
+func TestVerifier_GivesASilentStationOneTimeoutInAll(t *testing.T) {
+	roster, _ := rosterOf(t, 3)
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, untilFoundSilent = 5 * time.Second, 4 * time.Second
+		silent := roster.Stations()[0].ID
+		c := &verifier{roster: func() *member.Roster { return roster }, down: func() []member.ID { return nil }}
+		c.ask = func(ctx context.Context, id member.ID, req auditRequest, answered func(audited) error) (err error) {
+			if id == silent {
+				return errors.Join(op.Sleep(ctx, untilFoundSilent), op.ErrUnreachable)
+			}
+			for i := 0; i < len(req.Order.Segments) && err == nil; i++ {
+				err = answered(audited{Finding: audit.Finding{Segment: i}})
+			}
+			return err
+		}
+		var order audit.Order
+		for i := range 9 {
+			order.Segments = append(order.Segments, prolly.Subtree{Anchor: fmt.Append(nil, i), Count: 1})
+		}
+		ctx, began := op.WithTimeout(t.Context(), timeout), time.Now()
+		if err := c.read(ctx, order, func(audit.Finding) {}); err != nil {
+			t.Fatal(err)
+		}
+		if err := c.readOtherCopies(ctx); !errors.Is(err, op.ErrUnreachable) || time.Since(began) > timeout+time.Second {
+			t.Errorf("after %v of simulated time, it ends with %v", time.Since(began), err)
+		}
+	})
+}

@@ -102,11 +102,12 @@ type Monitor struct {
 	disk      atomic.Pointer[Load] // as last measured
 	measuring sync.Mutex
 
-	unreached sync.Map // has the member.ID of each station whose last ping got no answer, not even an error
-	apart     sync.Map // by member.ID; see IsApart
-	queue     hearingQueue
-	rolls     rollCalls
-	news      atomic.Pointer[fleetNews]
+	unreached  sync.Map // has the member.ID of each station whose last ping got no answer, not even an error
+	apart      sync.Map // by member.ID; see IsApart
+	queue      hearingQueue
+	rolls      rollCalls
+	standstill standstill
+	news       atomic.Pointer[fleetNews]
 
 	mu      sync.Mutex
 	pinging map[member.ID]bool
@@ -171,6 +172,7 @@ func (m *Monitor) InLargeFleet() bool { return len(m.roster().Stations()) > smal
 // Loop pings until ctx ends.
 func (m *Monitor) Loop(ctx context.Context) {
 	for turn := rand.N(followerTurns); ; turn++ {
+		m.standstill.turn(time.Now())
 		m.tasks.Spawn(m.measureDisk)
 		sequencer, large := m.host.Sequencer(), m.InLargeFleet()
 		rosterChanged := m.x.Rosters.Changed()
@@ -188,15 +190,29 @@ func (m *Monitor) Loop(ctx context.Context) {
 			if release := m.claim(&m.pinging, id); release != nil {
 				m.tasks.Spawn(func(ctx context.Context) {
 					defer release()
-					if answer, err := m.ping(ctx, id); err == nil {
-						m.heed(id, answer)
-					}
+					m.beat(ctx, id)
 				})
 			}
 		}
 		if op.Sleep(ctx, m.x.Node.OnBeat(peers.HeartbeatInterval/10)) != nil || !task.Await(ctx, m.x.Node.OnBeat(peers.HeartbeatInterval), rosterChanged, nil) {
 			return
 		}
+	}
+}
+
+// beat pings a station, and takes in its answer.
+func (m *Monitor) beat(ctx context.Context, id member.ID) {
+	asked := time.Now()
+	answer, err := m.ping(ctx, id)
+	if err != nil {
+		return
+	}
+	if m.heed(id, answer); m.HasStoodStill() {
+		m.tasks.Spawn(func(ctx context.Context) { // so that the next ping doesn't wait for it
+			if m.Hear(ctx, answer.Heads, id) == nil {
+				m.standstill.heard(asked)
+			}
+		})
 	}
 }
 
