@@ -2,6 +2,7 @@ package blame
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,7 +15,6 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/prolly"
 )
 
 // maxTraced bounds the commits that are read to find the value before one conflict.
@@ -29,7 +29,7 @@ func ValueBefore(ctx context.Context, db *atlas.DB, id string, c record.Conflict
 		return nil
 	}
 	ctx = forTracing(ctx)
-	t := fieldTracer{db: db, key: index.DocKey(nil, []byte(id)), field: c.Field}
+	t := fieldTracer{db: db, key: index.DocKey(nil, []byte(id)), field: c.Field, standing: c.Values}
 	sides := sidesOf(c)
 	pasts := make([]*history.Past, len(sides))
 	for i, d := range sides {
@@ -98,6 +98,8 @@ type fieldTracer struct {
 	key    []byte
 	field  string
 	traced int
+	// standing has the conflict's own values, which no commit has replaced.
+	standing []record.Value
 }
 
 // parent returns the parent of a dot's commit, and the run that has that commit.
@@ -140,34 +142,30 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 	if err != nil || len(before) == 0 {
 		return []record.Value{{JSON: []byte("null")}}, err
 	}
-	// An import that leaves values standing was not made from them. To tell takes the commit's edits, so only lists,
-	// which may be combined, pay for it.
-	if !slices.ContainsFunc(before, func(v record.Value) bool { return v.JSON[0] == '[' }) {
-		return before, nil
+	// An import or a stale sheet leaves values standing, and was not made from those. To find all of them takes the commit's
+	// edits, so only lists, which may be combined, pay for it.
+	standing := t.standing
+	if slices.ContainsFunc(before, func(v record.Value) bool { return v.JSON[0] == '[' }) {
+		tip, err := t.tip(ctx, run, d.Seq)
+		if err == nil {
+			standing, err = t.values(ctx, parent.With(tip))
+		}
+		if err != nil || slices.ContainsFunc(standing, func(v record.Value) bool { return v.Displaced }) {
+			return nil, cmp.Or(err, errNoAncestor)
+		}
 	}
-	tip, err := t.tip(ctx, run, d.Seq)
-	if err != nil {
-		return nil, err
+	before = slices.DeleteFunc(before, func(was record.Value) bool {
+		return slices.ContainsFunc(standing, func(is record.Value) bool { return is.Dot == was.Dot && is.Origin == was.Origin })
+	})
+	if len(before) == 0 {
+		return nil, errNoAncestor
 	}
-	after, err := t.values(ctx, parent.With(tip))
-	if err == nil && slices.ContainsFunc(after, func(v record.Value) bool { return v.Displaced }) {
-		err = errNoAncestor
-	}
-	return before, err
+	return before, nil
 }
 
 // state returns the record's state, with what pending imports displace.
 func (t *fieldTracer) state(ctx context.Context, version history.Version) (record.State, error) {
-	snapshot, err := t.db.Views.Snapshot(ctx, version, view.SnapshotOptions{Conflicts: true})
-	if err != nil {
-		return nil, err
-	}
-	defer snapshot.Close()
-	states, err := snapshot.States(ctx, prolly.Keys{t.key})
-	if err != nil {
-		return nil, err
-	}
-	return states[0], nil
+	return stateAt(ctx, t.db, version, t.key, view.SnapshotOptions{Conflicts: true})
 }
 
 func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]record.Value, error) {

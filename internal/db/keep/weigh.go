@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -33,7 +34,8 @@ func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Pre
 			wanted = append(wanted, next.selection)
 		}
 	}
-	for _, k := range wanted {
+	for i, k := range wanted {
+		whole := i >= len(kept) && view.IsNarrowed(k) // see Prefetch.fetchRecords
 		lacked := view.NeedsOf(k)
 		if view.IsNarrowed(k) {
 			if lacked, err = db.lackedLeaves(ctx, root, k); err != nil {
@@ -41,21 +43,41 @@ func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Pre
 			}
 		}
 		for _, s := range lacked {
-			weight, err := db.weighChanges(ctx, head, root, s)
+			weight, err := db.weighChanges(ctx, head, root, s, whole)
 			if bytes += weight; err != nil {
 				return 0, err
 			}
 		}
 	}
-	if !settling {
-		return bytes, nil
+	taxa, err := db.weighTaxa(ctx, root, kept)
+	if bytes += taxa; err != nil || !settling {
+		return bytes, err
 	}
 	return bytes + ownRowBytes*db.countOwnRows(ctx, head, kept), nil
 }
 
-func (db *Keeper) weighChanges(ctx context.Context, head history.Version, root history.Root, s index.Selection) (int64, error) {
+// weighTaxa weighs the segments that the store lacks of a classification that is kept whole.
+func (db *Keeper) weighTaxa(ctx context.Context, root history.Root, kept []index.Selection) (int64, error) {
+	if whole, err := db.views.KeepsAllTaxa(ctx, root, kept); !whole || db.MergedHere(root.Hash) {
+		return 0, err
+	} else if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: view.AllTaxa, Depth: fetch.Top}); err != nil {
+		return 0, err
+	}
+	gaps, err := db.gaps(ctx, history.Tree(root.Top), view.AllTaxa)
+	if err != nil || len(gaps) == 0 {
+		return 0, err
+	}
+	extents, err := db.cfg.Network.Weigh(ctx, root.Top, []index.Selection{{Spans: gaps}})
+	if err != nil {
+		return 0, err
+	}
+	return int64(extents[0].Bytes), nil
+}
+
+// weighChanges weighs the recipes for a selection or, with whole, the leaves that the store lacks of it.
+func (db *Keeper) weighChanges(ctx context.Context, head history.Version, root history.Root, s index.Selection, whole bool) (int64, error) {
 	order, err := db.orderWithGaps(ctx, head, root, s)
-	if err == nil && len(order.Segments) == 0 { // all is aboard, or nothing to build on
+	if err == nil && (whole || len(order.Segments) == 0) { // all is aboard, or nothing to build on
 		order, err = db.orderFromNothing(ctx, root, s)
 	}
 	if err != nil || len(order.Segments) == 0 {
