@@ -51,8 +51,8 @@ func printing[T any](w io.Writer) func(T, error) error {
 
 func failure[T any](_ T, err error) error { return err }
 
-// readsOf returns each kind of read. first is an early root, and pending one that only another peer has.
-func readsOf(p *TestPeer, first, pending string) map[string]read {
+// readsOf returns each kind of read. first is an early root, commit that of a settled commit, and pending one that only another peer has.
+func readsOf(p *TestPeer, first, commit, pending string) map[string]read {
 	query := func(q Query) read {
 		return func(ctx context.Context, w io.Writer) error { return failure(p.Query(ctx, q, w)) }
 	}
@@ -89,8 +89,8 @@ func readsOf(p *TestPeer, first, pending string) map[string]read {
 		"changes": func(ctx context.Context, w io.Writer) error {
 			return failure(p.Changes(ctx, ChangesQuery{Since: first}, w))
 		},
-		"changes_since_pending": func(ctx context.Context, w io.Writer) error {
-			return failure(p.Changes(ctx, ChangesQuery{Since: pending}, w))
+		"changes_since_a_commit": func(ctx context.Context, w io.Writer) error {
+			return failure(p.Changes(ctx, ChangesQuery{Since: commit}, w))
 		},
 		"measure":      func(ctx context.Context, w io.Writer) error { return failure(p.Measure(ctx, Filter{IDFrom: "r"})) },
 		"to_file":      func(ctx context.Context, w io.Writer) error { return failure(p.SyncToFile(ctx, io.Discard)) },
@@ -122,7 +122,7 @@ func TestFullDisk_FailsNoRead(t *testing.T) {
 				}
 				p.Reopen(OnDisk(p.Options(), disk))
 				one, other := f.Join("boat"), f.Join("boat")
-				one.MustCommit(Patch(0, `"individualCount":11`))
+				commit := one.MustCommit(Patch(0, `"individualCount":11`))
 				other.MustCommit(Patch(0, `"individualCount":22`))
 				one.MustSync()
 				other.MustSync()
@@ -150,7 +150,7 @@ func TestFullDisk_FailsNoRead(t *testing.T) {
 				}
 
 				answers := map[string]string{}
-				for name, read := range readsOf(p, first, pending) {
+				for name, read := range readsOf(p, first, commit, pending) {
 					var answer bytes.Buffer
 					if err := read(WithTimeout(Patient, 10e9), &answer); err != nil {
 						t.Errorf("%s: %v", name, err)
@@ -159,7 +159,7 @@ func TestFullDisk_FailsNoRead(t *testing.T) {
 					}
 				}
 				disk.full.Store(false)
-				for name, read := range readsOf(p, first, pending) {
+				for name, read := range readsOf(p, first, commit, pending) {
 					var want bytes.Buffer
 					if got, ok := answers[name]; ok && (read(Patient, &want) != nil || got != want.String()) {
 						t.Errorf("%s gave\n%.300s\nand with room it gives\n%.300s", name, got, want.String())
