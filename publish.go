@@ -217,7 +217,7 @@ func (p *Peer) lastStamp(ctx context.Context, public DB, root string) (last publ
 			return last, err
 		}
 		for _, c := range log {
-			if s, ok := publish.ParseStamp(c.Message); ok && s.Atlas == p.Atlas() && (last.Atlas == "" || s.Serial > last.Serial) {
+			if s, ok := publish.ParseStamp(c.Message, c.Time); ok && s.Atlas == p.Atlas() && (last.Atlas == "" || s.Serial > last.Serial) {
 				last = s
 			}
 		}

@@ -136,7 +136,7 @@ func (r *run) compare(ctx context.Context, edits, withdrawals *extsort.Set) erro
 		was, _ := wasRows.take(id)
 		want, isDeletedSince := wantRows.take(id)
 		differs := r.count(was, want)
-		if differs || r.Edition.Serial > r.To.Last.Serial {
+		if differs || r.hasNewRules() {
 			r.addBreaches(want)
 		}
 		if !differs {
@@ -202,9 +202,6 @@ func (r *run) withdraw(w editWriter, id []byte, was, want row) {
 	case want.kind == withheld || r.policy.datasets.hide(sets) || telling && !bytes.HasPrefix(id, []byte(hashedPrefix)):
 		was.kind = absent
 	case bytes.Equal(kept, old):
-		if cell > 0 && want.kind == shown && cellOfPublic(id, want.fields) > cell {
-			r.result.Exposed++
-		}
 		return
 	case !isCredited: // its credit is out of date, and is not known here
 		was.kind = absent

@@ -43,9 +43,11 @@ func TestWhatMayBeTheTaxonIsProtected(t *testing.T) {
 		"Limonium binervosum subsp. saxonicum", "R. clavata"),
 		`"scientificName":"Dipturus oxyrinchus","genus":"Dipturus"`, `"scientificName":"Gadus","locality":"Raja batis bank"`),
 		append(named("Dipturus batis", "Dipturus battis", "Dipterus batis", "Ditpurus baits", "Dipturus sp.", "Dipturus", "Dipturus Rafinesque, 1810",
-			"Dipturus cf. oxyrinchus", "Dipturusbatis", "Dipturus_batis", "Dipt. batis", "Raja batis", "Raja cf. batis", "Raja batis?", "R. batis", "Raja sp.",
+			"Dipturus cf. oxyrinchus", "Dipturus unid.", "Dipturus n. sp.", "Dipturus eggcase", "Unid. Dipturus", "g__Dipturus", "Raja/Dipturus",
+			"Dipturusbatis", "Dipturus_batis", "Dipt. batis", "Raja batis", "Raja cf. batis", "Raja batis?", "R. batis", "Raja sp.",
 			"Isoëtes lacustris", "ISOËTES", "Isoetse lacustris", "I. lacustris", "Limonium binervosum", "Squatina squatina",
 			"Limonium binervosum (G.E.Sm.) C.E.Salmon subsp. cantianum Ingr."),
+			`"scientificName":"Common skate","genus":"Dipturus"`, `"scientificName":"Rajidae","verbatimIdentification":"Dipturus sp."`,
 			`"genus":"Dipturus"`, `"scientificName":"skate","genus":"Raja","specificEpithet":"batis"`,
 			`"scientificName":"Squatina squatina","scientificNameID":"urn:lsid:marinespecies.org:taxname:105928"`,
 			`"scientificName":"Pontobdella","occurrenceRemarks":"from a Raja batis"`, `"scientificName":"Pontobdella","habitat":"on D. batis"`,
@@ -158,6 +160,10 @@ func TestFieldsAreLetOutByAList(t *testing.T) {
 			`"minimumDepthInMeters":"40 m","license":"Ask us first"`, "license=Ask us first minimumDepthInMeters=40 m occurrenceID=a scientificName=Raja alba"},
 		"a term that is named as public": {"verbatimIdentification", "public: [scientificName]", "a",
 			`"verbatimIdentification":"Abra alba?","scientificName":"Abra alba","genus":"Abra"`, "occurrenceID=a scientificName=Abra alba"},
+		"a measurement": {"'measurement:weight'", "", "a", `"organismQuantity":1.2345,"organismQuantityType":"wet weight","measurements":` +
+			`[{"measurementType":"weight","measurementValue":1234.5},{"measurementType":"biomass","measurementValue":1234.5}]`,
+			"occurrenceID=a organismQuantityType=wet weight"},
+		"within a term": {"sex, locality", "", "a", `"sex":"female","lifeStage":"adult female","locality":"Sunart","vernacularName":"cod (Sunart)"`, "occurrenceID=a"},
 		"too deep to read": {"recordedBy", "public: [own]", "a",
 			fmt.Sprintf(`"recordedBy":"me","own":"%s{\"recordedBy\":\"you\"}%s"`, strings.Repeat("[", 300_000), strings.Repeat("]", 300_000)), "occurrenceID=a"},
 	} {
@@ -203,12 +209,86 @@ func TestAGeneralizedRecordKeepsOnlyPlainValues(t *testing.T) {
 	for name, want := range map[string]string{
 		"Dipturus batis (Linnaeus, 1758)": "Dipturus batis (Linnaeus, 1758)", "Dipturus cf. batis": "Dipturus cf. batis", "Dipturus sp.": "Dipturus sp.",
 		"Dipturus batis at the wreck": "Dipturus batis", "Dipturus off Oban": "Dipturus", "Dipturus batis (Oban, 2026)": "Dipturus batis",
+		"Zostera subg. Zostera marina": "Zostera subg. Zostera marina", "Raja clavata x montagui": "Raja clavata x montagui",
+		"Mytilus edulis agg.": "Mytilus edulis agg.", "GADUS MORHUA": "GADUS MORHUA", "? Gadus morhua": "? Gadus morhua",
+		"Larus fuscus graellsii": "Larus fuscus graellsii", "Raja (Dipturus) batis": "Raja (Dipturus) batis", "Dipturus batis, Iona": "Dipturus batis",
 		"Dipturus (Oban)": "Dipturus", "Dipturus batis craignure": "Dipturus batis", "Dipturus batis var. alba 56.7": "Dipturus batis var. alba",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if got := publicOf(t, skates, "a", named(name)[0]+`,"year":2026`); got != "occurrenceID=# scientificName="+want+" year=2026" {
+			if got := publicOf(t, skates, "a", named(name)[0]+`,"year":2026,"eventRemarks":"a Dipturus"`); got != "occurrenceID=# scientificName="+want+" year=2026" {
 				t.Errorf("got %s, want %s", got, want)
 			}
 		})
 	}
+}
+
+func TestARulesIDProtectsWhatLiesUnderItsName(t *testing.T) {
+	s := newScene(t, "generalize: [{taxon: 'urn:lsid:a:7', degrees: 1}]")
+	s.taxa("1,Rajidae,,", "2,Dipturus,1,", "3,Dipturus batis,2,", "4,Flapper vetus,,3")
+	s.exactOf(named("Gadus morhua"), append(named("Dipturus batis", "Flapper vetus"), `"scientificName":"Rajidae","scientificNameID":"7"`))
+}
+
+func TestAnUnprotectedGenusTakesOnlyItsOwnSpeciesAlong(t *testing.T) {
+	s := newScene(t, skates+"unprotected: [Raja, Gadus]")
+	s.taxa("2,Dipturus,,", "3,Dipturus batis,2,", "4,Raja batis,,3", "5,Gadus,2,", "6,Gadus morhua,5,")
+	s.exactOf(named("Raja", "Raja sp.", "Gadus morhua"), named("Raja batis", "Raja battis"))
+}
+
+func TestTracksAndCellsOfAnySizeAreShared(t *testing.T) {
+	const skate, day = `"scientificName":"Dipturus",`, `"eventDate":"2026-05-04",`
+	at := func(lon, lat float64) string {
+		return fmt.Sprintf(`"decimalLongitude":%v,"decimalLatitude":%v`, lon, lat)
+	}
+	const nextDay, cell = `"eventDate":"2026-05-05","eventID":"b",`, `"footprintWKT":"POLYGON((9 9,9.25 9,9.25 9.25,9 9.25,9 9))"`
+	newScene(t, skates).exactOf([]string{
+		day + at(-5.9, 56.9), day + at(0, -44), nextDay + at(-5.6, 56.3), `"eventDate":"2026-06",` + cell,
+	}, []string{
+		skate + day + `"eventID":"a","parentEventID":"P","footprintWKT":"LINESTRING(-6 56,-4.8 56.9)"`, day + at(-5.6, 56.3),
+		`"eventDate":"2026-05-05","eventID":"c","parentEventID":"P",` + at(-5.2, 56.6), day + `"footprintWKT":"LINESTRING(-5 56,-6 57)"`,
+		skate + day + `"footprintWKT":"LINESTRING(179.95 -44,-179.95 -44)"`, day + at(179.98, -44), day + at(-179.98, -44),
+		skate + `"eventDate":"2026-05",` + cell, day + at(9.1, 9.2), skate + day + at(20.009999, 20), day + at(20.01, 20),
+	})
+}
+
+// Each square of each cell on each day was once a key, and all were saved.
+func TestMonthlyCellsLeaveFewMarks(t *testing.T) {
+	s := newScene(t, skates)
+	var edits []string
+	for i := range 100 {
+		edits = append(edits, put(fmt.Sprint(i), fmt.Sprintf(`"scientificName":"Dipturus","eventDate":"%d-05",`+
+			`"footprintWKT":"POLYGON((9 9,9.25 9,9.25 9.25,9 9.25,9 9))"`, 1900+i)))
+	}
+	s.commit(edits...)
+	s.publish()
+	if s.commit(put("apart", `"n":1`)); s.publish().Read != 1 {
+		t.Error("the marks were too many to keep")
+	}
+}
+
+func TestAnEmbargoHoldsWhateverItsHaulsAreCalled(t *testing.T) {
+	s := newScene(t, "withhold: [{dataset: 'Skua, 2026'}]")
+	const held = `,"datasetName":"Skua 2026"`
+	rows := `{"occurrenceID":"titled",` + at("Gadus", "1", 1, held) + "}\n" + `{"occurrenceID":"blank",` + at("Molva", "1", 1, "") + "}"
+	must(s.source.Import(s.Context(), strings.NewReader(rows), tidewater.ImportOptions{Message: tidewater.Credit{Title: "All our cruises"}.Message("")}))
+	s.commit(put("deleted", at("Gadus", "2", 2, held)), put("moved", at("Gadus", "3", 3, held+`,"datasetID":"4711"`)))
+	s.commit(`{"op":"delete","id":"deleted"}`, `{"op":"patch","id":"moved","set":{"eventID":"9","eventDate":"2020-01-01"}}`)
+	s.exactOf([]string{`"datasetName":"Petrel, 2026"`}, []string{
+		`"eventID":"2"`, at("Molva", "", 3, ""), `"eventID":"1","datasetName":"NA"`, `"datasetName":"Skua, 2026, Petrel 2026"`,
+		`"datasetName":"Petrel / Skua 2026"`, `"dwc:DatasetName":"Skua 2026"`,
+	})
+	s.commit(put("by its other name", `"datasetID":"4711"`))
+	s.publish()
+	s.wantExact("r000")
+}
+
+func TestAHaulHasOnePublicID(t *testing.T) {
+	s := newScene(t, "withhold: [{fields: [recordedBy]}]")
+	s.commit(put("a", `"eventID":"Olsen-1","recordedBy":"Kari Olsen"`), put("b", `"eventID":"Olsen-1","recordedBy":"Per Berg"`))
+	s.publish()
+	s.commit(put("c", `"eventID":"Olsen-1"`))
+	s.publish()
+	if all := s.records(s.public); len(all) != 3 || all[0].Get("eventID").Str != all[2].Get("eventID").Str {
+		t.Errorf("it shows %v", all)
+	}
+	s.neverGiven("Olsen")
 }

@@ -24,12 +24,14 @@ type fieldRule struct {
 type fieldSet struct {
 	all          *rules.Rules
 	hasher       *hasher
+	telling      map[key]bool            // as in policy
 	rules        map[string][]*fieldRule // by folded name
 	measurements map[string][]*fieldRule // by folded type
 	subjects     subjects
 	bySubject    map[subjects][]*fieldRule
 	public       map[string]bool // by name, and by folded type after the prefix of measurements
 	byList       bool            // a rule withholds a field
+	hasMeasured  bool            // one may be a measurement, as it is no term
 	byName       map[string]verdict
 }
 
@@ -42,12 +44,12 @@ type verdict struct {
 // linkFields name other records. One of those may be hidden, and its id may name its site.
 var linkFields = []string{"associatedOccurrences", "associatedOrganisms", "resourceRelationship", "relatedResourceID"}
 
-func newFieldSet(all *rules.Rules, h *hasher, withheld []*fieldRule, withoutLinks bool) *fieldSet {
+func newFieldSet(p *policy, withheld []*fieldRule) *fieldSet {
 	s := &fieldSet{
-		all: all, hasher: h, byList: len(withheld) > 0, rules: map[string][]*fieldRule{}, measurements: map[string][]*fieldRule{},
+		all: p.rules, hasher: p.hasher, telling: p.telling, byList: len(withheld) > 0, rules: map[string][]*fieldRule{}, measurements: map[string][]*fieldRule{},
 		bySubject: map[subjects][]*fieldRule{}, public: map[string]bool{}, byName: map[string]verdict{},
 	}
-	for _, name := range all.Public {
+	for _, name := range p.rules.Public {
 		if kind, measured := strings.CutPrefix(name, rules.MeasurementPrefix); measured {
 			name = rules.MeasurementPrefix + fold(kind)
 		}
@@ -56,7 +58,7 @@ func newFieldSet(all *rules.Rules, h *hasher, withheld []*fieldRule, withoutLink
 	for _, rule := range withheld {
 		s.add(rule)
 	}
-	for i := 0; withoutLinks && i < len(linkFields); i++ {
+	for i := 0; p.hidesRecords && i < len(linkFields); i++ {
 		s.rules[foldField(linkFields[i])] = []*fieldRule{{}}
 	}
 	return s
@@ -77,6 +79,7 @@ func (s *fieldSet) add(rule *fieldRule) {
 	kind, measured := strings.CutPrefix(rule.name, rules.MeasurementPrefix)
 	s.measurements[fold(kind)] = append(s.measurements[fold(kind)], rule)
 	name := foldField(kind)
+	s.hasMeasured = s.hasMeasured || !record.IsTerm(rule.name)
 	if is := terms[name].is; is != 0 {
 		s.subjects, s.bySubject[is] = s.subjects|is, append(s.bySubject[is], rule)
 	}
@@ -118,7 +121,8 @@ const ofMadeIDs = ofPosition | ofTime | ofSpecies | ofEvent
 // A stripping is a set's work on one record.
 type stripping struct {
 	*fieldSet
-	secrets []string // the withheld values, folded
+	secrets           []string // the withheld values, folded
+	withholdsQuantity bool     // the record's organismQuantity is a withheld measurement
 }
 
 // strip returns a record's fields without the set's, and without unset ones. telling says that the id would give one away.
@@ -132,7 +136,7 @@ func (s *fieldSet) strip(id []byte, state record.State) (kept []byte, telling bo
 	}
 	for it := record.Iterate(list); it.Next(); {
 		value := it.Value
-		if len(s.rules) > 0 && !value.IsNull() {
+		if len(s.rules)+len(s.telling) > 0 && !value.IsNull() {
 			name := it.Name.String()
 			if value = t.field(name, value); !loose && name != "measurements" && strings.HasPrefix(name, "measurement") {
 				continue
@@ -175,12 +179,35 @@ func (t *stripping) findSecrets(s record.State) {
 			}
 		}
 	}
+	t.findMeasuredSecrets(s)
 	if t.subjects&ofDay != 0 {
 		for _, day := range daysOf(s) {
 			for _, layout := range []string{"0102", "0201", "2Jan", "Jan2", "Jan02", "200612"} {
 				t.addSecret(time.Unix(day*daySeconds, 0).UTC().Format(layout))
 			}
 		}
+	}
+}
+
+var quantityTypeField = record.NameOf("organismQuantityType")
+
+func (t *stripping) findMeasuredSecrets(s record.State) {
+	if !t.hasMeasured {
+		return
+	}
+	note := func(field func(name string) string) {
+		if t.measurements[fold(field("measurementType"))] != nil || t.measurements[fold(field("measurementTypeID"))] != nil {
+			t.addSecret(field("measurementValue"))
+		}
+	}
+	note(func(name string) string { return textOf(s, record.NameOf(name)) })
+	if list := textOf(s, rules.MeasurementsField); record.ValidJSON(list) {
+		for _, row := range gjson.Parse(list).Array() {
+			note(func(name string) string { return row.Get(name).String() })
+		}
+	}
+	for withheld := range t.measurements {
+		t.withholdsQuantity = t.withholdsQuantity || strings.Contains(fold(textOf(s, quantityTypeField)), withheld)
 	}
 }
 
@@ -203,6 +230,11 @@ func (t *stripping) field(name string, value record.Text) record.Text {
 	switch {
 	case v.withheld:
 		return record.Text{}
+	case v.form == eventID && v.tells&t.subjects == 0 && !(t.byList && bytes.ContainsRune(value.Bytes, '{')):
+		return t.hasher.events(value, func(id string) bool {
+			event, _ := eventKey(id)
+			return t.telling[keyOf(tellingEvent, event, 0)] || t.tells(id, true) && !strings.HasPrefix(id, hashedPrefix)
+		})
 	case !t.byList:
 		return t.nested(value)
 	}
@@ -217,13 +249,13 @@ func (t *stripping) field(name string, value record.Text) record.Text {
 	case name == "eventDate" && t.subjects&ofTime == ofClock && daysAsWritten(value) != "":
 		return quoted(daysAsWritten(value))
 	case v.tells&t.subjects != 0 || strings.Contains(text, "{"):
-	case v.form == eventID && t.tells(text, true) && !strings.Contains(text, hashedPrefix):
-		return t.hasher.events(value)
+	case name == "organismQuantity" && t.withholdsQuantity:
 	case name == "scientificName" && t.tells(text, true) && !t.tells(text, false): // as its author may have recorded it too
 		return quoted(plainName(text, nil, nil))
-	case v.form == eventID, v.form == label && !t.tells(text, true),
+	case v.form == label && !t.tells(text, true),
 		v.form == figure && isFigure(text) && !t.tells(text, false),
-		v.form == choice && (isChoice(text) || t.all.Allows(name, text)) && !t.tells(text, false):
+		v.form == choice && (isChoice(text) || t.all.Allows(name, text)) &&
+			!slices.ContainsFunc(append(wordsOf(text), text), func(word string) bool { return t.tells(word, false) }):
 		return value
 	}
 	return record.Text{}

@@ -48,15 +48,20 @@ func (h *hasher) sum(kind byte, id []byte) []byte {
 func (h *hasher) recordID(id []byte) []byte { return h.sum('r', id) }
 func (h *hasher) eventID(id string) string  { return string(h.sum('e', []byte(spelling.Normal(id)))) }
 
-// events hashes the id of an event, or each of a list.
-func (h *hasher) events(value record.Text) record.Text {
-	text := string(value.Unescaped(nil))
-	if value.Quoted || text[0] != '[' {
-		return quoted(h.eventID(text))
+// events hashes the id of an event, or those of a list. If isSecret is not nil, it leaves those of which that is false.
+func (h *hasher) events(value record.Text, isSecret func(id string) bool) record.Text {
+	one := func(value record.Text) record.Text {
+		if id := string(value.Unescaped(nil)); isSecret == nil || isSecret(id) {
+			return quoted(h.eventID(id))
+		}
+		return value
+	}
+	if value.Quoted || value.Bytes[0] != '[' {
+		return one(value)
 	}
 	var ids []string
-	for _, id := range gjson.Parse(text).Array() {
-		ids = append(ids, `"`+h.eventID(id.String())+`"`)
+	for _, id := range gjson.ParseBytes(value.Bytes).Array() {
+		ids = append(ids, string(one(record.TextOfJSON([]byte(id.Raw))).AppendJSON(nil)))
 	}
 	return record.Text{Bytes: []byte("[" + strings.Join(ids, ",") + "]")}
 }
@@ -74,7 +79,10 @@ var keptFields = func() map[string]func(string) bool {
 	add("taxonRank basisOfRecord occurrenceStatus organismQuantityType sex lifeStage license licence rights accessRights", isChoice)
 	add("individualCount year month day", whole.MatchString)
 	add("organismQuantity", func(text string) bool { return number.MatchString(text) || isChoice(text) })
-	add("scientificNameID datasetID datasetKey", identifier.MatchString)
+	add("scientificNameID", identifier.MatchString)
+	add("datasetID datasetKey", func(text string) bool {
+		return identifier.MatchString(text) || code.MatchString(text) && !coordinate.MatchString(text)
+	})
 	add("scientificName scientificNameAuthorship datasetName rightsHolder", func(string) bool { return false })
 	return kept
 }()
@@ -144,7 +152,7 @@ func (g generalization) of(s record.State) (list []byte) {
 	_, all := s.Cut()
 	for it := record.Iterate(all); it.Next(); {
 		if name := it.Name.String(); view.IsEventField(it.Name) && !index.IsBlank(it.Value) {
-			set(name, g.hasher.events(g.exact.Lookup(it.Name)))
+			set(name, g.hasher.events(g.exact.Lookup(it.Name), nil))
 		} else if name == "eventDate" {
 			set(name, quoted(daysAsWritten(it.Value)))
 		} else {

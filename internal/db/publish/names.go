@@ -24,6 +24,7 @@ type names struct {
 	byEpithet map[string][]name
 	tree      *taxonTree
 	nearFirst map[string][]string // the keys of byFirst that a word may be a slip for
+	species   map[string]bool     // what isSpecies has said
 	except    [][]string
 }
 
@@ -50,13 +51,21 @@ func hasPrefix(words, prefix []string) bool {
 	return len(words) >= len(prefix) && slices.Equal(words[:len(prefix)], prefix)
 }
 
-func (n *names) isExcepted(words []string) bool {
-	return slices.ContainsFunc(n.except, func(name []string) bool { return hasPrefix(words, name) })
+func startsWithAny(words []string, names [][]string) bool {
+	return slices.ContainsFunc(names, func(name []string) bool { return hasPrefix(words, name) })
 }
 
+func (n *names) isExcepted(words []string) bool {
+	return slices.ContainsFunc(n.except, func(name []string) bool { return slices.Equal(words, name) })
+}
+
+// add takes a rule's names in order. An unprotected genus takes its species along only if it lay under the rule as a whole.
 func (n *names) add(key string, rule *protected) {
 	words := wordsOf(key)
-	if len(words) == 0 || key != rule.key && n.isExcepted(words) {
+	if key != rule.key && n.isExcepted(words) {
+		rule.excepted = append(rule.excepted, words)
+	}
+	if len(words) == 0 || key != rule.key && startsWithAny(words, rule.excepted) {
 		return
 	}
 	if n.byFirst[words[0]] = append(n.byFirst[words[0]], name{words, rule}); len(words) > 1 {
@@ -106,36 +115,67 @@ var doubts = strings.Fields("sp spp spec species cf cfr aff nr near indet undet 
 
 var shortenedGenus = regexp.MustCompile(`^\s*\pL{1,6}\.|^\s*\pL\s`)
 
+// latin has the endings of nearly all epithets.
+var latin = regexp.MustCompile(`^\pL{2,}(a|us|um|is|i|ae|es|as|os|ens|ans|or|er|on|x|o)$`)
+
+func looksLatin(word string) bool {
+	return len(word) >= shortestInProse && latin.MatchString(word) && !vocabulary[word] && !slices.Contains(doubts, word) && !slices.Contains(smallWords, word)
+}
+
+// sureName returns a word of a name with the epithets that plainly follow it. read is the name without its authors.
+func (n *names) sureName(text, word string, read []string) []string {
+	sure, at := []string{word}, slices.Index(read, word)
+	if at < 0 || at > 0 && slices.Contains(doubts, read[at-1]) || strings.Contains(text, "?") {
+		return sure
+	}
+	for _, epithet := range read[at+1:] {
+		if !looksLatin(epithet) && !n.tree.lists(strings.Join(sure, " ")+" "+epithet) {
+			break
+		}
+		sure = append(sure, epithet)
+	}
+	return sure
+}
+
+// isSpecies reports whether a name is plainly that of one, so that a record's other names leave nothing open.
+func (n *names) isSpecies(text string) bool {
+	is, known := n.species[text]
+	if !known {
+		read := wordsOf(index.TaxonKey(text))
+		is = len(read) > 1 && len(n.sureName(text, read[0], read)) > 1
+		n.species[text] = is
+	}
+	return is
+}
+
 // named returns the largest cell of the taxa that a name may be of. If it is a record's lowest, that may be any under it.
 func (n *names) named(text string, lowest bool) (cell int32) {
-	words := wordsOf(text)
-	if cell = n.mentioned(words, authorsGap); len(words) == 0 || n.isExcepted(words) {
+	words, read := wordsOf(text), wordsOf(index.TaxonKey(text))
+	if cell = n.mentioned(words, authorsGap); len(words) == 0 {
 		return cell
-	}
-	read := wordsOf(index.TaxonKey(text))
-	if shortenedGenus.MatchString(text) {
+	} else if shortenedGenus.MatchString(text) && !n.isExcepted(read) {
 		cell = max(cell, n.ofGenusThatStarts(words[0]))
 	}
-	sure := slices.DeleteFunc(slices.Clone(read), func(word string) bool { return slices.Contains(doubts, word) })
-	if len(sure) > 1 && (slices.Contains(doubts, read[0]) || slices.Contains(doubts, read[1]) || strings.Contains(text, "?")) {
-		sure = sure[:1]
-	}
-	isReal := len(sure) > 0 && n.tree.lists(strings.Join(sure[:min(len(sure), 2)], " "))
 	for i, word := range words[:min(len(words), authorsGap)] {
-		if i > 0 && !slices.Contains(read, word) && !slices.Contains(doubts, words[i-1]) {
+		if i > 0 && n.byFirst[word] == nil && !slices.Contains(read, word) && !slices.Contains(doubts, words[i-1]) {
 			continue // an author
 		}
+		sure := n.sureName(text, word, read)
+		isOtherGenus := n.tree.lists(word) || n.isExcepted(sure[:1])
+		isOtherSpecies := len(sure) > 1 && (n.tree.lists(word+" "+sure[1]) || n.isExcepted(sure))
 		for _, first := range n.near(word) {
+			mayBeGenus := word == first || !isOtherGenus && len(first) > shortestInProse
 			for _, known := range n.byFirst[first] {
-				isSlip := !isReal && (len(known.words) > 1 || len(first) > shortestInProse && !n.tree.lists(word)) &&
-					follow(known.words[1:], words[i+1:], proseGap, isNear)
-				isAbove := lowest && len(sure) > 0 && word == sure[0] && (word == first || !n.tree.lists(word) && len(first) > shortestInProse) &&
-					len(sure) < len(known.words) && hasPrefix(known.words[1:], sure[1:])
+				isSlip := !isOtherSpecies && (len(known.words) > 1 || mayBeGenus) && follow(known.words[1:], words[i+1:], proseGap, isNear)
+				isAbove := lowest && mayBeGenus && !n.isExcepted(sure) && len(sure) < len(known.words) && hasPrefix(known.words[1:], sure[1:])
 				if isSlip || isAbove {
 					cell = max(cell, known.rule.Cell)
 				}
 			}
 		}
+	}
+	if n.isExcepted(words[:1]) {
+		return cell
 	}
 	return max(cell, n.runTogether(words[0]))
 }

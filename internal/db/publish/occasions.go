@@ -1,9 +1,12 @@
 package publish
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sort"
+
+	"tidewater/internal/model/record"
 )
 
 // A record gives away the place of a hidden one if they share an occasion. A hidden record has these:
@@ -33,6 +36,8 @@ type occasions struct {
 	up, down []link // sorted by spread
 	sorted   int    // how many links there were when they were last compacted
 	fresh    []link // events with new marks, each after its kind
+
+	shelves map[key]shelf // nil unless some record has a shape
 }
 
 func newOccasions(sets *ruleSets) *occasions { return &occasions{sets: sets, marks: map[key]mark{}} }
@@ -118,9 +123,12 @@ func (o *occasions) spread() {
 // markPlaces marks those of a record that is hidden, or is in or under the event of one. One that names its data set
 // claims its event for that.
 func (o *occasions) markPlaces(w whereabouts, own mark, named bool) {
-	var parents []link
+	var parents []key
 	if len(w.events) > 0 {
-		own, parents = o.join(own, o.ofEvent(underEvent, w.events[0])), linksFrom(o.up, w.events[0])
+		own = o.join(own, o.ofEvent(underEvent, w.events[0]))
+		for _, l := range linksFrom(o.up, w.events[0]) {
+			parents = append(parents, l.to)
+		}
 		if named && o.ofEvent(amongEvent, w.events[0]).sets != 0 {
 			o.add(keyOf(claimedEvent, w.events[0], 0), mark{})
 		}
@@ -128,11 +136,32 @@ func (o *occasions) markPlaces(w whereabouts, own mark, named bool) {
 	if own == (mark{}) {
 		return
 	}
-	w.eachPlace(true, func(at key) { o.add(at, own) })
+	o.markPlace(w, own, parents)
+}
+
+func (o *occasions) markPlace(w whereabouts, m mark, parents []key) {
+	w.eachPlace(true, func(at key) { o.add(at, m) })
 	for _, parent := range parents {
 		for _, p := range w.points {
-			o.add(keyOf(inParent, p, parent.to), own)
+			o.add(keyOf(inParent, p, parent), m)
 		}
+	}
+	if o.shelves == nil {
+		o.add(keyOf(withoutShapes, 0, 0), mark{})
+		return
+	}
+	w.eachShelf(true, parents, func(at key, s spot) {
+		if o.add(at, mark{}) {
+			o.shelves[at] = shelf{}
+		}
+		o.shelves[at][s] = o.join(o.shelves[at][s], m)
+	})
+}
+
+// noteShape must be passed every record before any place is marked.
+func (o *occasions) noteShape(s record.State) {
+	if o.shelves == nil && bytes.ContainsRune(s.Lookup(footprintField).Bytes, ',') {
+		o.shelves = map[key]shelf{}
 	}
 }
 
@@ -147,6 +176,15 @@ func (o *occasions) markNeighbours(w whereabouts) {
 
 func (o *occasions) byPlace(w whereabouts) (m mark) {
 	w.eachPlace(false, func(at key) { m = o.join(m, o.marks[at]) })
+	if len(o.shelves) > 0 {
+		w.eachShelf(false, w.events, func(at key, own spot) {
+			for s, theirs := range o.shelves[at] {
+				if s.first <= own.last && own.first <= s.last && s.meets(own.stretch) {
+					m = o.join(m, theirs)
+				}
+			}
+		})
+	}
 	for _, p := range w.points {
 		if most, marked := o.marks[keyOf(hasAny, p, 0)]; marked && len(w.events) > 0 && o.join(m, most) != m {
 			for _, event := range o.ancestry(w.events) {
@@ -192,7 +230,8 @@ func (o *occasions) shared(w whereabouts) mark {
 
 // isApart reports, given a test of the keys that have marks, whether a record gets no mark and changes none.
 func (w whereabouts) isApart(has func(key) bool) bool {
-	touches := false
+	touches := len(w.shape) > 0 && has(keyOf(withoutShapes, 0, 0))
+	w.eachShelf(false, w.events, func(at key, _ spot) { touches = touches || has(at) })
 	w.eachPlace(false, func(at key) { touches = touches || has(at) })
 	for _, p := range w.points {
 		touches = touches || has(keyOf(hasAny, p, 0))
@@ -200,7 +239,8 @@ func (w whereabouts) isApart(has func(key) bool) bool {
 	for i, event := range w.events {
 		is := func(kind byte) bool { return has(keyOf(kind, event, 0)) }
 		leadsOn := i+1 < len(w.events) && !has(keyOf(eventLink, event, w.events[i+1]))
-		touches = touches || is(underEvent) || is(besideEvent) || is(amongEvent) || is(aboveEvent) && (i == 0 || leadsOn) || is(nearEvent) && leadsOn
+		touches = touches || is(underEvent) || is(besideEvent) || is(amongEvent) || is(aboveEvent) && (i == 0 || leadsOn) || is(nearEvent) && leadsOn ||
+			is(tellingEvent)
 	}
 	return !touches
 }

@@ -60,10 +60,13 @@ var (
 	// identifier is a number or a UUID, alone or at the end of an LSID or an address, or else a DOI.
 	identifier = regexp.MustCompile(`^((urn:|https?://)[A-Za-z.:/?=&_-]+)?(\d+|[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12})$|` +
 		`^(https?://(dx\.)?doi\.org/|doi:)?10\.\d{4,9}/\S+$`)
-	authorship = regexp.MustCompile(`^\(?(L\.|(\pL[\pL'’.-]*,? ){0,5}\p{Lu}[\pL'’.-]*, ?(1[789]\d\d|20[0-4]\d))\)?$`)
-	// nameStart is a genus, with any subgenus and epithet, and the marks that go between.
-	nameStart = regexp.MustCompile(`^(?:(?:cf|aff)\.? )?[\pL\pM]+\.?(?: \(\p{Lu}\p{Ll}+\))?(?: (?:cf|aff|nr)\.?)?(?: (spp?\.?|[\p{Ll}\pM-]{3,})\??)?(?: |$|[,;:])`)
-	lowerRank = regexp.MustCompile(`^((?:subsp|ssp|var|f)\. )?([\p{Ll}\pM-]{3,})(?: |$)`)
+	// code is one word, without a number that could be a coordinate.
+	code, coordinate = regexp.MustCompile(`^[\w:/.=?&-]+$`), regexp.MustCompile(`\d\.\d\d`)
+	authorship       = regexp.MustCompile(`^\(?(L\.|(\pL[\pL'’.-]*,? ){0,5}\p{Lu}[\pL'’.-]*, ?(1[789]\d\d|20[0-4]\d))\)?$`)
+	// nameMark goes between the words of a name, or after them. Any word may follow a rankMark.
+	nameMark = regexp.MustCompile(`^(?i:(cf|aff|nr|spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen)\.?|[x×?]|complex|group|hybrid|sensu|lato|stricto)$`)
+	rankMark = regexp.MustCompile(`^(subsp|ssp|var|f|subg|subgen)\.$`)
+	nameWord = regexp.MustCompile(`^×?[\pL\pM]+(-[\pL\pM]+)?[.?]?$`)
 	// smallWords start a remark where an epithet could stand.
 	smallWords = strings.Fields("off near from the and with under over inside outside beside between around caught found seen taken north south east west")
 )
@@ -74,34 +77,39 @@ func isAuthorship(text, date string) bool {
 	return found != nil && (found[3] == "" || !strings.Contains(date, found[3]))
 }
 
-// plainName returns the start of a text that is a scientific name. A subgenus must be known, and a third word too, unless
-// it is marked as a rank. Either test may be nil, which is false of everything.
+// mostNameWords are those of a hybrid of two species.
+const mostNameWords = 4
+
+// plainName returns the start of a text that is a scientific name. After a genus and its epithet, a word must be known,
+// follow a mark of rank, or look Latin. Either test may be nil, which is false of everything.
 func plainName(text string, isKnown, isAuthorship func(string) bool) string {
-	holds := func(test func(string) bool, of string) bool { return test != nil && test(of) }
-	text = strings.Join(strings.Fields(text), " ")
-	start := nameStart.FindStringSubmatch(text)
-	if holds(isKnown, strings.ToLower(text)) {
-		return text
-	} else if start == nil {
-		return text[:len(text)-len(strings.TrimLeftFunc(text, unicode.IsLetter))]
+	words, count := strings.Fields(text), 0
+	if isKnown != nil && isKnown(strings.ToLower(strings.Join(words, " "))) {
+		return strings.Join(words, " ")
 	}
-	name, rest := strings.TrimRight(start[0], " ,;:"), text[len(start[0]):]
-	if genus, more, found := strings.Cut(name, " ("); found {
-		if subgenus, epithet, _ := strings.Cut(more, ")"); subgenus != genus && !holds(isKnown, strings.ToLower(subgenus)) {
-			name = genus + epithet
+	for i, token := range words[:min(len(words), authorsGap)] {
+		word := strings.TrimRight(token, ",;:")
+		bare := plainLetters(strings.Trim(word, "()?"))
+		isSubgenus := count == 1 && i+1 < len(words) && word == "("+index.Capitalised(bare)+")" && looksLatin(bare)
+		isEpithet := count == 1 && word == strings.ToLower(word) && len(bare) > 2 && !slices.Contains(smallWords, bare)
+		switch {
+		case count > 0 && isAuthorship != nil && isAuthorship(strings.Join(words[i:], " ")):
+			return strings.Join(words, " ")
+		case nameMark.MatchString(word) || rankMark.MatchString(word) || isSubgenus:
+		case nameWord.MatchString(word) && count < mostNameWords && (count == 0 || isEpithet || rankMark.MatchString(words[i-1]) ||
+			looksLatin(bare) && (count == 1 || word == strings.ToLower(word) || text == strings.ToUpper(text) || nameMark.MatchString(words[i-1])) ||
+			isKnown != nil && isKnown(strings.ToLower(strings.Join(append(words[:i:i], word), " ")))):
+			count++
+		case i == 0:
+			return token[:len(token)-len(strings.TrimLeftFunc(token, unicode.IsLetter))]
+		default:
+			return strings.Join(words[:i], " ")
+		}
+		if word != token {
+			return strings.Join(append(words[:i], word), " ")
 		}
 	}
-	if slices.Contains(smallWords, start[1]) {
-		return strings.TrimSuffix(name, " "+start[1])
-	}
-	lower := lowerRank.FindStringSubmatch(rest)
-	if lower != nil && (lower[1] != "" || lower[2] == start[1] || holds(isKnown, index.TaxonKey(name+" "+lower[2]))) {
-		name, rest = name+" "+strings.TrimSpace(lower[0]), rest[len(lower[0]):]
-	}
-	if holds(isAuthorship, rest) {
-		return name + " " + rest
-	}
-	return name
+	return strings.Join(words[:min(len(words), authorsGap)], " ")
 }
 
 var (

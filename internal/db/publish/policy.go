@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/rules"
 )
@@ -21,10 +21,11 @@ type policy struct {
 	unmatched    []*fieldRule
 	hidesRecords bool
 	fieldSets    map[ruleSet]*fieldSet
+	telling      map[key]bool // the events whose ids have a value that is withheld from any of their records
 }
 
 func newPolicy(r *rules.Rules, day string, h *hasher) *policy {
-	p := &policy{rules: r, hasher: h, hidesRecords: len(r.Generalize) > 0, fieldSets: map[ruleSet]*fieldSet{}}
+	p := &policy{rules: r, hasher: h, hidesRecords: len(r.Generalize) > 0, fieldSets: map[ruleSet]*fieldSet{}, telling: map[key]bool{}}
 	var named []rules.Withholding
 	for _, w := range r.Withhold {
 		if !w.HoldsOn(day) {
@@ -47,7 +48,7 @@ func newPolicy(r *rules.Rules, day string, h *hasher) *policy {
 // fold leaves a name's letters and digits, in one case and without accents, so that a rule holds however the name is spaced.
 func fold(name string) string {
 	folded := strings.Map(func(r rune) rune {
-		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+		if isLetterOrDigit(r) {
 			return r
 		}
 		return -1
@@ -65,7 +66,7 @@ func (p *policy) fieldsOf(set ruleSet) *fieldSet {
 		for _, i := range p.datasets.members[set] {
 			withheld = append(withheld, p.byDataset[i]...)
 		}
-		p.fieldSets[set] = newFieldSet(p.rules, p.hasher, withheld, p.hidesRecords)
+		p.fieldSets[set] = newFieldSet(p, withheld)
 	}
 	return p.fieldSets[set]
 }
@@ -75,6 +76,21 @@ func (p *policy) match(s record.State, set ruleSet) {
 	if p.unmatched = slices.DeleteFunc(p.unmatched, func(rule *fieldRule) bool { return rule.matched }); len(p.unmatched) > 0 {
 		p.fieldsOf(set).match(s)
 	}
+}
+
+// noteTellingEvents reports whether a record has any.
+func (p *policy) noteTellingEvents(s record.State, set ruleSet) (found bool) {
+	t := stripping{fieldSet: p.fieldsOf(set)}
+	if !t.byList || len(eventsOf(s)) == 0 {
+		return false
+	}
+	t.findSecrets(s)
+	for _, id := range index.EventsOf(s) {
+		if event, _ := eventKey(id); t.tells(id, true) {
+			p.telling[keyOf(tellingEvent, event, 0)], found = true, true
+		}
+	}
+	return found
 }
 
 // publicForm returns the public id and fields of a record that is not withheld.

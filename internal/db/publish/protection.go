@@ -26,12 +26,13 @@ import (
 // A protection says which records are of protected taxa.
 type protection struct {
 	names
-	views   *view.Reader
-	version history.Version // whose classification must be able to place every record
-	rules   []*protected
-	byID    map[string][]*protected // those that give an id in place of a name
-	largest int32
-	learnt  []placedName // all names but the rules' own
+	views    *view.Reader
+	version  history.Version // whose classification must be able to place every record
+	rules    []*protected
+	byID     map[string][]*protected // those that give an id in place of a name
+	largest  int32
+	learnt   []placedName // all names but the rules' own
+	isLearnt map[placedName]bool
 
 	cells           map[naming]int32        // of the names that have been met
 	identifications map[string]record.State // one record for each
@@ -47,7 +48,8 @@ type protected struct {
 	key     string
 	matched bool
 
-	hasSpecies, hasLower bool // in some classification
+	hasSpecies, hasLower bool       // in some classification
+	excepted             [][]string // the unprotected names that one has under it
 }
 
 // A placedName is a name's key, with the index of a rule that protects it.
@@ -63,8 +65,8 @@ type naming struct {
 
 func newProtection(views *view.Reader, r *rules.Rules, version history.Version) *protection {
 	p := &protection{
-		names: names{byFirst: map[string][]name{}, byEpithet: map[string][]name{}, nearFirst: map[string][]string{}},
-		views: views, version: version, byID: map[string][]*protected{},
+		names: names{byFirst: map[string][]name{}, byEpithet: map[string][]name{}, nearFirst: map[string][]string{}, species: map[string]bool{}},
+		views: views, version: version, isLearnt: map[placedName]bool{}, byID: map[string][]*protected{},
 		cells: map[naming]int32{}, identifications: map[string]record.State{}, unplaced: map[string]int32{},
 	}
 	for _, name := range r.Unprotected {
@@ -87,13 +89,21 @@ func (rule *protected) isHigherByName() bool { return taxa.RankByName(rule.key) 
 
 // place adds a name to those that a rule protects.
 func (p *protection) place(key string, rule *protected) {
-	words := wordsOf(key)
-	if len(words) > 0 && !slices.ContainsFunc(p.byFirst[words[0]], func(n name) bool { return n.rule == rule && slices.Equal(n.words, words) }) {
-		p.learnt = append(p.learnt, placedName{key, rule.index})
+	if name := (placedName{key, rule.index}); !p.isLearnt[name] {
+		p.isLearnt[name], p.learnt = true, append(p.learnt, name)
 		p.add(key, rule)
 		clear(p.cells)
 		clear(p.nearFirst)
 	}
+}
+
+// placeAllUnder adds those that a classification has had under some.
+func (p *protection) placeAllUnder(names []placedName) error {
+	tops := map[string][]*protected{}
+	for _, n := range names {
+		tops[plainLetters(n.Key)] = append(tops[plainLetters(n.Key)], p.rules[n.Rule])
+	}
+	return p.tree.eachUnder(tops, p.place)
 }
 
 // endOfID is the same for an LSID, an address and a bare number.
@@ -180,6 +190,8 @@ func (p *protection) cellOf(s record.State) (cell int32) {
 	if len(p.rules) == 0 {
 		return 0
 	}
+	genus, epithet, name := textOf(s, genusField)+" "+textOf(s, genericField), textOf(s, epithetField), textOf(s, nameField)
+	isOpen := strings.TrimSpace(epithet) == "" && !p.isSpecies(name)
 	_, fields := s.Cut()
 	for it := record.Iterate(fields); it.Next(); {
 		kind := prose
@@ -191,16 +203,15 @@ func (p *protection) cellOf(s record.State) (cell int32) {
 		}
 		switch text := string(it.Value.Unescaped(nil)); kind {
 		case ranking:
-			cell = max(cell, p.ofName(text, bytes.Equal(it.Name, nameField)))
+			cell = max(cell, p.ofName(text, isOpen || bytes.Equal(it.Name, nameField)))
 		case identifying:
 			cell = max(cell, p.identified(text, s))
 		case prose:
 			cell = max(cell, p.mentioned(wordsOf(withoutEscapes(text)), proseGap))
 		}
 	}
-	genus, epithet, name := textOf(s, genusField)+" "+textOf(s, genericField), textOf(s, epithetField), textOf(s, nameField)
-	if isLowest := strings.TrimSpace(name) == ""; epithet != "" || isLowest {
-		cell = max(cell, p.ofName(genus+" "+epithet+" "+textOf(s, lowerEpithetField), isLowest))
+	if epithet != "" {
+		cell = max(cell, p.ofName(genus+" "+epithet+" "+textOf(s, lowerEpithetField), !p.isSpecies(name)))
 	}
 	if len(p.unplaced) > 0 {
 		p.scratch = taxa.AppendIdentification(p.scratch[:0], s)
@@ -234,7 +245,7 @@ func (p *protection) learn(ctx context.Context, batch []change) error {
 	return p.views.ReadTaxa(ctx, p.version, func(lookup taxa.Lookup) (err error) {
 		for cell, some := range sought {
 			err = errors.Join(err, taxa.EachUnplaced(fresh, some, lookup, func(identification, lowest string) {
-				if !p.isExcepted(wordsOf(lowest)) && !p.isExcepted(wordsOf(textOf(p.identifications[identification], nameField))) {
+				if !startsWithAny(wordsOf(lowest), p.except) && !startsWithAny(wordsOf(textOf(p.identifications[identification], nameField)), p.except) {
 					p.unplaced[identification] = max(p.unplaced[identification], cell)
 				}
 			}))

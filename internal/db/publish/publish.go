@@ -148,6 +148,9 @@ func newRun(db *atlas.DB, q Request) *run {
 	return r
 }
 
+// hasNewRules reports whether nothing has been published in full under these.
+func (r *run) hasNewRules() bool { return r.Edition.Serial > r.To.Last.Serial || r.To.Last.Withdraws }
+
 func (r *run) versions() []history.Version {
 	return append([]history.Version{r.Source.Version}, r.Newest...)
 }
@@ -181,7 +184,7 @@ func (r *run) refuse(ctx context.Context, refusals []string, withdrawals *extsor
 	outcome := "nothing was published"
 	if n := withdrawals.Rows(); n > 0 && !r.DryRun {
 		stamp := r.stamp
-		stamp.Source = r.To.Last.Source
+		stamp.Source, stamp.Withdraws = r.To.Last.Source, true
 		if err := r.give(ctx, withdrawals, TakeOptions{Message: stamp.String()}); err != nil {
 			return err
 		}
@@ -193,7 +196,7 @@ func (r *run) refuse(ctx context.Context, refusals []string, withdrawals *extsor
 // commit may be killed at any point. The note then names another root than the public atlas has, so the next run reads every record.
 func (r *run) commit(ctx context.Context, edits *extsort.Set) error {
 	last := r.To.Last
-	o := TakeOptions{Message: r.stamp.String(), Classification: r.whole, EvenIfEmpty: r.stamp.Serial > last.Serial || r.stamp.Ended > last.Ended || r.IsBehind}
+	o := TakeOptions{Message: r.stamp.String(), Classification: r.whole, EvenIfEmpty: r.hasNewRules() || r.stamp.Ended > last.Ended || r.IsBehind}
 	if r.whole || edits.Rows() > 0 || o.EvenIfEmpty {
 		if err := r.give(ctx, edits, o); err != nil {
 			return err

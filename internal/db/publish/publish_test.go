@@ -348,7 +348,11 @@ func TestExposureIsRefusedOrTold(t *testing.T) {
 		"a new data set":     {then: func(s *scene) { s.rules("withhold: [{dataset: D}]") }, exposed: 1},
 		"a new field":        {then: func(s *scene) { s.rules("withhold: [{fields: [sex]}]") }, exposed: 1},
 		"a data set's field": {then: func(s *scene) { s.rules("withhold: [{dataset: D, fields: [sex]}]") }, exposed: 1},
-		"a larger cell":      {first: withSkate, exposed: 2, then: func(s *scene) { s.rules("generalize: [{taxon: Dipturus, degrees: 2}]") }},
+		"a larger cell":      {first: withSkate, exposed: 2, refusal: "point", then: func(s *scene) { s.rules("generalize: [{taxon: Dipturus, degrees: 2}]") }},
+		"a finer cell in the history": {exposed: 1, refusal: "point", then: withSkate,
+			first: func(s *scene) {
+				s.rules("generalize: [{taxon: Gadus, degrees: 0.001}, {taxon: Dipturus, degrees: 1, unseen: true}]")
+			}},
 		"a smaller cell": {first: withSkate, released: 2, refusal: "exact",
 			then: func(s *scene) { s.rules("generalize: [{taxon: Dipturus, degrees: 0.1}]") }},
 		"a deleted skate": {first: withSkate, then: func(s *scene) { s.commit(deleteSkate) }, released: 1, refusal: "exact"},
@@ -551,6 +555,34 @@ func TestALargePublicationIsNotedAndWithdrawn(t *testing.T) {
 	}
 	s.rules("withhold: [{dataset: D}]")
 	if r := s.publish(); r.Removed != sightings {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestARefusalOutlastsItsWithdrawal(t *testing.T) {
+	s := newScene(t, "{}")
+	s.commit(put("a", `"sex":"M"`), put("b", `"recordedBy":"me"`))
+	s.publish()
+	s.rules("values: {sex: [male]}\nwithhold: [{fields: [recordedBy]}]")
+	for range 2 {
+		if _, err := s.try(tidewater.PublishOptions{}); !errors.Is(err, tidewater.ErrBadInput) {
+			t.Fatal(err)
+		}
+	}
+	must(s.try(tidewater.PublishOptions{Anyway: true}))
+	s.publish()
+}
+
+func TestAnEmbargoThatAnEarlierBuildEndedStaysSo(t *testing.T) {
+	s := newScene(t, "{}")
+	s.now = time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)
+	s.rules("withhold: [{dataset: Skua, until: 2002-01-01}]")
+	s.now = s.now.AddDate(30, 0, 0)
+	row := put("a", `"datasetName":"Skua"`)
+	s.commit(row)
+	message := fmt.Sprintf("Published from atlas %s under rules of serial 2", s.source.Atlas())
+	must(s.public.Commit(s.Context(), strings.NewReader(row), tidewater.CommitOptions{Message: message}))
+	if r := s.publish(); r.Records != 1 || r.Removed != 0 || len(r.Held) > 0 {
 		t.Errorf("%+v", r)
 	}
 }

@@ -12,7 +12,8 @@ import (
 
 // readWhole goes by the two atlases alone.
 func (r *run) readWhole(ctx context.Context) error {
-	r.whole = true
+	r.whole, r.taxa.tree = true, newTaxonTree(r.db.Config().Space)
+	defer r.taxa.tree.entries.Close()
 	source := r.withSides(ctx, r.Source.Version, recordsOf(ctx, r.db, r.Source.Version))
 	err := r.readLater(ctx)
 	if err == nil {
@@ -67,16 +68,20 @@ func (r *run) readLater(ctx context.Context) (err error) {
 
 // remember reads all commits. A withheld record must leave the public atlas even if the source no longer has it.
 func (r *run) remember(ctx context.Context) error {
-	tree := newTaxonTree(r.db.Config().Space, r.taxa.rules)
-	defer tree.entries.Close()
-	err := r.readHistory(ctx, history.Settled(r.db.Empty().Hash), tree, func(id []byte) error {
+	err := r.readHistory(ctx, history.Settled(r.db.Empty().Hash), r.taxa.tree, func(id []byte) error {
 		if set := r.policy.datasets.records[memberKey(id)]; r.To.Last != (Stamp{}) {
 			r.want.addBoth(r.policy.hasher, id, row{kind: r.kindOfHidden(set), sets: set})
 		}
 		return nil
 	})
-	r.taxa.tree = tree
-	return cmp.Or(err, tree.place(r.taxa.place))
+	var own []placedName
+	for _, rule := range r.taxa.rules {
+		own = append(own, placedName{rule.key, rule.index})
+	}
+	if err = cmp.Or(err, r.taxa.tree.seal()); err != nil {
+		return err
+	}
+	return r.taxa.placeAllUnder(own)
 }
 
 func (r *run) kindOfHidden(set ruleSet) kind {
@@ -113,42 +118,24 @@ func (r *run) markOf(c change) mark {
 
 // markOccasions finds those of the hidden records, in three passes.
 func (r *run) markOccasions(ctx context.Context, each changes) error {
-	o, hidden := r.occasions, false
-	if len(r.Rules.Generalize)+len(r.policy.datasets.rules) == 0 {
+	o := r.occasions
+	if len(r.Rules.Generalize)+len(r.Rules.Withhold) == 0 {
 		return nil
 	}
-	pass := func(f func(c change)) error {
-		return each.inBatches(func(batch []change) (err error) {
-			if len(r.Rules.Generalize) > 0 {
-				err = r.taxa.learn(ctx, batch)
-			}
-			for _, c := range batch {
-				f(c)
-			}
-			return cmp.Or(err, context.Cause(ctx))
-		})
+	hidden, err := r.markEvents(ctx, each)
+	if err == nil && len(r.policy.datasets.records) > 0 {
+		hidden, err = true, r.markFormerOccasions(ctx)
 	}
-	for names := -1; names != len(r.taxa.learnt); { // a rule's id may bring a name, which earlier records had alone
-		names = len(r.taxa.learnt)
-		err := pass(func(c change) {
-			own, _ := r.ownMark(c)
-			hidden = hidden || own != mark{}
-			for _, side := range c.sides {
-				events := eventsOf(side)
-				o.addLinks(events)
-				o.markEvents(events, own)
-			}
-		})
-		if err != nil || !hidden {
-			return err
-		}
+	if err != nil || !hidden {
+		return err
 	}
 	o.spread()
-	err := pass(func(c change) {
+	err = each(func(c change) error {
 		own, named := r.ownMark(c)
 		for _, side := range c.sides {
 			o.markPlaces(whereaboutsOf(side), own, named && own.sets == 0)
 		}
+		return context.Cause(ctx)
 	})
 	if err != nil {
 		return err
@@ -159,6 +146,52 @@ func (r *run) markOccasions(ctx context.Context, each changes) error {
 			o.markNeighbours(whereaboutsOf(side))
 		}
 		return nil
+	})
+}
+
+// markEvents is the first pass. It is made again if a rule's id has brought names, which earlier records may have alone.
+func (r *run) markEvents(ctx context.Context, each changes) (hidden bool, err error) {
+	names := len(r.taxa.learnt)
+	err = each.inBatches(func(batch []change) (err error) {
+		if len(r.Rules.Generalize) > 0 {
+			err = r.taxa.learn(ctx, batch)
+		}
+		for _, c := range batch {
+			own, _ := r.ownMark(c)
+			hidden = hidden || own != mark{}
+			r.policy.noteTellingEvents(c.after, own.sets)
+			for _, side := range c.sides {
+				events := eventsOf(side)
+				r.occasions.noteShape(side)
+				r.occasions.addLinks(events)
+				r.occasions.markEvents(events, own)
+			}
+		}
+		return cmp.Or(err, context.Cause(ctx))
+	})
+	if err != nil || names == len(r.taxa.learnt) {
+		return hidden, err
+	} else if err := r.taxa.placeAllUnder(r.taxa.learnt[names:]); err != nil {
+		return false, err
+	}
+	return r.markEvents(ctx, each)
+}
+
+// markFormerOccasions marks all that a record of a withheld data set has had, so that no correction lets its haul out.
+func (r *run) markFormerOccasions(ctx context.Context) error {
+	runs, err := runsSince(ctx, r.db, history.Settled(r.db.Empty().Hash), r.versions(), func(w record.Writer) bool { return !history.WritesTaxa(w) })
+	if err != nil {
+		return err
+	}
+	return readRuns(ctx, r.db, runs, func(commitID, history.Commit) func(record.Edit) error {
+		return func(e record.Edit) error {
+			if m := (mark{sets: r.policy.datasets.records[memberKey(e.ID)]}); m.sets != 0 && e.Op != record.Seen {
+				w := whereaboutsOf(stateOf(e.Simplified().Fields))
+				r.occasions.markEvents(w.events, m)
+				r.occasions.markPlace(w, m, nil)
+			}
+			return nil
+		}
 	})
 }
 
@@ -186,7 +219,7 @@ func (r *run) findPointedOut(ctx context.Context) error {
 	}
 	return r.eachPublic(ctx, true, func(_ uint64, id, fields []byte) error {
 		isOfOccasion := func() bool { return r.occasions.shared(whereaboutsOf(stateOf(fields))).cell > 0 }
-		if cellOfPublic(id, fields) == 0 && r.traces.pointAt(id, fields, isOfOccasion) {
+		if r.traces.pointAt(id, fields, isOfOccasion) {
 			r.pointedOut.add(id)
 		}
 		return nil

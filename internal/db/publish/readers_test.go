@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -28,11 +29,12 @@ func FuzzReaders(f *testing.F) {
 		doc := `{"occurrenceID":"a","decimalLatitude":1,"decimalLongitude":2,"scientificName":_,"eventDate":_,"footprintWKT":_,` +
 			`"measurements":_,"own":_,"datasetName":_,"higherEventIDs":_,"verbatimLatitude":_,"verbatimLongitude":_}`
 		e, err := new(record.Parser).Doc([]byte(strings.ReplaceAll(doc, "_", string(value))))
-		if ParseStamp(text); err != nil {
+		if ParseStamp(text, time.Time{}); err != nil {
 			return
 		}
 		s, p, taxa := stateOf(e.Fields), newPolicy(r, "", newHasher(nil, "")), newProtection(nil, r, history.Version{})
 		whereaboutsOf(s).eachPlace(true, func(key) {})
+		whereaboutsOf(s).eachShelf(true, nil, func(_ key, s spot) { s.meets(s.stretch) })
 		p.datasets.ofRecord(e.ID, s)
 		for _, cell := range []int32{taxa.cellOf(s), 1e6} {
 			id, fields := p.publicForm(e.ID, s, mark{cell: cell}, taxa.isKnown)

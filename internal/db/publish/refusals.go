@@ -64,7 +64,7 @@ func (r *run) refusals() (all []string) {
 	add(isRefused(&r.released, "exact"), "records would become more exact than the public history has them or their haul (%v), which gives "+
 		"its place away if a protected record was deleted or renamed in error; mend that or, if it is meant, add --accept %s",
 		&r.released, r.released.name("exact"))
-	add(isRefused(&r.pointedOut, "pointed"), "the public history has the exact place of records that are now protected (%v), and this "+
+	add(isRefused(&r.pointedOut, "pointed"), "the public history has a more exact place of records that are now protected (%v), and this "+
 		"commit would point those out; publish to a new folder to start afresh or, if they may be known, add --accept %s",
 		&r.pointedOut, r.pointedOut.name("pointed"))
 	if b := r.result.Breaches; b != nil {

@@ -38,6 +38,7 @@ func (r *run) newShortcut(ctx context.Context) *shortcut {
 	checked, err := r.taxa.keysToCheck(ctx)
 	s := &shortcut{Names: r.taxa.learnt, Cells: r.traces.cells, ChecksTaxa: len(checked) > 0}
 	s.keys = slices.AppendSeq(slices.Collect(maps.Keys(r.occasions.marks)), maps.Keys(r.policy.datasets.records))
+	s.keys = slices.AppendSeq(s.keys, maps.Keys(r.policy.telling))
 	for at, tr := range r.traces.byKey {
 		if tr.next == 0 {
 			s.keys = append(s.keys, at)
@@ -60,12 +61,14 @@ func (r *run) newShortcut(ctx context.Context) *shortcut {
 
 // checkApart fails with errWhole unless no rule hides some records, and none hides others for their sake.
 func (r *run) checkApart(s *shortcut, each changes) error {
-	if len(r.Rules.Generalize)+len(r.policy.datasets.rules)+len(s.keys) == 0 {
+	if len(r.Rules.Generalize)+len(r.Rules.Withhold)+len(s.keys) == 0 {
 		return nil
 	}
 	return each(func(c change) error {
 		own, _ := r.ownMark(c)
-		apart := own == mark{} && !s.has(memberKey(c.id))
+		apart := own == mark{} && !s.has(memberKey(c.id)) && !r.policy.noteTellingEvents(c.after, 0)
+		_, fields := c.after.Cut()
+		r.policy.datasets.eachName(fields, func(name string) { apart = apart && !s.has(companionKey(name)) })
 		if c.before.Live() {
 			apart = apart && !c.before.HasConflict() && r.taxa.cellOf(c.before) == 0 && whereaboutsOf(c.before).isApart(s.has) &&
 				!(s.ChecksTaxa && identificationKey(c.before) != identificationKey(c.after))
@@ -74,7 +77,6 @@ func (r *run) checkApart(s *shortcut, each changes) error {
 			apart = apart && whereaboutsOf(side).isApart(s.has) && (!s.ChecksTaxa || s.has(identificationKey(side)))
 		}
 		if len(s.Cells) > 0 && c.after.Live() {
-			_, fields := c.after.Cut()
 			r.traces.each(c.id, fields, func(_ byte, at key) { apart = apart && !s.has(at) })
 		}
 		if !apart {

@@ -1,7 +1,7 @@
 package publish
 
 import (
-	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -15,76 +15,88 @@ import (
 // A taxonTree has the links of every classification that the atlas has had. Any member can replace or revert one, so a
 // name that one of them has put under a protected taxon stays there. A nil tree takes no entry.
 type taxonTree struct {
-	rules   map[string][]*protected // by key
 	down    []link
-	tops    map[*protected][]key
-	listed  []key        // the keys of all names; sorted by place
-	entries *extsort.Set // each node's key, by its name
+	listed  []key        // the keys of all names
+	entries *extsort.Set // by name: a node, after a byte that says whether the name is its own or only stands for it
 	w       *extsort.Writer
 }
 
-func newTaxonTree(space *extsort.Space, list []*protected) *taxonTree {
-	t := &taxonTree{rules: map[string][]*protected{}, tops: map[*protected][]key{}, entries: space.NewSet()}
-	for _, rule := range list {
-		t.rules[rule.key] = append(t.rules[rule.key], rule)
-	}
-	t.w = t.entries.NewWriter()
-	return t
+const ownName, otherName = 1, 2
+
+func newTaxonTree(space *extsort.Space) *taxonTree {
+	entries := space.NewSet()
+	return &taxonTree{entries: entries, w: entries.NewWriter()}
 }
 
 func nodeKey(n taxa.Node) key { return xxh3.HashStringSeed(n.ID, xxh3.HashString(n.Key)) }
 
-func (t *taxonTree) add(e record.Edit) (err error) {
+func (t *taxonTree) add(e record.Edit) error {
 	if t == nil {
 		return errWhole
 	}
+	add := func(name string, kind byte, at taxa.Node) {
+		_ = t.w.Add([]byte(name), binary.BigEndian.AppendUint64([]byte{kind}, nodeKey(at))) // a writer's failure sticks
+	}
 	taxa.EachUsage(e, func(node, up taxa.Node, synonyms []string) {
-		at := nodeKey(node)
-		t.down, t.listed = append(t.down, link{nodeKey(up), at}), append(t.listed, xxh3.HashString(node.Key))
-		for _, name := range append(synonyms, node.Key) {
-			for name = plainLetters(name); name != ""; name = name[:max(strings.LastIndexByte(name, ' '), 0)] {
-				for _, rule := range t.rules[name] {
-					t.tops[rule] = append(t.tops[rule], at)
-					if name == node.Key && strings.Contains(up.Key, " ") && !strings.HasPrefix(name, up.Key) { // a synonym in one of its meanings
-						t.tops[rule] = append(t.tops[rule], nodeKey(up))
-					}
-					rule.hasSpecies = rule.hasSpecies || strings.HasPrefix(node.Key, name+" ")
-				}
-			}
+		t.down, t.listed = append(t.down, link{nodeKey(up), nodeKey(node)}), append(t.listed, xxh3.HashString(node.Key))
+		if add(node.Key, ownName, node); strings.Contains(up.Key, " ") && !strings.HasPrefix(node.Key, up.Key) {
+			add(node.Key, otherName, up) // it is a synonym in this meaning
 		}
-		err = cmp.Or(err, t.w.Add([]byte(node.Key), []byte(node.ID)))
+		for _, name := range synonyms {
+			add(name, otherName, node)
+		}
 	})
-	return err
+	return nil
 }
 
-// place passes f each name that lies in a rule's taxon, or is a synonym of one that does.
-func (t *taxonTree) place(f func(name string, rule *protected)) error {
+// seal ends the adding.
+func (t *taxonTree) seal() error {
 	slices.Sort(t.listed)
 	t.down, t.listed = sortLinks(t.down), slices.Compact(t.listed)
+	return t.w.Close()
+}
+
+func (t *taxonTree) each(f func(name []byte, isOwn bool, at key)) error {
+	it := t.entries.Read(nil, nil)
+	defer it.Close()
+	for it.Next() {
+		f(it.Key(), it.Value()[0] == ownName, binary.BigEndian.Uint64(it.Value()[1:]))
+	}
+	return it.Err()
+}
+
+// eachUnder passes f, in order, each name that lies in one of some taxa, or is a synonym of one that does.
+func (t *taxonTree) eachUnder(taxa map[string][]*protected, f func(name string, rule *protected)) error {
 	within := map[key][]*protected{}
-	for rule, next := range t.tops {
-		for len(next) > 0 {
-			at := next[len(next)-1]
-			if next = next[:len(next)-1]; !slices.Contains(within[at], rule) {
-				within[at] = append(within[at], rule)
-				for _, l := range linksFrom(t.down, at) {
-					next, rule.hasLower = append(next, l.to), true
-				}
+	err := t.each(func(text []byte, isOwn bool, at key) {
+		whole := plainLetters(string(text))
+		for name := whole; name != ""; name = name[:max(strings.LastIndexByte(name, ' '), 0)] {
+			for _, rule := range taxa[name] {
+				rule.hasSpecies = rule.hasSpecies || isOwn && name != whole
+				t.descend(at, rule, within)
+			}
+		}
+	})
+	if err != nil || len(within) == 0 {
+		return err
+	}
+	return t.each(func(name []byte, isOwn bool, at key) {
+		for i := 0; isOwn && i < len(within[at]); i++ {
+			f(string(name), within[at][i])
+		}
+	})
+}
+
+func (t *taxonTree) descend(top key, rule *protected, within map[key][]*protected) {
+	for next := []key{top}; len(next) > 0; {
+		at := next[len(next)-1]
+		if next = next[:len(next)-1]; !slices.Contains(within[at], rule) {
+			within[at] = append(within[at], rule)
+			for _, l := range linksFrom(t.down, at) {
+				next, rule.hasLower = append(next, l.to), true
 			}
 		}
 	}
-	t.down = nil
-	err := t.w.Close()
-	it := t.entries.Read(nil, nil)
-	defer it.Close()
-	for len(within) > 0 && it.Next() {
-		node := taxa.Node{Key: string(it.Key()), ID: string(it.Value())}
-		for _, rule := range within[nodeKey(node)] {
-			f(node.Key, rule)
-		}
-		delete(within, nodeKey(node))
-	}
-	return cmp.Or(err, it.Err())
 }
 
 // lists reports whether a classification has had a name.

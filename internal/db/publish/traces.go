@@ -34,7 +34,7 @@ func (t *traces) each(id, fields []byte, f func(kind byte, at key)) {
 	f(aPublicID, keyOf(aPublicID, xxh3.Hash(id), 0))
 	if event := s.Lookup(eventField); !index.IsBlank(event) {
 		if !bytes.HasPrefix(event.Bytes, []byte(hashedPrefix)) {
-			event = t.hasher.events(event)
+			event = t.hasher.events(event, nil)
 		}
 		f(underEvent, keyOf(aPublicID, xxh3.Hash(event.Bytes), 0))
 	}
@@ -103,9 +103,9 @@ func (t *traces) releases(id, fields []byte) (found bool) {
 	return found
 }
 
-func (tr trace) isNew() bool { return tr.next > 0 && tr.now == 0 }
+func (tr trace) isNew() bool { return tr.next > tr.now }
 
-// haveNew reports whether the publication generalizes what the public atlas doesn't show generalized already.
+// haveNew reports whether the publication generalizes anything further than the public atlas does already.
 func (t *traces) haveNew() bool {
 	for tr := range maps.Values(t.byKey) {
 		if tr.isNew() {
@@ -115,11 +115,12 @@ func (t *traces) haveNew() bool {
 	return false
 }
 
-// pointAt reports whether new generalized records lead to an exact one of the history: as they take its place, or as it
+// pointAt reports whether new generalized records lead to a more exact one of the history: as they take its place, or as it
 // is of their occasion.
 func (t *traces) pointAt(id, fields []byte, isOfOccasion func() bool) (found bool) {
+	cell := cellOfPublic(id, fields)
 	t.each(id, fields, func(kind byte, at key) {
-		found = found || t.byKey[at].isNew() && (kind != aCellOnDay || isOfOccasion())
+		found = found || t.byKey[at].isNew() && t.byKey[at].next > cell && (kind != aCellOnDay || isOfOccasion())
 	})
 	return found
 }

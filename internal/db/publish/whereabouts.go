@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"strconv"
@@ -33,6 +32,7 @@ const (
 	underEvent, aboveEvent, besideEvent, nearEvent, amongEvent, claimedEvent, eventLink = 'u', 'o', 'n', 'w', 'k', 'c', 'l'
 	aPoint, aSquare, onDay, inParent, hasAny, hasVague                                  = 'p', 's', 'd', 'e', '+', '?'
 	aMember, aLineage, aPublicID, aCellOnDay                                            = 'm', 't', 'i', 'g'
+	aTile, shelfOfShapes, shelfOfPoints, withoutShapes, aCompanion, tellingEvent        = 'T', 'S', 'P', 'W', 'C', 'E'
 )
 
 // A whereabouts is all that says where and when a record was made.
@@ -41,6 +41,9 @@ type whereabouts struct {
 	days   []int64 // counted from 1970; none if it has no date, or one of months
 	points []key   // its position, also as it was written down, and the ends of its track
 	vague  []area
+
+	positions []point
+	shape     []stretch
 }
 
 // An area is a square of the map, or the words for a place. It is shared by records of one day, unless both have
@@ -61,11 +64,16 @@ var (
 
 func textOf(s record.State, field record.Name) string { return string(s.Lookup(field).Unescaped(nil)) }
 
-// eventsOf leaves of each id what no slip of case or space changes, nor a program that writes 7 as 7.0.
+// eventKey leaves of an id what no slip of case or space changes, nor a program that writes 7 as 7.0.
+func eventKey(id string) (_ key, ok bool) {
+	id = strings.Join(strings.Fields(spelling.Normal(id)), "")
+	return xxh3.HashString(strings.TrimSuffix(strings.ToLower(id), ".0")), id != ""
+}
+
 func eventsOf(s record.State) (events []key) {
 	for _, id := range index.EventsOf(s) {
-		if id = strings.Join(strings.Fields(spelling.Normal(id)), ""); id != "" {
-			events = append(events, xxh3.HashString(strings.TrimSuffix(strings.ToLower(id), ".0")))
+		if event, ok := eventKey(id); ok {
+			events = append(events, event)
 		}
 	}
 	return events
@@ -112,8 +120,8 @@ func readPoint(lon, lat string) (point, bool) {
 	return point{int64(math.Floor(x*1e6 + slack)), int64(math.Floor(y*1e6 + slack))}, errX == nil && errY == nil && math.Abs(x)+math.Abs(y) < 1e12
 }
 
-// A square is about a kilometre across. A shape's bounds may cover so many as a long tow's do.
-const squareSide, mostSquares = 10_000, 1024
+// A square is about a kilometre across. A position that is rounded to three decimals may be in the next.
+const squareSide, rounding = 10_000, 500
 
 func (p point) square() point {
 	return point{(p.lon + 360e6) / squareSide, (p.lat + 360e6) / squareSide}
@@ -123,54 +131,12 @@ func (p point) key(kind byte) key { return keyOf(kind, key(p.lon), key(p.lat)) }
 
 // addPoint allows that, without an event to tell hauls apart, a position may be another's rounded.
 func (w *whereabouts) addPoint(p point) {
-	w.points, w.vague = append(w.points, p.key(aPoint)), append(w.vague, area{p.square().key(aSquare), len(w.events) > 0})
-}
-
-// verticesOf reads those of any well-known text.
-func verticesOf(wkt []byte) (vertices []point) {
-	for part := range bytes.SplitSeq(wkt, []byte(",")) {
-		part = part[bytes.LastIndexByte(part, '(')+1:]
-		if numbers := strings.Fields(strings.ReplaceAll(string(part), ")", " ")); len(numbers) > 1 {
-			if p, ok := readPoint(numbers[0], numbers[1]); ok {
-				vertices = append(vertices, p)
-			}
+	w.points, w.positions = append(w.points, p.key(aPoint)), append(w.positions, p)
+	low, high := point{p.lon - rounding, p.lat - rounding}.square(), point{p.lon + rounding, p.lat + rounding}.square()
+	for lon := low.lon; lon <= high.lon; lon++ {
+		for lat := low.lat; lat <= high.lat; lat++ {
+			w.vague = append(w.vague, area{point{lon, lat}.key(aSquare), len(w.events) > 0})
 		}
-	}
-	return vertices
-}
-
-// addShape adds the squares within a shape's bounds, or those of its vertices if the bounds are too wide. A polygon of that
-// size beside a position is the area of a survey, which says nothing of a haul.
-func (w *whereabouts) addShape(wkt []byte) {
-	vertices := verticesOf(wkt)
-	if len(vertices) < 2 {
-		for _, p := range vertices {
-			w.addPoint(p)
-		}
-		return
-	}
-	low, high := vertices[0].square(), vertices[0].square()
-	for _, p := range vertices {
-		p = p.square()
-		low, high = point{min(low.lon, p.lon), min(low.lat, p.lat)}, point{max(high.lon, p.lon), max(high.lat, p.lat)}
-	}
-	var squares []point
-	if float64(high.lon-low.lon+1)*float64(high.lat-low.lat+1) <= mostSquares {
-		for lon := low.lon; lon <= high.lon; lon++ {
-			for lat := low.lat; lat <= high.lat; lat++ {
-				squares = append(squares, point{lon, lat})
-			}
-		}
-	} else if len(w.points) > 0 && bytes.Contains(bytes.ToUpper(wkt), []byte("POLYGON")) {
-		return
-	} else {
-		for _, p := range vertices {
-			squares = append(squares, p.square())
-		}
-	}
-	w.points = append(w.points, vertices[0].key(aPoint), vertices[len(vertices)-1].key(aPoint))
-	for _, square := range slices.Compact(squares) {
-		w.vague = append(w.vague, area{key: square.key(aSquare)})
 	}
 }
 
