@@ -273,10 +273,12 @@ func TestAnEmbargoHoldsWhateverItsHaulsAreCalled(t *testing.T) {
 	s.commit(put("deleted", at("Gadus", "2", 2, held)), put("moved", at("Gadus", "3", 3, held+`,"datasetID":"4711"`)))
 	s.commit(`{"op":"delete","id":"deleted"}`, `{"op":"patch","id":"moved","set":{"eventID":"9","eventDate":"2020-01-01"}}`)
 	s.exactOf([]string{`"datasetName":"Petrel, 2026"`}, []string{
-		`"eventID":"2"`, at("Molva", "", 3, ""), `"eventID":"1","datasetName":"NA"`, `"datasetName":"Skua, 2026, Petrel 2026"`,
+		`"eventID":"2"`, `"eventID":"1","datasetName":"NA"`, `"datasetName":"Skua, 2026, Petrel 2026"`,
 		`"datasetName":"Petrel / Skua 2026"`, `"dwc:DatasetName":"Skua 2026"`,
 	})
 	s.commit(put("by its other name", `"datasetID":"4711"`))
+	s.publish()
+	s.commit(put("at its former place", at("Molva", "", 3, "")))
 	s.publish()
 	s.wantExact("r000")
 }
