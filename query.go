@@ -519,19 +519,38 @@ func searching[T any](ctx context.Context, p *Peer, f Filter, w io.Writer, searc
 	return result, offerAboard(err, f)
 }
 
-// atSeaOrInPort starts a search again if it has found itself at sea, and lacks a part of its answer. It then waits for a
-// station, and does without no check.
+// atSeaOrInPort starts a search again if it has found itself at sea, and lacks a part of its answer. It then waits for any
+// peer that has that. If a station comes meanwhile, it starts once more, and does without no check.
 func atSeaOrInPort[T any](ctx context.Context, p *Peer, w io.Writer, search func(context.Context, io.Writer) (T, error)) (T, error) {
 	first, out := p.core.WithReach(ctx), &noticedWriter{Writer: w}
-	result, atSea := search(first, out)
-	if !core.FoundAtSea(first) || !errors.Is(atSea, ErrUnreachable) || errors.Is(atSea, view.ErrSplit) || out.used {
-		return result, atSea
+	result, notAboard := search(first, out)
+	if !core.FoundAtSea(first) || !errors.Is(notAboard, ErrUnreachable) || errors.Is(notAboard, view.ErrSplit) || out.used {
+		return result, notAboard
 	}
-	result, err := search(ctx, w)
-	if errors.Is(err, ErrUnreachable) && !p.core.Online() {
-		return result, atSea
+	began := time.Now()
+	second, cancel := core.AmongNeighbours(ctx, func() bool { return p.core.Node.ShoreHeardSince(began) })
+	defer cancel()
+	result, err := search(second, seaWriter{second, out})
+	switch inPort := context.Cause(second) == core.ErrInPort; {
+	case err != nil && inPort && out.used:
+		return result, core.ErrInPort
+	case err != nil && inPort:
+		return search(ctx, w)
 	}
 	return result, err
+}
+
+// A seaWriter passes on nothing that may have come from a station.
+type seaWriter struct {
+	ctx context.Context
+	to  io.Writer
+}
+
+func (w seaWriter) Write(p []byte) (int, error) {
+	if err := core.EndIfInPort(w.ctx); err != nil {
+		return 0, err
+	}
+	return w.to.Write(p)
 }
 
 // isHasty reports whether a search waits for a station no longer than Log does. A crew at sea looks up its hauls and its

@@ -15,10 +15,13 @@ stations. So a slow link, or an outage of a few seconds, turned a refusal into a
 `core.AtSea` asks, once. If no station answers, every context of the command is offline from then on, so the stations answer
 nothing that was not checked. A check that was left out says so, as `unchecked` or with a count of 0.
 
-Taken alone, that would end a search with `--timeout 90s` after two seconds of outage. So one that fails at sea before it has written
-anything starts again, with no such decision: it waits for a station, and makes every check. That is also how it reaches a neighbour.
+Taken alone, that would end a search with `--timeout 90s` after two seconds of outage, and cut it off from neighbours. So one that fails
+at sea before it has written anything starts again, and may ask any peer. If a station is heard meanwhile, that try is void, and a
+third makes every check.
 
-## A wrong guess
+## Wrong guesses
+At first the second try made every check. An export that a neighbour could answer then [failed at sea](bugs/export-from-a-neighbour-fails-at-sea.md).
+
 A connection that is taken at once, and then silent, was taken for a stopped station. A satellite link's proxy looks the same for up to
 five seconds. The first fix gave more time to connections that were taken during the probe, and missed a serving boat's, which was older.
 It now goes by whether a handshake is under way.

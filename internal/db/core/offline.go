@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -83,5 +84,5 @@ func AskPeers(ctx context.Context, request func() error) error {
 	if limited && errors.Is(err, op.ErrUnreachable) {
 		vain.Store(true)
 	}
-	return err
+	return cmp.Or(EndIfInPort(ctx), err)
 }

@@ -122,3 +122,21 @@ func TestAsk_saysSoIfItCouldNotCountAtSea(t *testing.T) {
 		t.Errorf("the commit says %+v", r.Unjudged)
 	}
 }
+
+func TestChecks_leaveASearchAtSeaToItsNeighbour(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(2000)
+	f.Stations[0].MustCommit(putOf(IDOf(1000)+"x", `"eventID":"h1"`))
+	f.Stations[0].MustSync()
+	keeper, boat := f.Join("boat"), f.Join("boat")
+	Must(keeper.Keep(Patient, West))
+	keeper.MustServe(ServeOptions{})
+	boat.MustSync()
+	f.CutOff(true)
+	boat.SyncWith(keeper.Addr())
+	r := Must(boat.Query(Patient, Query{Filter: Filter{BBox: West.BBox, Event: "h1"}}, io.Discard))
+	if r.Records != 1 || unjudgedOf(r.Unjudged) != "split_event 0 []" {
+		t.Errorf("the answer is %+v", r)
+	}
+}
