@@ -29,7 +29,13 @@ same sites. A file that shares no row with the last is refused only if most of i
 | Refuse whenever one row goes and another comes | A log of the last seven days could never be imported |
 | **Refuse a pair; `--corrects` deletes the old record** | Chosen |
 
-**A wrong guess:** that two rows' sketches can be compared as they are. A value that ends its id has the hash 0, and one
+**A wrong guess:** that `--corrects` or `--replace` may delete the old record of every pair. One mended name then deleted
+the rest of its haul, and a next day's log those of yesterday's rows that had the same count. Now only `--corrects`
+deletes, and only where the pair is one to one. A partner that agrees in all other cells comes before one that doesn't.
+If the date differs, or the file shares no row with the last, all its new rows must be in such pairs. Any other record
+stays, and is named as `gone`. The pairs are held in memory.
+
+**Another:** that two rows' sketches can be compared as they are. A value that ends its id has the hash 0, and one
 count in sixteen is the last digit of a hashed id by chance.
 
 A row in which two of the four are mended at once, or the date and another cell, is still a new record, with the old one named as `gone`. A daily log

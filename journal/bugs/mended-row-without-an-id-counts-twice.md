@@ -8,6 +8,6 @@ stayed.
 **Cause.** Nothing paired a row that had gone with one that had come.
 
 **Fix.** [Such a pair](../another-table-or-a-correction.md) has the file refused. With `--corrects` the old record is
-deleted, unless it has been edited or is out of reach.
+deleted, if the pair is one to one, and the record is unedited and in reach.
 
 **Test.** `TestImport_OfAMendedRowWithoutAnID`.

@@ -48,12 +48,13 @@ func (e *extent) add(id []byte) {
 
 // notePresent takes a row that has its final id.
 func (p *plan) notePresent(ctx context.Context, r *row) error {
-	if !r.past.stands() {
+	stands := r.past.stands() && !r.past.wasRemoved()
+	if !stands {
 		if err := p.noteFresh(r); err != nil || !r.past.exists {
 			return err
 		}
 	}
-	p.mended.sharesRows = p.mended.sharesRows || r.past.stands()
+	p.mended.sharesRows = p.mended.sharesRows || stands
 	for _, e := range r.past.last {
 		if !p.roll.imports[e.number] && (r.isLastOf(&r.past) || p.Table.isNamedAs(e.label.Table)) {
 			p.roll.imports[e.number] = true
@@ -127,6 +128,13 @@ func (p *plan) findGone(ctx context.Context) error {
 	more := present.Next()
 	defer p.mended.close()
 	var gone prolly.Keys
+	keep := func(id []byte) error {
+		if gone = append(gone, index.DocKey(nil, id)); len(gone) < maxListed {
+			return nil
+		}
+		defer func() { gone = nil }()
+		return p.listGone(ctx, gone)
+	}
 	visit := func(id, entries []byte) error {
 		for more && bytes.Compare(present.Key(), id) < 0 {
 			more = present.Next()
@@ -135,18 +143,17 @@ func (p *plan) findGone(ctx context.Context) error {
 			return nil
 		} else if is, err := p.wasInThisTable(ctx, id, entries); err != nil || !is {
 			return err
-		} else if removed, err := p.checkMended(ctx, id); err != nil || removed {
+		} else if paired, err := p.notePair(ctx, id); err != nil || paired {
 			return err
 		}
-		if gone = append(gone, index.DocKey(nil, id)); len(gone) < maxListed {
-			return nil
-		}
-		defer func() { gone = nil }()
-		return p.listGone(ctx, gone)
+		return keep(id)
 	}
 	spans, err := p.spansToScan()
 	for i := 0; i < len(spans) && err == nil; i++ {
 		err = p.reader.tree.each(ctx, spans[i], visit)
+	}
+	if err == nil {
+		err = p.settlePairs(keep)
 	}
 	return cmp.Or(err, present.Err(), p.listGone(ctx, gone))
 }
@@ -173,6 +180,7 @@ func (p *plan) wasInThisTable(ctx context.Context, id, entries []byte) (bool, er
 // listGone leaves out the records that are known to be deleted. Once the list is full it fetches none.
 func (p *plan) listGone(ctx context.Context, keys prolly.Keys) error {
 	read := p.records.states
+	slices.SortFunc(keys, bytes.Compare)
 	if len(p.result.Gone.IDs) == maxListed {
 		read = p.records.heldStates
 	}

@@ -64,6 +64,11 @@ func (h *idHistory) replaces(s record.Source) bool {
 	return !s.Pinned && slices.Contains(h.writers, s.Origin.Writer)
 }
 
+// wasRemoved reports whether the id's last import deleted its record.
+func (h *idHistory) wasRemoved() bool {
+	return len(h.last) > 0 && (h.last[0].op == record.Delete || h.last[0].op == record.Withdraw)
+}
+
 // dataset returns the bytes that name the data set of the id's last row, if it has one and they are known.
 func (h *idHistory) dataset() (_ string, known bool) {
 	if len(h.last) == 0 || len(h.last[0].print) == 0 {

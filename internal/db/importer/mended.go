@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,23 +23,22 @@ type mendedRows struct {
 	sharesRows bool         // the input has ids of earlier imports, and so is no new table
 	fresh      *extsort.Set // each new row's likenesses → its line; nil until a row is gone
 	freshRows  int64
+	pairs      []mendedPair
+}
 
-	pairs   int64
-	refusal error // for the first
+// A mendedPair is a row that is gone, and the new rows that are most like it.
+type mendedPair struct {
+	gone  *row
+	lines []uint64 // two for each thing at most
+	exact bool     // they agree in all other cells
+	dated bool     // one differs in its date, as the next day's rows do
+	sure  bool     // neither row has another partner as good, and the two are not alike by chance
 }
 
 func (m *mendedRows) close() {
 	if m.fresh != nil {
 		m.fresh.Close()
 	}
-}
-
-// verdict lets a few pairs pass in a table whose rows are all new, as the next day's are: those are alike by chance.
-func (m *mendedRows) verdict() error {
-	if m.sharesRows || 2*m.pairs > m.freshRows {
-		return m.refusal
-	}
-	return nil
 }
 
 // noteFresh takes a row of whose id no import stands.
@@ -56,8 +56,8 @@ func (p *plan) isMadeOfCells(id []byte) bool {
 	})
 }
 
-// checkMended takes the id of a row that is gone. If the row may have been mended, it removes its record or notes a refusal.
-func (p *plan) checkMended(ctx context.Context, id []byte) (removed bool, err error) {
+// notePair takes the id of a row that is gone, and reports whether it may have been mended.
+func (p *plan) notePair(ctx context.Context, id []byte) (paired bool, err error) {
 	if !p.isMadeOfCells(id) {
 		return false, nil
 	}
@@ -65,52 +65,104 @@ func (p *plan) checkMended(ctx context.Context, id []byte) (removed bool, err er
 	if r.past, err = p.reader.history(ctx, id); err != nil || len(r.past.wrote) == 0 {
 		return false, err
 	}
-	line, err := p.lineLike(id, r.past.wrote[0].print.sketch())
-	if err != nil || line == 0 {
+	pair, err := p.pairOf(r)
+	if err != nil || pair.lines == nil {
 		return false, err
 	}
-	if err := p.records.lookUp(op.Within(ctx, newestTimeout), []*row{r}, p.Replace); err != nil || !r.live && !r.unchecked {
+	if err := p.records.lookUp(op.Within(ctx, newestTimeout), []*row{r}, false); err != nil || !r.live && !r.unchecked {
 		return false, err
 	}
-	switch m := &p.mended; {
-	case p.Replace:
-	case !p.Corrects:
-		m.pairs++
-		m.refusal = cmp.Or(m.refusal, op.BadInput("the row of record %q is gone, and row %d is new and much like it, so nothing was imported; "+
-			"if that row was mended, give --corrects, which deletes the old record; if both are right, keep both in the file, or "+
-			"import the new rows from a file of another name", id, line))
-		return false, nil
-	case r.contested:
-		return false, op.BadInput("row %d seems to be that of record %q, mended, and that record has been edited since, so nothing was "+
-			"imported; bring those edits into the file, delete the record, and import again", line, id)
-	case r.unchecked && r.withdraws == nil:
-		return false, op.Unreachable("row %d seems to be that of record %q, mended, and that record is out of reach, so nothing was "+
-			"imported; import it with a station in reach, or give --replace to delete it whoever has edited it", line, id)
-	}
-	return true, p.decideCopy(r)
+	p.mended.pairs = append(p.mended.pairs, pair)
+	return true, nil
 }
 
-// lineLike returns the line of a new row that may be an earlier one, mended, or else 0.
-func (p *plan) lineLike(id []byte, earlier sketch) (line uint64, err error) {
-	if p.mended.fresh == nil {
-		if err := p.indexFreshRows(); err != nil {
-			return 0, err
-		}
+func (p *plan) pairOf(gone *row) (pair mendedPair, err error) {
+	m := &p.mended
+	if m.fresh == nil {
+		err = p.indexFreshRows()
 	}
-	for _, key := range p.mended.likenesses(id, earlier) {
-		if !p.mended.fresh.MayHave(key) {
+	pair.gone = gone
+	for _, like := range m.likenesses(gone.id(), gone.past.wrote[0].print.sketch()) {
+		if err != nil || pair.exact && !like.exact {
+			break
+		} else if !m.fresh.MayHave(like.key) {
 			continue
 		}
-		it := p.mended.fresh.Read(key, append(key, 0))
-		if it.Next() {
-			line = binary.BigEndian.Uint64(it.Value())
+		it := m.fresh.Read(like.key, append(like.key, 0))
+		for n := 0; n < 2 && it.Next(); n++ {
+			if line := binary.BigEndian.Uint64(it.Value()); !slices.Contains(pair.lines, line) {
+				pair.lines, pair.exact, pair.dated = append(pair.lines, line), like.exact, pair.dated || like.mended == topicDate
+			}
 		}
 		err = it.Err()
-		if it.Close(); line > 0 || err != nil {
+		it.Close()
+	}
+	return pair, err
+}
+
+// markSure finds the pairs that are one to one. If a file is all new, or a date differs, all its new rows must be in such
+// pairs: otherwise it may be the next day's.
+func (m *mendedRows) markSure() {
+	all, exact := map[uint64]int{}, map[uint64]int{} // how many gone rows each line is like
+	for _, pair := range m.pairs {
+		for _, line := range pair.lines {
+			if all[line]++; pair.exact {
+				exact[line]++
+			}
+		}
+	}
+	var sure int64
+	for i, pair := range m.pairs {
+		if line := pair.lines[0]; len(pair.lines) == 1 && (all[line] == 1 || pair.exact && exact[line] == 1) {
+			m.pairs[i].sure, sure = true, sure+1
+		}
+	}
+	for i, pair := range m.pairs {
+		m.pairs[i].sure = pair.sure && (sure == m.freshRows || m.sharesRows && !pair.dated)
+	}
+}
+
+// settlePairs deletes the old records of the sure pairs, if the import corrects. It passes the other gone rows to keep.
+func (p *plan) settlePairs(keep func(id []byte) error) (err error) {
+	p.mended.markSure()
+	for _, pair := range p.mended.pairs {
+		if pair.sure && p.Corrects {
+			err = p.removeMended(pair.gone, pair.lines[0])
+		} else {
+			err = keep(pair.gone.id())
+		}
+		if err != nil {
 			break
 		}
 	}
-	return line, err
+	return err
+}
+
+func (p *plan) removeMended(r *row, line uint64) error {
+	switch {
+	case r.contested:
+		return op.BadInput("row %d seems to be that of record %q, mended, and that record has been edited since, so nothing was "+
+			"imported; bring those edits into the file, delete the record, and import again", line, r.id())
+	case r.unchecked && r.withdraws == nil:
+		return op.Unreachable("row %d seems to be that of record %q, mended, and that record is out of reach, so nothing was "+
+			"imported; import it with a station in reach", line, r.id())
+	}
+	return p.decideCopy(r)
+}
+
+// checkPairs refuses a file that may have mended rows. A few pairs pass in a table whose rows are all new, as the next
+// day's are: those are alike by chance.
+func (p *plan) checkPairs() error {
+	m := &p.mended
+	if p.Corrects || len(m.pairs) == 0 || !m.sharesRows && 2*int64(len(m.pairs)) <= m.freshRows {
+		return nil
+	}
+	pair, remedy := m.pairs[0], "delete that record first"
+	if i := slices.IndexFunc(m.pairs, func(pair mendedPair) bool { return pair.sure }); i >= 0 {
+		pair, remedy = m.pairs[i], "give --corrects, which deletes the old record"
+	}
+	return op.BadInput("the row of record %q is gone, and row %d is new and much like it, so nothing was imported; if that row was mended, "+
+		"%s; if both are right, keep both in the file, or import the new rows from a file of another name", pair.gone.id(), pair.lines[0], remedy)
 }
 
 func (p *plan) indexFreshRows() (err error) {
@@ -120,33 +172,55 @@ func (p *plan) indexFreshRows() (err error) {
 	defer rows.Close()
 	for ; err == nil && rows.Next(); m.freshRows++ {
 		line, cells := rows.Value()[:8], sketch(rows.Value()[8:])
-		for _, key := range m.likenesses(rows.Key(), cells) {
-			err = cmp.Or(err, w.Add(key, line))
+		for _, like := range m.likenesses(rows.Key(), cells) {
+			err = cmp.Or(err, w.Add(like.key, line))
 		}
 	}
 	return cmp.Or(err, rows.Err(), w.Close())
 }
 
-// likenesses returns, for each thing that may have been mended, a hash of what the row would have kept. That is the rest of
-// those things. But it is all the other cells for a date, or in a table that is all new, as each day's rows may be alike.
-func (m *mendedRows) likenesses(id []byte, s sketch) (keys [][]byte) {
-	const things = topicName | topicPlace | topicDate | topicEvent
-	for _, cells := range s.readings(id) {
-		for _, mended := range []topics{topicName, topicPlace, topicDate, topicEvent} {
-			kept, whole, has := []byte{byte(mended)}, mended == topicDate || !m.sharesRows, false
-			for _, c := range cells {
-				if topic := topicOf[c.column()]; topic == mended {
-					has = true
-				} else if whole || topic&things != 0 {
-					kept = binary.BigEndian.AppendUint32(kept, uint32(c))
-				}
-			}
-			if has || len(kept) > 1 {
-				keys = append(keys, binary.BigEndian.AppendUint64(nil, xxh3.Hash(kept)))
+// A likeKey is a hash of what a row would have kept, if one thing was mended.
+type likeKey struct {
+	key    []byte
+	mended topics
+	exact  bool // it covers all other cells, and not only the other things
+}
+
+// likenesses returns a row's keys, the exact ones first. There are only those for a date, or in a table that is all new,
+// as each day's rows may be alike.
+func (m *mendedRows) likenesses(id []byte, s sketch) (keys []likeKey) {
+	for _, like := range []likeKey{
+		{mended: topicName, exact: true}, {mended: topicPlace, exact: true}, {mended: topicDate, exact: true}, {mended: topicEvent, exact: true},
+		{mended: topicName}, {mended: topicPlace}, {mended: topicEvent},
+	} {
+		if !like.exact && !m.sharesRows {
+			break
+		}
+		for _, cells := range s.readings(id) {
+			like.key = like.hash(cells)
+			if like.key != nil && !slices.ContainsFunc(keys, func(k likeKey) bool { return bytes.Equal(k.key, like.key) }) {
+				keys = append(keys, like)
 			}
 		}
 	}
 	return keys
+}
+
+// hash returns nil if no cell counts.
+func (k likeKey) hash(cells []cell) []byte {
+	const things = topicName | topicPlace | topicDate | topicEvent
+	kept, has := strconv.AppendBool([]byte{byte(k.mended)}, k.exact), false
+	for _, c := range cells {
+		if topic := topicOf[c.column()]; topic == k.mended {
+			has = true
+		} else if k.exact || topic&things != 0 {
+			kept, has = binary.BigEndian.AppendUint32(kept, uint32(c)), true
+		}
+	}
+	if !has {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(nil, xxh3.Hash(kept))
 }
 
 // readings returns a row's cells as they would be under another id. A short value may be the end of a hash by chance, and

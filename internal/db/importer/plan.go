@@ -117,7 +117,7 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	if err == nil && p.replaced.Rows() > 0 {
 		err = p.checkRemovedFields()
 	}
-	if err = cmp.Or(err, p.mended.verdict()); err != nil {
+	if err = cmp.Or(err, p.checkPairs()); err != nil {
 		p.close()
 		return nil, err
 	}

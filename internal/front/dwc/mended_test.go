@@ -90,6 +90,46 @@ func TestImport_OfAMendedRowWithoutAnID(t *testing.T) {
 	})
 }
 
+// logOf makes a log of one site from rows such as "Gadus 1 44": a species, a day and a count.
+func logOf(rows string) string {
+	log := logHeadings
+	for row := range strings.SplitSeq(rows, ", ") {
+		cells := strings.Fields(row)
+		log += fmt.Sprintf("%s,2020-01-0%s,55.25,3.5,%s\n", cells[0], cells[1], cells[2])
+	}
+	return log
+}
+
+func TestImport_DeletesOnlyARowThatIsSurelyMended(t *testing.T) {
+	corrects, replace := tidewater.ImportOptions{Corrects: true}, tidewater.ImportOptions{Replace: true}
+	for name, c := range map[string]struct {
+		logs          []string
+		how           tidewater.ImportOptions
+		records, gone int64
+	}{
+		"part_of_a_haul":    {[]string{"Gadus 1 3, Solea 1 4, Raja 1 5, Zeuss 1 1", "Gadus 1 3, Zeus 1 1"}, corrects, 4, 2},
+		"late_catch":        {[]string{"Gadus 1 3, Solea 1 4, Raja 1 5", "Gadus 1 3, Zeus 1 1"}, corrects, 4, 2},
+		"two_for_one":       {[]string{"Gadus 1 3, Solea 1 4", "Gadus 1 3, Raja 1 4, Zeus 1 4"}, corrects, 4, 1},
+		"two_names":         {[]string{"Gadus 1 3, Soleaa 1 4, Rajaa 1 5", "Gadus 1 3, Solea 1 4, Raja 1 5"}, corrects, 3, 0},
+		"next_day":          {[]string{"Gadus 1 3, Solea 1 1, Raja 1 5", "Gadus 2 3, Solea 2 1, Raja 2 2"}, corrects, 6, 3},
+		"next_day_replaces": {[]string{"Gadus 1 3, Solea 1 1, Raja 1 5", "Gadus 2 7, Solea 2 1, Raja 2 2"}, replace, 6, 3},
+		"mended_back":       {[]string{"Gadus 1 3, Zeus 1 1", "Gadus 1 3, Zeuss 1 1", "Gadus 1 3, Zeus 1 1"}, corrects, 2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, gone := newDesk(t), int64(0)
+			for _, rows := range c.logs {
+				r, err := d.bring(logOf(rows), c.how, Options{})
+				if must(t, err); r.Gone != nil {
+					gone = r.Gone.Count
+				}
+			}
+			if d.wantCount(tidewater.Filter{}, c.records); gone != c.gone {
+				t.Errorf("%d rows are gone, want %d", gone, c.gone)
+			}
+		})
+	}
+}
+
 func TestImport_GivesRecordsTheNameOfItsDataset(t *testing.T) {
 	named, skua := Options{Dataset: "Skua 2026"}, tidewater.Filter{Dataset: []string{"Skua 2026"}}
 	for name, table := range map[string]string{
