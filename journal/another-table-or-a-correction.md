@@ -35,7 +35,11 @@ deletes, and only where the pair is one to one. A partner that agrees in all oth
 If the date differs, or the file shares no row with the last, all its new rows must be in such pairs. Any other record
 stays, and is named as `gone`. The pairs are held in memory.
 
-**Another:** that two rows' sketches can be compared as they are. A value that ends its id has the hash 0, and one
+A log of the last days drops one sighting and may gain its like. So two rows that differ in their date are no pair if the
+new one comes after all that are kept, and the gone one is no later than the first of those, or out of reach. A last
+row whose mended date was that early counts twice, and such a log with its newest row first may still be refused.
+
+**Another wrong guess:** that two rows' sketches can be compared as they are. A value that ends its id has the hash 0, and one
 count in sixteen is the last digit of a hashed id by chance.
 
 A row in which two of the four are mended at once, or the date and another cell, is still a new record, with the old one named as `gone`. A daily log

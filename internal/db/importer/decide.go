@@ -159,7 +159,11 @@ func (p *plan) write(r *row) error {
 	if p.Replace && !(r.same && r.agreed) { // a put of what shows would only take its credit away
 		o, writers = record.Put, nil
 	}
-	if len(writers) > 0 || r.moved || r.agreed {
+	if r.shown != nil {
+		if err := p.amender.Replace(r.line, record.Edit{Op: o, ID: r.id(), Fields: r.shown}.Replacing(writers...)); err != nil {
+			return err
+		}
+	} else if len(writers) > 0 || r.moved || r.agreed {
 		if err := p.amender.Redirect(r.line, o, r.id(), writers); err != nil {
 			return err
 		}

@@ -56,6 +56,35 @@ func TestMending(t *testing.T) {
 	})
 }
 
+func TestImport_OfAnEarlierBuildsFileWithoutItsDatasetsName(t *testing.T) {
+	row := importer.UnnamedPrefix + `{"datasetName":null},` + Doc("h", `"datasetName":"S","n":1`)[1:]
+	inBothPlaces(t, map[string]story{"corrected": func(h *harbour) {
+		h.importedByVersion8("h", `"n":1`)
+		h.leavesOut(row)
+		h.edit(Patch("h", `"n":2`))
+		h.bring(h.a, corrects, row)
+		h.shows(one(`"n":2`))
+	}})
+	inPort(t, map[string]story{"by_another_member": func(h *harbour) {
+		h.importedByVersion8("h", `"n":1`)
+		if w := h.bring(h.b, plain, row); w.Unchanged != 1 {
+			h.Errorf("it gives %+v", w)
+		}
+		h.shows(one(`"n":1`))
+	}})
+}
+
+func TestImport_OfLinesThatAnEarlierBuildSuperseded(t *testing.T) {
+	lines := []string{Doc("h", `"n":30`), Doc("h", `"n":3`)}
+	inBothPlaces(t, map[string]story{"again": func(h *harbour) {
+		h.importedByVersion8("h", `"n":3`)
+		for _, o := range []options{plain, corrects, replace, plain} {
+			h.bring(h.a, o, lines...)
+			h.shows(one(`"n":3`))
+		}
+	}})
+}
+
 func TestDoubles_OfAnEarlierBuildsImport(t *testing.T) {
 	const cod = `"scientificName":"Cod","eventDate":"2024-05-01"`
 	inBothPlaces(t, map[string]story{"renamed": func(h *harbour) {

@@ -48,13 +48,11 @@ func (e *extent) add(id []byte) {
 
 // notePresent takes a row that has its final id.
 func (p *plan) notePresent(ctx context.Context, r *row) error {
-	stands := r.past.stands() && !r.past.wasRemoved()
-	if !stands {
-		if err := p.noteFresh(r); err != nil || !r.past.exists {
-			return err
-		}
+	if r.past.stands() && !r.past.wasRemoved() {
+		p.mended.noteShared(r)
+	} else if err := p.noteFresh(r); err != nil || !r.past.exists {
+		return err
 	}
-	p.mended.sharesRows = p.mended.sharesRows || stands
 	for _, e := range r.past.last {
 		if !p.roll.imports[e.number] && (r.isLastOf(&r.past) || p.Table.isNamedAs(e.label.Table)) {
 			p.roll.imports[e.number] = true

@@ -12,7 +12,9 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 // To mend what a row's id is made of gives it another id. So a row that is gone may be one that is new, if the two differ
@@ -20,10 +22,12 @@ import (
 
 // mendedRows finds such pairs.
 type mendedRows struct {
-	sharesRows bool         // the input has ids of earlier imports, and so is no new table
-	fresh      *extsort.Set // each new row's likenesses → its line; nil until a row is gone
-	freshRows  int64
-	pairs      []mendedPair
+	sharesRows          bool         // the input has ids of earlier imports, and so is no new table
+	first               []byte       // the key of the first of those rows
+	firstLine, lastLine uint64       // of those rows
+	fresh               *extsort.Set // each new row's likenesses → its line; nil until a row is gone
+	freshRows           int64
+	pairs               []mendedPair
 }
 
 // A mendedPair is a row that is gone, and the new rows that are most like it.
@@ -39,6 +43,37 @@ func (m *mendedRows) close() {
 	if m.fresh != nil {
 		m.fresh.Close()
 	}
+}
+
+// noteShared takes a row of whose id an import stands.
+func (m *mendedRows) noteShared(r *row) {
+	if !m.sharesRows || r.line < m.firstLine {
+		m.first, m.firstLine = r.key, r.line
+	}
+	m.sharesRows, m.lastLine = true, max(m.lastLine, r.line)
+}
+
+// hasRolledOut reports whether a pair is as in a log of the last days: the new rows come after all that are kept, and
+// the gone one is not known to be any later than the first of those.
+func (p *plan) hasRolledOut(ctx context.Context, pair mendedPair) bool {
+	m := &p.mended
+	if !pair.dated || !m.sharesRows || slices.Min(pair.lines) < m.lastLine {
+		return false
+	}
+	first := p.records.dateOf(ctx, m.first)
+	return first == "" || p.records.dateOf(ctx, pair.gone.key) <= first
+}
+
+// dateOf returns a record's eventDate, or "" if that can't be read.
+func (rs *records) dateOf(ctx context.Context, key []byte) string {
+	if states, _, err := rs.states(op.Within(ctx, newestTimeout), prolly.Keys{key}); err == nil && states[0].Live() {
+		for it := record.Iterate(states[0].AppendShown(nil)); it.Next(); {
+			if bytes.Equal(it.Name, []byte{dateField}) {
+				return string(it.Value.Bytes)
+			}
+		}
+	}
+	return ""
 }
 
 // noteFresh takes a row of whose id no import stands.
@@ -66,7 +101,7 @@ func (p *plan) notePair(ctx context.Context, id []byte) (paired bool, err error)
 		return false, err
 	}
 	pair, err := p.pairOf(r)
-	if err != nil || pair.lines == nil {
+	if err != nil || pair.lines == nil || p.hasRolledOut(ctx, pair) {
 		return false, err
 	}
 	if err := p.records.lookUp(op.Within(ctx, newestTimeout), []*row{r}, false); err != nil || !r.live && !r.unchecked {

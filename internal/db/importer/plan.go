@@ -179,6 +179,9 @@ func (p *plan) eachBatch(ctx context.Context, check func([]row)) error {
 // their reader has done so.
 func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values [][]byte) (_ []row, err error) {
 	slices.SortFunc(values, bytes.Compare)
+	if values, err = p.withoutSuperseded(ctx, key, values); err != nil {
+		return nil, err
+	}
 	plain, number := false, 1
 	under, renamed := key, false
 	for i, value := range values {

@@ -133,7 +133,9 @@ func (rs *records) lookUp(ctx context.Context, rows []*row, replace bool) error 
 		var shown uint64
 		if r.live {
 			buf = state.AppendShown(buf[:0])
-			shown = xxh3.Hash(buf)
+			if shown = xxh3.Hash(buf); !replace && r.isUnnamed(shown) {
+				r.shown, r.print = bytes.Clone(buf), appendFingerprint(nil, r.id(), buf)
+			}
 		}
 		r.same = r.live && !r.surplus && shown == r.print.digest() && !(replace && (state.HasConflict() || rs.lacksCredit(ctx, state)))
 		if r.same {

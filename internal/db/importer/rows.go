@@ -38,6 +38,9 @@ const (
 	LoosePrefix = `{"_loose":`
 	// UnreadPrefix, a list and a comma give the ids that earlier builds may have made without a Scope's Unread, likewise.
 	UnreadPrefix = `{"_unread":`
+	// UnnamedPrefix, an object and a comma say what the file has in the field that was given its data set's name, or null.
+	// A row that was imported without that name counts as unchanged, and its earlier readings lack it too.
+	UnnamedPrefix = `{"_unnamed":`
 	// WasPrefix, an object and a comma say how an older build read the row, and may be repeated. The object has the
 	// fields that it read otherwise, with null for one that it didn't have. A row that it imported so counts as
 	// unchanged. Or else the object has just the occurrenceID that the oldest builds made for the row.
@@ -52,6 +55,7 @@ const (
 	markMade    = 1 << iota
 	markLarge   // it is more than one edit may write
 	markLineage // its first earlier reading is withoutLineage
+	markNamed   // its last earlier reading is that of its UnnamedPrefix
 )
 
 // withoutLineage is the only earlier reading that builds of folder version 6 had. A row that they imported in another was
@@ -66,6 +70,7 @@ type row struct {
 	print  fingerprint
 	past   idHistory
 	was    []byte   // the digests of older builds' readings
+	shown  []byte   // its fields, if it is to be written as its record shows it, without its data set's name
 	former []byte   // the key of its FormerPrefix, or nil
 	loose  []byte   // the key of its LoosePrefix, or nil
 	unread [][]byte // the keys of its UnreadPrefix
@@ -88,8 +93,13 @@ func (r *row) isLastOf(h *idHistory) bool {
 	if h.digest == 0 || h.digest == r.print.digest() {
 		return h.digest != 0
 	}
-	return h.restsOnOld && slices.Contains(r.earlierDigests(), h.digest) ||
+	return r.isUnnamed(h.digest) || h.restsOnOld && slices.Contains(r.earlierDigests(), h.digest) ||
 		h.beforeLineage && r.marks&markLineage != 0 && slices.Index(r.earlierDigests(), h.digest) == 0
+}
+
+// isUnnamed reports whether a digest is the row's, but for the name that its data set was given.
+func (r *row) isUnnamed(digest uint64) bool {
+	return r.marks&markNamed != 0 && binary.BigEndian.Uint64(r.was[len(r.was)-digestSize:]) == digest
 }
 
 // wasMisread reports whether an id's last imports had the row in an earlier reading. It then mends that.
@@ -131,6 +141,7 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 		in.loose.Store(true)
 	}
 	text, unread := cutValue(text, UnreadPrefix, '[')
+	text, unnamed := cutValue(text, UnnamedPrefix, '{')
 	text, readings := cutReadings(text)
 	e, err := p.LargeDoc(text)
 	if err != nil {
@@ -153,7 +164,11 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 			return e, s, op.BadInput("the id of a repeat must end in # and a number")
 		}
 	}
-	was, oldID := earlierReadings(e, readings)
+	inFile, named := asRead(e, unnamed)
+	was, oldID := earlierReadings(inFile, readings)
+	if named {
+		was, marks = binary.BigEndian.AppendUint64(was, xxh3.Hash(inFile.Fields)), marks|markNamed
+	}
 	s.Key = index.DocKey(s.Key[:0], e.ID[:end])
 	s.Value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(s.Value[:0], line), uint32(e.Size()))
 	var print [256]byte
@@ -249,16 +264,28 @@ func earlierReadings(put record.Edit, readings []gjson.Result) (digests, oldID [
 			oldID = []byte(id.Str)
 			continue
 		}
-		parser := readingParsers.Get().(*record.Parser)
-		patch, err := parser.Edit([]byte(`{"op":"patch","id":"-","set":` + reading.Raw + `}`))
-		if err == nil {
-			patch, err = record.Fold(put, patch)
-		}
-		if readingParsers.Put(parser); err == nil { // or else that build refused the row
-			digests = binary.BigEndian.AppendUint64(digests, xxh3.Hash(patch.Fields))
+		if e, ok := asRead(put, reading); ok { // or else that build refused the row
+			digests = binary.BigEndian.AppendUint64(digests, xxh3.Hash(e.Fields))
 		}
 	}
 	return digests, oldID
+}
+
+// asRead returns a row in another reading, or as it is if there is no such row.
+func asRead(put record.Edit, reading gjson.Result) (_ record.Edit, ok bool) {
+	if !reading.Exists() {
+		return put, false
+	}
+	parser := readingParsers.Get().(*record.Parser)
+	defer readingParsers.Put(parser)
+	patch, err := parser.Edit([]byte(`{"op":"patch","id":"-","set":` + reading.Raw + `}`))
+	if err == nil {
+		patch, err = record.Fold(put, patch)
+	}
+	if err != nil {
+		return put, false
+	}
+	return record.Edit{Op: put.Op, ID: put.ID, Fields: bytes.Clone(patch.Fields)}, true
 }
 
 func errTwoRows(id []byte) error {

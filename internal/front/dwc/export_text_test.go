@@ -30,12 +30,20 @@ func TestCSVExport_StartsNoFormula(t *testing.T) {
 		sheet, _ := exported(t, d, tidewater.Query{}, export.CSV, l)
 		rows, err := csv.NewReader(strings.NewReader(sheet)).ReadAll()
 		must(t, err)
-		if got := rows[0][2] + " " + strings.Join(rows[1][:10], " "); got != `'=x '=a -5.5 '=1+1 '+SUM(1,2) '@A1 '-2+3 ''=1 -1.5 - 'tis` {
+		if got := rows[0][2] + " " + strings.Join(rows[1][:10], " "); l.RootColumn && got != `'=x '=a -5.5 '=1+1 '+SUM(1,2) '@A1 '-2+3 ''=1 -1.5 - 'tis` {
 			t.Errorf("the cells are %s", got)
 		}
 		if d.wantBack("a.csv", sheet); d.update("a.csv", sheet).Changed != 0 {
 			t.Error("the untouched export changes its record")
 		}
+	}
+}
+
+func TestImport_KeepsTheApostrophesOfATableThatIsNoExport(t *testing.T) {
+	d := newDesk(t)
+	d.mustBring("occurrenceID,'=x\n'-17,'+' means present\n", Options{})
+	if got, _ := d.export(export.NDJSON); got != `{"occurrenceID":"'-17","'=x":"'+' means present"}`+"\n" {
+		t.Errorf("it gives %s", got)
 	}
 }
 

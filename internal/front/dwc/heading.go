@@ -114,9 +114,11 @@ func readHeader(headings line, above []line, rename *renamer, check tableCheck, 
 	if metadata != nil {
 		headings.cells = slices.Concat(headings.cells, metadata.scalars)
 	}
-	names := make([]string, len(headings.cells))
-	for i, cell := range headings.cells {
-		names[i] = terms.Unguarded(cell)
+	// Only an export in CSV is guarded, and it has a column for its root.
+	guarded := rename.root == "" && slices.ContainsFunc(headings.cells, func(cell string) bool { return isColumn(cell, terms.RootColumn) })
+	names := slices.Clone(headings.cells)
+	for i := 0; guarded && i < len(names); i++ {
+		names[i] = terms.Unguarded(names[i])
 	}
 	cols, err := rename.columns(headings.at.File, names, sum)
 	if err == nil {
@@ -138,8 +140,7 @@ func readHeader(headings line, above []line, rename *renamer, check tableCheck, 
 		}
 	}
 	h := &header{cols: cols, exported: hasRootColumn(cols) || rename.root != "", root: rename.root, nccsv: metadata}
-	// Without a column of ids, those are made of the cells as they are written. An archive's tables are not guarded.
-	h.guarded = (hasRootColumn(cols) || hasColumn(cols, terms.IDField)) && rename.root == ""
+	h.guarded = guarded && (hasRootColumn(cols) || hasColumn(cols, terms.IDField)) // made ids are of the cells as they are written
 	if metadata != nil {
 		err = metadata.describe(h)
 	}

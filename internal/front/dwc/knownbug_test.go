@@ -39,6 +39,24 @@ func TestKnownBugARowThatIsMendedInTwoThingsCountsTwice(t *testing.T) {
 	})
 }
 
+func TestKnownBugSomeRowsDoNotGetTheNameOfTheirDataset(t *testing.T) {
+	knownbug.Expect(t, "has 0 records", func(t *testing.T) {
+		d, table := newDesk(t), "occurrenceID,datasetName,datasetID,datasetKey\na,,,\n"
+		d.mustBring(table, Options{})
+		d.mustBring(table+"b,x,y,z\n", Options{Dataset: "Skua"})
+		d.wantCount(tidewater.Filter{Dataset: []string{"Skua"}}, 2)
+	})
+}
+
+func TestKnownBugAQuerysCSVHasLiveFormulas(t *testing.T) {
+	knownbug.Expect(t, "the table is", func(t *testing.T) {
+		d := newDesk(t, `{"occurrenceID":"a","b":"=1+1"}`)
+		if sheet, _ := exported(t, d, tidewater.Query{}, export.CSV, export.Layout{}); strings.Contains(sheet, ",=") {
+			t.Errorf("the table is %q", sheet)
+		}
+	})
+}
+
 func TestKnownBugGeoParquetDropsDigits(t *testing.T) {
 	knownbug.Expect(t, "comes back as", func(t *testing.T) {
 		d := newDesk(t, `{"occurrenceID":"a","n":0.12345678901234567891}`)

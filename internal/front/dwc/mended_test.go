@@ -113,6 +113,9 @@ func TestImport_DeletesOnlyARowThatIsSurelyMended(t *testing.T) {
 		"two_names":         {[]string{"Gadus 1 3, Soleaa 1 4, Rajaa 1 5", "Gadus 1 3, Solea 1 4, Raja 1 5"}, corrects, 3, 0},
 		"next_day":          {[]string{"Gadus 1 3, Solea 1 1, Raja 1 5", "Gadus 2 3, Solea 2 1, Raja 2 2"}, corrects, 6, 3},
 		"next_day_replaces": {[]string{"Gadus 1 3, Solea 1 1, Raja 1 5", "Gadus 2 7, Solea 2 1, Raja 2 2"}, replace, 6, 3},
+		"rolling":           {[]string{"Gadus 1 1, Zeus 2 4", "Zeus 2 4, Gadus 3 1"}, tidewater.ImportOptions{}, 3, 1},
+		"rolling_corrects":  {[]string{"Gadus 1 1, Zeus 2 4", "Zeus 2 4, Gadus 3 1"}, corrects, 3, 1},
+		"last_date":         {[]string{"Gadus 1 1, Zeus 2 4", "Gadus 1 1, Zeus 3 4"}, corrects, 2, 0},
 		"mended_back":       {[]string{"Gadus 1 3, Zeus 1 1", "Gadus 1 3, Zeuss 1 1", "Gadus 1 3, Zeus 1 1"}, corrects, 2, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -146,8 +149,19 @@ func TestImport_GivesRecordsTheNameOfItsDataset(t *testing.T) {
 		})
 	}
 	t.Run("with_no_field_free", func(t *testing.T) {
-		_, err := newDesk(t).bring("occurrenceID,datasetName,datasetID,datasetKey\na,b,c,d\n", tidewater.ImportOptions{}, named)
-		wantRefusal(t, err, "no filter would find")
+		d := newDesk(t)
+		d.mustBring("occurrenceID,datasetName,datasetID,datasetKey\na,b,c,d\n", named)
+		d.wantCount(tidewater.Filter{Dataset: []string{"b"}}, 1)
+	})
+	t.Run("but_not_to_unchanged_rows", func(t *testing.T) {
+		d := newDesk(t)
+		d.mustBring("occurrenceID,n\na,1\nb,2\n", Options{})
+		if r := d.mustBring("occurrenceID,n\na,1\nb,3\n", named); r.Unchanged != 1 || r.Changed != 1 {
+			t.Errorf("it counts %+v", r.ImportCounts)
+		}
+		_, err := d.bring("occurrenceID,n\na,1\nb,3\n", tidewater.ImportOptions{Replace: true}, named)
+		must(t, err)
+		d.wantCount(skua, 2)
 	})
 }
 

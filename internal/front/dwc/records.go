@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -99,11 +100,8 @@ func (rw *recordWriter) record(r row) error {
 	if id == "" || id == r.fields.Get(terms.IDField) && !rw.ids.options.changesRecords() {
 		return op.BadInput("%v: occurrenceID must be a string that isn't empty; --dataset NAME makes ids for records without", r.at)
 	}
-	is, err := rw.ids.identify(r, "")
-	if err != nil {
-		return err
-	}
-	return rw.write(r, is, "")
+	rw.ids.unique(id) // so that no made id is this. The importer numbers these, as it knows how they were read before.
+	return cmp.Or(rw.ids.scratch.Err, rw.write(r, identity{id: rw.ids.options.IDPrefix + id}, ""))
 }
 
 // event writes an event as a record of its own.
@@ -154,10 +152,8 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 	if r.higherEvents != "" && r.fields.Has(index.HigherEventsField) {
 		r.higherEvents = "" // the row's own stands
 	}
-	named, err := rw.datasetField(r)
-	if err != nil {
-		return err
-	} else if rw.ids.options.marked {
+	named := rw.datasetField(r)
+	if rw.ids.options.marked {
 		rw.mark(r, is, oldestID, named)
 	} else if rw.ids.options.update {
 		rw.line = r.startUpdate(rw.line, rw.blank)
@@ -193,31 +189,27 @@ func (rw *recordWriter) write(r row, is identity, oldestID string) error {
 		rw.line = slices.Delete(rw.line, start, start+1)
 	}
 	rw.line = append(rw.line, '\n')
-	_, err = rw.w.Write(rw.line)
+	_, err := rw.w.Write(rw.line)
 	return err
 }
 
 // datasetField returns the field in which a row is to get the name of --dataset, so that a filter finds it by that. It
-// returns "" if the row needs none.
-func (rw *recordWriter) datasetField(r row) (string, error) {
+// returns "" if the row needs none, or has none free.
+func (rw *recordWriter) datasetField(r row) string {
 	name := object.ToUTF8(rw.ids.options.Dataset)
 	fields := []string{"datasetName", "datasetID", "datasetKey"}
 	if name == "" || !rw.ids.options.marked || slices.ContainsFunc(fields, func(field string) bool { return r.fields.Text(field) == name }) {
-		return "", nil
+		return ""
 	} else if free := slices.IndexFunc(fields, func(field string) bool { return r.fields.Text(field) == "" }); free >= 0 {
-		return fields[free], nil
+		return fields[free]
 	}
-	return "", op.BadInput("%v: datasetName, datasetID and datasetKey all differ from --dataset, so no filter would find the record by "+
-		"that name; give one of those as --dataset, or make room with --map datasetName=originalDatasetName", r.at)
+	return ""
 }
 
 // mark starts a line with what the database needs to know a row that it has imported before.
 func (rw *recordWriter) mark(r row, is identity, oldestID, named string) {
 	prefix := func(text string) { rw.line = append(rw.line, text[min(1, len(rw.line)):]...) }
 	was := func(fields object.Object) {
-		if named != "" && !fields.Has(terms.IDField) { // which no build up to folder version 11 wrote
-			fields = slices.Clone(fields).Set(named, "null")
-		}
 		prefix(tidewater.WasPrefix)
 		rw.line = append(fields.AppendJSON(rw.line), ',')
 	}
@@ -249,6 +241,10 @@ func (rw *recordWriter) mark(r row, is identity, oldestID, named string) {
 		ids, _ := json.Marshal(is.unread) // plain data can't fail
 		rw.line = append(append(rw.line, ids...), ',')
 	}
+	if named != "" {
+		prefix(importer.UnnamedPrefix)
+		rw.line = append(object.Object{{Name: named, Value: cmp.Or(r.fields.Get(named), "null")}}.AppendJSON(rw.line), ',')
+	}
 	differences := r.literalDifferences().Without(terms.IDField)
 	lately := r.changedLately(differences)
 	if r.higherEvents != "" { // which builds up to folder version 5 left out
@@ -273,9 +269,6 @@ func (rw *recordWriter) mark(r row, is identity, oldestID, named string) {
 		for _, fields := range rw.ids.withUnitsInNames(&r) {
 			was(fields)
 		}
-	}
-	if named != "" {
-		was(nil)
 	}
 	if oldestID != "" {
 		was(object.Object{{Name: terms.IDField, Value: object.Quoted(object.ToUTF8(oldestID))}})

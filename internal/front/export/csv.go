@@ -24,9 +24,9 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 	if withRoot {
 		columns = append(columns, terms.RootColumn)
 	}
-	headings := make([]string, len(columns))
-	for i, name := range columns {
-		headings[i] = terms.Guarded(name)
+	headings := slices.Clone(columns)
+	for i := 0; withRoot && i < len(headings); i++ { // by that column an import knows to take the guards off
+		headings[i] = terms.Guarded(headings[i])
 	}
 	if err := csv.NewWriter(w).WriteAll([][]string{headings}); err != nil {
 		return err
@@ -40,8 +40,8 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 				if row[len(row)-1] = root; credits != "" && first { // once is enough
 					row[len(row)-2], first = object.Quoted(credits), false
 				}
+				guardTexts(row)
 			}
-			guardTexts(row)
 			if len(row) == 1 && object.Plain(row[0]) == "" { // readers skip a blank line
 				text = append(text, `""`...)
 			}
