@@ -75,6 +75,7 @@ func write(ctx context.Context, db *atlas.DB, keep recovery.EditFilter, use purp
 		return err
 	}
 	p := printer{out: bufio.NewWriter(w), script: script, first: first, filtered: keep != nil}
+	p.annexOf = func(o recovery.Original) []byte { return annexOf(ctx, db, o) }
 	own, _ := parseTips(first.Own)
 	p.settled = p.settled.With(own...)
 	return p.print()
@@ -116,6 +117,9 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 			return begin{}, err
 		}
 	}
+	if err := script.AddStranded(db.Commits.Stranded); err != nil {
+		return begin{}, err
+	}
 	namesOthers := func(p history.Part) bool {
 		return p.From > p.First || slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return !script.Has(t.Hash) })
 	}
@@ -143,6 +147,7 @@ type printer struct {
 	first    begin
 	filtered bool
 	settled  history.Version // has first.Own
+	annexOf  func(recovery.Original) []byte
 
 	next     int // the first commit that has been neither printed nor passed over
 	begun    bool
@@ -182,7 +187,7 @@ func (p *printer) headersUpTo(n int) {
 			p.object(p.first)
 		}
 		h := headerOf(o)
-		h.Settled = o.Tip.Seq <= p.settled.Seq(o.Tip.Writer)
+		h.Settled, h.Annex = o.Tip.Seq <= p.settled.Seq(o.Tip.Writer), p.annexOf(o)
 		p.object(h)
 	}
 }
