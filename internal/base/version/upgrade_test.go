@@ -130,6 +130,7 @@ func carryOn(t *testing.T, f fleet, r recorded) {
 		})
 	}
 	f.awaitCopies()
+	station.must("repair", "--accept-loss") // to unpack all stations is to restore them, and nothing is collected before this
 	// collectPast settles two more roots, and has the stations collect the first, and so all earlier ones that they may.
 	collectPast := func(n int) {
 		var roots []string
