@@ -68,7 +68,7 @@ func (x *exercise) text() {
 			}
 		}
 	}
-	x.do(x.a, done(75, "the queries are kept"), "release")
+	x.do(x.a, done(75, "the queries are kept"), "release", "--all")
 }
 
 func (x *exercise) imports() {

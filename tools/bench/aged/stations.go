@@ -87,7 +87,7 @@ func (t *trial) scatteredCall(ctx context.Context) error {
 	if err := t.commit(ctx, t.keeper, t.model.correct(bulkArea, edits)); err != nil {
 		return err
 	}
-	if _, err := t.keeper.Output(ctx, "release"); err != nil {
+	if _, err := t.keeper.Output(ctx, "release", "--all"); err != nil {
 		return err
 	}
 	before := t.shoreCPU()

@@ -103,7 +103,7 @@ func (b *bench) work(ctx context.Context, t *boat) (err error) {
 		return err
 	}
 	if !b.KeepOn || t.Small {
-		if _, err := t.Output(ctx, "release"); err != nil {
+		if _, err := t.Output(ctx, "release", "--all"); err != nil {
 			return err
 		}
 	}

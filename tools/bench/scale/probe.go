@@ -166,7 +166,7 @@ func (p *probe) finish(ctx context.Context) ([]byte, error) {
 	for _, root := range p.unread {
 		p.must(ctx, queryAt(root, probeMarkers()...)...)
 	}
-	_, released := p.Output(ctx, "release")
+	_, released := p.Output(ctx, "release", "--all")
 	closed := p.history.Close()
 	text, err := os.ReadFile(p.historyPath())
 	return text, errors.Join(released, closed, err)

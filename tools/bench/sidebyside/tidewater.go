@@ -84,7 +84,7 @@ func (t *tidewater) commitAboard(ctx context.Context, boat *fleet.Peer, v *surve
 	if _, err := boat.Commit(ctx, edits.Bytes()); err != nil {
 		return err
 	}
-	_, err := boat.Output(ctx, "release")
+	_, err := boat.Output(ctx, "release", "--all")
 	return err
 }
 

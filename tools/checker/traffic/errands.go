@@ -155,7 +155,7 @@ func (t *Traffic) LieAtAnchor(p, boat, station *Peer) {
 		t.atOld(p, why, "merge", root, other, "--json")
 	}
 	t.KeepHot(p)
-	t.Must(p, why, "release")
+	t.Must(p, why, "release", "--all")
 	t.Must(p, why, "gc")
 	t.call(p, &history.Call{Args: []string{"status", "--json"}, Must: why, Unmoved: true}, Patient)
 }

@@ -154,7 +154,7 @@ func (d *demo) portCalls(ctx context.Context) error {
 		return err
 	}
 	for _, p := range d.boats {
-		if _, err := p.Output(ctx, "release"); err != nil {
+		if _, err := p.Output(ctx, "release", "--all"); err != nil {
 			return err
 		}
 		start := time.Now()
