@@ -131,6 +131,8 @@ type DB interface {
 
 	// SetRules commits the atlas's rules, from YAML, in place of those in force. It needs the atlas key.
 	SetRules(ctx context.Context, yaml string) (RuleSet, error)
+	// ReplaceRules is SetRules for the edited Text of a result of Rules. It refuses if its Root is no longer that of those in force.
+	ReplaceRules(ctx context.Context, edited RuleSet) (RuleSet, error)
 	// Rules returns the rules in force: the newest that this peer has met, whichever root is read. No revert takes them back.
 	Rules(ctx context.Context) (RuleSet, error)
 	// Publications lists the public atlases that this peer has published to, the latest first. See [Peer.Publish].

@@ -60,7 +60,7 @@ func (o Options) forCore() peer.Options {
 type Peer struct {
 	core *peer.Peer
 
-	publishing sync.Mutex
+	publishing, settingRules sync.Mutex
 }
 
 var _ DB = (*Peer)(nil)

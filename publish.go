@@ -27,6 +27,8 @@ type RuleSet struct {
 	// Doubt says why these may not be the rules that are meant, as when two were committed at once, and what to do.
 	Doubt string `json:"doubt,omitempty"`
 	Stale *Stale `json:"stale,omitempty"`
+	// Editable says, in a result of DB.Rules, that this peer has the atlas key.
+	Editable bool `json:"editable,omitempty"`
 }
 
 // A Breach is a field of a record that breaks a rule.
@@ -52,13 +54,33 @@ func ruleSetOf(e rulebook.Entry) RuleSet {
 
 // SetRules implements DB.
 func (p *Peer) SetRules(ctx context.Context, yaml string) (RuleSet, error) {
+	return p.setRules(ctx, yaml, nil)
+}
+
+// ReplaceRules implements DB.
+func (p *Peer) ReplaceRules(ctx context.Context, edited RuleSet) (RuleSet, error) {
+	return p.setRules(ctx, edited.Text, &edited.Root)
+}
+
+func (p *Peer) setRules(ctx context.Context, yaml string, replaces *string) (RuleSet, error) {
 	ctx = op.Begin(ctx)
+	p.settingRules.Lock()
+	defer p.settingRules.Unlock()
 	if err := rules.CheckTyping([]byte(yaml)); err != nil {
 		return RuleSet{}, err
 	}
 	newest, _, err := p.core.Fresh(ctx) // or rules that it has missed could prevail over these
 	if err != nil {
 		return RuleSet{}, err
+	}
+	if replaces != nil {
+		last, _, err := p.core.Rules.InForce(ctx, newest)
+		if err != nil {
+			return RuleSet{}, err
+		} else if ruleSetOf(last).Root != *replaces {
+			return RuleSet{}, op.BadInput("the rules have changed since you read them, so nothing was committed; " +
+				"copy your text, sync, and make your change to the new ones")
+		}
 	}
 	entry, err := p.core.Rules.Commit(ctx, []byte(yaml), newest)
 	if err != nil {
@@ -79,13 +101,13 @@ func (p *Peer) Rules(ctx context.Context) (RuleSet, error) {
 		return RuleSet{}, err
 	}
 	set := ruleSetOf(entry)
-	set.Stale = stale
+	set.Stale, set.Editable = stale, p.core.Self.HoldsAtlasKey()
 	return set, nil
 }
 
 // PublishOptions are the optional parts of a publication.
 type PublishOptions struct {
-	Root   string `json:"root,omitempty"`    // to publish, if not the head. The rules are the highest all the same
+	Root   string `json:"root,omitempty"`    // to publish, if not the head. The rules are the newest all the same
 	DryRun bool   `json:"dry_run,omitempty"` // return the counts or the refusal, and write nothing
 	// Anyway lets records go that break a rule. It never lets out what the rules withhold or generalize.
 	Anyway bool `json:"anyway,omitempty"`

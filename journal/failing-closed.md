@@ -26,8 +26,9 @@ and `unprotected` takes one out.
 | **Keep the keys that any rule has touched, and read all if a change touches one** | A new or changed protected haul costs a whole reading, which took 0.14 to 1.8 s of CPU among 2 million records before |
 
 The shortcut never hides or releases anything. If it is wrong by being too large, it only costs time. A whole reading was not timed again. It
-has the same four passes as before, and one or two more over the public commits. With 500,000 protected sightings, each its own event, the
-process peaked at 591 MiB, where it had at 954. Those have too many keys for a shortcut, so each of their publications reads all.
+has the same four passes as before, a second over the commits if a data set is withheld, and one or two over the public commits.
+With 500,000 protected sightings, each its own event, the
+first version peaked at 591 MiB, where it had at 954. Those have too many keys for a shortcut, so each of their publications reads all.
 
 ## Accepting
 A flag for each rule would not do for a list of 5,000 species, and would have to be remembered somewhere. So that is said in the rules.
@@ -46,6 +47,11 @@ that was over when it was written is none, and any other ends when the manager c
 - That an unchanged sheet which is imported again under a name was covered. Its reproduction passed only because its place was that of another.
 - That two concurrent editions of the rules should stop publishing. To hide what either does is as safe, and keeps withdrawals ordinary.
 - That a family could count as "may be the taxon". So could Animalia. A record that says no more doesn't show that a skate was there.
+- That shapes could be hashed as squares, like all else. A month of a quarter-degree cell was 40,000 keys, and a long track was missed.
+- That a list of doubtful words could tell `Dipturus unid.` from another species. That was a list of what to hide again.
+- That a withdrawal could carry the new serial and no more. The next run then took the rules for old, and checked no record.
+
+A trial from outside found those three and thirteen more, five of them caused by this work. Each has [its account](bugs/README.md).
 
 ## What can't be helped
 A credit's title, another haul's remark, and an id that has a withheld value in some code are text that nothing can judge. The hauls before and

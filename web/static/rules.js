@@ -1,6 +1,6 @@
 // The atlas's rules, and what a write or an archive has to say of them.
 import * as api from './api.js';
-import { action, count, el, panel } from './dom.js';
+import { $, action, count, el, panel } from './dom.js';
 import { labelOf } from './fields.js';
 
 const example = `# For example:
@@ -9,17 +9,32 @@ ranges: {minimumDepthInMeters: [0, 11000]}
 values: {sex: [male, female]}`;
 
 export const showRules = () => panel('Rules', async () => {
-  const { serial, text } = await api.get('rules');
+  const opened = await api.get('rules');
+  const { serial, text, doubt, editable } = opened;
+  let replaces = opened.root ?? '';
+  const hindrance = !editable ? 'This peer lacks the atlas key, so the rules can only be read here.'
+    : !api.hasToken() && 'To do so, use “tidewater rules FILE”, or serve this page with --api-token-file.';
   const describe = serial => serial ? `The rules in force have serial ${serial}.` : 'This atlas has no rules.';
-  const outcome = el('p', { role: 'status' }, describe(serial));
-  const input = el('textarea', { value: text ?? '', placeholder: example, readOnly: !api.hasToken(), rows: 10, spellcheck: false, autocapitalize: 'off' });
+  const outcome = el('p', { role: 'status' }, describe(serial) + (doubt ? ` But ${doubt}.` : ''));
+  const input = el('textarea', { className: 'rules', defaultValue: text ?? '', placeholder: example, readOnly: Boolean(hindrance), rows: 10,
+    spellcheck: false, autocapitalize: 'off' });
   const commit = async () => {
-    const saved = await api.post('rules', { text: input.value });
+    const saved = await api.post('rules', { text: input.value, replaces });
+    replaces = saved.root;
+    input.defaultValue = saved.text;
     outcome.textContent = `Saved. ${describe(saved.serial)}`;
   };
   return [outcome, el('label', { className: 'field' }, el('span', { className: 'label' }, 'The rules, as YAML'), input),
     el('p', {}, 'A record that breaks them is saved with a warning, and “Flaws” lists it. Only the holder of the atlas key can change them.'),
-    el('p', {}, api.hasToken() ? action('Commit these rules', commit) : 'To do so, use “tidewater rules FILE”, or serve this page with --api-token-file.')];
+    el('p', {}, hindrance || action('Commit these rules', commit))];
+});
+
+// Escape would close the dialog, and lose what was typed.
+addEventListener('keydown', event => {
+  const input = $('#panel[open] textarea.rules');
+  if (event.key !== 'Escape' || !input || input.value === input.defaultValue || $('#question[open]')) return;
+  event.preventDefault();
+  $('#panel .error').textContent = 'These rules are not committed. Commit them, or press “Close” to drop your changes.';
 });
 
 /** What a write has saved against the rules, as sentences that each start with a space. */

@@ -40,3 +40,44 @@ test('rules are written on a page that has the token', { skip }, async t => {
   assert.equal(await page.textContent('#panel .error'), '');
   assert.match(station.run(['rules']), /required: \[scientificName/);
 });
+
+const token = 'sixteen letters or more';
+
+async function openRules(open, url) {
+  const page = await open(url, laptop, page => page.addInitScript(token => localStorage.setItem('token', token), token));
+  await page.selectOption('#reports', 'rules');
+  await page.getByLabel('The rules, as YAML').waitFor();
+  return page;
+}
+
+test('an older dialog neither replaces newer rules nor loses its text', { skip }, async t => {
+  const { station, open } = await shore(t);
+  await station.serve({ TIDEWATER_API_TOKEN: token });
+  const [first, second] = [await openRules(open, station.url), await openRules(open, station.url)];
+  const commit = async (page, text) => {
+    await page.getByLabel('The rules, as YAML').fill(text);
+    await press(page, 'Commit these rules');
+  };
+  for (const degrees of [1, 2]) {
+    await commit(first, `generalize: [{taxon: Dipturus, degrees: ${degrees}}]`);
+    await shows(first, '#panel', `Saved. The rules in force have serial ${degrees}`);
+  }
+  await commit(second, 'required: [sex]');
+  await shows(second, '#panel .error', 'rules have changed');
+  assert.match(station.run(['rules']), /Dipturus, degrees: 2/);
+  await second.keyboard.press('Escape');
+  await shows(second, '#panel[open] .error', 'not committed');
+  await first.keyboard.press('Escape');
+  await first.locator('#panel').waitFor({ state: 'hidden' });
+});
+
+test('a peer without the atlas key says so before any rules are typed', { skip }, async t => {
+  const { station, boat, open } = await shore(t);
+  await station.serve();
+  const skua = await boat('Skua');
+  await skua.stop();
+  await skua.serve({ TIDEWATER_API_TOKEN: token });
+  const page = await openRules(open, skua.url);
+  await shows(page, '#panel', 'lacks the atlas key');
+  assert.equal(await page.getByLabel('The rules, as YAML').isEditable(), false);
+});

@@ -264,6 +264,7 @@ paths:
                   stale: *stale
                   serial: {type: integer}
                   text: {type: string}
+                  editable: {type: boolean, description: This peer has the atlas key.}
                   doubt: {type: string, description: "Why these may not be the rules that are meant, as when two were committed at once."}
         default: *error
     post:
@@ -272,7 +273,15 @@ paths:
       parameters: [*timeout]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, additionalProperties: false, required: [text], properties: {text: {type: string}}}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [text]
+              properties:
+                text: {type: string}
+                replaces: {type: string, description: "The root of the rules that were edited, or empty for none. If others are in force, nothing is committed."}
       responses:
         "200": *rules
         default: *error

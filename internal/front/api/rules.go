@@ -1,6 +1,10 @@
 package api
 
-import "net/http"
+import (
+	"net/http"
+
+	"tidewater"
+)
 
 func (s *server) rules(out *reply, r *http.Request) error {
 	return out.result(s.db.Rules(r.Context()))
@@ -10,9 +14,14 @@ func (s *server) setRules(out *reply, r *http.Request) error {
 	if s.Token == "" {
 		return errNeedsToken
 	}
-	var body struct{ Text string }
+	var body struct {
+		Text     string
+		Replaces *string
+	}
 	if err := readBody(r, &body); err != nil {
 		return err
+	} else if body.Replaces != nil {
+		return out.result(s.db.ReplaceRules(r.Context(), tidewater.RuleSet{Root: *body.Replaces, Text: body.Text}))
 	}
 	return out.result(s.db.SetRules(r.Context(), body.Text))
 }

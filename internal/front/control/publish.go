@@ -34,12 +34,17 @@ func publishRoutes(mux *router, db tidewater.DB) {
 	})
 	handleUpload(mux, "take-publication", db.TakePublication)
 	handle(mux, "set-rules", db.SetRules)
+	handle(mux, "replace-rules", db.ReplaceRules)
 	handle(mux, "rules", func(ctx context.Context, _ none) (tidewater.RuleSet, error) { return db.Rules(ctx) })
 	handle(mux, "publications", func(ctx context.Context, _ none) ([]tidewater.Publication, error) { return db.Publications(ctx) })
 }
 
 func (c *Client) SetRules(ctx context.Context, yaml string) (tidewater.RuleSet, error) {
 	return call[tidewater.RuleSet](ctx, c, "set-rules", yaml)
+}
+
+func (c *Client) ReplaceRules(ctx context.Context, edited tidewater.RuleSet) (tidewater.RuleSet, error) {
+	return call[tidewater.RuleSet](ctx, c, "replace-rules", edited)
 }
 
 func (c *Client) Rules(ctx context.Context) (tidewater.RuleSet, error) {
