@@ -224,15 +224,14 @@ func (p *Peer) resolveLog(ctx context.Context, root string) (history.Named, erro
 
 // A Review is what has come between two roots.
 type Review struct {
-	Since    string     `json:"since"`
-	Root     string     `json:"root"`
-	Stale    *Stale     `json:"stale,omitempty"`
-	HandIns  []HandIn   `json:"hand_ins"`           // the latest first
-	Unjudged []Unjudged `json:"unjudged,omitempty"` // says so if Since has been collected
+	Since   string   `json:"since"`
+	Root    string   `json:"root"`
+	Stale   *Stale   `json:"stale,omitempty"`
+	HandIns []HandIn `json:"hand_ins"` // the latest first
 }
 
-// A HandIn is one member's commits. It counts the records that they edit by how those differ between the two roots, so a
-// record that two members have edited counts for both, and one that is as it was for neither.
+// A HandIn is one member's commits. It counts the records that differ between the two roots by a value which that member
+// wrote. So a record may count for two members, and what is undone or written over counts for nobody.
 type HandIn struct {
 	Author
 	Commits  int64     `json:"commits"`
@@ -254,19 +253,13 @@ func (p *Peer) Review(ctx context.Context, since string) (Review, error) {
 			since = published[0].Source
 		}
 	}
-	r, err := reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (Review, error) { return p.review(ctx, since, false) }, since)
-	if errors.Is(err, ErrCollected) {
-		r, err = p.review(op.Afresh(ctx), since, true)
-		r.Unjudged = []Unjudged{{Kind: "collected", Message: "That root has been collected, so the counts go by the records as they are now: " +
-			"one that was replaced counts as added, and one that was undone counts still. Tag a root to compare with it for longer."}}
-	}
-	return r, err
+	return reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (Review, error) { return p.review(ctx, since) }, since)
 }
 
-func (p *Peer) review(ctx context.Context, since string, collected bool) (Review, error) {
+func (p *Peer) review(ctx context.Context, since string) (Review, error) {
 	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), "")
 	from, err := p.resolveLog(ctx, since)
-	if err == nil && !collected {
+	if err == nil {
 		from, _, err = p.core.DB.Roots.ResolveToRead(ctx, since) // which holds only the head
 	}
 	if err != nil {
@@ -281,7 +274,7 @@ func (p *Peer) review(ctx context.Context, since string, collected bool) (Review
 	_, rules, err := p.core.Rules.InForce(ctx)
 	if err == nil {
 		all, err = review.HandIns(ctx, p.core.DB, review.Query{
-			Since: from.Version, To: head.Version, Rules: rules, Collected: collected, Aboard: core.IsOffline(ctx),
+			Since: from.Version, To: head.Version, Rules: rules, Aboard: core.IsOffline(ctx),
 		})
 	}
 	if errors.Is(err, ErrPartial) {

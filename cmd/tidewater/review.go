@@ -32,7 +32,7 @@ Give the same root to log or revert, with --author and --since, to see or undo a
 			if err != nil {
 				return err
 			}
-			if a.noteUnjudged(r.Unjudged); !a.json {
+			if !a.json {
 				a.stale = r.Stale
 			}
 			return a.report(r, func(w io.Writer) { printReview(w, r) })

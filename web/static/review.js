@@ -5,7 +5,6 @@ import { $, action, age, ask, author, count, el, link, panel, table, when } from
 import { labelOf } from './fields.js';
 import { pagedTable, pagesOf } from './pages.js';
 import { showRules } from './rules.js';
-import { inPageTerms } from './wording.js';
 
 const whose = handIn => handIn.yours ? 'Your' : `${author(handIn)}’s`;
 
@@ -48,7 +47,7 @@ export class Review {
       ...[h.added, h.changed, h.removed].map(n => n.toLocaleString('en')),
       h.breaches.count ? link(h.breaches.count.toLocaleString('en'), () => this.#breaches(h, again)) : '0',
       this.status.role === 'reader' ? '' : action('Undo all', () => this.#undo(h, answer.since, words))];
-    return [age(answer), ...(answer.unjudged ?? []).map(({ message }) => el('p', { className: 'advice' }, inPageTerms(message))),
+    return [age(answer),
       el('p', {}, `${count(answer.hand_ins.length, 'member')} made commits since ${words}. `,
         'The counts are of records, and leave out what has been undone or mended since. One that two members have edited counts for both.'),
       ...await pagedTable(['Member', 'Latest', 'Commits', 'Added', 'Changed', 'Removed', 'Breaches', ''], pagesOf(answer.hand_ins, 200), row),

@@ -5,37 +5,33 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
+	"strings"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/rules"
 	"tidewater/internal/net/member"
-	"tidewater/internal/store/extsort"
-	"tidewater/internal/store/prolly"
 )
 
-// A HandIn is one member's commits. It counts the records that they edit by how those differ between the two roots, so a
-// record that two members have edited counts for both, and one that is as it was for neither.
+// A HandIn is one member's commits. It counts the records that differ between the two roots by a value which that member
+// wrote. So a record may count for two members, and what is undone or written over counts for nobody.
 type HandIn struct {
 	Member                  member.Member
 	Commits                 int64
 	First, Last             int64 // the times of those, in Unix milliseconds
 	Added, Changed, Removed int64
-	Breaches                rules.Breaches // in those records, as they are at the later root
+	Breaches                rules.Breaches // in those values
 }
 
 // A Query asks for the commits that To has and Since lacks.
 type Query struct {
 	Since, To history.Version
 	Rules     *rules.Rules // may be nil
-	Collected bool         // only the log of Since is left, so each record is asked about its own past
 	Aboard    bool         // ask no other peer, and fail with ErrPartial if that is not enough
 }
 
@@ -49,60 +45,47 @@ func HandIns(ctx context.Context, db *atlas.DB, q Query) ([]HandIn, error) {
 		return nil, err
 	}
 	all, places := byMember(commits)
-	edited := db.Config().Space.NewSet() // a document's key → the place of a member who has edited it
+	edited := db.Config().Space.NewSet() // by a record's id, its edits
 	defer edited.Close()
 	w := edited.NewWriter()
-	var place [4]byte
-	var key []byte
+	var value []byte
 	err = blame.EditsOf(ctx, db, commits, func(commit int, e record.Edit) error {
 		if e.Op == record.Seen {
 			return nil
 		}
-		binary.BigEndian.PutUint32(place[:], places[commits[commit].Author])
-		key = index.DocKey(key[:0], e.ID)
-		return w.Add(key, place[:])
+		value = appendEdit(value[:0], commit, e)
+		return w.Add(e.ID, value)
 	})
 	if err = cmp.Or(err, w.Close()); err != nil {
 		return nil, err
 	}
 	it := edited.Read(nil, nil)
 	defer it.Close()
-	more, editors := it.Next(), []uint32(nil)
-	count := func(id []byte, was bool, now record.State) error {
-		key = index.DocKey(key[:0], id)
-		for editors = editors[:0]; more && bytes.Compare(it.Key(), key) <= 0; more = it.Next() {
-			if i := binary.BigEndian.Uint32(it.Value()); bytes.Equal(it.Key(), key) && !slices.Contains(editors, i) {
-				editors = append(editors, i)
-				all[i].add(id, was, now, q.Rules)
+	more, edits := it.Next(), []edit(nil)
+	isRevert := func(commit int) bool { return commits[commit].Kind == history.Revert }
+	return all, db.Views.Diff(ctx, view.DiffQuery{From: q.Since, To: q.To, Aboard: q.Aboard}, func(d view.Difference) error {
+		for edits = edits[:0]; more && bytes.Compare(it.Key(), d.ID) <= 0; more = it.Next() {
+			if bytes.Equal(it.Key(), d.ID) {
+				edits = append(edits, readEdit(it.Value()))
 			}
 		}
+		if len(edits) == 0 {
+			return it.Err()
+		}
+		var authors map[cell]int
+		if len(edits) > 1 {
+			authors = authorsOf(d.Before, edits, isRevert)
+		}
+		count(d, q.Rules, func(c cell) *HandIn {
+			commit, known := authors[c]
+			if !known { // it was there from the start, or the last edit has brought it to light
+				if commit, known = authors[alive]; !known || d.Before.Live() {
+					commit = edits[len(edits)-1].commit
+				}
+			}
+			return &all[places[commits[commit].Author]]
+		})
 		return it.Err()
-	}
-	if q.Collected {
-		return all, eachByItsPast(ctx, db, q.Since, q.To, edited, count)
-	}
-	diff := view.DiffQuery{From: q.Since, To: q.To, Aboard: q.Aboard}
-	return all, db.Views.Diff(ctx, diff, func(d view.Difference) error { return count(d.ID, d.Before.Live(), d.After) })
-}
-
-// eachByItsPast passes f some records as they are at to, and whether they still have a value that since held.
-func eachByItsPast(ctx context.Context, db *atlas.DB, since, to history.Version, keys *extsort.Set, f func(id []byte, was bool, now record.State) error) error {
-	s, err := db.Views.Snapshot(ctx, to, view.SnapshotOptions{})
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	past := history.NewPast(ctx, db.Reader(), since)
-	return view.EachKeys(keys, func(keys prolly.Keys) error {
-		states, err := s.States(ctx, keys)
-		for i := 0; i < len(states) && err == nil; i++ {
-			was := !states[i].Live()
-			states[i].Sources(func(s record.Source) { was = was || past.Has(s.Origin) })
-			if id := index.ID(keys[i]); !record.IsTaxon(id) {
-				err = f(id, was, states[i])
-			}
-		}
-		return cmp.Or(err, past.Err())
 	})
 }
 
@@ -121,14 +104,35 @@ func byMember(commits []core.Logged) (all []HandIn, places map[[32]byte]uint32) 
 	return all, places
 }
 
-func (h *HandIn) add(id []byte, was bool, now record.State, r *rules.Rules) {
-	switch {
-	case !was:
-		h.Added++
-	case !now.Live():
-		h.Removed++
-	default:
-		h.Changed++
+// count adds a record to the hand-ins of the members who wrote what differs in it.
+func count(d view.Difference, r *rules.Rules, authorOf func(cell) *HandIn) {
+	if !d.After.Live() {
+		authorOf(dead).Removed++
+		return
 	}
-	r.CheckRecord(id, now, h.Breaches.Add)
+	var counted []*HandIn
+	if !d.Before.Live() {
+		counted = append(counted, authorOf(alive))
+		counted[0].Added++
+	}
+	written := map[string]*HandIn{}
+	for name := range d.Fields() {
+		h := authorOf(cellOf(name, d.After.Lookup(name)))
+		if written[string(name)] = h; !slices.Contains(counted, h) {
+			counted = append(counted, h)
+			h.Changed++
+		}
+	}
+	r.CheckRecord(d.ID, d.After, func(b rules.Breach) {
+		h := written[string(record.NameOf(b.Field))]
+		if strings.HasPrefix(b.Field, rules.MeasurementPrefix) {
+			h = cmp.Or(h, written[string(rules.MeasurementsField)], written[string(record.NameOf("measurementValue"))])
+		}
+		if h == nil && !d.Before.Live() { // it lacks that field
+			h = authorOf(cellOf(record.NameOf(b.Field), record.Text{}))
+		}
+		if h != nil {
+			h.Breaches.Add(b)
+		}
+	})
 }

@@ -539,7 +539,7 @@ paths:
         {name: since, in: query, description: "By default the root that this peer last published, or else the beginning.", schema: {type: string}}]
       responses:
         "200":
-          description: The members, the latest first. The records that a member has edited count by how they differ between the two roots.
+          description: The members, the latest first. A record that differs between the two roots counts for those who wrote the values.
           content:
             application/json:
               schema:
@@ -550,7 +550,6 @@ paths:
                   since: *hash
                   root: *hash
                   stale: *stale
-                  unjudged: *unjudged
                   hand_ins:
                     type: array
                     items:

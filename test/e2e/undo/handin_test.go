@@ -159,9 +159,8 @@ func TestAHandInSinceACollectedRoot(t *testing.T) {
 	boat.MustSync()
 	manager := f.Join("boat")
 	for _, p := range []*TestPeer{station, manager} {
-		r := Must(p.Review(Patient, f.Loaded))
-		if h := r.HandIns[0]; len(r.HandIns) != 2 || len(r.Unjudged) != 1 || h.Added != 1 || h.Changed != 1 || h.Removed != 1 {
-			t.Errorf("the review is %+v", r)
+		if r, err := p.Review(Patient, f.Loaded); !errors.Is(err, ErrCollected) {
+			t.Errorf("the review is %+v, %v", r, err)
 		}
 		if _, err := p.Changes(Patient, ChangesQuery{Since: f.Loaded}, io.Discard); !errors.Is(err, ErrCollected) {
 			t.Errorf("the feed's error is %v", err)

@@ -1,0 +1,55 @@
+package undo_test
+
+import (
+	"fmt"
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+func TestReviewGoesByWhoWroteEachValue(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	station, skua, tern := f.Stations[0], f.Join("boat"), f.Join("boat")
+	Must(station.SetRules(Patient, "values: {sex: [male]}"))
+	empty := station.MustSync().Root
+	station.MustCommit(PutA(`"count":1,"depth":1`))
+	since := station.MustSync().Root
+	write := func(p *TestPeer, edit string) string {
+		p.MustSync()
+		root := p.MustCommit(edit)
+		p.MustSync()
+		station.MustSync()
+		return root
+	}
+	// Each member's counts are those of added, changed, removed and breaches.
+	want := func(since, ofStation, ofSkua, ofTern string) {
+		t.Helper()
+		for p, counts := range map[*TestPeer]string{station: ofStation, skua: ofSkua, tern: ofTern} {
+			got := "0 0 0 0"
+			id, _ := p.Member()
+			for _, h := range Must(station.Review(Patient, since)).HandIns {
+				if h.Peer == id {
+					got = fmt.Sprint(h.Added, h.Changed, h.Removed, h.Breaches.Count)
+				}
+			}
+			if got != counts {
+				t.Errorf("want %s, %s and %s, but got %s for %s", ofStation, ofSkua, ofTern, got, counts)
+			}
+		}
+	}
+	write(skua, SetA(`"count":2`))
+	write(tern, PutA(`"count":2,"depth":1,"sex":"M"`))
+	want(since, "0 0 0 0", "0 1 0 0", "0 1 0 1")
+	want(empty, "1 0 0 0", "0 1 0 0", "0 1 0 1")
+	write(tern, SetA(`"count":1`))
+	want(since, "0 0 0 0", "0 0 0 0", "0 1 0 1")
+	corrected := write(skua, SetA(`"sex":"male"`))
+	want(since, "0 0 0 0", "0 1 0 0", "0 0 0 0")
+	Must(station.Revert(Patient, RevertOptions{Root: corrected}))
+	want(since, "0 0 0 0", "0 0 0 0", "0 1 0 1")
+	station.MustSync()
+	write(skua, `{"op":"delete","id":"a"}`)
+	want(since, "0 0 0 0", "0 0 1 0", "0 0 0 0")
+}
