@@ -192,7 +192,7 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 			first = ours
 		} else if !heardOf && !s.mostAnswer(answers) {
 			return holder{}, op.Unreachable("this station has not heard of the token of %s, and most witnesses are out of reach, catching up "+
-				"or in doubt; status on a station says what to do", r.Member.ID)
+				"or in doubt; start them or, after a restore, try again once repair --accept-loss has been run", r.Member.ID)
 		} else if !heardOf {
 			first = s.redeemAtOne(ctx, timeout, answers, r)
 		}

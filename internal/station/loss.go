@@ -110,10 +110,21 @@ func (s *Station) serveMissing(ctx context.Context, _ member.Member, _ bool) ([]
 			return nil, err
 		}
 	}
-	for _, why := range s.doubts() {
+	doubts := s.doubts()
+	if len(doubts) == 0 && s.hasLostHalf() { // a hearing may wait long for a machine that is silent
+		doubts = []string{"half of the witnesses or fewer are left; if the others are lost for good, run repair --accept-loss on one that is left"}
+	}
+	for _, why := range doubts {
 		missing = append(missing, "perhaps the newest root: "+why)
 	}
 	return missing, nil
+}
+
+// hasLostHalf reports whether the witnesses that are in force have no majority among the active stations.
+func (s *Station) hasLostHalf() bool {
+	inForce, active := savedPast(s.store).InForce, s.roster().Succession()
+	left := slices.DeleteFunc(slices.Clone(inForce), func(id member.ID) bool { return !slices.Contains(active, id) })
+	return len(inForce) > 0 && len(left) < quorum.Majority(len(inForce))
 }
 
 // othersThatWithhold lists, for a station without a vote, the witnesses whose last pings said that they withhold.

@@ -93,8 +93,9 @@ func (h *hearing) showsInForce(a Recollection) bool {
 	unsure := len(own.Since)+len(own.Owed) > 0
 	for _, answer := range h.answers {
 		o := answer.Past
+		owes := len(o.Owed) > 0 && len(o.Since) > 0 // an earlier build began the term in debt, and accepted a loss within it
 		if o.Term > p.Term && (unsure || isOther(o.InForce)) ||
-			o.Term == p.Term && unsure && (slices.ContainsFunc(o.Since, isOther) || len(o.Owed) > 0) {
+			o.Term == p.Term && unsure && (slices.ContainsFunc(o.Since, isOther) || owes) {
 			return false
 		}
 	}

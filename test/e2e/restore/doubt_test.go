@@ -3,6 +3,7 @@ package restore_test
 import (
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -82,6 +83,17 @@ func TestHalfOfTheWitnessesGoOnOnlyOnTheOperatorsWord(t *testing.T) {
 		awaitCaughtUp(s[0])
 		freshOnlyOnceAccepted(s[0], s[0])
 	})
+	t.Run("as_retire_says_before_any_hearing_has_ended", func(t *testing.T) {
+		t.Parallel()
+		_, s := Witnesses(t, 2)
+		Stop(s[1])
+		silent := Must(net.Listen("tcp", s[1].Addr()))
+		defer silent.Close()
+		Check(t, s[0].Retire(Patient, idOf(s[1])))
+		if missing := Must(s[0].Missing(Patient)); !strings.Contains(strings.Join(missing, " "), "--accept-loss") {
+			t.Errorf("retire says only %q", missing)
+		}
+	})
 	t.Run("one_of_two_that_does_not_serve", func(t *testing.T) {
 		t.Parallel()
 		_, s := Witnesses(t, 2)
@@ -114,13 +126,16 @@ func TestASignerThatHasMissedTheVoteRaisesNoDoubt(t *testing.T) {
 	Start(s...)
 	f.AwaitAllCopies()
 	Stop(s[2])
-	settleFresh(boat, 1)
-	root := s[0].Core().WorkingStation().Head().Hash
+	settleFresh(s[0], 1)
+	boat.GiveSeal(s[0].Core().WorkingStation().Head().Hash, s[0], s[2])
+	boat.MustSync()
 	Stop(s[:2]...)
-	boat.GiveSeal(root, s[0], s[2])
 	Start(s[2])
 	boat.MustServe(manualSync)
-	_, _ = boat.Sync(AWhile, SyncOptions{Peer: s[2].Addr()})
+	Eventually(t, "the signer took note of the root", func() bool {
+		_, _ = boat.Sync(AWhile, SyncOptions{Peer: s[2].Addr()})
+		return asksToAcceptALoss(s[2]) || strings.Contains(strings.Join(Must(s[2].Status(Patient)).Waiting, " "), "until it hears from")
+	})
 	if asksToAcceptALoss(s[2]) {
 		t.Fatal("a station that was only away takes the fleet for restored")
 	}
