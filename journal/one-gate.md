@@ -21,7 +21,8 @@ of who must be heard, and a doubt could be ended by stations that knew nothing.
 | `--accept-loss` calls every witness | Not built. It is one more method, and misses the witness that is still catching up |
 | **Rules 3 and 4** | Chosen. No term begins in doubt, so a later term always has all that was fresh, or an operator's word. That word names each lost station's lapse, so it can't be taken for one about a later loss |
 
-Stored pasts read as they are. One that was in doubt stays so, and a healthy fleet needs no step.
+Stored pasts read as they are. One that was in doubt stays so, and a healthy fleet needs no step. The exception is as before: a store from before folder
+version 8 can't be told from its backup, and counts as restored. Its `repair --accept-loss` must now come before anyone joins.
 
 ## The model
 `TestEveryHistory` runs the real `quorum.Witness`, and not a copy of its rules, through every history of a few joins, retirements,
@@ -70,3 +71,10 @@ In any other, as 2+1+1, 3+2+1 or 9+9+1, both can't be had. `status` now says whi
 - After two stations were retired out of reach, `revoke` exits 3 until they are revoked too.
 - A call at a retired station takes a second call, at another.
 - The past has three more fields, and the roster a ninth kind of statement.
+- In doubt, a carried commit stays aboard if the stations don't know its author, as that shows no proof of joining. The `sync` exits 3, though
+  the boat's own commits settle, and the next one after `repair --accept-loss` brings it in. To take it would be to let a token in.
+
+## What is left
+- The model has been run to two faults among three stations, three from one, and one among six. Seven stations and deeper histories were not finished.
+- Answers on claims and tokens count even if their witness goes by another list of witnesses than the asker. The directory compares those. No case is known.
+- Machines and disks that go back without a trace, and one hostile member, are [as they were](limits-of-freshness.md#what-no-rule-can-close).
