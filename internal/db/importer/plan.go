@@ -117,7 +117,7 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	if err == nil && p.replaced.Rows() > 0 {
 		err = p.checkRemovedFields()
 	}
-	if err = cmp.Or(err, p.mended.verdict()); err != nil {
+	if err = cmp.Or(err, p.checkPairs()); err != nil {
 		p.close()
 		return nil, err
 	}
@@ -179,6 +179,9 @@ func (p *plan) eachBatch(ctx context.Context, check func([]row)) error {
 // their reader has done so.
 func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values [][]byte) (_ []row, err error) {
 	slices.SortFunc(values, bytes.Compare)
+	if values, err = p.withoutSuperseded(ctx, key, values); err != nil {
+		return nil, err
+	}
 	plain, number := false, 1
 	under, renamed := key, false
 	for i, value := range values {
