@@ -7,7 +7,7 @@ and `update` left out the records whose name had a no-break space, and exited 0.
 
 **Cause.** `namesInReach` is for a species that an earlier build kept without such names. It never asked whether the species was kept.
 
-**Fix.** It applies only to a kept species at the head. This build keeps all the names, so any other search waits, or exits 3.
+**Fix.** It applies only to a kept species. Any other search waits, or exits 3.
 
 Its own limit has since given way to [one decision for each command](../one-decision-on-the-link.md).
 

@@ -54,10 +54,10 @@ func (db *Reader) fetchMargin(ctx context.Context, version history.Version, f in
 }
 
 // namesInReach leaves out the names of a search's species with odd characters, if only those are lacking at sea, and an
-// earlier build has kept the species without them. This build keeps them all, so no other search goes without.
+// earlier build has kept the species without them. A sync fetches them for the head, but not for a tagged root.
 func (db *Reader) namesInReach(ctx context.Context, version history.Version, f index.Filter) (_ index.Filter, fewer bool) {
 	bare, hasMargin := f.WithoutMargin()
-	if len(f.Species) == 0 || hasMargin || db.cfg.Ashore || !slices.Equal(version.Bases, db.Head().Bases) || !db.keepsSpecies(f.Species) {
+	if len(f.Species) == 0 || hasMargin || db.cfg.Ashore || !db.keepsSpecies(f.Species) {
 		return f, false
 	}
 	base, err := db.Base(core.Offline(ctx), version)

@@ -319,8 +319,14 @@ func TestSpecies_keptByAnEarlierBuildIsSearchedAtSea(t *testing.T) {
 		}
 	}
 	f.CutOff(false)
+	sailed := Must(boat.Tag(Patient, "sailed", ""))
+	f.Stations[0].MustCommit(putOf("slip", "\"scientificName\":\"Mola\u00a0mola\",\"sex\":\"male\""))
+	f.Stations[0].MustSync()
 	boat.MustSync()
 	f.CutOff(true)
+	if r, err := boat.Query(Hasty, Query{Filter: mola, Root: sailed}, io.Discard); err != nil || r.Records != 1 || unjudgedOf(r.Unjudged) != "spaces 0 []" {
+		t.Errorf("at the root that it sailed on it finds %+v, %v", r, err)
+	}
 	if r, err := boat.Query(Hasty, Query{Filter: mola}, io.Discard); err != nil || r.Records != 2 || r.Unjudged != nil {
 		t.Errorf("after a sync it finds %+v, %v", r, err)
 	}
