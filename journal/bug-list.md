@@ -668,3 +668,5 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K136 | Never raced: the tests of very many tips, any amount of carried commits, a small call's cost, large fleets and waiting requests | [Partly fixed](bugs/shore-tests-on-a-busy-machine.md) | None |
 | K137 | Tests skip without root (real full disks, the LAN, shaped links), QGIS or GDAL. `make test` doesn't fuzz | [Open](promise-checker.md#random-drills) | `TestVary` |
 | K138 | The last check's judge excuses too much for a paused process (also for promises 60, 75 and 114), and its check of an idle boat can pass with broken news | [Fixed](promise-checker.md#random-drills) | `TestShortDrills` |
+
+## Since `30dd7ed6`
