@@ -100,15 +100,17 @@ func TestLiteralReading(t *testing.T) {
 			var got []string
 			respelt := 0
 			for _, line := range importedLines(t, dir+c.file, c.Options) {
-				o := object.Parse(nil, line).Without("_made").Without("_repeat").Without("_was").Without("_headings").Without("_scope")
-				gjson.Get(line, "_was").ForEach(func(name, value gjson.Result) bool {
+				o := object.Parse(nil, line).Without("_made").Without("_repeat").Without("_was").Without("_headings").Without("_scope").Without("_unnamed")
+				undo := func(name, value gjson.Result) bool {
 					if respelt++; value.Type == gjson.Null {
 						o = o.Without(name.Str)
 					} else {
 						o = o.Set(name.Str, value.Raw)
 					}
 					return true
-				})
+				}
+				gjson.Get(line, "_unnamed").ForEach(undo)
+				gjson.Get(line, "_was").ForEach(undo)
 				got = append(got, canonical(t, string(o.AppendJSON(nil))))
 			}
 			var want []string
