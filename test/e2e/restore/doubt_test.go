@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -12,6 +13,7 @@ import (
 	. "tidewater"
 	"tidewater/internal/net/member"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func idOf(p *TestPeer) string { return p.Core().Self.ID().String() }
@@ -250,4 +252,24 @@ func TestABoatFindsTheStationThatHasReplacedItsOnlyOneAtItsAddress(t *testing.T)
 	if result := boat.MustSync(); result.Peer != idOf(heir) {
 		t.Errorf("the sync gives %+v", result)
 	}
+}
+
+func TestKnownBugACarriedCommitOfAYoungerMemberFailsASyncAfterARestore(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "has not heard of the token", func(t *testing.T) {
+		f, _ := Witnesses(t, 3)
+		carrier := f.Join("boat")
+		restoreAll := backUpAll(f)
+		young := f.Join("boat")
+		carrier.MustCommit(Put(3))
+		carrier.MustSync()
+		carrier.MustCommit(Put(2))
+		young.MustCommit(Put(1))
+		var file bytes.Buffer
+		Must(young.SyncToFile(Patient, &file))
+		Must(carrier.SyncFromFile(Patient, &file))
+		restoreAll()
+		_, err := carrier.Sync(WithTimeout(Patient, 10*time.Second), SyncOptions{})
+		Check(t, err)
+	})
 }
