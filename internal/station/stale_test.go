@@ -8,7 +8,8 @@ import (
 )
 
 func TestStale_WhileAnotherHeadIsUnmerged(t *testing.T) {
-	s := &Station{x: onlyStation(t).x} // with no loop that would merge them
+	only := onlyStation(t)
+	s := &Station{x: only.x, heartbeat: only.heartbeat} // with no loop that would merge them
 	for i, want := range []bool{false, true} {
 		s.heads.roots = append(s.heads.roots, history.NewRoot(4, chunk.Hash{}, chunk.Hash{byte(i)}))
 		if s.IsStale() != want {
