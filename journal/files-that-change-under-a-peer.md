@@ -20,5 +20,9 @@ the spares of what this peer had written meanwhile.
 **Two machines that both serve** displace each other's packs for as long as the drive runs. To keep each such file in
 `taken-in` would fill the disk, so only the last of each name stays. Its commits are in the store by then.
 
+**A trial** of 200 random runs, in which two laptops served, wrote, synced and collected over such a drive, lost no commit. It showed two
+other faults. A `gc` that came before the new files were taken in could exit 1, so it now takes them in first. And a stray pack
+counted as damaged, which failed every `sync`, if its writer had skipped ordinals on the word of the other copy's receipt.
+
 **Limits.** A file that arrives between the look and the rename is still written over. A drive that writes other bytes
 into the very file, and keeps no copy, has destroyed ours before the store can know.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/model/history"
 	"tidewater/internal/station"
@@ -70,6 +71,7 @@ func (u *Upkeep) collectAndNote(ctx context.Context) (CollectResult, error) {
 	if l.CacheBytes = l.CacheAfterCollection(); u.store.Room() != nil {
 		l.CacheBytes = 0
 	}
+	_ = u.db.TakeInStrays(core.Offline(ctx)) // another copy's collection may have moved what is needed here; sync tells of a failure
 	u.cfg.Partial.Collect()
 	stats, err := u.CollectWithin(ctx, l)
 	result := CollectResult{FreedBytes: stats.BytesFreed, DiskBytes: u.store.Stats().Bytes}

@@ -111,6 +111,23 @@ func TestChangedPack_becomesAStray(t *testing.T) {
 	}
 }
 
+// A drive may bring one copy's receipt to the other's pack, which then skips the batches that it has never had.
+func TestStrayPack_isNotDamagedByAGapWithoutAHole(t *testing.T) {
+	other := openReal(t, vfs.Default, t.TempDir(), roomy)
+	check(t, errors.Join(saveMeta(other, "head", "first"), other.Close()))
+	rc := loadReceipt(vfs.Default, other.dir)
+	rc.ordinals[1] += 5
+	check(t, errors.Join(rc.save(), rc.file.Close()))
+	other = openReal(t, vfs.Default, other.dir, roomy)
+	check(t, saveMeta(other, "head", "second"))
+
+	s := openReal(t, vfs.Default, t.TempDir(), roomy)
+	check(t, vfs.Copy(vfs.Default, other.out.pack.path, filepath.Join(s.dir, "theirs")))
+	if strays := readStrays(t, s); len(strays) != 1 || strays[0].Damaged || string(strays[0].Notes["head"]) != "second" {
+		t.Errorf("the strays have %+v", strays)
+	}
+}
+
 func TestCutPack_isLost(t *testing.T) {
 	for _, by := range []string{"opening", "check", "check_of_the_newest"} {
 		t.Run(by, func(t *testing.T) {

@@ -206,9 +206,11 @@ func (s *Store) readStrayPack(data []byte, salt uint32) (c StrayContents, err er
 	c.Notes, c.Shared = map[string][]byte{}, map[string][]byte{}
 	shared := s.sharedLength(data, salt)
 	var last uint64
+	holes := false // without any, a gap in the ordinals was made by its writer, which had been told of more by a receipt
 	sv := &survey{scanner: newScanner(bytes.NewReader(data), salt, 0, int64(len(data)))}
 	for err == nil && sv.next() && !sv.torn {
 		if sv.rec == nil && !sv.takeRepaired() {
+			holes = true
 			continue
 		}
 		in := wire.NewReader(sv.payload())
@@ -216,10 +218,10 @@ func (s *Store) readStrayPack(data []byte, salt uint32) (c StrayContents, err er
 			_, err = s.PutFrames([]Frame{f}) // a delta whose base is not held can be fetched
 		} else if sv.kind() == kindSynced {
 			_, ordinal := decodeMark(sv.payload())
-			c.Damaged = c.Damaged || ordinal > last
+			c.Damaged = c.Damaged || holes && ordinal > last
 		} else if sv.kind() == kindMeta {
 			ordinal := in.Uvarint()
-			c.Damaged, last = c.Damaged || ordinal > last+1, ordinal
+			c.Damaged, last = c.Damaged || holes && ordinal > last+1, ordinal
 			batch := in.Rest()
 			if err = applyBatch(c.Notes, batch); err == nil && sv.offset+sv.size <= shared {
 				err = applyBatch(c.Shared, batch)

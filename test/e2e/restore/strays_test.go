@@ -344,3 +344,19 @@ func TestSyncedDrive_OpensThoughBothCopiesHaveCollected(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncedDrive_BringsACollectionToAnOpenFolder(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	boat := f.Join("boat")
+	Must(boat.Import(Patient, Sightings(1, 2), ImportOptions{}))
+	other := copyWhileOpen(boat)
+	rewritePacks(other, 1)
+	Stop(other)
+	for _, path := range Must(filepath.Glob(filepath.Join(other.Dir, "store", "*.pack"))) {
+		Check(t, os.Rename(path, filepath.Join(boat.Dir, "store", filepath.Base(path))))
+	}
+	if boat.MustCollect(); len(Must(boat.Core().Store.Strays("commits"))) > 0 || !boat.Has(IDOf(1)) {
+		t.Error("the collection has gone by only a part of the folder")
+	}
+}
