@@ -10,7 +10,6 @@ The kept query left both records out, and exited 0.
 **Fix.** A boat first moves to the stray's base, as a sync would, if the store has all that is kept of it. In any case it then joins
 the stray's head to its own. Nothing says which laptop wrote which files, so both heads count as its own.
 
-**Cost.** If only one copy kept an area, and only the other has the later root, a query of it may exit 3 until the next sync.
-That is better than an answer without saved commits.
+**Cost.** [A kept query may exit 3 until the next sync](synced-drive-ends-a-kept-area-at-sea.md).
 
 **Test.** `TestSyncedDrive_KeepsBothHeadsAtSea`.

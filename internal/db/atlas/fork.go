@@ -174,8 +174,22 @@ func (f *fork) advance(ctx context.Context) {
 	}
 	for _, h := range f.roots() {
 		if root, err := history.LoadRoot(ctx, f.db.store, h); err == nil {
+			f.listProof(ctx, root)
 			_ = f.db.Keeper.Advance(core.Offline(ctx), root) // or else joinHeads does without
 		}
+	}
+}
+
+// listProof lists the strays' runs that lead from the head's base to root. They show at sea that root has the commits
+// which are still pending here.
+func (f *fork) listProof(ctx context.Context, root history.Root) {
+	ours := history.NewPast(ctx, f.db.store, history.Version{Bases: f.db.Head().Bases})
+	theirs := history.NewPast(ctx, f.db.store, history.Settled(root.Hash))
+	runs := slices.DeleteFunc(slices.Clone(f.runs), func(run history.Info) bool {
+		return run.Last <= ours.Seq(run.Writer) || run.Last > theirs.Seq(run.Writer) || f.db.RunIndex.Has(run) || !f.db.Commits.HoldsRun(ctx, run)
+	})
+	if len(runs) > 0 {
+		_ = f.db.adopt(core.Offline(ctx), history.Distinct(runs)) // the root has them in any case
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	. "tidewater"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 // useOnTwoMachines has one and other work on two copies of a peer's folder, and puts their files together as a synced
@@ -359,4 +360,42 @@ func TestSyncedDrive_BringsACollectionToAnOpenFolder(t *testing.T) {
 	if boat.MustCollect(); len(Must(boat.Core().Store.Strays("commits"))) > 0 || !boat.Has(IDOf(1)) {
 		t.Error("the collection has gone by only a part of the folder")
 	}
+}
+
+func TestSyncedDrive_KeepsWhatOneCopyHasSettledOfACommonCommit(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, Filter{IDFrom: "r"}))
+	boat.MustCommit(Put(1))
+	note := boat.NoteOfLastCommit()
+	one := func() { Check(t, os.Remove(note)); boat.MustCommit(Put(2)) }
+	other := func() { // the machine on which the writer goes on
+		Check(t, os.WriteFile(note, nil, 0o600))
+		boat.MustCommit(Put(3))
+		boat.MustSync()
+		f.CutOff(true)
+	}
+	useOnTwoMachines(boat, one, other, always, conflicted)
+	if got, err := boat.Ask(Patient, Query{Filter: Filter{IDFrom: "r"}}); len(got) != 3 || err != nil {
+		t.Errorf("the kept query has %d records, with the error %v", len(got), err)
+	}
+}
+
+func TestKnownBugASyncedDriveCanEndAKeptAreaAtSea(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the kept query gives", func(t *testing.T) {
+		f := NewFleet(t, 1, 4)
+		f.Load(300)
+		boat, area := f.Join("boat"), Filter{BBox: "-171,-81,-169,-79"}
+		Must(boat.Keep(Patient, area))
+		put := func(id string) {
+			boat.MustCommit(`{"op":"put","doc":{"occurrenceID":"` + id + `","decimalLongitude":-170,"decimalLatitude":-80}}`)
+		}
+		synced, pending := func() { put("haul-1"); boat.MustSync() }, func() { put("haul-2"); f.CutOff(true) }
+		useOnTwoMachines(boat, synced, pending, always, conflicted)
+		if got, err := boat.Ask(Hasty, Query{Filter: area}); len(got) != 2 || err != nil {
+			t.Errorf("the kept query gives %d records, and %v", len(got), err)
+		}
+	})
 }

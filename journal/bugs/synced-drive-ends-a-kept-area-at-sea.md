@@ -1,0 +1,12 @@
+# After a synced drive's conflict, a kept area can't be read at sea
+
+**Found by** an attempt to break [the fix that keeps both heads](synced-drive-takes-a-laptops-own-commits-out-of-its-head.md), which has caused it.
+
+**How it showed.** Two laptops imported rows, and one synced. Once the drive had run, the query of an area that both keep exited 3 until port.
+
+**Cause.** One copy's pending edits now lie over the other's later root. Neither has fetched that root's leaves of the edited records.
+
+**Why it is open.** To leave those edits carried, as before, gives the laptop that saved them a wrong answer with exit 0, and nothing in
+the folder says which laptop this is. The leaves could be built from the earlier ones where all commits in between are aboard. That was not tried.
+
+**Test.** `TestKnownBugASyncedDriveCanEndAKeptAreaAtSea`.
