@@ -165,6 +165,10 @@ func (s states) next(e Edit) Record {
 // shelved returns what the record would lack of some rows, and of those that were undone before the target.
 func (s states) shelved(e Edit, rows Record) (besides Record) {
 	next, earlier := s.next(e), Record(slices.Concat(s.whole[0], rows))
+	earlier = where(earlier, func(v cell) bool { // but for the values that were corrected since
+		wasLost := s.after.cellsOf(v.field).lackedBy(s.now).any(func(o cell) bool { return o.origin == v.origin && isValue(o) })
+		return !v.undone || !isField(v.field) || !wasLost || !s.now.cellsOf(stamp).hasOrigin(v.origin)
+	})
 	stands := func(name *Commit) bool {
 		return next.any(func(v cell) bool {
 			return v.origin == name && v.field != Mark && !v.undone && v.behind == nil && (v.field == stamp || !earlier.cellsOf(stamp).hasOrigin(name))

@@ -119,3 +119,15 @@ func TestUndo_OfTwoSidesApartKeepsWhatBothReplaced(t *testing.T) {
 		t.Errorf("the record is %s", a.sees())
 	}
 }
+
+func TestRedo_BringsBackNoValueThatWasCorrected(t *testing.T) {
+	a, b := newWorld(t)
+	first := a.put("x=0 z=0")
+	swap(a, b)
+	b.imports("x=1 z=1")
+	redo := b.revert(b.revert(first))
+	b.patch("x=4")
+	if b.revert(b.revert(redo)); b.sees() != "x=4 z=1|0,1" {
+		t.Errorf("the record is %s", b.sees())
+	}
+}

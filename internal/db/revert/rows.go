@@ -176,6 +176,9 @@ func (u undoing) shelve(r *record.Restoration, rows []record.Share) {
 	var lacked []record.Share
 	for _, s := range slices.Concat(earlier, rows) {
 		names := append([]record.RowName{record.RowNameOf(s.Origin)}, s.Rows.List()...)
+		if s.Undone {
+			s.Fields = record.Without(s.Fields, u.correctedSince(s.Origin))
+		}
 		if !s.Undone || slices.ContainsFunc(names, func(n record.RowName) bool { return stands[n] }) || !isLacked(s, next) {
 			continue
 		}
@@ -186,6 +189,17 @@ func (u undoing) shelve(r *record.Restoration, rows []record.Share) {
 	}
 	// No revert can write a crowded record's values, so the next row must still fit.
 	r.Besides = append(r.Besides, latestWithin(lacked, record.MaxState-record.MaxSize-len(left))...)
+}
+
+// correctedSince returns nulls for the fields of a row that still counts, and whose values edits have replaced since the target.
+func (u undoing) correctedSince(row record.Dot) []byte {
+	var fields names
+	for _, c := range u.after.cells {
+		if c.origin == row && isField(c.field) && !c.removal && !u.now.has(c) && u.now.hasRow(row) {
+			fields = append(fields, c.field)
+		}
+	}
+	return unite(fields).list()
 }
 
 // latestWithin drops the first rows of some shares, each with its edits, until the others take no more than room bytes.

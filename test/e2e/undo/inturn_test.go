@@ -147,3 +147,37 @@ func TestRevert_OfOwnImportFreesRowsThatWereGoneAlready(t *testing.T) {
 	skua.imports(DocA(`"x":1`))
 	skua.Shows("", []string{DocA(`"x":1`) + "\n"})
 }
+
+func TestRescue_OfOwnImportsIsUndone(t *testing.T) {
+	t.Parallel()
+	skua := hand{NewFleet(t, 1, 4).Join("boat")}
+	skua.MustCommit(Put(1))
+	skua.MustSync()
+	want, restore := skua.All(""), skua.BackUp()
+	skua.imports(DocA(`"x":1`))
+	skua.imports(DocA(`"x":2`))
+	file := skua.pendingEdits()
+	restore()
+	skua.Restart()
+	skua.reverts(Must(skua.Commit(Patient, file, CommitOptions{})).Root)
+	if skua.Shows("", want); skua.imports(DocA(`"x":2`)).Unchanged > 0 || !skua.Has("a") {
+		t.Error("the last file doesn't count again")
+	}
+}
+
+func TestRescue_OnACollectedRootIsUndone(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	f.Load(200)
+	station, skua := hand{f.Stations[0]}, hand{f.Join("boat")}
+	skua.MustCommit(Put(1000), Patch(2, `"count":1`))
+	skua.MustCommit(Remove(1), Patch(2, `"count":2`))
+	station.Rewrite(1, 1)
+	station.MustSync()
+	Eventually(t, "the root was collected", func() bool { station.CollectWith(Brief); return station.HasGivenUp(f.Loaded) })
+	want := station.All("")
+	root := Must(station.Commit(Patient, skua.pendingEdits(), CommitOptions{})).Root
+	station.MustSync()
+	station.reverts(root)
+	station.Shows("", want)
+}
