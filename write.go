@@ -404,9 +404,10 @@ func (p *Peer) revertAll(ctx context.Context, o RevertOptions) (RevertResult, er
 func (p *Peer) reverted(ctx context.Context, done revert.Result) RevertResult {
 	p.core.NoteWrite()
 	result := RevertResult{
-		CommitResult: CommitResult{Root: done.Root.String(), Edits: done.Records, Breaches: p.core.Rules.BreachesOf(ctx, done.Root.String())},
+		CommitResult: CommitResult{Root: done.Root.String(), Edits: done.Records},
 		LeftAlone:    []LeftAlone{}, LeftAloneCount: done.LeftCount, OutOfReach: done.OutOfReach,
 	}
+	result.Breaches = p.core.Rules.BreachesSince(ctx, done.Parent, result.Root)
 	for _, left := range done.Left {
 		result.LeftAlone = append(result.LeftAlone, LeftAlone(left))
 	}

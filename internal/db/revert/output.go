@@ -124,7 +124,7 @@ func (r *reverter) commit(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r.result.Root = commits[len(commits)-1].Hash
+	r.result.Root, r.result.Parent = commits[len(commits)-1].Hash, r.head
 	return r.result, nil
 }
 

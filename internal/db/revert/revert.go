@@ -42,7 +42,8 @@ type Options struct {
 // A Result describes a revert's commits.
 type Result struct {
 	Root    chunk.Hash
-	Records int64 // that it changed
+	Parent  history.Version // the head that it was made on
+	Records int64           // that it changed
 	// Left has the records in which some of the command stays, in order of id.
 	Left       []Left
 	LeftCount  int64

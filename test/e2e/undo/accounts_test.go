@@ -68,11 +68,10 @@ func TestConflicts_CombineNoSheetWithValuesThatItHadNotSeen(t *testing.T) {
 		return fmt.Sprintf(`"m":[{"measurementType":"l","v":%d},{"measurementType":"w","v":%d},{"measurementType":"a","v":%d}]`, length, weight, age)
 	}
 	skua, tern := twoBoats(t, PutA(list(0, 0, 0)))
-	exported := tern.MustSync().Root
 	skua.MustCommit(SetA(list(1, 0, 0)))
 	skua.MustCommit(SetA(list(1, 1, 0)))
 	meet(skua, tern)
-	Must(tern.Import(Patient, strings.NewReader(DocA(list(0, 0, 1))), ImportOptions{Update: true, Parent: exported}))
+	Must(tern.Import(Patient, strings.NewReader(DocA(list(0, 0, 1))), ImportOptions{Update: true}))
 	if c := tern.conflict(); c.Combined != nil && `"m":`+string(c.Combined) != list(1, 1, 1) {
 		t.Errorf("before was %s, and combined is %s", c.Before, c.Combined)
 	}
