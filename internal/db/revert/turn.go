@@ -86,7 +86,9 @@ func (t *turn) itemOf(key []byte, e edit, ahead *extsort.Iter) (it item, err err
 }
 
 func (t *turn) undoBatch(ctx context.Context, batch []item) error {
-	if err := t.readRest(ctx, batch); err != nil {
+	if err := t.readNewRows(ctx, batch); err != nil {
+		return err
+	} else if err := t.readRest(ctx, batch); err != nil {
 		return err
 	}
 	for i := range batch {
@@ -99,6 +101,35 @@ func (t *turn) undoBatch(ctx context.Context, batch []item) error {
 	t.done += int64(len(batch))
 	op.Report(ctx, op.Progress{Stage: "checking", Unit: "records", Done: t.done, Total: t.plan.edits.Rows()})
 	return cmp.Or(err, context.Cause(ctx))
+}
+
+// readNewRows reads at the head alone the rows that are to be withdrawn at sea. A voyage may have thousands of imports of one
+// row, and to open the roots of each would take quadratic time.
+func (t *turn) readNewRows(ctx context.Context, batch []item) error {
+	if t.plan.isOneCommand() || !core.IsOffline(ctx) {
+		return nil
+	}
+	var keys prolly.Keys
+	var items []*item
+	for i := range batch {
+		if it := &batch[i]; !it.isRead && it.interim == nil && it.edit.removesNothing {
+			keys, items = append(keys, it.key), append(items, it)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	_, whole, err := t.atHead.HeldStates(ctx, keys)
+	if err != nil {
+		return err
+	}
+	shown, _, err := t.atHead.With(shownStates).HeldStates(ctx, keys)
+	for i, state := range shown {
+		if !whole[i] && t.target.mayWithdraw(items[i].edit, state) {
+			items[i].read.stored[now], items[i].isRead = state, true
+		}
+	}
+	return err
 }
 
 // readRest reads the records that were not read ahead.
