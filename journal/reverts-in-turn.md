@@ -17,11 +17,14 @@ redo, a rescue's revert and a hand-in's are one thing: a list of commands.
 | The order of work | By record, through all turns: no state to keep, but the number of a turn's commits is not known until the end, and a haul's other records are at other turns | By turn, with the states in an overlay that spills to scratch files |
 | Reading two roots for each command | That is quadratic in a voyage's commits, and a round trip each | Each span is read where it starts, and its edits are applied forward. It is only a cache: a turn reads whatever it lacks |
 
-A rescue is now read on each copy's own parent, and not on the head. If that is collected, and can't be made from its commits, the head before the rescue stands in.
-Commits that it carried for current members are just later writes, so the code that read a root without some writers is gone. So is the refusal of a rescue with one's own imports.
+A rescue's copies are read on the head that they were added to, with the copies before them and all that were only carried. The refusal of a rescue with one's own
+imports is gone.
+
+At sea, a new row that is only to be withdrawn is read at the head alone. An edit of a row that is not aboard still opens its own two roots, so thousands of those take quadratic time.
 
 ## Wrong guesses
 - **That each revert needs a run to itself.** A thousand imports then took 2 to 5 s to undo, mostly to make a spare file for each run, and 3 s to sync. In shared runs it is 0.6 and 0.4.
+- **That a copy can be read on its own parent,** as a revert of it by hand would. [The head before the rescue did not come back](bugs/undone-rescue-revives-a-deleted-record.md).
 - **That agreeing with reverts in turn is enough.** The redo of "import, revert, import" failed in both, by a fault of the single rule.
 
 ## Times

@@ -42,8 +42,8 @@ such a version's rescue of several writers, as it may have current members' comm
 After you revert an import of your own, importing the file again adds its rows.
 
 With --author and --since it reverts each of the commits that log lists with those in
-turn, the newest first. So it does with a rescue's. That is one command, which is saved
-whole or not at all. log lists each revert, and then the root that redoes them all.`,
+turn, the newest first. That is one command, which is saved whole or not at all.
+log lists each revert, and then the root that redoes them all.`,
 		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"
   tidewater revert --author Skua --since published`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(1)),
@@ -77,7 +77,7 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 		} else if slices.Contains(left.Fields, revert.CrowdedField) {
 			a.hint("Left alone, as its values and conflicts are too large to bring back; history shows them: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.RescuedField) {
-			a.hint("Left alone, with the rescued member's edits too, as a current member has edited it: %s", printable(left.ID))
+			a.hint("Left alone, with the rescued member's edits too, as a current member has patched its row: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.CarriedField) {
 			a.hint("Left alone, as the rescue carried a current member's edit of it; history shows the commits: %s", printable(left.ID))
 		} else {

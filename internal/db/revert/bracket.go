@@ -1,6 +1,7 @@
 package revert
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/core"
+	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
@@ -52,22 +54,53 @@ func planBracket(ctx context.Context, db *atlas.DB, t *target, anyway bool) (*pl
 	if err != nil {
 		return nil, err
 	}
-	var ids []string
+	ids := map[string]bool{}
 	err = blame.EditsOf(ctx, db, carried, func(_ int, e record.Edit) error {
 		if e.Op != record.Seen {
-			ids = append(ids, string(e.ID))
+			ids[string(e.ID)] = true
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	p, err := planTurns(ctx, db, commandsOf(commits))
+	var rescued *history.Version
+	if t.last().Kind == history.Edit {
+		rescued = new(t.last().Parent)
+	}
+	p, err := planTurns(ctx, db, commandsOf(commits), rescued)
 	if err == nil {
-		slices.Sort(ids)
-		p.named, p.around, p.carried = t.last(), t.first().Version(), slices.Compact(ids)
+		p.named, p.carried = t.last(), ids
 	}
 	return p, err
+}
+
+// A rescue's copies keep their own parents, but what they changed is the head that they were added to. So each is read on
+// that, with the copies before it and all that were only carried. To undo them all then leads back to that head.
+
+// open returns the records as they were before or after a target.
+func (p *plan) open(ctx context.Context, db *atlas.DB, t *target, root int) (*view.Snapshot, error) {
+	v, err := db.Roots.Trusted(ctx, *cmp.Or(p.rescued, &t.parent))
+	if err != nil {
+		return nil, err
+	}
+	for i := 0; p.rescued == nil && root == after && i < len(t.commits); i++ {
+		v = v.With(t.commits[i].Tip())
+	}
+	s, err := db.Views.Snapshot(ctx, v, wholeStates)
+	if err == nil && p.rescued != nil {
+		from := map[record.Writer]uint64{}
+		for _, later := range p.targets[:t.turn+after-root] {
+			from[later.first().Dot.Writer] = later.first().Dot.Seq
+		}
+		s.Omit(from)
+	}
+	return s, err
+}
+
+// leavesOnlyPatches reports whether the target wrote the row on which the record's other edits stand.
+func (u undoing) leavesOnlyPatches() bool {
+	return u.before.live() && len(u.before.cellsOf(stampField)) == 0 && len(u.after.cellsOf(stampField)) > 0
 }
 
 // Undoes returns the commits that a revert of the command with this last commit undoes. Those in a bracket follow its own.

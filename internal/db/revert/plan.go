@@ -25,8 +25,9 @@ type plan struct {
 	spans   []span
 	replays *extsort.Set // see replayKey
 
-	around  history.Version // the head on which a rescue was made
-	carried []string        // the ids that its copies for current members edit
+	// These are set for a rescue: the head with its copies, and the ids that those for current members edit.
+	rescued *history.Version
+	carried map[string]bool
 }
 
 func (p *plan) close() {
@@ -65,7 +66,7 @@ func readPlan(ctx context.Context, db *atlas.DB, root history.Named, o Options) 
 		if p.close(); err != nil {
 			return nil, err
 		}
-		return planTurns(ctx, db, slices.Collect(slices.Chunk(t.commits, 1)))
+		return planTurns(ctx, db, slices.Collect(slices.Chunk(t.commits, 1)), nil)
 	}
 	return p, nil
 }
@@ -102,8 +103,8 @@ func commandsOf(commits []core.Logged) (commands [][]core.Logged) {
 }
 
 // planTurns reads the edits of some commands, the newest first.
-func planTurns(ctx context.Context, db *atlas.DB, commands [][]core.Logged) (*plan, error) {
-	p := &plan{edits: db.Config().Space.NewSet(), replays: db.Config().Space.NewSet()}
+func planTurns(ctx context.Context, db *atlas.DB, commands [][]core.Logged, rescued *history.Version) (*plan, error) {
+	p := &plan{rescued: rescued, edits: db.Config().Space.NewSet(), replays: db.Config().Space.NewSet()}
 	type place struct{ turn, part int }
 	var places []place
 	for turn, commits := range commands {
@@ -115,7 +116,7 @@ func planTurns(ctx context.Context, db *atlas.DB, commands [][]core.Logged) (*pl
 	if len(commands) > 0 {
 		p.named = commands[0][0]
 	}
-	p.spans = spansOf(p.targets)
+	p.spans = p.divide()
 	edits, replays := p.edits.NewWriter(), p.replays.NewWriter()
 	add := editAdder(edits)
 	err := blame.EditsOf(ctx, db, slices.Concat(commands...), func(i int, e record.Edit) error {

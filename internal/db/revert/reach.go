@@ -54,6 +54,7 @@ var (
 // A reader reads a target's records. It opens the roots only once there is a record to read. It must be closed.
 type reader struct {
 	db     *atlas.DB
+	plan   *plan
 	target *target
 	head   history.Version
 	atHead *view.Snapshot // unless it is nil, that is open already
@@ -111,20 +112,16 @@ func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]re
 
 // open opens the roots that are not open yet, the head first.
 func (r *reader) open(ctx context.Context) (err error) {
-	open := func(root int, v history.Version) {
+	if r.snapshots[now] == nil && r.atHead != nil {
+		r.snapshots[now] = r.atHead.With(wholeStates)
+	} else if r.snapshots[now] == nil {
+		r.snapshots[now], err = r.db.Views.Snapshot(ctx, r.head, wholeStates)
+	}
+	for _, root := range []int{before, after} {
 		if err == nil && r.snapshots[root] == nil {
-			r.snapshots[root], err = r.db.Views.Snapshot(ctx, v, wholeStates)
+			r.snapshots[root], err = r.plan.open(ctx, r.db, r.target, root)
 		}
 	}
-	if r.atHead != nil && r.snapshots[now] == nil {
-		r.snapshots[now] = r.atHead.With(wholeStates)
-	}
-	if open(now, r.head); err != nil || r.snapshots[after] != nil {
-		return err
-	}
-	first, second, err := r.target.versions(ctx, r.db)
-	open(before, first)
-	open(after, second)
 	return err
 }
 

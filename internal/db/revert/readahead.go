@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/view"
 	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
@@ -30,9 +31,9 @@ import (
 // A span is targets that follow one another with nothing between, the newest first.
 type span []*target
 
-func spansOf(targets []*target) (spans []span) {
-	for i, t := range targets {
-		if i == 0 || !targets[i-1].parent.Equal(t.last().Version()) {
+func (p *plan) divide() (spans []span) {
+	for i, t := range p.targets {
+		if i == 0 || p.rescued == nil && !p.targets[i-1].parent.Equal(t.last().Version()) {
 			spans = append(spans, nil)
 		}
 		t.span = len(spans) - 1
@@ -78,12 +79,13 @@ func (p *plan) addReplay(w *extsort.Writer, t *target, part int, e record.Edit) 
 // record also gets its state at the head.
 type aheadReader struct {
 	*reverter
-	mu sync.Mutex
-	w  *extsort.Writer
+	mu    sync.Mutex
+	w     *extsort.Writer
+	pasts map[*core.Logged]*history.Past
 }
 
 func (r *reverter) readAhead(ctx context.Context, into *extsort.Set) error {
-	a, room := aheadReader{reverter: r, w: into.NewWriter()}, semaphore.NewWeighted(view.LookupKeys)
+	a, room := aheadReader{reverter: r, w: into.NewWriter(), pasts: map[*core.Logged]*history.Past{}}, semaphore.NewWeighted(view.LookupKeys)
 	g, going := errgroup.WithContext(ctx)
 	for i, s := range r.plan.spans {
 		var edits int64
@@ -102,7 +104,7 @@ func (r *reverter) readAhead(ctx context.Context, into *extsort.Set) error {
 func (a *aheadReader) readSpan(ctx context.Context, span int) error {
 	oldest := *a.plan.spans[span][len(a.plan.spans[span])-1]
 	err := a.readFrom(fetch.AsBestEffort(ctx, nil), &oldest)
-	if errors.Is(err, core.ErrCollected) && oldest.standIn(ctx, a.db) {
+	if errors.Is(err, core.ErrCollected) && a.plan.rescued == nil && oldest.standIn(ctx, a.db) {
 		err = a.readFrom(fetch.AsBestEffort(ctx, nil), &oldest)
 	}
 	if errors.Is(err, core.ErrCollected) || core.NotAboard(ctx, err) {
@@ -119,12 +121,9 @@ func (a *aheadReader) readFrom(ctx context.Context, oldest *target) error {
 			start.Close()
 		}
 	}()
-	return a.eachBatch(oldest.span, func(keys prolly.Keys) error {
+	return a.eachBatch(oldest.span, func(keys prolly.Keys) (err error) {
 		if start == nil {
-			parent, err := a.db.Roots.Trusted(ctx, oldest.parent)
-			if err != nil {
-				return err
-			} else if start, err = a.db.Views.Snapshot(ctx, parent, wholeStates); err != nil {
+			if start, err = a.plan.open(ctx, a.db, oldest, before); err != nil {
 				return err
 			}
 		}
@@ -170,9 +169,10 @@ func (a *aheadReader) readRecords(ctx context.Context, span int, start *view.Sna
 	it := a.plan.replays.Read(turnKey(nil, span, nil), turnKey(nil, span+1, nil))
 	defer it.Close()
 	for i := 0; i < len(keys) && err == nil; i++ {
-		if hasFirst[i] && hasHead[i] && !first[i].Crowded() && !head[i].Crowded() {
+		isCarried := a.plan.carried[string(index.ID(keys[i]))] // such an edit may have seen the copies
+		if hasFirst[i] && hasHead[i] && !first[i].Crowded() && !head[i].Crowded() && !isCarried {
 			it.Seek(replayKey(span, keys[i], math.MaxInt32, math.MaxInt32), append(replayKey(span, keys[i], 0, 0), 0))
-			err = a.replay(it, keys[i], first[i], head[i])
+			err = a.replay(ctx, it, keys[i], first[i], head[i])
 		}
 	}
 	return err
@@ -186,8 +186,8 @@ func statesInReach(ctx context.Context, s *view.Snapshot, keys prolly.Keys) (sta
 	return states, slices.Repeat([]bool{true}, len(keys)), err
 }
 
-// replay applies one record's edits. Each has seen all that the record has. It stops at a state that may be crowded.
-func (a *aheadReader) replay(edits *extsort.Iter, key []byte, state, head record.State) error {
+// replay applies one record's edits. It stops at a state that may be crowded.
+func (a *aheadReader) replay(ctx context.Context, edits *extsort.Iter, key []byte, state, head record.State) error {
 	for more := edits.Next(); more; {
 		_, turn, _ := cutReplayKey(edits.Key())
 		row := wire.AppendBytes(nil, state)
@@ -198,7 +198,7 @@ func (a *aheadReader) replay(edits *extsort.Iter, key []byte, state, head record
 			}
 			e, err := record.DecodeEdit(edits.Value())
 			if err == nil {
-				state, err = record.Apply(nil, state, e, ruleOf(a.plan.targets[turn].commits[part]), seesAll)
+				state, err = a.apply(ctx, state, e, &a.plan.targets[turn].commits[part])
 			}
 			if err != nil || len(state) > record.MaxState {
 				return err
@@ -212,6 +212,20 @@ func (a *aheadReader) replay(edits *extsort.Iter, key []byte, state, head record
 		}
 	}
 	return edits.Err()
+}
+
+// apply takes a commit to have seen all that the record has, unless it is a rescue's. Those are one span.
+func (a *aheadReader) apply(ctx context.Context, state record.State, e record.Edit, c *core.Logged) (record.State, error) {
+	if a.plan.rescued == nil {
+		return record.Apply(nil, state, e, ruleOf(*c), seesAll)
+	}
+	past := a.pasts[c]
+	if past == nil {
+		past = history.NewPast(ctx, a.db.Reader(), c.Parent)
+		a.pasts[c] = past
+	}
+	state, err := record.Apply(nil, state, e, ruleOf(*c), past.Has)
+	return state, cmp.Or(err, past.Err())
 }
 
 func (a *aheadReader) add(key, row []byte) error {

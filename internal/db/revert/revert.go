@@ -73,7 +73,7 @@ const CrowdedField = "_crowded"
 // CarriedField is listed for a record that a rescue has edited for a current member, whose work its revert leaves alone.
 const CarriedField = "_carried"
 
-// RescuedField follows CarriedField if some of the rescued member's edits of it stand too.
+// RescuedField follows CarriedField if that member has patched a row of the rescued one, whose edits of it stand too.
 const RescuedField = "_rescued"
 
 // Run commits, on the head, the undoing of the command that returned root. It makes a commit even if nothing is left to
@@ -84,7 +84,7 @@ func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Resu
 
 // RunAll is Run for some commits, the newest first, which the head holds.
 func RunAll(ctx context.Context, db *atlas.DB, commits []core.Logged, o Options) (Result, error) {
-	return run(ctx, db, o, func() (*plan, error) { return planTurns(ctx, db, commandsOf(commits)) })
+	return run(ctx, db, o, func() (*plan, error) { return planTurns(ctx, db, commandsOf(commits), nil) })
 }
 
 func run(ctx context.Context, db *atlas.DB, o Options, read func() (*plan, error)) (Result, error) {
@@ -120,11 +120,12 @@ type reverter struct {
 	ahead   *extsort.Set // see aheadReader
 	overlay overlay
 
-	out     *output
-	done    int64               // edits of the plan
-	deleted int                 // other members' records, if Ask is set
-	left    map[string][]string // by id
-	result  Result
+	out         *output
+	done        int64               // edits of the plan
+	deleted     int                 // other members' records, if Ask is set
+	left        map[string][]string // by id
+	alsoRescued map[string]bool     // those of the plan's carried ids that a turn has met
+	result      Result
 }
 
 func attempt(ctx context.Context, db *atlas.DB, p *plan, o Options) (Result, error) {
@@ -135,6 +136,7 @@ func attempt(ctx context.Context, db *atlas.DB, p *plan, o Options) (Result, err
 	}
 	r := &reverter{db: db, plan: p, options: o, head: head, authors: atlas.NewAuthors(db), prober: prober{probe: o.Probe}}
 	r.out, r.left, r.result.Regained = newOutput(db), map[string][]string{}, splits.Census{}
+	r.alsoRescued = map[string]bool{}
 	r.rivals = &rivals{db: db, head: head, authors: r.authors, out: r.out}
 	defer r.out.close()
 	trees := fetch.AsBestEffort(ctx, nil) // the root before a target may be collected
@@ -173,10 +175,8 @@ func (r *reverter) undoAll(ctx context.Context) (err error) {
 
 // listAll puts in the result the records that are left.
 func (r *reverter) listAll() {
-	for _, id := range r.plan.carried {
-		if _, isLeft := r.left[id]; isLeft {
-			r.left[id] = []string{CarriedField, RescuedField}
-		} else {
+	for id := range r.plan.carried {
+		if !r.alsoRescued[id] {
 			r.left[id] = []string{CarriedField}
 		}
 	}

@@ -179,16 +179,6 @@ func (p *plan) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Versi
 		"sync first or, if a repair has given it a new root, find that with log", p.named.Hash.Short()))
 }
 
-// versions returns the roots before and after the target.
-func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after history.Version, err error) {
-	before, err = db.Roots.Trusted(ctx, t.parent)
-	tips := make([]history.Tip, len(t.commits))
-	for i, c := range t.commits {
-		tips[i] = c.Tip()
-	}
-	return before, before.With(tips...), err
-}
-
 // standIn has the target's parent read from its commits, if that was collected before a commit on it came ashore.
 func (t *target) standIn(ctx context.Context, db *atlas.DB) bool {
 	ctx = fetch.AsBestEffort(ctx, nil)
@@ -201,12 +191,4 @@ func (t *target) standIn(ctx context.Context, db *atlas.DB) bool {
 		t.parent = base.With(t.parent.Tips...)
 	}
 	return ok
-}
-
-// rebase has a rescued copy read on the head on which it was made, which is retained for longer than the lost boat's root.
-func (t *target) rebase(head history.Version) bool {
-	if len(head.Bases) > 0 {
-		t.parent = head.With(t.first().Parent.Tips...)
-	}
-	return len(head.Bases) > 0
 }

@@ -47,7 +47,7 @@ const batchBytes = 32 << 20
 // undo goes through a target's records, as many at a time as one lookup takes.
 func (r *reverter) undo(ctx context.Context, of *target) error {
 	t := &turn{reverter: r, target: of, recopies: &recopies{db: r.db, target: of}, places: map[place]*occupants{}}
-	t.reader = &reader{db: r.db, target: of, head: r.head, atHead: r.atHead, prober: &r.prober}
+	t.reader = &reader{db: r.db, plan: r.plan, target: of, head: r.head, atHead: r.atHead, prober: &r.prober}
 	defer t.recopies.close()
 	defer t.reader.close()
 	ahead := r.ahead.Read(turnKey(nil, of.turn, nil), turnKey(nil, of.turn+1, nil))
@@ -75,6 +75,9 @@ func (r *reverter) undo(ctx context.Context, of *target) error {
 func (t *turn) itemOf(key []byte, e edit, ahead *extsort.Iter) (it item, err error) {
 	if it = (item{key: key, edit: e, isRead: e.op == record.Seen}); it.isRead || t.plan.isOneCommand() {
 		return it, nil
+	}
+	if id := index.ID(key); t.plan.carried[string(id)] {
+		t.alsoRescued[string(id)] = true
 	}
 	it.interim, err = t.overlay.get(key)
 	at := turnKey(nil, t.target.turn, key)
@@ -156,7 +159,7 @@ func (t *turn) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]read
 		return t.reader.read(ctx, keys, edits)
 	}
 	readings, err := t.reader.read(fetch.AsBestEffort(ctx, nil), keys, edits)
-	if errors.Is(err, core.ErrCollected) && (t.target.standIn(ctx, t.db) || t.target.rebase(t.plan.around)) {
+	if errors.Is(err, core.ErrCollected) && t.plan.rescued == nil && t.target.standIn(ctx, t.db) {
 		t.reader.close()
 		return t.reader.read(fetch.AsBestEffort(ctx, nil), keys, edits)
 	}

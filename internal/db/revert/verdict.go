@@ -111,6 +111,9 @@ func (t *turn) decideByStates(ctx context.Context, key []byte, e edit, read read
 	if err != nil {
 		return verdict{}, err
 	}
+	if t.plan.carried[string(index.ID(key))] && u.leavesOnlyPatches() {
+		return verdict{left: []string{CarriedField, RescuedField}}, nil
+	}
 	switch recopied, err := t.recopies.isIn(ctx, key, u); {
 	case core.NotAboard(ctx, err):
 		return waitsForPort, nil

@@ -41,6 +41,14 @@ func (s *Snapshot) With(o SnapshotOptions) *Snapshot {
 	return o.apply(&v)
 }
 
+// Omit has the records read as if some writers' commits above the base had no edits, each from the given number on. Others
+// may build on those, so no version need ever have had such records. Call it before any read.
+func (s *Snapshot) Omit(from map[record.Writer]uint64) {
+	if s.view.batch != nil && len(from) > 0 {
+		s.view.batch = s.view.batch.Without(from)
+	}
+}
+
 func (o SnapshotOptions) apply(v *View) *Snapshot {
 	v.asAboard, v.UnderRows = o.AsAboard, o.UnderRows
 	if v.conflicts, v.Piecemeal, v.Tombstones = o.Conflicts, true, nil; o.Tombstones {

@@ -37,11 +37,12 @@ type Updater func(id []byte, old record.State, rows [][]byte) (record.State, err
 
 // A Batch is the Rule that applies commits. It ignores the rows of any other commit.
 type Batch struct {
-	parts  []history.Part
-	fresh  int // how many of them are new to the base
-	repair bool
-	sight  *history.Sight
-	byRun  map[RunTag][]int
+	parts   []history.Part
+	fresh   int // how many of them are new to the base
+	repair  bool
+	sight   *history.Sight
+	byRun   map[RunTag][]int
+	omitted map[record.Writer]uint64 // see Without
 }
 
 // NewBatch returns the batch that carries out a plan on base. It reads logs from src.
@@ -52,6 +53,13 @@ func NewBatch(ctx context.Context, src chunk.Source, base history.Root, plan his
 		b.byRun[tagOf(p.Hash)] = append(b.byRun[tagOf(p.Hash)], i)
 	}
 	return b
+}
+
+// Without returns a batch that ignores the rows of some writers too, each from the given number on.
+func (b *Batch) Without(from map[record.Writer]uint64) *Batch {
+	rest := *b
+	rest.omitted = from
+	return &rest
 }
 
 // Err implements Rule.
@@ -67,6 +75,9 @@ func tagOf(run chunk.Hash) RunTag { return RunTag(run[:len(RunTag{})]) }
 func (b *Batch) part(run RunTag, seq uint64) int {
 	for _, i := range b.byRun[run] {
 		if b.parts[i].From <= seq && seq <= b.parts[i].To {
+			if from, omits := b.omitted[b.parts[i].Writer]; omits && seq >= from {
+				break
+			}
 			return i
 		}
 	}

@@ -194,3 +194,13 @@ func TestHandIn_UndoTellsOfBreaches(t *testing.T) {
 		t.Errorf("the breaches are %+v", r.Breaches)
 	}
 }
+
+func TestRescue_IsUndoneToTheHeadThatItWasMadeOn(t *testing.T) {
+	skua, tern := twoBoats(t, PutA(`"x":2`)+"\n"+Put(1))
+	skua.MustCommit(SetA(`"x":5`))
+	skua.MustCommit(PutA(`"x":3`))
+	tern.MustCommit(deleteA)
+	want := tern.All("")
+	tern.reverts(Must(tern.Commit(Patient, skua.pendingEdits(), CommitOptions{})).Root)
+	tern.Shows("", want)
+}
