@@ -47,7 +47,7 @@ const batchBytes = 32 << 20
 // undo goes through a target's records, as many at a time as one lookup takes.
 func (r *reverter) undo(ctx context.Context, of *target) error {
 	t := &turn{reverter: r, target: of, recopies: &recopies{db: r.db, target: of}, places: map[place]*occupants{}}
-	t.reader = &reader{db: r.db, target: of, head: r.head, atHead: r.atHead, prober: &r.prober}
+	t.reader = &reader{db: r.db, plan: r.plan, target: of, head: r.head, atHead: r.atHead, prober: &r.prober}
 	defer t.recopies.close()
 	defer t.reader.close()
 	ahead := r.ahead.Read(turnKey(nil, of.turn, nil), turnKey(nil, of.turn+1, nil))
@@ -76,6 +76,9 @@ func (t *turn) itemOf(key []byte, e edit, ahead *extsort.Iter) (it item, err err
 	if it = (item{key: key, edit: e, isRead: e.op == record.Seen}); it.isRead || t.plan.isOneCommand() {
 		return it, nil
 	}
+	if id := index.ID(key); t.plan.carried[string(id)] {
+		t.alsoRescued[string(id)] = true
+	}
 	it.interim, err = t.overlay.get(key)
 	at := turnKey(nil, t.target.turn, key)
 	if ahead.Seek(at, append(slices.Clip(at), 0)); ahead.Next() {
@@ -86,7 +89,9 @@ func (t *turn) itemOf(key []byte, e edit, ahead *extsort.Iter) (it item, err err
 }
 
 func (t *turn) undoBatch(ctx context.Context, batch []item) error {
-	if err := t.readRest(ctx, batch); err != nil {
+	if err := t.readNewRows(ctx, batch); err != nil {
+		return err
+	} else if err := t.readRest(ctx, batch); err != nil {
 		return err
 	}
 	for i := range batch {
@@ -99,6 +104,35 @@ func (t *turn) undoBatch(ctx context.Context, batch []item) error {
 	t.done += int64(len(batch))
 	op.Report(ctx, op.Progress{Stage: "checking", Unit: "records", Done: t.done, Total: t.plan.edits.Rows()})
 	return cmp.Or(err, context.Cause(ctx))
+}
+
+// readNewRows reads at the head alone the rows that are to be withdrawn at sea. A voyage may have thousands of imports of one
+// row, and to open the roots of each would take quadratic time.
+func (t *turn) readNewRows(ctx context.Context, batch []item) error {
+	if t.plan.isOneCommand() || !core.IsOffline(ctx) {
+		return nil
+	}
+	var keys prolly.Keys
+	var items []*item
+	for i := range batch {
+		if it := &batch[i]; !it.isRead && it.interim == nil && it.edit.removesNothing {
+			keys, items = append(keys, it.key), append(items, it)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	_, whole, err := t.atHead.HeldStates(ctx, keys)
+	if err != nil {
+		return err
+	}
+	shown, _, err := t.atHead.With(shownStates).HeldStates(ctx, keys)
+	for i, state := range shown {
+		if !whole[i] && t.target.mayWithdraw(items[i].edit, state) {
+			items[i].read.stored[now], items[i].isRead = state, true
+		}
+	}
+	return err
 }
 
 // readRest reads the records that were not read ahead.
@@ -125,7 +159,7 @@ func (t *turn) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]read
 		return t.reader.read(ctx, keys, edits)
 	}
 	readings, err := t.reader.read(fetch.AsBestEffort(ctx, nil), keys, edits)
-	if errors.Is(err, core.ErrCollected) && (t.target.standIn(ctx, t.db) || t.target.rebase(t.plan.around)) {
+	if errors.Is(err, core.ErrCollected) && t.plan.rescued == nil && t.target.standIn(ctx, t.db) {
 		t.reader.close()
 		return t.reader.read(fetch.AsBestEffort(ctx, nil), keys, edits)
 	}

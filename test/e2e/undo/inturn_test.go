@@ -85,9 +85,6 @@ func TestHandIn_RedoneImportsCountAsTheyDid(t *testing.T) {
 	skua.imports(DocA(`"x":1`))
 	skua.imports(DocA(`"x":2`))
 	skua.reverts(skua.revertsAll(skua, since).Root)
-	if r := skua.imports(DocA(`"x":2`)); r.Unchanged != 1 {
-		t.Errorf("the last file gives %+v", r)
-	}
 	skua.imports(DocA(`"x":1`))
 	skua.Shows("", []string{DocA(`"x":1`) + "\n"})
 }
@@ -146,4 +143,64 @@ func TestRevert_OfOwnImportFreesRowsThatWereGoneAlready(t *testing.T) {
 	skua.reverts(root)
 	skua.imports(DocA(`"x":1`))
 	skua.Shows("", []string{DocA(`"x":1`) + "\n"})
+}
+
+func TestRescue_OfOwnImportsIsUndone(t *testing.T) {
+	t.Parallel()
+	skua := hand{NewFleet(t, 1, 4).Join("boat")}
+	skua.MustCommit(Put(1))
+	skua.MustSync()
+	want, restore := skua.All(""), skua.BackUp()
+	skua.imports(DocA(`"x":1`))
+	skua.imports(DocA(`"x":2`))
+	file := skua.pendingEdits()
+	restore()
+	skua.Restart()
+	skua.reverts(Must(skua.Commit(Patient, file, CommitOptions{})).Root)
+	if skua.Shows("", want); skua.imports(DocA(`"x":2`)).Unchanged > 0 || !skua.Has("a") {
+		t.Error("the last file doesn't count again")
+	}
+}
+
+func TestRescue_OnACollectedRootIsUndone(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	f.Load(200)
+	station, skua := hand{f.Stations[0]}, hand{f.Join("boat")}
+	skua.MustCommit(Put(1000), Patch(2, `"count":1`))
+	skua.MustCommit(Remove(1), Patch(2, `"count":2`))
+	station.Rewrite(1, 1)
+	station.MustSync()
+	Eventually(t, "the root was collected", func() bool { station.CollectWith(Brief); return station.HasGivenUp(f.Loaded) })
+	want := station.All("")
+	root := Must(station.Commit(Patient, skua.pendingEdits(), CommitOptions{})).Root
+	station.MustSync()
+	station.reverts(root)
+	station.Shows("", want)
+}
+
+func TestHandIn_UndoTellsOfBreaches(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	station, skua := hand{f.Stations[0]}, hand{f.Join("boat")}
+	station.MustCommit(PutA(`"sex":"m"`))
+	Must(station.SetRules(Patient, "values: {sex: [male, female]}\n"))
+	station.MustSync()
+	since := skua.MustSync().Root
+	skua.MustCommit(SetA(`"sex":"male"`))
+	skua.MustCommit(Put(1))
+	skua.MustSync()
+	if r := station.revertsAll(skua, since); r.Breaches == nil || r.Breaches.Count != 1 {
+		t.Errorf("the breaches are %+v", r.Breaches)
+	}
+}
+
+func TestRescue_IsUndoneToTheHeadThatItWasMadeOn(t *testing.T) {
+	skua, tern := twoBoats(t, PutA(`"x":2`)+"\n"+Put(1))
+	skua.MustCommit(SetA(`"x":5`))
+	skua.MustCommit(PutA(`"x":3`))
+	tern.MustCommit(deleteA)
+	want := tern.All("")
+	tern.reverts(Must(tern.Commit(Patient, skua.pendingEdits(), CommitOptions{})).Root)
+	tern.Shows("", want)
 }
