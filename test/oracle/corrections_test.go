@@ -112,7 +112,7 @@ func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit, d
 }
 
 // corrects says whether a sheet with no root may leave a value in conflict, and whether it must. It must leave another
-// member's patch and any value that has changed, and must replace one whose field no other commit can have written.
+// member's patch or changed row, and any value that has changed. It must replace one whose field no other commit can have written.
 func (w *world) corrects(sheet *model.Commit, id, field string, origin, holder *model.Commit) (may, must bool) {
 	mayHaveWritten := func(c *model.Commit) bool {
 		e := c.Edits[id]
@@ -121,7 +121,8 @@ func (w *world) corrects(sheet *model.Commit, id, field string, origin, holder *
 	}
 	was, e := w.Root(origin.Past)[id].View().Shown, origin.Edits[id]
 	_, had := was[field]
-	must = e.Op == model.Patch && origin.Member != sheet.Member || had && was[field] != e.Row[field]
+	anothers := origin.Member != sheet.Member
+	must = e.Op == model.Patch && anothers || (had || was != nil && anothers) && was[field] != e.Row[field]
 	return must || holder != origin || slices.ContainsFunc(w.Commits(w.Originals(sheet.Past)), mayHaveWritten), must
 }
 

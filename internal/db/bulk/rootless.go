@@ -109,6 +109,12 @@ func (q *question) isAnsweredBy(fields []byte) bool {
 	return false
 }
 
+// isFilledInBy reports whether a write has given the field to a record that was there without it.
+func (q *question) isFilledInBy(s record.Share, earlier record.State) bool {
+	return !q.adds && s.Part == 0 && s.Mark != record.MarkWithdrawn && record.Names(s.Fields, q.name) &&
+		earlier.Live() && earlier.Lookup(q.name).IsNull()
+}
+
 // of returns the origins of a field's corrections. One may have removed it, or left it out.
 func (c *corrections) of(shares, undoings []record.Share, q *question) (origins []record.Dot, err error) {
 	rows, undone := rowsAmong(shares), false
@@ -153,6 +159,8 @@ func (c *corrections) followsAnother(q *question, s record.Share, among []record
 		return true, err
 	} else if len(earlier) == 0 {
 		return false, nil
+	} else if q.isFilledInBy(s, earlier) && !c.isOwn(s.Dot) { // which is spared as a patch is
+		return true, nil
 	}
 	shares, err := earlier.Shares()
 	if err != nil || slices.ContainsFunc(shares, func(s record.Share) bool { return q.isAnsweredBy(s.Fields) }) {

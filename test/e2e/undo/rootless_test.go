@@ -32,16 +32,18 @@ func TestRootlessSheet(t *testing.T) {
 		own              bool
 		sheet, conflicts string
 	}{
-		"first_values":    {commits(), false, stale, ""},
-		"a_patch":         {commits(SetA(`"n":2`)), false, stale, "n"},
-		"its_own_patch":   {commits(SetA(`"n":2`)), true, stale, "n"},
-		"another_field":   {commits(SetA(`"m":2`)), false, stale, ""},
-		"a_removal":       {commits(SetA(`"n":null`)), false, stale, "n"},
-		"a_put":           {commits(put(`"n":1`, `"n":2`)), false, stale, "n"},
-		"a_put_without":   {commits(put(`"n":1,`, "")), false, stale, "n"},
-		"two_puts":        {commits(put(`"n":1`, `"n":2`), put(`"n":1`, `"n":2,"m":1`)), false, stale, "n"},
-		"a_put_of_others": {commits(put(`"n":1`, `"n":1,"m":1`)), false, `{"occurrenceID":"a","n":3,"sex":"female","new":1}`, ""},
-		"a_corrected_row": {func(t *testing.T, p *TestPeer) { desk{p.Peer, t}.bring("", with(`"n":1`, `"n":2`)) }, false, stale, "n"},
+		"first_values":      {commits(), false, stale, ""},
+		"a_patch":           {commits(SetA(`"n":2`)), false, stale, "n"},
+		"its_own_patch":     {commits(SetA(`"n":2`)), true, stale, "n"},
+		"another_field":     {commits(SetA(`"m":2`)), false, stale, ""},
+		"a_removal":         {commits(SetA(`"n":null`)), false, stale, "n"},
+		"a_put":             {commits(put(`"n":1`, `"n":2`)), false, stale, "n"},
+		"a_put_without":     {commits(put(`"n":1,`, "")), false, stale, "n"},
+		"two_puts":          {commits(put(`"n":1`, `"n":2`), put(`"n":1`, `"n":2,"m":1`)), false, stale, "n"},
+		"a_put_of_others":   {commits(put(`"n":1`, `"n":1,"m":1`)), false, `{"occurrenceID":"a","n":3,"sex":"female","new":1}`, ""},
+		"a_corrected_row":   {func(t *testing.T, p *TestPeer) { desk{p.Peer, t}.bring("", with(`"n":1`, `"n":2`)) }, false, stale, "n"},
+		"a_row_fills_it_in": {func(t *testing.T, p *TestPeer) { desk{p.Peer, t}.bring("", with(`"n":1`, `"n":1,"m":2`)) }, false, `{"occurrenceID":"a","m":3,"sex":"female"}`, "m"},
+		"a_put_fills_it_in": {commits(put(`"n":1`, `"n":1,"m":2`)), false, `{"occurrenceID":"a","m":3,"sex":"female"}`, "m"},
 		"a_revert": {func(_ *testing.T, p *TestPeer) {
 			Must(p.Revert(Patient, RevertOptions{Root: p.MustCommit(SetA(`"n":2`))}))
 		}, false, `{"occurrenceID":"a","n":2,"sex":"female"}`, "n"},
