@@ -368,6 +368,15 @@ func TestExposureIsRefusedOrTold(t *testing.T) {
 				s.publish()
 				s.commit(put("ling", at("Molva", "", 1.1, "")))
 			}},
+		"a lost answer": {then: func(s *scene) {
+			s.commit(skate)
+			o := s.accepting(tidewater.PublishOptions{})
+			s.public.lose = true
+			_, err := s.try(o)
+			if s.public.lose = false; !errors.Is(err, errCut) {
+				s.Fatal(err)
+			}
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, skates)

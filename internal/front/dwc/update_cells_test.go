@@ -69,6 +69,7 @@ func TestUpdateColumn(t *testing.T) {
 		how               tidewater.ImportOptions
 		spelling          Spelling
 		onlyExports       bool
+		noExports         bool
 	}{
 		"zeros_gone":           {field: code, was: `"007"|"008"|"9"`, cells: "7|8|10", want: `"007"|"008"|"10"`},
 		"zeros_kept_elsewhere": {field: code, was: `"007"|"008"`, cells: "7|008", want: `"7"|"008"`},
@@ -110,6 +111,7 @@ func TestUpdateColumn(t *testing.T) {
 		"unknown_column":                   {field: depth, was: "1", cells: "2", how: edited, refusal: "no values in such a column"},
 		"pandas":                           {field: "individualCount", was: "4|5|", cells: "4.0|6.0|", want: "4|6|"},
 		"nulls":                            {field: "sex", was: `"f"|"m"|"f"|`, cells: "null|NULL|NA|null", how: tidewater.ImportOptions{Untouched: "sex"}, onlyExports: true},
+		"nulls_without_a_root":             {field: "sex", was: `"f"|"m"|"f"|`, cells: "null|NULL|NA|null", noExports: true},
 		"cleared":                          {field: "sex", was: `"f"|"m"|"NA"`, cells: "|m|", refusal: "has been cleared", onlyExports: true},
 		"cleared_throughout":               {field: "sex", was: `"f"|"m"`, cells: "|NA", refusal: "has been cleared", onlyExports: true},
 		"cleared_on_purpose":               {field: "sex", was: `"f"|"m"|"NA"`, cells: "|m|", how: tidewater.ImportOptions{Edited: "sex"}, want: `|"m"|"NA"`, onlyExports: true},
@@ -194,7 +196,7 @@ func TestUpdateColumn(t *testing.T) {
 			cells: `[{"n":"3","t":"a","v":1.5},{"t":"c","v":2.5}]`, want: `[{"t":"a","v":1.50,"n":3},{"t":"c","v":2.50,"u":"NA"}]`},
 	} {
 		for _, rooted := range []bool{true, false} {
-			if !rooted && c.onlyExports {
+			if !rooted && c.onlyExports || rooted && c.noExports {
 				continue
 			}
 			t.Run(fmt.Sprintf("%s/root=%v", name, rooted), func(t *testing.T) {
