@@ -896,3 +896,27 @@ These were tried on the real programs, but for the forks.
 `--aboard` answers, and a sync ends it. No filter selects only the old keys, and what a filter selects can change only with the protocol.
 
 The scenario `stalling` of `intake` expects one more `dial a`, since [a station hangs up on a deposed leader](bugs/a-deposed-sequencer-leads-alone.md). A second reader found it as strict: it still pins every action, and the others are unchanged.
+
+## After `30dd7ed6`
+The reader wrote none of these changes, and read every test that had lost or changed a line. **One looser judge hid a bug.**
+The reader wrote that fix, and the three repairs of tests, which are marked *mended*.
+
+| Test | As strict as before? |
+|---|---|
+| The oracle's `corrects` | **No, mended.** It no longer demanded a conflict where another member's row had filled in an empty field, and [the product had lost that too](bugs/a-sheet-replaces-what-anothers-row-filled-in.md). It still allows more conflicts than it did: with one's own values, and after any collection if the command warns. That follows the new rule |
+| `TestExposureIsRefusedOrTold` | **No, mended.** The case of a lost answer was dropped. It is back, and wants no second `--accept`. The other warnings became refusals |
+| `TestUpdateColumn` | **No, mended.** `nulls` had stopped running on a sheet with no root |
+| `TestAllCopies_AskersShareARollCall` | Stricter if the askers take under 1.2 s, and **looser if they take longer,** as it now bounds the promised rate. A new test shows the sharing with no clock |
+| `TestGoldenFolders` | Its checks are the same. It now accepts a loss before it collects, as unpacked folders are restored ones. So **it doesn't show that a fleet which is upgraded in place collects unasked** |
+| `TestASyncWhoseFiltersDataDoesNotComeFails…`, `TestAPrefetchLeavesRoomForItsSync` | They want an error for a warning, and still a settled head. The first **no longer sees that the root was fresh and its conflicts counted** |
+| `TestAnOldHeadOfWhichOnlyAShareIsLeft…` | Yes. It had taken a marked root's data to be gone, and now waits until it is. It then demands the same |
+| The checker's model of reverts | Yes. It still predicts one exact state. A row whose import is undone now stays away, as the manual says. `release --all` does what the bare command did |
+| The seeded bugs | Yes. Eight are aimed at the code that replaced theirs, and must cause the same violations within as many seeds. They were read, and not run |
+| `old-disks`, `witnesses-change` | Stricter: three more waits |
+| Seven tests of restores, and a case of `TestSyncedDrive` | Yes. They accept the loss before they join or collect, and check the same. The restored founder must still call no root fresh after that |
+| `test/attack`, `TestPublishingWhileStationsFail`, `TestFlippedBits…`, `TestAnUploadGoesOnAtAnotherStation`, the oracle's `forget` | Yes. Only the set-up has changed, and the faults and checks are the same |
+| Seven `TestKnownBug…` that are gone | Yes. Each successor wants the right answer. That of a changed roster on a full disk allows a minute for 3 s, and now also needs `revoke` to succeed. A merge of *large* roots on a full disk is still a known bug |
+| `TestSearchCheck_DoesWithout…`, `TestSummary_NamesTheRecordOfARow…` | Gone, as they pinned bugs. `TestChecks_outlastAnOutage` and `TestImport_OfAMendedRowWithoutAnID` want more |
+| Split hauls, reverts at sea, a review since a collected root, cleared cells, edited events, tables that share ids, doubtful numbers | They follow the changelog: a refusal or exit 3 for a warning or a guess. `TestRowsUnderNewIDs/next_day` now changes the tags too, as a log that differs only in its date is refused |
+| `test/editmodel` | It mirrors the new rules of reverts, so it is no independent witness of them. The oracle's laws are unchanged, and it now fails a revert that leaves a whole record out of reach |
+| The rest | Yes. They pin a new rule as exactly as the old, or only names and set-ups have changed |
