@@ -24,6 +24,11 @@ of who must be heard, and a doubt could be ended by stations that knew nothing.
 Stored pasts read as they are. One that was in doubt stays so, and a healthy fleet needs no step. The exception is as before: a store from before folder
 version 8 can't be told from its backup, and counts as restored. Its `repair --accept-loss` must now come before anyone joins.
 
+That breaks the set-up of the reproduction of [an early boat's misreading](bugs/early-protocol-1-boat-misreads-records.md), which upgrades a founder of
+version 1 and adds two stations at once. With that command between, it passes. `TestWhichVersionsWorkTogether` and `TestTheCalleeChecksVersionsToo` have the
+refusal that it checks, though with no earlier binary. To let such a founder take joins was not built: the second join needs the first newcomer's word too, so every
+witness would have to store that this doubt is of a milder kind.
+
 ## The model
 `TestEveryHistory` runs the real `quorum.Witness`, and not a copy of its rules, through every history of a few joins, retirements,
 changes of site, reboots, wipes and restores, with any meetings of any stations between them. A meeting is one step. It has no
