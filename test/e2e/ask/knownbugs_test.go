@@ -101,3 +101,21 @@ func TestKnownBugABoxIgnoresTheDatum(t *testing.T) { // ED50 lies about 90 m eas
 		`"decimalLongitude":3.0005,"decimalLatitude":54.5,"geodeticDatum":"ED50"`,
 		`"decimalLongitude":2.0005,"decimalLatitude":54.5,"geodeticDatum":"ED50"`)
 }
+
+func TestKnownBugABoxThatEndsAt180MissesMinus180(t *testing.T) {
+	searchIsWrong(t, Filter{BBox: "170,0,180,10"}, "0", `"decimalLongitude":-180,"decimalLatitude":5`)
+}
+
+func TestKnownBugACodeForAMissingCountIsAddedUp(t *testing.T) {
+	summaryIsWrong(t, SummaryQuery{Sum: []string{"individualCount"}}, "sum.individualCount", "20", `"individualCount":20`, `"individualCount":-9`)
+}
+
+func TestKnownBugFieldsLeavesOutAMeasurement(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the answer is", func(t *testing.T) {
+		lines, err := stationWith(t, measuredAs("length", "62", "cm")).Ask(Patient, Query{Fields: []string{"measurement:length"}})
+		if !errors.Is(err, ErrBadInput) && !strings.Contains(strings.Join(Must(lines, err), ""), "62") {
+			t.Errorf("the answer is %q", lines)
+		}
+	})
+}

@@ -300,7 +300,9 @@ func (c *client) keep() {
 	}
 }
 
-func (c *client) release()  { c.try(append([]string{"release"}, oneOf(c.dice, []string{"--all"}, hotFilter())...)...) }
+func (c *client) release() {
+	c.try(append([]string{"release"}, oneOf(c.dice, []string{"--all"}, hotFilter())...)...)
+}
 func (c *client) status()   { c.try("status", "--json") }
 func (c *client) maintain() { c.try(oneOf(c.dice, "gc", "gc", "repair"), "--json") }
 
