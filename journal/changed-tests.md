@@ -919,4 +919,5 @@ The reader wrote that fix, and the three repairs of tests, which are marked *men
 | `TestSearchCheck_DoesWithout…`, `TestSummary_NamesTheRecordOfARow…` | Gone, as they pinned bugs. `TestChecks_outlastAnOutage` and `TestImport_OfAMendedRowWithoutAnID` want more |
 | Split hauls, reverts at sea, a review since a collected root, cleared cells, edited events, tables that share ids, doubtful numbers | They follow the changelog: a refusal or exit 3 for a warning or a guess. `TestRowsUnderNewIDs/next_day` now changes the tags too, as a log that differs only in its date is refused |
 | `test/editmodel` | It mirrors the new rules of reverts, so it is no independent witness of them. The oracle's laws are unchanged, and it now fails a revert that leaves a whole record out of reach |
+| The sequence `the_same_revert_at_sea_lists…` | Yes. The other boat now asks for the swap, as a manual one that is called only carries that import. The checks are the same |
 | The rest | Yes. They pin a new rule as exactly as the old, or only names and set-ups have changed |
