@@ -670,3 +670,298 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K138 | The last check's judge excuses too much for a paused process (also for promises 60, 75 and 114), and its check of an idle boat can pass with broken news | [Fixed](promise-checker.md#random-drills) | `TestShortDrills` |
 
 ## Since `30dd7ed6`
+A bug is called fixed here if its reproduction passes. Its account names the test, and says what is left of its kind.
+The tables above are as they were at that commit.
+
+| | Fixed | Open |
+|---|---|---|
+| Reproduced at `30dd7ed6` | 180 | 20 |
+| Found since | 48 | 8 |
+
+### Reproduced at `30dd7ed6`: edits
+| Bug | What goes wrong | Found by | State |
+|---|---|---|---|
+| `a-corrected-measurement-keeps-its-old-value` | `patch`, `update` and `--unset` of `measurement:TYPE` report success, and leave the measurement as it was | the manual's work | [Fixed](bugs/a-corrected-measurement-keeps-its-old-value.md) |
+| `cleared-cells-are-dropped-without-a-word` | Cells that are cleared in an export count as `unchanged`, and the summary doesn't list them | the manual's work | [Fixed](bugs/cleared-cells-are-dropped-without-a-word.md) |
+| `combine-undoes-a-correction-after-a-sheet` | `resolve --combine` undoes a member's correction, if the other side is an edited export | edits and merging | [Fixed](bugs/combine-undoes-a-correction-after-a-sheet.md) |
+| `edit-of-an-archives-event-is-not-written` | `import --update` of an archive leaves out a correction in its table of events, and exits 0 | the known list | [Fixed](bugs/edit-of-an-archives-event-is-not-written.md) |
+| `import-after-a-redone-voyage-is-dropped` | After `revert --author` is redone, an import that differs from its records is left out as `unchanged` | edits and merging | [Fixed](bugs/import-after-a-redone-voyage-is-dropped.md) |
+| `nccsv-that-is-cut-short-is-taken` | An NCCSV download that broke off before its end mark is imported as if it were whole | the known list | [Fixed](bugs/nccsv-that-is-cut-short-is-taken.md) |
+| `ndjson-line-drops-an-earlier-one` | In NDJSON, a line drops an earlier one with its id, which is then in no commit | the known list | [Fixed](bugs/ndjson-line-drops-an-earlier-one.md) |
+| `next-days-table-replaces-the-last` | A logger's next table, numbered from 1 under the same name, replaces the last one's rows | the known list | [Fixed](bugs/next-days-table-replaces-the-last.md) |
+| `old-sheet-undoes-a-reimported-correction` | A sheet with no root silently overwrites another member's correction, if that was made by `revert` and a new import | edits and merging | [Fixed](bugs/old-sheet-undoes-a-reimported-correction.md) |
+| `old-sheet-undoes-own-correction` | `import --update` of a sheet from `query` undoes the member's own later correction, with no conflict | the known list | [Fixed](bugs/old-sheet-undoes-own-correction.md) |
+| `old-table-brings-back-a-removed-measurement` | `import --update --measurements` brings back a measurement that another member has removed, with no conflict | edits and merging | [Fixed](bugs/old-table-brings-back-a-removed-measurement.md) |
+| `redo-drops-a-side-of-a-conflict` | Undoing an import and redoing it drops one of its values for good, if an `update` had left that in conflict | edits and merging | [Fixed](bugs/redo-drops-a-side-of-a-conflict.md) |
+| `restored-image-leaves-a-row-out` | At sea, a folder that came back from a disk image leaves out a row that it imports, and the next `sync` doesn't write it | the known list | [Fixed](bugs/restored-image-leaves-a-row-out.md) |
+| `second-copy-of-an-export-replaces-the-first` | If two copies of one export change the same cell, the second `import --update` replaces the first, with no conflict | the known list | [Fixed](bugs/second-copy-of-an-export-replaces-the-first.md) |
+| `two-undos-leave-the-undone-value` | If two members undo each other's commits apart, the undone patch's value stays, with no conflict | edits and merging | [Fixed](bugs/two-undos-leave-the-undone-value.md) |
+| `undone-hand-in-loses-an-older-record` | `revert --author`, and the revert of a rescue, leave an older record deleted, and list nothing | edits and merging | [Fixed](bugs/undone-hand-in-loses-an-older-record.md) |
+| `csv-export-has-a-live-formula` | A member's text goes into a CSV export as a formula, which a spreadsheet runs | the known list | [Fixed](bugs/csv-export-has-a-live-formula.md) |
+| `a-restored-backup-gives-every-record-every-licence` | After the manual's backup of the records is restored, every record has the licences and citations of all data sets | the manual's work | [Fixed](bugs/a-restored-backup-gives-every-record-every-licence.md) |
+| `an-imports-dataset-name-finds-nothing` | The name given to `import --dataset` finds nothing as a filter, without a word | the manual's work | [Fixed](bugs/an-imports-dataset-name-finds-nothing.md) |
+| `archive-gives-a-haul-its-cruises-catch` | An archive whose `--fields` leaves the parents out files a cruise's measurement under one of its hauls | the known list | [Fixed](bugs/archive-gives-a-haul-its-cruises-catch.md) |
+| `corrected-measurement-is-doubled` | `import --update` doubles a measurement, under one `measurementID`, if both its type and its value are corrected | edits and merging | [Fixed](bugs/corrected-measurement-is-doubled.md) |
+| `depth-with-a-thousands-point-is-guessed` | A depth of `1.200` beside one of `850` is read as 1.2 m, though `1,200` is refused as in doubt | the known list | [Fixed](bugs/depth-with-a-thousands-point-is-guessed.md) |
+| `gone-counts-deleted-records` | Beyond 500, an import's count of gone records includes those that were deleted | limits | [Fixed](bugs/gone-counts-deleted-records.md) |
+| `history-shows-a-delete-that-never-was` | `history` shows a revert as the delete of a record, or the removal of a field, that is there at the revert's root | edits and merging | [Fixed](bugs/history-shows-a-delete-that-never-was.md) |
+| `history-shows-a-revert-as-removing-a-value-that-stays` | `history` says that a revert removed a field, or deleted a record, that is still there | recorded check | [Fixed](bugs/history-shows-a-revert-as-removing-a-value-that-stays.md) |
+| `mended-row-without-an-id-counts-twice` | Mending a name, date or position in a logbook without ids counts that row twice | the known list | [Fixed](bugs/mended-row-without-an-id-counts-twice.md) |
+| `missing-position-in-json-is-a-place` | In JSON, a missing position of -9, -9 puts a North Sea cod in the South Atlantic, though the import sees that it is missing | the known list | [Fixed](bugs/missing-position-in-json-is-a-place.md) |
+| `nccsv-zone-and-direction-are-ignored` | An NCCSV file's `time_zone` and `positive` are ignored, so its records fall in the wrong year and at no depth | the known list | [Fixed](bugs/nccsv-zone-and-direction-are-ignored.md) |
+| `redone-voyage-revives-a-deleted-record` | The redo of `revert --author` leaves alive a record that the member had deleted | edits and merging | [Fixed](bugs/redone-voyage-revives-a-deleted-record.md) |
+| `rescue-misses-an-undone-hand-in` | A rescue's file that is committed again says nothing of the `revert --author` that keeps it undone | edits and merging | [Fixed](bugs/rescue-misses-an-undone-hand-in.md) |
+| `restored-conflict-names-the-reverter` | A conflict that a revert has brought back names the reverter as the writer of both values | edits and merging | [Fixed](bugs/restored-conflict-names-the-reverter.md) |
+| `revert-at-sea-undoes-a-part` | At sea, `revert` undoes only some of a commit's records, and exits 0 | the known list | [Fixed](bugs/revert-at-sea-undoes-a-part.md) |
+| `sheet-beside-undos-leaves-a-stump` | A sheet's edit of a redone row, beside more undos of it, leaves a record with only that cell and no conflict | edits and merging | [Fixed](bugs/sheet-beside-undos-leaves-a-stump.md) |
+| `thousands-point-in-own-column-is-summed-small` | `--sum` reads `1.200` as 1.2 in a publisher's own column, though the import read it as 1200 in the next | public reports | [Fixed](bugs/thousands-point-in-own-column-is-summed-small.md) |
+| `true-longitude-of-minus-nine-is-removed` | A true longitude of -9 is taken out of its record if the air was at -9 °C in another row | the known list | [Fixed](bugs/true-longitude-of-minus-nine-is-removed.md) |
+| `undoing-a-voyage-brings-back-a-withdrawn-file` | `revert --author` brings back the rows of a file that had been undone, and lists nothing | edits and merging | [Fixed](bugs/undoing-a-voyage-brings-back-a-withdrawn-file.md) |
+| `undone-hand-in-keeps-a-patch` | `revert --author`, and the revert of a rescue, leave a patch in place if an import came after it, and list nothing | edits and merging | [Fixed](bugs/undone-hand-in-keeps-a-patch.md) |
+| `undone-hand-in-revives-a-reverted-import` | `revert --author` brings back the rows of an import that had been reverted | recorded check | [Fixed](bugs/undone-hand-in-revives-a-reverted-import.md) |
+| `obis-parquet-by-its-id-has-no-names` | OBIS's GeoParquet, imported by its `_id`, gives records with no name or date | a second input | [Fixed](bugs/obis-parquet-by-its-id-has-no-names.md) |
+| `own-revert-does-not-free-a-file` | After a member reverts its own import, the same file adds nothing, if another member had reverted it first | edits and merging | [Fixed](bugs/own-revert-does-not-free-a-file.md) |
+| `revert-of-an-author-takes-gigabytes` | `revert --author` of a few updates of the same records takes a peer past 700 MiB | limits | [Fixed](bugs/revert-of-an-author-takes-gigabytes.md) |
+| `type-row-overrules-metres-in-a-term` | A table of standard terms is refused for a line of column types | a second input | [Fixed](bugs/type-row-overrules-metres-in-a-term.md) |
+| `undone-hand-in-keeps-a-move-of-a-renamed-haul` | `revert --author` leaves a haul's wrong move in place if the haul was renamed, though reverts in turn undo it | edits and merging | [Fixed](bugs/undone-hand-in-keeps-a-move-of-a-renamed-haul.md) |
+
+### Reproduced at `30dd7ed6`: leaks
+| Bug | What goes wrong | Found by | State |
+|---|---|---|---|
+| `a-boats-own-later-skate-does-not-protect-a-reviewed-root` | On a boat, `publish --root` gives away a haul in which that boat has since recorded a protected species | publishing | [Fixed](bugs/a-boats-own-later-skate-does-not-protect-a-reviewed-root.md) |
+| `a-crowded-record-hides-its-protected-side` | A very large record is published though one side of its conflict is a protected species, or in an embargoed data set | publishing | [Fixed](bugs/a-crowded-record-hides-its-protected-side.md) |
+| `a-fast-clock-ends-an-embargo` | A publisher whose clock is ahead publishes an embargoed data set, for good and without a warning | power cuts and clocks | [Fixed](bugs/a-fast-clock-ends-an-embargo.md) |
+| `a-file-imported-again-under-its-name-is-published` | A file that is imported again under an embargoed data set's name is published all the same | publishing | [Fixed](bugs/a-file-imported-again-under-its-name-is-published.md) |
+| `a-name-that-was-under-a-protected-taxon-is-published-exact` | A name that the classification had under a protected taxon is published exact, if its first record comes after a change | publishing | [Fixed](bugs/a-name-that-was-under-a-protected-taxon-is-published-exact.md) |
+| `a-restored-backup-publishes-embargoed-records` | After the manual's backup of the records is restored, `publish` lets an embargoed data set out, without a warning | the manual's work | [Fixed](bugs/a-restored-backup-publishes-embargoed-records.md) |
+| `a-reworded-data-set-name-ends-an-embargo` | A record that once named an embargoed data set is published when that name is reworded | publishing | [Fixed](bugs/a-reworded-data-set-name-ends-an-embargo.md) |
+| `a-second-publisher-releases-a-haul-without-the-warning` | A second publisher makes generalized records exact without the warning | publishing | [Fixed](bugs/a-second-publisher-releases-a-haul-without-the-warning.md) |
+| `a-split-lets-a-boat-publish-under-old-rules` | When the shore is split, a boat publishes under old rules, and doesn't say that its root is not fresh | publishing | [Fixed](bugs/a-split-lets-a-boat-publish-under-old-rules.md) |
+| `a-stopped-station-publishes-under-old-rules` | A station that missed new rules publishes an embargoed data set, with no warning | publishing | [Fixed](bugs/a-stopped-station-publishes-under-old-rules.md) |
+| `embargo-misses-a-list-of-data-sets` | A record of an embargoed data set is published if its `datasetName` lists a second one | public reports | [Fixed](bugs/embargo-misses-a-list-of-data-sets.md) |
+| `embargo-misses-a-long-data-set-name` | An embargo misses records that were imported under a name of over 112 bytes | publishing | [Fixed](bugs/embargo-misses-a-long-data-set-name.md) |
+| `embargo-misses-ids-under-a-name-with-a-colon` | An embargo misses ids that start with `NAME:` if NAME has a colon, as a URN or an address does | publishing | [Fixed](bugs/embargo-misses-ids-under-a-name-with-a-colon.md) |
+| `events-two-levels-from-a-protected-record-stay-exact` | Records of an event above or under a protected one stay exact, if the levels are linked only by `parentEventID` | publishing | [Fixed](bugs/events-two-levels-from-a-protected-record-stay-exact.md) |
+| `free-text-in-a-kept-field-gives-the-place` | A generalized record is published with the free text of its kept fields, which gives its place | the known list | [Fixed](bugs/free-text-in-a-kept-field-gives-the-place.md) |
+| `misspelt-rule-publishes-what-it-should-hide` | `publish` goes ahead although a rule matches nothing, and lets out for good what the rule was to hide | the known list | [Fixed](bugs/misspelt-rule-publishes-what-it-should-hide.md) |
+| `name-with-a-diaeresis-is-published-exact` | A protected `Isoetes` is published at its exact position if it is written `Isoëtes` | public reports | [Fixed](bugs/name-with-a-diaeresis-is-published-exact.md) |
+| `nearly-named-skate-is-published-exact` | A protected skate is published at its exact place if its name is one letter off, or only its genus | the known list | [Fixed](bugs/nearly-named-skate-is-published-exact.md) |
+| `publication-points-out-a-protected-haul` | `publish` goes ahead although its commit points out the exact place of a protected record | the known list | [Fixed](bugs/publication-points-out-a-protected-haul.md) |
+| `publish-cannot-withdraw-a-large-data-set` | `publish` fails for good once it must withdraw about 160,000 records, which stay public | limits | [Fixed](bugs/publish-cannot-withdraw-a-large-data-set.md) |
+| `publishing-before-and-after-a-sync-releases-a-skate` | A boat that publishes before and after its sync lets out a haul that the rules still protect | publishing | [Fixed](bugs/publishing-before-and-after-a-sync-releases-a-skate.md) |
+| `publishing-the-difference-skips-the-refusal-of-a-taxon` | A publication of the difference lets out a protected family's record, where one from nothing and a search are refused | publishing | [Fixed](bugs/publishing-the-difference-skips-the-refusal-of-a-taxon.md) |
+| `publishing-to-a-stopped-station-leaves-a-withheld-record` | After a publication to a station that was behind, a withheld record stays public, and later publications never remove it | publishing | [Fixed](bugs/publishing-to-a-stopped-station-leaves-a-withheld-record.md) |
+| `records-with-hashed-ids-become-exact-without-the-warning` | Generalized records become exact without the warning, under the same public ids, if a withheld field has had those hashed | publishing | [Fixed](bugs/records-with-hashed-ids-become-exact-without-the-warning.md) |
+| `renamed-skate-makes-its-haul-exact` | `publish` goes ahead although generalized records become exact, after a slip in a protected record's name | the known list | [Fixed](bugs/renamed-skate-makes-its-haul-exact.md) |
+| `second-genus-of-a-rule-is-published-exact` | A rule for `Dipturus, Squatina` protects only the first, in silence | libraries and standards | [Fixed](bugs/second-genus-of-a-rule-is-published-exact.md) |
+| `starting-afresh-forgets-protected-names` | Starting the public atlas afresh publishes the exact place of a name that was protected | publishing | [Fixed](bugs/starting-afresh-forgets-protected-names.md) |
+| `subspecies-with-authors-is-published-exact` | A protected subspecies is published at its exact position if its name has the species' authors | public reports | [Fixed](bugs/subspecies-with-authors-is-published-exact.md) |
+| `synonym-with-cf-is-published-exact` | A synonym of a protected species is published exact if it has `cf.`, is shortened, or stands in a remark | public reports | [Fixed](bugs/synonym-with-cf-is-published-exact.md) |
+| `track-of-a-protected-haul-is-published` | The track of a protected skate's haul is published with the cod, if the haul is a line and has no `eventID` | public reports | [Fixed](bugs/track-of-a-protected-haul-is-published.md) |
+| `typed-record-of-an-embargoed-haul-is-published` | A record that is typed into an embargoed haul is published, as it names no data set | the known list | [Fixed](bugs/typed-record-of-an-embargoed-haul-is-published.md) |
+| `withheld-day-stays-in-the-made-date` | A withheld month and day are published in the `eventDate` that the import made of them | public reports | [Fixed](bugs/withheld-day-stays-in-the-made-date.md) |
+| `withheld-depth-stays-in-verbatimdepth` | A withheld depth, elevation or name is published in its Darwin Core `verbatim…` term | libraries and standards | [Fixed](bugs/withheld-depth-stays-in-verbatimdepth.md) |
+| `withheld-position-stays-in-source-fields` | A withheld position is published as `source.decimalLatitude`, a field that the import made | public reports | [Fixed](bugs/withheld-position-stays-in-source-fields.md) |
+| `a-generalized-interval-becomes-its-first-day` | `publish` turns a generalized record's interval or week into one exact day | libraries and standards | [Fixed](bugs/a-generalized-interval-becomes-its-first-day.md) |
+| `a-new-licence-never-reaches-the-public-atlas` | A changed licence never reaches the public atlas if a second peer publishes, or the public folder is restored | publishing | [Fixed](bugs/a-new-licence-never-reaches-the-public-atlas.md) |
+| `generalizing-makes-a-coarse-position-precise` | A position that was rounded to a degree already is published as sure to a few kilometres | public reports | [Fixed](bugs/generalizing-makes-a-coarse-position-precise.md) |
+| `large-publication-is-forgotten` | A publication with many protected events is forgotten, so `review` starts from the wrong root | limits | [Fixed](bugs/large-publication-is-forgotten.md) |
+| `range-with-a-leading-zero-is-octal` | A rule's range `[045, 135]` is read as 37 to 135 | public reports | [Fixed](bugs/range-with-a-leading-zero-is-octal.md) |
+| `rules-skip-measurements-of-a-flat-table` | Rules on `measurement:TYPE` don't see the measurements of a flat table, which filters and sums do | public reports | [Fixed](bugs/rules-skip-measurements-of-a-flat-table.md) |
+| `a-rescue-does-not-warn-of-breaches` | `commit` of a rescued boat's edits doesn't warn that they break the rules | publishing | [Fixed](bugs/a-rescue-does-not-warn-of-breaches.md) |
+| `an-old-head-rolls-the-public-atlas-back` | `publish` from a boat's old head brings deleted records back into the public atlas, and doesn't say that the head is stale | publishing | [Fixed](bugs/an-old-head-rolls-the-public-atlas-back.md) |
+| `packaged-service-publishes-into-its-private-tmp` | Beside the packaged service, `publish --to` exits 0 and makes no folder, or cannot make one | libraries and standards | [Fixed](bugs/packaged-service-publishes-into-its-private-tmp.md) |
+
+### Reproduced at `30dd7ed6`: shore
+| Bug | What goes wrong | Found by | State |
+|---|---|---|---|
+| `a-tagged-root-is-collected-after-a-retirement` | A tagged root is collected while the station knows that it has not heard the witnesses that were retired | the shore | [Fixed](bugs/a-tagged-root-is-collected-after-a-retirement.md) |
+| `a-revoked-boat-reads-through-an-old-tls-session` | A boat that joined where another join was killed goes on syncing and reading after it is revoked | libraries and standards | [Fixed](bugs/a-revoked-boat-reads-through-an-old-tls-session.md) |
+| `a-revoked-boat-settles-at-a-retired-site` | `revoke` exits 0, and the member's later commits still settle by way of a site that was retired out of reach | the shore | [Fixed](bugs/a-revoked-boat-settles-at-a-retired-site.md) |
+| `a-used-token-passes-after-a-retirement` | A used token makes a second member, and shuts the first out, after the witnesses that had noted it were retired | the shore | [Fixed](bugs/a-used-token-passes-after-a-retirement.md) |
+| `an-emptied-station-undoes-a-revocation` | A station that has not caught up from an empty disk helps to settle a revoked member's commits | the shore | [Fixed](bugs/an-emptied-station-undoes-a-revocation.md) |
+| `metrics-port-serves-profiles-to-anyone` | `--metrics` serves Go's profiles and traces to anyone on the network, with no token | the known list | [Fixed](bugs/metrics-port-serves-profiles-to-anyone.md) |
+| `revoke-takes-a-mistyped-id` | `revoke` of a mistyped id exits 0, and the stolen boat goes on reading and writing | the known list | [Fixed](bugs/revoke-takes-a-mistyped-id.md) |
+| `a-later-station-ends-the-doubt-of-a-restore` | After a restore of most stations, one that joined after the backup ends the doubt, and an old root is called fresh | the shore | [Fixed](bugs/a-later-station-ends-the-doubt-of-a-restore.md) |
+| `a-shared-tag-moves-after-a-retirement` | A shared tag gets a second root after the witnesses that had it were retired out of reach | the shore | [Fixed](bugs/a-shared-tag-moves-after-a-retirement.md) |
+| `an-emptied-retired-witness-ends-the-doubt` | A retired witness that comes back with an empty disk ends the doubt, and an old root is called fresh | the shore | [Fixed](bugs/an-emptied-retired-witness-ends-the-doubt.md) |
+| `halves-that-retire-each-other-are-both-fresh` | Two halves of a fleet that retire each other both call their roots fresh | the shore | [Fixed](bugs/halves-that-retire-each-other-are-both-fresh.md) |
+| `split-halves-are-both-fresh-after-a-change-of-site` | Two halves of a split fleet both call their roots fresh, once a station of each restarts without --site | the shore | [Fixed](bugs/split-halves-are-both-fresh-after-a-change-of-site.md) |
+| `a-repeated-offer-loses-its-nonce` | A sync is not fresh although most witnesses are up, if the boat brings a root that the stations must first take in | the shore | [Fixed](bugs/a-repeated-offer-loses-its-nonce.md) |
+| `a-short-cut-passes-for-a-restore` | A short cut of one station makes the whole fleet believe that it was restored, and no sync is fresh again | the shore | [Fixed](bugs/a-short-cut-passes-for-a-restore.md) |
+| `boats-refuse-roots-after-a-station-is-revoked` | After a station is revoked while another is down, boats refuse every root of the two that are left | the shore | [Fixed](bugs/boats-refuse-roots-after-a-station-is-revoked.md) |
+| `missed-station-locks-an-upgraded-boat-out` | After an upgrade with one of four stations missed, a boat that sailed when there were two can't sync | operator's tools | [Fixed](bugs/missed-station-locks-an-upgraded-boat-out.md) |
+| `one-station-down-after-a-blackout-stops-all-calls` | After all stations have lost power, one that stays down stops every port call, and even a hand-over | power cuts and clocks | [Fixed](bugs/one-station-down-after-a-blackout-stops-all-calls.md) |
+| `retiring-one-lost-station-ends-fresh` | Retiring one lost station of seven, in uneven sites, ends `fresh` until an operator accepts a loss | the shore | [Fixed](bugs/retiring-one-lost-station-ends-fresh.md) |
+| `revoking-one-station-while-another-is-down-locks-boats-out` | With one station down and one revoked, a boat that sailed before the others joined can't sync | operator's tools | [Fixed](bugs/revoking-one-station-while-another-is-down-locks-boats-out.md) |
+
+### Reproduced at `30dd7ed6`: disks
+| Bug | What goes wrong | Found by | State |
+|---|---|---|---|
+| `a-crash-lets-resolve-replace-an-unseen-value` | After a power cut or a kill, `resolve` replaces a value that nobody was shown | power cuts and clocks | [Fixed](bugs/a-crash-lets-resolve-replace-an-unseen-value.md) |
+| `repair-leaves-a-cut-packs-tags-only-in-the-index` | After an older pack is cut short, `repair` exits 0 and leaves its tags and kept queries only in the index | operator's tools | [Fixed](bugs/repair-leaves-a-cut-packs-tags-only-in-the-index.md) |
+| `serving-peer-overwrites-what-a-synced-drive-brings` | A serving boat writes its old journal over the newer one that a synced drive brings, and the other laptop's commit is gone | operator's tools | [Fixed](bugs/serving-peer-overwrites-what-a-synced-drive-brings.md) |
+| `all-copies-true-with-a-cut-pack` | A station that starts with a pack cut short says that it holds its whole share, and `all_copies` is true | operator's tools | [Fixed](bugs/all-copies-true-with-a-cut-pack.md) |
+| `synced-drive-takes-a-laptops-own-commits-out-of-its-head` | After a synced drive's conflict, a laptop's own saved record is missing from its kept query at sea | operator's tools | [Fixed](bugs/synced-drive-takes-a-laptops-own-commits-out-of-its-head.md) |
+| `verify-calls-a-sound-root-wrong-when-it-cannot-write` | `verify` lists a sound root's segments as wrong when its own peer can't write what it fetches | operator's tools | [Fixed](bugs/verify-calls-a-sound-root-wrong-when-it-cannot-write.md) |
+| `a-crash-keeps-a-merges-root-from-the-stations` | After a power cut or a kill, the stations never hear of a `merge` made at sea, so no other member can read its root | power cuts and clocks | [Fixed](bugs/a-crash-keeps-a-merges-root-from-the-stations.md) |
+| `a-killed-init-passes-for-a-restore` | An `init` that is killed near its end can't be repeated, and its atlas takes itself for a restored backup | power cuts and clocks | [Fixed](bugs/a-killed-init-passes-for-a-restore.md) |
+| `a-killed-join-can-never-be-repeated` | A `join` that is killed after the station has answered can never be repeated, and its token is used up | power cuts and clocks | [Fixed](bugs/a-killed-join-can-never-be-repeated.md) |
+| `exfat-folder-stops-syncing` | A boat's folder on exFAT can never save its index: `repair` and `gc` always fail, and after some packs so does every `sync` | operator's tools | [Fixed](bugs/exfat-folder-stops-syncing.md) |
+| `feed-stops-on-a-full-disk` | `changes` exits 1 on a full disk, where `diff` of the same roots answers | recorded check | [Fixed](bugs/feed-stops-on-a-full-disk.md) |
+| `full-boat-cannot-collect-what-queries-fetched` | A boat whose store has grown by queries can neither release nor collect once its disk is full | recorded check | [Fixed](bugs/full-boat-cannot-collect-what-queries-fetched.md) |
+| `full-station-does-not-start-after-an-upgrade` | A station whose disk is full no longer starts once it is upgraded | operator's tools | [Fixed](bugs/full-station-does-not-start-after-an-upgrade.md) |
+| `full-station-that-missed-a-root-never-collects` | A station with no byte free can't collect once the others have settled a commit, and blames the witnesses | operator's tools | [Fixed](bugs/full-station-that-missed-a-root-never-collects.md) |
+| `full-station-with-a-pending-commit-has-no-log` | A small station whose disk fills while it has a pending commit answers no `log`, `history` or `review` | recorded check | [Fixed](bugs/full-station-with-a-pending-commit-has-no-log.md) |
+| `only-station-cannot-collect-after-a-refused-call` | An only station with no byte free can't collect once it has refused a boat's call | operator's tools | [Fixed](bugs/only-station-cannot-collect-after-a-refused-call.md) |
+| `rebooted-atlas-on-exfat-passes-for-restored` | After a reboot, an atlas on an exFAT drive takes itself for a restored backup | a second input | [Fixed](bugs/rebooted-atlas-on-exfat-passes-for-restored.md) |
+
+### Reproduced at `30dd7ed6`: answers
+| Bug | What goes wrong | Found by | State |
+|---|---|---|---|
+| `a-clock-set-back-hides-that-a-boat-is-stale` | A serving boat whose clock is behind its last sync never says that its answers are stale | power cuts and clocks | [Fixed](bugs/a-clock-set-back-hides-that-a-boat-is-stale.md) |
+| `a-first-request-for-a-range-gets-an-old-answer` | After anybody's `HEAD` of `/api/query`, a download that is resumed or asks for a range gets an old answer, for as long as it goes on asking | libraries and standards | [Fixed](bugs/a-first-request-for-a-range-gets-an-old-answer.md) |
+| `a-number-that-became-a-date-is-no-flaw` | `flaws` doesn't list a numeric term that is no number, such as an uncertainty of `10-May` | the manual's work | Open |
+| `a-wrong-clock-fixes-a-last-call-for-good` | A call at a station whose clock is ahead stays a member's last call in `members`, however often it calls afterwards | power cuts and clocks | [Fixed](bugs/a-wrong-clock-fixes-a-last-call-for-good.md) |
+| `boat-in-port-does-not-say-that-a-species-is-unclassified` | On a boat in port, a search for a species that the classification lacks doesn't say so | clients | [Fixed](bugs/boat-in-port-does-not-say-that-a-species-is-unclassified.md) |
+| `box-misses-what-the-same-polygon-finds` | A box misses a record on ED50 that the same polygon finds, and finds one that lies outside it | the known list | Open |
+| `box-to-180-misses-minus-180` | A box that ends at 180 misses a record at -180, which the same polygon finds | the known list | Open |
+| `cancelled-pending-drops-its-authors` | In Go, `Pending` returns nil after its context is cancelled, with lines that name no member | power cuts and clocks | [Fixed](bugs/cancelled-pending-drops-its-authors.md) |
+| `condition-compares-millimetres-with-metres` | `measurement:length>50` finds a fish of 120 mm and misses one of 0.9 m | the known list | Open |
+| `condition-misses-the-measurements-of-obis-parquet` | A condition on a measurement finds nothing among records from OBIS's Parquet | the known list | Open |
+| `dry-run-leaves-out-pending-records` | `query --dry-run` leaves out pending records, so "reads up to" can be far too low | clients | [Fixed](bugs/dry-run-leaves-out-pending-records.md) |
+| `empty-station-says-that-there-are-no-rules` | A station that is back with an empty disk says that the atlas has no rules, and `flaws` there lists no breach | clients | [Fixed](bugs/empty-station-says-that-there-are-no-rules.md) |
+| `feed-misses-a-new-classification` | `changes --taxon` misses the records that a new classification moves into or out of the taxon | public reports | [Fixed](bugs/feed-misses-a-new-classification.md) |
+| `feed-on-a-cut-off-station-is-not-called-stale` | `changes` on a station that is cut off, or isn't serving, says that nothing is new, with no word that it is stale | clients | [Fixed](bugs/feed-on-a-cut-off-station-is-not-called-stale.md) |
+| `feed-stopped-in-a-batch-misses-an-undo` | A copy that is fed by `changes` is wrong for good, if it is stopped inside a batch and that change is then undone | clients | [Fixed](bugs/feed-stopped-in-a-batch-misses-an-undo.md) |
+| `fields-gives-an-empty-column-for-a-measurement` | `--fields measurement:TYPE` exports an empty column, without a word | the manual's work | Open |
+| `first-flaws-after-idling-uses-old-rules` | On a serving boat that has been idle, the first `flaws` checks the newest records by the old rules | clients | [Fixed](bugs/first-flaws-after-idling-uses-old-rules.md) |
+| `hauls-of-two-surveys-count-once` | Two surveys that both number their hauls 1, 2 are added up as one | public reports | [Fixed](bugs/hauls-of-two-surveys-count-once.md) |
+| `http-summaries-drop-warnings` | Over HTTP, `summary` and `checklist` of an area don't say that records are on another datum, nor `flaws` and `credits` that a taxon is unclassified | clients | [Fixed](bugs/http-summaries-drop-warnings.md) |
+| `kept-taxon-switches-off-the-check-at-other-roots` | A boat that keeps one taxon gives a part of any other at a named root, in port and with exit 0, where other peers refuse the search | clients | [Fixed](bugs/kept-taxon-switches-off-the-check-at-other-roots.md) |
+| `measurement-type-in-another-case-is-left-out` | A sum of `measurement:weight` leaves out `Weight` in silence | public reports | Open |
+| `missing-value-code-is-added-up` | `summary` adds up a count of -9, which `flaws` says can't be right, with no warning | public reports | Open |
+| `moved-haul-is-found-in-part` | A haul that is moved while a boat adds to it ends under two stations with no conflict, and `--event` gives a part | the known list | [Fixed](bugs/moved-haul-is-found-in-part.md) |
+| `ogc-download-over-a-restart-respells-values` | If the peer restarts between two pages of an OGC download, GDAL gets the later records with other values | clients | [Fixed](bugs/ogc-download-over-a-restart-respells-values.md) |
+| `own-measurements-with-an-event-id-count-once` | In an archive of occurrences, measurements that also name their event are summed as the event's | public reports | Open |
+| `review-counts-an-undone-change` | `review` still counts a member's undone change, if another member has changed another field of that record | the manual's work | [Open](bugs/review-counts-an-undone-change.md) |
+| `review-of-a-collected-root-counts-wrongly` | `review` from a collected root gives wrong counts, and exits 0 | the known list | [Open](bugs/review-of-a-collected-root-counts-wrongly.md) |
+| `rules-does-not-say-that-it-is-stale` | `rules` on a boat that has not synced says "This atlas has no rules", and not that it is stale | clients | [Fixed](bugs/rules-does-not-say-that-it-is-stale.md) |
+| `second-head-mixes-two-roots-in-a-ranged-read` | Two programs that read one address of `/api/query` by ranges: the first gets a file that is part one root and part another | clients | [Fixed](bugs/second-head-mixes-two-roots-in-a-ranged-read.md) |
+| `short-outage-hides-a-split-event` | If the link is out for the first seconds of a search by event, it gives a part of a split haul with no warning | clients | [Fixed](bugs/short-outage-hides-a-split-event.md) |
+| `short-outage-lets-a-taxon-search-give-a-part` | If the link is out for the first seconds of a search by taxon, it gives a part of the records with exit 0, where it is otherwise refused | clients | [Fixed](bugs/short-outage-lets-a-taxon-search-give-a-part.md) |
+| `slow-link-skips-the-taxon-check` | On a slow link, a search by taxon that must be refused gives a part, and exits 0 | limits | [Fixed](bugs/slow-link-skips-the-taxon-check.md) |
+| `sort-by-a-measurement-is-ignored` | `sort=-measurement:TYPE` answers 200 in the order of ids | the manual's work | Open |
+| `species-misses-a-pasted-name` | `--species` misses a name with an invisible character or a thin space, which `--where scientificName=` finds | the known list | [Fixed](bugs/species-misses-a-pasted-name.md) |
+| `taxon-gives-the-whole-genus` | `--taxon` answers with the whole genus for a subgenus, or for a species with a capital and a year | the known list | Open |
+| `undone-delete-leaves-a-haul-in-parts` | Undoing a delete after a move leaves a haul under two stations with no conflict, and `--event` gives a part | the known list | [Fixed](bugs/undone-delete-leaves-a-haul-in-parts.md) |
+| `count-by-a-lower-case-species-downloads-its-genus` | A count by a species that is typed in small letters downloads every record of its genus | clients | Open |
+| `dry-run-hides-that-the-head-was-collected` | `query --dry-run` and `keep --dry-run` exit 3 for a head that was collected, and don't say so | recorded check | [Fixed](bugs/dry-run-hides-that-the-head-was-collected.md) |
+| `event-search-fails-on-a-slow-link` | On a slow link, a search by `--event` or `--dataset` says that no station is in reach | limits | [Fixed](bugs/event-search-fails-on-a-slow-link.md) |
+| `follow-ends-while-a-sync-waits` | `changes --follow` ends with exit 1 if another command holds its folder for 30 seconds, as one that waits for a station does | clients | [Fixed](bugs/follow-ends-while-a-sync-waits.md) |
+| `ninth-head-drops-a-held-answer` | After a `HEAD` of nine addresses of `/api/query`, the first answer is no longer held, and its ranges are not served | clients | [Fixed](bugs/ninth-head-drops-a-held-answer.md) |
+| `pending-classification-downloads-the-atlas` | After `taxa import` on a boat, a search or count by taxon downloads the whole atlas, and `--dry-run` says that it downloads nothing | clients | [Fixed](bugs/pending-classification-downloads-the-atlas.md) |
+| `slow-link-skips-the-question-before-replacing` | On a slow link, a commit with `ask` replaces others' records without asking | limits | [Fixed](bugs/slow-link-skips-the-question-before-replacing.md) |
+| `verify-takes-twice-its-timeout` | `verify --all-copies` takes twice its timeout when one station has just hung | recorded check | [Fixed](bugs/verify-takes-twice-its-timeout.md) |
+
+### Reproduced at `30dd7ed6`: links
+| Bug | What goes wrong | Found by | State |
+|---|---|---|---|
+| `bare-release-at-sea-drops-every-area` | At sea, a bare `release` gives up every kept area with no question, and they can't be fetched again | the known list | [Fixed](bugs/bare-release-at-sea-drops-every-area.md) |
+| `cut-sync-leaves-a-tag-aboard-in-silence` | A `sync` whose link goes down just before its end exits 0 without telling the stations of a tag, and the tagged root is collected | boats and links | [Fixed](bugs/cut-sync-leaves-a-tag-aboard-in-silence.md) |
+| `tags-never-get-ashore-on-a-thin-link` | At 2.4 kbit/s `sync` exits 0 without telling the stations of the boat's tags, and the tagged roots are collected | boats and links | [Fixed](bugs/tags-never-get-ashore-on-a-thin-link.md) |
+| `no-sharing-shows-filters-at-sea` | At sea, a boat that serves with `--no-sharing` sends its filters to every boat on its network | boats and links | [Fixed](bugs/no-sharing-shows-filters-at-sea.md) |
+| `collection-drops-a-half-done-refresh` | A boat's collection throws away a half-done refresh, so `sync --max-bytes` never finishes | boats and links | [Fixed](bugs/collection-drops-a-half-done-refresh.md) |
+| `keep-waits-out-its-timeout-after-a-swap` | After a swap, `keep` and `export` in port wait out their whole timeout for commits that they have | boats and links | [Fixed](bugs/keep-waits-out-its-timeout-after-a-swap.md) |
+| `max-bytes-never-catches-a-moving-atlas` | `sync --max-bytes` never finishes a refresh while others go on making a few edits | boats and links | [Fixed](bugs/max-bytes-never-catches-a-moving-atlas.md) |
+| `max-bytes-never-gets-past-the-log` | `sync --max-bytes` never finishes once some hundreds of members have written since the boat's last sync | boats and links | [Fixed](bugs/max-bytes-never-gets-past-the-log.md) |
+| `max-bytes-never-gets-the-credits` | `sync --max-bytes` moves the head and then never gets its credits, so it exits 3 for ever and the kept area can't be exported | boats and links | [Fixed](bugs/max-bytes-never-gets-the-credits.md) |
+| `station-drops-a-half-done-upload` | A station's collection throws away a half-done upload, so commits sent with `--max-bytes` stay aboard | boats and links | [Fixed](bugs/station-drops-a-half-done-upload.md) |
+| `swap-over-wifi-starts-over` | A swap over a Wi-Fi that drops starts from its first byte each time, and never ends | boats and links | [Fixed](bugs/swap-over-wifi-starts-over.md) |
+| `dry-run-of-no-wait-omits-the-filters` | `sync --no-wait FILTERS --dry-run` foretells 3 kB for a sync that downloads the whole area | boats and links | [Fixed](bugs/dry-run-of-no-wait-omits-the-filters.md) |
+| `dry-run-of-quick-omits-the-edited-records` | `sync --quick --dry-run` foretells a few kB, and the sync downloads all the records that the boat has edited | boats and links | [Fixed](bugs/dry-run-of-quick-omits-the-edited-records.md) |
+| `dry-run-omits-the-classification` | `sync --dry-run` leaves out the classification that a kept taxon needs | boats and links | [Fixed](bugs/dry-run-omits-the-classification.md) |
+| `dry-run-weighs-recipes-that-are-not-used` | `sync FILTERS --dry-run` is many times too low if the same selective filter was fetched before | boats and links | [Fixed](bugs/dry-run-weighs-recipes-that-are-not-used.md) |
+| `full-cache-drops-what-sync-fetched` | After `sync FILTERS` exits 0 with no word, a boat sails without that data, if an earlier query has filled the cache | the known list | [Fixed](bugs/full-cache-drops-what-sync-fetched.md) |
+| `manual-boat-downloads-after-its-limit` | A manual boat goes on downloading after `sync --max-bytes` has stopped, and counts none of it | boats and links | [Fixed](bugs/manual-boat-downloads-after-its-limit.md) |
+| `one-paused-station-fails-a-query-after-a-drop` | For ten minutes after its link has dropped, a boat's query waits for one hung station and exits 3, though two others are up | boats and links | [Fixed](bugs/one-paused-station-fails-a-query-after-a-drop.md) |
+| `quick-sync-downloads-the-atlas` | `sync --quick` after an import of new rows downloads a leaf of the atlas for each row | boats and links | [Fixed](bugs/quick-sync-downloads-the-atlas.md) |
+| `swap-downloads-the-atlas-over-the-other-boats-link` | A swap makes the other boat, although it is manual, download a leaf of the atlas for each new row over its own link | boats and links | [Fixed](bugs/swap-downloads-the-atlas-over-the-other-boats-link.md) |
+| `swap-ends-exports-of-a-kept-area` | After a swap, a kept area can't be exported at sea | boats and links | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
+| `sync-exits-0-without-its-filters-data` | `sync FILTERS` exits 0 although it knows that the data won't be there at sea | the known list | [Fixed](bugs/sync-exits-0-without-its-filters-data.md) |
+| `sync-makes-a-tagged-root-unreadable-at-sea` | After a sync, a kept area can no longer be read at sea at a root that was tagged after a swap | boats and links | [Fixed](bugs/sync-makes-a-tagged-root-unreadable-at-sea.md) |
+| `thin-link-never-brings-shared-tags` | At 2.4 kbit/s no `sync` brings a shared tag | boats and links | [Fixed](bugs/thin-link-never-brings-shared-tags.md) |
+| `thin-link-never-brings-the-credits` | At 2.4 kbit/s no `sync` brings a kept area's credits | boats and links | [Fixed](bugs/thin-link-never-brings-the-credits.md) |
+
+### Reproduced at `30dd7ed6`: limits
+| Bug | What goes wrong | Found by | State |
+|---|---|---|---|
+| `a-deeply-nested-line-kills-the-peer` | An upload of 15 kB, with one deeply nested line, kills the serving peer | libraries and standards | [Fixed](bugs/a-deeply-nested-line-kills-the-peer.md) |
+| `history-of-a-large-record-exhausts-a-station` | One `history` of a large record that was often replaced takes a station past 1 GiB | limits | Open |
+| `one-detailed-polygon-stops-everyones-counts` | One search by a detailed polygon stops the other members' counts | limits | Open |
+| `one-nested-remark-hangs-publish` | One boat's record with nested brackets in a remark keeps every `publish` busy for many minutes, and the station goes on after the command has gone | libraries and standards | [Fixed](bugs/one-nested-remark-hangs-publish.md) |
+| `all-copies-is-never-true-on-a-busy-shore` | `all_copies` is all but never true while calls keep coming, though planned work must wait for it | the known list | Open |
+| `nested-measurements-fill-a-stations-memory` | A boat's records with nested brackets in `measurements` take a station past 1,300 MiB in eight counts | libraries and standards | [Fixed](bugs/a-deeply-nested-line-kills-the-peer.md) |
+| `partner-goes-by-its-first-roster` | After stations have joined, small calls make the partner fetch whole segments that their custodians hold | 100 machines | Open |
+| `small-call-queues-behind-middling-ones` | A call of ten edits waits behind every queued call of 10,000 | limits | Open |
+| `summaries-at-once-exhaust-a-boats-memory` | Large summaries at once take a serving boat past 700 MiB, without bound | limits | Open |
+
+### Found since
+| Bug | What goes wrong | Found by | State |
+|---|---|---|---|
+| `a-resumed-station-answers-from-its-old-head` | A station that was paused answers from its old head, and doesn't say that it is stale | recorded check | [Fixed](bugs/a-resumed-station-answers-from-its-old-head.md) |
+| `an-interrupted-share-takes-the-name-later` | A `tag --share` that was interrupted comes about much later, on a root that has been collected | recorded check | [Fixed](bugs/an-interrupted-share-takes-the-name-later.md) |
+| `feed-deletes-saved-records-after-a-split` | After a split, `changes` reports saved records as deleted | recorded check | [Fixed](bugs/feed-deletes-saved-records-after-a-split.md) |
+| `restored-stations-collect-a-tagged-root` | After a restore of all stations, they collect a root that a boat has tagged, before the loss is accepted | recorded check | [Fixed](bugs/restored-stations-collect-a-tagged-root.md) |
+| `retired-station-confirms-a-hand-over` | A station whose `retire` has exited 0 still counts as one of a hand-over's two disks | recorded check | [Fixed](bugs/retired-station-confirms-a-hand-over.md) |
+| `archive-drops-records-that-look-like-headings` | An archive's records are dropped as headings, or the archive is refused, if two cells are their columns' names | clients | [Fixed](bugs/archive-drops-records-that-look-like-headings.md) |
+| `archive-loses-a-field-named-credits` | The round trip of an archive drops a record's own field `credits`, if some record has a field named `root` | clients | [Fixed](bugs/archive-loses-a-field-named-credits.md) |
+| `no-margin-drops-records-of-a-species` | `_margin=none` beside a polygon also leaves out, in silence, a species' records whose name has an odd space | clients | Open |
+| `short-pause-gives-a-part-of-a-species` | If a station pauses for a few seconds, a boat's search, `keep` and `update` by species take 2 of 1,002 records, and exit 0 | clients | [Fixed](bugs/short-pause-gives-a-part-of-a-species.md) |
+| `species-misses-a-letter-with-two-accents` | `--species` misses a name in which a letter has one of its two accents loose, though `checklist` counts it under that name | clients | Open |
+| `species-search-downloads-other-species` | A search for a species downloads every record of its genus whose name has a no-break space | clients | Open |
+| `summary-splits-a-name-that-filters-join` | `summary --by` gives one name several lines that look alike, each with a part of its count and sum | clients | Open |
+| `where-misses-a-padded-number-that-sums-count` | A condition misses a number in a string with a space around it, which `--sum` and `--max` count | clients | Open |
+| `atlas-made-from-an-export-doubles-rows-silently` | In an atlas that was made from an older one's export, an import at sea doubles rows with no warning | operator's tools | [Fixed](bugs/atlas-made-from-an-export-doubles-rows-silently.md) |
+| `back-to-leaves-given-up-rules-in-force` | After `repair --back-to`, a station goes on by rules that are in no root, and publishes by them | operator's tools | [Fixed](bugs/back-to-leaves-given-up-rules-in-force.md) |
+| `older-rules-come-back-after-a-restore` | After a restore of all stations, older rules that a boat brings back replace the newest, and an embargoed data set is published | operator's tools | [Fixed](bugs/older-rules-come-back-after-a-restore.md) |
+| `repair-leaves-a-kept-area-broken-at-a-tag` | `repair` calls a boat whole, but doesn't mend its kept areas at tagged roots | operator's tools | [Fixed](bugs/repair-leaves-a-kept-area-broken-at-a-tag.md) |
+| `replaced-station-at-the-old-address-is-refused` | A boat can't sync with the station that has replaced its only one at the same address | operator's tools | [Fixed](bugs/replaced-station-at-the-old-address-is-refused.md) |
+| `rescue-drops-the-rules` | A rescue copies a commit of rules without its rules, and `publish` then lets an embargoed data set out | operator's tools | [Fixed](bugs/rescue-drops-the-rules.md) |
+| `rescue-loses-an-archives-parent-events` | A rescued import of an archive loses its cruises' and stations' own fields, and no export says so | operator's tools | [Fixed](bugs/rescue-loses-an-archives-parent-events.md) |
+| `restored-boat-lists-settled-records-as-deleted` | In a restored boat, `pending` lists records that settled long ago, and shows them as deleted | operator's tools | [Fixed](bugs/restored-boat-lists-settled-records-as-deleted.md) |
+| `upgraded-boat-answers-from-old-findings` | After an upgrade, a search by species that the old build had made misses records, in port too | operator's tools | [Fixed](bugs/upgraded-boat-answers-from-old-findings.md) |
+| `a-correction-releases-an-embargoed-haul` | A correction to an embargoed record publishes the other records of its haul | trial of the fixes to publishing | [Fixed](bugs/a-correction-releases-an-embargoed-haul.md) |
+| `a-finer-cell-in-the-history-points-out-a-skate` | `publish` goes ahead although its commit ties a protected skate to a 100 m cell in the public history | trial of the fixes to publishing | [Fixed](bugs/a-finer-cell-in-the-history-points-out-a-skate.md) |
+| `a-refused-publication-passes-the-second-time` | A `publish` that is refused for breaches exits 0 when it is simply run again | trial of the fixes to publishing | [Fixed](bugs/a-refused-publication-passes-the-second-time.md) |
+| `embargo-misses-a-list-with-commas` | An embargo misses a record whose `datasetName` lists data sets with a comma, or that has it under another spelling of the field | trial of the fixes to publishing | [Fixed](bugs/embargo-misses-a-list-with-commas.md) |
+| `embargoed-haul-is-published-if-its-file-has-a-title` | A record of an embargoed haul that names no other data set is published if its file has a title, it has the set's own `datasetID`, or it says `NA` | trial of the fixes to publishing | [Fixed](bugs/embargoed-haul-is-published-if-its-file-has-a-title.md) |
+| `generalizing-cuts-a-species-to-its-genus` | A generalized record is published under another name than it has: real eelgrass becomes `Zostera` | trial of the fixes to publishing | [Fixed](bugs/generalizing-cuts-a-species-to-its-genus.md) |
+| `genus-with-another-word-is-published-exact` | A skate that is known only by its genus is published exact, unless that is written in one of a few ways | trial of the fixes to publishing | [Fixed](bugs/genus-with-another-word-is-published-exact.md) |
+| `gridded-records-make-publish-crawl` | Records with a grid cell as their footprint and a month as their date cost `publish` tens of thousands of look-ups each, and a protected one megabytes | trial of the fixes to publishing | [Fixed](bugs/gridded-records-make-publish-crawl.md) |
+| `hashed-event-id-splits-a-haul` | With a field withheld, a haul gets two public ids, and one of them has the withheld value | trial of the fixes to publishing | [Fixed](bugs/hashed-event-id-splits-a-haul.md) |
+| `position-rounded-by-a-metre-is-published-exact` | A record of a protected haul is published exact if its position has one decimal fewer | trial of the fixes to publishing | [Fixed](bugs/position-rounded-by-a-metre-is-published-exact.md) |
+| `record-on-a-long-track-is-published-exact` | A record on a protected haul's track is published exact if the track is long, crosses 180°, or is shared by the parent event | trial of the fixes to publishing | [Fixed](bugs/record-on-a-long-track-is-published-exact.md) |
+| `rule-by-id-ignores-the-classification` | A rule that gives an LSID protects nothing under that taxon, nor its synonyms | trial of the fixes to publishing | [Fixed](bugs/rule-by-id-ignores-the-classification.md) |
+| `unprotected-genus-releases-a-synonym` | Listing a genus under `unprotected` also releases the protected species' own synonym | trial of the fixes to publishing | [Fixed](bugs/unprotected-genus-releases-a-synonym.md) |
+| `upgrade-withdraws-an-ended-embargo` | After the upgrade, `publish` withdraws a data set whose embargo had ended, and tells the operator to start afresh | trial of the fixes to publishing | [Fixed](bugs/upgrade-withdraws-an-ended-embargo.md) |
+| `withheld-measurement-stays-in-organismquantity` | A withheld weight is published as `organismQuantity` | trial of the fixes to publishing | [Fixed](bugs/withheld-measurement-stays-in-organismquantity.md) |
+| `withheld-value-stays-in-a-listed-term` | A withheld value is published word for word within another term of the same record | trial of the fixes to publishing | [Fixed](bugs/withheld-value-stays-in-a-listed-term.md) |
+| `dataset-files-of-the-old-build-count-as-changed` | In port too, a file that the old build imported with --dataset counts as changed: a patch is hidden, a revert undoes nothing, the same command is refused | trial of the fixes to edits | [Fixed](bugs/dataset-files-of-the-old-build-count-as-changed.md) |
+| `next-days-log-deletes-yesterdays-record` | With --replace or --corrects, the next day's log deletes those of yesterday's records that have the same count | trial of the fixes to edits | [Fixed](bugs/next-days-log-deletes-yesterdays-record.md) |
+| `one-mended-row-deletes-its-whole-haul` | One mended row deletes every other row of its haul that the file lacks | trial of the fixes to edits | [Fixed](bugs/one-mended-row-deletes-its-whole-haul.md) |
+| `rolling-log-is-refused` | A log of the last days is refused if a new sighting repeats one that has dropped out | trial of the fixes to edits | [Fixed](bugs/rolling-log-is-refused.md) |
+| `row-mended-back-counts-twice` | A row that is mended and then mended back counts twice, even with --corrects | trial of the fixes to edits | [Fixed](bugs/row-mended-back-counts-twice.md) |
+| `same-dataset-file-undoes-a-correction-after-an-upgrade` | After the upgrade, the same file with --dataset hides a correction and revives a deleted record | trial of the fixes to edits | [Fixed](bugs/same-dataset-file-undoes-a-correction-after-an-upgrade.md) |
+| `same-ndjson-revives-superseded-lines` | After the upgrade the same NDJSON brings back each superseded line as a record | trial of the fixes to edits | [Fixed](bugs/same-ndjson-revives-superseded-lines.md) |
+| `same-table-loses-an-apostrophe-after-an-upgrade` | After the upgrade the same table changes its records and doubles one, as its own apostrophes are taken for guards | trial of the fixes to edits | [Fixed](bugs/same-table-loses-an-apostrophe-after-an-upgrade.md) |
+| `undone-rescue-revives-a-deleted-record` | The revert of a rescue no longer gives back the records as they were: a record that the station had deleted is alive | trial of the fixes to edits | [Fixed](bugs/undone-rescue-revives-a-deleted-record.md) |
+| `export-from-a-neighbour-fails-at-sea` | At sea, a search that a neighbour can answer fails because one of its checks needs a station | trial of the fixes to disks, links and answers | [Fixed](bugs/export-from-a-neighbour-fails-at-sea.md) |
+| `swap-between-two-roots-ends-exports` | A swap between boats that sailed on different roots still ends exports of a kept area | trial of the fixes to disks, links and answers | Open |
+| `synced-drive-ends-a-kept-area-at-sea` | After a synced drive's conflict, an area that both laptops keep can't be read at sea | trial of the fixes to disks, links and answers | [Open](bugs/synced-drive-ends-a-kept-area-at-sea.md) |
+| `synced-drive-still-drops-a-synced-record` | After a synced drive's conflict, a laptop's head still goes back behind its own sync | trial of the fixes to disks, links and answers | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md) |
+| `tagged-root-unreadable-at-sea-after-an-upgrade` | After an upgrade, a kept species can't be read at sea at a tagged root | trial of the fixes to disks, links and answers | [Fixed](bugs/tagged-root-unreadable-at-sea-after-an-upgrade.md) |
+| `a-carried-commit-fails-syncs-after-a-restore` | After a restore, a boat that carries a younger boat's commit can't sync until the loss is accepted | trial of the fixes to the shore | Open |
+| `an-accepted-loss-comes-back-after-the-upgrade` | A loss that was accepted with 30dd7ed6 comes back after the upgrade, and spreads to the whole fleet | trial of the fixes to the shore | [Fixed](bugs/an-accepted-loss-comes-back-after-the-upgrade.md) |
+| `retire-hides-the-doubt-if-the-machine-is-dead` | `retire` doesn't say that it has put the atlas in doubt, if the lost station's machine is dead | trial of the fixes to the shore | [Fixed](bugs/retire-hides-the-doubt-if-the-machine-is-dead.md) |
+| `review-blames-the-wrong-member` | `review` counts a value for a member whose hand-in was undone, and not for the member whose value shows | recorded check | [Fixed](bugs/review-blames-the-wrong-member.md) |

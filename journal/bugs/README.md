@@ -1,6 +1,6 @@
 # The bugs
 
-One file for each: how it showed, its cause, the fix and what that cost, and the test. The earliest share [one file](../bugs-found-by-faults.md). [The known issues](../../README.md#known-issues) are those that are open. Those since `d98252e2` are in [the list of bugs](../bug-list.md), and the earlier ones are below.
+One file for each: how it showed, its cause, the fix and what that cost, and the test. The earliest share [one file](../bugs-found-by-faults.md). [The known issues](../../README.md#known-issues) are those that are open. Those since `d98252e2`, this round's too, are in [the list of bugs](../bug-list.md), and the earlier ones are below.
 
 ## A boat's disk
 - [Notes were written that could not be read back](latin1-message-bricks-folder.md)

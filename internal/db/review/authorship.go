@@ -6,6 +6,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/db/core"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
 
@@ -81,4 +83,20 @@ func authorsOf(before record.State, edits []edit, isRevert func(commit int) bool
 		}
 	}
 	return authors
+}
+
+// cancelledAmong marks those of some commits, the newest first, that are undone, and the reverts that keep them so.
+func cancelledAmong(commits []core.Logged) []bool {
+	cancelled, undoers := make([]bool, len(commits)), map[record.Dot][]int{}
+	for i, c := range commits {
+		command := c.Origin() // a revert names its last commit
+		command.Seq += uint64(c.After)
+		for _, undoer := range undoers[command] {
+			cancelled[i], cancelled[undoer] = true, true
+		}
+		if c.Kind == history.Revert && !cancelled[i] {
+			undoers[c.Target] = append(undoers[c.Target], i)
+		}
+	}
+	return cancelled
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -62,6 +63,7 @@ func HandIns(ctx context.Context, db *atlas.DB, q Query) ([]HandIn, error) {
 	it := edited.Read(nil, nil)
 	defer it.Close()
 	more, edits := it.Next(), []edit(nil)
+	cancelled := cancelledAmong(commits)
 	isRevert := func(commit int) bool { return commits[commit].Kind == history.Revert }
 	return all, db.Views.Diff(ctx, view.DiffQuery{From: q.Since, To: q.To, Aboard: q.Aboard}, func(d view.Difference) error {
 		for edits = edits[:0]; more && bytes.Compare(it.Key(), d.ID) <= 0; more = it.Next() {
@@ -75,6 +77,8 @@ func HandIns(ctx context.Context, db *atlas.DB, q Query) ([]HandIn, error) {
 		var authors map[cell]int
 		if len(edits) > 1 {
 			authors = authorsOf(d.Before, edits, isRevert)
+			standing := slices.DeleteFunc(slices.Clone(edits), func(e edit) bool { return cancelled[e.commit] })
+			maps.Copy(authors, authorsOf(d.Before, standing, isRevert)) // the others count only for what a revert has left
 		}
 		count(d, q.Rules, func(c cell) *HandIn {
 			commit, known := authors[c]

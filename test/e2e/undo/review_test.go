@@ -52,4 +52,13 @@ func TestReviewGoesByWhoWroteEachValue(t *testing.T) {
 	station.MustSync()
 	write(skua, `{"op":"delete","id":"a"}`)
 	want(since, "0 0 0 0", "0 0 1 0", "0 0 0 0")
+
+	since = station.MustSync().Root
+	write(tern, PutA(`"count":5`))
+	away, back := write(skua, SetA(`"count":7`)), write(skua, SetA(`"count":5`))
+	want(since, "0 0 0 0", "0 1 0 0", "1 0 0 0")
+	for _, root := range []string{back, away} {
+		Must(station.Revert(Patient, RevertOptions{Root: root}))
+	}
+	want(since, "0 0 0 0", "0 0 0 0", "1 0 0 0")
 }
