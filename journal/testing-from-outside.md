@@ -175,3 +175,26 @@ and another member's old import of a table with ids that is now read otherwise. 
 
 Only read in the code: a kept filter in ASCII keeps its old findings, so it may go on missing a look-alike with a no-break space. If a table's rows lie partly under
 loose ids and partly under joined ones, a third member doubles the latter.
+
+## After `30dd7ed6`
+Three testers began on the code before the fixes, and five tried the fixes. [The list of bugs](bug-list.md#found-since) has each find.
+The machine's load was up to ten times its cores, so no late exit was counted.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core, by recorded runs | 5 | 10 of 12 runs of the recorder, some with power cuts, delays, or all stations on one core. One flagged a known bug of reverts, and one was the judge's fault. Six runs with faults during overload, of 2.4 million edits |
+| Clients and connectors | 8 | 1,500 answers over HTTP and OGC, and 366 batches of the feed, under kills and pauses; 730 round trips of archives |
+| The operator's tools | 10, of which one is the core's too | 4,800 random steps of tags, collections, kills, wipes, restores and upgrades |
+| The fixes to publishing | 16, of which 5 were regressions | 317 publications of the difference equalled those from nothing |
+| The fixes to edits | 9, of which 8 were regressions | Untouched exports in five formats; 550 random histories of undoing |
+| The fixes to disks, links and answers | 5, of which 4 were regressions in whole or part | Random runs of the feed. Full disks, cut packs, thin links, ranges, split hauls and deep JSON were not tried |
+| The fixes to the shore | 3, all regressions | After a real loss, none of 279 syncs was wrongly fresh. All seven recorded runs failed, mostly as the judge didn't know the new feed and reverts |
+
+The regressions of the imports were the worst: two deleted records on a guess that a row had been mended. Both came of a
+rule that pairs rows by their likeness, and it now deletes only for a pair that is one to one, under `--corrects`.
+Nobody from outside has tried the fixes to these finds.
+
+### A reproduction that no longer runs
+`early-protocol-1-boat-misreads-records` upgrades an only station from folder 1, and then has another join. Such a folder already counted as restored,
+and [the gate](one-gate.md) now lets nobody join until the loss is accepted. With one `repair --accept-loss` in its set-up the script passes.
+No test in the repository is as strict, as none runs that old binary.
