@@ -676,7 +676,7 @@ The tables above are as they were at that commit.
 | | Fixed | Open |
 |---|---|---|
 | Reproduced at `30dd7ed6` | 180 | 20 |
-| Found since | 48 | 8 |
+| Found since | 49 | 8 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -964,4 +964,5 @@ The tables above are as they were at that commit.
 | `a-carried-commit-fails-syncs-after-a-restore` | After a restore, a boat that carries a younger boat's commit can't sync until the loss is accepted | trial of the fixes to the shore | Open |
 | `an-accepted-loss-comes-back-after-the-upgrade` | A loss that was accepted with 30dd7ed6 comes back after the upgrade, and spreads to the whole fleet | trial of the fixes to the shore | [Fixed](bugs/an-accepted-loss-comes-back-after-the-upgrade.md) |
 | `retire-hides-the-doubt-if-the-machine-is-dead` | `retire` doesn't say that it has put the atlas in doubt, if the lost station's machine is dead | trial of the fixes to the shore | [Fixed](bugs/retire-hides-the-doubt-if-the-machine-is-dead.md) |
+| `filtered-feed-misses-a-revived-record` | A filtered feed leaves a stopped copy with a wrong record for good, if a patch had brought that record back | recorded check | [Fixed](bugs/filtered-feed-misses-a-revived-record.md) |
 | `review-blames-the-wrong-member` | `review` counts a value for a member whose hand-in was undone, and not for the member whose value shows | recorded check | [Fixed](bugs/review-blames-the-wrong-member.md) |

@@ -173,7 +173,9 @@ func formsOf(r rewritten, before, after record.State) (forms []record.State, kno
 			shown = append(shown, fields)
 		}
 	}
-	known = before.Live()
+	if known = before.Live(); !known && len(before) > 0 { // an edit that is made apart uncovers what its delete had hidden
+		return nil, false
+	}
 	for _, encoded := range r.edits {
 		e, err := record.DecodeEdit(encoded)
 		if err != nil || e.Op == record.Withdraw && before.Live() || len(r.edits) > maxForms { // a row may have hidden anything

@@ -60,6 +60,23 @@ func TestFeed_listsWhatWasUndone(t *testing.T) {
 	}
 }
 
+func TestFeed_listsWhatAPatchHadBroughtBack(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	station, boat := f.Stations[0], f.Join("boat")
+	boat.MustCommit(putOf("a", bareCod))
+	boat.MustSync()
+	boat.MustCommit(patchOf("a", `"n":2`))
+	station.MustCommit(`{"op":"delete","id":"a"}`)
+	since := station.MustSync().Root
+	boat.MustSync()
+	boat.MustCommit(putOf("a", `"scientificName":"Pollachius virens"`))
+	boat.MustSync()
+	if got := fed(f.Join("reader"), since, Filter{Species: []string{"Gadus morhua"}}); got != "a" {
+		t.Errorf("the feed lists %q", got)
+	}
+}
+
 func TestFeed_listsWhatAClassificationMoves(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
