@@ -158,3 +158,8 @@ The first repair of the first test moved the station that it stops to the end of
 Two seeds of the simulator, outside those of the tests, end in "stuck call". In 481 every job keeps moving, no job that is
 needed is dropped, and roots keep coming, but each stage takes 400 to 900 simulated seconds and the run's time ends during the last call. It passed before the sequencer
 released more jobs, which changes the draws. In 805226 the votes' numbers start again several times at the end. That is not traced.
+
+**A seeded bug that the simulator showed by chance.** After the change to the release of jobs, none of the first 900 seeds showed "a replay of top
+nodes never ends" as a `stuck replay`; 1924 and 2276 did. At that rate any change to the machines fails the test about every other time.
+The same bug also leaves a `missing copy` (1545, 1723) or a `false lag` (246), which are checked first. The test now takes any of the three, among the same 900
+seeds, and still demands that the seed is clean without the bug.
