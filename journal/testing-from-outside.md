@@ -189,6 +189,7 @@ The machine's load was up to ten times its cores, so no late exit was counted.
 | The fixes to edits | 9, of which 8 were regressions | Untouched exports in five formats; 550 random histories of undoing |
 | The fixes to disks, links and answers | 5, of which 4 were regressions in whole or part | Random runs of the feed. Full disks, cut packs, thin links, ranges, split hauls and deep JSON were not tried |
 | The fixes to the shore | 3, all regressions | After a real loss, none of 279 syncs was wrongly fresh. All seven recorded runs failed, mostly as the judge didn't know the new feed and reverts |
+| Recorded runs after the fixes, with [a judge that does](trials/recorder-brackets.patch) | 2 | Ten runs, of 40,686 calls: no lost commit, wrong query or diverging root. Six pass under the final judge, and four show those finds. They were not repeated after their fixes. Two earlier flags, of promises 41 and 1, didn't recur |
 
 The regressions of the imports were the worst: two deleted records on a guess that a row had been mended. Both came of a
 rule that pairs rows by their likeness, and it now deletes only for a pair that is one to one, under `--corrects`.
