@@ -167,7 +167,10 @@ func (w *world) uncopiedRoot() string {
 		}
 		if len(p.asks) > 0 {
 			return "stuck replay: " + p.name() + " waits for that of root " + p.asks[0].Root.Hash.Short()
-		} else if w.now < p.lagUntil {
+		}
+	}
+	for _, id := range w.roster().ids { // last, as one station's stuck replay is a lag at all the others
+		if p := w.station(id).process; w.now < p.lagUntil {
 			return "false lag: " + p.name() + " is still told of one"
 		}
 	}

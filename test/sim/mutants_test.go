@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 )
@@ -36,7 +35,7 @@ var mutants = []mutant{
 	{"lost top nodes are no cause for a replay", "sequencer/replay.go",
 		"&& !e.TopLost:", "&& bug(true, !e.TopLost):", "false replay"},
 	{"a replay of top nodes never ends", "assembler/assembler.go",
-		"case a.RemakeRoot == nil:", "case bug(true, a.RemakeRoot == nil):", "(stuck replay|missing copy|false lag)"}, // whichever is checked first
+		"case a.RemakeRoot == nil:", "case bug(true, a.RemakeRoot == nil):", "stuck replay"},
 	{"each word of an upload renews an epoch's wait", "sequencer/arrivals.go",
 		"until := oldest.came +", "until := bug(s.now, oldest.came) +", "no progress"},
 	{"the wait for a burst's last upload begins again and again", "sequencer/arrivals.go",
@@ -153,12 +152,12 @@ var lastCaught = map[string]int{
 // rareBugs has how many seeds may be searched for those that the first 300 need not show.
 var rareBugs = map[string]int{"a replay of top nodes never ends": 900}
 
-// catch runs the first seeds, from one of them on, until a violation begins with a pattern, and returns the seed.
+// catch runs the first seeds, from one of them on, until a violation begins with some words, and returns the seed.
 func (m mutant) catch(t *testing.T, binary, violation string, flags ...string) (seed string) {
-	seeds, shows := cmp.Or(rareBugs[m.name], 300), regexp.MustCompile(": "+violation)
+	seeds := cmp.Or(rareBugs[m.name], 300)
 	for i := range seeds {
 		seed := fmt.Sprint("-seed=", (max(lastCaught[m.name], 1)-1+i)%seeds+1)
-		if out := m.run(binary, append(flags, seed)...); shows.MatchString(out) {
+		if out := m.run(binary, append(flags, seed)...); strings.Contains(out, ": "+violation) {
 			first, _, _ := strings.Cut(out, "\n")
 			t.Log(first)
 			return seed
