@@ -162,4 +162,5 @@ released more jobs, which changes the draws. In 805226 the votes' numbers start 
 **A seeded bug that the simulator showed by chance.** After the change to the release of jobs, none of the first 900 seeds showed "a replay of top
 nodes never ends" as a `stuck replay`; 1924 and 2276 did. At that rate any change to the machines fails the test about every other time.
 Seed 246 has such a replay, but another station's `false lag` was checked first, and hid it. The first repair accepted that violation too. A second
-reader found that less strict, as the check for stuck replays could then be deleted unnoticed. So the test is as it was, and the simulator checks for lags last.
+reader found that less strict, as the check for stuck replays could then be deleted unnoticed. So the test is as it was, and the simulator reports each station's
+missing copy, stuck replay and lag together, so that none hides another. No second reader has seen that change.

@@ -158,21 +158,20 @@ func (w *world) uncopiedRoot() string {
 			return "unreadable root: " + r.at.name() + " can't get segment " + r.wanted[0].hash.Short() + " of " + r.root.Hash.Short()
 		}
 	}
+	var why []string // all of them, as one station's stuck replay leaves copies missing, and a lag at others
 	for _, id := range w.roster().ids {
 		p := w.station(id).process
 		for _, pub := range w.published {
 			if w.model.byHash[pub.root.Hash].copies > 0 && (!p.lists(pub.root) || p.lacks(pub.root)) {
-				return "missing copy: " + p.name() + " lacks its share of root " + pub.root.Hash.Short()
+				why = append(why, "missing copy: "+p.name()+" lacks its share of root "+pub.root.Hash.Short())
+				break
 			}
 		}
 		if len(p.asks) > 0 {
-			return "stuck replay: " + p.name() + " waits for that of root " + p.asks[0].Root.Hash.Short()
+			why = append(why, "stuck replay: "+p.name()+" waits for that of root "+p.asks[0].Root.Hash.Short())
+		} else if w.now < p.lagUntil {
+			why = append(why, "false lag: "+p.name()+" is still told of one")
 		}
 	}
-	for _, id := range w.roster().ids { // last, as one station's stuck replay is a lag at all the others
-		if p := w.station(id).process; w.now < p.lagUntil {
-			return "false lag: " + p.name() + " is still told of one"
-		}
-	}
-	return ""
+	return strings.Join(why, "; ")
 }
