@@ -675,7 +675,7 @@ The tables above are as they were at that commit.
 
 | | Fixed | Open |
 |---|---|---|
-| Reproduced at `30dd7ed6` | 180 | 20 |
+| Reproduced at `30dd7ed6` | 182 | 18 |
 | Found since | 49 | 8 |
 
 ### Reproduced at `30dd7ed6`: edits
@@ -844,8 +844,8 @@ The tables above are as they were at that commit.
 | `moved-haul-is-found-in-part` | A haul that is moved while a boat adds to it ends under two stations with no conflict, and `--event` gives a part | the known list | [Fixed](bugs/moved-haul-is-found-in-part.md) |
 | `ogc-download-over-a-restart-respells-values` | If the peer restarts between two pages of an OGC download, GDAL gets the later records with other values | clients | [Fixed](bugs/ogc-download-over-a-restart-respells-values.md) |
 | `own-measurements-with-an-event-id-count-once` | In an archive of occurrences, measurements that also name their event are summed as the event's | public reports | Open |
-| `review-counts-an-undone-change` | `review` still counts a member's undone change, if another member has changed another field of that record | the manual's work | [Open](bugs/review-counts-an-undone-change.md) |
-| `review-of-a-collected-root-counts-wrongly` | `review` from a collected root gives wrong counts, and exits 0 | the known list | [Open](bugs/review-of-a-collected-root-counts-wrongly.md) |
+| `review-counts-an-undone-change` | `review` still counts a member's undone change, if another member has changed another field of that record | the manual's work | [Fixed](bugs/review-counts-an-undone-change.md) |
+| `review-of-a-collected-root-counts-wrongly` | `review` from a collected root gives wrong counts, and exits 0 | the known list | [Fixed](bugs/review-of-a-collected-root-counts-wrongly.md) |
 | `rules-does-not-say-that-it-is-stale` | `rules` on a boat that has not synced says "This atlas has no rules", and not that it is stale | clients | [Fixed](bugs/rules-does-not-say-that-it-is-stale.md) |
 | `second-head-mixes-two-roots-in-a-ranged-read` | Two programs that read one address of `/api/query` by ranges: the first gets a file that is part one root and part another | clients | [Fixed](bugs/second-head-mixes-two-roots-in-a-ranged-read.md) |
 | `short-outage-hides-a-split-event` | If the link is out for the first seconds of a search by event, it gives a part of a split haul with no warning | clients | [Fixed](bugs/short-outage-hides-a-split-event.md) |

@@ -173,5 +173,5 @@ func (w *world) uncopiedRoot() string {
 			why = append(why, "false lag: "+p.name()+" is still told of one")
 		}
 	}
-	return strings.Join(why, "; ")
+	return strings.Join(why, "; also: ")
 }
