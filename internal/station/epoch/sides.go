@@ -83,6 +83,7 @@ type Standing struct {
 	_                                   struct{} `cbor:",toarray"`
 	Station                             member.ID
 	Down, PassedOver, Spared, Suspected bool
+	Filling                             bool // it has yet to fetch its share by the present roster
 	Slower                              int8 // in SpeedSteps than the usual station
 }
 
@@ -101,8 +102,8 @@ type Assignment struct {
 	Large   bool          `cbor:",omitempty"`
 	// Again says that the side may have done some of the work for another lead.
 	Again bool `cbor:",omitempty"`
-	// Rebalancing says that new custodians may not have their segments yet.
-	Rebalancing bool `cbor:",omitempty"`
+	// HeldBy names the last roster by which all stations had their shares, unless that is the present one.
+	HeldBy Name `cbor:",omitzero"`
 	// Stamp is nil for a large epoch, whose own root is never published.
 	Stamp *Stamping `cbor:",omitempty"`
 }

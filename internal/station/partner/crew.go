@@ -27,7 +27,9 @@ type crew struct {
 	self       member.ID
 	succession []member.ID
 	active     map[member.ID]bool // the same
-	earlier    epoch.Roster       // whose custodians have the segments, until an assignment says that the new ones do
+	past       []epoch.Roster     // the latest, oldest first
+	heldBy     epoch.Name         // as in the last assignment
+	earlier    epoch.Roster       // of that name, if it is remembered
 
 	term     epoch.Appointment
 	began    epoch.Time
@@ -51,10 +53,13 @@ type hand struct {
 	drag     assembler.Drag
 }
 
+// keptRosters is how many rosters are remembered, in case the sequencer names one.
+const keptRosters = 8
+
 // SetRoster takes the roster.
 func (c *crew) SetRoster(roster epoch.Roster) {
-	if c.earlier == nil && len(c.succession) > 1 {
-		c.earlier = c.Roster
+	if c.Roster != nil {
+		c.past = append(c.past[max(len(c.past)+1-keptRosters, 0):], c.Roster)
 	}
 	c.Roster, c.succession, c.active, c.down = roster, roster.Succession(), map[member.ID]bool{}, nil
 	for _, id := range c.succession {
@@ -62,16 +67,24 @@ func (c *crew) SetRoster(roster epoch.Roster) {
 	}
 }
 
-func (c *crew) Holders(key []byte) (ids []member.ID) {
-	if c.earlier == nil {
-		return nil
+// setHeldBy takes the sequencer's word for the roster whose custodians have the segments.
+func (c *crew) setHeldBy(name epoch.Name) {
+	if name == c.heldBy && c.earlier != nil {
+		return
 	}
-	for id := range c.earlier.Order(key) {
-		if ids = append(ids, id); len(ids) == c.earlier.Copies() {
-			break
+	c.heldBy, c.earlier = name, nil
+	for i := 0; i < len(c.past) && !name.IsZero(); i++ {
+		if epoch.NameOfRoster(c.past[i]) == name {
+			c.earlier = c.past[i]
 		}
 	}
-	return slices.DeleteFunc(ids, func(id member.ID) bool { return !c.Up(id) })
+}
+
+func (c *crew) Holders(key []byte) []member.ID {
+	if c.heldBy.IsZero() {
+		return nil
+	}
+	return assembler.Holders(key, c.earlier, c.Roster, c.Up, func(id member.ID) bool { return !c.muster[id].Filling })
 }
 
 func (c *crew) hand(id member.ID) *hand {

@@ -176,9 +176,7 @@ func (p *Partner) GotDown(now epoch.Time, m epoch.Down) {
 func (p *Partner) take(a epoch.Assignment) {
 	p.dismiss(p.assigned(a.Flight))
 	f := &flight{Assignment: a, calls: len(a.Offers)}
-	if !a.Rebalancing {
-		p.earlier = nil
-	}
+	p.setHeldBy(a.HeldBy)
 	if a.After != 0 {
 		if f.after = p.assigned(a.After); f.after == nil {
 			p.fail(f, epoch.Failure{Why: "it was not given the epoch before"})

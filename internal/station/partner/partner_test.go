@@ -78,3 +78,32 @@ func TestAppoint_againKeepsTheBuildersOfFinishedEpochs(t *testing.T) {
 		}
 	}
 }
+
+func TestHolders_goByTheRosterThatTheSequencerNames(t *testing.T) {
+	ids, key := scenario.IDs("abcdef"), []byte("D-fedcba")
+	for _, c := range []struct{ heldBy, filling, want string }{
+		{"", "", ""},
+		{"abcde", "def", "ed"},
+		{"abcde", "", "fed"},
+		{"abc", "def", "cba"},
+		{"unknown", "f", "ed"},
+	} {
+		p := partner.New(ids[1], new(epoch.Outbox))
+		for _, roster := range []scenario.Roster{"ab", "abc", "abcde", "abcdef"} {
+			p.SetRoster(roster)
+		}
+		p.Appoint(0, ids[0], epoch.Appointment{Partner: ids[1], Sides: epoch.NewSides(1, ids[1:])})
+		muster, assignment := epoch.Muster{}, epoch.Assignment{Flight: 1}
+		for _, id := range scenario.IDs(c.filling) {
+			muster = append(muster, epoch.Standing{Station: id, Filling: true})
+		}
+		if c.heldBy != "" {
+			assignment.HeldBy = epoch.NameOfRoster(scenario.Roster(c.heldBy))
+		}
+		p.GotDown(0, epoch.Down{Muster: &muster})
+		p.GotDown(0, epoch.Down{Assignment: &assignment})
+		if got := scenario.Letters(p.Holders(key)...); got != c.want {
+			t.Errorf("held by %q while %q are filling, the holders are %q, not %q", c.heldBy, c.filling, got, c.want)
+		}
+	}
+}

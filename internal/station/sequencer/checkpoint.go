@@ -158,9 +158,6 @@ func (s *Sequencer) moveCheckpoint() {
 	}
 	slices.Sort(up)
 	slices.Sort(ready)
-	if len(up) > 0 {
-		s.noteRebalanced(up[0])
-	}
 	// A segment has three custodians or more, so it is on two disks if all stations but one have their shares.
 	if len(up) == len(s.succession) && len(up) >= member.MinCopies {
 		up = up[1:]

@@ -72,6 +72,7 @@ type station struct {
 	copied    uint64       // the number of the latest of them that this term has published
 	holdsBy   epoch.Name   // the roster by which it has them
 	secured   uint64       // like copied, but only by the present roster
+	filled    bool         // it has fetched its share since the rebalance began
 	pace
 	seat
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 )
 
@@ -11,6 +12,7 @@ import (
 // fetch whole segments while boats wait, although another custodian has them.
 type rebalance struct {
 	from  epoch.Roster // the last roster under which all stations had their shares; nil if that is the present one
+	name  epoch.Name   // of that roster
 	after uint64       // how many roots had been published at the last change
 }
 
@@ -19,14 +21,24 @@ func (s *Sequencer) beginRebalance() {
 		return
 	}
 	if s.rebalance.after = s.numbered; s.rebalance.from == nil {
-		s.rebalance.from = s.roster
+		s.rebalance.from, s.rebalance.name = s.roster, s.rosterName
+	}
+	for _, st := range s.listed() {
+		st.filled = false
 	}
 }
 
-// noteRebalanced takes the number of a root of which every station that is up has its share.
-func (f *fleet) noteRebalanced(copied uint64) {
-	if copied > f.rebalance.after {
-		f.rebalance.from = nil
+// noteRebalanced is called at each tick, and ends a rebalance once every station that is up has its share by the present
+// roster. The last one to fetch a root names it when its number is already forgotten.
+func (s *Sequencer) noteRebalanced() {
+	if s.rebalance.from == nil {
+		return
+	}
+	for _, st := range s.listed() {
+		st.filled = st.attached && (st.filled || st.secured > s.rebalance.after || st.holdsBy == s.rosterName && st.hasAll(s.heads))
+	}
+	if s.started && !slices.ContainsFunc(s.succession, func(id member.ID) bool { return s.Up(id) && !s.stations[id].filled }) {
+		s.rebalance = rebalance{}
 	}
 }
 
@@ -34,22 +46,5 @@ func (f *fleet) Holders(key []byte) []member.ID {
 	if f.rebalance.from == nil {
 		return nil
 	}
-	earlier := custodiansIn(f.rebalance.from, key)
-	holders := slices.DeleteFunc(custodiansIn(f.roster, key), func(id member.ID) bool {
-		return !f.Up(id) || f.stations[id].copied <= f.rebalance.after && !slices.Contains(earlier, id)
-	})
-	if len(holders) == 0 { // the key has moved to another group
-		return earlier
-	}
-	return holders
-}
-
-func custodiansIn(roster epoch.Roster, key []byte) []member.ID {
-	ids := make([]member.ID, 0, roster.Copies())
-	for id := range roster.Order(key) {
-		if ids = append(ids, id); len(ids) == cap(ids) {
-			break
-		}
-	}
-	return ids
+	return assembler.Holders(key, f.rebalance.from, f.roster, f.Up, func(id member.ID) bool { return f.stations[id].filled })
 }

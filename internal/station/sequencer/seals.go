@@ -89,7 +89,7 @@ func (s *Sequencer) assign(f *flight, again bool) {
 	if a.Base, a.Again = f.base, again || f.inherited; f.after != nil {
 		a.After = f.after.number
 	}
-	a.Rebalancing = s.rebalance.from != nil
+	a.HeldBy = s.rebalance.name
 	s.sendMuster(f.large)
 	s.send(s.Partner, epoch.Down{Assignment: &a})
 }

@@ -316,6 +316,7 @@ func (s *Sequencer) Tick(now epoch.Time) {
 	}
 	s.stepAside()
 	s.checkRepairing()
+	s.noteRebalanced()
 	s.moveCheckpoint()
 	if s.moved && now-s.told >= progressInterval {
 		s.tellProgress()

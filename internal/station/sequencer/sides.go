@@ -382,6 +382,7 @@ func (s *Sequencer) sendMuster(speeds bool) {
 		st := epoch.Standing{Station: id, Down: !s.Up(id)}
 		if !st.Down {
 			st.PassedOver, st.Suspected = s.PassedOver(id), s.stations[id].suspect > 0
+			st.Filling = s.rebalance.from != nil && !s.stations[id].filled
 			if st.Spared = s.Spared(id); s.Sides.Apart(id, s.self) {
 				st.Slower = int8(math.Round((1 - s.Speed(id)) * epoch.SpeedSteps))
 			}
