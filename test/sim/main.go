@@ -26,9 +26,10 @@ func main() {
 	// Lets a bug that the sums would stop show as a wrong root. Off, as real stations always check them. Turn it on only to test the
 	// simulator's own checks. The gain was not measured. See journal/simulator.md.
 	noSums := flag.Bool("no-sums", false, "don't check the sums before a root is made")
+	lostTop := flag.Bool("lost-top", false, "in place of a storm, have the sequencer lose top nodes that no other station has yet")
 	flag.Parse()
 	out := bufio.NewWriter(os.Stdout)
-	c := config{seed: *seed, noSums: *noSums, digest: true}
+	c := config{seed: *seed, noSums: *noSums, lostTop: *lostTop, digest: true}
 	if *trace {
 		c.trace, *seeds = out, 1
 	}
@@ -56,7 +57,11 @@ func runSeeds(c config, n int) []outcome {
 		c.seed += uint64(i)
 		group.Go(func() error {
 			s := newStorm(c)
-			err := s.attempt(s.blow)
+			script := s.blow
+			if c.lostTop {
+				script = s.loseTop
+			}
+			err := s.attempt(script)
 			outcomes[i] = outcome{c.seed, err, s.counts, s.history.digest}
 			return nil
 		})

@@ -140,7 +140,6 @@ func (m mutant) run(binary string, flags ...string) string {
 // lastCaught has the seeds that last showed the bugs that few seeds show. They only save the search, until the machines change.
 var lastCaught = map[string]int{
 	"a replay of an index skips the documents that aren't lost": 176,
-	"a replay of top nodes never ends":                          246,
 	"a witness's objection is ignored":                          75,
 	"a witness votes before it has caught up":                   255,
 	"three of six may be retired unheard":                       82,
@@ -149,12 +148,15 @@ var lastCaught = map[string]int{
 	"jobs that a hello lists are never released":                87,
 }
 
-// rareBugs has how many seeds may be searched for those that the first 300 need not show.
-var rareBugs = map[string]int{"a replay of top nodes never ends": 900}
+// provoking has the flags that bring out the bugs which storms hardly ever show.
+var provoking = map[string][]string{
+	"a replay of top nodes never ends":         {"-lost-top"},
+	"lost top nodes are no cause for a replay": {"-lost-top"},
+}
 
 // catch runs the first seeds, from one of them on, until a violation begins with some words, and returns the seed.
 func (m mutant) catch(t *testing.T, binary, violation string, flags ...string) (seed string) {
-	seeds := cmp.Or(rareBugs[m.name], 300)
+	const seeds = 300
 	for i := range seeds {
 		seed := fmt.Sprint("-seed=", (max(lastCaught[m.name], 1)-1+i)%seeds+1)
 		if out := m.run(binary, append(flags, seed)...); strings.Contains(out, ": "+violation) {
@@ -173,8 +175,8 @@ func TestSeededBugsAreCaught(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			seed := m.catch(t, binary, m.violation+":")
-			if out := (mutant{}).run(binary, seed); !strings.Contains(out, " 0 violations") {
+			seed := m.catch(t, binary, m.violation+":", provoking[m.name]...)
+			if out := (mutant{}).run(binary, append(provoking[m.name], seed)...); !strings.Contains(out, " 0 violations") {
 				t.Errorf("without the bug, the same seed gave:\n%s", out)
 			}
 		})
@@ -187,4 +189,17 @@ func TestSeededBugsAreCaught(t *testing.T) {
 			t.Errorf("with the sums on, the same seed gave:\n%s", out)
 		}
 	})
+}
+
+func TestLostTopNodesAreReplayed(t *testing.T) {
+	t.Parallel()
+	const seeds = 40
+	outcomes, replayed := runSeeds(config{seed: 1, lostTop: true}, seeds), 0
+	for _, o := range outcomes {
+		replayed += min(o.counts["replay planned for top nodes"], 1)
+	}
+	var out strings.Builder
+	if !report(&out, outcomes) || replayed < seeds/2 {
+		t.Errorf("%d of %d seeds replayed top nodes:\n%s", replayed, seeds, &out)
+	}
 }

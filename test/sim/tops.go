@@ -52,3 +52,17 @@ func (p *process) holdBackTop(root history.Root) {
 		}
 	})
 }
+
+// loseTop is a seed's run in place of a storm. The sequencer loses its disk between a large root's vote and the nodes that
+// follow it, which only about one storm in a thousand brings about.
+func (s *storm) loseTop() {
+	s.noise, s.longestTopDelay = noise{}, time.Minute
+	s.run(3 * time.Second)
+	s.newCall(s.fleet[1], s.someDocuments(40), 2*lateEdits)
+	s.runUntil(time.Minute, func() bool { return len(s.checker.safe.list()) > 0 })
+	if restart := s.forget(s.fleet[0], 0); restart != nil {
+		s.run(s.between(0, 10*time.Second))
+		restart()
+	}
+	s.checkEnd()
+}
