@@ -7,7 +7,7 @@
 //
 //	2027-01-10  folder 12    Receipts have the packs' sizes. Witnesses note whose word they lack. The atlas key may vouch.
 //	2027-01-10  protocol 14  A species selects its names with odd characters. The roster has two more kinds of statement.
-//	2027-01-10  shore 14     The same. Witnesses tell each other of their doubts.
+//	2027-01-10  shore 15     Stations tell each other how busy they are, and send rows in another form.
 //	2027-01-10  socket 15    A publisher reads the public atlas. Writes say what they could not check.
 package version
 
@@ -25,7 +25,7 @@ const (
 	// ones would give wrong answers: those before protocol 14 would select other leaves for a species.
 	OldestProtocol = 14
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 14
+	Shore = 15
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
 	Socket = 15
 )
