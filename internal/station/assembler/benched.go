@@ -1,8 +1,6 @@
 package assembler
 
 import (
-	"slices"
-
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
@@ -13,21 +11,18 @@ const fewRows = 4096
 
 // Benched says that a station is not to be waited for. Its unfinished shares go to others. What it has finished is made
 // again as far as it would be slow to hand that over: all if it is out of reach, and its rows if its processor is slow.
+// One that is only slow keeps everything unless the budget allows.
 func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
-	if why.OutOfReach() && a.Sides.Apart(id, a.Here) && !slices.Contains(a.twin.benched, id) {
-		a.twin.benched = append(a.twin.benched, id)
-	}
+	a.twin.news++
 	for _, st := range a.stages {
 		for _, sh := range st.all[st.offered:] {
-			switch stored, rests := sh.stored, sh.rests || !sh.lost; {
-			case sh.owner != id:
-			case sh.open() || why.OutOfReach():
-				sh.away = sh.away || stored
-				sh.lose(why.String())
-				sh.rests = rests
-			case !sendsRows(why) && (st.kind == epoch.Sort || sh.weight > fewRows):
-				sh.lose(why.String())
-				sh.stored, sh.rests = stored, rests
+			if sh.owner != id || !sh.open() && sh.isSentBy(why) || !why.OutOfReach() && !a.fleet.Blame(now, id) {
+				continue
+			}
+			stored, rests := sh.stored, sh.rests || !sh.lost
+			sh.excuse(why.String())
+			if sh.rests, sh.stored = rests, stored; why.OutOfReach() {
+				sh.stored, sh.away = false, sh.away || stored
 			}
 		}
 	}
@@ -36,25 +31,23 @@ func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 
 // Returned says that a station is off the bench. What it had built is in reach again, and nothing need wait for the stand-ins.
 func (a *Assembler) Returned(now epoch.Time, id member.ID) {
-	a.twin.benched = slices.DeleteFunc(a.twin.benched, func(other member.ID) bool { return other == id })
+	a.twin.news++
 	for _, sh := range a.shares() {
 		if sh.owner != id {
 			continue
 		} else if sh.away {
 			sh.away, sh.stored = false, true
 		}
-		sh.back = sh.rests
-		sh.regain()
+		if sh.rests && sh.result != nil {
+			a.regain(sh)
+		}
 	}
 	a.advance(now)
 }
 
-// regain has a built share count as never lost, if its owner is back and the stand-ins are not done.
-// The next stage then needs no new orders, each of which lists a whole side.
-func (sh *share) regain() {
-	if sh.back && sh.result != nil && !sh.hasRows() {
-		sh.lost, sh.rests, sh.back = false, false, false
-	}
+// isSentBy reports whether a station that is benched for some reason, or none, would hand over a share's rows soon enough.
+func (sh *share) isSentBy(why epoch.Slowness) bool {
+	return sendsRows(why) || !why.OutOfReach() && sh.stage.kind != epoch.Sort && sh.weight <= fewRows
 }
 
 // sendsRows reports whether others can pull rows from such a station at the usual speed. Rows are never flushed.

@@ -1,7 +1,6 @@
 package assembler
 
 import (
-	"math"
 	"sync"
 	"time"
 
@@ -9,8 +8,8 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// Work that is done again makes other work late. So only a few shares at a time are taken from owners that may
-// just be late, and none for standing still while many do: those all wait for something else.
+// Work that is done again makes other work late. So shares are taken from owners that may just be late only
+// as the budget allows, and none for standing still while many do: those all wait for something else.
 
 // stallTimeout is how long a share may go without moving, beyond the time for which it had moved.
 // The long jobs of a busy fleet thus get more.
@@ -26,9 +25,6 @@ const (
 	rowTimeout  = time.Millisecond
 )
 
-// few is how many shares may be done again at once on suspicion: 4% of a side's, but three.
-func (a *Assembler) few() int { return max(a.fleet.Size()/50, 3) }
-
 // standsStill reports whether an open share has not moved for some part of its timeout.
 func (a *Assembler) standsStill(now epoch.Time, sh *share, part time.Duration) bool {
 	timeout := stallTimeout
@@ -40,8 +36,7 @@ func (a *Assembler) standsStill(now epoch.Time, sh *share, part time.Duration) b
 
 // neverEnds reports whether it has taken too long, whatever it does.
 func (a *Assembler) neverEnds(now epoch.Time, sh *share) bool {
-	rows := uint64(sh.weight) + min(epoch.Offer{Runs: sh.runs}.Edits(), math.MaxUint32)
-	return now-sh.began > (moveTimeout+member.Slack(a.fleet.Size())+time.Duration(rows)*rowTimeout)<<len(sh.parent.owners())
+	return now-sh.began > (moveTimeout+member.Slack(a.fleet.Size())+time.Duration(sh.rows())*rowTimeout)<<len(sh.parent.atFault())
 }
 
 // isJammed reports whether so many owners' shares stand still that the cause is not theirs. They stop at different moments.
@@ -52,53 +47,53 @@ func (a *Assembler) isJammed(now epoch.Time) bool {
 			still[sh.owner] = true
 		}
 	}
-	return len(still) > max(a.few(), a.fleet.Size()/8)
+	return len(still) > max(3, a.fleet.Size()/8)
 }
 
-// redoing counts the owners that are up, and whose shares are still being done again.
-func (a *Assembler) redoing() int {
-	owners := map[member.ID]bool{}
-	for _, sh := range a.shares() {
-		if sh.open() && sh.parent != nil && sh.parent.parent == nil && !sh.needless() && a.fleet.Up(sh.parent.owner) {
-			owners[sh.parent.owner] = true
-		}
-	}
-	return len(owners)
-}
-
-// Tick gives up on shares that are overdue.
+// Tick gives up on a share that is overdue. It takes one at a time, so that each is paid for before the next is judged.
 func (a *Assembler) Tick(now epoch.Time) {
-	jammed, room := sync.OnceValue(func() bool { return a.isJammed(now) }), sync.OnceValue(func() int { return a.few() - a.redoing() })
-	taken := 0
+	jammed := sync.OnceValue(func() bool { return a.isJammed(now) })
 	for st, sh := range a.busyShares() {
-		switch straggles := st.straggles(now, sh); {
-		case sh.open() && sh.lacks != "":
-			a.awaitOld(now, sh)
-		case !sh.open() || !straggles && !a.standsStill(now, sh, 1) && !a.neverEnds(now, sh):
-		case !straggles && (sh.early || sh.lacksRows()):
-			sh.began, sh.sent, sh.moved = now, now, now
-		case sh.parent == nil && taken >= room():
-		case straggles:
-			taken++
-			sh.lose("it is far slower than the others")
-			a.fleet.Suspect(sh.owner, now)
-		case a.blameSource(now, st, sh, jammed()):
-			taken++
-		case !jammed() || a.neverEnds(now, sh):
-			taken++
-			a.blameOwner(now, sh)
+		if sh.open() && a.givesUp(now, st, sh, jammed) {
+			break
 		}
 	}
 	a.advance(now)
+}
+
+func (a *Assembler) givesUp(now epoch.Time, st *stage, sh *share, jammed func() bool) bool {
+	switch straggles := st.straggles(now, sh); {
+	case sh.lacks != "":
+		return a.awaitOld(now, sh)
+	case straggles:
+		return a.blameStraggler(now, sh)
+	case !a.standsStill(now, sh, 1) && !a.neverEnds(now, sh):
+	case sh.early || sh.lacksRows():
+		sh.began, sh.sent, sh.moved = now, now, now
+	default:
+		return a.blameSource(now, st, sh, jammed()) || (!jammed() || a.neverEnds(now, sh)) && a.blameOwner(now, sh)
+	}
+	return false
+}
+
+func (a *Assembler) blameStraggler(now epoch.Time, sh *share) bool {
+	if !a.fleet.Blame(now, sh.owner) {
+		return false
+	}
+	sh.excuse("it is far slower than the others")
+	a.fleet.Suspect(sh.owner, now)
+	return true
 }
 
 // blameSource has the rows made again for which an overdue share waits, and reports whether it did. Unless many shares
 // wait, that is tried only once, and not for an owner that is suspected: if new rows don't help, the fault is its own.
 func (a *Assembler) blameSource(now epoch.Time, st *stage, sh *share, jammed bool) bool {
 	const why = "it does not send its rows"
-	if sh.awaits == nil || !jammed && (sh.blamed || a.fleet.Suspected(sh.owner)) || !a.loseSource(st, *sh.awaits, why) {
+	if sh.awaits == nil || !jammed && (sh.blamed || a.fleet.Suspected(sh.owner)) || st.sourceOf(*sh.awaits) == nil ||
+		!a.fleet.Blame(now, sh.awaits.Holder) {
 		return false
 	}
+	st.loseSource(*sh.awaits, why)
 	if sh.began, sh.sent, sh.moved, sh.blamed = now, now, now, true; sh.parent == nil {
 		loseAll(a.stages[:st.kind], sh.awaits.Holder, why)
 	}
@@ -108,12 +103,15 @@ func (a *Assembler) blameSource(now epoch.Time, st *stage, sh *share, jammed boo
 
 // blameOwner takes the owner's other shares too, as each would cost another wait. That is not so if the share stands in for a lost
 // one: a fleet that is redoing work is behind already, and each loss would then bring more work, more delays and more losses.
-func (a *Assembler) blameOwner(now epoch.Time, sh *share) {
+func (a *Assembler) blameOwner(now epoch.Time, sh *share) bool {
 	const why = "it has stopped getting anywhere"
-	if a.fleet.Suspect(sh.owner, now); sh.parent != nil {
+	if !a.fleet.Blame(now, sh.owner) {
+		return false
+	} else if a.fleet.Suspect(sh.owner, now); sh.parent != nil {
 		sh.lose(why)
-		return
+		return true
 	}
 	loseAll(a.stages[:], sh.owner, why)
 	a.fleet.Stalled(sh.owner)
+	return true
 }

@@ -29,7 +29,7 @@ import (
 //	                          It may be "large" or "patient", or have a "partial" base, a job "found=D-abc@c", or stations
 //	                          "down=gh", or leave alone its "sequencer=a". It is a replay if some segments are "lost=D-abc,I-def",
 //	                          or the nodes of a root's "top=01". Some stations may be "across=abc", on the other side from its lead j
-//	twinned                   says that the other side has the same root; it may have only a part of "D-abc"
+//	twinned                   says that the other side has the same root; it may have only a part of "D-abc", or have built "D-abc@e"
 //	base                      makes the base whole
 //	uncopied D-abc@h          says that h has built that old segment, and its custodians may not have it yet
 //	divided D-abc D-def       answers Divide; D-abc<run1 needs only those rows, D-def*9 weighs 9 times as much,
@@ -57,6 +57,8 @@ func TestScenarios(t *testing.T) {
 type world struct {
 	*scenario.Script
 	scenario.Roster
+	assembler.Budget
+	bench                                     map[member.ID]epoch.Slowness
 	down, spared, suspected, stalled, benched []member.ID
 
 	builders  map[chunk.Hash]assembler.Builder
@@ -93,7 +95,7 @@ func (w *world) Benched(id member.ID) epoch.Slowness {
 	if slices.Contains(w.benched, id) {
 		return epoch.SlowProcessor
 	}
-	return 0
+	return w.bench[id]
 }
 
 func (w *world) Moved(id member.ID) epoch.Time {
@@ -140,11 +142,11 @@ func (w *world) Do(c scenario.Command) bool {
 		w.Built(segment(anchor, "old").Hash, assembler.Builder{Station: scenario.IDs(builder)[0], Rows: usualRows})
 	case "bench":
 		w.benched = scenario.IDs(c.Word(1))
-	case "slow":
-		w.assembler.Benched(w.Now, c.Station(1), epoch.SlowProcessor)
-	case "silent":
-		w.assembler.Benched(w.Now, c.Station(1), epoch.Silent)
+	case "slow", "silent":
+		w.bench[c.Station(1)] = map[string]epoch.Slowness{"slow": epoch.SlowProcessor, "silent": epoch.Silent}[c[0]]
+		w.assembler.Benched(w.Now, c.Station(1), w.bench[c.Station(1)])
 	case "back":
+		delete(w.bench, c.Station(1))
 		w.assembler.Returned(w.Now, c.Station(1))
 	case "busy":
 		w.busy = scenario.IDs(c[1])
@@ -185,9 +187,14 @@ func (w *world) Do(c scenario.Command) bool {
 			w.assembler.Attached(w.Now, id, jobs)
 		}
 	case "twinned":
-		w.assembler.Complement(w.Now, bytes.Fields([]byte(c.Word(1))))
+		var elsewhere []epoch.Location
+		if anchor, builder, ok := strings.Cut(c.Word(1), "@"); ok {
+			elsewhere = []epoch.Location{{Station: scenario.IDs(builder)[0], Anchors: [][]byte{[]byte(anchor)}}}
+		} else {
+			w.assembler.Complement(w.Now, bytes.Fields([]byte(anchor)))
+		}
 		if w.assembler.Whole() {
-			w.assembler.Twinned()
+			w.assembler.Twinned(elsewhere)
 		}
 	case "distrust":
 		w.suspected = scenario.IDs(c[1])
@@ -234,7 +241,7 @@ func (w *world) source(text string) (epoch.Source, []prolly.Task) {
 
 func (w *world) start(c scenario.Command) {
 	w.labels, w.down, w.spared, w.ended = map[epoch.Name]string{}, scenario.IDs(c.Value("down")), nil, ""
-	w.ordered = map[string]epoch.Name{}
+	w.ordered, w.bench, w.Budget = map[string]epoch.Name{}, map[member.ID]epoch.Slowness{}, assembler.Budget{}
 	w.builders = map[chunk.Hash]assembler.Builder{}
 	e := assembler.Epoch{Large: c.Has("large"), Patient: c.Has("patient"), Log: scenario.Root("0").Log, Commits: epoch.Commits{Base: scenario.Root("0")}}
 	if other := c.Value("across"); other != "" {
@@ -342,7 +349,11 @@ func (w *world) show() {
 			w.divide = a
 			w.Say("divide the %s of %s", a.Stage, scenario.Show(a.Base))
 		case epoch.SendDown:
-			w.showOrder(a.To, a.Order)
+			if a.Cancel != nil {
+				w.Say("cancel %s at %s", w.labels[a.Cancel.Name], a.To)
+			} else {
+				w.showOrder(a.To, a.Order)
+			}
 		case epoch.Assemble:
 			w.assemble = a
 			sums := ""

@@ -185,42 +185,6 @@ func (a *Assembler) Whole() bool {
 	return true
 }
 
-// twin is what is known of the other side's copy of the new segments.
-type twin struct {
-	built, doubted bool
-	benched        []member.ID // of its stations, those that are out of reach for now
-}
-
-func (t *twin) stands() bool { return t.built && !t.doubted && len(t.benched) == 0 }
-
-// Twinned says that the other side has made the same root. A builder that is lost after that leaves nothing
-// to make again, for as long as all of the other side stays.
-func (a *Assembler) Twinned() { a.twin.built = len(a.Sides.Second) > 0 }
-
-// HasTwin reports whether that holds for every builder.
-func (a *Assembler) HasTwin() bool {
-	for _, sh := range a.shares() {
-		if sh.only {
-			return false
-		}
-	}
-	return a.twin.stands()
-}
-
-func (a *Assembler) doubtTwin(id member.ID) {
-	a.twin.doubted = a.twin.doubted || a.Sides.Apart(id, a.Here)
-}
-
-func (sh *share) twinned() bool {
-	return sh.stage.twin.stands() && sh.result != nil && !sh.only
-}
-
-// isPrecaution reports whether a share stands in for one that both sides have built, and whose owner is only benched.
-func (sh *share) isPrecaution() bool {
-	first := sh.parent
-	return first != nil && sh.stage.twin.built && (first.rests && first.result != nil && !first.only || first.isPrecaution())
-}
-
 // Account says who has made what so far.
 func (a *Assembler) Account() (account epoch.Account) {
 	if a.root != nil {

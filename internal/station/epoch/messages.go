@@ -89,6 +89,9 @@ type Job struct {
 	Anchors     [][]byte // of its tasks
 }
 
+// Cancel says that a job may go unless it is finished, as another station has done its work.
+type Cancel struct{ Epoch, Name Name }
+
 // A Backup is the large epochs that a sequencer has in flight. With it, the next
 // sequencer makes the same epochs, and finds their finished jobs by name.
 type Backup struct {
@@ -145,6 +148,8 @@ type Down struct {
 	Dismiss    *Flight     `cbor:"16,keyasint,omitempty"` // this assignment is over
 	Explain    *Flight     `cbor:"17,keyasint,omitempty"` // asks for its account
 	Bench      *Bench      `cbor:"19,keyasint,omitempty"` // in place of the last
+	// Cancel comes from either lead.
+	Cancel *Cancel `cbor:"31,keyasint,omitempty"`
 	// Seal goes with a message that names a base. The driver adds it, and takes it in.
 	Seal seal.Seal `cbor:"18,keyasint,omitzero"`
 	// For is the station to pass the message on to, if it is about an offer that was relayed.

@@ -24,6 +24,7 @@ const (
 type crew struct {
 	epoch.Roster
 	assembler.Builders
+	assembler.Budget
 	self       member.ID
 	succession []member.ID
 	active     map[member.ID]bool // the same

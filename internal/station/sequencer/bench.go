@@ -50,7 +50,6 @@ type seat struct {
 	seatedTo  epoch.Time // until when it takes up a seat, even if it has returned
 	withMany  bool       // it takes up none, as it fell silent with its site, or with a crowd
 	absent    bool       // it has not attached since the term began
-	remade    bool       // its segments of published epochs have been given to others
 	rest      time.Duration
 	ailedAt   epoch.Time // when it last showed a symptom on the bench
 }
@@ -216,14 +215,6 @@ func (s *Sequencer) reviewSeat(st *station) {
 		st.benched, st.rest = st.symptom, max(st.rest, firstRest) // which is why it seemed silent
 	}
 	if st.benchedAt == s.now {
-		for a := range assemblersOf(s.atWork()) {
-			a.Benched(s.now, st.id, st.benched)
-		}
-	}
-	// Published epochs may be minutes of work, so a large fleet first waits for the symptom to last.
-	lasts := st.benched == epoch.ThinLink || st.benched == epoch.Silent && st.symptom == epoch.Silent
-	if lasts && s.started && !st.remade && s.now-st.benchedAt >= member.Slack(s.Size())/10 {
-		st.remade = true
 		s.tellAll(func(a *assembler.Assembler) { a.Benched(s.now, st.id, st.benched) })
 	}
 	if s.now-st.ailedAt >= st.rest || st.benched == epoch.Silent && !st.up && !st.absent {

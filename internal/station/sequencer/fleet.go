@@ -45,6 +45,7 @@ type fleet struct {
 	bench
 
 	assembler.Builders
+	assembler.Budget
 	lacks   map[chunk.Hash]lack // the old segments that jobs have not found
 	stalled []member.ID         // since the last tick
 	// How the making of lost segments is getting on: all of it, and what may be of use to the epochs in flight.

@@ -201,7 +201,7 @@ func (s *Sequencer) Sealed(now epoch.Time, e epoch.Sealed) {
 		return
 	}
 	f.sealed, f.assignment.Offers = true, nil
-	f.assembler.Twinned()
+	f.assembler.Twinned(f.locations)
 	for _, later := range s.inLanes() {
 		if later.after == f {
 			later.after = nil

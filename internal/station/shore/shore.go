@@ -286,6 +286,8 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	case e.Release != nil:
 		m.owner.Release(e.From, *e.Release)
 		m.forget(*e.Release)
+	case e.Cancel != nil:
+		m.owner.Cancel(e.From, *e.Cancel)
 	case e.Uncopied != nil:
 		m.remember(*e.Uncopied)
 	case e.Appointment != nil:

@@ -47,8 +47,10 @@ func (m *Machine) gotFromPartner(now epoch.Time, e epoch.GotDown) bool {
 		m.owner.Order(now, e.From, e.Order)
 	case e.Release != nil:
 		m.owner.Release(e.From, *e.Release)
+	case e.Cancel != nil:
+		m.owner.Cancel(e.From, *e.Cancel)
 	}
-	return e.Order != nil || e.Release != nil
+	return e.Order != nil || e.Release != nil || e.Cancel != nil
 }
 
 // stepPartner takes the answers to the partner's own actions, and reports whether this was one.
