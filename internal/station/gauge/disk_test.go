@@ -26,3 +26,11 @@ func TestDiskDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestDiskDelay_whileTheNetworkFillsTheCore(t *testing.T) {
+	var u usage
+	u.add(busyStep, 500*time.Millisecond, 200*time.Millisecond)
+	if u.carried(4 << 20); u.diskDelay(2*time.Second, 1) != 1 {
+		t.Error("the disk is blamed")
+	}
+}

@@ -34,6 +34,7 @@ type processor struct {
 type usage struct {
 	elapsed, used, denied time.Duration
 	computed              time.Duration // like used, but on all cores together
+	bytes                 int64         // on the link
 }
 
 // add takes one run of a timer, and the processor time that was used meanwhile.
@@ -47,6 +48,7 @@ func (u *usage) add(step, elapsed, used time.Duration) {
 
 // carried counts the time that so many bytes on the link explain as used, rather than denied.
 func (u *usage) carried(bytes int64) {
+	u.bytes += bytes
 	own := min(time.Duration(bytes)*byteTime, u.denied)
 	u.used, u.denied = u.used+own, u.denied-own
 }
