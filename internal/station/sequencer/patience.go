@@ -36,6 +36,12 @@ type spells struct {
 
 func (p *spells) noteHeard() { p.gap, p.quiet = max(p.gap, p.quiet), 0 }
 
+// ownSilence is how long the station may be silent by its own record. One that is swamped is late with
+// its pulses before it misses any, and one that dies is not.
+func (p *spells) ownSilence() time.Duration {
+	return leastSilence + slowFactor*(p.gap-epoch.PulseInterval-epoch.TickInterval)
+}
+
 // age is called at each tick.
 func (p *spells) age() {
 	const fading = epoch.TickInterval / spellMemory
@@ -80,7 +86,7 @@ func (s *Sequencer) hasLasted(st *station) bool {
 	}
 	switch {
 	case st.symptom == epoch.Silent:
-		return st.quiet > min(times*max(leastSilence, s.patience.gap), mostSilence)
+		return st.quiet > min(max(times*max(leastSilence, s.patience.gap), st.ownSilence()), mostSilence)
 	case st.symptom == 0 || st.ailing < least:
 		return false
 	case large && st.id == s.self && len(s.above()) > 0 && s.now-s.began < longestRest:

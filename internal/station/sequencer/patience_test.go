@@ -62,3 +62,17 @@ func TestPatience_followsRecoveries(t *testing.T) {
 		})
 	}
 }
+
+func TestPatience_followsAStationsOwnLateness(t *testing.T) {
+	for late, want := range map[time.Duration]time.Duration{0: leastSilence, time.Second: 5 * time.Second, 5 * time.Second: mostSilence} {
+		seq := pulsingFleet(member.LargeFleet)
+		st := seq.listed()[1]
+		st.gap, st.symptom = epoch.PulseInterval+late, epoch.Silent
+		for !seq.hasLasted(st) {
+			st.quiet += epoch.TickInterval
+		}
+		if st.quiet < want || st.quiet > want+2*epoch.TickInterval {
+			t.Errorf("after a pulse that was %v late, it was due after %v, and not %v", late, st.quiet, want)
+		}
+	}
+}
