@@ -205,7 +205,7 @@ func (s *Sequencer) inheritSides(sides epoch.Sides) {
 }
 
 // isCrippled reports whether a side has just lost so many stations that it would take longer to finish than new sides to begin again.
-// One that has been the smaller all along may be nearly done.
+// One that has been the smaller all along may be nearly done. A station that is only suspected is not lost.
 func (s *Sequencer) isCrippled(workers []member.ID) bool {
 	if slices.Equal(workers, s.workers) {
 		return false
@@ -213,7 +213,7 @@ func (s *Sequencer) isCrippled(workers []member.ID) bool {
 	var had, has [2]int
 	for _, id := range s.workers {
 		side := sideOf(s.Sides.OnSecond(id))
-		if had[side]++; slices.Contains(workers, id) {
+		if had[side]++; s.fitnessOf(id) <= spared || slices.Contains(workers, id) {
 			has[side]++
 		}
 	}

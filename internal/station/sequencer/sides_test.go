@@ -26,10 +26,16 @@ func TestIsCrippled(t *testing.T) {
 		for i := range c.first + c.second {
 			all = append(all, member.ID{byte(i)})
 		}
-		s := &Sequencer{term: new(term)}
+		s := &Sequencer{term: new(term), fleet: fleet{stations: map[member.ID]*station{}}}
 		s.workers, s.Sides = all, epoch.NewSides(1, all[c.first:])
 		if got := s.isCrippled(slices.Clone(all[:len(all)-c.lost])); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
+		}
+		for _, id := range all[len(all)-c.lost:] {
+			s.stations[id] = &station{up: true, suspect: time.Minute}
+		}
+		if s.isCrippled(slices.Clone(all[:len(all)-c.lost])) {
+			t.Errorf("%+v: stations that are only suspected cripple it", c)
 		}
 	}
 }
