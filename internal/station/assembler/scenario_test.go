@@ -37,7 +37,7 @@ import (
 //	built a D-abc             reports a job built, perhaps "differently", with "no-segments" or with its rows "inline"
 //	moves a D-abc             reports that it has moved; "moves ab D-abc" has two stations do so
 //	awaits a D-abc run1@g     reports that it waits for those rows, which may be "gone"
-//	lacks a D-abc             reports that it has not found an old segment
+//	lacks a D-abc             reports that it has not found an old segment, which may only be "late"
 //	remaking                  says that another epoch is getting on with making lost segments again; it may be "published"
 //	fails a D-abc             reports a failure, which may be that data is "missing" or that it is "early"
 //	assembled                 answers Assemble; "wrong" says that the sums disagree
@@ -331,7 +331,9 @@ func (w *world) report(c scenario.Command) epoch.Report {
 		source, _ := w.source(c[3])
 		r.Awaits = &source
 	case "lacks":
-		r.Lacks = "an old segment has not been found"
+		if r.Lacks = "an old segment has not been found"; !c.Has("late") {
+			r.Lacked = []chunk.Hash{segment(c[2], "old").Hash}
+		}
 	case "fails":
 		if r.Failure = (&epoch.Failure{Why: "its disk is full"}); c.Has("missing") {
 			r.Failure = &epoch.Failure{Kind: epoch.Missing, Why: "nobody in reach has the old segment"}

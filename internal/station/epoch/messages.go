@@ -148,6 +148,8 @@ type Down struct {
 	Dismiss    *Flight     `cbor:"16,keyasint,omitempty"` // this assignment is over
 	Explain    *Flight     `cbor:"17,keyasint,omitempty"` // asks for its account
 	Bench      *Bench      `cbor:"19,keyasint,omitempty"` // in place of the last
+	// Remaking tells the partner that lost segments are being made again, and that this has got somewhere.
+	Remaking bool `cbor:"32,keyasint,omitempty"`
 	// Cancel comes from either lead.
 	Cancel *Cancel `cbor:"31,keyasint,omitempty"`
 	// Seal goes with a message that names a base. The driver adds it, and takes it in.

@@ -35,6 +35,7 @@ type crew struct {
 	term     epoch.Appointment
 	began    epoch.Time
 	joinedAt epoch.Time // when the last station joined
+	remadeAt epoch.Time // when the sequencer last said that it is making lost segments again
 	hands    map[member.ID]*hand
 	muster   map[member.ID]epoch.Standing
 	bench    epoch.Bench
@@ -272,8 +273,9 @@ func (c *crew) Suspect(id member.ID, now epoch.Time) {
 	h.suspect, h.trustAt = true, now+suspectTime
 }
 
-// The rest is the sequencer's business. An old segment that is being made again holds up its side too.
+func (c *crew) Remade(bool) epoch.Time { return c.remadeAt }
 
-func (c *crew) Remade(bool) epoch.Time                                { return 0 }
+// The rest is the sequencer's business.
+
 func (c *crew) LackedSince(now epoch.Time, _ []chunk.Hash) epoch.Time { return now }
 func (c *crew) Repairing() bool                                       { return false }

@@ -159,6 +159,8 @@ func (p *Partner) GotDown(now epoch.Time, m epoch.Down) {
 	case m.Bench != nil:
 		p.setBench(*m.Bench)
 	case p.sequencer.IsZero():
+	case m.Remaking:
+		p.remadeAt = now
 	case m.Muster != nil:
 		p.setMuster(*m.Muster)
 	case m.Assignment != nil:

@@ -107,3 +107,43 @@ func TestHolders_goByTheRosterThatTheSequencerNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobWaitsForASegmentThatTheSequencerIsMakingAgain(t *testing.T) {
+	var out epoch.Outbox
+	ids, now := scenario.IDs("abcd"), time.Duration(0)
+	p := partner.New(ids[1], &out)
+	p.SetRoster(scenario.Roster("abcd"))
+	p.Appoint(now, ids[0], epoch.Appointment{Partner: ids[1], Sides: epoch.NewSides(1, ids[1:])})
+	for _, id := range ids[1:] {
+		p.GotUp(now, id, epoch.Up{Join: &epoch.Join{}})
+	}
+	p.GotDown(now, epoch.Down{Assignment: &epoch.Assignment{Flight: 1}})
+	failsWithin := func(d time.Duration, remaking bool) bool {
+		for end := now + d; now < end; now += time.Second {
+			p.GotDown(now, epoch.Down{Remaking: remaking})
+			p.Tick(now)
+			for _, action := range out.Take() {
+				switch a := action.(type) {
+				case epoch.Plan:
+					p.Step(now, a.Flight, epoch.Planned{Plan: history.Plan{Parts: make([]history.Part, 1)}})
+				case epoch.Divide:
+					divided := epoch.Divided{Stage: a.Stage, Weights: []int{1000}}
+					divided.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: []byte("D-bcd")}})
+					p.Step(now, a.Flight, divided)
+				case epoch.SendDown:
+					p.GotUp(now, a.To, epoch.Up{Report: &epoch.Report{Epoch: a.Order.Epoch, Name: a.Order.Name, Lacks: "lost", Lacked: []chunk.Hash{{1}}}})
+				case epoch.SendUp:
+					if a.Outcome.Failure != nil {
+						return true
+					}
+				}
+			}
+		}
+		return false
+	}
+	if failsWithin(5*time.Minute, true) {
+		t.Error("it gave up while the segment was being made")
+	} else if !failsWithin(time.Minute, false) {
+		t.Error("it waits for ever")
+	}
+}

@@ -251,6 +251,9 @@ func (s *Sequencer) noteProgress() {
 		return
 	}
 	moved, remade := s.lanes, s.wantedRemaking.moved > s.toldLanesAt
+	if remade && len(s.unsealed()) > 0 {
+		s.send(s.Partner, epoch.Down{Remaking: true})
+	}
 	moved.Small = moved.Small || remade && s.small.lacks() != ""
 	moved.Large = moved.Large || remade && (s.large.lacks() != "" || s.awaitsCopies()) || s.awaitsCopies() && s.caughtUpAt > s.toldLanesAt ||
 		moved.Small && slices.ContainsFunc(s.small.flights, func(f *flight) bool { return f.onto != nil })

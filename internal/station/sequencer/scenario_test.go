@@ -167,7 +167,11 @@ func (w *world) Do(c scenario.Command) bool {
 	case "no-commits":
 		s.Planned(w.Now, epoch.Planned{Flight: *w.pending, Err: "its commits can't be found"})
 	case "lacks":
-		w.report(w.orders[c[1]+"documents"], epoch.Report{Lacks: "a segment is lost", Lacked: map[bool][]chunk.Hash{true: {{}}}[c.Has("named")]})
+		lacked := chunk.Sum(fmt.Append(nil, w.Now))
+		if c.Has("named") {
+			lacked = chunk.Hash{}
+		}
+		w.report(w.orders[c[1]+"documents"], epoch.Report{Lacks: "a segment is lost", Lacked: []chunk.Hash{lacked}})
 	case "build":
 		return w.Do(scenario.Command{"documents", c[1]}) && w.Do(scenario.Command{"indexes", c[1]})
 	case "moves":

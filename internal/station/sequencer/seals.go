@@ -32,6 +32,7 @@ type sealing struct {
 	after    *flight       // on whose root it builds, until that is sealed
 	holding  *history.Root // as in epoch.Plan
 	tries    int           // partners that have failed at it
+	waits    int           // and that were only too slow, which never fails it
 	disputes int
 	accounts []epoch.Account // of the tries at which the sides differed
 	sealed   bool
@@ -152,34 +153,48 @@ func (s *Sequencer) seekSeal(l *lane, i int) bool {
 	case f.half != nil && !f.asked:
 		f.asked = true
 		s.send(s.Partner, epoch.Down{Explain: new(f.number)})
-	case s.isOverdue(f):
+	case s.partnerStands(f):
 		return s.blamePartner(l, i, "it has stopped getting anywhere")
+	case s.isOverdue(f):
+		f.waits++
+		s.replacePartner(f, s.accusePartner("it is far slower than this side"))
+		return true
 	}
 	return false
 }
 
+func (s *Sequencer) partnerStands(f *flight) bool {
+	return s.now-f.heardAt > partnerStall+member.Slack(s.Size()) && s.now-f.rootedAt > time.Second
+}
+
 func (s *Sequencer) isOverdue(f *flight) bool {
-	slack := member.Slack(s.Size())
-	return s.now-f.heardAt > partnerStall+slack && s.now-f.rootedAt > time.Second ||
-		s.now-max(f.assignedAt, f.rootedAt) > (partnerTime+slack+lagFactor*f.took)<<f.tries
+	return s.partnerStands(f) || s.now-max(f.assignedAt, f.rootedAt) > (partnerTime+member.Slack(s.Size())+lagFactor*f.took)<<(f.tries+f.waits)
 }
 
 // blamePartner has another station lead the other side. If none can, or several have tried, the epoch fails, so that its calls are told why.
 func (s *Sequencer) blamePartner(l *lane, i int, why string) bool {
-	f, partner := l.flights[i], s.Partner
-	why = fmt.Sprintf("station %s, which leads the other side, has not made the root: %s", partner, why)
-	s.stations[partner].failedTo = s.now + suspectTime
-	if f.tries++; f.tries >= mostTries || len(s.able()) <= 2 {
-		s.fail(l, i, epoch.Failure{Why: why})
-		s.reviewSides(false)
+	f, why := l.flights[i], s.accusePartner(why)
+	if f.tries++; f.tries < mostTries && len(s.able()) > 2 {
+		s.replacePartner(f, why)
 		return true
 	}
+	s.fail(l, i, epoch.Failure{Why: why})
+	s.reviewSides(false)
+	return true
+}
+
+// accusePartner ranks it after the others, and returns the whole reason.
+func (s *Sequencer) accusePartner(why string) string {
+	s.stations[s.Partner].failedTo = s.now + suspectTime
+	return fmt.Sprintf("station %s, which leads the other side, has not made the root: %s", s.Partner, why)
+}
+
+func (s *Sequencer) replacePartner(f *flight, why string) {
 	s.out.Do(epoch.Warn{Text: "the other side has failed at an epoch", Calls: len(f.calls), Why: why})
 	appointment := s.Number
 	if s.reviewSides(false); s.Number == appointment {
 		s.appoint(s.Partner)
 	}
-	return true
 }
 
 // able lists the stations that can work at all.

@@ -296,7 +296,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	case e.Assignment != nil:
 		m.intake.Busy(now, e.From)
 		m.partner.GotDown(now, e.Down)
-	case e.Muster != nil, e.Dismiss != nil, e.Explain != nil:
+	case e.Muster != nil, e.Dismiss != nil, e.Explain != nil, e.Remaking:
 		m.partner.GotDown(now, e.Down)
 	case e.Bench != nil && !m.intake.Deposed(e.From):
 		m.setBench(now, *e.Bench)
