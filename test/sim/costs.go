@@ -19,8 +19,10 @@ type costs struct {
 
 	// The bytes of a row, of a segment's copy, of a run for each edit, and of any other message.
 	rowBytes, segmentBytes, runBytes, messageBytes int
-	// bytesPerSecond is the speed of one stream. Streams don't slow each other.
+	// bytesPerSecond is the speed of one stream.
 	bytesPerSecond int
+	// byteTime is the processor time, at each end, for a byte of rows or segments. If it is 0, streams don't slow each other.
+	byteTime time.Duration
 	// Each pair of stations has a round trip between these.
 	leastRoundTrip, mostRoundTrip time.Duration
 	// inlineEdits is the most edits whose rows travel through the sequencer.

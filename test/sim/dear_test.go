@@ -39,7 +39,8 @@ var (
 		"TestSlowStation_costs/250/site/sequencer",
 		"TestSlowStation_costs/250/owner/processor",
 		"TestShares_followSpeed",
-		"TestCongestion_redoingDoesNotFeedItself/0", // see TestKnownBugBenchingCanCostACongestedFleetOverATenth
+		"TestOverload_rootsKeepComing/a_tenth_loses_power/0", // see journal/one-budget.md
+		"TestCongestion_redoingDoesNotFeedItself/0",          // see TestKnownBugBenchingCanCostACongestedFleetOverATenth
 	}
 )
 

@@ -192,6 +192,23 @@ func (j *job) pull(a epoch.Pull) {
 			j.moved()
 		}
 	}
+	send := func(rows []row) {
+		for piece := range slices.Chunk(distinct(rows), 1+len(rows)/4) {
+			bytes := int(weightOf(piece)) * p.w.costs.rowBytes
+			for range bytes / p.w.costs.bytesPerSecond { // a long piece is seen to move
+				e.far.send(p.w.costs.bytesPerSecond, func() {
+					p.w.pulling, p.w.pulled = p.w.pulling+min(time.Second, p.w.now-p.w.pulled), p.w.now
+					moved()
+				})
+			}
+			e.far.send(bytes%p.w.costs.bytesPerSecond, func() {
+				// The last key may have more rows in the next piece.
+				j.rows, result.Reached = append(j.rows, piece...), []byte(piece[len(piece)-1].key)
+				moved()
+			})
+		}
+		e.far.send(0, func() { finish(epoch.Name{}) })
+	}
 	serve := func(holder *process) {
 		var rows []row
 		for _, name := range a.Names {
@@ -210,21 +227,7 @@ func (j *job) pull(a epoch.Pull) {
 		} else if holder.flaw == lyingSource {
 			rows = altered(rows)
 		}
-		for piece := range slices.Chunk(distinct(rows), 1+len(rows)/4) {
-			bytes := int(weightOf(piece)) * p.w.costs.rowBytes
-			for range bytes / p.w.costs.bytesPerSecond { // a long piece is seen to move
-				e.far.send(p.w.costs.bytesPerSecond, func() {
-					p.w.pulling, p.w.pulled = p.w.pulling+min(time.Second, p.w.now-p.w.pulled), p.w.now
-					moved()
-				})
-			}
-			e.far.send(bytes%p.w.costs.bytesPerSecond, func() {
-				// The last key may have more rows in the next piece.
-				j.rows, result.Reached = append(j.rows, piece...), []byte(piece[len(piece)-1].key)
-				moved()
-			})
-		}
-		e.far.send(0, func() { finish(epoch.Name{}) })
+		e.far.convey(int(weightOf(rows))*p.w.costs.rowBytes, &work{large: j.order.Large && !j.order.Urgent, rank: p.w.rankOf(j.order)}, moved, func() { send(rows) })
 	}
 	e.send(0, func() { e.far.p.onDisk(func() { serve(e.far.p) }) })
 }
@@ -270,7 +273,7 @@ func (j *job) build(order *epoch.Order) {
 		p.w.counts["action failed"]++
 		failure = &epoch.Failure{Why: "the disk is full"}
 	}
-	p.compute(&work{left: cost, large: order.Large && !order.Urgent, dropped: &j.dropped, moved: j.moved, done: func() {
+	p.compute(&work{left: cost, large: order.Large && !order.Urgent, rank: p.w.rankOf(order), dropped: &j.dropped, moved: j.moved, done: func() {
 		p.flush(int(weightOf(rows))*costs.runBytes, func() {
 			if failure != nil {
 				p.step(epoch.Built{Attempt: j.attempt, Failure: failure})

@@ -48,6 +48,7 @@ type end struct {
 	queue         []message     // that it has sent
 	sending, free time.Duration // since and until when
 	rate          int           // in bytes a second
+	conveying     bool          // its core is at work on the next message
 	stalled       bool          // a message was lost, so no later one arrives
 }
 
@@ -172,6 +173,27 @@ func (p *process) watchStreams() {
 	}
 }
 
+// convey runs send once this end's core has packed so many bytes, as work of the kind that x is. The far core pays as much.
+// The stream shows meanwhile that it is alive.
+func (e *end) convey(bytes int, x *work, moved, send func()) {
+	cost := times(bytes, e.at.w.costs.byteTime)
+	if cost == 0 || e.at == e.far.at {
+		send()
+		return
+	}
+	x.left, x.dropped = cost, new(bool)
+	x.done = func() {
+		e.conveying, e.far.p.core.owed = false, e.far.p.core.owed+cost
+		send()
+	}
+	x.moved = func() {
+		*x.dropped = !e.open
+		e.far.p.do(moved)
+	}
+	e.conveying = true
+	e.p.compute(x)
+}
+
 // A reply ends a request: the process that asked runs then.
 type reply func(bytes int, then func())
 
@@ -181,9 +203,11 @@ func (p *process) request(to *station, bytes int, timeout time.Duration, serve f
 	e := p.dial(to, func(*end) {}, failed)
 	e.send(bytes, func() {
 		serve(e.far.p, func(bytes int, then func()) {
-			e.far.send(bytes, func() {
-				e.close()
-				then()
+			e.far.convey(bytes, &work{large: true}, func() {}, func() {
+				e.far.send(bytes, func() {
+					e.close()
+					then()
+				})
 			})
 		})
 	})
@@ -191,6 +215,8 @@ func (p *process) request(to *station, bytes int, timeout time.Duration, serve f
 	watch = func() {
 		if busy := max(e.free, e.far.free) + timeout - p.w.now; e.open && busy > 0 {
 			p.after(busy, watch)
+		} else if e.open && e.far.conveying && e.far.p.running() {
+			p.after(timeout, watch)
 		} else if e.open {
 			e.close()
 			failed()

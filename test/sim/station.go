@@ -268,12 +268,14 @@ func (p *process) receive(e *end, got epoch.GotUp) {
 type core struct {
 	queues [2][]*work // small and large
 	busy   bool
+	turns  int
 	owed   time.Duration // for events, which are not held up themselves
 }
 
 type work struct {
 	left    time.Duration
 	large   bool
+	rank    int
 	dropped *bool  // may be nil
 	moved   func() // likewise
 	done    func()
@@ -292,13 +294,35 @@ func (p *process) compute(x *work) {
 	}
 }
 
+// take picks from a queue as package task does: the oldest epoch's work, but every eighth time what has waited longest.
+func (c *core) take(queue int) *work {
+	next, waiting := 0, c.queues[queue]
+	if c.turns++; c.turns%8 != 0 {
+		for i, x := range waiting {
+			if x.rank < waiting[next].rank {
+				next = i
+			}
+		}
+	}
+	x := waiting[next]
+	c.queues[queue] = slices.Delete(waiting, next, next+1)
+	return x
+}
+
+// rankOf numbers the large epochs as they begin, if streams slow each other. Otherwise all share a core evenly.
+func (w *world) rankOf(order *epoch.Order) int {
+	if order.Large && !order.Urgent && w.costs.byteTime > 0 && w.ranks[order.Epoch] == 0 {
+		w.ranks[order.Epoch] = len(w.ranks) + 1
+	}
+	return w.ranks[order.Epoch]
+}
+
 func (p *process) runSlice() {
 	i := slices.IndexFunc(p.core.queues[:], func(queue []*work) bool { return len(queue) > 0 })
 	if p.core.busy = i >= 0; i < 0 {
 		return
 	}
-	x := p.core.queues[i][0]
-	p.core.queues[i] = p.core.queues[i][1:]
+	x := p.core.take(i)
 	slice := min(x.left, timeSlice)
 	took := times(p.slow, slice+p.core.owed)
 	p.core.owed, p.station.busy = 0, p.station.busy+took

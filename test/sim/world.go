@@ -51,6 +51,7 @@ type world struct {
 
 	published []publication // oldest first
 	late      []lateNodes
+	ranks     map[epoch.Name]int
 	readers   []*reader
 	pulling   time.Duration // for how long any long pull of rows has been moving; those side by side count once
 	pulled    time.Duration // when one last moved
@@ -62,6 +63,7 @@ type world struct {
 func newWorld(c config) *world {
 	w := &world{config: c, dice: rand.New(rand.NewPCG(c.seed, 1)), model: newModel(c.shape), counts: map[string]int{}, seats: member.MaxWitnesses}
 	w.history.out, w.checker.answerer = c.trace, map[*epoch.Answer]*process{}
+	w.ranks = map[epoch.Name]int{}
 	w.checker.sealed = map[history.Root]bool{w.model.empty: true}
 	w.publish(w.model.empty)
 	for range c.stations {
