@@ -30,8 +30,13 @@ type Partner struct {
 	flights     []*flight // in the order of their assignments
 	numbered    epoch.Flight
 
-	kept      []*assembler.Assembler // of earlier appointments, whose builders it still knows
-	keptUntil epoch.Time
+	kept []kept // oldest first
+}
+
+// A kept epoch is of an earlier appointment, and its builders are still known.
+type kept struct {
+	*assembler.Assembler
+	until epoch.Time
 }
 
 // keepTime is as long as a sequencer waits for an epoch's copies.
@@ -65,11 +70,7 @@ func New(self member.ID, out *epoch.Outbox) *Partner {
 // Appoint takes the appointment of the sequencer that the station follows, which may be none, or name another station.
 // All flights end. Their jobs stay, for whoever leads the side next.
 func (p *Partner) Appoint(now epoch.Time, sequencer member.ID, a epoch.Appointment) {
-	if a.Partner == p.self && p.Size() >= member.LargeFleet {
-		p.keepBuilders(now)
-	} else {
-		p.forgetKept()
-	}
+	p.keepBuilders(now)
 	for _, f := range p.flights {
 		p.end(f)
 	}
@@ -80,25 +81,21 @@ func (p *Partner) Appoint(now epoch.Time, sequencer member.ID, a epoch.Appointme
 	p.begin(now, a)
 }
 
-// keepBuilders lets a partner that is appointed again, as for new sides, remember who has the segments of its finished
+// keepBuilders lets a partner that is appointed again, as for new sides or on a new stream, remember who has the segments of its finished
 // epochs. Their custodians have no copies yet, and would all have to fetch them for the rebase. See journal/full-size-stall.md.
 func (p *Partner) keepBuilders(now epoch.Time) {
-	if now >= p.keptUntil {
-		p.forgetKept()
-		p.keptUntil = now + keepTime
-	}
 	for _, f := range p.flights {
 		if f.root() != nil {
-			p.kept, f.assembler = append(p.kept, f.assembler), nil
+			p.kept, f.assembler = append(p.kept, kept{f.assembler, now + keepTime}), nil
 		}
 	}
 }
 
-func (p *Partner) forgetKept() {
-	for _, a := range p.kept {
-		p.Forget(a)
+func (p *Partner) forgetKept(now epoch.Time) {
+	for len(p.kept) > 0 && now >= p.kept[0].until {
+		p.Forget(p.kept[0].Assembler)
+		p.kept = slices.Delete(p.kept, 0, 1)
 	}
-	p.kept = nil
 }
 
 // Roots returns those that it is building on, or has made. Collections must spare them.
@@ -312,12 +309,11 @@ func (p *Partner) plan(f *flight) {
 // Tick notes that time has passed, and tells the sequencer which flights have got somewhere.
 // So has one that waits for another station's job, as a new partner would only wait for that again.
 func (p *Partner) Tick(now epoch.Time) {
+	p.forgetKept(now)
 	if p.now = now; p.sequencer.IsZero() {
 		return
 	}
-	if p.noteLosses(); now >= p.keptUntil {
-		p.forgetKept()
-	}
+	p.noteLosses()
 	p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Tick(now) })
 	for _, id := range p.stalled {
 		p.tellAll(func(_ *flight, a *assembler.Assembler) { a.Stalled(now, id) })

@@ -41,18 +41,11 @@ func TestDismiss_releasesTheOwnersOfAllFlightsWithTheName(t *testing.T) {
 	}
 }
 
-// A hundred has so many stations, and is otherwise like a roster of four.
-type hundred struct{ scenario.Roster }
-
-func (h hundred) Succession() []member.ID {
-	return append(h.Roster.Succession(), make([]member.ID, member.LargeFleet)...)
-}
-
 func TestAppoint_againKeepsTheBuildersOfFinishedEpochs(t *testing.T) {
 	var out epoch.Outbox
 	ids, segment := scenario.IDs("abcd"), chunk.Hash{1}
 	p := partner.New(ids[1], &out)
-	p.SetRoster(hundred{"abcd"})
+	p.SetRoster(scenario.Roster("abcd"))
 	p.Appoint(0, ids[0], epoch.Appointment{Partner: ids[1], Sides: epoch.NewSides(1, ids[1:])})
 	p.GotDown(0, epoch.Down{Assignment: &epoch.Assignment{Flight: 1}})
 	for actions := out.Take(); len(actions) > 0; actions = append(actions[1:], out.Take()...) {
@@ -70,6 +63,7 @@ func TestAppoint_againKeepsTheBuildersOfFinishedEpochs(t *testing.T) {
 			p.Step(0, a.Flight, epoch.Assembled{})
 		}
 	}
+	p.Appoint(time.Second, member.ID{}, epoch.Appointment{}) // its stream breaks
 	p.Appoint(time.Second, ids[0], epoch.Appointment{Number: 2, Partner: ids[1], Sides: epoch.NewSides(2, ids[1:])})
 	for _, at := range []time.Duration{time.Minute, time.Hour} {
 		p.Tick(at)
