@@ -11,13 +11,16 @@ const fewRows = 4096
 
 // Benched says that a station is not to be waited for. Its unfinished shares go to others. What it has finished is made
 // again as far as it would be slow to hand that over: all if it is out of reach, and its rows if its processor is slow.
-// One that is only slow keeps everything unless the budget allows.
+// One that is only slow keeps everything until the budget allows.
 func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 	a.twin.news++
 	for _, st := range a.stages {
 		for _, sh := range st.all[st.offered:] {
-			if sh.owner != id || !sh.open() && sh.isSentBy(why) || !why.OutOfReach() && !a.fleet.Blame(now, id) {
+			if sh.owner != id || sh.cancelled || !sh.open() && sh.isSentBy(why) {
 				continue
+			} else if why != epoch.Silent && !a.fleet.Blame(now, id) {
+				a.unpaid = append(a.unpaid, id)
+				return
 			}
 			stored, rests := sh.stored, sh.rests || !sh.lost
 			sh.excuse(why.String())
@@ -27,6 +30,17 @@ func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 		}
 	}
 	a.advance(now)
+}
+
+// benchUnpaid tries again those that the budget did not allow.
+func (a *Assembler) benchUnpaid(now epoch.Time) {
+	unpaid := a.unpaid
+	a.unpaid = nil
+	for _, id := range unpaid {
+		if why := a.fleet.Benched(id); why != 0 {
+			a.Benched(now, id, why)
+		}
+	}
 }
 
 // Returned says that a station is off the bench. What it had built is in reach again, and nothing need wait for the stand-ins.

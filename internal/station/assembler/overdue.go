@@ -52,6 +52,7 @@ func (a *Assembler) isJammed(now epoch.Time) bool {
 
 // Tick gives up on a share that is overdue. It takes one at a time, so that each is paid for before the next is judged.
 func (a *Assembler) Tick(now epoch.Time) {
+	a.benchUnpaid(now)
 	jammed := sync.OnceValue(func() bool { return a.isJammed(now) })
 	for st, sh := range a.busyShares() {
 		if sh.open() && a.givesUp(now, st, sh, jammed) {

@@ -328,11 +328,11 @@ func (s *Sequencer) pickPartner() member.ID {
 	return best
 }
 
-// partnerKeepsUp reports whether a large fleet's partner is benched only for being busy: its symptom is over,
+// partnerKeepsUp reports whether the partner is benched only for being busy: its symptom is over,
 // or its side has not taken twice as long over any epoch as this one.
 func (s *Sequencer) partnerKeepsUp() bool {
 	st := s.stations[s.Partner]
-	if s.Size() < member.LargeFleet || s.fitnessOf(s.Partner) != slow || st.benched.OutOfReach() {
+	if s.fitnessOf(s.Partner) != slow || st.benched.OutOfReach() {
 		return false
 	}
 	return st.symptom == 0 || !slices.ContainsFunc(s.unsealed(), func(f *flight) bool { return f.rootedAt > 0 && s.now-f.rootedAt > max(f.took, time.Second) })
