@@ -27,7 +27,7 @@ func (h host) HeadsChanged() <-chan struct{} { return h.s.heads.changed.Listen()
 func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
-func (h host) Answering() bool               { return h.s.x.Node.Serving("deliver", "parcel", "recipes", "walk") }
+func (h host) Answering() bool               { return h.s.answering() }
 func (h host) Crunching() bool               { return h.s.crunching() }
 func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
@@ -42,10 +42,6 @@ func (h host) Foresee(steps func() int64) *builder.Foresight { return h.s.builde
 func (h host) Sides() epoch.Sides {
 	sides, _ := h.s.Sides()
 	return sides
-}
-
-func (h host) QueriedWithin(d time.Duration) bool {
-	return h.s.x.Node.ServedWithin(d, "deliver", "parcel", "recipes")
 }
 
 func (h host) Replay(ctx context.Context, base, root history.Root) error {
@@ -122,9 +118,18 @@ func (s *Station) computing() bool {
 	return s.tasks.Busy() || s.driver.inDemand.Load() || s.x.Node.Serving("rows", "deliver", "parcel", "recipes")
 }
 
+// betweenQueries is how long a station must have had no part in a query, before it takes them to be over. Each asks dozens of
+// stations for a moment.
+const betweenQueries = 2 * time.Second
+
+// answering reports whether boats or other stations are likely to be waiting for this one's answers.
+func (s *Station) answering() bool {
+	return s.x.Node.ServedWithin(betweenQueries, "deliver", "parcel", "recipes") || s.x.ServesAwaitedWalk() || s.driver.inDemand.Load()
+}
+
 // crunching reports whether an epoch or an upload is held up by this station now. A job that waits for others' rows doesn't count.
 func (s *Station) crunching() bool {
-	return s.scheduler.Wanted() || s.builder.ServesRows() || s.driver.inDemand.Load()
+	return s.scheduler.Wanted() || s.builder.ServesRows()
 }
 
 // Busy reports whether port calls want this station's processors.

@@ -96,10 +96,8 @@ type Host interface {
 
 	// ServingCalls reports whether the station is doing something that a boat waits for.
 	ServingCalls() bool
-	// Answering reports whether it is sending what some peer's query or job has asked for.
+	// Answering reports whether it is serving queries, or has just done so, or may be asked at any moment for what all stations wait for.
 	Answering() bool
-	// QueriedWithin reports whether it has served part of a boat's query in the last d.
-	QueriedWithin(d time.Duration) bool
 	// Computing reports whether it is computing or sending for a boat, rather than just waiting with it. Walks don't count, as they may be upkeep.
 	Computing() bool
 	// Crunching reports whether an epoch or a large upload wants a processor or the link at this moment.

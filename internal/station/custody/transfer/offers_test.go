@@ -4,11 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/station/custody/pace"
 	"tidewater/internal/store/chunk"
 )
 
@@ -45,20 +42,6 @@ func TestOffer(t *testing.T) {
 			}
 			if in.close(); most < share || most > share+1 || in.streams.Load() != others {
 				t.Errorf("beside %d others, %d pieces were on their way, not %d; %d streams are left", others, most, share, in.streams.Load())
-			}
-		}
-	})
-}
-
-func TestThrottle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for busy, want := range map[bool]time.Duration{true: 10 * time.Second, false: 0} {
-			th, began := new(throttle), time.Now()
-			for range 101 {
-				_ = th.whileBusy(t.Context(), op.Workers()*busyRate/10, func() bool { return busy })
-			}
-			if took := time.Since(began); (took - want).Abs() > pace.Step {
-				t.Errorf("busy %v: the copies took %v, not %v", busy, took, want)
 			}
 		}
 	})

@@ -22,9 +22,8 @@ const (
 
 // An outflow is that rate. The zero value is ready.
 type outflow struct {
-	throttle
-
-	judging      sync.Mutex
+	mu           sync.Mutex
+	free         time.Time // when the bytes so far have had their time
 	rate         int64
 	sent, resent int64 // since the last judgement
 	held         bool  // the rate has held a copy back since then
@@ -34,15 +33,16 @@ type outflow struct {
 
 // turn takes what TCP has sent since the last call, and returns how long some more bytes must wait.
 func (o *outflow) turn(bytes int, sent, resent int64) time.Duration {
-	o.judging.Lock()
-	defer o.judging.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	if o.rate == 0 {
 		o.rate = int64(op.Workers()) * firstRate
 	}
 	if o.sent, o.resent = o.sent+sent, o.resent+resent; o.sent >= max(judgedBytes, o.rate/4) {
 		o.judge()
 	}
-	wait := o.book(bytes, o.rate)
+	wait := max(time.Until(o.free), 0)
+	o.free = time.Now().Add(wait + time.Duration(bytes)*time.Second/time.Duration(o.rate))
 	o.held = o.held || wait > 0
 	return wait
 }

@@ -2,81 +2,129 @@ package transfer
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/station/custody/pace"
-	"tidewater/internal/station/custody/share"
 )
 
-const (
-	// busyRate is the bytes a second, for each processor, that a station sends and receives of copies when they go slowly.
-	// With what the system spends on them, that takes about a third of a small machine. They crawl at a quarter of it.
-	busyRate, crawlFactor = 4 << 20, 4
-	// longestTurn bounds one message's wait for that, so that the other end doesn't take the stream for stalled.
-	longestTurn = copyStall / 2
-)
-
-// A throttle holds several streams together to a rate.
-type throttle struct {
-	mu   sync.Mutex
-	free time.Time // when the bytes so far have had their time
-}
-
-// book returns how long some bytes must wait for their turn.
-func (t *throttle) book(bytes int, perSecond int64) time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	wait := min(max(time.Until(t.free), 0), longestTurn)
-	t.free = time.Now().Add(wait + time.Duration(bytes)*time.Second/time.Duration(perSecond))
-	return wait
-}
-
-// whileBusy holds copies to busyRate, for as long as the station is busy. What they move at other times isn't counted.
-func (t *throttle) whileBusy(ctx context.Context, bytes int, busy func() bool) error {
-	err := pace.GiveWay(ctx, busy, t.book(bytes, int64(op.Workers())*busyRate))
-	if !busy() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.free = time.Time{}
-	}
-	return err
-}
-
-// Every job of an epoch waits for the slowest holder of rows, so copies leave a station to its epochs even when they are overdue.
-// But a station that only waits for others must not waste that time.
+// Background copies come last in a station's order of service. All that it sends and receives of them queue together, a message
+// at a time, so they take no more of it however many streams there are. Whenever nothing else wants the station, they run freely.
 //
 //	                     crunching   answering   otherwise
-//	until the deadline   stop        crawl       free
+//	until the deadline   crawl       crawl       free
 //	after it             crawl       go slowly   free
-//	after longestCrawl   free        free        free
+//
+// They are never hurried past an epoch. If they fall far behind, the sequencer cuts no large one until they have caught up.
+// It can't hold queries back, and one on a slow link is open for hours. That is why overdue copies do more than crawl beside those.
+// journal/copies-come-last.md has the measurements.
 
-// longestCrawl bounds the lag of a station that is never free, such as the sequencer of a busy fleet. Its copies must
-// come before their builders drop their lists, and their epochs end.
-const longestCrawl = 100 * time.Second
+const (
+	// These are bytes a second, for each processor. With what the system spends on them, they take about a fiftieth
+	// and a third of a small machine.
+	crawlRate, busyRate = 256 << 10, 4 << 20
+	// busyInterval is how often a copy that waits in the queue says so.
+	busyInterval = copyStall / 4
+)
 
-// afterCalls waits until no work for calls wants the processor, or until a deadline.
-func (cp *Copier) afterCalls(ctx context.Context, deadline time.Time) error {
-	return pace.GiveWay(ctx, cp.host.Crunching, time.Until(deadline))
+// A queuer is one end of one copy.
+type queuer struct {
+	deadline time.Time // from which it is overdue; zero if a job waits for it, and it doesn't queue
+	sending  bool
+	waiting  func()    // hears now and then that it is in the queue
+	told     time.Time // when that last did
 }
 
-// betweenQueries is how long a station must have had no part in a query, before it takes them to be over.
-const betweenQueries = 2 * time.Second
-
-// afterQueries holds a large copy back while the boats that waited for its root make their queries. Each asks dozens of
-// stations for a moment, and one that gave way only then would still have megabytes of copies on their way.
-func (cp *Copier) afterQueries(ctx context.Context, deadline time.Time) error {
-	learned := deadline.Add(-share.LongestGiveWay)
-	return pace.GiveWay(ctx, func() bool { return cp.host.QueriedWithin(betweenQueries) }, share.QueryTime-time.Since(learned))
-}
-
-// besideCalls waits until the station has time to send or receive some bytes of a copy.
-func (cp *Copier) besideCalls(ctx context.Context, bytes int, deadline time.Time) error {
-	if overdue := time.Since(deadline); overdue > longestCrawl {
-		return nil
-	} else if overdue < 0 || cp.host.Crunching() {
-		bytes *= crawlFactor
+func (t *queuer) wait() {
+	if time.Since(t.told) >= busyInterval {
+		t.told = time.Now()
+		t.waiting()
 	}
-	return cp.throttle.whileBusy(ctx, bytes, func() bool { return cp.host.Crunching() || cp.host.Answering() })
+}
+
+// A queue is one station's. It is safe for concurrent use.
+type queue struct {
+	// lines has the copies whose steps are next or under way. Those that may wait for different things don't stand behind each other.
+	lines [2][2]chan struct{}
+
+	mu    sync.Mutex
+	last  time.Time // when a step last began or ended
+	bytes int       // that it moved
+}
+
+func newQueue() *queue {
+	line := func() chan struct{} { return make(chan struct{}, op.Workers()) }
+	return &queue{lines: [2][2]chan struct{}{{line(), line()}, {line(), line()}}}
+}
+
+func (q *queue) lineOf(t *queuer) chan struct{} {
+	lines := q.lines[0]
+	if t.sending {
+		lines = q.lines[1]
+	}
+	if time.Now().Before(t.deadline) {
+		return lines[0]
+	}
+	return lines[1]
+}
+
+// begin reports whether the last step has had its time at some rate, and if so lets the next begin. A rate of 0 is no limit.
+func (q *queue) begin(rate int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if rate > 0 && time.Since(q.last) < time.Duration(q.bytes)*time.Second/time.Duration(rate*op.Workers()) {
+		return false
+	}
+	q.last, q.bytes = time.Now(), bundleBytes
+	return true
+}
+
+func (q *queue) end(bytes int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.last, q.bytes = time.Now(), bytes
+}
+
+// rate returns what the station can now spare for a copy, or 0 if it has nothing else to do.
+func (cp *Copier) rate(deadline time.Time) int {
+	switch {
+	case cp.awaited.Load() > 0 || cp.host.Crunching():
+		return crawlRate
+	case !cp.host.Answering():
+		return 0
+	case time.Now().Before(deadline):
+		return crawlRate
+	}
+	return busyRate
+}
+
+// inTurn runs a step of a copy, which must not wait for another station.
+func (cp *Copier) inTurn(ctx context.Context, t *queuer, step func() (bytes int, err error)) error {
+	if t.deadline.IsZero() {
+		_, err := step()
+		return err
+	}
+	line := cp.queue.lineOf(t)
+	for placed := false; !placed; {
+		select {
+		case line <- struct{}{}:
+			placed = true
+		case <-time.After(busyInterval):
+			t.wait()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	defer func() { <-line }()
+	runtime.Gosched() // work that has just come is not seen until it has run
+	for !cp.queue.begin(cp.rate(t.deadline)) {
+		if t.wait(); op.Sleep(ctx, pace.Step) != nil {
+			return context.Cause(ctx)
+		}
+	}
+	bytes, err := step()
+	cp.queue.end(bytes)
+	return err
 }

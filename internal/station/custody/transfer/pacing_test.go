@@ -1,49 +1,111 @@
 package transfer
 
 import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/station/custody/share"
+	"tidewater/internal/station/custody/pace"
 )
 
-type queriedHost struct {
+type busyHost struct {
 	Host
-	until time.Time
+	crunching, answering atomic.Bool
 }
 
-func (h queriedHost) QueriedWithin(d time.Duration) bool { return time.Since(h.until) < d }
+func (h *busyHost) Crunching() bool { return h.crunching.Load() }
+func (h *busyHost) Answering() bool { return h.answering.Load() }
 
-func TestAfterQueries(t *testing.T) {
-	for name, c := range map[string]struct{ rootAge, queries, want time.Duration }{
-		"until_they_end": {time.Second, 6 * time.Second, 6*time.Second + betweenQueries},
-		"endless_ones":   {time.Second, time.Hour, share.QueryTime - time.Second},
-		"older_root":     {share.QueryTime, time.Hour, 0},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			began := time.Now()
-			cp := &Copier{host: queriedHost{until: began.Add(c.queries)}}
-			if err := cp.afterQueries(t.Context(), began.Add(share.LongestGiveWay-c.rootAge)); err != nil || time.Since(began) != c.want {
-				t.Errorf("%s: a copy waited %v, not %v: %v", name, time.Since(began), c.want, err)
+// moveFor has some streams, half of which send, move bundles for a while. It returns how many each has moved, and
+// the longest time for which one has given no sign of life.
+func moveFor(ctx context.Context, cp *Copier, lasts time.Duration, streams int, deadline time.Time) (moved []int, silence time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, lasts)
+	defer cancel()
+	moved = make([]int, streams)
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for i := range streams {
+		wg.Go(func() {
+			last := time.Now()
+			alive := func() {
+				mu.Lock()
+				defer mu.Unlock()
+				silence, last = max(silence, time.Since(last)), time.Now()
+			}
+			t := &queuer{deadline: deadline, sending: i%2 == 0, waiting: alive}
+			for ctx.Err() == nil && cp.inTurn(ctx, t, func() (int, error) { time.Sleep(time.Millisecond); return bundleBytes, nil }) == nil {
+				moved[i]++
+				alive()
 			}
 		})
 	}
+	wg.Wait()
+	return moved, silence
 }
 
-type crunchingHost struct{ Host }
-
-func (crunchingHost) Crunching() bool { return true }
-
-func TestBesideCalls_BoundsTheLagOfABusyStation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cp, deadline := &Copier{host: crunchingHost{}}, time.Now()
-		for range 1000 { // each takes a second at a crawl
-			_ = cp.besideCalls(t.Context(), op.Workers()*busyRate/crawlFactor, deadline)
+func TestQueue_KeepsItsRateHoweverManyAsk(t *testing.T) {
+	for name, c := range map[string]struct {
+		crunching, answering, awaited bool
+		deadline                      time.Duration
+		rate                          int
+	}{
+		"crunching":         {crunching: true, deadline: time.Hour, rate: crawlRate},
+		"crunching_overdue": {crunching: true, deadline: -time.Hour, rate: crawlRate},
+		"a_job_copies":      {awaited: true, deadline: -time.Hour, rate: crawlRate},
+		"answering":         {answering: true, deadline: time.Hour, rate: crawlRate},
+		"answering_overdue": {answering: true, deadline: -time.Hour, rate: busyRate},
+	} {
+		for _, streams := range []int{1, 25, 200} {
+			t.Run(fmt.Sprint(name, "/", streams), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					const lasts = 20 * time.Second
+					host := new(busyHost)
+					cp := &Copier{host: host, queue: newQueue()}
+					host.crunching.Store(c.crunching)
+					if host.answering.Store(c.answering); c.awaited {
+						cp.awaited.Add(1)
+					}
+					moved, silence := moveFor(t.Context(), cp, lasts, streams, time.Now().Add(c.deadline))
+					total := 0
+					for _, n := range moved {
+						total += n
+					}
+					most := c.rate * op.Workers() * int(lasts/time.Second) / bundleBytes
+					if least := min(most, int(lasts/pace.Step)) / 2; total < least || total > most+1 {
+						t.Errorf("%d bundles were moved, not %d to %d", total, least, most)
+					}
+					if silence >= copyStall {
+						t.Errorf("a stream was silent for %v", silence)
+					}
+				})
+			})
 		}
-		if took := time.Since(deadline); took < longestCrawl || took > longestCrawl+longestTurn {
-			t.Errorf("the copies were held back for %v, not %v", took, longestCrawl)
+	}
+}
+
+func TestQueue_RunsFreelyOnceTheStationIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := new(busyHost)
+		host.crunching.Store(true)
+		time.AfterFunc(time.Second, func() { host.crunching.Store(false) })
+		moved, _ := moveFor(t.Context(), &Copier{host: host, queue: newQueue()}, 2*time.Second, 2, time.Now().Add(time.Hour))
+		if want := int((time.Second - pace.Step) / time.Millisecond); min(moved[0], moved[1]) < want {
+			t.Errorf("in an idle second the streams moved %v bundles, not %d each", moved, want)
+		}
+	})
+}
+
+func TestQueue_LetsAJobsCopyPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := new(busyHost)
+		host.crunching.Store(true)
+		if moved, _ := moveFor(t.Context(), &Copier{host: host, queue: newQueue()}, time.Second, 1, time.Time{}); moved[0] < 1000 {
+			t.Errorf("it moved %d bundles", moved[0])
 		}
 	})
 }

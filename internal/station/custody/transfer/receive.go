@@ -28,7 +28,7 @@ import (
 // A custodian copies a new segment by naming the old ones that it holds. The source (source.go) sends the nodes that
 // those lack, as they lie on its disk, and they are stored without being decoded. Package check says when they are checked.
 
-var copyMethod = link.Method{Name: "copy", Bulk: true, Idle: 2 * share.LongestGiveWay}
+var copyMethod = link.Method{Name: "copy", Bulk: true, Idle: 2 * longestCopy}
 
 const (
 	// copyBatch is how many segments one request asks for, and sourcesAtOnce how many stations are asked at a time.
@@ -64,7 +64,8 @@ type wantedSegment struct {
 	Old     []prolly.Subtree // that overlap it, and that the asker holds whole
 }
 
-// A copied is some frames, and the positions of the wanted segments whose last frames they include.
+// A copied is some frames, and the positions of the wanted segments whose last frames they include. With neither, it says that the
+// source is busy.
 type copied struct {
 	_      struct{}    `cbor:",toarray"`
 	Frames reusedBytes // a sealed chunk.Bundle
@@ -123,7 +124,7 @@ type copyTerms struct {
 	giveWay time.Time
 	limit   time.Duration
 	own     bool   // see copyRequest
-	moved   func() // hears of each whole segment
+	moved   func() // hears of each whole segment, and of any sign that the next will come
 }
 
 // grace is how long a request may yet spend on giving way. Even an overdue one crawls through a stage of an epoch.
@@ -239,9 +240,6 @@ func wantedWith(seg prolly.Subtree, old []prolly.Subtree) wantedSegment {
 
 // copyFrom asks one station for segments, and marks those that it has. So it does with those that came before the copy broke off.
 func (cp *Copier) copyFrom(ctx context.Context, source member.ID, wanted []wantedSegment, terms copyTerms) error {
-	if err := cp.afterCalls(ctx, terms.giveWay); err != nil {
-		return err
-	}
 	// Jobs may have fetched some meanwhile.
 	if wanted = slices.DeleteFunc(slices.Clone(wanted), func(w wantedSegment) bool { return cp.marks.HoldsWhole(w.Segment.Hash) }); len(wanted) == 0 {
 		return nil
@@ -254,12 +252,22 @@ func (cp *Copier) copyFrom(ctx context.Context, source member.ID, wanted []wante
 	defer slow.Stop()
 	asking, stop := cp.x.Health.UntilBenched(asking, source)
 	defer stop()
-	r := &copyReceiver{Copier: cp, source: source, deadline: terms.giveWay, arrival: cp.checks.BeginCopy()}
+	r := &copyReceiver{Copier: cp, source: source, arrival: cp.checks.BeginCopy()}
+	r.queuer = queuer{deadline: terms.giveWay, waiting: func() { // that is not the source's doing
+		slow.Reset(terms.grace() + terms.limit)
+		terms.moved()
+	}}
+	if terms.giveWay.IsZero() {
+		cp.awaited.Add(1)
+		defer cp.awaited.Add(-1)
+	}
 	var whole []prolly.Subtree
 	stored := 0 // so many of those have no orphans
 	defer func() { r.arrival.End(whole) }()
 	err := r.ask(asking, copyRequest{Segments: wanted, Own: terms.own}, func(m copied) (err error) {
-		if bytes += len(m.Frames); bytes >= goodProgress && len(m.Whole) > 0 {
+		if bytes += len(m.Frames); len(m.Whole) == 0 && !terms.giveWay.IsZero() {
+			terms.moved() // it is busy, or in a long segment
+		} else if bytes >= goodProgress && len(m.Whole) > 0 {
 			bytes = 0
 			slow.Reset(terms.grace() + terms.limit)
 		}
@@ -296,10 +304,10 @@ func (cp *Copier) copyFrom(ctx context.Context, source member.ID, wanted []wante
 
 type copyReceiver struct {
 	*Copier
-	source   member.ID
-	deadline time.Time
-	frames   int64
-	arrival  *check.Arrival
+	source  member.ID
+	queuer  queuer
+	frames  int64
+	arrival *check.Arrival
 
 	orphans     []chunk.Frame // deltas whose bases this station lacks
 	orphanBytes int
@@ -320,8 +328,9 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	stream.Watch(epoch.MovedInterval, moved)
 	send, in := stream.CloseSend, taker{streams: &r.takers, renew: r.store.Renew}
 	defer in.close()
-	if !r.deadline.IsZero() {
-		send, req.GiveWay = stream.Flush, cmp.Or(time.Until(r.deadline), 1)
+	deadline := r.queuer.deadline
+	if !deadline.IsZero() {
+		send, req.GiveWay = stream.Flush, cmp.Or(time.Until(deadline), 1)
 	}
 	if err := errors.Join(stream.Queue(req), send()); err != nil {
 		return err
@@ -329,13 +338,10 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	m := spareMessages.Get().(*copied)
 	defer spareMessages.Put(m)
 	for {
-		stalled.Reset(max(time.Until(r.deadline), 0) + copyStall + r.x.Slack())
+		stalled.Reset(max(time.Until(deadline), 0) + copyStall + r.x.Slack())
 		if err := receive(stream, m, &in); err == io.EOF {
 			return nil
 		} else if stalled.Stop(); err != nil {
-			return err
-		}
-		if err := r.afterCalls(ctx, r.deadline); err != nil {
 			return err
 		}
 		before := r.frames
@@ -349,8 +355,10 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 		if len(m.Frames) > 0 { // a job whose segment is lost asks again and again, and must not seem to be getting anywhere
 			moved()
 		}
-		if err := r.takeMore(ctx, stream, &in, len(m.Frames)); err != nil {
+		if err := in.answer(func(held heldBits) { _ = stream.Queue(held) }); err != nil {
 			return err
+		} else if !deadline.IsZero() {
+			_ = stream.Flush() // the source may have finished, and Recv reports any other failure
 		}
 	}
 }
@@ -368,34 +376,23 @@ func receive(stream *link.Stream, m *copied, in *taker) error {
 	return err
 }
 
-// takeMore lets the source of a background copy go on, once the station has had time for the last bytes.
-func (r *copyReceiver) takeMore(ctx context.Context, stream *link.Stream, in *taker, bytes int) error {
-	if r.deadline.IsZero() {
-		return nil
-	} else if err := r.besideCalls(ctx, bytes, r.deadline); err != nil {
-		return err
-	}
-	if len(in.unanswered) > 0 {
-		if err := r.afterQueries(ctx, r.deadline); err != nil {
-			return err
-		}
-	}
-	err := in.answer(func(held heldBits) { _ = stream.Queue(held) })
-	_ = stream.Flush() // the source may have finished, and Recv reports any other failure
-	return err
-}
-
 var unbundlers = sync.Pool{New: func() any { return new(chunk.Unbundler) }}
 
+// unbundle stores a bundle once the station has time for it. Until then the source is asked for no more.
 func (r *copyReceiver) unbundle(ctx context.Context, sealed []byte) error {
-	in := unbundlers.Get().(*chunk.Unbundler)
-	defer unbundlers.Put(in)
-	return in.Batches(sealed, func(frames []chunk.Frame) error {
-		for _, f := range frames {
-			r.Entrust(f)
-		}
-		r.frames += int64(len(frames))
-		return r.put(ctx, frames)
+	if len(sealed) == 0 {
+		return nil
+	}
+	return r.inTurn(ctx, &r.queuer, func() (int, error) {
+		in := unbundlers.Get().(*chunk.Unbundler)
+		defer unbundlers.Put(in)
+		return len(sealed), in.Batches(sealed, func(frames []chunk.Frame) error {
+			for _, f := range frames {
+				r.Entrust(f)
+			}
+			r.frames += int64(len(frames))
+			return r.put(ctx, frames)
+		})
 	})
 }
 

@@ -22,6 +22,8 @@ const (
 	ownBundles = 48
 	// maxOld is how many old segments a source compares a new one with.
 	maxOld = 64
+	// comparedBytes is about what could be sent in the time of such a comparison.
+	comparedBytes = 32 << 10
 )
 
 func (cp *Copier) serveCopy(ctx context.Context, stream *link.Stream) error {
@@ -34,6 +36,13 @@ func (cp *Copier) serveCopy(ctx context.Context, stream *link.Stream) error {
 	}
 	defer cp.db.Work()()
 	out := &copySender{Copier: cp, stream: stream, background: req.GiveWay != 0}
+	if out.background {
+		busy := func() { _ = stream.Send(copied{}) } // a failure shows at the next message
+		out.queuer = queuer{deadline: time.Now().Add(min(req.GiveWay, share.LongestGiveWay)), sending: true, waiting: busy, told: time.Now()}
+	} else {
+		cp.awaited.Add(1)
+		defer cp.awaited.Add(-1)
+	}
 	if out.pieces = make([]piece, 1); req.Chains {
 		var err error
 		if out.pieces[0].withBases, err = cp.store.WithBases(req.Bases); err != nil {
@@ -42,7 +51,6 @@ func (cp *Copier) serveCopy(ctx context.Context, stream *link.Stream) error {
 	} else {
 		out.pieces[0].alone = req.Bases
 	}
-	out.until = time.Now().Add(min(req.GiveWay, share.LongestGiveWay))
 	var last, skipped prolly.Subtree
 	for i, w := range req.Segments {
 		follows := func(seg prolly.Subtree) bool { return !seg.Hash.IsZero() && slices.Equal(seg.Anchor, w.Segment.Anchor) }
@@ -65,11 +73,11 @@ func (cp *Copier) serveCopy(ctx context.Context, stream *link.Stream) error {
 type copySender struct {
 	*Copier
 	stream     *link.Stream
-	background bool      // no job is waiting for these copies
-	until      time.Time // it gives way to calls
-	pieces     []piece   // that are yet to be sent
-	nodes      int       // in those
-	shared     bool      // the last may take more small segments
+	background bool // no job is waiting for these copies
+	queuer     queuer
+	pieces     []piece // that are yet to be sent
+	nodes      int     // in those
+	shared     bool    // the last may take more small segments
 }
 
 // addSegment queues the segment at a position of the request.
@@ -95,15 +103,22 @@ func (s *copySender) addSegment(ctx context.Context, w wantedSegment, position i
 }
 
 // lacking lists the nodes of a segment that the asker lacks.
-func (s *copySender) lacking(ctx context.Context, w wantedSegment) (q nodeQueue, _ error) {
+func (s *copySender) lacking(ctx context.Context, w wantedSegment) (q nodeQueue, err error) {
 	held := func(h chunk.Hash) bool {
 		return slices.ContainsFunc(w.Old, func(old prolly.Subtree) bool { return old.Hash == h })
 	}
 	if nodes, ok := s.checks.Beyond(w.Segment.Hash, held, s.marks.HoldsWhole); ok {
 		return nodeQueue{alone: nodes}, nil
-	} else if err := s.afterCalls(ctx, s.until); err != nil {
-		return q, err
 	}
+	err = s.inTurn(ctx, &s.queuer, func() (_ int, err error) {
+		q, err = s.compare(ctx, w)
+		return comparedBytes, err
+	})
+	return q, err
+}
+
+// compare is lacking for a segment of which the station has no list.
+func (s *copySender) compare(ctx context.Context, w wantedSegment) (q nodeQueue, _ error) {
 	s.compared.Inc()
 	// Leaving out an old segment only has more sent. A top tree among them would have the whole atlas read.
 	w.Old = slices.DeleteFunc(w.Old, func(old prolly.Subtree) bool { return old.Kind != prolly.Leaf && old.Kind != prolly.Inner })
@@ -140,9 +155,6 @@ func (s *copySender) flush(ctx context.Context) error {
 			if err := s.stream.Recv(&held); err != nil {
 				return err
 			}
-			if err := s.afterQueries(ctx, s.until); err != nil {
-				return err
-			}
 			p.nodeQueue = p.without(held)
 		}
 		if err := s.sendPiece(ctx, p); err != nil {
@@ -160,36 +172,28 @@ func (s *copySender) sendPiece(ctx context.Context, p piece) (err error) {
 		} else if p.len() == 0 {
 			m.Whole, p.whole = p.whole, nil
 		}
-		if err = s.awaitTurn(ctx, len(m.Frames)); err == nil {
-			err = s.stream.Send(m)
-		}
+		err = s.stream.Send(m)
 	}
 	return err
 }
 
-// awaitTurn waits until the station's processors and its link have time for some bytes of a background copy.
-func (s *copySender) awaitTurn(ctx context.Context, bytes int) error {
-	if !s.background {
-		return nil
-	} else if err := s.besideCalls(ctx, bytes, s.until); err != nil {
-		return err
-	}
-	sent, resent := s.x.Node.LookAtLoss(s.stream.Peer().ID)
-	return op.Sleep(ctx, s.outflow.turn(bytes, sent, resent))
-}
-
-func (s *copySender) nextBundle(ctx context.Context, p *piece) ([]byte, error) {
+// nextBundle takes the first nodes off a piece, once the station and its link have time for them.
+func (s *copySender) nextBundle(ctx context.Context, p *piece) (data []byte, err error) {
 	if p.len() == 0 {
 		return nil, nil
-	} else if err := s.afterCalls(ctx, s.until); err != nil {
-		return nil, err
 	}
-	data, n, err := s.bundles.take(p.nodeQueue, p.takers, func() ([]byte, int, error) {
-		data, n, err := p.seal(s.store, &s.shortcuts)
-		s.sealed.Add(float64(len(data)))
-		return data, n, err
+	err = s.inTurn(ctx, &s.queuer, func() (n int, err error) {
+		data, n, err = s.bundles.take(p.nodeQueue, p.takers, func() ([]byte, int, error) {
+			data, n, err := p.seal(s.store, &s.shortcuts)
+			s.sealed.Add(float64(len(data)))
+			return data, n, err
+		})
+		p.nodeQueue = p.after(n)
+		if s.served.Add(float64(len(data))); err == nil && s.background {
+			sent, resent := s.x.Node.LookAtLoss(s.stream.Peer().ID)
+			err = op.Sleep(ctx, s.outflow.turn(len(data), sent, resent))
+		}
+		return len(data), err
 	})
-	p.nodeQueue = p.after(n)
-	s.served.Add(float64(len(data)))
 	return data, err
 }

@@ -28,10 +28,8 @@ import (
 
 // A Host is the rest of the station.
 type Host interface {
-	// Answering reports whether it is sending what some peer's query or job has asked for.
+	// Answering reports whether it is serving queries, or has just done so, or may be asked at any moment for what all stations wait for.
 	Answering() bool
-	// QueriedWithin reports whether it has served part of a boat's query in the last d.
-	QueriedWithin(d time.Duration) bool
 	// Crunching reports whether an epoch or a large upload wants a processor or the link at this moment.
 	Crunching() bool
 	// Sides returns the two sides as the station last heard of them.
@@ -55,7 +53,8 @@ type Copier struct {
 	bundles   sealedBundles
 	takers    atomic.Int64 // the streams that share copyWindow
 	outflow   outflow
-	throttle  throttle
+	queue     *queue
+	awaited   atomic.Int64 // the copies under way, in either direction, that a job waits for
 	entrusted atomic.Int64
 
 	copied, compared, sealed, served prometheus.Counter
@@ -63,7 +62,7 @@ type Copier struct {
 
 // New returns a copier. A running station also calls Serve.
 func New(x *exchange.Exchange, db *atlas.DB, m *marks.Marks, checks *check.Checker, host Host) *Copier {
-	return &Copier{host: host, x: x, db: db, store: x.Store, marks: m, checks: checks, log: x.Log, self: x.Self.ID(),
+	return &Copier{host: host, x: x, db: db, store: x.Store, marks: m, checks: checks, log: x.Log, self: x.Self.ID(), queue: newQueue(),
 		copied:   task.Counter("custody_copied_segments", "New segments that this station copied from their builders."),
 		compared: task.Counter("custody_compared_segments", "Segments of which this station served a copy without a list of their new nodes."),
 		sealed:   task.Counter("custody_sealed_bytes", "Compressed bytes that this station has made for copies."),
