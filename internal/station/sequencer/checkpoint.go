@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxLag is how far most stations' copies may lag before large calls wait for them.
+	// maxLag is how far a group's copies may lag before large calls wait for them.
 	maxLag = time.Minute
-	// longestCopy is how long a published epoch stays in flight at most. Its rows take up the stations' disks.
+	// longestCopy is how long a published epoch stays in flight for stations that large calls don't wait for. Its rows take up disks.
 	longestCopy = 3 * time.Minute
 	// maxRemembered bounds the segments of the epochs in flight, which take about 200 bytes each. Beyond it, the oldest published ones end.
 	maxRemembered = 1_200_000
@@ -30,15 +30,15 @@ const (
 	lagInterval = 5 * time.Second
 )
 
-// A checkpoint is the newest published root of which all custodians but one have their shares, or those
+// A checkpoint is the newest published root of which, in each group, all custodians but one have their shares, or those
 // of a later root. It lists what has been published since, which no report or tick looks through.
 type checkpoint struct {
 	published  []publication         // oldest first
 	numbers    map[chunk.Hash]uint64 // of the latest of those with each root
 	numbered   uint64                // how many there have been
 	last       history.Root
-	behind     bool       // most stations lag by more than maxLag
-	caughtUpAt epoch.Time // when one of those that do last got somewhere
+	behind     bool       // some group lags by more than maxLag
+	caughtUpAt epoch.Time // when a station that does last got somewhere
 
 	uncopied   []*flight                // the epochs that made those roots, oldest first
 	inline     int                      // the bytes of their offers' chunks and inline rows
@@ -145,32 +145,70 @@ func (s *Sequencer) moveCheckpoint() {
 	if !s.started || len(s.published) == 0 && s.toldLag == 0 && !s.behind {
 		return
 	}
-	var up, ready []uint64
+	least, anyUp := s.numbered, false
 	for _, id := range s.succession {
-		if st := s.stations[id]; s.Up(id) {
-			// One that has its share of the heads can do no more, even if they are another sequencer's.
-			if up = append(up, st.secured); st.copies() && st.hasAll(s.heads) {
-				ready = append(ready, s.numbered)
-			} else if st.copies() {
-				ready = append(ready, st.copied)
-			}
+		if s.Up(id) {
+			least, anyUp = min(least, s.stations[id].secured), true
 		}
 	}
-	slices.Sort(up)
-	slices.Sort(ready)
-	if len(up) > 0 {
-		s.noteRebalanced(up[0])
-	}
-	// A segment has three custodians or more, so it is on two disks if all stations but one have their shares.
-	if len(up) == len(s.succession) && len(up) >= member.MinCopies {
-		up = up[1:]
-	}
-	if len(up) == 0 {
+	if !anyUp {
+		s.behind = false
 		return
 	}
-	s.behind = len(ready) > 0 && s.lagAfter(ready[len(ready)/2]) > maxLag
-	s.letGo(up[0])
-	s.tellLag(s.lagAfter(up[0]))
+	s.noteRebalanced(least)
+	groups := s.groups
+	if len(groups) == 0 {
+		groups = [][]member.ID{s.succession}
+	}
+	secured, keptUp := s.numbered, s.numbered
+	for _, group := range groups {
+		secured, keptUp = min(secured, s.securedIn(group)), min(keptUp, s.keptUpIn(group))
+	}
+	s.behind = s.lagAfter(keptUp) > maxLag
+	s.letGo(secured, keptUp)
+	s.tellLag(s.lagAfter(secured))
+}
+
+// holdsLargeCut reports whether large calls must wait for the copies. Those never go before an epoch's work, so nothing
+// else bounds their lag. The stations that are behind have no lack of work meanwhile, and the others have the later roots to copy.
+func (s *Sequencer) holdsLargeCut() bool { return s.behind }
+
+// securedIn returns the last root that a group has on all its disks that are up, or on all but one if that leaves two.
+func (s *Sequencer) securedIn(group []member.ID) uint64 {
+	up := make([]uint64, 0, 4)
+	for _, id := range group {
+		if s.Up(id) {
+			up = append(up, s.stations[id].secured)
+		}
+	}
+	down := len(group) - len(up)
+	return s.leastOf(up, min(s.Copies(), len(group))-down >= member.MinCopies)
+}
+
+// keptUpIn returns the last root that a group has copied, for all that can be expected of it. No one station counts against it.
+func (s *Sequencer) keptUpIn(group []member.ID) uint64 {
+	able := make([]uint64, 0, 4)
+	for _, id := range group {
+		switch st := s.stations[id]; {
+		case !s.Up(id) || !st.copies() || st.benched != 0:
+		case st.hasAll(s.heads): // it can do no more, even if they are another sequencer's
+			able = append(able, s.numbered)
+		default:
+			able = append(able, st.copied)
+		}
+	}
+	return s.leastOf(able, len(able) > 1)
+}
+
+// leastOf returns the least of some roots' numbers, or the next. Of none, it is the latest root's.
+func (s *Sequencer) leastOf(numbers []uint64, butOne bool) uint64 {
+	if slices.Sort(numbers); butOne {
+		numbers = numbers[1:]
+	}
+	if len(numbers) == 0 {
+		return s.numbered
+	}
+	return numbers[0]
 }
 
 // copies reports whether a station can be expected to keep up with its share.
@@ -192,16 +230,18 @@ func (s *Sequencer) lagAfter(number uint64) epoch.Time {
 	return s.now - s.published[i].at
 }
 
-// letGo forgets the roots up to some number. It also ends the later epochs that are too old. If their segments are lost, they are replayed.
-func (s *Sequencer) letGo(copied uint64) {
+// letGo forgets the roots up to some number. It also ends the later epochs that are too old, up to the number beyond
+// which large calls wait for them, and any for which there is no room. If their segments are lost, they are replayed.
+func (s *Sequencer) letGo(copied, awaited uint64) {
 	done := func(p publication) bool { return p.number <= copied && s.now-p.at >= backupTime }
 	for len(s.uncopied) > 0 {
 		f := s.uncopied[0]
-		if !done(f.published) && s.now-f.published.at <= longestCopy && s.numbered-f.published.number < maxPublished &&
+		old := s.now-f.published.at > longestCopy && f.published.number <= awaited
+		if !done(f.published) && !old && s.numbered-f.published.number < maxPublished &&
 			s.Known() <= maxRemembered && s.inline <= maxInline {
 			break
 		}
-		if !done(f.published) && s.now-f.published.at > longestCopy && (f.large || f.remaking()) {
+		if !done(f.published) && (f.large || f.remaking()) {
 			s.out.Do(epoch.Overdue{Text: "a published epoch is let go of; what is lost of it will be replayed", Awaited: "the copies of root " + f.published.root.Short()})
 		}
 		s.uncopied[0], s.uncopied = nil, s.uncopied[1:]

@@ -22,7 +22,7 @@ type stuck struct {
 func (s *Sequencer) noteStuck() {
 	why := s.large.lacks()
 	if s.awaitsCopies() && s.now-s.caughtUpAt > stuckTimeout {
-		why = "most stations have not copied their shares of the last roots, and are not getting on with it"
+		why = "some stations have not copied their shares of the last roots, and are not getting on with it"
 	}
 	if k := s.wantedRemaking; s.now-k.moved <= stuckTimeout && k.moved > 0 && !k.void {
 		why = "" // they are being made again
