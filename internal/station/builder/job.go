@@ -74,9 +74,7 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	}
 	j.room = roomPerHolder(len(holders), min(op.Workers(), len(a.Order.Tasks)))
 	j.pullCtx, j.stopPulls = context.WithCancel(j.Ctx)
-	if b.jobs[a.Attempt] = j; a.Order.Large {
-		b.custody.NoteLargeJob()
-	}
+	b.jobs[a.Attempt] = j
 	return j
 }
 
@@ -240,7 +238,6 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 		return epoch.Built{Attempt: j.attempt, Failure: failureOf(m.err)}
 	}
 	if order.Large && order.Stage != epoch.Sort {
-		j.custody.NoteLargeJob()
 		m.result.Took = time.Since(pulled)
 		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", j.pulled.Rows(),
 			"pulled_bytes", j.pulled.Bytes(), "lead", order.Lead,

@@ -260,9 +260,6 @@ func (cu *Custodian) CopyToo(bases []history.Root) {
 	cu.driver.tell(func(m *share.Machine, _ epoch.Time) { m.CopyToo(bases) })
 }
 
-// NoteLargeJob says that a job of a large epoch has begun or ended here.
-func (cu *Custodian) NoteLargeJob() { cu.driver.tell((*share.Machine).LargeJob) }
-
 // Hurry says that a call waits for a segment which may be lost.
 func (cu *Custodian) Hurry() { cu.driver.tell((*share.Machine).Hurry) }
 

@@ -10,27 +10,20 @@ import (
 )
 
 // A new root's segments are copied from their builders before the root is listed, as any other way costs both ends
-// several times as much. No boat waits for that, so it gives way to calls, for a limited time.
+// several times as much. No boat waits for that, so it gives way to calls.
 
 const (
 	// Delay lets the boats that waited for a root begin their queries, and small roots gather. It is also the least time
 	// between two tries of anything.
 	Delay = time.Second
-	// LongestGiveWay is how long after a root its copies give way to calls. Then they go ahead regardless.
+	// LongestGiveWay is how long after a root its copies are overdue.
 	LongestGiveWay = 30 * time.Second
-	// QueryTime is how long after a root its boats may be making their queries.
-	QueryTime = 15 * time.Second
+	// queryTime is how long after a root its boats may be making their queries.
+	queryTime = 15 * time.Second
 	// stillAfter is how long a copy or a replay may get nowhere before its roots go on without it. With the fleet's
 	// slack, it outlasts the timeouts for a silent source and for a survey, which those get over by themselves.
 	stillAfter = 15 * time.Second
 
-	// leastHeld is the fewest segments that wait for a lull. Small calls bring far fewer.
-	leastHeld = 256
-	// afterLargeJob is how long the rest of a job's epoch may take, and the queries at its root.
-	afterLargeJob = 2 * QueryTime
-	// longestHold is how long after a root its copies may wait for a lull. A fleet that never rests must copy too,
-	// and soon enough that the sequencer doesn't hold large calls back, which it does at a lag of a minute.
-	longestHold = 30 * time.Second
 	// maxBases is more than a sequencer has epochs in flight.
 	maxBases = 8
 )
@@ -38,15 +31,13 @@ const (
 type copies struct {
 	last, copied history.Root   // the last that was learned, and the last that was copied
 	bases        []history.Root // to copy with the next root
-	lullAt       epoch.Time     // when the last large job's epoch should be over
 	patient      bool
 }
 
 // A newRoot is how far the copying of a root has come.
 type newRoot struct {
-	stage  Step       // Diff, Copy or done
-	copies []Share    // of any bases, and last its own
-	due    epoch.Time // from when its copies' age counts
+	stage  Step    // Diff, Copy or done
+	copies []Share // of any bases, and last its own
 
 	hurried bool
 	rescued bool // since a station was last lost
@@ -60,7 +51,7 @@ func (m *Machine) Learned(now epoch.Time, root history.Root) {
 	if r.young = true; wasOpen {
 		return
 	}
-	r.Base, r.newRoot = m.last, newRoot{stage: Diff, due: now}
+	r.Base, r.newRoot = m.last, newRoot{stage: Diff}
 	for _, base := range m.bases {
 		r.copies = append(r.copies, Share{Root: base, Base: root, Unpublished: true})
 	}
@@ -72,9 +63,6 @@ func (m *Machine) CopyToo(bases []history.Root) {
 	m.bases = append(m.bases, bases...)
 	m.bases = m.bases[max(len(m.bases)-maxBases, 0):]
 }
-
-// LargeJob says that a job of a large epoch has begun or ended here.
-func (m *Machine) LargeJob(now epoch.Time) { m.lullAt = now + afterLargeJob }
 
 // Hurry says that a call waits for a segment which may be lost. The copies stop giving way, and so find out.
 func (m *Machine) Hurry(now epoch.Time) {
@@ -143,35 +131,20 @@ func (m *Machine) copyNewRoots() {
 	if hurried := m.where(func(r *root) bool { return r.stage == Copy && r.hurried }); len(hurried) > 0 {
 		m.startCopy(Copy, hurried, 0)
 	} else if batch := m.nextBatch(); len(batch) > 0 && *m.lane(Rescue, false) == nil && *m.lane(Copy, false) == nil {
-		if m.awaitsLull(batch) {
-			batch[0].due = m.now
-		} else {
-			m.startCopy(Copy, batch, batch[0].due+LongestGiveWay)
-		}
+		m.startCopy(Copy, batch, batch[0].opened+LongestGiveWay)
 	}
 }
 
-// nextBatch returns the roots to copy together. They share the deadline of the first, so a far later one whose boats may be querying must wait.
+// nextBatch returns the roots to copy together. They share the deadline of the first, so a far later one whose boats may be querying
+// must wait. And the checkpoint passes them all at once, so if it took in all that lag, large calls would be held for that long.
 func (m *Machine) nextBatch() []*root {
 	roots := m.where(func(r *root) bool { return r.stage == Copy })
 	for i, r := range roots {
-		if m.now-r.opened < QueryTime && r.opened-roots[0].opened > QueryTime/3 {
+		if later := r.opened - roots[0].opened; later > LongestGiveWay || m.now-r.opened < queryTime && later > queryTime/3 {
 			return roots[:i]
 		}
 	}
 	return roots
-}
-
-// awaitsLull holds back a large fleet's copies while a large epoch is likely to be in flight, or queries to be due.
-// That this station is idle says little: its copies come from dozens of others, and every boat waits for the slowest.
-func (m *Machine) awaitsLull(batch []*root) bool {
-	segments := 0
-	for _, r := range batch {
-		for _, sh := range r.copies {
-			segments += len(sh.Segments)
-		}
-	}
-	return m.Slack > 0 && segments >= leastHeld && m.now < min(batch[0].opened+longestHold, max(batch[len(batch)-1].opened+QueryTime, m.lullAt))
 }
 
 func (m *Machine) startCopy(step Step, roots []*root, giveWay epoch.Time) bool {

@@ -28,9 +28,8 @@ import (
 //	lose ab                  takes their marks
 //	hold copy                keeps such tasks under way; "end copy" ends them, and "free copy" holds up no more
 //	fail replay              has such tasks fail, "soon" for lack of evidence; "free" undoes that
-//	many                     has each segment count as 256
 //	fleet large slack lost=b sets the situation
-//	doubt marks              and "doubt runs", "doubt except=01", "roster", "hurry", "job", "moved copy", "inventory 2", "gone 01"
+//	doubt marks              and "doubt runs", "doubt except=01", "roster", "hurry", "moved copy", "inventory 2", "gone 01"
 //	status                   shows what the machine says of itself
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return newWorld(s) })
@@ -53,7 +52,6 @@ type world struct {
 	machine   *share.Machine
 	situation share.Situation
 	clock     *time.Duration
-	many      bool
 
 	roots    map[chunk.Hash]*root
 	marked   map[byte]bool
@@ -112,8 +110,6 @@ func (w *world) Do(c scenario.Command) bool {
 			w.held[c[1]], w.fails[c[1]] = false, nil
 		}
 		w.endAll(func(t share.Task) bool { return t.Step.String() == c[1] })
-	case "many":
-		w.many = true
 	case "fleet":
 		w.situation = share.Situation{Large: c.Has("large"), Serving: c.Has("serving"), Lost: scenario.IDs(c.Value("lost"))}
 		if c.Has("slack") {
@@ -154,8 +150,6 @@ func (w *world) event(c scenario.Command) bool {
 		m.RosterChanged(w.Now)
 	case "hurry":
 		m.Hurry(w.Now)
-	case "job":
-		m.LargeJob(w.Now)
 	case "inventory":
 		m.WantInventory(share.Urgency(scenario.Number(c[1])))
 	case "moved":
@@ -274,7 +268,7 @@ func (w *world) doShare(step share.Step, sh share.Share) share.Share {
 		} else if w.where[seg] != "fetch" {
 			sh.Lost++
 		}
-		sh.Segments = append(sh.Segments, slices.Repeat([]prolly.Subtree{{Hash: chunk.Hash{seg}}}, map[bool]int{false: 1, true: 256}[w.many])...)
+		sh.Segments = append(sh.Segments, prolly.Subtree{Hash: chunk.Hash{seg}})
 	}
 	if sh.TopLost || step != share.List && len(sh.Segments) > 0 {
 		sh.Err = op.Unreachable("part of %s is not found", scenario.Show(r.Root))
