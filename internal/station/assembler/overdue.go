@@ -64,7 +64,7 @@ func (a *Assembler) Tick(now epoch.Time) {
 
 func (a *Assembler) givesUp(now epoch.Time, st *stage, sh *share, jammed func() bool) bool {
 	switch straggles := st.straggles(now, sh); {
-	case st.trails(now, sh) && !a.fleet.InDebt():
+	case st.trails(now, sh) && a.fleet.Blame(now, sh.owner):
 		sh.excuse("it is well behind the others")
 		return true
 	case sh.lacks != "":

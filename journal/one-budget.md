@@ -1,0 +1,74 @@
+# One budget for work that is done again
+
+**Problem.** Every long load on 250 real stations stalled for minutes, and [each trace](full-size-stall.md) showed the shore answering lateness with more work.
+Each stall had added a guard of its own, and nothing bounded the sum. Among 100, a station that was silent for about three seconds had four shares of two epochs given to 60 jobs.
+Those were done within 11 s, and it went on building the same shares for 20 s more, while the next stage needed its core.
+
+## The rules
+| Rule | In place of | Test |
+|---|---|---|
+| **Each lead has a budget.** A finished share earns a tenth of its weight, and all that is given out again is paid for. In debt, one station in 10 s may lose work for lateness, and a lost share gets one helper | A count of open stand-ins for each epoch, which late fetches, second stand-ins and benchings bypassed | The scenario `budget` |
+| **The loser of a race is cancelled.** A first owner that finishes first counts as never lost | Both ran to the end, and the next stage was ordered again | `budget`, `lost-owner` |
+| **A sealed share is made again only if both builders of one of its segments are out of reach** | One reconnection anywhere on the other side had every later loss redone, urgently | `twins` |
+| **Slowness never fails an epoch.** Losses to the bench or to a race don't count towards the six, nor slow partners towards the three, and a large epoch's late segment is not a missing one | | `budget`, `slow-partners`, `busy-holder` |
+| **A large share that is still open well after nine tenths of its stage** goes to the idle others: a quarter as long again, and 2 s | Four times the longest share and 10 s, which no real straggler reached | `budget` |
+
+[An earlier form](trials/own-twin.patch) of the third rule made a lost site cost 19.9 s in place of 9.2, as it took every twin for a custodian. The partner already lists the segments that it has built elsewhere, so the rule now knows them.
+It still doesn't know which of two custodians has built one, and needs both in reach. A twin that has restarted counts as lost: without that, two wiped builders cost a replay of 132 segments in place of 57.
+
+A share whose owner is down still counts towards the six losses. It may be what crashed it, and would otherwise go round the fleet.
+
+## Sound stations on the bench
+| Seen on real machines | Cause | Change |
+|---|---|---|
+| "Its disk is far slower" | A process that uses 60% of its core doesn't time its disk. But there it got only half of a full core, as the tunnel and the host took the rest | Its bytes count too, at 55 ns |
+| "It has been silent" | The station with the most work missed its pulses | A station may be silent for four times as long as its own pulses were lately late, up to 7 s. One that dies was not late before |
+
+Both are inferred, as no run recorded flushes or gaps. A station that stops with no warning for over the fleet's limit is still benched. That now costs little: its rows stay in use, and its stand-ins are cancelled when it returns.
+
+## What it gains
+**The simulator shows no gain in time, and it doesn't show the stall.** `TestOverload_rootsKeepComing` has a byte cost 55 ns at each end, the oldest epoch go first, and stations stall with their load.
+It offers about twice the capacity for eight minutes. The earlier rules come through that too, probably as its copies are cheap and nothing in it runs out of memory. One seed each:
+
+| 250 stations | Longest gap between roots; median, s | Segments built again, of about 15,000 |
+|---|---|---|
+| Before | 107; 95 | 13 |
+| After | 126; 92 | 16 |
+| A tenth loses power: before | 206; 79 | 169 |
+| After | 201; 78 | 190 |
+
+The loss misses the target of twice the median, among 100 too, at 180 s against 84 in two of three seeds. It strikes the first epoch of full size, which takes two minutes without it.
+The congested fleet takes 20 s to give up on the silent ones. Their documents are then made again beside the indexes that wait for them, which takes 40 s.
+
+By the logs of a real load, the last rule would have fired in 5 of 26 stages and in no burst. Three of those shares ended 9 to 11 s after that moment, and stand-ins have taken 8.
+Under a cut site, single jobs ended 25 s after nine tenths.
+
+## Tried, and not taken
+Forty calls on 100 simulated stations, with the fault at 14 or 40 s. Each figure is the slowest call's mean over eight runs, in seconds, and single runs differ by 25.
+
+| | A tenth is killed | A third is cut off |
+|---|---|---|
+| As built | 74 | 108 |
+| Stand-ins are chosen by the shares that they still have ([patch](trials/stand-ins-by-load.patch)) | 74 | 108 |
+| Eight helpers, even in debt | 75 | 115 |
+| Both | 75 | 112 |
+
+- **Taking a silent station's finished work only when its pullers say that they wait.** A job builds as all its streams advance, so it names its first source whichever holds it up.
+- **Telling a busy station from a dead one by TCP's acknowledgements.** A paused one acknowledges too, and would cost 7 s.
+
+## What was deleted
+The doubt about twins and its list of benched ones, precautionary stand-ins, the wait before published epochs hear of a benching, the counts `few` and `redoing`, `needless`, and the stage's count of failures.
+The guards that came from real stalls stay, as nothing here can show them needless: one of a group on the bench, the seats, the jam, the leads' patience and the late runs.
+
+| In `assembler`, `sequencer`, `partner`, `intake`, `heartbeat` and the station's bench | Before | After |
+|---|---|---|
+| Named durations | 98 | 99 |
+| Lines that test the fleet's size | 32 | 30 |
+| Uses of `Slack` | 17 | 17 |
+
+So the rules bound the redone work, but they did not shrink the code.
+
+## Found by reading
+- A partner gave up on a segment that the sequencer was replaying, and was blamed. It is now told (`TestAJobWaitsForASegmentThatTheSequencerIsMakingAgain`).
+- A partner forgot its builders whenever its stream to the sequencer was new (`TestAppoint_againKeepsTheBuildersOfFinishedEpochs`). Such a stream still ends its flights, and has its side join again.
+- Two suspected stations on a side of four had all unsealed epochs begun again (`TestIsCrippled`).
