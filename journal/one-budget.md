@@ -1,7 +1,7 @@
 # One budget for work that is done again
 
 **Problem.** Every long load on 250 real stations stalled for minutes, and [each trace](full-size-stall.md) showed the shore answering lateness with more work.
-Each stall had added a guard of its own, and nothing bounded the sum. Among 100, a station that was silent for about three seconds had four shares of two epochs given to 60 jobs.
+Each stall had added a guard of its own, and nothing bounded the sum. Among 100, a station that was briefly silent had four shares of two epochs given to 60 jobs.
 Those were done within 11 s, and it went on building the same shares for 20 s more, while the next stage needed its core.
 
 ## The rules
