@@ -11,7 +11,7 @@ Those were done within 11 s, and it went on building the same shares for 20 s mo
 | **The loser of a race is cancelled.** A first owner that finishes first counts as never lost | Both ran to the end, and the next stage was ordered again | `budget`, `lost-owner` |
 | **A sealed share is made again only if both builders of one of its segments are out of reach** | One reconnection anywhere on the other side had every later loss redone, urgently | `twins` |
 | **Slowness never fails an epoch.** Losses to the bench or to a race don't count towards the six, nor slow partners towards the three, and a large epoch's late segment is not a missing one | | `budget`, `slow-partners`, `busy-holder` |
-| **A large share that is still open well after nine tenths of its stage** goes to the idle others: a quarter as long again, and 2 s | Four times the longest share and 10 s, which no real straggler reached | `budget` |
+| **A large share that is still open well after nine tenths of its stage** goes to the idle others: a quarter as long again, and 5 s | Four times the longest share and 10 s, which no real straggler reached | `budget` |
 
 [An earlier form](trials/own-twin.patch) of the third rule made a lost site cost 19.9 s in place of 9.2, as it took every twin for a custodian. The partner already lists the segments that it has built elsewhere, so the rule now knows them.
 It still doesn't know which of two custodians has built one, and needs both in reach. A twin that has restarted counts as lost: without that, two wiped builders cost a replay of 132 segments in place of 57.
@@ -40,8 +40,8 @@ It offers about twice the capacity for eight minutes. The earlier rules come thr
 The loss misses the target of twice the median, among 100 too, at 180 s against 84 in two of three seeds. It strikes the first epoch of full size, which takes two minutes without it.
 The congested fleet takes 20 s to give up on the silent ones. Their documents are then made again beside the indexes that wait for them, which takes 40 s.
 
-By the logs of a real load, the last rule would have fired in 5 of 26 stages and in no burst. Three of those shares ended 9 to 11 s after that moment, and stand-ins have taken 8.
-Under a cut site, single jobs ended 25 s after nine tenths.
+By the logs of a real load, the last rule would have fired in 3 of 26 stages and in no burst. Those shares ended 6 to 8 s after that moment, and stand-ins have taken 8.
+So it is for worse tails: under a cut site, single jobs ended 25 s after nine tenths. With 2 s in place of 5, a sound station lost its share to a spell of 4.5 s (`TestSlowStation_aBusySpellAmongHundredsCostsNoShare`).
 
 ## Tried, and not taken
 Forty calls on 100 simulated stations, with the fault at 14 or 40 s. Each figure is the slowest call's mean over eight runs, in seconds, and single runs differ by 25.
