@@ -81,8 +81,11 @@ var rootLosses = []rootLoss{
 }
 
 // loseRoot checks that no root is called fresh after a loss, and that one is once the loss is accepted or undone.
-func (s *storm) loseRoot() {
-	l := pick(s.dice, slices.DeleteFunc(slices.Clone(rootLosses), func(l rootLoss) bool { return !l.fits(s.roster()) })...)
+func (s *storm) loseRoot(losses []rootLoss) {
+	if losses = slices.DeleteFunc(slices.Clone(losses), func(l rootLoss) bool { return !l.fits(s.roster()) }); len(losses) == 0 {
+		return
+	}
+	l := pick(s.dice, losses...)
 	if l.name == lateSixth && hasSix(s.roster()) {
 		s.seats = member.MaxWitnesses - 1
 		s.changeRoster(s.station(s.roster().ids[0]))

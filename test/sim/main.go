@@ -26,10 +26,10 @@ func main() {
 	// Lets a bug that the sums would stop show as a wrong root. Off, as real stations always check them. Turn it on only to test the
 	// simulator's own checks. The gain was not measured. See journal/simulator.md.
 	noSums := flag.Bool("no-sums", false, "don't check the sums before a root is made")
-	lostTop := flag.Bool("lost-top", false, "in place of a storm, have the sequencer lose top nodes that no other station has yet")
+	only := flag.String("only", "", "provoke one `loss`, or a storm of only some faults, with commas between, by the names in the totals")
 	flag.Parse()
 	out := bufio.NewWriter(os.Stdout)
-	c := config{seed: *seed, noSums: *noSums, lostTop: *lostTop, digest: true}
+	c := config{seed: *seed, noSums: *noSums, only: *only, digest: true}
 	if *trace {
 		c.trace, *seeds = out, 1
 	}
@@ -57,11 +57,7 @@ func runSeeds(c config, n int) []outcome {
 		c.seed += uint64(i)
 		group.Go(func() error {
 			s := newStorm(c)
-			script := s.blow
-			if c.lostTop {
-				script = s.loseTop
-			}
-			err := s.attempt(script)
+			err := s.attempt(s.blow)
 			outcomes[i] = outcome{c.seed, err, s.counts, s.history.digest}
 			return nil
 		})

@@ -150,8 +150,8 @@ var lastCaught = map[string]int{
 
 // provoking has the flags that bring out the bugs which storms hardly ever show.
 var provoking = map[string][]string{
-	"a replay of top nodes never ends":         {"-lost-top"},
-	"lost top nodes are no cause for a replay": {"-lost-top"},
+	"a replay of top nodes never ends":         {"-only=" + lostTop},
+	"lost top nodes are no cause for a replay": {"-only=" + lostTop},
 }
 
 // catch runs the first seeds, from one of them on, until a violation begins with some words, and returns the seed.
@@ -194,7 +194,7 @@ func TestSeededBugsAreCaught(t *testing.T) {
 func TestLostTopNodesAreReplayed(t *testing.T) {
 	t.Parallel()
 	const seeds = 40
-	outcomes, replayed := runSeeds(config{seed: 1, lostTop: true}, seeds), 0
+	outcomes, replayed := runSeeds(config{seed: 1, only: lostTop}, seeds), 0
 	for _, o := range outcomes {
 		replayed += min(o.counts["replay planned for top nodes"], 1)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater/internal/net/member"
@@ -51,7 +52,43 @@ func newStorm(c config) *storm {
 	return s
 }
 
+// provoke runs one part of a seed, so as to bring about what few whole ones do.
+func (s *storm) provoke(names []string) {
+	losses := slices.DeleteFunc(slices.Clone(rootLosses), func(l rootLoss) bool { return !slices.Contains(names, l.name) })
+	s.faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !slices.Contains(names, f.name) })
+	switch {
+	case slices.Contains(names, lostTop):
+		s.loseTop()
+	case len(losses) > 0:
+		s.noise = noise{}
+		s.run(3 * time.Second)
+		s.checkEnd()
+		s.loseRoot(losses)
+	case len(s.faults) > 0:
+		s.rage()
+	default:
+		s.violate("no fault or loss is named %q", names)
+	}
+}
+
 func (s *storm) blow() {
+	if s.only != "" {
+		s.provoke(strings.Split(s.only, ","))
+		return
+	}
+	s.rage()
+	s.loseTwo()
+	s.hamperSequencer()
+	if !s.noSums { // only the sums keep a station that loses rows from making a wrong root
+		s.flawOne(pick(s.dice, flaws...), s.victim())
+	}
+	s.lie(pick(s.dice, lies...), s.victim())
+	s.loseRoot(rootLosses)
+	s.checkResults()
+}
+
+// rage is the time of the faults, and the calm after it.
+func (s *storm) rage() {
 	for _, b := range s.boats {
 		s.every(s.callGap, func() { s.sail(b) })
 	}
@@ -64,14 +101,6 @@ func (s *storm) blow() {
 	s.record(s.fleet[0], "!", "calm")
 	s.run(2 * silenceTimeout) // for the streams that have lost a message to break
 	s.checkEnd()
-	s.loseTwo()
-	s.hamperSequencer()
-	if !s.noSums { // only the sums keep a station that loses rows from making a wrong root
-		s.flawOne(pick(s.dice, flaws...), s.victim())
-	}
-	s.lie(pick(s.dice, lies...), s.victim())
-	s.loseRoot()
-	s.checkResults()
 }
 
 // hamperSequencer checks that work goes on while the sequencer's disk stays hung, or one station can't reach it.

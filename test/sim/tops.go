@@ -53,7 +53,9 @@ func (p *process) holdBackTop(root history.Root) {
 	})
 }
 
-// loseTop is a seed's run in place of a storm. The sequencer loses its disk between a large root's vote and the nodes that
+const lostTop = "top nodes lost"
+
+// loseTop has the sequencer lose its disk between a large root's vote and the nodes that
 // follow it, which only about one storm in a thousand brings about.
 func (s *storm) loseTop() {
 	s.noise, s.longestTopDelay = noise{}, time.Minute

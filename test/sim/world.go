@@ -19,7 +19,7 @@ type config struct {
 	costs    costs
 	shape    shape
 	noSums   bool      // the assembler's check of the sums always passes
-	lostTop  bool      // a seed runs storm.loseTop
+	only     string    // see storm.provoke
 	noPulses bool      // so no station is benched, and all count as equally fast
 	digest   bool      // keep one of every event and action, which takes much of the time
 	trace    io.Writer // gets every event and action, unless it is nil
