@@ -24,10 +24,10 @@ var incompleteRows = mutant{"an index is built from the rows of a pull that brok
 	"= false, e.Done, now+pullPause", "= false, bug(e.Done || j.order.Stage == epoch.Indexes, e.Done), now+pullPause", ""}
 
 var mutants = []mutant{
-	{"the checkpoint follows most stations", "sequencer/checkpoint.go",
-		"s.letGo(up[0])", "s.letGo(up[bug(len(up)/2, 0)])", "early checkpoint"},
+	{"the checkpoint follows one group", "sequencer/checkpoint.go",
+		"s.letGo(secured, keptUp)", "s.letGo(bug(s.securedIn(groups[0]), secured), keptUp)", "early checkpoint"},
 	{"the checkpoint spares a station while another is down", "sequencer/checkpoint.go",
-		"len(up) == len(s.succession) &&", "bug(true, len(up) == len(s.succession)) &&", "early checkpoint"},
+		"down := len(group) - len(up)", "down := bug(0, len(group)-len(up))", "early checkpoint"},
 	{"a replay of an index skips the documents that aren't lost", "assembler/assign.go",
 		"epoch.Documents && a.losesIndexes", "epoch.Documents && bug(false, a.losesIndexes)", "unreadable root"},
 	{"a replay doesn't trouble with one segment", "sequencer/replay.go",
