@@ -51,7 +51,7 @@ func (m *machine) startMeter(ctx context.Context) reading {
 }
 
 // The metrics whose rise a station's row keeps: where its time went, and what failed.
-var keptMetric = regexp.MustCompile(`^(request|round_stage_seconds_(sum|count)|round_(edits|failures)|custody_fetched|rebuilds|replays|store_read_bytes).*`)
+var keptMetric = regexp.MustCompile(`^(request|round_stage_seconds_(sum|count)|round_(edits|failures)|custody_(fetched|copied|compared|sealed|served)|shipped|rebuilds|replays|store_read_bytes).*`)
 
 // A gauge is how busy a machine was since the last, and how far behind its station.
 type gauge struct {
