@@ -19,7 +19,7 @@ web:
 # priority, in the time that the tests of live peers spend waiting. See journal/make-test.md.
 E2E      = ./test/e2e/...
 RACED    = . ./cmd/... ./test/attack ./internal/station \
-           $(addprefix ./internal/,base/op front/api front/control merge/fetch model/nodebatch store/chunk store/extsort) \
+           $(addprefix ./internal/,base/memory base/op front/api front/control merge/fetch model/nodebatch store/chunk store/extsort) \
            $(addprefix ./internal/net/,directory exchange link member partial) \
            $(addprefix ./internal/station/,broadcast builder custody custody/check custody/transfer flight heartbeat homes inbox peers task)
 FLEETS   = $(addprefix ./tools/,checker fleet/... bench/...) ./internal/base/version
