@@ -10,10 +10,10 @@ func (sp *Space) budget() int64 { return sp.memory + sp.lent.Load() }
 // Held is the memory that rows take now.
 func (sp *Space) Held() int64 { return sp.resident.Load() + sp.buffered.Load() }
 
-// Allow lets rows take so much memory in all, if that is more than the space's own. If they take more than they then
-// may, it moves sheets to disk. It begins with the oldest set, which is the least likely to be read again.
+// Allow lets rows take so much memory in all, or a quarter of the space's own if that is more. If they take more than they
+// then may, it moves sheets to disk. It begins with the oldest set, which is the least likely to be read again.
 func (sp *Space) Allow(memory int64) error {
-	sp.lent.Store(max(memory-sp.memory, 0))
+	sp.lent.Store(max(memory, sp.memory/4) - sp.memory)
 	sp.mu.Lock()
 	sets := slices.Clone(sp.large)
 	sp.mu.Unlock()

@@ -54,6 +54,16 @@ func TestAllow(t *testing.T) {
 		}
 		expectAll(t, sets)
 	})
+	t.Run("takes_back_even_the_spaces_own_memory", func(t *testing.T) {
+		sp := newSpace(t, 2*maxBuffer)
+		sp.Generous = true
+		s := sp.NewSet()
+		defer s.Close()
+		write(t, s, older)
+		if err := sp.Allow(0); err != nil || sp.Held() > maxBuffer/2 {
+			t.Errorf("%d bytes are still held: %v", sp.Held(), err)
+		}
+	})
 	t.Run("loses_no_row_to_a_disk_that_fails", func(t *testing.T) {
 		sp, sets := fill(t)
 		if err := os.WriteFile(sp.dir, nil, 0o600); err != nil {

@@ -39,7 +39,7 @@ type Space struct {
 
 	dir    string
 	memory int64
-	lent   atomic.Int64 // beyond that
+	lent   atomic.Int64 // beyond that, or less than nothing
 
 	mu    sync.Mutex
 	large []*Set // whose memory can be taken back, oldest first
@@ -87,7 +87,7 @@ func (sp *Space) canSpare(size int64) bool {
 
 // admit reserves room for a resident sheet, if it may have it.
 func (sp *Space) admit(size int64) bool {
-	if sp.resident.Add(size) <= sp.memory/2 || sp.canSpare(0) || size <= tinyBuffer {
+	if sp.resident.Add(size) <= min(sp.memory, sp.budget())/2 || sp.canSpare(0) || size <= tinyBuffer {
 		return true
 	}
 	sp.resident.Add(-size)
