@@ -8,12 +8,16 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 )
 
 const (
 	// memoryLimit leaves room, under a peer's 700 MiB, for what Go doesn't count.
 	memoryLimit = 550 << 20
+	// What is live beyond its budget raises that limit, up to lastLimit. Right under its limit, a peer does little but
+	// collect, and is taken for dead.
+	lastLimit = 630 << 20
 	// gcPercent spends memory under that limit to save CPU. What it costs an
 	// idle peer, releaseWhenIdle gives back.
 	gcPercent = 400
@@ -32,10 +36,14 @@ const (
 
 // limitMemory tunes the collector, unless the environment does.
 func limitMemory() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit)
-	}
+	limitHeap(0)
 	allowGarbage(gcPercent)
+}
+
+func limitHeap(live int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(min(memoryLimit+max(live-memory.Ceiling, 0), lastLimit))
+	}
 }
 
 func allowGarbage(percent int) {
@@ -45,13 +53,14 @@ func allowGarbage(percent int) {
 }
 
 // releaseWhenIdle returns garbage to the system once work has stopped. Left to
-// itself, the runtime would keep several times the live heap for good.
+// itself, the runtime would keep several times the live heap for good. It also keeps the limit up to date.
 func releaseWhenIdle(ctx context.Context) {
 	var previous, released uint64 // bytes ever allocated, at the last look and the last release
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	for op.Sleep(ctx, idleInterval) == nil {
 		metrics.Read(samples)
 		allocated, live, scanned := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		limitHeap(int64(live))
 		if worthCollecting(allocated-previous, allocated-released, live, scanned) {
 			runtime.GC() // buffers in a sync.Pool outlive one collection
 			debug.FreeOSMemory()
