@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
@@ -107,7 +108,7 @@ func (c *cache) put(key cacheKey, value []byte) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.young == nil || c.bytes > generationBytes {
+	if c.young == nil || c.bytes > generationBytes || c.bytes > generationBytes/4 && memory.Spent() {
 		c.old, c.young, c.bytes = c.young, map[cacheKey][]byte{}, 0
 	}
 	_, isOld := c.old[key]

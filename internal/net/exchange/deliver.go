@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
@@ -152,6 +153,9 @@ func (d *delivery) sendSegment(ctx context.Context) error {
 
 // window keeps a query that takes a little from each of many segments to few round trips.
 func (d *delivery) window() int {
+	if memory.Spent() {
+		return parcelsAhead / 4
+	}
 	const usual = bytesAhead / parcelsAhead // counts as one more parcel, so that the first few don't decide alone
 	return min(max(bytesAhead*(d.sent+1)/(d.bytes+usual), parcelsAhead), mostAhead)
 }

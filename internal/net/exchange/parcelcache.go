@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 )
@@ -114,7 +115,7 @@ func (p *parcel) add(piece []byte) error {
 	sh := p.parcels
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	for sh.bytes+len(piece) > parcelCacheBytes && len(sh.unread) > 0 {
+	for len(sh.unread) > 0 && (sh.bytes+len(piece) > parcelCacheBytes || memory.Spent()) {
 		sh.drop(sh.unread[0])
 	}
 	if p.readers == 0 || p.bytes+len(piece) > maxParcelBytes || sh.bytes+len(piece) > maxParcelCacheBytes {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/station/custody/share"
 	"tidewater/internal/store/chunk"
 )
@@ -91,7 +92,7 @@ func (s *sealedBundles) take(q nodeQueue, takers int, seal func() ([]byte, int, 
 		s.bytes, e.counted = s.bytes+len(e.data)-e.counted, len(e.data)
 	}
 	// Those that are here stay when it is full, as they are what the others will ask for first.
-	if e.takers--; e.takers <= 0 || e.err != nil || s.bytes > maxSealedBytes {
+	if e.takers--; e.takers <= 0 || e.err != nil || s.bytes > maxSealedBytes || memory.Spent() {
 		s.drop(sum, e)
 	}
 	return e.data, e.nodes, e.err
