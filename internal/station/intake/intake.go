@@ -42,6 +42,8 @@ import (
 const (
 	// laneBytes is about how much the offers of one lane take at the sequencer, over all stations.
 	laneBytes = 64 << 20
+	// fewEdits are those of the manual's small call.
+	fewEdits = 1000
 	// A returned offer waits firstPause, and then twice as long each time, up to longestPause.
 	firstPause   = 250 * time.Millisecond
 	longestPause = 4 * time.Second
@@ -212,7 +214,7 @@ func (in *Intake) Restart(now epoch.Time) {
 // Advance makes the offers for which there is room, and tells the calls how they are doing.
 func (in *Intake) Advance(now epoch.Time) {
 	in.countWaits(now)
-	var out, behind [2]int // by lane: the bytes at the sequencer, and the calls that wait for room
+	var out, behind [3]int // by lane: the bytes at the sequencer, and the calls that wait for room
 	for _, c := range in.calls {
 		if c.state == offered {
 			out[c.lane()] += c.bytes
@@ -221,7 +223,7 @@ func (in *Intake) Advance(now epoch.Time) {
 	for _, c := range in.withdrawn {
 		out[c.lane()] += c.bytes
 	}
-	if out == [2]int{} && !in.leader.IsZero() {
+	if out == [3]int{} && !in.leader.IsZero() {
 		in.heard = now // it owes this station nothing
 	}
 	for _, c := range in.calls {
@@ -261,8 +263,11 @@ func (c *call) isIn(lanes epoch.Lanes) bool {
 // isLarge reports whether the call is for the sequencer's large lane, or has been moved there.
 func (c *call) isLarge() bool { return c.ticket > 0 || c.offer.Held }
 
+// lane keeps small calls from waiting here for middling ones, which they can overtake in the sequencer's small lane.
 func (c *call) lane() int {
 	if c.offer.Held {
+		return 2
+	} else if c.offer.Edits() > fewEdits {
 		return 1
 	}
 	return 0

@@ -128,6 +128,9 @@ func (w *world) Do(c scenario.Command) bool {
 	case "submit":
 		offer := epoch.Offer{Call: first, Runs: scenario.Runs(scenario.If(!c.Has("empty"), c[1]), 1)}
 		offer.Held = c.Has("large")
+		if c.Has("middling") {
+			offer.Runs[0].Edits = 10_000
+		}
 		if c.Has("bulky") {
 			offer.Chunks = [][]byte{bulk}
 		}
