@@ -21,6 +21,7 @@ type shape struct {
 	written  orb.MultiPolygon
 	polygons orb.MultiPolygon // each written one, at every whole turn that puts a part of it within ±180
 	bounds   region           // of each of those
+	rings    [][]stretch      // likewise
 }
 
 // maxRectangles bounds the work of a selector. A shape with more polygons
@@ -55,6 +56,11 @@ func parseShape(text string) (*shape, error) {
 		}
 		for _, turned := range withinOneTurn(p) {
 			s.polygons, s.bounds = append(s.polygons, turned), append(s.bounds, around(turned.Bound()))
+			rings := make([]stretch, len(turned))
+			for i, r := range turned {
+				rings[i] = newStretch(r)
+			}
+			s.rings = append(s.rings, rings)
 		}
 	}
 	return s, nil
@@ -185,15 +191,25 @@ func (s *shape) contains(p *position) bool {
 // so a match is always in the region.
 func (s *shape) hasOnPlane(p *position) bool {
 	for i, r := range s.bounds {
-		if !r.contains(p.x, p.y) {
-			continue
-		}
-		at := orb.Point{p.longitude.float(), p.latitude.float()}
-		if planar.PolygonContains(s.polygons[i], at) || slices.ContainsFunc(s.polygons[i], func(r orb.Ring) bool { return onEdge(r, at) }) {
+		if r.contains(p.x, p.y) && encloses(s.rings[i], orb.Point{p.longitude.float(), p.latitude.float()}) {
 			return true
 		}
 	}
 	return false
+}
+
+// encloses reports whether a point is on an edge of a polygon, or within its first ring and no other.
+func encloses(rings []stretch, p orb.Point) (inside bool) {
+	var room [64]orb.Point
+	for i := range rings {
+		r := rings[i].seenFrom(room[:0], p.Bound())
+		if onEdge(r, p) {
+			return true
+		} else if planar.RingContains(r, p) {
+			inside = i == 0
+		}
+	}
+	return inside
 }
 
 // edgeWidth is more than the rounding of decimal degrees to floating point can move a point off a slanting edge. It is 0.1 µm.

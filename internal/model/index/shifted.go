@@ -81,7 +81,10 @@ func (m *Matcher) mayHavePosition(s record.State, p position) bool {
 func (s *shape) isNear(p *position) bool {
 	longitude, latitude := p.longitude.float(), p.latitude.float()
 	narrowing := math.Cos(latitude * math.Pi / halfTurn)
-	isNear := func(r orb.Ring) bool {
+	const reach = 2 * datum.MaxShift // which leaves room for rounding
+	band := orb.Bound{Min: orb.Point{math.Inf(-1), latitude - reach}, Max: orb.Point{math.Inf(1), latitude + reach}}
+	isNear := func(ring stretch) bool {
+		r := ring.seenFrom(nil, band)
 		for i := 1; i < len(r); i++ {
 			for _, turn := range [...]float64{0, -fullTurn, fullTurn} {
 				from := func(c orb.Point) orb.Point { return orb.Point{(c[0] + turn - longitude) * narrowing, c[1] - latitude} }
@@ -92,7 +95,7 @@ func (s *shape) isNear(p *position) bool {
 		}
 		return false
 	}
-	return slices.ContainsFunc(s.polygons, func(p orb.Polygon) bool { return slices.ContainsFunc(p, isNear) })
+	return slices.ContainsFunc(s.rings, func(rings []stretch) bool { return slices.ContainsFunc(rings, isNear) })
 }
 
 // withMargin returns a region that holds every position that a datum's shift can bring into g.
