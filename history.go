@@ -148,6 +148,7 @@ func (p *Peer) history(ctx context.Context, id, root string) (History, error) {
 		if !sure { // the older roots are not worth a wait each
 			reading = core.Offline(ctx)
 		}
+		found[i].Edit = record.Edit{} // a large record's history is in memory only once
 		changes[i] = Change{CommitInfo: p.commitInfo(c.Logged), Edit: edit.AppendJSON(nil)}
 		if changes[i].Withdrawn = !sure || c.Edit.Op == record.Withdraw || c.Edit.Op == record.Delete && c.Edit.Scope().Undoes; c.Hash.IsZero() {
 			changes[i].Root, changes[i].Author = "", p.authorOf(ctx, authors, c.Dot)

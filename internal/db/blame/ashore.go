@@ -52,7 +52,8 @@ var ErrNoAnswer = errors.New("no station answers the question")
 // maxLimit is the longest log that is found from a frontier. A longer one may as well describe all commits.
 const maxLimit = 10_000
 
-// Respond answers a question on a station. It returns ErrNoAnswer for a root that the station doesn't know.
+// Respond answers a question on a station. It returns ErrNoAnswer for a root that the station doesn't know,
+// and for a history that is too long for one message.
 func Respond(ctx context.Context, db *atlas.DB, q Question) (a Answer, err error) {
 	version := history.Version{Bases: q.Bases}
 	if !version.WellFormed() || len(q.ID) > record.MaxID || q.ID == "" && (q.Limit <= 0 || q.Limit > maxLimit) {
@@ -72,12 +73,14 @@ func Respond(ctx context.Context, db *atlas.DB, q Question) (a Answer, err error
 	}
 	var changes []Change
 	var whole bool
+	tab := newTab(db, mostCited)
+	defer tab.clear()
 	if slices.ContainsFunc(q.Bases, db.IsCollected) { // a boat that has been away still has it
-		if changes, whole, err = searchWithin(ctx, db, version, q.ID, db.Roots.MostSearched.Load()); !whole && err == nil {
+		if changes, whole, err = searchWithin(ctx, db, version, q.ID, db.Roots.MostSearched.Load(), tab); !whole && err == nil {
 			return a, ErrNoAnswer
 		}
 	} else {
-		changes, whole, err = History(ctx, db, version, q.ID)
+		changes, whole, err = historyWithin(op.Begin(ctx), db, version, q.ID, db.Roots.MostSearched.Load(), tab)
 	}
 	for _, c := range changes {
 		a.Citations = append(a.Citations, cite(c.Logged, c.Edit.Append(nil)))
@@ -219,7 +222,9 @@ func (ask Shore) History(ctx context.Context, db *atlas.DB, version history.Vers
 	if err != nil {
 		return nil, false, err
 	}
-	pending, err := search(ctx, db, parts, []byte(id))
+	tab := newTab(db, 0)
+	defer tab.clear()
+	pending, err := search(ctx, db, parts, []byte(id), tab)
 	if err != nil {
 		return nil, false, err
 	}

@@ -9,7 +9,17 @@ import (
 
 const LongTrail = longTrail
 
-var HistoryWithin, Search, SearchWithin = historyWithin, search, searchWithin
+func HistoryWithin(ctx context.Context, db *atlas.DB, version history.Version, id string, mostEdits uint64) ([]Change, bool, error) {
+	return historyWithin(ctx, db, version, id, mostEdits, nil)
+}
+
+func SearchWithin(ctx context.Context, db *atlas.DB, version history.Version, id string, mostEdits uint64) ([]Change, bool, error) {
+	return searchWithin(ctx, db, version, id, mostEdits, nil)
+}
+
+func Search(ctx context.Context, db *atlas.DB, parts []history.Part, id []byte) ([]Change, error) {
+	return search(ctx, db, parts, id, nil)
+}
 
 func Trace(ctx context.Context, db *atlas.DB, version history.Version, id string) ([]Change, bool, error) {
 	return trail{db: db, id: id}.trace(ctx, version)

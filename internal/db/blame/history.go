@@ -31,12 +31,16 @@ type Change struct {
 // Once old roots are collected, or if an edit is a rescued copy, only an index or a search of every commit finds them all.
 // If neither can be had it returns those that it could trace, and whole is false.
 func History(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
-	return historyWithin(op.Begin(ctx), db, version, id, db.Roots.MostSearched.Load())
+	tab := newTab(db, 0)
+	defer tab.clear()
+	return historyWithin(op.Begin(ctx), db, version, id, db.Roots.MostSearched.Load(), tab)
 }
 
 // HistoryAboard is History from what is aboard, with ErrPartial if that may not be all. It asks no other peer.
 func HistoryAboard(ctx context.Context, db *atlas.DB, version history.Version, id string) ([]Change, error) {
-	changes, whole, err := trail{db: db, id: id, aboard: true}.trace(core.Offline(op.Begin(ctx)), version)
+	tab := newTab(db, 0)
+	defer tab.clear()
+	changes, whole, err := trail{db: db, id: id, tab: tab, aboard: true}.trace(core.Offline(op.Begin(ctx)), version)
 	if err == nil && !whole {
 		err = core.ErrPartial
 	}
@@ -44,11 +48,12 @@ func HistoryAboard(ctx context.Context, db *atlas.DB, version history.Version, i
 }
 
 func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,
-	mostEdits uint64) (changes []Change, whole bool, err error) {
-	if changes, whole, err = (trail{db: db, id: id}).trace(ctx, version); whole || err != nil {
+	mostEdits uint64, tab *tab) (changes []Change, whole bool, err error) {
+	if changes, whole, err = (trail{db: db, id: id, tab: tab}).trace(ctx, version); whole || err != nil {
 		return changes, whole, err
 	}
-	if all, whole, err := searchWithin(ctx, db, version, id, mostEdits); whole || err != nil {
+	tab.clear() // the search whose turn this one waits for may be waiting for memory
+	if all, whole, err := searchWithin(ctx, db, version, id, mostEdits, tab); whole || err != nil {
 		return all, whole, err
 	}
 	return changes, false, nil
@@ -64,17 +69,17 @@ var errTooMany = errors.New("the edits are too many to search")
 
 // searchWithin finds the edits of one record in the commits of a version. Without an index it reads at most mostEdits.
 func searchWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,
-	mostEdits uint64) (changes []Change, whole bool, err error) {
+	mostEdits uint64, tab *tab) (changes []Change, whole bool, err error) {
 	if db.Hooks.FindEdits != nil {
-		if changes, whole, err = searchAll(ctx, db, version, id, min(mostEdits, fewEdits), fewRuns); whole || err != nil {
+		if changes, whole, err = searchAll(ctx, db, version, id, min(mostEdits, fewEdits), fewRuns, tab); whole || err != nil {
 			return changes, whole, err
 		}
 		if parts, err := lookUp(ctx, db, version, id); err == nil {
-			changes, err = search(ctx, db, parts, []byte(id))
+			changes, err = search(ctx, db, parts, []byte(id), tab)
 			return changes, err == nil, err
 		}
 	}
-	return searchAll(ctx, db, version, id, mostEdits, mostRuns)
+	return searchAll(ctx, db, version, id, mostEdits, mostRuns, tab)
 }
 
 // lookUp describes the pending commits of a version, and the settled ones that the stations' indexes name for a record.
@@ -102,7 +107,7 @@ func lookUp(ctx context.Context, db *atlas.DB, version history.Version, id strin
 
 // searchAll reads all the commits of a version for the edits of one record, unless they have too many edits or runs.
 func searchAll(ctx context.Context, db *atlas.DB, version history.Version, id string,
-	mostEdits, mostRuns uint64) (changes []Change, whole bool, err error) {
+	mostEdits, mostRuns uint64, tab *tab) (changes []Change, whole bool, err error) {
 	base, err := history.LoadRoot(ctx, db.Reader(), version.Bases[0])
 	if err != nil {
 		return nil, false, err
@@ -131,7 +136,7 @@ func searchAll(ctx context.Context, db *atlas.DB, version history.Version, id st
 	if err == errTooMany {
 		return nil, false, nil
 	} else if err == nil {
-		changes, err = search(ctx, db, parts, []byte(id))
+		changes, err = search(ctx, db, parts, []byte(id), tab)
 	}
 	return changes, err == nil, err
 }
@@ -140,11 +145,11 @@ func searchAll(ctx context.Context, db *atlas.DB, version history.Version, id st
 const searchedAtOnce = 8 * logFetches
 
 // search reads the parts for the edits of one record.
-func search(ctx context.Context, db *atlas.DB, parts []history.Part, id []byte) ([]Change, error) {
+func search(ctx context.Context, db *atlas.DB, parts []history.Part, id []byte, tab *tab) ([]Change, error) {
 	var changes []Change
 	for read := 0; read < len(parts); read += searchedAtOnce {
 		op.Report(ctx, op.Progress{Stage: searchStage, Unit: "runs", Done: int64(read), Total: int64(len(parts))})
-		some, err := skim(ctx, db, parts[read:min(len(parts), read+searchedAtOnce)], map[string]bool{string(id): true})
+		some, err := skim(ctx, db, parts[read:min(len(parts), read+searchedAtOnce)], map[string]bool{string(id): true}, tab)
 		if changes = append(changes, some...); err != nil {
 			return nil, err
 		}
@@ -154,10 +159,12 @@ func search(ctx context.Context, db *atlas.DB, parts []history.Part, id []byte) 
 }
 
 // changesIn reads a part, and returns the edits that are wanted.
-func changesIn(ctx context.Context, db *atlas.DB, p history.Part, wanted func(record.Edit) bool) (changes []Change, err error) {
+func changesIn(ctx context.Context, db *atlas.DB, p history.Part, wanted func(record.Edit) bool,
+	tab *tab) (changes []Change, err error) {
 	commits, err := db.SkimRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
 		if p.From <= d.Seq && d.Seq <= p.To && e.Op != record.Seen && wanted(e) {
 			changes = append(changes, Change{core.Logged{Dot: d}, e.Clone()})
+			return tab.add(ctx, e)
 		}
 		return nil
 	})
@@ -192,6 +199,7 @@ func orderChanges(ctx context.Context, db *atlas.DB, changes []Change) (ordered 
 type trail struct {
 	db     *atlas.DB
 	id     string
+	tab    *tab
 	aboard bool // what is not aboard is left out, where it would fail the read
 }
 
@@ -336,8 +344,10 @@ func (t trail) follow(ctx context.Context, l *lead) (err error) {
 	}
 	if l.missed = t.leavesOut(err); l.missed {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	return err
+	return t.tab.add(ctx, l.change.Edit)
 }
 
 // getUnlessCollected is get for a root that may well have been collected ashore, which it finds out without

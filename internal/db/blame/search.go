@@ -42,7 +42,7 @@ func searchBack(ctx context.Context, db *atlas.DB, parts []history.Part, s backS
 		var changes []Change
 		for rest := parts[:n]; len(rest) > 0; {
 			k := fetchedTogether(rest)
-			some, err := skim(ctx, db, rest[:k], s.ids)
+			some, err := skim(ctx, db, rest[:k], s.ids, nil)
 			if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 				return nil, err
 			}
@@ -93,10 +93,10 @@ func skimEach(ctx context.Context, db *atlas.DB, parts []history.Part, f func(co
 }
 
 // skim returns the edits of some records in the parts.
-func skim(ctx context.Context, db *atlas.DB, parts []history.Part, ids map[string]bool) (changes []Change, err error) {
+func skim(ctx context.Context, db *atlas.DB, parts []history.Part, ids map[string]bool, tab *tab) (changes []Change, err error) {
 	var mu sync.Mutex
 	err = skimEach(ctx, db, parts, func(ctx context.Context, p *history.Part) error {
-		some, err := changesIn(ctx, db, *p, func(e record.Edit) bool { return ids[string(e.ID)] })
+		some, err := changesIn(ctx, db, *p, func(e record.Edit) bool { return ids[string(e.ID)] }, tab)
 		mu.Lock()
 		defer mu.Unlock()
 		changes = append(changes, some...)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/core"
 	"tidewater/internal/db/head"
@@ -19,6 +20,8 @@ type Registry struct {
 	MostSearched atomic.Uint64
 	// Searching is held by such a search, which has the descriptions of all runs in memory.
 	Searching op.Lock
+	// Histories is the memory of the edits that they have found.
+	Histories memory.Share
 
 	cfg     *core.Config
 	store   *chunk.Store
