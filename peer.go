@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer"
@@ -61,6 +62,7 @@ type Peer struct {
 	core *peer.Peer
 
 	publishing, settingRules sync.Mutex
+	tallies                  memory.Share
 }
 
 var _ DB = (*Peer)(nil)

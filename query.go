@@ -180,7 +180,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
 	}
 	if q.Count && q.Limit == 0 && q.After == "" && !q.Credits && !q.Splits {
-		result, err := p.countOnce(ctx, q, func(count counter) error { _, err := count(tally.Spec{}); return err })
+		result, err := p.countOnce(ctx, q, func(count counter) error { _, err := count(tally.Spec{}, nil); return err })
 		if err == nil && q.Total {
 			result.Total = new(result.Records)
 		}

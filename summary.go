@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
@@ -41,7 +42,9 @@ func (p *Peer) Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryR
 	if err != nil {
 		return QueryResult{}, err
 	}
-	t, result, err := p.tally(ctx, Query{Filter: q.Filter, Root: q.Root, Scan: q.Scan}, report.Spec)
+	hold := p.tallies.Hold()
+	defer hold.Release()
+	t, result, err := p.tally(ctx, Query{Filter: q.Filter, Root: q.Root, Scan: q.Scan}, report.Spec, hold)
 	if err != nil {
 		return result, err
 	}
@@ -54,15 +57,15 @@ func (p *Peer) Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryR
 }
 
 // tally counts the matches of a query's filter at its root.
-func (p *Peer) tally(ctx context.Context, q Query, spec tally.Spec) (t *tally.Tally, result QueryResult, err error) {
+func (p *Peer) tally(ctx context.Context, q Query, spec tally.Spec, hold *memory.Hold) (t *tally.Tally, result QueryResult, err error) {
 	if _, err = tally.New(spec); err == nil {
-		result, err = p.counting(ctx, q, func(count counter) (err error) { t, err = count(spec); return err })
+		result, err = p.counting(ctx, q, func(count counter) (err error) { t, err = count(spec, hold); return err })
 	}
 	return t, result, err
 }
 
-// A counter counts the same matches each time that it is called.
-type counter func(tally.Spec) (*tally.Tally, error)
+// A counter counts the same matches each time that it is called. A tally that may have many groups needs a hold.
+type counter func(tally.Spec, *memory.Hold) (*tally.Tally, error)
 
 // counting gives work the counter of a query's filter at its root.
 func (p *Peer) counting(ctx context.Context, q Query, work func(counter) error) (QueryResult, error) {
@@ -88,8 +91,10 @@ func (p *Peer) countOnce(ctx context.Context, q Query, work func(counter) error)
 		return QueryResult{}, err
 	}
 	result := QueryResult{Root: root.Hash.String(), Stale: stale}
-	err = work(func(spec tally.Spec) (*tally.Tally, error) {
-		spec.Datums = q.hasArea()
+	err = work(func(spec tally.Spec, hold *memory.Hold) (*tally.Tally, error) {
+		if spec.Datums = q.hasArea(); hold != nil {
+			query.Room = func(bytes int64) error { return hold.Resize(ctx, bytes) }
+		}
 		t, reading, err := p.core.DB.Views.Tally(ctx, root.Version, query, spec)
 		if result.Plan = planOf(reading); err == nil {
 			result.Records, result.OtherDatums = t.Records, t.OtherDatums()
@@ -142,13 +147,13 @@ func (p *Peer) Overview(ctx context.Context, q OverviewQuery) (o Overview, err e
 	var chart tally.Chart
 	var points []tally.Point
 	res, err := p.counting(ctx, Query{Filter: q.Filter, Root: q.Root}, func(count counter) error {
-		t, err := count(tally.Spec{Cell: q.Cell})
+		t, err := count(tally.Spec{Cell: q.Cell}, nil)
 		if err != nil {
 			return err
 		}
 		// Each custodian would send its points unless it knew that all together have too many.
 		if chart = t.Chart(tally.MaxSpecies); chart.Placed > 0 && chart.Placed <= tally.MaxPoints {
-			if t, err = count(tally.Spec{Points: true}); err == nil {
+			if t, err = count(tally.Spec{Points: true}, nil); err == nil {
 				points, chart.Cells = t.Points(), nil
 			}
 		}
@@ -190,7 +195,9 @@ type FieldTypes struct {
 
 // FieldTypes implements DB.
 func (p *Peer) FieldTypes(ctx context.Context, f Filter, root string) (FieldTypes, error) {
-	t, res, err := p.tally(ctx, Query{Filter: f, Root: root}, tally.Spec{Fields: true})
+	hold := p.tallies.Hold()
+	defer hold.Release()
+	t, res, err := p.tally(ctx, Query{Filter: f, Root: root}, tally.Spec{Fields: true}, hold)
 	if err != nil {
 		return FieldTypes{}, err
 	}

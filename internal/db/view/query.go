@@ -33,6 +33,8 @@ type Query struct {
 	Limit  int64       // unless it is 0, about how many matches the caller will take before it stops
 	// UnderRows has the states of a pending import's rows come with their conflicts, where that takes no call from a boat.
 	UnderRows bool
+	// Room, which may be nil, is the meter of a tally.
+	Room func(bytes int64) error
 }
 
 // Reading says how a query was answered.

@@ -48,6 +48,7 @@ func (db *Reader) tallyEntries(ctx context.Context, version history.Version, q Q
 	if err != nil {
 		return nil, Reading{}, err
 	}
+	t.Meter(q.Room)
 	ctx, s, err := db.search(ctx, version, q)
 	if err != nil {
 		return nil, Reading{}, err
@@ -65,6 +66,7 @@ func (db *Reader) tallyEntries(ctx context.Context, version history.Version, q Q
 		var reading Reading
 		err := db.Doubting(ctx, func(ctx context.Context) (err error) {
 			t, _ = tally.New(spec)
+			t.Meter(q.Room)
 			reading, err = s.tallyAshore(ctx, parts, spec, t)
 			return err
 		})
@@ -72,6 +74,7 @@ func (db *Reader) tallyEntries(ctx context.Context, version history.Version, q Q
 			return t, reading, err
 		}
 		t, _ = tally.New(spec)
+		t.Meter(q.Room)
 	}
 	if slices.ContainsFunc(parts, s.countsAshore) {
 		ctx = db.toCountHere(ctx, &spec)

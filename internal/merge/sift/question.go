@@ -88,7 +88,7 @@ type IDs []byte
 // maxIDBytes has room for the ids of a port call's 200,000 edits, twice over.
 const maxIDBytes = 16 << 20
 
-// A station unpacks only one long list at a time.
+// A long list waits for memory before it is unpacked.
 var shortLists, longLists = zstdpool.NewDecoders(256 << 10), zstdpool.NewDecoders(maxIDBytes)
 
 // Add adds an id, unless the list is full.

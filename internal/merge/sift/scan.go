@@ -55,6 +55,9 @@ func (r attempt) scanThrough(ctx context.Context, segment prolly.Subtree, screen
 			}
 			began = time.Now()
 		}
+		if err := r.turn.yield(ctx); err != nil {
+			return err
+		}
 		return fetch.Entries(n, func(key, state []byte) error {
 			if passAll(beside, state); !passAll(screens, state) {
 				return nil

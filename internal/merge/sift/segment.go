@@ -16,10 +16,10 @@ import (
 )
 
 // sift answers for one segment. It first takes the store to have a sound copy, which is the cheapest to read.
-func (r *run) sift(ctx context.Context, segment prolly.Subtree) (Answer, error) {
-	a, err := attempt{run: r}.sift(ctx, segment)
+func (r *run) sift(ctx context.Context, segment prolly.Subtree, turn *turn) (Answer, error) {
+	a, err := attempt{run: r, turn: turn}.sift(ctx, segment)
 	if _, lacked := errors.AsType[*chunk.MissingError](err); lacked {
-		return attempt{run: r, fetches: true}.sift(ctx, segment)
+		return attempt{run: r, turn: turn, fetches: true}.sift(ctx, segment)
 	}
 	return a, err
 }
@@ -27,6 +27,7 @@ func (r *run) sift(ctx context.Context, segment prolly.Subtree) (Answer, error) 
 // An attempt is one try at a segment. If a scan fails, nothing that it has read is remembered.
 type attempt struct {
 	*run
+	turn    *turn
 	fetches bool // what the store lacks, or finds damaged
 }
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -24,19 +25,21 @@ import (
 type Sifter struct {
 	busy    func() bool
 	workers *semaphore.Weighted
-	large   *semaphore.Weighted // is held by the one question that may have more than manyGroups, or a long list of ids
+	// The memory of the segments that are being read, and of questions' tallies and long lists of ids.
+	scans, questions memory.Share
 	// Both are by a segment's hash, so they never go stale.
 	summaries, answers cache
 	path               string // see Remember
 	loading            sync.Once
 }
 
-// manyGroups take some 5 MiB.
-const manyGroups = 50_000
+// scanBytes is about what the reading of one segment takes.
+const scanBytes = 2 << 20
 
 // New returns a sifter that gives way while busy, which may be nil, reports more urgent work.
 func New(busy func() bool) *Sifter {
-	return &Sifter{busy: busy, workers: semaphore.NewWeighted(int64(op.Workers())), large: semaphore.NewWeighted(1)}
+	workers := int64(op.Workers())
+	return &Sifter{busy: busy, workers: semaphore.NewWeighted(workers), scans: memory.Share{Floor: 2 * (workers + 1) * scanBytes}}
 }
 
 // A run is the work on one question.
@@ -52,17 +55,17 @@ type run struct {
 	entriesMu sync.RWMutex
 	entries   map[string]record.State // of the classification, as far as they have been read
 
-	mu      sync.Mutex
-	total   *tally.Tally // nil unless the question has one
-	isLarge bool
-	found   []Answer
-	names   taxa.Names
+	mu    sync.Mutex
+	total *tally.Tally // nil unless the question has one
+	hold  *memory.Hold // for that, and for a long list of ids
+	found []Answer
+	names taxa.Names
 }
 
 // Answer answers a question about some of its segments. It calls done, perhaps concurrently, after each.
 func (s *Sifter) Answer(ctx context.Context, reader fetch.Reader, q Question, segments []prolly.Subtree, done func()) (Answer, error) {
-	r := &run{Sifter: s, Question: q, reader: reader, entries: map[string]record.State{}, names: taxa.Names{}}
-	defer r.close()
+	r := &run{Sifter: s, Question: q, reader: reader, entries: map[string]record.State{}, names: taxa.Names{}, hold: s.questions.Hold()}
+	defer r.hold.Release()
 	s.loading.Do(s.load)
 	if err := r.prepare(ctx); err != nil {
 		return Answer{}, err
@@ -76,7 +79,7 @@ func (s *Sifter) Answer(ctx context.Context, reader fetch.Reader, q Question, se
 				return err
 			}
 			defer done()
-			return r.add(ctx, a)
+			return r.add(a)
 		})
 	}
 	err := g.Wait()
@@ -100,36 +103,33 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if r.selector, err = r.Select.Selector(); err != nil {
 		return err
 	}
+	var listBytes int64
 	if r.excepted, err = unpackIDs(r.Except, shortLists); err != nil {
-		if err = r.becomeLarge(ctx); err == nil {
+		listBytes = 3 * maxIDBytes
+		if err = r.hold.Resize(ctx, listBytes); err == nil {
 			r.excepted, err = unpackIDs(r.Except, longLists)
 		}
 	}
-	if err == nil && r.Tally != nil {
-		r.total, err = tally.New(*r.Tally)
+	if err != nil || r.Tally == nil {
+		return err
 	}
+	r.total, err = tally.New(*r.Tally)
+	r.total.Meter(func(bytes int64) error { return r.hold.Resize(ctx, listBytes+bytes) })
 	return err
 }
 
-func (r *run) becomeLarge(ctx context.Context) error {
-	if r.isLarge = r.isLarge || r.large.Acquire(ctx, 1) == nil; !r.isLarge {
-		return context.Cause(ctx)
-	}
-	return nil
-}
-
-func (r *run) close() {
-	if r.isLarge {
-		r.large.Release(1)
-	}
-}
-
 func (r *run) inTurn(ctx context.Context, segment prolly.Subtree) (Answer, error) {
-	if r.workers.Acquire(ctx, 1) != nil {
-		return Answer{}, context.Cause(ctx)
+	hold, err := r.scans.Take(ctx, scanBytes)
+	if err != nil {
+		return Answer{}, err
 	}
-	defer r.workers.Release(1)
-	a, err := r.sift(ctx, segment)
+	defer hold.Release()
+	turn := &turn{workers: r.workers}
+	if err := turn.take(ctx); err != nil {
+		return Answer{}, err
+	}
+	defer turn.end()
+	a, err := r.sift(ctx, segment, turn)
 	if err != nil || a.Sums == nil || !r.places() {
 		return a, err
 	}
@@ -138,7 +138,7 @@ func (r *run) inTurn(ctx context.Context, segment prolly.Subtree) (Answer, error
 
 func (r *run) places() bool { return r.Tally != nil && len(r.Tally.Sought) > 0 }
 
-func (r *run) add(ctx context.Context, a Answer) error {
+func (r *run) add(a Answer) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if a.Sums == nil {
@@ -147,11 +147,6 @@ func (r *run) add(ctx context.Context, a Answer) error {
 		}
 		r.found = append(r.found, Answer{Spans: a.Spans, Entries: a.Entries})
 		return nil
-	}
-	if r.total.Size() > manyGroups {
-		if err := r.becomeLarge(ctx); err != nil {
-			return err
-		}
 	}
 	return r.total.Merge(*a.Sums)
 }

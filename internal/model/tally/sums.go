@@ -48,6 +48,8 @@ func (t *Tally) sums(species int, sorted bool) Sums {
 func (t *Tally) Merge(s Sums) error {
 	if s.TooManyGroups {
 		return ErrTooManyGroups
+	} else if err := t.makeRoom(len(s.Groups) + len(s.Copies)); err != nil {
+		return err
 	}
 	t.Records, t.datums.Others = t.Records+s.Records, t.datums.Others+s.OtherDatums
 	t.cut = append(t.cut, s.Cut...)

@@ -62,6 +62,8 @@ type Tally struct {
 	scratch   []byte
 	plotter   plotter
 	points    []Point
+	meter     func(bytes int64) error // may be nil
+	metered   int64
 
 	cut         []string // see Cut
 	placer      taxa.Placer
@@ -105,14 +107,6 @@ func (t *Tally) Release() {
 // Len returns the number of groups.
 func (t *Tally) Len() int { return len(t.groups.counts) }
 
-// Size returns a measure of the tally's memory, in groups that are only counted.
-func (t *Tally) Size() int {
-	if t.figures.copies == nil {
-		return t.Len()
-	}
-	return t.Len() + 2*(t.Len()*len(t.figures.fields)+len(t.figures.copies.counts))
-}
-
 // OtherDatums returns the number of records that are not on WGS 84, if the spec asks for it.
 func (t *Tally) OtherDatums() int64 { return t.datums.Others }
 
@@ -148,7 +142,12 @@ func (t *Tally) Add(id []byte, s record.State) error {
 
 // AddWhole is Add for a state that is known to have all its fields.
 func (t *Tally) AddWhole(id []byte, s record.State) error {
-	if t.Records++; t.spec.Datums {
+	if t.Records++; t.meter != nil && t.Records%meteredEvery == 0 {
+		if err := t.makeRoom(0); err != nil {
+			return err
+		}
+	}
+	if t.spec.Datums {
 		t.datums.Add(s)
 	}
 	if t.spec.Cell > 0 {
