@@ -591,7 +591,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K59 | A boat at sea serves a member that was revoked since it sailed | [Open](bugs/revocation-that-has-not-arrived.md) | A proved limit: `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
 | K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | [Partly fixed](bugs/used-token-passes-at-sea.md) | `TestABoatThatSailedBeforeATokenWasUsed_ServesOnlyItsFirstMember`, `TestKnownBugAStationThatMissedAStationsJoinServesItsThief` |
 | K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | [Fixed](deposing.md) | `TestASequencerThatDoesNothingIsReplaced` |
-| K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | [Partly fixed](bugs/uploads-and-unread-answers-fill-memory.md) | `TestUploadQueue`, `TestHundredsOfMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory`, `TestCrowd_AFewMembersDoNotRunHundredsOfRequests`, `TestKnownBugManyMembersRunHundredsOfRequestsAtOnce` |
+| K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | [Partly fixed](bugs/uploads-and-unread-answers-fill-memory.md) | `TestUploadQueue`, `TestHundredsOfMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory`, `TestCrowd_AFewMembersDoNotRunHundredsOfRequests`, `TestCrowd_ManyMembersDoNotRunHundredsOfRequests` |
 | K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | [Open](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses) | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
 | K64 | A hostile station splits the witnesses evenly over a shared tag | [Open](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses) | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
 | K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | [Fixed](bugs/each-stage-waits-for-silent-stations.md) | `TestARelaysMadeUpStepsRenewNoTimeout` |

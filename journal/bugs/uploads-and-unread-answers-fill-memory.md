@@ -40,7 +40,24 @@ Those are a serving station's peaks, from one run each on a busy machine. An hon
 
 **Tests.** `TestCrowd_AFewMembersDoNotRunHundredsOfRequests`, `TestCrowd_AMemberIsServedWhileAnotherHoldsTheSparePlaces`.
 
-## Still open
-The members' own places still add up (`TestKnownBugManyMembersRunHundredsOfRequestsAtOnce`). Without them, a few would shut out the rest. With 4 each and 60 shared, the peaks were 602 and 752 MiB,
+## Members' own places added up
+That was K101. Without them, a few would shut out the rest. With 4 each and 60 shared, the peaks were 602 and 752 MiB,
 but an honest boat refreshes 8 kept queries at once. `deliver` keeps its 64, as honest ones last long and parcels have their own bound.
 Letting only eight huge nodes be read at a time was built and run. It made the 12 readers' peak 3,197 MiB: walks that waited for a place kept their memory, and were not cut, as they weren't writing. It was taken out.
+
+Now each request of a caller but one also draws 4 MiB on [the peer's budget](../one-budget-of-memory.md), before it begins. And a heap
+profile showed a second cause: leaves that packed to just under 512 KiB were still queued eight at a time. That bound is now 128 KiB.
+
+| Readers begin 64 walks of each kind over 40 leaves of 1 MB, which pack to half, and read nothing | The station's peak, MiB | An honest boat's 40 `get`s, s |
+|---|---|---|
+| 12 readers, before | 1,624 | 34 |
+| With the budget | 827, 687 | 3.9, 0.6 |
+| With the lower bound too | 597, 604 | 0.5, 0.5 |
+| The same with 30 readers | 603 | 0.6 |
+
+Those are single runs, on a busy machine.
+
+**Cost.** While the budget is spent and 32 such walks are running, a member runs one of each kind at a time, and its others may be told to
+try again. That one is not counted, so that nobody can be shut out.
+
+**Tests.** `TestCrowd_ManyMembersDoNotRunHundredsOfRequests`, which was expected to fail, and `TestABatchSenderQueuesOnlyOneLargeNode`.

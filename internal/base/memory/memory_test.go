@@ -28,8 +28,8 @@ func isClosed(c <-chan struct{}) bool {
 func TestHoldsWaitInOrder(t *testing.T) {
 	s := &Share{ledger: roomFor60()}
 	first, second, third := s.Hold(), s.Hold(), s.Hold()
-	first.ask(50 * mib)
-	large, less := second.ask(40*mib), third.ask(5*mib)
+	first.Ask(50 * mib)
+	large, less := second.Ask(40*mib), third.Ask(5*mib)
 	if isClosed(large) || isClosed(less) {
 		t.Fatal("a hold went over the budget, or overtook one that waits")
 	}
@@ -66,9 +66,9 @@ func TestASpentBudgetStillAdmits(t *testing.T) {
 func TestWhatNobodyCountedDrawsOnTheBudget(t *testing.T) {
 	l := roomFor60()
 	s := &Share{ledger: l}
-	s.Hold().ask(10 * mib)
+	s.Hold().Ask(10 * mib)
 	l.measured(55*mib, 100*mib)
-	granted := s.Hold().ask(10 * mib)
+	granted := s.Hold().Ask(10 * mib)
 	if isClosed(granted) {
 		t.Fatal("10 MiB were granted beside 55")
 	}
@@ -79,7 +79,7 @@ func TestWhatNobodyCountedDrawsOnTheBudget(t *testing.T) {
 
 func TestAHoldThatGivesUpMakesWay(t *testing.T) {
 	s := &Share{ledger: roomFor60()}
-	s.Hold().ask(50 * mib)
+	s.Hold().Ask(50 * mib)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	if _, err := s.Take(ctx, 40*mib); !errors.Is(err, context.Canceled) {
@@ -119,7 +119,7 @@ func TestALoanIsWhatAllElseLeaves(t *testing.T) {
 	l, allowed := roomFor60(), make(chan int64, 2)
 	go l.lend(t.Context(), func() int64 { return 70 * mib }, func(n int64) { allowed <- n })
 	<-allowed
-	(&Share{ledger: l}).Hold().ask(20 * mib)
+	(&Share{ledger: l}).Hold().Ask(20 * mib)
 	if l.measured(120*mib, 100*mib); <-allowed != 50*mib {
 		t.Error("a loan isn't the 50 MiB that a hold of 20 and 30 more leave")
 	}

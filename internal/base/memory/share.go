@@ -40,7 +40,7 @@ func (s *Share) Take(ctx context.Context, n int64) (*Hold, error) {
 // Resize makes the hold n bytes. To grow, it waits its turn. If ctx ends first, it stays as it was.
 func (h *Hold) Resize(ctx context.Context, n int64) error {
 	select {
-	case <-h.ask(n):
+	case <-h.Ask(n):
 		return nil
 	case <-ctx.Done():
 		if h.withdraw() {
@@ -52,17 +52,21 @@ func (h *Hold) Resize(ctx context.Context, n int64) error {
 
 // TryResize is Resize for work that would rather do without than wait.
 func (h *Hold) TryResize(n int64) bool {
-	h.ask(n)
+	h.Ask(n)
 	return !h.withdraw()
 }
 
-// Release empties the hold. It may be called again.
-func (h *Hold) Release() { h.ask(0) }
+// Release empties the hold, and ends its wait. It may be called again.
+func (h *Hold) Release() {
+	h.withdraw()
+	h.Ask(0)
+}
 
 var atOnce = func() chan struct{} { c := make(chan struct{}); close(c); return c }()
 
-// ask returns a channel that is closed once the hold has n bytes.
-func (h *Hold) ask(n int64) <-chan struct{} {
+// Ask is Resize for work that also waits for something else. The channel is closed once the hold has n bytes.
+// Until then the hold may only be released.
+func (h *Hold) Ask(n int64) <-chan struct{} {
 	l, granted := h.ledger, atOnce
 	l.mu.Lock()
 	defer l.mu.Unlock()

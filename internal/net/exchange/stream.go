@@ -242,7 +242,7 @@ func (b *batchSender) flush() error {
 
 func (b *batchSender) queueBatch(batch []byte) error {
 	err := b.queue(batch)
-	for i := 0; len(batch) > maxBatchBytes && i <= batchesAhead && err == nil; i++ {
+	for i := 0; len(batch) > 2*maxBatchBytes/batchesAhead && i <= batchesAhead && err == nil; i++ {
 		err = b.queue(nil) // so that no other huge node is read before this one has gone
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
 )
@@ -118,6 +119,7 @@ type admission struct {
 	mu    sync.Mutex
 	gates map[gateKey]*gate
 	spare chan struct{} // an element for each request that runs beyond its caller's own places
+	crowd *memory.Share
 }
 
 type gateKey struct {
@@ -138,9 +140,10 @@ func (a *admission) join(key gateKey, limit int) (g *gate, ahead int, leave func
 	defer a.mu.Unlock()
 	if a.gates == nil {
 		a.gates, a.spare = make(map[gateKey]*gate), make(chan struct{}, sparePlaces)
+		a.crowd = &memory.Share{Floor: crowdFloor}
 	}
 	if g = a.gates[key]; g == nil {
-		g = &gate{slots: make(chan struct{}, limit), own: ownPlaces{taken: make(chan struct{}, fairPlaces)}}
+		g = &gate{slots: make(chan struct{}, limit), own: ownPlaces{taken: make(chan struct{}, fairPlaces), free: make(chan struct{}, 1)}}
 		a.gates[key] = g
 	}
 	g.users++
@@ -165,7 +168,7 @@ func (a *admission) run(ctx context.Context, from member.Member, m Method, f fun
 	}
 	defer func() { <-g.slots }()
 	if m.shared && from.Role != member.Station {
-		giveBack, err := g.own.take(ctx, a.spare)
+		giveBack, err := g.own.take(ctx, a.spare, a.crowd)
 		if err != nil {
 			return err
 		}

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/net/member"
-	"tidewater/test/knownbug"
 )
 
 func TestLargeAnswersThatNobodyReadsMakeWay(t *testing.T) {
@@ -45,21 +45,26 @@ func runningWalks(t *testing.T, f *fleet, station *Node, readers, each int) (run
 		<-ctx.Done()
 		return err
 	})
+	var all sync.WaitGroup
+	var count atomic.Int32
 	for range readers {
 		reader := f.node(member.Reader)
-		for range each {
-			if s := must(reader.Open(t.Context(), at(station), m)); s.Recv(new(bool)) == nil {
-				running++
+		all.Go(func() {
+			for range each {
+				if s := must(reader.Open(t.Context(), at(station), m)); s.Recv(new(bool)) == nil {
+					count.Add(1)
+				}
 			}
-		}
+		})
 	}
-	return running
+	all.Wait()
+	return int(count.Load())
 }
 
 func TestCrowd_AFewMembersDoNotRunHundredsOfRequests(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
-	if running := runningWalks(t, f, f.station(), 12, 64); running != 120 {
+	if running := runningWalks(t, f, f.station(), 12, 64); running < 12+fairPlaces+sparePlaces || running > 120 {
 		t.Errorf("%d requests run at once", running)
 	}
 }
@@ -84,11 +89,12 @@ func TestCrowd_AMemberIsServedWhileAnotherHoldsTheSparePlaces(t *testing.T) {
 	calls.Wait()
 }
 
-func TestKnownBugManyMembersRunHundredsOfRequestsAtOnce(t *testing.T) {
-	knownbug.Expect(t, "720 requests run at once", func(t *testing.T) {
-		f := newFleet(t)
-		if running := runningWalks(t, f, f.station(), 90, 8); running > 700 {
-			t.Errorf("%d requests run at once", running)
-		}
-	})
+// Each runs one, and the others as far as the budget of memory goes.
+func TestCrowd_ManyMembersDoNotRunHundredsOfRequests(t *testing.T) {
+	const members = 90
+	f := newFleet(t)
+	running := runningWalks(t, f, f.station(), members, 8)
+	if drawn := (running - members) * walkBytes; drawn < crowdFloor || drawn > memory.Ceiling {
+		t.Errorf("%d requests run at once", running)
+	}
 }
