@@ -17,7 +17,7 @@ const (
 	memoryLimit = 550 << 20
 	// What is live beyond its budget raises that limit, up to lastLimit. Right under its limit, a peer does little but
 	// collect, and is taken for dead.
-	lastLimit = 630 << 20
+	lastLimit = 610 << 20
 	// gcPercent spends memory under that limit to save CPU. What it costs an
 	// idle peer, releaseWhenIdle gives back.
 	gcPercent = 400
