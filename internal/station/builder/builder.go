@@ -45,6 +45,7 @@ type Builder struct {
 	scheduler *task.Scheduler
 
 	jobs       map[epoch.Attempt]*job
+	ranks      ranks
 	held       heldRows
 	foresights foresights
 	missing    missingSegments

@@ -29,6 +29,7 @@ type job struct {
 	*Builder
 	*task.Scope
 	attempt  epoch.Attempt
+	rank     task.Rank
 	spans    func() []byte // of its tasks, packed
 	began    time.Time
 	fetching time.Duration              // how long it took to get the old segments
@@ -60,6 +61,8 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	j.spans = sync.OnceValue(func() []byte { return packSpans(SpansOf(a.Order.Tasks)) })
 	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
 	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.FetchTimeout(b.x)), func(op.Progress) { j.moved() })
+	rank, _, leave := b.ranks.join(a.Order)
+	j.rank, j.free = rank, append(j.free, leave)
 	j.queue = b.x.NewQueue(j.Ctx, j.moved)
 	j.local, j.made, j.fetched = map[epoch.Name]*extsort.Set{}, make(chan made, 1), make(chan struct{})
 	j.inPart = sync.OnceValue(func() map[chunk.Hash]bool { return b.lackedInPart(a.Order) })
@@ -151,6 +154,9 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	defer stream.Close()
 	stream.Watch(epoch.MovedInterval, j.moved)
 	req := rowsRequest{Spans: j.spans(), From: a.From}
+	if j.rank != task.First {
+		req.Epoch = j.order.Epoch
+	}
 	for _, name := range a.Names {
 		req.Names = append(req.Names, j.order.RowsOf(name))
 	}
@@ -167,7 +173,7 @@ func (j *job) takeRows(ctx context.Context, stream *link.Stream, a epoch.Pull, e
 	// The rows count only once their writer is closed, which sorts, and may spill. That
 	// leaves a sheet each time, so it is done after 1, 2, 3, 5, 8 ... blocks, and at the end.
 	flush := func(done bool) error {
-		if err := errors.Join(j.scheduler.Do(ctx, true, in.close), in.close()); err != nil {
+		if err := errors.Join(j.scheduler.Do(ctx, j.rank, in.close), in.close()); err != nil {
 			return err
 		}
 		e.Done, e.Reached = done, slices.Clone(reached)
@@ -185,7 +191,7 @@ func (j *job) takeRows(ctx context.Context, stream *link.Stream, a epoch.Pull, e
 			return errors.Join(err, flush(false))
 		}
 		var added extsort.Block
-		if err := j.scheduler.Do(ctx, true, func() (err error) { added, err = in.add(m.Block); return err }); err != nil {
+		if err := j.scheduler.Do(ctx, j.rank, func() (err error) { added, err = in.add(m.Block); return err }); err != nil {
 			return errors.Join(err, flush(false))
 		}
 		j.moved()

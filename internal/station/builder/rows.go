@@ -181,8 +181,9 @@ func AddBlocks(set *extsort.Set, blocks [][]byte) (err error) {
 
 type rowsRequest struct {
 	Names []epoch.Name
-	Spans []byte // see packSpans
-	From  []byte // a key below which the caller has all rows
+	Spans []byte     // see packSpans
+	From  []byte     // a key below which the caller has all rows
+	Epoch epoch.Name `cbor:",omitzero"` // of the job, if that gives way
 }
 
 // packSpans makes a block of the spans' bounds. A job sends it to every holder, and
@@ -256,9 +257,9 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 	defer p.close()
 	b.held.pullers.Add(1)
 	defer b.held.pullers.Add(-1)
-	for {
+	for rank := b.ranks.of(req.Epoch); ; {
 		var block []byte
-		err := b.scheduler.Do(ctx, true, func() (err error) {
+		err := b.scheduler.Do(ctx, rank, func() (err error) {
 			block, err = p.next()
 			return err
 		})

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/custody/check"
+	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -18,13 +19,16 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 	if err := j.awaitOld(ctx, t); err != nil {
 		return prolly.Subtree{}, err
 	}
+	if j.rank != task.First && len(j.inPart()) == 0 {
+		defer j.scheduler.Build(j.rank)()
+	}
 	var written check.Written
 	frames := FrameSink{j.store, j.custody, func(f chunk.Frame) {
 		if written.Add(f)%framesPerPause != 1 {
 			return
 		}
-		if j.moved(); j.first.Large && !j.first.Urgent {
-			j.scheduler.Pause(ctx)
+		if j.moved(); j.rank != task.First {
+			j.scheduler.PauseBuilding(ctx, j.rank)
 		}
 	}}
 	var sink chunk.Sink = frames

@@ -12,12 +12,14 @@ import (
 // longestPause bounds how long a step of large work waits for small work, so that it goes on under any load.
 const longestPause = 50 * time.Millisecond
 
-// A Scheduler shares a station's processors between large calls and small. Go has no
-// priorities, so large work takes short steps, and pauses between them while small work runs.
+// A Scheduler shares a station's processors. Go has no priorities, so large work takes short steps, and pauses between
+// them for whatever goes before it. The order is small work, uploads, the rows of large epochs, and their building.
+// Rows go before any building because a whole side waits for them. Within each of those two, the oldest epoch goes first.
 type Scheduler struct {
-	turns  chan struct{} // bounds the steps running for streams, of which there may be hundreds
+	turns  turns // bounds the steps running for large epochs' streams, of which there may be hundreds
 	urgent atomic.Int32
-	ahead  chan struct{} // bounds the steps of uploads likewise
+	small  chan struct{} // bounds the steps of other epochs' streams likewise,
+	ahead  chan struct{} // and those of uploads
 	calm   Bell
 	alone  bool // there is one processor
 
@@ -29,7 +31,7 @@ type Scheduler struct {
 
 // NewScheduler returns a scheduler for all of this machine's processors.
 func NewScheduler() *Scheduler {
-	return &Scheduler{turns: make(chan struct{}, op.Workers()), ahead: make(chan struct{}, op.Workers()),
+	return &Scheduler{turns: turns{places: op.Workers()}, small: make(chan struct{}, op.Workers()), ahead: make(chan struct{}, op.Workers()),
 		alone: op.Workers() == 1, born: time.Now()}
 }
 
@@ -45,7 +47,23 @@ func (r *Scheduler) Hurry() (done func()) {
 
 // Pause is called by large work between its steps.
 func (r *Scheduler) Pause(ctx context.Context) {
-	r.pauseWhile(ctx, func() bool { return r.urgent.Load() > 0 || len(r.ahead) == cap(r.ahead) })
+	r.pauseWhile(ctx, r.isPressed)
+}
+
+func (r *Scheduler) isPressed() bool { return r.urgent.Load() > 0 || len(r.ahead) == cap(r.ahead) }
+
+// Build holds back the building of later epochs until done is called. It is for one worker that has its inputs.
+func (r *Scheduler) Build(rank Rank) (done func()) {
+	r.turns.addBuilder(rank)
+	return func() {
+		r.turns.removeBuilder(rank)
+		r.calm.Ring()
+	}
+}
+
+// PauseBuilding is Pause for the building of an epoch.
+func (r *Scheduler) PauseBuilding(ctx context.Context, rank Rank) {
+	r.pauseWhile(ctx, func() bool { return r.isPressed() || r.turns.isFullBefore(rank) })
 }
 
 func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
@@ -57,9 +75,12 @@ func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
 	if r.alone {
 		r.yield()
 	}
-	if pressed() {
-		if calm := r.calm.Listen(); pressed() {
-			Await(ctx, longestPause, calm, nil)
+	if !pressed() {
+		return
+	}
+	for until := time.Now().Add(longestPause); ; {
+		if calm, left := r.calm.Listen(), time.Until(until); left <= 0 || !pressed() || !Await(ctx, left, calm, nil) {
+			return
 		}
 	}
 }
@@ -76,7 +97,7 @@ const oneStep = 10 * time.Millisecond
 
 // Wanted reports whether some work is running or ready to run. Work that waits for other peers doesn't count.
 func (r *Scheduler) Wanted() bool {
-	if r.urgent.Load()+r.wants.Load() > 0 || len(r.turns)+len(r.ahead) > 0 {
+	if r.urgent.Load()+r.wants.Load() > 0 || len(r.ahead) > 0 || r.turns.isTaken() {
 		return true
 	}
 	at := time.Duration(r.stepped.Load())
@@ -84,16 +105,25 @@ func (r *Scheduler) Wanted() bool {
 }
 
 // Do runs one step of a stream's work, which must not wait for another peer.
-func (r *Scheduler) Do(ctx context.Context, large bool, step func() error) error {
-	if !large {
+func (r *Scheduler) Do(ctx context.Context, rank Rank, step func() error) error {
+	if rank == First {
+		select {
+		case r.small <- struct{}{}:
+			defer func() { <-r.small }()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		defer r.Hurry()()
 		return step()
 	}
-	select {
-	case r.turns <- struct{}{}:
-		defer func() { <-r.turns }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if err := r.turns.take(ctx, rank); err != nil {
+		return err
 	}
+	defer func() {
+		if r.turns.giveBack() {
+			r.calm.Ring()
+		}
+	}()
 	r.Pause(ctx)
 	return step()
 }

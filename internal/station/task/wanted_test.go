@@ -16,7 +16,7 @@ func TestScheduler_IsWantedOnlyWhileWorkCanRun(t *testing.T) {
 			return nil
 		}
 		_ = expect("at first", false)
-		_ = r.Do(t.Context(), true, func() error { return expect("in a long step", true) })
+		_ = r.Do(t.Context(), Last, func() error { return expect("in a long step", true) })
 		_ = r.DoFirst(t.Context(), true, func() error { return expect("in an upload's step", true) })
 		done := r.Hurry()
 		_ = expect("during small work", true)
