@@ -42,7 +42,8 @@ func FuzzWalkAnswer(f *testing.F) {
 	}
 	corpus.Add(f, bundled.Bytes(), byte(2))
 	f.Fuzz(func(t *testing.T, answer []byte, form byte) {
-		receive := []func(byteStream) receiver{frameReceiver, batchReceiver, bundleReceiver}[form%3](bytes.NewReader(answer))
+		bundles := func(in byteStream) receiver { return bundleReceiver(in, func() {}) }
+		receive := []func(byteStream) receiver{frameReceiver, batchReceiver, bundles}[form%3](bytes.NewReader(answer))
 		var entries uint64
 		left, _ := traverse([]prolly.Subtree{{Hash: root.Hash, Count: 2}}, nil, fetch.Leaves, func(s prolly.Subtree) (chunk.Chunk, bool, error) {
 			_, c, held, err := receive(s.Hash)

@@ -20,6 +20,7 @@ import (
 type Queue struct {
 	x        *Exchange
 	ctx      context.Context
+	since    time.Time
 	advanced func()
 	running  sync.WaitGroup
 	ends     bell
@@ -29,9 +30,10 @@ type Queue struct {
 	came map[chunk.Hash]bool
 }
 
-// NewQueue returns a queue whose requests end with ctx. It calls advanced for each node that comes for the first time.
-func (x *Exchange) NewQueue(ctx context.Context, advanced func()) *Queue {
-	return &Queue{x: x, ctx: ctx, advanced: advanced, owed: map[link.Target]int{}, came: map[chunk.Hash]bool{}}
+// NewQueue returns a queue whose requests end with ctx. It calls advanced for each node that comes for the first time,
+// and while a request moves up at a busy source. That serves first the work that began first, or that has no since.
+func (x *Exchange) NewQueue(ctx context.Context, since time.Time, advanced func()) *Queue {
+	return &Queue{x: x, ctx: ctx, since: since, advanced: advanced, owed: map[link.Target]int{}, came: map[chunk.Hash]bool{}}
 }
 
 // Reader is like [Exchange.Glancing], but nodes may still reach the store after it has failed with ErrLate.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/net/link"
@@ -40,7 +41,7 @@ func TestAQueueCostsABusyHolderOneRequestForEachAsker(t *testing.T) {
 		ended.Go(func() {
 			ctx, cancel := context.WithCancel(patient)
 			var came atomic.Int64
-			q := x.NewQueue(ctx, func() { came.Add(1) })
+			q := x.NewQueue(ctx, time.Now(), func() { came.Add(1) })
 			defer q.Wait()
 			defer cancel()
 			for range 3 {

@@ -13,6 +13,14 @@ type server struct {
 	traffic                traffic
 }
 
+// turnsOf returns the queue of a bulk walk. Upkeep has its own, as it gives way to calls while it holds a place.
+func (x *server) turnsOf(upkeep bool) *turns {
+	if upkeep {
+		return &x.upkeepTurns
+	}
+	return &x.callTurns
+}
+
 // Serve starts answering other members.
 func (x *Exchange) Serve(library Library) {
 	x.library = library

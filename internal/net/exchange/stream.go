@@ -85,12 +85,16 @@ func (b *bundleSender) flush() error {
 	return sendFrame(b.to, b.bundle.Seal())
 }
 
-func bundleReceiver(in byteStream) receiver {
+// bundleReceiver calls busy for each empty bundle, which says that the walk waits its turn.
+func bundleReceiver(in byteStream, busy func()) receiver {
 	var bodies [][]byte
 	var bundles chunk.Unbundler
 	return bodyReceiver(func() (body []byte, err error) {
 		if len(bodies) == 0 {
 			sealed, err := readFrame(in)
+			for ; err == nil && len(sealed) == 0; sealed, err = readFrame(in) {
+				busy()
+			}
 			if err == nil {
 				err = bundles.Each(sealed, func(f chunk.Frame) error {
 					bodies = append(bodies, slices.Clone(f.Body))

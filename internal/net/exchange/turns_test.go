@@ -5,9 +5,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/prolly"
 )
 
 func (t *turn) hasCome() bool {
@@ -22,7 +24,7 @@ func (t *turn) hasCome() bool {
 // fill has n walks join, each from another asker.
 func (q *turns) fill(n int) (all []*turn) {
 	for i := range n {
-		all = append(all, q.join(member.ID{0xff, byte(i >> 8), byte(i)}))
+		all = append(all, q.join(member.ID{0xff, byte(i >> 8), byte(i)}, 0))
 	}
 	return all
 }
@@ -51,9 +53,9 @@ func TestTurns_passAnAskerThatHasItsShare(t *testing.T) {
 	var q turns
 	var own []*turn
 	for range walkPlaces {
-		own = append(own, q.join(member.ID{1}))
+		own = append(own, q.join(member.ID{1}, 0))
 	}
-	if next := own[ownWalkPlaces]; next.hasCome() || !q.join(member.ID{2}).hasCome() {
+	if next := own[ownWalkPlaces]; next.hasCome() || !q.join(member.ID{2}, 0).hasCome() {
 		t.Error("one asker holds up another")
 	} else if q.leave(own[0]); !next.hasCome() {
 		t.Error("its next walk still waits")
@@ -98,7 +100,7 @@ func TestBulkWalk_waitsAndIsWithdrawn(t *testing.T) {
 
 func TestBulkWalk_refusedIsOnlyLate(t *testing.T) {
 	sh, asker, _ := busyHolders(t, walkPlaces+mostWaitingWalks)
-	if _, err := sh.packer().server.callTurns.take(context.Background(), asker.Self.ID()); !errors.Is(err, errSwamped) {
+	if _, err := sh.packer().server.callTurns.take(context.Background(), asker.Self.ID(), 0, nil); !errors.Is(err, errSwamped) {
 		t.Errorf("one walk too many got: %v", err)
 	}
 	if err := asker.Glancing().Ensure(patient, fetch.Want{From: sh.segments}); !errors.Is(err, ErrLate) {
@@ -106,5 +108,69 @@ func TestBulkWalk_refusedIsOnlyLate(t *testing.T) {
 	}
 	if err := asker.reader().Ensure(patient, fetch.Want{From: sh.segments, Upkeep: true}); err != nil {
 		t.Errorf("upkeep got: %v", err)
+	}
+}
+
+func TestTurns_goToTheOldestWork(t *testing.T) {
+	var q turns
+	running := q.fill(walkPlaces)
+	late, early, small := q.join(member.ID{1}, time.Second), q.join(member.ID{2}, time.Minute), q.join(member.ID{3}, oldest)
+	for i, next := range []*turn{small, early, late} {
+		if next.hasCome() {
+			t.Fatalf("number %d has come too soon", i)
+		} else if q.leave(running[i]); !next.hasCome() {
+			t.Fatalf("number %d still waits", i)
+		}
+	}
+}
+
+// The holders' queues move for longer than the asker would wait for one that is silent.
+func TestBulkWalk_waitsForOneBusyHolder(t *testing.T) {
+	sh, asker, others := busyHolders(t, walkPlaces)
+	ctx, cancel := context.WithCancel(patient)
+	movedUp := make(chan struct{}, 2)
+	q := asker.NewQueue(ctx, time.Now(), func() {
+		select {
+		case movedUp <- struct{}{}:
+		default:
+		}
+	})
+	defer q.Wait()
+	defer cancel()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			for x := range others {
+				x.server.callTurns.moves.Add(1)
+			}
+		}
+	}()
+	done := make(chan error, 1)
+	go func() { done <- q.Reader().Ensure(patient, fetch.Want{From: sh.segments}) }()
+	for range 2 {
+		select {
+		case <-movedUp:
+		case err := <-done:
+			t.Fatalf("it did not wait: %v", err)
+		}
+	}
+	asked := 0
+	for x, walks := range others {
+		asked += x.server.callTurns.waiters()
+		if asker.Health.doubtful(x.Self.ID()) {
+			t.Error("a busy holder is blamed")
+		}
+		x.server.callTurns.leave(walks[0])
+	}
+	if err := <-done; err != nil || asked != 1 {
+		t.Errorf("%d holders were asked: %v", asked, err)
+	}
+}
+
+func TestBulkWalk_isDeniedWithoutWaiting(t *testing.T) {
+	sh, asker, _ := busyHolders(t, walkPlaces)
+	unknown := sh.segments[0]
+	unknown.Hash[0]++
+	if err := asker.Glancing().Ensure(patient, fetch.Want{From: []prolly.Subtree{unknown}}); err == nil || errors.Is(err, ErrLate) {
+		t.Errorf("it got: %v", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,6 +64,10 @@ type walkRequest struct {
 	Fine   bool             `cbor:"11,keyasint,omitempty"`
 	// Upkeep passes on that of a fetch.Want.
 	Upkeep bool `cbor:"20,keyasint,omitempty"`
+	// Age is that of the work which a station's walk is for.
+	Age time.Duration `cbor:"21,keyasint,omitempty"`
+
+	inTurn *turns // at the source, where it has a place; may be nil
 }
 
 // A chunkList is chunks with the same custodians.
@@ -199,6 +204,9 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	stall time.Duration, signal chan<- struct{}, overtaken func(chunk.Hash) bool) ([]prolly.Subtree, error) {
 	req := newWalkRequest(j.want.Select, from, depth)
 	req.Batched, req.Upkeep = !j.x.isStation(), j.want.Upkeep
+	if q := j.requests.queue; q != nil {
+		req.Age = min(time.Since(q.since), oldest)
+	}
 	if gather {
 		req.Gather, req.Patience = beforeTheBoat(cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)), stationsPatience(ctx)
 		req.BoatsWord = fetch.IsOnABoatsWord(ctx)
@@ -210,7 +218,17 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		resumed, req.Starts = j.x.newResumer(from, &next.node)
 		req.Fine = j.fine
 	}
-	stalled := j.x.newStallTimer(to.ID, stall, sync.OnceFunc(func() { close(signal) }))
+	var keeping atomic.Bool // what has come, so that the delay is this peer's own
+	var stalled *stallTimer
+	made, tell := make(chan struct{}), sync.OnceFunc(func() { close(signal) })
+	stalled = j.x.newStallTimer(to.ID, stall, func() {
+		if <-made; keeping.Load() && j.x.Health.handicap(to.ID) < OutOfReach {
+			stalled.Reset(stall)
+		} else {
+			tell()
+		}
+	})
+	close(made)
 	defer stalled.Stop()
 	hedge := func() { stalled.Reset(stall / benchedHaste) }
 	defer j.x.Health.AfterBenching(to.ID, hedge)()
@@ -242,7 +260,13 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		resumed.byteStream = in
 		receive = batchReceiver(resumed)
 	} else if j.x.bundles(s) {
-		receive = bundleReceiver(in)
+		asked := time.Now()
+		receive = bundleReceiver(in, func() {
+			if left := j.waitsInTurn(ctx) - time.Since(asked); left > 0 && j.x.Health.handicap(to.ID) < OutOfReach {
+				stalled.Reset(max(stall, min(wordLife, left)))
+				j.movedUp()
+			}
+		})
 	}
 
 	k, pause := j.newKeeper(), j.x.pacerFor(ctx, j.want)
@@ -255,6 +279,8 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		if overtaken(sub.Hash) {
 			return c, false, errOvertaken
 		}
+		keeping.Store(true)
+		defer keeping.Store(false)
 		j.advanced()
 		pause()
 		renew()
@@ -269,6 +295,22 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		_, err = io.Copy(io.Discard, io.LimitReader(s, 1<<10)) // the station says why it lacks them
 	}
 	return left, err
+}
+
+// waitsInTurn is how long a source's word that it is busy keeps the next from being asked. That must still have time to answer.
+func (j *job) waitsInTurn(ctx context.Context) time.Duration {
+	if timeout := op.Timeout(ctx); timeout > 0 && j.requests.queue == nil {
+		return min(timeout/4, maxStall)
+	}
+	return maxStall
+}
+
+// movedUp takes that word as progress, if the fetch is a Queue's.
+func (j *job) movedUp() {
+	if q := j.requests.queue; q != nil {
+		j.advanced()
+		q.advanced()
+	}
 }
 
 func (x *Exchange) pacerFor(ctx context.Context, w fetch.Want) (pause func()) {
@@ -370,18 +412,20 @@ func (x *server) serveWalk(ctx context.Context, s *link.Stream) error {
 	return x.answerWalk(ctx, s, req)
 }
 
-// serveBulkWalk has stations' walks take turns. Upkeep has its own, as it gives way to calls while it holds a place.
+// serveBulkWalk has stations' walks take turns. One that will bring nothing is not kept waiting for that.
 func (x *server) serveBulkWalk(ctx context.Context, s *link.Stream) error {
 	var req walkRequest
 	if err := s.Recv(&req); err != nil {
 		return err
 	}
-	if s.Peer().Role == member.Station {
-		turns := &x.callTurns
-		if req.Upkeep {
-			turns = &x.upkeepTurns
-		}
-		giveBack, err := turns.take(ctx, s.Peer().ID)
+	holds := func(sub prolly.Subtree) bool { return x.Store.Has(sub.Hash) }
+	if s.Peer().Role == member.Station && (len(req.Chunks) > 0 || req.Gather > 0 || slices.ContainsFunc(req.From, holds)) {
+		req.inTurn = x.turnsOf(req.Upkeep)
+		giveBack, err := req.inTurn.take(ctx, s.Peer().ID, req.Age, func() {
+			if x.bundles(s) && !req.Batched && sendFrame(s, nil) == nil {
+				_ = s.Flush() // if the stream has failed, ctx ends
+			}
+		})
 		if err != nil {
 			return err
 		}
@@ -438,7 +482,7 @@ func (x *server) servePiece(ctx context.Context, s *link.Stream, out *batchSende
 		return nil, op.BadInput("the subtrees of a walk overlap")
 	}
 	if out == nil {
-		return nil, x.sendStored(ctx, s, w)
+		return nil, x.sendStored(ctx, s, w, req.inTurn)
 	}
 	send := func(h chunk.Hash) (chunk.Chunk, bool, error) {
 		c, err := chunk.GetOne(ctx, x.Store, h)
@@ -466,13 +510,16 @@ func (x *server) servePiece(ctx context.Context, s *link.Stream, out *batchSende
 const longestHeldBack = custodianStall / 6
 
 // sendStored sends what this peer holds of w, as self-contained frames.
-func (x *server) sendStored(ctx context.Context, s *link.Stream, w fetch.Want) error {
+func (x *server) sendStored(ctx context.Context, s *link.Stream, w fetch.Want, inTurn *turns) error {
 	out, send := bundleSender{to: s}, func(body []byte) error { return sendFrame(s, body) }
 	if x.bundles(s) {
 		send = out.send
 	}
 	pause, flushed := x.pacerFor(ctx, w), time.Now()
 	err := x.sendHeld(ctx, w, func(h chunk.Hash) (chunk.Chunk, bool, error) {
+		if inTurn != nil {
+			inTurn.moves.Add(1)
+		}
 		if pause(); time.Since(flushed) > longestHeldBack {
 			if err := cmp.Or(out.flush(), s.Flush()); err != nil {
 				return chunk.Chunk{}, false, err

@@ -61,9 +61,9 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	j.spans = sync.OnceValue(func() []byte { return packSpans(SpansOf(a.Order.Tasks)) })
 	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
 	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.FetchTimeout(b.x)), func(op.Progress) { j.moved() })
-	rank, _, leave := b.ranks.join(a.Order)
+	rank, since, leave := b.ranks.join(a.Order)
 	j.rank, j.free = rank, append(j.free, leave)
-	j.queue = b.x.NewQueue(j.Ctx, j.moved)
+	j.queue = b.x.NewQueue(j.Ctx, since, j.moved)
 	j.local, j.made, j.fetched = map[epoch.Name]*extsort.Set{}, make(chan made, 1), make(chan struct{})
 	j.inPart = sync.OnceValue(func() map[chunk.Hash]bool { return b.lackedInPart(a.Order) })
 	holders := map[member.ID]bool{}

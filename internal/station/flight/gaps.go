@@ -41,7 +41,7 @@ func (f *flight) findGaps(ctx context.Context, tasks *prolly.TaskList) epoch.Bit
 		want.From, want.Select.Keys = append(want.From, s.old), append(want.Select.Keys, s.samples(tasks)...)
 	}
 	looking, stop := context.WithTimeout(ctx, gapTime)
-	queue := f.x.NewQueue(looking, func() {})
+	queue := f.x.NewQueue(looking, time.Time{}, func() {})
 	_ = queue.Reader().Ensure(looking, want) // the store shows what came
 	stop()
 	queue.Wait()
