@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -62,6 +63,8 @@ type Exchange struct {
 	arrivals     atomic.Int64              // of nodes and their parts, for all fetches
 	salvaged     atomic.Pointer[time.Time] // when a search of the fleet last brought all that it was for
 
+	callAnswers, upkeepAnswers memory.Share // see roomFor
+
 	server    *server
 	library   Library
 	parcels   parcelCache
@@ -87,6 +90,7 @@ func New(self *member.Identity, rosters *member.RosterStore, node *link.Node, st
 		Harbour:     &Harbour{self: self.ID(), node: node, store: store},
 		locateLimit: askAllTimeout, rtt: node.RTT, slowBoats: slowBoats{open: map[link.Target][]chunk.Hash{}}}
 	x.server = &server{Exchange: x}
+	x.callAnswers.Floor, x.upkeepAnswers.Floor = callsUnread, upkeepUnread
 	return x
 }
 

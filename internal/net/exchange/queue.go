@@ -24,6 +24,7 @@ type Queue struct {
 	advanced func()
 	running  sync.WaitGroup
 	ends     bell
+	rivals   rivals
 
 	mu   sync.Mutex
 	owed map[link.Target]int // slow requests that are open
@@ -45,7 +46,7 @@ func (q *Queue) Wait() { q.running.Wait() }
 // lend has a fetch make its requests in the queue.
 func (q *Queue) lend(j *job) {
 	r, got := j.requests, j.got
-	r.queue, r.running, r.ends, j.nearest = q, &q.running, &q.ends, true
+	r.queue, r.running, r.ends, r.rivals, j.nearest = q, &q.running, &q.ends, &q.rivals, true
 	if q.mu.Lock(); len(q.owed) > 0 { // those may bring its nodes
 		r.slow, r.came = map[requestID]bool{}, map[chunk.Hash]bool{}
 	}

@@ -26,6 +26,7 @@ import (
 type requests struct {
 	running *sync.WaitGroup
 	ends    *bell  // rings when any of them does
+	rivals  *rivals
 	queue   *Queue // if not nil, they outlast the fetch
 
 	mu         sync.Mutex
@@ -45,7 +46,7 @@ type requestID struct {
 }
 
 func newRequests() *requests {
-	return &requests{running: new(sync.WaitGroup), ends: new(bell), unanswered: map[link.Target]int{}}
+	return &requests{running: new(sync.WaitGroup), ends: new(bell), rivals: new(rivals), unanswered: map[link.Target]int{}}
 }
 
 func (r *requests) locked(f func()) {
@@ -111,8 +112,14 @@ func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtr
 		}
 		life, over = r.queue.ctx, outer.Done()
 	}
+	room, refusal := j.roomFor(outer, todo)
+	if refusal != nil {
+		r.locked(func() { r.unanswered[to]++ })
+		return todo
+	}
 	id, stall := requestID{to, todo[0].Hash}, j.stall
 	ctx, cancel := context.WithCancelCause(life)
+	self := &rival{cancel}
 	watched := r.anySlow()
 	if watched {
 		j.cancelOnceHeld(ctx, todo, cancel)
@@ -125,8 +132,9 @@ func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtr
 	r.running.Go(func() {
 		defer close(ended)
 		defer cancel(nil)
+		defer room.Release()
 		left, err = j.walk(ctx, to, todo, depth, gather, stall, stalled, func(h chunk.Hash) bool {
-			return awaited.Load() != nil && *awaited.Load() == h && j.x.Store.Has(h)
+			return r.rivals.brought(self, h) || awaited.Load() != nil && *awaited.Load() == h && j.x.Store.Has(h)
 		})
 		r.locked(func() {
 			if outer.Err() == nil && !errors.Is(err, errSwamped) { // otherwise it has yet to say what it has
@@ -166,6 +174,9 @@ func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtr
 		cancel(errStalled)
 	} else {
 		context.AfterFunc(ctx, func() { r.locked(func() { delete(r.slow, id) }) })
+		if j.x.isStation() {
+			r.rivals.markSlow(ctx, self)
+		}
 		if !watched {
 			j.cancelOnceHeld(ctx, todo, cancel)
 		}

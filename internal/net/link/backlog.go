@@ -17,9 +17,9 @@ import (
 const (
 	mostBacklog = 320 << 20
 	maxBacklog  = 192 << 20
-	fairBacklog = 6 * streamWindow
+	fairBacklog = 6 * StreamWindow
 	outOfTurn   = 768 << 10
-	oneUpload   = streamWindow + streamWindow/16
+	oneUpload   = StreamWindow + StreamWindow/16
 )
 
 var errBacklog = errors.New("it has sent too much that is still waiting to be read")

@@ -75,11 +75,11 @@ func TestAHerdWithOneUploadEachIsNotCutOff(t *testing.T) {
 		}
 	}
 	for boat := range byte(100) {
-		fill(boat, streamWindow+frameSize)
+		fill(boat, StreamWindow+frameSize)
 	}
-	fill(100, 2*streamWindow)
-	fill(101, streamWindow)
-	if fill(101, streamWindow); !slices.Equal(cut, []byte{100, 101}) {
+	fill(100, 2*StreamWindow)
+	fill(101, StreamWindow)
+	if fill(101, StreamWindow); !slices.Equal(cut, []byte{100, 101}) {
 		t.Errorf("only boats 100 and 101 had more than one stream's window, but these were cut: %v", cut)
 	}
 }

@@ -23,7 +23,7 @@ const (
 	// for one write, and so much of the receiver's window, a sixteenth, may
 	// wait for so long before it is given back.
 	shoreWriteBehind = 8 * frameSize
-	shoreCredit      = streamWindow / 16
+	shoreCredit      = StreamWindow / 16
 	creditDelay      = tick
 )
 

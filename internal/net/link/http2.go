@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// streamWindow fills 200 Mbit/s at 300 ms. It is also the most that a
+	// StreamWindow fills 200 Mbit/s at 300 ms. It is also the most that a
 	// stream which nobody reads can hold in its receiver's memory.
-	streamWindow = 8 << 20
+	StreamWindow = 8 << 20
 	// Connection windows are many stream windows, so that blocked streams
 	// don't starve the rest.
 	stationConnWindow = 1 << 30
-	otherConnWindow   = 16 * streamWindow
+	otherConnWindow   = 16 * StreamWindow
 
 	// frameSize is the least that HTTP/2 allows. Every connection keeps buffers
 	// of this size, and a small request waits for one frame of each busy stream.
@@ -29,7 +29,7 @@ func http2Config(connWindow int) *http.HTTP2Config {
 		StrictMaxConcurrentRequests:   true,
 		MaxReadFrameSize:              frameSize,
 		MaxReceiveBufferPerConnection: connWindow,
-		MaxReceiveBufferPerStream:     streamWindow,
+		MaxReceiveBufferPerStream:     StreamWindow,
 	}
 }
 

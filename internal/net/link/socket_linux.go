@@ -87,7 +87,7 @@ func betterSendBuffer() int {
 		return 0
 	}
 	// The kernel doubles what is asked for.
-	if ask := min(onRequest, streamWindow); 2*ask > automatic {
+	if ask := min(onRequest, StreamWindow); 2*ask > automatic {
 		return ask
 	}
 	return 0

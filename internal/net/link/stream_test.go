@@ -141,17 +141,17 @@ func TestBlockedStreamsDoNotStarveOthers(t *testing.T) {
 	boat, station := f.node(member.Boat), f.station()
 	deaf := Method{Name: "deaf", Least: member.Reader}
 	station.Handle(deaf, func(_ context.Context, s *Stream) error {
-		_, err := s.Write(make([]byte, 2*streamWindow))
+		_, err := s.Write(make([]byte, 2*StreamWindow))
 		return err
 	})
 	for range 2 {
 		s := must(boat.Open(t.Context(), at(station), deaf))
 		defer s.Close()
-		go s.Write(make([]byte, 2*streamWindow))
+		go s.Write(make([]byte, 2*StreamWindow))
 	}
 	eventually(t, "full windows both ways", func() bool {
 		sent, received := boat.Traffic()
-		return min(sent, received) >= 2*streamWindow
+		return min(sent, received) >= 2*StreamWindow
 	})
 	must(Call[string, string](t.Context(), boat, at(station), echo, strings.Repeat("x", 200_000)))
 }

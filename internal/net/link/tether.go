@@ -38,7 +38,7 @@ const (
 	thinWindow, windowLags, mostAcks = 2500, 2, 8 * holdShare
 	ackEvery                         = 16 << 10
 	// A tether keeps a share of allUnacked, within these bounds. At the upper, it holds nothing back.
-	leastUnacked, mostUnacked, allUnacked = 4 * ackEvery, streamWindow, 32 << 20
+	leastUnacked, mostUnacked, allUnacked = 4 * ackEvery, StreamWindow, 32 << 20
 )
 
 var errGarbledTether = errors.New("it has lost count of the connection's bytes")

@@ -13,7 +13,7 @@ import (
 )
 
 func TestLargeAnswersThatNobodyReadsMakeWay(t *testing.T) {
-	const size, asked = streamWindow + 4<<20, 10
+	const size, asked = StreamWindow + 4<<20, 10
 	f := newFleet(t)
 	station, idle, honest := f.station(), f.node(member.Reader), f.node(member.Reader)
 	m, ended := Method{Name: "leaf", Least: member.Reader}, atomic.Int32{}
