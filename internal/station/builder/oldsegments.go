@@ -40,19 +40,34 @@ type search struct {
 	failed  time.Time
 }
 
-// update changes what is known of a segment, and returns what was.
-func (m *missingSegments) update(h chunk.Hash, change func(*search)) (was search) {
+// begin returns those of some segments for which no search was running, and whether the last for any of them failed.
+func (m *missingSegments) begin(segments []prolly.Subtree) (unsought []prolly.Subtree, failed bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.searches == nil {
 		m.searches = map[chunk.Hash]search{}
 	}
 	maps.DeleteFunc(m.searches, func(_ chunk.Hash, s search) bool { return !s.running && time.Since(s.failed) > missingMemory })
-	was = m.searches[h]
-	now := was
-	change(&now)
-	m.searches[h] = now
-	return was
+	for _, seg := range segments {
+		was := m.searches[seg.Hash]
+		if failed = failed || !was.failed.IsZero(); !was.running {
+			unsought = append(unsought, seg)
+		}
+		m.searches[seg.Hash] = search{running: true, failed: was.failed}
+	}
+	return unsought, failed
+}
+
+// end takes the outcome of a search: it has not found those that are left.
+func (m *missingSegments) end(sought, left []prolly.Subtree) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, seg := range sought {
+		delete(m.searches, seg.Hash)
+	}
+	for _, seg := range left {
+		m.searches[seg.Hash] = search{failed: time.Now()}
+	}
 }
 
 // fetch gets the parts of old segments that the job needs and this station lacks.
@@ -79,9 +94,12 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 		j.begin(order)
 	} else if errors.Is(err, op.ErrUnreachable) {
 		if e.Failure.Kind = epoch.Late; !errors.Is(err, exchange.ErrLate) {
-			e.Failure.Lacked = j.notFound(ctx, old, spans)
+			lacked := j.lacking(ctx, old, spans)
+			for _, seg := range lacked[:min(len(lacked), epoch.MaxLacked)] {
+				e.Failure.Lacked = append(e.Failure.Lacked, seg.Hash)
+			}
 			j.custody.Hurry()
-			j.search(old, spans)
+			j.search(lacked, spans)
 		}
 	}
 	return e
@@ -133,14 +151,9 @@ func (b *Builder) lacks(ctx context.Context, seg prolly.Subtree, spans index.Sel
 	return len(missing) > 0
 }
 
-// notFound lists the first few of some segments of which the station still lacks a part.
-func (b *Builder) notFound(ctx context.Context, old []prolly.Subtree, spans index.Selection) (hashes []chunk.Hash) {
-	for _, seg := range old {
-		if len(hashes) < epoch.MaxLacked && b.lacks(ctx, seg, spans) {
-			hashes = append(hashes, seg.Hash)
-		}
-	}
-	return hashes
+// lacking lists those of some segments of which the station still lacks a part.
+func (b *Builder) lacking(ctx context.Context, old []prolly.Subtree, spans index.Selection) []prolly.Subtree {
+	return slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !b.lacks(ctx, seg, spans) })
 }
 
 // hopeless returns why a segment is not worth waiting for, if it isn't, and has it searched for.
@@ -156,23 +169,22 @@ func (b *Builder) hopeless(ctx context.Context, seg prolly.Subtree, spans index.
 	return failure
 }
 
-// search looks everywhere for some segments, in the background, unless that is under way. It reports whether the last search for them failed.
+// search looks everywhere for some segments, in the background, but for those that are being sought already.
+// It reports whether the last search for any of them failed.
 func (b *Builder) search(segments []prolly.Subtree, spans index.Selection) (failed bool) {
-	first := segments[0].Hash
-	was := b.missing.update(first, func(s *search) { s.running = true })
-	if !was.running {
+	segments, failed = b.missing.begin(segments)
+	if len(segments) > 0 {
 		b.tasks.Spawn(func(ctx context.Context) {
 			defer b.db.Work()()
 			b.custody.Locate(ctx, segments) // which is far quicker than a search, and lets the job's own next try succeed
-			err := b.fetchOld(op.WithTimeout(ctx, peers.FetchTimeout(b.x)), b.merger.Reader, segments, spans)
-			b.missing.update(first, func(s *search) {
-				if *s = (search{}); err != nil {
-					s.failed = time.Now()
-				}
-			})
+			var left []prolly.Subtree
+			if b.fetchOld(op.WithTimeout(ctx, peers.FetchTimeout(b.x)), b.merger.Reader, segments, spans) != nil {
+				left = b.lacking(ctx, segments, spans)
+			}
+			b.missing.end(segments, left)
 		})
 	}
-	return !was.failed.IsZero()
+	return failed
 }
 
 func (b *Builder) fetchOld(ctx context.Context, from fetch.Reader, old []prolly.Subtree, spans index.Selection) error {
