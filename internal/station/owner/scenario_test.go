@@ -101,7 +101,7 @@ func orderOf(c scenario.Command) *epoch.Order {
 		order.Gaps = epoch.AllBits(1)
 	}
 	if key := c.Value("key"); key != "" {
-		order.Tasks = []prolly.Task{{Span: prolly.Span{Lo: []byte(key)}}}
+		order.Tasks = []prolly.Task{{Span: prolly.Span{Lo: []byte(key), Hi: []byte(key + "~")}}}
 	}
 	for _, word := range slices.DeleteFunc(slices.Clone(c[2:]), func(word string) bool { return !strings.Contains(word, "@") }) {
 		input := epoch.Input{Name: scenario.Name(word[:1])}

@@ -12,7 +12,6 @@ const benchLife = 15 * time.Second
 func (m *Machine) setBench(now epoch.Time, bench epoch.Bench) {
 	m.bench = bench
 	m.intake.SetUnfit(m.unfit())
-	m.owner.SetBench(bench)
 	m.partner.GotDown(now, epoch.Down{Bench: &bench})
 	m.out.Do(bench)
 }
