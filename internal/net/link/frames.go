@@ -21,10 +21,10 @@ const (
 
 	// Between stations, a packet costs more than a wait. So more data may queue
 	// for one write, and so much of the receiver's window, a sixteenth, may
-	// wait for so long before it is given back.
+	// wait to be given back, in so many bytes of frames.
 	shoreWriteBehind = 8 * frameSize
 	shoreCredit      = StreamWindow / 16
-	creditDelay      = tick
+	heldUpdates      = 4 << 10
 )
 
 // A frameWriter sits between HTTP/2 and TLS, and does two things that net/http
@@ -46,8 +46,8 @@ type frameWriter struct {
 	room     sync.Cond
 	queued   *[]byte
 	draining bool
-	credit   int         // in the window updates that wait
-	due      *time.Timer // nil unless some do
+	updates  []byte // of windows, that wait. They may do so for long, so they take none of the buffers
+	credit   int    // in those
 	err      error
 	position framePosition
 }
@@ -62,11 +62,10 @@ func (w *frameWriter) Write(p []byte) (int, error) {
 	credit, mayWait := creditIn(p)
 	mayWait = mayWait && w.position.betweenFrames()
 	w.position.advance(p)
-	w.queue(p)
-	if w.credit += credit; !mayWait || w.credit >= w.heldCredit || len(*w.queued) >= frameSize {
-		w.send()
-	} else if w.due == nil {
-		w.due = time.AfterFunc(creditDelay, w.sendLate)
+	if w.credit += credit; mayWait && w.credit < w.heldCredit && len(w.updates) < heldUpdates {
+		w.updates = append(w.updates, p...)
+	} else {
+		w.send(p)
 	}
 	return len(p), nil
 }
@@ -104,33 +103,20 @@ func (w *frameWriter) ping() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err == nil && w.position.betweenFrames() {
-		w.queue([]byte(pingFrame))
-		w.send()
+		w.send([]byte(pingFrame))
 	}
 }
 
-func (w *frameWriter) queue(p []byte) {
+// send has p written, after the window updates that wait.
+func (w *frameWriter) send(p []byte) {
 	if w.queued == nil {
 		w.queued = w.buffers.Get().(*[]byte)
 	}
-	*w.queued = append(*w.queued, p...)
-}
-
-// send has all that is queued written.
-func (w *frameWriter) send() {
-	if w.due != nil {
-		w.due.Stop()
-	}
-	if w.credit, w.due = 0, nil; !w.draining && w.queued != nil {
+	*w.queued = append(append(*w.queued, w.updates...), p...)
+	if w.updates, w.credit = nil, 0; !w.draining {
 		w.draining = true
 		go w.drain()
 	}
-}
-
-func (w *frameWriter) sendLate() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.send()
 }
 
 func (w *frameWriter) drain() {

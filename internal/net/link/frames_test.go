@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -54,6 +55,7 @@ func TestWindowUpdatesWaitForCompany(t *testing.T) {
 	}{
 		"another frame": {frames: []string{read, pingFrame}},
 		"enough credit": {frames: []string{read, read}},
+		"too many":      {frames: slices.Repeat([]string{update(1, 1)}, heldUpdates/len(update(1, 1))+2)},
 		"nothing":       {frames: []string{read}, late: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -64,8 +66,11 @@ func TestWindowUpdatesWaitForCompany(t *testing.T) {
 				must(w.Write([]byte(frames)))
 				synctest.Wait()
 			}
+			time.Sleep(time.Hour)
 			if late := len(far.writes) == 0; late != c.late {
 				t.Errorf("with %s after it, a window update waits: %v", name, late)
+			} else if late {
+				return
 			}
 			if got := <-far.writes; got != strings.Join(c.frames, "") {
 				t.Errorf("with %s after it, the first write is %q", name, got)
