@@ -262,8 +262,11 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Waits that came before a command's work were added to its timeout](members-adds-its-probe-to-the-timeout.md)
 - [One silent station kept another from reading a boat's root](boats-root-takes-two-timeouts.md)
 - [One station that couldn't write failed a boat's `tag --share`](a-failing-station-fails-a-boats-tag.md)
+- [Rows for urgent jobs gave way to urgent jobs](urgent-rows-give-way.md)
+- [A job's missing segments shared the first one's search](one-search-for-many-segments.md)
 
 ## Hostile peers, and memory
+- [A station in a cut-off site reached 1,131 MiB](open-walks-fill-a-station.md)
 - [A revoked boat wrote through a station that had missed it](revoked-boat-writes-through-old-disk.md)
 - [A revoked station could move any shared tag](a-revoked-station-still-moves-shared-tags.md)
 - [A hostile station moved a shared tag, and a deleted one came back](a-hostile-station-moves-a-shared-tag.md)
