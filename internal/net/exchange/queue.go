@@ -20,18 +20,21 @@ import (
 type Queue struct {
 	x        *Exchange
 	ctx      context.Context
+	since    time.Time
 	advanced func()
 	running  sync.WaitGroup
 	ends     bell
+	rivals   rivals
 
 	mu   sync.Mutex
 	owed map[link.Target]int // slow requests that are open
 	came map[chunk.Hash]bool
 }
 
-// NewQueue returns a queue whose requests end with ctx. It calls advanced for each node that comes for the first time.
-func (x *Exchange) NewQueue(ctx context.Context, advanced func()) *Queue {
-	return &Queue{x: x, ctx: ctx, advanced: advanced, owed: map[link.Target]int{}, came: map[chunk.Hash]bool{}}
+// NewQueue returns a queue whose requests end with ctx. It calls advanced for each node that comes for the first time,
+// and while a request moves up at a busy source. That serves first the work that began first, or that has no since.
+func (x *Exchange) NewQueue(ctx context.Context, since time.Time, advanced func()) *Queue {
+	return &Queue{x: x, ctx: ctx, since: since, advanced: advanced, owed: map[link.Target]int{}, came: map[chunk.Hash]bool{}}
 }
 
 // Reader is like [Exchange.Glancing], but nodes may still reach the store after it has failed with ErrLate.
@@ -43,7 +46,7 @@ func (q *Queue) Wait() { q.running.Wait() }
 // lend has a fetch make its requests in the queue.
 func (q *Queue) lend(j *job) {
 	r, got := j.requests, j.got
-	r.queue, r.running, r.ends, j.nearest = q, &q.running, &q.ends, true
+	r.queue, r.running, r.ends, r.rivals, j.nearest = q, &q.running, &q.ends, &q.rivals, true
 	if q.mu.Lock(); len(q.owed) > 0 { // those may bring its nodes
 		r.slow, r.came = map[requestID]bool{}, map[chunk.Hash]bool{}
 	}
