@@ -286,27 +286,38 @@ func (x *Exchange) bundles(s *link.Stream) bool {
 // A keeper stores the nodes of one answer.
 type keeper struct {
 	j       *job
+	plain   chan chunk.Chunk // to be compressed; nil until one has come
 	packing errgroup.Group
 }
 
-func (j *job) newKeeper() *keeper {
-	k := &keeper{j: j}
-	k.packing.SetLimit(4)
-	return k
-}
+// Nodes come in batches, so the packer takes up to plainAhead in a row. Waking it for each would cost a twentieth of a query.
+const plainAhead = 64
 
-// keep stores c, as frame unless that is empty. Compressing is the slowest step, so it gets the other cores.
+func (j *job) newKeeper() *keeper { return &keeper{j: j} }
+
+// keep stores c, as frame unless that is empty. Compressing takes half as long as decoding, so it gets another core.
 func (k *keeper) keep(frame chunk.Frame, c chunk.Chunk) error {
 	k.j.x.arrivals.Add(1)
 	switch {
 	case frame.Body != nil:
-	case runtime.GOMAXPROCS(0) == 1:
+	case runtime.GOMAXPROCS(0) == 1 || len(c.Data) >= aloneBytes:
 		frame = chunk.Pack(c, chunk.Chunk{})
 	default:
-		k.packing.Go(func() error { return k.put(chunk.Pack(c, chunk.Chunk{}), c) })
+		if k.plain == nil {
+			k.plain = make(chan chunk.Chunk, plainAhead)
+			k.packing.Go(k.packAll)
+		}
+		k.plain <- c
 		return nil
 	}
 	return k.put(frame, c)
+}
+
+func (k *keeper) packAll() (err error) {
+	for c := range k.plain {
+		err = cmp.Or(err, k.put(chunk.Pack(c, chunk.Chunk{}), c))
+	}
+	return err
 }
 
 func (k *keeper) put(frame chunk.Frame, c chunk.Chunk) error {
@@ -321,7 +332,12 @@ func (k *keeper) put(frame chunk.Frame, c chunk.Chunk) error {
 	return nil
 }
 
-func (k *keeper) wait() error { return k.packing.Wait() }
+func (k *keeper) wait() error {
+	if k.plain != nil {
+		close(k.plain)
+	}
+	return k.packing.Wait()
+}
 
 func methodFor(from []prolly.Subtree) link.Method {
 	if entriesIn(from) >= bulkEntries {
