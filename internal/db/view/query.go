@@ -151,7 +151,7 @@ func (v *View) read(ctx context.Context, r index.Range, selection index.Selectio
 
 // walk passes f the entries of the base's selected leaves, and adds to reading.
 func (v *View) walk(ctx context.Context, selection index.Selection, reading *Reading, f func(key, state []byte) error) error {
-	w := fetch.Want{From: history.Tree(v.Base.Top), Select: selection}
+	w := fetch.Want{From: history.Tree(v.Base.Top), Select: selection, AnyOrder: v.toTheEnd}
 	s, _ := v.db.commits.State()
 	if err := v.db.SkipCached(ctx, s.Earlier, v.Base, w); err != nil && !fetch.MayCarryOn(ctx, err) {
 		return err

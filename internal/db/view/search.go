@@ -74,7 +74,7 @@ func (db *Reader) search(ctx context.Context, version history.Version, q Query) 
 		s.Close()
 		return ctx, nil, err
 	}
-	s.conflicts, s.View.UnderRows = s.Range == index.Conflicts, q.UnderRows
+	s.conflicts, s.View.UnderRows, s.toTheEnd = s.Range == index.Conflicts, q.UnderRows, q.Limit == 0
 	return ctx, s, nil
 }
 

@@ -44,6 +44,8 @@ type View struct {
 	within prolly.Spans
 	// pieces, unless it is nil, has a read walk only those pieces of its selection that have matches.
 	pieces func(ctx context.Context, whole index.Selection, walk func(index.Selection) error) error
+	// toTheEnd says that a read is unlikely to be stopped early.
+	toTheEnd bool
 	// heldOnly has an offline eachPrior leave out the records that the store lacks.
 	heldOnly bool
 	// Piecemeal has states fail with a tooLarge, for a caller that reads through InPieces.

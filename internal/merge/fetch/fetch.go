@@ -44,6 +44,8 @@ type Want struct {
 	Borrow bool
 	// Unkept is for Single too: the chunks are only passed on.
 	Unkept bool
+	// AnyOrder says that all of it will be needed, so that what is ready first may come first.
+	AnyOrder bool
 	// Upkeep says that no call waits for it, so that the stations at both ends put calls first.
 	Upkeep bool
 }
@@ -144,6 +146,7 @@ func (r Reader) Ensure(ctx context.Context, w Want) error {
 	if w.From, err = Missing(ctx, r.Store, w.From, sel, w.Depth); err != nil || len(w.From) == 0 {
 		return err
 	}
+	w.AnyOrder = true
 	return r.fetch(ctx, w, nil)
 }
 

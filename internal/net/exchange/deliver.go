@@ -46,6 +46,7 @@ type deliverRequest struct {
 	NoRefer bool             `cbor:"4,keyasint,omitempty"`
 	Stay    bool             `cbor:"5,keyasint,omitempty"` // the boat will try no other station
 	Choosy  bool             `cbor:"6,keyasint,omitempty"` // it is likely to find a station that is not busy
+	Mixed   bool             `cbor:"7,keyasint,omitempty"` // all top nodes come first, and then the parcels as they are ready
 }
 
 func (x *server) serveDeliver(ctx context.Context, s *link.Stream) error {
@@ -76,7 +77,7 @@ func (x *server) serveDeliver(ctx context.Context, s *link.Stream) error {
 	if err != nil {
 		return err
 	}
-	d := &delivery{x: x, stream: s, selection: req.Select, sel: sel, waiting: segments, small: len(segments) < manySegments}
+	d := &delivery{x: x, stream: s, selection: req.Select, sel: sel, waiting: segments, small: len(segments) < manySegments, mixed: req.Mixed}
 	defer d.close()
 	if !d.small {
 		req.NoRefer = req.NoRefer || len(segments) > mostReferred || slices.ContainsFunc(segments, x.misleadsBoats)
@@ -91,6 +92,8 @@ func (x *server) serveDeliver(ctx context.Context, s *link.Stream) error {
 	_, err = traverse(req.From, sel, fetch.Leaves, func(sub prolly.Subtree) (chunk.Chunk, bool, error) {
 		if ctx.Err() != nil {
 			return chunk.Chunk{}, false, context.Cause(ctx)
+		} else if sub.Anchor != nil && d.mixed {
+			return chunk.Chunk{}, false, nil
 		} else if sub.Anchor != nil {
 			return chunk.Chunk{}, false, d.sendSegment(ctx)
 		}
@@ -102,6 +105,9 @@ func (x *server) serveDeliver(ctx context.Context, s *link.Stream) error {
 		_ = sendFrame(piece, frame.Body) // a buffer takes everything
 		return c, true, sendFrame(s, piece.Bytes())
 	})
+	for err == nil && len(d.coming)+len(d.waiting) > 0 {
+		err = d.sendSegment(ctx)
+	}
 	return err
 }
 
@@ -110,17 +116,19 @@ func (x *server) misleadsBoats(segment prolly.Subtree) bool {
 	return x.Builders.uncopied(segment.Anchor) || slices.ContainsFunc(x.Rosters.Roster().Custodians(segment.Anchor), x.Health.doubtful)
 }
 
-// A delivery sends one query's segments in order.
+// A delivery sends one query's segments.
 type delivery struct {
-	x            *server
-	stream       *link.Stream
-	selection    index.Selection
-	sel          prolly.Selector
-	small, refer bool
+	x                   *server
+	stream              *link.Stream
+	selection           index.Selection
+	sel                 prolly.Selector
+	small, refer, mixed bool
 
-	coming      []*parcel
+	coming      []*place
 	waiting     []prolly.Subtree // come after those
 	sent, bytes int              // parcels so far, and their size
+	turn        int              // the number of the parcel that the boat expects
+	spoke       time.Time        // when the last piece went
 }
 
 // keys identifies the first parcels, which is enough to tell one query from another.
@@ -131,6 +139,7 @@ func (d *delivery) keys() (keys []chunk.Hash) {
 	return keys
 }
 
+// sendSegment sends pieces until one more parcel has ended.
 func (d *delivery) sendSegment(ctx context.Context) error {
 	if d.refer {
 		anchor := d.waiting[0].Anchor
@@ -138,16 +147,21 @@ func (d *delivery) sendSegment(ctx context.Context) error {
 		return sendFrame(d.stream, d.x.Rosters.Homes().AppendEntry([]byte{endReferred}, anchor))
 	}
 	for ; len(d.waiting) > 0 && len(d.coming) < d.window(); d.waiting = d.waiting[1:] {
-		d.coming = append(d.coming, d.order(ctx, d.waiting[0]))
+		d.coming = append(d.coming, &place{cursor{parcel: d.order(ctx, d.waiting[0])}, d.sent + len(d.coming)})
 	}
-	p := d.coming[0]
-	d.coming = d.coming[1:]
-	defer p.release()
-	d.sent++
-	return p.read(ctx, func(piece []byte) error {
-		d.bytes += len(piece)
-		return sendPiece(d.stream, piece)
-	})
+	for d.turn = d.coming[0].number; ; {
+		p, piece, err := d.nextPiece(ctx)
+		if err == nil {
+			err = d.send(p, piece)
+		}
+		if err != nil {
+			return err
+		} else if isEnd(piece) {
+			p.release()
+			d.coming, d.sent = slices.DeleteFunc(d.coming, func(q *place) bool { return q == p }), d.sent+1
+			return nil
+		}
+	}
 }
 
 // window keeps a query that takes a little from each of many segments to few round trips.

@@ -20,12 +20,13 @@ import (
 // that holds the segment. It depends on nothing before it, so other stations
 // pass it on unopened, to any number of boats. Only the boat checks it.
 //
-//	parcel.go   its pieces, and how a boat unpacks them
-//	pack.go     how a holder packs it
-//	shelf.go    the parcels that a station has in memory
-//	spread.go   how stations get it from each other
-//	deliver.go  how a station sends a boat the parcels of a query
-//	receive.go  how the boat asks for them
+//	parcel.go       its pieces, and how a boat unpacks them
+//	pack.go         how a holder packs it
+//	parcelcache.go  the parcels that a station has in memory
+//	spread.go       how stations get it from each other
+//	deliver.go      how a station sends a boat the parcels of a query
+//	mix.go          and how it does so out of order
+//	receive.go      how the boat asks for them
 
 // A label says what is in a parcel.
 type label struct {
@@ -55,6 +56,8 @@ const (
 	endTooLarge // the rest is for a plain walk
 	endReferred // in place of all of it: ask the custodians. The anchor's entry in the map of homes follows, if it has one
 	endCrowded  // in place of all of a query's: ask another station
+
+	pieceTurn // no part of a parcel: the number of the one whose pieces follow
 )
 
 func isEnd(piece []byte) bool { return piece[0] >= endWhole && piece[0] <= endCrowded }
@@ -66,7 +69,7 @@ func readPiece(in byteStream) ([]byte, error) {
 		return nil, errors.New("its answer ended early")
 	case err != nil:
 		return nil, err
-	case len(piece) == 0 || piece[0] > endCrowded && piece[0] != aloneMark:
+	case len(piece) == 0 || piece[0] > pieceTurn && piece[0] != aloneMark:
 		return nil, errors.New("it sent a piece of no known kind")
 	}
 	return piece, nil
@@ -83,7 +86,8 @@ func sendPiece(s *link.Stream, piece []byte) error {
 type unpacker struct {
 	in             byteStream
 	heardHeartbeat func()
-	next           *arrival // may be nil
+	next           *arrival               // may be nil
+	yield          func(turn uint64) bool // nil unless parcels are mixed
 
 	decoder nodebatch.Decoder
 	coded   []chunk.Chunk
@@ -108,6 +112,10 @@ func (u *unpacker) fill() error {
 			return ending(piece[0])
 		case piece[0] == pieceHeartbeat:
 			u.heardHeartbeat()
+		case piece[0] == pieceTurn:
+			if err := u.passTurn(piece); err != nil {
+				return err
+			}
 		case len(piece) == 1:
 			return errors.New("it sent an empty piece")
 		case piece[0] == aloneMark:

@@ -199,28 +199,44 @@ func (p *parcel) await(ctx context.Context, ready func() bool) error {
 	}
 }
 
+// A cursor is one reader's place in a parcel.
+type cursor struct {
+	*parcel
+	next, heard int // pieces and heartbeats so far
+}
+
+// poll returns the next piece, or a heartbeat if there has been one instead. With neither, it returns what to wait for.
+// The reader must have sent the piece before.
+func (c *cursor) poll() (piece []byte, changed <-chan struct{}) {
+	c.parcels.mu.Lock()
+	defer c.parcels.mu.Unlock()
+	if c.next > c.sent {
+		c.sent = c.next
+		c.signal()
+	}
+	if c.next < len(c.pieces) {
+		piece, c.next = c.pieces[c.next], c.next+1
+	} else if c.heard < c.heartbeats {
+		piece = []byte{pieceHeartbeat}
+	}
+	c.heard = c.heartbeats
+	return piece, c.changed
+}
+
 // read passes send each piece up to the last, and the heartbeats while it waits for one.
 func (p *parcel) read(ctx context.Context, send func(piece []byte) error) error {
-	for next, heartbeats := 0, 0; ; {
-		var piece []byte
-		err := p.await(ctx, func() bool {
-			if next > p.sent {
-				p.sent = next
-				p.signal()
+	for c := (cursor{parcel: p}); ; {
+		piece, changed := c.poll()
+		if piece != nil {
+			if err := send(piece); err != nil || isEnd(piece) {
+				return err
 			}
-			if next < len(p.pieces) {
-				piece, next = p.pieces[next], next+1
-			} else if heartbeats < p.heartbeats {
-				piece = []byte{pieceHeartbeat}
-			}
-			heartbeats = p.heartbeats
-			return piece != nil
-		})
-		if err == nil {
-			err = send(piece)
+			continue
 		}
-		if err != nil || isEnd(piece) {
-			return err
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
 }

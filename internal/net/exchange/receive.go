@@ -150,28 +150,36 @@ func (x *Exchange) allButOwn(avoid func(member.ID) bool) func(member.ID) bool {
 
 // deliver makes one request of a station, and follows its referrals.
 func (r *reception) deliver(ctx context.Context, to link.Target, req deliverRequest) error {
-	req.Select, req.Timeout = r.want.Select, cmp.Or(op.Timeout(ctx), gatherTimeout)
+	req.Select, req.Mixed, req.Timeout = r.want.Select, r.want.AnyOrder, cmp.Or(op.Timeout(ctx), gatherTimeout)
 	var referred []prolly.Subtree
 	err := r.x.watched(ctx, to, deliverMethod, req, r.stall, func(in *watch) error {
 		return r.unpack(in, func(u *unpacker, keep func(chunk.Frame, chunk.Chunk) error) error {
-			_, err := traverse(req.From, r.sel, fetch.Leaves, func(s prolly.Subtree) (chunk.Chunk, bool, error) {
-				if s.Anchor == nil {
-					frame, c, err := u.node(s.Hash)
-					if err != nil {
-						return c, false, err
-					}
-					return c, true, keep(frame, c)
-				}
-				end, err := u.parcel(s, r.sel, keep)
+			take := func(u *unpacker, segment prolly.Subtree) error {
+				end, err := u.parcel(segment, r.sel, keep)
 				if end == endReferred {
-					referred = append(referred, s)
+					referred = append(referred, segment)
 					_, err = r.x.Rosters.Homes().Merge(u.home)
 				} else {
-					r.note(s, end)
+					r.note(segment, end)
 				}
-				return chunk.Chunk{}, false, err
+				return err
+			}
+			later, err := traverse(req.From, r.sel, fetch.Leaves, func(s prolly.Subtree) (chunk.Chunk, bool, error) {
+				if s.Anchor != nil && req.Mixed {
+					return chunk.Chunk{}, false, nil
+				} else if s.Anchor != nil {
+					return chunk.Chunk{}, false, take(u, s)
+				}
+				frame, c, err := u.node(s.Hash)
+				if err != nil {
+					return c, false, err
+				}
+				return c, true, keep(frame, c)
 			})
-			return err
+			if err != nil || !req.Mixed {
+				return err
+			}
+			return u.mixed(later, take)
 		})
 	})
 	if err != nil {
