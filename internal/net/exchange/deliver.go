@@ -180,7 +180,13 @@ func (d *delivery) order(ctx context.Context, segment prolly.Subtree) *parcel {
 	if p := x.packHeld(ctx, req, d.sel); p != nil {
 		return p
 	}
-	return x.parcels.open(key, false, func(ctx context.Context, p *parcel) error { return x.fetchParcel(ctx, req, p) })
+	return x.parcels.open(key, false, func(ctx context.Context, p *parcel) error {
+		packers := x.packersOf(req.Label)
+		if d.mixed && !d.small {
+			packers = x.twinFirst(req.Label, packers)
+		}
+		return x.fetchParcel(ctx, req, packers, p)
+	})
 }
 
 func (d *delivery) close() {

@@ -175,8 +175,8 @@ func TestABusyCustodianIsNotTakenForAStalledOne(t *testing.T) {
 	}
 }
 
-// Queries select different parts of a new segment, whose hinted builder has no core free. Without a twin, they come back to that.
-func TestHalfOfTheParcelsThatWaitForABuilderGoToItsTwin(t *testing.T) {
+// Queries select different parts of a new segment, whose hinted builder has no core free. Without a twin, they all wait for that.
+func TestHalfOfANewSegmentsParcelsGoToTheBuildersTwin(t *testing.T) {
 	for _, twin := range []bool{true, false} {
 		t.Run(fmt.Sprint("twin=", twin), func(t *testing.T) {
 			const parcels = 40
@@ -201,7 +201,7 @@ func TestHalfOfTheParcelsThatWaitForABuilderGoToItsTwin(t *testing.T) {
 				req := parcelRequest{Label: label{segment, index.Selection{Spans: prolly.Spans{{Lo: fmt.Appendf(nil, "d%07d", i), Hi: old.Span.Hi}}}}}
 				odd += int(req.Label.key()[1] % 2)
 				p := asker.parcels.open(req.Label.key(), false, func(ctx context.Context, p *parcel) error {
-					err := asker.fetchParcel(ctx, req, p)
+					err := asker.fetchParcel(ctx, req, asker.twinFirst(req.Label, asker.packersOf(req.Label)), p)
 					done <- err
 					return err
 				})

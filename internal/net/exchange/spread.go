@@ -120,23 +120,29 @@ func (x *Exchange) packersOf(l label) []member.ID {
 	})
 }
 
-// mayLeave reports whether a parcel is to leave its first packer's queue, if it has to wait there. Hints seldom name the builder
-// on the partner's side, which has a new segment too. So half of those that wait go and look for it among the custodians.
-func (x *Exchange) mayLeave(req parcelRequest, packers []member.ID) bool {
-	return !req.Small && len(packers) > 1 && req.Label.key()[1]%2 == 1 && len(x.Rosters.Roster().Stations()) > member.SmallFleet &&
-		slices.Contains(x.Builders.Of(req.Label.Segment.Anchor), packers[0])
+// twinFirst has half of all parcels ask for a new segment at the custodians that no hint names. Hints know only the builder
+// on the sequencer's side, and one of those is nearly always the other side's. The misses cost a round trip each, so this is
+// for a query that has other parcels to get on with.
+func (x *Exchange) twinFirst(l label, packers []member.ID) []member.ID {
+	if l.key()[1]%2 == 0 {
+		return packers
+	}
+	hinted, custodians := x.Builders.Of(l.Segment.Anchor), x.Rosters.Roster().Custodians(l.Segment.Anchor)
+	var twins, rest []member.ID
+	for _, id := range packers {
+		if slices.Contains(custodians, id) && !slices.Contains(hinted, id) && !x.Health.doubtful(id) {
+			twins = append(twins, id)
+		} else {
+			rest = append(rest, id)
+		}
+	}
+	return append(twins, rest...)
 }
 
-var errQueued = op.Unreachable("it has other parcels to pack first")
-
-// fetchParcel fills p from other stations. Once it has a piece from one, no other can go on from there.
-func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, p *parcel) error {
+// fetchParcel fills p from the first of some packers that has it. Once it has a piece from one, no other can go on from there.
+func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, packers []member.ID, p *parcel) error {
 	err := op.Unreachable("no custodian is in reach")
-	begun, packers := false, x.packersOf(req.Label)
-	leaves := x.mayLeave(req, packers)
-	if leaves {
-		packers = append(packers, packers[0])
-	}
+	begun := false
 	ask := func(id member.ID, req parcelRequest, steps uint8) (r referral) {
 		stall := parcelStall + time.Duration(min(steps, maxSteps))*stallPerStep
 		r, err = x.askParcel(ctx, id, req, stall, p.heartbeat, func(in *watch) error {
@@ -145,8 +151,6 @@ func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, p *parcel
 				switch {
 				case err != nil:
 					return err
-				case piece[0] == pieceHeartbeat && leaves && !begun && !req.Referred:
-					return errQueued
 				case piece[0] == pieceHeartbeat:
 					in.heardHeartbeat()
 					p.heartbeat()
@@ -169,7 +173,6 @@ func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, p *parcel
 	over := func() bool { return err == nil || begun || errors.Is(err, errTooLarge) || ctx.Err() != nil }
 	for i, id := range packers {
 		if i > 0 {
-			leaves = false
 			p.heartbeat()
 		}
 		if r := ask(id, req, 0); r.To != nil {
