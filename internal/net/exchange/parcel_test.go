@@ -226,6 +226,22 @@ func TestHalfOfANewSegmentsParcelsGoToTheBuildersTwin(t *testing.T) {
 	}
 }
 
+func TestAStationAsksTheNearestCustodianForAParcel(t *testing.T) {
+	sh := newShore(t, 4, 1, 50, 100)
+	station := sh.strangers()[0]
+	for _, near := range sh.rosters.Roster().Custodians(sh.segments[0].Anchor) {
+		station.rtt = func(id member.ID) time.Duration {
+			if id == near {
+				return tripStep
+			}
+			return 2 * tripStep
+		}
+		if packers := station.packersOf(label{sh.segments[0], documents}); packers[0] != near {
+			t.Errorf("it asks %v, where %s is nearest", packers, near)
+		}
+	}
+}
+
 func TestWithNoCoreFreeParcelsGoAsStored(t *testing.T) {
 	sh := newShore(t, 4, manySegments, 4*tinyParcel, 1000)
 	for _, x := range sh.stations {

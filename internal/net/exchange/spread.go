@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -104,14 +105,20 @@ func (x *server) refer(ahead []member.ID) (r referral) {
 	return r
 }
 
-// packersOf lists the stations to ask for a parcel. Different selections of one
-// segment start at different custodians, unless it has just been built.
+// Round trips within about one tripStep count as equal.
+const tripStep = 40 * time.Millisecond
+
+// packersOf lists the stations to ask for a parcel: the builders of a new segment, and then the nearest custodians, as a
+// parcel takes several round trips on a connection that has been idle. Among equals, different selections start at different ones.
 func (x *Exchange) packersOf(l label) []member.ID {
 	roster := x.Rosters.Roster()
 	ranked, key := roster.Rank(l.Segment.Anchor), l.key()
 	if n := min(len(ranked), roster.Copies()); n > 0 {
 		first := int(key[0]) % n
 		ranked = slices.Concat(ranked[first:n], ranked[:first], ranked[n:min(len(ranked), likelyHolders(roster))])
+		if x.isStation() { // a boat has yet to measure them
+			slices.SortStableFunc(ranked[:n], func(a, b member.ID) int { return cmp.Compare(x.rtt(a)/tripStep, x.rtt(b)/tripStep) })
+		}
 		sequencerLast(roster, ranked[:n])
 		copy(ranked, x.Health.UpFirst(ranked[:n]))
 	}
