@@ -44,9 +44,12 @@ func (n *Node) newConn(over net.Conn, l *meteredConn, p peer, rtt time.Duration)
 	c.out = frameWriter{to: over, behind: writeBehind, failed: c.broke, buffers: &n.buffers}
 	if l.tcp != nil && c.watch.timeout == shoreTimeout {
 		c.out.to, c.out.behind, c.out.heldCredit = gathered{over, l}, shoreWriteBehind, shoreCredit
-		l.bursts.Store(newBursts(func() bool { return restartIfDrained(l.tcp) }))
+		l.ashore.Store(true)
 	} else {
 		l.tuneForSea()
+	}
+	if l.tcp != nil && n.self.Role() == member.Station {
+		l.bursts.Store(newBursts(func() bool { return restartIfDrained(l.tcp) }))
 	}
 	c.out.limit, c.out.room.L = c.out.behind, &c.out.mu
 	return c

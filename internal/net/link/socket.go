@@ -42,7 +42,8 @@ type meteredConn struct {
 
 	writing sync.Mutex
 	records *[]byte                // nil, or where writes go instead: see gathered
-	bursts  atomic.Pointer[bursts] // nil unless it joins two stations
+	bursts  atomic.Pointer[bursts] // nil unless a station sends on it, and with no tether
+	ashore  atomic.Bool            // it joins two stations
 }
 
 func newLine(c net.Conn) *meteredConn { return &meteredConn{Conn: c, born: time.Now()} }
@@ -134,7 +135,7 @@ func (l *meteredConn) Close() error {
 // spareAcks saves packets on a thin link, and between stations. After a pause, Linux acknowledges each packet by itself for a while, and that
 // is all that two stations of a large fleet send each other in a stage. See journal/stages-among-hundreds.md.
 func (l *meteredConn) spareAcks() {
-	if l.bursts.Load() != nil || l.thin.Load() {
+	if l.ashore.Load() || l.thin.Load() {
 		delayAcks(l.tcp)
 	}
 }
@@ -314,7 +315,7 @@ func (now cruise) overflowedSince(then cruise) bool {
 	return now.resent-then.resent > (now.sent-then.sent)/25
 }
 
-// Stations send to each other in bursts, with pings between. BBR remembers a rate for ten round trips, so
+// Stations send in bursts, with pings between. BBR remembers a rate for ten round trips, so
 // after a pause it goes by the first small sample: a connection that had 50 Mbit/s is paced at 0.1, and gains
 // a quarter every eight round trips. One such connection in hundreds holds up a whole stage of an epoch.
 // In its start-up BBR lowers neither rate nor window. So a start-up is begun when a burst has ended, which keeps

@@ -9,6 +9,19 @@ import (
 	"tidewater/internal/net/member"
 )
 
+func TestBursts_areFollowedOnlyAtAStationsEnd(t *testing.T) {
+	f, l := newFleet(t), listen()
+	defer l.Close()
+	for own, other := range map[member.Role]member.Role{member.Station: member.Boat, member.Boat: member.Station} {
+		n := f.node(own)
+		line := n.newSocket(must(net.Dial("tcp", l.Addr().String())))
+		defer line.Close()
+		if n.newConn(line, line, peer{Member: member.Member{Role: other}}, 0); (line.bursts.Load() != nil) != (own == member.Station) {
+			t.Errorf("a %s does otherwise towards a %s", own, other)
+		}
+	}
+}
+
 func TestAcks_areDelayedOnlyBetweenStations(t *testing.T) {
 	n, l := newFleet(t).node(member.Station), listen()
 	defer l.Close()
