@@ -34,8 +34,8 @@ const (
 	storedPieceBytes = 64 << 10
 	// A small query's parcels may use the express lane, up to this many entries each.
 	smallParcel = 8192
-	// So may any that takes less than a millisecond.
-	tinyParcel = 64
+	// So may any that takes about one time slice. A small query may take such parcels from twenty segments.
+	tinyParcel = 2048
 )
 
 // packers bounds the parcels that are being packed. Each channel has an element for each.

@@ -180,7 +180,7 @@ func TestHalfOfANewSegmentsParcelsGoToTheBuildersTwin(t *testing.T) {
 	for _, twin := range []bool{true, false} {
 		t.Run(fmt.Sprint("twin=", twin), func(t *testing.T) {
 			const parcels = 40
-			sh := newShore(t, member.SmallFleet+1, 1, 4*tinyParcel, 1)
+			sh := newShore(t, member.SmallFleet+1, 1, 256, 1)
 			old, custodians := sh.segments[0], sh.rosters.Roster().Custodians(sh.segments[0].Anchor)
 			asker, builders := sh.strangers()[0], []*Exchange{sh.station(custodians[0])}
 			if twin {
@@ -243,9 +243,21 @@ func TestAStationAsksTheNearestCustodianForAParcel(t *testing.T) {
 }
 
 func TestWithNoCoreFreeParcelsGoAsStored(t *testing.T) {
-	sh := newShore(t, 4, manySegments, 4*tinyParcel, 1000)
+	sh := newShore(t, 4, manySegments, 256, 1000)
 	for _, x := range sh.stations {
 		occupy(x.packers.columns)
+		occupy(x.packers.express)
+	}
+	if sh.query(sh.boatAt(sh.stations[0])); sh.plainWalks() > 0 {
+		t.Errorf("there were %d plain walks", sh.plainWalks())
+	}
+}
+
+func TestASmallQueryOfManySegmentsGoesExpress(t *testing.T) {
+	sh := newShore(t, 4, manySegments, 1000, 1)
+	for _, x := range sh.stations {
+		occupy(x.packers.columns)
+		occupy(x.packers.stored)
 	}
 	if sh.query(sh.boatAt(sh.stations[0])); sh.plainWalks() > 0 {
 		t.Errorf("there were %d plain walks", sh.plainWalks())
@@ -459,7 +471,7 @@ func TestACustodianThatTheSequencerMissesIsAskedLast(t *testing.T) {
 }
 
 func TestPacking(t *testing.T) {
-	sh := newShore(t, 1, 1, 4*tinyParcel, 1000)
+	sh := newShore(t, 1, 1, 256, 1000)
 	for name, c := range map[string]struct {
 		busy   time.Duration
 		queued int64
