@@ -119,6 +119,34 @@ func (s *Store) Has(h Hash) bool {
 	return err == nil
 }
 
+// HasAll is Has for many chunks, whose lookups wait together.
+func (s *Store) HasAll(hashes []Hash) bool {
+	ahead := newReadAhead(s)
+	defer ahead.Close()
+	_ = s.shared(func() error { return ahead.find(s, hashes) }) // Has will meet the same error
+	for i, h := range hashes {
+		if (i >= len(ahead.chains) || len(ahead.chains[i]) == 0) && !s.Has(h) {
+			return false
+		}
+	}
+	return true
+}
+
+// CanRead reports whether some chunks are all held and right. It reads them together, as for rewriting, and marks any damage.
+func (s *Store) CanRead(hashes []Hash) bool {
+	ahead, room, all := s.NewReadAhead(), NewRoom(), true
+	defer ahead.Close()
+	defer room.Release()
+	ahead.Expect(hashes)
+	room.how = reading{ahead: ahead, quick: true}
+	for _, h := range hashes {
+		_, err := s.lend(h, room)
+		all = all && err == nil
+	}
+	room.how = reading{}
+	return all
+}
+
 // maxGotten is how many chunks Get reads ahead.
 const maxGotten = 256
 

@@ -133,12 +133,12 @@ func (a *ReadAhead) recall(h Hash, now sighting) (_ Chunk, ok bool) {
 	return Chunk{}, false
 }
 
-// findFor finds the bases of frames that are about to be put. It also looks for the frames themselves,
+// findFor finds the bases of deltas that are about to be put. It also looks for the frames themselves,
 // which leaves what their own lookups will read in the processor's cache.
 func (a *ReadAhead) findFor(s *Store, frames []Frame) {
 	hashes := make([]Hash, 0, maxExpected)
 	for _, f := range frames {
-		if hashes = append(hashes, f.Hash); !f.Base.IsZero() {
+		if hashes = append(hashes, f.Hash); !f.Base.IsZero() && !f.shortcut {
 			hashes = append(hashes, f.Base)
 		}
 	}

@@ -27,7 +27,7 @@ func agedLeaves(n int) (leaves []Chunk, frames []Frame) {
 	return leaves, frames
 }
 
-func putAll(t *testing.T, s *Store, frames []Frame) {
+func putAll(t testing.TB, s *Store, frames []Frame) {
 	t.Helper()
 	if orphans, err := s.PutFrames(frames); err != nil || len(orphans) > 0 {
 		t.Fatalf("%d orphans: %v", len(orphans), err)

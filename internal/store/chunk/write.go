@@ -19,9 +19,9 @@ func (s *Store) Put(c, like Chunk) error {
 		if held, err := s.renew(keyOf(c.Hash)); held || err != nil {
 			return err
 		}
-		err := s.store(buf.pack(c, like))
+		err := s.store(buf.pack(c, like), nil)
 		if isMissing(err) {
-			err = s.store(buf.pack(c, Chunk{}))
+			err = s.store(buf.pack(c, Chunk{}), nil)
 		}
 		return err
 	})
@@ -29,7 +29,10 @@ func (s *Store) Put(c, like Chunk) error {
 
 // PutFrame is like Put, but stores f without decoding it, so a wrong frame is
 // found only when it is read. The error is a *MissingError if f's base is not held.
-func (s *Store) PutFrame(f Frame) error {
+func (s *Store) PutFrame(f Frame) error { return s.putFrame(f, nil) }
+
+// putFrame takes what may have read a shortcut's base ahead, or nil.
+func (s *Store) putFrame(f Frame, ahead *ReadAhead) error {
 	if err := f.check(); err != nil {
 		return err
 	}
@@ -37,7 +40,7 @@ func (s *Store) PutFrame(f Frame) error {
 		if held, err := s.renew(keyOf(f.Hash)); held || err != nil {
 			return err
 		}
-		return s.store(f)
+		return s.store(f, ahead)
 	})
 	if isMissing(err) {
 		return &MissingError{Hashes: []Hash{f.Base}, Damaged: err == errDamaged}
@@ -49,13 +52,15 @@ func (s *Store) PutFrame(f Frame) error {
 func (s *Store) PutFrames(frames []Frame) (orphans []Frame, err error) {
 	ahead := newReadAhead(s)
 	defer ahead.Close()
+	bases := s.expectBases(frames)
+	defer bases.Close()
 	for batch := range slices.Chunk(frames, maxExpected/2) {
 		ahead.findFor(s, batch)
 		for _, f := range batch {
-			if bases := ahead.chain(keyOf(f.Base), ahead.seen); bases != nil && len(bases) < maxChain {
+			if chain := ahead.chain(keyOf(f.Base), ahead.seen); chain != nil && len(chain) < maxChain {
 				f.baseSeen = ahead.seen
 			}
-			if err := s.PutFrame(f); lacksBase(err) {
+			if err := s.putFrame(f, bases); lacksBase(err) {
 				orphans = append(orphans, f)
 			} else if err != nil {
 				return nil, err
@@ -63,6 +68,19 @@ func (s *Store) PutFrames(frames []Frame) (orphans []Frame, err error) {
 		}
 	}
 	return orphans, nil
+}
+
+// expectBases starts to read the bases of the shortcuts among some frames. They are old, and seldom in the page cache.
+func (s *Store) expectBases(frames []Frame) *ReadAhead {
+	var bases []Hash
+	for _, f := range frames {
+		if f.shortcut {
+			bases = append(bases, f.Base)
+		}
+	}
+	ahead := s.NewReadAhead()
+	ahead.Expect(bases)
+	return ahead
 }
 
 func lacksBase(err error) bool {
@@ -178,17 +196,22 @@ func (s *Store) renew(k key) (held bool, err error) {
 }
 
 // store appends a frame whose chunk was not held a moment ago.
-func (s *Store) store(f Frame) error {
+func (s *Store) store(f Frame, ahead *ReadAhead) (err error) {
 	if f.Base.IsZero() || f.baseSeen == s.sighting() && s.pinned == nil && !f.shortcut {
 		return s.append(f, nil)
 	}
 	var scratch [maxDeltas + 1]row
-	bases, err := s.chain(scratch[:0], keyOf(f.Base))
-	if err != nil {
-		return err
+	var bases []row
+	if f.shortcut {
+		bases = ahead.chain(keyOf(f.Base), s.sighting())
+	}
+	if bases == nil {
+		if bases, err = s.chain(scratch[:0], keyOf(f.Base)); err != nil {
+			return err
+		}
 	}
 	if f.shortcut || len(bases) >= maxChain || inChain(f.Hash, bases) {
-		return s.storeWhole(f, bases)
+		return s.storeWhole(f, bases, ahead)
 	}
 	return s.append(f, bases)
 }
@@ -199,13 +222,14 @@ func inChain(h Hash, bases []row) bool {
 }
 
 // storeWhole stores the chunk that a delta describes, self-contained.
-func (s *Store) storeWhole(f Frame, bases []row) error {
+func (s *Store) storeWhole(f Frame, bases []row, ahead *ReadAhead) error {
 	buf, data, room := borrow(), borrow(), NewRoom()
 	defer buf.release()
 	defer data.release()
 	defer room.Release()
+	room.how.ahead = ahead
 	_, base, err := s.decodeChain(buf, bases, room)
-	if err == nil {
+	if room.how.ahead = nil; err == nil {
 		data.b, err = applyDelta(data.b, base.Data, f.Body)
 	}
 	if err == nil && Sum(data.b) == f.Hash {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -167,16 +168,18 @@ func (c *Checker) wrongCopy() error {
 
 // readFrames checks the hashes of some frames, and reports whether none was wrong.
 func (c *Checker) readFrames(ctx context.Context, frames []uncheckedFrame, pause func()) (right bool) {
-	room := chunk.NewRoom()
-	defer room.Release()
-	before, failed := c.store.Losses(), false
-	for _, f := range frames {
+	const together = 128 // a few milliseconds' work
+	before, failed, hashes := c.store.Losses(), false, make([]chunk.Hash, 0, together)
+	for batch := range slices.Chunk(frames, together) {
 		if pause(); ctx.Err() != nil {
 			break
 		}
-		_, err := c.store.Lend(ctx, f.hash, room)
-		failed = failed || err != nil
-		c.checked.Inc()
+		hashes = hashes[:0]
+		for _, f := range batch {
+			hashes = append(hashes, f.hash)
+		}
+		failed = !c.store.CanRead(hashes) || failed
+		c.checked.Add(float64(len(batch)))
 	}
 	// Only the store's count tells damage. A collection drops a delta and its base at different
 	// moments, and a read between the two fails as it does for a delta whose base is lost.

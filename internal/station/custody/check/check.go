@@ -105,9 +105,6 @@ func (c *Checker) Audit(ctx context.Context) error {
 // isSound reports whether the store holds all of a subtree. verdicts remembers
 // the answer for inner nodes, as the versions of a segment share most of them.
 func (c *Checker) isSound(ctx context.Context, sub prolly.Subtree, verdicts map[chunk.Hash]bool) (bool, error) {
-	if sub.Kind == prolly.Leaf {
-		return c.store.Has(sub.Hash), nil
-	}
 	if sound, ok := verdicts[sub.Hash]; ok {
 		return sound, nil
 	}
@@ -121,12 +118,15 @@ func (c *Checker) isSound(ctx context.Context, sub prolly.Subtree, verdicts map[
 	if err != nil || n.Kind() == prolly.Leaf {
 		return err == nil, err
 	}
+	var leaves []chunk.Hash
 	for _, child := range n.Children(sub) {
-		if sound, err := c.isSound(ctx, child, verdicts); !sound {
+		if child.Kind == prolly.Leaf {
+			leaves = append(leaves, child.Hash)
+		} else if sound, err := c.isSound(ctx, child, verdicts); !sound {
 			verdicts[sub.Hash] = false
 			return false, err
 		}
 	}
-	verdicts[sub.Hash] = true
-	return true, nil
+	verdicts[sub.Hash] = c.store.HasAll(leaves)
+	return verdicts[sub.Hash], nil
 }
