@@ -211,11 +211,38 @@ func TestAGeneralizedRecordKeepsOnlyPlainValues(t *testing.T) {
 		"Dipturus batis at the wreck": "Dipturus batis", "Dipturus off Oban": "Dipturus", "Dipturus batis (Oban, 2026)": "Dipturus batis",
 		"Zostera subg. Zostera marina": "Zostera subg. Zostera marina", "Raja clavata x montagui": "Raja clavata x montagui",
 		"Mytilus edulis agg.": "Mytilus edulis agg.", "GADUS MORHUA": "GADUS MORHUA", "? Gadus morhua": "? Gadus morhua",
-		"Larus fuscus graellsii": "Larus fuscus graellsii", "Raja (Dipturus) batis": "Raja (Dipturus) batis", "Dipturus batis, Iona": "Dipturus batis",
+		"Larus fuscus ssp. graellsii": "Larus fuscus ssp. graellsii", "Raja (Dipturus) batis": "Raja (Dipturus) batis", "Dipturus batis, Iona": "Dipturus batis",
 		"Dipturus (Oban)": "Dipturus", "Dipturus batis craignure": "Dipturus batis", "Dipturus batis var. alba 56.7": "Dipturus batis var. alba",
 	} {
 		t.Run(name, func(t *testing.T) {
 			if got := publicOf(t, skates, "a", named(name)[0]+`,"year":2026,"eventRemarks":"a Dipturus"`); got != "occurrenceID=# scientificName="+want+" year=2026" {
+				t.Errorf("got %s, want %s", got, want)
+			}
+		})
+	}
+}
+
+func TestAGeneralizedNameKeepsNoWordThatNothingVouchesFor(t *testing.T) {
+	for name, want := range map[string]string{
+		"Dipturus batis iona": "Dipturus batis", "Dipturus batis Iona": "Dipturus batis", "DIPTURUS BATIS IONA": "DIPTURUS BATIS",
+		"Dipturus Iona": "Dipturus", "Dipturus sp. iona": "Dipturus sp.", "Dipturus sp. Iona": "Dipturus sp.", "Dipturus nr iona": "Dipturus nr",
+		"Dipturus batis cf. jura": "Dipturus batis cf.", "Dipturus batis juv. Jura": "Dipturus batis juv.", "Dipturus batis f. Jura": "Dipturus batis f.",
+		"Dipturus (Iona) batis": "Dipturus batis", "Dipturus subg. Iona batis": "Dipturus batis", "Dipturus batis x Iona": "Dipturus batis x",
+		"Dipturus batis Iona, 2019": "Dipturus batis", "Dipturus batis iona Linnaeus, 1758": "Dipturus batis", "Dipturus batis (Darwin, 2019)": "Dipturus batis",
+		"Phoca vitulina vitulina": "Phoca vitulina vitulina", "Zostera marina L.": "Zostera marina L.",
+		"Pleuronectes platessa x Platichthys flesus jura": "Pleuronectes platessa x Platichthys flesus",
+		// The classification has the species of Larus.
+		"Larus fuscus graellsii": "Larus fuscus graellsii", "Larus fuscus graellsii iona": "Larus fuscus graellsii", "Larus iona": "Larus",
+		"Larus Fuscus": "Larus Fuscus", "Larus cf. fuscus": "Larus cf. fuscus",
+		// The record's other fields have these.
+		"Sterna hirundo longipennis": "Sterna hirundo longipennis", "Sterna hirundo Nordmann, 1835": "Sterna hirundo Nordmann, 1835",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, skates)
+			s.taxa("1,Larus,,", "2,Larus fuscus,1,", "3,Larus fuscus graellsii,2,")
+			s.commit(put("a", named(name)[0]+`,"eventRemarks":"a Dipturus","infraspecificEpithet":"longipennis","scientificNameAuthorship":"Nordmann, 1835"`))
+			s.publish()
+			if got := s.records(s.public)[0].Get("scientificName").Str; got != want {
 				t.Errorf("got %s, want %s", got, want)
 			}
 		})

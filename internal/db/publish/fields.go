@@ -220,6 +220,8 @@ func (t *stripping) tells(text string, within bool) bool {
 	return slices.ContainsFunc(t.secrets, func(secret string) bool { return text == secret || within && strings.Contains(text, secret) })
 }
 
+func never(string) bool { return false }
+
 func quoted(text string) record.Text {
 	return record.TextOfJSON(record.AppendString(nil, []byte(text)))
 }
@@ -251,7 +253,7 @@ func (t *stripping) field(name string, value record.Text) record.Text {
 	case v.tells&t.subjects != 0 || strings.Contains(text, "{"):
 	case name == "organismQuantity" && t.withholdsQuantity:
 	case name == "scientificName" && t.tells(text, true) && !t.tells(text, false): // as its author may have recorded it too
-		return quoted(plainName(text, nil, nil))
+		return quoted(nameCut{isKnown: never}.plainName(text, never))
 	case v.form == label && !t.tells(text, true),
 		v.form == figure && isFigure(text) && !t.tells(text, false),
 		v.form == choice && (isChoice(text) || t.all.Allows(name, text)) &&

@@ -97,6 +97,7 @@ const (
 var (
 	remarkField, withheldField       = record.NameOf("dataGeneralizations"), record.NameOf("informationWithheld")
 	uncertaintyField, precisionField = record.NameOf("coordinateUncertaintyInMeters"), record.NameOf("coordinatePrecision")
+	authorsField                     = record.NameOf("scientificNameAuthorship")
 )
 
 // cellOfPublic returns the cell of a public record, or 0 if it is exact.
@@ -117,9 +118,9 @@ type field struct {
 // A generalization makes the public form of a record that is of a protected occasion.
 type generalization struct {
 	*policy
-	isKnownName func(key string) bool
-	cell        microdegrees
-	exact       record.State // with the fields that are withheld
+	isKnownName  func(key string) bool
+	cell         microdegrees
+	exact, shown record.State // with the fields that are withheld, and without
 }
 
 // kept returns what stays of one field. Free text stays only if the rules list the value, or name the field as public.
@@ -134,15 +135,28 @@ func (g generalization) kept(name string, value record.Text) record.Text {
 	case name == "scientificNameAuthorship" && isAuthorship(text, when):
 		return value
 	case name == "scientificName":
-		if plain := plainName(text, g.isKnownName, func(rest string) bool { return isAuthorship(rest, when) }); plain != "" {
+		cut := nameCut{isKnown: g.isKnownName, stated: wordsOf(g.keptText(epithetField) + " " + g.keptText(lowerEpithetField))}
+		if plain := cut.plainName(text, func(rest string) bool {
+			old := oldAuthor.FindStringSubmatch(rest)
+			return isAuthorship(rest, when) && (rest == g.keptText(authorsField) || old != nil && (old[2] == "" || index.IsWellKnownAuthor(old[2])))
+		}); plain != "" {
 			return quoted(plain)
 		}
 	}
 	return record.Text{}
 }
 
-// of returns the fields that are left of those that are not withheld.
-func (g generalization) of(s record.State) (list []byte) {
+// keptText returns what stays of a field that is not withheld.
+func (g generalization) keptText(name record.Name) string {
+	if value := g.shown.Lookup(name); !index.IsBlank(value) {
+		return string(g.kept(name.String(), value).Unescaped(nil))
+	}
+	return ""
+}
+
+// fields returns those that are left of those that are not withheld.
+func (g generalization) fields() (list []byte) {
+	s := g.shown
 	var fields []field
 	set := func(name string, value record.Text) {
 		if len(value.Bytes) > 0 {

@@ -63,10 +63,15 @@ var (
 	// code is one word, without a number that could be a coordinate.
 	code, coordinate = regexp.MustCompile(`^[\w:/.=?&-]+$`), regexp.MustCompile(`\d\.\d\d`)
 	authorship       = regexp.MustCompile(`^\(?(L\.|(\pL[\pL'’.-]*,? ){0,5}\p{Lu}[\pL'’.-]*, ?(1[789]\d\d|20[0-4]\d))\)?$`)
-	// nameMark goes between the words of a name, or after them. Any word may follow a rankMark.
-	nameMark = regexp.MustCompile(`^(?i:(cf|aff|nr|spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen)\.?|[x×?]|complex|group|hybrid|sensu|lato|stricto)$`)
-	rankMark = regexp.MustCompile(`^(subsp|ssp|var|f|subg|subgen)\.$`)
-	nameWord = regexp.MustCompile(`^×?[\pL\pM]+(-[\pL\pM]+)?[.?]?$`)
+	// oldAuthor is the authorship that needs no field to vouch for it, if the author is well known.
+	oldAuthor = regexp.MustCompile(`^\(?(L\.|(\pL+), ?1[789]\d\d)\)?$`)
+	// nameMark goes between the words of a name, or after them. An epithet follows a rankMark, and anything a labelMark.
+	nameMark   = regexp.MustCompile(`^(?i:(cf|aff|nr|spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen)\.?|[x×?]|complex|group|hybrid|sensu|lato|stricto)$`)
+	rankMark   = regexp.MustCompile(`^(subsp|ssp|var|f)\.$`)
+	labelMark  = regexp.MustCompile(`^(?i:(spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen|nr)\.?|complex|group|hybrid|sensu|lato|stricto)$`)
+	hybridSign = regexp.MustCompile(`^[xX×]$`)
+	subgenus   = regexp.MustCompile(`^(\(\p{Lu}\pL+\)|subg(en)?\. \pL+)( |$)`)
+	nameWord   = regexp.MustCompile(`^×?[\pL\pM]+(-[\pL\pM]+)?[.?]?$`)
 	// smallWords start a remark where an epithet could stand.
 	smallWords = strings.Fields("off near from the and with under over inside outside beside between around caught found seen taken north south east west")
 )
@@ -77,39 +82,71 @@ func isAuthorship(text, date string) bool {
 	return found != nil && (found[3] == "" || !strings.Contains(date, found[3]))
 }
 
-// mostNameWords are those of a hybrid of two species.
-const mostNameWords = 4
+// A nameCut takes the words of a scientific name one by one. No form tells a place from an epithet or an author, so a
+// word stays only where a name must have one, or if something else vouches for it.
+type nameCut struct {
+	isKnown func(key string) bool // as protection.isKnown
+	stated  []string              // the record's own epithets
+	cased   bool                  // the text is not all in capitals
+	name    []string              // so far, without marks. Each parent of a hybrid has its own
+}
 
-// plainName returns the start of a text that is a scientific name. After a genus and its epithet, a word must be known,
-// follow a mark of rank, or look Latin. Either test may be nil, which is false of everything.
-func plainName(text string, isKnown, isAuthorship func(string) bool) string {
-	words, count := strings.Fields(text), 0
-	if isKnown != nil && isKnown(strings.ToLower(strings.Join(words, " "))) {
+// takes reports whether a word is the name's next, given those before and after it.
+func (c *nameCut) takes(before, word, after string) bool {
+	bare, isSmall := plainLetters(strings.Trim(word, "×?")), !c.cased || word == strings.ToLower(word)
+	switch {
+	case len(c.name) == 0:
+	case hybridSign.MatchString(before) && len(c.name) > 1:
+		if isSmall && bare != c.name[0] {
+			c.name = c.name[:1]
+			return c.takes("", word, after)
+		} else if bare != c.name[0] && bare != c.name[0][:1]+"." && !c.isKnown(bare) &&
+			!(after == strings.ToLower(after) && looksLatin(after)) {
+			return false
+		}
+		c.name = nil
+	case c.isKnown(strings.Join(c.name, " ") + " " + bare), slices.Contains(c.stated, bare), slices.Contains(c.name, bare):
+	case !isSmall || len(bare) <= 2 || slices.Contains(smallWords, bare) || c.isKnown(strings.Join(c.name, " ")+" ") || labelMark.MatchString(before):
+		return false
+	case len(c.name) > 1 && !rankMark.MatchString(before):
+		return false
+	}
+	c.name = append(c.name, bare)
+	return true
+}
+
+// plainName returns the start of a text that is a scientific name, without a subgenus that nothing vouches for.
+func (c nameCut) plainName(text string, isAuthorship func(string) bool) string {
+	words := strings.Fields(text)
+	if c.cased = text != strings.ToUpper(text); c.isKnown(strings.ToLower(strings.Join(words, " "))) {
 		return strings.Join(words, " ")
 	}
-	for i, token := range words[:min(len(words), authorsGap)] {
-		word := strings.TrimRight(token, ",;:")
-		bare := plainLetters(strings.Trim(word, "()?"))
-		isSubgenus := count == 1 && i+1 < len(words) && word == "("+index.Capitalised(bare)+")" && looksLatin(bare)
-		isEpithet := count == 1 && word == strings.ToLower(word) && len(bare) > 2 && !slices.Contains(smallWords, bare)
+	var kept []string
+	words = append(words, "")
+	for i, last := 0, ""; words[i] != "" && i < authorsGap; i++ {
+		word, rest := strings.TrimRight(words[i], ",;:"), strings.TrimSpace(strings.Join(words[i:], " "))
 		switch {
-		case count > 0 && isAuthorship != nil && isAuthorship(strings.Join(words[i:], " ")):
-			return strings.Join(words, " ")
-		case nameMark.MatchString(word) || rankMark.MatchString(word) || isSubgenus:
-		case nameWord.MatchString(word) && count < mostNameWords && (count == 0 || isEpithet || rankMark.MatchString(words[i-1]) ||
-			looksLatin(bare) && (count == 1 || word == strings.ToLower(word) || text == strings.ToUpper(text) || nameMark.MatchString(words[i-1])) ||
-			isKnown != nil && isKnown(strings.ToLower(strings.Join(append(words[:i:i], word), " ")))):
-			count++
+		case len(c.name) > 0 && isAuthorship(rest):
+			return strings.Join(append(kept, rest), " ")
+		case len(c.name) == 1 && subgenus.MatchString(rest):
+			written := subgenus.FindString(rest)
+			if name := wordsOf(written); name[len(name)-1] == c.name[0] || c.isKnown(name[len(name)-1]) {
+				kept = append(kept, strings.TrimSpace(written))
+			}
+			i += len(strings.Fields(written)) - 1
+			continue
+		case nameMark.MatchString(word) || rankMark.MatchString(word):
+		case nameWord.MatchString(word) && c.takes(last, word, words[i+1]):
 		case i == 0:
-			return token[:len(token)-len(strings.TrimLeftFunc(token, unicode.IsLetter))]
+			return words[0][:len(words[0])-len(strings.TrimLeftFunc(words[0], unicode.IsLetter))]
 		default:
-			return strings.Join(words[:i], " ")
+			return strings.Join(kept, " ")
 		}
-		if word != token {
-			return strings.Join(append(words[:i], word), " ")
+		if kept, last = append(kept, word), word; word != words[i] {
+			break
 		}
 	}
-	return strings.Join(words[:min(len(words), authorsGap)], " ")
+	return strings.Join(kept, " ")
 }
 
 var (

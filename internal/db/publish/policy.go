@@ -97,7 +97,7 @@ func (p *policy) noteTellingEvents(s record.State, set ruleSet) (found bool) {
 func (p *policy) publicForm(id []byte, s record.State, m mark, isKnownName func(string) bool) (publicID, fields []byte) {
 	fields, telling := p.fieldsOf(m.sets).strip(id, s)
 	if m.cell > 0 {
-		fields = generalization{p, isKnownName, microdegrees(m.cell), s}.of(stateOf(fields))
+		fields = generalization{p, isKnownName, microdegrees(m.cell), s, stateOf(fields)}.fields()
 	}
 	if m.cell > 0 || telling {
 		id = p.hasher.recordID(id)

@@ -16,7 +16,7 @@ import (
 // name that one of them has put under a protected taxon stays there. A nil tree takes no entry.
 type taxonTree struct {
 	down    []link
-	listed  []key        // the keys of all names
+	listed  []key        // the keys of all names, and of each species' genus with a space after it
 	entries *extsort.Set // by name: a node, after a byte that says whether the name is its own or only stands for it
 	w       *extsort.Writer
 }
@@ -39,6 +39,9 @@ func (t *taxonTree) add(e record.Edit) error {
 	}
 	taxa.EachUsage(e, func(node, up taxa.Node, synonyms []string) {
 		t.down, t.listed = append(t.down, link{nodeKey(up), nodeKey(node)}), append(t.listed, xxh3.HashString(node.Key))
+		if genus, _, isSpecies := strings.Cut(node.Key, " "); isSpecies {
+			t.listed = append(t.listed, xxh3.HashString(genus+" "))
+		}
 		if add(node.Key, ownName, node); strings.Contains(up.Key, " ") && !strings.HasPrefix(node.Key, up.Key) {
 			add(node.Key, otherName, up) // it is a synonym in this meaning
 		}

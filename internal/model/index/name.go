@@ -231,6 +231,9 @@ func isShortened(word string) bool {
 	return strings.HasSuffix(word, ".") && utf8.RuneCountInString(word) == 2 && initial.MatchString(word)
 }
 
+// IsWellKnownAuthor reports whether a surname is that of one who named much of the sea's life.
+func IsWellKnownAuthor(surname string) bool { return isWellKnownAuthor(surname, false) }
+
 // isWellKnownAuthor allows for Galeocerdo cuvier and Electrona risso, whose epithets have no ending.
 func isWellKnownAuthor(word string, afterGenus bool) bool {
 	word = strings.ToLower(word)
