@@ -24,7 +24,7 @@ import (
 type rollCall struct {
 	present     *extsort.Set
 	writer      *extsort.Writer
-	fresh       *extsort.Set // id → the line and the sketch of a row that may be a mended one
+	fresh       *extsort.Set // id → the line, the moment and the sketch of a row that may be a mended one
 	freshWriter *extsort.Writer
 	imports     map[int]bool  // by their numbers in the ledger
 	counts      map[int]int64 // of each note's ids that are present

@@ -139,19 +139,29 @@ func (l *likeness) replacedAmong(names []record.Name) []record.Name {
 // columnChanges counts, among rows whose ids another table may have, those that replace each column's value. A logger
 // that writes each day's table over the last changes only one.
 type columnChanges struct {
-	rows int64
-	lost map[column]int64
-	id   []byte // the least that replaces anything
+	rows     int64
+	numbered bool  // some id is a mere number
+	sameDay  int64 // rows that name a day, and the same as before
+	lost     map[column]int64
+	zeros    map[column]int64 // the rows that had 0 and still have, as those of any two counts do
+	id       []byte           // the least that replaces anything
 }
 
-// add takes a row that has changed. One whose id is made of its species and occasion is the same observation, unless
+// add takes a row and its last import. One whose id is made of its species and occasion is the same observation, unless
 // that occasion is only a haul's number.
-func (c *columnChanges) add(r *row, was earlierRow) {
+func (c *columnChanges) add(r *row, was sketch) {
 	if c.rows++; c.lost == nil {
-		c.lost = map[column]int64{}
+		c.lost, c.zeros = map[column]int64{}, map[column]int64{}
 	}
-	hashed := isHashed(r.id())
-	r.print.sketch().compare(was.sketch, func(cell) {}, func(lost cell) {
+	c.numbered = c.numbered || isNumber(r.id())
+	hashed, zero := isHashed(r.id()), valueHash(r.id(), []byte("0"))
+	r.print.sketch().compare(was, func(kept cell) {
+		if kept.column() == column(dateField) && r.when.hasDay() {
+			c.sameDay++
+		} else if uint16(kept) == zero {
+			c.zeros[kept.column()]++
+		}
+	}, func(lost cell) {
 		if topic := topicOf[lost.column()]; topic != topicPaperwork && (!hashed || topic&(topicPlace|topicDate) != 0) {
 			c.lost[lost.column()]++
 			keepLeast(&c.id, r.id())
@@ -159,7 +169,19 @@ func (c *columnChanges) add(r *row, was earlierRow) {
 	})
 }
 
-func (c *columnChanges) differsThroughout(name record.Name) bool {
+// fewMended is how many rows must keep their value for each that changes it, in a table that may be another day's.
+const fewMended = 4
+
+// mayBeNew reports whether the rows that keep a column's value are too few to vouch for those that replace it. More must,
+// if nothing shows the day to be the same, and the column is a date or a count, or the rows are only numbered.
+func (c *columnChanges) mayBeNew(name record.Name) bool {
 	lost := c.lost[columnOf(name)]
-	return lost >= leastRows && 2*lost > c.rows
+	kept := c.rows - lost - c.zeros[columnOf(name)]
+	switch {
+	case 2*c.sameDay >= c.rows, !c.numbered && topicOf[columnOf(name)]&(topicDate|topicCount) == 0:
+		return lost >= leastRows && lost > kept
+	case lost == 1:
+		return kept == 0 && c.rows > 1
+	}
+	return lost > 0 && fewMended*lost > kept
 }

@@ -25,7 +25,8 @@ type mendedRows struct {
 	sharesRows          bool         // the input has ids of earlier imports, and so is no new table
 	first               []byte       // the key of the first of those rows
 	firstLine, lastLine uint64       // of those rows
-	fresh               *extsort.Set // each new row's likenesses → its line; nil until a row is gone
+	earliest, latest    moment       // of those rows
+	fresh               *extsort.Set // each new row's likenesses → its line and moment; nil until a row is gone
 	freshRows           int64
 	pairs               []mendedPair
 }
@@ -36,6 +37,7 @@ type mendedPair struct {
 	lines []uint64 // two for each thing at most
 	exact bool     // they agree in all other cells
 	dated bool     // one differs in its date, as the next day's rows do
+	later bool     // one may be of the next occasion: it differs in that, and no row that is kept shows otherwise
 	sure  bool     // neither row has another partner as good, and the two are not alike by chance
 }
 
@@ -50,7 +52,10 @@ func (m *mendedRows) noteShared(r *row) {
 	if !m.sharesRows || r.line < m.firstLine {
 		m.first, m.firstLine = r.key, r.line
 	}
-	m.sharesRows, m.lastLine = true, max(m.lastLine, r.line)
+	if !m.sharesRows || r.when < m.earliest {
+		m.earliest = r.when
+	}
+	m.sharesRows, m.lastLine, m.latest = true, max(m.lastLine, r.line), max(m.latest, r.when)
 }
 
 // hasRolledOut reports whether a pair is as in a log of the last days: the new rows come after all that are kept, and
@@ -81,7 +86,8 @@ func (p *plan) noteFresh(r *row) error {
 	if p.ledger.count() == 0 || !p.isMadeOfCells(r.id()) {
 		return nil
 	}
-	return p.roll.freshWriter.Add(r.id(), append(binary.BigEndian.AppendUint64(nil, r.line), r.print.sketch()...))
+	place := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.line), uint64(r.when))
+	return p.roll.freshWriter.Add(r.id(), append(place, r.print.sketch()...))
 }
 
 // isMadeOfCells reports whether an id was made of what a row says, and of no key that it has.
@@ -107,6 +113,9 @@ func (p *plan) notePair(ctx context.Context, id []byte) (paired bool, err error)
 	if err := p.records.lookUp(op.Within(ctx, newestTimeout), []*row{r}, false); err != nil || !r.live && !r.unchecked {
 		return false, err
 	}
+	if pair.later && p.mended.sharesRows { // a log of the last days, in any order, drops its oldest rows
+		pair.later = parseMoment([]byte(p.records.dateOf(ctx, r.key))) <= p.mended.earliest
+	}
 	p.mended.pairs = append(p.mended.pairs, pair)
 	return true, nil
 }
@@ -127,6 +136,8 @@ func (p *plan) pairOf(gone *row) (pair mendedPair, err error) {
 		for n := 0; n < 2 && it.Next(); n++ {
 			if line := binary.BigEndian.Uint64(it.Value()); !slices.Contains(pair.lines, line) {
 				pair.lines, pair.exact, pair.dated = append(pair.lines, line), like.exact, pair.dated || like.mended == topicDate
+				pair.later = pair.later || like.mended&(topicDate|topicEvent) != 0 && !m.sharesRows ||
+					like.mended == topicDate && moment(binary.BigEndian.Uint64(it.Value()[8:])) > m.latest
 			}
 		}
 		err = it.Err()
@@ -158,10 +169,13 @@ func (m *mendedRows) markSure() {
 }
 
 // settlePairs deletes the old records of the sure pairs, if the import corrects. It passes the other gone rows to keep.
+// A mended date and the next day's log can be the same bytes, so it refuses a pair that may be either.
 func (p *plan) settlePairs(keep func(id []byte) error) (err error) {
 	p.mended.markSure()
 	for _, pair := range p.mended.pairs {
-		if pair.sure && p.Corrects {
+		if pair.sure && p.Corrects && pair.later {
+			err = errLikeRow(pair, deleteFirst)
+		} else if pair.sure && p.Corrects {
 			err = p.removeMended(pair.gone, pair.lines[0])
 		} else {
 			err = keep(pair.gone.id())
@@ -192,10 +206,16 @@ func (p *plan) checkPairs() error {
 	if p.Corrects || len(m.pairs) == 0 || !m.sharesRows && 2*int64(len(m.pairs)) <= m.freshRows {
 		return nil
 	}
-	pair, remedy := m.pairs[0], "delete that record first"
-	if i := slices.IndexFunc(m.pairs, func(pair mendedPair) bool { return pair.sure }); i >= 0 {
+	pair, remedy := m.pairs[0], deleteFirst
+	if i := slices.IndexFunc(m.pairs, func(pair mendedPair) bool { return pair.sure && !pair.later }); i >= 0 {
 		pair, remedy = m.pairs[i], "give --corrects, which deletes the old record"
 	}
+	return errLikeRow(pair, remedy)
+}
+
+const deleteFirst = "delete that record first, or revert its import"
+
+func errLikeRow(pair mendedPair, remedy string) error {
 	return op.BadInput("the row of record %q is gone, and row %d is new and much like it, so nothing was imported; if that row was mended, "+
 		"%s; if both are right, keep both in the file, or import the new rows from a file of another name", pair.gone.id(), pair.lines[0], remedy)
 }
@@ -206,9 +226,9 @@ func (p *plan) indexFreshRows() (err error) {
 	w, rows := m.fresh.NewWriter(), p.roll.fresh.Read(nil, nil)
 	defer rows.Close()
 	for ; err == nil && rows.Next(); m.freshRows++ {
-		line, cells := rows.Value()[:8], sketch(rows.Value()[8:])
+		place, cells := rows.Value()[:16], sketch(rows.Value()[16:])
 		for _, like := range m.likenesses(rows.Key(), cells) {
-			err = cmp.Or(err, w.Add(like.key, line))
+			err = cmp.Or(err, w.Add(like.key, place))
 		}
 	}
 	return cmp.Or(err, rows.Err(), w.Close())

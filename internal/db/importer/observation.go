@@ -120,6 +120,35 @@ func observationOf(id, fields []byte) (o observation) {
 	return o
 }
 
+// A moment has the digits of an ISO date's start, from its year to its second, and zeros for those that it lacks.
+type moment uint64
+
+func momentOf(fields []byte) moment {
+	for name, value, rest := record.CutField(fields); name != nil; name, value, rest = record.CutField(rest) {
+		if name[0] == dateField {
+			return parseMoment(value.Bytes)
+		}
+	}
+	return 0
+}
+
+func parseMoment(text []byte) (m moment) {
+	const form = "0000-00-00T00:00:00"
+	for i := range len(form) {
+		if i < len(text) && ((form[i] == '0') != isNumber(text[i:i+1]) || text[i] == '/') {
+			text = nil
+		}
+		if form[i] == '0' {
+			if m *= 10; i < len(text) {
+				m += moment(text[i] - '0')
+			}
+		}
+	}
+	return m
+}
+
+func (m moment) hasDay() bool { return m/1e6%100 != 0 }
+
 func aspectHash(h uint64) uint16 { return max(uint16(h), 1) }
 
 func isNumber(text []byte) bool { return len(text) > 0 && skipDigits(text) == len(text) }

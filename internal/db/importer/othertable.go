@@ -30,7 +30,7 @@ func (p *plan) compare(r *row) {
 	if p.madeIDs = p.madeIDs || r.marks&markMade != 0; unchanged {
 		c.count(0)
 		c.likeness.count(0)
-		c.serial.rows++
+		c.serial.add(r, r.print.sketch())
 		return
 	}
 	p.compareAspects(c, r)
@@ -61,7 +61,7 @@ func (p *plan) compareFields(c *comparison, r *row) {
 			c.likeness.add(r, was, renamed)
 		}
 		if !isUnique(r.id()) && !(named && isAddress(r.id())) {
-			c.serial.add(r, was)
+			c.serial.add(r, was.sketch)
 		}
 	}
 }
@@ -128,14 +128,14 @@ func (p *plan) otherFields() string {
 	return ""
 }
 
-// otherColumn says which columns differ throughout, or returns "".
+// otherColumn says which columns differ in too many rows for a few mended cells, or returns "".
 func (p *plan) otherColumn() string {
 	byID := func(a, b *comparison) int { return bytes.Compare(a.serial.id, b.serial.id) }
 	for _, c := range slices.SortedFunc(maps.Values(p.comparisons), byID) {
 		names := slices.Concat(p.columns.filled.list(), p.columns.lost.list())
-		if names = slices.DeleteFunc(names, func(name record.Name) bool { return !c.serial.differsThroughout(name) }); len(names) > 0 {
-			return fmt.Sprintf("this file would replace %s in most of the %d records that you imported under its ids, such as %q",
-				listNames(names), c.serial.rows, c.serial.id)
+		if names = slices.DeleteFunc(names, func(name record.Name) bool { return !c.serial.mayBeNew(name) }); len(names) > 0 {
+			return fmt.Sprintf("this file would replace %s in %d of the %d records that you imported under its ids, such as %q",
+				listNames(names), c.serial.lost[columnOf(names[0])], c.serial.rows, c.serial.id)
 		}
 	}
 	return ""

@@ -67,6 +67,7 @@ type row struct {
 	key    []byte // of its document
 	line   uint64
 	size   int // of its edit
+	when   moment
 	print  fingerprint
 	past   idHistory
 	was    []byte   // the digests of older builds' readings
@@ -124,8 +125,8 @@ type input struct {
 
 // parseLine is the atlas.LineFunc of an import. Like rows are sorted under one key, each with the rest of its id:
 //
-//	line (64 bits), size (32 bits), marks, number of fields (8 bits), bytes(fingerprint), bytes(was), bytes(old id),
-//	[bytes(its own date)], bytes(former id), bytes(loose id), bytes(list of unread ids), the rest of its id
+//	line (64 bits), size (32 bits), moment (64 bits), marks, number of fields (8 bits), bytes(fingerprint), bytes(was),
+//	bytes(old id), [bytes(its own date)], bytes(former id), bytes(loose id), bytes(list of unread ids), the rest of its id
 func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
 	if bytes.HasPrefix(text, []byte(OutlinePrefix)) && in.takeOutline(text) {
 		return record.Edit{}, s, atlas.ErrNoEdit
@@ -171,6 +172,7 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	}
 	s.Key = index.DocKey(s.Key[:0], e.ID[:end])
 	s.Value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(s.Value[:0], line), uint32(e.Size()))
+	s.Value = binary.BigEndian.AppendUint64(s.Value, uint64(momentOf(e.Fields)))
 	var print [256]byte
 	s.Value = wire.AppendBytes(append(s.Value, marks, countFields(e.Fields)), appendFingerprint(print[:0], e.ID, e.Fields))
 	if s.Value = wire.AppendBytes(wire.AppendBytes(s.Value, was), oldID); len(oldID) > 0 {
@@ -211,12 +213,13 @@ func readRow(key, value []byte) (r row) {
 		}
 	}
 	r.size, r.repeat = int(binary.BigEndian.Uint32(value[8:])), in.Len() > 0
+	r.when = moment(binary.BigEndian.Uint64(value[12:]))
 	r.key = append(own[len(value)-sortedHead:], in.Rest()...)
 	return r
 }
 
 // sortedHead is the length of the fixed part of a sorted row.
-const sortedHead = 8 + 4 + 2
+const sortedHead = 8 + 4 + 8 + 2
 
 // cutPrefix takes a prefix off a line, in place.
 func cutPrefix(text []byte, prefix string) ([]byte, bool) {

@@ -202,8 +202,8 @@ func TestAnotherDataSetWithTheSameIDs(t *testing.T) {
 	})
 	t.Run("one_table", func(t *testing.T) {
 		s := newImportSite(t)
-		s.takes("a.csv", "occurrenceID,datasetID,scientificName\n1,north,Gadus\n1,south,Solea\n", plain, Options{})
-		s.takes("a.csv", "occurrenceID,datasetID,scientificName\n1,south,Raja\n1,north,Molva\n", plain, Options{})
+		s.takes("a.csv", "occurrenceID,datasetID,scientificName,eventDate\n1,north,Gadus,2020-01-01\n1,south,Solea,2020-01-01\n", plain, Options{})
+		s.takes("a.csv", "occurrenceID,datasetID,scientificName,eventDate\n1,south,Raja,2020-01-01\n1,north,Molva,2020-01-01\n", plain, Options{})
 		if r, err := s.Get(t.Context(), "1", ""); err != nil || !strings.Contains(string(r.Doc), "Molva") {
 			t.Errorf("the first data set's record is %s: %v", r.Doc, err)
 		}

@@ -19,17 +19,6 @@ func expectBugs(t *testing.T, bugs map[string]fileCase) {
 	}
 }
 
-func TestKnownBugANextDaysTableThatDiffersInFewRowsReplacesTheLast(t *testing.T) {
-	knownbug.Expect(t, "the counts are", func(t *testing.T) {
-		d := newDesk(t)
-		d.mustBring("occurrenceID,individualCount\n1,5\n2,0\n3,0\n", Options{})
-		_, _ = d.bring("occurrenceID,individualCount\n1,7\n2,0\n3,0\n", tidewater.ImportOptions{}, Options{})
-		if counts := d.values(count); !strings.Contains(counts, "5") {
-			t.Errorf("the counts are %s", counts)
-		}
-	})
-}
-
 func TestKnownBugARowThatIsMendedInTwoThingsCountsTwice(t *testing.T) {
 	knownbug.Expect(t, "has 4 records", func(t *testing.T) {
 		d := newDesk(t)

@@ -43,7 +43,7 @@ func TestImport_OfAMendedRowWithoutAnID(t *testing.T) {
 		"name_and_count": {mends: []string{"morrhua", "morhua", ",44", ",45"}},
 		"date":           {mends: []string{"05-05", "05-04"}},
 		"place":          {mends: []string{"55.25,3.5", "55.35,-3.5"}},
-		"every_date":     {mends: []string{"2020-", "2021-"}},
+		"every_place":    {mends: []string{",55.", ",-55.", ",56,", ",-56,"}},
 		"an_id_column":   {[]string{"morrhua", "morhua"}, Options{IDColumns: []string{"scientificName"}}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -70,7 +70,7 @@ func TestImport_OfAMendedRowWithoutAnID(t *testing.T) {
 			fmt.Fprintf(&log, "Gadus,2020-05-05,55.%02d5,3,%d\n", n, n%10)
 		}
 		d.mustBring(logHeadings+log.String(), Options{})
-		_, err := d.bring(logHeadings+strings.ReplaceAll(log.String(), "2020", "2021"), tidewater.ImportOptions{Corrects: true}, Options{})
+		_, err := d.bring(logHeadings+strings.ReplaceAll(log.String(), "Gadus", "Gadus morhua"), tidewater.ImportOptions{Corrects: true}, Options{})
 		must(t, err)
 		d.wantCount(tidewater.Filter{}, 100)
 	})
@@ -129,6 +129,68 @@ func TestImport_DeletesOnlyARowThatIsSurelyMended(t *testing.T) {
 			if d.wantCount(tidewater.Filter{}, c.records); gone != c.gone {
 				t.Errorf("%d rows are gone, want %d", gone, c.gone)
 			}
+		})
+	}
+}
+
+func TestImport_RefusesToCorrectByWhatMayBeTheNextDaysLog(t *testing.T) {
+	const hauls = "scientificName,eventID,individualCount\nGadus,%[1]s,3\nSolea,%[1]s,1\n"
+	for name, logs := range map[string][2]string{
+		"one_row":      {logOf("Gadus 1 3"), logOf("Gadus 2 3")},
+		"every_date":   {logOf("Gadus 1 3, Solea 1 1, Raja 1 5"), logOf("Gadus 2 3, Solea 2 1, Raja 2 5")},
+		"day_before":   {logOf("Gadus 2 3, Solea 2 1"), logOf("Gadus 1 3, Solea 1 1")},
+		"newest_first": {logOf("Zeus 2 4, Gadus 1 1"), logOf("Gadus 3 1, Zeus 2 4")},
+		"next_haul":    {fmt.Sprintf(hauls, "h1"), fmt.Sprintf(hauls, "h2")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.mustBring(logs[0], Options{})
+			before := d.values("occurrenceID")
+			for _, corrects := range []bool{false, true} {
+				_, err := d.bring(logs[1], tidewater.ImportOptions{Corrects: corrects}, Options{})
+				wantRefusal(t, err, "delete that record first")
+				d.want("occurrenceID", before)
+			}
+		})
+	}
+}
+
+func TestImport_TellsTheNextDaysCountsFromAFewMendedCells(t *testing.T) {
+	for name, c := range map[string]struct {
+		prefix, first, second string // each table is a date, and its counts
+		refused               bool
+	}{
+		"all_else_is_zero":    {"", "- 5 0 0", "- 7 0 0", true},
+		"two_rows":            {"", "- 5 6", "- 7 8", true},
+		"two_rows_two_dates":  {"", "2020-08-03 1 1", "2020-08-04 1 1", true},
+		"two_of_six":          {"site", "2020-08 3 6 9 12 15 18", "2020-08 4 7 9 12 15 18", true},
+		"half":                {"", "2020-08 3 6 9 12 15 18", "2020-08 4 7 8 12 15 18", true},
+		"zeros_on_one_day":    {"", "2020-08-03 3 6 9 0 0 0 0 0 0 0", "2020-08-03 4 7 8 0 0 0 0 0 0 0", true},
+		"one_mended":          {"", "- 5 6 7", "- 8 6 7", false},
+		"two_mended_of_ten":   {"", "- 2 3 4 5 6 7 8 9 11 12", "- 21 31 4 5 6 7 8 9 11 12", false},
+		"half_mended_one_day": {"", "2020-08-03 3 6 9 12 15 18", "2020-08-03 4 7 8 12 15 18", false},
+		"one_among_zeros":     {"", "2020-08-03 5 0 0", "2020-08-03 7 0 0", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table := func(text string) string {
+				cells, table := strings.Fields(text), "occurrenceID,eventDate,individualCount\n"
+				for i, n := range cells[1:] {
+					table += fmt.Sprintf("%s%d,%s,%s\n", c.prefix, i+1, strings.TrimPrefix(cells[0], "-"), n)
+				}
+				return table
+			}
+			d := newDesk(t)
+			d.mustBring(table(c.first), Options{})
+			before := d.values(count) + d.values("eventDate")
+			_, err := d.bring(table(c.second), tidewater.ImportOptions{}, Options{})
+			if kept := d.values(count)+d.values("eventDate") == before; kept != c.refused {
+				t.Errorf("the first table is kept: %v, after %v", kept, err)
+			}
+			if c.refused {
+				wantRefusal(t, err, "give --corrects")
+				_, err = d.bring(table(c.second), tidewater.ImportOptions{Corrects: true}, Options{})
+			}
+			must(t, err)
 		})
 	}
 }
