@@ -109,7 +109,7 @@ type QueryResult struct {
 	Origins []Origin `json:"origins,omitempty"` // likewise
 	Stale   *Stale   `json:"stale,omitempty"`
 	// OtherDatums counts the records whose geodeticDatum is not known to agree with WGS 84, if the query has an area or
-	// asked for Credits. BBox is compared with their coordinates as they are, which may be hundreds of metres off.
+	// asked for Credits. Those whose shift is not known are taken as they are, and may be hundreds of metres off.
 	OtherDatums int64 `json:"other_datums,omitempty"`
 	// Unclassified says that one of the filter's taxa is in no classification, so that it finds only the records that name
 	// it. At sea, a boat can't tell that if the root has a classification, and the place of that name in it is not aboard.

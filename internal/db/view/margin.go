@@ -89,12 +89,10 @@ func (db *Reader) holdsOtherwise(ctx context.Context, base history.Root, f index
 	return held != 0 || db.recalledRange(ctx, base, f) != 0
 }
 
-// AsKeptWhole takes the margin off a plain box that is kept without one, as its search doesn't read that.
+// AsKeptWhole takes the margin off a box that is kept without one, as its search does without that at sea.
 func (db *Reader) AsKeptWhole(ctx context.Context, f index.Filter) index.Filter {
-	_, readsMargin := f.WithoutMargin()
-	if _, _, lacks := db.lackingMargin(ctx, db.Head(), f.BoxOnWGS84()); !lacks || readsMargin {
-		return f
+	if _, _, lacks := db.lackingMargin(ctx, db.Head(), f); lacks && f.WKT == "" {
+		f, _ = f.WithoutMargin()
 	}
-	bare, _ := f.BoxOnWGS84().WithoutMargin()
-	return bare
+	return f
 }

@@ -42,13 +42,16 @@ type Reading struct {
 	PendingEdits           int64 // documents with pending edits
 	Fetched                fetch.Stats
 	AtEdge                 unjudged.Count // see index.Matcher.WithEdge
-	fewerNames             bool           // see Reader.namesInReach
+	fewerNames, noMargin   bool           // as in a search
 }
 
 // Unjudged says what the reading could not judge.
 func (r Reading) Unjudged() []unjudged.Note {
 	notes := r.AtEdge.Notes("datum", "record", "just outside the area may lie in it, being on a datum whose shift is not known; "+
 		"widen the area by a kilometre to find them")
+	if r.noMargin {
+		notes = append(notes, unjudged.Note{Kind: "datum", Message: "Any records just outside the box that another datum would put in it are not aboard. Sync in port."})
+	}
 	if r.fewerNames {
 		notes = append(notes, unjudged.Note{Kind: "spaces", Message: "Any records that have this name with an odd space or an invisible character are not aboard. Sync in port."})
 	}

@@ -33,15 +33,19 @@ type search struct {
 	ownTaxa bool // it is the latter
 
 	fewerNames bool // see Reader.namesInReach
+	noMargin   bool // its box is kept without one, which is out of reach
 }
 
 func (db *Reader) search(ctx context.Context, version history.Version, q Query) (_ context.Context, _ *search, err error) {
+	noMargin := false
 	if q.Filter.Aboard {
 		ctx, q.Range = core.Offline(ctx), index.Documents
-	} else if err = db.fetchMargin(ctx, version, q.Filter); err != nil {
+	} else if err = db.fetchMargin(ctx, version, q.Filter); err == ErrNoMargin && q.Filter.WKT == "" {
+		q.Filter, noMargin = q.Filter.WithoutMargin() // as the build that kept it answered
+	} else if err != nil {
 		return ctx, nil, err
 	}
-	s := &search{Query: q, at: version, mayAsk: q.Range == 0 && db.cfg.Shore != nil}
+	s := &search{Query: q, at: version, mayAsk: q.Range == 0 && db.cfg.Shore != nil, noMargin: noMargin}
 	q.Filter, s.fewerNames = db.namesInReach(ctx, version, q.Filter)
 	s.Filter = q.Filter
 	if s.matcher, err = index.Compile(q.Filter); err != nil {
@@ -180,7 +184,7 @@ func (s *search) run(ctx context.Context, parts []part, f func(key []byte, state
 	s.matcher, err = s.classify(ctx, s.matcher, func(see func([]byte, record.State) bool) error {
 		return errors.Join(s.scanPending(ctx)(see), s.scanParts(ctx, inexact)(see))
 	})
-	total.Range, total.fewerNames, f = s.Range, s.fewerNames, s.unlessAtEdge(&total.AtEdge, f)
+	total.Range, total.fewerNames, total.noMargin, f = s.Range, s.fewerNames, s.noMargin, s.unlessAtEdge(&total.AtEdge, f)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		var reading Reading
 		after, pass := s.After, f

@@ -191,7 +191,6 @@ func featureQuery(r *http.Request, c collection) (tidewater.Query, error) {
 		_, err = index.Compile(index.Filter{BBox: q.BBox})
 		q.BBox = ""
 	}
-	q.Filter = tidewater.Filter(index.Filter(q.Filter).BoxOnWGS84()) // the standard compares it with the geometry
 	return q, err
 }
 

@@ -10,8 +10,8 @@ import (
 // A box is a bbox filter. Its west and east lie within ±180, and its other edges may lie beyond ±90.
 type box struct {
 	west, south, east, north decimal
-	wraps                    bool // crosses the antimeridian
-	onWGS84                  bool // see OnWGS84
+	wraps                    bool   // crosses the antimeridian
+	core                     region // in which no record's datum need be read
 }
 
 func parseBox(text string) (*box, error) {
@@ -32,6 +32,7 @@ func parseBox(text string) (*box, error) {
 	if !b.wrap() {
 		return nil, op.BadInput("bbox %q: a longitude is too long to be in degrees; the order is west,south,east,north", text)
 	}
+	b.core = b.region().core()
 	return b, nil
 }
 
@@ -67,6 +68,7 @@ func (d *decimal) wrap(outward int64) (turns int64, ok bool) {
 	return turns, ok
 }
 
+// contains takes 180 and -180 for one meridian.
 func (b *box) contains(p *position) bool {
 	if p.latitude.compare(&b.south) < 0 || p.latitude.compare(&b.north) > 0 {
 		return false
@@ -74,7 +76,8 @@ func (b *box) contains(p *position) bool {
 	if b.wraps {
 		return p.longitude.compare(&b.west) >= 0 || p.longitude.compare(&b.east) <= 0
 	}
-	return p.longitude.compare(&b.west) >= 0 && p.longitude.compare(&b.east) <= 0
+	return p.longitude.compare(&b.west) >= 0 && p.longitude.compare(&b.east) <= 0 ||
+		p.longitude.compare(&farWest) == 0 && b.east.compare(&farEast) == 0 || p.longitude.compare(&farEast) == 0 && b.west.compare(&farWest) == 0
 }
 
 // region holds every position in the box, as rounding down keeps order.

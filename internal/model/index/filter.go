@@ -16,7 +16,7 @@ import (
 type Filter struct {
 	// Species are scientific names, of which a record must have one.
 	Species []string `json:"species,omitempty" cbor:"1,keyasint,omitempty"`
-	// BBox is west,south,east,north in degrees, edges included.
+	// BBox is west,south,east,north in degrees on WGS 84, edges included.
 	BBox string `json:"bbox,omitempty" cbor:"2,keyasint,omitempty"`
 	// From (inclusive) and To (exclusive) bound the first instant of eventDate.
 	From string `json:"from,omitempty" cbor:"3,keyasint,omitempty"`
@@ -173,10 +173,7 @@ func (m *Matcher) compileArea(f Filter) (err error) {
 		if m.box, err = parseBox(f.BBox); err != nil {
 			return err
 		}
-		area = area.clip(m.box.region())
-		if m.box.onWGS84 = slices.Contains(f.Where, OnWGS84); m.box.onWGS84 {
-			area = widen(area)
-		}
+		area = widen(area.clip(m.box.region()))
 		m.scope.region = area
 	}
 	if f.WKT != "" {

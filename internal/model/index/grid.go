@@ -93,6 +93,15 @@ func (r rectangle) contains(x, y int64) bool {
 // A region is a union of rectangles, none of them empty.
 type region []rectangle
 
+func (g region) contains(p *position) bool {
+	for _, r := range g {
+		if r.contains(p.x, p.y) {
+			return true
+		}
+	}
+	return false
+}
+
 func (g region) clip(o region) region {
 	both := region{}
 	for _, a := range g {

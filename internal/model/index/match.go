@@ -81,14 +81,13 @@ func (m *Matcher) matchArea(s record.State, longitude, latitude record.Text) boo
 }
 
 func (m *Matcher) hasPosition(s record.State, p position) bool {
-	boxOnWGS84 := m.box != nil && m.box.onWGS84
-	if m.box != nil && !boxOnWGS84 && !m.box.contains(&p) {
+	if m.shape == nil && m.box.core.contains(&p) {
+		return true
+	} else if !m.scope.region.contains(&p) {
 		return false
 	}
-	if boxOnWGS84 || m.shape != nil {
-		p = p.onWGS84(s)
-	}
-	return (!boxOnWGS84 || m.box.contains(&p)) && (m.shape == nil || m.shape.contains(&p))
+	p = p.onWGS84(s)
+	return (m.box == nil || m.box.contains(&p)) && (m.shape == nil || m.shape.contains(&p))
 }
 
 func (m *Matcher) matchDepth(s record.State) bool {

@@ -33,7 +33,7 @@ func (f Filter) Within(wider Filter, synonyms bool) bool {
 		(isAmong(f.datasets(), wider.datasets()) || isAmong(m.required(datasetFields), wider.datasets())) &&
 		(eventsWithin(f.events(), wider.events()) || eventsWithin(m.required(eventRanks[:2]), wider.events())) &&
 		isAmong(slices.Collect(maps.Keys(m.species)), slices.Collect(maps.Keys(w.species))) && (wider.WKT == "" || f.WKT == wider.WKT) &&
-		all(wider.Where, func(c string) bool { return slices.Contains(f.Where, c) || m.implies(c) }) &&
+		all(wider.Where, func(c string) bool { return c == onWGS84 || slices.Contains(f.Where, c) || m.implies(c) }) &&
 		(w.box == nil || m.box != nil && m.box.within(w.box)) && m.boundsWithin(w) && m.taxaWithin(w, synonyms)
 }
 
@@ -98,7 +98,7 @@ func (c *condition) boundsWithin(w *condition) bool {
 }
 
 func (b *box) within(w *box) bool {
-	if b.onWGS84 != w.onWGS84 || b.south.compare(&w.south) < 0 || b.north.compare(&w.north) > 0 {
+	if b.south.compare(&w.south) < 0 || b.north.compare(&w.north) > 0 {
 		return false
 	}
 	west, east := b.west.compare(&w.west) >= 0, b.east.compare(&w.east) <= 0

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// Scope returns a filter that selects the keys that f does, with the margin of its area, and has none of its other conditions.
+// Scope returns a filter that selects the keys that f does, and has none of its other conditions.
 func (f Filter) Scope() Filter {
 	scope := Filter{Species: f.Species, BBox: f.BBox, WKT: f.WKT, From: f.From, To: f.To, IDFrom: f.IDFrom, IDTo: f.IDTo}
 	for _, c := range f.Where {
@@ -18,7 +18,7 @@ func (f Filter) Scope() Filter {
 			scope.Where = append(scope.Where, c)
 		}
 	}
-	return scope.BoxOnWGS84().Outlined()
+	return scope.Outlined()
 }
 
 // shortShape is about the text that the longest outline takes.

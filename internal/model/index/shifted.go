@@ -11,20 +11,12 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// The index has a record at the coordinates that it was given, on whatever datum. So an area on WGS 84 selects the keys
-// of a margin around it too, and is compared with each record's shifted position. A polygon is always such an area.
+// The index has a record at the coordinates that it was given, on whatever datum. So an area, which is on WGS 84, selects
+// the keys of a margin around it too, and is compared with each record's shifted position.
 // journal/short-answers.md has the reasons.
 
-// OnWGS84 is the condition that makes a filter's box such an area. Without it, a box compares plain numbers.
-const OnWGS84 = "_bbox=WGS84"
-
-// BoxOnWGS84 returns the filter with that condition, if it has a box.
-func (f Filter) BoxOnWGS84() Filter {
-	if f.BBox != "" && !slices.Contains(f.Where, OnWGS84) {
-		f.Where = append(slices.Clip(f.Where), OnWGS84)
-	}
-	return f
-}
+// onWGS84 is the condition that earlier builds took to read a box so. Kept queries and scripts have it, and it changes nothing.
+const onWGS84 = "_bbox=WGS84"
 
 // noMargin is the condition that has an area select only its own keys, and a species none with an odd character, as
 // earlier builds kept them.
@@ -32,13 +24,12 @@ const noMargin = "_margin=none"
 
 // WithoutMargin returns the filter with that condition, and whether its area had a margin.
 func (f Filter) WithoutMargin() (_ Filter, had bool) {
-	had = f.WKT != "" || f.BBox != "" && slices.Contains(f.Where, OnWGS84)
 	f.Where = append(slices.Clip(f.Where), noMargin)
-	return f, had
+	return f, f.WKT+f.BBox != ""
 }
 
 // isOfArea reports whether a condition only says how an area is read.
-func isOfArea(condition string) bool { return condition == OnWGS84 || condition == noMargin }
+func isOfArea(condition string) bool { return condition == onWGS84 || condition == noMargin }
 
 // onWGS84 returns where a record with this position lies on WGS 84, as its exported geometry has it.
 func (p position) onWGS84(s record.State) position {
@@ -57,7 +48,7 @@ func (p position) onWGS84(s record.State) position {
 // it, as their datum's shift is not known. AtEdge tells those from the matches.
 func (m *Matcher) WithEdge() *Matcher {
 	with := *m
-	with.withEdge = m.shape != nil || m.box != nil && m.box.onWGS84
+	with.withEdge = m.shape != nil || m.box != nil
 	return &with
 }
 
@@ -73,8 +64,8 @@ func (m *Matcher) AtEdge(s record.State) bool {
 
 // mayHavePosition reports whether an unknown shift could bring a record into the area. Its key is then in the margin.
 func (m *Matcher) mayHavePosition(s record.State, p position) bool {
-	return slices.ContainsFunc(m.scope.region, func(r rectangle) bool { return r.contains(p.x, p.y) }) && datum.IsUnshiftable(s) &&
-		(m.box == nil || m.box.onWGS84 || m.box.contains(&p)) && (m.shape == nil || m.shape.contains(&p) || m.shape.isNear(&p))
+	return m.scope.region.contains(&p) && datum.IsUnshiftable(s) &&
+		(m.shape == nil || m.shape.contains(&p) || m.shape.isNear(&p))
 }
 
 // isNear reports whether a position is within a shift of an edge.
@@ -95,17 +86,43 @@ func (s *shape) isNear(p *position) bool {
 	return slices.ContainsFunc(s.polygons, func(p orb.Polygon) bool { return slices.ContainsFunc(p, isNear) })
 }
 
+// core returns a region whose positions no datum's shift can bring out of g.
+func (g region) core() (core region) {
+	for _, r := range g.clip(zones) {
+		if across := marginAcross(r); r.west > 0 || r.east < world().east {
+			r.west, r.east = r.west+across, r.east-across
+		}
+		core = append(core, rectangle{r.west, r.south + margin, r.east, r.north - margin})
+	}
+	return core.clip(region{world()})
+}
+
+const margin, gridTurn = datum.MaxShift * 1e6, 2 * maxLongitude
+
+// zones cut the world at 85° and 89.9°, so that an area which reaches a pole has a wide margin only there.
+var zones = func() (zones region) {
+	cuts := []int64{0, 0.1e6, 5e6, 175e6, 179.9e6, 180e6}
+	for i := 1; i < len(cuts); i++ {
+		zones = append(zones, rectangle{0, cuts[i-1], gridTurn, cuts[i]})
+	}
+	return zones
+}()
+
+// marginAcross is the margin of a rectangle in longitude.
+func marginAcross(r rectangle) int64 {
+	if latitude := float64(max(r.north-maxLatitude, maxLatitude-r.south) + margin); latitude < maxLatitude-margin {
+		return int64(math.Ceil(margin / math.Cos(latitude/maxLongitude*math.Pi)))
+	}
+	return gridTurn // a shift may cross the pole
+}
+
 // withMargin returns a region that holds every position that a datum's shift can bring into g.
 func (g region) withMargin() region {
-	const margin, turn = datum.MaxShift * 1e6, 2 * maxLongitude
 	wider := region{}
-	for _, r := range g.clip(region{world()}) {
+	for _, r := range g.clip(zones) {
+		across := marginAcross(r)
 		r.south, r.north = r.south-margin, r.north+margin
-		across := int64(turn) // a shift may cross the pole
-		if latitude := float64(max(r.north-maxLatitude, maxLatitude-r.south)); latitude < maxLatitude-margin {
-			across = int64(math.Ceil(margin / math.Cos(latitude/maxLongitude*math.Pi)))
-		}
-		for _, by := range []int64{-turn, 0, turn} {
+		for _, by := range []int64{-gridTurn, 0, gridTurn} {
 			wider = append(wider, rectangle{r.west - across + by, r.south, r.east + across + by, r.north})
 		}
 	}
