@@ -43,7 +43,7 @@ func (j *join) loadItem(extension int, r row) error {
 // wouldPassForEvents reports whether a row about one record names an event of that record's, as in a list only the rows
 // about events do. An export's rows are as their records had them.
 func (j *join) wouldPassForEvents(r row) bool {
-	if j.literal == nil || j.exported || j.occurrenceCore || !r.fields.Has("eventID") {
+	if j.literal == nil || j.exported || !r.fields.Has("eventID") {
 		return false
 	}
 	key, event := j.keyOf(r)

@@ -53,3 +53,19 @@ func TestAFishGetsNoMeasurementOfAnotherHaul(t *testing.T) {
 		t.Errorf("%d rows are counted as left out, want 2", n)
 	}
 }
+
+func TestAnOccurrencesOwnMeasurementDoesNotPassForItsEvents(t *testing.T) {
+	term := func(i, name string) string {
+		return `<field index="` + i + `" term="http://rs.tdwg.org/dwc/terms/` + name + `"/>`
+	}
+	const table = ` encoding="UTF-8" fieldsTerminatedBy="," rowType="http://rs.tdwg.org/dwc/terms/`
+	got, _ := converted(t, writeFile(t, "grab.zip", zipped(t, map[string]string{
+		"meta.xml": `<archive xmlns="http://rs.tdwg.org/dwc/text/"><core` + table + `Occurrence"><files><location>o.csv</location></files>` +
+			`<id index="0"/>` + term("0", "occurrenceID") + term("1", "eventID") + `</core><extension` + table + `MeasurementOrFact">` +
+			`<files><location>m.csv</location></files><coreid index="0"/>` + term("1", "eventID") + term("2", "measurementType") +
+			term("3", "measurementValue") + `</extension></archive>`,
+		"o.csv": "a,G1\nb,G1\n", "m.csv": "a,G1,abundance,10\nb,G1,abundance,10\n",
+	})), Options{})
+	const own = `","eventID":"G1","measurements":[{"measurementType":"abundance","measurementValue":10}]}`
+	wantRecords(t, got, `{"occurrenceID":"a`+own, `{"occurrenceID":"b`+own)
+}

@@ -171,7 +171,7 @@ func (p *parquetReader) read(r *row, flat parquet.Row, sum *Summary) error {
 		g.place(r, p.cols[g.column].name, shape)
 	}
 	p.dropRepeats(r)
-	return nil
+	return p.liftMeasurements(r)
 }
 
 func eachParquetRow(file *parquet.File, atOnce int, at *rawtable.Place, f func(parquet.Row) error) error {

@@ -106,3 +106,58 @@ func (p *parquetReader) dropRepeats(r *row) {
 		}
 	}
 }
+
+// liftMeasurements moves the measurements that OBIS nests under "extensions" to the field in which searches find them.
+func (p *parquetReader) liftMeasurements(r *row) error {
+	group := r.fields.Get("extensions")
+	if p.typed || !strings.HasPrefix(group, "{") || r.fields.Has(terms.MeasurementsField) {
+		return nil
+	}
+	var items []string
+	var rest object.Object
+	for _, f := range object.Parse(nil, group) {
+		if !strings.HasSuffix(f.Name, "MeasurementOrFact") || f.Value[0] != '[' {
+			rest = append(rest, f)
+			continue
+		}
+		for item := range object.ItemsOf(f.Value) {
+			m := nestedMeasurement(item)
+			if !slices.ContainsFunc(m, func(f object.Field) bool { return strings.HasPrefix(f.Name, "measurement") }) && len(m) > 0 {
+				return op.BadInput("%v: the measurements under extensions have none of the standard's fields; import the data set's "+
+					"archive, or leave them out with --map extensions=", r.at)
+			} else if len(m) > 0 {
+				items = append(items, string(m.AppendJSON(nil)))
+			}
+		}
+	}
+	if len(items) > 0 {
+		r.amended = append(r.amended, object.Field{Name: terms.MeasurementsField, Value: "[" + strings.Join(items, ",") + "]"}, object.Field{Name: "extensions"})
+		if len(rest) > 0 {
+			r.amended[len(r.amended)-1].Value = string(rest.AppendJSON(nil))
+		}
+	}
+	return nil
+}
+
+// nestedMeasurement takes the terms that a row lacks from its "source". As in any list, it names an event only if it is that event's.
+func nestedMeasurement(item string) (m object.Object) {
+	if item[0] != '{' {
+		return nil
+	}
+	own := object.Parse(nil, item)
+	if source := own.Get("source"); strings.HasPrefix(source, "{") {
+		own = append(own.Without("source"), object.Parse(nil, source)...)
+	}
+	for _, f := range own {
+		if term := terms.StandardName(strings.ReplaceAll(f.Name, "_", "")); term == terms.IDField || term == "eventID" {
+			f.Name = term
+		}
+		if f.Value != "null" && f.Value != `""` && !m.Has(f.Name) {
+			m = append(m, f)
+		}
+	}
+	if m.Has(terms.IDField) {
+		return m.Without(terms.IDField).Without("eventID")
+	}
+	return m
+}

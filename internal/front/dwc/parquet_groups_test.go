@@ -64,3 +64,28 @@ func TestParquetWithItsTermsInGroups(t *testing.T) {
 	got, _ = converted(t, path, Options{Map: map[string]string{"host.decimalLatitude": "decimalLatitude"}})
 	wantRecords(t, got, `{"occurrenceID":"p","host.occurrenceID":"h","host.scientificName":"Gadus","decimalLatitude":55.5}`)
 }
+
+func TestParquetWithMeasurementsUnderExtensions(t *testing.T) {
+	type fact struct {
+		Occurrence *string `parquet:"occurrenceID"`
+		Event      string  `parquet:"eventID"`
+		Type       string  `parquet:"measurementType"`
+		Value      string  `parquet:"measurementValue"`
+	}
+	type obis[Row any] struct {
+		Interpreted groupOfTerms[float64] `parquet:"interpreted"`
+		Extensions  struct {
+			Facts []Row    `parquet:"http://rs.iobis.org/obis/terms/ExtendedMeasurementOrFact,list"`
+			Other []string `parquet:"other,list"`
+		} `parquet:"extensions"`
+	}
+	cod := obis[fact]{Interpreted: groupOfTerms[float64]{"a", "Gadus", nil}}
+	cod.Extensions.Facts, cod.Extensions.Other = []fact{{new("a"), "h1", "length", "62"}, {nil, "h1", "area", "2"}}, []string{"x"}
+	got, _ := converted(t, writeFile(t, "obis.parquet", parquetOfRows(t, cod)), Options{})
+	wantRecords(t, got, `{"occurrenceID":"a","scientificName":"Gadus","extensions":{"other":["x"]},"measurements":[
+		{"measurementType":"length","measurementValue":"62"},{"eventID":"h1","measurementType":"area","measurementValue":"2"}]}`)
+
+	odd := obis[struct{ Size int }]{Interpreted: cod.Interpreted}
+	odd.Extensions.Facts = []struct{ Size int }{{62}}
+	refused(t, "obis.parquet", parquetOfRows(t, odd), Options{}, "none of the standard's fields")
+}
