@@ -134,8 +134,12 @@ func (p *plan) otherColumn() string {
 	for _, c := range slices.SortedFunc(maps.Values(p.comparisons), byID) {
 		names := slices.Concat(p.columns.filled.list(), p.columns.lost.list())
 		if names = slices.DeleteFunc(names, func(name record.Name) bool { return !c.serial.mayBeNew(name) }); len(names) > 0 {
-			return fmt.Sprintf("this file would replace %s in %d of the %d records that you imported under its ids, such as %q",
-				listNames(names), c.serial.lost[columnOf(names[0])], c.serial.rows, c.serial.id)
+			share := "most"
+			if lost := c.serial.lost[columnOf(names[0])]; 2*lost <= c.serial.rows {
+				share = fmt.Sprint(lost)
+			}
+			return fmt.Sprintf("this file would replace %s in %s of the %d records that you imported under its ids, such as %q",
+				listNames(names), share, c.serial.rows, c.serial.id)
 		}
 	}
 	return ""

@@ -43,7 +43,7 @@ func TestImport_OfAMendedRowWithoutAnID(t *testing.T) {
 		"name_and_count": {mends: []string{"morrhua", "morhua", ",44", ",45"}},
 		"date":           {mends: []string{"05-05", "05-04"}},
 		"place":          {mends: []string{"55.25,3.5", "55.35,-3.5"}},
-		"every_place":    {mends: []string{",55.", ",-55.", ",56,", ",-56,"}},
+		"every_name":     {mends: []string{"morrhua", "morhua", "Solea solea", "Solea", "Abra alba", "Abra"}},
 		"an_id_column":   {[]string{"morrhua", "morhua"}, Options{IDColumns: []string{"scientificName"}}},
 	} {
 		t.Run(name, func(t *testing.T) {
