@@ -64,7 +64,7 @@ type Query struct {
 	Scan   bool     `json:"scan,omitempty"`   // read the documents, and no index
 	Count  bool     `json:"count,omitempty"`  // count matches, and write nothing
 	Limit  int64    `json:"limit,omitempty"`  // 0 for no limit
-	Fields []string `json:"fields,omitempty"` // only these
+	Fields []string `json:"fields,omitempty"` // only these, of which measurement:TYPE is a list if the record has several
 	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
 	// Total saves a second query. Off, as it may read more than the page needs. Turn it on to show "so many of so many". The gain was
 	// not measured, and there is no journal entry.
@@ -179,6 +179,10 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if q.Packed && len(q.Fields) > 0 {
 		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
 	}
+	project, err := index.Projector(q.Fields)
+	if err != nil {
+		return QueryResult{}, err
+	}
 	if q.Count && q.Limit == 0 && q.After == "" && !q.Credits && !q.Splits {
 		result, err := p.countOnce(ctx, q, func(count counter) error { _, err := count(tally.Spec{}); return err })
 		if err == nil && q.Total {
@@ -239,7 +243,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		case q.Packed:
 			out = appendPacked(out, index.ID(key), state)
 		case len(q.Fields) > 0:
-			out = append(state.AppendFields(out, index.ID(key), q.Fields), '\n')
+			out = append(project(out, index.ID(key), state), '\n')
 		default:
 			out = append(state.AppendJSON(out, index.ID(key)), '\n')
 		}
@@ -478,7 +482,7 @@ func searchOf(version history.Version, f Filter) view.SearchCheck {
 
 // checkFilterAt is checkFilter for a root by its name.
 func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) ([]Unjudged, error) {
-	if len(f.Taxon) == 0 && !f.StatedOnly && f.Event == "" && !f.Aboard {
+	if len(f.Taxon) == 0 && !f.StatedOnly && f.Event == "" && !f.Aboard && len(index.Comparisons(index.Filter(f))) == 0 {
 		return nil, index.CheckSlips(index.Filter(f))
 	}
 	ctx = fetch.ForTrees(ctx)

@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/model/index"
 )
 
-// An area that an earlier build kept, or that was kept at sea, lacks its margin until the next refresh.
+// An area that an earlier build kept lacks its margin until the next refresh.
 
 // ErrNoMargin ends a search at sea that reads that margin.
 var ErrNoMargin = op.Unreachable("this area is kept without the records just beyond its edge, which may lie in it if they are " +
@@ -91,7 +91,7 @@ func (db *Reader) holdsOtherwise(ctx context.Context, base history.Root, f index
 
 // AsKeptWhole takes the margin off a box that is kept without one, as its search does without that at sea.
 func (db *Reader) AsKeptWhole(ctx context.Context, f index.Filter) index.Filter {
-	if _, _, lacks := db.lackingMargin(ctx, db.Head(), f); lacks && f.WKT == "" {
+	if _, _, lacks := db.lackingMargin(ctx, db.Head(), f); lacks && !f.NeedsMargin() {
 		f, _ = f.WithoutMargin()
 	}
 	return f

@@ -40,7 +40,7 @@ func (db *Reader) search(ctx context.Context, version history.Version, q Query) 
 	noMargin := false
 	if q.Filter.Aboard {
 		ctx, q.Range = core.Offline(ctx), index.Documents
-	} else if err = db.fetchMargin(ctx, version, q.Filter); err == ErrNoMargin && q.Filter.WKT == "" {
+	} else if err = db.fetchMargin(ctx, version, q.Filter); err == ErrNoMargin && !q.Filter.NeedsMargin() {
 		q.Filter, noMargin = q.Filter.WithoutMargin() // as the build that kept it answered
 	} else if err != nil {
 		return ctx, nil, err

@@ -51,11 +51,18 @@ func (db *Reader) CheckSearch(ctx context.Context, c SearchCheck) ([]unjudged.No
 			return nil, err
 		}
 	}
+	if err := check.checkAuthors(ctx); err != nil {
+		return nil, err
+	}
+	units, err := check.checkUnits(ctx)
+	if err != nil {
+		return nil, err
+	}
 	split, err := check.splitsBelow(ctx)
 	if err != nil {
 		return nil, err
 	}
-	notes := append(check.countUnplaced(ctx), split...)
+	notes := slices.Concat(check.countUnplaced(ctx), split, units)
 	if c.Filter.Aboard {
 		notes = append(notes, aboardNote)
 	} else if *check.skipped {

@@ -57,6 +57,13 @@ func (db *Reader) tallyEntries(ctx context.Context, version history.Version, q Q
 	if err != nil {
 		return nil, Reading{}, err
 	}
+	if !s.exact && !s.ownTaxa && slices.ContainsFunc(parts, s.countsAshore) {
+		if q.Filter.Taxon, err = db.settleByCount(ctx, version, q.Filter); err != nil {
+			return nil, Reading{}, err
+		} else if q.Filter.Taxon != nil {
+			return db.tallyEntries(ctx, version, q, spec)
+		}
+	}
 	if len(spec.Sought) > 0 && s.exact {
 		pending, err := s.hasPendingTaxa()
 		s.exact = !pending && err == nil
@@ -78,6 +85,32 @@ func (db *Reader) tallyEntries(ctx context.Context, version history.Version, q Q
 	}
 	reading, err := s.run(ctx, parts, func(key []byte, s record.State) error { return t.Add(index.ID(key), s) })
 	return t, reading, err
+}
+
+// settleByCount returns a filter's taxa with no doubtful word, or nil. It takes a count by name, and none of the records.
+func (db *Reader) settleByCount(ctx context.Context, version history.Version, f index.Filter) ([]string, error) {
+	return index.Settled(f.Taxon, func(taxa []string, see func(record.State)) error {
+		f.Taxon, f.StatedOnly = taxa, true
+		t, _, err := db.Tally(ctx, version, Query{Filter: f}, tally.Spec{By: index.SettlingFields})
+		if err != nil {
+			return err
+		}
+		for group := range t.Groups() {
+			see(stateOf(index.SettlingFields, group.Values))
+		}
+		return nil
+	})
+}
+
+// stateOf returns that of a record whose fields have some values, as JSON.
+func stateOf(fields []string, values [][]byte) record.State {
+	state := record.State{0}
+	for _, field := range slices.SortedFunc(slices.Values(fields), func(a, b string) int { return record.NameOf(a).Compare(record.NameOf(b)) }) {
+		if value := record.TextOfJSON(values[slices.Index(fields, field)]); value.Quoted {
+			state = record.AppendField(state, record.NameOf(field), value)
+		}
+	}
+	return state
 }
 
 // toCountHere returns the context in which to count what the shore doesn't. A boat downloads no records only to say how

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/core"
 	"tidewater/internal/model/history"
@@ -33,6 +35,35 @@ func (c searchCheck) checkTaxa(ctx context.Context) error {
 		}
 	}
 	return c.run(ctx)
+}
+
+// checkAuthors refuses a genus and its author, such as "Gadus Morhua, 1758", if the records have a species of that name.
+func (c searchCheck) checkAuthors(ctx context.Context) error {
+	f := c.Filter
+	f.Taxon, f.StatedOnly = nil, true
+	for _, name := range c.Filter.Taxon {
+		if species, may := index.AsSpecies(name); may {
+			f.Taxon = append(f.Taxon, species)
+		}
+	}
+	if f.Taxon == nil {
+		return nil
+	}
+	made, err := c.unlessAtSea(ctx, func(ctx context.Context) error {
+		t, err := c.tally(ctx, f, tally.Spec{By: []string{"scientificName"}})
+		if err != nil {
+			return err
+		}
+		for group := range t.Groups() {
+			if name := gjson.ParseBytes(group.Values[0]).Str; index.HasEpithet(name) {
+				return op.BadInput("a word of the taxon may be an author, or the epithet of %.100q; write a species with its epithet in "+
+					"small letters, and a genus without its author", name)
+			}
+		}
+		return nil
+	})
+	*c.skipped = *c.skipped || !made
+	return err
 }
 
 // keepsTaxa reports whether a filter is within a kept search by taxon, and whether it is if its taxa lie in that one's.

@@ -191,6 +191,9 @@ func featureQuery(r *http.Request, c collection) (tidewater.Query, error) {
 		_, err = index.Compile(index.Filter{BBox: q.BBox})
 		q.BBox = ""
 	}
+	if q.BBox != "" { // a GIS shows no note of a short answer
+		q.Where = append(slices.Clip(q.Where), index.OnWGS84)
+	}
 	return q, err
 }
 

@@ -1047,7 +1047,7 @@ components:
         type: object
         additionalProperties: false
         required: [field, value, kind, problem]
-        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, datum, depth, count, name, event, field_name, rule]}, problem: *string}
+        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, datum, depth, count, number, name, event, field_name, rule]}, problem: *string}
     Root: {type: string, pattern: "^[0-9a-f]{64}$"}
     Record:
       type: object
@@ -1209,7 +1209,7 @@ components:
         count: *integer
         unclassified: *unclassified
         unjudged: *unjudged
-        other_datums: {type: integer, description: "In a search by area, those on another datum than WGS 84, which are compared unshifted."}
+        other_datums: {type: integer, description: "In a search by area, those on another datum than WGS 84, which are drawn unshifted."}
         placed: {type: integer, description: Those with a usable place.}
         extent: {type: array, description: "West, south, east, north.", minItems: 4, maxItems: 4, items: &number {type: number}}
         points:

@@ -38,6 +38,29 @@ func TestSortByDepthGoesByWhicheverFieldARecordHas(t *testing.T) {
 	s.do(400, "GET", "/api/query?sort=_depth&limit=9&fields=depth", "")
 }
 
+func TestSortByAMeasurement(t *testing.T) {
+	s := newSite(t, newStation(t, 0), Options{})
+	put := func(id, unit string, values ...int) {
+		var rows []string
+		for _, value := range values {
+			rows = append(rows, fmt.Sprintf(`{"measurementType":"length","measurementValue":%d,"measurementUnit":%q}`, value, unit))
+		}
+		s.post("/api/commit", fmt.Sprintf(`{"edits":[{"op":"put","doc":{"occurrenceID":%q,"measurements":[%s]}}]}`, id, strings.Join(rows, ",")))
+	}
+	put("a", "cm")
+	put("b", "cm", 20)
+	put("c", "cm", 9, 100)
+	put("d", "cm", 90)
+	want(t, s.get("/api/query?sort=measurement:length&limit=9"), "records.#.occurrenceID", `["c","b","d","a"]`)
+	const longest = "/api/query?sort=-measurement:length&limit=2&fields=measurement:length"
+	first := s.get(longest)
+	want(t, first, "records", `[{"measurement:length":[9,100]},{"measurement:length":90}]`)
+	want(t, s.get(longest+"&root="+first.Get("root").Str+"&after="+first.Get("next").Str), "records", `[{"measurement:length":20},{}]`)
+	put("e", "mm", 120)
+	s.do(400, "GET", longest, "")
+	want(t, s.get(longest+"&where=measurementUnit:length%3Dmm"), "records", `[{"measurement:length":120}]`)
+}
+
 func TestABodyThatNamesAMemberTwiceIsRefused(t *testing.T) {
 	s := newSite(t, newStation(t, 0), Options{})
 	const edits = `[{"op":"put","doc":{"occurrenceID":"a"}}]`

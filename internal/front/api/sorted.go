@@ -27,6 +27,18 @@ const (
 type order struct {
 	field      string
 	descending bool
+
+	measured, unit index.Field // if the field is a measurement's
+	units          index.Units // of the rows so far
+}
+
+func parseOrder(text string) (o order, err error) {
+	o.field, o.descending = strings.CutPrefix(text, "-")
+	if o.measured, err = index.ParseField(o.field); err == nil && strings.HasPrefix(o.field, index.MeasurementPrefix) {
+		o.units = index.Units{}
+		o.unit, err = index.ParseField(index.UnitOf(o.field))
+	}
+	return o, err
 }
 
 // A sortedRow is what places a record in an order.
@@ -37,8 +49,24 @@ type sortedRow struct {
 	rank           int // numbers or dates, then text, then records without the field
 }
 
+// rowOf places a record that has several measurements of the type by the one that comes first.
 func (o order) rowOf(doc string) sortedRow {
-	text := gjson.Get(doc, gjson.Escape(o.field)).String()
+	if !o.measured.IsMeasured() {
+		return o.rowWith(doc, gjson.Get(doc, gjson.Escape(o.field)).String())
+	}
+	e, _ := new(record.Parser).LargeDoc([]byte(doc)) // a query wrote it
+	state := append(record.State{0}, e.Fields...)
+	if o.units != nil {
+		o.units.Add(gjson.ParseBytes(o.unit.AppendAll(nil, state)))
+	}
+	rows := []sortedRow{o.rowWith(doc, "")}
+	for _, value := range gjson.ParseBytes(o.measured.AppendAll(nil, state)).Array() {
+		rows = append(rows, o.rowWith(doc, value.String()))
+	}
+	return slices.MinFunc(rows, o.compare)
+}
+
+func (o order) rowWith(doc, text string) sortedRow {
 	row := sortedRow{id: strings.Clone(gjson.Get(doc, record.IDField).Str), length: int64(len(doc)), rank: 1}
 	row.text = strings.Clone(strings.ToLower(text[:min(len(text), maxSortText)]))
 	var ok bool
@@ -89,7 +117,7 @@ func (o order) first(n int, a *export.Answer, after *sortedRow) (rows []sortedRo
 		return nil
 	})
 	trim()
-	return rows, err
+	return rows, cmp.Or(err, o.units.Check(o.field))
 }
 
 // lastRow returns the row with which the page before ended, or nil for the first page. A page's next is that row's id.
@@ -105,10 +133,10 @@ func (s *server) lastRow(r *http.Request, q tidewater.Query, o order) (*sortedRo
 	return new(o.rowOf(string(last.Doc))), err
 }
 
-func withoutID(doc string) string {
+func without(doc string, hidden []string) string {
 	var fields []string
 	for name, value := range gjson.Parse(doc).ForEach {
-		if name.Str != record.IDField {
+		if !slices.Contains(hidden, name.Str) {
 			fields = append(fields, name.Raw+":"+value.Raw)
 		}
 	}
@@ -117,15 +145,21 @@ func withoutID(doc string) string {
 
 // sorted answers with a page of records in the order of a field. No index has that order, so each page reads all that match.
 func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
-	var o order
-	o.field, o.descending = strings.CutPrefix(r.URL.Query().Get("sort"), "-")
+	o, err := parseOrder(r.URL.Query().Get("sort"))
+	if err != nil {
+		return err
+	}
 	limit := int(q.Limit)
 	if limit < 1 || limit > maxSorted || r.URL.Query().Has("format") || !o.isAmong(q.Fields) {
 		return op.BadInput("sort needs a limit of at most %d and the fields that it goes by among any fields, and can't have format", maxSorted)
 	}
-	hidesID := len(q.Fields) > 0 && !slices.Contains(q.Fields, record.IDField)
-	if hidesID { // the order and the next page need it
-		q.Fields = append(q.Fields, record.IDField)
+	var hidden []string // the fields that only the order and the next page need
+	if len(q.Fields) > 0 {
+		if hidden = []string{record.IDField}; o.units != nil {
+			hidden = append(hidden, index.UnitOf(o.field))
+		}
+		hidden = slices.DeleteFunc(hidden, func(name string) bool { return slices.Contains(q.Fields, name) })
+		q.Fields = append(q.Fields, hidden...)
 	}
 	after, err := s.lastRow(r, q, o)
 	if err != nil {
@@ -147,11 +181,11 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 		page.Next = base64.RawURLEncoding.EncodeToString([]byte(rows[limit-1].id))
 	}
 	page.Records = int64(len(rows))
-	return out.object("application/json", out.describePage(page), "records", func() error { return writeRows(out, a, rows, hidesID) })
+	return out.object("application/json", out.describePage(page), "records", func() error { return writeRows(out, a, rows, hidden) })
 }
 
 // writeRows writes the rows' records as an array, holding one at a time.
-func writeRows(out *reply, a *export.Answer, rows []sortedRow, hidesID bool) error {
+func writeRows(out *reply, a *export.Answer, rows []sortedRow, hidden []string) error {
 	lines, err := a.Lines()
 	if err != nil {
 		return err
@@ -162,8 +196,8 @@ func writeRows(out *reply, a *export.Answer, rows []sortedRow, hidesID bool) err
 		if _, err := lines.ReadAt(doc, row.offset); err != nil {
 			return err
 		}
-		if hidesID {
-			doc = []byte(withoutID(string(doc)))
+		if len(hidden) > 0 {
+			doc = []byte(without(string(doc), hidden))
 		}
 		fmt.Fprintf(out, "%s%s", ","[:min(i, 1)], doc)
 	}

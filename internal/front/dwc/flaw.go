@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/terms"
 	"tidewater/internal/model/datum"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/rules"
 	"tidewater/internal/model/spelling"
@@ -26,7 +27,7 @@ type Flaw struct {
 	ID      string `json:"id,omitempty"`
 	Field   string `json:"field"`
 	Value   string `json:"value"`
-	Kind    string `json:"kind"` // "date", "position", "datum", "depth", "count", "name", "event", "field_name" or "rule"
+	Kind    string `json:"kind"` // "date", "position", "datum", "depth", "count", "number", "name", "event", "field_name" or "rule"
 	Problem string `json:"problem"`
 }
 
@@ -147,9 +148,9 @@ func (in *inspector) flaws(o object.Object) (flaws []Flaw) {
 
 // problemOf says what is wrong with a field, if anything. It returns no kind only if no value could be wrong under that name.
 func problemOf(o object.Object, f object.Field) (kind, problem string) {
-	within := func(least, most float64, whole bool) bool {
+	inBounds := func() bool {
 		n, ok := o.Number(f.Name)
-		return ok && n >= least && n <= most && (!whole || n == math.Trunc(n))
+		return ok && index.BoundsOf(f.Name).Hold(n)
 	}
 	unless := func(ok bool, kind, problem string) (string, string) {
 		if ok {
@@ -164,7 +165,7 @@ func problemOf(o object.Object, f object.Field) (kind, problem string) {
 		}
 		return unless(!inFuture(object.Plain(f.Value)), "date", "is in the future")
 	case "month":
-		return unless(within(1, 12, true), "date", "is not from 1 to 12")
+		return unless(inBounds(), "date", "is not from 1 to 12")
 	case "day":
 		year, known := o.Number("year")
 		month, _ := o.Number("month")
@@ -172,7 +173,8 @@ func problemOf(o object.Object, f object.Field) (kind, problem string) {
 			year = 2000 // a leap year
 		}
 		last := time.Date(int(year), time.Month(month)+1, 0, 0, 0, 0, 0, time.UTC).Day()
-		return unless(within(1, float64(last), true), "date", "is not a day of that month")
+		day, _ := o.Number(f.Name)
+		return unless(inBounds() && day <= float64(last), "date", "is not a day of that month")
 	case "decimalLatitude":
 		lat, ok := o.Number(f.Name)
 		if ok && lat <= 0 && lat >= -90 && lat == math.Trunc(lat) {
@@ -180,9 +182,9 @@ func problemOf(o object.Object, f object.Field) (kind, problem string) {
 				return "position", "with longitude " + strconv.Itoa(int(lon)) + " usually means that the position is missing"
 			}
 		}
-		return unless(ok && math.Abs(lat) <= 90, "position", "is not a number from -90 to 90")
+		return unless(inBounds(), "position", "is not a number from -90 to 90")
 	case "decimalLongitude":
-		return unless(within(-180, 180, false), "position", "is not a number from -180 to 180")
+		return unless(inBounds(), "position", "is not a number from -180 to 180")
 	case datum.Field:
 		return unless(!datum.IsOther(object.Plain(f.Value)), datumFlaw,
 			"is not known to agree with WGS 84, so searches by area may be off by hundreds of metres")
@@ -192,7 +194,16 @@ func problemOf(o object.Object, f object.Field) (kind, problem string) {
 		name := object.Plain(f.Value)
 		return unless(spelling.Name(name) == name, "name", "has odd spaces or loose accents, so a search for the plain name may miss it")
 	case "individualCount":
-		return unless(within(0, math.MaxFloat64, true), "count", "is not a whole number of 0 or more")
+		return unless(inBounds(), "count", "is not a whole number of 0 or more")
+	case "organismQuantity": // which may be a word
+		_, isNumber := o.Number(f.Name)
+		return unless(!isNumber || inBounds(), "count", "is less than 0")
+	}
+	if terms.KindOf(f.Name).IsNumeric() {
+		if _, isNumber := o.Number(f.Name); !isNumber {
+			return unless(strings.TrimSpace(object.Plain(f.Value)) == "" || f.Value == "null", "number", "is not a number")
+		}
+		return unless(inBounds(), "number", "is less than 0")
 	}
 	if terms.ByName()[f.Name].Name == f.Name {
 		return "", ""
@@ -216,18 +227,15 @@ func inFuture(date string) bool {
 
 const datumFlaw = "datum"
 
-// deepestSea is a little more than the depth of the Challenger Deep, in metres.
-const deepestSea = 11_000
-
 func depthProblem(o object.Object, name string) string {
 	depth, ok := o.Number(name)
 	switch {
 	case !ok && name == "depth": // which is no standard term, and may hold anything
 		return ""
-	case !ok || depth < 0 || depth > deepestSea:
-		return "is not a number from 0 to 11,000"
-	case math.Trunc(depth) == 9999:
+	case ok && math.Trunc(depth) == index.BoundsOf(name).Fill:
 		return "usually means that the depth is missing"
+	case !ok || !index.BoundsOf(name).Hold(depth):
+		return "is not a number from 0 to 11,000"
 	case name != "minimumDepthInMeters":
 		return ""
 	}

@@ -13,6 +13,7 @@ func TestInspector(t *testing.T) {
 		"decimalLatitude": {"1", "91"}, "decimalLongitude": {"1", "181"}, "geodeticDatum": {`"WGS84"`, `"ED50"`},
 		"minimumDepthInMeters": {"1", "-1"}, "maximumDepthInMeters": {"1", "9999"}, "depth": {`"deep"`, "-1"},
 		"scientificName": {`"A b"`, `"A  b"`}, "individualCount": {"1", "1.5"},
+		"coordinateUncertaintyInMeters": {"5", `"10-May"`}, "year": {`"2020"`, `"last"`}, "sampleSizeValue": {"0.1", "-9"}, "organismQuantity": {`"many"`, "-9"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var in inspector

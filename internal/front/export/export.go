@@ -11,8 +11,8 @@ import (
 )
 
 // DatumRemark says what becomes of positions on other datums.
-const DatumRemark = "Their coordinates are stored, and compared with a box, as they were given. " +
-	"For polygons, OGC, GeoJSON and GeoParquet they are shifted to WGS 84 where the datum is a common one."
+const DatumRemark = "Their coordinates are stored as they were given. " +
+	"For searches by area, GeoJSON and GeoParquet they are shifted to WGS 84 where the datum is a common one."
 
 // TablesRemark is for an archive whose credits lack outlines.
 const TablesRemark = "The records are whole, but the outlines of some of their files were out of reach, so events and " +

@@ -220,9 +220,9 @@ func cellOf(value gjson.Result) string {
 	return value.Raw
 }
 
-// typesOf returns a row's type by its name, or else its code, and by its code.
+// typesOf returns a row's type by its name, or else its code, and by its code. As in a search, case doesn't count.
 func typesOf(row gjson.Result) [2]string {
-	name, code, event := textOf(row, "measurementType"), textOf(row, "measurementTypeID"), "\x00"+textOf(row, "eventID")
+	name, code, event := strings.ToLower(textOf(row, "measurementType")), strings.ToLower(textOf(row, "measurementTypeID")), "\x00"+textOf(row, "eventID")
 	return [2]string{cmp.Or(name, code) + event, cmp.Or(code, name) + event}
 }
 

@@ -142,6 +142,42 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 	return nil
 }
 
+// SettlingFields are all that SettleTaxa reads of a record that is in the search.
+var SettlingFields = []string{"scientificName", "genus", "family", "order", "class", "phylum", "kingdom", "scientificNameAuthorship"}
+
+// Settled returns some taxa with no doubtful word, as SettleTaxa reads them, or nil if it leaves one open. scan is given
+// the taxa whose records it is to pass, of which the SettlingFields are enough.
+func Settled(names []string, scan func(taxa []string, see func(record.State)) error) ([]string, error) {
+	m, err := Compile(Filter{Taxon: names})
+	if err != nil {
+		return nil, err
+	}
+	settled, isSure := slices.Clone(names), func(names []string) bool { return len(Readings(names)) == len(names) }
+	var doubtful []int
+	var widest []string
+	for i, t := range m.taxa {
+		if m.sure[i].sure < len(t) {
+			doubtful, widest = append(doubtful, i), append(widest, Capitalised(strings.Join(t[:m.sure[i].sure], " ")))
+		}
+	}
+	if !isSure(widest) {
+		return nil, nil
+	}
+	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
+		return scan(widest, func(s record.State) { see([]byte("any"), s) })
+	})
+	for _, i := range doubtful {
+		settled[i] = Capitalised(strings.TrimSuffix(strings.Join(m.taxa[i], " "), ","))
+		if again, _ := readTaxon(settled[i]); !slices.EqualFunc(again, m.taxa[i], sameWord) {
+			return nil, err
+		}
+	}
+	if err != nil || len(m.unsettled) > 0 || !isSure(settled) {
+		return nil, err
+	}
+	return settled, nil
+}
+
 // An Unsettled is a taxon whose last words no record shows to be either a name or an author.
 type Unsettled struct {
 	taxon taxon

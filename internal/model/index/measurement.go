@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,10 +21,11 @@ const (
 
 // A Field is one that a user names, in a key, a condition or a sum.
 type Field struct {
-	forms  []record.Name // of its name; a record's own field of that name comes before its measurements
-	unit   record.Name   // the field that has that one's unit, if the standard has any
-	kind   string        // the type of measurement, in its normal form; empty for a plain field
-	isUnit bool          // it stands for the measurements' units
+	forms     []record.Name // of its name; a record's own field of that name comes before its measurements
+	unit      record.Name   // the field that has that one's unit, if the standard has any
+	kind      string        // the type of measurement, in its normal form and of any case; empty for a plain field
+	kindBytes []byte
+	isUnit    bool // it stands for the measurements' units
 }
 
 // unitFields has the standard's fields whose unit is in another.
@@ -43,6 +45,7 @@ func ParseField(name string) (f Field, err error) {
 		if f.kind = strings.TrimSpace(spelling.Normal(kind)); f.kind == "" {
 			return f, op.BadInput("%q lacks a measurementType, as in %slength", name, name)
 		}
+		f.kindBytes = []byte(f.kind)
 	}
 	return f, nil
 }
@@ -154,7 +157,7 @@ func (f *Field) Each(s record.State, see func(Reading)) {
 var measurementFields = sortedNames(append(slices.Clone(looseParts), measurementsName))
 
 func (f *Field) read(m *measurement, see func(Reading)) {
-	if string(plainText(m[ofType])) != f.kind && string(plainText(m[ofTypeID])) != f.kind {
+	if !f.isKind(m[ofType]) && !f.isKind(m[ofTypeID]) {
 		return
 	}
 	unit := m[ofUnit]
@@ -174,6 +177,8 @@ func (f *Field) read(m *measurement, see func(Reading)) {
 		see(r)
 	}
 }
+
+func (f *Field) isKind(value record.Text) bool { return bytes.EqualFold(plainText(value), f.kindBytes) }
 
 func plainText(value record.Text) []byte { return bytes.TrimSpace(spelling.NormalBytes(textOf(value))) }
 
@@ -197,7 +202,7 @@ func holdOfMeasurements(conditions []*condition, s record.State) bool {
 		c.Each(s, func(r Reading) {
 			found = found || all(conditions, func(d *condition) bool {
 				switch {
-				case d.kind != c.kind, c.isUnit && !d.isUnit: // which is tested in its own turn, with c
+				case !strings.EqualFold(d.kind, c.kind), c.isUnit && !d.isUnit: // which is tested in its own turn, with c
 					return true
 				case d.isUnit:
 					return len(r.Unit) > 0 && d.holdsOf(r.Unit, true)
@@ -207,4 +212,111 @@ func holdOfMeasurements(conditions []*condition, s record.State) bool {
 		})
 		return found
 	})
+}
+
+// AppendAll appends a record's value of the field as JSON, or a list if it has several, or nothing.
+func (f *Field) AppendAll(dst []byte, s record.State) []byte {
+	start, n := len(dst), 0
+	f.Each(s, func(r Reading) {
+		if n++; n > 1 {
+			dst = append(dst, ',')
+		}
+		dst = r.Value.AppendJSON(dst)
+	})
+	if n > 1 {
+		dst = append(slices.Insert(dst, start, '['), ']')
+	}
+	return dst
+}
+
+// Projector returns what appends some fields of a record as a JSON object. Its errors are op.ErrBadInput.
+func Projector(names []string) (func(dst, id []byte, s record.State) []byte, error) {
+	fields, anyMeasured := make([]Field, len(names)), false
+	for i, name := range names {
+		var err error
+		if fields[i], err = ParseField(name); err != nil {
+			return nil, err
+		}
+		anyMeasured = anyMeasured || fields[i].IsMeasured()
+	}
+	if !anyMeasured {
+		return func(dst, id []byte, s record.State) []byte { return s.AppendFields(dst, id, names) }, nil
+	}
+	return func(dst, id []byte, s record.State) []byte {
+		var members [][]byte
+		for i, name := range names {
+			if slices.Contains(names[:i], name) {
+				continue
+			} else if !fields[i].IsMeasured() {
+				if object := s.AppendFields(nil, id, names[i:i+1]); len(object) > len("{}") {
+					members = append(members, object[1:len(object)-1])
+				}
+			} else if value := fields[i].AppendAll(nil, s); len(value) > 0 {
+				members = append(members, append(append(record.AppendString(nil, []byte(name)), ':'), value...))
+			}
+		}
+		return append(append(append(dst, '{'), bytes.Join(members, []byte(","))...), '}')
+	}, nil
+}
+
+// A Comparison is a filter's test of a field's numbers, whose unit it doesn't name.
+type Comparison struct {
+	Field, Unit string // the names of the two fields
+	Among       Filter // the records that are put to the test
+}
+
+// Comparisons lists those of a valid filter. Zero is the same in nearly all units.
+func Comparisons(f Filter) (all []Comparison) {
+	var conditions []condition
+	for _, text := range f.Where {
+		if field, ok := strings.CutPrefix(text, missingPrefix); ok {
+			text = field + `=""` // to have no unit is one too
+		}
+		c, _ := parseCondition(text) // one that is derived has no name
+		conditions = append(conditions, c)
+	}
+	for _, c := range conditions {
+		if UnitOf(c.name) == "" || c.number == nil || c.number.sign == 0 || slices.ContainsFunc(all, func(o Comparison) bool { return o.Field == c.name }) {
+			continue
+		}
+		found, isNamed := Comparison{c.name, UnitOf(c.name), f}, false
+		found.Among.Where = nil
+		for i, other := range conditions {
+			if other.operator == "=" && strings.EqualFold(other.name, UnitOf(c.name)) {
+				isNamed = true
+			} else if other.operator == "=" && c.name == measurementParts[ofValue] && slices.Contains(measurementParts[:ofValue], other.name) {
+				found.Unit = UnitPrefix + string(other.text)
+			}
+			if !strings.EqualFold(other.name, c.name) && f.Where[i] != withLists && f.Where[i] != withoutLists {
+				found.Among.Where = append(found.Among.Where, f.Where[i])
+			}
+		}
+		if !isNamed {
+			all = append(all, found)
+		}
+	}
+	return all
+}
+
+// Units is a set of those that records state.
+type Units map[string]bool
+
+// Add takes a record's unit, or a list of them.
+func (u Units) Add(value gjson.Result) {
+	for _, unit := range value.Array() {
+		if text := strings.TrimSpace(spelling.Normal(unit.String())); text != "" && !u[text] {
+			u[strings.Clone(text)] = true
+		}
+	}
+}
+
+// Check refuses to compare a field's values if they are in several.
+func (u Units) Check(field string) error {
+	if len(u) < 2 {
+		return nil
+	}
+	const mostListed = 8
+	units := slices.Sorted(maps.Keys(u))
+	return op.BadInput("the records have %s in different units, such as %.40q, and units are never converted; "+
+		"choose one with a condition such as %.200q", field, units[:min(len(units), mostListed)], UnitOf(field)+"="+units[0])
 }

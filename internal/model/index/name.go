@@ -83,6 +83,28 @@ func nameWords(name string) []string {
 	return kept
 }
 
+var subgenusMark = regexp.MustCompile(`^\S+?(?: ?\(([\pL\pM]{2,})\)| (?i:subg(?:en)?\.) \S)`)
+
+// isSubgenus reports whether a name is read as its genus only because a subgenus is left out.
+func isSubgenus(name string) (genus string, is bool) {
+	t, _ := parseTaxon(name)
+	found := subgenusMark.FindStringSubmatch(strings.Join(strings.Fields(spelling.Normal(name)), " "))
+	if len(t) != 1 || found == nil {
+		return "", false
+	}
+	return t[0], !isWellKnownAuthor(found[1], false) && !isListed(remarks, found[1])
+}
+
+// AsSpecies returns the species that a name would be, if it is read as a genus whose author may be an epithet with a capital.
+func AsSpecies(name string) (species string, may bool) {
+	t, _ := readTaxon(name)
+	words := nameWords(name)
+	if len(t) != 1 || len(words) < 2 || !surname.MatchString(words[1]) || isWellKnownAuthor(bare(words[1]), true) || isListed(particles, words[1]) {
+		return "", false
+	}
+	return Capitalised(t[0] + " " + bare(words[1])), true
+}
+
 // maxNameWords is more words than a name has up to its last epithet, authors included.
 const maxNameWords = 64
 

@@ -33,7 +33,7 @@ func (f Filter) Within(wider Filter, synonyms bool) bool {
 		(isAmong(f.datasets(), wider.datasets()) || isAmong(m.required(datasetFields), wider.datasets())) &&
 		(eventsWithin(f.events(), wider.events()) || eventsWithin(m.required(eventRanks[:2]), wider.events())) &&
 		isAmong(slices.Collect(maps.Keys(m.species)), slices.Collect(maps.Keys(w.species))) && (wider.WKT == "" || f.WKT == wider.WKT) &&
-		all(wider.Where, func(c string) bool { return c == onWGS84 || slices.Contains(f.Where, c) || m.implies(c) }) &&
+		all(wider.Where, func(c string) bool { return c == OnWGS84 || slices.Contains(f.Where, c) || m.implies(c) }) &&
 		(w.box == nil || m.box != nil && m.box.within(w.box)) && m.boundsWithin(w) && m.taxaWithin(w, synonyms)
 }
 

@@ -15,8 +15,12 @@ import (
 // the keys of a margin around it too, and is compared with each record's shifted position.
 // journal/short-answers.md has the reasons.
 
-// onWGS84 is the condition that earlier builds took to read a box so. Kept queries and scripts have it, and it changes nothing.
-const onWGS84 = "_bbox=WGS84"
+// OnWGS84 is the condition that a box insists on its margin, as a polygon does. Any other box that an earlier build has
+// kept does without it at sea.
+const OnWGS84 = "_bbox=WGS84"
+
+// NeedsMargin reports whether a search of the filter fails if the margin of its area is out of reach.
+func (f Filter) NeedsMargin() bool { return f.WKT != "" || slices.Contains(f.Where, OnWGS84) }
 
 // noMargin is the condition that has an area select only its own keys, and a species none with an odd character, as
 // earlier builds kept them.
@@ -29,7 +33,7 @@ func (f Filter) WithoutMargin() (_ Filter, had bool) {
 }
 
 // isOfArea reports whether a condition only says how an area is read.
-func isOfArea(condition string) bool { return condition == onWGS84 || condition == noMargin }
+func isOfArea(condition string) bool { return condition == OnWGS84 || condition == noMargin }
 
 // onWGS84 returns where a record with this position lies on WGS 84, as its exported geometry has it.
 func (p position) onWGS84(s record.State) position {

@@ -120,9 +120,14 @@ func (c *condition) setField(field string, quoted bool) (err error) {
 	return err
 }
 
-// CheckSlips refuses a condition that would spare no record, and is more likely a slip than meant. Compile doesn't,
-// as a boat may be keeping one.
+// CheckSlips refuses a condition that would spare no record, and is more likely a slip than meant, and a taxon that would
+// be read as its whole genus. Compile doesn't, as a boat may be keeping one.
 func CheckSlips(f Filter) error {
+	for _, name := range f.Taxon {
+		if genus, is := isSubgenus(name); is {
+			return op.BadInput("taxon %q seems to be a subgenus, which most records don't state; give each of its species, or %q for the whole genus", name, genus)
+		}
+	}
 	for _, text := range f.Where {
 		parts := conditionSyntax.FindStringSubmatch(text)
 		if parts == nil || parts[3] != "!=" {
@@ -200,7 +205,7 @@ func (c *condition) compareDate(text []byte, isString bool) (order int, ok bool)
 // compare orders a record's value against the condition's, if they are of one kind.
 // As for the other filters, a string may hold a number, and a number may be a year.
 func (c *condition) compare(text []byte, isString bool) (order int, ok bool) {
-	if d, ok := parseDecimal(text); ok && c.number != nil {
+	if d, ok := parseDecimal(bytes.TrimSpace(text)); ok && c.number != nil {
 		return d.compare(c.number), true
 	}
 	if c.date != nil {

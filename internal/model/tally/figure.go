@@ -87,6 +87,24 @@ func compare(a, b *apd.Decimal) int {
 	return a.Cmp(b)
 }
 
+// roughly returns a number to some 15 digits, and a whole one as a whole one.
+func roughly(n *apd.Decimal) float64 {
+	if !n.Coeff.IsUint64() {
+		x, _ := n.Float64() // infinite if it is too large
+		return x
+	}
+	x := float64(n.Coeff.Uint64())
+	if n.Exponent < 0 {
+		x /= math.Pow10(int(-n.Exponent))
+	} else if n.Exponent > 0 && x != 0 {
+		x *= math.Pow10(int(n.Exponent))
+	}
+	if n.Negative {
+		return -x
+	}
+	return x
+}
+
 // IsMixed reports whether the numbers are in different units. To have none is a unit too.
 func (f *Figure) IsMixed() bool { return f.Unit != f.OtherUnit }
 

@@ -38,7 +38,8 @@ const (
 // figures has those of each group, for the fields of Spec.Numbers.
 type figures struct {
 	fields     []index.Field
-	pages      [][]Figure // each of pageGroups groups, whose figures are side by side
+	bounds     []*index.Bounds // of each
+	pages      [][]Figure      // each of pageGroups groups, whose figures are side by side
 	copies     *table
 	notNumbers []unjudged.Count // for each field, the records that have such a value
 	split      []unjudged.Count // for each field, the events whose records have different copies
@@ -61,7 +62,7 @@ func newFigures(spec Spec) (f figures, err error) {
 		} else if name == "" || name[0] == '_' || name == record.IDField {
 			return f, op.BadInput("%q has no numbers to add up; give a field's name, or measurement:TYPE", name)
 		}
-		f.fields = append(f.fields, field)
+		f.fields, f.bounds = append(f.fields, field), append(f.bounds, index.BoundsOf(name))
 	}
 	if len(f.fields) > 0 {
 		f.copies, f.units = newTable(len(spec.By)+copyColumns), map[string]string{}
@@ -101,7 +102,7 @@ func (t *Tally) addNumbers(group int, id []byte, s record.State) error {
 		figure, before := &all[i], all[i].NotNumbers
 		f.rows = f.rows[:0]
 		f.fields[i].Each(s, func(r index.Reading) {
-			switch isNumber := index.SetNumber(&f.number, r.Value, maxPlaces); {
+			switch isNumber := index.SetNumber(&f.number, r.Value, maxPlaces) && (f.bounds[i] == nil || f.bounds[i].Hold(roughly(&f.number))); {
 			case isNumber && len(r.Event) == 0:
 				figure.add(&f.number, f.intern(r.Unit))
 			case isNumber:
@@ -224,7 +225,7 @@ func (t *Tally) Unjudged() (notes []unjudged.Note) {
 		}
 		quoted := strconv.Quote(name)
 		notes = slices.Concat(notes,
-			f.notNumbers[i].Notes("not_numbers", "record", "had a value of "+quoted+" that is no number, and it was left out"),
+			f.notNumbers[i].Notes("not_numbers", "record", "had a value of "+quoted+" that is no number, or can't be right, and it was left out"),
 			mixed.Notes("mixed_units", "group", fmt.Sprintf("had %s in several units, and so got null; add the key %q to keep those apart",
 				quoted, index.UnitOf(name))),
 			f.split[i].Notes("split_measurement", "event", "had different values of "+quoted+" in different records, and each value counted once"))

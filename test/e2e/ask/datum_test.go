@@ -9,6 +9,10 @@ import (
 	"testing"
 
 	. "tidewater"
+	"tidewater/internal/db/view"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -37,9 +41,14 @@ func fleetOffTokyo(t *testing.T, edits ...string) (*Fleet, *TestPeer) {
 // keeperWithoutMargin returns a boat that keeps the box as earlier builds did. It leaves the fleet cut off.
 func keeperWithoutMargin(f *Fleet) *TestPeer {
 	boat := f.Join("boat")
-	Must(boat.Ask(Patient, Query{Filter: Filter{BBox: tokyoBox}, Credits: true}))
+	Must(boat.Ask(Patient, Query{Filter: Filter{BBox: tokyoBox, Where: []string{"_margin=none"}}, Credits: true}))
 	f.CutOff(true)
-	Must(boat.Keep(Hasty, Filter{BBox: tokyoBox}))
+	var b chunk.Batch
+	kept := index.Selection{Range: index.Cell, Filter: index.Filter{BBox: tokyoBox}}
+	b.Set(view.KeepKey(kept.Filter), history.Marshal(kept))
+	if err := boat.Core().DB.Persist(&b); err != nil {
+		panic(err)
+	}
 	return boat
 }
 
@@ -65,7 +74,7 @@ func TestAreaKeptWithoutMargin(t *testing.T) {
 func TestAreasOnWGS84(t *testing.T) {
 	t.Parallel()
 	f, writer := fleetOffTokyo(t, enters, leaves, stays)
-	filters, want := []Filter{{WKT: tokyoPolygon}, {BBox: tokyoBox, Where: []string{"_bbox=WGS84"}}}, []string{"m1000-enters", "stays"}
+	filters, want := []Filter{{WKT: tokyoPolygon}, {BBox: tokyoBox}, {BBox: tokyoBox, Where: []string{"_bbox=WGS84"}}}, []string{"m1000-enters", "stays"}
 
 	for _, filter := range filters {
 		cold := f.Join("reader")
@@ -74,9 +83,8 @@ func TestAreasOnWGS84(t *testing.T) {
 		}
 		finds(t, cold, Query{Filter: filter}, want...)
 	}
-	finds(t, writer, Query{Filter: Filter{BBox: tokyoBox}}, "leaves", "stays")
 
-	// One boat keeps the box at sea, without its margin, and gains that at its next sync. The other keeps it in port.
+	// One boat keeps the box without its margin, and gains that at its next sync. The other keeps it in port.
 	late, early := f.Join("boat"), keeperWithoutMargin(f)
 	for _, filter := range []Filter{{BBox: tokyoBox}, {WKT: tokyoPolygon, Where: []string{"_margin=none"}}} {
 		if _, err := early.Ask(Hasty, Query{Filter: filter}); err != nil || !Must(early.Measure(Hasty, filter)).Aboard {

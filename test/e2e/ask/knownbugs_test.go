@@ -58,32 +58,9 @@ func summaryIsWrong(t *testing.T, q SummaryQuery, path, want string, records ...
 	})
 }
 
-func measuredAs(kind, value, unit string) string {
-	return fmt.Sprintf(`"measurements":[{"measurementType":%q,"measurementValue":%s,"measurementUnit":%q}]`, kind, value, unit)
-}
-
-func TestKnownBugAConditionComparesValuesInDifferentUnits(t *testing.T) {
-	searchIsWrong(t, Filter{Where: []string{"measurement:length>50"}}, "1 2",
-		measuredAs("length", "120", "mm"), measuredAs("length", "62", "cm"), measuredAs("length", "0.9", "m"))
-}
-
-func TestKnownBugASumLeavesOutATypeInAnotherCase(t *testing.T) {
-	summaryIsWrong(t, SummaryQuery{Sum: []string{"measurement:weight"}}, "sum.measurement:weight", "2500",
-		measuredAs("weight", "1600", "g"), measuredAs("Weight", "900", "g"))
-}
-
 func TestKnownBugASummarySplitsANameThatFiltersJoin(t *testing.T) {
 	summaryIsWrong(t, SummaryQuery{By: []string{"scientificName"}}, "records", "2",
 		`"scientificName":"Gadus morhua"`, `"scientificName":"Gadus\u00a0morhua"`)
-}
-
-func TestKnownBugASubgenusFindsItsWholeGenus(t *testing.T) {
-	searchIsWrong(t, ofTaxon("Acartia (Acartiura)"), "0",
-		`"scientificName":"Acartia (Acartiura) clausi"`, `"scientificName":"Acartia (Acanthacartia) tonsa"`)
-}
-
-func TestKnownBugAConditionMissesAPaddedNumber(t *testing.T) {
-	searchIsWrong(t, Filter{Where: []string{"individualCount>=100"}}, "0", `"individualCount":"120 "`)
 }
 
 func TestKnownBugASpeciesMissesALetterWithOneOfTwoAccentsLoose(t *testing.T) {
@@ -94,28 +71,4 @@ func TestKnownBugASpeciesMissesALetterWithOneOfTwoAccentsLoose(t *testing.T) {
 func TestKnownBugNoMarginLeavesOutNamesWithOddSpaces(t *testing.T) {
 	searchIsWrong(t, Filter{Species: []string{"Gadus morhua"}, Where: []string{"_margin=none"}}, "0 1",
 		`"scientificName":"Gadus morhua"`, `"scientificName":"Gadus\u00a0morhua"`)
-}
-
-func TestKnownBugABoxIgnoresTheDatum(t *testing.T) { // ED50 lies about 90 m east of WGS 84 there
-	searchIsWrong(t, Filter{BBox: "2,54,3,55"}, "0",
-		`"decimalLongitude":3.0005,"decimalLatitude":54.5,"geodeticDatum":"ED50"`,
-		`"decimalLongitude":2.0005,"decimalLatitude":54.5,"geodeticDatum":"ED50"`)
-}
-
-func TestKnownBugABoxThatEndsAt180MissesMinus180(t *testing.T) {
-	searchIsWrong(t, Filter{BBox: "170,0,180,10"}, "0", `"decimalLongitude":-180,"decimalLatitude":5`)
-}
-
-func TestKnownBugACodeForAMissingCountIsAddedUp(t *testing.T) {
-	summaryIsWrong(t, SummaryQuery{Sum: []string{"individualCount"}}, "sum.individualCount", "20", `"individualCount":20`, `"individualCount":-9`)
-}
-
-func TestKnownBugFieldsLeavesOutAMeasurement(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the answer is", func(t *testing.T) {
-		lines, err := stationWith(t, measuredAs("length", "62", "cm")).Ask(Patient, Query{Fields: []string{"measurement:length"}})
-		if !errors.Is(err, ErrBadInput) && !strings.Contains(strings.Join(Must(lines, err), ""), "62") {
-			t.Errorf("the answer is %q", lines)
-		}
-	})
 }

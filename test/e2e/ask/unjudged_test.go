@@ -62,7 +62,7 @@ func TestArea_countsUnknownDatumsAtItsEdge(t *testing.T) {
 	leavesUnjudged(t, f, Filter{BBox: tokyoBox, Where: []string{"_bbox=WGS84"}}, 4, "datum 2 [a b]")
 	leavesUnjudged(t, f, Filter{WKT: tokyoPolygon, Where: []string{"geodeticDatum=EPSG:4314"}}, 0, "datum 1 [b]")
 	leavesUnjudged(t, f, Filter{WKT: "POLYGON((139 35,140.012 35,140.012 36,139 35))"}, 3, "datum 2 [a b]")
-	leavesUnjudged(t, f, Filter{BBox: tokyoBox}, 3, "")
+	leavesUnjudged(t, f, Filter{BBox: tokyoBox}, 4, "datum 2 [a b]")
 
 	var counted int64
 	for q, more := (Query{Filter: Filter{WKT: tokyoPolygon}, Limit: 1}), true; more; more = q.After != "" {
@@ -409,7 +409,7 @@ func TestPending_saysWhatItCannotJudge(t *testing.T) {
 	t.Parallel()
 	boat := NewFleet(t, 1, 4).Join("boat")
 	boat.MustCommit(placed("a", 140.013, 35.5, "as on the harbour chart"), placed("far", 141, 35.5, "as on the harbour chart"))
-	for want, filter := range map[string]Filter{"datum 1 [a]": {WKT: tokyoPolygon}, "unclassified 0 []": ofTaxon("Scolecida"), "": {BBox: tokyoBox}} {
+	for want, filter := range map[string]Filter{"datum 1 [a]": {WKT: tokyoPolygon}, "unclassified 0 []": ofTaxon("Scolecida"), "": {BBox: "139,35,139.9,36"}} {
 		if got := unjudgedOf(Must(boat.PendingUnjudged(Patient, filter))); got != want {
 			t.Errorf("of %+v it says %q, want %q", filter, got, want)
 		}
