@@ -16,7 +16,8 @@ with an earlier import. UUIDs and hashes are exempt, and so are URNs and URLs of
 | Exempt a file with the same `--dataset` | A logger is run with the same options each day |
 | **Refuse, and name `--corrects` and `--id-prefix`** | Chosen. It replaces the search for a pattern in the new values, which is deleted |
 
-A next day's table that differs in half its rows or fewer, or has only two, still passes for a few mended cells.
+A next day's table that differs in half its rows or fewer, or has only two, passed for a few mended cells.
+[That line has since been moved](bugs/a-table-that-differs-in-few-rows-replaces-the-last.md).
 
 ## A mended row with a made id
 A row that is gone and one that is new are a pair if they differ in one of species, place, date and event
@@ -33,7 +34,8 @@ same sites. A file that shares no row with the last is refused only if most of i
 the rest of its haul, and a next day's log those of yesterday's rows that had the same count. Now only `--corrects`
 deletes, and only where the pair is one to one. A partner that agrees in all other cells comes before one that doesn't.
 If the date differs, or the file shares no row with the last, all its new rows must be in such pairs. Any other record
-stays, and is named as `gone`. The pairs are held in memory.
+stays, and is named as `gone`. The pairs are held in memory. A pair that may be the next day's
+[is refused even so](bugs/corrects-deletes-yesterdays-log.md).
 
 A log of the last days drops one sighting and may gain its like. So two rows that differ in their date are no pair if the
 new one comes after all that are kept, and the gone one is no later than the first of those, or out of reach. A last

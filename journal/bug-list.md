@@ -675,8 +675,8 @@ The tables above are as they were at that commit.
 
 | | Fixed | Open |
 |---|---|---|
-| Reproduced at `30dd7ed6` | 182 | 18 |
-| Found since | 49 | 8 |
+| Reproduced at `30dd7ed6` | 194 | 6 |
+| Found since | 53 | 7 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -821,29 +821,29 @@ The tables above are as they were at that commit.
 |---|---|---|---|
 | `a-clock-set-back-hides-that-a-boat-is-stale` | A serving boat whose clock is behind its last sync never says that its answers are stale | power cuts and clocks | [Fixed](bugs/a-clock-set-back-hides-that-a-boat-is-stale.md) |
 | `a-first-request-for-a-range-gets-an-old-answer` | After anybody's `HEAD` of `/api/query`, a download that is resumed or asks for a range gets an old answer, for as long as it goes on asking | libraries and standards | [Fixed](bugs/a-first-request-for-a-range-gets-an-old-answer.md) |
-| `a-number-that-became-a-date-is-no-flaw` | `flaws` doesn't list a numeric term that is no number, such as an uncertainty of `10-May` | the manual's work | Open |
+| `a-number-that-became-a-date-is-no-flaw` | `flaws` doesn't list a numeric term that is no number, such as an uncertainty of `10-May` | the manual's work | [Fixed](bugs/a-number-that-became-a-date-is-no-flaw.md) |
 | `a-wrong-clock-fixes-a-last-call-for-good` | A call at a station whose clock is ahead stays a member's last call in `members`, however often it calls afterwards | power cuts and clocks | [Fixed](bugs/a-wrong-clock-fixes-a-last-call-for-good.md) |
 | `boat-in-port-does-not-say-that-a-species-is-unclassified` | On a boat in port, a search for a species that the classification lacks doesn't say so | clients | [Fixed](bugs/boat-in-port-does-not-say-that-a-species-is-unclassified.md) |
-| `box-misses-what-the-same-polygon-finds` | A box misses a record on ED50 that the same polygon finds, and finds one that lies outside it | the known list | Open |
-| `box-to-180-misses-minus-180` | A box that ends at 180 misses a record at -180, which the same polygon finds | the known list | Open |
+| `box-misses-what-the-same-polygon-finds` | A box misses a record on ED50 that the same polygon finds, and finds one that lies outside it | the known list | [Fixed](bugs/box-misses-what-the-same-polygon-finds.md) |
+| `box-to-180-misses-minus-180` | A box that ends at 180 misses a record at -180, which the same polygon finds | the known list | [Fixed](bugs/box-to-180-misses-minus-180.md) |
 | `cancelled-pending-drops-its-authors` | In Go, `Pending` returns nil after its context is cancelled, with lines that name no member | power cuts and clocks | [Fixed](bugs/cancelled-pending-drops-its-authors.md) |
-| `condition-compares-millimetres-with-metres` | `measurement:length>50` finds a fish of 120 mm and misses one of 0.9 m | the known list | Open |
-| `condition-misses-the-measurements-of-obis-parquet` | A condition on a measurement finds nothing among records from OBIS's Parquet | the known list | Open |
+| `condition-compares-millimetres-with-metres` | `measurement:length>50` finds a fish of 120 mm and misses one of 0.9 m | the known list | [Fixed](bugs/condition-compares-millimetres-with-metres.md) |
+| `condition-misses-the-measurements-of-obis-parquet` | A condition on a measurement finds nothing among records from OBIS's Parquet | the known list | [Fixed](bugs/condition-misses-the-measurements-of-obis-parquet.md) |
 | `dry-run-leaves-out-pending-records` | `query --dry-run` leaves out pending records, so "reads up to" can be far too low | clients | [Fixed](bugs/dry-run-leaves-out-pending-records.md) |
 | `empty-station-says-that-there-are-no-rules` | A station that is back with an empty disk says that the atlas has no rules, and `flaws` there lists no breach | clients | [Fixed](bugs/empty-station-says-that-there-are-no-rules.md) |
 | `feed-misses-a-new-classification` | `changes --taxon` misses the records that a new classification moves into or out of the taxon | public reports | [Fixed](bugs/feed-misses-a-new-classification.md) |
 | `feed-on-a-cut-off-station-is-not-called-stale` | `changes` on a station that is cut off, or isn't serving, says that nothing is new, with no word that it is stale | clients | [Fixed](bugs/feed-on-a-cut-off-station-is-not-called-stale.md) |
 | `feed-stopped-in-a-batch-misses-an-undo` | A copy that is fed by `changes` is wrong for good, if it is stopped inside a batch and that change is then undone | clients | [Fixed](bugs/feed-stopped-in-a-batch-misses-an-undo.md) |
-| `fields-gives-an-empty-column-for-a-measurement` | `--fields measurement:TYPE` exports an empty column, without a word | the manual's work | Open |
+| `fields-gives-an-empty-column-for-a-measurement` | `--fields measurement:TYPE` exports an empty column, without a word | the manual's work | [Fixed](bugs/fields-gives-an-empty-column-for-a-measurement.md) |
 | `first-flaws-after-idling-uses-old-rules` | On a serving boat that has been idle, the first `flaws` checks the newest records by the old rules | clients | [Fixed](bugs/first-flaws-after-idling-uses-old-rules.md) |
 | `hauls-of-two-surveys-count-once` | Two surveys that both number their hauls 1, 2 are added up as one | public reports | [Fixed](bugs/hauls-of-two-surveys-count-once.md) |
 | `http-summaries-drop-warnings` | Over HTTP, `summary` and `checklist` of an area don't say that records are on another datum, nor `flaws` and `credits` that a taxon is unclassified | clients | [Fixed](bugs/http-summaries-drop-warnings.md) |
 | `kept-taxon-switches-off-the-check-at-other-roots` | A boat that keeps one taxon gives a part of any other at a named root, in port and with exit 0, where other peers refuse the search | clients | [Fixed](bugs/kept-taxon-switches-off-the-check-at-other-roots.md) |
-| `measurement-type-in-another-case-is-left-out` | A sum of `measurement:weight` leaves out `Weight` in silence | public reports | Open |
-| `missing-value-code-is-added-up` | `summary` adds up a count of -9, which `flaws` says can't be right, with no warning | public reports | Open |
+| `measurement-type-in-another-case-is-left-out` | A sum of `measurement:weight` leaves out `Weight` in silence | public reports | [Fixed](bugs/measurement-type-in-another-case-is-left-out.md) |
+| `missing-value-code-is-added-up` | `summary` adds up a count of -9, which `flaws` says can't be right, with no warning | public reports | [Fixed](bugs/missing-value-code-is-added-up.md) |
 | `moved-haul-is-found-in-part` | A haul that is moved while a boat adds to it ends under two stations with no conflict, and `--event` gives a part | the known list | [Fixed](bugs/moved-haul-is-found-in-part.md) |
 | `ogc-download-over-a-restart-respells-values` | If the peer restarts between two pages of an OGC download, GDAL gets the later records with other values | clients | [Fixed](bugs/ogc-download-over-a-restart-respells-values.md) |
-| `own-measurements-with-an-event-id-count-once` | In an archive of occurrences, measurements that also name their event are summed as the event's | public reports | Open |
+| `own-measurements-with-an-event-id-count-once` | In an archive of occurrences, measurements that also name their event are summed as the event's | public reports | [Fixed](bugs/own-measurements-with-an-event-id-count-once.md) |
 | `review-counts-an-undone-change` | `review` still counts a member's undone change, if another member has changed another field of that record | the manual's work | [Fixed](bugs/review-counts-an-undone-change.md) |
 | `review-of-a-collected-root-counts-wrongly` | `review` from a collected root gives wrong counts, and exits 0 | the known list | [Fixed](bugs/review-of-a-collected-root-counts-wrongly.md) |
 | `rules-does-not-say-that-it-is-stale` | `rules` on a boat that has not synced says "This atlas has no rules", and not that it is stale | clients | [Fixed](bugs/rules-does-not-say-that-it-is-stale.md) |
@@ -851,11 +851,11 @@ The tables above are as they were at that commit.
 | `short-outage-hides-a-split-event` | If the link is out for the first seconds of a search by event, it gives a part of a split haul with no warning | clients | [Fixed](bugs/short-outage-hides-a-split-event.md) |
 | `short-outage-lets-a-taxon-search-give-a-part` | If the link is out for the first seconds of a search by taxon, it gives a part of the records with exit 0, where it is otherwise refused | clients | [Fixed](bugs/short-outage-lets-a-taxon-search-give-a-part.md) |
 | `slow-link-skips-the-taxon-check` | On a slow link, a search by taxon that must be refused gives a part, and exits 0 | limits | [Fixed](bugs/slow-link-skips-the-taxon-check.md) |
-| `sort-by-a-measurement-is-ignored` | `sort=-measurement:TYPE` answers 200 in the order of ids | the manual's work | Open |
+| `sort-by-a-measurement-is-ignored` | `sort=-measurement:TYPE` answers 200 in the order of ids | the manual's work | [Fixed](bugs/sort-by-a-measurement-is-ignored.md) |
 | `species-misses-a-pasted-name` | `--species` misses a name with an invisible character or a thin space, which `--where scientificName=` finds | the known list | [Fixed](bugs/species-misses-a-pasted-name.md) |
-| `taxon-gives-the-whole-genus` | `--taxon` answers with the whole genus for a subgenus, or for a species with a capital and a year | the known list | Open |
+| `taxon-gives-the-whole-genus` | `--taxon` answers with the whole genus for a subgenus, or for a species with a capital and a year | the known list | [Fixed](bugs/taxon-gives-the-whole-genus.md) |
 | `undone-delete-leaves-a-haul-in-parts` | Undoing a delete after a move leaves a haul under two stations with no conflict, and `--event` gives a part | the known list | [Fixed](bugs/undone-delete-leaves-a-haul-in-parts.md) |
-| `count-by-a-lower-case-species-downloads-its-genus` | A count by a species that is typed in small letters downloads every record of its genus | clients | Open |
+| `count-by-a-lower-case-species-downloads-its-genus` | A count by a species that is typed in small letters downloads every record of its genus | clients | [Fixed](bugs/count-by-a-lower-case-species-downloads-its-genus.md) |
 | `dry-run-hides-that-the-head-was-collected` | `query --dry-run` and `keep --dry-run` exit 3 for a head that was collected, and don't say so | recorded check | [Fixed](bugs/dry-run-hides-that-the-head-was-collected.md) |
 | `event-search-fails-on-a-slow-link` | On a slow link, a search by `--event` or `--dataset` says that no station is in reach | limits | [Fixed](bugs/event-search-fails-on-a-slow-link.md) |
 | `follow-ends-while-a-sync-waits` | `changes --follow` ends with exit 1 if another command holds its folder for 30 seconds, as one that waits for a station does | clients | [Fixed](bugs/follow-ends-while-a-sync-waits.md) |
@@ -921,7 +921,7 @@ The tables above are as they were at that commit.
 | `species-misses-a-letter-with-two-accents` | `--species` misses a name in which a letter has one of its two accents loose, though `checklist` counts it under that name | clients | Open |
 | `species-search-downloads-other-species` | A search for a species downloads every record of its genus whose name has a no-break space | clients | Open |
 | `summary-splits-a-name-that-filters-join` | `summary --by` gives one name several lines that look alike, each with a part of its count and sum | clients | Open |
-| `where-misses-a-padded-number-that-sums-count` | A condition misses a number in a string with a space around it, which `--sum` and `--max` count | clients | Open |
+| `where-misses-a-padded-number-that-sums-count` | A condition misses a number in a string with a space around it, which `--sum` and `--max` count | clients | [Fixed](bugs/where-misses-a-padded-number-that-sums-count.md) |
 | `atlas-made-from-an-export-doubles-rows-silently` | In an atlas that was made from an older one's export, an import at sea doubles rows with no warning | operator's tools | [Fixed](bugs/atlas-made-from-an-export-doubles-rows-silently.md) |
 | `back-to-leaves-given-up-rules-in-force` | After `repair --back-to`, a station goes on by rules that are in no root, and publishes by them | operator's tools | [Fixed](bugs/back-to-leaves-given-up-rules-in-force.md) |
 | `older-rules-come-back-after-a-restore` | After a restore of all stations, older rules that a boat brings back replace the newest, and an embargoed data set is published | operator's tools | [Fixed](bugs/older-rules-come-back-after-a-restore.md) |
@@ -966,3 +966,6 @@ The tables above are as they were at that commit.
 | `retire-hides-the-doubt-if-the-machine-is-dead` | `retire` doesn't say that it has put the atlas in doubt, if the lost station's machine is dead | trial of the fixes to the shore | [Fixed](bugs/retire-hides-the-doubt-if-the-machine-is-dead.md) |
 | `filtered-feed-misses-a-revived-record` | A filtered feed leaves a stopped copy with a wrong record for good, if a patch had brought that record back | recorded check | [Fixed](bugs/filtered-feed-misses-a-revived-record.md) |
 | `review-blames-the-wrong-member` | `review` counts a value for a member whose hand-in was undone, and not for the member whose value shows | recorded check | [Fixed](bugs/review-blames-the-wrong-member.md) |
+| `a-place-stays-in-a-generalized-name` | A generalized `scientificName` keeps a place that looks Latin | trial of the fixes to publishing | [Fixed](bugs/a-place-stays-in-a-generalized-name.md) |
+| `a-table-that-differs-in-few-rows-replaces-the-last` | A next day's table that differs in few rows replaces the last | known list | [Fixed](bugs/a-table-that-differs-in-few-rows-replaces-the-last.md) |
+| `corrects-deletes-yesterdays-log` | `--corrects` deletes yesterday's records if today's log differs only in its date | known list | [Fixed](bugs/corrects-deletes-yesterdays-log.md) |

@@ -6,6 +6,7 @@
 
 **Cause.** The test for free text knew only a binomial.
 
-**Fix.** It keeps marks of rank and doubt, and words that look Latin. A place that looks so, right after a name, now passes.
+**Fix.** It keeps marks of rank and doubt, and words that look Latin. A place that looks so, right after a name, then passed,
+[until a later fix](a-place-stays-in-a-generalized-name.md).
 
 **Test.** `TestAGeneralizedRecordKeepsOnlyPlainValues`.
