@@ -205,7 +205,11 @@ func (c *condition) compareDate(text []byte, isString bool) (order int, ok bool)
 // compare orders a record's value against the condition's, if they are of one kind.
 // As for the other filters, a string may hold a number, and a number may be a year.
 func (c *condition) compare(text []byte, isString bool) (order int, ok bool) {
-	if d, ok := parseDecimal(bytes.TrimSpace(text)); ok && c.number != nil {
+	d, ok := parseDecimal(text)
+	if !ok && isString && c.number != nil {
+		d, ok = parseDecimal(bytes.TrimSpace(text))
+	}
+	if ok && c.number != nil {
 		return d.compare(c.number), true
 	}
 	if c.date != nil {

@@ -3,6 +3,7 @@ package tally
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -102,7 +103,7 @@ func (t *Tally) addNumbers(group int, id []byte, s record.State) error {
 		figure, before := &all[i], all[i].NotNumbers
 		f.rows = f.rows[:0]
 		f.fields[i].Each(s, func(r index.Reading) {
-			switch isNumber := index.SetNumber(&f.number, r.Value, maxPlaces) && (f.bounds[i] == nil || f.bounds[i].Hold(roughly(&f.number))); {
+			switch isNumber := index.SetNumber(&f.number, r.Value, maxPlaces) && isWithin(&f.number, f.bounds[i]); {
 			case isNumber && len(r.Event) == 0:
 				figure.add(&f.number, f.intern(r.Unit))
 			case isNumber:
@@ -120,6 +121,11 @@ func (t *Tally) addNumbers(group int, id []byte, s record.State) error {
 		}
 	}
 	return err
+}
+
+// isWithin has a short cut for the commonest numbers, which are counts.
+func isWithin(n *apd.Decimal, b *index.Bounds) bool {
+	return b == nil || !n.Negative && n.Exponent >= 0 && b.Most > math.MaxFloat64 || b.Hold(roughly(n))
 }
 
 // addCopies lists a record's rows of events.
