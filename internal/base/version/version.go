@@ -6,7 +6,7 @@
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
 //	2027-01-10  folder 12    Receipts have the packs' sizes. Witnesses note whose word they lack. The atlas key may vouch.
-//	2027-01-10  protocol 14  A species selects its names with odd characters. The roster has two more kinds of statement.
+//	2027-01-10  protocol 15  A box selects the leaves of its margin too. Parcels come in any order.
 //	2027-01-10  shore 15     Stations tell each other how busy they are, and send rows in another form.
 //	2027-01-10  socket 15    A publisher reads the public atlas. Writes say what they could not check.
 package version
@@ -20,10 +20,10 @@ const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
 	Folder = 12
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 14
+	Protocol = 15
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
-	// ones would give wrong answers: those before protocol 14 would select other leaves for a species.
-	OldestProtocol = 14
+	// ones would give wrong answers: those before protocol 15 would select other leaves for a box.
+	OldestProtocol = 15
 	// Shore is the version of the calls between stations, who must all have the same.
 	Shore = 15
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
