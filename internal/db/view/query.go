@@ -33,6 +33,8 @@ type Query struct {
 	Limit  int64       // unless it is 0, about how many matches the caller will take before it stops
 	// UnderRows has the states of a pending import's rows come with their conflicts, where that takes no call from a boat.
 	UnderRows bool
+	// Room, which may be nil, is the meter of a tally.
+	Room func(bytes int64) error
 }
 
 // Reading says how a query was answered.
@@ -42,13 +44,16 @@ type Reading struct {
 	PendingEdits           int64 // documents with pending edits
 	Fetched                fetch.Stats
 	AtEdge                 unjudged.Count // see index.Matcher.WithEdge
-	fewerNames             bool           // see Reader.namesInReach
+	fewerNames, noMargin   bool           // as in a search
 }
 
 // Unjudged says what the reading could not judge.
 func (r Reading) Unjudged() []unjudged.Note {
 	notes := r.AtEdge.Notes("datum", "record", "just outside the area may lie in it, being on a datum whose shift is not known; "+
 		"widen the area by a kilometre to find them")
+	if r.noMargin {
+		notes = append(notes, unjudged.Note{Kind: "datum", Message: "Any records just outside the box that another datum would put in it are not aboard. Sync in port."})
+	}
 	if r.fewerNames {
 		notes = append(notes, unjudged.Note{Kind: "spaces", Message: "Any records that have this name with an odd space or an invisible character are not aboard. Sync in port."})
 	}
@@ -151,7 +156,7 @@ func (v *View) read(ctx context.Context, r index.Range, selection index.Selectio
 
 // walk passes f the entries of the base's selected leaves, and adds to reading.
 func (v *View) walk(ctx context.Context, selection index.Selection, reading *Reading, f func(key, state []byte) error) error {
-	w := fetch.Want{From: history.Tree(v.Base.Top), Select: selection}
+	w := fetch.Want{From: history.Tree(v.Base.Top), Select: selection, AnyOrder: v.toTheEnd}
 	s, _ := v.db.commits.State()
 	if err := v.db.SkipCached(ctx, s.Earlier, v.Base, w); err != nil && !fetch.MayCarryOn(ctx, err) {
 		return err

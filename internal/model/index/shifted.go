@@ -11,20 +11,16 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// The index has a record at the coordinates that it was given, on whatever datum. So an area on WGS 84 selects the keys
-// of a margin around it too, and is compared with each record's shifted position. A polygon is always such an area.
+// The index has a record at the coordinates that it was given, on whatever datum. So an area, which is on WGS 84, selects
+// the keys of a margin around it too, and is compared with each record's shifted position.
 // journal/short-answers.md has the reasons.
 
-// OnWGS84 is the condition that makes a filter's box such an area. Without it, a box compares plain numbers.
+// OnWGS84 is the condition that a box insists on its margin, as a polygon does. Any other box that an earlier build has
+// kept does without it at sea.
 const OnWGS84 = "_bbox=WGS84"
 
-// BoxOnWGS84 returns the filter with that condition, if it has a box.
-func (f Filter) BoxOnWGS84() Filter {
-	if f.BBox != "" && !slices.Contains(f.Where, OnWGS84) {
-		f.Where = append(slices.Clip(f.Where), OnWGS84)
-	}
-	return f
-}
+// NeedsMargin reports whether a search of the filter fails if the margin of its area is out of reach.
+func (f Filter) NeedsMargin() bool { return f.WKT != "" || slices.Contains(f.Where, OnWGS84) }
 
 // noMargin is the condition that has an area select only its own keys, and a species none with an odd character, as
 // earlier builds kept them.
@@ -32,9 +28,8 @@ const noMargin = "_margin=none"
 
 // WithoutMargin returns the filter with that condition, and whether its area had a margin.
 func (f Filter) WithoutMargin() (_ Filter, had bool) {
-	had = f.WKT != "" || f.BBox != "" && slices.Contains(f.Where, OnWGS84)
 	f.Where = append(slices.Clip(f.Where), noMargin)
-	return f, had
+	return f, f.WKT+f.BBox != ""
 }
 
 // isOfArea reports whether a condition only says how an area is read.
@@ -57,7 +52,7 @@ func (p position) onWGS84(s record.State) position {
 // it, as their datum's shift is not known. AtEdge tells those from the matches.
 func (m *Matcher) WithEdge() *Matcher {
 	with := *m
-	with.withEdge = m.shape != nil || m.box != nil && m.box.onWGS84
+	with.withEdge = m.shape != nil || m.box != nil
 	return &with
 }
 
@@ -73,15 +68,18 @@ func (m *Matcher) AtEdge(s record.State) bool {
 
 // mayHavePosition reports whether an unknown shift could bring a record into the area. Its key is then in the margin.
 func (m *Matcher) mayHavePosition(s record.State, p position) bool {
-	return slices.ContainsFunc(m.scope.region, func(r rectangle) bool { return r.contains(p.x, p.y) }) && datum.IsUnshiftable(s) &&
-		(m.box == nil || m.box.onWGS84 || m.box.contains(&p)) && (m.shape == nil || m.shape.contains(&p) || m.shape.isNear(&p))
+	return m.scope.region.contains(&p) && datum.IsUnshiftable(s) &&
+		(m.shape == nil || m.shape.contains(&p) || m.shape.isNear(&p))
 }
 
 // isNear reports whether a position is within a shift of an edge.
 func (s *shape) isNear(p *position) bool {
 	longitude, latitude := p.longitude.float(), p.latitude.float()
 	narrowing := math.Cos(latitude * math.Pi / halfTurn)
-	isNear := func(r orb.Ring) bool {
+	const reach = 2 * datum.MaxShift // which leaves room for rounding
+	band := orb.Bound{Min: orb.Point{math.Inf(-1), latitude - reach}, Max: orb.Point{math.Inf(1), latitude + reach}}
+	isNear := func(ring stretch) bool {
+		r := ring.seenFrom(nil, band)
 		for i := 1; i < len(r); i++ {
 			for _, turn := range [...]float64{0, -fullTurn, fullTurn} {
 				from := func(c orb.Point) orb.Point { return orb.Point{(c[0] + turn - longitude) * narrowing, c[1] - latitude} }
@@ -92,20 +90,46 @@ func (s *shape) isNear(p *position) bool {
 		}
 		return false
 	}
-	return slices.ContainsFunc(s.polygons, func(p orb.Polygon) bool { return slices.ContainsFunc(p, isNear) })
+	return slices.ContainsFunc(s.rings, func(rings []stretch) bool { return slices.ContainsFunc(rings, isNear) })
+}
+
+// core returns a region whose positions no datum's shift can bring out of g.
+func (g region) core() (core region) {
+	for _, r := range g.clip(zones) {
+		if across := marginAcross(r); r.west > 0 || r.east < world().east {
+			r.west, r.east = r.west+across, r.east-across
+		}
+		core = append(core, rectangle{r.west, r.south + margin, r.east, r.north - margin})
+	}
+	return core.clip(region{world()})
+}
+
+const margin, gridTurn = datum.MaxShift * 1e6, 2 * maxLongitude
+
+// zones cut the world at 85° and 89.9°, so that an area which reaches a pole has a wide margin only there.
+var zones = func() (zones region) {
+	cuts := []int64{0, 0.1e6, 5e6, 175e6, 179.9e6, 180e6}
+	for i := 1; i < len(cuts); i++ {
+		zones = append(zones, rectangle{0, cuts[i-1], gridTurn, cuts[i]})
+	}
+	return zones
+}()
+
+// marginAcross is the margin of a rectangle in longitude.
+func marginAcross(r rectangle) int64 {
+	if latitude := float64(max(r.north-maxLatitude, maxLatitude-r.south) + margin); latitude < maxLatitude-margin {
+		return int64(math.Ceil(margin / math.Cos(latitude/maxLongitude*math.Pi)))
+	}
+	return gridTurn // a shift may cross the pole
 }
 
 // withMargin returns a region that holds every position that a datum's shift can bring into g.
 func (g region) withMargin() region {
-	const margin, turn = datum.MaxShift * 1e6, 2 * maxLongitude
 	wider := region{}
-	for _, r := range g.clip(region{world()}) {
+	for _, r := range g.clip(zones) {
+		across := marginAcross(r)
 		r.south, r.north = r.south-margin, r.north+margin
-		across := int64(turn) // a shift may cross the pole
-		if latitude := float64(max(r.north-maxLatitude, maxLatitude-r.south)); latitude < maxLatitude-margin {
-			across = int64(math.Ceil(margin / math.Cos(latitude/maxLongitude*math.Pi)))
-		}
-		for _, by := range []int64{-turn, 0, turn} {
+		for _, by := range []int64{-gridTurn, 0, gridTurn} {
 			wider = append(wider, rectangle{r.west - across + by, r.south, r.east + across + by, r.north})
 		}
 	}
