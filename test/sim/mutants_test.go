@@ -142,6 +142,7 @@ var provoking = map[string]string{
 	"a replay of top nodes never ends":                          lostTop,
 	"lost top nodes are no cause for a replay":                  lostTop,
 	"a replay of an index skips the documents that aren't lost": "only holder wiped",
+	"a replay never starts while its root is remembered":        lostTop,
 	"a witness's objection is ignored":                          "split",
 	"a witness votes before it has caught up":                   "snapshot beside an old disk",
 	"three of six are enough to catch up from":                  "snapshot beside an old disk",
