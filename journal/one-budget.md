@@ -24,7 +24,10 @@ A share whose owner is down still counts towards the six losses. It may be what 
 | "Its disk is far slower" | A process that uses 60% of its core doesn't time its disk. But there it got only half of a full core, as the tunnel and the host took the rest | Its bytes count too, at 55 ns |
 | "It has been silent" | The station with the most work missed its pulses | A station may be silent for four times as long as its own pulses were lately late, up to 7 s. One that dies was not late before |
 
-Both are inferred, as no run recorded flushes or gaps. A station that stops with no warning for over the fleet's limit is still benched. That now costs little: its rows stay in use, and its stand-ins are cancelled when it returns.
+A large fleet's successor also gave up the lead for its processor, in 1 of 16 congested simulations before these rules and 3 after. For its first five minutes it now does so only for a thin link, so a lead is replaced once.
+A successor that really turns slow in that time keeps the lead until then, where it was 30 s.
+
+The two causes are inferred, as no run recorded flushes or gaps. A station that stops with no warning for over the fleet's limit is still benched. That now costs little: its rows stay in use, and its stand-ins are cancelled when it returns.
 
 ## What it gains
 **The simulator shows no gain in time, and it doesn't show the stall.** `TestOverload_rootsKeepComing` has a byte cost 55 ns at each end, the oldest epoch go first, and stations stall with their load.

@@ -90,7 +90,8 @@ func (s *Sequencer) hasLasted(st *station) bool {
 	case st.symptom == 0 || st.ailing < least:
 		return false
 	case large && st.id == s.self && len(s.above()) > 0 && s.now-s.began < longestRest:
-		least = seatTime // a successor was fit a moment ago, has its predecessor's backlog, and has seen few recoveries
+		// A successor was fit a moment ago, and has its predecessor's backlog, which would make the next as slow.
+		return st.symptom == epoch.ThinLink && st.lasted >= max(seatTime, times*s.patience.spell)
 	case st.symptom == epoch.SlowProcessor && large:
 		least += processorAfter - benchAfter
 	}
