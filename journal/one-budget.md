@@ -75,3 +75,5 @@ So the rules bound the redone work, but they did not shrink the code.
 - A partner gave up on a segment that the sequencer was replaying, and was blamed. It is now told (`TestAJobWaitsForASegmentThatTheSequencerIsMakingAgain`).
 - A partner forgot its builders whenever its stream to the sequencer was new (`TestAppoint_againKeepsTheBuildersOfFinishedEpochs`). Such a stream still ends its flights, and has its side join again.
 - Two suspected stations on a side of four had all unsealed epochs begun again (`TestIsCrippled`).
+- A small fleet's sequencer was spared from building while a station of its side was silent, but not yet down, so two stations built that side's documents. Two of the 3,456 losses in `TestLostBuilder_failsNoEpoch` then missed their limit.
+  A benched station now counts like one that is down. Over 432 losses, the slowest call went from 91 s to 87.
