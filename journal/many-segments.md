@@ -52,3 +52,17 @@ The sequencer reached 815 to 871 MiB in three of eight calls. In each of those i
 
 No one change would make room for good, as most of these follow the number of segments. `TestKnownBugAStationsMemoryGrowsWithItsSegments` shows that for one of them, a collection's listing.
 The calls took up to two minutes. In two stations' profiles, a quarter and a third of the CPU went on looking up marks one by one.
+
+## Under the one budget of memory
+[The budget](one-budget-of-memory.md) **does not cure this.** Six stations of one thread had 2 segment bits, and took eight calls of 50,000 new
+records, to about 400,000 segments. These are single runs on a busy machine, in which partners were replaced as silent.
+
+| | The largest peak, MiB | The next |
+|---|---|---|
+| The collector's limit rises to 630 | 731 | 676 |
+| To 610, as now | 755 | 661 |
+| And the cache of top trees is emptied while the heap is over its ceiling ([patch](trials/top-cache-gives-way.patch)) | 715 | 691 |
+
+The differences may be chance, and the patch would have a large sequencer read its top tree again, so it was left out. In the first run's
+largest heap, of 546 MB, lists of an epoch's tasks took about 240: as found, as divided, and as received. The top trees took 59, the copier's
+backlog 52 and a collection 48. None of the lists can wait or shrink. The next thing to try is to make and send them a page at a time.

@@ -53,4 +53,7 @@ Peaks of resident memory, from single runs on a busy machine. About 590 is what 
 
 Ten commits of 100,000 edits at once took a serving boat to 592 MiB, and ten imports to 591. They already share the sorting space, so they take no holds.
 
+Thirty-two summaries took 594 MiB. In a load of 40 million records on 100 real stations, with other changes too, the largest peak was 623 MiB,
+where it had been 591. That is probably the rising limit. A burst's stayed at 591.
+
 **Not measured by itself:** what the spilling of rows, the smaller caches and the rising limit gain under overload on real machines.
