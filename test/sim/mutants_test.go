@@ -21,7 +21,7 @@ type mutant struct {
 }
 
 var incompleteRows = mutant{"an index is built from the rows of a pull that broke", "owner/owner.go",
-	"= false, e.Done, now+pullPause", "= false, bug(e.Done || j.order.Stage == epoch.Indexes, e.Done), now+pullPause", ""}
+	"= false, e.Done, now+", "= false, bug(e.Done || j.order.Stage == epoch.Indexes, e.Done), now+", ""}
 
 var mutants = []mutant{
 	{"the checkpoint follows most stations", "sequencer/checkpoint.go",
