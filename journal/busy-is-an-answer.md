@@ -23,6 +23,23 @@ Broken pulls and late fetches were tried again every half second, for as long as
 Three fixed pauses went, and one that doubles came. The word that a queue moves brought three durations: when it is first said, how often, and how long it holds.
 So there are no fewer durations, but none of the new ones tests the fleet's size or the bench.
 
+## On 100 real machines
+**Sending rows first gained nothing that these runs can show.** Each is one run, and the later builds had other changes too. The times are those of a job of indexes,
+as the median and the most.
+
+| | All rows have come, s | It ends |
+|---|---|---|
+| A burst, without these rules | 7.9, 9.8 | 11.9, 15.1 |
+| The next burst, with them, on more data than the machines could cache | 8.1, 9.5 | 12.0, 18.9 |
+| A load's epoch of 61 million rows, without | 20.7, 22.9 | 21.7, 33.2 |
+| The like of another load, with | 21.1, 23.0 | 22.0, 26.9 |
+
+The load took 211 s and 209. **The wrong guess** was that the slowest source's building held up its rows. In that last epoch, over three fifths of the cores were full for ten seconds, and
+two thirds of their time went to [packets](what-a-packet-costs.md), which no order within the process can move. A station's link carried over twice the bytes of its rows then.
+The order stays, as it is what lets an older epoch finish first when two overlap.
+
+The rules for walks and retries are for overload and lost sites. They have only their tests, and were not run on real machines under either by themselves.
+
 ## The choices
 - **The kind of work counts before its epoch.** If an older epoch's building went before a later one's rows, the slowest builder would hold up every job of the next
   epoch's documents, as none can begin without a block from each holder. That is reasoned, and the other order was not run.

@@ -13,4 +13,5 @@ once it and another have brought the same node (`rivals`). See [the rules](../bu
 
 **Cost.** While the budget is spent, walks to stations that have just died hold their room until the connections are given up, and other large walks may wait for that.
 
-**Test.** `TestBulkWalk_waitsForMemory`, `TestRivals_theSlowOneLoses` and `TestBulkWalk_waitsForOneBusyHolder`. The whole case has never shown on one machine.
+**Test.** `TestBulkWalk_waitsForMemory`, `TestRivals_theSlowOneLoses`, `TestBulkWalk_waitsForOneBusyHolder` and
+`TestAStationDoesNotBlameASourceForItsOwnDelay`. The whole case has never shown on one machine.

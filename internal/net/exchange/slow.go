@@ -25,7 +25,7 @@ import (
 // requests is the walks that one fetch has under way.
 type requests struct {
 	running *sync.WaitGroup
-	ends    *bell  // rings when any of them does
+	ends    *bell // rings when any of them does
 	rivals  *rivals
 	queue   *Queue // if not nil, they outlast the fetch
 

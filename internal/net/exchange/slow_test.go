@@ -138,3 +138,20 @@ func TestANodeThatASlowRequestAndItsSuccessorBothBringIsPassedOnOnce(t *testing.
 		t.Errorf("the top node was passed on %d times", came.Load())
 	}
 }
+
+func TestAStationDoesNotBlameASourceForItsOwnDelay(t *testing.T) {
+	sh := newShore(t, 4, 1, 200, 100)
+	asker := sh.strangers()[0]
+	var before int64
+	delay := sync.OnceFunc(func() {
+		before = asker.Node.Requests(walkMethod.Name)
+		time.Sleep(2 * custodianStall)
+	})
+	asker.Pacer.Store(new(func(context.Context) func() { return delay }))
+	if err := asker.Fetch(patient, fetch.Want{From: sh.segments, Upkeep: true}, nil); err != nil {
+		t.Fatal(err)
+	}
+	if more := asker.Node.Requests(walkMethod.Name) - before; more > 0 {
+		t.Errorf("it made %d more requests once nodes had begun to come", more)
+	}
+}

@@ -78,6 +78,7 @@ func TestScheduler_StepsGoByRank(t *testing.T) {
 			t.Error("a step that was called off had its turn")
 		}
 		time.Sleep(time.Minute)
+		synctest.Wait()
 		close(order)
 		var got []Rank
 		for rank := range order {
