@@ -64,7 +64,7 @@ type Query struct {
 	Scan   bool     `json:"scan,omitempty"`   // read the documents, and no index
 	Count  bool     `json:"count,omitempty"`  // count matches, and write nothing
 	Limit  int64    `json:"limit,omitempty"`  // 0 for no limit
-	Fields []string `json:"fields,omitempty"` // only these
+	Fields []string `json:"fields,omitempty"` // only these, of which measurement:TYPE is a list if the record has several
 	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
 	// Total saves a second query. Off, as it may read more than the page needs. Turn it on to show "so many of so many". The gain was
 	// not measured, and there is no journal entry.
@@ -109,7 +109,7 @@ type QueryResult struct {
 	Origins []Origin `json:"origins,omitempty"` // likewise
 	Stale   *Stale   `json:"stale,omitempty"`
 	// OtherDatums counts the records whose geodeticDatum is not known to agree with WGS 84, if the query has an area or
-	// asked for Credits. BBox is compared with their coordinates as they are, which may be hundreds of metres off.
+	// asked for Credits. Those whose shift is not known are taken as they are, and may be hundreds of metres off.
 	OtherDatums int64 `json:"other_datums,omitempty"`
 	// Unclassified says that one of the filter's taxa is in no classification, so that it finds only the records that name
 	// it. At sea, a boat can't tell that if the root has a classification, and the place of that name in it is not aboard.
@@ -179,8 +179,12 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if q.Packed && len(q.Fields) > 0 {
 		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
 	}
+	project, err := index.Projector(q.Fields)
+	if err != nil {
+		return QueryResult{}, err
+	}
 	if q.Count && q.Limit == 0 && q.After == "" && !q.Credits && !q.Splits {
-		result, err := p.countOnce(ctx, q, func(count counter) error { _, err := count(tally.Spec{}); return err })
+		result, err := p.countOnce(ctx, q, func(count counter) error { _, err := count(tally.Spec{}, nil); return err })
 		if err == nil && q.Total {
 			result.Total = new(result.Records)
 		}
@@ -239,7 +243,7 @@ func (p *Peer) query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		case q.Packed:
 			out = appendPacked(out, index.ID(key), state)
 		case len(q.Fields) > 0:
-			out = append(state.AppendFields(out, index.ID(key), q.Fields), '\n')
+			out = append(project(out, index.ID(key), state), '\n')
 		default:
 			out = append(state.AppendJSON(out, index.ID(key)), '\n')
 		}
@@ -478,7 +482,7 @@ func searchOf(version history.Version, f Filter) view.SearchCheck {
 
 // checkFilterAt is checkFilter for a root by its name.
 func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) ([]Unjudged, error) {
-	if len(f.Taxon) == 0 && !f.StatedOnly && f.Event == "" && !f.Aboard {
+	if len(f.Taxon) == 0 && !f.StatedOnly && f.Event == "" && !f.Aboard && len(index.Comparisons(index.Filter(f))) == 0 {
 		return nil, index.CheckSlips(index.Filter(f))
 	}
 	ctx = fetch.ForTrees(ctx)
