@@ -175,25 +175,21 @@ func (m *mangler) rows() []byte {
 	return blockOf(rows...)
 }
 
-// blockOf makes a block of keys and values, with true checksums.
+// blockOf makes a block of keys and values, in one piece and with true checksums.
 func blockOf(rows ...[2][]byte) []byte {
-	var first, last []byte
+	const plain = 3
+	text, first, last := []byte{0}, []byte(nil), []byte(nil)
 	if len(rows) > 0 {
 		first, last = rows[0][0], rows[len(rows)-1][0]
 	}
-	packed, size := packRows(rows)
-	block := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(rows))), uint64(size))
-	block = append(wire.AppendBytes(wire.AppendBytes(block, first), last), packed...)
-	return binary.LittleEndian.AppendUint64(block, xxh3.Hash(block))
-}
-
-func packRows(rows [][2][]byte) (packed []byte, size int) {
-	p := rowpack.NewBlockPacker()
-	defer p.Release()
 	for _, row := range rows {
-		p.Add(row[0], 0, row[1])
+		text = wire.AppendBytes(wire.AppendBytes(append(text, 0), row[0]), row[1])
 	}
-	return p.Append(nil), p.Size()
+	size := uint64(len(text))
+	block := binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(rows))), size), size)
+	piece := binary.AppendUvarint(append(binary.AppendUvarint([]byte{plain, 0}, size), 0), xxh3.Hash(text))
+	block = rowpack.Streams{Text: text}.Squeeze(wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(block, first), last), piece))
+	return binary.LittleEndian.AppendUint64(block, xxh3.Hash(block))
 }
 
 type rowsRequest struct {
@@ -202,12 +198,11 @@ type rowsRequest struct {
 }
 
 func (m *mangler) rowsRequest(names []epoch.Name) rowsRequest {
-	var bounds [][2][]byte
+	bounds := [][2][]byte{{{0}}}
 	for _, span := range some(m, m.span) {
-		bounds = append(bounds, [2][]byte{span.Lo}, [2][]byte{span.Hi})
+		bounds = append(bounds, [2][]byte{append([]byte{0}, span.Lo...)}, [2][]byte{append([]byte{0}, span.Hi...)})
 	}
-	packed, _ := packRows(bounds)
-	return rowsRequest{Names: names, Spans: wire.AppendBytes(nil, packed)}
+	return rowsRequest{Names: names, Spans: blockOf(bounds...)}
 }
 
 func (m *mangler) question() sift.Question {

@@ -7,7 +7,6 @@ import (
 	"go/token"
 	"go/types"
 	"path"
-	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
@@ -43,12 +42,11 @@ var decoders = map[string]string{
 	"control.readMessage": "socket",
 }
 
-// codes names the packages, or files, whose numbered kinds, such as codecs and kinds of edit, are stored or sent as raw bytes.
+// codes names the packages whose numbered kinds, such as codecs and kinds of edit, are stored or sent as raw bytes.
 var codes = map[string][]string{
 	"chunk": {"folder", "protocol"}, "rowpack": {"folder", "protocol"}, "editblock": {"folder", "protocol"},
 	"record": {"folder", "protocol"}, "history": {"folder", "protocol"}, "prolly": {"folder", "protocol"},
 	"exchange": {"protocol"}, "nodebatch": {"protocol"}, "recipe": {"protocol"},
-	"rowpack/block.go": {"shore"},
 }
 
 type scanner struct {
@@ -192,11 +190,7 @@ func (s *scanner) codes(p *packages.Package, group *ast.GenDecl) {
 			}
 		}
 	}
-	subjects, ofFile := codes[path.Base(p.PkgPath)+"/"+filepath.Base(p.Fset.File(group.Pos()).Name())]
-	if !ofFile {
-		subjects = codes[path.Base(p.PkgPath)]
-	}
-	for _, subject := range subjects {
+	for _, subject := range codes[path.Base(p.PkgPath)] {
 		if numbered {
 			s.add(subject, "codes\n"+strings.Join(lines, "\n"), p.Name)
 		}

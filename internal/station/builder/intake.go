@@ -46,7 +46,7 @@ func (in intake) add(block []byte) (extsort.Block, error) {
 	b, err := parseBlock(block)
 	if err != nil {
 		return b.Block, err
-	} else if b.Bytes+len(block) > in.room || in.packed.Full() {
+	} else if b.room+len(block) > in.room || in.packed.Full() {
 		return b.Block, eachRow(block, in.plain.Add)
 	}
 	return b.Block, in.packed.Add(b.Block)

@@ -13,7 +13,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/store/extsort"
-	"tidewater/internal/store/rowpack"
 )
 
 // takeIn adds n rows to a set, as a pull from one holder would. It returns each row's key of four digits and its value.
@@ -25,13 +24,13 @@ func takeIn(t *testing.T, set *extsort.Set, room, n int, r *rand.Rand) (rows []s
 	in := newIntake(set, room)
 	for rest := rows; len(rest) > 0; {
 		d := newDraftBlock()
-		for left := 1 + r.IntN(1<<r.IntN(14)); left > 0 && len(rest) > 0 && !d.Full(); left, rest = left-1, rest[1:] {
+		for left := 1 + r.IntN(1<<r.IntN(14)); left > 0 && len(rest) > 0; left, rest = left-1, rest[1:] {
 			d.add([]byte(rest[0][:4]), []byte(rest[0][4:]))
 		}
-		if added, err := in.add(d.seal(nil)); err != nil || string(added.Last) != string(d.lastKey()) {
-			t.Fatalf("a block that ends in %q is said to end in %q: %v", d.lastKey(), added.Last, err)
+		if added, err := in.add(d.seal(nil)); err != nil || string(added.Last) != string(d.last) {
+			t.Fatalf("a block that ends in %q is said to end in %q: %v", d.last, added.Last, err)
 		}
-		d.Release()
+		d.release()
 	}
 	if err := in.close(); err != nil {
 		t.Fatal(err)
@@ -87,11 +86,11 @@ func TestASpoiledBlockGivesNoRows(t *testing.T) {
 	for _, where := range []string{"on_the_way", "by_the_codec"} {
 		t.Run(where, func(t *testing.T) {
 			d := newDraftBlock()
-			defer d.Release()
+			defer d.release()
 			d.add([]byte("d1"), []byte("\x04h\x01\x081234"))
 			block := d.seal(nil)
 			end := len(block) - checksumSize
-			if block[bytes.LastIndex(block[:end], []byte("1234"))] ^= 1; where == "by_the_codec" {
+			if block[bytes.LastIndexByte(block[:end], 0x43)] ^= 1; where == "by_the_codec" { // the digits 3 and 4, in the noise
 				binary.LittleEndian.PutUint64(block[end:], xxh3.Hash(block[:end]))
 			}
 			set := extsort.NewSpace(t.TempDir(), 1<<20).NewSet()
@@ -103,7 +102,7 @@ func TestASpoiledBlockGivesNoRows(t *testing.T) {
 			}
 			it := set.Read(nil, nil)
 			defer it.Close()
-			if it.Next() || !errors.Is(errors.Join(refusal, it.Err()), rowpack.ErrChecksum) {
+			if it.Next() || !errors.Is(errors.Join(refusal, it.Err()), errChecksum) {
 				t.Fatalf("it was read: %v", it.Err())
 			}
 		})
@@ -121,7 +120,7 @@ func TestPackedRowsOutOfOrderAreRefused(t *testing.T) {
 				d.add([]byte{key}, nil)
 			}
 			_, refusal = in.add(d.seal(nil))
-			d.Release()
+			d.release()
 		}
 		closing, it := in.close(), set.Read(nil, nil)
 		for it.Next() {

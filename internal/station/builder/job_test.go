@@ -67,7 +67,7 @@ func TestACutPullResumesAtItsLastKey(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		p := packer{sets: []*extsort.Set{held}, spans: wanted, most: leastBlockBytes}
+		p := packer{sets: []*extsort.Set{held}, spans: wanted}
 		defer p.close()
 		block := slices.Clone(must(p.next()))
 		if err := stream.Send(rowsMessage{Block: block}); err != nil || must(p.next()) == nil {

@@ -8,12 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/base/wire"
+	"tidewater/internal/base/coding"
 	"tidewater/internal/net/link"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
-	"tidewater/internal/store/rowpack"
 )
 
 // Sorted rows are what moves between the stages of an epoch: edits to the jobs of
@@ -106,9 +105,9 @@ func (p *packer) next() ([]byte, error) {
 		p.rows = extsort.Merge(p.sets, p.spans[0].Lo, p.spans[0].Hi)
 	}
 	d := newDraftBlock()
-	defer d.Release()
+	defer d.release()
 	for len(p.spans) > 0 {
-		if p.held = p.held || p.rows.Next(); p.held && (d.full() || p.most > 0 && d.Size() >= p.most) {
+		if p.held = p.held || p.rows.Next(); p.held && (d.full() || p.most > 0 && d.size >= p.most) {
 			break
 		} else if p.held {
 			d.add(p.rows.Key(), p.rows.Value())
@@ -119,10 +118,10 @@ func (p *packer) next() ([]byte, error) {
 			p.rows.Seek(p.spans[0].Lo, p.spans[0].Hi)
 		}
 	}
-	if d.Len() == 0 {
+	if d.empty() {
 		return nil, nil
 	}
-	p.block, p.last = d.seal(p.block[:0]), append(p.last[:0], d.lastKey()...)
+	p.block, p.last = d.seal(p.block[:0]), append(p.last[:0], d.last...)
 	return p.block, nil
 }
 
@@ -186,37 +185,33 @@ type rowsRequest struct {
 	From  []byte // a key below which the caller has all rows
 }
 
-// packSpans packs the spans' bounds as the keys of rows, each block after its length. A job sends them to every
-// holder, and in a large fleet the spans as they are would come to a quarter of the rows that they ask for.
-func packSpans(spans prolly.Spans) (packed []byte) {
-	for len(spans) > 0 {
-		d := newDraftBlock()
-		for ; len(spans) > 0 && !d.full(); spans = spans[1:] {
-			d.add(spans[0].Lo, nil)
-			d.add(spans[0].Hi, nil)
+// packSpans makes a block of the spans' bounds. A job sends it to every holder, and
+// in a large fleet the spans as they are would come to a quarter of the rows that they ask for.
+func packSpans(spans prolly.Spans) []byte {
+	d := newDraftBlock()
+	defer d.release()
+	key := []byte{0} // before each bound, as a row's key can't be empty; and by itself, as a block can't be
+	d.add(key, nil)
+	for _, span := range spans {
+		for _, bound := range [...][]byte{span.Lo, span.Hi} {
+			key = append(key[:1], bound...)
+			d.add(key, nil)
 		}
-		packed = wire.AppendBytes(packed, d.Append(nil))
-		d.Release()
 	}
-	return packed
+	return d.seal(nil)
 }
 
 // spans returns the keys that are asked for.
-func (r rowsRequest) spans() (spans prolly.Spans, _ error) {
-	for in, size := wire.NewReader(r.Spans), 0; in.Len() > 0; {
-		var bounds rowpack.Rows
-		if err := bounds.Unpack(in.Bytes()); err != nil {
-			return nil, badBlock(err)
-		} else if size += bounds.Size() + 32*bounds.Len(); size > rowpack.MaxStream {
-			return nil, badBlock(wire.ErrMalformed)
-		}
-		for i := 1; i < bounds.Len(); i += 2 {
-			lo, _ := bounds.Row(i - 1)
-			hi, _ := bounds.Row(i)
-			if len(hi) == 0 {
-				hi = nil
-			}
-			spans = append(spans, prolly.Span{Lo: lo, Hi: hi})
+func (r rowsRequest) spans() (prolly.Spans, error) {
+	var bounds coding.Dictionary
+	if err := eachRow(r.Spans, func(key, _ []byte) error { bounds.Add(key[1:]); return nil }); err != nil {
+		return nil, err
+	}
+	spans := make(prolly.Spans, max(bounds.Len()-1, 0)/2)
+	for i := range spans {
+		spans[i].Lo = slices.Clip(bounds.Value(coding.Entry(2*i + 2)))
+		if hi := bounds.Value(coding.Entry(2*i + 3)); len(hi) > 0 {
+			spans[i].Hi = slices.Clip(hi)
 		}
 	}
 	return spans.Intersect(prolly.Spans{{Lo: r.From}}), nil

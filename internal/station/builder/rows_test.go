@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/model/record"
@@ -16,7 +17,7 @@ import (
 func TestAPackerThatRestsPacksEachRowOnce(t *testing.T) {
 	space, r := extsort.NewSpace(t.TempDir(), 256<<10), rand.New(rand.NewPCG(1, 2))
 	spans := prolly.Spans{{Lo: []byte("1"), Hi: []byte("3")}, {Lo: []byte("4"), Hi: []byte("41")}, {Lo: []byte("7")}}
-	p := packer{spans: slices.Clone(spans), most: leastBlockBytes}
+	p := packer{spans: slices.Clone(spans)}
 	defer p.close()
 	var want, got []string
 	for range 3 {
@@ -74,7 +75,7 @@ func FuzzABlockGivesBackItsRows(f *testing.F) {
 			return
 		}
 		d := newDraftBlock()
-		defer d.Release()
+		defer d.release()
 		d.add(key1, value1)
 		d.add(key2, value2)
 		var got []string
@@ -90,7 +91,7 @@ func FuzzABlockGivesBackItsRows(f *testing.F) {
 
 func TestABlockWithAFlippedBitGivesNoOtherRows(t *testing.T) {
 	d := newDraftBlock()
-	defer d.Release()
+	defer d.release()
 	for i := range 20 {
 		d.add(fmt.Appendf(nil, "d%032x", i*i*7919), []byte(fmt.Sprint("\x04h\x01\x08", 1000+i)))
 	}
@@ -121,10 +122,6 @@ func TestPackedSpans(t *testing.T) {
 		}
 		many, size = append(many, prolly.Span{Lo: bound(3 * i), Hi: bound(3*i + 1)}), size+2*len(bound(i))
 	}
-	var blocksOf prolly.Spans
-	for i := range 20_000 {
-		blocksOf = append(blocksOf, prolly.Span{Lo: fmt.Appendf(nil, "d%06d", 2*i), Hi: fmt.Appendf(nil, "d%06d", 2*i+1)})
-	}
 	for name, c := range map[string]struct {
 		spans prolly.Spans
 		from  []byte
@@ -132,7 +129,6 @@ func TestPackedSpans(t *testing.T) {
 		"none":       {},
 		"everything": {spans: Everything},
 		"many":       {spans: many},
-		"blocks":     {spans: blocksOf},
 		"resumed":    {many, append(slices.Clone(many[70].Lo), 1)},
 	} {
 		got, err := rowsRequest{Spans: packSpans(c.spans), From: c.from}.spans()
@@ -145,10 +141,10 @@ func TestPackedSpans(t *testing.T) {
 	}
 }
 
-// A block has few large rows, and its first value has no other to share a prefix with, so it stays text.
+// A piece has few large rows, and its first value has no other to share a prefix with, so it stays text.
 func TestLargeBase64ValuesTakeSixBitsALetter(t *testing.T) {
 	d, noise, r := newDraftBlock(), make([]byte, 45000), rand.NewChaCha8([32]byte{})
-	defer d.Release()
+	defer d.release()
 	for i := range 4 {
 		_, _ = r.Read(noise)
 		value := record.Text{Bytes: base64.RawURLEncoding.AppendEncode([]byte("img/"), noise), Quoted: true}
@@ -156,5 +152,28 @@ func TestLargeBase64ValuesTakeSixBitsALetter(t *testing.T) {
 	}
 	if size := len(d.seal(nil)); size > 4*len(noise)*102/100 {
 		t.Errorf("%d random bytes are packed in %d", 4*len(noise), size)
+	}
+}
+
+func TestABlockHoldsPiecesOfEveryForm(t *testing.T) {
+	d := newDraftBlock()
+	defer d.release()
+	var want, got []string
+	for i := range 5 * maxPieceRows {
+		key, value := fmt.Sprintf("d%05d", i), fmt.Sprint("\x04h\x01\x08", 1000+i)
+		switch i {
+		case 300: // too long for columns
+			key += strings.Repeat("k", 300)
+		case 600:
+			value = "\x7fno record"
+		case 900:
+			value = string(record.AppendField([]byte("\x04h"), record.Name{1}, record.Text{Bytes: make([]byte, 2*maxPieceBytes)}))
+		}
+		d.add([]byte(key), []byte(value))
+		want = append(want, key, value)
+	}
+	err := eachRow(d.seal(nil), func(key, value []byte) error { got = append(got, string(key), string(value)); return nil })
+	if err != nil || !slices.Equal(got, want) {
+		t.Fatalf("got %d keys and values of %d, or other ones: %v", len(got), len(want), err)
 	}
 }

@@ -166,6 +166,7 @@ func FuzzUnpack(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, steps, text, noise []byte) {
 		_ = new(Streams).Decompress(steps)
+		_ = new(Streams).Unsqueeze(steps)
 		// Nothing of the memory that it was given may show in the result.
 		a, errA := Unpack(bytes.Repeat([]byte{1}, 1<<15), Streams{steps, text, noise})
 		b, errB := Unpack(nil, Streams{steps, text, noise})
