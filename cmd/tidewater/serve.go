@@ -98,6 +98,7 @@ func (a *app) serve(f serveFlags) error {
 	if _, role := peer.Member(); role != "station" {
 		allowGarbage(boatGCPercent)
 	}
+	relaxTimers()
 	// Scripts wait for this line, so --json doesn't change it.
 	fmt.Fprintln(a.stdout, "ready", strings.Join(s.ready, " "))
 
