@@ -45,6 +45,7 @@ type fleet struct {
 	bench
 
 	assembler.Builders
+	assembler.Budget
 	lacks   map[chunk.Hash]lack // the old segments that jobs have not found
 	stalled []member.ID         // since the last tick
 	// How the making of lost segments is getting on: all of it, and what may be of use to the epochs in flight.
@@ -72,6 +73,7 @@ type station struct {
 	copied    uint64       // the number of the latest of them that this term has published
 	holdsBy   epoch.Name   // the roster by which it has them
 	secured   uint64       // like copied, but only by the present roster
+	filled    bool         // it has fetched its share since the rebalance began
 	pace
 	seat
 }
