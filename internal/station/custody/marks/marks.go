@@ -39,6 +39,9 @@ type unmarked struct {
 	at       time.Time
 }
 
+// marksAtOnce bounds a batch of the store.
+const marksAtOnce = 4096
+
 // New returns a store's marks.
 func New(store *chunk.Store) *Marks { return &Marks{store: store, opened: time.Now()} }
 
@@ -57,12 +60,17 @@ func (m *Marks) HoldsWhole(segment chunk.Hash) bool {
 
 // MarkWhole makes segments that the store holds durable, with their marks.
 func (m *Marks) MarkWhole(segments []prolly.Subtree) error {
-	var b chunk.Batch
 	now := history.Marshal(m.UnixMilli(time.Now()))
-	for _, seg := range segments {
-		b.Set(wholePrefix+seg.Hash.String(), now)
+	for batch := range slices.Chunk(segments, marksAtOnce) {
+		var b chunk.Batch
+		for _, seg := range batch {
+			b.Set(wholePrefix+seg.Hash.String(), now)
+		}
+		if err := m.store.Apply(&b); err != nil {
+			return err
+		}
 	}
-	return m.persist(&b)
+	return m.store.Sync()
 }
 
 // UnixMilli is a time as marks have it. It doesn't jump with the clock while the station runs.
@@ -88,7 +96,7 @@ func (m *Marks) Unmark(segments []chunk.Hash) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	defer func() { m.leaving = append(m.leaving, unmarked{segments, time.Now()}) }()
-	for batch := range slices.Chunk(segments, 4096) {
+	for batch := range slices.Chunk(segments, marksAtOnce) {
 		var b chunk.Batch
 		for _, h := range batch {
 			b.Delete(wholePrefix + h.String())
