@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"syscall"
@@ -35,6 +36,7 @@ func main() {
 	debug.SetTraceback("crash") // or a crash would exit 2, which says that nothing has changed, and that a restart is no use
 	hideFromCoreFiles()
 	limitMemory()
+	runtime.MemProfileRate *= 8 // Go's rate takes 0.7% of a busy station's CPU, and a hundred samples show a full heap
 	os.Exit(run(os.Args[1:]))
 }
 
