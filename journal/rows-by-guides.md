@@ -39,7 +39,7 @@ About 13 bytes a row are worth 1.7 µs. Packing and unpacking took this much lon
 |---|---|
 | Alone, with the best of three for each block | 0.6 |
 | In that fleet of eight, on a busy machine | 1.0 |
-| On four real stations, in two bursts | 1.2 and 1.9 |
+| On four real stations, in two bursts, taking them to have the mean rows | 1.2 and 2.0 |
 | On those, in a load of 40 million records | 2.2 |
 
 Stages of one size took as long as before. In the load, the median job of the largest epoch's indexes took 21.4 s before, and 22.0 after. In a burst it took 10.6 and 10.1, the second with 5% fewer rows.
