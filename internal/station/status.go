@@ -3,11 +3,15 @@ package station
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/heartbeat"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
@@ -25,8 +29,16 @@ type Status struct {
 }
 
 // Status reports how this station is doing. What it can't find out is a line of Waiting.
-// AllWhole rests on what the other stations answer now.
+// AllWhole rests on what the other stations answer now. While calls keep coming, it is of all that the shore had when it was asked.
 func (s *Station) Status(ctx context.Context) Status {
+	st := s.statusAtRest(ctx)
+	if !st.AllWhole && s.custody.KeepsUp() && !s.custody.Retired() && s.heartbeat.CallBusyRoll(ctx) {
+		st.Whole, st.AllWhole, st.Waiting = true, true, append(s.doubts(), s.waitsOfCalls(st.Sequencer)...)
+	}
+	return st
+}
+
+func (s *Station) statusAtRest(ctx context.Context) Status {
 	head, roster := s.Head(), s.roster().Digest()
 	st := s.LastHeard(ctx)
 	if !st.AllWhole {
@@ -94,7 +106,14 @@ func (s *Station) LastHeard(ctx context.Context) Status {
 		wait("this station has not yet heard from all the others which roots are retained")
 		st.AllWhole = false
 	}
-	for _, p := range s.passedOverBy(st.Sequencer) {
+	st.Waiting = append(st.Waiting, s.waitsOfCalls(st.Sequencer)...)
+	return st
+}
+
+// waitsOfCalls returns the lines of Waiting that are not about copies.
+func (s *Station) waitsOfCalls(sequencer member.ID) (lines []string) {
+	wait := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	for _, p := range s.passedOverBy(sequencer) {
 		wait("station %s is given no work, as %s", p.Station, p.Why)
 	}
 	for _, b := range s.driver.benched() {
@@ -105,7 +124,7 @@ func (s *Station) LastHeard(ctx context.Context) Status {
 			wait("commits of writer %s: %s", w, why)
 		}
 	}
-	return st
+	return lines
 }
 
 // LoadOf returns this station's load, or the one that another last told of.
@@ -114,6 +133,21 @@ func (s *Station) LoadOf(id member.ID) heartbeat.Load { return s.heartbeat.LoadO
 // restIsCopied reports whether this station knows of no commit beyond its head that may be short of copies.
 // Custody goes by the head, so it doesn't see to the runs of the other heads, nor to those in the inbox.
 func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inbox.IsCopied() }
+
+// AwaitInbox reports whether the commits that are in the inbox come to be settled or copied, before ctx ends.
+func (h host) AwaitInbox(ctx context.Context) bool {
+	awaited, err := h.s.inbox.Unsettled(ctx)
+	for err == nil && len(awaited) > 0 && !h.s.inbox.IsCopied() {
+		var left []history.Info
+		if err = op.Sleep(ctx, epoch.TickInterval); err == nil {
+			left, err = h.s.inbox.Unsettled(ctx)
+		}
+		awaited = slices.DeleteFunc(awaited, func(r history.Info) bool {
+			return !slices.ContainsFunc(left, func(other history.Info) bool { return other.Hash == r.Hash })
+		})
+	}
+	return err == nil
+}
 
 // LacksRoster says why a station that knows of no other does not take itself for alone, and what to do.
 const LacksRoster = "this station has lost its roster, or is a copy from before others joined, and waits for another member to call; " +

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody/share"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 )
@@ -58,7 +59,33 @@ type keepsAnswer struct {
 // Safe reports whether this station holds its share of all that is retained, and has heard from every record keeper what that is.
 // It must also have told the others of the roots that they would not hear of otherwise.
 func (st *stocktaker) Safe() bool {
-	return len(st.unheard()) == 0 && len(st.untold()) == 0 && st.inventory.outdated.allLookedInto() && st.driver.Whole()
+	return st.knowsAllRoots() && st.driver.Whole()
+}
+
+func (st *stocktaker) knowsAllRoots() bool {
+	return len(st.unheard()) == 0 && len(st.untold()) == 0 && st.inventory.outdated.allLookedInto()
+}
+
+// KeepsUp reports whether new roots are coming, and this station lacks no others. It proves nothing.
+func (cu *Custodian) KeepsUp() bool {
+	return ask(cu.driver, func(m *share.Machine) bool { return m.KeepsUp(time.Since(cu.driver.began)) })
+}
+
+// AwaitSafe reports whether, before ctx ends, the station has checked its copies and is Safe, but for the roots that it learns of
+// meanwhile. It must have heard of root.
+func (cu *Custodian) AwaitSafe(ctx context.Context, root history.Root) bool {
+	var asked share.Moment
+	cu.driver.tell(func(m *share.Machine, now epoch.Time) { asked = m.Asked(now) })
+	safe := func() bool {
+		return cu.knowsAllRoots() && !cu.collector.mayDropRetained() &&
+			ask(cu.driver, func(m *share.Machine) bool { return m.WholeAsOf(asked) }) && cu.holdsCommitsOf(ctx, root)
+	}
+	for !safe() || cu.checks.CheckShare(ctx) != nil || !safe() { // the checks may find damage
+		if op.Sleep(ctx, epoch.TickInterval) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (keepsAnswer, error) {

@@ -56,6 +56,7 @@ type Ping struct {
 	Withholds bool            `cbor:"17,keyasint,omitempty"` // it is a witness, and fears a loss
 	Load      Load            `cbor:"24,keyasint,omitzero"`
 	Homes     member.HomesSum `cbor:"30,keyasint,omitzero"`
+	KeepsUp   bool            `cbor:"40,keyasint,omitempty"` // it lacks nothing but the last few roots
 	// In the answer to a roll call:
 	Unchecked bool `cbor:"31,keyasint,omitempty"` // so Whole proves nothing
 	// From any sequencer:
@@ -81,6 +82,8 @@ type Host interface {
 	PeerWithholds()
 	// Whole reports whether it knows of nothing that is short of copies.
 	Whole() bool
+	// AwaitInbox reports whether the commits that are in its inbox come to be settled or copied, before ctx ends.
+	AwaitInbox(ctx context.Context) bool
 	// Custody returns the part that keeps the station's records.
 	Custody() *custody.Custodian
 	// PassedOver lists the stations to which it gives no work, if it is the sequencer.
@@ -106,6 +109,7 @@ type Monitor struct {
 	apart      sync.Map // by member.ID; see IsApart
 	queue      hearingQueue
 	rolls      rollCalls
+	busyRolls  rollCalls
 	standstill standstill
 	news       atomic.Pointer[fleetNews]
 
@@ -124,6 +128,7 @@ func New(x *exchange.Exchange, relay *broadcast.Relay, tasks *task.Group, host H
 func (m *Monitor) Serve() {
 	link.HandleCall(m.x.Node, pingMethod, m.servePing)
 	link.HandleCall(m.x.Node, rollMethod, m.serveRoll)
+	link.HandleCall(m.x.Node, busyRollMethod, m.serveBusyRoll)
 	link.HandleCall(m.x.Node, warmMethod(false), m.serveWarm)
 	link.HandleCall(m.x.Node, warmMethod(true), m.serveWarm)
 }
@@ -236,7 +241,7 @@ func (m *Monitor) OwnPing() Ping {
 	for _, head := range p.Heads {
 		p.Seals = append(p.Seals, m.x.Seals.Of(head.Hash))
 	}
-	p.PassedOver = m.host.PassedOver()
+	p.PassedOver, p.KeepsUp = m.host.PassedOver(), p.Whole || m.host.Custody().KeepsUp()
 	if m.InLargeFleet() && m.host.Sequencer() == m.self {
 		news := m.fleetNews(p)
 		p.Down, p.AllWhole = news.down, p.CaughtUp && news.allWhole
@@ -374,9 +379,15 @@ func (m *Monitor) WhyIncomplete(id member.ID) string {
 }
 
 func (m *Monitor) whyIncomplete(id member.ID, last Ping) string {
-	switch {
-	case !last.Whole || last.Roster != m.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != m.host.Heads()[0]:
+	if !last.Whole || last.Roster != m.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != m.host.Heads()[0] {
 		return "is still fetching its share, or has commits that are not settled yet"
+	}
+	return m.whyOtherRecords(id, last)
+}
+
+// whyOtherRecords is the part of whyIncomplete that new roots don't change.
+func (m *Monitor) whyOtherRecords(id member.ID, last Ping) string {
+	switch {
 	case last.Homes != m.x.Rosters.Homes().Sum():
 		return "has other homes for some segments, which are being exchanged"
 	case !last.CaughtUp:

@@ -40,6 +40,7 @@ type rollCall struct {
 	begins time.Time
 	ended  chan struct{}
 	why    map[member.ID]string // those that have not said that all is well; rollCalls.mu guards it
+	proved bool                 // what came of a busy one, once it has ended
 }
 
 type rollCalls struct {

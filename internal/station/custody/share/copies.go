@@ -31,6 +31,7 @@ const (
 type copies struct {
 	last, copied history.Root   // the last that was learned, and the last that was copied
 	bases        []history.Root // to copy with the next root
+	learnedAt    epoch.Time     // when the last was
 	patient      bool
 }
 
@@ -45,7 +46,7 @@ type newRoot struct {
 
 // Learned opens a root that is about to join the heads, or to be found superseded. Call it before the heads change.
 func (m *Machine) Learned(now epoch.Time, root history.Root) {
-	m.now = now
+	m.now, m.learnedAt = now, now
 	wasOpen := m.byHash[root.Hash] != nil
 	r := m.open(root)
 	if r.young = true; wasOpen {

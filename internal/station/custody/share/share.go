@@ -237,6 +237,37 @@ func (m *Machine) Whole() bool {
 		m.inventory.urgency == Sometime
 }
 
+// A Moment is when a station was asked for its share.
+type Moment struct {
+	at    epoch.Time
+	round int
+}
+
+// Asked returns the present moment. An inventory that waits for quiet is taken without, as the shore is busy.
+func (m *Machine) Asked(now epoch.Time) Moment {
+	if m.inventory.urgency == WhenQuiet {
+		m.WantInventory(Soon)
+	}
+	return Moment{now, m.round}
+}
+
+// WholeAsOf is Whole but for the runs, and for the roots that have been learned since some moment.
+func (m *Machine) WholeAsOf(asked Moment) bool {
+	return m.round == asked.round && m.lacksOnlySince(asked.at) && m.choresDone(Retained, Logs) && m.inventory.urgency == Sometime
+}
+
+// keptUpTime is how old the roots may be that a station lacks, while it keeps up with small calls.
+const keptUpTime = 5 * Delay
+
+// KeepsUp reports whether new roots are coming, and the station lacks no others.
+func (m *Machine) KeepsUp(now epoch.Time) bool {
+	return m.ready && now-m.learnedAt < keptUpTime && m.choresDone(Retained) && m.lacksOnlySince(now-keptUpTime)
+}
+
+func (m *Machine) lacksOnlySince(at epoch.Time) bool {
+	return m.backlog.len() == 0 && m.Problem() == nil && !slices.ContainsFunc(m.roots, func(r *root) bool { return !r.young || r.opened <= at })
+}
+
 // Ready reports whether the station has been through its share once, and has no Problem.
 func (m *Machine) Ready() bool { return m.ready && m.Problem() == nil }
 
