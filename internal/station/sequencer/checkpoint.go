@@ -145,17 +145,10 @@ func (s *Sequencer) moveCheckpoint() {
 	if !s.started || len(s.published) == 0 && s.toldLag == 0 && !s.behind {
 		return
 	}
-	least, anyUp := s.numbered, false
-	for _, id := range s.succession {
-		if s.Up(id) {
-			least, anyUp = min(least, s.stations[id].secured), true
-		}
-	}
-	if !anyUp {
+	if !slices.ContainsFunc(s.succession, s.Up) {
 		s.behind = false
 		return
 	}
-	s.noteRebalanced(least)
 	groups := s.groups
 	if len(groups) == 0 {
 		groups = [][]member.ID{s.succession}

@@ -286,6 +286,8 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	case e.Release != nil:
 		m.owner.Release(e.From, *e.Release)
 		m.forget(*e.Release)
+	case e.Cancel != nil:
+		m.owner.Cancel(e.From, *e.Cancel)
 	case e.Uncopied != nil:
 		m.remember(*e.Uncopied)
 	case e.Appointment != nil:
@@ -294,7 +296,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	case e.Assignment != nil:
 		m.intake.Busy(now, e.From)
 		m.partner.GotDown(now, e.Down)
-	case e.Muster != nil, e.Dismiss != nil, e.Explain != nil:
+	case e.Muster != nil, e.Dismiss != nil, e.Explain != nil, e.Remaking:
 		m.partner.GotDown(now, e.Down)
 	case e.Bench != nil && !m.intake.Deposed(e.From):
 		m.setBench(now, *e.Bench)
