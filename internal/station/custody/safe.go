@@ -66,7 +66,7 @@ func (st *stocktaker) knowsAllRoots() bool {
 	return len(st.unheard()) == 0 && len(st.untold()) == 0 && st.inventory.outdated.allLookedInto()
 }
 
-// KeepsUp reports whether new roots are coming, and this station lacks no others. It proves nothing.
+// KeepsUp reports whether new roots are coming, and this station is not far behind them. It proves nothing.
 func (cu *Custodian) KeepsUp() bool {
 	return ask(cu.driver, func(m *share.Machine) bool { return m.KeepsUp(time.Since(cu.driver.began)) })
 }

@@ -68,8 +68,10 @@ type chores struct {
 
 	runsOf    history.Root // whose runs it holds; zero while that is in doubt
 	inventory struct {
-		urgency         Urgency
-		routine, needed epoch.Time // when the next of each kind may begin, but for its gap
+		urgency          Urgency
+		routine, needed  epoch.Time // when the next of each kind may begin, but for its gap
+		askedAt          epoch.Time // when somebody last waited for one
+		beganAt, heardAt epoch.Time // the last began, and the last that ended well did
 	}
 }
 
@@ -201,6 +203,7 @@ func (m *Machine) doChores() {
 	}
 	u, at := m.nextInventory()
 	if m.chore[Inventory].due = m.now >= at; m.startChore(Task{Step: Inventory, Urgency: u, Stuck: stuck}) {
+		m.inventory.beganAt = m.now
 		if m.inventory.routine = m.now + m.InventoryInterval; u > Sometime {
 			m.inventory.needed = m.now
 		}
@@ -222,6 +225,8 @@ func (m *Machine) nextInventory() (Urgency, epoch.Time) {
 		return u, in.routine
 	case !m.Large:
 		return Soon, in.needed + Delay
+	case in.askedAt > in.needed:
+		return Soon, in.needed + InventoryGap/2
 	case m.Serving:
 		return Soon, in.needed + busyInventoryGap
 	default:
@@ -271,6 +276,9 @@ func (m *Machine) choreEnded(t *task, result Result) {
 }
 
 func (m *Machine) inventoryEnded(t *task, result Result, again bool) {
+	if result.Err == nil && !result.Again {
+		m.inventory.heardAt = m.inventory.beganAt
+	}
 	switch in := &m.inventory; {
 	case again && t.Round != m.round && in.urgency == AtOnce:
 	case result.Err == nil && result.Again:

@@ -243,29 +243,28 @@ type Moment struct {
 	round int
 }
 
-// Asked returns the present moment. An inventory that waits for quiet is taken without, as the shore is busy.
+// Asked returns the present moment. If the station may have missed roots, it takes an inventory soon, although it is busy.
 func (m *Machine) Asked(now epoch.Time) Moment {
-	if m.inventory.urgency == WhenQuiet {
-		m.WantInventory(Soon)
+	if in := &m.inventory; in.urgency > Sometime {
+		in.urgency, in.askedAt = max(in.urgency, Soon), now
 	}
 	return Moment{now, m.round}
 }
 
 // WholeAsOf is Whole but for the runs, and for the roots that have been learned since some moment.
 func (m *Machine) WholeAsOf(asked Moment) bool {
-	return m.round == asked.round && m.lacksOnlySince(asked.at) && m.choresDone(Retained, Logs) && m.inventory.urgency == Sometime
+	heard := m.inventory.urgency == Sometime || m.inventory.urgency < AtOnce && m.inventory.heardAt >= asked.at
+	older := func(r *root) bool { return !r.young || r.opened <= asked.at }
+	return heard && m.round == asked.round && m.choresDone(Retained, Logs) && m.Problem() == nil && m.backlog.len() == 0 &&
+		!slices.ContainsFunc(m.roots, older)
 }
 
-// keptUpTime is how old the roots may be that a station lacks, while it keeps up with small calls.
+// keptUpTime is how far a station may lag, while it keeps up with small calls.
 const keptUpTime = 5 * Delay
 
-// KeepsUp reports whether new roots are coming, and the station lacks no others.
+// KeepsUp reports whether new roots are coming, and the station is not far behind them.
 func (m *Machine) KeepsUp(now epoch.Time) bool {
-	return m.ready && now-m.learnedAt < keptUpTime && m.choresDone(Retained) && m.lacksOnlySince(now-keptUpTime)
-}
-
-func (m *Machine) lacksOnlySince(at epoch.Time) bool {
-	return m.backlog.len() == 0 && m.Problem() == nil && !slices.ContainsFunc(m.roots, func(r *root) bool { return !r.young || r.opened <= at })
+	return m.Ready() && now-m.learnedAt < keptUpTime && m.Lag(now) < keptUpTime && m.choresDone(Retained)
 }
 
 // Ready reports whether the station has been through its share once, and has no Problem.
