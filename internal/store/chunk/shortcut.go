@@ -34,3 +34,8 @@ func (f Frame) StoredSize() int {
 	}
 	return len(f.Body)
 }
+
+// Shortcut puts together again one that a ShortcutSink was given.
+func Shortcut(hash, base Hash, body []byte) Frame {
+	return Frame{Hash: hash, Base: base, Body: body, shortcut: true}
+}

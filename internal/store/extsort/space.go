@@ -94,6 +94,9 @@ func (sp *Space) admit(size int64) bool {
 	return false
 }
 
+// CreateFile makes a scratch file for another use. The caller removes it, or else the next Space does.
+func (sp *Space) CreateFile() (*os.File, error) { return sp.createFile() }
+
 func (sp *Space) createFile() (*os.File, error) {
 	if err := os.MkdirAll(sp.dir, 0o700); err != nil {
 		return nil, fmt.Errorf("making the scratch folder: %w", err)
