@@ -158,6 +158,7 @@ func (s *Station) Close() {
 	s.driver.mu.Unlock()
 	s.tasks.Wait()
 	s.driver.stop()
+	s.custody.DropShortcuts()
 }
 
 // spawn runs f until the station closes. It reports false, having done nothing, if it has.

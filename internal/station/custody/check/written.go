@@ -17,8 +17,8 @@ const (
 	// maxListed bounds the lists, in nodes of 40 bytes, and listOverhead is what the rest of a list counts as.
 	maxListed    = 1 << 19
 	listOverhead = 16
-	// ListLife outlasts any lag at which large calls are still taken.
-	ListLife = 3 * time.Minute
+	// ListLife outlasts a large epoch, and then the lag of its copies while the epochs in flight end.
+	ListLife = 5 * time.Minute
 	// maxVersions bounds the lists that one copy is made of. The versions between were not asked for, and may not be needed.
 	maxVersions = 4
 )

@@ -63,10 +63,11 @@ type Copier struct {
 // New returns a copier. A running station also calls Serve.
 func New(x *exchange.Exchange, db *atlas.DB, m *marks.Marks, checks *check.Checker, host Host) *Copier {
 	return &Copier{host: host, x: x, db: db, store: x.Store, marks: m, checks: checks, log: x.Log, self: x.Self.ID(), queue: newQueue(),
-		copied:   task.Counter("custody_copied_segments", "New segments that this station copied from their builders."),
-		compared: task.Counter("custody_compared_segments", "Segments of which this station served a copy without a list of their new nodes."),
-		sealed:   task.Counter("custody_sealed_bytes", "Compressed bytes that this station has made for copies."),
-		served:   task.Counter("custody_served_bytes", "Compressed bytes of copies that this station has served."),
+		shortcuts: shortcuts{space: db.Merger().Space},
+		copied:    task.Counter("custody_copied_segments", "New segments that this station copied from their builders."),
+		compared:  task.Counter("custody_compared_segments", "Segments of which this station served a copy without a list of their new nodes."),
+		sealed:    task.Counter("custody_sealed_bytes", "Compressed bytes that this station has made for copies."),
+		served:    task.Counter("custody_served_bytes", "Compressed bytes of copies that this station has served."),
 	}
 }
 
