@@ -676,7 +676,7 @@ The tables above are as they were at that commit.
 | | Fixed | Open |
 |---|---|---|
 | Reproduced at `30dd7ed6` | 194 | 6 |
-| Found since | 53 | 7 |
+| Found since | 54 | 7 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -969,3 +969,4 @@ The tables above are as they were at that commit.
 | `a-place-stays-in-a-generalized-name` | A generalized `scientificName` keeps a place that looks Latin | trial of the fixes to publishing | [Fixed](bugs/a-place-stays-in-a-generalized-name.md) |
 | `a-table-that-differs-in-few-rows-replaces-the-last` | A next day's table that differs in few rows replaces the last | known list | [Fixed](bugs/a-table-that-differs-in-few-rows-replaces-the-last.md) |
 | `corrects-deletes-yesterdays-log` | `--corrects` deletes yesterday's records if today's log differs only in its date | known list | [Fixed](bugs/corrects-deletes-yesterdays-log.md) |
+| `undone-patch-revives-an-undone-value` | Undoing a patch brings back a value of a row that was undone | laws of undoing | [Fixed](bugs/undone-patch-revives-an-undone-value.md) |

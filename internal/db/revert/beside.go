@@ -114,7 +114,9 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 		for _, s := range u.before.sharesOf(func(c cell) bool {
 			return taken.has(c.field) && behind[string(c.field)] == rival && !u.after.has(c) && !u.now.has(c) && !u.wasUndone(c.field)
 		}) {
-			r.Shares = append(r.Shares, record.Share{Source: u.under(rival, s).Answer(since.where(isField).list()), Fields: s.Fields})
+			back := record.Share{Source: u.under(rival, s).Answer(since.where(isField).list()), Fields: s.Fields}
+			back.Undone = back.Undone || s.Stamp == 0 && u.wasTakenBack(s.Origin) // it counts only if its row is redone
+			r.Shares = append(r.Shares, back)
 		}
 	}
 	r.Shares = append(r.Shares, u.waiting(taken, r.Scope)...)
@@ -123,6 +125,11 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 		r.Shares = slices.Insert(r.Shares, 0, record.Share{Source: record.Source{Mark: record.MarkLive}})
 	}
 	return r
+}
+
+// wasTakenBack reports whether a row that stood before the target has been undone since.
+func (u undoing) wasTakenBack(row record.Dot) bool {
+	return u.before.hasRow(row) && !u.now.hasRow(row) && u.now.undone()[row]
 }
 
 // trace returns undone nulls for the fields in which the target's values stand beside another commit's. Someone may be taking

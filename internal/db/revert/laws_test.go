@@ -250,11 +250,36 @@ func TestLaws_InLongHistories(t *testing.T) {
 }
 
 var breakers = map[string]string{
-	"redo":          "b put; b patch-x; b import; b undo 0; a syncs put; a undo 4; a undo 1",
+	"redo":          "a put; b syncs delete; a patch-x; b syncs import; b stale-sheet; b undo 0; a undo 2",
 	"redo all":      "a put; a patch-x; b syncs import; b undo 0; a undo 1",
 	"order":         "a put; b syncs patch-y; a delete; a syncs undo 2; b syncs undo 3",
 	"apart":         "a put; b syncs patch-x; a syncs undo 1; a undo 2; b patch-x; a syncs undo 1; a undo 5",
 	"apart, listed": "a put; a patch-y; a put; a patch-y",
+}
+
+func playOf(t *testing.T, story string) *play {
+	p := newPlay(t)
+	for line := range strings.SplitSeq(story, "; ") {
+		words := strings.Fields(line)
+		last := words[len(words)-1]
+		choice := slices.IndexFunc(commands, func(c command) bool { return c.name == last })
+		if choice < 0 {
+			choice = len(commands) + must(strconv.Atoi(last))
+		}
+		p.step(int(line[0]-'a'), words[1] == "syncs", choice)
+	}
+	return p
+}
+
+func TestUndoOfAPatchBringsBackNoValueOfAnUndoneRow(t *testing.T) {
+	const story = "a put; a patch-x; a import; a undo 0; a undo 1"
+	for story, want := range map[string]string{story: "x=2 z=2", story + "; a undo 3": "x=2|0,2 z=2|0,2"} {
+		p := playOf(t, story)
+		if got := p.people[0].sees(); got != want {
+			t.Errorf("after %s the record is %s, want %s", story, got, want)
+		}
+		p.judge(p.failing("apart, listed"))
+	}
 }
 
 // See journal/laws-of-undoing.md.
@@ -262,16 +287,7 @@ func TestKnownBugUndosOfTangledHistoriesBreakALaw(t *testing.T) {
 	for law, story := range breakers {
 		t.Run(strings.NewReplacer(",", "", " ", "_").Replace(law), func(t *testing.T) {
 			knownbug.Expect(t, "the law of "+law+" is broken", func(t *testing.T) {
-				p := newPlay(t)
-				for line := range strings.SplitSeq(story, "; ") {
-					words := strings.Fields(line)
-					last := words[len(words)-1]
-					choice := slices.IndexFunc(commands, func(c command) bool { return c.name == last })
-					if choice < 0 {
-						choice = len(commands) + must(strconv.Atoi(last))
-					}
-					p.step(int(line[0]-'a'), words[1] == "syncs", choice)
-				}
+				p := playOf(t, story)
 				p.judge(p.failing(slices.DeleteFunc(slices.Collect(maps.Keys(breakers)), func(other string) bool { return other == law })...))
 			})
 		})
