@@ -28,15 +28,18 @@ type sharing struct {
 	// slack is how much more than the mean a station is given before others fetch segments to relieve it.
 	slack      float64
 	heavyFirst bool // see looseLast
+	sending    bool // counts against the stations that hold the stage's rows
+	// kept is how many mean shares a station may build from rows that it holds itself.
+	kept float64
 }
 
 // sharingFor goes by the size of the fleet. Among hundreds, most of a station's time goes in moving rows, and the
 // indexes wait for whichever has derived the most. See journal/even-sources.md.
 func sharingFor(kind epoch.Stage, stations int) sharing {
 	if kind == epoch.Documents && stations >= member.LargeFleet {
-		return sharing{rewritten: 16, copied: 8, slack: 1.07, heavyFirst: true}
+		return sharing{rewritten: 16, copied: 8, slack: 1.07, heavyFirst: true, sending: true, kept: 1.2}
 	}
-	return sharing{rewritten: 4, copied: 2, slack: 1.15}
+	return sharing{rewritten: 4, copied: 2, slack: 1.15, sending: kind == epoch.Indexes}
 }
 
 func (st *stage) estimateEfforts() {
@@ -73,7 +76,6 @@ func (st *stage) unsampledRows() int {
 }
 
 // loadWithSending counts against each station the rows that a stage will pull from it, and returns all that effort.
-// It is not for the documents. They must be even whatever else a station does, as the next stage waits for the one that derives most.
 func (c *candidates) loadWithSending(st *stage) (total int) {
 	for _, in := range st.inputs {
 		if in.held > 0 {

@@ -15,13 +15,44 @@ const (
 	looseRows = 2
 )
 
+func (st *stage) isLoose(t int) bool {
+	return st.rowsOf(t) >= leastLoose && float64(st.rowsOf(t)) >= looseRows*st.entriesOf(t)
+}
+
+// keepAtSources gives loose tasks to the station that holds most of their rows, as a survey's new records lie together.
+// Building those rows costs it about what sending them would, and nobody has to receive them. Their segments move later,
+// when no boat waits. It returns the other tasks, and the effort that is saved. No station keeps over most.
+func (c *candidates) keepAtSources(st *stage, tasks []int, most int) (rest []int, saved int) {
+	if st.mains == nil {
+		return tasks, 0
+	}
+	var olds oldSegments
+	kept := map[*candidate]int{}
+	rest = slices.DeleteFunc(tasks, func(t int) bool {
+		main := st.mains[t]
+		if !st.isLoose(t) || 2*main.Rows < st.rowsOf(t) {
+			return false
+		}
+		to := c.of(st.inputs[main.Input].owner)
+		if !to.trusted || to.spared || to.timeFor(kept[to]+st.efforts[t]) > most {
+			return false
+		}
+		olds = c.appendOld(olds[:0], st, t, c.groupOf(st.tasks.Anchor(t)))
+		bothEnds := 2 * main.Rows / sentPerRow
+		kept[to], saved = kept[to]+st.efforts[t], saved+bothEnds
+		to.tasks, to.load = append(to.tasks, t), to.load+st.efforts[t]+olds.cost(to)-bothEnds
+		return true
+	})
+	return rest, saved
+}
+
 // looseLast moves the loose tasks to the end, and returns how many others there are. Among hundreds, one
 // that is half of a fair share by itself stays in front. Given out last, it would come on top of a station's other tasks.
 func (st *stage) looseLast(tasks []int, fair int) (_ []int, bound int) {
 	var loose []int
 	tasks = slices.DeleteFunc(tasks, func(t int) bool {
-		isLoose := st.rowsOf(t) >= leastLoose && float64(st.rowsOf(t)) >= looseRows*st.entriesOf(t)
-		if isLoose = isLoose && (!st.sharing.heavyFirst || st.efforts[t] < fair/2); isLoose {
+		isLoose := st.isLoose(t) && (!st.sharing.heavyFirst || st.efforts[t] < fair/2)
+		if isLoose {
 			loose = append(loose, t)
 		}
 		return isLoose

@@ -120,6 +120,7 @@ type (
 		Stage   Stage
 		Tasks   prolly.TaskList
 		Weights []int  // of each task: TaskRows, and about how many rows it has
+		Mains   []Main // of each task, if any input has a sample
 		Touches []Bits // of each input that is held: the tasks for which it may have rows
 		Gaps    Bits   // some of the tasks whose old segments have no entry in their spans
 		Needs   []Bits // of each of Divide.Sorted that is inline: the tasks that have inline rows of its records
@@ -247,3 +248,6 @@ type (
 	// Moved says that one of a job's actions has got somewhere. Once in MovedInterval is often enough.
 	Moved struct{ Attempt Attempt }
 )
+
+// A Main is the input that has the most of a task's rows, and about how many.
+type Main struct{ Input, Rows int }

@@ -407,12 +407,12 @@ func (f *flight) check(ctx context.Context, c *epoch.Check) error {
 // findTasks works out the segments that a stage's rows touch, and which rows each needs.
 func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided, err error) {
 	var anchors []settle.Anchor
-	var added, removed, blocks, sample [][]byte
+	var added, removed, blocks [][]byte
 	tops := f.cachingMerger().Tops
 	covers := covers{src: tops, byTop: map[chunk.Hash]*covered{}}
 	for _, in := range a.Inputs {
 		anchors, added, removed = append(anchors, in.Anchors...), append(added, in.Added...), append(removed, in.Removed...)
-		blocks, sample = append(blocks, in.Rows.Inline...), append(sample, in.Rows.Sample...)
+		blocks = append(blocks, in.Rows.Inline...)
 		covers.add(in.Rows)
 	}
 	within := settle.DerivedKeys
@@ -432,7 +432,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	}
 	gaps := make(chan epoch.Bits, 1)
 	go func(tasks prolly.TaskList) { gaps <- f.findGaps(ctx, &tasks) }(e.Tasks)
-	e.Weights = weigh(&e.Tasks, keys, sample)
+	e.Weights, e.Mains = weigh(&e.Tasks, keys, a.Inputs)
 	f.placeSplits(ctx, a.Base, &e.Tasks, func(t int) int { return e.Weights[t] - epoch.TaskRows })
 	touches := covers.against(&e.Tasks, scatteredRuns*(len(f.x.Rosters.Roster().Succession())+1))
 	for _, in := range a.Inputs {
@@ -457,18 +457,29 @@ func (k *touchedKeys) Overlaps(lo, hi []byte) bool {
 }
 
 // weigh estimates the work of each task from the keys of the inline rows, and a sample of those of the others.
-func weigh(tasks *prolly.TaskList, inline, sample [][]byte) []int {
-	weights := slices.Repeat([]int{epoch.TaskRows}, tasks.Len())
-	add := func(keys [][]byte, rows int) {
-		for _, key := range keys {
-			if t := taskOf(tasks, key); t >= 0 {
-				weights[t] += rows
+func weigh(tasks *prolly.TaskList, inline [][]byte, inputs []*epoch.Result) (weights []int, mains []epoch.Main) {
+	weights = slices.Repeat([]int{epoch.TaskRows}, tasks.Len())
+	for _, key := range inline {
+		if t := taskOf(tasks, key); t >= 0 {
+			weights[t]++
+		}
+	}
+	sampled := map[int]int{}
+	for i, in := range inputs {
+		clear(sampled)
+		for _, key := range in.Rows.Sample {
+			sampled[taskOf(tasks, key)] += settle.SampleEvery
+		}
+		if delete(sampled, -1); mains == nil && len(sampled) > 0 {
+			mains = make([]epoch.Main, tasks.Len())
+		}
+		for t, rows := range sampled {
+			if weights[t] += rows; rows > mains[t].Rows {
+				mains[t] = epoch.Main{Input: i, Rows: rows}
 			}
 		}
 	}
-	add(inline, 1)
-	add(sample, settle.SampleEvery)
-	return weights
+	return weights, mains
 }
 
 // makeRoot makes a partial root, or a whole one if the sums agree.
