@@ -9,25 +9,22 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// In a large fleet, an epoch takes several seconds however few calls it has: every job pulls from every
-// station, and waits for the slowest. So a call that just misses one waits for all of it, and then for as much again.
-// Stations therefore tell of the uploads that they are taking, and an epoch waits for those that will end soon.
+// Each large epoch costs some seconds however few calls it has, and the next can't end before it. So stations tell of the
+// uploads that they are taking, and a cut waits for those that are due soon, as long as that costs little:
 //
-// That wait is shorter than the epoch is likely to take, and counts from its oldest call. So a lone call doesn't
-// wait at all, nor does a queue that has built up behind another epoch. See journal/waiting-for-a-burst.md.
+//   - While the last epoch keeps the cores busy, waiting costs nothing.
+//   - Idle cores wait briefly, counted from the oldest call. Then they begin on what has come, and the rest of a burst
+//     makes the next epoch, whose documents are built beside this one's indexes.
 //
-// The last uploads of a burst are worth more, as the epoch that takes them saves a whole other one. So an epoch that
-// would be cut waits once more, briefly, if no upload would then be left. Under a steady load some always would.
+// No cut waits if nothing is due, or if its epoch is full. See journal/cutting-a-burst.md.
 
 const (
-	// An epoch may wait for leastWait, and stationWait more for each station, up to longestWait.
-	// In a small fleet, two epochs that overlap are quicker than one that waits long. Among hundreds they are far slower,
-	// so any such fleet may wait for longestWait. That sum is then about what an epoch takes however few edits it has.
+	// Idle cores wait for leastWait, and stationWait more for each station, up to longestWait. That is about what one more epoch costs.
 	leastWait   = time.Second
 	stationWait = 40 * time.Millisecond
-	longestWait = 12 * time.Second
-	// lastWait bounds the second wait, unless two thirds of the first are more.
-	lastWait = 3 * time.Second
+	longestWait = 5 * time.Second
+	// They wait as long again, up to lastWait, if that takes the last uploads of a burst.
+	lastWait = 2 * time.Second
 	// An upload that ends over burstGap after all the others is no part of their burst.
 	burstGap = 12 * time.Second
 	// uploadSilence is how long an upload counts without news. It covers the time from its last byte to its offer.
@@ -43,9 +40,8 @@ const (
 type arrivals struct {
 	uploads []upload
 	pace    time.Duration // of the last large epochs, for each edit that a station had; 0 before the first
-	waiting bool          // for some of the uploads
-	lastBy  epoch.Time    // when the wait for a burst's last ends; 0 until that has begun
-	lookAt  epoch.Time    // when to look again whether that is worth it
+	lookAt  epoch.Time    // until when a cut waits, before it looks again whether that is worth it
+	idles   bool          // and the uploads are all that it waits for
 }
 
 type upload struct {
@@ -62,7 +58,7 @@ func (s *Sequencer) noteUpload(from member.ID, news epoch.Upload) {
 	} else if len(s.uploads) < maxUploads {
 		s.uploads = append(s.uploads, u)
 	}
-	s.lanes.Large = s.lanes.Large || s.waiting && s.now < s.lookAt
+	s.lanes.Large = s.lanes.Large || s.idles && s.now < s.lookAt
 }
 
 // noteUploaded forgets the upload that has most likely become a station's offer.
@@ -83,24 +79,27 @@ func (s *Sequencer) forgetSilentUploads() {
 	s.uploads = slices.DeleteFunc(s.uploads, func(u upload) bool { return s.now-u.heard > uploadSilence })
 }
 
-// awaitsUploads reports whether the large lane, which could cut an epoch, had better wait.
-func (s *Sequencer) awaitsUploads() bool {
-	if s.waiting && s.now < s.lookAt {
+// awaitsUploads reports whether the large lane, which could cut an epoch, had better wait. busy says that the last one still fills the cores.
+func (s *Sequencer) awaitsUploads(busy bool) bool {
+	if s.now < s.lookAt {
 		return true
 	}
 	s.forgetSilentUploads()
 	oldest, queued := s.large.queue[0], s.queuedEdits()
-	longest, fixed := min(leastWait+time.Duration(s.Size())*stationWait, longestWait), time.Duration(0)
-	if s.Size() >= member.LargeFleet {
-		longest, fixed = longestWait, longest
+	wait := min(leastWait+time.Duration(s.Size())*stationWait, longestWait)
+	until := s.now + wait
+	if !busy {
+		wait = min(wait, s.timeFor(queued+s.editsDue(oldest.came+wait))*2/3)
+		until = oldest.came + wait
+		if last := until + min(wait, lastWait); s.editsDue(last) == s.editsDue(last+burstGap) {
+			until = last
+		}
 	}
-	worth := min(longest, (fixed+s.timeFor(queued+s.editsDue(oldest.came+longest)))*2/3)
-	until := oldest.came + worth
-	s.waiting = queued < s.largeEdits() && oldest.company == 0 && (s.now < until && s.editsDue(until) > 0 || s.awaitsLast(until, worth))
-	if s.lookAt = s.now + 2*epoch.TickInterval; !s.waiting {
-		s.lastBy = 0
+	if queued >= s.largeEdits() || oldest.company != 0 || s.now >= until || s.editsDue(until) == 0 {
+		return false
 	}
-	return s.waiting
+	s.idles, s.lookAt = !busy, s.now+2*epoch.TickInterval
+	return true
 }
 
 // queuedEdits counts those of the large calls that wait, until they would fill an epoch.
@@ -114,17 +113,6 @@ func (s *Sequencer) queuedEdits() (edits uint64) {
 // timeFor returns about how long the work of the next large epoch takes, if it is offered so many edits.
 func (s *Sequencer) timeFor(edits uint64) time.Duration {
 	return time.Duration(min(edits, s.largeEdits())/uint64(max(s.Size(), 1))) * cmp.Or(s.pace, firstPace)
-}
-
-// awaitsLast reports whether the second wait would take some uploads, and leave none that ends soon after it.
-// A first wait that has begun is counted in full.
-func (s *Sequencer) awaitsLast(firstBy epoch.Time, worth time.Duration) bool {
-	if !s.waiting || firstBy < s.now {
-		firstBy = s.now
-	}
-	s.lastBy = cmp.Or(s.lastBy, firstBy+min(worth, max(lastWait, worth*2/3)))
-	due := s.editsDue(s.lastBy)
-	return s.now < s.lastBy && due > 0 && due == s.editsDue(s.lastBy+burstGap)
 }
 
 // editsDue adds up the uploads that should have ended by some time.
