@@ -13,16 +13,20 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/builder"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
 )
 
 // Each side sorts a run for itself. The station that takes a large upload does so for its own, and asks one on the other
 // side to do the same with what is relayed. That only saves time: if anything is amiss, the run is sorted when it is ordered.
 
-// pickSorter returns the first station on the other side that should have a key's runs, if there is any.
+// pickSorter returns the station on the other side that is to sort a key's runs, if there is any.
 func (ib *Inbox) pickSorter(key []byte) member.ID {
-	sides := ib.host.Sides()
-	for _, id := range unspared(ib.standIns(key), ib.roster().Witnesses(), len(ib.roster().Stations())) {
+	sides, roster, ids := ib.host.Sides(), ib.roster(), ib.standIns(key)
+	if len(roster.Stations()) >= member.LargeFleet {
+		ids = opposites(ib.self, roster.Succession(), roster.Witnesses(), sides)
+	}
+	for _, id := range ids {
 		if sides.Apart(id, ib.self) && !ib.x.Health.Ailing(id) {
 			return id
 		}
@@ -30,13 +34,21 @@ func (ib *Inbox) pickSorter(key []byte) member.ID {
 	return member.ID{}
 }
 
-// unspared leaves out the witnesses of a large fleet, which build nothing either. The sequencer is one of them, and its
-// whole side would wait while it sorts on a full core. See journal/after-the-full-size.md.
-func unspared(ids, witnesses []member.ID, stations int) []member.ID {
-	if stations < member.LargeFleet {
-		return ids
+// opposites lists the other side, from the station that has the same place in it as self has in its own. The documents
+// wait for whoever has sorted the most calls, and that way sorters are spread as evenly as takers. By the runs' keys, some
+// had three or four. The witnesses are left out, as they build nothing either. See journal/sources-of-documents.md.
+func opposites(self member.ID, line, witnesses []member.ID, sides epoch.Sides) []member.ID {
+	var other []member.ID
+	place := 0
+	for i, at := 0, slices.Index(line, self); i < len(line); i++ {
+		if apart := sides.Apart(line[i], self); apart && !slices.Contains(witnesses, line[i]) {
+			other = append(other, line[i])
+		} else if !apart && i < at {
+			place++
+		}
 	}
-	return slices.DeleteFunc(ids, func(id member.ID) bool { return slices.Contains(witnesses, id) })
+	place %= max(len(other), 1)
+	return slices.Concat(other[place:], other[:place])
 }
 
 // A foresort checks and sorts the chunks of a relay, which are each run's own and then its blocks. One that is nil ignores them.
