@@ -36,7 +36,7 @@ func (ib *Inbox) pickSorter(key []byte) member.ID {
 
 // opposites lists the other side, from the station that has the same place in it as self has in its own. The documents
 // wait for whoever has sorted the most calls, and that way sorters are spread as evenly as takers. By the runs' keys, some
-// had three or four. The witnesses are left out, as they build nothing either. See journal/sources-of-documents.md.
+// had three or four. The witnesses are left out, as one of them is the sequencer. See journal/sources-of-documents.md.
 func opposites(self member.ID, line, witnesses []member.ID, sides epoch.Sides) []member.ID {
 	var other []member.ID
 	place := 0

@@ -117,10 +117,9 @@ func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.statio
 // Attached reports whether a station follows this sequencer.
 func (f *fleet) Attached(id member.ID) bool { return f.stations[id] != nil && f.stations[id].attached }
 
-// Spared includes the witnesses of a large fleet, which are busy passing on each new top tree.
+// Spared includes the sequencer of all but a small fleet, for whose core every stage waits.
 func (f *fleet) Spared(id member.ID) bool {
-	return !f.stations[id].ready || id == f.self && len(f.succession) > member.SmallFleet ||
-		len(f.succession) >= member.LargeFleet && slices.Contains(f.succession[:member.MaxWitnesses], id)
+	return !f.stations[id].ready || id == f.self && len(f.succession) > member.SmallFleet
 }
 
 // Suspected includes a station that has retired. As the last builder of some segments it would

@@ -6,8 +6,8 @@ import (
 	"tidewater/internal/net/member"
 )
 
-func TestTheLargerTheFleetTheMoreStationsAreSpared(t *testing.T) {
-	for size, want := range map[int]int{member.SmallFleet: 0, member.LargeFleet - 1: 1, member.LargeFleet: member.MaxWitnesses} {
+func TestSpared_isOnlyTheSequencerOfALargerFleet(t *testing.T) {
+	for size, want := range map[int]int{member.SmallFleet: 0, member.SmallFleet + 1: 1, member.LargeFleet: 1} {
 		f := fleet{self: member.ID{1}, stations: map[member.ID]*station{}}
 		for i := range size {
 			id := member.ID{byte(i + 1)}
