@@ -71,3 +71,57 @@ func TestShares_evenRowsAmongHundreds(t *testing.T) {
 		}
 	}
 }
+
+// sharesOfHeld returns the rows that each of 100 stations is given, and how many of those it holds. The first 40 hold a
+// call each, of which two thirds are new records that lie together.
+func sharesOfHeld(t *testing.T) (rows, own map[member.ID]int) {
+	const calls, sampled = 40, 200
+	var out epoch.Outbox
+	e, d := assembler.Epoch{Large: true}, epoch.Divided{Stage: epoch.Documents, Touches: make([]epoch.Bits, calls)}
+	e.Plan.Parts = make([]history.Part, 1)
+	add := func(rows int, entries uint64, main epoch.Main) {
+		anchor := binary.BigEndian.AppendUint32(nil, uint32(d.Tasks.Len()))
+		d.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: anchor}, Old: []prolly.Subtree{{Anchor: anchor, Hash: chunk.Sum(anchor), Count: entries}}})
+		d.Weights, d.Mains = append(d.Weights, epoch.TaskRows+rows), append(d.Mains, main)
+	}
+	for i := range calls {
+		e.Lots = append(e.Lots, epoch.Lot{Runs: []history.Info{{Last: uint64(i)}}, Holders: []member.ID{{'a', byte(i)}}})
+		for range 8 {
+			add(16_000, 100, epoch.Main{Input: i, Rows: 16_000})
+		}
+		for range 70 {
+			add(1000, 16_000, epoch.Main{Input: i, Rows: 1000})
+		}
+	}
+	a := assembler.New(0, e, ringFleet{groupedFleet{world: new(world), size: 100}}, &out)
+	for _, action := range out.Take() {
+		sent := action.(epoch.SendDown)
+		held := epoch.Rows{Name: sent.Order.Name, Sample: make([][]byte, sampled)}
+		a.Report(0, sent.To, epoch.Report{Name: sent.Order.Name, Result: &epoch.Result{Rows: held}})
+	}
+	out.Take()
+	a.Divided(0, d)
+	rows, own = map[member.ID]int{}, map[member.ID]int{}
+	for _, action := range out.Take() {
+		sent := action.(epoch.SendDown)
+		for _, task := range sent.Order.Tasks {
+			i, _ := d.Tasks.Search(task.Span.Lo)
+			if rows[sent.To] += d.Weights[i] - epoch.TaskRows; int(sent.To[1]) == d.Mains[i].Input {
+				own[sent.To] += d.Mains[i].Rows
+			}
+		}
+	}
+	if len(rows) != 100 {
+		t.Fatalf("%d stations have shares", len(rows))
+	}
+	return rows, own
+}
+
+func TestShares_keepNewRecordsAtTheirSources(t *testing.T) {
+	rows, own := sharesOfHeld(t)
+	for i := range byte(40) {
+		if id := (member.ID{'a', i}); own[id] < 96_000 || rows[id] > 160_000 {
+			t.Errorf("station %d builds %d rows, and holds %d of them", i, rows[id], own[id])
+		}
+	}
+}
