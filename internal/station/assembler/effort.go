@@ -37,7 +37,7 @@ type sharing struct {
 // indexes wait for whichever has derived the most. See journal/even-sources.md.
 func sharingFor(kind epoch.Stage, stations int) sharing {
 	if kind == epoch.Documents && stations >= member.LargeFleet {
-		return sharing{rewritten: 16, copied: 8, slack: 1.07, heavyFirst: true, sending: true, kept: 1.2}
+		return sharing{rewritten: 16, copied: 8, slack: 1.07, heavyFirst: true, sending: true, kept: 1.1}
 	}
 	return sharing{rewritten: 4, copied: 2, slack: 1.15, sending: kind == epoch.Indexes}
 }
@@ -75,13 +75,23 @@ func (st *stage) unsampledRows() int {
 	return settle.SampleEvery * min(once, never) / never
 }
 
-// loadWithSending counts against each station the rows that a stage will pull from it, and returns all that effort.
-func (c *candidates) loadWithSending(st *stage) (total int) {
+// loadWithSending counts against each station the rows that a stage will pull from it, and returns all that effort. For
+// the documents it counts only what is beyond the mean. Those must stay even, as the indexes wait for whoever derives most.
+func (c *candidates) loadWithSending(st *stage, crew int) (total int) {
 	for _, in := range st.inputs {
 		if in.held > 0 {
-			c.of(in.owner).load += in.held / sentPerRow
-			total += in.held / sentPerRow
+			c.of(in.owner).sends += in.held / sentPerRow
 		}
+	}
+	usual := 0
+	for _, one := range c.byID {
+		usual += one.sends
+	}
+	for _, one := range c.byID {
+		if st.kind == epoch.Documents {
+			one.sends = max(one.sends-max(usual/crew, 0), 0)
+		}
+		one.load, total = one.load+one.sends, total+one.sends
 	}
 	return total
 }

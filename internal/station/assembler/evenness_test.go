@@ -3,6 +3,7 @@ package assembler_test
 import (
 	"encoding/binary"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -73,8 +74,8 @@ func TestShares_evenRowsAmongHundreds(t *testing.T) {
 }
 
 // sharesOfHeld returns the rows that each of 100 stations is given, and how many of those it holds. The first 40 hold a
-// call each, of which two thirds are new records that lie together.
-func sharesOfHeld(t *testing.T) (rows, own map[member.ID]int) {
+// call each, of which two thirds are new records. So many of each new segment's rows are of one call.
+func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
 	const calls, sampled = 40, 200
 	var out epoch.Outbox
 	e, d := assembler.Epoch{Large: true}, epoch.Divided{Stage: epoch.Documents, Touches: make([]epoch.Bits, calls)}
@@ -87,7 +88,7 @@ func sharesOfHeld(t *testing.T) (rows, own map[member.ID]int) {
 	for i := range calls {
 		e.Lots = append(e.Lots, epoch.Lot{Runs: []history.Info{{Last: uint64(i)}}, Holders: []member.ID{{'a', byte(i)}}})
 		for range 8 {
-			add(16_000, 100, epoch.Main{Input: i, Rows: 16_000})
+			add(16_000, 100, epoch.Main{Input: i, Rows: together})
 		}
 		for range 70 {
 			add(1000, 16_000, epoch.Main{Input: i, Rows: 1000})
@@ -118,10 +119,17 @@ func sharesOfHeld(t *testing.T) (rows, own map[member.ID]int) {
 }
 
 func TestShares_keepNewRecordsAtTheirSources(t *testing.T) {
-	rows, own := sharesOfHeld(t)
+	rows, own := sharesOfHeld(t, 16_000)
 	for i := range byte(40) {
-		if id := (member.ID{'a', i}); own[id] < 96_000 || rows[id] > 160_000 {
+		if id := (member.ID{'a', i}); own[id] < 96_000 || rows[id] > 130_000 {
 			t.Errorf("station %d builds %d rows, and holds %d of them", i, rows[id], own[id])
 		}
+	}
+}
+
+func TestShares_stayEvenWhenManyHoldersSend(t *testing.T) {
+	const mean = 40 * 198_000 / 100
+	if rows, _ := sharesOfHeld(t, 1000); slices.Max(slices.Collect(maps.Values(rows))) > mean*3/2 {
+		t.Errorf("the shares have %v rows, and %d on average", slices.Sorted(maps.Values(rows)), mean)
 	}
 }

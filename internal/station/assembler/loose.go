@@ -21,29 +21,26 @@ func (st *stage) isLoose(t int) bool {
 
 // keepAtSources gives loose tasks to the station that holds most of their rows, as a survey's new records lie together.
 // Building those rows costs it about what sending them would, and nobody has to receive them. Their segments move later,
-// when no boat waits. It returns the other tasks, and the effort that is saved. No station keeps over most.
-func (c *candidates) keepAtSources(st *stage, tasks []int, most int) (rest []int, saved int) {
+// when no boat waits. No station keeps over most. It returns the other tasks.
+func (c *candidates) keepAtSources(st *stage, tasks []int, most int) []int {
 	if st.mains == nil {
-		return tasks, 0
+		return tasks
 	}
 	var olds oldSegments
-	kept := map[*candidate]int{}
-	rest = slices.DeleteFunc(tasks, func(t int) bool {
+	return slices.DeleteFunc(tasks, func(t int) bool {
 		main := st.mains[t]
 		if !st.isLoose(t) || 2*main.Rows < st.rowsOf(t) {
 			return false
 		}
 		to := c.of(st.inputs[main.Input].owner)
-		if !to.trusted || to.spared || to.timeFor(kept[to]+st.efforts[t]) > most {
+		if !to.trusted || to.spared || to.timeFor(to.load+st.efforts[t]) > most {
 			return false
 		}
 		olds = c.appendOld(olds[:0], st, t, c.groupOf(st.tasks.Anchor(t)))
-		bothEnds := 2 * main.Rows / sentPerRow
-		kept[to], saved = kept[to]+st.efforts[t], saved+bothEnds
-		to.tasks, to.load = append(to.tasks, t), to.load+st.efforts[t]+olds.cost(to)-bothEnds
+		to.tasks, to.load = append(to.tasks, t), to.load+st.efforts[t]+olds.cost(to)
+		to.sends -= 2 * main.Rows / sentPerRow // both ends of the way
 		return true
 	})
-	return rest, saved
 }
 
 // looseLast moves the loose tasks to the end, and returns how many others there are. Among hundreds, one
