@@ -29,15 +29,14 @@ type sharing struct {
 	slack      float64
 	heavyFirst bool // see looseLast
 	sending    bool // counts against the stations that hold the stage's rows
-	// kept is how many mean shares a station may build from rows that it holds itself.
-	kept float64
+	keeps      bool // see keepAtSources
 }
 
 // sharingFor goes by the size of the fleet. Among hundreds, most of a station's time goes in moving rows, and the
 // indexes wait for whichever has derived the most. See journal/even-sources.md.
 func sharingFor(kind epoch.Stage, stations int) sharing {
 	if kind == epoch.Documents && stations >= member.LargeFleet {
-		return sharing{rewritten: 16, copied: 8, slack: 1.07, heavyFirst: true, sending: true, kept: 1.1}
+		return sharing{rewritten: 16, copied: 8, slack: 1.07, heavyFirst: true, sending: true, keeps: true}
 	}
 	return sharing{rewritten: 4, copied: 2, slack: 1.15, sending: kind == epoch.Indexes}
 }

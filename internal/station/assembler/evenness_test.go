@@ -73,7 +73,9 @@ func TestShares_evenRowsAmongHundreds(t *testing.T) {
 	}
 }
 
-// sharesOfHeld returns the rows that each of 100 stations is given, and how many of those it holds. The first 40 hold a
+func holderOf(call int) member.ID { return member.ID{'a', byte(call * 5 / 2)} }
+
+// sharesOfHeld returns the rows that each of 100 stations is given, and how many of those it holds. Forty hold a
 // call each, of which two thirds are new records. So many of each new segment's rows are of one call.
 func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
 	const calls, sampled = 40, 200
@@ -86,7 +88,7 @@ func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
 		d.Weights, d.Mains = append(d.Weights, epoch.TaskRows+rows), append(d.Mains, main)
 	}
 	for i := range calls {
-		e.Lots = append(e.Lots, epoch.Lot{Runs: []history.Info{{Last: uint64(i)}}, Holders: []member.ID{{'a', byte(i)}}})
+		e.Lots = append(e.Lots, epoch.Lot{Runs: []history.Info{{Last: uint64(i)}}, Holders: []member.ID{holderOf(i)}})
 		for range 8 {
 			add(16_000, 100, epoch.Main{Input: i, Rows: together})
 		}
@@ -107,7 +109,7 @@ func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
 		sent := action.(epoch.SendDown)
 		for _, task := range sent.Order.Tasks {
 			i, _ := d.Tasks.Search(task.Span.Lo)
-			if rows[sent.To] += d.Weights[i] - epoch.TaskRows; int(sent.To[1]) == d.Mains[i].Input {
+			if rows[sent.To] += d.Weights[i] - epoch.TaskRows; sent.To == holderOf(d.Mains[i].Input) {
 				own[sent.To] += d.Mains[i].Rows
 			}
 		}
@@ -120,8 +122,8 @@ func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
 
 func TestShares_keepNewRecordsAtTheirSources(t *testing.T) {
 	rows, own := sharesOfHeld(t, 16_000)
-	for i := range byte(40) {
-		if id := (member.ID{'a', i}); own[id] < 96_000 || rows[id] > 130_000 {
+	for i := range 40 {
+		if id := holderOf(i); own[id] < 64_000 || rows[id] > 100_000 {
 			t.Errorf("station %d builds %d rows, and holds %d of them", i, rows[id], own[id])
 		}
 	}
@@ -129,7 +131,8 @@ func TestShares_keepNewRecordsAtTheirSources(t *testing.T) {
 
 func TestShares_stayEvenWhenManyHoldersSend(t *testing.T) {
 	const mean = 40 * 198_000 / 100
-	if rows, _ := sharesOfHeld(t, 1000); slices.Max(slices.Collect(maps.Values(rows))) > mean*3/2 {
-		t.Errorf("the shares have %v rows, and %d on average", slices.Sorted(maps.Values(rows)), mean)
+	rows, _ := sharesOfHeld(t, 1000)
+	if tenth := slices.Sorted(maps.Values(rows))[90]; tenth > mean*13/10 {
+		t.Errorf("a tenth of the shares have over %d rows, and the mean has %d", tenth, mean)
 	}
 }

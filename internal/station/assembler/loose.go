@@ -21,9 +21,10 @@ func (st *stage) isLoose(t int) bool {
 
 // keepAtSources gives loose tasks to the station that holds most of their rows, as a survey's new records lie together.
 // Building those rows costs it about what sending them would, and nobody has to receive them. Their segments move later,
-// when no boat waits. No station keeps over most. It returns the other tasks.
+// when no boat waits. No station keeps over most, as it has its custody to build too.
+// It returns the other tasks.
 func (c *candidates) keepAtSources(st *stage, tasks []int, most int) []int {
-	if st.mains == nil {
+	if st.mains == nil || !st.sharing.keeps {
 		return tasks
 	}
 	var olds oldSegments
