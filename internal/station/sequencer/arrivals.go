@@ -12,11 +12,12 @@ import (
 // Each large epoch costs some seconds however few calls it has, and the next can't end before it. So stations tell of the
 // uploads that they are taking, and a cut waits for those that are due soon, as long as that costs little:
 //
-//   - While the last epoch keeps the cores busy, waiting costs nothing.
+//   - While the last epoch keeps the cores busy, waiting costs nothing. So the next is cut only if nothing is due and it
+//     is half as large, or else it would take a whole turn from the calls that follow.
 //   - Idle cores wait briefly, counted from the oldest call. Then they begin on what has come, and the rest of a burst
 //     makes the next epoch, whose documents are built beside this one's indexes.
 //
-// No cut waits if nothing is due, or if its epoch is full. See journal/cutting-a-burst.md.
+// An epoch that is full waits for nothing. See journal/cutting-a-burst.md.
 
 const (
 	// Idle cores wait for leastWait, and stationWait more for each station, up to longestWait. That is about what one more epoch costs.
@@ -79,26 +80,29 @@ func (s *Sequencer) forgetSilentUploads() {
 	s.uploads = slices.DeleteFunc(s.uploads, func(u upload) bool { return s.now-u.heard > uploadSilence })
 }
 
-// awaitsUploads reports whether the large lane, which could cut an epoch, had better wait. busy says that the last one still fills the cores.
-func (s *Sequencer) awaitsUploads(busy bool) bool {
-	if s.now < s.lookAt {
+// awaitsCalls reports whether the large lane, which could cut an epoch, had better wait for more calls.
+// busy is its last epoch while that still fills the cores, and otherwise nil.
+func (s *Sequencer) awaitsCalls(busy *flight) bool {
+	if s.now < s.lookAt && s.idles == (busy == nil) {
 		return true
 	}
 	s.forgetSilentUploads()
-	oldest, queued := s.large.queue[0], s.queuedEdits()
+	queued, waits := s.queuedEdits(), false
 	wait := min(leastWait+time.Duration(s.Size())*stationWait, longestWait)
-	until := s.now + wait
-	if !busy {
+	if oldest := s.large.queue[0]; busy != nil {
+		waits = 2*queued < busy.edits() || s.editsDue(s.now+wait) > 0
+	} else if oldest.company == 0 {
 		wait = min(wait, s.timeFor(queued+s.editsDue(oldest.came+wait))*2/3)
-		until = oldest.came + wait
+		until := oldest.came + wait
 		if last := until + min(wait, lastWait); s.editsDue(last) == s.editsDue(last+burstGap) {
 			until = last
 		}
+		waits = s.now < until && s.editsDue(until) > 0
 	}
-	if queued >= s.largeEdits() || oldest.company != 0 || s.now >= until || s.editsDue(until) == 0 {
+	if !waits || queued >= s.largeEdits() {
 		return false
 	}
-	s.idles, s.lookAt = !busy, s.now+2*epoch.TickInterval
+	s.idles, s.lookAt = busy == nil, s.now+2*epoch.TickInterval
 	return true
 }
 
@@ -125,13 +129,16 @@ func (s *Sequencer) editsDue(by epoch.Time) (edits uint64) {
 	return edits
 }
 
+func (f *flight) edits() (n uint64) {
+	for _, o := range f.taken {
+		n += o.Edits()
+	}
+	return n
+}
+
 // notePace takes a large epoch that has just made its root.
 func (s *Sequencer) notePace(f *flight) {
-	var edits uint64
-	for _, o := range f.taken {
-		edits += o.Edits()
-	}
-	if edits /= uint64(max(s.Size(), 1)); edits >= pacedEdits {
+	if edits := f.edits() / uint64(max(s.Size(), 1)); edits >= pacedEdits {
 		pace := (s.now - f.cut) / time.Duration(edits)
 		s.pace = (cmp.Or(s.pace, pace) + pace) / 2
 	}
