@@ -205,7 +205,7 @@ func (s *Sequencer) inheritSides(sides epoch.Sides) {
 }
 
 // isCrippled reports whether a side has just lost so many stations that it would take longer to finish than new sides to begin again.
-// One that has been the smaller all along may be nearly done.
+// One that has been the smaller all along may be nearly done. A station that is only suspected is not lost.
 func (s *Sequencer) isCrippled(workers []member.ID) bool {
 	if slices.Equal(workers, s.workers) {
 		return false
@@ -213,7 +213,7 @@ func (s *Sequencer) isCrippled(workers []member.ID) bool {
 	var had, has [2]int
 	for _, id := range s.workers {
 		side := sideOf(s.Sides.OnSecond(id))
-		if had[side]++; slices.Contains(workers, id) {
+		if had[side]++; s.fitnessOf(id) <= spared || slices.Contains(workers, id) {
 			has[side]++
 		}
 	}
@@ -328,11 +328,11 @@ func (s *Sequencer) pickPartner() member.ID {
 	return best
 }
 
-// partnerKeepsUp reports whether a large fleet's partner is benched only for being busy: its symptom is over,
+// partnerKeepsUp reports whether the partner is benched only for being busy: its symptom is over,
 // or its side has not taken twice as long over any epoch as this one.
 func (s *Sequencer) partnerKeepsUp() bool {
 	st := s.stations[s.Partner]
-	if s.Size() < member.LargeFleet || s.fitnessOf(s.Partner) != slow || st.benched.OutOfReach() {
+	if s.fitnessOf(s.Partner) != slow || st.benched.OutOfReach() {
 		return false
 	}
 	return st.symptom == 0 || !slices.ContainsFunc(s.unsealed(), func(f *flight) bool { return f.rootedAt > 0 && s.now-f.rootedAt > max(f.took, time.Second) })
@@ -382,6 +382,7 @@ func (s *Sequencer) sendMuster(speeds bool) {
 		st := epoch.Standing{Station: id, Down: !s.Up(id)}
 		if !st.Down {
 			st.PassedOver, st.Suspected = s.PassedOver(id), s.stations[id].suspect > 0
+			st.Filling = s.rebalance.from != nil && !s.stations[id].filled
 			if st.Spared = s.Spared(id); s.Sides.Apart(id, s.self) {
 				st.Slower = int8(math.Round((1 - s.Speed(id)) * epoch.SpeedSteps))
 			}
