@@ -44,6 +44,8 @@ func (h host) Sides() epoch.Sides {
 	return sides
 }
 
+func (h host) Leads(id member.ID) bool { return h.s.leads(id) }
+
 func (h host) Replay(ctx context.Context, base, root history.Root) error {
 	return h.s.driver.replay(ctx, epoch.Replay{Base: base, Root: root})
 }

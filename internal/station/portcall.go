@@ -84,7 +84,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if c.hello.Edits >= exchange.LeastSentOn {
 		load, end := s.large.begin(stream.Peer().ID)
 		defer end()
-		if s.Sequencer() == s.self && s.heartbeat.InLargeFleet() {
+		if s.heartbeat.InLargeFleet() && s.leads(s.self) {
 			load++ // every station would wait while it sorted the call and served its rows
 		}
 		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled)+len(held.Begun) == 0 {

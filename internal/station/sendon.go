@@ -87,6 +87,7 @@ func (l *largeCalls) book(b booking) bool {
 
 func (s *Station) serveBook(_ context.Context, _ member.Member, b booking) (bool, error) {
 	fit := s.caughtUp() && !s.diskHangs() && !s.custody.Retired() && !s.x.Health.Benched(s.self) && s.store.Room() == nil
+	fit = fit && !(s.heartbeat.InLargeFleet() && s.leads(s.self))
 	return fit && s.large.book(b), nil
 }
 

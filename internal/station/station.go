@@ -193,6 +193,12 @@ func (s *Station) Sides() (sides epoch.Sides, partner member.ID) {
 	return s.driver.machine.Sides(), s.driver.machine.Partner()
 }
 
+// leads reports whether a station is the sequencer or its partner. A whole side waits for the core of each.
+func (s *Station) leads(id member.ID) bool {
+	_, partner := s.Sides()
+	return id == partner || id == s.Sequencer()
+}
+
 // Claim has the stations retain roots for this station's own member. It needn't be serving.
 func (s *Station) Claim(ctx context.Context, c exchange.Claim) (exchange.ClaimAnswer, error) {
 	return s.custody.Claim(ctx, c)

@@ -21,10 +21,11 @@ import (
 // side to do the same with what is relayed. That only saves time: if anything is amiss, the run is sorted when it is ordered.
 
 // pickSorter returns the station on the other side that is to sort a key's runs, if there is any.
+// In a large fleet that is no lead, as its whole side would wait while it sorts on a full core.
 func (ib *Inbox) pickSorter(key []byte) member.ID {
 	sides, roster, ids := ib.host.Sides(), ib.roster(), ib.standIns(key)
 	if len(roster.Stations()) >= member.LargeFleet {
-		ids = opposites(ib.self, roster.Succession(), roster.Witnesses(), sides)
+		ids = opposites(ib.self, slices.DeleteFunc(slices.Clone(roster.Succession()), ib.host.Leads), sides)
 	}
 	for _, id := range ids {
 		if sides.Apart(id, ib.self) && !ib.x.Health.Ailing(id) {
@@ -34,16 +35,16 @@ func (ib *Inbox) pickSorter(key []byte) member.ID {
 	return member.ID{}
 }
 
-// opposites lists the other side, from the station that has the same place in it as self has in its own. The documents
-// wait for whoever has sorted the most calls, and that way sorters are spread as evenly as takers. By the runs' keys, some
-// had three or four. The witnesses are left out, as one of them is the sequencer. See journal/sources-of-documents.md.
-func opposites(self member.ID, line, witnesses []member.ID, sides epoch.Sides) []member.ID {
+// opposites lists those of line that are on the other side, from the one that has the same place there as self has on its own.
+// The documents wait for whoever has sorted the most calls, and that way sorters are spread as evenly as takers. By the
+// runs' keys, some had three or four. See journal/sources-of-documents.md.
+func opposites(self member.ID, line []member.ID, sides epoch.Sides) []member.ID {
 	var other []member.ID
-	place := 0
-	for i, at := 0, slices.Index(line, self); i < len(line); i++ {
-		if apart := sides.Apart(line[i], self); apart && !slices.Contains(witnesses, line[i]) {
-			other = append(other, line[i])
-		} else if !apart && i < at {
+	place, at := 0, slices.Index(line, self)
+	for i, id := range line {
+		if sides.Apart(id, self) {
+			other = append(other, id)
+		} else if i < at {
 			place++
 		}
 	}

@@ -95,6 +95,8 @@ type Host interface {
 	Settle(ctx context.Context, runs []history.Info) error
 	// Sides returns those that the sequencer last told of.
 	Sides() epoch.Sides
+	// Leads reports whether a station leads one of them.
+	Leads(member.ID) bool
 	// Foresee begins a sort that no job has asked for yet.
 	Foresee(steps func() int64) *builder.Foresight
 	// MayHaveLostRevocations reports whether the station's disk is old or empty, and it doesn't catch up in a moment.
