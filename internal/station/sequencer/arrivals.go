@@ -9,25 +9,20 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// Each large epoch costs some seconds however few calls it has, and the next can't end before it. So stations tell of the
-// uploads that they are taking, and a cut waits for those that are due soon, as long as that costs little:
-//
-//   - While the last epoch keeps the cores busy, waiting costs nothing. So the next is cut only if nothing is due and it
-//     is half as large, or else it would take a whole turn from the calls that follow.
-//   - Idle cores wait briefly, counted from the oldest call. Then they begin on what has come, and the rest of a burst
-//     makes the next epoch, whose documents are built beside this one's indexes.
-//
-// An epoch that is full waits for nothing. See journal/cutting-a-burst.md.
+// Each large epoch costs seconds however few calls it has, and the next can't end before it. So a cut that is not full
+// waits while the last epoch keeps the cores busy, which costs nothing. And stations tell of the uploads that they are
+// taking, so that idle cores wait for as long as those keep coming. That wait counts from the oldest call, and is no longer
+// than the epoch is likely to take. A lone call doesn't wait at all, nor does a queue that has built up behind
+// another epoch. See journal/cutting-a-burst.md.
 
 const (
-	// Idle cores wait for leastWait, and stationWait more for each station, up to longestWait. That is about what one more epoch costs.
+	// Idle cores may wait for leastWait, and stationWait more for each station, up to longestWait.
+	// In a small fleet, two epochs that overlap are quicker than one that waits long. Among hundreds they are slower.
 	leastWait   = time.Second
-	stationWait = 40 * time.Millisecond
-	longestWait = 5 * time.Second
-	// They wait as long again, up to lastWait, if that takes the last uploads of a burst.
-	lastWait = 2 * time.Second
-	// An upload that ends over burstGap after all the others is no part of their burst.
-	burstGap = 12 * time.Second
+	stationWait = 130 * time.Millisecond
+	longestWait = 14 * time.Second
+	// burstGap is the longest that they wait for one more upload. A later one costs the others less in an epoch of its own.
+	burstGap = 3 * time.Second
 	// uploadSilence is how long an upload counts without news. It covers the time from its last byte to its offer.
 	uploadSilence = 3 * epoch.UploadInterval
 	// firstPace is about that of stations with one small core.
@@ -81,28 +76,20 @@ func (s *Sequencer) forgetSilentUploads() {
 }
 
 // awaitsCalls reports whether the large lane, which could cut an epoch, had better wait for more calls.
-// busy is its last epoch while that still fills the cores, and otherwise nil.
-func (s *Sequencer) awaitsCalls(busy *flight) bool {
-	if s.now < s.lookAt && s.idles == (busy == nil) {
+// busy says that its last epoch still fills the cores.
+func (s *Sequencer) awaitsCalls(busy bool) bool {
+	if s.now < s.lookAt && s.idles != busy {
 		return true
 	}
 	s.forgetSilentUploads()
-	queued, waits := s.queuedEdits(), false
-	wait := min(leastWait+time.Duration(s.Size())*stationWait, longestWait)
-	if oldest := s.large.queue[0]; busy != nil {
-		waits = 2*queued < busy.edits() || s.editsDue(s.now+wait) > 0
-	} else if oldest.company == 0 {
-		wait = min(wait, s.timeFor(queued+s.editsDue(oldest.came+wait))*2/3)
-		until := oldest.came + wait
-		if last := until + min(wait, lastWait); s.editsDue(last) == s.editsDue(last+burstGap) {
-			until = last
-		}
-		waits = s.now < until && s.editsDue(until) > 0
-	}
-	if !waits || queued >= s.largeEdits() {
+	oldest, queued := s.large.queue[0], s.queuedEdits()
+	longest := min(leastWait+time.Duration(s.Size())*stationWait, longestWait)
+	until := oldest.came + min(longest, s.timeFor(queued+s.editsDue(oldest.came+longest)))
+	coming := oldest.company == 0 && s.now < until && s.editsDue(min(s.now+burstGap, until)) > 0
+	if queued >= s.largeEdits() || !busy && !coming {
 		return false
 	}
-	s.idles, s.lookAt = busy == nil, s.now+2*epoch.TickInterval
+	s.idles, s.lookAt = !busy, s.now+2*epoch.TickInterval
 	return true
 }
 
@@ -129,16 +116,13 @@ func (s *Sequencer) editsDue(by epoch.Time) (edits uint64) {
 	return edits
 }
 
-func (f *flight) edits() (n uint64) {
-	for _, o := range f.taken {
-		n += o.Edits()
-	}
-	return n
-}
-
 // notePace takes a large epoch that has just made its root.
 func (s *Sequencer) notePace(f *flight) {
-	if edits := f.edits() / uint64(max(s.Size(), 1)); edits >= pacedEdits {
+	var edits uint64
+	for _, o := range f.taken {
+		edits += o.Edits()
+	}
+	if edits /= uint64(max(s.Size(), 1)); edits >= pacedEdits {
 		pace := (s.now - f.cut) / time.Duration(edits)
 		s.pace = (cmp.Or(s.pace, pace) + pace) / 2
 	}

@@ -14,9 +14,9 @@ import (
 func firstCut(gap, last time.Duration) (at epoch.Time, calls int) {
 	const edits = 200_000
 	s := &Sequencer{fleet: fleet{succession: make([]member.ID, 250)}, term: new(term)}
-	for ; len(s.large.queue) == 0 || s.awaitsCalls(nil); s.now += epoch.TickInterval {
+	for ; len(s.large.queue) == 0 || s.awaitsCalls(false); s.now += epoch.TickInterval {
 		for i := range 100 {
-			id, began, takes := member.ID{byte(i)}, (time.Duration(i) * gap).Truncate(epoch.TickInterval), 9*time.Second
+			id, began, takes := member.ID{byte(i)}, time.Duration(i)*gap, 9*time.Second
 			if i == 99 {
 				takes = last
 			}
@@ -37,11 +37,10 @@ func TestArrivals_amongHundreds(t *testing.T) {
 		gap, last, at time.Duration
 		calls         int
 	}{
-		"a_burst_is_cut_in_two":         {100 * ms, 9 * time.Second, 14 * time.Second, 50},
-		"a_short_one_is_one_epoch":      {60 * ms, 9 * time.Second, 15 * time.Second, 100},
-		"unless_it_has_a_slower_upload": {60 * ms, 16 * time.Second, 14 * time.Second, 84},
-		"a_straggler_is_not_waited_for": {20 * ms, 16 * time.Second, 11 * time.Second, 99},
-		"a_steady_load_waits_once":      {200 * ms, 9 * time.Second, 13 * time.Second, 18},
+		"a_burst_is_one_epoch":     {100 * ms, 9 * time.Second, 19 * time.Second, 100},
+		"with_a_slower_upload":     {100 * ms, 11 * time.Second, 21 * time.Second, 100},
+		"but_not_a_straggler":      {100 * ms, 13 * time.Second, 19 * time.Second, 99},
+		"a_steady_load_waits_once": {300 * ms, 9 * time.Second, 18 * time.Second, 32},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if at, calls := firstCut(c.gap, c.last); at != c.at || calls != c.calls {
