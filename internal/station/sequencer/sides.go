@@ -64,6 +64,8 @@ func (s *Sequencer) fitnessOf(id member.ID) fitness {
 		return slow
 	case s.Spared(id) || st.suspect > 0:
 		return spared
+	case s.Size() >= member.LargeFleet && slices.Contains(s.succession[:member.MaxWitnesses], id):
+		return spared // it builds, but may be the next sequencer, so the sides must do without it
 	}
 	return fit
 }
