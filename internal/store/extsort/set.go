@@ -64,11 +64,11 @@ func (s *Set) Rows() int64 { return s.rows.Load() }
 // Bytes is the total length of the set's keys and values.
 func (s *Set) Bytes() int64 { return s.bytes.Load() }
 
-// Borrow puts off any Close until giveBack is called, which may be done more than once. It fails if Close has come first.
+// Borrow puts off any Close until giveBack is called, which may be done more than once. It fails once the set is freed.
 func (s *Set) Borrow() (giveBack func(), ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closing {
+	if s.closed {
 		return nil, false
 	}
 	s.borrowers++
