@@ -14,7 +14,7 @@ import (
 func firstCut(gap, last time.Duration) (at epoch.Time, calls int) {
 	const edits = 200_000
 	s := &Sequencer{fleet: fleet{succession: make([]member.ID, 250)}, term: new(term)}
-	for ; len(s.large.queue) == 0 || s.awaitsUploads(); s.now += epoch.TickInterval {
+	for ; len(s.large.queue) == 0 || s.awaitsCalls(false); s.now += epoch.TickInterval {
 		for i := range 100 {
 			id, began, takes := member.ID{byte(i)}, time.Duration(i)*gap, 9*time.Second
 			if i == 99 {
@@ -38,9 +38,9 @@ func TestArrivals_amongHundreds(t *testing.T) {
 		calls         int
 	}{
 		"a_burst_is_one_epoch":     {100 * ms, 9 * time.Second, 19 * time.Second, 100},
-		"with_a_slow_upload":       {100 * ms, 16 * time.Second, 26 * time.Second, 100},
-		"but_not_a_far_slower":     {100 * ms, 20 * time.Second, 19 * time.Second, 99},
-		"a_steady_load_waits_once": {300 * ms, 9 * time.Second, 21 * time.Second, 40},
+		"with_a_slower_upload":     {100 * ms, 11 * time.Second, 21 * time.Second, 100},
+		"but_not_a_straggler":      {100 * ms, 13 * time.Second, 19 * time.Second, 99},
+		"a_steady_load_waits_once": {300 * ms, 9 * time.Second, 18 * time.Second, 32},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if at, calls := firstCut(c.gap, c.last); at != c.at || calls != c.calls {
