@@ -19,3 +19,4 @@ get the stricter rule. To give it to every column refused the plain corrections 
 
 **Test.** `TestImport_TellsTheNextDaysCountsFromAFewMendedCells`. The script `shared_ids` had expected a second day under the
 first one's name to pass, and `TestAnotherDataSetWithTheSameIDs/one_table` now has dates.
+So has the sheet of `web/test/atsea.test.js`, which mends two counts of three.

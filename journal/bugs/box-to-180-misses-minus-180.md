@@ -10,3 +10,4 @@
 the keys.
 
 **Test.** `TestABoxFindsWhatItsPolygonDoes`. One case of `TestFilterMeaning` had expected the miss.
+So had the promise checker's filter, which now demands both records.

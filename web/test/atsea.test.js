@@ -5,7 +5,7 @@ import { laptop, picture, press, shows } from './fleet.js';
 import { fill, put, row, shore, skip, survey } from './scenes.js';
 
 const sheet = (species, counts) =>
-  `occurrenceID,scientificName,individualCount\n${counts.map((n, i) => `r${i * 90}-${species.replace(' ', '')},${species},${n}\n`).join('')}`;
+  `occurrenceID,scientificName,eventDate,individualCount\n${counts.map((n, i) => `r${i * 90}-${species.replace(' ', '')},${species},2024-05-04,${n}\n`).join('')}`;
 
 async function preview(page, text) {
   await press(page, 'Import');

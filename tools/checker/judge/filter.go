@@ -34,7 +34,7 @@ func parseFilter(c *history.Call) filter {
 	}
 	if box, ok := c.Flag("bbox"); ok {
 		edges := strings.Split(box, ",")
-		f.tests["decimalLongitude"] = between(edges[0], edges[2], 180)
+		f.tests["decimalLongitude"] = onEitherSide(between(edges[0], edges[2], 180))
 		f.tests["decimalLatitude"] = between(edges[1], edges[3], 90)
 	}
 	from, hasFrom := c.Flag("from")
@@ -94,6 +94,15 @@ func compares(operator, number string) func(string) bool {
 		}
 		return strings.Contains(operator, "<=>"[order+1:order+2])
 	}
+}
+
+// onEitherSide takes 180 and -180 for one meridian.
+func onEitherSide(holds func(string) bool) func(string) bool {
+	if !holds("180") && !holds("-180") {
+		return holds
+	}
+	meridian := between("180", "-180", 180)
+	return func(value string) bool { return holds(value) || meridian(value) }
 }
 
 // between tests a coordinate exactly. If low is above high, the range wraps around.
