@@ -175,12 +175,12 @@ func TestABusyCustodianIsNotTakenForAStalledOne(t *testing.T) {
 	}
 }
 
-// Queries select different parts of a new segment, whose hinted builder has no core free. Without a twin, they come back to that.
-func TestHalfOfTheParcelsThatWaitForABuilderGoToItsTwin(t *testing.T) {
+// Queries select different parts of a new segment, whose hinted builder has no core free. Without a twin, they all wait for that.
+func TestHalfOfANewSegmentsParcelsGoToTheBuildersTwin(t *testing.T) {
 	for _, twin := range []bool{true, false} {
 		t.Run(fmt.Sprint("twin=", twin), func(t *testing.T) {
 			const parcels = 40
-			sh := newShore(t, member.SmallFleet+1, 1, 4*tinyParcel, 1)
+			sh := newShore(t, member.SmallFleet+1, 1, 256, 1)
 			old, custodians := sh.segments[0], sh.rosters.Roster().Custodians(sh.segments[0].Anchor)
 			asker, builders := sh.strangers()[0], []*Exchange{sh.station(custodians[0])}
 			if twin {
@@ -201,7 +201,7 @@ func TestHalfOfTheParcelsThatWaitForABuilderGoToItsTwin(t *testing.T) {
 				req := parcelRequest{Label: label{segment, index.Selection{Spans: prolly.Spans{{Lo: fmt.Appendf(nil, "d%07d", i), Hi: old.Span.Hi}}}}}
 				odd += int(req.Label.key()[1] % 2)
 				p := asker.parcels.open(req.Label.key(), false, func(ctx context.Context, p *parcel) error {
-					err := asker.fetchParcel(ctx, req, p)
+					err := asker.fetchParcel(ctx, req, asker.twinFirst(req.Label, asker.packersOf(req.Label)), p)
 					done <- err
 					return err
 				})
@@ -226,10 +226,38 @@ func TestHalfOfTheParcelsThatWaitForABuilderGoToItsTwin(t *testing.T) {
 	}
 }
 
+func TestAStationAsksTheNearestCustodianForAParcel(t *testing.T) {
+	sh := newShore(t, 4, 1, 50, 100)
+	station := sh.strangers()[0]
+	for _, near := range sh.rosters.Roster().Custodians(sh.segments[0].Anchor) {
+		station.rtt = func(id member.ID) time.Duration {
+			if id == near {
+				return tripStep
+			}
+			return 2 * tripStep
+		}
+		if packers := station.packersOf(label{sh.segments[0], documents}); packers[0] != near {
+			t.Errorf("it asks %v, where %s is nearest", packers, near)
+		}
+	}
+}
+
 func TestWithNoCoreFreeParcelsGoAsStored(t *testing.T) {
-	sh := newShore(t, 4, manySegments, 4*tinyParcel, 1000)
+	sh := newShore(t, 4, manySegments, 256, 1000)
 	for _, x := range sh.stations {
 		occupy(x.packers.columns)
+		occupy(x.packers.express)
+	}
+	if sh.query(sh.boatAt(sh.stations[0])); sh.plainWalks() > 0 {
+		t.Errorf("there were %d plain walks", sh.plainWalks())
+	}
+}
+
+func TestASmallQueryOfManySegmentsGoesExpress(t *testing.T) {
+	sh := newShore(t, 4, manySegments, 1000, 1)
+	for _, x := range sh.stations {
+		occupy(x.packers.columns)
+		occupy(x.packers.stored)
 	}
 	if sh.query(sh.boatAt(sh.stations[0])); sh.plainWalks() > 0 {
 		t.Errorf("there were %d plain walks", sh.plainWalks())
@@ -443,7 +471,7 @@ func TestACustodianThatTheSequencerMissesIsAskedLast(t *testing.T) {
 }
 
 func TestPacking(t *testing.T) {
-	sh := newShore(t, 1, 1, 4*tinyParcel, 1000)
+	sh := newShore(t, 1, 1, 256, 1000)
 	for name, c := range map[string]struct {
 		busy   time.Duration
 		queued int64
