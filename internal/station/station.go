@@ -158,6 +158,7 @@ func (s *Station) Close() {
 	s.driver.mu.Unlock()
 	s.tasks.Wait()
 	s.driver.stop()
+	s.custody.DropShortcuts()
 }
 
 // spawn runs f until the station closes. It reports false, having done nothing, if it has.
@@ -191,6 +192,12 @@ func (s *Station) Sides() (sides epoch.Sides, partner member.ID) {
 	s.driver.mu.Lock()
 	defer s.driver.mu.Unlock()
 	return s.driver.machine.Sides(), s.driver.machine.Partner()
+}
+
+// leads reports whether a station is the sequencer or its partner. A whole side waits for the core of each.
+func (s *Station) leads(id member.ID) bool {
+	_, partner := s.Sides()
+	return id == partner || id == s.Sequencer()
 }
 
 // Claim has the stations retain roots for this station's own member. It needn't be serving.

@@ -28,15 +28,17 @@ type sharing struct {
 	// slack is how much more than the mean a station is given before others fetch segments to relieve it.
 	slack      float64
 	heavyFirst bool // see looseLast
+	sending    bool // counts against the stations that hold the stage's rows
+	keeps      bool // see keepAtSources
 }
 
 // sharingFor goes by the size of the fleet. Among hundreds, most of a station's time goes in moving rows, and the
 // indexes wait for whichever has derived the most. See journal/even-sources.md.
 func sharingFor(kind epoch.Stage, stations int) sharing {
 	if kind == epoch.Documents && stations >= member.LargeFleet {
-		return sharing{rewritten: 16, copied: 8, slack: 1.07, heavyFirst: true}
+		return sharing{rewritten: 16, copied: 8, slack: 1.07, heavyFirst: true, sending: true, keeps: true}
 	}
-	return sharing{rewritten: 4, copied: 2, slack: 1.15}
+	return sharing{rewritten: 4, copied: 2, slack: 1.15, sending: kind == epoch.Indexes}
 }
 
 func (st *stage) estimateEfforts() {
@@ -72,14 +74,23 @@ func (st *stage) unsampledRows() int {
 	return settle.SampleEvery * min(once, never) / never
 }
 
-// loadWithSending counts against each station the rows that a stage will pull from it, and returns all that effort.
-// It is not for the documents. They must be even whatever else a station does, as the next stage waits for the one that derives most.
-func (c *candidates) loadWithSending(st *stage) (total int) {
+// loadWithSending counts against each station the rows that a stage will pull from it, and returns all that effort. For
+// the documents it counts only what is beyond the mean. Those must stay even, as the indexes wait for whoever derives most.
+func (c *candidates) loadWithSending(st *stage, crew int) (total int) {
 	for _, in := range st.inputs {
 		if in.held > 0 {
-			c.of(in.owner).load += in.held / sentPerRow
-			total += in.held / sentPerRow
+			c.of(in.owner).sends += in.held / sentPerRow
 		}
+	}
+	usual := 0
+	for _, one := range c.byID {
+		usual += one.sends
+	}
+	for _, one := range c.byID {
+		if st.kind == epoch.Documents {
+			one.sends = max(one.sends-max(usual/crew, 0), 0)
+		}
+		one.load, total = one.load+one.sends, total+one.sends
 	}
 	return total
 }

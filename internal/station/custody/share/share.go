@@ -237,6 +237,36 @@ func (m *Machine) Whole() bool {
 		m.inventory.urgency == Sometime
 }
 
+// A Moment is when a station was asked for its share.
+type Moment struct {
+	at    epoch.Time
+	round int
+}
+
+// Asked returns the present moment. If the station may have missed roots, it takes an inventory soon, although it is busy.
+func (m *Machine) Asked(now epoch.Time) Moment {
+	if in := &m.inventory; in.urgency > Sometime {
+		in.urgency, in.askedAt = max(in.urgency, Soon), now
+	}
+	return Moment{now, m.round}
+}
+
+// WholeAsOf is Whole but for the runs, and for the roots that have been learned since some moment.
+func (m *Machine) WholeAsOf(asked Moment) bool {
+	heard := m.inventory.urgency == Sometime || m.inventory.urgency < AtOnce && m.inventory.heardAt >= asked.at
+	older := func(r *root) bool { return !r.young || r.opened <= asked.at }
+	return heard && m.round == asked.round && m.choresDone(Retained, Logs) && m.Problem() == nil && m.backlog.len() == 0 &&
+		!slices.ContainsFunc(m.roots, older)
+}
+
+// keptUpTime is how far a station may lag, while it keeps up with small calls.
+const keptUpTime = 5 * Delay
+
+// KeepsUp reports whether new roots are coming, and the station is not far behind them.
+func (m *Machine) KeepsUp(now epoch.Time) bool {
+	return m.Ready() && now-m.learnedAt < keptUpTime && m.Lag(now) < keptUpTime && m.choresDone(Retained)
+}
+
 // Ready reports whether the station has been through its share once, and has no Problem.
 func (m *Machine) Ready() bool { return m.ready && m.Problem() == nil }
 
