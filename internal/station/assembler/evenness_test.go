@@ -3,6 +3,7 @@ package assembler_test
 import (
 	"encoding/binary"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -69,5 +70,69 @@ func TestShares_evenRowsAmongHundreds(t *testing.T) {
 		if largest := slices.Max(d.Weights); tenth > median*5/4 || most > max(median*3/2, largest*11/10) {
 			t.Errorf("the median share has %d rows, a tenth have over %d, and one %d; the largest task has %d", median, tenth, most, largest)
 		}
+	}
+}
+
+func holderOf(call int) member.ID { return member.ID{'a', byte(call * 5 / 2)} }
+
+// sharesOfHeld returns the rows that each of 100 stations is given, and how many of those it holds. Forty hold a
+// call each, of which two thirds are new records. So many of each new segment's rows are of one call.
+func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
+	const calls, sampled = 40, 200
+	var out epoch.Outbox
+	e, d := assembler.Epoch{Large: true}, epoch.Divided{Stage: epoch.Documents, Touches: make([]epoch.Bits, calls)}
+	e.Plan.Parts = make([]history.Part, 1)
+	add := func(rows int, entries uint64, main epoch.Main) {
+		anchor := binary.BigEndian.AppendUint32(nil, uint32(d.Tasks.Len()))
+		d.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: anchor}, Old: []prolly.Subtree{{Anchor: anchor, Hash: chunk.Sum(anchor), Count: entries}}})
+		d.Weights, d.Mains = append(d.Weights, epoch.TaskRows+rows), append(d.Mains, main)
+	}
+	for i := range calls {
+		e.Lots = append(e.Lots, epoch.Lot{Runs: []history.Info{{Last: uint64(i)}}, Holders: []member.ID{holderOf(i)}})
+		for range 8 {
+			add(16_000, 100, epoch.Main{Input: i, Rows: together})
+		}
+		for range 70 {
+			add(1000, 16_000, epoch.Main{Input: i, Rows: 1000})
+		}
+	}
+	a := assembler.New(0, e, ringFleet{groupedFleet{world: new(world), size: 100}}, &out)
+	for _, action := range out.Take() {
+		sent := action.(epoch.SendDown)
+		held := epoch.Rows{Name: sent.Order.Name, Sample: make([][]byte, sampled)}
+		a.Report(0, sent.To, epoch.Report{Name: sent.Order.Name, Result: &epoch.Result{Rows: held}})
+	}
+	out.Take()
+	a.Divided(0, d)
+	rows, own = map[member.ID]int{}, map[member.ID]int{}
+	for _, action := range out.Take() {
+		sent := action.(epoch.SendDown)
+		for _, task := range sent.Order.Tasks {
+			i, _ := d.Tasks.Search(task.Span.Lo)
+			if rows[sent.To] += d.Weights[i] - epoch.TaskRows; sent.To == holderOf(d.Mains[i].Input) {
+				own[sent.To] += d.Mains[i].Rows
+			}
+		}
+	}
+	if len(rows) != 100 {
+		t.Fatalf("%d stations have shares", len(rows))
+	}
+	return rows, own
+}
+
+func TestShares_keepNewRecordsAtTheirSources(t *testing.T) {
+	rows, own := sharesOfHeld(t, 16_000)
+	for i := range 40 {
+		if id := holderOf(i); own[id] < 64_000 || rows[id] > 100_000 {
+			t.Errorf("station %d builds %d rows, and holds %d of them", i, rows[id], own[id])
+		}
+	}
+}
+
+func TestShares_stayEvenWhenManyHoldersSend(t *testing.T) {
+	const mean = 40 * 198_000 / 100
+	rows, _ := sharesOfHeld(t, 1000)
+	if tenth := slices.Sorted(maps.Values(rows))[90]; tenth > mean*13/10 {
+		t.Errorf("a tenth of the shares have over %d rows, and the mean has %d", tenth, mean)
 	}
 }
