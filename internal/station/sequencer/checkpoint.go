@@ -184,6 +184,7 @@ func (s *Sequencer) keptUpIn(group []member.ID) uint64 {
 	for _, id := range group {
 		switch st := s.stations[id]; {
 		case !s.Up(id) || !st.copies() || st.benched != 0:
+		case s.now-st.joined < maxLag: // it may lag only by the time that it was away
 		case st.hasAll(s.heads): // it can do no more, even if they are another sequencer's
 			able = append(able, s.numbered)
 		default:

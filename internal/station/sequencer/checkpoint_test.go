@@ -16,7 +16,7 @@ type rosterOf struct {
 
 func (r rosterOf) Copies() int { return r.copies }
 
-// A digit is the last root that a station has copied, of 9. Others are (d)own, (b)enched or (f)ull, and have copied the first.
+// A digit is the last root that a station has copied, of 9. Others are (d)own, (b)enched, (f)ull or just (r)eturned, and have copied the first.
 func TestGroup_HowFarItHasCopied(t *testing.T) {
 	for group, want := range map[string]struct{ secured, keptUp uint64 }{
 		"357":  {5, 5},
@@ -28,11 +28,12 @@ func TestGroup_HowFarItHasCopied(t *testing.T) {
 		"dd79": {7, 9},
 		"b579": {5, 7},
 		"bf79": {1, 9},
+		"rr79": {1, 9},
 		"dddd": {9, 9},
 	} {
 		s := &Sequencer{term: new(term)}
 		s.roster, s.stations, s.numbered = rosterOf{copies: len(group)}, map[member.ID]*station{}, 9
-		s.heads = []history.Root{{Hash: chunk.Hash{9}}}
+		s.heads, s.now = []history.Root{{Hash: chunk.Hash{9}}}, maxLag
 		var ids []member.ID
 		for i, c := range group {
 			st := &station{id: member.ID{byte(i + 1)}, up: c != 'd', ready: true, copied: 1}
@@ -41,6 +42,8 @@ func TestGroup_HowFarItHasCopied(t *testing.T) {
 				st.benched = 1
 			case 'f':
 				st.disk = "it is full"
+			case 'r':
+				st.joined = s.now
 			case 'd':
 			default:
 				st.copied = uint64(c - '0')
