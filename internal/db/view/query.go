@@ -276,7 +276,7 @@ func WorthwhileRanges(filter index.Filter, m *index.Matcher) []index.Range {
 	return slices.DeleteFunc(ranges, func(r index.Range) bool { return r == index.Documents })
 }
 
-// Smallest returns the range in which the filter costs least to fetch, and how many entries it selects there.
+// Smallest returns the range in which the filter costs least to fetch, and at most how many entries it selects there.
 func (db *Reader) Smallest(ctx context.Context, base history.Root, filter index.Filter, ranges []index.Range) (index.Range, uint64, error) {
 	selections, extents := make([]index.Selection, len(ranges)), make([]fetch.Extent, len(ranges))
 	sure := true
@@ -294,11 +294,7 @@ func (db *Reader) Smallest(ctx context.Context, base history.Root, filter index.
 			return 0, 0, err
 		}
 	}
-	// A segment costs a request, its inner nodes, and a compression model that starts afresh.
-	perSegment := uint64(1) << db.cfg.Bits / 32
-	least := slices.MinFunc(extents, func(a, b fetch.Extent) int {
-		return cmp.Compare(a.Entries+perSegment*a.Segments, b.Entries+perSegment*b.Segments)
-	})
+	least := slices.MinFunc(extents, func(a, b fetch.Extent) int { return cmp.Compare(a.Cost(db.cfg.Bits), b.Cost(db.cfg.Bits)) })
 	return ranges[slices.Index(extents, least)], least.Entries, nil
 }
 

@@ -67,7 +67,7 @@ type Remote interface {
 	// got, which may be nil and may be called concurrently. Parents come before
 	// their children. It gives up with op.ErrUnreachable.
 	Fetch(ctx context.Context, w Want, got func(chunk.Chunk)) error
-	// Estimate returns the extent of each selection.
+	// Estimate returns the extent of each selection. Of several, it says for sure only which has the least Cost.
 	Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]Extent, error)
 }
 
@@ -77,6 +77,10 @@ type Extent struct {
 	Segments uint64 `cbor:"2,keyasint"`           // that those lie in
 	Bytes    uint64 `cbor:"3,keyasint,omitempty"` // of its nodes as they are stored, if it was weighed
 }
+
+// Cost is what it takes to fetch that much, in entries. A segment costs a request, its inner nodes, and a compression
+// model that starts afresh.
+func (e Extent) Cost(segmentBits int) uint64 { return e.Entries + 1<<segmentBits/32*e.Segments }
 
 // A Reader reads from Store, and gets what that lacks from Remote, which may be nil.
 type Reader struct {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,10 +80,12 @@ func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estim
 	}
 	return x.estimates.do(ctx, chunk.Sum(history.Marshal(req)), func() ([]fetch.Extent, error) {
 		extents, errs := make([]fetch.Extent, len(req.Selections)), make([]error, len(req.Selections))
+		c := newContest(len(req.Selections), x.Self.SegmentBits(), len(req.Selections) > 1 && !req.Weigh)
 		var wg sync.WaitGroup
 		for i, s := range req.Selections {
 			wg.Go(func() {
-				extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s, min(cmp.Or(req.Timeout, countTimeout), countTimeout), req.Weigh)
+				timeout := min(cmp.Or(req.Timeout, countTimeout), countTimeout)
+				extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s, timeout, req.Weigh, entrant{c, i})
 			})
 		}
 		wg.Wait()
@@ -90,7 +94,7 @@ func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estim
 }
 
 func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.Selection, timeout time.Duration,
-	weigh bool) (fetch.Extent, error) {
+	weigh bool, among entrant) (fetch.Extent, error) {
 	const unknown = 1 << 62
 	sel, err := s.Selector()
 	if err != nil {
@@ -121,8 +125,11 @@ func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.S
 	if err != nil {
 		return fetch.Extent{}, err
 	}
-	entries += x.countAshore(ctx, lacked, s, timeout)
-	e := scaled(fetch.Extent{Entries: entries}, sample, segments)
+	with := func(more uint64) fetch.Extent { return scaled(fetch.Extent{Entries: entries + more}, sample, segments) }
+	counting, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(among.decided, cancel)()
+	e := with(x.countAshore(counting, lacked, s, func(least, most uint64) { among.narrow(with(least), with(most)) }))
 	if !weigh {
 		return e, nil
 	} else if e.Entries <= mostWeighed {
@@ -130,6 +137,46 @@ func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.S
 	}
 	e, err = x.weigh(ctx, sample, s, sel, timeout)
 	return scaled(e, sample, segments), err
+}
+
+// A contest is the selections of one plan, which asks only for the cheapest. That is mostly clear from the first few of
+// dozens of counts, and the last may take a second.
+type contest struct {
+	decided     context.Context // ends once it is
+	decide      func()
+	segmentBits int
+
+	mu          sync.Mutex
+	least, most []uint64 // costs
+}
+
+// newContest returns one that is never decided, unless it is for a choice.
+func newContest(selections, segmentBits int, isChoice bool) *contest {
+	c := &contest{decided: context.Background(), decide: func() {}, segmentBits: segmentBits,
+		least: make([]uint64, selections), most: slices.Repeat([]uint64{math.MaxUint64}, selections)}
+	if isChoice {
+		c.decided, c.decide = context.WithCancel(c.decided)
+	}
+	return c
+}
+
+// An entrant is one of those selections.
+type entrant struct {
+	*contest
+	number int
+}
+
+func (e entrant) narrow(least, most fetch.Extent) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.least[e.number], e.most[e.number] = least.Cost(e.segmentBits), most.Cost(e.segmentBits)
+	best := slices.Index(e.most, slices.Min(e.most))
+	for other, least := range e.least {
+		if other != best && least <= e.most[best] {
+			return
+		}
+	}
+	e.decide()
 }
 
 // scaled returns the extent of some segments, from that of a sample of them.
@@ -154,30 +201,30 @@ func sampleOf(segments []prolly.Subtree) (sample []prolly.Subtree) {
 	return sample
 }
 
-// countAshore has custodians count the selected entries under some subtrees.
-func (x *Exchange) countAshore(ctx context.Context, subtrees []prolly.Subtree, s index.Selection, timeout time.Duration) (total uint64) {
+// countAshore has custodians count the selected entries under some subtrees. It tells bounded what is known so far.
+func (x *Exchange) countAshore(ctx context.Context, subtrees []prolly.Subtree, s index.Selection, bounded func(least, most uint64)) (total uint64) {
 	shares := map[member.ID][]prolly.Subtree{}
 	j := job{x: x}
 	for _, sub := range subtrees {
 		if holders := j.holders(sub.Anchor); len(holders) > 0 {
 			shares[holders[0]] = append(shares[holders[0]], sub)
-		} else {
-			total += sub.Count
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	var least uint64
+	total = entriesIn(subtrees)
+	bounded(least, total)
 	var wg sync.WaitGroup
 	var mu sync.Mutex
 	for id, share := range shares {
 		wg.Go(func() {
 			n, err := link.Call[walkRequest, uint64](ctx, x.Node, link.Target{ID: id}, countMethod, newWalkRequest(s, share, fetch.Inner))
 			if err != nil {
-				n = entriesIn(share)
+				return
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			total += n
+			least, total = least+n, total-entriesIn(share)+n
+			bounded(least, total)
 		})
 	}
 	wg.Wait()

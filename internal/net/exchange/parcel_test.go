@@ -391,6 +391,48 @@ func TestAnEstimateCountsInASampleOfManySegments(t *testing.T) {
 	}
 }
 
+func TestAPlanWaitsOnlyForTheCountsThatDecideIt(t *testing.T) {
+	sh := newShore(t, 4, 40, 100, 1)
+	station := sh.strangers()[0]
+	part := func(from, to int) index.Selection {
+		return index.Selection{Range: index.Documents, Spans: prolly.Spans{{Lo: sh.segments[from].Anchor, Hi: sh.segments[to].Anchor}}}
+	}
+	var waited atomic.Bool
+	for _, x := range sh.stations {
+		link.HandleCall(x.Node, countMethod, func(ctx context.Context, from member.Member, req walkRequest) (uint64, error) {
+			if req.From[0].Hash == sh.segments[0].Hash && runFor(ctx, countTimeout*9/10) {
+				waited.Store(true)
+			}
+			return x.server.serveCount(context.WithoutCancel(ctx), from, req)
+		})
+	}
+	extents, err := sh.boatAt(station).Estimate(patient, sh.top, []index.Selection{part(1, 30), part(0, 1)})
+	if err != nil || waited.Load() || extents[1].Entries != 100 || extents[0].Entries != 2900 {
+		t.Errorf("it waited: %v, and says %v: %v", waited.Load(), extents, err)
+	}
+}
+
+func TestAContestIsDecidedOnlyOnceNoCountCanChangeIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		bounds  [][2]uint64 // of the first few of three selections
+		decided bool
+	}{
+		"one_is_below_the_others": {[][2]uint64{{11, 90}, {0, 10}, {20, 20}}, true},
+		"two_may_be_equal":        {[][2]uint64{{10, 90}, {0, 10}, {20, 20}}, false},
+		"one_has_yet_to_begin":    {[][2]uint64{{11, 90}, {0, 10}}, false},
+	} {
+		for _, isChoice := range []bool{true, false} {
+			contest := newContest(3, leastParcelBits, isChoice)
+			for i, b := range c.bounds {
+				entrant{contest, i}.narrow(fetch.Extent{Entries: b[0]}, fetch.Extent{Entries: b[1]})
+			}
+			if decided := contest.decided.Err() != nil; decided != (c.decided && isChoice) {
+				t.Errorf("%s: decided is %v, where a choice is %v", name, decided, isChoice)
+			}
+		}
+	}
+}
+
 func TestBoatsThatWantTheSameLeavesShareOneGather(t *testing.T) {
 	sh := newShore(t, 4, 1, 200, 10)
 	station, packer := sh.strangers()[0], sh.station(sh.rosters.Roster().Custodians(sh.segments[0].Anchor)[0])
