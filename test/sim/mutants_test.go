@@ -21,13 +21,13 @@ type mutant struct {
 }
 
 var incompleteRows = mutant{"an index is built from the rows of a pull that broke", "owner/owner.go",
-	"= false, e.Done, now+pullPause", "= false, bug(e.Done || j.order.Stage == epoch.Indexes, e.Done), now+pullPause", ""}
+	"= false, e.Done, now+", "= false, bug(e.Done || j.order.Stage == epoch.Indexes, e.Done), now+", ""}
 
 var mutants = []mutant{
-	{"the checkpoint follows most stations", "sequencer/checkpoint.go",
-		"s.letGo(up[0])", "s.letGo(up[bug(len(up)/2, 0)])", "early checkpoint"},
+	{"the checkpoint follows one group", "sequencer/checkpoint.go",
+		"s.letGo(secured, keptUp)", "s.letGo(bug(s.securedIn(groups[0]), secured), keptUp)", "early checkpoint"},
 	{"the checkpoint spares a station while another is down", "sequencer/checkpoint.go",
-		"len(up) == len(s.succession) &&", "bug(true, len(up) == len(s.succession)) &&", "early checkpoint"},
+		"down := len(group) - len(up)", "down := bug(0, len(group)-len(up))", "early checkpoint"},
 	{"a replay of an index skips the documents that aren't lost", "assembler/assign.go",
 		"epoch.Documents && a.losesIndexes", "epoch.Documents && bug(false, a.losesIndexes)", "unreadable root"},
 	{"a replay doesn't trouble with one segment", "sequencer/replay.go",
@@ -137,28 +137,24 @@ func (m mutant) run(binary string, flags ...string) string {
 	return string(out)
 }
 
-// lastCaught has the seeds that last showed the bugs that few seeds show. They only save the search, until the machines change.
-var lastCaught = map[string]int{
-	"a replay of an index skips the documents that aren't lost": 176,
-	"a witness's objection is ignored":                          75,
-	"a witness votes before it has caught up":                   255,
-	"three of six may be retired unheard":                       82,
-	"six witnesses take over from three of five":                267,
-	"three of six are enough to catch up from":                  69,
-	"jobs that a hello lists are never released":                87,
+// provoking has the faults or the loss that bring out the bugs which few whole seeds show. At least one such seed in 30 does.
+var provoking = map[string]string{
+	"a replay of top nodes never ends":                          lostTop,
+	"lost top nodes are no cause for a replay":                  lostTop,
+	"a replay of an index skips the documents that aren't lost": "only holder wiped",
+	"a replay never starts while its root is remembered":        lostTop,
+	"a witness's objection is ignored":                          "split",
+	"a witness votes before it has caught up":                   "snapshot beside an old disk",
+	"three of six are enough to catch up from":                  "snapshot beside an old disk",
+	"three of six may be retired unheard":                       "snapshot beside three retired",
+	"six witnesses take over from three of five":                lateSixth,
+	"jobs that a hello lists are never released":                "station killed",
 }
 
-// provoking has the flags that bring out the bugs which storms hardly ever show.
-var provoking = map[string][]string{
-	"a replay of top nodes never ends":         {"-lost-top"},
-	"lost top nodes are no cause for a replay": {"-lost-top"},
-}
-
-// catch runs the first seeds, from one of them on, until a violation begins with some words, and returns the seed.
+// catch runs the first seeds until a violation begins with some words, and returns the seed.
 func (m mutant) catch(t *testing.T, binary, violation string, flags ...string) (seed string) {
-	const seeds = 300
-	for i := range seeds {
-		seed := fmt.Sprint("-seed=", (max(lastCaught[m.name], 1)-1+i)%seeds+1)
+	for i := range 300 {
+		seed := fmt.Sprint("-seed=", i+1)
 		if out := m.run(binary, append(flags, seed)...); strings.Contains(out, ": "+violation) {
 			first, _, _ := strings.Cut(out, "\n")
 			t.Log(first)
@@ -175,8 +171,9 @@ func TestSeededBugsAreCaught(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			seed := m.catch(t, binary, m.violation+":", provoking[m.name]...)
-			if out := (mutant{}).run(binary, append(provoking[m.name], seed)...); !strings.Contains(out, " 0 violations") {
+			only := "-only=" + provoking[m.name]
+			seed := m.catch(t, binary, m.violation+":", only)
+			if out := (mutant{}).run(binary, only, seed); !strings.Contains(out, " 0 violations") {
 				t.Errorf("without the bug, the same seed gave:\n%s", out)
 			}
 		})
@@ -194,7 +191,7 @@ func TestSeededBugsAreCaught(t *testing.T) {
 func TestLostTopNodesAreReplayed(t *testing.T) {
 	t.Parallel()
 	const seeds = 40
-	outcomes, replayed := runSeeds(config{seed: 1, lostTop: true}, seeds), 0
+	outcomes, replayed := runSeeds(config{seed: 1, only: lostTop}, seeds), 0
 	for _, o := range outcomes {
 		replayed += min(o.counts["replay planned for top nodes"], 1)
 	}
