@@ -74,21 +74,23 @@ func (st *stage) unsampledRows() int {
 	return settle.SampleEvery * min(once, never) / never
 }
 
-// loadWithSending counts against each station the rows that a stage will pull from it, and returns all that effort. For
-// the documents it counts only what is beyond the mean. Those must stay even, as the indexes wait for whoever derives most.
-func (c *candidates) loadWithSending(st *stage, crew int) (total int) {
+// loadWithSending counts against each station the rows that a stage will pull from it, and returns all that effort. For the
+// documents it counts only what is beyond the usual holder's. Those must stay even, as the indexes wait for whoever derives most.
+func (c *candidates) loadWithSending(st *stage) (total int) {
+	holders := map[*candidate]bool{}
 	for _, in := range st.inputs {
 		if in.held > 0 {
+			holders[c.of(in.owner)] = true
 			c.of(in.owner).sends += in.held / sentPerRow
 		}
 	}
-	usual := 0
-	for _, one := range c.byID {
-		usual += one.sends
+	all := 0
+	for one := range holders {
+		all += one.sends
 	}
-	for _, one := range c.byID {
+	for one := range holders {
 		if st.kind == epoch.Documents {
-			one.sends = max(one.sends-max(usual/crew, 0), 0)
+			one.sends = max(one.sends-max(all/len(holders), 0), 0)
 		}
 		one.load, total = one.load+one.sends, total+one.sends
 	}

@@ -123,7 +123,7 @@ func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
 func TestShares_keepNewRecordsAtTheirSources(t *testing.T) {
 	rows, own := sharesOfHeld(t, 16_000)
 	for i := range 40 {
-		if id := holderOf(i); own[id] < 64_000 || rows[id] > 100_000 {
+		if id := holderOf(i); own[id] < 64_000 || rows[id] > 120_000 {
 			t.Errorf("station %d builds %d rows, and holds %d of them", i, rows[id], own[id])
 		}
 	}
