@@ -54,6 +54,11 @@ var documents = index.Selection{Range: index.Documents}
 // newShore makes segments of so many entries, each with a value of so many random bytes.
 func newShore(t *testing.T, stations, segments, entries, valueBytes int) *shore {
 	t.Parallel()
+	return newLoneShore(t, stations, segments, entries, valueBytes)
+}
+
+// newLoneShore is newShore for a test beside which no other may run, as one that spends the process's memory.
+func newLoneShore(t *testing.T, stations, segments, entries, valueBytes int) *shore {
 	dir := t.TempDir()
 	sh := &shore{t: t, founder: must(member.Create(dir, leastParcelBits)), entries: segments * entries}
 	sh.rosters = must(member.OpenRosterStore(dir, sh.founder.Atlas()))

@@ -40,7 +40,7 @@ func TestRivals_theSlowOneLoses(t *testing.T) {
 }
 
 func TestBulkWalk_waitsForMemory(t *testing.T) {
-	sh := newShore(t, 4, 1, 2*memory.Small/entryBytes, 1)
+	sh := newLoneShore(t, 4, 1, 2*memory.Small/entryBytes, 1)
 	asker := sh.strangers()[0]
 	all := must(asker.callAnswers.Take(patient, memory.Ceiling))
 	defer all.Release()
