@@ -47,7 +47,7 @@ With 3,750 writers and 150 bases, one plan read 49,000 nodes and took 0.3 s on a
 In both bursts, the seven stations that spent longest serving parcels were all on the sequencer's side, as hints name only its builders. The busiest had a full core for 15 s, and queries of 3 s on their links took 11 in the median.
 
 Now, above 24 stations, half of the parcels that wait half a second in a hinted builder's queue leave it, and ask the other custodians in turn. One of those is nearly always the other side's builder.
-If none is, the parcel goes back (`TestHalfOfANewSegmentsParcelsGoToTheBuildersTwin`). Three other ways were weighed, and not built:
+If none is, the parcel goes back. (They [now go there at once](parcels-as-they-are-ready.md).) Three other ways were weighed, and not built:
 
 | Way | Against it |
 |---|---|
