@@ -8,12 +8,12 @@ parcel's wait and packing, and the state of each socket. These are the 40 large 
 | From the result's arrival | Typical, s | Worst, s |
 |---|---|---|
 | The rest of `sync`: the log, conflicts, tags, rules and the directory | 0.01 | 0.04 |
-| Starting the command | 0.02 | 0.08 |
+| Starting the command | 0.02 | 0.1 |
 | The plan, for the six queries by box and period | 0.9 | 1.4 |
 | Top nodes, at the boat's station | 0.14 | 0.27 |
 | **The station waits for the next parcel in order,** and the boat's link is idle | **2.6** | **6.0** |
 | It waits for the boat's link | 2.5 | 5.7 |
-| What is then still on its way, and the boat's last steps | 1 | 2.1 |
+| What is then still on its way, and the boat's last steps | 0.8 | Not worked out |
 
 A query has about 25 parcels. Half of all were at the boat's station after 1.2 s, nine in ten after 3.0, and the last after 6.9. So nearly every query had one that took
 3 s, and behind it lay most of the bytes. A packer needs 15 µs of its shared core for an entry. The busiest packed 309,000, where 95,000 would be an even share.
@@ -23,9 +23,9 @@ A query has about 25 parcels. Half of all were at the boat's station after 1.2 s
 ## What was changed
 | Change | Why | Its own gain |
 |---|---|---|
-| **Pieces of parcels go as they are ready,** twelve parcels at a time | The table above | Most of the gain below, by that table |
-| Half of a new segment's parcels ask for the other side's builder at once | They [first waited in the hinted builder's queue](lent-custodians.md#parcels-go-to-the-twin), and reached its twin after 0.8 to 1.4 s. The misses on the way no longer hold the link up | Not measured alone. It removes a test of the fleet's size |
-| A station asks the nearest custodian | Most connections of a large fleet are idle. A small call's 200 kB were packed in 20 ms, and took up to 1.4 s to cross the shore | With the first, small queries took 1.0 s in place of 1.2 |
+| **Pieces of parcels go as they are ready,** twelve parcels at a time | The table above | With the next and the last, the second row below |
+| Half of a new segment's parcels ask for the other side's builder at once | They [first waited in the hinted builder's queue](lent-custodians.md#parcels-go-to-the-twin), and reached its twin after 0.8 to 1.4 s. The misses on the way no longer hold the link up | Not measured apart from the first. It removes a test of the fleet's size |
+| A station asks the nearest custodian | Most connections of a large fleet are idle. A small call's 200 kB were packed in 20 ms, and took up to 1.4 s to cross the shore | **None seen** in the median small query, which took 1.0 s with and without |
 | BBR [restarts around bursts](transport.md#between-stations-bbr-forgets-its-rate) towards boats too | Six of the 40 began at about ten packets a round trip, and waited 1.3 s longer for their link. We had [refused this](from-root-to-answer.md#a-boats-connection-forgets-its-rate-too) for its large first window, but most of the others had one anyway | Not measured alone |
 | A plan's counts end once they can't change its choice | It waited for the last of some twenty custodians | Not measured |
 | A parcel of up to 2,048 entries passes large ones | Small calls' queries touch up to 22 segments, and so did not count as small. One parcel waited 3 s | Not measured |
@@ -36,11 +36,11 @@ early are read back from its store. Its CPU for a whole call was 1.7 to 3.3 s wi
 
 These are the same 40 calls on the same atlas, one run each, with other changes to the epoch. None has the change to plans.
 
-| Query, s | Median | Worst |
-|---|---|---|
-| `140bbd08` | 7.7 | 10.3 |
-| After, with the calls in two epochs | 4.7 | 7.9 |
-| After, with all but two in one | 5.3 | 7.5 |
+| Query, s | Median | Worst | Median of the small calls |
+|---|---|---|---|
+| `140bbd08` | 7.7 | 10.3 | 1.2 |
+| The first two changes and the last. The calls were in two epochs, so fewer asked at once | 4.7 | 7.9 | 1.0 |
+| The others too. All but two calls were in one epoch | 5.3 | 7.5 | 1.0 |
 
 A herd of 56 boats at 26 stations of one machine, one run each, took 9.8 / 10.1 s before and 8.6 / 10.1 after with one query, and 11.6 / 13.2 against 7.6 / 10.1 with different ones.
 The busiest station sent 2.0 times the mean before and 2.3 after with one query, and 3.4 against 2.9 with different ones.
@@ -48,7 +48,7 @@ The busiest station sent 2.0 times the mean before and 2.3 after with one query,
 ## What is left
 **The aim of 5 s for the worst is missed.**
 
-- Three of those queries have 330,000 records, whose 22 MB need 3.5 s of the link alone.
+- Four of those queries have over 320,000 records, whose 22 MB need 3.5 s of the link alone.
 - A new segment is on two stations, and the segments of one area share a group. Some slow queries had a fifth more bytes than their records need, so their parcels waited long enough to go as stored.
   That saves a packer nothing where a byte costs 55 ns to send.
 - A boat keeps to the first station that answers, at up to 150 ms more than the nearest. That costs about half a second of the upload, and as much of the query.
@@ -61,7 +61,7 @@ Recipes are still written only by the sequencer's side. A station that lacks a s
 
 ## Uploads
 A survey's upload needs 7.3 s of its link, and a scattered one's 8.7. They took 0.1 s longer at 50 ms and about 1 s at 300, which is TCP's start-up. No station had two at once.
-Those of 11 to 17 s that we looked at came from two boats' machines, of which the host was taking 40 to 69%, while their stations had time to spare.
+Those of 12 to 17 s that we looked at came from two boats' machines, of which the host was taking 40 to 69%, while their stations had time to spare. Two scattered ones of 11 s are not explained.
 
 ## The herd's `redeem`
 The 29% that [failed at the full size](full-size.md#hot-spots) are no more than a question cancels once four of six witnesses agree, which is up to a third. We did not trace them one by one.
@@ -69,6 +69,6 @@ The 29% that [failed at the full size](full-size.md#hot-spots) are no more than 
 and its busiest station sent 2.7 times the median. But most of its queries failed for want of disk, so **the herd of 3,750 has yet to be run again.**
 
 ## Wrong guesses
-- **That the boats' machines were the bound,** from their CPU for each call. The station had next to nothing for them in the first three seconds.
+- **That the boats' machines were the bound,** from their CPU for each call. But the first 50,000 records took 4 s, and the other 150,000 under 3.
 - That the duties of a sync, the proof of the root or the wait for top nodes cost round trips. They run beside the call, or take one.
-- That packers had no queues, as no parcel had left one in an earlier run. In this one an eighth did.
+- That packers had no queues, as no parcel had left one in an earlier run. In this one a fifth did.

@@ -31,3 +31,4 @@ apply one with `git apply` to the commit named.
 [The recorder's judge, taught the new feed and reverts](../testing-from-outside.md#after-30dd7ed6), is [a patch](recorder-brackets.patch) to that recorder. Nobody else has checked it.
 [Eight ways of sending between stations](../what-a-packet-costs.md) were timed on real machines by [a small program](all-pairs.patch). None gained over 2%.
 [A denser codec for rows](../rows-by-guides.md) saves a fifth of their bytes, and costs as much CPU as that gains on real machines. [Its patch](rows-by-guides.patch) is on `167a8296`.
+[The trace of queries](../parcels-as-they-are-ready.md) on real machines is [a patch](query-trace.patch), in the form that it had after that entry's changes.
