@@ -46,6 +46,20 @@ The congested fleet takes 20 s to give up on the silent ones. Their documents ar
 By the logs of a real load, the last rule would have fired in 3 of 26 stages and in no burst. Those shares ended 6 to 8 s after that moment, and stand-ins have taken 8.
 So it is for worse tails: under a cut site, single jobs ended 25 s after nine tenths. With 2 s in place of 5, a sound station lost its share to a spell of 4.5 s (`TestSlowStation_aBusySpellAmongHundredsCostsNoShare`).
 
+## On real machines
+A steady load on 100 stations benched nobody. The load of 200 million records on 250 benched six sound ones, with the rules above. **None of those benchings decided when a root came,** but they made up to 89 jobs in one stage.
+
+| Seen | Change |
+|---|---|
+| Five were silent, each within 5 s of its order for indexes, when all pulls begin at once. Each heard of its benching within 0.7 s | During a large epoch, a large fleet waits twice as long for a silent station, as it did for its leads |
+| One was back after 1.1 s, and its stand-ins raced it for 31 s | An owner that returns within 5 s has its share again, and the stand-ins are cancelled |
+| One was benched for its disk, and ended its shares before the last of the others | In a large fleet a slow disk must last as long as a slow processor |
+
+**The rule for trailing shares did harm under overlapping epochs.** It fired ten times in those two loads. The stand-ins won clearly twice, by 14 s and by an unknown time, and five times the owner was as quick.
+Three times they took 12 to 34 s, all of it in fetching old segments. One such owner had had its rows for over 10 s, and used 18 s of its core in the next 40 without ending its shares.
+Presumably it was serving them the segments that it had last built. So a share is now left alone if it starts from any of those.
+These changes have not been run on real machines.
+
 ## Tried, and not taken
 Forty calls on 100 simulated stations, with the fault at 14 or 40 s. Each figure is the slowest call's mean over eight runs, in seconds, and single runs differ by 25.
 

@@ -22,6 +22,9 @@ func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 				a.unpaid = append(a.unpaid, id)
 				return
 			}
+			if !sh.lost {
+				sh.benchedAt = now
+			}
 			stored, rests := sh.stored, sh.rests || !sh.lost
 			sh.excuse(why.String())
 			if sh.rests, sh.stored = rests, stored; why.OutOfReach() {
@@ -54,6 +57,8 @@ func (a *Assembler) Returned(now epoch.Time, id member.ID) {
 		}
 		if sh.rests && sh.result != nil {
 			a.regain(sh)
+		} else if sh.rests {
+			a.reopen(now, sh)
 		}
 	}
 	a.advance(now)

@@ -16,6 +16,17 @@ func (a *Assembler) regain(sh *share) {
 	}
 }
 
+// reopen gives a large share back to an owner that was benched only for a moment, and so is ahead of its stand-ins.
+func (a *Assembler) reopen(now epoch.Time, sh *share) {
+	if !a.Large || sh.cancelled || sh.built() || now-sh.benchedAt > busySpell {
+		return
+	}
+	sh.lost, sh.rests, sh.excused = false, false, false
+	sh.stage.openAt[sh.owner]++
+	sh.stage.newlyLost = true // for cancelLosers
+	a.send(now, sh.stage, sh) // its sources may have changed
+}
+
 // serves reports whether an owner hands over a built share's rows sooner than others would make them again.
 func (a *Assembler) serves(sh *share) bool {
 	return !a.fleet.PassedOver(sh.owner) && sh.isSentBy(a.fleet.Benched(sh.owner))
@@ -41,6 +52,9 @@ func (a *Assembler) cancelLosers(st, next *stage) {
 func (sh *share) isAwaited(pulled bool) bool {
 	segments, rows, fed := true, pulled, false
 	for ; sh != nil; sh = sh.parent {
+		if sh.parent != nil && sh.parent.open() {
+			return false
+		}
 		segments = segments && !sh.isDone()
 		rows = rows && (fed || !sh.hasRows())
 		fed = fed || sh.feeds

@@ -76,3 +76,15 @@ func TestPatience_followsAStationsOwnLateness(t *testing.T) {
 		}
 	}
 }
+
+func TestPatience_doublesForSilenceDuringALargeEpoch(t *testing.T) {
+	seq := pulsingFleet(member.LargeFleet)
+	st := seq.listed()[1]
+	st.symptom, st.quiet, seq.term = epoch.Silent, 2*leastSilence, new(term)
+	if !seq.hasLasted(st) {
+		t.Error("an idle fleet waits longer")
+	}
+	if seq.large.flights = []*flight{{}}; seq.hasLasted(st) {
+		t.Error("a busy fleet doesn't")
+	}
+}
