@@ -219,10 +219,12 @@ func restsOnNewAnswers(t *testing.T, stations int) {
 	Start(other)
 	Eventually(t, "everything had all its copies again", allCopies)
 
-	other.Core().Node.Handle(link.Method{Name: "roll"}, func(ctx context.Context, _ *link.Stream) error {
-		<-ctx.Done()
-		return ctx.Err()
-	})
+	for _, method := range []string{"roll", "roll.busy"} {
+		other.Core().Node.Handle(link.Method{Name: method}, func(ctx context.Context, _ *link.Stream) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+	}
 	if st := Must(asked.Status(Patient)); st.AllCopies || len(st.Waiting) == 0 {
 		t.Errorf("with a silent station, all_copies is %t, and it waits for %q", st.AllCopies, st.Waiting)
 	}
