@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/net/link"
@@ -107,9 +105,9 @@ func (c *copying) run(ctx context.Context, segments []prolly.Subtree) {
 	}
 	wanted := c.withOld(ctx, segments)
 	terms := copyTerms{giveWay: c.deadline, limit: hedgeAfter, moved: c.moved}
-	if c.askInTurn(ctx, slices.Clone(wanted), c.sources, terms); len(c.slow) > 0 {
+	if c.askInTurn(ctx, wanted, c.sources, terms); len(c.slow) > 0 {
 		c.lastResort = true
-		c.askInTurn(ctx, slices.Clone(wanted), c.sources, terms)
+		c.askInTurn(ctx, wanted, c.sources, terms)
 		c.lastResort = false
 		for _, id := range c.slow {
 			delete(c.failed, id)
@@ -137,46 +135,23 @@ func (t copyTerms) grace() time.Duration {
 
 var errSlowSource = errors.New("it is taking too long")
 
+// askInTurn asks for each segment at its first source that has not failed, and then at the next. It notes those that fail.
 func (c *copying) askInTurn(ctx context.Context, wanted []wantedSegment, sources func(anchor []byte) []member.ID, terms copyTerms) {
-	for turn := 0; len(wanted) > 0 && ctx.Err() == nil; turn++ {
-		shares := map[member.ID][]wantedSegment{}
-		wanted = slices.DeleteFunc(wanted, func(w wantedSegment) bool {
-			ids := sources(w.Segment.Anchor)
-			if turn >= len(ids) || c.marks.HoldsWhole(w.Segment.Hash) {
-				return true
+	r := rota{
+		sources: sources,
+		lacks:   func(w wantedSegment) bool { return ctx.Err() == nil && !c.marks.HoldsWhole(w.Segment.Hash) },
+		usable: func(id member.ID) bool {
+			return !c.failed[id] && (!c.x.Health.OutOfReach(id) || c.lastResort && !c.x.Health.Benched(id))
+		},
+		ask: func(id member.ID, batch []wantedSegment) error { return c.copyFrom(ctx, id, batch, terms) },
+		failed: func(id member.ID, err error) {
+			c.log.Debug("a copy broke off", "peer", id, "error", err)
+			if c.failed[id] = true; errors.Is(err, errSlowSource) {
+				c.slow = append(c.slow, id)
 			}
-			shares[ids[turn]] = append(shares[ids[turn]], w)
-			return false
-		})
-		c.askEach(ctx, shares, terms)
+		},
 	}
-}
-
-// askEach asks some stations for their shares, unless they have failed, and notes those that fail.
-func (c *copying) askEach(ctx context.Context, shares map[member.ID][]wantedSegment, terms copyTerms) {
-	maps.DeleteFunc(shares, func(id member.ID, _ []wantedSegment) bool {
-		return c.failed[id] || c.x.Health.OutOfReach(id) && (!c.lastResort || c.x.Health.Benched(id))
-	})
-	var asking errgroup.Group
-	var mu sync.Mutex
-	asking.SetLimit(sourcesAtOnce)
-	for id, wanted := range shares {
-		asking.Go(func() error {
-			for batch := range slices.Chunk(wanted, copyBatch) {
-				if err := c.copyFrom(ctx, id, batch, terms); err != nil {
-					c.log.Debug("a copy broke off", "peer", id, "error", err)
-					mu.Lock()
-					defer mu.Unlock()
-					if c.failed[id] = true; errors.Is(err, errSlowSource) {
-						c.slow = append(c.slow, id)
-					}
-					break
-				}
-			}
-			return nil
-		})
-	}
-	_ = asking.Wait()
+	r.run(wanted)
 }
 
 // withOld finds for each segment what this station holds of the same keys: in the last root that
