@@ -116,13 +116,17 @@ func (s *Sequencer) editsDue(by epoch.Time) (edits uint64) {
 	return edits
 }
 
+// edits counts those that an epoch has taken for its calls.
+func (f *flight) edits() (n uint64) {
+	for _, o := range f.taken {
+		n += o.Edits()
+	}
+	return n
+}
+
 // notePace takes a large epoch that has just made its root.
 func (s *Sequencer) notePace(f *flight) {
-	var edits uint64
-	for _, o := range f.taken {
-		edits += o.Edits()
-	}
-	if edits /= uint64(max(s.Size(), 1)); edits >= pacedEdits {
+	if edits := f.edits() / uint64(max(s.Size(), 1)); edits >= pacedEdits {
 		pace := (s.now - f.cut) / time.Duration(edits)
 		s.pace = (cmp.Or(s.pace, pace) + pace) / 2
 	}

@@ -38,7 +38,8 @@ type checkpoint struct {
 	numbered   uint64                // how many there have been
 	last       history.Root
 	behind     bool       // some group lags by more than maxLag
-	caughtUpAt epoch.Time // when a station that does last got somewhere
+	owed       []debt     // the published large epochs that some group has yet to copy, oldest first
+	caughtUpAt epoch.Time // when a station that lags last got somewhere
 
 	uncopied   []*flight                // the epochs that made those roots, oldest first
 	inline     int                      // the bytes of their offers' chunks and inline rows
@@ -56,6 +57,9 @@ type publication struct {
 	at     epoch.Time
 }
 
+// A debt is the edits of a large epoch, and the number of its publication.
+type debt struct{ number, edits uint64 }
+
 // notePublished lists a root that every station is to hold its share of, and the epochs that made it.
 func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	if root == s.last && len(flights) == 0 {
@@ -70,7 +74,9 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 		if f.inline = inlineBytes(f.offers()); f.assembler != nil {
 			f.inline += f.assembler.InlineBytes()
 		}
-		s.inline += f.inline
+		if s.inline += f.inline; f.large && s.Size() >= member.LargeFleet {
+			s.owed = append(s.owed, debt{p.number, f.edits()})
+		}
 		if !f.minor() {
 			s.backUpPublished(f)
 		}
@@ -142,11 +148,11 @@ func (s *Sequencer) endPublished(f *flight) {
 
 // moveCheckpoint lets go of the epochs whose segments are copied, and works out how far the rest lag.
 func (s *Sequencer) moveCheckpoint() {
-	if !s.started || len(s.published) == 0 && s.toldLag == 0 && !s.behind {
+	if !s.started || len(s.published) == 0 && s.toldLag == 0 && !s.behind && len(s.owed) == 0 {
 		return
 	}
 	if !slices.ContainsFunc(s.succession, s.Up) {
-		s.behind = false
+		s.behind, s.owed = false, nil
 		return
 	}
 	groups := s.groups
@@ -158,13 +164,35 @@ func (s *Sequencer) moveCheckpoint() {
 		secured, keptUp = min(secured, s.securedIn(group)), min(keptUp, s.keptUpIn(group))
 	}
 	s.behind = s.lagAfter(keptUp) > maxLag
+	s.owed = slices.DeleteFunc(s.owed, func(d debt) bool { return d.number <= keptUp })
 	s.letGo(secured, keptUp)
 	s.tellLag(s.lagAfter(secured))
 }
 
 // holdsLargeCut reports whether large calls must wait for the copies. Those never go before an epoch's work, so nothing
 // else bounds their lag. The stations that are behind have no lack of work meanwhile, and the others have the later roots to copy.
-func (s *Sequencer) holdsLargeCut() bool { return s.behind }
+func (s *Sequencer) holdsLargeCut() bool {
+	return s.behind || s.Size() >= member.LargeFleet && s.isOverdrawn()
+}
+
+// isOverdrawn reports whether the next large epoch would leave over a full one and a quarter uncopied, or be the third without a seal.
+// Among hundreds, an epoch that has the cores to itself and finds its old segments on their custodians does three times
+// the work in the same time. So under load, full epochs and their copies take turns. See journal/cutting-a-burst.md.
+func (s *Sequencer) isOverdrawn() bool {
+	var edits uint64
+	for _, d := range s.owed {
+		edits += d.edits
+	}
+	unsealed := 0
+	for _, f := range s.inFlight() {
+		if f.large {
+			if edits += f.edits(); f.isUnsealed() {
+				unsealed++
+			}
+		}
+	}
+	return unsealed > 1 || edits > 0 && edits+min(s.queuedEdits(), s.largeEdits()) > s.largeEdits()*5/4
+}
 
 // securedIn returns the last root that a group has on all its disks that are up, or on all but one if that leaves two.
 func (s *Sequencer) securedIn(group []member.ID) uint64 {
@@ -213,7 +241,9 @@ func (st *station) hasAll(roots []history.Root) bool {
 }
 
 // lags reports whether a station is one of those that large calls may have to wait for.
-func (s *Sequencer) lags(st *station) bool { return st.copies() && s.lagAfter(st.copied) > maxLag }
+func (s *Sequencer) lags(st *station) bool {
+	return st.copies() && (s.lagAfter(st.copied) > maxLag || len(s.owed) > 0 && st.copied < s.owed[len(s.owed)-1].number)
+}
 
 // lagAfter returns the age of the first root that was published after some number.
 func (s *Sequencer) lagAfter(number uint64) epoch.Time {

@@ -55,3 +55,36 @@ func TestGroup_HowFarItHasCopied(t *testing.T) {
 		}
 	}
 }
+
+// Sizes are in hundredths of a full epoch.
+func TestHoldsLargeCut_forUncopiedEdits(t *testing.T) {
+	for name, c := range map[string]struct {
+		stations            int
+		published, unsealed []uint64
+		queued              uint64
+		holds               bool
+	}{
+		"a_full_epoch":                 {100, nil, nil, 300, false},
+		"a_straggler_after_it":         {100, nil, []uint64{100}, 2, false},
+		"another_beside_it":            {100, nil, []uint64{100}, 300, true},
+		"another_before_its_copies":    {100, []uint64{100}, nil, 300, true},
+		"a_light_load":                 {100, []uint64{20, 20, 20}, []uint64{20}, 20, false},
+		"a_load_that_outruns_copies":   {100, []uint64{30, 30, 30}, []uint64{30}, 30, true},
+		"a_side_that_is_two_behind":    {100, nil, []uint64{10, 10}, 10, true},
+		"a_small_fleet_overlaps_those": {24, nil, []uint64{100, 100}, 300, false},
+	} {
+		s := &Sequencer{fleet: fleet{succession: make([]member.ID, c.stations)}, term: new(term)}
+		offer := func(size uint64) epoch.Offer {
+			return epoch.Offer{Runs: []history.Info{{Edits: size * s.largeEdits() / 100}}}
+		}
+		for i, size := range c.published {
+			s.owed = append(s.owed, debt{uint64(i + 1), offer(size).Edits()})
+		}
+		for _, size := range c.unsealed {
+			s.large.flights = append(s.large.flights, &flight{large: true, taken: []epoch.Offer{offer(size)}})
+		}
+		if s.large.queue = []*call{{Offer: offer(c.queued)}}; s.holdsLargeCut() != c.holds {
+			t.Errorf("%s: the cut is held: %v", name, !c.holds)
+		}
+	}
+}

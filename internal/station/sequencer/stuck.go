@@ -43,7 +43,7 @@ func (s *Sequencer) noteStuck() {
 
 // awaitsCopies reports whether large calls wait for nothing but the stations that lag.
 func (s *Sequencer) awaitsCopies() bool {
-	return s.behind && len(s.large.flights) == 0 && len(s.large.queue) > 0
+	return len(s.large.flights) == 0 && len(s.large.queue) > 0 && s.holdsLargeCut()
 }
 
 // lacks says why the lane's oldest unfinished epoch has no old segments to work on, if that is so.
