@@ -41,7 +41,7 @@ var mutants = []mutant{
 	{"the wait for a burst's last upload never ends", "sequencer/arrivals.go",
 		"&& s.now < until &&", "&& bug(true, s.now < until) &&", "no progress"},
 	{"an epoch that waits for uploads doesn't look again", "sequencer/arrivals.go",
-		"if s.now < s.lookAt &&", "if bug(s.lookAt > 0, s.now < s.lookAt) &&", "no progress"},
+		"if s.waiting && s.now < s.lookAt {", "if s.waiting && bug(s.lookAt > 0, s.now < s.lookAt) {", "no progress"},
 	{"the next sequencer isn't asked for a replay", "shore/shore.go",
 		"if m.replay != nil {", "if bug(false, m.replay != nil) {", "missing copy"},
 	{"a replay never starts while its root is remembered", "sequencer/replay.go",

@@ -9,19 +9,19 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// Each large epoch costs seconds however few calls it has, and the next can't end before it. So a cut that is not full
-// waits while the last epoch keeps the cores busy, which costs nothing. And stations tell of the uploads that they are
-// taking, so that idle cores wait for as long as those keep coming. That wait counts from the oldest call, and is no longer
-// than the epoch is likely to take. A lone call doesn't wait at all, nor does a queue that has built up behind
-// another epoch. See journal/cutting-a-burst.md.
+// Each large epoch costs seconds however few calls it has, and the next can't end before it. So stations tell of the
+// uploads that they are taking, and a cut that is not full waits for as long as those keep coming.
+//
+// That wait counts from the oldest call, and is no longer than the epoch is likely to take. So a lone call doesn't
+// wait at all, nor does a queue that has built up behind another epoch. See journal/cutting-a-burst.md.
 
 const (
-	// Idle cores may wait for leastWait, and stationWait more for each station, up to longestWait.
+	// A cut may wait for leastWait, and stationWait more for each station, up to longestWait.
 	// In a small fleet, two epochs that overlap are quicker than one that waits long. Among hundreds they are slower.
 	leastWait   = time.Second
 	stationWait = 130 * time.Millisecond
 	longestWait = 14 * time.Second
-	// burstGap is the longest that they wait for one more upload. A later one costs the others less in an epoch of its own.
+	// burstGap is the longest that it waits for one more upload. A later one costs the others less in an epoch of its own.
 	burstGap = 3 * time.Second
 	// uploadSilence is how long an upload counts without news. It covers the time from its last byte to its offer.
 	uploadSilence = 3 * epoch.UploadInterval
@@ -36,8 +36,8 @@ const (
 type arrivals struct {
 	uploads []upload
 	pace    time.Duration // of the last large epochs, for each edit that a station had; 0 before the first
-	lookAt  epoch.Time    // until when a cut waits, before it looks again whether that is worth it
-	idles   bool          // and the uploads are all that it waits for
+	waiting bool          // for some of the uploads
+	lookAt  epoch.Time    // when to look again whether that is worth it
 }
 
 type upload struct {
@@ -54,7 +54,7 @@ func (s *Sequencer) noteUpload(from member.ID, news epoch.Upload) {
 	} else if len(s.uploads) < maxUploads {
 		s.uploads = append(s.uploads, u)
 	}
-	s.lanes.Large = s.lanes.Large || s.idles && s.now < s.lookAt
+	s.lanes.Large = s.lanes.Large || s.waiting && s.now < s.lookAt
 }
 
 // noteUploaded forgets the upload that has most likely become a station's offer.
@@ -75,22 +75,18 @@ func (s *Sequencer) forgetSilentUploads() {
 	s.uploads = slices.DeleteFunc(s.uploads, func(u upload) bool { return s.now-u.heard > uploadSilence })
 }
 
-// awaitsCalls reports whether the large lane, which could cut an epoch, had better wait for more calls.
-// busy says that its last epoch still fills the cores.
-func (s *Sequencer) awaitsCalls(busy bool) bool {
-	if s.now < s.lookAt && s.idles != busy {
+// awaitsUploads reports whether the large lane, which could cut an epoch, had better wait.
+func (s *Sequencer) awaitsUploads() bool {
+	if s.waiting && s.now < s.lookAt {
 		return true
 	}
 	s.forgetSilentUploads()
 	oldest, queued := s.large.queue[0], s.queuedEdits()
 	longest := min(leastWait+time.Duration(s.Size())*stationWait, longestWait)
 	until := oldest.came + min(longest, s.timeFor(queued+s.editsDue(oldest.came+longest)))
-	coming := oldest.company == 0 && s.now < until && s.editsDue(min(s.now+burstGap, until)) > 0
-	if queued >= s.largeEdits() || !busy && !coming {
-		return false
-	}
-	s.idles, s.lookAt = !busy, s.now+2*epoch.TickInterval
-	return true
+	s.waiting = queued < s.largeEdits() && oldest.company == 0 && s.now < until && s.editsDue(min(s.now+burstGap, until)) > 0
+	s.lookAt = s.now + 2*epoch.TickInterval
+	return s.waiting
 }
 
 // queuedEdits counts those of the large calls that wait, until they would fill an epoch.

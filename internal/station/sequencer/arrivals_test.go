@@ -14,7 +14,7 @@ import (
 func firstCut(gap, last time.Duration) (at epoch.Time, calls int) {
 	const edits = 200_000
 	s := &Sequencer{fleet: fleet{succession: make([]member.ID, 250)}, term: new(term)}
-	for ; len(s.large.queue) == 0 || s.awaitsCalls(false); s.now += epoch.TickInterval {
+	for ; len(s.large.queue) == 0 || s.awaitsUploads(); s.now += epoch.TickInterval {
 		for i := range 100 {
 			id, began, takes := member.ID{byte(i)}, time.Duration(i)*gap, 9*time.Second
 			if i == 99 {

@@ -13,7 +13,8 @@
 // its documents, and takes all that is waiting, up to a limit. One epoch's
 // documents are thus built while the indexes of the one before are, and epochs grow with the backlog.
 // The large lane takes each station's calls in turn.
-// Unless it is full, a large epoch also waits for cores to fall idle, and for uploads that are about to end (arrivals.go).
+// A large epoch also waits until half the jobs of the last one's indexes are built, and cores fall idle.
+// It may wait a little for uploads that are about to end, too (arrivals.go).
 //
 // The small lane moves the tip, the root that is put to the vote. The large lane
 // starts from the tip as it was. When a large epoch is done, the small lane gets a
