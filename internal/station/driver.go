@@ -165,6 +165,8 @@ func (d *driver) perform(action epoch.Action) {
 		d.spawn(func(ctx context.Context) { d.keep(ctx, a) })
 	case epoch.Bench:
 		d.setBench(a)
+	case epoch.Held:
+		d.custody.Press(2 * epoch.HeldInterval)
 	case epoch.Lag:
 		d.custody.SetShoreLag(time.Duration(a))
 	case epoch.Replayed:

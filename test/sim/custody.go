@@ -305,6 +305,7 @@ func (p *process) doForCustody(action epoch.Action) bool {
 			}
 			then(a.Err)
 		})
+	case epoch.Held: // its queries take nothing from its copies
 	case epoch.Lag:
 		if p.lagUntil = 0; a > 0 {
 			p.lagUntil = p.w.now + lagLife

@@ -150,6 +150,8 @@ type Down struct {
 	Bench      *Bench      `cbor:"19,keyasint,omitempty"` // in place of the last
 	// Remaking tells the partner that lost segments are being made again, and that this has got somewhere.
 	Remaking bool `cbor:"32,keyasint,omitempty"`
+	// Held says that large calls wait for nothing but the copies.
+	Held *Held `cbor:"41,keyasint,omitempty"`
 	// Cancel comes from either lead.
 	Cancel *Cancel `cbor:"31,keyasint,omitempty"`
 	// Seal goes with a message that names a base. The driver adds it, and takes it in.
@@ -203,6 +205,12 @@ const HeartbeatInterval = time.Second
 
 // Lag is the age of the oldest published root that is not yet wholly on two disks. It is also an action, which shows it.
 type Lag time.Duration
+
+// Held is repeated every HeldInterval while large calls wait for the copies. It is also the action that tells the copier.
+type Held struct{}
+
+// HeldInterval is the time between two.
+const HeldInterval = 3 * time.Second
 
 // Queue tells a station that the sequencer is getting somewhere, or why its large lane is not. Large offers are
 // numbered as they arrive, so a call's place is its ticket less those served.

@@ -47,8 +47,9 @@ type checkpoint struct {
 	repairing  []*flight                // those of them that are making lost segments again
 	repairedBy epoch.Time               // when the jobs that waited for those should have them
 
-	toldLag   epoch.Time
-	toldLagAt epoch.Time
+	toldLag    epoch.Time
+	toldLagAt  epoch.Time
+	toldHeldAt epoch.Time
 }
 
 type publication struct {
@@ -167,6 +168,7 @@ func (s *Sequencer) moveCheckpoint() {
 	s.owed = slices.DeleteFunc(s.owed, func(d debt) bool { return d.number <= keptUp })
 	s.letGo(secured, keptUp)
 	s.tellLag(s.lagAfter(secured))
+	s.tellHeld()
 }
 
 // holdsLargeCut reports whether large calls must wait for the copies. Those never go before an epoch's work, so nothing
@@ -278,6 +280,19 @@ func (s *Sequencer) letGo(copied, awaited uint64) {
 		}
 		if s.published = s.published[1:]; !done(first) {
 			s.published[0].at = first.at // which says how long the lag is
+		}
+	}
+}
+
+// tellHeld has the copies stop crawling beside queries, while large calls wait for them.
+func (s *Sequencer) tellHeld() {
+	if s.now-s.toldHeldAt < epoch.HeldInterval || !s.awaitsCopies() {
+		return
+	}
+	s.toldHeldAt = s.now
+	for _, st := range s.listed() {
+		if st.attached {
+			s.send(st.id, epoch.Down{Held: &epoch.Held{}})
 		}
 	}
 }

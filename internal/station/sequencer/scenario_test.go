@@ -543,6 +543,8 @@ func (w *world) deliver(m epoch.SendDown) {
 		hello.Uncopied = append(hello.Uncopied, *m.Uncopied)
 	case m.Replayed != nil:
 		w.Say("replayed %s for %s%s", scenario.Show(history.Root{Log: m.Replayed.Root}), m.To, scenario.If(m.Replayed.Err != "", ", in vain"))
+	case m.Held != nil && m.To == fleet.Succession()[0]:
+		w.Say("held")
 	case m.Lag != nil && m.To == fleet.Succession()[0]:
 		w.Say("lag: %s", scenario.If(*m.Lag > 0, "long")+scenario.If(*m.Lag == 0, "none"))
 	case m.Backup != nil:

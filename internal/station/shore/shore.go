@@ -300,6 +300,8 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.partner.GotDown(now, e.Down)
 	case e.Bench != nil && !m.intake.Deposed(e.From):
 		m.setBench(now, *e.Bench)
+	case e.Held != nil:
+		m.out.Do(*e.Held)
 	case e.Lag != nil:
 		m.out.Do(*e.Lag)
 	case e.Replayed != nil && m.replay != nil && m.replay.Root.Hash == e.Replayed.Root:

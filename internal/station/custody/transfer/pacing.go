@@ -16,15 +16,16 @@ import (
 //	                     crunching   answering   otherwise
 //	until the deadline   crawl       crawl       free
 //	after it             crawl       go slowly   free
+//	large calls wait     crawl       go briskly  free
 //
 // They are never hurried past an epoch. If they fall far behind, the sequencer cuts no large one until they have caught up.
 // It can't hold queries back, and one on a slow link is open for hours. That is why overdue copies do more than crawl beside those.
 // journal/copies-come-last.md has the measurements.
 
 const (
-	// These are bytes a second, for each processor. With what the system spends on them, they take about a fiftieth
-	// and a third of a small machine.
-	crawlRate, busyRate = 256 << 10, 4 << 20
+	// These are bytes a second, for each processor. With what the system spends on them, they take about a fiftieth,
+	// a third and two thirds of a small machine.
+	crawlRate, busyRate, pressedRate = 256 << 10, 4 << 20, 8 << 20
 	// busyInterval is how often a copy that waits in the queue says so.
 	busyInterval = copyStall / 4
 )
@@ -87,13 +88,18 @@ func (q *queue) end(bytes int) {
 	q.last, q.bytes = time.Now(), bytes
 }
 
+// Press says that large calls will wait for the copies for some time.
+func (cp *Copier) Press(d time.Duration) { cp.pressed.Store(new(time.Now().Add(d))) }
+
 // rate returns what the station can now spare for a copy, or 0 if it has nothing else to do.
 func (cp *Copier) rate(deadline time.Time) int {
-	switch {
+	switch pressed := cp.pressed.Load(); {
 	case cp.awaited.Load() > 0 || cp.host.Crunching():
 		return crawlRate
 	case !cp.host.Answering():
 		return 0
+	case pressed != nil && time.Now().Before(*pressed):
+		return pressedRate
 	case time.Now().Before(deadline):
 		return crawlRate
 	}

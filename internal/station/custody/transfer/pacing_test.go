@@ -51,7 +51,7 @@ func moveFor(ctx context.Context, cp *Copier, lasts time.Duration, streams int, 
 func TestQueue_KeepsItsRateHoweverManyAsk(t *testing.T) {
 	for name, c := range map[string]struct {
 		crunching, answering, awaited bool
-		deadline                      time.Duration
+		deadline, pressed             time.Duration
 		rate                          int
 	}{
 		"crunching":         {crunching: true, deadline: time.Hour, rate: crawlRate},
@@ -59,6 +59,8 @@ func TestQueue_KeepsItsRateHoweverManyAsk(t *testing.T) {
 		"a_job_copies":      {awaited: true, deadline: -time.Hour, rate: crawlRate},
 		"answering":         {answering: true, deadline: time.Hour, rate: crawlRate},
 		"answering_overdue": {answering: true, deadline: -time.Hour, rate: busyRate},
+		"answering_pressed": {answering: true, deadline: time.Hour, pressed: time.Hour, rate: pressedRate},
+		"crunching_pressed": {crunching: true, deadline: -time.Hour, pressed: time.Hour, rate: crawlRate},
 	} {
 		for _, streams := range []int{1, 25, 200} {
 			t.Run(fmt.Sprint(name, "/", streams), func(t *testing.T) {
@@ -67,6 +69,7 @@ func TestQueue_KeepsItsRateHoweverManyAsk(t *testing.T) {
 					host := new(busyHost)
 					cp := &Copier{host: host, queue: newQueue()}
 					host.crunching.Store(c.crunching)
+					cp.Press(c.pressed)
 					if host.answering.Store(c.answering); c.awaited {
 						cp.awaited.Add(1)
 					}

@@ -54,7 +54,8 @@ type Copier struct {
 	takers    atomic.Int64 // the streams that share copyWindow
 	outflow   outflow
 	queue     *queue
-	awaited   atomic.Int64 // the copies under way, in either direction, that a job waits for
+	pressed   atomic.Pointer[time.Time] // until when
+	awaited   atomic.Int64              // the copies under way, in either direction, that a job waits for
 	entrusted atomic.Int64
 
 	copied, compared, sealed, served prometheus.Counter
