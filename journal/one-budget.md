@@ -58,7 +58,12 @@ A steady load on 100 stations benched nobody. The load of 200 million records on
 **The rule for trailing shares did harm under overlapping epochs.** It fired ten times in those two loads. The stand-ins won clearly twice, by 14 s and by an unknown time, and five times the owner was as quick.
 Three times they took 12 to 34 s, all of it in fetching old segments. One such owner had had its rows for over 10 s, and used 18 s of its core in the next 40 without ending its shares.
 Presumably it was serving them the segments that it had last built. So a share is now left alone if it starts from any of those.
-These changes have not been run on real machines.
+
+**A tenth of 100 lost power,** and large calls took 26 s longer, and small ones up to 37 s. By the roster, two groups had one custodian left and six had two, one of them the sequencer, which so built a whole share.
+One of the lone custodians sent more than any other station, and stand-ins waited up to 21 s for single segments. A small epoch's stand-in built in part only beside two sound custodians, and now does beside one (the scenario `sides`).
+Such a segment is then whole on one disk until its group returns. A sealed share that is lost is still made again whole, from that custodian's old segments. It would be quicker to have that one build it, though it is on the other side.
+
+A cut site added 15 s elsewhere, where it had added 69, and its own calls ended 50 s after the heal, against 118. That run had many other changes too.
 
 ## Tried, and not taken
 Forty calls on 100 simulated stations, with the fault at 14 or 40 s. Each figure is the slowest call's mean over eight runs, in seconds, and single runs differ by 25.

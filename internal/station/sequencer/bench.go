@@ -235,7 +235,9 @@ func (s *Sequencer) showBench() {
 	if slices.Equal(list, s.shown) {
 		return
 	}
-	s.shown = list
+	if s.shown = list; s.term != nil && len(s.unsealed()) > 0 {
+		s.sendMuster(false) // or the partner would take one that is down for one that has returned
+	}
 	for _, st := range s.listed() {
 		if st.attached {
 			s.send(st.id, epoch.Down{Bench: &list})
