@@ -17,7 +17,7 @@ import (
 //
 // A side may have no custodian of some group. Its stand-in then fetches the old segments, which their hashes vouch for.
 // For a few rows it fetches only the nodes that those touch, as long as the other side has a sound custodian for the whole copy.
-// If that is the last of its group, it could not send whole segments to a side in the time of a small call.
+// If that is the last of its group, it could not send whole segments to a side in the time of a small call, so the stand-in fetches the rest afterwards.
 
 // up reports whether a station can be given a job.
 func (a *Assembler) up(id member.ID) bool { return a.fleet.Up(id) && !a.Sides.Apart(id, a.Here) }

@@ -16,7 +16,7 @@ const (
 	benchAfter = 2*epoch.PulseInterval + epoch.TickInterval
 	// abdicateAfter is the same for the sequencer itself, which costs more to replace.
 	abdicateAfter = benchAfter + 2*epoch.PulseInterval
-	// A slow processor or disk must last processorAfter in a large fleet. Among hundreds, some are starved for up to 4.5 s
+	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are starved for up to 4.5 s
 	// in the first moments of a burst, before any has recovered.
 	processorAfter = benchAfter + 8*epoch.PulseInterval
 	// mostSilence bounds what the recoveries of a few stations add to the wait for a dead one.
@@ -97,8 +97,8 @@ func (s *Sequencer) hasLasted(st *station) bool {
 		return st.symptom == epoch.ThinLink && st.lasted >= max(seatTime, times*s.patience.spell)
 	case st.symptom == epoch.SlowProcessor && large:
 		least += processorAfter - benchAfter
-	case st.symptom == epoch.SlowDisk && large: // the flush was leastFlush late before it showed
-		least += processorAfter - benchAfter - leastFlush
+	case st.symptom == epoch.SlowDisk && large:
+		least *= 2
 	}
 	if partner {
 		least *= 2
