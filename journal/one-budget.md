@@ -53,7 +53,9 @@ A steady load on 100 stations benched nobody. The load of 200 million records on
 |---|---|
 | Five were silent, each within 5 s of its order for indexes, when all pulls begin at once. Each heard of its benching within 0.7 s | During a large epoch, a large fleet waits twice as long for a silent station, as it did for its leads |
 | One was back after 1.1 s, and its stand-ins raced it for 31 s | An owner that returns within 5 s has its share again, and the stand-ins are cancelled |
-| One was benched for its disk, and ended its shares before the last of the others | In a large fleet a slow disk must last as long as a slow processor |
+| One was benched for its disk, and ended its shares before the last of the others | None. With twice the patience, a disk that is really slow cost 5.2 s among 250 simulated stations, where it costs 2.5 and may cost 5 |
+
+One seed of `TestSlowStation_falseSuspicionsDoNotSpread` among 250 then benched nobody, which that test took for a sign that it showed nothing. It now has a second seed there, and one of the two must bench a station. Its limits are the same.
 
 **The rule for trailing shares did harm under overlapping epochs.** It fired ten times in those two loads. The stand-ins won clearly twice, by 14 s and by an unknown time, and five times the owner was as quick.
 Three times they took 12 to 34 s, all of it in fetching old segments. One such owner had had its rows for over 10 s, and used 18 s of its core in the next 40 without ending its shares.
@@ -61,7 +63,7 @@ Presumably it was serving them the segments that it had last built. So a share i
 
 **A tenth of 100 lost power,** and large calls took 26 s longer, and small ones up to 37 s. By the roster, two groups had one custodian left and six had two, one of them the sequencer, which so built a whole share.
 One of the lone custodians sent more than any other station, and stand-ins waited up to 21 s for single segments. A small epoch's stand-in built in part only beside two sound custodians, and now does beside one (the scenario `sides`).
-Such a segment is then whole on one disk until its group returns. A sealed share that is lost is still made again whole, from that custodian's old segments. It would be quicker to have that one build it, though it is on the other side.
+It fetches the rest afterwards. Without that the segment stayed whole on one disk, as `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` showed. A sealed share that is lost is still made again whole, from that custodian's old segments. It would be quicker to have that one build it, though it is on the other side.
 
 A cut site added 15 s elsewhere, where it had added 69, and its own calls ended 50 s after the heal, against 118. That run had many other changes too.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 
@@ -134,18 +135,22 @@ func TestSlowStation_falseSuspicionsDoNotSpread(t *testing.T) {
 		t.Run(fmt.Sprint(stations), func(t *testing.T) {
 			t.Parallel()
 			var with, without time.Duration
-			var replays, usualReplays int
-			for seed := range uint64(max(1, 100/stations)) {
+			var replays, usualReplays, mistakes int
+			for seed := range uint64(max(2, 100/stations)) {
 				calm, _, usual := rush(t, config{seed: seed, stations: stations, noPulses: true}, func(w *world) { overload(w, stall) }, everywhere)
 				w, _, large := rush(t, config{seed: seed, stations: stations}, func(w *world) { overload(w, stall) }, everywhere)
 				with, without = with+large, without+usual
 				most := max(2, stations/50) * int(1+w.now/(30*time.Second))
-				if n := w.counts[benched]; n == 0 || n > most || w.counts[benchedReplayed] > 0 {
+				if n := w.counts[benched]; n == 0 && stations < member.LargeFleet || n > most || w.counts[benchedReplayed] > 0 {
 					t.Errorf("seed %d: %d stations were benched in %v, with %d replays", seed, n, w.now, w.counts[benchedReplayed])
 				}
+				mistakes += w.counts[benched]
 				replays, usualReplays = replays+w.counts["replay planned"], usualReplays+calm.counts["replay planned"]
 			}
 			t.Logf("the slowest calls took %v in all, with %d replays; with no benching, %v and %d", with, replays, without, usualReplays)
+			if mistakes == 0 {
+				t.Error("nobody was benched, so this shows nothing")
+			}
 			if with > without*5/4 {
 				missLimit(t, "that is too long")
 			}

@@ -97,8 +97,6 @@ func (s *Sequencer) hasLasted(st *station) bool {
 		return st.symptom == epoch.ThinLink && st.lasted >= max(seatTime, times*s.patience.spell)
 	case st.symptom == epoch.SlowProcessor && large:
 		least += processorAfter - benchAfter
-	case st.symptom == epoch.SlowDisk && large:
-		least *= 2
 	}
 	if partner {
 		least *= 2
