@@ -73,11 +73,13 @@ func TestShares_evenRowsAmongHundreds(t *testing.T) {
 	}
 }
 
+func hundred() ringFleet { return ringFleet{groupedFleet{world: new(world), size: 100}} }
+
 func holderOf(call int) member.ID { return member.ID{'a', byte(call * 5 / 2)} }
 
 // sharesOfHeld returns the rows that each of 100 stations is given, and how many of those it holds. Forty hold a
 // call each, of which two thirds are new records. So many of each new segment's rows are of one call.
-func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
+func sharesOfHeld(t *testing.T, fleet assembler.Fleet, together int) (rows, own map[member.ID]int) {
 	const calls, sampled = 40, 200
 	var out epoch.Outbox
 	e, d := assembler.Epoch{Large: true}, epoch.Divided{Stage: epoch.Documents, Touches: make([]epoch.Bits, calls)}
@@ -96,7 +98,7 @@ func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
 			add(1000, 16_000, epoch.Main{Input: i, Rows: 1000})
 		}
 	}
-	a := assembler.New(0, e, ringFleet{groupedFleet{world: new(world), size: 100}}, &out)
+	a := assembler.New(0, e, fleet, &out)
 	for _, action := range out.Take() {
 		sent := action.(epoch.SendDown)
 		held := epoch.Rows{Name: sent.Order.Name, Sample: make([][]byte, sampled)}
@@ -114,14 +116,14 @@ func sharesOfHeld(t *testing.T, together int) (rows, own map[member.ID]int) {
 			}
 		}
 	}
-	if len(rows) != 100 {
+	if len(rows) < 97 {
 		t.Fatalf("%d stations have shares", len(rows))
 	}
 	return rows, own
 }
 
 func TestShares_keepNewRecordsAtTheirSources(t *testing.T) {
-	rows, own := sharesOfHeld(t, 16_000)
+	rows, own := sharesOfHeld(t, hundred(), 16_000)
 	for i := range 40 {
 		if id := holderOf(i); own[id] < 64_000 || rows[id] > 120_000 {
 			t.Errorf("station %d builds %d rows, and holds %d of them", i, rows[id], own[id])
@@ -131,8 +133,19 @@ func TestShares_keepNewRecordsAtTheirSources(t *testing.T) {
 
 func TestShares_stayEvenWhenManyHoldersSend(t *testing.T) {
 	const mean = 40 * 198_000 / 100
-	rows, _ := sharesOfHeld(t, 1000)
+	rows, _ := sharesOfHeld(t, hundred(), 1000)
 	if tenth := slices.Sorted(maps.Values(rows))[90]; tenth > mean*13/10 {
 		t.Errorf("a tenth of the shares have over %d rows, and the mean has %d", tenth, mean)
+	}
+}
+
+// In a loneFleet, the first station's three fellows are down.
+type loneFleet struct{ ringFleet }
+
+func (loneFleet) Up(id member.ID) bool { return id[1] == 0 || id[1] > 3 }
+
+func TestShares_keepNothingWhereCustodyFillsOne(t *testing.T) {
+	if _, own := sharesOfHeld(t, loneFleet{hundred()}, 16_000); own[holderOf(0)] >= 16_000 {
+		t.Errorf("a group's only custodian also keeps %d rows of its own", own[holderOf(0)])
 	}
 }

@@ -21,20 +21,20 @@ func (st *stage) isLoose(t int) bool {
 
 // keepAtSources gives loose tasks to the station that holds most of their rows, as a survey's new records lie together.
 // Building those rows costs it about what sending them would, and nobody has to receive them. Their segments move later,
-// when no boat waits. No station keeps over most, as it has its custody to build too.
-// It returns the other tasks.
-func (c *candidates) keepAtSources(st *stage, tasks []int, most int) []int {
+// when no boat waits. With what its custody will bring, no station gets over the mean share. It returns the other tasks.
+func (c *candidates) keepAtSources(st *stage, tasks []int, mean int) []int {
 	if st.mains == nil || !st.sharing.keeps {
 		return tasks
 	}
 	var olds oldSegments
+	bound := c.boundEfforts(st, tasks)
 	return slices.DeleteFunc(tasks, func(t int) bool {
 		main := st.mains[t]
 		if !st.isLoose(t) || 2*main.Rows < st.rowsOf(t) {
 			return false
 		}
 		to := c.of(st.inputs[main.Input].owner)
-		if !to.trusted || to.spared || to.timeFor(to.load+st.efforts[t]) > most {
+		if !to.trusted || to.spared || to.timeFor(bound[to]+to.load+st.efforts[t]) > mean {
 			return false
 		}
 		olds = c.appendOld(olds[:0], st, t, c.groupOf(st.tasks.Anchor(t)))
@@ -42,6 +42,20 @@ func (c *candidates) keepAtSources(st *stage, tasks []int, most int) []int {
 		to.sends -= 2 * main.Rows / sentPerRow // both ends of the way
 		return true
 	})
+}
+
+// boundEfforts returns about how much of the tasks that are not loose each custodian can't pass on to another.
+func (c *candidates) boundEfforts(st *stage, tasks []int) map[*candidate]int {
+	bound := map[*candidate]int{}
+	for _, t := range tasks {
+		if key := st.tasks.Anchor(t); !st.isLoose(t) {
+			able := c.ableFor(key, c.groupOf(key))
+			for _, one := range able {
+				bound[one] += st.efforts[t] / (len(able) * len(able))
+			}
+		}
+	}
+	return bound
 }
 
 // looseLast moves the loose tasks to the end, and returns how many others there are. Among hundreds, one
