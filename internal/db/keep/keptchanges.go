@@ -27,10 +27,11 @@ func (m KeptMark) IsOf(kept []index.Selection) bool { return m.Queries == digest
 
 func digestOfNeeds(kept []index.Selection) chunk.Hash {
 	needs := make([][]index.Selection, len(kept))
+	var revisions []byte
 	for i, k := range kept {
-		needs[i] = view.NeedsOf(k)
+		needs[i], revisions = view.NeedsOf(k), append(revisions, k.Filter.Revision()...)
 	}
-	return chunk.Sum(history.Marshal(needs))
+	return chunk.Sum(append(history.Marshal(needs), revisions...))
 }
 
 // EachKeptSince calls f with at least those kept records of a version that are aboard, and are not among the mark's.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"tidewater/internal/db/core"
 	"tidewater/internal/merge/sift"
@@ -33,7 +34,19 @@ func (f Finding) namedTaxa() []string {
 	return f.Select.Filter.Taxon
 }
 
-func (f Finding) Name() string { return f.Top.String() + chunk.Sum(history.Marshal(f.Select)).String() }
+// Name differs between builds that read the filter otherwise, so that neither goes by what the other has found.
+func (f Finding) Name() string {
+	return f.Top.String() + chunk.Sum(history.Marshal(f.Select)).String() + f.Select.Filter.Revision()
+}
+
+// scanFindings passes see those whose names start so, and says whether each is of the way that its filter is read now.
+func (db *Reader) scanFindings(start string, see func(name string, f Finding, isCurrent bool)) {
+	_ = history.ScanMeta(db.store, FindingPrefix+start, func(key string, f Finding) error { // or the shore is asked again
+		name := strings.TrimPrefix(key, FindingPrefix)
+		see(name, f, name == f.Name())
+		return nil
+	})
+}
 
 func (db *Reader) LeavesOf(f Finding) (sift.Answer, bool) {
 	a, found, err := history.ReadMeta[sift.Answer](db.store, foundLeavesPrefix+f.Name())
@@ -45,9 +58,10 @@ const spareFindings = 32
 
 // findingsAround returns the findings at base whose matches include all of a filter's.
 func (db *Reader) findingsAround(ctx context.Context, base history.Root, filter index.Filter) (around []Finding) {
-	_ = history.ScanMeta(db.store, FindingPrefix+base.Top.String(), func(_ string, f Finding) error { // or the shore is asked again
-		around = append(around, f)
-		return nil
+	db.scanFindings(base.Top.String(), func(_ string, f Finding, isCurrent bool) {
+		if isCurrent {
+			around = append(around, f)
+		}
 	})
 	if len(around) == 0 {
 		return nil
@@ -103,32 +117,37 @@ func (db *Reader) Remember(ctx context.Context, f Finding, a sift.Answer) error 
 	db.findingsMu.Lock()
 	defer db.findingsMu.Unlock()
 	var all []Finding
-	_ = history.ScanMeta(db.store, FindingPrefix, func(_ string, f Finding) error { all = append(all, f); return nil })
+	var b chunk.Batch
+	db.scanFindings("", func(name string, f Finding, isCurrent bool) {
+		if isCurrent {
+			all = append(all, f)
+		} else {
+			dropFinding(&b, name)
+		}
+	})
 	slices.SortFunc(all, func(a, b Finding) int { return cmp.Compare(b.Number, a.Number) })
 	if len(all) > 0 {
 		f.Number = all[0].Number + 1
 	}
-	var b chunk.Batch
 	for _, old := range db.unneeded(ctx, all[min(len(all), spareFindings):]) {
-		old.drop(&b)
+		dropFinding(&b, old.Name())
 	}
 	b.Set(FindingPrefix+f.Name(), history.Marshal(f))
 	b.Set(foundLeavesPrefix+f.Name(), history.Marshal(a))
 	return db.store.Apply(&b)
 }
 
-func (f Finding) drop(b *chunk.Batch) {
-	b.Delete(FindingPrefix + f.Name())
-	b.Delete(foundLeavesPrefix + f.Name())
+func dropFinding(b *chunk.Batch, name string) {
+	b.Delete(FindingPrefix + name)
+	b.Delete(foundLeavesPrefix + name)
 }
 
 // DropFindings has b forget where the matches of some filters lie.
 func (db *Reader) DropFindings(b *chunk.Batch, of func(index.Filter) bool) {
-	_ = history.ScanMeta(db.store, FindingPrefix, func(_ string, f Finding) error { // one that can't be read is not used
+	db.scanFindings("", func(name string, f Finding, _ bool) {
 		if of(f.Covers()) {
-			f.drop(b)
+			dropFinding(b, name)
 		}
-		return nil
 	})
 }
 

@@ -51,3 +51,15 @@ func (f Filter) Outlined() Filter {
 	}
 	return f
 }
+
+// Revision names the last change to what such a filter matches, for the keys of what is stored about its matches.
+// It is empty if there has been none since folder 12.
+func (f Filter) Revision() string {
+	if f.BBox != "" || slices.ContainsFunc(f.Where, func(text string) bool {
+		c, _ := parseCondition(text) // one that is derived has no field
+		return c.IsMeasured() || c.orders() && c.number != nil
+	}) {
+		return "/15" // the protocol since which a box is on WGS 84, a type is of any case, and a number may be padded
+	}
+	return ""
+}
