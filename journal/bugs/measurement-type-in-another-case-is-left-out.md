@@ -8,7 +8,7 @@
 
 **Fix.** They are compared without it, in searches, sums, rules and `import --update --measurements`.
 
-**Cost, and what is left.** Two types that differ only in case, such as `Co` and `CO`, are one. Their `measurementTypeID`
-tells them apart.
+**Cost, and what is left.** Two types that differ only in case, such as `Co` and `CO`, were then one,
+[until a later fix](cobalt-replaces-carbon-monoxide.md).
 
 **Test.** `TestASumTakesEveryCaseOfATypeAndNoFlaw`.

@@ -24,7 +24,7 @@ func (c searchCheck) checkUnits(ctx context.Context) (notes []unjudged.Note, _ e
 			for group := range t.Groups() {
 				units.Add(gjson.ParseBytes(group.Values[0]))
 			}
-			return units.Check(compared.Field)
+			return compared.Tested(units).Check(compared.Field)
 		}
 		made, err := c.unlessAtSea(ctx, func(ctx context.Context) error { return check(ctx, compared.Among) })
 		if err == nil && !made {

@@ -54,3 +54,18 @@ func TestLists(t *testing.T) {
 		t.Error("numbers were combined")
 	}
 }
+
+func TestUpdateReplacesOnlyItsOwnType(t *testing.T) {
+	for _, c := range []struct{ old, rows, want string }{
+		{"Co=3 CO=40", "Co=4", "Co=4 CO=40"},
+		{"CO=40 n=2", "Co=4 N=1", "CO=40 n=2 Co=4 N=1"},
+		{"total_CO=40", "total_Co=4", "total_CO=40 total_Co=4"},
+		{"Length=1 length=2", "length=3", "Length=1 length=3"},
+		{"Length=1 LENGTH=2", "length=3", "Length=1 LENGTH=2 length=3"},
+		{"Length=1 pH=7", "length=3 PH=8", "length=3 PH=8"},
+	} {
+		if got, _ := Update(string(list(c.old)), string(list(c.rows))); got != string(list(c.want)) {
+			t.Errorf("%s with %s gives %s, want %s", c.old, c.rows, got, c.want)
+		}
+	}
+}

@@ -26,10 +26,11 @@ func Update(list, rows string) (updated string, unnamed int) {
 		return rows, 0
 	}
 	old := gjson.Parse(list).Array()
+	spelled := spellingsIn(old)
 	byType, written := map[string][]gjson.Result{}, make([]string, len(old))
 	var types []string
 	for _, row := range writeByID(old, given, written) {
-		key := typesOf(row)[0]
+		key := spelled(typesOf(row)[0])
 		if id := idOf(row); id != "" {
 			key = id // which no old row has for a type
 		}
@@ -41,12 +42,36 @@ func Update(list, rows string) (updated string, unnamed int) {
 	return replaceSets(old, written, types, byType)
 }
 
+// spellingsIn returns what gives a type as some rows spell it, if they do that in just one way. So a row never replaces
+// those of a type that its list keeps apart by case.
+func spellingsIn(rows []gjson.Result) func(string) string {
+	spellings := map[string][]string{}
+	for _, row := range rows {
+		for _, key := range typesOf(row) {
+			if folded := foldType(key); !slices.Contains(spellings[folded], key) {
+				spellings[folded] = append(spellings[folded], key)
+			}
+		}
+	}
+	return func(key string) string {
+		if found := spellings[foldType(key)]; len(found) == 1 {
+			return found[0]
+		}
+		return key
+	}
+}
+
+func foldType(key string) string {
+	name, event, _ := strings.Cut(key, "\x00")
+	return spelling.Fold(name) + "\x00" + event
+}
+
 // writeByID writes the given rows over the old ones that their ids name, and returns the others.
 func writeByID(old, given []gjson.Result, written []string) (others []gjson.Result) {
-	isShared := sharedIDs(old, given)
+	isShared, spelled := sharedIDs(old, given), spellingsIn(old)
 	keyOf := func(row gjson.Result) (key [2]string) {
 		if key[0] = idOf(row); isShared[key[0]] {
-			key[1] = typesOf(row)[0]
+			key[1] = spelled(typesOf(row)[0])
 		}
 		return key
 	}
@@ -106,7 +131,7 @@ func rowsByName(list string) map[[2]string]string {
 	}
 	named := map[[2]string]string{}
 	for _, row := range rows {
-		named[[2]string{"", typesOf(row)[0]}] += row.Raw
+		named[[2]string{"", foldType(typesOf(row)[0])}] += row.Raw
 		if id := idOf(row); id != "" {
 			named[[2]string{id}] += row.Raw
 		}
@@ -220,9 +245,9 @@ func cellOf(value gjson.Result) string {
 	return value.Raw
 }
 
-// typesOf returns a row's type by its name, or else its code, and by its code. As in a search, case doesn't count.
+// typesOf returns a row's type by its name, or else its code, and by its code.
 func typesOf(row gjson.Result) [2]string {
-	name, code, event := strings.ToLower(textOf(row, "measurementType")), strings.ToLower(textOf(row, "measurementTypeID")), "\x00"+textOf(row, "eventID")
+	name, code, event := textOf(row, "measurementType"), textOf(row, "measurementTypeID"), "\x00"+textOf(row, "eventID")
 	return [2]string{cmp.Or(name, code) + event, cmp.Or(code, name) + event}
 }
 

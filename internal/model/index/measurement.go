@@ -23,9 +23,10 @@ const (
 type Field struct {
 	forms     []record.Name // of its name; a record's own field of that name comes before its measurements
 	unit      record.Name   // the field that has that one's unit, if the standard has any
-	kind      string        // the type of measurement, in its normal form and of any case; empty for a plain field
+	kind      string        // the type of measurement, in its normal form; empty for a plain field
 	kindBytes []byte
-	isUnit    bool // it stands for the measurements' units
+	folded    string // see spelling.Fold
+	isUnit    bool   // it stands for the measurements' units
 }
 
 // unitFields has the standard's fields whose unit is in another.
@@ -45,7 +46,7 @@ func ParseField(name string) (f Field, err error) {
 		if f.kind = strings.TrimSpace(spelling.Normal(kind)); f.kind == "" {
 			return f, op.BadInput("%q lacks a measurementType, as in %slength", name, name)
 		}
-		f.kindBytes = []byte(f.kind)
+		f.kindBytes, f.folded = []byte(f.kind), spelling.Fold(f.kind)
 	}
 	return f, nil
 }
@@ -178,7 +179,10 @@ func (f *Field) read(m *measurement, see func(Reading)) {
 	}
 }
 
-func (f *Field) isKind(value record.Text) bool { return bytes.EqualFold(plainText(value), f.kindBytes) }
+func (f *Field) isKind(value record.Text) bool {
+	text := plainText(value)
+	return bytes.EqualFold(text, f.kindBytes) && (string(text) == f.kind || spelling.Fold(string(text)) == f.folded)
+}
 
 func plainText(value record.Text) []byte { return bytes.TrimSpace(spelling.NormalBytes(textOf(value))) }
 
@@ -202,7 +206,7 @@ func holdOfMeasurements(conditions []*condition, s record.State) bool {
 		c.Each(s, func(r Reading) {
 			found = found || all(conditions, func(d *condition) bool {
 				switch {
-				case !strings.EqualFold(d.kind, c.kind), c.isUnit && !d.isUnit: // which is tested in its own turn, with c
+				case d.folded != c.folded, c.isUnit && !d.isUnit: // which is tested in its own turn, with c
 					return true
 				case d.isUnit:
 					return len(r.Unit) > 0 && d.holdsOf(r.Unit, true)
@@ -261,8 +265,9 @@ func Projector(names []string) (func(dst, id []byte, s record.State) []byte, err
 
 // A Comparison is a filter's test of a field's numbers, whose unit it doesn't name.
 type Comparison struct {
-	Field, Unit string // the names of the two fields
-	Among       Filter // the records that are put to the test
+	Field, Unit string      // the names of the two fields
+	Among       Filter      // the records that are put to the test
+	ofUnit      []condition // which spare the values in some units
 }
 
 // Comparisons lists those of a valid filter. Zero is the same in nearly all units.
@@ -276,26 +281,53 @@ func Comparisons(f Filter) (all []Comparison) {
 		conditions = append(conditions, c)
 	}
 	for _, c := range conditions {
-		if UnitOf(c.name) == "" || c.number == nil || c.number.sign == 0 || slices.ContainsFunc(all, func(o Comparison) bool { return o.Field == c.name }) {
+		if UnitOf(c.name) == "" || c.number == nil || c.number.sign == 0 || isCompared(all, c) {
 			continue
 		}
-		found, isNamed := Comparison{c.name, UnitOf(c.name), f}, false
-		found.Among.Where = nil
-		for i, other := range conditions {
-			if other.operator == "=" && strings.EqualFold(other.name, UnitOf(c.name)) {
-				isNamed = true
+		found, isNamed := Comparison{Field: c.name, Unit: UnitOf(c.name), Among: f}, false
+		for _, other := range conditions {
+			if sameField(other.name, UnitOf(c.name)) {
+				found.ofUnit, isNamed = append(found.ofUnit, other), isNamed || other.operator == "="
 			} else if other.operator == "=" && c.name == measurementParts[ofValue] && slices.Contains(measurementParts[:ofValue], other.name) {
 				found.Unit = UnitPrefix + string(other.text)
-			}
-			if !strings.EqualFold(other.name, c.name) && f.Where[i] != withLists && f.Where[i] != withoutLists {
-				found.Among.Where = append(found.Among.Where, f.Where[i])
 			}
 		}
 		if !isNamed {
 			all = append(all, found)
 		}
 	}
+	var sure []string // any comparison may leave out the very records that have other units
+	for i, c := range conditions {
+		if !isCompared(all, c) && f.Where[i] != withLists && f.Where[i] != withoutLists {
+			sure = append(sure, f.Where[i])
+		} else if isCompared(all, c) && c.number != nil {
+			if hasNumber := conditionSyntax.FindStringSubmatch(f.Where[i])[1] + anyNumber; !slices.Contains(sure, hasNumber) {
+				sure = append(sure, hasNumber)
+			}
+		}
+	}
+	for i := range all {
+		all[i].Among.Where = slices.Clip(sure)
+	}
 	return all
+}
+
+// anyNumber holds of all numbers, and of no word such as "many", whose unit is compared with nothing.
+const anyNumber = ">-1e99"
+
+func isCompared(all []Comparison, c condition) bool {
+	return slices.ContainsFunc(all, func(o Comparison) bool { return sameField(o.Field, c.name) })
+}
+
+func sameField(a, b string) bool { return spelling.Fold(a) == spelling.Fold(b) }
+
+// Tested returns those of some units whose values the filter compares.
+func (c Comparison) Tested(u Units) Units {
+	u = maps.Clone(u)
+	maps.DeleteFunc(u, func(unit string, _ bool) bool {
+		return !all(c.ofUnit, func(of condition) bool { return of.holdsOf([]byte(unit), true) })
+	})
+	return u
 }
 
 // Units is a set of those that records state.
@@ -312,11 +344,11 @@ func (u Units) Add(value gjson.Result) {
 
 // Check refuses to compare a field's values if they are in several.
 func (u Units) Check(field string) error {
-	if len(u) < 2 {
-		return nil
-	}
 	const mostListed = 8
 	units := slices.Sorted(maps.Keys(u))
+	if all(units, func(unit string) bool { return spelling.Fold(unit) == spelling.Fold(units[0]) }) {
+		return nil
+	}
 	return op.BadInput("the records have %s in different units, such as %.40q, and units are never converted; "+
 		"choose one with a condition such as %.200q", field, units[:min(len(units), mostListed)], UnitOf(field)+"="+units[0])
 }

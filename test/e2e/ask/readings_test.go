@@ -11,6 +11,10 @@ import (
 	"github.com/tidwall/gjson"
 
 	. "tidewater"
+	"tidewater/internal/db/view"
+	"tidewater/internal/merge/sift"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -152,5 +156,65 @@ func TestFieldsMayBeMeasurements(t *testing.T) {
 	}
 	if slices.Sort(got); strings.Join(got, "") != strings.Join(want, "\n")+"\n" {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func measuredAll(rows ...string) string {
+	for i, row := range rows {
+		parts := strings.Split(row, "|")
+		rows[i] = fmt.Sprintf(`{"measurementType":%q,"measurementValue":%s,"measurementUnit":%q}`, parts[0], parts[1], parts[2])
+	}
+	return `"measurements":[` + strings.Join(rows, ",") + "]"
+}
+
+func whereAll(where string) Filter { return Filter{Where: strings.Split(where, ",")} }
+
+func TestASymbolInATypeKeepsItsCase(t *testing.T) {
+	wantFound(t, []string{
+		measuredAll("Co|3|nmol", "CO|40|nmol"), measuredAll("Dissolved CO|40|nmol", "n|30|"), measuredAll("Chlorophyll A|2|mg", "PH|8|", "AGE|3|y"),
+	}, whereAll, map[string]string{
+		"measurement:Co>10": "", "measurement:CO>10": "0", "measurement:Co<10,measurement:CO>10": "0", "measurement:N>0": "",
+		"measurement:dissolved Co>0": "", "measurement:dissolved CO>0": "1", "measurement:chlorophyll a>1,measurement:pH>7,measurement:age=3": "2",
+	})
+}
+
+func TestUnitsAreCheckedAmongJustTheValuesThatAreCompared(t *testing.T) {
+	wantFound(t, []string{
+		measuredAll("length|60|cm", "weight|2000|g"), measuredAll("length|0.9|m", "weight|7|kg"),
+		measuredAll("age|3|y", "age|36|months", "stress|5|mPa"), measuredAll("stress|5|MPa"),
+		`"organismQuantity":5,"organismQuantityType":"individuals"`, `"organismQuantity":7,"organismQuantityType":"Individuals"`,
+		`"organismQuantity":"many","organismQuantityType":"DAFOR"`, measuredAll(`age|"NA"|weeks`),
+	}, whereAll, map[string]string{
+		"measurement:length>50,measurement:weight>1000": aRefusal, "measurement:length>50,measurement:weight>1000,measurementUnit:length=cm": "0",
+		"measurement:age>2,measurementUnit:age!=months": "2", "measurement:age>2,measurementUnit:age!=days": aRefusal,
+		"organismQuantity>1": "4 5", "organismQuantity=7": "5", "measurement:stress>1": aRefusal,
+	})
+}
+
+func TestABoatForgetsWhereAnEarlierBuildFoundWhatNowMatchesMore(t *testing.T) {
+	t.Parallel()
+	records := slices.Repeat([]string{`"decimalLongitude":2.5,"decimalLatitude":54.5,"sex":"female"`}, 20_000)
+	records[7] = measuredAs("Length", "70", "cm") + `,"individualCount":" 60","sex":"male",` +
+		`"decimalLongitude":3.0005,"decimalLatitude":54.5,"geodeticDatum":"ED50"`
+	boat, _ := boatWithout(t, records...)
+	for _, filter := range []Filter{whereAll("measurement:length>50"), whereAll("individualCount>50"), {BBox: "2,54,3,55", Where: []string{"sex=male"}}} {
+		Must(boat.Ask(Patient, Query{Filter: filter}))
+		var earlier chunk.Batch // which found nothing
+		store, rewritten := boat.Core().Store, 0
+		err := history.ScanMeta(store, view.FindingPrefix, func(key string, f view.Finding) error {
+			name := f.Top.String() + chunk.Sum(history.Marshal(f.Select)).String()
+			earlier.Delete(key)
+			earlier.Delete("found-leaves/" + f.Name())
+			earlier.Set(view.FindingPrefix+name, history.Marshal(f))
+			earlier.Set("found-leaves/"+name, history.Marshal(sift.Answer{}))
+			rewritten++
+			return nil
+		})
+		if err = errors.Join(err, store.Apply(&earlier)); err != nil || rewritten == 0 {
+			t.Fatalf("%+v has %d findings: %v", filter, rewritten, err)
+		}
+		if got := idsOrRefusal(t, boat, filter); got != "7" {
+			t.Errorf("%+v gives %q", filter, got)
+		}
 	}
 }

@@ -1,0 +1,34 @@
+package spelling
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// shortWords mean the same in any case, though they are as short as symbols.
+var shortWords = strings.Fields("a an as at by de id of on or ph to")
+
+// Fold returns what the spellings of a measurement's type or unit have in common: its words in small letters, and its
+// symbols as they are. Co is cobalt and CO a gas, and mPa is not MPa.
+func Fold(label string) string {
+	var folded strings.Builder
+	for label != "" {
+		start := len(label) - len(strings.TrimLeftFunc(label, func(r rune) bool { return !unicode.IsLetter(r) }))
+		end := len(label) - len(strings.TrimLeftFunc(label[start:], unicode.IsLetter))
+		word := label[start:end]
+		if lower := strings.ToLower(word); lower != word && (!isSymbol(word) || slices.Contains(shortWords, lower)) {
+			word = lower
+		}
+		folded.WriteString(label[:start])
+		folded.WriteString(word)
+		label = label[end:]
+	}
+	return folded.String()
+}
+
+// isSymbol takes a word of one or two letters for one, and of three if its case is no plain word's.
+func isSymbol(word string) bool {
+	letters := []rune(word)
+	return len(letters) < 3 || len(letters) == 3 && word != strings.ToUpper(word) && slices.ContainsFunc(letters[1:], unicode.IsUpper)
+}
