@@ -1,6 +1,8 @@
 package bulk
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tidwall/gjson"
@@ -24,6 +26,7 @@ func (s *sheet) findClearable() {
 	for name := range s.headings {
 		s.clearable[s.fieldOf(name)] = true
 	}
+	s.measured = slices.DeleteFunc(slices.Sorted(maps.Keys(s.clearable)), func(field string) bool { return !isMeasured(field) })
 }
 
 // clearedIn returns the fields that a row was exported with, and has empty cells for.
@@ -39,6 +42,11 @@ func (s *sheet) clearedIn(e *entry) (cleared []string) {
 		field := it.Name.String()
 		if s.clearable[field] && !filled[field] && !resave.ReadsAsEmpty(valueIn(e.was, field)) &&
 			(e.Point == nil || record.OtherCoordinate(field) == "") && !s.mayBeUnderOthers(e, field) {
+			cleared = append(cleared, field)
+		}
+	}
+	for _, field := range s.measured {
+		if !filled[field] && !slices.Contains(cleared, field) && !resave.ReadsAsEmpty(cmp.Or(valueIn(e.was, field), `""`)) {
 			cleared = append(cleared, field)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/index"
@@ -42,12 +43,19 @@ func (s *sheet) newEntry(key []byte, sorted [][]byte, was, now record.State) (e 
 // hasMoved reports whether anybody may have written to the record since its export.
 func (e *entry) hasMoved() bool { return !bytes.Equal(e.was, e.now) }
 
-// valueIn returns a field as JSON, or "".
+// valueIn returns a field as JSON, or "". As in an export, it may stand for measurements.
 func valueIn(state record.State, field string) string {
 	if !state.Live() {
 		return ""
+	} else if isMeasured(field) {
+		f, _ := index.ParseField(field) // with no type, it is a plain field
+		return string(f.AppendAll(nil, state))
 	}
 	return string(state.Field(field))
+}
+
+func isMeasured(field string) bool {
+	return strings.HasPrefix(field, index.MeasurementPrefix) || strings.HasPrefix(field, index.UnitPrefix)
 }
 
 // writeExactly writes every value that differs in more than how a string is escaped.
@@ -55,6 +63,11 @@ func (s *sheet) writeExactly(c *correction, e *entry) error {
 	var differing []byte
 	for it := record.Iterate(e.fields); it.Next(); {
 		shown := e.now.Lookup(it.Name)
+		if shown.IsNull() && len(it.Name) > len(index.MeasurementPrefix) {
+			if read := valueIn(e.now, it.Name.String()); read != "" {
+				shown = record.TextOfJSON([]byte(read))
+			}
+		}
 		if !it.Value.Equal(shown) && !(shown.Quoted && it.Value.Quoted && bytes.Equal(shown.Unescaped(nil), it.Value.Unescaped(nil))) {
 			differing = record.AppendField(differing, it.Name, it.Value)
 		}

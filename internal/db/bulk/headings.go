@@ -45,6 +45,9 @@ func (s *sheet) findFields(ctx context.Context) error {
 		if !record.IsTerm(heading) {
 			unfound[heading] = true
 		}
+		if isMeasured(heading) {
+			known[heading] = true
+		}
 	}
 	if len(unfound) > 0 {
 		err := s.eachEntry(ctx, s.in.Rows(), func(e *entry) error {

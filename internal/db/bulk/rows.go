@@ -54,6 +54,7 @@ type sheet struct {
 	geometry    []string          // the columns in which a GIS has saved an export's points, if any: one of WKT, or X and Y
 	points      struct{ moved, stayed int }
 	clearable   map[string]bool // the fields that an export has columns for
+	measured    []string        // those of them that stand for measurements
 	rowNumbers  []string        // the columns in which a program has numbered an export's rows
 	sides       sides
 	earlier     earlierImports

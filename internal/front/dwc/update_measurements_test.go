@@ -112,3 +112,20 @@ func TestAPatchOfAMeasurementByItsTypeIsRefused(t *testing.T) {
 	d.want("measurement:length", "|")
 	d.want(terms.MeasurementsField, list+"|")
 }
+
+func TestASheetMayShowMeasurementsByTheirType(t *testing.T) {
+	list := measured(`[{"TYPE":"total length","VALUE":20.50,"UNIT":"cm"},{"TYPE":"age","VALUE":3},{"TYPE":"age","VALUE":"<4"}]`)
+	d := newDesk(t, `{"occurrenceID":"f","sex":"male","measurements":`+list+`}`)
+	_, root := d.export(export.CSV)
+	sheet := "occurrenceID,sex,measurement:total length,measurementUnit:total length,measurement:age,measurement:weight,_root\n" +
+		`f,female,20.50,cm,"[3,""<4""]",,` + root + "\n"
+	for cell, refusal := range map[string]string{"33.25": "--measurements", "": "cleared"} {
+		_, err := d.try("a.csv", strings.Replace(sheet, "20.50", cell, 1), tidewater.ImportOptions{}, Options{})
+		wantRefusal(t, err, refusal)
+	}
+	d.update("b.csv", strings.Replace(sheet, "20.50", "20.5", 1)) // as a spreadsheet saves it
+	d.want("sex", `"female"`)
+	d.update("c.ndjson", `{"occurrenceID":"f","sex":"male","measurement:total length":20.50,"measurement:age":[3,"<4"]}`)
+	d.want("sex", `"male"`)
+	d.want(terms.MeasurementsField, list)
+}
