@@ -142,7 +142,9 @@ type columnChanges struct {
 	rows     int64
 	numbered bool  // some id is a mere number
 	sameDay  int64 // rows that name a day, and the same as before
+	retimed  bool  // some row has another time of day, and an id that was made without it
 	lost     map[column]int64
+	kept     map[column]int64
 	zeros    map[column]int64 // the rows that had 0 and still have, as those of any two counts do
 	id       []byte           // the least that replaces anything
 }
@@ -151,12 +153,12 @@ type columnChanges struct {
 // that occasion is only a haul's number.
 func (c *columnChanges) add(r *row, was sketch) {
 	if c.rows++; c.lost == nil {
-		c.lost, c.zeros = map[column]int64{}, map[column]int64{}
+		c.lost, c.kept, c.zeros = map[column]int64{}, map[column]int64{}, map[column]int64{}
 	}
 	c.numbered = c.numbered || isNumber(r.id())
 	hashed, zero := isHashed(r.id()), valueHash(r.id(), []byte("0"))
 	r.print.sketch().compare(was, func(kept cell) {
-		if kept.column() == column(dateField) && r.when.hasDay() {
+		if c.kept[kept.column()]++; kept.column() == column(dateField) && r.when.hasDay() {
 			c.sameDay++
 		} else if uint16(kept) == zero {
 			c.zeros[kept.column()]++
@@ -164,10 +166,13 @@ func (c *columnChanges) add(r *row, was sketch) {
 	}, func(lost cell) {
 		if topic := topicOf[lost.column()]; topic != topicPaperwork && (!hashed || topic&(topicPlace|topicDate) != 0) {
 			c.lost[lost.column()]++
+			c.retimed = c.retimed || hashed && lost.column() == timeColumn && r.print.sketch().mayHave(timeColumn)
 			keepLeast(&c.id, r.id())
 		}
 	})
 }
+
+var timeColumn = columnOf(record.NameOf("eventTime"))
 
 // fewMended is how many rows must keep their value for each that changes it, in a table that may be another day's.
 const fewMended = 4
@@ -177,7 +182,12 @@ const fewMended = 4
 func (c *columnChanges) mayBeNew(name record.Name) bool {
 	lost := c.lost[columnOf(name)]
 	kept := c.rows - lost - c.zeros[columnOf(name)]
+	if topicOf[columnOf(name)] == topicCount { // a count that is left blank says no more than 0
+		kept = c.kept[columnOf(name)] - c.zeros[columnOf(name)]
+	}
 	switch {
+	case c.retimed && columnOf(name) == timeColumn: // as in a log of the last hours
+		return true
 	case 2*c.sameDay >= c.rows, !c.numbered && topicOf[columnOf(name)]&(topicDate|topicCount) == 0:
 		return lost >= leastRows && lost > kept
 	case lost == 1:

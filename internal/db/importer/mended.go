@@ -22,11 +22,12 @@ import (
 
 // mendedRows finds such pairs.
 type mendedRows struct {
-	sharesRows          bool         // the input has ids of earlier imports, and so is no new table
-	first               []byte       // the key of the first of those rows
-	firstLine, lastLine uint64       // of those rows
-	earliest, latest    moment       // of those rows
-	fresh               *extsort.Set // each new row's likenesses → its line and moment; nil until a row is gone
+	sharesRows          bool          // the input has ids of earlier imports, and so is no new table
+	first               []byte        // the key of the first of those rows
+	firstLine, lastLine uint64        // of those rows
+	earliest, latest    moment        // of those rows
+	events              map[cell]bool // of those rows
+	fresh               *extsort.Set  // each new row's likenesses → its line, moment, and whether its event is new; nil until a row is gone
 	freshRows           int64
 	pairs               []mendedPair
 }
@@ -56,7 +57,45 @@ func (m *mendedRows) noteShared(r *row) {
 		m.earliest = r.when
 	}
 	m.sharesRows, m.lastLine, m.latest = true, max(m.lastLine, r.line), max(m.latest, r.when)
+	for s := r.print.sketch(); len(s) > 0; s = s[cellSize:] {
+		if topicOf[s.first().column()] == topicEvent {
+			if m.events == nil {
+				m.events = map[cell]bool{}
+			}
+			m.events[s.first()] = true
+		}
+	}
 }
+
+// hasOtherEvent reports whether a row is of an event of which no row is kept.
+func (m *mendedRows) hasOtherEvent(s sketch) bool {
+	for ; len(s) > 0; s = s[cellSize:] {
+		if topicOf[s.first().column()] == topicEvent && !m.events[s.first()] {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeNext reports whether a new row, which is like a gone one but for one thing, may be of the next day or haul.
+func (p *plan) mayBeNext(ctx context.Context, gone *row, mended topics, place []byte) bool {
+	m, line := &p.mended, binary.BigEndian.Uint64(place)
+	switch {
+	case mended != topicDate && mended != topicEvent:
+		return false
+	case !m.sharesRows:
+		return true
+	case mended == topicEvent: // a log of the last hauls drops a whole one, and gains another at one of its ends
+		return place[placeSize] == 1 && (line < m.firstLine || line > m.lastLine) && m.hasOtherEvent(gone.past.wrote[0].print.sketch())
+	case moment(binary.BigEndian.Uint64(place[8:])) <= m.latest:
+		return false
+	}
+	was := parseMoment([]byte(p.records.dateOf(ctx, gone.key))) // a log of the last days, in any order, never drops its newest row
+	return was < m.latest || was <= m.earliest
+}
+
+// placeSize is that of a new row's line and moment.
+const placeSize = 16
 
 // hasRolledOut reports whether a pair is as in a log of the last days: the new rows come after all that are kept, and
 // the gone one is not known to be any later than the first of those.
@@ -106,21 +145,18 @@ func (p *plan) notePair(ctx context.Context, id []byte) (paired bool, err error)
 	if r.past, err = p.reader.history(ctx, id); err != nil || len(r.past.wrote) == 0 {
 		return false, err
 	}
-	pair, err := p.pairOf(r)
+	pair, err := p.pairOf(ctx, r)
 	if err != nil || pair.lines == nil || p.hasRolledOut(ctx, pair) {
 		return false, err
 	}
 	if err := p.records.lookUp(op.Within(ctx, newestTimeout), []*row{r}, false); err != nil || !r.live && !r.unchecked {
 		return false, err
 	}
-	if pair.later && p.mended.sharesRows { // a log of the last days, in any order, drops its oldest rows
-		pair.later = parseMoment([]byte(p.records.dateOf(ctx, r.key))) <= p.mended.earliest
-	}
 	p.mended.pairs = append(p.mended.pairs, pair)
 	return true, nil
 }
 
-func (p *plan) pairOf(gone *row) (pair mendedPair, err error) {
+func (p *plan) pairOf(ctx context.Context, gone *row) (pair mendedPair, err error) {
 	m := &p.mended
 	if m.fresh == nil {
 		err = p.indexFreshRows()
@@ -136,8 +172,7 @@ func (p *plan) pairOf(gone *row) (pair mendedPair, err error) {
 		for n := 0; n < 2 && it.Next(); n++ {
 			if line := binary.BigEndian.Uint64(it.Value()); !slices.Contains(pair.lines, line) {
 				pair.lines, pair.exact, pair.dated = append(pair.lines, line), like.exact, pair.dated || like.mended == topicDate
-				pair.later = pair.later || like.mended&(topicDate|topicEvent) != 0 && !m.sharesRows ||
-					like.mended == topicDate && moment(binary.BigEndian.Uint64(it.Value()[8:])) > m.latest
+				pair.later = pair.later || p.mayBeNext(ctx, gone, like.mended, it.Value())
 			}
 		}
 		err = it.Err()
@@ -226,7 +261,10 @@ func (p *plan) indexFreshRows() (err error) {
 	w, rows := m.fresh.NewWriter(), p.roll.fresh.Read(nil, nil)
 	defer rows.Close()
 	for ; err == nil && rows.Next(); m.freshRows++ {
-		place, cells := rows.Value()[:16], sketch(rows.Value()[16:])
+		place, cells := append(slices.Clone(rows.Value()[:placeSize]), 0), sketch(rows.Value()[placeSize:])
+		if m.hasOtherEvent(cells) {
+			place[placeSize] = 1
+		}
 		for _, like := range m.likenesses(rows.Key(), cells) {
 			err = cmp.Or(err, w.Add(like.key, place))
 		}

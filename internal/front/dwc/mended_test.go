@@ -133,14 +133,63 @@ func TestImport_DeletesOnlyARowThatIsSurelyMended(t *testing.T) {
 	}
 }
 
+// haulsOf makes a log with a cod in each of some hauls.
+func haulsOf(hauls string) string {
+	log := "scientificName,eventID,eventDate,individualCount\n"
+	for haul := range strings.FieldsSeq(hauls) {
+		log += "Gadus," + haul + ",2020-01-01,30\n"
+	}
+	return log
+}
+
+func TestImport_CorrectsAMendedHaul(t *testing.T) {
+	for name, logs := range map[string][2]string{
+		"in_its_place":     {haulsOf("h1 hh2 h3"), haulsOf("h1 h2 h3")},
+		"to_one_that_is":   {haulsOf("h1 h2") + "Zeus,hh2,2020-01-01,70\n", haulsOf("h1 h2") + "Zeus,h2,2020-01-01,70\n"},
+		"from_one_that_is": {haulsOf("h1 h2") + "Zeus,h2,2020-01-01,70\n", haulsOf("h1 h2") + "Zeus,h3,2020-01-01,70\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.mustBring(logs[0], Options{})
+			_, err := d.bring(logs[1], tidewater.ImportOptions{Corrects: true}, Options{})
+			must(t, err)
+			d.wantCount(tidewater.Filter{}, 3)
+		})
+	}
+}
+
+func TestImport_RefusesWhatMayBeTheNextHoursLog(t *testing.T) {
+	hoursOf := func(hours string) string {
+		log := "scientificName,eventDate,eventTime,individualCount\n"
+		for hour := range strings.FieldsSeq(hours) {
+			log += "Gadus,2020-01-01," + hour + ":00,30\n"
+		}
+		return log
+	}
+	for _, logs := range [][2]string{{"11 12 13 14", "12 13 14 15"}, {"11", "12"}} {
+		t.Run(logs[1], func(t *testing.T) {
+			d := newDesk(t)
+			d.mustBring(hoursOf(logs[0]), Options{})
+			before := d.values("eventTime")
+			_, err := d.bring(hoursOf(logs[1]), tidewater.ImportOptions{}, Options{})
+			wantRefusal(t, err, "eventTime")
+			d.want("eventTime", before)
+			d.mustBring(hoursOf(logs[0]+" 16"), Options{}) // it only grows
+		})
+	}
+}
+
 func TestImport_RefusesToCorrectByWhatMayBeTheNextDaysLog(t *testing.T) {
 	const hauls = "scientificName,eventID,individualCount\nGadus,%[1]s,3\nSolea,%[1]s,1\n"
 	for name, logs := range map[string][2]string{
-		"one_row":      {logOf("Gadus 1 3"), logOf("Gadus 2 3")},
-		"every_date":   {logOf("Gadus 1 3, Solea 1 1, Raja 1 5"), logOf("Gadus 2 3, Solea 2 1, Raja 2 5")},
-		"day_before":   {logOf("Gadus 2 3, Solea 2 1"), logOf("Gadus 1 3, Solea 1 1")},
-		"newest_first": {logOf("Zeus 2 4, Gadus 1 1"), logOf("Gadus 3 1, Zeus 2 4")},
-		"next_haul":    {fmt.Sprintf(hauls, "h1"), fmt.Sprintf(hauls, "h2")},
+		"one_row":                 {logOf("Gadus 1 3"), logOf("Gadus 2 3")},
+		"every_date":              {logOf("Gadus 1 3, Solea 1 1, Raja 1 5"), logOf("Gadus 2 3, Solea 2 1, Raja 2 5")},
+		"day_before":              {logOf("Gadus 2 3, Solea 2 1"), logOf("Gadus 1 3, Solea 1 1")},
+		"newest_first":            {logOf("Zeus 2 4, Gadus 1 1"), logOf("Gadus 3 1, Zeus 2 4")},
+		"an_older_row":            {logOf("Raja 1 5, Gadus 2 1, Zeus 3 4"), logOf("Raja 1 5, Zeus 3 4, Gadus 4 1")},
+		"last_hauls":              {haulsOf("h1 h2 h3"), haulsOf("h2 h3 h4")},
+		"last_hauls_newest_first": {haulsOf("h3 h2 h1"), haulsOf("h4 h3 h2")},
+		"next_haul":               {fmt.Sprintf(hauls, "h1"), fmt.Sprintf(hauls, "h2")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t)
@@ -166,6 +215,7 @@ func TestImport_TellsTheNextDaysCountsFromAFewMendedCells(t *testing.T) {
 		"two_of_six":          {"site", "2020-08 3 6 9 12 15 18", "2020-08 4 7 9 12 15 18", true},
 		"half":                {"", "2020-08 3 6 9 12 15 18", "2020-08 4 7 8 12 15 18", true},
 		"zeros_on_one_day":    {"", "2020-08-03 3 6 9 0 0 0 0 0 0 0", "2020-08-03 4 7 8 0 0 0 0 0 0 0", true},
+		"all_else_is_blank":   {"", "- 5 6 7 _ _ _ _ _ _ _ _ _ _ _ _", "- 8 9 4 _ _ _ _ _ _ _ _ _ _ _ _", true},
 		"one_mended":          {"", "- 5 6 7", "- 8 6 7", false},
 		"two_mended_of_ten":   {"", "- 2 3 4 5 6 7 8 9 11 12", "- 21 31 4 5 6 7 8 9 11 12", false},
 		"half_mended_one_day": {"", "2020-08-03 3 6 9 12 15 18", "2020-08-03 4 7 8 12 15 18", false},
@@ -175,7 +225,7 @@ func TestImport_TellsTheNextDaysCountsFromAFewMendedCells(t *testing.T) {
 			table := func(text string) string {
 				cells, table := strings.Fields(text), "occurrenceID,eventDate,individualCount\n"
 				for i, n := range cells[1:] {
-					table += fmt.Sprintf("%s%d,%s,%s\n", c.prefix, i+1, strings.TrimPrefix(cells[0], "-"), n)
+					table += fmt.Sprintf("%s%d,%s,%s\n", c.prefix, i+1, strings.TrimPrefix(cells[0], "-"), strings.TrimPrefix(n, "_"))
 				}
 				return table
 			}
