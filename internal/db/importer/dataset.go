@@ -171,8 +171,8 @@ type label struct {
 	Scope string `json:"scope,omitempty"`
 }
 
-// readingNow is the folder version of the last build that changed how files are read.
-const readingNow = 12
+// readingNow rises with each build that changes how files are read. Up to 12 it was that build's folder version.
+const readingNow = 13
 
 func (p *plan) label() label {
 	l := label{Table: p.Table, Numbered: p.numbered, Lineage: true, Reading: readingNow}

@@ -88,6 +88,7 @@ const (
 	eventOfKey     = "h" // + a record's key: its first row's event, a zero, and that row's parentEventID
 	strayKey       = "t" // + a list's key: that list with its strays (literal.go), if it has any
 	strayMarkKey   = "m" // + a list's key: "1" if it has strays
+	withEventsKey  = "f" // + a list's key: that list with the eventIDs that an occurrence core's rows lose, if any does
 	seenKey        = "s" // + id: how often it has come up
 	eventNumberKey = "a" // the numberIndex of eventIDs
 	eventIDKey     = "d" // + eventID: "1" if the table of events has it
@@ -99,6 +100,7 @@ const (
 // A join streams a data set's occurrences in file order, each completed by
 // lookups in its other tables, which are loaded into scratch first.
 type join struct {
+	lostEvents bool // see withEventsKey
 	dataset
 	scratch  scratch.Keyspace
 	sum      *Summary
@@ -361,6 +363,9 @@ func (j *join) complete(r *row, owner, link string) error {
 			j.noteStrays(r, i, owner, rows.String())
 		}
 		items := rows.String()
+		if j.lostEvents && r.literal != nil {
+			j.noteLostEvents(r, i, owner, items)
+		}
 		if j.exported {
 			items = terms.WithoutOthers(items, r.fields.Text(terms.LabelsField))
 		}

@@ -1,7 +1,9 @@
 package dwc
 
 import (
+	"cmp"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,9 +25,13 @@ func (j *join) loadItem(extension int, r row) error {
 	if err != nil || owner == "" && key == "" {
 		return err
 	}
+	withEvent := ""
 	if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.Has("eventID") {
 		r.fields = r.fields.Set("eventID", object.Quoted(link)) // says that the row is about more than this record
 	} else if !ok && owner != "" && j.wouldPassForEvents(r) {
+		if j.occurrenceCore {
+			withEvent = string(slices.Clone(r.fields).Without(terms.IDField).AppendJSON(nil)) + ","
+		}
 		r.fields, j.differs = r.fields.Without("eventID"), true
 	} else if !ok && r.fields.Has("eventID") && (j.exported && r.fields.Has(terms.IDField) || !j.exported && j.occurrenceCore) {
 		j.outliner.noteMixed(j.extensions[extension].field)
@@ -37,7 +43,28 @@ func (j *join) loadItem(extension int, r row) error {
 	} else if j.strays && j.scratch.Get(strayMarkKey+list(extension, owner)) != "" {
 		j.addStray(list(extension, owner), item)
 	}
+	j.addWithEvent(list(extension, owner), item, withEvent)
 	return j.addToList(list(extension, owner), item, r.at)
+}
+
+// addWithEvent adds a row to the version of a list that builds of protocol 14 made, once that differs.
+func (j *join) addWithEvent(list, item, withEvent string) {
+	if started := j.lostEvents && j.scratch.Get(withEventsKey+"?"+list) != ""; started {
+		j.scratch.Append(withEventsKey+list, cmp.Or(withEvent, item))
+	} else if withEvent != "" {
+		j.lostEvents = true
+		j.scratch.Set(withEventsKey+"?"+list, "1")
+		j.scratch.Append(withEventsKey+list, j.scratch.Get(list)+withEvent)
+	}
+}
+
+// noteLostEvents notes what those builds made of a row's list, before it gets the items of its owner and its events.
+func (j *join) noteLostEvents(r *row, extension int, owner, items string) {
+	own, name := list(extension, owner), j.extensions[extension].field
+	if with := j.scratch.Get(withEventsKey + own); with != "" && len(with) <= maxRecord {
+		items = strings.TrimSuffix(with+strings.TrimPrefix(items, j.scratch.Get(own)), ",")
+		r.lastReading = append(r.lastReading, extend(object.Object{{Name: name, Value: r.fields.Get(name)}}, name, items)...)
+	}
 }
 
 // wouldPassForEvents reports whether a row about one record names an event of that record's, as in a list only the rows

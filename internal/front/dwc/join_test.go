@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
@@ -59,13 +60,18 @@ func TestAnOccurrencesOwnMeasurementDoesNotPassForItsEvents(t *testing.T) {
 		return `<field index="` + i + `" term="http://rs.tdwg.org/dwc/terms/` + name + `"/>`
 	}
 	const table = ` encoding="UTF-8" fieldsTerminatedBy="," rowType="http://rs.tdwg.org/dwc/terms/`
-	got, _ := converted(t, writeFile(t, "grab.zip", zipped(t, map[string]string{
+	path := writeFile(t, "grab.zip", zipped(t, map[string]string{
 		"meta.xml": `<archive xmlns="http://rs.tdwg.org/dwc/text/"><core` + table + `Occurrence"><files><location>o.csv</location></files>` +
 			`<id index="0"/>` + term("0", "occurrenceID") + term("1", "eventID") + `</core><extension` + table + `MeasurementOrFact">` +
 			`<files><location>m.csv</location></files><coreid index="0"/>` + term("1", "eventID") + term("2", "measurementType") +
 			term("3", "measurementValue") + `</extension></archive>`,
 		"o.csv": "a,G1\nb,G1\n", "m.csv": "a,G1,abundance,10\nb,G1,abundance,10\n",
-	})), Options{})
+	}))
+	got, _ := converted(t, path, Options{})
 	const own = `","eventID":"G1","measurements":[{"measurementType":"abundance","measurementValue":10}]}`
 	wantRecords(t, got, `{"occurrenceID":"a`+own, `{"occurrenceID":"b`+own)
+	const was = `"_was":{"measurements":[{"eventID":"G1","measurementType":"abundance","measurementValue":10}],"datasetName":"Grab"}`
+	if line := importedLines(t, path, Options{Dataset: "Grab"})[0]; !strings.Contains(line, was) {
+		t.Errorf("an earlier build's import would pass for another row than %s", line)
+	}
 }

@@ -110,6 +110,7 @@ func (p *parquetReader) dropRepeats(r *row) {
 // liftMeasurements moves the measurements that OBIS nests under "extensions" to the field in which searches find them.
 func (p *parquetReader) liftMeasurements(r *row) error {
 	group := r.fields.Get("extensions")
+	r.lastReading = nil
 	if p.typed || !strings.HasPrefix(group, "{") || r.fields.Has(terms.MeasurementsField) {
 		return nil
 	}
@@ -131,6 +132,7 @@ func (p *parquetReader) liftMeasurements(r *row) error {
 		}
 	}
 	if len(items) > 0 {
+		r.lastReading = object.Object{{Name: terms.MeasurementsField, Value: "null"}, {Name: "extensions", Value: group}}
 		r.amended = append(r.amended, object.Field{Name: terms.MeasurementsField, Value: "[" + strings.Join(items, ",") + "]"}, object.Field{Name: "extensions"})
 		if len(rest) > 0 {
 			r.amended[len(r.amended)-1].Value = string(rest.AppendJSON(nil))

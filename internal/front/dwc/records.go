@@ -265,6 +265,12 @@ func (rw *recordWriter) mark(r row, is identity, oldestID, named string) {
 	for _, fields := range lately {
 		was(fields)
 	}
+	if len(r.lastReading) > 0 {
+		was(r.lastReading)
+		if named != "" {
+			was(append(slices.Clip(r.lastReading), object.Field{Name: named, Value: object.Quoted(object.ToUTF8(rw.ids.options.Dataset))}))
+		}
+	}
 	if len(rw.ids.formerly) > 0 {
 		for _, fields := range rw.ids.withUnitsInNames(&r) {
 			was(fields)

@@ -44,8 +44,9 @@ type row struct {
 	texts   []writtenCell
 	written bulk.Cells
 
-	literal    *row          // nil if that is the row itself
-	withStrays object.Object // its lists as builds up to folder version 4 made them, where that is otherwise
+	literal     *row          // nil if that is the row itself
+	withStrays  object.Object // its lists as builds up to folder version 4 made them, where that is otherwise
+	lastReading object.Object // its fields as builds of protocol 14 read them, where that is otherwise
 	idReading
 }
 
