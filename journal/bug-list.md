@@ -676,7 +676,7 @@ The tables above are as they were at that commit.
 | | Fixed | Open |
 |---|---|---|
 | Reproduced at `30dd7ed6` | 194 | 6 |
-| Found since | 54 | 7 |
+| Found since | 60 | 8 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -970,3 +970,10 @@ The tables above are as they were at that commit.
 | `a-table-that-differs-in-few-rows-replaces-the-last` | A next day's table that differs in few rows replaces the last | known list | [Fixed](bugs/a-table-that-differs-in-few-rows-replaces-the-last.md) |
 | `corrects-deletes-yesterdays-log` | `--corrects` deletes yesterday's records if today's log differs only in its date | known list | [Fixed](bugs/corrects-deletes-yesterdays-log.md) |
 | `undone-patch-revives-an-undone-value` | Undoing a patch brings back a value of a row that was undone | laws of undoing | [Fixed](bugs/undone-patch-revives-an-undone-value.md) |
+| `cobalt-replaces-carbon-monoxide` | A corrected `Co` deletes the `CO` of its record | trial of the later fixes | [Fixed](bugs/cobalt-replaces-carbon-monoxide.md) |
+| `an-old-finding-outlives-the-upgrade` | After an upgrade, a boat in port gives the matches that the earlier build found | trial of the later fixes | [Fixed](bugs/an-old-finding-outlives-the-upgrade.md) |
+| `the-check-of-units-counts-the-wrong-records` | The check of units passes a mixed search, and refuses sound ones | trial of the later fixes | [Fixed](bugs/the-check-of-units-counts-the-wrong-records.md) |
+| `a-sheet-that-shows-a-measurement-is-refused` | An export with `--fields measurement:TYPE` can't be imported again | trial of the later fixes | [Fixed](bugs/a-sheet-that-shows-a-measurement-is-refused.md) |
+| `the-same-archive-undoes-edits-after-an-upgrade` | After an upgrade, the same archive or Parquet file covers a correction and undoes a delete | trial of the later fixes | [Fixed](bugs/the-same-archive-undoes-edits-after-an-upgrade.md) |
+| `a-log-of-the-last-hauls-or-hours-loses-its-oldest` | A log of the last hauls or hours replaces its oldest record | trial of the later fixes | [Fixed](bugs/a-log-of-the-last-hauls-or-hours-loses-its-oldest.md) |
+| `a-place-stays-after-a-hybrids-sign` | A generalized name keeps a place after an `x`, and loses an unlisted epithet | trial of the later fixes | [Open in part](bugs/a-place-stays-after-a-hybrids-sign.md) |

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/test/knownbug"
 )
 
 // exactOf publishes each of some records' fields under its own id, and checks which stay exact.
@@ -231,7 +232,10 @@ func TestAGeneralizedNameKeepsNoWordThatNothingVouchesFor(t *testing.T) {
 		"Dipturus batis Iona, 2019": "Dipturus batis", "Dipturus batis iona Linnaeus, 1758": "Dipturus batis", "Dipturus batis (Darwin, 2019)": "Dipturus batis",
 		"Phoca vitulina vitulina": "Phoca vitulina vitulina", "Zostera marina L.": "Zostera marina L.",
 		"Pleuronectes platessa x Platichthys flesus jura": "Pleuronectes platessa x Platichthys flesus",
+		"Dipturus batis x Rockall area":                   "Dipturus batis x", "Dipturus batis x Iona area": "Dipturus batis x",
+		"Dipturus batis x rockall": "Dipturus batis x", "Dipturus batis x Rockall plateaus": "Dipturus batis x",
 		// The classification has the species of Larus.
+		"Larus marinus Linnaeus, 1758": "Larus marinus Linnaeus, 1758", "Larus armenicus Buturlin, 1934": "Larus armenicus", "Larus iona Oban, 2019": "Larus",
 		"Larus fuscus graellsii": "Larus fuscus graellsii", "Larus fuscus graellsii iona": "Larus fuscus graellsii", "Larus iona": "Larus",
 		"Larus Fuscus": "Larus Fuscus", "Larus cf. fuscus": "Larus cf. fuscus",
 		// The record's other fields have these.
@@ -320,4 +324,16 @@ func TestAHaulHasOnePublicID(t *testing.T) {
 		t.Errorf("it shows %v", all)
 	}
 	s.neverGiven("Olsen")
+}
+
+func TestKnownBugASpeciesThatTheClassificationLacksIsGeneralizedToItsGenus(t *testing.T) {
+	knownbug.Expect(t, "is published as Larus", func(t *testing.T) {
+		s := newScene(t, skates)
+		s.taxa("1,Larus,,", "2,Larus fuscus,1,")
+		s.commit(put("a", named("Larus marinus")[0]+`,"eventRemarks":"a Dipturus"`))
+		s.publish()
+		if got := s.records(s.public)[0].Get("scientificName").Str; got != "Larus marinus" {
+			t.Errorf("it is published as %s", got)
+		}
+	})
 }

@@ -136,6 +136,7 @@ func (g generalization) kept(name string, value record.Text) record.Text {
 		return value
 	case name == "scientificName":
 		cut := nameCut{isKnown: g.isKnownName, stated: wordsOf(g.keptText(epithetField) + " " + g.keptText(lowerEpithetField))}
+		cut.isCited = func(rest string) bool { return isAuthorship(rest, when) && oldAuthor.MatchString(rest) }
 		if plain := cut.plainName(text, func(rest string) bool {
 			old := oldAuthor.FindStringSubmatch(rest)
 			return isAuthorship(rest, when) && (rest == g.keptText(authorsField) || old != nil && (old[2] == "" || index.IsWellKnownAuthor(old[2])))

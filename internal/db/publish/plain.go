@@ -70,10 +70,11 @@ var (
 	rankMark   = regexp.MustCompile(`^(subsp|ssp|var|f)\.$`)
 	labelMark  = regexp.MustCompile(`^(?i:(spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen|nr)\.?|complex|group|hybrid|sensu|lato|stricto)$`)
 	hybridSign = regexp.MustCompile(`^[xX×]$`)
+	latinGenus = regexp.MustCompile(`(a|us|um|is|ys|es|as|os|ops|er|on|x|o|e)$`)
 	subgenus   = regexp.MustCompile(`^(\(\p{Lu}\pL+\)|subg(en)?\. \pL+)( |$)`)
 	nameWord   = regexp.MustCompile(`^×?[\pL\pM]+(-[\pL\pM]+)?[.?]?$`)
 	// smallWords start a remark where an epithet could stand.
-	smallWords = strings.Fields("off near from the and with under over inside outside beside between around caught found seen taken north south east west")
+	smallWords = strings.Fields("off near from the and with under over inside outside beside between around caught found seen taken north south east west area")
 )
 
 // isAuthorship is false of a place and the year of the record.
@@ -85,28 +86,32 @@ func isAuthorship(text, date string) bool {
 // A nameCut takes the words of a scientific name one by one. No form tells a place from an epithet or an author, so a
 // word stays only where a name must have one, or if something else vouches for it.
 type nameCut struct {
-	isKnown func(key string) bool // as protection.isKnown
-	stated  []string              // the record's own epithets
-	cased   bool                  // the text is not all in capitals
-	name    []string              // so far, without marks. Each parent of a hybrid has its own
+	isKnown func(key string) bool  // as protection.isKnown
+	stated  []string               // the record's own epithets
+	isCited func(rest string) bool // whether a text is an authorship of the last century or before, by anybody
+	cased   bool                   // the text is not all in capitals
+	name    []string               // so far, without marks. Each parent of a hybrid has its own
 }
 
 // takes reports whether a word is the name's next, given those before and after it.
-func (c *nameCut) takes(before, word, after string) bool {
+func (c *nameCut) takes(before, word, rest string) bool {
+	after, _, _ := strings.Cut(rest, " ")
 	bare, isSmall := plainLetters(strings.Trim(word, "×?")), !c.cased || word == strings.ToLower(word)
 	switch {
 	case len(c.name) == 0:
 	case hybridSign.MatchString(before) && len(c.name) > 1:
 		if isSmall && bare != c.name[0] {
 			c.name = c.name[:1]
-			return c.takes("", word, after)
+			return (looksLatin(bare) || c.isKnown(c.name[0]+" "+bare)) && c.takes("", word, rest)
 		} else if bare != c.name[0] && bare != c.name[0][:1]+"." && !c.isKnown(bare) &&
-			!(after == strings.ToLower(after) && looksLatin(after)) {
+			!(after == strings.ToLower(after) && looksLatin(after) && latinGenus.MatchString(bare)) {
 			return false
 		}
 		c.name = nil
 	case c.isKnown(strings.Join(c.name, " ") + " " + bare), slices.Contains(c.stated, bare), slices.Contains(c.name, bare):
-	case !isSmall || len(bare) <= 2 || slices.Contains(smallWords, bare) || c.isKnown(strings.Join(c.name, " ")+" ") || labelMark.MatchString(before):
+	case !isSmall || len(bare) <= 2 || slices.Contains(smallWords, bare) || labelMark.MatchString(before):
+		return false
+	case c.isKnown(strings.Join(c.name, " ")+" ") && !c.isCited(rest):
 		return false
 	case len(c.name) > 1 && !rankMark.MatchString(before):
 		return false
@@ -136,7 +141,7 @@ func (c nameCut) plainName(text string, isAuthorship func(string) bool) string {
 			i += len(strings.Fields(written)) - 1
 			continue
 		case nameMark.MatchString(word) || rankMark.MatchString(word):
-		case nameWord.MatchString(word) && c.takes(last, word, words[i+1]):
+		case nameWord.MatchString(word) && c.takes(last, word, strings.TrimSpace(strings.Join(words[i+1:], " "))):
 		case i == 0:
 			return words[0][:len(words[0])-len(strings.TrimLeftFunc(words[0], unicode.IsLetter))]
 		default:
