@@ -26,8 +26,8 @@ A query has about 25 parcels. Half of all were at the boat's station after 1.2 s
 | **Pieces of parcels go as they are ready,** twelve parcels at a time | The table above | With the next and the last, the second row below |
 | Half of a new segment's parcels ask for the other side's builder at once | They [first waited in the hinted builder's queue](lent-custodians.md#parcels-go-to-the-twin), and reached its twin after 0.8 to 1.4 s. The misses on the way no longer hold the link up | Not measured apart from the first. It removes a test of the fleet's size |
 | A station asks the nearest custodian | Most connections of a large fleet are idle. A small call's 200 kB were packed in 20 ms, and took up to 1.4 s to cross the shore | **None seen** in the median small query, which took 1.0 s with and without |
-| BBR [restarts around bursts](transport.md#between-stations-bbr-forgets-its-rate) towards boats too | Six of the 40 began at about ten packets a round trip, and waited 1.3 s longer for their link. We had [refused this](from-root-to-answer.md#a-boats-connection-forgets-its-rate-too) for its large first window, but most of the others had one anyway | Not measured alone |
-| A plan's counts end once they can't change its choice | It waited for the last of some twenty custodians | Not measured |
+| BBR [restarts around bursts](transport.md#between-stations-bbr-forgets-its-rate) towards boats too | Six of the 40 began at about ten packets a round trip, and waited 1.3 s longer for their link. We had [refused this](from-root-to-answer.md#a-boats-connection-forgets-its-rate-too) for its large first window, but most of the others had one anyway | None of the 99 traced on 250 began so. Its time was not measured alone |
+| A plan's counts end once they can't change its choice | It waited for the last of some twenty custodians | On 250 stations, 14 such queries took 0.4 s longer than the others, in place of 0.8 |
 | A parcel of up to 2,048 entries passes large ones | Small calls' queries touch up to 22 segments, and so did not count as small. One parcel waited 3 s | Not measured |
 | One goroutine compresses a boat's leaves, in place of one for each | The decoder waited for a place | On one machine with two threads, 0.81 s in place of 1.00, and 5% less CPU, in four runs each |
 
@@ -45,8 +45,25 @@ These are the same 40 calls on the same atlas, one run each, with other changes 
 A herd of 56 boats at 26 stations of one machine, one run each, took 9.8 / 10.1 s before and 8.6 / 10.1 after with one query, and 11.6 / 13.2 against 7.6 / 10.1 with different ones.
 The busiest station sent 2.0 times the mean before and 2.3 after with one query, and 3.4 against 2.9 with different ones.
 
+## On 250 stations it gains next to nothing
+A burst of 100 on 200 million records, with the same calls, one run each. Its boats were three or four to a machine of two cores.
+
+| | Query: median / worst, s | Small query, median, s | Down, MB | A boat's CPU, s |
+|---|---|---|---|---|
+| `140bbd08` | 7.6 / 10.8 | 1.7 | 16.1 | 2.6 |
+| With these changes, and traced | 7.3 / 10.9 | 1.3 | 16.7 | 2.8 |
+
+The station waited 1.5 s for parcels in the median, and 7.4 at worst. **The cores are now the bound, at both ends.**
+
+- The slowest packers had no idle time for six or seven seconds. Tidewater had about 30% of the core, the test network 48%, and the host 22%. Several were also passing on a boat's query, which is 30 MB through the same core.
+- Nearly all the slowest parcels had waited 4 s and then gone as stored. By a rough count, one such station then took 21 µs an entry, against 29 before. So that rule was left alone.
+- A boats' machine needs 6 s of both cores for its boats' serving processes alone, over their whole calls. Those that we looked at with four boats were full for three to six seconds of the queries.
+
+What to try next is to refer boats to the builders of new segments, as they already are to the custodians of old ones. That takes two of the three crossings of each byte off the stations.
+It costs a boat about ten handshakes, and does nothing for its own core.
+
 ## What is left
-**The aim of 5 s for the worst is missed.**
+**The aim of 5 s for the worst is missed,** also on 100 stations:
 
 - Four of those queries have over 320,000 records, whose 22 MB need 3.5 s of the link alone.
 - A new segment is on two stations, and the segments of one area share a group. Some slow queries had a fifth more bytes than their records need, so their parcels waited long enough to go as stored.
