@@ -8,7 +8,7 @@ and serving them costs that 1.1 s. The last to end had taken or sorted three or 
 | Change | What it gains by itself |
 |---|---|
 | **Each station's calls are sorted by its opposite** on the other side, and not by the run's first custodian there | No station held over two of 38 calls, where one had four. It costs most calls a third relay, of 9 MB |
-| **A holder builds its own call's new segments,** up to a mean share. A survey's new ids lie together | It pulled 26,000 to 73,000 rows of its 175,000. Their segments are copied twice more, when no boat waits. A load gains nothing, as its calls' ids are mingled |
+| **A holder builds its own call's new segments,** as far as its custody leaves room in a mean share. A survey's new ids lie together | It pulled 26,000 to 73,000 rows of its 175,000. Their segments are copied twice more, when no boat waits. A load gains nothing, as its calls' ids are mingled |
 | **A holder that sends more than the usual one gets less** | Holders of scattered calls had 66,000 to 94,000 rows, and ended with the rest |
 | **A sorter reads its own rows in place** ([the bug](bugs/a-sorter-pulls-from-itself.md)) | Without it, two thirds of the rows that were to stay put went through a stream all the same |
 | **Witnesses build.** They were spared for the top trees, which have long had a tree of their own | Their fellows had 1.3 to 2 mean shares. In the model the slowest call gains 1.4 s among 100, and 1.9 among 250, where the worst of four seeds goes from 71 s to 62. The simulator's slowest small call loses 0.2 s |
@@ -18,6 +18,8 @@ All apply from 100 stations on, and the partner sends calls on from 25. With the
 **The stage was no shorter in that run:** one station with two calls was busy for 8.2 s, where the other seven with two needed 3 to 4.
 
 ## What lost
+- **Keeping up to a mean share, whatever else a holder must build.** Among 250, a group's only custodian on its side then derived twice the mean rows, on a slow machine. Its side's indexes ended at 57 s, where nine in ten jobs had by 49.
+- **Half the weight for the leaves of the indexes,** as the real jobs' times suggest. The model's slowest call gains 0.1 s.
 - **Counting all of a holder's sending.** In a load, stations that held nothing then had 1.6 times the mean rows, and the indexes waited for those. [That was known,](even-sources.md) and we had expected the kept rows to even it out.
 - **Counting what is beyond the mean station's.** In `TestSlowStation_costs`, a thin link at one owner of 250 then cost 5.7 s, where 5 are allowed.
 - **Drawing the sides with the witnesses as workers.** A new sequencer then moved 19 of 120 stations, and loans outlasted a fault. They build, but the drawing does without them, as before.

@@ -23,4 +23,4 @@ costs it the wait. So waiting pays only where that fixed part is as long as the 
 **Not built.** Documents could be built in waves during the wait, under one stage of indexes. That might gain 4 to 5 s, but two waves' rows for one key would need an order.
 A lone call's documents take 0.6 to 0.9 s with stations 150 ms apart, which bounds what starting them during its upload could gain.
 
-[Real fleets](the-critical-path.md) led to a limit of 5 s, and to a second wait for the last uploads of a burst. [That limit was a mistake,](stages-among-hundreds.md) and is 12 s.
+[Real fleets](the-critical-path.md) led to a limit of 5 s, and to a second wait for the last uploads of a burst. [That limit was a mistake,](stages-among-hundreds.md) and became 12 s. [Today's rule](cutting-a-burst.md) has one wait.

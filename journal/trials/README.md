@@ -32,3 +32,5 @@ apply one with `git apply` to the commit named.
 [Eight ways of sending between stations](../what-a-packet-costs.md) were timed on real machines by [a small program](all-pairs.patch). None gained over 2%.
 [A denser codec for rows](../rows-by-guides.md) saves a fifth of their bytes, and costs as much CPU as that gains on real machines. [Its patch](rows-by-guides.patch) is on `167a8296`.
 [The trace of queries](../parcels-as-they-are-ready.md) on real machines is [a patch](query-trace.patch), in the form that it had after that entry's changes.
+[Other rules for cutting a burst](../cutting-a-burst.md#a-burst) gained nothing on 100 stations. [Their patch](cut-knobs.patch), with the log of each step, is on `167a8296`.
+[A reserve of tasks](../cutting-a-burst.md#the-tail-of-a-stage) gained 1.2 s of 14.8 in the model. [Its patch](reserve.patch) is on `01ba8d60`.
