@@ -35,7 +35,8 @@ The fixed bounds alone came to over 1,900 MiB.
 The collector reports the live heap, so whatever nobody counts is charged at the next collection. Holds cover the time until then.
 The budget is *spent* once all but the sorted rows take three fifths of the ceiling, 246 MiB. Large work then waits, in order.
 The oldest hold of each kind never does, which rules out deadlock and costs one piece of work of each kind beyond the budget. Nor does
-a hold of up to 1 MiB. A program that embeds a peer and sets no limit has a heap of its own, so there only holds count.
+a hold of up to 1 MiB. A program that embeds a peer has a heap of its own, so only holds count if there is no limit, or one of
+more than twice the ceiling. At first any limit counted. Tests run dozens of peers under one of 2 GiB, and all found the budget spent.
 
 A cleanup tells of a collection, but on a busy core [that can be late](a-boats-memory.md). So every question to the budget also reads the metric.
 

@@ -14,7 +14,6 @@ package memory
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -66,7 +65,7 @@ func (l *ledger) refresh() {
 		return
 	}
 	limit := debug.SetMemoryLimit(-1)
-	if limit == math.MaxInt64 { // the heap is that of a program which embeds the peer, so only what is counted counts
+	if limit > 2*Ceiling { // the heap is meant for more than one peer, as in a program that embeds it, so only what is counted counts
 		live = 0
 	}
 	l.measured(live, min(Ceiling, limit/4*3))

@@ -142,3 +142,12 @@ func TestTheHeapIsMeasuredAtEachCollection(t *testing.T) {
 	runtime.KeepAlive(ballast)
 	await(false)
 }
+
+func TestALargerProgramsHeapSpendsNothing(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(2 << 30))
+	ballast := make([]byte, Ceiling)
+	if runtime.GC(); Spent() {
+		t.Error("the budget is spent by a heap that takes a fifth of its limit")
+	}
+	runtime.KeepAlive(ballast)
+}
