@@ -8,7 +8,8 @@ conflict with the import's, until an undo and redo ended that.
 **Cause.** `takeBack` wrote what the patch had replaced, whether or not its row still stood.
 
 **Fix.** It writes such a value undone, so that it counts only if its row is redone. To leave it out was tried, and gave
-edits with nothing to write.
+edits with nothing to write. A row that the target itself took away, as a delete does, is not such a row. The first fix, which
+the table counts, missed that, and failed `TestSequences/redone_row_shows_once_anothers_delete_is_undone`.
 
 | Of 1,500 histories of seven commands, these break | Redo | Redo all | Order | Apart | Redo shows | Apart, listed |
 |---|---|---|---|---|---|---|

@@ -127,9 +127,9 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 	return r
 }
 
-// wasTakenBack reports whether a row that stood before the target has been undone since.
+// wasTakenBack reports whether a row that stood before and after the target has been undone since.
 func (u undoing) wasTakenBack(row record.Dot) bool {
-	return u.before.hasRow(row) && !u.now.hasRow(row) && u.now.undone()[row]
+	return u.before.hasRow(row) && u.after.hasRow(row) && !u.now.hasRow(row) && u.now.undone()[row]
 }
 
 // trace returns undone nulls for the fields in which the target's values stand beside another commit's. Someone may be taking
