@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"tidewater/internal/station/builder"
+	"tidewater/internal/station/custody"
+	"tidewater/internal/station/custody/transfer"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/flight"
 	"tidewater/internal/station/task"
@@ -19,6 +21,7 @@ func TestAStationDoesNotCloseInTheMiddleOfAStep(t *testing.T) {
 	s := new(Station)
 	s.ctx, s.stop = context.WithCancel(t.Context())
 	s.tasks, s.builder, s.flights, s.driver = &task.Group{Ctx: s.ctx}, new(builder.Builder), new(flight.Runner), newDriver(s)
+	s.custody = &custody.Custodian{Copier: new(transfer.Copier)}
 	closed := make(chan struct{})
 	s.driver.mu.Lock()
 	go func() {
