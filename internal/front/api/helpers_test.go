@@ -44,6 +44,8 @@ var served = sync.OnceValues(func() (*openapi3.T, error) {
 type site struct {
 	t   *testing.T
 	URL string
+	// The default client would lose its connection whenever another test closes its server.
+	client *http.Client
 
 	mu        sync.Mutex
 	succeeded map[string]bool // by operation id
@@ -71,7 +73,7 @@ func newSite(t *testing.T, db tidewater.DB, o Options) *site {
 		w.Write(answer.Body.Bytes())
 	}))
 	t.Cleanup(server.Close)
-	s.URL = server.URL
+	s.URL, s.client = server.URL, server.Client()
 	return s
 }
 
@@ -116,7 +118,7 @@ func (s *site) do(status int, method, path, body string, headers ...string) (gjs
 	if host := r.Header.Get("Host"); host != "" {
 		r.Host = host
 	}
-	response, err := http.DefaultClient.Do(r)
+	response, err := s.client.Do(r)
 	must(s.t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
