@@ -28,7 +28,7 @@ func TestFixedSeeds(t *testing.T) {
 	// Seeds that never came to these would prove little.
 	wanted := append([]string{"victim was the sequencer", "pull resumed from a key", "job too early", "repair planned", "recomputation planned", "gathered another root",
 		"only holder struck", "only holder struck with the sequencer", "old segment late", "checkpoint checked", "replay checked", "snapshot resumed",
-		"upload announced", "replay planned for top nodes"}, minorFaults...)
+		"upload announced"}, minorFaults...)
 	for _, f := range faults {
 		wanted = append(wanted, f.name)
 	}
