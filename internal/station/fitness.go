@@ -93,9 +93,9 @@ func (d *driver) watchFitness(ctx context.Context) {
 			unreached = now
 			d.step(epoch.ReachChanged{Unreached: unreached})
 		}
-		if lags, copying := d.custody.Lag() > doubtfulLag, d.copying.Swap(false); lags && copying {
+		if lag, copying := d.custody.Lag(), d.copying.Swap(false); copying && lag > awaitedLag {
 			d.step(epoch.Copying{})
-		} else if lags {
+		} else if lag > doubtfulLag {
 			d.disk.doubt()
 		}
 		if err := d.disk.check(d.store); err != nil && !failing {
@@ -117,6 +117,9 @@ func (d *driver) watchFitness(ctx context.Context) {
 		}
 	}
 }
+
+// awaitedLag is longer than a small epoch's copies take. Beyond it, large calls may be waiting for a large one's.
+const awaitedLag = 3 * time.Second
 
 // watchCopying returns a loop of custody that tells the machine when it gets somewhere, while the copies lag. Large calls may be waiting for it.
 func (d *driver) watchCopying(loop func(context.Context)) func(context.Context) {
