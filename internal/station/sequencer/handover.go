@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 // The large lane's epochs outlive their sequencer. It keeps a backup of their offers at its own
@@ -224,11 +225,17 @@ func (s *Sequencer) follow(f *flight) {
 	}
 }
 
-// absorbRepeats gives an inherited epoch the calls that offered its runs again before it was planned. The loss of a sequencer
-// makes boats and custodians do that, and those calls would cost another large epoch.
+// absorbRepeats gives a large epoch the calls that offered its runs again before it was planned. The loss of a sequencer or
+// a long wait makes boats and custodians do that, and those calls would take the place of others in later epochs.
 func (s *Sequencer) absorbRepeats(f *flight) {
+	taken := map[chunk.Hash]bool{}
+	for _, o := range f.taken {
+		for _, run := range o.Runs {
+			taken[run.Hash] = true
+		}
+	}
 	s.large.queue = slices.DeleteFunc(s.large.queue, func(c *call) bool {
-		repeats := f.hasTaken(c.Runs)
+		repeats := len(c.Runs) > 0 && taken[c.Runs[0].Hash] && f.hasTaken(c.Runs)
 		if repeats {
 			f.calls = append(f.calls, c)
 		}
