@@ -29,6 +29,7 @@ func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
 func (h host) Answering() bool               { return h.s.answering() }
 func (h host) Crunching() bool               { return h.s.crunching() }
+func (h host) InLargeEpoch() bool            { return h.s.builder.InLargeEpoch() }
 func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
 func (h host) Whole() bool                   { return h.s.custody.Safe() && h.s.restIsCopied() }

@@ -11,6 +11,7 @@ package builder
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/settle"
@@ -46,10 +47,14 @@ type Builder struct {
 
 	jobs       map[epoch.Attempt]*job
 	ranks      ranks
+	large      atomic.Int32 // the jobs of large epochs that are under way, and the pulls of such that are being served
 	held       heldRows
 	foresights foresights
 	missing    missingSegments
 }
+
+// InLargeEpoch reports whether the station has yet to finish a job of a large epoch, or to send rows to one.
+func (b *Builder) InLargeEpoch() bool { return b.large.Load() > 0 }
 
 // New returns a builder that has no jobs.
 func New(x *exchange.Exchange, db *atlas.DB, cu *custody.Custodian, tasks *task.Group, scheduler *task.Scheduler, host Host) *Builder {

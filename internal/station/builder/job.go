@@ -216,6 +216,10 @@ func (j *job) begin(order *epoch.Order) {
 	j.building.Do(func() {
 		j.first = order
 		j.Running.Go(func() {
+			if order.Large {
+				j.large.Add(1)
+				defer j.large.Add(-1)
+			}
 			result, err := j.make(j.Ctx, order)
 			j.made <- made{result, err}
 		})

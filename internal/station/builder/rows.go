@@ -257,6 +257,10 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 	defer p.close()
 	b.held.pullers.Add(1)
 	defer b.held.pullers.Add(-1)
+	if !req.Epoch.IsZero() {
+		b.large.Add(1)
+		defer b.large.Add(-1)
+	}
 	for rank := b.ranks.of(req.Epoch); ; {
 		var block []byte
 		err := b.scheduler.Do(ctx, rank, func() (err error) {

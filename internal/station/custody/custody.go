@@ -102,6 +102,8 @@ type Host interface {
 	Computing() bool
 	// Crunching reports whether an epoch or a large upload wants a processor or the link at this moment.
 	Crunching() bool
+	// InLargeEpoch reports whether it has a part in a large epoch that is yet to end.
+	InLargeEpoch() bool
 	// Holds takes the heads of which this station holds its share.
 	Holds(heads []chunk.Hash)
 	// Replay has the shore make the lost segments of a root again, from an older root.

@@ -13,19 +13,21 @@ import (
 // Background copies come last in a station's order of service. All that it sends and receives of them queue together, a message
 // at a time, so they take no more of it however many streams there are. Whenever nothing else wants the station, they run freely.
 //
-//	                     crunching   answering   otherwise
-//	until the deadline   crawl       crawl       free
-//	after it             crawl       go slowly   free
-//	large calls wait     crawl       go briskly  free
+//	                                     a large epoch's work   other work   none
+//	until the deadline                   crawl                  crawl        free
+//	after it                             crawl                  go slowly    free
+//	far behind, or large calls wait      crawl                  free         free
 //
-// They are never hurried past an epoch. If they fall far behind, the sequencer cuts no large one until they have caught up.
-// It can't hold queries back, and one on a slow link is open for hours. That is why overdue copies do more than crawl beside those.
+// They are never hurried past a large epoch. If they fall behind, the sequencer cuts none until they have caught up. It can't
+// hold back queries or small calls, which may keep a station busy for good. That is why late copies do more than crawl beside those.
 // journal/copies-come-last.md has the measurements.
 
 const (
-	// These are bytes a second, for each processor. With what the system spends on them, they take about a fiftieth,
-	// a third and two thirds of a small machine.
-	crawlRate, busyRate, pressedRate = 256 << 10, 4 << 20, 8 << 20
+	// These are bytes a second, for each processor. With what the system spends on them, they take about a fiftieth
+	// and a third of a small machine.
+	crawlRate, busyRate = 256 << 10, 4 << 20
+	// farBehind is how long after its deadline a copy is so. Its epoch and its builders' lists last a minute more, or longer.
+	farBehind = 90 * time.Second
 	// busyInterval is how often a copy that waits in the queue says so.
 	busyInterval = copyStall / 4
 )
@@ -91,15 +93,14 @@ func (q *queue) end(bytes int) {
 // Press says that large calls will wait for the copies for some time.
 func (cp *Copier) Press(d time.Duration) { cp.pressed.Store(new(time.Now().Add(d))) }
 
-// rate returns what the station can now spare for a copy, or 0 if it has nothing else to do.
+// rate returns what the station can now spare for a copy, or 0 for no limit.
 func (cp *Copier) rate(deadline time.Time) int {
-	switch pressed := cp.pressed.Load(); {
-	case cp.awaited.Load() > 0 || cp.host.Crunching():
+	crunching, pressed := cp.awaited.Load() > 0 || cp.host.Crunching(), cp.pressed.Load()
+	switch {
+	case crunching && cp.host.InLargeEpoch():
 		return crawlRate
-	case !cp.host.Answering():
+	case !crunching && !cp.host.Answering(), time.Since(deadline) > farBehind, pressed != nil && time.Now().Before(*pressed):
 		return 0
-	case pressed != nil && time.Now().Before(*pressed):
-		return pressedRate
 	case time.Now().Before(deadline):
 		return crawlRate
 	}

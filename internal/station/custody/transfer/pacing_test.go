@@ -16,10 +16,12 @@ import (
 type busyHost struct {
 	Host
 	crunching, answering atomic.Bool
+	small                bool // its work is for small calls
 }
 
-func (h *busyHost) Crunching() bool { return h.crunching.Load() }
-func (h *busyHost) Answering() bool { return h.answering.Load() }
+func (h *busyHost) Crunching() bool    { return h.crunching.Load() }
+func (h *busyHost) InLargeEpoch() bool { return !h.small }
+func (h *busyHost) Answering() bool    { return h.answering.Load() }
 
 // moveFor has some streams, half of which send, move bundles for a while. It returns how many each has moved, and
 // the longest time for which one has given no sign of life.
@@ -50,23 +52,24 @@ func moveFor(ctx context.Context, cp *Copier, lasts time.Duration, streams int, 
 
 func TestQueue_KeepsItsRateHoweverManyAsk(t *testing.T) {
 	for name, c := range map[string]struct {
-		crunching, answering, awaited bool
-		deadline, pressed             time.Duration
-		rate                          int
+		crunching, answering, awaited, small bool
+		deadline, pressed                    time.Duration
+		rate                                 int
 	}{
-		"crunching":         {crunching: true, deadline: time.Hour, rate: crawlRate},
-		"crunching_overdue": {crunching: true, deadline: -time.Hour, rate: crawlRate},
-		"a_job_copies":      {awaited: true, deadline: -time.Hour, rate: crawlRate},
-		"answering":         {answering: true, deadline: time.Hour, rate: crawlRate},
-		"answering_overdue": {answering: true, deadline: -time.Hour, rate: busyRate},
-		"answering_pressed": {answering: true, deadline: time.Hour, pressed: time.Hour, rate: pressedRate},
-		"crunching_pressed": {crunching: true, deadline: -time.Hour, pressed: time.Hour, rate: crawlRate},
+		"crunching":           {crunching: true, deadline: time.Hour, rate: crawlRate},
+		"crunching_overdue":   {crunching: true, deadline: -time.Hour, rate: crawlRate},
+		"a_job_copies":        {awaited: true, deadline: -time.Hour, rate: crawlRate},
+		"answering":           {answering: true, deadline: time.Hour, rate: crawlRate},
+		"answering_overdue":   {answering: true, deadline: -time.Second, rate: busyRate},
+		"small_calls":         {crunching: true, small: true, deadline: time.Hour, rate: crawlRate},
+		"small_calls_overdue": {crunching: true, small: true, deadline: -time.Second, rate: busyRate},
+		"crunching_pressed":   {crunching: true, deadline: -time.Hour, pressed: time.Hour, rate: crawlRate},
 	} {
 		for _, streams := range []int{1, 25, 200} {
 			t.Run(fmt.Sprint(name, "/", streams), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					const lasts = 20 * time.Second
-					host := new(busyHost)
+					host := &busyHost{small: c.small}
 					cp := &Copier{host: host, queue: newQueue()}
 					host.crunching.Store(c.crunching)
 					cp.Press(c.pressed)
@@ -101,6 +104,25 @@ func TestQueue_RunsFreelyOnceTheStationIsIdle(t *testing.T) {
 			t.Errorf("in an idle second the streams moved %v bundles, not %d each", moved, want)
 		}
 	})
+}
+
+// Nothing holds those back, so the copies would never catch up, and large calls would wait for ever.
+func TestQueue_IsNotStarvedBySmallCallsOrQueries(t *testing.T) {
+	for name, c := range map[string]struct{ deadline, pressed time.Duration }{
+		"large_calls_wait": {deadline: time.Hour, pressed: time.Hour},
+		"far_behind":       {deadline: -farBehind - time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			host := &busyHost{small: true}
+			host.crunching.Store(true)
+			host.answering.Store(true)
+			cp := &Copier{host: host, queue: newQueue()}
+			cp.Press(c.pressed)
+			if moved, _ := moveFor(t.Context(), cp, time.Second, 1, time.Now().Add(c.deadline)); moved[0] < 1000 {
+				t.Errorf("%s: it moved %d bundles", name, moved[0])
+			}
+		})
+	}
 }
 
 func TestQueue_LetsAJobsCopyPass(t *testing.T) {

@@ -32,6 +32,8 @@ type Host interface {
 	Answering() bool
 	// Crunching reports whether an epoch or a large upload wants a processor or the link at this moment.
 	Crunching() bool
+	// InLargeEpoch reports whether it has a part in a large epoch that is yet to end.
+	InLargeEpoch() bool
 	// Sides returns the two sides as the station last heard of them.
 	Sides() epoch.Sides
 	// Copied returns the last root of which it has copied its share.
