@@ -7,11 +7,35 @@ The rule behind it was wrong too: [late copies went faster](copies-under-load.md
 ## What was built
 | Part | Rule | Replaces |
 |---|---|---|
-| One queue | All that a station sends and receives of copies takes turns, a bundle at a time. Beside an epoch's work that is 256 KB/s in all, however late they are. Beside queries it is the same, and 4 MB/s once they are 30 s old. Otherwise they run freely | A stop, two crawls, a wait for queries, and a time after which none held |
+| One queue | All that a station sends and receives of copies takes turns, a bundle at a time. Beside a large epoch's work that is 256 KB/s in all, however late they are. Beside queries and small calls it is the same, then 4 MB/s once they are 30 s old, and free at two minutes or while the cut is held. Otherwise they run freely | A stop, two crawls, a wait for queries, and a time after which none held |
 | Busy is an answer | A source that waits says so. A receiver's own wait doesn't count against its source | Timeouts that took either for a standstill, and then fetched by nodes |
 | The valve | No large epoch is cut while two sound stations of a group lag by a minute. An epoch is kept for as long as the valve would wait for it | The median station, and letting go after three minutes |
+| No barriers | What one source leaves goes on to the next at once | Three or four turns a batch, each of which waited for the busiest source |
 | No lulls | Copies begin a second after their root, and a batch spans 30 s of roots at most | [A wait of up to 30 s](from-root-to-answer.md#copies-wait-for-a-lull) |
 | Shortcuts on disk | 4 MiB are in memory, and the rest in scratch files for five minutes | 32 MiB, for three |
+
+## On 100 stations of one core
+These are single runs, and each has other changes of the same day. So no row is one change's own gain.
+
+| Run | Calls a minute | Roots apart, s: median; most | The longest lag, s | Let go uncopied | Busy, % |
+|---|---|---|---|---|---|
+| Offered 90 a minute, at `30dd7ed6` | 32 | most: 144 | 247 | 2 | 59 |
+| Offered 64: the queue, the valve by lag, no lulls | 42 | 27; 84 | 124 | 0 | 62 |
+| Offered 96: and [full epochs take turns with their copies](cutting-a-burst.md) | 35 | 48; 139 | 67 | 0 | 54 |
+
+A load of 40 million records took 209 s, against 210 before, and its lag reached 120 s, against 124. The stations were busy for 70% of it both times.
+
+**The valve by lag closes late.** Three epochs were in flight by then, and went before the copies. The cut was held until they had all been copied, which made the gap of 84 s.
+[A bound of one and a half full epochs](trials/one-cut-for-each-copy.patch) was written for that, and gave way to the stricter one of the third row before it had run on real machines.
+In that row a full epoch's copies took about 60 s, at 70 to 90% busy and with a tail of 15 s. Its boats also gave up and offered again, as the wait didn't count as progress.
+The shortcuts' bound was removed after the second row. The barriers, and the crawl beside queries during a hold, were removed after the third.
+
+**Checks are not the cost.** In the second row they were 4 to 7% of two stations' profiles, nearly all of it the sample on arrival, which now takes its turn in the queue.
+Storing copies was 19% of an ordinary station's, and serving them 8%. Only 179 segments were fetched by their nodes.
+
+## A wrong guess
+That any work of an epoch may hold copies to a crawl, since the valve bounds their lag. It holds only large calls. Three boats that made calls of 2,000 edits without a pause kept four
+stations busy for good, so [the valve never opened](bugs/middling-calls-starve-large-ones.md).
 
 ## Options
 These were reasoned, and not built.
