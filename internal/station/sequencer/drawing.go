@@ -70,13 +70,20 @@ func (d *drawing) split(order []int) {
 	d.set(func(i int) bool { return second[i] })
 }
 
-// flaw is about how much of the work is done badly, in groups: by stand-ins, or by a side that is too small.
+// So many groups of three and one count as one that lacks a side. Their lone custodians can pass no work on, however slow they are.
+const lopsidedEach = 4
+
+// flaw is about how much of the work is done badly, in groups: by stand-ins, by lone custodians, or by a side that is too small.
 func (d *drawing) flaw() (groups int) {
+	lopsided := 0
 	for _, c := range d.counts {
 		if min(c[0], c[1]) == 0 {
 			groups++
+		} else if max(c[0], c[1]) > min(c[0], c[1])+1 {
+			lopsided++
 		}
 	}
+	groups += lopsided / lopsidedEach
 	lead := 0
 	for _, second := range d.second {
 		lead += 2*sideOf(second) - 1
@@ -169,6 +176,17 @@ func (d *drawing) search(roster epoch.Roster, present epoch.Sides) {
 		}
 	}
 	d.set(func(i int) bool { return best[i] })
+}
+
+// shortSide reports whether a station that is no worker is wanted more on the second side, by its groups. Otherwise it stays.
+func (d *drawing) shortSide(groups [][]member.ID, id member.ID, stay bool) (second bool) {
+	lead := 0
+	for g, group := range groups {
+		if slices.Contains(group, id) {
+			lead += d.counts[g][0] - d.counts[g][1]
+		}
+	}
+	return lead > 0 || lead == 0 && stay
 }
 
 // sides returns the drawing. The caller places the stations that do no work.

@@ -96,3 +96,30 @@ func TestMend_onlyBeforeABurst(t *testing.T) {
 		}
 	}
 }
+
+// As stations join or become ready, the sides are drawn for a few, and then for more. The last drawing must not keep that history.
+func TestSides_endEvenInEveryGroupAsStationsBecomeReady(t *testing.T) {
+	for seed := range uint64(5) {
+		dice := rand.New(rand.NewPCG(seed, 1))
+		s := fleetInGroups(dice)
+		s.calls, s.large.queue = nil, nil
+		for _, st := range s.stations {
+			st.ready = false
+		}
+		for n, i := range dice.Perm(s.Size()) {
+			if s.stations[s.succession[i]].ready = true; n%31 == 30 {
+				s.review()
+			}
+		}
+		d, lopsided := newDrawing(s.groups, s.succession), 0
+		d.flawOf(s.Sides)
+		for _, c := range d.counts {
+			if c != [2]int{2, 2} {
+				lopsided++
+			}
+		}
+		if lopsided > len(s.groups)/8 {
+			t.Errorf("seed %d: %d of %d groups are uneven", seed, lopsided, len(s.groups))
+		}
+	}
+}

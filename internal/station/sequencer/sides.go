@@ -62,12 +62,15 @@ func (s *Sequencer) fitnessOf(id member.ID) fitness {
 		return doubtful
 	case st.benched != 0:
 		return slow
-	case s.Spared(id) || st.suspect > 0:
+	case s.Spared(id) || st.suspect > 0 || s.isReserved(id):
 		return spared
-	case s.Size() >= member.LargeFleet && slices.Contains(s.succession[:member.MaxWitnesses], id):
-		return spared // it builds, but may be the next sequencer, so the sides must do without it
 	}
 	return fit
+}
+
+// isReserved reports whether a station is a witness of a large fleet. It builds, but may be the next sequencer, so the sides must do without it.
+func (s *Sequencer) isReserved(id member.ID) bool {
+	return s.Size() >= member.LargeFleet && slices.Contains(s.succession[:member.MaxWitnesses], id)
 }
 
 // blamedAt returns when a station has last failed or been left out, if that still counts.
@@ -251,7 +254,7 @@ func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
 		sides = all.sides(0, s.succession, nil)
 	}
 	d := newDrawing(groups, workers)
-	present := d.flawOf(sides)
+	present := min(d.flawOf(s.asDrawn), d.flawOf(sides)) // loans end by themselves
 	if !must && present <= d.groups/50 { // no search could gain enough, and one among 1,000 holds up the sequencer
 		return nil
 	}
@@ -261,6 +264,9 @@ func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
 	// One that is left out goes beside the fittest, where it is not needed. Any other may be back soon, and stays.
 	beside := d.second[slices.Index(workers, slices.MinFunc(workers, s.compareFitness))]
 	return new(d.sides(s.newNumber(), s.succession, func(id member.ID) bool {
+		if id != s.self && s.isReserved(id) && s.fitnessOf(id) == spared {
+			return d.shortSide(groups, id, sides.OnSecond(id))
+		}
 		return s.isLeftOut(id) && beside || !s.isLeftOut(id) && sides.OnSecond(id)
 	}))
 }
