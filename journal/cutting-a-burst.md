@@ -47,6 +47,9 @@ and queries run beside the copies. A burst with its stragglers is never held, no
 | The same rule in smaller fleets | Not measured on real machines. Stations with spare cores copy beside their jobs |
 | Cutting a full epoch as soon as the last has its documents | Its documents ended no sooner, as the older epoch goes first. In a load, the like for two calls took a whole turn, of 17 s |
 
+**Its first run was worse: 35 calls a minute, offered 96.** [A held lane seemed stuck,](bugs/a-held-cut-seems-stuck.md) so boats called again, and their repeats filled the later epochs. The cycles that were spared that
+took 74 to 78 s for 61 to 65 offers. Over half of each went in the copies, which then still crawled beside the queries.
+
 **It has a cost in the simulator,** whose cores are the only bound. In `TestOverload_rootsKeepComing`, full epochs come 120 s apart, in place of 74 to 100.
 
 ## The tail of a stage
