@@ -17,6 +17,12 @@ and serving them costs that 1.1 s. The last to end had taken or sorted three or 
 All apply from 100 stations on, and the partner sends calls on from 25. With the first three and the witnesses, the median station was busy with the documents for 3.0 s in place of 4.0.
 **The stage was no shorter in that run:** one station with two calls was busy for 8.2 s, where the other seven with two needed 3 to 4.
 
+## Lone custodians
+With four sites, two on each side make every group two and two. But the sides are drawn again and again while stations join or become ready, and the last drawing was kept if hardly a group lacked a side.
+In three of five real runs the sites were mingled, and once the sides had 120 and 128 builders. A group's only custodian on its side can pass nothing on, however slow it is, and its loss leaves the side without that group.
+
+So four groups of three and one now count as one that lacks a side, and a witness goes to the side that its groups need. In `TestSides_endEvenInEveryGroupAsStationsBecomeReady`, 0 to 8 of 120 groups end uneven, in place of 21 to 34.
+
 ## What lost
 - **Keeping up to a mean share, whatever else a holder must build.** Among 250, a group's only custodian on its side then derived twice the mean rows, on a slow machine. Its side's indexes ended at 57 s, where nine in ten jobs had by 49.
 - **Half the weight for the leaves of the indexes,** as the real jobs' times suggest. The model's slowest call gains 0.1 s.
