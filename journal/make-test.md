@@ -133,6 +133,24 @@ A backup that comes over 1.5 s after the election does that. `TestAProposalOutli
 **`TestALostBuildersShareIsBuiltAgainAfterItsRootsWereReturned` had no segment to lose** in 2 of 36 raced set-ups. Its 11,000 edits make a small epoch, which goes to the
 nearest custodians. Its victim was the first station that had built anything, and could be one of the farthest. It is the one that has built most.
 
+**It still fails in about one raced run of 13** at a load of 50 to 300 (9 of 135), and passed 32 of 32 without the detector.
+
+| Runs | How | What is known |
+|---|---|---|
+| 5 | A replay of 1 to 9 segments | In a trace, the sequencer's side had no custodian of them, and it had built one in part. The one whole copy was on the lost twin, whose lead makes nothing again |
+| 1 | A replay of 118 | Not traced |
+| 3 | No segment to lose | Not traced. The twin is chosen by its custody, and may have built little |
+
+To allow a replay for each root with such a segment was tried. That is less strict, as five runs with one needed no replay, so the test is as it was.
+Three more of the trace's lost segments were not meant to be built in part. They may have been, as a builder goes by the old segment, which
+several tasks can share.
+
+**`TestCopiesAreListedAndCompressedOnce` found the budget of memory spent,** which [counted the heap](one-budget-of-memory.md) of all the tests in its process.
+A budget that is held spent gives the same failure. The heap of the run that failed was not measured.
+
+**`TestRevoke_ABoatLeavesTheRootOfStationsThatDidNotKnow` failed once** at a load of over 150. A station that was stopped and started waited to hear from the
+others, as if it had no restart marker. The cause is not known: 25 raced runs passed, and so did 150 of its first steps.
+
 **Still open.** One raced run of `test/e2e/sync` in ten failed, and its output was not kept.
 
 ## A second attempt at fifteen minutes
