@@ -675,8 +675,8 @@ The tables above are as they were at that commit.
 
 | | Fixed | Open |
 |---|---|---|
-| Reproduced at `30dd7ed6` | 194 | 6 |
-| Found since | 60 | 8 |
+| Reproduced at `30dd7ed6` | 200 | 0 |
+| Found since | 68 | 8 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -897,14 +897,14 @@ The tables above are as they were at that commit.
 | Bug | What goes wrong | Found by | State |
 |---|---|---|---|
 | `a-deeply-nested-line-kills-the-peer` | An upload of 15 kB, with one deeply nested line, kills the serving peer | libraries and standards | [Fixed](bugs/a-deeply-nested-line-kills-the-peer.md) |
-| `history-of-a-large-record-exhausts-a-station` | One `history` of a large record that was often replaced takes a station past 1 GiB | limits | Open |
-| `one-detailed-polygon-stops-everyones-counts` | One search by a detailed polygon stops the other members' counts | limits | Open |
+| `history-of-a-large-record-exhausts-a-station` | One `history` of a large record that was often replaced takes a station past 1 GiB | limits | [Fixed](bugs/history-of-a-large-record-exhausts-a-station.md) |
+| `one-detailed-polygon-stops-everyones-counts` | One search by a detailed polygon stops the other members' counts | limits | [Fixed](bugs/one-detailed-polygon-stops-everyones-counts.md) |
 | `one-nested-remark-hangs-publish` | One boat's record with nested brackets in a remark keeps every `publish` busy for many minutes, and the station goes on after the command has gone | libraries and standards | [Fixed](bugs/one-nested-remark-hangs-publish.md) |
-| `all-copies-is-never-true-on-a-busy-shore` | `all_copies` is all but never true while calls keep coming, though planned work must wait for it | the known list | Open |
+| `all-copies-is-never-true-on-a-busy-shore` | `all_copies` is all but never true while calls keep coming, though planned work must wait for it | the known list | [Fixed](bugs/all-copies-is-never-true-on-a-busy-shore.md) |
 | `nested-measurements-fill-a-stations-memory` | A boat's records with nested brackets in `measurements` take a station past 1,300 MiB in eight counts | libraries and standards | [Fixed](bugs/a-deeply-nested-line-kills-the-peer.md) |
-| `partner-goes-by-its-first-roster` | After stations have joined, small calls make the partner fetch whole segments that their custodians hold | 100 machines | Open |
-| `small-call-queues-behind-middling-ones` | A call of ten edits waits behind every queued call of 10,000 | limits | Open |
-| `summaries-at-once-exhaust-a-boats-memory` | Large summaries at once take a serving boat past 700 MiB, without bound | limits | Open |
+| `partner-goes-by-its-first-roster` | After stations have joined, small calls make the partner fetch whole segments that their custodians hold | 100 machines | [Fixed](bugs/partner-goes-by-its-first-roster.md) |
+| `small-call-queues-behind-middling-ones` | A call of ten edits waits behind every queued call of 10,000 | limits | [Fixed](bugs/small-call-queues-behind-middling-ones.md) |
+| `summaries-at-once-exhaust-a-boats-memory` | Large summaries at once take a serving boat past 700 MiB, without bound | limits | [Fixed](bugs/summaries-at-once-exhaust-a-boats-memory.md) |
 
 ### Found since
 | Bug | What goes wrong | Found by | State |
@@ -977,3 +977,11 @@ The tables above are as they were at that commit.
 | `the-same-archive-undoes-edits-after-an-upgrade` | After an upgrade, the same archive or Parquet file covers a correction and undoes a delete | trial of the later fixes | [Fixed](bugs/the-same-archive-undoes-edits-after-an-upgrade.md) |
 | `a-log-of-the-last-hauls-or-hours-loses-its-oldest` | A log of the last hauls or hours replaces its oldest record | trial of the later fixes | [Fixed](bugs/a-log-of-the-last-hauls-or-hours-loses-its-oldest.md) |
 | `a-place-stays-after-a-hybrids-sign` | A generalized name keeps a place after an `x`, and loses an unlisted epithet | trial of the later fixes | [Open in part](bugs/a-place-stays-after-a-hybrids-sign.md) |
+| `copies-overtake-rows` | Under overload, copies overtake the rows that a side waits for, and epochs are let go uncopied | 100 stations | [Fixed](bugs/copies-overtake-rows.md) |
+| `open-walks-fill-a-station` | A station in a site that is cut off reaches 1,131 MiB | 100 stations | [Fixed](bugs/open-walks-fill-a-station.md) |
+| `a-sorter-pulls-from-itself` | A station pulls the rows that it has sorted through a stream | 100 stations | [Fixed](bugs/a-sorter-pulls-from-itself.md) |
+| `a-held-cut-seems-stuck` | A cut that waits for copies seems stuck, and repeated calls crowd out new ones | 100 stations, with the new valve | [Fixed](bugs/a-held-cut-seems-stuck.md) |
+| `middling-calls-starve-large-ones` | Middling calls starve the copies, and so the large calls | trial of the rules for overload | [Fixed](bugs/middling-calls-starve-large-ones.md) |
+| `urgent-rows-give-way` | Rows for urgent jobs give way to urgent jobs | review of the design | [Fixed](bugs/urgent-rows-give-way.md) |
+| `one-search-for-many-segments` | A job's missing segments share the first one's search | review of the design | [Fixed](bugs/one-search-for-many-segments.md) |
+| `a-job-marks-its-segments-in-one-batch` | A job of over 800,000 segments fails | reading of the store's batches | [Fixed](bugs/a-job-marks-its-segments-in-one-batch.md) |
