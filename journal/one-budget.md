@@ -62,8 +62,19 @@ Three times they took 12 to 34 s, all of it in fetching old segments. One such o
 Presumably it was serving them the segments that it had last built. So a share is now left alone if it starts from any of those.
 
 **A tenth of 100 lost power,** and large calls took 26 s longer, and small ones up to 37 s. By the roster, two groups had one custodian left and six had two, one of them the sequencer, which so built a whole share.
-One of the lone custodians sent more than any other station, and stand-ins waited up to 21 s for single segments. A small epoch's stand-in built in part only beside two sound custodians, and now does beside one (the scenario `sides`).
-It fetches the rest afterwards. Without that the segment stayed whole on one disk, as `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` showed. A sealed share that is lost is still made again whole, from that custodian's old segments. It would be quicker to have that one build it, though it is on the other side.
+One of the lone custodians sent 393 MB, more than any other station, and stand-ins waited up to 21 s for single segments. The build before these rules did the same with those ten stations.
+
+**Tried, and taken back:** a small epoch's stand-in built in part even beside a lone custodian ([patch](trials/in-part-beside-a-lone-custodian.patch)). That left the segment whole on one disk, as
+`TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` showed, so it then fetched the rest in the background.
+
+| The same ten stations; one run each | The slowest large call, s | Small calls: median; slowest | Epochs that failed |
+|---|---|---|---|
+| Before these rules | 83 | 19; 40 | 0 |
+| With them | 81 | 22; 37 | 0 |
+| Building in part too, and some later changes | 118 | 7; 24 | 2 |
+
+That custodian sent 876 MB, and large jobs waited 50 s for it. Presumably the small epochs, no longer held up, had ever more stand-ins fetch whole segments, with nothing to bound them.
+Next, leave the second copy to one stand-in and the copies' queue, or have the lone custodian make a lost sealed share again itself.
 
 A cut site added 15 s elsewhere, where it had added 69, and its own calls ended 50 s after the heal, against 118. That run had many other changes too.
 

@@ -16,8 +16,7 @@ import (
 // and goes by that only for where copies are.
 //
 // A side may have no custodian of some group. Its stand-in then fetches the old segments, which their hashes vouch for.
-// For a few rows it fetches only the nodes that those touch, as long as the other side has a sound custodian for the whole copy.
-// If that is the last of its group, it could not send whole segments to a side in the time of a small call, so the stand-in fetches the rest afterwards.
+// For a few rows it fetches only the nodes that those touch, as long as the other side has two sound custodians for the whole copies.
 
 // up reports whether a station can be given a job.
 func (a *Assembler) up(id member.ID) bool { return a.fleet.Up(id) && !a.Sides.Apart(id, a.Here) }
@@ -62,7 +61,7 @@ func (a *Assembler) noteParts(st *stage, sh *share) {
 		own, across := a.custodiansOf(st.tasks.Anchor(t), func(id member.ID) bool { return id == sh.owner && !a.fleet.Spared(id) })
 		if across == 0 {
 			sh.alone = withBit(sh.alone, i, len(sh.tasks))
-		} else if !own && len(sh.inputs) == 0 && st.rowsOf(t) <= partRows && !a.hasBuilt(sh.owner, st.old(t)[0].Hash) {
+		} else if !own && across > 1 && len(sh.inputs) == 0 && st.rowsOf(t) <= partRows && !a.hasBuilt(sh.owner, st.old(t)[0].Hash) {
 			sh.partly = withBit(sh.partly, i, len(sh.tasks))
 		}
 	}
@@ -105,7 +104,7 @@ func (c *candidates) withNear(able []*candidate, st *stage, t int) []*candidate 
 	key := st.tasks.Anchor(t)
 	if !st.keepsBounds(t) || st.rowsOf(t) > partRows {
 		return able
-	} else if own, across := c.custodiansOf(key, c.up); own || across == 0 {
+	} else if own, across := c.custodiansOf(key, c.up); own || across < 2 {
 		return able
 	}
 	if c.near == nil {

@@ -6,13 +6,10 @@ import (
 	"slices"
 	"sort"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/index"
-	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
-	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -41,26 +38,6 @@ func (j *job) isInPart(seg prolly.Subtree) bool { return j.inPart()[seg.Hash] }
 
 // holdsWhole reports whether the station has all of the segment that a task makes, and not only its new nodes.
 func (j *job) holdsWhole(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, j.isInPart) }
-
-// complete fetches the rest of those new segments that have only one custodian up, in the background. They would otherwise be whole on one disk.
-func (b *Builder) complete(parts []prolly.Subtree, down []member.ID) {
-	parts = slices.DeleteFunc(parts, func(seg prolly.Subtree) bool {
-		return len(slices.DeleteFunc(b.x.Rosters.Roster().Custodians(seg.Anchor), func(id member.ID) bool { return slices.Contains(down, id) })) > 1
-	})
-	if len(parts) == 0 {
-		return
-	}
-	b.tasks.Spawn(func(ctx context.Context) {
-		defer b.db.Work()()
-		var spans prolly.Spans
-		for _, seg := range parts {
-			spans = spans.Append(seg.Span)
-		}
-		if b.fetchOld(op.WithTimeout(ctx, peers.FetchTimeout(b.x)), b.merger.Reader, parts, index.Selection{Spans: spans}) == nil {
-			_ = b.custody.MarkWhole(parts) // a disk that fails is noticed elsewhere
-		}
-	})
-}
 
 // fetchTouched gets the nodes of some segments in which an order's inline rows fall.
 func (j *job) fetchTouched(ctx context.Context, order *epoch.Order, old []prolly.Subtree) error {

@@ -259,15 +259,12 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 
 // markBuilt makes new segments durable. Of one that was built in part, the other side has the copy.
 func (j *job) markBuilt(segments []prolly.Subtree) error {
-	var whole, parts []prolly.Subtree
+	var whole []prolly.Subtree
 	for i, seg := range segments {
 		if !seg.Hash.IsZero() && j.holdsWhole(j.order.Tasks[i]) {
 			whole = append(whole, seg)
-		} else if !seg.Hash.IsZero() {
-			parts = append(parts, seg)
 		}
 	}
-	j.complete(parts, j.order.Down)
 	return j.custody.MarkWhole(whole)
 }
 
