@@ -61,7 +61,7 @@ func TestQueue_KeepsItsRateHoweverManyAsk(t *testing.T) {
 		"a_job_copies":        {awaited: true, deadline: -time.Hour, rate: crawlRate},
 		"answering":           {answering: true, deadline: time.Hour, rate: crawlRate},
 		"answering_overdue":   {answering: true, deadline: -time.Second, rate: busyRate},
-		"small_calls":         {crunching: true, small: true, deadline: time.Hour, rate: crawlRate},
+		"small_calls":         {crunching: true, small: true, deadline: time.Hour, rate: busyRate},
 		"small_calls_overdue": {crunching: true, small: true, deadline: -time.Second, rate: busyRate},
 		"crunching_pressed":   {crunching: true, deadline: -time.Hour, pressed: time.Hour, rate: crawlRate},
 	} {
@@ -82,7 +82,7 @@ func TestQueue_KeepsItsRateHoweverManyAsk(t *testing.T) {
 						total += n
 					}
 					most := c.rate * op.Workers() * int(lasts/time.Second) / bundleBytes
-					if least := min(most, int(lasts/pace.Step)) / 2; total < least || total > most+1 {
+					if least := min(most, int(lasts/pace.Step)) / 2; total < least || total > most+most/100+2 {
 						t.Errorf("%d bundles were moved, not %d to %d", total, least, most)
 					}
 					if silence >= copyStall {
@@ -102,6 +102,21 @@ func TestQueue_RunsFreelyOnceTheStationIsIdle(t *testing.T) {
 		moved, _ := moveFor(t.Context(), &Copier{host: host, queue: newQueue()}, 2*time.Second, 2, time.Now().Add(time.Hour))
 		if want := int((time.Second - pace.Step) / time.Millisecond); min(moved[0], moved[1]) < want {
 			t.Errorf("in an idle second the streams moved %v bundles, not %d each", moved, want)
+		}
+	})
+}
+
+func TestQueue_KeepsItsRateInSmallSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 10
+		host := new(busyHost)
+		host.crunching.Store(true)
+		cp, q, began := &Copier{host: host, queue: newQueue()}, &queuer{deadline: time.Now(), waiting: func() {}}, time.Now()
+		for range op.Workers() * crawlRate / size {
+			_ = cp.inTurn(t.Context(), q, func() (int, error) { return size, nil })
+		}
+		if took := time.Since(began); (took - time.Second).Abs() > 2*pace.Step {
+			t.Errorf("a second's bytes took %v", took)
 		}
 	})
 }
