@@ -255,7 +255,7 @@ func (s *Sequencer) draw(workers []member.ID, must bool) *epoch.Sides {
 	}
 	d := newDrawing(groups, workers)
 	present := min(d.flawOf(s.asDrawn), d.flawOf(sides)) // loans end by themselves
-	if !must && present <= d.groups/50 { // no search could gain enough, and one among 1,000 holds up the sequencer
+	if !must && present <= d.groups/50 {                 // no search could gain enough, and one among 1,000 holds up the sequencer
 		return nil
 	}
 	if d.search(s.roster, sides); !must && d.flaw()+d.groups/50 >= present {
