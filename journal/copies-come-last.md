@@ -7,9 +7,9 @@ The rule behind it was wrong too: [late copies went faster](copies-under-load.md
 ## What was built
 | Part | Rule | Replaces |
 |---|---|---|
-| One queue | All that a station sends and receives of copies takes turns, a bundle at a time. Beside a large epoch's work that is 256 KB/s in all, however late they are. Beside queries and small calls it is the same, then 4 MB/s once they are 30 s old, and free at two minutes or while the cut is held. Otherwise they run freely | A stop, two crawls, a wait for queries, and a time after which none held |
+| One queue | All that a station sends and receives of copies takes turns, a bundle at a time. Beside a large epoch's work that is 256 KB/s in all, however late they are. Beside queries it is the same until they are 30 s old. Then it is 4 MB/s, as it always is beside small calls' work, and there is no limit at two minutes or while the cut is held. Otherwise they run freely | A stop, two crawls, a wait for queries, and a time after which none held |
 | Busy is an answer | A source that waits says so. A receiver's own wait doesn't count against its source | Timeouts that took either for a standstill, and then fetched by nodes |
-| The valve | No large epoch is cut while two sound stations of a group lag by a minute. An epoch is kept for as long as the valve would wait for it | The median station, and letting go after three minutes |
+| The valve | No large epoch is cut while two sound stations of a group lag by a minute, and lack a large one. An epoch is kept for as long as the valve would wait for it | The median station, and letting go after three minutes |
 | No barriers | What one source leaves goes on to the next at once | Three or four turns a batch, each of which waited for the busiest source |
 | No lulls | Copies begin a second after their root, and a batch spans 30 s of roots at most | [A wait of up to 30 s](from-root-to-answer.md#copies-wait-for-a-lull) |
 | Shortcuts on disk | 4 MiB are in memory, and the rest in scratch files for five minutes | 32 MiB, for three |

@@ -6,8 +6,12 @@ No large call ended from 108 s on, until 99 s after that load had stopped. The l
 **Cause.** [The fix for copies that overtook rows](copies-overtake-rows.md) held them to a crawl beside any epoch's work, and left it to the sequencer to bound their lag by holding large calls.
 The small lane is never held. It kept the stations busy and fed the lag, so large calls waited for good.
 
-**Fix.** Only a large epoch's work holds copies to a crawl. Beside any other they go faster once they are 30 s old, and freely while the cut is held, or when they are two minutes old.
+**Fix.** Only a large epoch's work holds copies to a crawl. Beside small calls they have 4 MB/s, and run freely while the cut is held, or when they are two minutes old.
+That alone did not help: each step that had to wait slept for 25 ms, however small, and each yielded the processor. Steps may now run a little ahead of their rate.
+And large calls wait only while a large epoch is uncopied, so one gets through for each lag's time at the least.
 
-**Test.** `TestQueue_IsNotStarvedBySmallCallsOrQueries`.
+Without that last rule, on a very busy machine, the lag stayed at 74 to 84 s, and large calls took 56 to 92 s. They took 54 to 131 s at `140bbd08`, with a lag that reached 204 s.
 
-**Cost.** Small calls and queries share a saturated station with late copies.
+**Tests.** `TestQueue_IsNotStarvedBySmallCallsOrQueries`, `TestQueue_KeepsItsRateInSmallSteps`, and the sequencer's scenario `lag-of-small-calls`.
+
+**Cost.** Small calls and queries share a saturated station with late copies. Such a load still makes large calls many times slower.

@@ -37,7 +37,7 @@ type checkpoint struct {
 	numbers    map[chunk.Hash]uint64 // of the latest of those with each root
 	numbered   uint64                // how many there have been
 	last       history.Root
-	behind     bool       // some group lags by more than maxLag
+	behind     bool       // some group lags by more than maxLag, and has yet to copy a large epoch
 	owed       []debt     // the published large epochs that some group has yet to copy, oldest first
 	caughtUpAt epoch.Time // when a station that lags last got somewhere
 
@@ -164,7 +164,9 @@ func (s *Sequencer) moveCheckpoint() {
 	for _, group := range groups {
 		secured, keptUp = min(secured, s.securedIn(group)), min(keptUp, s.keptUpIn(group))
 	}
-	s.behind = s.lagAfter(keptUp) > maxLag
+	// Small calls are never held, and may keep up any lag by themselves. So large ones wait only for the copies of other large ones.
+	s.behind = s.lagAfter(keptUp) > maxLag &&
+		slices.ContainsFunc(s.uncopied, func(f *flight) bool { return f.large && f.published.number > keptUp })
 	s.owed = slices.DeleteFunc(s.owed, func(d debt) bool { return d.number <= keptUp })
 	s.letGo(secured, keptUp)
 	s.tellLag(s.lagAfter(secured))
