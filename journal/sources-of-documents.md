@@ -23,6 +23,18 @@ In three of five real runs the sites were mingled, and once the sides had 120 an
 
 So four groups of three and one now count as one that lacks a side, and a witness goes to the side that its groups need. In `TestSides_endEvenInEveryGroupAsStationsBecomeReady`, 0 to 8 of 120 groups end uneven, in place of 21 to 34.
 
+## The result
+One run each on real machines, with that day's other changes in it. No single change's gain was measured there.
+
+| | 100 stations, before | After | 250, before | After |
+|---|---|---|---|---|
+| Rows pulled for the documents, millions | 15.9 | 9.4 | 39.9 | 23.4 |
+| The last job of documents ended at, s | 29.6 | 25.7 | 39.9 | 33.3 |
+| The slowest call, s | 56.0 | 51.3 | 72.7 | 65.5 |
+| The slowest small call, s | 6.2 | 5.5 | 5.9 | 6.8 |
+
+The targets were 40 and 55 s for the slowest call, and 3.5 s for a small one. All were missed.
+
 ## What lost
 - **Keeping up to a mean share, whatever else a holder must build.** Among 250, a group's only custodian on its side then derived twice the mean rows, on a slow machine. Its side's indexes ended at 57 s, where nine in ten jobs had by 49.
 - **Half the weight for the leaves of the indexes,** as the real jobs' times suggest. The model's slowest call gains 0.1 s.
