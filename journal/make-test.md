@@ -133,12 +133,12 @@ A backup that comes over 1.5 s after the election does that. `TestAProposalOutli
 **`TestALostBuildersShareIsBuiltAgainAfterItsRootsWereReturned` had no segment to lose** in 2 of 36 raced set-ups. Its 11,000 edits make a small epoch, which goes to the
 nearest custodians. Its victim was the first station that had built anything, and could be one of the farthest. It is the one that has built most.
 
-**It still fails in about one raced run of 13** at a load of 50 to 300 (9 of 135), and passed 32 of 32 without the detector.
+**It still fails in about one raced run of 12** at a load of 50 to 300 (11 of 135), and passed 32 of 32 without the detector.
 
 | Runs | How | What is known |
 |---|---|---|
-| 5 | A replay of 1 to 9 segments | In a trace, the sequencer's side had no custodian of them, and it had built one in part. The one whole copy was on the lost twin, whose lead makes nothing again |
-| 1 | A replay of 118 | Not traced |
+| 7 | A replay of 1 to 9 segments | In a trace, the sequencer's side had no custodian of them, and it had built one in part. The one whole copy was on the lost twin, whose lead makes nothing again |
+| 1 | A replay of 118 | The epoch took longer to make its segments again than the 8 s that a replay waits |
 | 3 | No segment to lose | Not traced. The twin is chosen by its custody, and may have built little |
 
 To allow a replay for each root with such a segment was tried. That is less strict, as five runs with one needed no replay, so the test is as it was.
