@@ -15,3 +15,6 @@ Without that last rule, on a very busy machine, the lag stayed at 74 to 84 s, an
 **Tests.** `TestQueue_IsNotStarvedBySmallCallsOrQueries`, `TestQueue_KeepsItsRateInSmallSteps`, and the sequencer's scenario `lag-of-small-calls`.
 
 **Cost.** Small calls and queries share a saturated station with late copies. Such a load still makes large calls many times slower.
+
+**Not explained.** After that run `all_copies` was still false 200 s after the last call, although `verify --all-copies` then passed. The stations were collecting, and may have been
+reading copies that no builder had vouched for. No run of the earlier build got that far.
