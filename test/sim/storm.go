@@ -69,6 +69,7 @@ func (s *storm) provoke(names []string) {
 	default:
 		s.violate("no fault or loss is named %q", names)
 	}
+	s.checkResults()
 }
 
 func (s *storm) blow() {

@@ -280,6 +280,8 @@ func TestUndoOfAPatchBringsBackNoValueOfAnUndoneRow(t *testing.T) {
 		}
 		p.judge(p.failing("apart, listed"))
 	}
+	p := playOf(t, "b put; b patch-x; b import; b undo 0; a syncs put; a undo 4; a undo 1") // which broke the law of redo
+	p.judge(p.failing("apart, listed"))
 }
 
 // See journal/laws-of-undoing.md.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -113,7 +114,8 @@ func (sh *shore) boatAt(station *Exchange) *Exchange {
 func (sh *shore) query(boat *Exchange) {
 	sh.t.Helper()
 	n := 0
-	err := boat.reader().Scan(patient, fetch.Want{From: history.Tree(sh.top), Select: documents, AnyOrder: true}, func(key, _ []byte) error {
+	anyOrder := !strings.HasPrefix(sh.t.Name(), "TestParcelsInOrder/")
+	err := boat.reader().Scan(patient, fetch.Want{From: history.Tree(sh.top), Select: documents, AnyOrder: anyOrder}, func(key, _ []byte) error {
 		if want := fmt.Sprintf("d%07d", n); string(key) != want {
 			return fmt.Errorf("%s came in place of %s", key, want)
 		}

@@ -198,14 +198,19 @@ func TestHalfOfANewSegmentsParcelsGoToTheBuildersTwin(t *testing.T) {
 
 			odd, done := 0, make(chan error, parcels)
 			for i := range parcels {
-				req := parcelRequest{Label: label{segment, index.Selection{Spans: prolly.Spans{{Lo: fmt.Appendf(nil, "d%07d", i), Hi: old.Span.Hi}}}}}
-				odd += int(req.Label.key()[1] % 2)
-				p := asker.parcels.open(req.Label.key(), false, func(ctx context.Context, p *parcel) error {
-					err := asker.fetchParcel(ctx, req, asker.twinFirst(req.Label, asker.packersOf(req.Label)), p)
-					done <- err
-					return err
-				})
+				selection := index.Selection{Spans: prolly.Spans{{Lo: fmt.Appendf(nil, "d%07d", i), Hi: old.Span.Hi}}}
+				d := &delivery{x: asker.server, selection: selection, sel: must(selection.Selector()), mixed: true}
+				p := d.order(patient, segment)
 				defer p.release()
+				odd += int(p.key[1] % 2)
+				go func() {
+					done <- p.read(t.Context(), func(piece []byte) error {
+						if isEnd(piece) && piece[0] != endWhole {
+							return fmt.Errorf("it ends with %d", piece[0])
+						}
+						return nil
+					})
+				}()
 			}
 			for i := range parcels {
 				if twin && i == odd {
@@ -223,6 +228,23 @@ func TestHalfOfANewSegmentsParcelsGoToTheBuildersTwin(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A query with a limit gets its parcels in order, as shore.query does under this test's name.
+func TestParcelsInOrder(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]func(*testing.T){
+		"crowd":          TestACrowdIsServedByATreeAndEachStationAsksOnce,
+		"bad_relay":      TestABadRelayCostsOnlyTime,
+		"circle":         TestACircleOfReferralsIsBroken,
+		"busy_custodian": TestABusyCustodianIsNotTakenForAStalledOne,
+		"no_core_free":   TestWithNoCoreFreeParcelsGoAsStored,
+		"too_large":      TestASegmentTooLargeForAParcelIsFinishedByAWalk,
+		"referred":       TestABusyStationRefersNewQueriesAndPassesOnRepeatedOnes,
+		"crowded":        TestACrowdedStationSendsBoatsOnUnlessAllAre,
+	} {
+		t.Run(name, test)
 	}
 }
 

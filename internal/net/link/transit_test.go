@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,6 +66,15 @@ func TestCrowd_AFewMembersDoNotRunHundredsOfRequests(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	if running := runningWalks(t, f, f.station(), 12, 64); running < 12+fairPlaces+sparePlaces || running > 120 {
+		t.Errorf("%d requests run at once", running)
+	}
+}
+
+// The budget of memory has room for all these, so only the places bound them. It is the process's, so no test runs beside this one.
+func TestCrowd_MembersShareTheSparePlaces(t *testing.T) {
+	runtime.GC()
+	f := newFleet(t)
+	if running := runningWalks(t, f, f.station(), 2, 64); running != 40 {
 		t.Errorf("%d requests run at once", running)
 	}
 }

@@ -65,6 +65,9 @@ func TestAreaKeptWithoutMargin(t *testing.T) {
 			if lines, err := boat.Ask(Hasty, Query{Filter: Filter{WKT: tokyoPolygon, Where: []string{"_margin=none"}}}); err != nil || len(lines) != 1 {
 				t.Errorf("without the margin it finds %q, %v", idsOf(lines), err)
 			}
+			if r, err := boat.Query(Hasty, Query{Filter: Filter{BBox: tokyoBox}}, io.Discard); err != nil || r.Records != 1 || unjudgedOf(r.Unjudged) != "datum 0 []" {
+				t.Errorf("the box finds %d records, and says %q: %v", r.Records, unjudgedOf(r.Unjudged), err)
+			}
 			f.CutOff(false)
 			finds(t, boat, q, "m1000-enters", "stays")
 		})
