@@ -192,12 +192,14 @@ func TestSeededBugsAreCaught(t *testing.T) {
 func TestLostTopNodesAreReplayed(t *testing.T) {
 	t.Parallel()
 	const seeds = 40
-	outcomes, replayed := runSeeds(config{seed: 1, only: lostTop}, seeds), 0
-	for _, o := range outcomes {
-		replayed += min(o.counts["replay planned for top nodes"], 1)
-	}
-	var out strings.Builder
-	if !report(&out, outcomes) || replayed < seeds/2 {
-		t.Errorf("%d of %d seeds replayed top nodes:\n%s", replayed, seeds, &out)
+	for _, only := range []string{lostTop, lostTop + ",station killed,station paused,station cut off,split,stream reset"} {
+		outcomes, replayed := runSeeds(config{seed: 1, only: only}, seeds), 0
+		for _, o := range outcomes {
+			replayed += min(o.counts["replay planned for top nodes"], 1)
+		}
+		var out strings.Builder
+		if !report(&out, outcomes) || replayed < seeds/2 {
+			t.Errorf("%s: %d of %d seeds replayed top nodes:\n%s", only, replayed, seeds, &out)
+		}
 	}
 }

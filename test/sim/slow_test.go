@@ -139,7 +139,9 @@ func TestSlowStation_falseSuspicionsDoNotSpread(t *testing.T) {
 			for seed := range uint64(max(2, 100/stations)) {
 				calm, _, usual := rush(t, config{seed: seed, stations: stations, noPulses: true}, func(w *world) { overload(w, stall) }, everywhere)
 				w, _, large := rush(t, config{seed: seed, stations: stations}, func(w *world) { overload(w, stall) }, everywhere)
-				with, without = with+large, without+usual
+				if w.counts[benched] > 0 { // a seed with none would only thin out the others' cost
+					with, without = with+large, without+usual
+				}
 				most := max(2, stations/50) * int(1+w.now/(30*time.Second))
 				if n := w.counts[benched]; n == 0 && stations < member.LargeFleet || n > most || w.counts[benchedReplayed] > 0 {
 					t.Errorf("seed %d: %d stations were benched in %v, with %d replays", seed, n, w.now, w.counts[benchedReplayed])

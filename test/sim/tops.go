@@ -63,6 +63,11 @@ func (s *storm) loseTop() {
 	s.newCall(s.fleet[1], s.someDocuments(40), 2*lateEdits)
 	s.runUntil(time.Minute, func() bool { return len(s.checker.safe.list()) > 0 })
 	if restart := s.forget(s.fleet[0], 0); restart != nil {
+		if len(s.faults) > 0 { // those that were named begin at the loss
+			s.after(s.between(0, 10*time.Second), restart)
+			s.rage()
+			return
+		}
 		s.run(s.between(0, 10*time.Second))
 		restart()
 	}
