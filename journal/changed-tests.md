@@ -921,3 +921,29 @@ The reader wrote that fix, and the three repairs of tests, which are marked *men
 | `test/editmodel` | It mirrors the new rules of reverts, so it is no independent witness of them. The oracle's laws are unchanged, and it now fails a revert that leaves a whole record out of reach |
 | The sequence `the_same_revert_at_sea_lists…` | Yes. The other boat now asks for the swap, as a manual one that is called only carries that import. The checks are the same |
 | The rest | Yes. They pin a new rule as exactly as the old, or only names and set-ups have changed |
+
+## After `140bbd08`
+The reader wrote none of these changes, and read every test that had lost or changed a line. No skip was added, and no older limit on the simulator's times was raised.
+**Seven tests had lost a check.** The reader wrote their repairs, which are marked *mended*, and none showed a bug.
+
+| Test | As strict as before? |
+|---|---|
+| `TestCrowd_AFewMembersDoNotRunHundredsOfRequests` | **No, mended.** The budget of memory now stops its walks first, so it passed with no bound on the shared places. `TestCrowd_MembersShareTheSparePlaces` wants the exact number, and fails without that bound |
+| `TestFixedSeeds` | **No, mended.** It no longer wants a replay of top nodes. Its stand-in, `TestLostTopNodesAreReplayed`, had no other fault, and left out the checks of sums and of replayed hashes. It now has those, and runs in a storm too |
+| Ten seeded bugs that are provoked | They must cause the same violations, in at most 300 seeds. Whole seeds still show nine. **None of 300 shows a replay of top nodes that never ends,** for which 900 were allowed |
+| Four other seeded bugs | Yes. They are aimed at the code that replaced theirs. All were run |
+| `TestSlowStation_falseSuspicionsDoNotSpread` | **No, mended.** Among 250, its seed now benches nobody, and a second was added. The first thinned out the second's cost, and is now left out of the sum |
+| `TestOverload_rootsKeepComing` | It is new, and **the product misses its limit when a tenth loses power.** That miss is [only logged](one-budget.md#what-it-gains) |
+| The tests of parcels | **No, mended.** All had moved to parcels as they are ready, though a query with a limit gets them in order. `TestParcelsInOrder` runs eight that way too |
+| `TestHalfOfANewSegmentsParcels…` | **No, mended.** It chose the twin itself, and so would have passed if no delivery did |
+| `TestAreasOnWGS84` | **No, mended.** A box [now shifts datums](bugs/box-misses-what-the-same-polygon-finds.md), but nothing checked what one that is kept without its margin finds and says at sea. `TestAreaKeptWithoutMargin` does |
+| The known bug of the law of redo | **No, mended.** It has another history, as [the old one was fixed](bugs/undone-patch-revives-an-undone-value.md). No test played that any more |
+| The judge's `onEitherSide`, `TestFilterMeaning` | Yes. Exactly 180 is -180, as promise 146 now says, and the judge still predicts one answer |
+| `TestAllCopies_RestsOnNewAnswers` | Yes. The silent station ignores both kinds of roll call, and the checks are the same |
+| `lulls`, `TestThrottle`, `TestAfterQueries`, `TestBesideCalls…`, `checkpoint`, `lag`, `lagging` | They follow [the new rule for copies](copies-come-last.md). **No time bounds a copy's crawl beside large epochs any more,** and large calls wait for it instead. `TestQueue_…` allow half of a rate, where the old were exact |
+| `urgency`, `jams`, `lost-owner`, `busy-holder`, `partners`, `remaking`, `reports` | They follow [the budget](one-budget.md) and [the pauses that double](busy-is-an-answer.md), and still pin every action. `twins` replaces the first |
+| `arrivals`, `TestArrivals_amongHundreds`, the tests of who is spared | As exact, for [a shorter wait](cutting-a-burst.md#tests-that-changed) and [witnesses that build](sources-of-documents.md) |
+| `TestWindowUpdatesWaitForCompany` | It follows [the new rule](what-a-packet-costs.md): a lone update is never sent |
+| Ten `TestKnownBug…` that are gone | Yes. Each successor wants the right answer or a refusal |
+| `shared_ids`, `sums`, `one_table`, `every_date`, the page's sheet at sea, a generalized subspecies | They follow new refusals and cuts. To mend every date of a log without ids [takes a `revert` first](bugs/corrects-deletes-yesterdays-log.md) |
+| The rest | Yes. They only add checks, or names and set-ups have changed |
