@@ -940,7 +940,7 @@ The reader wrote none of these changes, and read every test that had lost or cha
 | The known bug of the law of redo | **No, mended.** It has another history, as [the old one was fixed](bugs/undone-patch-revives-an-undone-value.md). No test played that any more |
 | The judge's `onEitherSide`, `TestFilterMeaning` | Yes. Exactly 180 is -180, as promise 146 now says, and the judge still predicts one answer |
 | `TestAllCopies_RestsOnNewAnswers` | Yes. The silent station ignores both kinds of roll call, and the checks are the same |
-| `lulls`, `TestThrottle`, `TestAfterQueries`, `TestBesideCalls…`, `checkpoint`, `lag`, `lagging` | They follow [the new rule for copies](copies-come-last.md). **No time bounds a copy's crawl beside large epochs any more,** and large calls wait for it instead. `TestQueue_…` allow half of a rate, where the old were exact |
+| `lulls`, `TestThrottle`, `TestAfterQueries`, `TestBesideCalls…`, `checkpoint`, the scenarios of lag | They follow [the new rule for copies](copies-come-last.md), and what lags in them is now [a large call](bugs/middling-calls-starve-large-ones.md). **No time bounds a copy's crawl beside large epochs any more,** and large calls wait for it instead. `TestQueue_…` allow half of a rate, where the old were exact |
 | `urgency`, `jams`, `lost-owner`, `busy-holder`, `partners`, `remaking`, `reports` | They follow [the budget](one-budget.md) and [the pauses that double](busy-is-an-answer.md), and still pin every action. `twins` replaces the first |
 | `arrivals`, `TestArrivals_amongHundreds`, the tests of who is spared | As exact, for [a shorter wait](cutting-a-burst.md#tests-that-changed) and [witnesses that build](sources-of-documents.md) |
 | `TestWindowUpdatesWaitForCompany` | It follows [the new rule](what-a-packet-costs.md): a lone update is never sent |
