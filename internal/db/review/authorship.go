@@ -24,6 +24,9 @@ func cellOf(name record.Name, value record.Text) cell {
 // alive is the cell of a record that is there, and dead of one that is not.
 var alive, dead = cell{value: 1}, cell{}
 
+// buried is the value of a deleted record's field. No value has that hash, so whoever next writes or removes the field changes it.
+const buried = 2
+
 // An edit is what one commit wrote in a record.
 type edit struct {
 	commit int  // its place in the log, the newest first
@@ -43,7 +46,7 @@ func appendEdit(dst []byte, commit int, e record.Edit) []byte {
 
 func readEdit(b []byte) edit {
 	op := record.Op(b[8])
-	e := edit{commit: int(binary.BigEndian.Uint64(b)), whole: op != record.Patch, cells: []cell{alive}}
+	e := edit{commit: int(binary.BigEndian.Uint64(b)), whole: op != record.Patch && op != record.Delete, cells: []cell{alive}}
 	if op == record.Delete {
 		e.cells[0] = dead
 	}
@@ -67,9 +70,11 @@ func authorsOf(before record.State, edits []edit, isRevert func(commit int) bool
 	slices.SortFunc(edits, func(a, b edit) int { return b.commit - a.commit })
 	for _, e := range edits {
 		written := map[uint64]uint64{}
-		for name := range now {
+		for name, value := range now {
 			if e.whole {
 				written[name] = 0
+			} else if e.cells[0] == dead && value != 0 {
+				now[name] = buried
 			}
 		}
 		for _, c := range e.cells {

@@ -62,3 +62,33 @@ func TestReviewGoesByWhoWroteEachValue(t *testing.T) {
 	}
 	want(since, "0 0 0 0", "0 0 0 0", "1 0 0 0")
 }
+
+func TestReviewCountsNothingForADeleteOfARecordThatIsBack(t *testing.T) {
+	for name, edit := range map[string]string{"patched": SetA(`"depth":null`), "put": PutA(`"count":1`)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			station, tern := f.Stations[0], f.Join("boat")
+			Must(station.SetRules(Patient, "required: [depth]"))
+			station.MustCommit(PutA(`"count":1,"depth":1`))
+			since := station.MustSync().Root
+			tern.MustSync()
+			station.MustCommit(`{"op":"delete","id":"a"}`)
+			if station.MustSync(); name == "put" { // a patch of a record that is seen to be gone is refused
+				tern.MustSync()
+			}
+			tern.MustCommit(edit)
+			tern.MustSync()
+			station.MustSync()
+			got := map[string]string{}
+			for _, h := range Must(station.Review(Patient, since)).HandIns {
+				got[h.Peer] = fmt.Sprint(h.Added, h.Changed, h.Removed, h.Breaches.Count)
+			}
+			deleter, _ := station.Member()
+			writer, _ := tern.Member()
+			if got[deleter] != "0 0 0 0" || got[writer] != "0 1 0 1" {
+				t.Errorf("added, changed, removed and breaches are %s for the delete, and %s for the edit", got[deleter], got[writer])
+			}
+		})
+	}
+}
