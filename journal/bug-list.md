@@ -985,3 +985,5 @@ The tables above are as they were at that commit.
 | `urgent-rows-give-way` | Rows for urgent jobs give way to urgent jobs | review of the design | [Fixed](bugs/urgent-rows-give-way.md) |
 | `one-search-for-many-segments` | A job's missing segments share the first one's search | review of the design | [Fixed](bugs/one-search-for-many-segments.md) |
 | `a-job-marks-its-segments-in-one-batch` | A job of over 800,000 segments fails | reading of the store's batches | [Fixed](bugs/a-job-marks-its-segments-in-one-batch.md) |
+| `all-copies-counts-what-is-in-a-buffer` | `all_copies` is true while some roots' top nodes are not yet on a station's disk | the shore under faults | [Fixed](bugs/all-copies-counts-what-is-in-a-buffer.md) |
+| `review-blames-a-delete-that-is-over` | `review` counts a missing field, and its breach, for a member who deleted a record that is back | the shore under faults | [Fixed](bugs/review-blames-a-delete-that-is-over.md) |

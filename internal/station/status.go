@@ -49,6 +49,8 @@ func (s *Station) statusAtRest(ctx context.Context) Status {
 		whyNot = append(whyNot, fmt.Sprintf("this station can't vouch for its share: %v", err))
 	} else if !s.custody.Safe() || !s.restIsCopied() || s.Head() != head || s.roster().Digest() != roster {
 		whyNot = append(whyNot, checkingShare)
+	} else if err := s.custody.Persist(); err != nil {
+		whyNot = append(whyNot, fmt.Sprintf("this station can't save its share: %v", err))
 	}
 	st.AllWhole, st.Waiting = len(whyNot) == 0, append(st.Waiting, whyNot...)
 	return st

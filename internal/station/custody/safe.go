@@ -85,8 +85,12 @@ func (cu *Custodian) AwaitSafe(ctx context.Context, root history.Root) bool {
 			return false
 		}
 	}
-	return true
+	return cu.Persist() == nil
 }
+
+// Persist makes durable what Safe has counted. A segment is synced with its mark, but a root's name, log and top tree may
+// still be in the store's buffer. Call it after Safe, for an answer that somebody will act on.
+func (cu *Custodian) Persist() error { return cu.store.Sync() }
 
 func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (keepsAnswer, error) {
 	cu.Compare(from.ID, req.Records)

@@ -202,6 +202,7 @@ func (m *Monitor) serveRoll(ctx context.Context, _ member.Member, question rollQ
 	}
 	unchecked := m.host.Custody().Checks().CheckShare(ctx) != nil
 	answer := m.OwnPing()
+	unchecked = unchecked || answer.Whole && m.host.Custody().Persist() != nil
 	answer.Unchecked, answer.AllWhole = unchecked, answer.AllWhole && allWhole
 	return answer, nil
 }
