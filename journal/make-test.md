@@ -133,7 +133,7 @@ A backup that comes over 1.5 s after the election does that. `TestAProposalOutli
 **`TestALostBuildersShareIsBuiltAgainAfterItsRootsWereReturned` had no segment to lose** in 2 of 36 raced set-ups. Its 11,000 edits make a small epoch, which goes to the
 nearest custodians. Its victim was the first station that had built anything, and could be one of the farthest. It is the one that has built most.
 
-**It still fails in about one raced run of 12** at a load of 50 to 300 (11 of 135), and passed 32 of 32 without the detector.
+**It still failed in about one raced run of 12** at a load of 50 to 300 (11 of 135), and passed 32 of 32 without the detector.
 
 | Runs | How | What is known |
 |---|---|---|
@@ -144,6 +144,8 @@ nearest custodians. Its victim was the first station that had built anything, an
 To allow a replay for each root with such a segment was tried. That is less strict, as five runs with one needed no replay, so the test is as it was.
 Three more of the trace's lost segments were not meant to be built in part. They may have been, as a builder goes by the old segment, which
 several tasks can share.
+
+[Both causes of the first row are mended](bugs/a-segment-built-in-part-is-not-made-again.md). The second row is open.
 
 **`TestCopiesAreListedAndCompressedOnce` found the budget of memory spent,** which [counted the heap](one-budget-of-memory.md) of all the tests in its process.
 A budget that is held spent gives the same failure. The heap of the run that failed was not measured.

@@ -1,6 +1,7 @@
 package assembler
 
 import (
+	"bytes"
 	"slices"
 
 	"tidewater/internal/net/member"
@@ -9,6 +10,7 @@ import (
 
 // Once an epoch is sealed, each segment is on a disk of either side. A share is then made again only if both
 // builders of one of its segments are out of reach. Whatever that misses is replayed when a custodian finds no copy.
+// A segment that this side has built only in part has one builder, so its share is made again once that is out of reach.
 
 // twin is what is known of the other side's copy of the new segments.
 type twin struct {
@@ -16,6 +18,7 @@ type twin struct {
 	elsewhere []epoch.Location // the segments that no custodian has built there
 	restarted []member.ID      // of its stations, those that have lost their jobs, and perhaps their disks
 	news      int              // counts the changes in who is in reach
+	heeded    int              // the news that loseParts has seen
 }
 
 // Twinned says that the other side has made the same root, and takes its LocationsAlone.
@@ -55,26 +58,54 @@ func (sh *share) twinned() bool {
 
 // findsTwins doesn't know which of its custodians on the other side has built a segment, so it needs them all.
 func (a *Assembler) findsTwins(sh *share) bool {
-	isLost := func(id member.ID) bool {
-		return a.Sides.Apart(id, a.Here) &&
-			(!a.fleet.Up(id) || a.fleet.PassedOver(id) || a.fleet.Benched(id).OutOfReach() || slices.Contains(a.twin.restarted, id))
-	}
 	unlisted := make(map[string]bool, len(sh.tasks))
 	for _, t := range sh.tasks {
 		unlisted[string(sh.stage.tasks.Anchor(t))] = true
 	}
 	for _, at := range a.twin.elsewhere {
 		for _, anchor := range at.Anchors {
-			if unlisted[string(anchor)] && isLost(at.Station) {
+			if unlisted[string(anchor)] && a.isLostTwin(at.Station) {
 				return false
 			}
 			delete(unlisted, string(anchor))
 		}
 	}
 	for anchor := range unlisted {
-		if lost, _ := a.custodiansOf([]byte(anchor), isLost); lost {
+		if lost, _ := a.custodiansOf([]byte(anchor), a.isLostTwin); lost {
 			return false
 		}
 	}
 	return true
+}
+
+// isLostTwin reports whether a station is of the other side, and what it has built may be out of reach.
+func (a *Assembler) isLostTwin(id member.ID) bool {
+	return a.Sides.Apart(id, a.Here) &&
+		(!a.fleet.Up(id) || a.fleet.PassedOver(id) || a.fleet.Benched(id).OutOfReach() || slices.Contains(a.twin.restarted, id))
+}
+
+// loseParts gives up the shares that have only a part of a segment whose builder on the other side is lost. They are then built whole.
+// It goes only by the builders that the other side has named, or a custodian that stays down would cost that in every epoch.
+func (a *Assembler) loseParts() {
+	if !a.twin.built || a.twin.heeded == a.twin.news {
+		return
+	}
+	a.twin.heeded = a.twin.news
+	for st, sh := range a.shares() {
+		if sh.partly == nil || !sh.stored {
+			continue
+		}
+		for i, t := range sh.tasks {
+			if sh.partly.Has(i) && a.hasLostBuilder(st.tasks.Anchor(t)) {
+				sh.excuse("it has only a part of a segment, and the other side's builder is out of reach")
+				break
+			}
+		}
+	}
+}
+
+func (a *Assembler) hasLostBuilder(anchor []byte) bool {
+	return slices.ContainsFunc(a.twin.elsewhere, func(at epoch.Location) bool {
+		return a.isLostTwin(at.Station) && slices.ContainsFunc(at.Anchors, func(other []byte) bool { return bytes.Equal(other, anchor) })
+	})
 }

@@ -24,11 +24,19 @@ const (
 )
 
 // lackedInPart returns the old segments that the station may lack, and need not have whole.
-func (b *Builder) lackedInPart(order *epoch.Order) map[chunk.Hash]bool {
+// The pieces of a segment that splits all start from it, and the lead counts on each that it has not ordered in part.
+func lackedInPart(order *epoch.Order, mayLack func(prolly.Subtree) bool) map[chunk.Hash]bool {
 	inPart := map[chunk.Hash]bool{}
 	for i, t := range order.Tasks {
-		if order.Partly.Has(i) && len(t.Old) == 1 && b.mayLack(t.Old[0]) {
+		if order.Partly.Has(i) && len(t.Old) == 1 && mayLack(t.Old[0]) {
 			inPart[t.Old[0].Hash] = true
+		}
+	}
+	for i, t := range order.Tasks {
+		if len(inPart) > 0 && !order.Partly.Has(i) {
+			for _, old := range t.Old {
+				delete(inPart, old.Hash)
+			}
 		}
 	}
 	return inPart

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -75,5 +76,19 @@ func TestFollowers_spareMostRoundTrips(t *testing.T) {
 		if t.Logf("%d rows at each of 1,000 places: %d round trips, and %d with followers", rows, without, with); with*4 >= without {
 			t.Error("that spares too few")
 		}
+	}
+}
+
+func TestJob_BuildsWholeWhatItWasNotOrderedInPart(t *testing.T) {
+	splits, other := []prolly.Subtree{{Hash: chunk.Hash{1}}}, []prolly.Subtree{{Hash: chunk.Hash{2}}}
+	order := &epoch.Order{Tasks: []prolly.Task{{Old: splits}, {Old: splits}, {Old: other}}, Partly: epoch.NewBits(3)}
+	order.Partly.Set(0)
+	order.Partly.Set(2)
+	j := &job{inPart: func() map[chunk.Hash]bool { return lackedInPart(order, func(prolly.Subtree) bool { return true }) }}
+	if !j.holdsWhole(order.Tasks[1]) {
+		t.Error("a piece that splits off is built in part, and its lead takes it for whole")
+	}
+	if j.holdsWhole(order.Tasks[2]) {
+		t.Error("a segment that was ordered in part is fetched whole")
 	}
 }

@@ -65,7 +65,7 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	j.rank, j.free = rank, append(j.free, leave)
 	j.queue = b.x.NewQueue(j.Ctx, since, j.moved)
 	j.local, j.made, j.fetched = map[epoch.Name]*extsort.Set{}, make(chan made, 1), make(chan struct{})
-	j.inPart = sync.OnceValue(func() map[chunk.Hash]bool { return b.lackedInPart(a.Order) })
+	j.inPart = sync.OnceValue(func() map[chunk.Hash]bool { return lackedInPart(a.Order, b.mayLack) })
 	holders := map[member.ID]bool{}
 	for _, input := range a.Order.Inputs {
 		for _, from := range input.Sources {
