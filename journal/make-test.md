@@ -146,6 +146,8 @@ Three more of the trace's lost segments were not meant to be built in part. They
 several tasks can share.
 
 [Both causes of the first row are mended](bugs/a-segment-built-in-part-is-not-made-again.md). The second row is open.
+For the third, **the set-up has changed,** and no edit, limit or check. It keeps its first small epoch uncopied until it has seen who built it, and takes the two stations,
+one of each side, that built most of it together. Before, it took each for itself, and the twin by its custody.
 
 **`TestCopiesAreListedAndCompressedOnce` found the budget of memory spent,** which [counted the heap](one-budget-of-memory.md) of all the tests in its process.
 A budget that is held spent gives the same failure. The heap of the run that failed was not measured.

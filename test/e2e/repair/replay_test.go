@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,18 +28,25 @@ import (
 	. "tidewater/test/harness"
 )
 
-// hoard makes some stations keep what they build from all other stations' copiers and repair passes, until they restart.
+// hoard makes some stations keep what they build from all other stations' copiers and repair passes, until they restart or are released.
 // Those wait, as they would for one that is busy.
-func hoard(f *Fleet, hoarders ...*TestPeer) {
+func hoard(f *Fleet, hoarders ...*TestPeer) (release func()) {
+	var released atomic.Bool
 	for _, s := range f.Stations {
 		s.Core().WorkingStation().Custody().WaitForCopier()
 	}
 	for _, p := range hoarders {
 		p.Core().Node.Handle(link.Method{Name: "copy"}, func(ctx context.Context, stream *link.Stream) error {
-			for op.Sleep(ctx, time.Second) == nil && stream.Send([]any{nil, nil}) == nil {
+			for op.Sleep(ctx, time.Second) == nil && !released.Load() && stream.Send([]any{nil, nil}) == nil {
 			}
 			return errors.New("no")
 		})
+	}
+	return func() {
+		for _, p := range hoarders {
+			p.Core().WorkingStation().Custody().Copier.Serve()
+		}
+		released.Store(true)
 	}
 }
 
@@ -90,30 +98,34 @@ func stopAtOnce(f *Fleet, stations ...*TestPeer) {
 	Check(f.T, stopping.Wait())
 }
 
-// placeBuilder moves to a place in the list the station of the sequencer's side, from there on, that has built most of the head since load.
-// Small epochs go to the custodians that are nearest to the sequencer. That is measured in the
-// handshakes, which a busy machine slows unevenly, and two stations of five may then build next to nothing.
-func placeBuilder(f *Fleet, place int) {
+// pickBuilders has a small epoch built, and returns the two stations, one of each side, that have built most of it together.
+// The first is moved to a place in the list, and the second to its end. That one is not the standby, which must remember the epochs.
+// Small epochs go to the custodians that are nearest to each lead. That is measured in the
+// handshakes, which a busy machine slows unevenly, and two stations that share much custody may then build nothing in common.
+func pickBuilders(f *Fleet, place int) (builders []*TestPeer) {
 	sequencer := f.Stations[0]
-	loaded := Must(history.LoadRoot(Patient, sequencer.Core().Store, Must(chunk.ParseHash(f.Loaded))))
-	built := Must(prolly.AddedSegments(Patient, sequencer.Core().Store, sequencer.Core().WorkingStation().Head().Top, loaded.Top, func([]byte) bool { return true }))
-	rest := f.Stations[place:]
-	counts, across := make([]int, len(rest)), f.Across(sequencer)
-	for _, seg := range built {
-		for i, s := range rest {
-			if slices.Index(sequencer.Core().Exchange.Builders.Of(seg.Anchor), s.Core().Self.ID()) >= 0 && !slices.Contains(across, s) {
-				counts[i]++
+	release := hoard(f, f.Stations...) // so that only its builders have a segment
+	root := sequencer.Rewrite(100, 1)
+	across, standby := f.Across(sequencer), sequencer.Core().Rosters.Roster().Succession()[1]
+	own, most := f.Stations[place:], 0
+	if place == 0 { // the sequencer keeps its place
+		own = own[:1]
+	}
+	for _, builder := range own {
+		for _, twin := range across {
+			pair := []*TestPeer{builder, twin}
+			if n := len(holdAlone(f, pair, root)); n > most && !slices.Contains(across, builder) && twin.Core().Self.ID() != standby {
+				builders, most = pair, n
 			}
 		}
 	}
-	if place == 0 { // the sequencer keeps its place
-		counts = counts[:1]
+	if release(); builders == nil {
+		f.T.Fatalf("no station that could be number %d has built anything together with a twin", place)
 	}
-	at := slices.Index(counts, slices.Max(counts))
-	if counts[at] == 0 {
-		f.T.Fatalf("no station that could be number %d has built anything", place)
-	}
-	rest[0], rest[at] = rest[at], rest[0]
+	at := slices.Index(f.Stations, builders[0])
+	f.Stations[place], f.Stations[at] = f.Stations[at], f.Stations[place]
+	f.Stations = append(slices.DeleteFunc(f.Stations, func(s *TestPeer) bool { return s == builders[1] }), builders[1])
+	return builders
 }
 
 // uncopiedFleet returns a fleet in which two builders alone have segments of a large root and of some small ones
@@ -123,10 +135,8 @@ func uncopiedFleet(t *testing.T, holder int) (f *Fleet, builders []*TestPeer, ro
 	f = NewFleet(t, 5, 6)
 	f.Load(3000)
 	f.AwaitCheckpoint() // or the next root is built where the last one was
-	f.Stations[0].Rewrite(100, 1)
+	builders = pickBuilders(f, holder)
 	f.AwaitCheckpoint()
-	placeBuilder(f, holder)
-	builders = withTwin(f, f.Stations[holder])
 	boat := f.Join("boat")
 	Must(boat.Keep(Patient, Filter{}))
 	hoard(f, builders...)
