@@ -134,6 +134,8 @@ func copyWithATag(t *testing.T) (f *Fleet, boat, twin *TestPeer, retentionPasses
 	Must(boat.Tag(Patient, "paper", f.Loaded))
 	station.Rewrite(20, 1)
 	f.AwaitCheckpoint()
+	now := time.Now() // an epoch holds its base until the sequencer's next tick, and only the tag is to hold it here
+	Eventually(t, "the station let its epochs go", func() bool { return station.Core().DB.BuildingSince().After(now) })
 	boat.Reopen(Options{}, func() {
 		twin.Reopen(Options{}, func() { Check(t, errors.Join(os.RemoveAll(twin.Dir), os.CopyFS(twin.Dir, os.DirFS(boat.Dir)))) })
 	})
