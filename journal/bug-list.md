@@ -676,7 +676,7 @@ The tables above are as they were at that commit.
 | | Fixed | Open |
 |---|---|---|
 | Reproduced at `30dd7ed6` | 200 | 0 |
-| Found since | 68 | 8 |
+| Found since | 71 | 8 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -987,3 +987,4 @@ The tables above are as they were at that commit.
 | `a-job-marks-its-segments-in-one-batch` | A job of over 800,000 segments fails | reading of the store's batches | [Fixed](bugs/a-job-marks-its-segments-in-one-batch.md) |
 | `all-copies-counts-what-is-in-a-buffer` | `all_copies` is true while some roots' top nodes are not yet on a station's disk | the shore under faults | [Fixed](bugs/all-copies-counts-what-is-in-a-buffer.md) |
 | `review-blames-a-delete-that-is-over` | `review` counts a missing field, and its breach, for a member who deleted a record that is back | the shore under faults | [Fixed](bugs/review-blames-a-delete-that-is-over.md) |
+| `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |

@@ -947,3 +947,10 @@ The reader wrote none of these changes, and read every test that had lost or cha
 | Ten `TestKnownBug…` that are gone | Yes. Each successor wants the right answer or a refusal |
 | `shared_ids`, `sums`, `one_table`, `every_date`, the page's sheet at sea, a generalized subspecies | They follow new refusals and cuts. To mend every date of a log without ids [takes a `revert` first](bugs/corrects-deletes-yesterdays-log.md) |
 | The rest | Yes. They only add checks, or names and set-ups have changed |
+
+Two set-ups changed after that reading.
+
+| Test | As strict as before? |
+|---|---|
+| `uncopiedFleet`, for four tests of lost builders | Yes, by a reader who did not write it. It loses the pair that built most together, where it chose the twin by custody and sometimes lost nothing. The edits, limits and checks are the same |
+| `copyWithATag` | It now waits until the station has let its epochs go. `all_copies` comes a tick sooner than it did, so an epoch still held the root, and two tests of known bugs passed. The tests that want the root kept could have passed for that reason too. Only its writer has read this |

@@ -13,7 +13,18 @@ comparisons between builds, and the runs of designs that were replaced, as they 
 ## The runs behind the latest bursts
     bench portcall --binary BUILD --case burst --small 10
 
-The builds took turns, alone on 32 cores. Every answer was right. [The runs of `6fd92925`](#a-burst) are below.
+The builds took turns, alone on 32 cores. Every answer was right. [The runs of `6fd92925`](#a-burst) are below. In the very first run, the cores waited 46 s for the host.
+
+| | `30dd7ed6` | `26ece409` | Ratio of medians |
+|---|---|---|---|
+| The slowest call, s | 25.9, 23.9, 23.8 | 23.0, 23.3, 22.9 | 0.96 |
+| The median call, s | 22.4, 23.0, 22.3 | 22.4, 22.1, 20.7 | 0.99 |
+| The slowest small call, s | 3.61, 3.23, 3.50 | 3.44, 3.14, 3.03 | 0.90 |
+| Station CPU until the root, s | 157, 123, 120 | 117, 105, 114 | 0.93 |
+| Station CPU in all, s | 209, 172, 166 | 157, 150, 148 | 0.87 |
+| Until all is copied, s | 39.5, 34.9, 32.5 | 34.2, 40.8, 35.3 | 1.01 |
+| Between stations, MB | 2,055, 1,965, 1,957 | 2,006, 1,852, 1,866 | 0.95 |
+| A boat's peak, MiB | 509, 511, 515 | 259, 306, 315 | 0.60 |
 
 | | `d3ab02e9` | `312688d4` | Ratio of medians |
 |---|---|---|---|
@@ -473,6 +484,19 @@ All stay under the limit of 700 MiB. [The journal](speed-of-files.md#every-inter
   first, 41 s. `LOAD DATA`, `--replace-table` and `GOGC=400` were within 7% of the first. A `gc` before the push made the
   push 5% larger (`scattered`), so there is none.
 - Against Hyperbee2, at `39a7b3c` and a load of 10 to 24, the ratios were 6.8 to 8.6, and Tidewater received 0.9 MB less than at `5443211`.
+
+## 250 stations at `312688d4`
+Commit `312688d4` ran on 250 of [the usual stations](../docs/scale.md), with all 200 million records but only 540 boats. The sequencer's core was full
+throughout, mostly with the test network, and the loss of power left one group with a single custodian.
+[The journal](after-the-full-size.md) has what each of those cost.
+
+| Median / worst, s | Large calls | Small calls | Target |
+|---|---|---|---|
+| A burst | 82 / 89 | 11 / 15 | 35 and 3 for the worst: **missed** |
+| A burst with `sync FILTERS` | 124 / 131 | 15 / 18 | 30 and 3: **missed** |
+| A burst in which 25 stations lose power for 50 s | 139 / 146 | 61 / 74 | 10 more: **missed** |
+
+The load took 945 s, at 212,000 records a second. No station passed 591 MiB, none of these calls failed, and no answer was wrong.
 
 ## 250 stations, each root made once
 These two runs had [the usual machines](../docs/scale.md), but the boats shared a few of eight cores.

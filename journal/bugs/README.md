@@ -265,6 +265,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Rows for urgent jobs gave way to urgent jobs](urgent-rows-give-way.md)
 - [A job's missing segments shared the first one's search](one-search-for-many-segments.md)
 - [A segment that was built in part was not made again](a-segment-built-in-part-is-not-made-again.md)
+- [`all_copies` was true while top trees were only in a buffer](all-copies-counts-what-is-in-a-buffer.md)
 
 ## Hostile peers, and memory
 - [A station in a cut-off site reached 1,131 MiB](open-walks-fill-a-station.md)
