@@ -954,3 +954,4 @@ Two set-ups changed after that reading.
 |---|---|
 | `uncopiedFleet`, for four tests of lost builders | Yes, by a reader who did not write it. It loses the pair that built most together, where it chose the twin by custody and sometimes lost nothing. The edits, limits and checks are the same |
 | `copyWithATag` | It now waits until the station has let its epochs go. `all_copies` comes a tick sooner than it did, so an epoch still held the root, and two tests of known bugs passed. The tests that want the root kept could have passed for that reason too. Only its writer has read this |
+| `TestDelivery_looksOnlyAtWhatMoves` | It failed once under load, with two connections looked at where it wanted one. A call returns before its stream has ended, so presumably another's last frame came late. It now allows another connection only if bytes have moved on it |

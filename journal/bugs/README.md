@@ -143,6 +143,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [History listed a replaced edit as the newest](history-order-follows-the-clock.md)
 - [An import was refused for the row of a deleted record](import-refused-for-a-deleted-record.md)
 - [An attempt to break the fixes to undo and rescue](breaking-the-fixes-to-undo-and-rescue.md)
+- [`review` counted a missing field for a delete that was over](review-blames-a-delete-that-is-over.md)
 
 ## Files
 - [Shifted, split and cut rows were imported](csv-shifted-rows.md)

@@ -72,8 +72,16 @@ func TestDelivery_looksOnlyAtWhatMoves(t *testing.T) {
 	settle()
 	before := seen
 	check(t, callEcho(t.Context(), from, at(others[3])))
-	if moving := from.moving.list(); len(moving) != 1 || moving[0].peer.ID != others[3].self.ID() {
-		t.Errorf("after one call, %d connections are looked at", len(moving))
+	called := 0
+	for _, c := range from.moving.list() { // the end of an earlier call's stream may come this late
+		if l := c.line; c.peer.ID == others[3].self.ID() {
+			called++
+		} else if l.sent.Load() == l.looked.written && l.received.Load() == l.looked.received {
+			t.Error("a connection is looked at, and no byte has moved on it")
+		}
+	}
+	if called != 1 {
+		t.Errorf("after one call, %d connections to that station are looked at", called)
 	}
 	if settle(); seen.Sent == before.Sent || seen.Received == before.Received {
 		t.Error("that call was not counted")
