@@ -948,10 +948,10 @@ The reader wrote none of these changes, and read every test that had lost or cha
 | `shared_ids`, `sums`, `one_table`, `every_date`, the page's sheet at sea, a generalized subspecies | They follow new refusals and cuts. To mend every date of a log without ids [takes a `revert` first](bugs/corrects-deletes-yesterdays-log.md) |
 | The rest | Yes. They only add checks, or names and set-ups have changed |
 
-Two set-ups changed after that reading.
+These changed after that reading, and each had a reader who did not write it.
 
 | Test | As strict as before? |
 |---|---|
-| `uncopiedFleet`, for four tests of lost builders | Yes, by a reader who did not write it. It loses the pair that built most together, where it chose the twin by custody and sometimes lost nothing. The edits, limits and checks are the same |
-| `copyWithATag` | It now waits until the station has let its epochs go. `all_copies` comes a tick sooner than it did, so an epoch still held the root, and two tests of known bugs passed. The tests that want the root kept could have passed for that reason too. Only its writer has read this |
-| `TestDelivery_looksOnlyAtWhatMoves` | It failed once under load, with two connections looked at where it wanted one. A call returns before its stream has ended, so presumably another's last frame came late. It now allows another connection only if bytes have moved on it |
+| `uncopiedFleet`, for four tests of lost builders | Yes. It loses the pair that built most together, where it chose the twin by custody and sometimes lost nothing. The edits, limits and checks are the same |
+| `copyWithATag` | Yes. It now waits until the station has let its epochs go. `all_copies` comes a tick sooner than it did, so an epoch still held the root, and two tests of known bugs passed. The tests that want the root kept could have passed for that reason too. |
+| `TestDelivery_looksOnlyAtWhatMoves` | Yes, for idle connections, as a mutant shows. It would no longer notice a call that pings all others. It failed once under load, with two connections looked at where it wanted one. A call returns before its stream has ended, so presumably another's last frame came late. It now allows another connection only if bytes have moved on it |
