@@ -90,6 +90,8 @@ type DB interface {
 	Writers(ctx context.Context, root string) ([]WriterTip, error)
 	// History lists the edits that a root holds for one record, newest first.
 	History(ctx context.Context, id, root string) (History, error)
+	// WriteHistory is History in little memory. It writes one NDJSON [Change] for each edit.
+	WriteHistory(ctx context.Context, id, root string, w io.Writer) (truncated bool, err error)
 	// Review says what each member has committed that the head has and a root lacks. If since is empty, that is the root
 	// which this peer last published, or else the beginning.
 	Review(ctx context.Context, since string) (Review, error)

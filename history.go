@@ -109,26 +109,39 @@ func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
 
 // History implements DB.
 func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
-	return reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (History, error) { return p.history(ctx, id, root) }, root)
+	return reread(ctx, p, nil, func(ctx context.Context, _ io.Writer) (h History, err error) {
+		h.Truncated, err = p.history(ctx, id, root, func(c Change) error { h.Changes = append(h.Changes, c); return nil })
+		return h, err
+	}, root)
 }
 
-func (p *Peer) history(ctx context.Context, id, root string) (History, error) {
+// WriteHistory implements DB.
+func (p *Peer) WriteHistory(ctx context.Context, id, root string, w io.Writer) (truncated bool, err error) {
+	return reread(ctx, p, w, func(ctx context.Context, w io.Writer) (bool, error) {
+		out := bufio.NewWriterSize(w, peer.OutputBytes)
+		lines := json.NewEncoder(out)
+		lines.SetEscapeHTML(false)
+		truncated, err := p.history(ctx, id, root, func(c Change) error { return lines.Encode(c) })
+		return truncated, cmp.Or(out.Flush(), err)
+	}, root)
+}
+
+func (p *Peer) history(ctx context.Context, id, root string, f func(Change) error) (truncated bool, err error) {
 	if err := checkID(id); err != nil {
-		return History{}, err
+		return false, err
 	}
 	ctx = p.core.OfflineIfAtSea(fetch.ForReading(ctx), root)
 	trees := fetch.AsBestEffort(ctx, nil) // commits are never collected, so only the first read can be one
 	named, release, err := p.core.DB.Roots.ResolveToRead(trees, root)
 	defer release()
 	if err != nil {
-		return History{}, p.core.ExplainIfOffline(ctx, err)
+		return false, p.core.ExplainIfOffline(ctx, err)
 	}
 	var found []blame.Change
-	var truncated bool
 	if core.IsOffline(ctx) {
 		found, err = blame.HistoryAboard(ctx, p.core.DB, named.Version, id)
 	} else if _, err = p.core.DB.Views.Get(trees, named.Version, id); err != nil {
-		return History{}, p.core.DB.Roots.Explain(op.WithTimeout(trees, peer.MaxAside), err, named.Version)
+		return false, p.core.DB.Roots.Explain(op.WithTimeout(trees, peer.MaxAside), err, named.Version)
 	} else {
 		var whole bool
 		found, whole, err = p.core.Blame.History(ctx, p.core.DB, named.Version, id)
@@ -141,24 +154,30 @@ func (p *Peer) history(ctx context.Context, id, root string) (History, error) {
 		p.core.Directory.Want(c.Invite)
 	}
 	p.core.FetchNames(ctx)
-	changes, authors := make([]Change, len(found)), atlas.NewAuthors(p.core.DB)
-	reading := ctx
-	for i, c := range found {
-		edit, sure := c.Shown(reading, p.core.DB)
-		if !sure { // the older roots are not worth a wait each
-			reading = core.Offline(ctx)
-		}
-		found[i].Edit = record.Edit{} // a large record's history is in memory only once
-		changes[i] = Change{CommitInfo: p.commitInfo(c.Logged), Edit: edit.AppendJSON(nil)}
-		if changes[i].Withdrawn = !sure || c.Edit.Op == record.Withdraw || c.Edit.Op == record.Delete && c.Edit.Scope().Undoes; c.Hash.IsZero() {
-			changes[i].Root, changes[i].Author = "", p.authorOf(ctx, authors, c.Dot)
-		}
+	if err := p.showChanges(ctx, id, found, f); err != nil {
+		return false, p.core.ExplainIfOffline(ctx, err)
 	}
 	err = peer.Unseen(p.core.ExplainIfOffline(ctx, err), "earlier edits may be left out, and one whose commit is not aboard shows only the values that are")
 	if truncated && err == nil {
 		err = peer.PartialError("Older edits may be left out: the roots that lead to them were collected.")
 	}
-	return History{Changes: changes, Truncated: truncated}, err
+	return truncated, err
+}
+
+func (p *Peer) showChanges(ctx context.Context, id string, found []blame.Change, f func(Change) error) error {
+	reading, authors := ctx, atlas.NewAuthors(p.core.DB)
+	return blame.Each(ctx, p.core.DB, id, found, func(c blame.Change) error {
+		edit, sure := c.Shown(reading, p.core.DB)
+		if !sure { // the older roots are not worth a wait each
+			reading = core.Offline(ctx)
+		}
+		change := Change{CommitInfo: p.commitInfo(c.Logged), Edit: edit.AppendJSON(nil)}
+		change.Withdrawn = !sure || c.Edit.Op == record.Withdraw || c.Edit.Op == record.Delete && c.Edit.Scope().Undoes
+		if c.Hash.IsZero() {
+			change.Root, change.Author = "", p.authorOf(ctx, authors, c.Dot)
+		}
+		return f(change)
+	})
 }
 
 // A LogQuery asks for some of a root's commits.

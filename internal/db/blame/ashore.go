@@ -73,7 +73,8 @@ func Respond(ctx context.Context, db *atlas.DB, q Question) (a Answer, err error
 	}
 	var changes []Change
 	var whole bool
-	tab := newTab(db, mostCited)
+	tab := newTab(db)
+	tab.needsAll = true
 	defer tab.clear()
 	if slices.ContainsFunc(q.Bases, db.IsCollected) { // a boat that has been away still has it
 		if changes, whole, err = searchWithin(ctx, db, version, q.ID, db.Roots.MostSearched.Load(), tab); !whole && err == nil {
@@ -222,7 +223,7 @@ func (ask Shore) History(ctx context.Context, db *atlas.DB, version history.Vers
 	if err != nil {
 		return nil, false, err
 	}
-	tab := newTab(db, 0)
+	tab := newTab(db)
 	defer tab.clear()
 	pending, err := search(ctx, db, parts, []byte(id), tab)
 	if err != nil {

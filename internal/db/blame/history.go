@@ -24,21 +24,23 @@ import (
 // A Change is one commit's edit of one record.
 type Change struct {
 	core.Logged
-	Edit record.Edit
+	Edit record.Edit // in a long history, only Each has it
+
+	unread int64 // the size of an edit that is left in its run
 }
 
 // History returns the edits of one record that a version holds, newest first.
 // Once old roots are collected, or if an edit is a rescued copy, only an index or a search of every commit finds them all.
 // If neither can be had it returns those that it could trace, and whole is false.
 func History(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
-	tab := newTab(db, 0)
+	tab := newTab(db)
 	defer tab.clear()
 	return historyWithin(op.Begin(ctx), db, version, id, db.Roots.MostSearched.Load(), tab)
 }
 
 // HistoryAboard is History from what is aboard, with ErrPartial if that may not be all. It asks no other peer.
 func HistoryAboard(ctx context.Context, db *atlas.DB, version history.Version, id string) ([]Change, error) {
-	tab := newTab(db, 0)
+	tab := newTab(db)
 	defer tab.clear()
 	changes, whole, err := trail{db: db, id: id, tab: tab, aboard: true}.trace(core.Offline(op.Begin(ctx)), version)
 	if err == nil && !whole {
@@ -163,8 +165,8 @@ func changesIn(ctx context.Context, db *atlas.DB, p history.Part, wanted func(re
 	tab *tab) (changes []Change, err error) {
 	commits, err := db.SkimRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
 		if p.From <= d.Seq && d.Seq <= p.To && e.Op != record.Seen && wanted(e) {
-			changes = append(changes, Change{core.Logged{Dot: d}, e.Clone()})
-			return tab.add(ctx, e)
+			changes = append(changes, Change{Logged: core.Logged{Dot: d}, Edit: e.Clone()})
+			return tab.add(ctx, &changes[len(changes)-1])
 		}
 		return nil
 	})
@@ -347,7 +349,7 @@ func (t trail) follow(ctx context.Context, l *lead) (err error) {
 	} else if err != nil {
 		return err
 	}
-	return t.tab.add(ctx, l.change.Edit)
+	return t.tab.add(ctx, &l.change)
 }
 
 // getUnlessCollected is get for a root that may well have been collected ashore, which it finds out without
@@ -500,7 +502,7 @@ func withRemains(changes []Change, state record.State, id string, dot record.Dot
 	i := slices.IndexFunc(changes, func(c Change) bool { return c.Dot == dot })
 	if i < 0 {
 		return append(changes, change)
-	} else if len(change.Edit.Fields) > len(changes[i].Edit.Fields) {
+	} else if changes[i].unread == 0 && len(change.Edit.Fields) > len(changes[i].Edit.Fields) {
 		changes[i] = change
 	}
 	return changes

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,5 +97,37 @@ func TestRowsThatAnImportFoundUnchangedAreNoChange(t *testing.T) {
 	}
 	if c := Must(blame.Log(ctx, p.DB, p.Head(), 1))[0]; c.Kind != history.Import || c.Edits != 2 || c.Seen != 1 {
 		t.Errorf("the log has %+v", c)
+	}
+}
+
+func TestALongHistoryIsNeverInMemoryAtOnce(t *testing.T) {
+	const versions, most = 60, 33 << 20
+	p := NewSea(t, 4).Add()
+	track := strings.Repeat("x", 900_000)
+	for n := range versions {
+		p.CommitLines(Put("a", fmt.Sprintf(`"track":"%d %s"`, n, track)))
+		if n%7 == 0 {
+			p.Settle()
+		}
+	}
+	for name, mostEdits := range map[string]uint64{"traced": 0, "searched": versions} {
+		changes, whole, err := blame.HistoryOnTab(ctx, p.DB, p.Head(), "a", mostEdits)
+		if err != nil || !whole || len(changes) != versions {
+			t.Fatalf("%s: %d edits, whole %v: %v", name, len(changes), whole, err)
+		}
+		n := versions
+		Check(t, blame.Each(ctx, p.DB, "a", changes, func(c blame.Change) error {
+			held := 0
+			for _, c := range changes {
+				held += c.Edit.Size()
+			}
+			if n--; held > most+7*len(track) || !strings.Contains(string(c.Edit.AppendJSON(nil)), fmt.Sprintf(`"%d %s"`, n, track)) {
+				t.Errorf("%s: edit %d is %.60s, and %d MiB are held", name, n, c.Edit.AppendJSON(nil), held>>20)
+			}
+			return nil
+		}))
+		if n != 0 {
+			t.Errorf("%s: %d edits are left out", name, n)
+		}
 	}
 }

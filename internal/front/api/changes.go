@@ -146,9 +146,11 @@ func (s *server) history(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	stale := s.stale(r, "root")
-	h, err := s.db.History(r.Context(), id, root)
-	return out.perhapsPartial(r, withStale(map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, stale), err)
+	more := withStale(map[string]any{}, s.stale(r, "root"))
+	return out.linesWith(r, "changes", more, nil, func(w io.Writer) (err error) {
+		more["truncated"], err = s.db.WriteHistory(r.Context(), id, root, w)
+		return err
+	})
 }
 
 // anyClient is the user to whom conflicts are listed. The server can't tell its clients apart.

@@ -395,6 +395,7 @@ paths:
                 required: [changes]
                 properties:
                   changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+                  count: {type: integer}
                   truncated: {type: boolean, description: "Older edits may be left out, as their roots are collected."}
                   unseen: &unseen {type: string, description: "Present if the request has partial=true and the answer may not be whole. It says what is missing."}
                   stale: *stale

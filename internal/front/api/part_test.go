@@ -27,11 +27,8 @@ func (shortDB) LogWith(context.Context, tidewater.LogQuery) ([]tidewater.CommitI
 func (shortDB) OwnStatus(context.Context) (tidewater.Status, error)     { return tidewater.Status{}, nil }
 func (shortDB) Members(context.Context) ([]tidewater.MemberInfo, error) { return nil, notAll }
 
-func (shortDB) History(_ context.Context, id, _ string) (tidewater.History, error) {
-	if id == "old" {
-		return tidewater.History{Truncated: true}, notAll
-	}
-	return tidewater.History{}, notAll
+func (shortDB) WriteHistory(_ context.Context, id, _ string, _ io.Writer) (truncated bool, _ error) {
+	return id == "old", notAll
 }
 
 func (shortDB) Query(context.Context, tidewater.Query, io.Writer) (tidewater.QueryResult, error) {

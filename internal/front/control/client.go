@@ -144,6 +144,10 @@ func (c *Client) History(ctx context.Context, id, root string) (tidewater.Histor
 	return call[tidewater.History](ctx, c, "history", pair{id, root})
 }
 
+func (c *Client) WriteHistory(ctx context.Context, id, root string, w io.Writer) (truncated bool, err error) {
+	return exchange[bool](ctx, c, "write-history", pair{id, root}, nil, w)
+}
+
 func (c *Client) Merge(ctx context.Context, roots []string) (string, error) {
 	return call[string](ctx, c, "merge", roots)
 }

@@ -123,6 +123,9 @@ func routes(mux *router, db tidewater.DB) http.Handler {
 	handle(mux, "history", func(ctx context.Context, p pair) (tidewater.History, error) {
 		return db.History(ctx, p.First, p.Second)
 	})
+	handleDownload(mux, "write-history", func(ctx context.Context, p pair, w io.Writer) (bool, error) {
+		return db.WriteHistory(ctx, p.First, p.Second, w)
+	})
 
 	handle(mux, "merge", db.Merge)
 	handle(mux, "verify", func(ctx context.Context, a verifyArgs) (tidewater.VerifyResult, error) {
