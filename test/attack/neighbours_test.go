@@ -90,20 +90,18 @@ func TestNeighboursCommit_IsReadAgainWithoutAsking(t *testing.T) {
 	}
 }
 
-func TestKnownBugASilentNeighbourHidesTheOthers(t *testing.T) {
-	knownbug.Expect(t, "the healthy neighbour's commit can't be read", func(t *testing.T) {
-		f := newFleet(t, 1)
-		reader, healthy, silent := f.join("boat"), f.join("boat").serve(), f.join("boat").serve()
-		f.stations[0].reopen()
-		reader.meet(healthy, silent)
-		reader.holds(healthy.put("a"), "a")
-		silent.onLocate(func(ctx context.Context) { <-ctx.Done() })
-		core := harness.CoreOf(reader.Peer)
-		core.Exchange.Meet(link.Target{ID: harness.CoreOf(silent.Peer).Self.ID(), Addr: silent.addr})
-		if _, err := reader.ids(tidewater.WithTimeout(patient, 4*time.Second), healthy.put("b")); err != nil {
-			t.Fatalf("the healthy neighbour's commit can't be read: %v", err)
-		}
-	})
+func TestNeighboursCommit_IsReadPastASilentNeighbour(t *testing.T) {
+	f := newFleet(t, 1)
+	reader, healthy, silent := f.join("boat"), f.join("boat").serve(), f.join("boat").serve()
+	f.stations[0].reopen()
+	reader.meet(healthy, silent)
+	reader.holds(healthy.put("a"), "a")
+	silent.onLocate(func(ctx context.Context) { <-ctx.Done() })
+	core := harness.CoreOf(reader.Peer)
+	core.Exchange.Meet(link.Target{ID: harness.CoreOf(silent.Peer).Self.ID(), Addr: silent.addr})
+	if _, err := reader.ids(tidewater.WithTimeout(patient, 4*time.Second), healthy.put("b")); err != nil {
+		t.Fatalf("the healthy neighbour's commit can't be read: %v", err)
+	}
 }
 
 func TestKnownBugANeighboursPatchOnANewerRootCannotBeReadAtSea(t *testing.T) {

@@ -53,7 +53,7 @@ func (x *Exchange) askEstimate(ctx context.Context, req estimateRequest) (extent
 	}
 	req.BestEffort = fetch.BestEffort(ctx) != nil
 	err = Retry(ctx, "plan the query", func(ctx context.Context, _ func()) (bool, error) {
-		return x.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
+		return x.viaStation(ctx, func(ctx context.Context, to link.Target, _ bool) (bool, error) {
 			var err error
 			extents, err = link.Call[estimateRequest, []fetch.Extent](ctx, x.Node, to, estimateMethod, req)
 			if _, said := errors.AsType[*link.RemoteError](err); req.BestEffort && isDenial(err) {

@@ -81,6 +81,7 @@ type Exchange struct {
 	adrift     time.Time     // when a search for a station last outlasted dialTimeout
 
 	unproved sync.Map // invite key → the station that last showed a roster which did not prove it
+	silent   sync.Map // a neighbour's ID → how often it has been passed over since it last answered
 }
 
 // New returns an exchange that can ask, but answers nothing until Serve.
@@ -253,8 +254,8 @@ func (x *Exchange) noteAdrift(since time.Time) {
 }
 
 // viaStation runs a boat's request on the nearest station. While there is none,
-// or if that fails, it runs it on the boats nearby, unless this one is Private. ask reports whether it is done.
-func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, station bool) (bool, error)) (bool, error) {
+// or if that fails, it runs it on the boats nearby, unless this one is Private.
+func (x *Exchange) viaStation(ctx context.Context, ask Asker) (bool, error) {
 	type found struct {
 		id  member.ID
 		err error
@@ -266,12 +267,7 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 		id, err := x.Nearest(dialCtx)
 		nearest <- found{id, err}
 	}()
-	askBoats := func(boats []link.Target) bool {
-		return !x.Private.Load() && slices.ContainsFunc(boats, func(boat link.Target) bool {
-			done, err := ask(boat, false)
-			return done && err == nil
-		})
-	}
+	askBoats := func(boats []link.Target) bool { return !x.Private.Load() && x.askNeighbours(ctx, boats, ask) }
 	var station found
 	soon, late := time.After(adriftTimeout), time.After(dialTimeout)
 	for waiting := true; waiting; {
@@ -297,7 +293,7 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 		x.noteAdrift(time.Time{})
 		var done bool
 		stop := x.waitBehindBacklog(ctx, station.id)
-		done, err = ask(link.Target{ID: station.id}, true)
+		done, err = ask(ctx, link.Target{ID: station.id}, true)
 		if stop(); done {
 			return true, err
 		}
@@ -327,7 +323,7 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 }
 
 // ViaStation is viaStation for the requests of other packages.
-func (x *Exchange) ViaStation(ctx context.Context, ask func(to link.Target, station bool) (bool, error)) (bool, error) {
+func (x *Exchange) ViaStation(ctx context.Context, ask Asker) (bool, error) {
 	return x.viaStation(ctx, ask)
 }
 

@@ -108,7 +108,7 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		if x.isStation() {
 			todo = j.fromCustodians(ctx, todo)
 		} else {
-			done, err = x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
+			done, err = x.viaStation(ctx, func(ctx context.Context, to link.Target, station bool) (bool, error) {
 				if station {
 					if todo = j.fromHarbour(ctx, to, todo); len(todo) > 0 {
 						x.forfeitIfOutlasted(ctx, wait, j.cause, todo[0].Anchor)

@@ -67,7 +67,7 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 		if x.isStation() {
 			return covered(x.findRuns(ctx, want, everyone))
 		}
-		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
+		return x.viaStation(ctx, func(ctx context.Context, to link.Target, station bool) (bool, error) {
 			req := runsRequest{Want: want, Reach: everyone, Patience: stationsPatience(ctx)}
 			if station && fetch.IsOnABoatsWord(ctx) {
 				req.Timeout = op.Timeout(ctx)
@@ -300,7 +300,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			conclude(ctx, watchdog, found)
 			return true, nil
 		}
-		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
+		return x.viaStation(ctx, func(ctx context.Context, to link.Target, station bool) (bool, error) {
 			var err error
 			if lost = 0; !station {
 				lost = time.Since(began)

@@ -96,7 +96,7 @@ func TestABoatAtSeaDoesNotWaitForAStationInEveryRequest(t *testing.T) {
 	boat, other := sh.join(member.Boat), link.Target{ID: sh.join(member.Boat).Self.ID()}
 	boat.Meet(other)
 	request := func(ctx context.Context) (answered bool) {
-		_, _ = boat.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
+		_, _ = boat.viaStation(ctx, func(ctx context.Context, to link.Target, _ bool) (bool, error) {
 			answered = to == other && ctx.Err() == nil
 			return true, nil
 		})

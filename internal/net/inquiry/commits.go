@@ -83,7 +83,7 @@ func (c commits) ask(ctx context.Context, q blame.Question) (blame.Answer, error
 	silence := max(op.Share(ctx, usualSilence), leastSilence)
 	err := exchange.Retry(ctx, "ask a station for the commits", func(ctx context.Context, advanced func()) (bool, error) {
 		triedStation := false
-		done, err := c.x.ViaStation(ctx, func(to link.Target, station bool) (_ bool, err error) {
+		done, err := c.x.ViaStation(ctx, func(ctx context.Context, to link.Target, station bool) (_ bool, err error) {
 			if !station {
 				return !triedStation, nil
 			}

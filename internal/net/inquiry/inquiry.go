@@ -122,7 +122,7 @@ func (g *gathering) throughRelay(ctx context.Context, v *verdict, places []uint3
 	req := Request{Question: g.question, Places: places, Silence: p.silence}
 	err := exchange.Retry(ctx, "ask the stations", func(ctx context.Context, advanced func()) (bool, error) {
 		triedStation := false
-		done, err := g.x.ViaStation(ctx, func(to link.Target, station bool) (bool, error) {
+		done, err := g.x.ViaStation(ctx, func(ctx context.Context, to link.Target, station bool) (bool, error) {
 			if !station {
 				return !triedStation, nil
 			}
