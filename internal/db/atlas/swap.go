@@ -19,8 +19,8 @@ import (
 )
 
 // Pack sends the chunks of the commits that theirs lacks, the logs of the roots
-// that those build on, and if both peers stand on one base, the prior state and credits of
-// the records that they edit.
+// that those build on, and the credits of the records that they edit. If both peers stand on one base,
+// it adds those records' prior state.
 func (db *DB) Pack(ctx context.Context, theirs head.Holdings, send func(chunk.Chunk) error) (head.Parcel, error) {
 	ours, parts, err := db.Commits.Outgoing(ctx)
 	if err != nil {
@@ -59,26 +59,41 @@ func (db *DB) Pack(ctx context.Context, theirs head.Holdings, send func(chunk.Ch
 			}
 		}
 	}
-	if len(parcel.Runs) == 0 || damaged || !slices.Equal(ours.Head.Bases, theirs.Head.Bases) {
+	if len(parcel.Runs) == 0 || damaged {
 		return parcel, nil
 	}
-	v, err := db.Views.Open(ctx, ours.Head)
-	if err != nil {
-		return parcel, err
+	if !slices.Equal(ours.Head.Bases, theirs.Head.Bases) {
+		_ = db.packPriors(core.Offline(ctx), ours.Head, &parcel, nil) // the commits go without their credits
+		return parcel, nil
 	}
-	defer v.Close()
-	tally := credit.Tally{}
-	err = v.EachPrior(op.WithTimeout(ctx, core.SeaTimeout), func(places prolly.Keys) error {
-		tallyEdited(core.Offline(ctx), v, places, tally)
+	err = db.packPriors(ctx, ours.Head, &parcel, func(v *view.View, places prolly.Keys) error {
 		list, err := db.Views.PutPins(places)
 		parcel.Pins = append(parcel.Pins, list.Hash)
 		return errors.Join(err, once(list), db.Views.WalkHeld(ctx, v.Base, index.Selection{Keys: places}, node))
 	})
+	return parcel, err
+}
+
+// packPriors gives a parcel the credits of the records under a version's pending edits. It passes their places to send,
+// unless that is nil.
+func (db *DB) packPriors(ctx context.Context, version history.Version, parcel *head.Parcel, send func(*view.View, prolly.Keys) error) error {
+	v, err := db.Views.Open(ctx, version)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	tally := credit.Tally{}
+	err = v.EachPrior(op.WithTimeout(ctx, core.SeaTimeout), func(places prolly.Keys) error {
+		if tallyEdited(core.Offline(ctx), v, places, tally); send == nil {
+			return nil
+		}
+		return send(v, places)
+	})
 	parcel.Credits = credit.Finder{Reader: db.reader, FindRuns: db.Commits.FindRuns}.Hearsay(core.Offline(ctx), tally)
 	if errors.Is(err, op.ErrUnreachable) {
-		return parcel, nil // the other boat can still carry what it can't read
+		return nil // the other boat can still carry what it can't read
 	}
-	return parcel, err
+	return err
 }
 
 // tallyEdited adds the records that lie at some places of a view's base, as its pending edits leave them.

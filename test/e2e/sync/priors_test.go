@@ -160,3 +160,27 @@ func TestASwapBringsTheCreditsOfARecordThatItMovesIntoAKeptArea(t *testing.T) {
 		t.Errorf("at sea, the credits are %+v", got)
 	}
 }
+
+// The two stand on different roots, so the boat has the record only because it once looked at it, or at one beside it.
+func TestASwapBetweenTwoRootsBringsTheCreditsOfAMovedRecord(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	const skate = `{"occurrenceID":"skate","decimalLatitude":10,"decimalLongitude":10}`
+	Must(f.Stations[0].Import(Patient, strings.NewReader(skate), ImportOptions{Message: Credit{Title: "Skates"}.Message("")}))
+	f.Stations[0].MustSync()
+	other, area := f.Join("boat"), Filter{BBox: "19,19,21,21"}
+	Must(other.Keep(Patient, Filter{BBox: "9,9,11,11"}))
+	f.Stations[0].MustCommit(Put(1))
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, area))
+	Must(boat.Get(Patient, "skate", ""))
+	f.CutOff(true)
+	other.MustCommit(`{"op":"patch","id":"skate","set":{"decimalLatitude":20,"decimalLongitude":20}}`)
+	boat.SyncWith(other.MustServe(ServeOptions{ManualSync: true}).Addr())
+	Check(t, other.Close())
+	got := Must(boat.Query(Hasty, Query{Filter: area, Credits: true}, io.Discard)).Credits
+	if got.Incomplete || len(got.Datasets) != 1 || got.Datasets[0].Title != "Skates" {
+		t.Errorf("at sea, the credits are %+v", got)
+	}
+}
