@@ -144,10 +144,10 @@ func (f *fork) readJournal(entries [][]byte) error {
 // takeOn adopts the commits that the head's base lacks, but for those that follow one which is nowhere.
 func (f *fork) takeOn(ctx context.Context) error {
 	db := f.db
-	f.advance(ctx)
-	if err := f.listSettled(ctx); err != nil {
+	if err := f.listSettled(ctx, db.Head().Bases...); err != nil && db.cfg.Ashore {
 		return err
 	}
+	f.advance(ctx)
 	base, err := db.Base(ctx, history.Version{Bases: db.Head().Bases})
 	if err != nil {
 		return err
@@ -174,22 +174,9 @@ func (f *fork) advance(ctx context.Context) {
 	}
 	for _, h := range f.roots() {
 		if root, err := history.LoadRoot(ctx, f.db.store, h); err == nil {
-			f.listProof(ctx, root)
+			_ = f.listSettled(core.Offline(ctx), h)          // the root has them in any case
 			_ = f.db.Keeper.Advance(core.Offline(ctx), root) // or else joinHeads does without
 		}
-	}
-}
-
-// listProof lists the strays' runs that lead from the head's base to root. They show at sea that root has the commits
-// which are still pending here.
-func (f *fork) listProof(ctx context.Context, root history.Root) {
-	ours := history.NewPast(ctx, f.db.store, history.Version{Bases: f.db.Head().Bases})
-	theirs := history.NewPast(ctx, f.db.store, history.Settled(root.Hash))
-	runs := slices.DeleteFunc(slices.Clone(f.runs), func(run history.Info) bool {
-		return run.Last <= ours.Seq(run.Writer) || run.Last > theirs.Seq(run.Writer) || f.db.RunIndex.Has(run) || !f.db.Commits.HoldsRun(ctx, run)
-	})
-	if len(runs) > 0 {
-		_ = f.db.adopt(core.Offline(ctx), history.Distinct(runs)) // the root has them in any case
 	}
 }
 
@@ -218,13 +205,10 @@ func (f *fork) joinHeads(ctx context.Context) error {
 	})
 }
 
-// listSettled lists a station's runs that its head's bases have and only a stray lists, as when the journal is the other
-// copy's. Without them the bases could not be merged.
-func (f *fork) listSettled(ctx context.Context) error {
-	if !f.db.cfg.Ashore {
-		return nil
-	}
-	settled := history.NewPast(ctx, f.db.reader, history.Version{Bases: f.db.Head().Bases})
+// listSettled lists the runs that some roots have and only a stray lists. They prove that one root holds another, or the
+// commits that are still pending here. A journal that is the other copy's may have given the head both.
+func (f *fork) listSettled(ctx context.Context, roots ...chunk.Hash) error {
+	settled := history.NewPast(ctx, f.db.reader, history.Version{Bases: roots})
 	return f.db.adopt(ctx, history.Distinct(slices.DeleteFunc(slices.Clone(f.runs), func(run history.Info) bool {
 		return settled.Seq(run.Writer) < run.Last || f.db.RunIndex.Has(run) || !f.db.Commits.HoldsRun(ctx, run)
 	})))

@@ -399,3 +399,49 @@ func TestKnownBugASyncedDriveCanEndAKeptAreaAtSea(t *testing.T) {
 		}
 	})
 }
+
+// Each laptop commits (c), syncs (s) and collects (g) in some order, with one commit pending on both at the start.
+func TestSyncedDrive_LeavesOutNoRecordOfEitherCopy(t *testing.T) {
+	drives := map[string]func(string) bool{
+		"first":   always,
+		"journal": func(name string) bool { return strings.HasPrefix(name, "commits.") },
+		"packs":   func(name string) bool { return !strings.HasPrefix(name, "commits.") },
+		"second":  func(string) bool { return false },
+	}
+	for drive, keeps := range drives {
+		for _, one := range []string{"c", "cg", "g", "gcg", "csc", "csg"} {
+			for _, other := range []string{"csg", "cscsg", "csgc", "cgs", "csgcsg"} {
+				t.Run(drive+"/"+one+"/"+other, func(t *testing.T) {
+					t.Parallel()
+					f := NewFleet(t, 1, 4)
+					boat, records := f.Join("boat"), 1
+					Must(boat.Keep(Patient, Filter{IDFrom: "r"}))
+					boat.MustCommit(Put(1))
+					note := boat.NoteOfLastCommit()
+					work := func(steps string) {
+						for i, step := range steps {
+							switch step {
+							case 'c':
+								records++
+								boat.MustCommit(Put(records))
+							case 's':
+								boat.MustSync()
+							case 'g':
+								boat.MustCollect()
+								rewritePacks(boat, 100*records+i)
+							}
+						}
+					}
+					useOnTwoMachines(boat, func() { Check(t, os.Remove(note)); work(one) }, func() {
+						Check(t, os.WriteFile(note, nil, 0o600)) // the writer goes on here
+						work(other)
+						f.CutOff(true)
+					}, keeps, conflicted)
+					if got, err := boat.Ask(Hasty, Query{Filter: Filter{IDFrom: "r"}}); len(got) != records || err != nil {
+						t.Errorf("the kept query has %d records of %d, with the error %v", len(got), records, err)
+					}
+				})
+			}
+		}
+	}
+}
