@@ -988,3 +988,7 @@ The tables above are as they were at that commit.
 | `all-copies-counts-what-is-in-a-buffer` | `all_copies` is true while some roots' top nodes are not yet on a station's disk | the shore under faults | [Fixed](bugs/all-copies-counts-what-is-in-a-buffer.md) |
 | `review-blames-a-delete-that-is-over` | `review` counts a missing field, and its breach, for a member who deleted a record that is back | the shore under faults | [Fixed](bugs/review-blames-a-delete-that-is-over.md) |
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
+| `a-history-fills-its-asker` | A `history` of some hundreds of MB takes the peer that asks for it past 700 MiB | limits | [Fixed](bugs/history-of-a-large-record-exhausts-a-station.md#the-asker) |
+| `paused-neighbour-hides-the-others` | At sea, one neighbour that hangs makes reads of another's commits exit 3 | reads at sea | [Fixed](bugs/paused-neighbour-hides-the-others.md) |
+| `swap-between-roots-ends-exports` | After a swap between boats on different roots, a kept area can't be exported | links | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
+| `another-laptops-journal-hides-a-commit` | A synced drive that keeps one laptop's packs and the other's journal leaves a saved record out of the head | orders of work on a synced drive | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#after-both-have-collected) |

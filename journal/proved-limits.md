@@ -94,6 +94,18 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
   that name it, with a warning. Import a classification that has it. [Why](whole-taxa.md#what-is-left).
   `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus`
 
+### What a boat at sea doesn't hold
+In each, two atlases give the boat the same data and have different answers, so the search exits 3.
+
+- **A search by taxon in a kept area can't place a name that is first recorded at sea,** if the classification is too large to be
+  kept unasked. Run `taxa keep` before you sail.
+  [Why](bugs/new-name-ends-a-search-by-taxon.md#still-open). `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea`
+- **A boat that keeps only a filter's matches can't search for a new genus, an oddly numbered new event, or an inner name that is
+  far more common elsewhere.** Keep an area. [Why](bugs/search-within-kept-one-fails.md#still-open).
+  `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea`
+- **A pending delete of a corrected row by folder version 8 ends the kept queries that match it.** Sync before you upgrade.
+  [Why](bugs/upgrade-at-sea-ends-kept-queries.md). `TestKnownBugAnOldDeleteEndsKeptQueriesAtSea`
+
 ## Chosen behaviour
 These are the rarer cases, and the finer points of those in the manual.
 

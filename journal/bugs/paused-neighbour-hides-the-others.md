@@ -6,6 +6,12 @@
 
 **Cause.** `viaStation` asks boats one after another, with no limit for each, so a silent one uses up the timeout.
 
-**Open.** No fix was tried. A limit for each boat must not cut off a large answer on a slow link, and the callers aren't safe for asking several at once.
+**Fix.** While there is another to ask, a boat that sends no more than pings for 1.5 s, or a quarter of the timeout, is passed
+over. It is then asked last, and has twice as long each time until it answers. So a large answer on a slow link is not cut off,
+and a boat that thinks for long still gets through. To ask all at once was rejected, as the callers aren't safe for that, and
+each node would come several times.
 
-**Test.** `TestKnownBugASilentNeighbourHidesTheOthers`.
+**Cost.** The first read after a neighbour hangs takes that much longer. With two neighbours or more, one that needs longer to
+begin its answer is asked twice.
+
+**Test.** `TestNeighboursCommit_IsReadPastASilentNeighbour`.

@@ -11,4 +11,7 @@ while the commits are out of reach, and the next sync replaces them. A boat that
 until then. Only carrying the commit would have hidden all its writer's later work. If neither boat has the credit, the
 export still exits 3.
 
-**Test.** `TestASwapBringsTheCreditsOfARecordThatItMovesIntoAKeptArea`.
+The notes first went only with the records' prior states, which need both boats to stand on one root. They now go with
+every swap and file. That costs the sender a reading of its pending edits.
+
+**Tests.** `TestASwapBringsTheCreditsOfARecordThatItMovesIntoAKeptArea`, `TestASwapBetweenTwoRootsBringsTheCreditsOfAMovedRecord`.

@@ -13,4 +13,10 @@ under which the held names could not be placed. Commits that build on it are car
 classifications would let the harmless ones in, but costs a pass over up to 2.5 million names for each search. A boat's
 own import at sea still needs all the records.
 
+## The boat's own import
+If the new classification puts one more name under the taxon, no rule can answer: a record ashore may have that name. We began
+a comparison that would pass the other imports, by finding no changed entry under the taxon. That is not enough. A homonym is
+placed by its record's other names, so a change outside the taxon can move a record into it. To allow for that refuses every
+import once the taxon has a homonym, as large ones do, so it was dropped.
+
 **Test.** `TestAnothersPendingTaxaLeaveAKeptSearchWorking`.

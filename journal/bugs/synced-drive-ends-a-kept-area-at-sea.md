@@ -7,6 +7,9 @@
 **Cause.** One copy's pending edits now lie over the other's later root. Neither has fetched that root's leaves of the edited records.
 
 **Why it is open.** To leave those edits carried, as before, gives the laptop that saved them a wrong answer with exit 0, and nothing in
-the folder says which laptop this is. The leaves could be built from the earlier ones where all commits in between are aboard. That was not tried.
+the folder says which laptop this is. In general no rule can answer. Take two later roots that differ only in a third member's record
+with the pending edit's id, outside the area. The laptops hold the same leaves of both, and the record shows differently. Only where
+every commit between the two roots is aboard, as in the test, could the leaves be built. That is not so once anyone else has
+synced, and was not built.
 
 **Test.** `TestKnownBugASyncedDriveCanEndAKeptAreaAtSea`.

@@ -8,6 +8,15 @@
 
 **Fix.** The strays' runs between the two roots are listed first.
 
-**Limit.** If the other copy has collected that run, the head still stays on the earlier root until the next sync, and says nothing.
+## After both have collected
+We had taken it that a collection drops that run. A boat's never does. But 120 orders of commits, syncs and collections on
+two laptops showed three that failed, two of them with a record missing and exit 0. In each, both had collected, and the drive
+had kept one's packs and the other's journal.
 
-**Test.** `TestSyncedDrive_KeepsWhatOneCopyHasSettledOfACommonCommit`.
+**Cause.** That journal gave the head a second base as the folder opened. The runs were listed only if they lay beyond the
+head's bases, so none was, and nothing proved that one base holds the other.
+
+**Fix.** All the strays' runs that a base of either head has are listed, by the function that did so for a station. The 120
+orders then passed, and so did 400 random ones with the drive choosing for each kind of file.
+
+**Tests.** `TestSyncedDrive_KeepsWhatOneCopyHasSettledOfACommonCommit`, `TestSyncedDrive_LeavesOutNoRecordOfEitherCopy`.

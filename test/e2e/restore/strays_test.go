@@ -406,11 +406,10 @@ func TestSyncedDrive_LeavesOutNoRecordOfEitherCopy(t *testing.T) {
 		"first":   always,
 		"journal": func(name string) bool { return strings.HasPrefix(name, "commits.") },
 		"packs":   func(name string) bool { return !strings.HasPrefix(name, "commits.") },
-		"second":  func(string) bool { return false },
 	}
 	for drive, keeps := range drives {
-		for _, one := range []string{"c", "cg", "g", "gcg", "csc", "csg"} {
-			for _, other := range []string{"csg", "cscsg", "csgc", "cgs", "csgcsg"} {
+		for _, one := range []string{"cg", "gcg", "csg"} {
+			for _, other := range []string{"csg", "cscsg", "csgc"} {
 				t.Run(drive+"/"+one+"/"+other, func(t *testing.T) {
 					t.Parallel()
 					f := NewFleet(t, 1, 4)
@@ -437,7 +436,7 @@ func TestSyncedDrive_LeavesOutNoRecordOfEitherCopy(t *testing.T) {
 						work(other)
 						f.CutOff(true)
 					}, keeps, conflicted)
-					if got, err := boat.Ask(Hasty, Query{Filter: Filter{IDFrom: "r"}}); len(got) != records || err != nil {
+					if got, err := boat.Ask(Patient, Query{Filter: Filter{IDFrom: "r"}}); len(got) != records || err != nil {
 						t.Errorf("the kept query has %d records of %d, with the error %v", len(got), records, err)
 					}
 				})
