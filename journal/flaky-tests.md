@@ -164,3 +164,9 @@ nodes never ends" as a `stuck replay`; 1924 and 2276 did. At that rate any chang
 Seed 246 has such a replay, but another station's `false lag` was checked first, and hid it. The first repair accepted that violation too. A second
 reader found that less strict, as the check for stuck replays could then be deleted unnoticed. So the test is as it was, and the simulator reports each station's
 missing copy, stuck replay and lag together, so that none hides another. No second reader has seen that change.
+
+## A disk in memory that deadlocked
+`TestFailureAtEveryStep` once hung for the whole hour, in `CrashClone`. Pebble's `MemFS` takes one read lock twice in `Link`, `Lock` and `ReuseForWrite`, so a clone that arrives in between waits for ever.
+The test had guarded `Link` alone. After a fault the store opens its index again in the background, and that calls `Lock`. The other side's goroutine was cut from the output, so this was read from the code.
+
+Every test that clones a disk now uses `test/crashdisk`, which keeps all three apart from a clone. Its own test hangs without that.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/test/crashdisk"
 )
 
 func TestFinish(t *testing.T) {
@@ -15,7 +17,7 @@ func TestFinish(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	disk := vfs.NewCrashableMem()
+	disk := crashdisk.New()
 	save := func(text string, failure error) error {
 		draft, err := disk.Create("/a.partial", vfs.WriteCategoryUnspecified)
 		check(err)

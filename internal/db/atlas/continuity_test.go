@@ -8,15 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
+	"tidewater/test/crashdisk"
 )
 
 func TestAWriterGoesOnAcrossRestartsButNotReboots(t *testing.T) {
 	notes := t.TempDir()
-	p := NewSea(t, 4).Restore(vfs.NewCrashableMem(), notes)
+	p := NewSea(t, 4).Restore(crashdisk.New(), notes)
 	for n := range 6 {
 		if p.CommitLines(Put("a", "")); n%2 == 0 {
 			Check(t, p.Commits.Seal())
@@ -37,7 +36,7 @@ func TestCopiedAndRestoredFoldersNeverReuseADot(t *testing.T) {
 	for seed := range uint64(1 + Sample(100)) {
 		rng, sea := rand.New(rand.NewPCG(seed, 0)), NewSea(t, 3)
 		machines := []string{t.TempDir(), t.TempDir(), ""}
-		backups := []*vfs.MemFS{sea.Restore(vfs.NewCrashableMem(), machines[0]).Backup()}
+		backups := []*crashdisk.Disk{sea.Restore(crashdisk.New(), machines[0]).Backup()}
 		var mu sync.Mutex
 		signed, want := map[history.Tip]bool{}, map[string]string{}
 		write := func(p *Peer, id string) {
@@ -83,7 +82,7 @@ func TestCopiedAndRestoredFoldersNeverReuseADot(t *testing.T) {
 
 func TestTheJournalCountsEvenIfACopyHasSealedIt(t *testing.T) {
 	sea := NewSea(t, 4)
-	p := sea.Restore(vfs.NewCrashableMem(), "")
+	p := sea.Restore(crashdisk.New(), "")
 	p.CommitLines(Put("a", ""))
 	_, parts, err := sea.Restore(p.Backup(), "").Commits.Outgoing(ctx)
 	Check(t, err)
@@ -95,7 +94,7 @@ func TestTheJournalCountsEvenIfACopyHasSealedIt(t *testing.T) {
 // All of a user's peers on one machine keep their notes, and their restart markers, in one folder.
 func TestAPeerThatDatesItsCommitsAheadLeavesOthersNotes(t *testing.T) {
 	sea, notes := NewSea(t, 4), t.TempDir()
-	p, ahead := sea.Restore(vfs.NewCrashableMem(), notes), sea.Add()
+	p, ahead := sea.Restore(crashdisk.New(), notes), sea.Add()
 	p.CommitLines(Put("a", ""))
 	p.Restart()
 	ahead.Cfg.NoteDir = notes

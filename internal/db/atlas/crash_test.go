@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/crashdisk"
 )
 
 // A fault is what goes wrong at one write or fsync.
@@ -43,7 +44,7 @@ var faults = []fault{
 // A faultyDisk fails from its nth change on. A write that fails is half done.
 type faultyDisk struct {
 	vfs.FS
-	memory *vfs.MemFS
+	memory *crashdisk.Disk
 	fault  fault
 
 	mu     sync.Mutex
@@ -52,7 +53,7 @@ type faultyDisk struct {
 }
 
 func newFaultyDisk(f fault, n int) *faultyDisk {
-	d := &faultyDisk{memory: vfs.NewCrashableMem(), fault: f, n: n}
+	d := &faultyDisk{memory: crashdisk.New(), fault: f, n: n}
 	d.FS = errorfs.Wrap(d.memory, errorfs.InjectorFunc(func(o errorfs.Op) error {
 		if o.Kind.ReadOrWrite() == errorfs.OpIsRead || o.Kind == errorfs.OpFileClose {
 			return nil

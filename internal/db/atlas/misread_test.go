@@ -21,10 +21,11 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
+	"tidewater/test/crashdisk"
 )
 
 // misreading starts a peer on a copy of a disk, and runs f while so many reads of packs in a row fail. It reports whether any did.
-func misreading(p *Peer, intact *vfs.MemFS, first, burst int64, f func()) (struck bool) {
+func misreading(p *Peer, intact *crashdisk.Disk, first, burst int64, f func()) (struck bool) {
 	var armed atomic.Bool
 	var reads atomic.Int64
 	disk := intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
@@ -47,7 +48,7 @@ func misreading(p *Peer, intact *vfs.MemFS, first, burst int64, f func()) (struc
 func TestRepairGivesUpNoCommitForAMomentOfReadErrors(t *testing.T) {
 	s := NewSea(t, 4)
 	s.Add()
-	intact := vfs.NewCrashableMem()
+	intact := crashdisk.New()
 	boat := s.Unstarted(intact)
 	Check(t, boat.Start())
 	boat.Offline.Store(true)
@@ -80,7 +81,7 @@ func TestAMomentOfReadErrorsAtSeaLeavesNoTrace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			intact := vfs.NewCrashableMem()
+			intact := crashdisk.New()
 			_, boat := BoatWithAPatch(t, intact)
 			boat.Cfg.Trees = func() ([]chunk.Hash, error) { return importer.Trees(boat.Cfg.Store) }
 			boat.Offline.Store(true)

@@ -25,6 +25,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
+	"tidewater/test/crashdisk"
 )
 
 // A stumble fails some operations of a disk in a row, reads too, once it has been set.
@@ -130,7 +131,7 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 }
 
 func TestTheLeafUnderASmallCommitSurvivesAPowerCut(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := crashdisk.New()
 	_, boat := BoatWithAPatch(t, disk)
 	var patches []string
 	for i := 0; i < 120; i += 4 {

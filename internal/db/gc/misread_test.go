@@ -18,6 +18,7 @@ import (
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/view"
+	"tidewater/test/crashdisk"
 )
 
 func TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead(t *testing.T) {
@@ -35,7 +36,7 @@ func TestBadSector_OnAFullDiskCostsNoKeptData(t *testing.T) {
 
 // Each chunk that a collection reads is in turn on a sector that stays bad for so long, while the rest of the disk answers.
 func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration, full bool) {
-	intact := vfs.NewCrashableMem()
+	intact := crashdisk.New()
 	_, boat := BoatWithAPatch(t, intact)
 	boat.Offline.Store(true)
 	want, _ := boat.Ask(boat.Head(), view.Query{Filter: KeptArea})

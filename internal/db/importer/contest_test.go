@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/crashdisk"
 )
 
 // syncSteps returns what a sync does, in order. The boat must be in range.
@@ -255,7 +256,7 @@ func TestOldCorrectionIsCheckedAfterAFault(t *testing.T) {
 		for done := 1; done <= 4; done++ {
 			t.Run(fmt.Sprint(name, "/power_cut_after_step_", done), func(t *testing.T) {
 				t.Parallel()
-				h, disk := newHarbour(t), vfs.NewCrashableMem()
+				h, disk := newHarbour(t), crashdisk.New()
 				h.a.Stop()
 				Must(vfs.Clone(h.a.Disk, disk, "/", "/", vfs.CloneSync))
 				h.a.Disk = disk

@@ -22,24 +22,25 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/crashdisk"
 	"tidewater/test/knownbug"
 )
 
 // withCrashableDisk gives a boat that has done nothing yet a disk that can be copied.
-func withCrashableDisk(boat *Peer) *vfs.MemFS {
-	disk := vfs.NewCrashableMem()
+func withCrashableDisk(boat *Peer) *crashdisk.Disk {
+	disk := crashdisk.New()
 	boat.Stop()
 	boat.Disk = disk
 	boat.Restart()
 	return disk
 }
 
-func copyOf(disk *vfs.MemFS) *vfs.MemFS {
+func copyOf(disk *crashdisk.Disk) *crashdisk.Disk {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 }
 
 // eachHarm starts a stopped boat on copies of its disk, each without one file or one sector.
-func eachHarm(boat *Peer, intact *vfs.MemFS, f func(harm string)) {
+func eachHarm(boat *Peer, intact *crashdisk.Disk, f func(harm string)) {
 	var files []string
 	for _, dir := range []string{"", "index/"} {
 		names, _ := intact.List("/peer/" + dir)
@@ -257,7 +258,7 @@ func TestJournal_PowerCutWhileItIsReplayed(t *testing.T) {
 }
 
 // powerCuts runs f, which starts a stopped peer, and returns what its disk might hold had the power gone at any write.
-func powerCuts(p *Peer, disk *vfs.MemFS, f func()) (cuts []*vfs.MemFS) {
+func powerCuts(p *Peer, disk *crashdisk.Disk, f func()) (cuts []*crashdisk.Disk) {
 	var mu sync.Mutex
 	var done bool
 	r := rand.New(rand.NewPCG(1, 1))

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
@@ -17,10 +15,11 @@ import (
 	"tidewater/internal/db/view"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/crashdisk"
 )
 
 // backUp returns an unstarted copy of a running boat's folder.
-func backUp(boat *Peer, disk *vfs.MemFS) *Peer {
+func backUp(boat *Peer, disk *crashdisk.Disk) *Peer {
 	backup := boat.Sea.Unstarted(copyOf(disk))
 	backup.Cfg.Signer, backup.Cfg.Place = boat.Cfg.Signer, fmt.Sprint("backup ", len(boat.Sea.Peers))
 	backup.Clock.Store(boat.Clock.Load() + 1000)

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
@@ -18,6 +16,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/crashdisk"
 	"tidewater/test/knownbug"
 )
 
@@ -89,7 +88,7 @@ func TestRepair_KnowsThatACommitHasLeftAfterAPowerCut(t *testing.T) {
 	withCrashableDisk(boat)
 	lost := sealed(boat, Put("a", ""))
 	sealed(boat, Put("b", ""))
-	var cut *vfs.MemFS
+	var cut *crashdisk.Disk
 	Check(t, boat.Commits.EachRunChunk(ctx, lost, func(chunk.Chunk) error { cut = boat.Backup(); return nil }))
 	boat.Stop()
 	boat.Disk = cut

@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/test/crashdisk"
 )
 
 var crashLimits = limits{packSize: 12 << 10, backlog: 1 << 20, replay: 1 << 20, cacheSize: 1 << 20, pages: 1}
@@ -143,7 +145,7 @@ func (h *history) verify(t *testing.T, disk vfs.FS, want progress) int {
 func TestPowerCutAtEveryStep(t *testing.T) {
 	type crash struct {
 		name string
-		disk *vfs.MemFS
+		disk *crashdisk.Disk
 		progress
 	}
 	var mu sync.Mutex
@@ -225,7 +227,7 @@ func TestLostWritesAreNeverConfirmed(t *testing.T) {
 		t.Fatal("Sync hid a failure")
 	}
 	failing.Store(false)
-	alter(t, disk.MemFS, s.packs.get(1).path, func(data []byte) { clear(data[512:1024]) })
+	alter(t, disk.Disk, s.packs.get(1).path, func(data []byte) { clear(data[512:1024]) })
 	if s.Sync() == nil || setMeta(s, "head", "3") == nil || s.Sync() == nil || s.Close() == nil {
 		t.Fatal("the store carried on after losing a write")
 	}

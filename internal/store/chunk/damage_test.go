@@ -12,11 +12,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/test/crashdisk"
 )
 
 // A sample is a small closed store: three chunks, the second a delta of the first, and a head after each.
 type sample struct {
-	disk    *vfs.MemFS
+	disk    *crashdisk.Disk
 	chunks  []Chunk
 	records []location
 	pack    string
@@ -25,7 +27,7 @@ type sample struct {
 func newSample(t *testing.T, l limits) sample {
 	r := seeded(1)
 	base := New(noise(r, 160))
-	sm := sample{disk: vfs.NewCrashableMem(), chunks: []Chunk{base, edited(r, base), New(bytes.Repeat([]byte("cod "), 30))}}
+	sm := sample{disk: crashdisk.New(), chunks: []Chunk{base, edited(r, base), New(bytes.Repeat([]byte("cod "), 30))}}
 	s := mustOpen(t, sm.disk, l)
 	for i, c := range sm.chunks {
 		check(t, s.Put(c, base))
@@ -266,7 +268,7 @@ func TestIndexDamagedWhileOpen(t *testing.T) {
 
 func TestIndexFromAnotherTime(t *testing.T) {
 	sm := newSample(t, roomy)
-	grow := func(value string, collect bool) *vfs.MemFS {
+	grow := func(value string, collect bool) *crashdisk.Disk {
 		disk := snapshot(sm.disk)
 		s := mustOpen(t, disk, roomy)
 		check(t, setMeta(s, "0", value))
@@ -278,7 +280,7 @@ func TestIndexFromAnotherTime(t *testing.T) {
 		return disk
 	}
 	for name, c := range map[string]struct {
-		packs, index *vfs.MemFS
+		packs, index *crashdisk.Disk
 		want         string
 	}{
 		"older":              {grow("a", false), sm.disk, "a"},

@@ -14,6 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/test/crashdisk"
 )
 
 func openWithDoubts(t *testing.T, disk vfs.FS, volatile string) *Store {
@@ -137,7 +139,7 @@ func TestANoteFollowsAPackThatGrowsWithoutAnFsync(t *testing.T) {
 
 func TestAnOpeningThatCannotEraseAFailedSaveDoesNotShowIt(t *testing.T) {
 	var doomed, dead atomic.Bool
-	mem, volatile := vfs.NewCrashableMem(), t.TempDir()
+	mem, volatile := crashdisk.New(), t.TempDir()
 	disk := errorfs.Wrap(mem, errorfs.InjectorFunc(func(o errorfs.Op) error {
 		if o.Kind == errorfs.OpFileSyncData && doomed.Swap(false) {
 			dead.Store(true)
@@ -176,7 +178,7 @@ func TestAnOpeningThatIsKilledDoesNotBringAFailedSaveBack(t *testing.T) {
 		volatile string
 	}
 	kills := make(chan remains, 1000)
-	mem, volatile := vfs.NewCrashableMem(), t.TempDir()
+	mem, volatile := crashdisk.New(), t.TempDir()
 	disk := errorfs.Wrap(mem, errorfs.InjectorFunc(func(o errorfs.Op) error {
 		if o.Kind != errorfs.OpFileSyncData && o.Kind != errorfs.OpFileWriteAt || !strings.HasSuffix(o.Path, ".pack") {
 			return nil

@@ -5,13 +5,15 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/test/crashdisk"
 )
 
 // A faultFS asks a function before each change to the disk whether it should fail.
 // A write that fails is torn in half. An fsync that fails behaves as on Linux:
 // the bytes stay readable, but no later fsync writes them.
 type faultFS struct {
-	*vfs.MemFS
+	*crashdisk.Disk
 	before func(op, path string) error
 
 	mu    sync.Mutex
@@ -24,11 +26,11 @@ type pageCache struct{ dirty, forgotten []extent }
 type extent struct{ from, to int64 }
 
 func newFaultFS(before func(op, path string) error) *faultFS {
-	return &faultFS{MemFS: vfs.NewCrashableMem(), before: before, files: map[string]*pageCache{}}
+	return &faultFS{Disk: crashdisk.New(), before: before, files: map[string]*pageCache{}}
 }
 
 // crash returns the disk as a power cut leaves it, with this share of the unsynced blocks and names.
-func (d *faultFS) crash(percent int, seed uint64) *vfs.MemFS {
+func (d *faultFS) crash(percent int, seed uint64) *crashdisk.Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: seeded(seed)})
@@ -50,17 +52,17 @@ func (d *faultFS) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error)
 	if err := d.before("create", path); err != nil {
 		return nil, err
 	}
-	f, err := d.MemFS.Create(path, c)
+	f, err := d.Disk.Create(path, c)
 	return d.wrap(path, true, f, err)
 }
 
 func (d *faultFS) OpenReadWrite(path string, c vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
-	f, err := d.MemFS.OpenReadWrite(path, c)
+	f, err := d.Disk.OpenReadWrite(path, c)
 	return d.wrap(path, false, f, err)
 }
 
 func (d *faultFS) OpenDir(path string) (vfs.File, error) {
-	f, err := d.MemFS.OpenDir(path)
+	f, err := d.Disk.OpenDir(path)
 	return d.wrap(path, true, f, err)
 }
 
@@ -68,16 +70,14 @@ func (d *faultFS) Remove(path string) error {
 	if err := d.before("remove", path); err != nil {
 		return err
 	}
-	return d.MemFS.Remove(path)
+	return d.Disk.Remove(path)
 }
 
 func (d *faultFS) Link(from, to string) error {
 	if err := d.before("link", to); err != nil {
 		return err
 	}
-	d.mu.Lock() // MemFS deadlocks if it is cloned during a Link
-	defer d.mu.Unlock()
-	return d.MemFS.Link(from, to)
+	return d.Disk.Link(from, to)
 }
 
 func (d *faultFS) Rename(from, to string) error {
@@ -87,7 +87,7 @@ func (d *faultFS) Rename(from, to string) error {
 	d.mu.Lock()
 	delete(d.files, to)
 	d.mu.Unlock()
-	return d.MemFS.Rename(from, to)
+	return d.Disk.Rename(from, to)
 }
 
 type faultFile struct {
@@ -181,6 +181,6 @@ func readAll(t testing.TB, disk vfs.FS, path string) []byte {
 }
 
 // snapshot copies a disk with all that has been written to it.
-func snapshot(disk *vfs.MemFS) *vfs.MemFS {
+func snapshot(disk *crashdisk.Disk) *crashdisk.Disk {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: seeded(0)})
 }

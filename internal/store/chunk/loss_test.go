@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/test/crashdisk"
 )
 
 func TestALossIsReportedUntilItIsDismissed(t *testing.T) {
@@ -39,7 +41,7 @@ func TestALossIsReportedUntilItIsDismissed(t *testing.T) {
 }
 
 func TestASavedBatchOutlivesAnySector(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := crashdisk.New()
 	s := mustOpen(t, disk, limits{packSize: 1 << 20, backlog: 1 << 20, replay: 1 << 20})
 	for _, name := range []string{"a", "b", "c"} {
 		var b Batch
@@ -85,7 +87,7 @@ func (f unreadableFile) ReadAt(b []byte, offset int64) (int, error) {
 }
 
 func TestReadErrorsWhileOpeningLoseNothing(t *testing.T) {
-	disk, unsaved := vfs.NewCrashableMem(), limits{packSize: 1 << 20, backlog: 1 << 20, replay: 1 << 20}
+	disk, unsaved := crashdisk.New(), limits{packSize: 1 << 20, backlog: 1 << 20, replay: 1 << 20}
 	s := mustOpen(t, disk, unsaved)
 	var b Batch
 	b.Set("head", []byte("saved"))
@@ -129,7 +131,7 @@ func TestReadErrorsWhileOpeningLoseNothing(t *testing.T) {
 func TestACollectionKeepsAPackWhileALiveChunkInItCannotBeRead(t *testing.T) {
 	for _, repair := range []string{"the sector is read after all", "the chunk is put again"} {
 		var failing atomic.Bool
-		disk := vfs.NewCrashableMem()
+		disk := crashdisk.New()
 		s := mustOpen(t, disk, roomy)
 		only := New(noise(seeded(7), 3*sectorSize))
 		check(t, s.Put(only, Chunk{}))
@@ -165,7 +167,7 @@ func TestACollectionKeepsAPackWhileALiveChunkInItCannotBeRead(t *testing.T) {
 func TestAChunkThatABadSectorHidFromTheOpeningIsFoundOnceItCanBeRead(t *testing.T) {
 	for _, by := range []string{"a scrub", "a collection"} {
 		var failing atomic.Bool
-		mem := vfs.NewCrashableMem()
+		mem := crashdisk.New()
 		s := mustOpen(t, mem, roomy)
 		only := New(noise(seeded(7), 3*sectorSize))
 		check(t, s.Put(only, Chunk{}))

@@ -36,7 +36,7 @@ func TestACollectionNeedsNoRoomForRecordsThatAreGone(t *testing.T) {
 	s := mustOpen(t, disk, roomy)
 	kept := putUpTo(t, s, 64)
 	check(t, s.Sync())
-	alter(t, disk.MemFS, s.packs.get(1).path, func(b []byte) { clear(b[:len(b)-sectorSize]) })
+	alter(t, disk.Disk, s.packs.get(1).path, func(b []byte) { clear(b[:len(b)-sectorSize]) })
 	markAll(t, s, kept)
 	disk.size.Store(disk.used() + 1<<20)
 	if st, err := s.Collect(t.Context(), 0, keepOnly(kept...)); err != nil || st.BytesFreed>>16 != 64 {

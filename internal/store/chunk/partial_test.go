@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/test/crashdisk"
 )
 
 // A mumFS lets no file grow past a limit. Like os.File, it reports 0 bytes of a write that it has taken in part.
@@ -42,7 +44,7 @@ func (f mumFile) WriteAt(b []byte, offset int64) (int, error) {
 }
 
 func TestWhatAFullDiskTookWithoutSayingSoDoesNotComeBack(t *testing.T) {
-	mem := vfs.NewCrashableMem()
+	mem := crashdisk.New()
 	disk := &mumFS{mem, math.MaxInt64}
 	s := mustOpen(t, disk, roomy)
 	j, _, err := s.Journal("commits")

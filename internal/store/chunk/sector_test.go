@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/test/crashdisk"
 )
 
 // unhurried leaves all that follows a checkpoint to the next opening.
@@ -27,7 +29,7 @@ func withBadSector(disk vfs.FS, failing *atomic.Bool, file string, at int64) vfs
 }
 
 func TestWhatWasKeptApartOutlivesAnySectorAfterACollection(t *testing.T) {
-	disk, r := vfs.NewCrashableMem(), seeded(1)
+	disk, r := crashdisk.New(), seeded(1)
 	s, spare, original := mustOpen(t, disk, roomy), New(noise(r, 100)), New(noise(r, 100))
 	check(t, errors.Join(s.Put(spare, Chunk{}), s.EndSector(), s.Put(original, Chunk{}), saveMeta(s, "head", "saved")))
 	for range 2 {
@@ -54,7 +56,7 @@ func TestWhatWasKeptApartOutlivesAnySectorAfterACollection(t *testing.T) {
 
 // The process ends before the index has heard of the move, so that it still names the pack that is gone.
 func TestAChunkThatWasMovedIntoABadSectorIsFoundOnceItCanBeRead(t *testing.T) {
-	disk, only := vfs.NewCrashableMem(), New(noise(seeded(7), 3*sectorSize))
+	disk, only := crashdisk.New(), New(noise(seeded(7), 3*sectorSize))
 	s := mustOpen(t, disk, unhurried)
 	check(t, s.Put(only, Chunk{}))
 	putUpTo(t, s, 1)
@@ -73,7 +75,7 @@ func TestAChunkThatWasMovedIntoABadSectorIsFoundOnceItCanBeRead(t *testing.T) {
 func TestAChunkInABadLastSectorIsFoundOnceItCanBeRead(t *testing.T) {
 	for _, found := range []string{"by the opening", "by a rebuild"} {
 		var failing atomic.Bool
-		mem, only, later := vfs.NewCrashableMem(), New(noise(seeded(7), 3*sectorSize)), New(noise(seeded(8), 100))
+		mem, only, later := crashdisk.New(), New(noise(seeded(7), 3*sectorSize)), New(noise(seeded(8), 100))
 		s := mustOpen(t, mem, unhurried)
 		check(t, errors.Join(s.Put(only, Chunk{}), s.Close()))
 		disk := withBadSector(mem, &failing, s.out.pack.path, 3*sectorSize)
@@ -99,7 +101,7 @@ func TestAChunkInABadLastSectorIsFoundOnceItCanBeRead(t *testing.T) {
 // A rebuild brings back a chunk that was dropped, so that to put it again writes nothing. The old index would drop it once more.
 func TestAnIndexThatWasDiscardedStaysAwayAfterAPowerCut(t *testing.T) {
 	for _, by := range []string{"the opening", "hand"} {
-		disk, again := vfs.NewCrashableMem(), New(noise(seeded(7), 100))
+		disk, again := crashdisk.New(), New(noise(seeded(7), 100))
 		s := mustOpen(t, disk, unhurried)
 		kept := putUpTo(t, s, 1)
 		check(t, s.Put(again, Chunk{}))

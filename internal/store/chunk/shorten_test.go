@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/test/crashdisk"
 )
 
 // A cuttingFS is a smallFS that can shorten a file, at once and durably.
@@ -20,11 +22,11 @@ func (d cuttingFS) Truncate(path string, size int64) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	data, _, err := readWhatIsThere(d.MemFS, path)
+	data, _, err := readWhatIsThere(d.Disk, path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(replaceFile(d.MemFS, path, data[:size]), syncDir(d.MemFS, testDir))
+	return errors.Join(replaceFile(d.Disk, path, data[:size]), syncDir(d.Disk, testDir))
 }
 
 func TestAFullDiskCollectsAPackFromALargerOne(t *testing.T) {
@@ -55,7 +57,7 @@ func TestAPowerCutWhileAPackIsShortenedLosesNothing(t *testing.T) {
 	b.Delete("deleted")
 	check(t, s.Save(&b))
 	var mu sync.Mutex
-	var crashes []*vfs.MemFS
+	var crashes []*crashdisk.Disk
 	cuts, hasRoom := 0, disk.before
 	disk.before = func(op, path string) error {
 		mu.Lock()
@@ -100,7 +102,7 @@ func TestAChunkThatWasMovedOffAnEndIntoABadSectorIsFoundOnceItCanBeRead(t *testi
 		check(t, errors.Join(s.Put(New(noise(r, 20<<10)), Chunk{}), s.Put(kept[n], Chunk{})))
 	}
 	check(t, s.Sync())
-	var after *vfs.MemFS
+	var after *crashdisk.Disk
 	cuts, hasRoom := 0, disk.before
 	disk.before = func(op, path string) error {
 		if op == "truncate" {
@@ -124,7 +126,7 @@ func TestAChunkThatWasMovedOffAnEndIntoABadSectorIsFoundOnceItCanBeRead(t *testi
 }
 
 // halfShortened returns the disk as it is before the second cut of a pack whose only marks were at its end, and the chunks that count.
-func halfShortened(t *testing.T) (after *vfs.MemFS, pack string, kept []Chunk) {
+func halfShortened(t *testing.T) (after *crashdisk.Disk, pack string, kept []Chunk) {
 	disk, r := cuttingFS{newSmallFS(1 << 30)}, seeded(1)
 	s := mustOpen(t, disk, roomy)
 	for n := range 12 {

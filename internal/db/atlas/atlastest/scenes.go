@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
+	"tidewater/test/crashdisk"
 )
 
 // Same ends the test unless two answers are equal.
@@ -115,12 +116,12 @@ func (p *Peer) FarOff() string {
 }
 
 // Backup returns what a power cut would leave of the peer's disk.
-func (p *Peer) Backup() *vfs.MemFS {
-	return p.Disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+func (p *Peer) Backup() *crashdisk.Disk {
+	return p.Disk.(*crashdisk.Disk).CrashClone(vfs.CrashCloneCfg{})
 }
 
 // Restore starts a copy of a folder, which has the same key.
-func (s *Sea) Restore(backup *vfs.MemFS, notes string) *Peer {
+func (s *Sea) Restore(backup *crashdisk.Disk, notes string) *Peer {
 	p := s.Unstarted(backup.CrashClone(vfs.CrashCloneCfg{}))
 	p.Cfg.Signer, p.Cfg.NoteDir = NewSigner(0), notes
 	Check(s.T, p.Start())
