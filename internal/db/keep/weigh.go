@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
+	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
 )
 
@@ -53,7 +54,7 @@ func (db *Keeper) WeighRefresh(ctx context.Context, root history.Root, next *Pre
 	if bytes += taxa; err != nil || !settling {
 		return bytes, err
 	}
-	return bytes + ownRowBytes*db.countOwnRows(ctx, head, kept), nil
+	return bytes + db.weighOwnRows(ctx, head, root, kept), nil
 }
 
 // weighTaxa weighs the segments that the store lacks of a classification that is kept whole.
@@ -103,8 +104,8 @@ func (db *Keeper) orderFromNothing(ctx context.Context, root history.Root, s ind
 	return order, err
 }
 
-// countOwnRows counts the pending records in each kept query, as far as they can be read.
-func (db *Keeper) countOwnRows(ctx context.Context, head history.Version, kept []index.Selection) (rows int64) {
+// weighOwnRows weighs what the pending records will change of each kept query in root, as far as they can be read.
+func (db *Keeper) weighOwnRows(ctx context.Context, head history.Version, root history.Root, kept []index.Selection) (bytes int64) {
 	if len(kept) == 0 || len(head.Tips) == 0 {
 		return 0
 	}
@@ -118,10 +119,38 @@ func (db *Keeper) countOwnRows(ctx context.Context, head history.Version, kept [
 		it := own.Read([]byte{byte(k.Range)}, []byte{byte(k.Range) + 1})
 		for err == nil && it.Next() {
 			if m.MayMatch(index.ID(it.Key()), it.Value()) {
-				rows++
+				bytes += ownRowBytes
 			}
 		}
-		it.Close()
+		if it.Close(); view.IsNarrowed(k) {
+			bytes += db.weighFindingAgain(ctx, root, k, own)
+		}
 	}
-	return rows
+	return bytes
+}
+
+// weighFindingAgain weighs what lackedLeaves will fetch once some rows have been added to root: the list of a narrowed query's
+// leaves, and the nodes above those in each segment that has changed.
+func (db *Keeper) weighFindingAgain(ctx context.Context, root history.Root, k index.Selection, rows *extsort.Set) (bytes int64) {
+	for _, need := range view.NeedsOf(k) {
+		a, _ := db.views.LeavesOf(view.Finding{Top: root.Top, Select: need})
+		bytes += int64(len(history.Marshal(a)))
+	}
+	enter := func(s prolly.Subtree) bool { return s.Kind != prolly.Leaf && db.store.Has(s.Hash) }
+	add := func(_ prolly.Subtree, n *prolly.Node) error { bytes += int64(len(n.Chunk().Data)); return nil }
+	for _, piece := range db.views.KeptPieces(root, []index.Selection{k}) {
+		sel, err := piece.Selector()
+		if err != nil {
+			continue
+		}
+		segments, _ := prolly.Segments(ctx, db.store, root.Top, sel)
+		for i, segment := range segments {
+			it := rows.Read(segment.Span.Lo, segment.Span.Hi)
+			if it.Next() {
+				_ = prolly.Walk(ctx, db.store, segments[i:i+1], sel, enter, add) // it is only an estimate
+			}
+			it.Close()
+		}
+	}
+	return bytes
 }

@@ -10,7 +10,6 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 var skua = Filter{Dataset: []string{"Skua"}}
@@ -88,25 +87,23 @@ func TestDryRun_ComesNearAndChangesNothing(t *testing.T) {
 	}
 }
 
-func TestKnownBugADryRunMissesTheCostOfTheBoatsOwnEdits(t *testing.T) {
+func TestDryRun_WeighsTheBoatsOwnEditsOfKeptMatches(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "were foretold", func(t *testing.T) {
-		f := NewFleet(t, 1, 14)
-		f.Load(40000)
-		importSkua(f.Stations[0], 40000, 45000)
-		f.Stations[0].MustSync()
-		boat := f.Join("boat")
-		Must(boat.Keep(Patient, skua))
-		var edits []string
-		for n := 40000; n < 45000; n += 25 {
-			edits = append(edits, Patch(n, `"sex":"male"`))
-		}
-		boat.MustCommit(edits...)
-		said := *Must(boat.Sync(Patient, SyncOptions{DryRun: true})).DownBytes
-		if took := boat.MustSync().ReceivedBytes; took-said > took/5+20_000 {
-			t.Errorf("%d bytes were foretold, and %d carried", said, took)
-		}
-	})
+	f := NewFleet(t, 1, 14)
+	f.Load(40000)
+	importSkua(f.Stations[0], 40000, 45000)
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, skua))
+	var edits []string
+	for n := 40000; n < 45000; n += 25 {
+		edits = append(edits, Patch(n, `"sex":"male"`))
+	}
+	boat.MustCommit(edits...)
+	said := *Must(boat.Sync(Patient, SyncOptions{DryRun: true})).DownBytes
+	if took := boat.MustSync().ReceivedBytes; took-said > took/5+20_000 {
+		t.Errorf("%d bytes were foretold, and %d carried", said, took)
+	}
 }
 
 func TestDryRun_LeavesOutWhatIsAshore(t *testing.T) {
