@@ -992,3 +992,6 @@ The tables above are as they were at that commit.
 | `swap-between-roots-ends-exports` | After a swap between boats on different roots, a kept area can't be exported | links | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
 | `another-laptops-journal-hides-a-commit` | A synced drive that keeps one laptop's packs and the other's journal leaves a saved record out of the head | orders of work on a synced drive | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#after-both-have-collected) |
 | `dry-run-misses-own-edits` | `sync --dry-run` can be 100 kB short if the boat has edited a kept data set | the dry run's measurements | [Fixed](bugs/dry-run-misses-own-edits.md) |
+| `json-bodies-at-once-exhaust-memory` | Twelve large JSON commits at once take a peer to 1,150 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `parquet-exports-exhaust-memory` | GeoParquet exports at once, or one of very many fields, take a peer past 1 GiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `summaries-of-long-values-exhaust-memory` | Summaries at once by long values take a peer to 1,550 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |

@@ -2,6 +2,8 @@ package api
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 )
 
@@ -18,11 +21,32 @@ const (
 	maxBody = 32 << 20
 	// maxItems bounds the members and items that are decoded one by one, as each then takes far more room than its text.
 	maxItems = 250_000
+	// bodyCopies is about how often a body is in memory while it is decoded.
+	bodyCopies = 5
 )
+
+// bodies is the JSON bodies' share of the budget, which is the process's.
+var bodies memory.Share
 
 // readBody decodes one JSON value into v. An empty body leaves v as it is.
 func readBody(r *http.Request, v any) error {
-	return decode(http.MaxBytesReader(nil, r.Body, maxBody), v)
+	body := &heldReader{Reader: http.MaxBytesReader(nil, r.Body, maxBody), ctx: r.Context(), hold: bodies.Hold()}
+	defer context.AfterFunc(r.Context(), body.hold.Release) // what is decoded lasts as long as the request
+	return decode(body, v)
+}
+
+// A heldReader waits for room for all that it has read.
+type heldReader struct {
+	io.Reader
+	ctx  context.Context
+	hold *memory.Hold
+	read int64
+}
+
+func (r *heldReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.read += int64(n)
+	return n, cmp.Or(r.hold.Resize(r.ctx, bodyCopies*r.read), err)
 }
 
 func decode(body io.Reader, v any) error {

@@ -82,6 +82,9 @@ func (s *server) query(out *reply, r *http.Request) error {
 	}
 	out.header.Set("Content-Type", mediaType(format))
 	out.header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="tidewater-%.12s%s"`, a.Root, format.Extension()))
+	hold := s.exports.Hold()
+	defer hold.Release()
+	layout.Room = func(bytes int64) error { return hold.Resize(r.Context(), bytes) }
 	err = a.Write(out, layout)
 	for _, lack := range a.LacksForOBIS {
 		out.header.Add("Tidewater-Lacks-For-Obis", fmt.Sprintf("%s=%d", lack.Term, lack.Records))

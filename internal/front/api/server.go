@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"tidewater"
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
 	"tidewater/internal/front/scratch"
@@ -87,6 +88,7 @@ type server struct {
 	views   views
 	tickets tickets
 	given   givenAnswers
+	exports memory.Share
 
 	correcting sync.Mutex // see unlessOutdated
 }

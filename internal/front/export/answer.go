@@ -145,6 +145,8 @@ type Layout struct {
 	RootColumn bool // name the root in every row, where other programs keep it, and in CSV the credits too
 
 	Publication Publication // for an archive
+	// Room, which may be nil, is called with the memory that a format needs, if that is much. It may wait.
+	Room func(bytes int64) error
 }
 
 // Write writes the answer in its format.
@@ -164,7 +166,7 @@ func (a *Answer) Write(w io.Writer, l Layout) error {
 	case GeoJSON:
 		err = a.writeGeoJSON(out, l.RootColumn)
 	case GeoParquet:
-		err = a.writeGeoParquet(out, l.RootColumn)
+		err = a.writeGeoParquet(out, l)
 	case Archive:
 		err = a.writeArchive(out, l.Publication)
 	}

@@ -16,20 +16,35 @@ import (
 	"tidewater/internal/front/terms"
 )
 
-// rowGroupBytes bounds the records that the Parquet writer holds at once.
-const rowGroupBytes = 64 << 20
+const (
+	// rowGroupBytes bounds the records that the Parquet writer holds at once.
+	rowGroupBytes = 64 << 20
+	// rowGroupCopies allows for each page's least and greatest value, which it keeps whole until the group ends.
+	rowGroupCopies = 4
+	// handedBytes is about the most that it is handed at once, which it copies several times.
+	handedBytes = 1 << 20
+	// pagesBytes is what the columns' unfinished pages share.
+	pagesBytes = 16 << 20
+	// columnBytes is about what it takes for each column besides.
+	columnBytes = 32 << 10
+)
 
 // writeGeoParquet writes GeoParquet 1.1 (https://geoparquet.org/releases/v1.1.0/):
 // one typed column a field, and a WKB point in the default CRS, which is WGS 84.
-func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
+func (a *Answer) writeGeoParquet(w io.Writer, l Layout) error {
 	columns, shapes, err := a.columns()
 	if err != nil {
 		return err
-	} else if len(columns) > rawtable.MaxColumns { // the writer takes some 18 kB for each
+	} else if len(columns) > rawtable.MaxColumns {
 		return op.BadInput("the records have %d different fields, and GeoParquet may have %d; choose some with --fields, or another format",
 			len(columns), rawtable.MaxColumns)
 	}
-	if withRoot {
+	if l.Room != nil {
+		if err := l.Room(rowGroupCopies*min(a.lines.Size, rowGroupBytes) + columnBytes*int64(len(columns))); err != nil {
+			return err
+		}
+	}
+	if l.RootColumn {
 		columns = append(columns, terms.RootColumn)
 	}
 	geometry := "geometry"
@@ -52,8 +67,10 @@ func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
 	}
 	geo := `{"version":"1.1.0","primary_column":` + object.Quoted(geometry) +
 		`,"columns":{` + object.Quoted(geometry) + `:{"encoding":"WKB","geometry_types":["Point"]}}}`
-	out := parquet.NewWriter(w,
+	page := min(pagesBytes/len(nodes), parquet.DefaultPageBufferSize)
+	out := parquet.NewWriter(w, parquet.PageBufferSize(page), parquet.ColumnPageBuffers(parquet.NewChunkBufferPool(min(page, 32<<10))),
 		parquet.NewSchema("occurrence", orderedGroup{nodes, append(slices.Clone(columns), geometry)}),
+		parquet.DataPageStatistics(false), // which repeat long values whole; the column index has them
 		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1),
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain), // which every reader knows
 		parquet.KeyValueMetadata("geo", geo), parquet.KeyValueMetadata(terms.CitationKey, a.citation(mixed...)))
@@ -70,11 +87,11 @@ type rowGroupWriter interface {
 
 // writeParquetRows hands over some rows at a time, as the writer's cost is mostly for each call and column.
 func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) error {
-	rows, n, held := make([]parquet.Row, 32), 0, 0
+	rows, n, held, handed := make([]parquet.Row, 32), 0, 0, 0
 	root := object.Quoted(a.Root)
 	write := func() error {
 		_, err := out.WriteRows(rows[:n])
-		n = 0
+		n, handed = 0, held
 		return err
 	}
 	err := a.Objects(func(o object.Object) error {
@@ -90,7 +107,7 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 		if n++; held >= rowGroupBytes {
 			held = 0
 			return cmp.Or(write(), out.Flush())
-		} else if n == len(rows) {
+		} else if n == len(rows) || held-handed >= handedBytes {
 			return write()
 		}
 		return nil

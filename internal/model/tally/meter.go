@@ -3,8 +3,8 @@ package tally
 import "unsafe"
 
 const (
-	// meteredEvery is after how many records a tally looks at its size.
-	meteredEvery = 256
+	// meteredEvery is after how many bytes of records a tally looks at its size.
+	meteredEvery = 32 << 10
 	// unpacking is about how many times as much memory groups take in a tally as in its Sums.
 	unpacking = 12
 )

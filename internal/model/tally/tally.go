@@ -64,6 +64,7 @@ type Tally struct {
 	points    []Point
 	meter     func(bytes int64) error // may be nil
 	metered   int64
+	unmetered int // bytes of records since it last looked
 
 	cut         []string // see Cut
 	placer      taxa.Placer
@@ -142,7 +143,9 @@ func (t *Tally) Add(id []byte, s record.State) error {
 
 // AddWhole is Add for a state that is known to have all its fields.
 func (t *Tally) AddWhole(id []byte, s record.State) error {
-	if t.Records++; t.meter != nil && t.Records%meteredEvery == 0 {
+	t.Records++
+	if t.unmetered += len(s); t.unmetered >= meteredEvery {
+		t.unmetered = 0
 		if err := t.makeRoom(0); err != nil {
 			return err
 		}
@@ -173,7 +176,7 @@ func (t *Tally) AddWhole(id []byte, s record.State) error {
 			q.text = k(q.text, id, s)
 			q.ends = append(q.ends, len(q.text))
 		}
-		if len(q.ends) < atOnce*len(t.keys) {
+		if len(q.ends) < atOnce*len(t.keys) && len(q.text) < meteredEvery {
 			return nil
 		}
 		return t.groups.flush(q)

@@ -182,3 +182,25 @@ func FuzzMeasurements(f *testing.F) {
 		}
 	})
 }
+
+func TestATallyOfLongValuesAsksForRoomAsItGrows(t *testing.T) {
+	const size = 200_000
+	tally, err := New(Spec{By: []string{"remarks"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var room int64
+	tally.Meter(func(bytes int64) error { room = bytes; return nil })
+	err = tally.InBatches(func() (err error) {
+		for n := 0; n < 40 && err == nil; n++ {
+			err = tally.Add([]byte("a"), stateOf(fmt.Sprintf(`{"remarks":"%d %s"}`, n, strings.Repeat("x", size))))
+			if room < int64(n*size) {
+				t.Fatalf("it has asked for %d bytes, and holds %d values of %d", room, n+1, size)
+			}
+		}
+		return err
+	})
+	if err != nil || tally.Len() != 40 {
+		t.Errorf("there are %d groups: %v", tally.Len(), err)
+	}
+}
