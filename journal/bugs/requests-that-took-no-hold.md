@@ -6,9 +6,9 @@
 |---|---|---|---|
 | Twelve JSON commits of 27 MB | 1,150 | 600 | A body is in memory about five times, and took no hold |
 | Sixteen summaries by values of 1 MB | 1,300 to 1,550 | 660 to 690 | A tally looked at its size every 256 records, and these had 200 |
-| Four GeoParquet exports of 1 MB records | 1,050 | PQ1 | The writer took no hold |
-| Sixteen of 10 kB records | 1,213 | PQ2 | The same |
-| One of 16,000 fields | 1,090 | PQ3 | Each column had a page of up to 256 KiB, and a buffer of 32 |
+| Four GeoParquet exports of 1 MB records | 1,050 | 595 | The writer took no hold |
+| Sixteen of 10 kB records | 1,213 | 590 | The same |
+| One of 16,000 fields | 1,090 | 642 | Each column had a page of up to 256 KiB, and a buffer of 32 |
 
 **Fix.** All three draw on [the budget](../one-budget-of-memory.md). A body's hold grows as it is read, and lasts as long as
 its request. A tally looks at its size after every 32 KiB of records, and counts its queue once that is as long. An export asks
