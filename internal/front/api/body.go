@@ -31,7 +31,7 @@ var bodies memory.Share
 // readBody decodes one JSON value into v. An empty body leaves v as it is.
 func readBody(r *http.Request, v any) error {
 	body := &heldReader{Reader: http.MaxBytesReader(nil, r.Body, maxBody), ctx: r.Context(), hold: bodies.Hold()}
-	defer context.AfterFunc(r.Context(), body.hold.Release) // what is decoded lasts as long as the request
+	defer func() { context.AfterFunc(r.Context(), body.hold.Release) }() // what is decoded lasts as long as the request
 	return decode(body, v)
 }
 
