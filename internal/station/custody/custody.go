@@ -153,7 +153,7 @@ type partsHost struct {
 	cu *Custodian
 }
 
-func (h partsHost) Whole() bool          { return h.cu.Whole() }
+func (h partsHost) CatchUp() func() bool { return h.cu.catchUp() }
 func (h partsHost) WantAudit()           { h.cu.doubt(share.Doubt{Marks: true, Runs: true}) }
 func (h partsHost) Copied() history.Root { return ask(h.cu.driver, (*share.Machine).Copied) }
 

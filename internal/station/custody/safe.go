@@ -74,18 +74,34 @@ func (cu *Custodian) KeepsUp() bool {
 // AwaitSafe reports whether, before ctx ends, the station has checked its copies and is Safe, but for the roots that it learns of
 // meanwhile. It must have heard of root.
 func (cu *Custodian) AwaitSafe(ctx context.Context, root history.Root) bool {
-	var asked share.Moment
-	cu.driver.tell(func(m *share.Machine, now epoch.Time) { asked = m.Asked(now) })
-	safe := func() bool {
-		return cu.knowsAllRoots() && !cu.collector.mayDropRetained() &&
-			ask(cu.driver, func(m *share.Machine) bool { return m.WholeAsOf(asked) }) && cu.holdsCommitsOf(ctx, root)
-	}
+	asked := cu.moment()
+	safe := func() bool { return cu.knowsAllRoots() && cu.wholeAsOf(asked) && cu.holdsCommitsOf(ctx, root) }
 	for !safe() || cu.checks.CheckShare(ctx) != nil || !safe() { // the checks may find damage
 		if op.Sleep(ctx, epoch.TickInterval) != nil {
 			return false
 		}
 	}
 	return cu.Persist() == nil
+}
+
+func (cu *Custodian) moment() (asked share.Moment) {
+	cu.driver.tell(func(m *share.Machine, now epoch.Time) { asked = m.Asked(now) })
+	return asked
+}
+
+func (cu *Custodian) wholeAsOf(asked share.Moment) bool {
+	return !cu.collector.mayDropRetained() && ask(cu.driver, func(m *share.Machine) bool { return m.WholeAsOf(asked) })
+}
+
+// catchUp is check.Host.CatchUp. Its moment is that of the first question, or of the first since a doubt.
+func (cu *Custodian) catchUp() func() bool {
+	var asked *share.Moment
+	return func() bool {
+		if asked == nil || ask(cu.driver, func(m *share.Machine) bool { return m.DoubtedSince(*asked) }) {
+			asked = new(cu.moment())
+		}
+		return cu.wholeAsOf(*asked)
+	}
 }
 
 // Persist makes durable what Safe has counted. A segment is synced with its mark, but a root's name, log and top tree may

@@ -70,9 +70,9 @@ func checkerOf(store *chunk.Store, log *slog.Logger) *Checker {
 // idleHost has word once an audit is wanted.
 type idleHost chan struct{}
 
-func (idleHost) ServingCalls() bool { return false }
-func (idleHost) Whole() bool        { return true }
-func (h idleHost) WantAudit()       { task.Signal(h) }
+func (idleHost) ServingCalls() bool   { return false }
+func (idleHost) CatchUp() func() bool { return func() bool { return true } }
+func (h idleHost) WantAudit()         { task.Signal(h) }
 
 func (c *Checker) wantsAudit() bool { return len(c.host.(idleHost)) > 0 }
 

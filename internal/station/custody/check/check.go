@@ -26,8 +26,8 @@ import (
 type Host interface {
 	// ServingCalls reports whether the station is doing something that a boat waits for.
 	ServingCalls() bool
-	// Whole reports whether it holds its share.
-	Whole() bool
+	// CatchUp returns a function that reports whether it holds its share, but for the roots that it learns of from now on.
+	CatchUp() (caughtUp func() bool)
 	// WantAudit has [Checker.Audit] called, and what then lacks a mark fetched again.
 	WantAudit()
 }

@@ -36,16 +36,17 @@ const uncheckedKey = "station/unchecked"
 type backlog struct {
 	frames    []uncheckedFrame
 	segments  []chunk.Hash
-	shipments []shipment // about which no builder has been asked yet
-	partial   bool       // a restart or their bound has cut those lists, so the marks must say what to read
-	since     *int64     // as saved under uncheckedKey; nil once all is checked
-	asked     time.Time  // whether the station holds its share
+	shipments []shipment  // about which no builder has been asked yet
+	partial   bool        // a restart or their bound has cut those lists, so the marks must say what to read
+	caughtUp  func() bool // whether all that was cut from them has its mark; nil until that is first asked
+	since     *int64      // as saved under uncheckedKey; nil once all is checked
+	asked     time.Time   // whether the station holds its share
 }
 
 // addTo appends to one of a backlog's lists. One that is full loses its first.
 func addTo[T any](b *backlog, list *[]T, item T) {
 	if *list = append(*list, item); len(*list) > maxUnread {
-		*list, b.partial = (*list)[1:], true
+		*list, b.partial, b.caughtUp = (*list)[1:], true, nil
 	}
 }
 
@@ -206,12 +207,25 @@ func (c *Checker) checkBacklog(ctx context.Context) bool {
 		c.checkCopies(ctx, frames, segments)
 	case c.arrivals.marked.reader != nil:
 		return c.readMarked(ctx) == nil
-	case partial: // until the share is whole, a frame may be in a segment that has no mark yet
-		return c.host.Whole() && c.readMarked(ctx) == nil
+	case partial:
+		return c.forgottenAreMarked() && c.readMarked(ctx) == nil
 	case ctx.Err() == nil: // or the last check may have been cut short
 		c.endBacklog()
 	}
 	return true
+}
+
+// forgottenAreMarked reports whether each frame that was cut from the lists is in a marked segment by now.
+// Later roots don't matter, and a busy shore always has one that is still being copied.
+func (c *Checker) forgottenAreMarked() bool {
+	a, fromNow := &c.arrivals, c.host.CatchUp()
+	a.mu.Lock()
+	if a.backlog.caughtUp == nil {
+		a.backlog.caughtUp = fromNow
+	}
+	caughtUp := a.backlog.caughtUp
+	a.mu.Unlock()
+	return caughtUp()
 }
 
 // takeBacklog takes some frames or, when there are none, a segment.

@@ -169,3 +169,35 @@ func TestIdleCheck_OfAllMarksLeavesOffForCalls(t *testing.T) {
 		t.Errorf("it read %d nodes of %d segments", ch.store.Stats().ChunksRead, segments)
 	}
 }
+
+// A busyHost learns of a root before each question, and has copied some of those.
+type busyHost struct {
+	Host
+	learned, copied int
+}
+
+func (h *busyHost) CatchUp() func() bool {
+	h.learned++
+	asked := h.learned
+	return func() bool { return h.copied >= asked }
+}
+
+func TestIdleCheck_OfAllMarksWaitsOnlyForEarlierRoots(t *testing.T) {
+	ch := checkerWithStore(t)
+	host, b := &busyHost{Host: ch.host}, &ch.arrivals.backlog
+	ch.host, *b = host, backlog{partial: true, since: new(ch.marks.UnixMilli(time.Now()))}
+	if ch.checkBacklog(t.Context()) {
+		t.Fatal("the marks were read before the forgotten copies had theirs")
+	}
+	host.copied = host.learned
+	for range maxUnread + 1 {
+		addTo(b, &b.frames, uncheckedFrame{})
+	}
+	if b.frames = nil; ch.checkBacklog(t.Context()) {
+		t.Fatal("the marks were read before the copies that were forgotten later had theirs")
+	}
+	host.copied = host.learned
+	if ch.beIdle(t.Context()); ch.CheckShare(t.Context()) != nil {
+		t.Error("the check waits for roots that came after it began")
+	}
+}

@@ -251,11 +251,14 @@ func (m *Machine) Asked(now epoch.Time) Moment {
 	return Moment{now, m.round}
 }
 
+// DoubtedSince reports whether all that was found by some moment has been put in doubt.
+func (m *Machine) DoubtedSince(asked Moment) bool { return m.round != asked.round }
+
 // WholeAsOf is Whole but for the runs, and for the roots that have been learned since some moment.
 func (m *Machine) WholeAsOf(asked Moment) bool {
 	heard := m.inventory.urgency == Sometime || m.inventory.urgency < AtOnce && m.inventory.heardAt >= asked.at
 	older := func(r *root) bool { return !r.young || r.opened <= asked.at }
-	return heard && m.round == asked.round && m.choresDone(Retained, Logs) && m.Problem() == nil && m.backlog.len() == 0 &&
+	return heard && !m.DoubtedSince(asked) && m.choresDone(Retained, Logs) && m.Problem() == nil && m.backlog.len() == 0 &&
 		!slices.ContainsFunc(m.roots, older)
 }
 
