@@ -203,10 +203,10 @@ func newBatchSender(ctx context.Context, s *link.Stream, starts []partial.Prefix
 				}
 				idle.Reset(batchWait)
 			case <-idle.C:
-				// If send holds the lock, it may be waiting for this goroutine.
+				// Only this goroutine empties the queue. So it must wait neither for room there, nor for send, which may be doing that.
 				if b.mu.TryLock() {
-					if len(b.encoded) == 0 {
-						_ = b.flush()
+					if len(b.encoded) == 0 && len(b.nodes) > 0 {
+						b.encoded <- b.encode()
 					}
 					b.mu.Unlock()
 				}
@@ -239,9 +239,13 @@ func (b *batchSender) flush() error {
 	if len(b.nodes) == 0 {
 		return nil
 	}
+	return b.queueBatch(b.encode())
+}
+
+func (b *batchSender) encode() []byte {
 	batch := b.encoder.Encode(b.nodes)
 	b.nodes, b.bytes = nil, 0
-	return b.queueBatch(batch)
+	return batch
 }
 
 func (b *batchSender) queueBatch(batch []byte) error {
