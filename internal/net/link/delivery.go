@@ -52,6 +52,7 @@ func (m *movingConns) add(c *conn) {
 	if m.set == nil {
 		m.set = map[*conn]bool{}
 	}
+	c.line.resting.Store(nil) // under the lock, so that a reader who finds the writer adding it can count on that
 	if c.line.tcp != nil && c.ctx.Err() == nil {
 		m.set[c] = true
 	}
@@ -82,7 +83,7 @@ func (m *movingConns) list() []*conn {
 
 // moved is called once some bytes have been counted.
 func (l *meteredConn) moved() {
-	if c := l.resting.Load(); c != nil && l.resting.CompareAndSwap(c, nil) {
+	if c := l.resting.Load(); c != nil {
 		c.node.moving.add(c)
 	}
 }
