@@ -253,23 +253,25 @@ func TestAllCopies_AskersShareARollCall(t *testing.T) {
 	f := NewFleet(t, 6, 5)
 	f.AwaitAllCopies()
 	asked, other := f.Stations[0], f.Stations[1]
-	askAll := func(status func(context.Context) (Status, error)) int64 {
-		before := other.Served("roll")
+	// Until its heartbeats say so too, a station that has just learned a root proves it by the two rounds of a busy roll.
+	Eventually(t, "the heartbeats said that all had their copies", func() bool { return asked.Metric(t, "tidewater_all_copies") == 1 })
+	askAll := func(ask func()) (plain, busy int64) {
+		plain, busy = other.Served("roll"), other.Served("roll.busy")
 		var wg sync.WaitGroup
 		for range askers {
-			wg.Go(func() { Must(status(Patient)) })
+			wg.Go(ask)
 		}
 		wg.Wait()
-		return other.Served("roll") - before
+		return other.Served("roll") - plain, other.Served("roll.busy") - busy
 	}
-	if n := askAll(asked.OwnStatus); n > 0 {
-		t.Errorf("the station's own status took %d questions", n)
+	if plain, busy := askAll(func() { Must(asked.OwnStatus(Patient)) }); plain > 0 || busy > 0 {
+		t.Errorf("the station's own status took %d and %d questions", plain, busy)
 	}
 	// How many overlap is up to the machine, so the bound is the promised rate: 500 questions a second, over all stations.
 	began := time.Now()
-	n := askAll(asked.Status)
+	n, busy := askAll(func() { Must(asked.Status(Patient)) })
 	took := time.Since(began)
-	if most := 1 + int64(took/(2*time.Millisecond))/int64(len(f.Stations)); n == 0 || n > most {
-		t.Errorf("%d askers took %d questions in %v, and may take from 1 to %d", askers, n, took, most)
+	if most := 1 + int64(took/(2*time.Millisecond))/int64(len(f.Stations)); n == 0 || n > most || busy > 2*most {
+		t.Errorf("%d askers took %d questions and %d of a busy roll in %v, and may take from 1 to %d", askers, n, busy, took, most)
 	}
 }
