@@ -988,3 +988,5 @@ The tables above are as they were at that commit.
 | `all-copies-counts-what-is-in-a-buffer` | `all_copies` is true while some roots' top nodes are not yet on a station's disk | the shore under faults | [Fixed](bugs/all-copies-counts-what-is-in-a-buffer.md) |
 | `review-blames-a-delete-that-is-over` | `review` counts a missing field, and its breach, for a member who deleted a record that is back | the shore under faults | [Fixed](bugs/review-blames-a-delete-that-is-over.md) |
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
+| `a-sender-of-batches-waits-for-itself` | A station stops in mid-answer, and the boat waits 18 s and fetches 2.5 times the bytes | CI | [Fixed](bugs/a-sender-of-batches-waits-for-itself.md) |
+| `a-segment-built-in-part-stays-on-one-disk` | A new segment stays on one disk if a second custodian's loss is noticed late | the tests under load | [Fixed](bugs/a-segment-built-in-part-stays-on-one-disk.md) |

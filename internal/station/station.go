@@ -140,7 +140,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
 		s.heartbeat.Loop, s.broadcast.Loop, s.heartbeat.WarmLoop, s.followLoop, s.inbox.Loop,
-		s.driver.watchCopying(s.custody.ShareLoop), s.custody.RecordsLoop,
+		s.driver.watchCopying(s.custody.ShareLoop), s.custody.RecordsLoop, s.custody.StandByLoop,
 		s.custody.Homes().TellLoop, s.custody.Homes().PullLoop,
 		s.barLoop, s.clocksLoop, s.custody.Checks().Loop, s.inbox.CopyLoop,
 	} {

@@ -261,8 +261,12 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 func (j *job) markBuilt(segments []prolly.Subtree) error {
 	var whole []prolly.Subtree
 	for i, seg := range segments {
-		if !seg.Hash.IsZero() && j.holdsWhole(j.order.Tasks[i]) {
+		switch {
+		case seg.Hash.IsZero():
+		case j.holdsWhole(j.order.Tasks[i]):
 			whole = append(whole, seg)
+		default:
+			j.custody.BuiltInPart(seg)
 		}
 	}
 	return j.custody.MarkWhole(whole)

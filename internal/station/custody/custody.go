@@ -126,12 +126,13 @@ type Custodian struct {
 	rebuilding op.Lock
 	logs       logQueue
 
+	standBy standBy
 	counted counted
 	metrics metrics
 }
 
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.
-// A running station also calls Serve, and runs ShareLoop, RecordsLoop and its checks' Loop.
+// A running station also calls Serve, and runs ShareLoop, RecordsLoop, StandByLoop and its checks' Loop.
 func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 	b := &base{Marks: marks.New(x.Store), host: host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(),
 		names: history.NameIndex{Store: x.Store}}

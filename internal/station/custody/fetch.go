@@ -252,10 +252,10 @@ func inBatches(segments []prolly.Subtree) iter.Seq[[]prolly.Subtree] {
 }
 
 // fetchBatch fetches some segments, and marks those that it gets.
-func (j *job) fetchBatch(ctx context.Context, from fetch.Reader, segments []prolly.Subtree) (failure error) {
-	defer j.db.RepairWork()()
+func (cu *Custodian) fetchBatch(ctx context.Context, from fetch.Reader, segments []prolly.Subtree) (failure error) {
+	defer cu.db.RepairWork()()
 	segments = slices.SortedFunc(slices.Values(segments), share.ByAnchor)
-	local := fetch.Reader{Store: j.store}
+	local := fetch.Reader{Store: cu.store}
 	// The inner nodes show which leaves are here already, as parts of older versions.
 	for _, depth := range []fetch.Depth{fetch.Inner, fetch.Leaves} {
 		err := from.Secure(ctx, fetch.Want{From: segments, Depth: depth})
@@ -269,6 +269,6 @@ func (j *job) fetchBatch(ctx context.Context, from fetch.Reader, segments []prol
 	if len(segments) == 0 {
 		return failure
 	}
-	j.metrics.taken.Add(float64(len(segments)))
-	return cmp.Or(j.MarkWhole(segments), failure)
+	cu.metrics.taken.Add(float64(len(segments)))
+	return cmp.Or(cu.MarkWhole(segments), failure)
 }

@@ -138,6 +138,25 @@ func TestWhatIsLostIsMadeAgainWhileAStationIsDown(t *testing.T) {
 	f.Stations[1].Shows("", want)
 }
 
+func TestASegmentThatWasBuiltInPartIsCompletedWhenTwoOfItsCustodiansAreLost(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 5, 4)
+	f.Load(300)
+	f.AwaitAllCopies()
+	holds := func(s *TestPeer, seg prolly.Subtree) bool {
+		return s.Core().WorkingStation().Custody().HoldsWhole(seg.Hash)
+	}
+	builder, segments := f.Stations[0], segmentsAt(f.Stations[0], f.Loaded)
+	seg := segments[slices.IndexFunc(segments, func(seg prolly.Subtree) bool { return !holds(builder, seg) })]
+	for _, s := range f.CustodiansOf(seg.Anchor)[:2] {
+		f.Drop(s)
+	}
+	Eventually(t, "it was on a second disk", func() bool {
+		builder.Core().WorkingStation().Custody().BuiltInPart(seg)
+		return holds(builder, seg)
+	})
+}
+
 func TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown(t *testing.T) {
 	t.Parallel()
 	for name, noticed := range map[string]bool{"noticed": true, "noticed_only_afterwards": false} {
