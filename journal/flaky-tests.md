@@ -177,4 +177,4 @@ Every test that clones a disk now uses `test/crashdisk`, which keeps all three a
 | `TestDryRun_ComesNearAndChangesNothing` | The product: [a deadlock in the sender of batches](bugs/a-sender-of-batches-waits-for-itself.md) |
 | `TestNewSegmentsGetASecondCopy…` | The product: [a segment that was built in part](bugs/a-segment-built-in-part-stays-on-one-disk.md) |
 | `TestAllCopies_AskersShareARollCall` | The test. A station whose heartbeats are a second behind proves `all_copies` by a busy roll, for its first 5 s and after each root. The test counted only the plain roll. That happened in 2 of 20 quick runs and in none of 72 starved ones, and the other station had answered twice each time, so no status rested on old answers. The test now waits for the heartbeats, and bounds both kinds |
-| `TestDelivery_looksOnlyAtWhatMoves` | By the code: a connection's writer could claim to list it as moving, and be held up before it did. The reader then passed the answer on with the connection unlisted. Both steps are now under one lock. The test is unchanged |
+| `TestDelivery_looksOnlyAtWhatMoves` | By the code: a connection's writer could claim to list it as moving, and be held up before it did. The reader then passed the answer on with the connection unlisted. Both steps are now under one lock. In 12 runs of 200 the answer also came before the write had returned and been counted, which the test now waits for |

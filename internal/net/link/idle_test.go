@@ -83,6 +83,10 @@ func TestDelivery_looksOnlyAtWhatMoves(t *testing.T) {
 	if called != 1 {
 		t.Errorf("after one call, %d connections to that station are looked at", called)
 	}
+	eventually(t, "the call's write had returned", func() bool { // its answer may come first
+		sent, _ := from.Traffic()
+		return sent > before.Sent
+	})
 	if settle(); seen.Sent == before.Sent || seen.Received == before.Received {
 		t.Error("that call was not counted")
 	}
