@@ -316,7 +316,14 @@ type RevertOptions struct {
 	// Anyway takes a root that another command may have returned too: that of a commit which an older version made,
 	// or the settled root of another station's import.
 	Anyway bool `json:"anyway,omitempty"`
+	// DryRun writes nothing. The result has a Preview, and no Root.
+	DryRun bool `json:"dry_run,omitempty"`
+	// Previewed, unless it is nil, is a dry run's Preview. The revert is refused with ErrBadInput if that is no longer true.
+	Previewed *RevertPreview `json:"previewed,omitempty"`
 }
+
+// A RevertPreview counts the records that a revert would edit, remove and restore.
+type RevertPreview = revert.Preview
 
 // RevertResult describes the commit that undoes another. Edits counts the records that it changed, and may be 0.
 type RevertResult struct {
@@ -329,6 +336,8 @@ type RevertResult struct {
 	OutOfReach int64 `json:"out_of_reach,omitempty"`
 	// Ended is always 0, as a revert brings back the conflicts that a commit had ended.
 	Ended int `json:"ended,omitempty"`
+	// Preview comes with a dry run.
+	Preview *RevertPreview `json:"preview,omitempty"`
 	// Unjudged tells of the events that it has brought records back to, and whose records now give them different parents.
 	// It also counts an earlier version's rows that were undone at sea.
 	Unjudged []Unjudged `json:"unjudged,omitempty"`
@@ -357,7 +366,7 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if ctx = p.core.OfflineIfAtSea(ctx, o.Root); o.Author != "" {
 		return p.revertAll(ctx, o)
 	}
-	options := revert.Options{Message: o.Message, Ask: o.Ask, Anyway: o.Anyway}
+	options := revert.Options{Message: o.Message, Ask: o.Ask, Anyway: o.Anyway, DryRun: o.DryRun, Previewed: o.Previewed}
 	if op.Timeout(ctx) > 0 && !p.core.IsStation() { // to find out takes the whole timeout, so it waits until it must know
 		options.Probe = func(reading context.Context) context.Context {
 			ctx = p.core.OfflineIfAtSea(reading, "")
@@ -388,7 +397,7 @@ func (p *Peer) revertAll(ctx context.Context, o RevertOptions) (RevertResult, er
 		return RevertResult{}, op.BadInput("this peer's head has no commit of %q that %s lacks, so nothing was undone; sync first, or give an earlier root", o.Author, o.Since)
 	} else if err == nil {
 		text := cmp.Or(o.Message, fmt.Sprintf("Undo the commits of %s since %s", o.Author, o.Since))
-		done, err = revert.RunAll(ctx, p.core.DB, commits, revert.Options{Message: text, Ask: o.Ask})
+		done, err = revert.RunAll(ctx, p.core.DB, commits, revert.Options{Message: text, Ask: o.Ask, DryRun: o.DryRun, Previewed: o.Previewed})
 	}
 	if core.IsOffline(ctx) && (errors.Is(err, ErrUnreachable) || errors.Is(err, ErrPartial)) {
 		return RevertResult{}, op.Unreachable("no station is in reach, and those commits and their records are not all aboard, so nothing was undone; " +
@@ -402,15 +411,19 @@ func (p *Peer) revertAll(ctx context.Context, o RevertOptions) (RevertResult, er
 }
 
 func (p *Peer) reverted(ctx context.Context, done revert.Result) RevertResult {
-	p.core.NoteWrite()
 	result := RevertResult{
 		CommitResult: CommitResult{Root: done.Root.String(), Edits: done.Records},
 		LeftAlone:    []LeftAlone{}, LeftAloneCount: done.LeftCount, OutOfReach: done.OutOfReach,
 	}
-	result.Breaches = p.core.Rules.BreachesSince(ctx, done.Parent, result.Root)
 	for _, left := range done.Left {
 		result.LeftAlone = append(result.LeftAlone, LeftAlone(left))
 	}
+	if done.Root.IsZero() { // a dry run
+		result.Root, result.Preview = "", &done.Preview
+		return result
+	}
+	p.core.NoteWrite()
+	result.Breaches = p.core.Rules.BreachesSince(ctx, done.Parent, result.Root)
 	if named, err := p.core.DB.Roots.Resolve(ctx, result.Root); err == nil { // it is saved, so nothing may fail it now
 		counting := op.Within(fetch.ForTrees(p.core.WithReach(ctx)), atlas.LookupTimeout)
 		_, _ = p.core.DB.Views.CompleteCensus(counting, searchOf(named.Version, Filter{}), done.Regained) // a search counts again

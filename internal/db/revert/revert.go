@@ -37,6 +37,10 @@ type Options struct {
 	Base *history.Version
 	// Probe, unless it is nil, is called once a record is not aboard. It returns an core.Offline context at sea.
 	Probe func(context.Context) context.Context
+	// DryRun writes nothing, and gives the Result a Preview in place of a Root.
+	DryRun bool
+	// Previewed, unless it is nil, refuses a revert that would now do otherwise.
+	Previewed *Preview
 }
 
 // A Result describes a revert's commits.
@@ -44,6 +48,7 @@ type Result struct {
 	Root    chunk.Hash
 	Parent  history.Version // the head that it was made on
 	Records int64           // that it changed
+	Preview Preview         // of a dry run
 	// Left has the records in which some of the command stays, in order of id.
 	Left       []Left
 	LeftCount  int64
@@ -150,6 +155,9 @@ func attempt(ctx context.Context, db *atlas.DB, p *plan, o Options) (Result, err
 		return Result{}, err
 	}
 	r.listAll()
+	if err := r.finishPreview(); err != nil || o.DryRun {
+		return r.result, err
+	}
 	return r.commit(fetch.AsBestEffort(r.context(ctx), nil)) // commits are never collected
 }
 

@@ -198,6 +198,9 @@ func (t *turn) record(it *item, v verdict) (err error) {
 	m.state, m.row, m.whole = it.read.stored[now], it.read.rows[now], it.read.whole
 	if v.changesRecord() {
 		t.count(m, v)
+		if err := t.preview(*m, v.edit, by); err != nil {
+			return err
+		}
 	}
 	if t.target.turn == len(t.plan.targets)-1 {
 		return nil
@@ -237,6 +240,7 @@ func (r *reverter) note(id []byte, v verdict) error {
 	}
 	if v.left != nil {
 		r.list(string(id), v.left...)
+		r.result.Preview.Partial = r.result.Preview.Partial || !v.onlyOthers
 	}
 	if v.mayTouchBase && v.changesRecord() {
 		r.result.OldRows.Add(1, string(id))

@@ -24,6 +24,7 @@ type verdict struct {
 	mayTouchBase  bool           // see Result.OldRows
 	regained      []splits.Place // where the record was, and now is not
 	revives       bool
+	onlyOthers    bool // it is listed, but nothing of the target stays. Only a preview finds that out
 }
 
 var waitsForPort = verdict{left: []string{OutOfReachField}}
@@ -136,7 +137,7 @@ func (t *turn) decideByStates(ctx context.Context, key []byte, e edit, read read
 func (t *turn) restore(ctx context.Context, id []byte, u undoing, whole bool) (v verdict) {
 	o := u.undo()
 	if o.listed {
-		v.left = o.left.strings()
+		v.left, v.onlyOthers = o.left.strings(), t.options.previews() && !u.keepsSome(o.restore)
 	}
 	if o.restore == nil {
 		return v
