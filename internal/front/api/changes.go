@@ -245,7 +245,9 @@ func (s *server) tag(out *reply, r *http.Request) error {
 
 func (s *server) members(out *reply, r *http.Request) error {
 	members, err := s.db.Members(r.Context())
-	return out.perhapsPartial(r, map[string]any{"members": list(members), "has_token": s.Token != ""}, err)
+	answer := map[string]any{"members": list(members), "has_token": s.Token != ""}
+	out.addUnjudged(answer, tidewater.UnjudgedCalls(members))
+	return out.perhapsPartial(r, answer, err)
 }
 
 // Without a token any program on the computer may call the API. That must not lend it the atlas key.

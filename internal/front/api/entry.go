@@ -44,6 +44,9 @@ func importFile(db tidewater.DB, out *reply, r *http.Request) error {
 	if o.Map, err = dwc.ParseMap(p["map"]); err != nil {
 		return err
 	}
+	if how.DryRun {
+		db = ruleChecking{db}
+	}
 	return out.result(dwc.Import(r.Context(), db, "-", how, o))
 }
 

@@ -574,7 +574,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [members]
-                properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}, unseen: *unseen,
+                properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}, unseen: *unseen, unjudged: *unjudged,
                   has_token: {type: boolean, description: "The API has a token, without which it neither invites nor revokes."}}
         default: *error
   /api/measure:
@@ -661,6 +661,11 @@ paths:
           application/json:
             schema: {type: object, additionalProperties: false, oneOf: [{required: [root]}, {required: [author, since]}],
               properties: {root: {type: string}, author: {type: string}, since: {type: string}, message: {type: string}, ask: *ask,
+              dry_run: {type: boolean, description: "Write nothing. The answer has a preview, and an empty root."},
+              previewed: &revertPreview {type: object, additionalProperties: false, required: [records, removed, restored],
+                description: "What a dry run would do. If it is sent back and is no longer true, the revert is refused.",
+                properties: {records: *count, removed: *count, restored: *count, empty: {type: boolean, description: The commit would have no edits.},
+                  partial: {type: boolean, description: Some of what is to be undone would stay.}}},
               anyway: {type: boolean, description: "Take a root that another command may have returned too: that of a commit which an older version made, or the settled root of another station's import. Also undo all of a rescue that doesn't say which commits were only carried."}}}
       responses:
         "200":
@@ -672,8 +677,9 @@ paths:
                 additionalProperties: false
                 required: [root, edits, left_alone, left_alone_count]
                 properties:
-                  root: *hash
+                  root: {type: string, pattern: "^([0-9a-f]{64})?$"}
                   edits: {type: integer}
+                  preview: *revertPreview
                   commits: {type: integer, description: "How many were undone, if they were given by their author."}
                   left_alone_count: *count
                   unjudged: *unjudged
