@@ -988,3 +988,8 @@ The tables above are as they were at that commit.
 | `all-copies-counts-what-is-in-a-buffer` | `all_copies` is true while some roots' top nodes are not yet on a station's disk | the shore under faults | [Fixed](bugs/all-copies-counts-what-is-in-a-buffer.md) |
 | `review-blames-a-delete-that-is-over` | `review` counts a missing field, and its breach, for a member who deleted a record that is back | the shore under faults | [Fixed](bugs/review-blames-a-delete-that-is-over.md) |
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
+| `undo-asks-without-a-number` | Undo all empties an atlas without saying how many records will go, and calls a whole undo partial | page | [Fixed](bugs/undo-asks-without-a-number.md) |
+| `page-counts-a-field-that-no-record-has` | Every record "lacks" `Latitude`, and a summary by `species` has one blank group, with no word | page | [Fixed](bugs/page-counts-a-field-that-no-record-has.md) |
+| `page-reports-drop-their-caveats` | Checklist, Summary and Members don't say what they leave out, and Back leaves a record open | page | [Fixed](bugs/page-reports-drop-their-caveats.md) |
+| `page-warns-of-a-breach-too-late` | The preview of an import, and a choice in Conflicts, don't warn of a broken rule | page | [Fixed](bugs/page-warns-of-a-breach-too-late.md) |
+| `page-calls-a-stopped-sync-offline` | A sync that stops at its limit says "Offline", and one that waits can't be cancelled | page | [Fixed](bugs/page-calls-a-stopped-sync-offline.md) |

@@ -1,6 +1,7 @@
 // Who did what: this boat's pending edits, the atlas's latest commits with their undoing, and the members.
 // No request here names a timeout, so that at sea the peer answers at once from what is aboard.
 import * as api from './api.js';
+import { caveats } from './caveats.js';
 import { $, action, age, ask, author, count, el, link, notify, panel, table, unseen, when } from './dom.js';
 import { plain } from './exact.js';
 import { commitPages, pagedTable, pendingPages } from './pages.js';
@@ -82,13 +83,12 @@ export class Activity {
     ]);
   }
 
-  async #revert(commit) {
+  #revert(commit) {
     const what = commit.parts ? `all ${commit.parts} parts of the command` : count(commit.edits, 'edit');
     const old = commit.kind
       ? ''
       : ' An older version made this commit. If it was the last part of an import, the earlier parts are undone too.';
-    if (await ask(`Undo ${what} of ${when(commit.time)}? What was written since stays.${old}`, 'Undo'))
-      await this.onUndo(commit.root);
+    return this.onUndo({ root: commit.root }, `Undo ${what} of ${when(commit.time)}?${old}`);
   }
 
   async #tag() {
@@ -118,6 +118,7 @@ export class Activity {
       ];
       return [
         unseen(answer),
+        ...caveats(answer),
         table(['Name', 'Role', 'Last called', 'Id', ''], answer.members.map(row)),
         el(
           'p',

@@ -19,6 +19,12 @@ export async function affordable(filter, signal) {
     ask(`This reads up to ${count(size.records, 'record')}, and may download ${bytes(size.bytes)}.`, 'Go on');
 }
 
+/** Tells whether a search may be read for advice, which nobody has asked for. */
+export async function costsLittle(filter, signal) {
+  const size = await api.get('measure', { ...filter, timeout }, signal);
+  return size.records <= (size.aboard ? 50 : 1) * unasked;
+}
+
 /** Returns the search to open on: what is sure to be aboard, or else everything if that is little, or else the newest records. */
 export async function opening(kept, signal) {
   const last = kept.findLast(filter => !isAllTaxa(filter));
@@ -40,8 +46,7 @@ export async function opening(kept, signal) {
 /** Yields the names in each kept area, and then in the whole atlas if that costs little. */
 export async function* names(kept) {
   for (const filter of [...kept, {}]) {
-    const size = await api.get('measure', { ...filter, timeout });
-    if (size.records > (size.aboard ? 50 : 1) * unasked) continue;
+    if (!await costsLittle(filter)) continue;
     const { checklist } = await api.get('checklist', { ...filter, timeout });
     yield checklist.map(line => line.scientificName);
   }
@@ -62,8 +67,7 @@ export async function* alternatives(filter, knownNames, signal) {
   ];
   for (const [text, other] of nearby.filter(Boolean)) {
     try {
-      const size = await api.get('measure', { ...other, timeout }, signal);
-      if (size.records > (size.aboard ? 50 : 1) * unasked) continue;
+      if (!await costsLittle(other, signal)) continue;
       const found = await api.get('map', { ...other, cell: 360, timeout }, signal);
       if (found.count) yield [text, other, found.count];
     } catch (error) {

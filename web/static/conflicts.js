@@ -1,9 +1,10 @@
 // Conflicts: their count in the header, and a dialog with the values side by side.
 import * as api from './api.js';
-import { $, age, author, busy, complainIn, count, el, unseen, when } from './dom.js';
+import { $, age, ask, author, busy, complainIn, count, el, unseen, when } from './dom.js';
 import { plain } from './exact.js';
 import { coordinates, describePosition } from './fields.js';
 import { isMeasurements, measurementTable } from './measurements.js';
+import { flawsOfChoice } from './warnings.js';
 
 const pageSize = 20;
 const complain = complainIn('#conflicts .error');
@@ -162,6 +163,8 @@ export class Conflicts {
     choose.onclick = busy(
       choose,
       async () => {
+        const flaws = await flawsOfChoice(resolution);
+        if (flaws.length && !(await ask(flaws.join('\n'), 'Choose it anyway'))) return;
         await api.post('resolve', resolution);
         await this.refresh({ redraw: true });
         this.onResolved();

@@ -1,10 +1,10 @@
 // Changing or deleting all the records of a search. Only what has been previewed can be written, and on the root
 // that the preview read.
 import * as api from './api.js';
+import { basis } from './caveats.js';
 import { $, busy, count, el, holdingOpen, notify, table } from './dom.js';
 import { Exact, isNumeral, plain, stringify } from './exact.js';
-import { fieldToWrite, labelOf, valueOf } from './fields.js';
-import { describeFilter } from './filter.js';
+import { labelOf, oneField, takenFor, valueOf } from './fields.js';
 import { newFlaws } from './warnings.js';
 import { breached } from './rules.js';
 
@@ -13,6 +13,7 @@ export class Corrections {
   #form = $('#corrector form');
   #go = $('#corrector .primary');
   #search;
+  #overview; // its answer
   #previewed; // [path, body, how many records it changes]
 
   constructor() {
@@ -23,11 +24,11 @@ export class Corrections {
     $('#corrector .close').onclick = () => $('#corrector').close();
   }
 
-  open(search) {
-    this.#search = search;
+  open(search, overview) {
+    [this.#search, this.#overview] = [search, overview];
     this.#form.reset();
     this.#forget();
-    $('#corrector .id').textContent = describeFilter(search);
+    $('#corrected').replaceChildren(...basis(search, overview));
     $('#corrector').showModal();
   }
 
@@ -48,16 +49,18 @@ export class Corrections {
     if (how !== 'delete' && !field.trim()) throw new Error('Name the field.');
     $('#correction').replaceChildren(api.waitingFor('the preview'));
     const [first] = how === 'delete' ? [] : (await api.get('query', { ...this.#search, limit: 1 })).records;
-    const name = fieldToWrite(field, first);
+    const name = oneField(field, Object.keys(first ?? {}));
     if (how === 'unset') body.unset = [name];
     if (how === 'set') body.set = { [name]: typed(name, value.trim(), first) };
-    const { root, records, changed, conflicted, sample } = await api.post(path, { ...body, dry_run: true });
+    const answer = await api.post(path, { ...body, dry_run: true });
+    const { root, records, changed, conflicted, sample } = answer;
+    $('#corrected').replaceChildren(...basis(this.#search, this.#overview, answer));
     const flaws = sample?.[0]?.after ? await newFlaws(sample[0].before, sample[0].after) : [];
     if (request !== this.#previewed) return; // the form has changed meanwhile
     request.push(path, { ...body, parent: root, at_least: changed, message: how === 'delete' ? 'Delete a search' : `Correct ${name}` }, changed);
     $('#correction').replaceChildren(
       el('h3', {}, `${count(records, 'record')} found, of which this changes ${changed.toLocaleString('en')}.`),
-      field.includes(name) ? '' : el('p', { className: 'advice' }, `“${field.trim()}” is taken for the field ${name}. To mean it as it is spelled, put it in quotes.`),
+      el('p', { className: 'advice' }, takenFor(field, name)),
       ...[...flaws, ...leftInConflict(path, conflicted)].map(flaw => el('p', { className: 'error', role: 'alert' }, flaw)),
       changesTable(sample),
     );
@@ -80,7 +83,7 @@ export class Corrections {
       this.onCorrected();
       throw new Error(`${why} Preview again to see what is left.`);
     };
-    return api.askingFirst('Delete anyway', options => oneTabAtATime(async () => {
+    return api.askingFirst(path === 'delete' ? 'Delete anyway' : 'Change anyway', options => oneTabAtATime(async () => {
       if (await this.#isOutdated(path, body, changed)) startAgain('The records have changed since the preview, so nothing was written.');
       return api.post(path, { ...body, ...options }).catch(error => {
         if (error.code) throw error;

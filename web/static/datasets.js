@@ -1,7 +1,8 @@
 // The data sets of a search, each with a search that finds it. A title is in no record, but in the credit of an import.
 // So the records are grouped by the fields that say whose they are, and each group's credits are read.
-import { affordable } from './advice.js';
+import { affordable, costsLittle } from './advice.js';
 import * as api from './api.js';
+import { basis } from './caveats.js';
 import { $, el, link, panel } from './dom.js';
 import { plain } from './exact.js';
 import { describeFilter } from './filter.js';
@@ -22,14 +23,32 @@ function conditionsFor(group, groups) {
   return fields.map(name => has(name) ? `${name}="${plain(group[name])}"` : `_missing=${name}`);
 }
 
+const groupsOf = (search, root) => api.get('summary', { ...search, root, by: naming.join(',') });
+const creditsOf = async (filter, root) => (await api.get('credits', { ...filter, root, partial: true })).datasets;
+const narrowed = (search, conditions) => ({ ...search, where: [...search.where ?? [], ...conditions] });
+
+/** Resolves to the { filter, records } of the data set with a title, if it is just one group of a search, and cheap to find. */
+export async function dataSetTitled(title, search, root) {
+  if (!await costsLittle(search)) return;
+  const titled = async filter => (await creditsOf(filter, root))
+    .reduce((n, d) => d.title?.trim().toLowerCase() === title.toLowerCase() ? n + d.records : n, 0);
+  const records = await titled(search);
+  const groups = records ? (await groupsOf(search, root)).groups : [];
+  for (const group of groups.filter(group => group.records === records)) {
+    const filter = narrowed(search, conditionsFor(group, groups));
+    if (await titled(filter) === records) return { filter, records };
+  }
+}
+
 export async function listDataSets(search, root, onSearch) {
   if (!await affordable(search)) return;
   await panel('Data sets', async () => {
-    const { groups } = await api.get('summary', { ...search, root, by: naming.join(',') });
+    const answer = await groupsOf(search, root);
+    const { groups } = answer;
     const row = async group => {
       const conditions = conditionsFor(group, groups);
-      const filter = { ...search, where: [...search.where ?? [], ...conditions] };
-      const { datasets } = await api.get('credits', { ...filter, root, partial: true });
+      const filter = narrowed(search, conditions);
+      const datasets = await creditsOf(filter, root);
       const show = () => {
         $('#panel').close();
         onSearch(filter);
@@ -44,7 +63,7 @@ export async function listDataSets(search, root, onSearch) {
       page = undefined;
       return { items: rows, more };
     };
-    return [el('p', {}, groups.length ? 'Choose one to search for its records.' : 'The rest of this search finds no record either.'),
+    return [...basis(search, answer), el('p', {}, groups.length ? 'Choose one to search for its records.' : 'The rest of this search finds no record either.'),
       ...await pagedTable(['Title', 'Search', 'Records'], nextRows, cells => cells)];
   });
 }

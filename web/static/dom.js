@@ -40,7 +40,7 @@ function showNotice(text, bad) {
 /** Puts a claim that has ceased to be true in the past. Its message stays, as it also tells that something was left undone. */
 export function retract(claim, past) {
   for (const { firstChild: text } of document.querySelectorAll('#notice, .error, .advice')) {
-    if (text instanceof Text) text.data = text.data.replace(claim, past);
+    if (text instanceof Text) text.data = text.data.replaceAll(claim, past);
   }
 }
 

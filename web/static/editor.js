@@ -97,6 +97,11 @@ export class Editor {
     }
   }
 
+  /** Closes the record, and forgets one that is on its way. What has been typed is of no search, and stays. */
+  leave() {
+    if (!this.#draft?.dirty && !this.#writing) this.#close();
+  }
+
   /** Opens the stored draft of a record, and returns whether there is one. */
   #resume(id) {
     const stored = this.#drafts?.get(id);

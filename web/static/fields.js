@@ -17,7 +17,7 @@ export const depth = '_depth';
 export const depthFields = ['minimumDepthInMeters', 'maximumDepthInMeters', 'depth'];
 
 /** Returns the field, or `depth`, that the page heads or offers by a name, whatever its case and punctuation. */
-export function fieldCalled(name, others = []) {
+function fieldCalled(name, others = []) {
   const letters = text => text.toLowerCase().replace(/[^\p{L}\p{N}]/gu, '');
   const headings = [...document.querySelectorAll('[data-sort]')].map(th => [th.dataset.sort, th.textContent]);
   const known = [...headings, ...labels].flatMap(([field, label]) => [[field, label], [field, field]]);
@@ -25,15 +25,27 @@ export function fieldCalled(name, others = []) {
   return [...known, ...offered.map(field => [field, field])].find(([, label]) => letters(label) === letters(name))?.[0];
 }
 
-/** Reads the name of a field to write in a record. One that the record has, or one in quotes, is meant as it is spelled. */
-export function fieldToWrite(typed, doc = {}) {
+/**
+ * Reads the name of a field, in any form of the page. It may give `depth`. One of the `own` fields of the records at hand,
+ * or one in quotes, is meant as it is spelled.
+ */
+export function fieldMeant(typed, own = []) {
   const name = typed.trim();
   const quoted = name.match(/^["“](.+)["”]$/)?.[1];
-  if (quoted || !name || name.startsWith('_') || Object.hasOwn(doc, name)) return quoted ?? name;
-  const field = fieldCalled(name, Object.keys(doc)) ?? name;
-  if (field !== depth) return field;
-  throw new Error(`Name ${depthFields[0]} or ${depthFields[1]}, as the table shows both. For a new field called “${name}”, put that in quotes.`);
+  if (quoted || !name || name.startsWith('_') || own.includes(name)) return quoted ?? name;
+  return fieldCalled(name, own) ?? name;
 }
+
+/** Likewise, where it must be one field. */
+export function oneField(typed, own) {
+  const [name, field] = [typed.trim(), fieldMeant(typed, own)];
+  if (field !== depth || name === depth) return field;
+  throw new Error(`Name ${depthFields[0]} or ${depthFields[1]}, as the table shows both. For a field called “${name}”, put that in quotes.`);
+}
+
+/** Says that a name was not taken as it was typed, if so. */
+export const takenFor = (typed, field) =>
+  typed.replace(/^\s*["“]?|["”]?\s*$/g, '') === field ? '' : `“${typed.trim()}” is taken for the field ${field}. To mean it as it is spelled, put it in quotes.`;
 
 /** How the id of a record that was added on the page starts. The rest is random. */
 export const addedPrefix = 'tidewater:';

@@ -3,6 +3,7 @@
 import { describePolygon } from './area.js';
 import { describeBox } from './box.js';
 import { $, el, options } from './dom.js';
+import { depth, depthFields, fieldMeant } from './fields.js';
 import { restoreFocus } from './focus.js';
 
 const lists = ['species', 'taxon', 'dataset', 'where'];
@@ -14,6 +15,22 @@ const maxNames = 5000;
 const otherParts = filter => Object.keys(filter).filter(name => !formParts.includes(name));
 const partsInWords = new Map([['stated_only', 'only records that name the group'], ['aboard', 'only what is aboard']]);
 const describePart = (name, value) => partsInWords.get(name) ?? `${name.replace('_', ' ')} ${value}`;
+
+const absencesInWords = new Map([['exclude', 'absences left out'], ['only', 'only absences']]);
+export const describeAbsences = filter => absencesInWords.get(filter.absences);
+
+/** The conditions that a record lacks what was typed. Quotes stay, as they have the peer take the name as it is spelled too. */
+function lacking(typed) {
+  const field = fieldMeant(typed);
+  return (field === depth ? depthFields : [/^["“]/.test(typed) ? `"${field}"` : field]).map(name => missing + name);
+}
+
+/** Returns the fields that a search's records are to lack, and the search without those conditions. */
+export function lackedIn({ missing: named, where = [], ...filter }) {
+  const isLack = text => text.startsWith(missing);
+  const fields = [...where.filter(isLack).map(text => text.slice(missing.length)), ...named ? [named] : []];
+  return { fields, rest: { ...filter, where: where.filter(text => !isLack(text)) } };
+}
 
 const describeArea = ({ bbox, wkt }) => [bbox && describeBox(bbox), wkt && describePolygon(wkt)].filter(Boolean).join(' · ');
 
@@ -27,7 +44,7 @@ export function describeFilter(f) {
   const parts = [f.species?.join(' or '), f.taxon?.join(' or '), describeArea(f), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
     describeDepths(f), f.dataset && `data set ${f.dataset.join(' or ')}`, f.event && `event ${f.event}`, ...f.where?.map(describeCondition) ?? [],
     ...otherParts(f).map(name => describePart(name, f[name]))];
-  return parts.filter(Boolean).join(' · ') || 'Everything';
+  return [parts.filter(Boolean).join(' · ') || 'Everything', describeAbsences(f)].filter(Boolean).join(' · ');
 }
 
 /** Tells the filter that `taxa keep` keeps, which has no records. */
@@ -73,7 +90,7 @@ export class FilterForm {
     const filter = { ...this.#filter, ...Object.fromEntries(lists.map(name => [name, withTyped(name)])),
       ...Object.fromEntries(texts.map(name => [name, $(`#${name}`).value.trim()])), absences: $('#absences').value };
     const lacked = $('#missing').value.trim();
-    if (lacked) filter.where = [...new Set([...filter.where, missing + lacked])];
+    if (lacked) filter.where = [...new Set([...filter.where, ...lacking(lacked)])];
     filter.stated_only = filter.taxon.length > 0 && String(filter.stated_only) === 'true';
     filter.aboard = String(filter.aboard) === 'true';
     return Object.fromEntries(Object.entries(filter).filter(([, value]) => value === true || value?.length));

@@ -85,6 +85,7 @@ export class Importer {
       const { sample = [], notes = [], credit, suggested_map: suggested } = result.summary;
       $('#preview').replaceChildren(
         el('h3', {}, describe(result)),
+        result.breaches ? el('p', { className: 'error', role: 'alert' }, breached(result, false)) : '',
         this.#suggest(suggested),
         changesTable(result.preview?.sample),
         el(
@@ -162,7 +163,7 @@ export class Importer {
         : notify(`The import of ${name} did not finish: ${error.message}`, true);
     if (!result) return;
     if (stillShown()) $('#importer').close();
-    notify(`Imported ${describe(result)} “Changes” can undo it.`, Boolean(result.breaches?.count));
+    notify(`Imported ${describe(result)}${breached(result)} “Changes” can undo it.`, Boolean(result.breaches?.count));
     this.onImported();
   }
 
@@ -183,7 +184,7 @@ export class Importer {
     this.onImported();
     const saved = `${told}${upload.cancelled ? ' too late' : ''}. It has been saved, with ${count(outcome.records, 'record')}.`;
     if (await ask(saved, 'Undo the import', { decline: 'Keep the import' })) {
-      await this.onUndo(outcome.root).catch(error =>
+      await this.onUndo({ root: outcome.root }).catch(error =>
         notify(`The import of ${upload.name} was not undone: ${error.message}`, true),
       );
     }
@@ -208,5 +209,5 @@ function describe(r) {
     ? ` The file is taken for a correction: it replaces ${count(r.taken_as_corrected, 'record')} that you imported` +
       ' with the same ids. If it is another table, it needs a prefix for its ids.'
     : r.unchecked && r.replaced ? ` It replaces ${count(r.replaced.count, 'record')} that you imported.` : '';
-  return `${count(r.records, 'record')}: ${parts.join(', ')}.${doubt}${(r.unjudged ?? []).map(({ message }) => ` ${message}`).join('')}${breached(r)}`;
+  return `${count(r.records, 'record')}: ${parts.join(', ')}.${doubt}${(r.unjudged ?? []).map(({ message }) => ` ${message}`).join('')}`;
 }

@@ -66,11 +66,12 @@ const followAddress = () => filterInAddress() ? form.search(filterInAddress(), {
 addEventListener('popstate', () => {
   results.stop();
   closeDialogsOfSearch();
+  editor.leave();
   followAddress();
 });
 
 results.onRecord = chart.onRecord = activity.onRecord = review.onRecord = undo.onRecord = id => editor.open(id);
-activity.onUndo = review.onUndo = importer.onUndo = target => undo.revert(target);
+activity.onUndo = review.onUndo = importer.onUndo = (target, question) => undo.revert(target, question);
 review.listCommits = pages => activity.listCommits(pages);
 peer.onShowKept = filter => form.search(filter, { asked: true });
 const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = undo.onUndone = importer.onImported = () => {
@@ -78,7 +79,7 @@ const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = und
   peer.poll();
 };
 corrections.onCorrected = handOver.onTaken = refresh;
-results.onCorrect = filter => corrections.open(filter);
+results.onCorrect = (filter, overview) => corrections.open(filter, overview);
 offerTaxaImport(refresh);
 peer.nextSearch = () => results.dueNext();
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();

@@ -18,12 +18,15 @@ export class Peer {
   nextSearch = async () => {}; // gives the filter that a plain sync should fetch
   onShowKept = () => {};
   #activity; // what this page has the peer doing
+  #callOff = new AbortController(); // ends that
+  #hungUp = false; // a sync with a limit has closed the link, and none has been made since
   #timer;
   #asked = 0; // readings of the status, which may be answered out of order
   #answered = 0;
   #overdue; // the timer of the oldest reading that has had no answer
   #silent = false;
   #online;
+  #status; // the last
   #kept; // as last drawn
 
   constructor(chart, form) {
@@ -40,6 +43,7 @@ export class Peer {
     syncs($('#quick-sync'), () => this.#syncNow({ quick: true }));
     syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
     syncs($('#hand-over'), () => this.#handOver());
+    $('#progress button').onclick = () => this.#callOff.abort();
     $('#sync-cost').onclick = () => this.#showCost();
     $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope), reporting(error => error.message));
   }
@@ -57,7 +61,7 @@ export class Peer {
     this.#overdue = undefined;
     this.#timer = setTimeout(() => this.poll(), this.#activity || status?.syncing ? 300 : 2000);
     if (error) return this.#showSilence(describeFailure(error));
-    this.#render(status);
+    this.#render(this.#status = status);
     this.onStatus(status);
     this.#noteReturn(status);
   }
@@ -76,14 +80,15 @@ export class Peer {
     [this.#silent, this.#online] = [false, online];
     if ($('#notice').textContent === waiting) $('#notice').hidden = true;
     if (answers) retract(api.notAnswering, 'Tidewater did not answer, so that did not finish. It is back now.');
-    if (inReach) retract(/(no station(?: that has them)?) is in reach/i, '$1 was in reach');
+    if (inReach) retract(/(no station(?: that has them)?) is in reach/gi, '$1 was in reach');
     if (answers || inReach) this.onBack();
   }
 
   #render(status) {
     $('#role').textContent = `${status.role} ${status.name ?? status.peer.slice(0, 8)}`;
     $('#add').hidden = $('#import').hidden = $('#correct').hidden = $('#edit').disabled = status.role === 'reader';
-    state($('#link'), ...describeLink(status));
+    this.#hungUp &&= !status.online;
+    state($('#link'), ...describeLink(status, this.#hungUp));
     const carried = status.carried ? `, ${count(status.carried, 'commit')} carried` : '';
     const aside = status.set_aside ? `, ${count(status.set_aside, 'commit')} of revoked members set aside` : '';
     state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried + aside);
@@ -97,6 +102,7 @@ export class Peer {
     const amount = n => unit === 'bytes' ? bytes(n) : n.toLocaleString('en');
     const detail = done ? `, ${amount(done)}${total ? ` of ${amount(total)}` : ''}${unit === 'bytes' ? '' : ` ${unit}`}` : '';
     $('#progress').hidden = !stage && !this.#activity;
+    $('#progress button').hidden = !this.#activity;
     $('#progress span').textContent = stage ? `Syncing: ${stage}${detail}` : online ? this.#activity ?? '' : 'Looking for a station…';
     if (total) $('#progress progress').value = done / total;
     else $('#progress progress').removeAttribute('value');
@@ -115,9 +121,18 @@ export class Peer {
 
   async #doing(activity, path, body) {
     this.#activity = activity;
+    if (this.#callOff.signal.aborted) this.#callOff = new AbortController();
+    const { signal } = this.#callOff;
+    this.#hungUp = false;
     this.poll();
     try {
-      return await api.post(path, body);
+      const result = await api.post(path, body, { signal });
+      this.#hungUp = Boolean(body.max_bytes);
+      return result;
+    } catch (error) {
+      this.#hungUp = isAtLimit(error);
+      if (signal.aborted) notify('Cancelled. Your edits are safe on this computer, and the next try goes on from there.');
+      throw error;
     } finally {
       this.#activity = undefined;
       await this.poll();
@@ -154,20 +169,27 @@ export class Peer {
     const { edits, up_bytes: up, down_bytes: down } = await api.post('sync', { dry_run: true }, { timeout });
     const estimate = el('p', {}, `A sync would send ${count(edits, 'edit')}, in about ${bytes(up)}. `,
       down === undefined ? 'What it would fetch is not known until a station answers.' : `It would fetch about ${bytes(down)}.`);
-    const limit = el('input', { type: 'number', min: 1, step: 1, required: true, value: Math.ceil(1.25 * (up + (down ?? 0)) / 1000) });
+    const limit = el('input', { type: 'number', min: 1, step: 1, required: true });
+    const again = action(down === undefined ? 'Look for a station' : 'Estimate again', () => this.#showCost('30s'));
     const syncs = (text, options) => action(text, async () => {
       if (!limit.reportValidity()) return;
       await this.#sync({ ...options, max_bytes: 1000 * limit.valueAsNumber }).catch(error => {
-        if (!error.description?.includes('at its limit')) throw error.code === 'unreachable' ? new Error(notSynced) : error;
-        estimate.hidden = true; // some of that has gone, and a new one would cost bytes too
+        if (!isAtLimit(error)) throw error.code === 'unreachable' ? new Error(notSynced) : error;
+        estimate.textContent = this.#describeRest(); // a new estimate would cost bytes beyond the limit
+        again.textContent = 'See what is left';
         throw new Error('The sync has stopped at the limit. The next goes on from there.');
       });
       $('#panel').close();
       this.onSynced(false);
     });
     return [estimate, el('label', { className: 'field' }, el('span', { className: 'label' }, 'Stop after so many kB'), limit),
-      el('p', { className: 'buttons' }, syncs('Sync within this limit'), edits ? syncs('Quick sync within it', { quick: true }) : '',
-        action(down === undefined ? 'Look for a station' : 'Estimate again', () => this.#showCost('30s')))];
+      el('p', { className: 'buttons' }, syncs('Sync within this limit'), edits ? syncs('Quick sync within it', { quick: true }) : '', again)];
+  }
+
+  #describeRest() {
+    const { pending, carried, pending_edits: edits } = this.#status;
+    if (!pending && !carried) return 'All your edits are settled ashore. Some of what the sync fetches is left.';
+    return `${count(edits, 'edit')} still pending here. Some or all may be ashore, which only a station can tell, for a few kB.`;
   }
 
   #showCost(timeout) { return panel('The cost of a sync', () => this.#offerLimit(timeout)); }
@@ -197,6 +219,8 @@ export class Peer {
   }
 }
 
+const isAtLimit = error => Boolean(error.description?.includes('at its limit'));
+
 const describeTraffic = ({ sent_bytes: up, received_bytes: down }) => up ? `The link carried ${bytes(up)} up and ${bytes(down)} down.` : '';
 
 /** What a sync warns of. Most of it is told only once. */
@@ -215,9 +239,9 @@ function describeFailure({ code, message }) {
   return code ? `Tidewater can't tell its state: ${message}` : 'Tidewater is not answering';
 }
 
-function describeLink(status) {
+function describeLink(status, hungUp) {
   if (status.refused) return [false, 'Shut out'];
-  return status.role === 'station' ? describeFleet(status) : [status.online, status.online ? 'Station in reach' : 'Offline'];
+  return status.role === 'station' ? describeFleet(status) : [status.online, status.online ? 'Station in reach' : hungUp ? 'Hung up, to save bytes' : 'Offline'];
 }
 
 function state(element, good, text) {

@@ -2,7 +2,7 @@
 import { degrees } from './degrees.js';
 import { $, complainIn, el, onEnter } from './dom.js';
 import { plain } from './exact.js';
-import { fieldToWrite, hemispheres, isNumber, isNumeric, labelOf, labels } from './fields.js';
+import { hemispheres, isNumber, isNumeric, labelOf, labels, oneField } from './fields.js';
 import { isMeasurements, MeasurementEditor, measurementTable } from './measurements.js';
 
 export class RecordForm {
@@ -117,7 +117,7 @@ export class RecordForm {
   }
 
   async #addField() {
-    const name = fieldToWrite($('#new-field').value, this.#draft.doc);
+    const name = oneField($('#new-field').value, Object.keys(this.#draft.doc));
     if (name === 'occurrenceID' || name.startsWith('_'))
       throw new Error(`A field can't be called “${name}”: the id, and names that start with _, are reserved.`);
     $('#editor-error').textContent = '';

@@ -5,14 +5,16 @@ import { affordable, askAbove } from './advice.js';
 import * as api from './api.js';
 import { boxRound, outlineOf } from './area.js';
 import { partInView } from './box.js';
-import { $, busy, count, describeStale, el, link, notify, onEnter } from './dom.js';
+import { caveatsOf, lackedByAll } from './caveats.js';
+import { $, busy, count, el, link, notify, onEnter } from './dom.js';
 import { download } from './download.js';
 import { plain } from './exact.js';
 import { depthFields } from './fields.js';
+import { describeAbsences } from './filter.js';
 import { openByKeys, restoreFocus } from './focus.js';
 import { explainNothing } from './nothing.js';
 import { reports } from './reports.js';
-import { inPageTerms, needsStatedOnly, onlyAboard, statedOnly } from './wording.js';
+import { needsStatedOnly, onlyAboard, statedOnly } from './wording.js';
 
 const pageSize = 100;
 const slowAfter = 5000; // ms
@@ -39,7 +41,7 @@ export class Results {
     form.onEdit = () => this.#mark();
     $('#more-rows').onclick = busy($('#more-rows'), () => this.#addPage(this.#shown));
     $('#refresh').onclick = () => this.refresh();
-    $('#correct').onclick = () => this.onCorrect(this.#shown.filter);
+    $('#correct').onclick = () => this.onCorrect(this.#shown.filter, this.#shown.overview);
     $('#download').onchange = busy($('#download'), () => this.#download());
     $('#reports').onchange = () => this.#report().catch(error => error.name === 'AbortError' || notify(error.message, true));
     [$('#download'), $('#reports')].forEach(openByKeys);
@@ -65,6 +67,7 @@ export class Results {
       const [area, notice] = [boxRound(outlineOf(filter)), $('#notice')]; // a later one is another element
       if (!again && area) this.chart.fit(area);
       const overview = await api.get('map', { ...filter, cell: this.chart.view.cell }, signal);
+      overview.unjudged = [...overview.unjudged ?? [], ...await lackedByAll(filter, overview, signal)];
       const shown = { filter, root: overview.root, overview, signal, note };
       if (this.#sort && !again && !await this.#affordable(shown)) this.#setSort(undefined);
       await this.#addPage(shown);
@@ -154,13 +157,9 @@ export class Results {
     this.chart.show({ records: overview });
     this.form.suggest(overview.species);
     const unplaced = overview.count - overview.placed;
-    this.#say(el('strong', {}, count(overview.count, 'record')), el('small', { title: `Root ${overview.root}` },
-      shown.note ? `${shown.note} · ` : '', shown.filter.absences === 'exclude' ? 'absences left out · ' : '',
-      overview.unclassified ? 'only those that name the group, as no classification has it · ' : '',
-      unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '',
-      overview.other_datums ? `${overview.other_datums.toLocaleString('en')} not on WGS 84, and not shifted · ` : '', `root ${overview.root.slice(0, 10)}`,
-      overview.stale ? ` · ${describeStale(overview.stale)}` : '',
-      ...(overview.unjudged ?? []).map(({ message }) => ` · ${inPageTerms(message)}`)));
+    const notes = [shown.note, describeAbsences(shown.filter), unplaced && `${unplaced.toLocaleString('en')} without a place`,
+      `root ${overview.root.slice(0, 10)}`, ...caveatsOf(overview)];
+    this.#say(el('strong', {}, count(overview.count, 'record')), el('small', { title: `Root ${overview.root}` }, notes.filter(Boolean).join(' · ')));
     this.chart.onMove();
   }
 
@@ -244,10 +243,10 @@ export class Results {
   }
 
   async #report() {
-    const [kind, { filter, root }] = [$('#reports').value, this.#shown];
+    const [kind, { filter, root, overview }] = [$('#reports').value, this.#shown];
     $('#reports').value = '';
     if (!['flaws', 'credits'].includes(kind) || await this.#affordable()) {
-      reports[kind]({ ...filter, root }, id => this.onRecord(id), other => this.form.search(other, { asked: true }));
+      reports[kind]({ ...filter, root }, overview, id => this.onRecord(id), other => this.form.search(other, { asked: true }));
     }
   }
 

@@ -1,7 +1,7 @@
 // What each member has handed in since the last publication, or since a snapshot, and its undoing.
 import * as api from './api.js';
 import { askForSnapshot } from './changes.js';
-import { $, action, age, ask, author, count, el, link, panel, table, when } from './dom.js';
+import { $, action, age, author, count, el, link, panel, table, when } from './dom.js';
 import { labelOf } from './fields.js';
 import { pagedTable, pagesOf } from './pages.js';
 import { showRules } from './rules.js';
@@ -27,9 +27,10 @@ export class Review {
 
   #show(since, words) { return panel('Review', () => this.#handIns(since, words)); }
 
-  #chooser() {
+  /** `mistyped` is a snapshot that was refused. */
+  #chooser(mistyped) {
     const another = async () => {
-      const since = await askForSnapshot('Review');
+      const since = await askForSnapshot('Review', mistyped);
       if (since) await this.#show(since, since);
     };
     const all = async () => {
@@ -41,7 +42,7 @@ export class Review {
 
   async #handIns(since, words) {
     const answer = await api.get('review', { since }).catch(error => ({ error }));
-    if (answer.error) return [el('p', { className: 'error' }, answer.error.message), this.#chooser()];
+    if (answer.error) return [el('p', { className: 'error' }, answer.error.message), this.#chooser(since)];
     const again = () => this.#show(answer.since, words);
     const row = h => [author(h), when(h.last).slice(0, 10), link(h.commits.toLocaleString('en'), () => this.#commits(h, answer, again)),
       ...[h.added, h.changed, h.removed].map(n => n.toLocaleString('en')),
@@ -68,10 +69,8 @@ export class Review {
       table(['Record', 'Field', 'Value', 'Problem'], first.map(b => [link(b.id, () => this.onRecord(b.id)), labelOf(b.field), b.value ?? '', b.problem]))]);
   }
 
-  async #undo(handIn, since, words) {
-    const what = `${whose(handIn)} ${count(handIn.commits, 'commit')} since ${words}`;
-    if (await ask(`${what} will be undone, with any that have just come. What others wrote since stays.`, 'Undo')) {
-      await this.onUndo({ author: handIn.peer, since });
-    }
+  #undo({ peer, name, ...handIn }, since, words) {
+    return this.onUndo({ author: peer, since, message: `Undo the commits of ${author({ peer, name })} since ${words}` },
+      `Undo all the commits that ${handIn.yours ? 'you have' : `${author({ peer, name })} has`} made since ${words}?`);
   }
 }

@@ -37,11 +37,12 @@ addEventListener('keydown', event => {
   $('#panel .error').textContent = 'These rules are not committed. Commit them, or press “Close” to drop your changes.';
 });
 
-/** What a write has saved against the rules, as sentences that each start with a space. */
-export function breached({ breaches }) {
+/** What a write has saved against the rules, or would, as sentences that each start with a space. */
+export function breached({ breaches }, saved = true) {
   if (!breaches) return '';
   const [first] = breaches.first;
-  const found = first && ` This is saved, but breaks the rules in ${count(breaches.count, 'value')}, which “Flaws” lists. ` +
+  const values = count(breaches.count, 'value');
+  const found = first && (saved ? ` This is saved, but breaks the rules in ${values}, which “Flaws” lists. ` : ` The file breaks the rules in ${values}. `) +
     `In “${first.id}”, ${labelOf(first.field)} ${first.value ? `“${first.value}” ` : ''}${first.problem}.`;
   return (found ?? '') + (breaches.unchecked ? ' This could not be checked against the newest rules.' : '');
 }

@@ -1,9 +1,9 @@
 // Undoing a commit or an import, and the account of what that left alone.
 import * as api from './api.js';
-import { count, el, link, panel } from './dom.js';
+import { ask, count, el, link, panel } from './dom.js';
 import { pagedTable, pagesOf } from './pages.js';
 import { inPageTerms } from './wording.js';
-import { writeBack } from './writeback.js';
+import { planWriteBack } from './writeback.js';
 import { breached } from './rules.js';
 
 const reasons = new Map([
@@ -18,34 +18,56 @@ export class Undo {
   onUndone = () => {};
   onRecord = () => {};
 
-  /** Takes a root, or an author and the root since which. */
-  async revert(target) {
-    const what = typeof target === 'string' ? { root: target, anyway: true } : target;
+  /**
+   * Takes { root }, or { author, since }. A `question` is asked first, with what a dry run says, and the peer refuses
+   * the undoing if that has ceased to be true.
+   */
+  async revert(target, question) {
+    const what = target.root ? { ...target, anyway: true } : { ...target };
+    const agrees = preview => !question || ask(`${question}\n${describePreview(preview)} What was written since stays.`, 'Undo');
+    if (question) {
+      const dry = await api.post('revert', { ...what, dry_run: true }).catch(error => this.#refused(what.root, error, agrees));
+      if (dry?.preview.empty) return this.#account(dry, dry.preview);
+      if (!dry || !await agrees(dry.preview)) return;
+      what.previewed = dry.preview;
+    }
     const { root: before } = await api.get('status');
-    const result = await api
-      .askingFirst('Undo anyway', options => api.post('revert', { ...what, ...options }))
-      .catch(error => what.root ? this.#refused(what.root, error) : Promise.reject(error));
+    const result = await api.askingFirst('Undo anyway', options => api.post('revert', { ...what, ...options }))
+      .catch(error => this.#refused(what.root, error, () => true));
     if (!result) return;
     this.onUndone();
+    await this.#account(result, what.previewed, before);
+  }
+
+  async #account(result, preview, before) {
     const row = left => [
       link(left.id, () => this.onRecord(left.id)),
       (left.fields ?? []).slice(isCorrectedRow(left) ? 1 : 0).map(name => reasons.get(name) ?? name).join(', '),
     ];
-    const whole = !result.left_alone_count || undoneBefore(result.left_alone);
-    await panel(whole ? 'Undone' : result.edits ? 'Partly undone' : 'Not undone', async () => [
+    const whole = !result.left_alone_count || (preview && !preview.partial) || undoneBefore(result.left_alone);
+    await panel(whole ? result.root ? 'Undone' : 'Nothing to undo' : result.edits ? 'Partly undone' : 'Not undone', async () => [
       ...describe(result).map(text => el('p', {}, text)),
       unshown(before, result),
       ...(await pagedTable(['Record', 'Left alone'], pagesOf(result.left_alone ?? [], 200), row)),
     ]);
   }
 
-  async #refused(root, error) {
-    const done = error.code === 'unreachable' && (await writeBack(root));
+  async #refused(root, error, agrees) {
+    if (!root) throw error;
+    const plan = error.code === 'unreachable' && await planWriteBack(root);
     // The peer's own words say what else can be done at sea.
-    if (!done) throw new Error(inPageTerms((error.description ?? error.message).replace(root, 'that commit')));
+    if (!plan) throw new Error(inPageTerms((error.description ?? error.message).replace(root, 'that commit')));
+    if (!plan.commit) return void await panel('Nothing to undo', () => [el('p', {}, 'The record already shows its earlier values, so nothing was changed.')]);
+    if (!await agrees({ records: 1, removed: 0, restored: plan.commit.add ? 1 : 0 })) return;
+    await api.post('commit', plan.commit);
     this.onUndone();
-    await panel('Undone at sea', () => [el('p', {}, done)]);
+    await panel('Undone at sea', () => [el('p', {}, 'No station is in reach, so the values that the record showed before were written back, as a new edit.')]);
   }
+}
+
+function describePreview({ records, removed, restored }) {
+  const parts = [[removed, 'will go'], [restored, 'will come back'], [records - removed - restored, 'will be edited']].filter(([n]) => n);
+  return parts.map(([n, fate]) => `${count(n, 'record')} ${fate}.`).join(' ') || 'No record will change.';
 }
 
 /** A paragraph that comes to tell of the records in which an undoing shows no difference. */

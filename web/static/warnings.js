@@ -43,15 +43,20 @@ export function replaced(draft) {
   ];
 }
 
+const flawsOf = async (edit, withRules = true) =>
+  (await api.post('check', { edits: [edit] })).flaws.filter(({ kind }) => withRules || kind !== 'rule').map(
+    ({ field, value, kind, problem }) => `${labelOf(field)} ${kind === 'rule' && !value ? '' : `“${value}” `}${problem}.`,
+  );
+
 /** The flaws that a record would gain. It is checked whole, as a position or a date may be in several fields. */
 export async function newFlaws(doc, result, isNew) {
-  const flawsOf = async (doc, withRules) =>
-    (await api.post('check', { edits: [{ op: 'put', doc }] })).flaws.filter(({ kind }) => withRules || kind !== 'rule').map(
-      ({ field, value, kind, problem }) => `${labelOf(field)} ${kind === 'rule' && !value ? '' : `“${value}” `}${problem}.`,
-    );
-  const [before, after] = await Promise.all([flawsOf(doc, !isNew), flawsOf(result, true)]);
+  const [before, after] = await Promise.all([flawsOf({ op: 'put', doc }, !isNew), flawsOf({ op: 'put', doc: result })]);
   return after.filter(flaw => !before.includes(flaw));
 }
+
+/** The flaws in a value, or a position, that is to end a conflict. */
+export const flawsOfChoice = async ({ id, field, value, position }) =>
+  field === '_deleted' ? [] : flawsOf({ op: 'patch', id, set: position ?? { [field]: value } });
 
 /** What the record would lack, and the flaws that it would gain. */
 export async function shortcomings({ doc, result, root }) {

@@ -31,15 +31,13 @@ function restoring(before, now) {
 }
 
 /**
- * Writes back what a commit replaced, if its record is as it left it.
- * Resolves to an account of that, or to undefined if it can't be done.
+ * Resolves to the { commit } that writes back what another replaced, if its record is as that left it. There is none if
+ * the record is as it was before. Resolves to undefined if it can't be done.
  */
-export async function writeBack(root) {
+export async function planWriteBack(root) {
   const change = await ownChange(root).catch(() => {});
   const now = change && (await current(change.id).catch(() => {}));
   if (!now || now.conflicted) return;
-  if (alike(now.doc, change.before)) return 'The record already shows its earlier values, so nothing was changed.';
-  if (!alike(now.doc, change.after)) return;
-  await api.post('commit', { ...restoring(change.before, now), message: `Wrote back what ${root.slice(0, 12)} replaced` });
-  return 'No station is in reach, so the values that the record showed before were written back, as a new edit.';
+  if (alike(now.doc, change.before)) return {};
+  if (alike(now.doc, change.after)) return { commit: { ...restoring(change.before, now), message: `Wrote back what ${root.slice(0, 12)} replaced` } };
 }

@@ -28,6 +28,14 @@ test('a data set is found by its title', { skip }, async t => {
     });
   }
 
+  await t.test('that is typed, with its count', async () => {
+    const page = await open(`${station.url}#dataset=krill`, laptop);
+    await shows(page, '#advice p', 'The data set with that title: 3 records');
+    await press(page, 'The data set with that title');
+    await shows(page, '#summary', /^3 records/);
+    assert.equal(await page.locator('#rows [data-id^="1-"]').count(), 3);
+  });
+
   await t.test('that Reports shows', async () => {
     const page = await open(station.url, laptop);
     await shows(page, '#summary', /^14 records/);

@@ -177,7 +177,6 @@ test("errors name the page's own controls", { skip }, async t => {
   await page.route('**/api/revert?*', route => route.fulfill({ status: 400, json: { code: 'bad_input', description } }));
   await press(page, 'Changes');
   await press(page, 'Undo');
-  await page.locator('#question .primary').click();
   await shows(page, '#panel .error', 'record "run sync --sheet" is in doubt; press “Sync now”, or find it under “Changes”');
 });
 

@@ -376,7 +376,8 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
   });
 
   await part('a double click agrees to one question, and not to the next too', async page => {
-    await page.route(/api\/revert/, route => route.fulfill({ status: 409, json: { code: 'confirm', description: 'this deletes 12 records' } }));
+    await page.route(/api\/revert/, route => route.request().postDataJSON().dry_run ? route.fallback()
+      : route.fulfill({ status: 409, json: { code: 'confirm', description: 'this deletes 12 records' } }));
     await press(page, 'Changes');
     await page.locator('#panel tr button').first().click();
     await page.locator('#question .primary').click();
@@ -432,7 +433,7 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
   });
 
   await part('a save that fails says so, and so does an undo whose panel was closed', async page => {
-    await refusing(page, /api\/(commit|revert)/);
+    await refusing(page, /api\/commit/);
     await row(page, 'b');
     await press(page, 'Edit');
     await page.getByLabel('Remarks').fill('thin');
@@ -442,6 +443,8 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
     await press(page, 'Cancel');
     await press(page, 'Changes');
     await page.locator('#panel tr button').first().click();
+    await shows(page, '#question', 'Undo');
+    await refusing(page, /api\/revert/);
     release = await holding(page, /api\/revert/, () => page.locator('#question .primary').click());
     await press(page, 'Close');
     await release();

@@ -12,9 +12,14 @@ async function choose(page, name, rows) {
   await page.getByRole('button', { name: 'Import these records' }).waitFor({ timeout: 120_000 });
 }
 
-async function undo(page, message, which = 'last') {
+/** An undo that would be refused, or has nothing to do, asks no question. */
+async function tryUndo(page, message, which = 'last') {
   await press(page, 'Changes');
   await page.locator('#panel tr').filter({ hasText: message })[which]().getByRole('button').click();
+}
+
+async function undo(page, message, which) {
+  await tryUndo(page, message, which);
   await page.locator('#question .primary').click();
 }
 
@@ -38,7 +43,9 @@ test('at sea', { skip }, async t => {
     await press(page, 'Import these records');
     await shows(page, '#notice', 'can undo it');
     assert.equal(count('Abra'), '12');
-    await undo(page, 'Import Abra.csv');
+    await tryUndo(page, 'Import Abra.csv');
+    await shows(page, '#question', '12 records will go.');
+    await page.locator('#question .primary').click();
     await shows(page, '#panel', 'changes 12 records');
     assert.equal(count('Abra'), '0');
     await press(page, 'Close');
@@ -64,7 +71,7 @@ test('at sea', { skip }, async t => {
       await press(page, 'Edit');
     };
     const undoLast = async (message, answer) => {
-      await undo(page, message, 'first');
+      await (answer.startsWith('changes') ? undo : tryUndo)(page, message, 'first');
       await shows(page, '#panel', answer);
       await picture(page, 'written-back');
       await page.keyboard.press('Escape');
@@ -106,14 +113,14 @@ test('at sea', { skip }, async t => {
       ['commit', '-', '-m', 'two puts'],
       [put('r0', { n: 1 }), put('r1555', { n: 1 })].map(edit => JSON.stringify(edit)).join('\n'),
     );
-    await undo(page, 'two puts');
+    await tryUndo(page, 'two puts');
     await shows(page, '#panel .error', 'nothing was undone');
   });
 
   await part('the refusal of an undo far down the list is in view', async page => {
     skua.run(['put', '{"occurrenceID":"r2555"}', '-m', 'not aboard']);
     for (let i = 0; i < 40; i++) skua.commit(put('r0', { n: i }));
-    await undo(page, 'not aboard');
+    await tryUndo(page, 'not aboard');
     await inView(page, '#panel .error', 'reach');
     await picture(page, 'undo-refused');
   });
