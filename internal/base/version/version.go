@@ -8,7 +8,7 @@
 //	2027-01-10  folder 12    Receipts have the packs' sizes. Witnesses note whose word they lack. The atlas key may vouch.
 //	2027-01-10  protocol 15  A box selects the leaves of its margin too. Parcels come in any order.
 //	2027-01-10  shore 15     Stations tell each other how busy they are, and send rows in another form.
-//	2027-01-10  socket 15    A publisher reads the public atlas. Writes say what they could not check.
+//	2027-01-10  socket 16    A revert can be previewed.
 package version
 
 import (
@@ -27,7 +27,7 @@ const (
 	// Shore is the version of the calls between stations, who must all have the same.
 	Shore = 15
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 15
+	Socket = 16
 )
 
 // build is set by the linker; see the Makefile.
