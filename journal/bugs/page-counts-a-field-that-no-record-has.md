@@ -11,6 +11,7 @@ as the key of a summary gave one blank group (6). A data set's title found nothi
 and in Correct all. It is not refused, as to give a field to all that lack it is ordinary work. A title still finds nothing, as
 [the filter is unchanged](data-set-not-found-by-its-title.md), but the answer offers that data set's search, with its count.
 
-**Cost.** A search for a missing field is counted once more, without that condition. A summary waits for 20 records, to see their fields.
+**Cost.** A search for a missing field is counted once more, without that condition. A boat that keeps only the matches can't do
+that at sea, and says so. A summary waits for 20 records, to see their fields.
 
 **Test.** `web/test/caveats.test.js`, `web/test/datasets.test.js`.

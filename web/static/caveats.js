@@ -34,6 +34,12 @@ export async function lackedByAll(filter, { root, count }, signal) {
   if (!fields.length || !count) return [];
   const counted = async missing => (await api.get('map', { ...rest, missing, root, cell: 360 }, signal)).count;
   const doubtful = fields.filter(field => !depthFields.includes(field)); // records differ in which of those they use
-  const [all, ...lacking] = await Promise.all([undefined, ...doubtful].map(field => field && fields.length === 1 ? count : counted(field)));
-  return doubtful.filter((_, i) => lacking[i] === all).map(field => ({ message: noRecordHas(field.replace(/^"(.*)"$/, '$1')) }));
+  const notes = (fields, say) => fields.map(field => ({ message: say(field.replace(/^"(.*)"$/, '$1')) }));
+  try {
+    const [all, ...lacking] = await Promise.all([undefined, ...doubtful].map(field => field && fields.length === 1 ? count : counted(field)));
+    return notes(doubtful.filter((_, i) => lacking[i] === all), noRecordHas);
+  } catch (error) {
+    if (error.code !== 'unreachable') throw error; // a boat may keep only the matches
+    return notes(doubtful, field => `Whether any record has “${field}” can't be told from what is in reach.`);
+  }
 }

@@ -168,6 +168,18 @@ test('a report', { skip }, async t => {
   });
 });
 
+test('a kept search for a missing field is answered at sea', { skip }, async t => {
+  const { station, open, boat } = await shore(t);
+  station.commit(...survey(20_000).map(({ doc }, i) => put(doc.occurrenceID, { ...doc, sex: i % 5000 ? 'male' : undefined })));
+  await station.serve();
+  station.run(['sync']);
+  const tern = await boat('Tern');
+  tern.run(['keep', '--missing', 'sex']);
+  await station.stop();
+  const page = await open(tern.url, laptop);
+  await shows(page, '#summary', /^4 records.*Whether any record has “sex” can't be told/);
+});
+
 test('Members says that there may be later calls, while a station is down', { skip }, async t => {
   const { station, open, another } = await shore(t);
   await station.serve();
