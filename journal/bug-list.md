@@ -916,11 +916,11 @@ The tables above are as they were at that commit.
 | `retired-station-confirms-a-hand-over` | A station whose `retire` has exited 0 still counts as one of a hand-over's two disks | recorded check | [Fixed](bugs/retired-station-confirms-a-hand-over.md) |
 | `archive-drops-records-that-look-like-headings` | An archive's records are dropped as headings, or the archive is refused, if two cells are their columns' names | clients | [Fixed](bugs/archive-drops-records-that-look-like-headings.md) |
 | `archive-loses-a-field-named-credits` | The round trip of an archive drops a record's own field `credits`, if some record has a field named `root` | clients | [Fixed](bugs/archive-loses-a-field-named-credits.md) |
-| `no-margin-drops-records-of-a-species` | `_margin=none` beside a polygon also leaves out, in silence, a species' records whose name has an odd space | clients | Open |
+| `no-margin-drops-records-of-a-species` | `_margin=none` beside a polygon also leaves out, in silence, a species' records whose name has an odd space | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
 | `short-pause-gives-a-part-of-a-species` | If a station pauses for a few seconds, a boat's search, `keep` and `update` by species take 2 of 1,002 records, and exit 0 | clients | [Fixed](bugs/short-pause-gives-a-part-of-a-species.md) |
-| `species-misses-a-letter-with-two-accents` | `--species` misses a name in which a letter has one of its two accents loose, though `checklist` counts it under that name | clients | Open |
-| `species-search-downloads-other-species` | A search for a species downloads every record of its genus whose name has a no-break space | clients | Open |
-| `summary-splits-a-name-that-filters-join` | `summary --by` gives one name several lines that look alike, each with a part of its count and sum | clients | Open |
+| `species-misses-a-letter-with-two-accents` | `--species` misses a name in which a letter has one of its two accents loose, though `checklist` counts it under that name | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
+| `species-search-downloads-other-species` | A search for a species downloads every record of its genus whose name has a no-break space | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
+| `summary-splits-a-name-that-filters-join` | `summary --by` gives one name several lines that look alike, each with a part of its count and sum | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
 | `where-misses-a-padded-number-that-sums-count` | A condition misses a number in a string with a space around it, which `--sum` and `--max` count | clients | [Fixed](bugs/where-misses-a-padded-number-that-sums-count.md) |
 | `atlas-made-from-an-export-doubles-rows-silently` | In an atlas that was made from an older one's export, an import at sea doubles rows with no warning | operator's tools | [Fixed](bugs/atlas-made-from-an-export-doubles-rows-silently.md) |
 | `back-to-leaves-given-up-rules-in-force` | After `repair --back-to`, a station goes on by rules that are in no root, and publishes by them | operator's tools | [Fixed](bugs/back-to-leaves-given-up-rules-in-force.md) |
@@ -988,3 +988,5 @@ The tables above are as they were at that commit.
 | `all-copies-counts-what-is-in-a-buffer` | `all_copies` is true while some roots' top nodes are not yet on a station's disk | the shore under faults | [Fixed](bugs/all-copies-counts-what-is-in-a-buffer.md) |
 | `review-blames-a-delete-that-is-over` | `review` counts a missing field, and its breach, for a member who deleted a record that is back | the shore under faults | [Fixed](bugs/review-blames-a-delete-that-is-over.md) |
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
+| `a-short-word-splits-a-type` | `measurement:wet wt` leaves out `Wet Wt` | clients | [Fixed](bugs/a-short-word-splits-a-type.md) |
+| `a-sum-adds-cm-and-mm` | A sum mixes units if the measurement and its unit are fields of the record | clients | [Fixed](bugs/a-sum-adds-cm-and-mm.md) |

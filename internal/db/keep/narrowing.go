@@ -67,8 +67,7 @@ func (db *Keeper) isInNarrowed(f index.Filter) bool {
 // holdToKeep makes the store hold what is kept of a query that was just read in s.Range, and selects that.
 func (db *Keeper) holdToKeep(ctx context.Context, root history.Root, s index.Selection) (_ index.Selection, err error) {
 	lacksOnlyMargin := func(r index.Range) bool { // which can come with the next refresh
-		bare, _ := s.Filter.WithoutMargin()
-		return errors.Is(err, op.ErrUnreachable) && db.views.HoldsAll(ctx, root, []index.Selection{{Range: r, Filter: bare}})
+		return errors.Is(err, op.ErrUnreachable) && db.views.HoldsAll(ctx, root, []index.Selection{index.Selection{Range: r, Filter: s.Filter}.Least()})
 	}
 	if !keepsScope(s.Filter) {
 		s, err = db.narrowIfLarge(ctx, root, s)

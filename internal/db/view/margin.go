@@ -7,8 +7,10 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/core"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
+	"tidewater/internal/store/prolly"
 )
 
 // An area that an earlier build kept lacks its margin until the next refresh.
@@ -27,9 +29,8 @@ func (db *Reader) lackingMargin(ctx context.Context, version history.Version, f 
 		return base, 0, false
 	}
 	lacksOnlyMargin := func(r index.Range, f index.Filter) bool {
-		bare, _ := f.WithoutMargin()
-		return !db.HoldsAll(ctx, base, []index.Selection{{Range: r, Filter: f}}) &&
-			db.HoldsAll(ctx, base, []index.Selection{{Range: r, Filter: bare}})
+		s := index.Selection{Range: r, Filter: f}
+		return !db.HoldsAll(ctx, base, []index.Selection{s}) && db.HoldsAll(ctx, base, []index.Selection{s.Least()})
 	}
 	kept, _ := db.Kept() // or the margin is fetched
 	for _, k := range kept {
@@ -53,20 +54,21 @@ func (db *Reader) fetchMargin(ctx context.Context, version history.Version, f in
 	return err
 }
 
-// namesInReach leaves out the names of a search's species with odd characters, if only those are lacking at sea, and an
-// earlier build has kept the species without them. A sync fetches them for the head, but not for a tagged root.
-func (db *Reader) namesInReach(ctx context.Context, version history.Version, f index.Filter) (_ index.Filter, fewer bool) {
-	bare, hasMargin := f.WithoutMargin()
-	if len(f.Species) == 0 || hasMargin || db.cfg.Ashore || !db.keepsSpecies(f.Species) {
-		return f, false
+// namesInReach returns the leaves that a search at sea makes do with, if an earlier build has kept its species without
+// some of its spellings, or else nil. A sync fetches those for the head, but not for a tagged root.
+func (db *Reader) namesInReach(ctx context.Context, version history.Version, f index.Filter) (held prolly.Spans) {
+	if len(f.Species) == 0 || f.Aboard || db.cfg.Ashore || !db.keepsSpecies(f.Species) {
+		return nil
 	}
 	base, err := db.Base(core.Offline(ctx), version)
-	all := []index.Selection{{Range: index.Species, Filter: f}}
-	if err != nil || db.HoldsAll(ctx, base, all) || !db.HoldsAll(ctx, base, []index.Selection{{Range: index.Species, Filter: bare}}) ||
+	all := index.Selection{Range: index.Species, Filter: f}
+	if err != nil || db.HoldsAll(ctx, base, []index.Selection{all}) || !db.HoldsAll(ctx, base, []index.Selection{all.Least()}) ||
 		db.holdsOtherwise(ctx, base, f) || !core.AtSea(ctx) {
-		return f, false
+		return nil
 	}
-	return bare, true
+	sel, _ := all.Selector()                                               // HoldsAll has checked it
+	held, _ = fetch.HeldLeaves(ctx, db.store, history.Tree(base.Top), sel) // or the search fails
+	return held
 }
 
 func (db *Reader) keepsSpecies(names []string) bool {

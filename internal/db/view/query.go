@@ -78,6 +78,11 @@ func (db *Reader) Query(ctx context.Context, version history.Version, q Query, f
 	if err != nil {
 		return Reading{}, err
 	}
+	if q.Filter.Taxon, err = s.settleByCount(ctx, parts); err != nil {
+		return Reading{}, err
+	} else if q.Filter.Taxon != nil {
+		return db.Query(ctx, version, q, f)
+	}
 	return s.run(ctx, parts, f)
 }
 

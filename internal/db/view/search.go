@@ -32,8 +32,8 @@ type search struct {
 	exact   bool
 	ownTaxa bool // it is the latter
 
-	fewerNames bool // see Reader.namesInReach
-	noMargin   bool // its box is kept without one, which is out of reach
+	inReach  prolly.Spans // see Reader.namesInReach
+	noMargin bool         // its box is kept without one, which is out of reach
 }
 
 func (db *Reader) search(ctx context.Context, version history.Version, q Query) (_ context.Context, _ *search, err error) {
@@ -46,14 +46,17 @@ func (db *Reader) search(ctx context.Context, version history.Version, q Query) 
 		return ctx, nil, err
 	}
 	s := &search{Query: q, at: version, mayAsk: q.Range == 0 && db.cfg.Shore != nil, noMargin: noMargin}
-	q.Filter, s.fewerNames = db.namesInReach(ctx, version, q.Filter)
-	s.Filter = q.Filter
+	if q.Range == 0 || q.Range == index.Species {
+		if s.inReach = db.namesInReach(ctx, version, q.Filter); s.inReach != nil {
+			s.Range, s.mayAsk = index.Species, false
+		}
+	}
 	if s.matcher, err = index.Compile(q.Filter); err != nil {
 		return ctx, nil, err
 	}
 	s.matcher = s.matcher.WithEdge()
 	ranges := s.matcher.Ranges()
-	if q.Range == 0 && len(ranges) > 1 {
+	if s.Range == 0 && len(ranges) > 1 {
 		s.others = ranges
 	}
 	if len(q.After) > 0 {
@@ -184,7 +187,7 @@ func (s *search) run(ctx context.Context, parts []part, f func(key []byte, state
 	s.matcher, err = s.classify(ctx, s.matcher, func(see func([]byte, record.State) bool) error {
 		return errors.Join(s.scanPending(ctx)(see), s.scanParts(ctx, inexact)(see))
 	})
-	total.Range, total.fewerNames, total.noMargin, f = s.Range, s.fewerNames, s.noMargin, s.unlessAtEdge(&total.AtEdge, f)
+	total.Range, total.fewerNames, total.noMargin, f = s.Range, s.inReach != nil, s.noMargin, s.unlessAtEdge(&total.AtEdge, f)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		var reading Reading
 		after, pass := s.After, f
@@ -265,7 +268,11 @@ func (s *search) readPart(ctx context.Context, p part, after []byte,
 	if len(after) > 0 {
 		selection.Spans = prolly.Spans{{Lo: after}}
 	}
-	if p.isNarrowed() {
+	if s.inReach != nil && p.Range == index.Species {
+		v.pieces = func(ctx context.Context, whole index.Selection, walk func(index.Selection) error) error {
+			return s.walkLeaves(ctx, p, whole, sift.Answer{Spans: s.inReach}, walk)
+		}
+	} else if p.isNarrowed() {
 		v.pieces = func(ctx context.Context, whole index.Selection, walk func(index.Selection) error) error {
 			if whole.Range != p.Range {
 				return s.eachPiece(ctx, part{Selection: whole, exact: p.exact}, whole, walk)

@@ -58,12 +58,10 @@ func (db *Reader) tallyEntries(ctx context.Context, version history.Version, q Q
 	if err != nil {
 		return nil, Reading{}, err
 	}
-	if !s.exact && !s.ownTaxa && slices.ContainsFunc(parts, s.countsAshore) {
-		if q.Filter.Taxon, err = db.settleByCount(ctx, version, q.Filter); err != nil {
-			return nil, Reading{}, err
-		} else if q.Filter.Taxon != nil {
-			return db.tallyEntries(ctx, version, q, spec)
-		}
+	if q.Filter.Taxon, err = s.settleByCount(ctx, parts); err != nil {
+		return nil, Reading{}, err
+	} else if q.Filter.Taxon != nil {
+		return db.tallyEntries(ctx, version, q, spec)
 	}
 	if len(spec.Sought) > 0 && s.exact {
 		pending, err := s.hasPendingTaxa()
@@ -90,11 +88,16 @@ func (db *Reader) tallyEntries(ctx context.Context, version history.Version, q Q
 	return t, reading, err
 }
 
-// settleByCount returns a filter's taxa with no doubtful word, or nil. It takes a count by name, and none of the records.
-func (db *Reader) settleByCount(ctx context.Context, version history.Version, f index.Filter) ([]string, error) {
+// settleByCount returns the search's taxa with no doubtful word, or nil if they had none, or the records are to tell. It
+// takes a count by name, and none of the records.
+func (s *search) settleByCount(ctx context.Context, parts []part) ([]string, error) {
+	if s.exact || s.ownTaxa || !slices.ContainsFunc(parts, s.countsAshore) {
+		return nil, nil
+	}
+	f := s.Filter
 	return index.Settled(f.Taxon, func(taxa []string, see func(record.State)) error {
 		f.Taxon, f.StatedOnly = taxa, true
-		t, _, err := db.Tally(ctx, version, Query{Filter: f}, tally.Spec{By: index.SettlingFields})
+		t, _, err := s.db.Tally(ctx, s.at, Query{Filter: f}, tally.Spec{By: index.SettlingFields})
 		if err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
-	"tidewater/internal/model/spelling"
 	"tidewater/internal/model/tally"
 )
 
@@ -28,7 +27,7 @@ type NameCount struct {
 	Absences int64  `json:"absences,omitempty"` // those of the records that say that it was not found
 }
 
-// AskChecklist lists names in their normal form, so that each line counts what a filter by that species finds.
+// AskChecklist returns the checklist of a filter's matches.
 func AskChecklist(ctx context.Context, db tidewater.DB, f tidewater.Filter, root string, byYear bool) (c Checklist, err error) {
 	by := []string{"scientificName", tally.Absent}
 	if byYear {
@@ -42,7 +41,7 @@ func AskChecklist(ctx context.Context, db tidewater.DB, f tidewater.Filter, root
 	for text := range strings.Lines(groups.String()) {
 		group := gjson.Parse(text)
 		name := group.Get("scientificName")
-		line := NameCount{Name: spelling.Normal(name.Str), Year: int(group.Get("year").Int()), Records: group.Get("records").Int()}
+		line := NameCount{Name: name.Str, Year: int(group.Get("year").Int()), Records: group.Get("records").Int()}
 		if group.Get(tally.Absent).Bool() {
 			line.Absences = line.Records
 		}

@@ -141,6 +141,20 @@ func Whole(ctx context.Context, store *chunk.Store, from []prolly.Subtree, sel p
 	return entries, !v.enough && err == nil, err
 }
 
+// HeldLeaves returns the spans of the selected leaves that the store holds.
+func HeldLeaves(ctx context.Context, store *chunk.Store, from []prolly.Subtree, sel prolly.Selector) (spans prolly.Spans, err error) {
+	v := survey{store: store, sel: sel, lacked: func(prolly.Subtree) {}}
+	v.leaf = func(s prolly.Subtree) {
+		if store.Has(s.Hash) {
+			spans = append(spans, s.Span)
+		}
+	}
+	if err := v.walk(ctx, from); err != nil {
+		return nil, err
+	}
+	return spans, nil
+}
+
 // HeldSpans counts the selected leaves that the store holds, and returns, for each segment, the span from its first to its last.
 func HeldSpans(ctx context.Context, store *chunk.Store, from []prolly.Subtree, sel prolly.Selector) (spans prolly.Spans, leaves int, err error) {
 	var anchor []byte

@@ -148,17 +148,18 @@ func compileScope(f Filter) (*Matcher, error) {
 			m.scope.narrowToID(id)
 		}
 	}
-	m.compileSpecies(f.Species, !slices.Contains(f.Where, noMargin))
+	m.compileSpecies(f.Species)
 	return m, cmp.Or(m.compileArea(f), m.compileTime(f))
 }
 
-func (m *Matcher) compileSpecies(names []string, oddly bool) {
-	m.species, m.scope.oddly = make(map[string]bool, len(names)), oddly
+func (m *Matcher) compileSpecies(names []string) {
+	if len(names) == 0 {
+		return
+	}
+	m.species, m.scope.alikes = make(map[string]bool, len(names)), spelling.AlikesOf(names)
 	for _, name := range names {
-		for _, form := range spelling.Forms(name) { // keys have a name's bytes
-			m.species[form] = true
-			m.scope.names = append(m.scope.names, appendName(nil, []byte(form)))
-		}
+		m.species[name], m.species[spelling.Normal(name)] = true, true
+		m.scope.names = append(m.scope.names, appendName(nil, []byte(name)))
 	}
 	slices.SortFunc(m.scope.names, bytes.Compare)
 	m.scope.names = slices.CompactFunc(m.scope.names, bytes.Equal)

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"bytes"
+
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
 	"tidewater/internal/store/prolly"
@@ -60,7 +62,7 @@ func (m *Matcher) matchSpecies(name record.Text) bool {
 		return false
 	}
 	text := name.Unescaped(scratch[:])
-	return m.species[string(text)] || m.scope.oddly && m.species[string(spelling.WithoutOdd(text))]
+	return m.species[string(text)] || bytes.IndexByte(text, 0) < 0 && m.species[string(spelling.NormalBytes(text))]
 }
 
 func (m *Matcher) matchTime(date record.Text) bool {

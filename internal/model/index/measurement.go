@@ -22,7 +22,7 @@ const (
 // A Field is one that a user names, in a key, a condition or a sum.
 type Field struct {
 	forms     []record.Name // of its name; a record's own field of that name comes before its measurements
-	unit      record.Name   // the field that has that one's unit, if the standard has any
+	unit      record.Name   // the field that has that one's unit, if there is any
 	kind      string        // the type of measurement, in its normal form; empty for a plain field
 	kindBytes []byte
 	folded    string // see spelling.Fold
@@ -35,7 +35,7 @@ var unitFields = map[string]string{"organismQuantity": "organismQuantityType", "
 // ParseField reads a name. Its errors are op.ErrBadInput.
 func ParseField(name string) (f Field, err error) {
 	f.forms = namesOf(spelling.Forms(name)...)
-	if unit, ok := unitFields[name]; ok {
+	if unit := UnitOf(name); unit != "" {
 		f.unit = record.NameOf(unit)
 	}
 	kind, measured := strings.CutPrefix(name, MeasurementPrefix)

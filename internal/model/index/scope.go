@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/encoding/wkt"
@@ -55,11 +56,18 @@ func (f Filter) Outlined() Filter {
 // Revision names the last change to what such a filter matches, for the keys of what is stored about its matches.
 // It is empty if there has been none since folder 12.
 func (f Filter) Revision() string {
-	if f.BBox != "" || slices.ContainsFunc(f.Where, func(text string) bool {
-		c, _ := parseCondition(text) // one that is derived has no field
-		return c.IsMeasured() || c.orders() && c.number != nil
-	}) {
-		return "/15" // the protocol since which a box is on WGS 84, a type is of any case, and a number may be padded
+	hasCondition := func(is func(condition) bool) bool {
+		return slices.ContainsFunc(f.Where, func(text string) bool {
+			c, _ := parseCondition(text) // one that is derived has no field
+			return is(c)
+		})
+	}
+	switch species := strings.Join(f.Species, ""); {
+	case utf8.RuneCountInString(species) < len(species), species != "" && slices.Contains(f.Where, noMargin),
+		hasCondition(func(c condition) bool { return c.IsMeasured() }):
+		return "/16" // the protocol since which a species is found in every spelling, and a type whatever its words start with
+	case f.BBox != "", hasCondition(func(c condition) bool { return c.orders() && c.number != nil }):
+		return "/15" // since which a box is on WGS 84, and a number may be padded
 	}
 	return ""
 }

@@ -17,6 +17,16 @@ type Selection struct {
 	Filter Filter        `json:"filter,omitzero" cbor:"2,keyasint,omitempty"`
 	Keys   [][]byte      `json:"keys,omitzero" cbor:"3,keyasint"`  // sorted
 	Spans  []prolly.Span `json:"spans,omitzero" cbor:"4,keyasint"` // sorted and disjoint
+
+	asTyped bool // see Least
+}
+
+// Least returns what every build has held of a selection that it kept: an area without its margin, and a species only as
+// it was typed. That is for asking what a store holds, and can't be sent.
+func (s Selection) Least() Selection {
+	s.Filter, _ = s.Filter.WithoutMargin()
+	s.asTyped = true
+	return s
 }
 
 // Selector checks s and returns what it stands for: nil for everything.
@@ -31,6 +41,9 @@ func (s Selection) Selector() (prolly.Selector, error) {
 		m, err := compileScope(s.Filter)
 		if err != nil {
 			return nil, err
+		}
+		if s.asTyped {
+			m.scope.alikes = nil
 		}
 		if len(s.Spans) > 0 {
 			return both{prolly.Spans(s.Spans), m.Selector(s.Range)}, nil

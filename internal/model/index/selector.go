@@ -12,8 +12,8 @@ import (
 // A scope is a filter as far as keys can show it. A nil field allows anything,
 // missing included.
 type scope struct {
-	names        [][]byte // as appendName leaves them; sorted and distinct
-	oddly        bool     // those may have spelling.OddCharacters anywhere
+	names        [][]byte         // as appendName leaves them; sorted and distinct
+	alikes       *spelling.Alikes // of those, unless only their own bytes are allowed
 	region       region
 	window       *window
 	idFrom, idTo []byte
@@ -67,7 +67,8 @@ func (s *selector) Overlaps(lo, hi []byte) bool {
 	case s.scope.names == nil:
 		return s.overlapsAnyName(lo, hi)
 	}
-	return s.overlapsNames(lo, hi) || s.scope.oddly && s.overlapsOddNames(lo, hi)
+	return s.overlapsNames(lo, hi) || s.scope.alikes != nil &&
+		s.overlapsAlikes(make([]byte, 0, maxName+utf8.UTFMax), make(spelling.Start, 0, maxName), lo, hi)
 }
 
 func afterPrefix(key []byte, prefix byte) []byte {
@@ -93,42 +94,36 @@ func (s *selector) overlapsNames(lo, hi []byte) bool {
 	return found && below
 }
 
-// overlapsOddNames selects all keys in which an odd character follows any start of a name. What the names on either
-// side of lo don't start with lies before lo, or beyond a name that is selected anyway.
-func (s *selector) overlapsOddNames(lo, hi []byte) bool {
-	var scratch [maxName + utf8.UTFMax]byte
-	i, _ := slices.BinarySearchFunc(s.scope.names, lo, bytes.Compare)
-	for _, name := range s.scope.names[max(i-1, 0):min(i+1, len(s.scope.names))] {
-		for n := range min(len(name), maxName) {
-			stem := func(odd string) []byte {
-				return append(append(scratch[:0], name[:n]...), odd...)[:min(n+len(odd), maxName)]
+// overlapsAlikes is overlapsNames for those of the scope's alikes that begin with a stem. It goes on only with the stems
+// that lo or hi begins with, as any other has all its keys inside the span, or none.
+func (s *selector) overlapsAlikes(stem []byte, start spelling.Start, lo, hi []byte) bool {
+	if len(stem) > 0 && !bytes.HasPrefix(lo, stem) && !bytes.HasPrefix(hi, stem) {
+		found, _ := s.underName(nil, nil, nil)
+		return found
+	}
+	if len(stem) == maxName || s.scope.alikes.IsWhole(start) {
+		name := append(stem, 0)
+		if rest, inside := bytes.CutPrefix(lo, name); inside || bytes.Compare(lo, name) < 0 {
+			if !inside {
+				rest = nil
 			}
-			next, _ := slices.BinarySearchFunc(spelling.OddCharacters, lo, func(odd string, lo []byte) int {
-				start := stem(odd)
-				return bytes.Compare(start, lo[:min(len(start), len(lo))])
-			})
-			for _, odd := range spelling.OddCharacters[next:] {
-				if start := stem(odd); hi != nil && bytes.Compare(start, hi) >= 0 {
-					break
-				} else if s.overlapsStem(start, lo, hi) {
-					return true
-				}
+			if found, below := s.underName(name, rest, hi); found || len(stem) == maxName {
+				return found && below
 			}
 		}
 	}
+	for _, c := range s.scope.alikes.Characters {
+		longer := append(stem, c.Bytes...)
+		if longer = longer[:min(len(longer), maxName)]; len(longer) == len(stem) || hi != nil && bytes.Compare(longer, hi) >= 0 {
+			break
+		} else if bytes.Compare(longer, lo[:min(len(longer), len(lo))]) < 0 {
+			continue
+		}
+		if next, goesOn := s.scope.alikes.After(start, c); goesOn && s.overlapsAlikes(longer, next, lo, hi) {
+			return true
+		}
+	}
 	return false
-}
-
-// overlapsStem is overlapsAnyName for the names that start with a stem.
-func (s *selector) overlapsStem(stem, lo, hi []byte) bool {
-	if bytes.Compare(lo, stem) < 0 {
-		lo = stem
-	}
-	if !bytes.HasPrefix(hi, stem) {
-		hi = bytes.Clone(stem)
-		hi[len(hi)-1]++
-	}
-	return s.overlapsAnyName(lo, hi)
 }
 
 func (s *selector) overlapsAnyName(lo, hi []byte) bool {

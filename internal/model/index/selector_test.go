@@ -19,7 +19,8 @@ import (
 // and records often meet.
 var (
 	someNames = []string{"", "a", "ab", "a\x00", "a\x01", "b", strings.Repeat("a", maxName), strings.Repeat("a", maxName+1),
-		"a\u00adb", "\ufeffa", "b\u200b", "a b", "a\u202fb", "a\u00eb", "a\u00ade\u0308", strings.Repeat("a", maxName-1) + "\u200ba"}
+		"a\u00adb", "\ufeffa", "b\u200b", "a b", "a\u202fb", "a\u00eb", "\u1ec7", "\u00ea\u0323", "e\u0302\u200b\u0323", strings.Repeat("a", maxName-2) + "\u1ec7",
+		strings.Repeat("a", maxName-2) + "e\u0323\u0302", "a\u00ade\u0308", strings.Repeat("a", maxName-1) + "\u200ba"}
 	someLongitudes = []string{"-180", "-179.868928", "-0.0000001", "0", "4.549375", "4.5493759", "4.549376", "4.7", "88.435456", "179.9999999", "180", "181"}
 	someLatitudes  = []string{"-91", "-90", "-1e-9", "0", "44.217727", "44.217728", "44.3", "90"}
 	someDates      = []string{"0001", "1969-12-31T23:59:59.5", "2020", "2020-01-01T00:00:00.1", "2020-01-01T00:00:02", "2020-01-01T23:59:60", "2020-01-02", "2021-07", "9999"}

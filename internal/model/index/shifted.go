@@ -22,8 +22,7 @@ const OnWGS84 = "_bbox=WGS84"
 // NeedsMargin reports whether a search of the filter fails if the margin of its area is out of reach.
 func (f Filter) NeedsMargin() bool { return f.WKT != "" || slices.Contains(f.Where, OnWGS84) }
 
-// noMargin is the condition that has an area select only its own keys, and a species none with an odd character, as
-// earlier builds kept them.
+// noMargin is the condition that has an area select only its own keys, as earlier builds kept it.
 const noMargin = "_margin=none"
 
 // WithoutMargin returns the filter with that condition, and whether its area had a margin.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // Values are stored as they were written. Conditions, groups and diffs all compare them as they are decoded here: whatever
@@ -13,6 +14,15 @@ import (
 // AppendValue appends a value as JSON, in the one spelling that all equal values get. 10.0 becomes 10.
 func AppendValue(dst []byte, value record.Text) []byte {
 	return appendDecoded(dst, value, appendNumber)
+}
+
+// AppendKey is AppendValue for the key of a group, which has all that a condition takes for equal: so a text is normal.
+func AppendKey(dst []byte, value record.Text) []byte {
+	if value.Quoted {
+		return record.AppendString(dst, spelling.NormalBytes(value.Unescaped(nil)))
+	}
+	value.Bytes = spelling.NormalBytes(value.Bytes)
+	return AppendValue(dst, value)
 }
 
 // SameValue reports whether two values decode alike. It tells 10 from 10.0, as a measurement's digits say how precise it is.

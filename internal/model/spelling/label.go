@@ -7,7 +7,7 @@ import (
 )
 
 // shortWords mean the same in any case, though they are as short as symbols.
-var shortWords = strings.Fields("a an as at by de id of on or ph to")
+var shortWords = strings.Fields("a an as at by de id of on or ph to wt")
 
 // Fold returns what the spellings of a measurement's type or unit have in common: its words in small letters, and its
 // symbols as they are. Co is cobalt and CO a gas, and mPa is not MPa.
@@ -27,8 +27,11 @@ func Fold(label string) string {
 	return folded.String()
 }
 
-// isSymbol takes a word of one or two letters for one, and of three if its case is no plain word's.
+// isSymbol takes a letter for one, and a word of two or three if its case is no plain word's. Any word may start with a
+// capital, as in "No. of eggs", but Mg is not mg.
 func isSymbol(word string) bool {
 	letters := []rune(word)
-	return len(letters) < 3 || len(letters) == 3 && word != strings.ToUpper(word) && slices.ContainsFunc(letters[1:], unicode.IsUpper)
+	hasInnerCapital := len(letters) > 1 && slices.ContainsFunc(letters[1:], unicode.IsUpper)
+	return len(letters) < 2 || len(letters) == 2 && (hasInnerCapital || word[0] == 'M') ||
+		len(letters) == 3 && hasInnerCapital && word != strings.ToUpper(word)
 }

@@ -1,7 +1,6 @@
 package spelling
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"unicode"
@@ -36,18 +35,6 @@ func Forms(text string) []string {
 	forms := append(mixtures(Normal(text)), text)
 	slices.Sort(forms)
 	return slices.Compact(forms)
-}
-
-// OddCharacters are the invisible ones but zero, and the spaces that Normal makes plain, in order.
-var OddCharacters = strings.Split("\u00a0\u00ad\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200a"+
-	"\u200b\u200e\u200f\u202f\u205f\u2060\ufeff", "")
-
-// WithoutOdd respells only the OddCharacters of a text as Normal does.
-func WithoutOdd(text []byte) []byte {
-	if isASCII(text) || !utf8.Valid(text) || slices.Contains(text, 0) {
-		return text
-	}
-	return bytes.Map(plain, text)
 }
 
 // mixtures lists a text with any of its first accents loose, and with all.

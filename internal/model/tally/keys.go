@@ -71,14 +71,13 @@ func parseKey(text string) (key, error) {
 	if field.IsMeasured() {
 		return func(dst, _ []byte, s record.State) []byte { return appendMeasured(dst, &field, s) }, nil
 	}
-	name := record.NameOf(text)
-	return func(dst, _ []byte, s record.State) []byte { return index.AppendValue(dst, s.Lookup(name)) }, err
+	return func(dst, _ []byte, s record.State) []byte { return index.AppendKey(dst, field.Own(s)) }, err
 }
 
 // appendMeasured appends the value of a record's measurements of one type, or a list if they have different ones.
 func appendMeasured(dst []byte, field *index.Field, s record.State) []byte {
 	var values dictionary
-	field.Each(s, func(r index.Reading) { values.number(index.AppendValue(nil, r.Value)) })
+	field.Each(s, func(r index.Reading) { values.number(index.AppendKey(nil, r.Value)) })
 	if values.len() < 2 {
 		return append(dst, values.text...)
 	}

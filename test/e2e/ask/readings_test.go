@@ -169,6 +169,25 @@ func measuredAll(rows ...string) string {
 
 func whereAll(where string) Filter { return Filter{Where: strings.Split(where, ",")} }
 
+func TestAShortWordOfATypeMayStartWithACapital(t *testing.T) {
+	wantFound(t, []string{
+		measuredAll("wet wt|1|g", "no. of eggs|9|", "NO|1|nmol"), measuredAll("Wet Wt|2|g", "No. of eggs|9|"), measuredAll("WET WT|3|g", "No|1|"),
+	}, whereAll, map[string]string{"measurement:wet wt>0": "0 1 2", "measurement:no. of eggs>5": "0 1", "measurement:NO>0": "0"})
+}
+
+func TestASumGoesByTheUnitInAColumnOfItsOwn(t *testing.T) {
+	t.Parallel()
+	boat, station := boatWithout(t, `"measurement:length":60,"measurementUnit:length":"cm"`,
+		`"measurement:length":120,"measurementUnit:length":"mm"`)
+	for _, p := range []*TestPeer{boat, station} {
+		var out bytes.Buffer
+		Must(p.Summary(Patient, SummaryQuery{Sum: []string{"measurement:length"}}, &out))
+		if got := gjson.Get(out.String(), "[sum.*,_unit.*]").Raw; got != `[null,["cm","mm"]]` {
+			t.Errorf("the summary is %s", &out)
+		}
+	}
+}
+
 func TestASymbolInATypeKeepsItsCase(t *testing.T) {
 	wantFound(t, []string{
 		measuredAll("Co|3|nmol", "CO|40|nmol"), measuredAll("Dissolved CO|40|nmol", "n|30|"), measuredAll("Chlorophyll A|2|mg", "PH|8|", "AGE|3|y"),

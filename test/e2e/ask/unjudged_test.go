@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -304,15 +305,12 @@ func TestSpecies_keptByAnEarlierBuildIsSearchedAtSea(t *testing.T) {
 	}
 	f, mola := fleetWith(t, edits...), Filter{Species: []string{"Mola mola"}}
 	boat := f.Join("boat")
-	Must(boat.Ask(Patient, Query{Filter: Filter{Species: mola.Species, Where: []string{"_margin=none"}}, Credits: true}))
+	holdAsTyped(boat, "Mola mola")
 	f.CutOff(true)
 	if r, err := boat.Query(WithTimeout(Patient, 3*time.Second), Query{Filter: mola}, io.Discard); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("a species that is not kept gives %+v, %v", r, err)
 	}
-	var b chunk.Batch // as an earlier build did
-	kept := index.Selection{Range: index.Species, Filter: index.Filter{Species: mola.Species}}
-	b.Set(view.KeepPrefix+"earlier", history.Marshal(kept))
-	Check(t, boat.Core().Store.Apply(&b))
+	noteAsKept(boat, mola.Species)
 	for _, count := range []bool{false, true} {
 		if r, err := boat.Query(Hasty, Query{Filter: mola, Count: count}, io.Discard); err != nil || r.Records != 1 || unjudgedOf(r.Unjudged) != "spaces 0 []" {
 			t.Errorf("at sea it finds %+v, %v", r, err)
@@ -332,22 +330,34 @@ func TestSpecies_keptByAnEarlierBuildIsSearchedAtSea(t *testing.T) {
 	}
 }
 
-func TestKnownBugASpeciesWithAnAccentThatAnEarlierBuildKeptIsRefusedAtSea(t *testing.T) {
+// holdAsTyped fetches what the first builds did for a species.
+func holdAsTyped(boat *TestPeer, name string) {
+	boat.MustSync()
+	views := boat.Core().DB.Views
+	keys := prolly.Spans{{Lo: []byte("s" + name + "\x00"), Hi: []byte("s" + name + "\x01")}}
+	Check(boat.T, views.FetchPieces(Patient, Must(views.Base(Patient, views.Head())), []index.Selection{{Spans: keys}}, false))
+}
+
+func noteAsKept(boat *TestPeer, species []string) {
+	var b chunk.Batch
+	b.Set(view.KeepPrefix+"earlier", history.Marshal(index.Selection{Range: index.Species, Filter: index.Filter{Species: species}}))
+	Check(boat.T, boat.Core().Store.Apply(&b))
+}
+
+func TestSpecies_withAnAccentThatAnEarlierBuildKeptIsSearchedAtSea(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "at sea it finds 0, .*not aboard", func(t *testing.T) {
-		edits := []string{putOf("joined", "\"scientificName\":\"Alo\u00eb vera\""), putOf("next", `"scientificName":"Alp"`)}
-		for i := range 2000 { // which lie between that name and its loose form
-			edits = append(edits, putOf(fmt.Sprint(i), `"scientificName":"Alof"`))
-		}
-		f, aloe := fleetWith(t, edits...), Filter{Species: []string{"Alo\u00eb vera"}}
-		boat := f.Join("boat")
-		// The next name's leaf is all that an earlier build kept.
-		Must(boat.Ask(Patient, Query{Filter: Filter{Species: []string{"Alp"}, Where: []string{"_margin=none"}}, Credits: true}))
-		f.CutOff(true)
-		if r, err := boat.Query(Hasty, Query{Filter: aloe}, io.Discard); err != nil || r.Records != 1 {
-			t.Errorf("at sea it finds %d, %v", r.Records, err)
-		}
-	})
+	edits := []string{putOf("joined", "\"scientificName\":\"Alo\u00eb vera\""), putOf("next", `"scientificName":"Alp"`)}
+	for i := range 2000 { // which lie between that name and its loose form
+		edits = append(edits, putOf(fmt.Sprint(i), `"scientificName":"Alof"`))
+	}
+	f, aloe := fleetWith(t, edits...), Filter{Species: []string{"Alo\u00eb vera"}}
+	boat := f.Join("boat")
+	holdAsTyped(boat, aloe.Species[0])
+	noteAsKept(boat, aloe.Species)
+	f.CutOff(true)
+	if r, err := boat.Query(Hasty, Query{Filter: aloe}, io.Discard); err != nil || r.Records != 1 || unjudgedOf(r.Unjudged) != "spaces 0 []" {
+		t.Errorf("at sea it finds %+v, %v", r, err)
+	}
 }
 
 func TestSpecies_findsANameWithOddCharactersAnywhere(t *testing.T) {
