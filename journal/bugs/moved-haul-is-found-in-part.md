@@ -16,8 +16,16 @@ To see that, the search reads the records of the events that it finds in part, u
 imported one by one, and it downloaded all 15,000 records of haul 1 for one cruise, which
 `TestAKeptEventLeavesOthersThatShareItsHaulsAshore` rightly refuses.
 
-**What is left.** A haul that was moved by writing its records anew has the same rows as two namesakes, so it keeps the
-warning. So does one with over three parents.
+**Rewritten records, and common ids.** Records that are written anew show no move, and among many namesakes none were read. So
+two parts are also one event if nothing tells them apart: they have the same date and position, and no commit gave both their
+parents. The date and position spare the cruises that were imported one by one. The commit spares a site's transects, each with a
+quadrat 1. For an id with over three parents, the custodians first group by date and position, and only the records of a day that
+both parts share are read. That costs such a search one more count. Namesakes that were typed one by one with the same date
+and position are now refused.
+
+**What is left.** A haul that was rewritten with another date or position has the same records as two namesakes, and so has one with over
+three parents and no date or position. Only the history of every record of every namesake could tell, which a search can't afford.
 
 **Test.** `TestASplitHaulIsFoundWhenItIsRead`, `TestRevert_OfAMoveAtSeaIsToldOfTheSplitInPort` and
-`TestASplitEventIsToldOf`, which used to ask only for the warning. `TestNamesakesAreSearchedApart`.
+`TestASplitEventIsToldOf`, which used to ask only for the warning. `TestNamesakesAreSearchedApart` and
+`TestAHaulThatIsRewrittenOrHasManyNamesakesIsNotFoundInPart`.

@@ -2,14 +2,9 @@ package view
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 
-	"tidewater/internal/base/op"
-	"tidewater/internal/db/core"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
@@ -61,57 +56,13 @@ func (c searchCheck) splitsBelow(ctx context.Context) ([]unjudged.Note, error) {
 		})
 	}
 	if err == nil && !c.AllowSplits && !c.Filter.Aboard {
-		err = c.refuseParts(ctx, inPart)
+		err = c.refuseParts(ctx, inPart, func(places []splits.Place) bool { return depth(places) >= 0 })
 	}
 	notes := splits.Notes(census.Splits())
 	if !whole && !c.Filter.Aboard && len(notes) == 0 {
 		notes = append(notes, uncountedSplits)
 	}
 	return notes, err
-}
-
-// ErrSplit matches the refusal of a search that would find a part of an event.
-var ErrSplit = op.Unreachable("this search would find only a part of an event")
-
-// mostParents is how many a split leaves an event. One with more is a name in common use, whose records may be a whole survey.
-const mostParents = 3
-
-// refuseParts fails if one of some events has been moved. The others may as well be namesakes, as where each station has a haul 1.
-func (c searchCheck) refuseParts(ctx context.Context, inPart splits.Census) error {
-	maps.DeleteFunc(inPart, func(_ splits.Event, parents map[string]bool) bool {
-		return len(parents) < 2 || len(parents) > mostParents
-	})
-	see := func(_ []byte, s record.State) error {
-		for _, p := range PlacesOf(s) {
-			if parents := inPart[p.Event]; parents != nil && isWrittenApart(s, p.ParentField) {
-				return fmt.Errorf("%w: the records of %.100q are split between the parents %.100q; `tidewater flaws` lists them. Give them "+
-					"one parent, search for that event itself, or take the part with --where parentEventID=ID in place of --event",
-					ErrSplit, p.ID, slices.Sorted(maps.Keys(parents)))
-			}
-		}
-		return nil
-	}
-	for _, f := range EventsOfDatasets(inPart.Events()).Filters() {
-		_, err := c.db.Query(ctx, c.Version, Query{Filter: f}, see)
-		if core.NotAboard(ctx, err) && !errors.Is(err, ErrSplit) {
-			err = c.db.EachAboard(ctx, c.Version, see)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// isWrittenApart reports whether a record has a field from another commit than its eventID.
-func isWrittenApart(s record.State, field string) bool {
-	origins := map[record.Dot]bool{}
-	for _, c := range s.Values() {
-		if n := len(c.Values); n > 0 && (c.Field == field || c.Field == EventFields[0]) {
-			origins[c.Values[n-1].Origin] = true
-		}
-	}
-	return len(origins) > 1
 }
 
 // CompleteCensus adds the other records of a census's events. At sea it makes do with the ones aboard, and reports
@@ -157,7 +108,12 @@ func (db *Reader) eachLineage(ctx context.Context, c SearchCheck, filter index.F
 		return err
 	}
 	for g := range t.Groups() {
-		f(splits.PlacesOf(func(field string) string { return string(g.Values[slices.Index(splits.Fields, field)]) }))
+		f(placesOfGroup(g))
 	}
 	return nil
+}
+
+// placesOfGroup reads one whose first keys are splits.Fields.
+func placesOfGroup(g tally.Group) []splits.Place {
+	return splits.PlacesOf(func(field string) string { return string(g.Values[slices.Index(splits.Fields, field)]) })
 }

@@ -14,6 +14,7 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 // setIn patches each of some records whose ids are single letters.
@@ -268,6 +269,63 @@ func isPartOf(t *testing.T, event string, err error) {
 	if !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), fmt.Sprintf("the records of %q are split", event)) {
 		t.Errorf("a search that would find a part of %s ends with %v", event, err)
 	}
+}
+
+// Each of some stations has a haul h1, on a day of its own. A boat adds to that of s1, while the shore moves it.
+func TestAHaulThatIsRewrittenOrHasManyNamesakesIsNotFoundInPart(t *testing.T) {
+	put := func(id, station string, day int) string {
+		return fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"datasetName":"survey","eventID":"h1","parentEventID":%q,`+
+			`"eventDate":"2026-05-%02d","decimalLatitude":56.5,"decimalLongitude":-6}}`, id, station, day)
+	}
+	for name, c := range map[string]struct {
+		stations int
+		move     string
+	}{
+		"rewritten":            {2, put("1", "moved", 1)},
+		"patched_among_many":   {9, setIn("1", `"parentEventID":"moved"`)},
+		"rewritten_among_many": {9, put("1", "moved", 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			station, boat := f.Stations[0], f.Join("boat")
+			whole := []string{"s2"}
+			if c.stations > 2 { // namesakes on one day and spot, which one commit wrote
+				station.MustCommit(put("a", "transect1", 20), put("b", "transect2", 20))
+				whole = append(whole, "transect1")
+			}
+			for day := 1; day <= c.stations; day++ {
+				station.MustCommit(put(fmt.Sprint(day), fmt.Sprint("s", day), day))
+			}
+			boat.MustCommit(put("added", "s1", 1))
+			station.MustCommit(c.move)
+			for _, p := range []*TestPeer{station, boat, station} {
+				p.MustSync()
+			}
+			for _, p := range []*TestPeer{boat, station} {
+				for _, event := range []string{"s1", "moved"} {
+					_, err := p.Query(Patient, Query{Filter: Filter{Event: event}}, io.Discard)
+					isPartOf(t, "h1", err)
+				}
+				for _, event := range whole {
+					if r, err := p.Query(Patient, Query{Filter: Filter{Event: event}}, io.Discard); err != nil || r.Records != 1 {
+						t.Errorf("the search for %s finds %d, %v", event, r.Records, err)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestKnownBugAHaulThatIsRewrittenWithAnotherDateIsFoundInPart(t *testing.T) {
+	knownbug.Expect(t, "it finds 1", func(t *testing.T) {
+		station := NewFleet(t, 1, 4).Stations[0]
+		station.MustCommit(putIn("a", "h1", "s1", `"c1"`), putIn("b", "h1", "s1", `"c1"`))
+		station.MustCommit(strings.Replace(putIn("a", "h1", "s2", `"c1"`), `"eventID"`, `"eventDate":"2026","eventID"`, 1))
+		if r, err := station.Query(Patient, Query{Filter: Filter{Event: "s1"}}, io.Discard); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("it finds %d, %v", r.Records, err)
+		}
+	})
 }
 
 func TestNamesakesAreSearchedApart(t *testing.T) {
