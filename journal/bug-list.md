@@ -990,3 +990,5 @@ The tables above are as they were at that commit.
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
 | `a-short-word-splits-a-type` | `measurement:wet wt` leaves out `Wet Wt` | clients | [Fixed](bugs/a-short-word-splits-a-type.md) |
 | `a-sum-adds-cm-and-mm` | A sum mixes units if the measurement and its unit are fields of the record | clients | [Fixed](bugs/a-sum-adds-cm-and-mm.md) |
+| `flipped-bit-in-a-spool-is-served-and-saved` | A flipped bit in a temporary file goes into an export or an import | operator's tools | [Fixed](bugs/flipped-bit-in-a-spool-is-served-and-saved.md) |
+| `qgis-cuts-values` | QGIS drops fractions and times that its first ten records lack | clients | [Open in part](bugs/qgis-cuts-values.md) |

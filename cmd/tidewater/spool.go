@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"slices"
 
+	"tidewater/internal/front/scratch"
 	"tidewater/internal/store/chunk"
 )
 
@@ -26,7 +26,7 @@ type spool struct {
 	memory int
 
 	// The bytes held are those of files, then of full, then of last.
-	files []*os.File
+	files []*scratch.File
 	full  [][]byte
 	last  []byte
 	held  int // in full
@@ -66,12 +66,11 @@ func (s *spool) makeRoom() error {
 // spill leaves in blocks what it could not write.
 func (s *spool) spill(blocks *net.Buffers, newFile bool) error {
 	if newFile {
-		file, err := os.CreateTemp(s.dir, "answer-*.tmp")
+		file, err := scratch.NewFile(s.dir, "answer-*.tmp")
 		if err != nil {
 			return err
 		}
 		s.files = append(s.files, file)
-		os.Remove(file.Name()) // where the system allows it, a kill then leaves nothing behind
 	}
 	_, err := blocks.WriteTo(s.files[len(s.files)-1])
 	return err
@@ -83,10 +82,7 @@ func (s *spool) blocks() *net.Buffers { return new(net.Buffers(append(slices.Cli
 func (s *spool) Reader() (io.Reader, error) {
 	var parts []io.Reader
 	for _, file := range s.files {
-		if _, err := file.Seek(0, io.SeekStart); err != nil {
-			return nil, err
-		}
-		parts = append(parts, file)
+		parts = append(parts, file.Reader())
 	}
 	return io.MultiReader(append(parts, s.blocks())...), nil
 }
@@ -95,6 +91,5 @@ func (s *spool) Reader() (io.Reader, error) {
 func (s *spool) Close() {
 	for _, file := range s.files {
 		file.Close()
-		os.Remove(file.Name())
 	}
 }

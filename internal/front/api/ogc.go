@@ -282,6 +282,9 @@ func (s *server) items(out *reply, r *http.Request) error {
 	} else if q.Total = q.After == ""; q.Total { // later pages name their root
 		q.Root = cmp.Or(v.root, q.Root)
 	}
+	if v.root == "" && strings.Contains(r.UserAgent(), " QGIS/") { // which asks for no schema
+		v.layer = export.GuessedLayer
+	}
 	names := wantedNames(r.URL.RawQuery)
 	if names != nil && v.root != "" && !v.ofOneName {
 		if names, err = s.spellingsIn(r.Context(), r.URL.Query().Get("view"), v, q.Filter, names); err != nil {

@@ -18,6 +18,7 @@ import (
 
 	"tidewater"
 	"tidewater/test/corpus"
+	"tidewater/test/knownbug"
 )
 
 func TestPagingIsPinnedToOneRoot(t *testing.T) {
@@ -332,6 +333,40 @@ func TestExamples(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestQGISGetsWholeNumbersWithAPoint(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, stationOf(t, 1, func(int) string {
+		return `"decimalLatitude":55,"decimalLongitude":3.5,"minimumDepthInMeters":12,"catalogNumber":"7"`
+	}), Options{})
+	const values = "features.0.properties.[minimumDepthInMeters,decimalLongitude,catalogNumber]"
+	page, _ := s.do(http.StatusOK, "GET", collectionPath+"/items?limit=10", "", "User-Agent", "Mozilla/5.0 QGIS/32216/Debian")
+	want(t, page, values, `[12.0,3.5,"7"]`)
+	want(t, s.get(collectionPath+"/items?limit=10"), values, `[12,3.5,"7"]`)
+}
+
+func TestKnownBugQGISCutsATimeAfterTenPlainDays(t *testing.T) {
+	t.Parallel()
+	if exec.Command("/usr/bin/python3", "-c", "import qgis").Run() != nil {
+		t.Skip("SKIPPED: QGIS is not installed (Debian: python3-qgis qgis-providers)")
+	}
+	knownbug.Expect(t, "QGIS shows", func(t *testing.T) {
+		s := newSite(t, stationOf(t, 11, func(i int) string {
+			return `"decimalLatitude":55,"decimalLongitude":3,"eventDate":"2026-05-01` + strings.Repeat("T14:37:00Z", i/10) + `"`
+		}), Options{})
+		const script = `import os
+from qgis.core import QgsApplication, QgsVectorLayer
+app = QgsApplication([], False)
+app.initQgis()
+layer = QgsVectorLayer("url='" + os.environ["URL"] + "/ogc' typename='occurrences'", "", "OAPIF")
+print([f["eventDate"] for f in layer.getFeatures()], flush=True)
+os._exit(0)`
+		out := run(t, []string{"URL=" + s.URL, "QT_QPA_PLATFORM=offscreen", "HOME=" + t.TempDir()}, "/usr/bin/python3", "-c", script)
+		if strings.Count(out, "QDate(2026, 5, 1)") == 11 {
+			t.Errorf("QGIS shows %s", out)
+		}
+	})
 }
 
 func TestTheSchemaHasFieldsThatComeLate(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 // A view is one opening of the layer. Each description of the collection names a new one in its links, which ties the pages to
 // the schema: GDAL drops the fields that the schema lacks, and if it gets no schema it guesses one, both without a word.
-// A client that asks for no schema, such as QGIS, is not affected.
+// A client that asks for no schema, such as QGIS, has none.
 type view struct {
 	root    string            // of its schema
 	stale   *tidewater.Stale  // if that was an old head

@@ -89,7 +89,8 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 		name, mapped := r.lookup(heading)
 		if !mapped && heading == terms.RootColumn && r.updates {
 			name = terms.RootColumn
-		} else if !mapped && heading != terms.RootColumn && heading != terms.CreditsColumn && (heading != terms.LinkColumn || !r.updates) {
+		} else if !mapped && heading != terms.RootColumn && heading != terms.CreditsColumn && heading != terms.DigitsColumn &&
+			(heading != terms.LinkColumn || !r.updates) {
 			usual := terms.StandardName(heading)
 			name = object.FreeName(usual, i, taken)
 			if holder, ok := holders[usual]; ok && terms.Claim(heading) > terms.Claim(holder) {

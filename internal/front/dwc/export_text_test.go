@@ -9,6 +9,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/front/export"
+	"tidewater/internal/front/object"
 	"tidewater/internal/front/terms"
 	"tidewater/test/corpus"
 )
@@ -30,12 +31,38 @@ func TestCSVExport_StartsNoFormula(t *testing.T) {
 		sheet, _ := exported(t, d, tidewater.Query{}, export.CSV, l)
 		rows, err := csv.NewReader(strings.NewReader(sheet)).ReadAll()
 		must(t, err)
-		if got := rows[0][2] + " " + strings.Join(rows[1][:10], " "); l.RootColumn && got != `'=x '=a -5.5 '=1+1 '+SUM(1,2) '@A1 '-2+3 ''=1 -1.5 - 'tis` {
+		if got := rows[0][2] + " " + strings.Join(rows[1][:10], " "); got != `'=x '=a -5.5 '=1+1 '+SUM(1,2) '@A1 '-2+3 ''=1 -1.5 - 'tis` {
 			t.Errorf("the cells are %s", got)
 		}
 		if d.wantBack("a.csv", sheet); d.update("a.csv", sheet).Changed != 0 {
 			t.Error("the untouched export changes its record")
 		}
+	}
+}
+
+func TestAQuerysCSVHasNoRootUnlessItNeedsAGuard(t *testing.T) {
+	for record, want := range map[string]string{`"b":"-1.5"`: "occurrenceID,b", `"b":"=1+1"`: "occurrenceID,b,_root", `"@b":1`: "occurrenceID,'@b,_root"} {
+		sheet, _ := exported(t, newPeer(t, `{"occurrenceID":"a",`+record+"}"), tidewater.Query{}, export.CSV, export.Layout{})
+		if !strings.HasPrefix(sheet, want+"\n") || strings.Contains(sheet, ",=") {
+			t.Errorf("the table is %q", sheet)
+		}
+	}
+}
+
+func TestGeoParquet_KeepsEveryDigit(t *testing.T) {
+	d := newDesk(t, `{"occurrenceID":"a","decimalLatitude":55.100000000000001,"n":0.12345678901234567891}`,
+		`{"occurrenceID":"b","decimalLatitude":55.2,"n":9007199254740993}`, `{"occurrenceID":"c","n":1e-400}`, `{"occurrenceID":"d","n":0.5}`)
+	content, _ := d.export(export.GeoParquet)
+	if d.wantBack("a.parquet", content); d.update("a.parquet", content).Changed != 0 {
+		t.Error("the untouched export changes its records")
+	}
+	edited := row{fields: object.Object{{Name: "n", Value: "0.2"}}}
+	if edited.restoreDigits([]byte(`{"n":0.10000000000000000001}`)); edited.fields[0].Value != "0.2" {
+		t.Errorf("a number that was changed becomes %v", edited.fields)
+	}
+	plain, _ := desk{newPeer(t, `{"occurrenceID":"a","n":0.30000000000000004,"m":1.500000000000000000}`), t}.export(export.GeoParquet)
+	if strings.Contains(plain, terms.DigitsColumn) {
+		t.Error("numbers that doubles hold get a column for their digits")
 	}
 }
 

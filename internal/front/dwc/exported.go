@@ -103,7 +103,7 @@ func (r *row) takeMember(f object.Field) (own bool, err error) {
 		asRoot(object.Plain(f.Value)) != "" && isColumn(f.Name, terms.RootColumn) {
 		return true, r.setRoot(object.Plain(f.Value))
 	}
-	return f.Name == terms.CreditsColumn, nil
+	return f.Name == terms.CreditsColumn || f.Name == terms.DigitsColumn, nil
 }
 
 // citedRoot returns the root in a member of a GeoJSON collection, if it has one.

@@ -37,31 +37,14 @@ func TestKnownBugSomeRowsDoNotGetTheNameOfTheirDataset(t *testing.T) {
 	})
 }
 
-func TestKnownBugAQuerysCSVHasLiveFormulas(t *testing.T) {
-	knownbug.Expect(t, "the table is", func(t *testing.T) {
-		d := newDesk(t, `{"occurrenceID":"a","b":"=1+1"}`)
-		if sheet, _ := exported(t, d, tidewater.Query{}, export.CSV, export.Layout{}); strings.Contains(sheet, ",=") {
-			t.Errorf("the table is %q", sheet)
-		}
-	})
-}
-
-func TestKnownBugGeoParquetDropsDigits(t *testing.T) {
-	knownbug.Expect(t, "comes back as", func(t *testing.T) {
-		d := newDesk(t, `{"occurrenceID":"a","n":0.12345678901234567891}`)
-		content, _ := d.export(export.GeoParquet)
-		d.wantBack("a.parquet", content)
-	})
-}
-
-func TestKnownBugACSVExportGivesEachRecordEveryCredit(t *testing.T) {
+func TestKnownBugAnArchiveGivesEachRecordEveryCredit(t *testing.T) {
 	knownbug.Expect(t, "the licence is", func(t *testing.T) {
 		d, again := newDesk(t), desk{newPeer(t), t}
 		for id, licence := range map[string]string{"a": "CC0", "b": "CC-BY-NC"} {
 			d.mustBring("occurrenceID\n"+id+"\n", Options{Credit: tidewater.Credit{Licence: licence}})
 		}
-		sheet, _ := d.export(export.CSV)
-		again.mustBring(sheet, Options{})
+		archive, _ := d.export(export.Archive)
+		importInto(t, again.Peer, writeFile(t, "a.zip", archive), tidewater.ImportOptions{})
 		if _, origins := again.backUp(tidewater.Filter{IDTo: "b"}); origins[0].Licence != "CC0" {
 			t.Errorf("the licence is %q", origins[0].Licence)
 		}

@@ -10,11 +10,13 @@ import (
 	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/rawtable"
 	"tidewater/internal/front/terms"
+	"tidewater/internal/model/record"
 	"tidewater/internal/model/spelling"
 )
 
@@ -129,10 +131,13 @@ func (p *parquetReader) asStored(name, value string) string {
 func (p *parquetReader) read(r *row, flat parquet.Row, sum *Summary) error {
 	p.values.Reset(flat)
 	size, g := 0, p.shapes
-	var shape []byte
+	var shape, digits []byte
 	for i, c := range p.top {
 		col := p.cols[i]
 		if col.name == "" {
+			if col.heading == terms.DigitsColumn && c.Leaf() && c.Type().Kind() == parquet.ByteArray {
+				digits = p.values.Rest[c.Index()][0].ByteArray()
+			}
 			continue
 		}
 		if i == g.column && c.Leaf() {
@@ -170,8 +175,22 @@ func (p *parquetReader) read(r *row, flat parquet.Row, sum *Summary) error {
 	if g.column >= 0 && p.cols[g.column].name != "" {
 		g.place(r, p.cols[g.column].name, shape)
 	}
+	r.restoreDigits(digits)
 	p.dropRepeats(r)
 	return p.liftMeasurements(r)
+}
+
+// restoreDigits gives a row's numbers the digits that an export had to set apart, unless they have been changed since.
+func (r *row) restoreDigits(digits []byte) {
+	if len(digits) == 0 || !record.ValidJSONBytes(digits) {
+		return
+	}
+	exact := gjson.ParseBytes(digits).Map()
+	for i, f := range r.fields {
+		if was, now := exact[f.Name], gjson.Parse(f.Value); was.Type == gjson.Number && now.Type == gjson.Number && was.Num == now.Num {
+			r.fields[i].Value = was.Raw
+		}
+	}
 }
 
 func eachParquetRow(file *parquet.File, atOnce int, at *rawtable.Place, f func(parquet.Row) error) error {

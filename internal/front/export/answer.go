@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/csv"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -199,7 +200,7 @@ func (a *Answer) Objects(f func(object.Object) error) error {
 }
 
 // A shape is the set of JSON types that a column holds.
-type shape byte
+type shape uint16
 
 const (
 	hasInteger shape = 1 << iota
@@ -209,9 +210,23 @@ const (
 	hasAddress   // a string that starts with http
 	hasOther     // lists, objects, and numbers that no machine type holds
 	hasLookalike // a string that spells a number or a boolean
+
+	// These say more of some values, and are no types.
+	hasFormula // a string that terms.Guarded changes
+	hasDigits  // a number of which a double would lose some
 )
 
 func shapeOf(value string) shape {
+	s := typeOf(value)
+	if mayBeFormula(value) && terms.Guarded(object.Plain(value)) != object.Plain(value) {
+		s |= hasFormula
+	} else if s&(hasInteger|hasDecimal) != 0 && losesDigits(value) {
+		s |= hasDigits
+	}
+	return s
+}
+
+func typeOf(value string) shape {
 	switch value[0] {
 	case '"':
 		if strings.HasPrefix(value, `"http`) {
@@ -282,6 +297,11 @@ func schemaOf(lines string, _ bool) schema {
 // leadingFields are those that people look for first.
 func leadingFields() []string {
 	return []string{terms.IDField, "scientificName", "eventDate", "decimalLatitude", "decimalLongitude"}
+}
+
+// anyHas reports whether a column has some shape.
+func (s schema) anyHas(some shape) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s)), func(of shape) bool { return of&some != 0 })
 }
 
 // ordered lists the columns: first those of lead that exist, then the rest by name.

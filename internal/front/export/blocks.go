@@ -29,7 +29,7 @@ func (a *Answer) eachBlock(f func(lines string) error) error {
 		}
 		return end, data[:end], nil
 	})
-	for blocks.Scan() {
+	for blocks.Scan() && blocks.Err() == nil { // after a failure it yields the start of a line
 		if err := f(blocks.Text()); err != nil {
 			return err
 		}

@@ -13,10 +13,12 @@ import (
 )
 
 func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
-	columns, _, err := a.columns()
+	columns, shapes, err := a.columns()
 	if err != nil {
 		return err
 	}
+	// A table that needs guards has its root, by which an import knows to take them off.
+	withRoot = withRoot || shapes.anyHas(hasFormula) || slices.ContainsFunc(columns, func(name string) bool { return terms.Guarded(name) != name })
 	credits := strings.Join(a.Credits.Lines(), terms.CreditsSeparator)
 	if withRoot && credits != "" {
 		columns = append(columns, terms.CreditsColumn)
@@ -25,7 +27,7 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 		columns = append(columns, terms.RootColumn)
 	}
 	headings := slices.Clone(columns)
-	for i := 0; withRoot && i < len(headings); i++ { // by that column an import knows to take the guards off
+	for i := 0; withRoot && i < len(headings); i++ {
 		headings[i] = terms.Guarded(headings[i])
 	}
 	if err := csv.NewWriter(w).WriteAll([][]string{headings}); err != nil {
@@ -58,10 +60,15 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 // guardTexts keeps those of some JSON values that are texts from being run as formulas.
 func guardTexts(values []string) {
 	for i, value := range values {
-		if len(value) > len(`""`) && value[0] == '"' && strings.IndexByte(`=+-@' \`, value[1]) >= 0 {
+		if mayBeFormula(value) {
 			values[i] = object.Quoted(terms.Guarded(object.Plain(value)))
 		}
 	}
+}
+
+// mayBeFormula goes by the first character of a JSON value.
+func mayBeFormula(value string) bool {
+	return len(value) > len(`""`) && value[0] == '"' && strings.IndexByte(`=+-@' \`, value[1]) >= 0
 }
 
 // appendCSVRow appends the line that encoding/csv would write for the plain texts of some valid JSON values.

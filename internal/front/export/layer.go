@@ -34,7 +34,12 @@ type Layer struct {
 	notText unique.Handle[string] // the quoted names of such columns, sorted, one a line. Most layers have the same
 	// If a column is named id, features go without theirs. GDAL would look for its values among those.
 	hasID bool
+	reals bool // see GuessedLayer
 }
+
+// GuessedLayer is for a client that types its columns by the first few features, and drops what doesn't fit later. It gets
+// each whole number with a point.
+var GuessedLayer = Layer{reals: true}
 
 // LayerOf returns the layer that has these fields.
 func LayerOf(fields tidewater.FieldTypes) (l Layer) {
@@ -52,6 +57,8 @@ func LayerOf(fields tidewater.FieldTypes) (l Layer) {
 func (l Layer) writer() featureWriter {
 	if l == (Layer{}) {
 		return appendFeature
+	} else if l.reals {
+		return appendWithReals
 	}
 	notText := strings.Split(l.notText.Value(), "\n")
 	return func(dst []byte, o object.Object, _ string) []byte {
@@ -70,4 +77,16 @@ func (l Layer) writer() featureWriter {
 		}
 		return appendFeature(dst, o, string(properties)+"}")
 	}
+}
+
+func appendWithReals(dst []byte, o object.Object, _ string) []byte {
+	const exactDigits = 15 // of a double
+	var properties []string
+	for _, f := range o {
+		if len(f.Value) <= exactDigits && typeOf(f.Value) == hasInteger {
+			f.Value += ".0"
+		}
+		properties = append(properties, object.Quoted(f.Name)+":"+f.Value)
+	}
+	return appendFeature(dst, o, "{"+strings.Join(properties, ",")+"}")
 }

@@ -1,10 +1,12 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/paulmach/orb"
@@ -14,6 +16,8 @@ import (
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/rawtable"
 	"tidewater/internal/front/terms"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 )
 
 // rowGroupBytes bounds the records that the Parquet writer holds at once.
@@ -28,6 +32,9 @@ func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
 	} else if len(columns) > rawtable.MaxColumns { // the writer takes some 18 kB for each
 		return op.BadInput("the records have %d different fields, and GeoParquet may have %d; choose some with --fields, or another format",
 			len(columns), rawtable.MaxColumns)
+	}
+	if slices.ContainsFunc(columns, func(name string) bool { return shapes[name]&hasDigits != 0 && columnType(shapes[name]) == hasDecimal }) {
+		columns = append(columns, terms.DigitsColumn)
 	}
 	if withRoot {
 		columns = append(columns, terms.RootColumn)
@@ -79,9 +86,14 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 	}
 	err := a.Objects(func(o object.Object) error {
 		row := rows[n][:0]
+		var digits []string
 		for i, value := range g.values(o) {
 			if g.columns[i] == terms.RootColumn {
 				value = root
+			} else if types[i] == hasDecimal && losesDigits(value) {
+				digits = append(digits, object.Quoted(g.columns[i])+":"+value)
+			} else if g.columns[i] == terms.DigitsColumn && digits != nil { // it follows all fields
+				value = object.Quoted("{" + strings.Join(digits, ",") + "}")
 			}
 			row = appendCell(row, parquetValue(value, types[i]))
 			held += len(value) + 1
@@ -98,9 +110,21 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 	return cmp.Or(err, write())
 }
 
+// losesDigits reports whether a number would come back from a double as another.
+func losesDigits(number string) bool {
+	const surelyKept = 15
+	if len(number) <= surelyKept && !strings.ContainsAny(number, "eE") {
+		return false
+	}
+	f, _ := strconv.ParseFloat(number, 64)
+	value := func(text string) []byte { return index.AppendValue(nil, record.Text{Bytes: []byte(text)}) }
+	shortest := object.Float(f, 64)
+	return shortest != number && !bytes.Equal(value(shortest), value(number))
+}
+
 // columnType picks the one type that holds all of a column's values.
 func columnType(s shape) shape {
-	switch {
+	switch s &^= hasFormula | hasDigits; {
 	case s&hasOther != 0:
 		return hasOther
 	case s == hasInteger || s == hasBool:
@@ -169,7 +193,7 @@ type orderedGroup struct {
 
 func (g orderedGroup) Fields() []parquet.Field {
 	fields := g.Group.Fields()
-	index := newGrid(g.order).index
-	slices.SortFunc(fields, func(a, b parquet.Field) int { return cmp.Compare(index[a.Name()], index[b.Name()]) })
+	places := newGrid(g.order).index
+	slices.SortFunc(fields, func(a, b parquet.Field) int { return cmp.Compare(places[a.Name()], places[b.Name()]) })
 	return fields
 }

@@ -34,8 +34,8 @@ const (
 	placeBits   = 38 // a place is an offset plus one
 	placeMask   = 1<<placeBits - 1
 	headerBytes = 16
-	pageBytes   = 1 << 10
-	maxPages    = 32 << 10
+	pageBytes   = checkedBytes
+	maxPages    = 8 << 10
 )
 
 // newHashLog returns one whose table takes at most so many bytes. Its file is made once it has half as many.

@@ -53,7 +53,7 @@ func TestScratch(t *testing.T) {
 		},
 		"cut_file": func(t *testing.T, s *Map) {
 			s.Set("a", strings.Repeat("x", 5000))
-			if err := s.first.log.File.Truncate(3000); err != nil {
+			if err := s.first.log.File.file.Truncate(3000); err != nil {
 				t.Fatal(err)
 			}
 		},

@@ -21,7 +21,7 @@ const SpoolMemory = 4 << 20
 // few, and then in a temporary file. The zero value is ready for use.
 type Spool struct {
 	tail []byte // not yet in the file
-	File *os.File
+	File *File
 	Size int64
 	Err  error // the first failure, which sticks
 
@@ -43,10 +43,7 @@ func (s *Spool) Write(p []byte) (int, error) {
 func (s *Spool) flush() {
 	var err error
 	if s.File == nil {
-		if s.File, err = os.CreateTemp("", "tidewater-spool-"); err == nil {
-			// Where an open file can be unlinked, even a crash leaves nothing behind.
-			_ = os.Remove(s.File.Name())
-		}
+		s.File, err = NewFile("", "tidewater-spool-")
 	}
 	if err == nil {
 		_, err = s.File.Write(s.tail)
@@ -65,7 +62,7 @@ func (s *Spool) Reader() (*io.SectionReader, error) {
 		return io.NewSectionReader(bytes.NewReader(s.tail), 0, s.Size), s.Err
 	}
 	s.flush()
-	return io.NewSectionReader(s.File, 0, s.Size), s.Err
+	return s.File.Reader(), s.Err
 }
 
 // Close frees the spool.
@@ -73,7 +70,5 @@ func (s *Spool) Close() error {
 	if s.File == nil {
 		return nil
 	}
-	err := s.File.Close()
-	_ = os.Remove(s.File.Name()) // gone already, except on Windows
-	return err
+	return s.File.Close()
 }

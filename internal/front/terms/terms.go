@@ -13,6 +13,7 @@ const (
 	MeasurementsField = "measurements"
 	RootColumn        = "_root"    // names the snapshot in an exported CSV file
 	CreditsColumn     = "_credits" // and credits its data sets
+	DigitsColumn      = "_digits"  // has, in GeoParquet, those of a row's numbers that a double can't hold, as a JSON object
 
 	DwcSpace  = "http://rs.tdwg.org/dwc/terms/"
 	IRISpace  = "http://rs.tdwg.org/dwc/iri/" // the same terms, with addresses for values
