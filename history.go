@@ -362,7 +362,7 @@ func (p *Peer) diff(ctx context.Context, q DiffQuery, interim bool, w io.Writer)
 		query.Interim = p.interim(query.From, query.To)
 	}
 	err = p.core.DB.Views.Diff(ctx, query, func(d view.Difference) (err error) {
-		if q.Stat {
+		if d.Outside = d.Outside && interim; q.Stat { // only a feed says so
 			stat.add(d)
 		} else {
 			_, err = out.Write(appendDifference(out.AvailableBuffer(), d))
@@ -395,6 +395,8 @@ func appendDifference(dst []byte, d view.Difference) []byte {
 	side("before", d.Before)
 	if side("after", d.After); d.Unseen != "" {
 		dst = append(dst, `,"unseen":"`+d.Unseen+`"`...)
+	} else if d.Outside {
+		dst = append(dst, `,"matches":false`...)
 	}
 	return append(dst, "}\n"...)
 }

@@ -992,3 +992,7 @@ The tables above are as they were at that commit.
 | `a-sum-adds-cm-and-mm` | A sum mixes units if the measurement and its unit are fields of the record | clients | [Fixed](bugs/a-sum-adds-cm-and-mm.md) |
 | `flipped-bit-in-a-spool-is-served-and-saved` | A flipped bit in a temporary file goes into an export or an import | operator's tools | [Fixed](bugs/flipped-bit-in-a-spool-is-served-and-saved.md) |
 | `qgis-cuts-values` | QGIS drops fractions and times that its first ten records lack | clients | [Open in part](bugs/qgis-cuts-values.md) |
+| `a-feed-cannot-say-that-a-record-left` | A filtered feed has no mark for a record that has left the filter | clients | [Fixed](bugs/a-feed-cannot-say-that-a-record-left.md) |
+| `review-blames-an-edit-that-beat-a-delete` | `review` counts a record as added by the member whose patch saved it from a delete | clients | [Fixed](bugs/review-blames-an-edit-that-beat-a-delete.md) |
+| `a-sort-mixes-units` | A sort by `organismQuantity` compares different units | clients | [Fixed](bugs/a-sort-mixes-units.md) |
+| `qgis-filters-by-the-wrong-date` | QGIS puts a filter on any date to `eventDate` | clients | [Proved](bugs/qgis-cuts-values.md) |

@@ -25,7 +25,7 @@ that is empty.
 Whoever applies the lines, and saves each root only after those before it, has a copy
 that misses nothing. A record comes once for each root, however often it was edited.
 It comes even if its edits were undone, and with filters even if it has ceased to
-match, so go by its "after".
+match. So keep its "after", unless that is null or the line has "matches":false.
 
 It asks a station for the newest root. It hands nothing over, and leaves the head where
 it is. With --follow it goes on as roots come, and waits while no station answers.

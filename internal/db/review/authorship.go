@@ -57,7 +57,7 @@ func readEdit(b []byte) edit {
 }
 
 // authorsOf returns, for each value that some edits gave a record, the commit that last changed its field to that. A revert
-// gives a value back to the commit that had written it.
+// gives a value back to the commit that had written it, and so does a patch the record that it saves from a delete.
 func authorsOf(before record.State, edits []edit, isRevert func(commit int) bool) map[cell]int {
 	authors, now := map[cell]int{}, map[uint64]uint64{}
 	if before.Live() {
@@ -81,7 +81,8 @@ func authorsOf(before record.State, edits []edit, isRevert func(commit int) bool
 			written[c.name] = c.value
 		}
 		for name, value := range written {
-			if _, hasAuthor := authors[cell{name, value}]; now[name] != value && !(hasAuthor && isRevert(e.commit)) {
+			givesBack := isRevert(e.commit) || !e.whole && cell{name, value} == alive
+			if _, hasAuthor := authors[cell{name, value}]; now[name] != value && !(hasAuthor && givesBack) {
 				authors[cell{name, value}] = e.commit
 			}
 			now[name] = value

@@ -47,6 +47,7 @@ type Difference struct {
 	ID            []byte
 	Before, After record.State
 	Unseen        string // "before" or "after", if that side is not aboard
+	Outside       bool   // After is live, and doesn't match the filter
 	unsure        bool   // see Reader.unsure
 }
 
@@ -99,15 +100,15 @@ func (db *Reader) Diff(ctx context.Context, q DiffQuery, f func(Difference) erro
 	if err = db.suspects(ctx, views, limit, suspects); errors.Is(err, errManyChanges) {
 		err = db.differingMatches(ctx, q, suspects)
 	}
-	if err == nil {
-		f, err = db.onlyMatching(ctx, q, views, suspects, f)
-	}
 	unsure := db.cfg.Space.NewSet()
 	defer unsure.Close()
 	if err == nil && q.Interim != nil {
 		if err = db.unsure(ctx, q, views, unsure); err == nil {
 			err = addKeys(suspects, unsure)
 		}
+	}
+	if err == nil {
+		f, err = db.onlyMatching(ctx, q, views, suspects, f)
 	}
 	if err != nil {
 		return err

@@ -47,7 +47,8 @@ func (db *Reader) onlyMatching(ctx context.Context, q DiffQuery, views []*View, 
 	var edge Reading
 	wideBefore, wideAfter := before.WithEdge(), after.WithEdge()
 	return func(d Difference) error {
-		if d.unsure || before.Match(d.ID, d.Before) || after.Match(d.ID, d.After) {
+		if matches := after.Match(d.ID, d.After); matches || d.unsure || before.Match(d.ID, d.Before) {
+			d.Outside = !matches && d.After.Live()
 			return f(d)
 		} else if wideBefore.Match(d.ID, d.Before) || wideAfter.Match(d.ID, d.After) {
 			edge.AtEdge.Add(1, string(d.ID))

@@ -529,7 +529,8 @@ paths:
                   stale: *stale
                   unjudged: *unjudged
                   count: *count
-                  changes: {type: array, items: {type: object, required: [id, before, after]}}
+                  changes: {type: array, items: {type: object, required: [id, before, after], properties: {
+                    matches: {type: boolean, description: "Present, and false, if after is a record that the filters leave out. A copy drops it."}}}}
         default: *error
   /api/review:
     get:

@@ -94,3 +94,13 @@ func TestEveryAnswerFromAnOldHeadSaysThatItIsStale(t *testing.T) {
 		}
 	}
 }
+
+func TestSortRefusesAQuantityInSeveralUnits(t *testing.T) {
+	s := newSite(t, stationOf(t, 3, func(i int) string {
+		return []string{`"organismQuantity":300,"organismQuantityType":"g"`, `"organismQuantity":"many","organismQuantityType":"words"`,
+			`"organismQuantity":5,"organismQuantityType":"kg"`}[i]
+	}), Options{})
+	const sorted = "/api/query?sort=organismQuantity&limit=9&fields=organismQuantity"
+	s.do(400, "GET", sorted, "")
+	want(t, s.get(sorted+"&id_to=r0002"), "records", `[{"organismQuantity":300},{"organismQuantity":"many"}]`)
+}

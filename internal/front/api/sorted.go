@@ -28,13 +28,13 @@ type order struct {
 	field      string
 	descending bool
 
-	measured, unit index.Field // if the field is a measurement's
+	measured, unit index.Field // if the field is a measurement's, and if it has a unit
 	units          index.Units // of the rows so far
 }
 
 func parseOrder(text string) (o order, err error) {
 	o.field, o.descending = strings.CutPrefix(text, "-")
-	if o.measured, err = index.ParseField(o.field); err == nil && strings.HasPrefix(o.field, index.MeasurementPrefix) {
+	if o.measured, err = index.ParseField(o.field); err == nil && index.UnitOf(o.field) != "" {
 		o.units = index.Units{}
 		o.unit, err = index.ParseField(index.UnitOf(o.field))
 	}
@@ -52,7 +52,11 @@ type sortedRow struct {
 // rowOf places a record that has several measurements of the type by the one that comes first.
 func (o order) rowOf(doc string) sortedRow {
 	if !o.measured.IsMeasured() {
-		return o.rowWith(doc, gjson.Get(doc, gjson.Escape(o.field)).String())
+		row := o.rowWith(doc, gjson.Get(doc, gjson.Escape(o.field)).String())
+		if o.units != nil && row.rank == 0 {
+			o.units.Add(gjson.Get(doc, index.UnitOf(o.field)))
+		}
+		return row
 	}
 	e, _ := new(record.Parser).LargeDoc([]byte(doc)) // a query wrote it
 	state := append(record.State{0}, e.Fields...)

@@ -77,6 +77,26 @@ func TestFeed_listsWhatAPatchHadBroughtBack(t *testing.T) {
 	}
 }
 
+func TestFeed_saysThatARecordHasLeftItsFilter(t *testing.T) {
+	t.Parallel()
+	station := NewFleet(t, 1, 4).Stations[0]
+	classify := func(genus string) string {
+		Must(station.ImportTaxa(Patient, taxaOf(gadiformes("5|2||Gadus", "7|2||Phycis", genus)...), TaxaOptions{}))
+		return station.MustSync().Root
+	}
+	station.MustCommit(seen("ling", "Molva molva", 1), seen("renamed", "Gadus morhua", 1), seen("undone", "Phycis blennoides", 1))
+	since := classify("6|2||Molva")
+	slip := station.MustCommit(patchOf("undone", `"n":9`))
+	station.MustCommit(patchOf("renamed", `"scientificName":"Molva molva"`))
+	Must(station.Revert(Patient, RevertOptions{Root: slip}))
+	classify("6|3||Molva")
+	var lines strings.Builder
+	Must(station.Changes(Patient, ChangesQuery{Since: since, Filter: ofTaxon("Gadidae")}, &lines))
+	if got := gjson.Get(lines.String(), "..#.[id,matches]").Raw; got != `[["ling",false],["renamed",false],["undone"]]` {
+		t.Errorf("the feed has %s", got)
+	}
+}
+
 func TestFeed_listsWhatAClassificationMoves(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)

@@ -3,6 +3,7 @@ package undo_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	. "tidewater"
 	. "tidewater/test/harness"
@@ -61,6 +62,33 @@ func TestReviewGoesByWhoWroteEachValue(t *testing.T) {
 		Must(station.Revert(Patient, RevertOptions{Root: root}))
 	}
 	want(since, "0 0 0 0", "0 0 0 0", "1 0 0 0")
+}
+
+func TestReviewCountsARecordThatAPatchHasSavedForWhoeverAddedIt(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	station, skua, tern := f.Stations[0], f.Join("boat"), f.Join("boat")
+	Must(station.SetRules(Patient, "required: [depth]"))
+	since := station.MustSync().Root
+	skua.MustCommit(PutA(`"count":1`))
+	for _, p := range []*TestPeer{skua, tern, station} {
+		p.MustSync()
+	}
+	station.MustCommit(`{"op":"delete","id":"a"}`)
+	station.MustSync()
+	time.Sleep(2 * time.Millisecond) // so that the patch is the later in the log
+	tern.MustCommit(SetA(`"sex":"male"`))
+	tern.MustSync()
+	station.MustSync()
+	got := map[string]string{}
+	for _, h := range Must(station.Review(Patient, since)).HandIns {
+		got[h.Peer] = fmt.Sprint(h.Added, h.Changed, h.Removed, h.Breaches.Count)
+	}
+	adder, _ := skua.Member()
+	patcher, _ := tern.Member()
+	if got[adder] != "1 0 0 1" || got[patcher] != "0 1 0 0" {
+		t.Errorf("added, changed, removed and breaches are %s for the put, and %s for the patch", got[adder], got[patcher])
+	}
 }
 
 func TestReviewCountsNothingForADeleteOfARecordThatIsBack(t *testing.T) {

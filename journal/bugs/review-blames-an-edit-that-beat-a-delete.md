@@ -1,0 +1,12 @@
+# `review` blamed the patch that had beaten a delete
+
+**Found by** the test of the clients.
+
+**How it showed.** One member added a record that lacked a required field. A second deleted it while a third patched it, and `review` said that the
+third had added it, and made the breach.
+
+**Cause.** Edits are replayed in the log's order, so that patch was the last to make the record live.
+
+**Fix.** A patch gives the record back to whoever added it, as a revert does. It costs nothing.
+
+**Test.** `TestReviewCountsARecordThatAPatchHasSavedForWhoeverAddedIt`.
