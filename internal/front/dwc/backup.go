@@ -88,6 +88,7 @@ func (b *backup) importTable(ctx context.Context, db tidewater.DB, path string, 
 	} else if !slices.ContainsFunc(b.extents[:added], func(own [][2]int64) bool { return own != nil }) {
 		return importFile(ctx, db, path, how, o) // another file has taken the export's name, or the ids are changed
 	}
+	whole.Summary.Credit = o.Credit
 	return b.restore(ctx, db, whole, how, Options{Credit: o.Credit, Memory: o.Memory})
 }
 
