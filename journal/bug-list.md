@@ -671,7 +671,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 
 ## Since `30dd7ed6`
 A bug is called fixed here if its reproduction passes. Its account names the test, and says what is left of its kind.
-The tables above are as they were at that commit.
+The tables above are as they were at that commit. [The wrong answers that were known then](what-is-left-of-answers.md) have a table of their own.
 
 | | Fixed | Open |
 |---|---|---|

@@ -88,7 +88,7 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 - **`--event` misses records that folder version 5 or earlier imported,** by the events above their parent. It warns wherever another
   record shows the link, and if it finds nothing. Import them again.
   [Why](bugs/event-misses-older-imports.md#what-no-rule-can-tell). `TestKnownBugAHigherEventMissesOlderImports`
-- **A long particle between a genus and its author passes for an epithet,** so `--taxon "Lanice ould Ahmed, 2003"` finds nothing, with a hint on the
+- **A long particle that no list has passes for an epithet after a genus,** so `--taxon "Lanice wuld Ahmed, 2003"` finds nothing, with a hint on the
   command line. Leave the author out. [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugALongParticleAfterAGenusPassesForAnEpithet`
 - **A little-known higher name passes for a genus if nothing shows its rank,** as with Scolecida. `--taxon` then finds only the records
   that name it, with a warning. Import a classification that has it. [Why](whole-taxa.md#what-is-left).

@@ -18,8 +18,8 @@ import (
 var (
 	rankMarks = strings.Fields("subsp. ssp. var. f. forma")
 	// particles start surnames.
-	particles = strings.Fields(`af da dal dalla das de degli dei del della delle den der des di do dos du el la le st. ten ter
-		v. v.d. van ver vanden vander van't vom von zu zum zur`)
+	particles = strings.Fields(`abou af bint da dal dalla dalle das de degli dei del della delle dello den der des di do dos du
+		el la le ould st. ten ter v. v.d. van ver vande vanden vander van't vom von zu zum zur`)
 	// joiners stand between authors.
 	joiners = strings.Fields("& et and in ex ex. y e apud al. al f. fil. filius jr. jun.")
 	// remarks say how a name is used, and may stand without an author.

@@ -258,11 +258,19 @@ func TestTaxon_withAnUnlistedParticle(t *testing.T) {
 	}
 }
 
+func TestTaxon_withALongParticleAfterAGenus(t *testing.T) {
+	t.Parallel()
+	f := fleetWith(t, putOf("worm", `"scientificName":"Lanice conchilega"`))
+	for _, author := range []string{"ould Ahmed", "abou Zaid", "bint Ali", "dello Russo", "vande Walle"} {
+		findsEverywhere(t, f, ofTaxon("Lanice "+author+", 2003"), "worm")
+	}
+}
+
 func TestKnownBugALongParticleAfterAGenusPassesForAnEpithet(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, `it finds \[\], <nil>`, func(t *testing.T) {
 		station := fleetWith(t, putOf("worm", `"scientificName":"Lanice conchilega"`)).Stations[0]
-		if lines, err := station.Ask(Patient, Query{Filter: ofTaxon("Lanice ould Ahmed, 2003")}); !errors.Is(err, ErrBadInput) && len(lines) != 1 {
+		if lines, err := station.Ask(Patient, Query{Filter: ofTaxon("Lanice wuld Ahmed, 2003")}); !errors.Is(err, ErrBadInput) && len(lines) != 1 {
 			t.Errorf("it finds %q, %v", lines, err)
 		}
 	})
