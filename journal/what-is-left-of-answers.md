@@ -10,7 +10,7 @@ The rows are those of the list of known bugs at `30dd7ed6`. Their numbers are no
 | K28 | An area misses a record on an unknown datum | Proved likewise, as the shift is in no record. It is counted. `TestArea_countsUnknownDatumsAtItsEdge` |
 | K29 | A box differs from its polygon | Fixed, for [datums](bugs/box-misses-what-the-same-polygon-finds.md) and for [180°](bugs/box-to-180-misses-minus-180.md) |
 | K30 | `--species` misses some spellings | [Fixed](bugs/one-name-in-many-spellings.md) |
-| K33 | An answer shows one side of a conflict, and doesn't say so | As promised: every peer shows the same value, and `conflicts` takes the same filters. Not tried |
+| K33 | An answer shows one side of a conflict, and doesn't say so | As promised: every peer shows the same value, and `conflicts` lists them. Not tried |
 | K35 | Units are mixed, and an inherited field is added once for each record | The first is fixed in [conditions](bugs/condition-compares-millimetres-with-metres.md), [sums](bugs/a-sum-adds-cm-and-mm.md) and [sorts](bugs/a-sort-mixes-units.md). The second is as promised. An inherited value is stored as the record's own, so a haul's 30 minutes and three samples of 30 minutes each are the same records |
 | K36 | Commands count absences, and the page doesn't | Not real. The page's form shows the filter that it adds, and with that filter the commands agree |
 | K38 | `--taxon` guesses | [Fixed](bugs/taxon-gives-the-whole-genus.md) for a subgenus and a capital. Particles are as K175 |
