@@ -11,15 +11,6 @@ import (
 	. "tidewater/test/harness"
 )
 
-// stationWith returns one whose records have the ids 0, 1 and so on, and the given fields.
-func stationWith(t *testing.T, records ...string) *TestPeer {
-	station := NewFleet(t, 1, 4).Stations[0]
-	for i, fields := range records {
-		station.MustCommit(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"%d",%s}}`, i, fields))
-	}
-	return station
-}
-
 func TestSummary_joinsWhatFiltersJoin(t *testing.T) {
 	t.Parallel()
 	fields := func(text string) string {
