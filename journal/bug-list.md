@@ -671,7 +671,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 
 ## Since `30dd7ed6`
 A bug is called fixed here if its reproduction passes. Its account names the test, and says what is left of its kind.
-The tables above are as they were at that commit.
+The tables above are as they were at that commit. [The wrong answers that were known then](what-is-left-of-answers.md) have a table of their own.
 
 | | Fixed | Open |
 |---|---|---|
@@ -916,11 +916,11 @@ The tables above are as they were at that commit.
 | `retired-station-confirms-a-hand-over` | A station whose `retire` has exited 0 still counts as one of a hand-over's two disks | recorded check | [Fixed](bugs/retired-station-confirms-a-hand-over.md) |
 | `archive-drops-records-that-look-like-headings` | An archive's records are dropped as headings, or the archive is refused, if two cells are their columns' names | clients | [Fixed](bugs/archive-drops-records-that-look-like-headings.md) |
 | `archive-loses-a-field-named-credits` | The round trip of an archive drops a record's own field `credits`, if some record has a field named `root` | clients | [Fixed](bugs/archive-loses-a-field-named-credits.md) |
-| `no-margin-drops-records-of-a-species` | `_margin=none` beside a polygon also leaves out, in silence, a species' records whose name has an odd space | clients | Open |
+| `no-margin-drops-records-of-a-species` | `_margin=none` beside a polygon also leaves out, in silence, a species' records whose name has an odd space | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
 | `short-pause-gives-a-part-of-a-species` | If a station pauses for a few seconds, a boat's search, `keep` and `update` by species take 2 of 1,002 records, and exit 0 | clients | [Fixed](bugs/short-pause-gives-a-part-of-a-species.md) |
-| `species-misses-a-letter-with-two-accents` | `--species` misses a name in which a letter has one of its two accents loose, though `checklist` counts it under that name | clients | Open |
-| `species-search-downloads-other-species` | A search for a species downloads every record of its genus whose name has a no-break space | clients | Open |
-| `summary-splits-a-name-that-filters-join` | `summary --by` gives one name several lines that look alike, each with a part of its count and sum | clients | Open |
+| `species-misses-a-letter-with-two-accents` | `--species` misses a name in which a letter has one of its two accents loose, though `checklist` counts it under that name | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
+| `species-search-downloads-other-species` | A search for a species downloads every record of its genus whose name has a no-break space | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
+| `summary-splits-a-name-that-filters-join` | `summary --by` gives one name several lines that look alike, each with a part of its count and sum | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
 | `where-misses-a-padded-number-that-sums-count` | A condition misses a number in a string with a space around it, which `--sum` and `--max` count | clients | [Fixed](bugs/where-misses-a-padded-number-that-sums-count.md) |
 | `atlas-made-from-an-export-doubles-rows-silently` | In an atlas that was made from an older one's export, an import at sea doubles rows with no warning | operator's tools | [Fixed](bugs/atlas-made-from-an-export-doubles-rows-silently.md) |
 | `back-to-leaves-given-up-rules-in-force` | After `repair --back-to`, a station goes on by rules that are in no root, and publishes by them | operator's tools | [Fixed](bugs/back-to-leaves-given-up-rules-in-force.md) |
@@ -995,3 +995,11 @@ The tables above are as they were at that commit.
 | `page-reports-drop-their-caveats` | Checklist, Summary and Members don't say what they leave out, and Back leaves a record open | page | [Fixed](bugs/page-reports-drop-their-caveats.md) |
 | `page-warns-of-a-breach-too-late` | The preview of an import, and a choice in Conflicts, don't warn of a broken rule | page | [Fixed](bugs/page-warns-of-a-breach-too-late.md) |
 | `page-calls-a-stopped-sync-offline` | A sync that stops at its limit says "Offline", and one that waits can't be cancelled | page | [Fixed](bugs/page-calls-a-stopped-sync-offline.md) |
+| `a-short-word-splits-a-type` | `measurement:wet wt` leaves out `Wet Wt` | clients | [Fixed](bugs/a-short-word-splits-a-type.md) |
+| `a-sum-adds-cm-and-mm` | A sum mixes units if the measurement and its unit are fields of the record | clients | [Fixed](bugs/a-sum-adds-cm-and-mm.md) |
+| `flipped-bit-in-a-spool-is-served-and-saved` | A flipped bit in a temporary file goes into an export or an import | operator's tools | [Fixed](bugs/flipped-bit-in-a-spool-is-served-and-saved.md) |
+| `qgis-cuts-values` | QGIS drops fractions and times that its first ten records lack | clients | [Open in part](bugs/qgis-cuts-values.md) |
+| `a-feed-cannot-say-that-a-record-left` | A filtered feed has no mark for a record that has left the filter | clients | [Fixed](bugs/a-feed-cannot-say-that-a-record-left.md) |
+| `review-blames-an-edit-that-beat-a-delete` | `review` counts a record as added by the member whose patch saved it from a delete | clients | [Fixed](bugs/review-blames-an-edit-that-beat-a-delete.md) |
+| `a-sort-mixes-units` | A sort by `organismQuantity` compares different units | clients | [Fixed](bugs/a-sort-mixes-units.md) |
+| `qgis-filters-by-the-wrong-date` | QGIS puts a filter on any date to `eventDate` | clients | [Proved](bugs/qgis-cuts-values.md) |
