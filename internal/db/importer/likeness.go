@@ -144,8 +144,8 @@ type columnChanges struct {
 	sameDay  int64 // rows that name a day, and the same as before
 	retimed  bool  // some row has another time of day, and an id that was made without it
 	lost     map[column]int64
-	kept     map[column]int64
-	zeros    map[column]int64 // the rows that had 0 and still have, as those of any two counts do
+	kept     map[column]int64 // the rows that still have their value, other than 0
+	unsure   map[column]int64 // those that still have 0, as those of any two counts do, or have got their first count
 	id       []byte           // the least that replaces anything
 }
 
@@ -153,15 +153,22 @@ type columnChanges struct {
 // that occasion is only a haul's number.
 func (c *columnChanges) add(r *row, was sketch) {
 	if c.rows++; c.lost == nil {
-		c.lost, c.kept, c.zeros = map[column]int64{}, map[column]int64{}, map[column]int64{}
+		c.lost, c.kept, c.unsure = map[column]int64{}, map[column]int64{}, map[column]int64{}
 	}
 	c.numbered = c.numbered || isNumber(r.id())
 	hashed, zero := isHashed(r.id()), valueHash(r.id(), []byte("0"))
+	was.compare(r.print.sketch(), func(cell) {}, func(got cell) {
+		if topicOf[got.column()] == topicCount && !was.mayHave(got.column()) {
+			c.unsure[got.column()]++
+		}
+	})
 	r.print.sketch().compare(was, func(kept cell) {
-		if c.kept[kept.column()]++; kept.column() == column(dateField) && r.when.hasDay() {
+		if kept.column() == column(dateField) && r.when.hasDay() {
 			c.sameDay++
 		} else if uint16(kept) == zero {
-			c.zeros[kept.column()]++
+			c.unsure[kept.column()]++
+		} else {
+			c.kept[kept.column()]++
 		}
 	}, func(lost cell) {
 		if topic := topicOf[lost.column()]; topic != topicPaperwork && (!hashed || topic&(topicPlace|topicDate) != 0) {
@@ -180,10 +187,10 @@ const fewMended = 4
 // mayBeNew reports whether the rows that keep a column's value are too few to vouch for those that replace it. More must,
 // if nothing shows the day to be the same, and the column is a date or a count, or the rows are only numbered.
 func (c *columnChanges) mayBeNew(name record.Name) bool {
-	lost := c.lost[columnOf(name)]
-	kept := c.rows - lost - c.zeros[columnOf(name)]
-	if topicOf[columnOf(name)] == topicCount { // a count that is left blank says no more than 0
-		kept = c.kept[columnOf(name)] - c.zeros[columnOf(name)]
+	lost, unsure := c.lost[columnOf(name)], c.unsure[columnOf(name)]
+	kept := c.rows - lost - unsure
+	if topicOf[columnOf(name)] == topicCount { // a count that stays blank says nothing, either way
+		kept = c.kept[columnOf(name)]
 	}
 	switch {
 	case c.retimed && columnOf(name) == timeColumn: // as in a log of the last hours
@@ -191,7 +198,7 @@ func (c *columnChanges) mayBeNew(name record.Name) bool {
 	case 2*c.sameDay >= c.rows, !c.numbered && topicOf[columnOf(name)]&(topicDate|topicCount) == 0:
 		return lost >= leastRows && lost > kept
 	case lost == 1:
-		return kept == 0 && c.rows > 1
+		return kept == 0 && unsure > 0
 	}
 	return lost > 0 && fewMended*lost > kept
 }

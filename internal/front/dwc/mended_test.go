@@ -216,6 +216,8 @@ func TestImport_TellsTheNextDaysCountsFromAFewMendedCells(t *testing.T) {
 		"half":                {"", "2020-08 3 6 9 12 15 18", "2020-08 4 7 8 12 15 18", true},
 		"zeros_on_one_day":    {"", "2020-08-03 3 6 9 0 0 0 0 0 0 0", "2020-08-03 4 7 8 0 0 0 0 0 0 0", true},
 		"all_else_is_blank":   {"", "- 5 6 7 _ _ _ _ _ _ _ _ _ _ _ _", "- 8 9 4 _ _ _ _ _ _ _ _ _ _ _ _", true},
+		"another_is_counted":  {"", "- 5 _ _", "- _ 7 _", true},
+		"the_only_count":      {"", "- 5 _", "- 7 _", false},
 		"one_mended":          {"", "- 5 6 7", "- 8 6 7", false},
 		"two_mended_of_ten":   {"", "- 2 3 4 5 6 7 8 9 11 12", "- 21 31 4 5 6 7 8 9 11 12", false},
 		"half_mended_one_day": {"", "2020-08-03 3 6 9 12 15 18", "2020-08-03 4 7 8 12 15 18", false},
