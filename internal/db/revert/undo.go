@@ -31,12 +31,13 @@ type outcome struct {
 // undo takes back the change from before to after, wherever that still stands.
 func (u undoing) undo() outcome {
 	o := u.decide()
-	if o.restore == nil {
-		return o
-	}
-	if o.deletes = u.now.live() && !u.before.live() && !o.listed; !u.crowded {
+	if o.restore != nil && !u.crowded {
 		u.keepRows(o.restore)
 	}
+	if whole := u.rewriting(o.restore); whole != nil {
+		o = outcome{restore: whole}
+	}
+	o.deletes = o.restore != nil && u.now.live() && !u.before.live() && !o.listed
 	return o
 }
 
