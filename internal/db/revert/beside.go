@@ -257,7 +257,7 @@ func (u undoing) doubled(changed names) names {
 			continue // it took back another row
 		} else if s.Part > 0 && by == u.origin {
 			own = append(own, heldBy(s)...)
-		} else if s.Part > 0 && !known[by] && (u.now.live() || !u.sight.saw(s.Dot, u.origin)) {
+		} else if s.Part > 0 && !known[by] && !u.sight.saw(s.Dot, u.origin) {
 			others = append(others, heldBy(s)...)
 		}
 	}
