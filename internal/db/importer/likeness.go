@@ -142,7 +142,6 @@ type columnChanges struct {
 	rows     int64
 	numbered bool  // some id is a mere number
 	sameDay  int64 // rows that name a day, and the same as before
-	retimed  bool  // some row has another time of day, and an id that was made without it
 	lost     map[column]int64
 	kept     map[column]int64 // the rows that still have their value, other than 0
 	unsure   map[column]int64 // those that still have 0, as those of any two counts do, or have got their first count
@@ -173,13 +172,10 @@ func (c *columnChanges) add(r *row, was sketch) {
 	}, func(lost cell) {
 		if topic := topicOf[lost.column()]; topic != topicPaperwork && (!hashed || topic&(topicPlace|topicDate) != 0) {
 			c.lost[lost.column()]++
-			c.retimed = c.retimed || hashed && lost.column() == timeColumn && r.print.sketch().mayHave(timeColumn)
 			keepLeast(&c.id, r.id())
 		}
 	})
 }
-
-var timeColumn = columnOf(record.NameOf("eventTime"))
 
 // fewMended is how many rows must keep their value for each that changes it, in a table that may be another day's.
 const fewMended = 4
@@ -193,8 +189,6 @@ func (c *columnChanges) mayBeNew(name record.Name) bool {
 		kept = c.kept[columnOf(name)]
 	}
 	switch {
-	case c.retimed && columnOf(name) == timeColumn: // as in a log of the last hours
-		return true
 	case 2*c.sameDay >= c.rows, !c.numbered && topicOf[columnOf(name)]&(topicDate|topicCount) == 0:
 		return lost >= leastRows && lost > kept
 	case lost == 1:

@@ -100,6 +100,7 @@ func keepIDs(rows, left []row) []row {
 	s.taken = make([]bool, len(s.seats))
 	present := s.seatUnchanged()
 	s.seatAfterPredecessors()
+	s.markAstray(present)
 	s.seatByDataset()
 	free := 0
 	for i := range rows {
@@ -165,6 +166,17 @@ func (s *seating) seatAfterPredecessors() {
 		if dataset, known := s.seats[next].past.dataset(); !known || dataset == string(r.print.dataset()) {
 			s.seat(i, next)
 		}
+	}
+}
+
+// markAstray finds the rows that have no place among the unchanged ones of their data set.
+func (s *seating) markAstray(unchanged map[uint64]*row) {
+	datasets := map[string]bool{}
+	for _, r := range unchanged {
+		datasets[string(r.print.dataset())] = true
+	}
+	for i, r := range s.rows {
+		s.rows[i].astray = s.seatOf[i] < 0 && datasets[string(r.print.dataset())]
 	}
 }
 

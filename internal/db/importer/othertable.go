@@ -31,6 +31,7 @@ func (p *plan) compare(r *row) {
 		c.count(0)
 		c.likeness.count(0)
 		c.serial.add(r, r.print.sketch())
+		p.occasions.add(r, nil)
 		return
 	}
 	p.compareAspects(c, r)
@@ -62,6 +63,7 @@ func (p *plan) compareFields(c *comparison, r *row) {
 		}
 		if !isUnique(r.id()) && !(named && isAddress(r.id())) {
 			c.serial.add(r, was.sketch)
+			p.occasions.add(r, was.sketch)
 		}
 	}
 }
@@ -88,6 +90,12 @@ func (p *plan) checkComparisons() error {
 			return op.BadInput("%s, so this may be another data set, and nothing was imported; "+
 				"if they are different records, give %s; if this corrects them, give --corrects", why, apart)
 		}
+	}
+	if s := p.occasions.doubted(p.result.Gone.Count > 0); s.id != nil {
+		names := slices.Concat(p.columns.filled.list(), p.columns.lost.list())
+		return op.BadInput("this file would replace %s in record %q by a row that may be of a later haul, day or hour, so nothing was "+
+			"imported; if it is another record, keep the earlier row in the file, or give %s; if it corrects that one, give --corrects",
+			listNames(slices.DeleteFunc(names, func(name record.Name) bool { return !s.lost[columnOf(name)] })), s.id, apart)
 	}
 	for _, c := range p.comparisons {
 		if c.likeness.isUnknown() {

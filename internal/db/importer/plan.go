@@ -64,6 +64,7 @@ type plan struct {
 	columns     columns
 	madeIDs     bool // are among those compared
 	mended      mendedRows
+	occasions   occasions
 }
 
 // makePlan amends the input to the edits to commit on head, and gathers their entries for the ledger.

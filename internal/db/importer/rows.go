@@ -81,6 +81,7 @@ type row struct {
 	width     byte // how many fields it has, up to maxCells
 	repeat    bool
 	moved     bool // it has the id of a like row or of another revision, not that of its line
+	astray    bool // it is a changed like row, and doesn't follow the one whose number comes before its own
 	surplus   bool // it is no row, but the record of an exact copy that is gone from the input
 	rewritten bool // though it seems unchanged, as the folder may not know of a later import
 

@@ -179,6 +179,44 @@ func TestImport_RefusesWhatMayBeTheNextHoursLog(t *testing.T) {
 	}
 }
 
+func TestImport_TellsALaterOccasionUnderAMadeIDFromAMendedRow(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second string // each row is a species, a haul, a day, an hour and a count
+		refused       bool
+	}{
+		"hauls_count_from_1":  {"Gadus 1 1 9 2, Raja 1 1 9 3, Zeus 2 1 9 5", "Gadus 1 2 9 2, Solea 1 2 9 4, Abra 2 2 9 1", true},
+		"and_a_day_is_kept":   {"Gadus 1 1 9 2, Solea 1 2 9 3, Zeus 2 2 9 5", "Solea 1 2 9 3, Zeus 2 2 9 5, Gadus 1 3 9 2", true},
+		"and_a_day_goes_on":   {"Gadus 2 1 9 2, Raja 2 1 9 3, Zeus 1 2 9 5", "Zeus 1 2 9 5, Gadus 2 2 9 2", true},
+		"days_of_one_site":    {"Phoca p 1 9 11, Phoca p 2 9 12, Phoca p 3 9 13", "Phoca p 2 9 12, Phoca p 3 9 13, Phoca p 4 9 40", true},
+		"hours_of_its_own":    {"Phoca p 1 7 11, Phoca p 1 8 12, Phoca p 1 9 13", "Phoca p 1 8 12, Phoca p 1 9 13, Phoca p 1 10 11", true},
+		"the_newest_first":    {"Phoca p 1 9 13, Phoca p 1 8 12, Phoca p 1 7 11", "Phoca p 1 10 40, Phoca p 1 9 13, Phoca p 1 8 12", true},
+		"a_date_is_mended":    {"Gadus 1 7 9 2, Raja 1 1 9 3, Zeus 2 1 9 5", "Gadus 1 1 9 2, Raja 1 1 9 3, Zeus 2 1 9 5", false},
+		"a_repeat_is_mended":  {"Phoca p 1 7 11, Phoca p 1 8 12, Phoca p 1 9 13", "Phoca p 1 7 11, Phoca p 1 8 21, Phoca p 1 9 13", false},
+		"and_the_log_grows":   {"Phoca p 1 7 11, Phoca p 1 8 12", "Phoca p 1 7 17, Phoca p 1 8 12, Phoca p 1 9 13", false},
+		"it_grows_at_its_top": {"Phoca p 1 8 12, Phoca p 1 7 11", "Phoca p 1 9 13, Phoca p 1 8 12, Phoca p 1 7 17", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table := func(rows string) string {
+				table := "scientificName,eventID,eventDate,hour,individualCount\n"
+				for row := range strings.SplitSeq(rows, ", ") {
+					cells := strings.Fields(row)
+					cells[2] = "2026-05-0" + cells[2]
+					table += strings.Join(cells, ",") + "\n"
+				}
+				return table
+			}
+			d := newDesk(t)
+			d.mustBring(table(c.first), Options{})
+			_, err := d.bring(table(c.second), tidewater.ImportOptions{}, Options{})
+			if c.refused {
+				wantRefusal(t, err, "give --corrects")
+				_, err = d.bring(table(c.second), tidewater.ImportOptions{Corrects: true}, Options{})
+			}
+			must(t, err)
+		})
+	}
+}
+
 func TestImport_RefusesToCorrectByWhatMayBeTheNextDaysLog(t *testing.T) {
 	const hauls = "scientificName,eventID,individualCount\nGadus,%[1]s,3\nSolea,%[1]s,1\n"
 	for name, logs := range map[string][2]string{
