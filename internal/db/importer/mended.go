@@ -18,7 +18,7 @@ import (
 )
 
 // To mend what a row's id is made of gives it another id. So a row that is gone may be one that is new, if the two differ
-// in only one of species, place, date and event. See journal/another-table-or-a-correction.md.
+// in only one of species, place, date and event, or in two and nothing else. See journal/another-table-or-a-correction.md.
 
 // mendedRows finds such pairs.
 type mendedRows struct {
@@ -39,6 +39,7 @@ type mendedPair struct {
 	exact bool     // they agree in all other cells
 	dated bool     // one differs in its date, as the next day's rows do
 	later bool     // one may be of the next occasion: it differs in that, and no row that is kept shows otherwise
+	loose bool     // they differ in more, which is enough to refuse a file, and not to delete a record
 	sure  bool     // neither row has another partner as good, and the two are not alike by chance
 }
 
@@ -163,7 +164,7 @@ func (p *plan) pairOf(ctx context.Context, gone *row) (pair mendedPair, err erro
 	}
 	pair.gone = gone
 	for _, like := range m.likenesses(gone.id(), gone.past.wrote[0].print.sketch()) {
-		if err != nil || pair.exact && !like.exact {
+		if err != nil || pair.exact && !like.exact || pair.lines != nil && like.isLoose() {
 			break
 		} else if !m.fresh.MayHave(like.key) {
 			continue
@@ -171,7 +172,8 @@ func (p *plan) pairOf(ctx context.Context, gone *row) (pair mendedPair, err erro
 		it := m.fresh.Read(like.key, append(like.key, 0))
 		for n := 0; n < 2 && it.Next(); n++ {
 			if line := binary.BigEndian.Uint64(it.Value()); !slices.Contains(pair.lines, line) {
-				pair.lines, pair.exact, pair.dated = append(pair.lines, line), like.exact, pair.dated || like.mended == topicDate
+				pair.lines, pair.exact, pair.dated = append(pair.lines, line), like.exact, pair.dated || like.mended&topicDate != 0
+				pair.loose = like.isLoose()
 				pair.later = pair.later || p.mayBeNext(ctx, gone, like.mended, it.Value())
 			}
 		}
@@ -187,14 +189,16 @@ func (m *mendedRows) markSure() {
 	all, exact := map[uint64]int{}, map[uint64]int{} // how many gone rows each line is like
 	for _, pair := range m.pairs {
 		for _, line := range pair.lines {
-			if all[line]++; pair.exact {
+			if pair.loose {
+				break
+			} else if all[line]++; pair.exact {
 				exact[line]++
 			}
 		}
 	}
 	var sure int64
 	for i, pair := range m.pairs {
-		if line := pair.lines[0]; len(pair.lines) == 1 && (all[line] == 1 || pair.exact && exact[line] == 1) {
+		if line := pair.lines[0]; !pair.loose && len(pair.lines) == 1 && (all[line] == 1 || pair.exact && exact[line] == 1) {
 			m.pairs[i].sure, sure = true, sure+1
 		}
 	}
@@ -266,10 +270,18 @@ func (p *plan) indexFreshRows() (err error) {
 			place[placeSize] = 1
 		}
 		for _, like := range m.likenesses(rows.Key(), cells) {
-			err = cmp.Or(err, w.Add(like.key, place))
+			if !like.isLoose() || m.standsAmongKept(like, place) {
+				err = cmp.Or(err, w.Add(like.key, place))
+			}
 		}
 	}
 	return cmp.Or(err, rows.Err(), w.Close())
+}
+
+// standsAmongKept reports whether a new row is where a mended one would be, and a log's next row would not.
+func (m *mendedRows) standsAmongKept(like likeKey, place []byte) bool {
+	line, when := binary.BigEndian.Uint64(place), moment(binary.BigEndian.Uint64(place[8:]))
+	return line < m.lastLine && (like.exact || when < m.latest)
 }
 
 // A likeKey is a hash of what a row would have kept, if one thing was mended.
@@ -279,12 +291,19 @@ type likeKey struct {
 	exact  bool // it covers all other cells, and not only the other things
 }
 
-// likenesses returns a row's keys, the exact ones first. There are only those for a date, or in a table that is all new,
+func (k likeKey) isLoose() bool {
+	return k.mended&(k.mended-1) != 0 || k.mended == topicDate && !k.exact
+}
+
+// likenesses returns a row's keys: the exact ones, the others, and then the loose. A table that is all new has only the first,
 // as each day's rows may be alike.
 func (m *mendedRows) likenesses(id []byte, s sketch) (keys []likeKey) {
 	for _, like := range []likeKey{
 		{mended: topicName, exact: true}, {mended: topicPlace, exact: true}, {mended: topicDate, exact: true}, {mended: topicEvent, exact: true},
 		{mended: topicName}, {mended: topicPlace}, {mended: topicEvent},
+		{mended: topicDate}, {mended: topicName | topicPlace, exact: true}, {mended: topicName | topicDate, exact: true},
+		{mended: topicName | topicEvent, exact: true}, {mended: topicPlace | topicDate, exact: true},
+		{mended: topicPlace | topicEvent, exact: true}, {mended: topicDate | topicEvent, exact: true},
 	} {
 		if !like.exact && !m.sharesRows {
 			break
@@ -304,7 +323,7 @@ func (k likeKey) hash(cells []cell) []byte {
 	const things = topicName | topicPlace | topicDate | topicEvent
 	kept, has := strconv.AppendBool([]byte{byte(k.mended)}, k.exact), false
 	for _, c := range cells {
-		if topic := topicOf[c.column()]; topic == k.mended {
+		if topic := topicOf[c.column()]; topic&k.mended != 0 {
 			has = true
 		} else if k.exact || topic&things != 0 {
 			kept, has = binary.BigEndian.AppendUint32(kept, uint32(c)), true

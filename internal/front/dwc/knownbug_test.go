@@ -19,11 +19,11 @@ func expectBugs(t *testing.T, bugs map[string]fileCase) {
 	}
 }
 
-func TestKnownBugARowThatIsMendedInTwoThingsCountsTwice(t *testing.T) {
+func TestKnownBugALastRowThatIsMendedInTwoThingsCountsTwice(t *testing.T) {
 	knownbug.Expect(t, "has 4 records", func(t *testing.T) {
 		d := newDesk(t)
 		d.mustBring(logOfThree, Options{})
-		_, _ = d.bring(strings.Replace(logOfThree, "morrhua,2020", "morhua,2021", 1), tidewater.ImportOptions{}, Options{})
+		_, _ = d.bring(strings.Replace(logOfThree, "alba,2020", "nitida,2021", 1), tidewater.ImportOptions{}, Options{})
 		d.wantCount(tidewater.Filter{}, 3)
 	})
 }

@@ -63,6 +63,19 @@ func TestImport_OfAMendedRowWithoutAnID(t *testing.T) {
 			}
 		})
 	}
+	for name, mends := range map[string][]string{
+		"name_and_date":  {"morrhua,2020", "morhua,2021"},
+		"name_and_place": {"morrhua", "morhua", "55.25", "55.35"},
+		"date_and_count": {"05-05", "05-04", ",44", ",45"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.mustBring(logOfThree, Options{})
+			_, err := d.bring(strings.NewReplacer(mends...).Replace(logOfThree), tidewater.ImportOptions{}, Options{})
+			wantRefusal(t, err, "delete that record first")
+			d.wantCount(tidewater.Filter{}, 3)
+		})
+	}
 	t.Run("whose_id_ends_in_its_count", func(t *testing.T) {
 		d := newDesk(t)
 		var log strings.Builder
